@@ -1,0 +1,33 @@
+# Adds every folder under `parent` that has a CMakeLists.txt.
+function(tercet_add_folders parent)
+  file(GLOB lists CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
+  foreach(list ${lists})
+    cmake_path(GET list PARENT_PATH folder)
+    add_subdirectory(${folder})
+  endforeach()
+endfunction()
+
+# tercet_library(NAME DEPENDENCY...) makes the current folder the library tercet::NAME.
+function(tercet_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  add_library(tercet_${name} STATIC ${sources})
+  add_library(tercet::${name} ALIAS tercet_${name})
+  set_target_properties(tercet_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  target_include_directories(tercet_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(tercet_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Everything that only `make test` needs hangs off this target.
+add_custom_target(tests)
+
+# tercet_unit_test(NAME DEPENDENCY...) makes the current folder the test program NAME_test.
+function(tercet_unit_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name}_test EXCLUDE_FROM_ALL ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_compile_options(${name}_test PRIVATE -O0)
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main)
+  add_dependencies(tests ${name}_test)
+  add_test(NAME unit.${name} COMMAND ${name}_test)
+endfunction()

@@ -1,0 +1,1 @@
+tercet_library(base fmt::fmt tl::expected PkgConfig::xxhash OpenSSL::Crypto)

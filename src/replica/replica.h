@@ -1,0 +1,80 @@
+// Everything that is replicated for one guest: the guest itself, the inputs that it has yet to
+// take, and the idempotency keys with their replies.
+//
+// Its outputs and its state at any horizon are a function of the module, the spec, the deliveries
+// and the skips alone: never of how the running was sliced, or of where it was restored.
+// One thread at a time may use it.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/result.h"
+#include "model/exchange.h"
+#include "model/snapshot.h"
+#include "model/spec.h"
+
+namespace tercet::replica {
+
+// A module that is validated, translated and fit to be a guest. Immutable, so replicas share it.
+class Program;
+Result<std::shared_ptr<const Program>> load_program(ByteView wasm);
+// Whether a guest of this spec could start: its limits, against what the program declares.
+Result<> check_fits(const Program& program, const GuestSpec& spec);
+
+class Replica {
+ public:
+  // At virtual time zero, before its first instruction.
+  static Result<std::unique_ptr<Replica>> start(std::shared_ptr<const Program> program,
+                                                const GuestSpec& spec);
+
+  // Queues a batch, which the guest can take from `time` on. Batches come in order, their times
+  // never decrease, and none is earlier than a horizon that was already given to run().
+  void deliver(Index batch, VirtualTime time, SharedBytes inputs);
+
+  // Runs for about `budget` instructions at most, appending to `outputs` in order of time. The
+  // guest sees nothing of what happens at or after `horizon`. True once it has reached `horizon`,
+  // that is, when it can do nothing more before it.
+  bool run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outputs);
+
+  // Moves the clock forward without running, as after a suspension. Only at a reached horizon.
+  void skip_to(VirtualTime time);
+
+  // When it next has something to do, given no more deliveries. Empty if never.
+  std::optional<VirtualTime> next_activity() const;
+
+  // Bytes of delivered inputs that the guest has not taken.
+  size_t backlog() const;
+
+  // The outputs that a new gateway must still hear of: unanswered calls, and the halt.
+  std::vector<Output> standing_outputs() const;
+
+  // The hash covers the whole state, and every delivery, instruction count and output so far. The
+  // delta is what changed since the last snapshot or restore. Only at a reached horizon.
+  struct Snapshot {
+    Digest hash;
+    Delta delta;
+  };
+  Snapshot snapshot();
+
+  // Rereads the next `fraction` of the pages that have not been written since the last snapshot.
+  // False if one has changed all the same.
+  bool scrub(double fraction);
+
+  // Fault injection: flips one bit, chosen by `entropy`, of the guest's memory behind its back.
+  void corrupt(uint64_t entropy);
+};
+
+// Builds a replica from deltas that may come from a damaged disk.
+class Restorer {
+ public:
+  Restorer(std::shared_ptr<const Program> program, const GuestSpec& spec);
+
+  Result<> apply(const Delta& delta);
+  // Fails unless the state hashes to `expected`.
+  Result<std::unique_ptr<Replica>> finish(const Digest& expected);
+};
+
+}  // namespace tercet::replica

@@ -1,0 +1,35 @@
+// A host's one log: a sequence of checksummed blocks in segment files. See docs/formats.md.
+// Calls block, and one thread at a time may make them.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "base/result.h"
+#include "runtime/disk.h"
+
+namespace tercet::storage {
+
+// Segments are numbered in the order written.
+using Segment = uint64_t;
+
+class Log {
+ public:
+  struct Options {
+    size_t segment_size = 8 << 20;
+  };
+  using Visitor = std::function<void(Segment, SharedBytes block)>;
+
+  // Replays the blocks in order, up to the first that is torn or damaged. That one and all after
+  // it are gone for good, so a damaged log is merely an old one. All that was replayed is durable.
+  static Result<std::unique_ptr<Log>> open(Disk& disk, Options options, const Visitor& visit);
+
+  // Writes one block of any size and syncs it. After one failure, every commit fails.
+  Result<Segment> commit(ByteView block);
+
+  // The segments before `first_needed` may be reused or removed, oldest first.
+  Result<> discard_before(Segment first_needed);
+};
+
+}  // namespace tercet::storage

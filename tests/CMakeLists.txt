@@ -1,0 +1,2 @@
+tercet_add_folders(.)
+tercet_add_folders(unit)
