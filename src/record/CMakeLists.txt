@@ -1,0 +1,1 @@
+tercet_library(record tercet::model Threads::Threads)

@@ -1,0 +1,90 @@
+#include "record/file_recorder.h"
+
+#include <cerrno>
+#include <cstring>
+
+#include "base/codec.h"
+#include "record/format.h"
+
+namespace tercet::record {
+namespace {
+
+// A killed node loses at most this much of its record.
+constexpr Duration kWritePeriod = 100ms;
+
+RealTime now() { return std::chrono::steady_clock::now(); }
+
+std::string first_line(const char* path) {
+  std::string line;
+  std::getline(std::ifstream(path), line);
+  return line;
+}
+
+Witness witness_of(std::string node) {
+  // Machines cloned from one running image can share a boot id.
+  return {.node = std::move(node),
+          .clock = first_line("/proc/sys/kernel/hostname") + "/" +
+                   first_line("/proc/sys/kernel/random/boot_id"),
+          .wall_zero = std::chrono::system_clock::now() - now().time_since_epoch()};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<FileRecorder>> FileRecorder::open(const std::filesystem::path& path,
+                                                         std::string node, Limits limits) {
+  std::ofstream file(path, std::ios::binary | std::ios::app | std::ios::ate);
+  if (!file) return fail("cannot record to {}: {}", path.string(), std::strerror(errno));
+  const auto size = static_cast<uint64_t>(file.tellp());
+  return std::unique_ptr<FileRecorder>(
+      new FileRecorder(std::move(file), size, std::move(node), limits));
+}
+
+FileRecorder::FileRecorder(std::ofstream file, uint64_t size, std::string node, Limits limits)
+    : witness_(witness_of(std::move(node))),
+      limits_(limits),
+      file_(std::move(file)),
+      size_(size),
+      from_(now()),
+      writer_([this] { write_until_closed(); }) {}
+
+FileRecorder::~FileRecorder() {
+  {
+    const std::lock_guard lock(mutex_);
+    closed_ = true;
+  }
+  on_closed_.notify_one();
+  writer_.join();
+}
+
+void FileRecorder::record(GuestId guest, const Event& event) {
+  const std::lock_guard lock(mutex_);
+  if (events_.size() < limits_.buffer) {
+    encode_to(events_, now() - from_, guest, event);
+  } else if (!overflowed_) {
+    overflowed_ = now();
+  }
+}
+
+void FileRecorder::write_until_closed() {
+  Bytes events;
+  for (bool last = false; !last;) {
+    Block block{.witness = witness_};
+    {
+      std::unique_lock lock(mutex_);
+      last = on_closed_.wait_for(lock, kWritePeriod, [this] { return closed_; });
+      block.from = std::exchange(from_, now());
+      block.until = std::exchange(overflowed_, std::nullopt).value_or(from_);
+      events.clear();
+      events.swap(events_);
+    }
+    if (size_ >= limits_.file) continue;
+    block.events = events;
+    const Bytes framed = frame(block);
+    // After a failed write the disk may have room again.
+    file_.clear();
+    file_ << framed << std::flush;
+    size_ += framed.size();
+  }
+}
+
+}  // namespace tercet::record

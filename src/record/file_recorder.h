@@ -1,0 +1,56 @@
+// Writes a node's record to a file without ever making the loop wait for the disk.
+#pragma once
+
+#include <condition_variable>
+#include <filesystem>
+#include <fstream>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "base/result.h"
+#include "record/testimony.h"
+
+namespace tercet::record {
+
+// When the disk cannot keep up, or the file reaches its limit, events are dropped in a way that a
+// reader can see. Destroying the recorder writes what is left.
+class FileRecorder final : public Recorder {
+ public:
+  struct Limits {
+    size_t buffer = 64 << 20;
+    uint64_t file = uint64_t{8} << 30;
+  };
+
+  // Appends to `path`, so that a restarted node keeps what it recorded before.
+  static Result<std::unique_ptr<FileRecorder>> open(const std::filesystem::path& path,
+                                                    std::string node, Limits limits);
+  static Result<std::unique_ptr<FileRecorder>> open(const std::filesystem::path& path,
+                                                    std::string node) {
+    return open(path, std::move(node), Limits{});
+  }
+  ~FileRecorder() override;
+
+  void record(GuestId guest, const Event& event) override;
+
+ private:
+  FileRecorder(std::ofstream file, uint64_t size, std::string node, Limits limits);
+
+  void write_until_closed();
+
+  const Witness witness_;
+  const Limits limits_;
+  std::ofstream file_;
+  uint64_t size_;
+
+  std::mutex mutex_;  // Guards the four below, and is never held across a write.
+  RealTime from_;
+  Bytes events_;
+  std::optional<RealTime> overflowed_;
+  bool closed_ = false;
+
+  std::condition_variable on_closed_;
+  std::thread writer_;
+};
+
+}  // namespace tercet::record
