@@ -6,7 +6,9 @@
 #include <fstream>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <thread>
+#include <utility>
 
 #include "base/result.h"
 #include "record/testimony.h"
