@@ -1,1 +1,2 @@
-tercet_library(base fmt::fmt tl::expected PkgConfig::xxhash OpenSSL::Crypto)
+tercet_library(base fmt::fmt tl::expected PkgConfig::xxhash OpenSSL::Crypto
+  nlohmann_json::nlohmann_json)

@@ -1,7 +1,10 @@
 tercet_library(cli
-  tercet::base
   CLI11::CLI11
+  tercet::base
+  tercet::client
 )
+# Parsing a command line needs no speed, and CLI11 is slow to optimise.
+set_source_files_properties(command.cpp PROPERTIES COMPILE_OPTIONS -O0)
 
 add_executable(tercet main.cpp)
 target_link_libraries(tercet PRIVATE tercet::cli)

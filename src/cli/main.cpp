@@ -1,9 +1,20 @@
-#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "cli/commands.h"
 
 int main(int argc, char** argv) {
-  CLI::App app("Runs each guest as three replicas that agree on when everything happens.",
-               "tercet");
-  app.set_version_flag("--version", TERCET_VERSION);
-  app.require_subcommand(1);
-  CLI11_PARSE(app, argc, argv);
+  using namespace tercet::cli;
+  std::signal(SIGPIPE, SIG_IGN);
+  return Command::main(argc, argv,
+                       "Runs each guest as three replicas that agree on when everything happens.",
+                       TERCET_VERSION, [](Command root) {
+                         // Running a cluster.
+
+                         // Using one.
+                         add_stop(root);
+
+                         // Without a cluster.
+
+                         // Measuring.
+                       });
 }

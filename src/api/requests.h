@@ -1,0 +1,54 @@
+// What can be asked of the management API and of a node's admin port, as JSON objects.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "model/spec.h"
+
+namespace tercet::api {
+
+// A GuestSpec as its tenant writes it.
+struct Deployment {
+  std::string name;
+  std::string tenant;  // Only the operator may choose.
+  std::vector<std::string> env;
+  std::vector<std::string> on;          // Hosts. Only the operator may choose.
+  std::string timing = "anchored";      // Or "paper" or "none".
+  std::string release = "second-copy";  // Or "scheduled".
+  double tick_ms = to_milliseconds(Timing{}.tick);
+  double delay_ms = to_milliseconds(Timing{}.delay);
+  double grace_ms = to_milliseconds(Timing{}.grace);
+  double hold_ms = to_milliseconds(Timing{}.hold);
+  uint32_t mips = GuestSpec{}.mips;
+  uint32_t memory_mib = GuestSpec{}.memory_mib;
+  uint32_t rate_limit = GuestSpec{}.rate_limit;
+  uint32_t key_limit = GuestSpec{}.key_limit;
+  double key_lifetime_s = to_seconds(GuestSpec{}.key_lifetime);
+  std::vector<std::string> allowed_calls;
+  std::string caller_token;  // Callers must present it as a bearer token. Only its hash is kept.
+
+  TERCET_FIELDS(name, tenant, env, on, timing, release, tick_ms, delay_ms, grace_ms, hold_ms, mips,
+                memory_mib, rate_limit, key_limit, key_lifetime_s, allowed_calls, caller_token)
+};
+
+// Replaces whatever was injected into the node before, so the default heals it.
+struct Fault {
+  double cpu = 0;       // The share of time, below 1, for which its threads are denied the CPU.
+  double pause_ms = 0;  // Stops the whole process once, for this long.
+  double delay_ms = 0;  // Added to each message on its links, each way.
+  double jitter_ms = 0;
+  bool cut_in = false;   // Its links receive nothing.
+  bool cut_out = false;  // Its links send nothing.
+  bool cut_etcd = false;
+  double disk_delay_ms = 0;  // Added to each sync.
+  bool disk_fail = false;    // Writes and syncs fail.
+  uint64_t corrupt = 0;      // The id of a guest: flips one bit of its replica's memory, once.
+  double for_ms = 0;         // Heals by itself after this long. 0 for never.
+
+  TERCET_FIELDS(cpu, pause_ms, delay_ms, jitter_ms, cut_in, cut_out, cut_etcd, disk_delay_ms,
+                disk_fail, corrupt, for_ms)
+};
+
+}  // namespace tercet::api

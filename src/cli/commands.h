@@ -1,0 +1,17 @@
+// Each is defined in the file of its name, and listed in main.cpp.
+#pragma once
+
+#include "cli/command.h"
+
+namespace tercet::cli {
+
+// Running a cluster.
+
+// Using one.
+void add_stop(Command root);
+
+// Without a cluster.
+
+// Measuring.
+
+}  // namespace tercet::cli

@@ -1,0 +1,1 @@
+tercet_library(client tercet::api)
