@@ -1,0 +1,31 @@
+// Makes guests' voted calls to the outside.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <unordered_map>
+
+#include "http/client.h"
+#include "model/spec.h"
+
+namespace tercet::front {
+
+class Caller {
+ public:
+  static constexpr Duration kLongestTimeout = 60s;
+  static constexpr size_t kCallsPerGuest = 256;  // Under way at once. More fail.
+
+  // `tls` is from Tls::for_client(), or null to trust the authorities that the system does.
+  explicit Caller(net::EventLoop& loop, std::shared_ptr<net::Tls> tls = nullptr);
+
+  // Gateway::Options::place_call. A call that is refused, fails or times out ends with status 0.
+  void place(const GuestSpec& spec, uint64_t number, const Call& call,
+             std::function<void(const Response&)> done);
+
+ private:
+  net::EventLoop& loop_;
+  std::unordered_map<GuestId, size_t> under_way_;
+  http::Client client_;
+};
+
+}  // namespace tercet::front

@@ -1,0 +1,1 @@
+tercet_library(http tercet::net tercet::model)

@@ -1,0 +1,61 @@
+// The real Loop: one thread that waits for sockets, timers and the work of other threads.
+#pragma once
+
+#include <functional>
+#include <initializer_list>
+#include <memory>
+
+#include "runtime/loop.h"
+
+namespace tercet::net {
+
+class Poller;
+
+// Whatever was made with a loop must be destroyed before it, and only one thread may run it.
+// Making one also raises the process's limit on open files as far as it may go.
+class EventLoop final : public Loop {
+ public:
+  struct Options {
+    // Threads start only when there is work for them.
+    unsigned guest_threads = 0;  // 0 for one per core that the process may use, at most 8.
+    unsigned bulk_threads = 4;
+  };
+
+  EventLoop() : EventLoop(Options{}) {}
+  explicit EventLoop(Options options);
+  ~EventLoop() override;
+
+  // Returns after stop(), and may then be called again.
+  void run();
+  // Runs until `condition` holds, which is asked after every turn and at least every 10 ms.
+  // False if `timeout` passed or stop() was called first.
+  bool run_until(const std::function<bool()>& condition, Duration timeout);
+
+  // These two may be called from any thread.
+  void stop();
+  void post(Task task);
+
+  // Calls `task` on the loop whenever one of `signals` arrives. One loop per process may ask.
+  void on_signals(std::initializer_list<int> signals, Task task);
+
+  // Waits for offloaded work that has begun, and drops the rest with every callback still due.
+  // Call it before destroying anything that such work refers to.
+  void abandon_work();
+
+  RealTime now() const override;
+  WallTime wall_time() const override;
+  Bytes random_bytes(size_t count) override;
+  std::unique_ptr<Timer> make_timer(Task on_fire) override;
+  void defer(Task task) override;
+  void offload(Lane lane, Task work, Task done) override;
+
+  Poller& poller();
+
+ private:
+  struct Parts;
+  void turn(RealTime latest);
+
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tercet::net
