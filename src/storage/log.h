@@ -5,9 +5,11 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "base/result.h"
 #include "runtime/disk.h"
+#include "storage/block.h"
 
 namespace tercet::storage {
 
@@ -30,6 +32,29 @@ class Log {
 
   // The segments before `first_needed` may be reused or removed, oldest first.
   Result<> discard_before(Segment first_needed);
+
+ private:
+  Log(Disk& disk, Options options) : disk_(disk), options_(options) {}
+
+  Result<bool> replay(Segment segment, const Visitor& visit);
+  Result<> settle_tail();
+  Result<> begin_segment();
+  Result<> append(ByteView block);
+  Result<> discard_oldest();
+
+  Disk& disk_;
+  const Options options_;
+  std::optional<Error> failure_;
+
+  Segment oldest_ = 1;
+  Segment current_ = 0;
+  Segment spares_ = 0;  // Discarded files, already named as the segments after the current one.
+
+  std::unique_ptr<File> file_;  // Of the current segment. Null until there is one.
+  uint64_t end_ = 0;            // Where its next block goes.
+  uint64_t written_ = 0;        // Its size. Writing below this changes no metadata.
+  Chain chain_ = 0;
+  Bytes buffer_;  // The latest write.
 };
 
 }  // namespace tercet::storage

@@ -1,0 +1,1 @@
+tercet_library(storage tercet::model tercet::runtime absl::flat_hash_set)
