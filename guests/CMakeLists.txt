@@ -1,0 +1,33 @@
+# Guests are built for another machine than the rest, so they get commands of their own.
+find_program(TERCET_WASM_CLANG NAMES clang-14 clang REQUIRED)
+
+# tercet_guest(NAME [ALL] SOURCE...) builds NAME.wasm in the current build folder, from C or C++,
+# as the target NAME_wasm.
+function(tercet_guest name)
+  cmake_parse_arguments(guest "ALL" "" "" ${ARGN})
+  set(sources ${guest_UNPARSED_ARGUMENTS})
+  file(GLOB_RECURSE headers ${PROJECT_SOURCE_DIR}/sdk/*.h ${PROJECT_SOURCE_DIR}/guests/*.h)
+  if(sources MATCHES "\\.cpp")
+    set(language --driver-mode=g++ -std=c++20 -fno-exceptions)
+  endif()
+  set(module ${CMAKE_CURRENT_BINARY_DIR}/${name}.wasm)
+  add_custom_command(
+    OUTPUT ${module}
+    COMMAND ${TERCET_WASM_CLANG} ${language} --target=wasm32-wasi -O2 -flto -Wall -Wextra
+            -mbulk-memory -msign-ext -funsigned-char -Wl,--strip-all
+            -I${PROJECT_SOURCE_DIR}/sdk -I${PROJECT_SOURCE_DIR}/guests ${sources} -o ${module}
+    DEPENDS ${sources} ${headers}
+    WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}
+    COMMENT "Building guest ${name}.wasm"
+    VERBATIM)
+  add_custom_target(${name}_wasm DEPENDS ${module})
+  if(guest_ALL)
+    add_dependencies(guests ${name}_wasm)
+  endif()
+endfunction()
+
+add_custom_target(guests ALL)
+tercet_guest(payments ALL payments/main.c payments/ledger.c common/json_reader.c)
+tercet_guest(probe ALL probe/main.c)
+tercet_guest(spinner ALL spinner/main.c)
+tercet_guest(checkout ALL checkout/main.c common/json_reader.c)

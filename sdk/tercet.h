@@ -1,0 +1,148 @@
+// The interface between a guest and Tercet, for C and C++. See docs/guest-interface.md.
+//
+// A guest is an ordinary WASI program with its own main loop:
+//
+//   tercet_event event;
+//   while (tercet_next(&event, TERCET_FOREVER))
+//     tercet_reply(event.id, 200, TERCET_TEXT("Content-Type: text/plain\r\n"),
+//     TERCET_TEXT("hi\n"));
+//
+// All times are virtual nanoseconds: the clock advances with the instructions that the guest runs,
+// and jumps when it waits. A pointer outside the guest's memory is a trap.
+#ifndef TERCET_H
+#define TERCET_H
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <string.h>
+#include <strings.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+#define TERCET_FOREVER ((int64_t)-1)
+
+typedef struct {
+  const char* data;
+  size_t size;
+} tercet_text;
+
+typedef enum {
+  TERCET_REQUEST = 1,      // From a client. Answer it with tercet_reply(), now or later.
+  TERCET_CALL_RESULT = 2,  // The end of a tercet_call().
+} tercet_event_kind;
+
+// Each text is followed by a zero byte, and the body by eight, so it can be scanned by words.
+typedef struct {
+  uint64_t id;      // Of the request or of the call. Each kind counts from 1.
+  uint32_t kind;    // A tercet_event_kind.
+  uint32_t status;  // Of a call's response. 0 if there was none: `body` then says why.
+  tercet_text method;
+  tercet_text target;   // The path and query below the guest's URL.
+  tercet_text headers;  // Zero or more lines of "Name: value\r\n".
+  tercet_text body;
+} tercet_event;
+
+// A function that returns one of these has done nothing.
+typedef enum {
+  TERCET_UNKNOWN_REQUEST = -1,  // Never taken, or already answered.
+  TERCET_BAD_STATUS = -2,       // Not 200 to 599, or 204 or 304 with a body.
+  TERCET_BAD_HEADERS = -3,      // Malformed, or a header that only Tercet may set.
+  TERCET_TOO_LARGE = -4,        // Over 1 MiB of body or 16 KiB of headers, or a buffer too small.
+  TERCET_BAD_CALL = -5,         // The method, URL or timeout.
+  TERCET_TOO_MANY_CALLS = -6,   // 256 calls, or 4 MiB of them, are still unanswered.
+  TERCET_NO_EVENT = -7,         // The last wait timed out, or its event was already read.
+} tercet_error;
+
+// The host's functions. Most guests need only the wrappers that follow them.
+
+#define TERCET_IMPORT(name) __attribute__((import_module("tercet"), import_name(#name)))
+
+// Takes the next event, waiting for it if need be. Returns the size of the buffer that it needs, or
+// 0 if none came in time. A negative timeout is for ever.
+TERCET_IMPORT(wait) size_t tercet_host_wait(int64_t timeout_ns);
+
+// Copies the event just taken into `buffer`, and points `event` at it. Returns 0 or a tercet_error.
+TERCET_IMPORT(read) int tercet_host_read(tercet_event* event, char* buffer, size_t capacity);
+
+TERCET_IMPORT(reply)
+int tercet_host_reply(uint64_t request, int status, const char* headers, size_t headers_size,
+                      const char* body, size_t body_size);
+
+TERCET_IMPORT(call)
+int64_t tercet_host_call(const char* method, size_t method_size, const char* url, size_t url_size,
+                         const char* headers, size_t headers_size, const char* body,
+                         size_t body_size, int64_t timeout_ns);
+
+// The time since the guest was deployed. The same clock as CLOCK_MONOTONIC.
+TERCET_IMPORT(now) int64_t tercet_now(void);
+
+#undef TERCET_IMPORT
+
+static inline tercet_text tercet_text_of(const char* data, size_t size) {
+  tercet_text text = {data, size};
+  return text;
+}
+
+static inline tercet_text tercet_string(const char* string) {
+  return tercet_text_of(string, strlen(string));
+}
+
+#define TERCET_TEXT(literal) tercet_text_of("" literal, sizeof(literal) - 1)
+
+static inline bool tercet_equals(tercet_text text, const char* string) {
+  return text.size == strlen(string) && memcmp(text.data, string, text.size) == 0;
+}
+
+// Waits for the next event and reads it. False if none came within `timeout_ns`. The event's texts
+// last until the next call.
+static inline bool tercet_next(tercet_event* event, int64_t timeout_ns) {
+  static char* buffer;
+  static size_t capacity;
+  const size_t size = tercet_host_wait(timeout_ns);
+  if (size == 0) return false;
+  if (size > capacity) {
+    free(buffer);
+    capacity = 2 * size;
+    buffer = (char*)malloc(capacity);
+    if (!buffer) abort();
+  }
+  return tercet_host_read(event, buffer, capacity) == 0;
+}
+
+// The value of the event's first header of this name, in any case. `data` is null if it has none.
+static inline tercet_text tercet_header(const tercet_event* event, const char* name) {
+  const size_t length = strlen(name);
+  const char* end;
+  for (const char* line = event->headers.data; (end = strstr(line, "\r\n")); line = end + 2) {
+    if (strncasecmp(line, name, length) != 0 || line[length] != ':') continue;
+    const char* value = line + length + 1;
+    value += strspn(value, " \t");
+    return tercet_text_of(value, (size_t)(end - value));
+  }
+  return tercet_text_of(NULL, 0);
+}
+
+// Answers a request. Returns 0 or a tercet_error. Tercet adds Content-Length.
+static inline int tercet_reply(uint64_t request, int status, tercet_text headers,
+                               tercet_text body) {
+  return tercet_host_reply(request, status, headers.data, headers.size, body.data, body.size);
+}
+
+// Starts an HTTP request to an origin that was allowed at deploy, with a timeout of at most five
+// minutes. Returns the call's id, or a tercet_error. Exactly one TERCET_CALL_RESULT follows. The
+// server may get the request more than once, always with the same Idempotency-Key.
+static inline int64_t tercet_call(tercet_text method, tercet_text url, tercet_text headers,
+                                  tercet_text body, int64_t timeout_ns) {
+  return tercet_host_call(method.data, method.size, url.data, url.size, headers.data, headers.size,
+                          body.data, body.size, timeout_ns);
+}
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif  // TERCET_H
