@@ -1,0 +1,1 @@
+tercet_library(cluster tercet::model tercet::runtime)

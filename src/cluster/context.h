@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "cluster/records.h"
+#include "runtime/loop.h"
+#include "runtime/network.h"
+#include "runtime/store.h"
+
+namespace tercet::cluster {
+
+// All that agents and controllers know of the world. It must outlive them.
+struct Context {
+  Loop& loop;
+  Network& network;
+  Store& store;
+  // Takes one line for the operator's log.
+  std::function<void(const std::string&)> log = [](const std::string&) {};
+
+  // Empty for a deletion, and for a record that cannot be read, which is logged.
+  template <class Record>
+  std::optional<Record> read(const Store::Item& item) const {
+    if (!item.value) return std::nullopt;
+    Result<Record> record = parse_record<Record>(*item.value);
+    if (record) return std::move(*record);
+    log(fmt::format("cannot read {} in etcd: {}", item.key, record.error().message));
+    return std::nullopt;
+  }
+};
+
+// A call to the store cannot be cancelled, so its callback may outlive the object that made it.
+class Lifetime {
+ public:
+  // `callback`, except that it does nothing once this object is gone.
+  template <class Callback>
+  auto guard(Callback callback) const {
+    return [alive = std::weak_ptr(alive_), callback = std::move(callback)](auto&&... arguments) {
+      if (!alive.expired()) callback(std::forward<decltype(arguments)>(arguments)...);
+    };
+  }
+
+ private:
+  std::shared_ptr<int> alive_ = std::make_shared<int>();
+};
+
+}  // namespace tercet::cluster

@@ -1,0 +1,47 @@
+#include "cluster/host_agent.h"
+
+#include <algorithm>
+
+#include "cluster/keys.h"
+
+namespace tercet::cluster {
+
+HostAgent::HostAgent(Context context, HostRecord self, SetTenancies set_tenancies)
+    : context_(std::move(context)),
+      set_tenancies_(std::move(set_tenancies)),
+      mirror_(context_, keys::tenancies({self.id}),
+              [this](const std::vector<Store::Item>& changes) { follow(changes); }),
+      modules_(context_, [this](const std::string& module) { return needs(module); }),
+      uplink_(context_, Uplink::identify(context_.loop, Role::kHost, keys::kHosts, self), mirror_,
+              {}) {}
+
+void HostAgent::fetch_module(const std::string& hash, std::function<void(Bytes)> done) {
+  modules_.fetch(hash, std::move(done));
+}
+
+bool HostAgent::ready() const { return mirror_.revision() != 0 && uplink_.accepted(); }
+
+void HostAgent::follow(const std::vector<Store::Item>& changes) {
+  for (const Store::Item& item : changes) {
+    if (item.value) {
+      tenancies_[item.key] = context_.read<TenancyRecord>(item);
+    } else {
+      tenancies_.erase(item.key);
+    }
+  }
+  std::vector<TenancyRecord> all;
+  for (const auto& [key, tenancy] : tenancies_) {
+    // The host deletes what is left out, so a list with a hole in it is worse than none.
+    if (!tenancy) return;
+    all.push_back(*tenancy);
+  }
+  set_tenancies_(all);
+}
+
+bool HostAgent::needs(const std::string& module) const {
+  return std::ranges::any_of(tenancies_, [&](const auto& entry) {
+    return entry.second && entry.second->spec.module == module;
+  });
+}
+
+}  // namespace tercet::cluster

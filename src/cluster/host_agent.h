@@ -1,0 +1,43 @@
+// A host's membership of the cluster: it registers the host, tells it of its own guests and of no
+// others, and fetches their modules.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/context.h"
+#include "cluster/mirror.h"
+#include "cluster/module_fetcher.h"
+#include "cluster/uplink.h"
+
+namespace tercet::cluster {
+
+class HostAgent {
+ public:
+  // All of them, each time. The first call comes from a linearizable read.
+  using SetTenancies = std::function<void(const std::vector<TenancyRecord>&)>;
+
+  // Destroy the agent if the host's disk fails: the controller then knows at once that it is gone.
+  HostAgent(Context context, HostRecord self, SetTenancies set_tenancies);
+
+  // Tries for as long as a guest here needs the module. Calls `done` with verified bytes only.
+  void fetch_module(const std::string& hash, std::function<void(Bytes wasm)> done);
+
+  // It has its tenancies, and the leading controller can place guests on it.
+  bool ready() const;
+
+ private:
+  void follow(const std::vector<Store::Item>& changes);
+  bool needs(const std::string& module) const;
+
+  const Context context_;
+  const SetTenancies set_tenancies_;
+  std::map<std::string, std::optional<TenancyRecord>> tenancies_;  // By key. Empty if unreadable.
+  Mirror mirror_;
+  ModuleFetcher modules_;
+  Uplink uplink_;
+};
+
+}  // namespace tercet::cluster

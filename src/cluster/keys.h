@@ -1,0 +1,41 @@
+// Where everything lives in etcd. The prefixes nest, so that each kind of node follows exactly
+// what concerns it with one watch. docs/placement.md has the table.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <string>
+
+#include "base/ids.h"
+
+namespace tercet::cluster::keys {
+
+// Controllers follow all of this.
+inline const std::string kState = "/tercet/state/";
+inline const std::string kPulse = kState + "pulse";
+inline const std::string kHosts = kState + "hosts/";
+inline const std::string kControllers = kState + "controllers/";
+inline const std::string kDrains = kState + "drains/";
+inline const std::string kModules = kState + "modules/";
+inline const std::string kTenants = kState + "tenants/";
+
+// Gateways follow this part of it, and hosts only the leader.
+inline const std::string kRoutes = kState + "routes/";
+inline const std::string kLeader = kRoutes + "leader";
+inline const std::string kGateways = kRoutes + "gateways/";
+inline const std::string kGuests = kRoutes + "guests/";
+
+// Only that host follows these.
+inline std::string tenancies(const HostId& host) {
+  return fmt::format("/tercet/tenancies/{}/", host);
+}
+inline std::string tenancy(const HostId& host, GuestId guest) {
+  return fmt::format("{}{}", tenancies(host), guest);
+}
+
+// Nobody follows these: they are read when needed.
+inline std::string chunk(const std::string& module, size_t number) {
+  return fmt::format("/tercet/chunks/{}/{:04}", module, number);
+}
+
+}  // namespace tercet::cluster::keys

@@ -1,0 +1,77 @@
+#include "cluster/mirror.h"
+
+#include <algorithm>
+
+namespace tercet::cluster {
+namespace {
+
+constexpr Duration kRetry = 250ms;
+
+}  // namespace
+
+Mirror::Mirror(const Context& context, std::string prefix, OnChanges on_changes)
+    : context_(context),
+      prefix_(std::move(prefix)),
+      on_changes_(std::move(on_changes)),
+      retry_(context.loop.make_timer([this] { refresh(); })) {
+  refresh();
+}
+
+void Mirror::refresh() {
+  if (std::exchange(listing_, true)) return;
+  context_.store.list(prefix_, lifetime_.guard([this](Result<Store::Listing> listing) {
+    listing_ = false;
+    if (listing) return adopt(std::move(*listing));
+    retry_->set(context_.loop.now() + kRetry);
+  }));
+}
+
+Store::Item Mirror::get(const std::string& key) const {
+  const auto found = items_.find(key);
+  return found == items_.end() ? Store::Item{key} : found->second;
+}
+
+std::vector<Store::Item> Mirror::under(const std::string& prefix) const {
+  std::vector<Store::Item> items;
+  for (auto at = items_.lower_bound(prefix); at != items_.end() && at->first.starts_with(prefix);
+       ++at) {
+    items.push_back(at->second);
+  }
+  return items;
+}
+
+void Mirror::adopt(Store::Listing listing) {
+  // The old watch ran on meanwhile, and may have overtaken the listing.
+  const bool overtaken = listing.revision < revision_;
+  revision_ = std::max(revision_, listing.revision);
+  watch_ = context_.store.watch(
+      prefix_, revision_,
+      {.on_changes = [this](std::vector<Store::Item> changes) { apply(changes); },
+       .on_broken = [this] { retry_->set(context_.loop.now() + kRetry / 5); }});
+  if (overtaken) return;
+
+  std::vector<Store::Item> changes;
+  for (const auto& [key, item] : items_) {
+    if (!std::ranges::binary_search(listing.items, key, {}, &Store::Item::key)) {
+      changes.push_back({key, std::nullopt, listing.revision});
+    }
+  }
+  for (Store::Item& item : listing.items) {
+    if (get(item.key).modified != item.modified) changes.push_back(std::move(item));
+  }
+  apply(changes);
+}
+
+void Mirror::apply(const std::vector<Store::Item>& changes) {
+  for (const Store::Item& item : changes) {
+    revision_ = std::max(revision_, item.modified);
+    if (item.value) {
+      items_[item.key] = item;
+    } else {
+      items_.erase(item.key);
+    }
+  }
+  on_changes_(changes);
+}
+
+}  // namespace tercet::cluster

@@ -1,0 +1,44 @@
+// A local copy of one prefix of etcd, kept by listing it and then watching it.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/context.h"
+
+namespace tercet::cluster {
+
+class Mirror {
+ public:
+  // Whole revisions. The first call, which may be empty, comes from a linearizable read.
+  using OnChanges = std::function<void(const std::vector<Store::Item>&)>;
+
+  Mirror(const Context& context, std::string prefix, OnChanges on_changes);
+
+  // Lists again. A watch can stall without breaking, so whoever doubts the copy calls this.
+  void refresh();
+
+  // The copy has every change up to here. Zero until the first listing.
+  Store::Revision revision() const { return revision_; }
+  // With `modified` zero if there is no such key.
+  Store::Item get(const std::string& key) const;
+  // In key order.
+  std::vector<Store::Item> under(const std::string& prefix) const;
+
+ private:
+  void adopt(Store::Listing listing);
+  void apply(const std::vector<Store::Item>& changes);
+
+  const Context& context_;
+  const std::string prefix_;
+  const OnChanges on_changes_;
+  std::map<std::string, Store::Item> items_;
+  Store::Revision revision_ = 0;
+  bool listing_ = false;
+  std::unique_ptr<Store::Watch> watch_;
+  std::unique_ptr<Timer> retry_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tercet::cluster

@@ -1,0 +1,99 @@
+// What the keys of keys.h hold: JSON objects, each with the version of its format.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "model/assignment.h"
+#include "model/spec.h"
+
+namespace tercet::cluster {
+
+// Each node writes its own record when it starts.
+struct NodeRecord {
+  std::string id;
+  std::string machine;
+  int64_t pid = 0;
+  Address admin;             // Of its admin port. A controller's also serves the management API.
+  uint64_t incarnation = 0;  // Drawn by the node's agent: leave it zero.
+};
+
+struct HostRecord : NodeRecord {
+  Address address;  // Of its link listener.
+  std::string data_dir;
+  uint32_t slots = 12;
+  // Budgets for the sums of its guests' limits. Zero for no budget.
+  uint32_t memory_mib = 0;
+  uint32_t mips = 0;
+
+  TERCET_FIELDS(id, machine, pid, admin, incarnation, address, data_dir, slots, memory_mib, mips)
+};
+
+struct GatewayRecord : NodeRecord {
+  std::string url;  // Where clients reach it, as "http://host:port".
+
+  TERCET_FIELDS(id, machine, pid, admin, incarnation, url)
+};
+
+// The leader's is also kept under keys::kLeader.
+struct ControllerRecord : NodeRecord {
+  Address address;  // Of its link listener.
+
+  TERCET_FIELDS(id, machine, pid, admin, incarnation, address)
+};
+
+// The rest is written by the leading controller alone.
+
+// Every transaction of the leader is conditional on this key, and rewrites it.
+struct PulseRecord {
+  uint64_t leader = 0;  // Its incarnation.
+  GuestId last_guest;
+
+  TERCET_FIELDS(leader, last_guest)
+};
+
+struct GuestRecord {
+  GuestSpec spec;
+  Assignment assignment;
+  uint64_t rebuilds = 0;
+  uint64_t rebuilds_before_epoch = 0;
+  // Seats on hosts that an operator has declared gone for good. They hold no tenancy.
+  std::vector<HostId> forgotten;
+
+  TERCET_FIELDS(spec, assignment, rebuilds, rebuilds_before_epoch, forgotten)
+};
+
+// A host's part in one guest, as a seat or a newcomer alike.
+struct TenancyRecord {
+  GuestSpec spec;
+  Epoch epoch;
+
+  TERCET_FIELDS(spec, epoch)
+};
+
+// Written before the module's chunks, so that no chunk is ever unaccounted for.
+struct ModuleRecord {
+  uint64_t size = 0;
+  bool complete = false;
+
+  TERCET_FIELDS(size, complete)
+};
+
+struct TenantRecord {
+  std::string token_hash;
+
+  TERCET_FIELDS(token_hash)
+};
+
+// Both exist for each record above. Parsing refuses a format that this program does not know.
+template <class Record>
+Bytes print_record(const Record& record);
+template <class Record>
+Result<Record> parse_record(ByteView value);
+
+// Names go into keys and URLs: 1 to 63 letters, digits, '.', '_' and '-', the first no mark.
+Result<> check_name(std::string_view what, std::string_view name);
+
+}  // namespace tercet::cluster

@@ -1,0 +1,50 @@
+// A controller: who runs where, in which epoch. Several run, one leads, and all that it must
+// remember is in etcd. It is never on a request's path: guests serve on while it is away.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "cluster/context.h"
+#include "controller/requests.h"
+
+namespace tercet::controller {
+
+class Controller {
+ public:
+  // Listens at `self.address`, where port 0 picks a free port, and stands for election.
+  static Result<std::unique_ptr<Controller>> open(cluster::Context context,
+                                                  cluster::ControllerRecord self);
+  ~Controller();
+
+  bool leads() const;
+  // As last heard from etcd.
+  std::optional<cluster::ControllerRecord> leader() const;
+  // Any controller can answer this.
+  std::optional<std::string> tenant_of(const std::string& token_hash) const;
+
+  // Only the leader answers the rest.
+
+  Outcome<Status> status() const;
+  Outcome<GuestStatus> guest_status(const std::string& name) const;
+
+  // Done once the guest serves, or has halted.
+  void deploy(Deployment deployment, Done<GuestStatus> done);
+  // With a `tenant`, another's guest is not found.
+  void stop(const std::string& name, const std::optional<std::string>& tenant, Done<> done);
+  // Done once it serves there.
+  void move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done);
+  // Lets a guest that cannot recover go on from whichever seats answer. Saved inputs may be lost.
+  void force_recovery(const std::string& name, Done<> done);
+
+  // Done once it is recorded. Status shows the host's replicas leave.
+  void drain(const HostId& host, bool draining, Done<> done);
+  // Declares a node that is down gone for good. If a host comes back, it comes back empty.
+  void forget(const std::string& node, Done<> done);
+
+  // An empty hash revokes the tenant's token.
+  void set_token(const std::string& tenant, const std::string& token_hash, Done<> done);
+};
+
+}  // namespace tercet::controller
