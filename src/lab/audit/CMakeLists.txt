@@ -1,0 +1,1 @@
+tercet_library(audit tercet::record absl::flat_hash_map)

@@ -1,0 +1,137 @@
+#include "lab/audit/history.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+
+namespace tercet::audit {
+namespace {
+
+using namespace record;
+
+void drop_last_delivery(Run& run) {
+  run.outputs.resize(run.deliveries.back().outputs_before);
+  run.deliveries.pop_back();
+}
+
+// Files the events of one testimony.
+class Clerk {
+ public:
+  Clerk(History& history, HostId node) : history_(history), node_(std::move(node)) {}
+
+  void file(Moment when, Event event) {
+    std::visit([&](const auto& which) { this->file_one(when, which); }, event);
+  }
+
+ private:
+  void file_one(Moment when, const Proposed& proposed) {
+    saw(proposed.batch.epoch);
+    host().proposals[proposed.batch].try_emplace(proposed.time, when);
+  }
+  void file_one(Moment, const Delivered& delivered) {
+    saw(delivered.batch.epoch);
+    run().deliveries.push_back({delivered, run().outputs.size()});
+  }
+  void file_one(Moment when, const Produced& produced) {
+    run().outputs.push_back({produced, when.time});
+    host().produced.try_emplace(output_copy(produced), when);
+  }
+  void file_one(Moment, const Restarted& restarted) {
+    running_ = true;
+    host().runs.push_back({.from = restarted.from});
+  }
+  void file_one(Moment, const Truncated& truncated) {
+    for (Run& past : host().runs) {
+      while (!past.deliveries.empty() && past.deliveries.back().decided_in > truncated.last) {
+        drop_last_delivery(past);
+      }
+    }
+  }
+
+  template <class GatewayEvent>
+  void file_one(Moment when, const GatewayEvent& event) {
+    if (!std::exchange(reigning_, true)) history_.reigns.emplace_back();
+    history_.reigns.back().acts.push_back({when, event});
+    Overloaded{
+        [&](const Seated& seated) {
+          saw(seated.epoch);
+          history_.timing = seated.timing;
+        },
+        [&](const Sealed& sealed) {
+          history_.batches[sealed.batch].sealed = sealed;
+          history_.batches[sealed.batch].sealed_when = when;
+        },
+        [&](const Decided& decided) {
+          history_.batches[decided.batch].decisions.push_back(
+              {decided.time, history_.reigns.size() - 1});
+        },
+        [&](const Acknowledged& ack) { history_.batches[ack.batch].acknowledged = true; },
+        [](const auto&) {},
+    }(event);
+  }
+
+  void saw(Epoch epoch) { history_.last_epoch = std::max(history_.last_epoch, epoch); }
+  HostHistory& host() { return host_ ? *host_ : *(host_ = &history_.hosts[node_]); }
+  Run& run() {
+    if (!std::exchange(running_, true)) host().runs.emplace_back();
+    return host().runs.back();
+  }
+
+  History& history_;
+  HostId node_;
+  HostHistory* host_ = nullptr;
+  bool running_ = false;
+  bool reigning_ = false;
+};
+
+// A replica may act on a decision that reached no other log before its gateway died. If it never
+// hears from the next gateway, it never records that this was void.
+void set_aside_doubtful_tails(History& history) {
+  if (history.quorum() == 1) return;
+  std::map<std::pair<EntryId, VirtualTime>, std::set<HostId>> deliverers;
+  for (const auto& [host, past] : history.hosts) {
+    for (const Run& run : past.runs) {
+      for (const auto& delivery : run.deliveries) {
+        if (delivery.batch.epoch == history.last_epoch) break;
+        deliverers[{delivery.batch, delivery.time}].insert(host);
+      }
+    }
+  }
+  const auto doubtful = [&](const Delivered& delivery) {
+    return delivery.batch.epoch < history.last_epoch &&
+           deliverers[{delivery.batch, delivery.time}].size() < 2;
+  };
+  for (auto& [host, past] : history.hosts) {
+    for (Run& run : past.runs) {
+      while (!run.deliveries.empty() && doubtful(run.deliveries.back())) {
+        drop_last_delivery(run);
+        ++history.doubtful_deliveries;
+      }
+    }
+  }
+}
+
+}  // namespace
+
+std::optional<Moment> History::sealed_when(EntryId batch) const {
+  const auto found = batches.find(batch);
+  if (found == batches.end() || !found->second.sealed) return std::nullopt;
+  return found->second.sealed_when;
+}
+
+History gather_history(GuestId guest, const std::vector<const Testimony*>& witnesses,
+                       const Timeline& timeline) {
+  History history;
+  for (const Testimony* testimony : witnesses) {
+    const Moment zero = timeline.zero_of(testimony->witness());
+    Clerk clerk(history, HostId{testimony->witness().node});
+    for (Stamped& stamped : testimony->events_of(guest)) {
+      clerk.file(zero + stamped.at, std::move(stamped.event));
+      ++history.events;
+    }
+  }
+  set_aside_doubtful_tails(history);
+  return history;
+}
+
+}  // namespace tercet::audit
