@@ -1,0 +1,112 @@
+#include "sim/fakes/loop.h"
+
+#include <algorithm>
+
+namespace tercet::sim {
+namespace {
+
+constexpr WallTime kBeginning{1'800'000'000s};
+constexpr int64_t kMillion = 1'000'000;
+
+}  // namespace
+
+class FakeLoop::FakeTimer final : public Timer {
+ public:
+  FakeTimer(FakeLoop& loop, Task on_fire)
+      : loop_(loop), on_fire_(std::make_shared<Task>(std::move(on_fire))) {}
+  ~FakeTimer() override { cancel(); }
+
+  void set(RealTime when) override {
+    cancel();
+    when_ = when;
+    handle_ = loop_.after(loop_.true_time_until(when) + loop_.reaction_time(), [this] { fire(); });
+  }
+  void cancel() override { loop_.scheduler_.cancel(handle_); }
+
+ private:
+  void fire() {
+    if (loop_.now() < when_) return set(when_);
+    const std::shared_ptr<Task> outlives_this = on_fire_;
+    (*outlives_this)();
+  }
+
+  FakeLoop& loop_;
+  std::shared_ptr<Task> on_fire_;
+  RealTime when_;
+  Scheduler::Handle handle_;
+};
+
+FakeLoop::FakeLoop(Scheduler& scheduler, Random random)
+    : scheduler_(scheduler),
+      random_(random),
+      reading_(random_.between(1s, 1000h)),
+      read_at_(scheduler.now()) {}
+
+RealTime FakeLoop::now() const {
+  const Duration passed = scheduler_.now() - read_at_;
+  return reading_ + passed + passed * drift_ / kMillion;
+}
+
+WallTime FakeLoop::wall_time() const { return kBeginning + scheduler_.now() + wall_error_; }
+
+Duration FakeLoop::true_time_until(RealTime when) const {
+  const RealTime current = now();
+  if (when <= current) return 0ns;
+  const Duration ahead = std::min<Duration>(when - current, 1h);
+  return ahead - ahead * drift_ / (kMillion + drift_);
+}
+
+void FakeLoop::set_drift(int64_t parts_per_million) {
+  reading_ = now();
+  read_at_ = scheduler_.now();
+  drift_ = parts_per_million;
+}
+
+std::unique_ptr<Timer> FakeLoop::make_timer(Task on_fire) {
+  return std::make_unique<FakeTimer>(*this, std::move(on_fire));
+}
+
+Scheduler::Handle FakeLoop::after(Duration delay, Task task) {
+  if (stopped_) return {};
+  return scheduler_.after(delay, std::move(task), &owner_);
+}
+
+void FakeLoop::offload(Lane lane, Task work, Task done) {
+  if (stopped_) return;
+  pools_[static_cast<size_t>(lane)].waiting.push_back({std::move(work), std::move(done)});
+  dispatch(lane);
+}
+
+// The work takes effect at the start or at the end of its time, so that a crash can fall on
+// either side of it.
+void FakeLoop::dispatch(Lane lane) {
+  Pool& pool = pools_[static_cast<size_t>(lane)];
+  if (pool.idle_threads == 0 || pool.waiting.empty()) return;
+  --pool.idle_threads;
+  Job job = std::move(pool.waiting.front());
+  pool.waiting.pop_front();
+
+  const Duration takes =
+      draw(lane == Lane::kLog ? pace.log : (lane == Lane::kGuest ? pace.guest : pace.bulk));
+  const Duration before = random_.percent(50) ? 0ns : takes;
+  after(before, [this, lane, job = std::move(job), rest = takes - before]() mutable {
+    job.work();
+    after(rest, [this, lane, done = std::move(job.done)] {
+      ++pools_[static_cast<size_t>(lane)].idle_threads;
+      dispatch(lane);
+      if (done) done();
+    });
+  });
+}
+
+void FakeLoop::pause_for(Duration duration) {
+  owner_.paused_until = std::max(owner_.paused_until, scheduler_.now() + duration);
+}
+
+void FakeLoop::stop() {
+  stopped_ = true;
+  scheduler_.cancel_all_of(&owner_);
+  for (Pool& pool : pools_) pool.waiting.clear();
+}
+
+}  // namespace tercet::sim

@@ -1,0 +1,79 @@
+// One process's loop and threads. Offloaded work runs whole, at a random later instant.
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "runtime/loop.h"
+#include "sim/fakes/random.h"
+#include "sim/fakes/scheduler.h"
+
+namespace tercet::sim {
+
+class FakeLoop final : public Loop {
+ public:
+  // The most that each takes. The least is a quarter of it, so zero makes it instant.
+  struct Pace {
+    Duration reaction = 0ns;  // Before a timer or a message is noticed.
+    Duration log = 200us;
+    Duration guest = 100us;
+    Duration bulk = 2ms;
+  };
+
+  // Its monotonic clock starts anywhere.
+  FakeLoop(Scheduler& scheduler, Random random);
+  ~FakeLoop() override { stop(); }
+
+  RealTime now() const override;
+  WallTime wall_time() const override;
+  Bytes random_bytes(size_t count) override { return random_.bytes(count); }
+  std::unique_ptr<Timer> make_timer(Task on_fire) override;
+  void defer(Task task) override { after(0ns, std::move(task)); }
+  void offload(Lane lane, Task work, Task done) override;
+
+  // Runs `task` as an event of this process: late if it is paused, never if it is stopped.
+  Scheduler::Handle after(Duration delay, Task task);
+  Duration reaction_time() { return draw(pace.reaction); }
+
+  void pause_for(Duration duration);
+  Instant paused_until() const { return owner_.paused_until; }
+  // Nothing more runs. Call it before destroying the objects that use this loop.
+  void stop();
+  bool stopped() const { return stopped_; }
+
+  // From now on the monotonic clock gains this many parts per million, or loses them.
+  void set_drift(int64_t parts_per_million);
+  // The monotonic clock leaps forward, as a virtual machine's may.
+  void leap(Duration forward) { reading_ += forward; }
+  void step_wall_clock(Duration by) { wall_error_ += by; }
+
+  Pace pace;
+
+ private:
+  class FakeTimer;
+  struct Job {
+    Task work;
+    Task done;
+  };
+  struct Pool {
+    int idle_threads;
+    std::deque<Job> waiting;
+  };
+
+  Duration draw(Duration most) { return random_.between(most / 4, most); }
+  Duration true_time_until(RealTime when) const;
+  void dispatch(Lane lane);
+
+  Scheduler& scheduler_;
+  Random random_;
+  Scheduler::Owner owner_;
+  bool stopped_ = false;
+  std::array<Pool, 3> pools_{{{1}, {2}, {2}}};  // By Lane.
+
+  RealTime reading_;  // What the clock showed at `read_at_`.
+  Instant read_at_;
+  int64_t drift_ = 0;
+  Duration wall_error_{};
+};
+
+}  // namespace tercet::sim

@@ -1,0 +1,239 @@
+#include "sim/fakes/network.h"
+
+#include <algorithm>
+#include <deque>
+#include <utility>
+
+#include "base/check.h"
+
+namespace tercet::sim {
+namespace {
+
+// Arrivals are rounded to this, so that some are ready together, as they are on a real loop.
+constexpr Duration kGrain = 50us;
+
+}  // namespace
+
+struct Fabric::Packet {
+  enum class Kind { kOpen, kMessage, kClose };
+
+  Kind kind;
+  Bytes message;
+  Instant due{};
+};
+
+struct Fabric::End {
+  Connection* connection = nullptr;
+  End* peer = nullptr;
+  Machine* machine = nullptr;
+  FakeLoop* loop = nullptr;  // Null unless a link holds this end and has not seen it closed.
+  std::shared_ptr<Link::Handler> handler;
+  bool said_close = false;
+
+  std::deque<Packet> outgoing;
+  size_t outgoing_bytes = 0;
+  bool carrying = false;  // Scheduled or stalled.
+};
+
+struct Fabric::Connection : std::enable_shared_from_this<Connection> {
+  std::shared_ptr<End> share(End& end) { return {shared_from_this(), &end}; }
+
+  Address address;
+  End caller;
+  End callee;
+};
+
+class Fabric::FakeLink final : public Link {
+ public:
+  FakeLink(Fabric& fabric, End& end) : fabric_(fabric), end_(end.connection->share(end)) {}
+  ~FakeLink() override {
+    end_->handler.reset();
+    if (std::exchange(end_->loop, nullptr)) fabric_.close(*end_);
+  }
+
+  void start(Handler handler) override {
+    end_->handler = std::make_shared<Handler>(std::move(handler));
+  }
+  void send(Bytes message) override {
+    TERCET_CHECK(message.size() <= kMaxMessage);
+    if (end_->loop) fabric_.send(*end_, {Packet::Kind::kMessage, std::move(message)});
+  }
+  size_t backlog() const override {
+    return end_->outgoing_bytes - std::min(end_->outgoing_bytes, fabric_.kernel_buffer);
+  }
+
+ private:
+  Fabric& fabric_;
+  std::shared_ptr<End> end_;
+};
+
+class Fabric::FakeListener final : public Listener {
+ public:
+  FakeListener(Fabric& fabric, FakeLoop& loop, Address address, Network::OnAccept on_accept)
+      : loop(loop), on_accept(std::move(on_accept)), fabric_(fabric), address_(std::move(address)) {
+    fabric_.listeners_[address_] = this;
+  }
+  ~FakeListener() override { fabric_.listeners_.erase(address_); }
+  Address address() const override { return address_; }
+
+  FakeLoop& loop;
+  const Network::OnAccept on_accept;
+
+ private:
+  Fabric& fabric_;
+  Address address_;
+};
+
+void Fabric::send(End& from, Packet packet) {
+  const Latency& here = from.machine->extra;
+  const Latency& there = from.peer->machine->extra;
+  Duration delay = latency.least + here.least + there.least +
+                   random_.between(0ns, latency.jitter + here.jitter + there.jitter);
+  if (from.peer->loop) delay += from.peer->loop->reaction_time();
+  packet.due = (scheduler_.now() + delay + kGrain - 1ns) / kGrain * kGrain;
+  from.outgoing_bytes += packet.message.size();
+  from.outgoing.push_back(std::move(packet));
+  if (!from.carrying) schedule(from, from.outgoing.front().due);
+}
+
+void Fabric::schedule(End& from, Instant when) {
+  from.carrying = true;
+  scheduler_.after(when - scheduler_.now(),
+                   [this, end = from.connection->share(from)] { carry(*end); });
+}
+
+void Fabric::carry(End& from) {
+  End& to = *from.peer;
+  while (!from.outgoing.empty()) {
+    const FakeLoop* receiver = to.loop;
+    if (from.outgoing.front().kind == Packet::Kind::kOpen) {
+      const auto listener = listeners_.find(from.connection->address);
+      if (listener != listeners_.end()) receiver = &listener->second->loop;
+    }
+    const Instant due =
+        std::max(from.outgoing.front().due, receiver ? receiver->paused_until() : 0ns);
+    if (due > scheduler_.now()) return schedule(from, due);
+    if (!passes(*from.machine, *to.machine))
+      return stalled_.push_back(from.connection->share(from));
+
+    Packet packet = std::move(from.outgoing.front());
+    from.outgoing.pop_front();
+    from.outgoing_bytes -= packet.message.size();
+    arrive(to, std::move(packet));
+  }
+  from.carrying = false;
+}
+
+void Fabric::arrive(End& at, Packet packet) {
+  if (packet.kind == Packet::Kind::kOpen) return accept(at);
+  if (!at.loop || at.loop->stopped()) return close(at);
+  const std::shared_ptr<Link::Handler> handler = at.handler;
+  TERCET_CHECK(handler);
+  if (packet.kind == Packet::Kind::kMessage) {
+    ++messages_;
+    return handler->on_message(SharedBytes(std::move(packet.message)));
+  }
+  at.loop = nullptr;
+  at.said_close = true;
+  handler->on_close();
+}
+
+void Fabric::accept(End& at) {
+  const auto found = listeners_.find(at.connection->address);
+  if (found == listeners_.end() || found->second->loop.stopped()) return close(at);
+  at.loop = &found->second->loop;
+  const Network::OnAccept on_accept = found->second->on_accept;
+  on_accept(std::make_unique<FakeLink>(*this, at));
+}
+
+void Fabric::close(End& at) {
+  if (!std::exchange(at.said_close, true)) send(at, {Packet::Kind::kClose});
+}
+
+void Fabric::retry_stalled() {
+  for (const std::shared_ptr<End>& end : std::exchange(stalled_, {})) {
+    schedule(*end, scheduler_.now() + random_.between(0ns, 20ms));
+  }
+}
+
+std::vector<std::shared_ptr<Fabric::Connection>> Fabric::connections() {
+  std::erase_if(connections_, [](const auto& connection) { return connection.expired(); });
+  return {connections_.begin(), connections_.end()};
+}
+
+void Fabric::slow_down(const std::string& machine, Latency extra) {
+  machines_[machine].extra = extra;
+}
+
+void Fabric::cut(const std::string& from, const std::string& to) {
+  machines_[from].cut_to.insert(&machines_[to]);
+}
+
+void Fabric::mend(const std::string& from, const std::string& to) {
+  machines_[from].cut_to.extract(&machines_[to]);
+  retry_stalled();
+}
+
+bool Fabric::passes(const Machine& from, const Machine& to) {
+  return to.powered && !from.cut_to.contains(&to);
+}
+
+bool Fabric::passes(const std::string& from, const std::string& to) {
+  return passes(machines_[from], machines_[to]);
+}
+
+void Fabric::reset_links(const std::string& name, uint64_t percent) {
+  const Machine* machine = &machines_[name];
+  for (const auto& connection : connections()) {
+    if (connection->caller.machine != machine && connection->callee.machine != machine) continue;
+    if (!random_.percent(percent)) continue;
+    for (End* end : {&connection->caller, &connection->callee}) {
+      // What is sent from now on queues behind the close, and finds nobody there.
+      end->outgoing.clear();
+      end->outgoing_bytes = 0;
+      end->said_close = false;
+      close(*end);
+    }
+  }
+}
+
+void Fabric::power_off(const std::string& name) {
+  Machine& machine = machines_[name];
+  machine.powered = false;
+  for (const auto& connection : connections()) {
+    for (End* end : {&connection->caller, &connection->callee}) {
+      if (end->machine != &machine) continue;
+      end->loop = nullptr;
+      end->said_close = false;
+      end->outgoing.clear();
+      end->outgoing_bytes = 0;
+    }
+  }
+}
+
+void Fabric::power_on(const std::string& name) {
+  machines_[name].powered = true;
+  retry_stalled();
+}
+
+Result<std::unique_ptr<Listener>> FakeNetwork::listen(const Address& address, OnAccept on_accept) {
+  std::string port = address.substr(address.rfind(':') + 1);
+  if (port.empty() || port == "0") port = std::to_string(fabric_.next_port_++);
+  const Address bound = machine_ + ":" + port;
+  if (fabric_.listeners_.contains(bound)) return fail("{} is in use", bound);
+  return std::make_unique<Fabric::FakeListener>(fabric_, loop_, bound, std::move(on_accept));
+}
+
+std::unique_ptr<Link> FakeNetwork::connect(const Address& address) {
+  const auto connection = std::make_shared<Fabric::Connection>();
+  connection->address = address;
+  connection->caller = {connection.get(), &connection->callee, &fabric_.machines_[machine_],
+                        &loop_};
+  connection->callee = {connection.get(), &connection->caller,
+                        &fabric_.machines_[address.substr(0, address.rfind(':'))]};
+  fabric_.connections_.push_back(connection);
+  fabric_.send(connection->caller, {Fabric::Packet::Kind::kOpen});
+  return std::make_unique<Fabric::FakeLink>(fabric_, connection->caller);
+}
+
+}  // namespace tercet::sim

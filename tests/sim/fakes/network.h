@@ -1,0 +1,93 @@
+// Links that behave as TCP does: a cut holds messages back and loses none, a killed process is
+// noticed, and a machine without power is merely silent. An address is "MACHINE:PORT".
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "runtime/network.h"
+#include "sim/fakes/loop.h"
+
+namespace tercet::sim {
+
+// The wires between all machines.
+class Fabric {
+ public:
+  struct Latency {
+    Duration least = 100us;
+    Duration jitter = 200us;
+  };
+
+  Fabric(Scheduler& scheduler, Random random) : scheduler_(scheduler), random_(random) {}
+
+  // Added to all that `machine` sends and receives.
+  void slow_down(const std::string& machine, Latency extra);
+  // One way. Cuts are counted, so each needs its own mend().
+  void cut(const std::string& from, const std::string& to);
+  void mend(const std::string& from, const std::string& to);
+  bool passes(const std::string& from, const std::string& to);
+
+  // Both ends of these links see them closed, and what was on its way is lost.
+  void reset_links(const std::string& machine, uint64_t percent = 100);
+  // The machine's links vanish without a word. Its peers find out when they write to it once it
+  // has power again. Stop its processes in the same step.
+  void power_off(const std::string& machine);
+  void power_on(const std::string& machine);
+
+  uint64_t messages() const { return messages_; }
+
+  Latency latency;
+  size_t kernel_buffer = 64 << 10;
+
+ private:
+  friend class FakeNetwork;
+  class FakeLink;
+  class FakeListener;
+  struct Packet;
+  struct End;
+  struct Connection;
+  struct Machine {
+    bool powered = true;
+    Latency extra{0ns, 0ns};
+    std::multiset<const Machine*> cut_to;
+  };
+
+  static bool passes(const Machine& from, const Machine& to);
+  std::vector<std::shared_ptr<Connection>> connections();
+  void send(End& from, Packet packet);
+  void schedule(End& from, Instant when);
+  void carry(End& from);
+  void arrive(End& at, Packet packet);
+  void accept(End& at);
+  void close(End& at);
+  void retry_stalled();
+
+  Scheduler& scheduler_;
+  Random random_;
+  std::map<std::string, Machine> machines_;
+  std::map<Address, FakeListener*> listeners_;
+  std::vector<std::weak_ptr<Connection>> connections_;
+  std::vector<std::shared_ptr<End>> stalled_;
+  int next_port_ = 30000;
+  uint64_t messages_ = 0;
+};
+
+// One process's sockets.
+class FakeNetwork final : public Network {
+ public:
+  FakeNetwork(Fabric& fabric, FakeLoop& loop, std::string machine)
+      : fabric_(fabric), loop_(loop), machine_(std::move(machine)) {}
+
+  // Only the port of `address` counts.
+  Result<std::unique_ptr<Listener>> listen(const Address& address, OnAccept on_accept) override;
+  std::unique_ptr<Link> connect(const Address& address) override;
+
+ private:
+  Fabric& fabric_;
+  FakeLoop& loop_;
+  std::string machine_;
+};
+
+}  // namespace tercet::sim

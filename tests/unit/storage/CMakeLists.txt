@@ -1,0 +1,1 @@
+tercet_unit_test(storage tercet::storage tercet::fakes)
