@@ -32,6 +32,7 @@ struct HostCounters {
 class Host {
  public:
   struct Options {
+    HostId id;
     Address listen;
     size_t segment_size = 8 << 20;
     // Finds a module by its hash, however long that takes.

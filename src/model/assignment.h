@@ -68,10 +68,10 @@ struct ReplicaReport {
 };
 
 enum class GuestState : uint8_t {
-  kRecovering,  // The gateway does not yet have the log, or two seats to save inputs on.
+  kRecovering,  // The gateway does not yet have the log.
   kStarted,     // Fresh, and every seat votes.
   kServing,
-  kPaused,   // Inputs are saved, but not delivered until a third replica votes.
+  kPaused,   // No input is delivered until three seats vote, or saved until two do.
   kHalted,   // The guest trapped or exited.
   kDeposed,  // A host has seen a newer epoch.
 };
