@@ -132,8 +132,8 @@ static inline int tercet_reply(uint64_t request, int status, tercet_text headers
   return tercet_host_reply(request, status, headers.data, headers.size, body.data, body.size);
 }
 
-// Starts an HTTP request to an origin that was allowed at deploy, with a timeout of at most five
-// minutes. Returns the call's id, or a tercet_error. Exactly one TERCET_CALL_RESULT follows. The
+// Starts an HTTP request to an origin that was allowed at deploy, with a timeout of at most one
+// minute. Returns the call's id, or a tercet_error. Exactly one TERCET_CALL_RESULT follows. The
 // server may get the request more than once, always with the same Idempotency-Key.
 static inline int64_t tercet_call(tercet_text method, tercet_text url, tercet_text headers,
                                   tercet_text body, int64_t timeout_ns) {

@@ -65,7 +65,7 @@ static void hear_issuer(const tercet_event* result) {
 int main(void) {
   issuer_url = getenv("ISSUER_URL");
   if (!issuer_url) give_up("ISSUER_URL", " is not set: deploy with --env ISSUER_URL=...\n");
-  timeout_ns = setting("TIMEOUT_MS", 2000, 1, 300000) * 1000000;
+  timeout_ns = setting("TIMEOUT_MS", 2000, 1, 60000) * 1000000;
 
   tercet_event event;
   while (tercet_next(&event, TERCET_FOREVER)) {

@@ -29,6 +29,7 @@ class Replica {
   // At virtual time zero, before its first instruction.
   static Result<std::unique_ptr<Replica>> start(std::shared_ptr<const Program> program,
                                                 const GuestSpec& spec);
+  ~Replica();
 
   // Queues a batch, which the guest can take from `time` on. Batches come in order, their times
   // never decrease, and none is earlier than a horizon that was already given to run().
@@ -47,6 +48,8 @@ class Replica {
 
   // Bytes of delivered inputs that the guest has not taken.
   size_t backlog() const;
+  // When the first of those was delivered. Empty if there is none.
+  std::optional<VirtualTime> oldest_waiting() const;
 
   // The outputs that a new gateway must still hear of: unanswered calls, and the halt.
   std::vector<Output> standing_outputs() const;
@@ -65,16 +68,34 @@ class Replica {
 
   // Fault injection: flips one bit, chosen by `entropy`, of the guest's memory behind its back.
   void corrupt(uint64_t entropy);
+
+ private:
+  friend class Restorer;
+  struct Parts;
+
+  static Result<std::unique_ptr<Replica>> open(std::unique_ptr<Parts> parts, const GuestSpec& spec,
+                                               ByteView core);
+  explicit Replica(std::unique_ptr<Parts> parts);
+
+  std::unique_ptr<Parts> parts_;
 };
 
 // Builds a replica from deltas that may come from a damaged disk.
 class Restorer {
  public:
   Restorer(std::shared_ptr<const Program> program, const GuestSpec& spec);
+  Restorer(Restorer&&) noexcept;
+  Restorer& operator=(Restorer&&) noexcept;
+  ~Restorer();
 
   Result<> apply(const Delta& delta);
   // Fails unless the state hashes to `expected`.
   Result<std::unique_ptr<Replica>> finish(const Digest& expected);
+
+ private:
+  GuestSpec spec_;
+  Result<std::unique_ptr<Replica::Parts>> parts_;
+  Bytes core_;
 };
 
 }  // namespace tercet::replica

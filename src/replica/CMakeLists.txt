@@ -1,0 +1,1 @@
+tercet_library(replica tercet::guest absl::flat_hash_map PkgConfig::sodium)

@@ -1,0 +1,151 @@
+#include "replica/replica.h"
+
+#include "replica/engine.h"
+
+namespace tercet::replica {
+
+class Program {
+ public:
+  guest::Executable executable;
+};
+
+struct Replica::Parts {
+  static Result<std::unique_ptr<Parts>> reserve(std::shared_ptr<const Program> program,
+                                                const GuestSpec& spec);
+
+  std::shared_ptr<const Program> program;
+  Memories memories;
+  std::unique_ptr<Engine> engine;
+};
+
+namespace {
+
+constexpr uint32_t kMaxKeyLimit = 4'000'000;
+constexpr Duration kMaxKeyLifetime = 24h * 3650;
+constexpr size_t kMaxEnvironment = 64 << 10;
+
+Result<> check_range(std::string_view name, uint64_t value, uint64_t most) {
+  if (value >= 1 && value <= most) return {};
+  return fail("{} is {}, but must be from 1 to {}", name, value, most);
+}
+
+Result<> check_limits(const wasm::Module& module, const GuestSpec& spec) {
+  TERCET_TRY(check_range("mips", spec.mips, guest::Clock::kMaxMips));
+  TERCET_TRY(check_range("memory-mib", spec.memory_mib, Memories::kMaxGuestMebibytes));
+  TERCET_TRY(check_range("key-limit", spec.key_limit, kMaxKeyLimit));
+  if (spec.key_lifetime <= 0ns || spec.key_lifetime > kMaxKeyLifetime) {
+    return fail("key-lifetime must be above zero, and ten years at most");
+  }
+  size_t environment = 0;
+  for (const std::string& variable : spec.env) environment += variable.size() + 1;
+  if (environment > kMaxEnvironment) {
+    return fail("the environment is {} bytes, but may be {} at most", environment, kMaxEnvironment);
+  }
+  const uint64_t needed = module.memory() ? module.memory()->initial * wasm::kWasmPageSize : 0;
+  if (needed > uint64_t{spec.memory_mib} << 20) {
+    return fail(
+        "the module starts with {} KiB of memory, over its limit of {} MiB: raise --memory-mib",
+        needed >> 10, spec.memory_mib);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::shared_ptr<const Program>> load_program(ByteView wasm) {
+  auto executable = guest::Executable::load(wasm);
+  TERCET_TRY(executable);
+  return std::make_shared<const Program>(Program{std::move(*executable)});
+}
+
+Result<> check_fits(const Program& program, const GuestSpec& spec) {
+  // Only a trial finds a segment that is out of bounds. It runs none of the guest's code.
+  TERCET_TRY(Replica::start({std::shared_ptr<void>(), &program}, spec));
+  return {};
+}
+
+Result<std::unique_ptr<Replica::Parts>> Replica::Parts::reserve(
+    std::shared_ptr<const Program> program, const GuestSpec& spec) {
+  TERCET_TRY(check_limits(program->executable.module, spec));
+  auto memories = Memories::reserve(spec);
+  TERCET_TRY(memories);
+  return std::make_unique<Parts>(Parts{std::move(program), std::move(*memories)});
+}
+
+Result<std::unique_ptr<Replica>> Replica::start(std::shared_ptr<const Program> program,
+                                                const GuestSpec& spec) {
+  auto parts = Parts::reserve(std::move(program), spec);
+  TERCET_TRY(parts);
+  return open(std::move(*parts), spec, {});
+}
+
+Result<std::unique_ptr<Replica>> Replica::open(std::unique_ptr<Parts> parts, const GuestSpec& spec,
+                                               ByteView core) {
+  auto engine = Engine::open(parts->program->executable, spec, parts->memories, core);
+  TERCET_TRY(engine);
+  parts->engine = std::move(*engine);
+  return std::unique_ptr<Replica>(new Replica(std::move(parts)));
+}
+
+Replica::Replica(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+Replica::~Replica() = default;
+
+void Replica::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
+  parts_->engine->deliver(batch, time, std::move(inputs));
+}
+
+bool Replica::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outputs) {
+  return parts_->engine->run(horizon, budget, outputs);
+}
+
+void Replica::skip_to(VirtualTime time) { parts_->engine->skip_to(time); }
+
+std::optional<VirtualTime> Replica::next_activity() const {
+  const VirtualTime next = parts_->engine->next_step();
+  return next == guest::kNever ? std::nullopt : std::optional(next);
+}
+
+size_t Replica::backlog() const { return parts_->engine->inbox().bytes(); }
+
+std::optional<VirtualTime> Replica::oldest_waiting() const {
+  const Inbox& inbox = parts_->engine->inbox();
+  return inbox.empty() ? std::nullopt : std::optional(inbox.next_time());
+}
+
+std::vector<Output> Replica::standing_outputs() const { return parts_->engine->standing_outputs(); }
+
+Replica::Snapshot Replica::snapshot() {
+  Delta delta{.core = parts_->engine->save()};
+  parts_->memories.commit(delta);
+  return {parts_->memories.hash(delta.core), std::move(delta)};
+}
+
+bool Replica::scrub(double fraction) {
+  return parts_->memories.guest->scrub(fraction) && parts_->memories.keys->scrub(fraction);
+}
+
+void Replica::corrupt(uint64_t entropy) { parts_->memories.guest->corrupt(entropy); }
+
+Restorer::Restorer(std::shared_ptr<const Program> program, const GuestSpec& spec)
+    : spec_(spec), parts_(Replica::Parts::reserve(std::move(program), spec)) {}
+Restorer::Restorer(Restorer&&) noexcept = default;
+Restorer& Restorer::operator=(Restorer&&) noexcept = default;
+Restorer::~Restorer() = default;
+
+Result<> Restorer::apply(const Delta& delta) {
+  TERCET_TRY(parts_);
+  if (!delta.core.empty()) core_ = delta.core;
+  return (*parts_)->memories.apply(delta);
+}
+
+Result<std::unique_ptr<Replica>> Restorer::finish(const Digest& expected) {
+  auto parts = std::exchange(parts_, fail("the replica has been restored already"));
+  TERCET_TRY(parts);
+  // The hash comes first, so that nothing below need doubt what it decodes.
+  if (core_.empty() || (*parts)->memories.hash(core_) != expected) {
+    return fail("the snapshot does not have the agreed hash");
+  }
+  return Replica::open(std::move(*parts), spec_, core_);
+}
+
+}  // namespace tercet::replica
