@@ -1,0 +1,20 @@
+// A first pass over a tenant's file, before wabt builds a tree of it.
+//
+// That tree takes a hundred bytes or more for each instruction and is destroyed recursively, so the
+// limits on size and nesting are checked here, where reading takes no memory.
+#pragma once
+
+#include <wabt/binary-reader.h>
+
+#include "base/bytes.h"
+#include "base/result.h"
+
+namespace tercet::wasm {
+
+// WebAssembly 2.0 without SIMD.
+wabt::ReadBinaryOptions reading_options();
+
+// The file without its custom sections, which mean nothing to us, but which wabt would interpret.
+Result<Bytes> screen(ByteView binary);
+
+}  // namespace tercet::wasm

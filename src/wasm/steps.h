@@ -1,0 +1,182 @@
+// The steps that compute, move data and branch. Calls are in call_steps.h.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+#include "model/snapshot.h"
+#include "wasm/dispatch.h"
+
+namespace tercet::wasm::steps {
+
+static_assert(std::endian::native == std::endian::little);
+
+using numeric::u32;
+
+template <class Result, class Operand, class... Others>
+Operand first_operand(Result (*)(Operand, Others...));
+
+template <auto kFunction>
+using OperandOf = decltype(first_operand(kFunction));
+
+// target = right. An immediate is not sign-extended here.
+template <Source kRight>
+struct Copy {
+  template <class Next>
+  TERCET_INLINE static void run(Registers r) {
+    using T = std::conditional_t<kRight == Source::kImmediate, u32, Value>;
+    return produce<Next>(r, read<T, kRight>(r, r.cell->step.right));
+  }
+};
+
+// target = the next cell.
+struct WideConstant {
+  template <class Next>
+  TERCET_INLINE static void run(Registers r) {
+    return produce<Next, 2>(r, r.cell[1].constant);
+  }
+};
+
+// Moves `right` slots from `left` down to `target`.
+struct Move {
+  template <class Next>
+  TERCET_INLINE static void run(Registers r) {
+    const Step& step = r.cell++->step;
+    std::memmove(r.frame + step.target, r.frame + step.left, step.right * sizeof(Value));
+    return Next::run(r);
+  }
+};
+
+template <auto kFunction, Source kLeft>
+struct Unary {
+  template <class Next>
+  TERCET_INLINE static void run(Registers r) {
+    return produce<Next>(r, kFunction(read<OperandOf<kFunction>, kLeft>(r, r.cell->step.left)));
+  }
+};
+
+template <auto kFunction, Source kLeft, Source kRight>
+struct Binary {
+  TERCET_INLINE static auto evaluate(Registers r) {
+    using T = OperandOf<kFunction>;
+    return kFunction(read<T, kLeft>(r, r.cell->step.left), read<T, kRight>(r, r.cell->step.right));
+  }
+
+  template <class Next>
+  TERCET_INLINE static void run(Registers r) {
+    return produce<Next>(r, evaluate(r));
+  }
+};
+
+// target = left ? the slot in right's low half : the slot in its high half.
+template <Source kLeft>
+struct Select {
+  template <class Next>
+  TERCET_INLINE static void run(Registers r) {
+    const Step& step = r.cell->step;
+    // By a mask, since a compiler might otherwise branch where the guest's took care not to.
+    const Value mask = -Value{read<u32, kLeft>(r, step.left) != 0};
+    const Value otherwise = r.frame[step.right >> 16];
+    return produce<Next>(r, otherwise ^ ((r.frame[step.right & 0xffff] ^ otherwise) & mask));
+  }
+};
+
+// target = global number `right`.
+struct GetGlobal {
+  template <class Next>
+  TERCET_INLINE static void run(Registers r) {
+    return produce<Next>(r, *r.machine->globals[r.cell->step.right]);
+  }
+};
+
+// Global number `right` = left.
+template <Source kLeft>
+struct SetGlobal {
+  template <class Next>
+  TERCET_INLINE static void run(Registers r) {
+    const Step& step = r.cell++->step;
+    *r.machine->globals[step.right] = read<Value, kLeft>(r, step.left);
+    return Next::run(r);
+  }
+};
+
+template <Source kLeft>
+TERCET_INLINE uint64_t address(Registers r) {
+  return uint64_t{read<u32, kLeft>(r, r.cell->step.left)} + r.cell->step.right;
+}
+
+// target = memory[left + right].
+template <class Stored, class Extended, Source kLeft>
+struct Load {
+  using Unaligned [[gnu::aligned(1), gnu::may_alias]] = Stored;
+
+  template <class Next>
+  TERCET_INLINE static void run(Registers r) {
+    const uint64_t last_byte = address<kLeft>(r) + (sizeof(Stored) - 1);
+    if (last_byte >= r.machine->memory_size) [[unlikely]]
+      return raise(r, Trap::kMemoryOutOfBounds);
+    const char* place = r.memory + last_byte - (sizeof(Stored) - 1);
+    return produce<Next>(r, static_cast<Extended>(*reinterpret_cast<const Unaligned*>(place)));
+  }
+};
+
+// memory[left + right] = target.
+template <class Stored, Source kLeft, Source kValue>
+struct Store {
+  using Unaligned [[gnu::aligned(1), gnu::may_alias]] = Stored;
+
+  template <class Next>
+  TERCET_INLINE static void run(Registers r) {
+    const uint64_t first_byte = address<kLeft>(r);
+    const uint64_t last_byte = first_byte + (sizeof(Stored) - 1);
+    if (last_byte >= r.machine->memory_size) [[unlikely]]
+      return raise(r, Trap::kMemoryOutOfBounds);
+    *reinterpret_cast<Unaligned*>(r.memory + first_byte) =
+        static_cast<Stored>(read<Value, kValue>(r, r.cell->step.target));
+    uint8_t* dirty_map = r.machine->dirty_map;
+    dirty_map[first_byte / kPageSize] = 1;
+    dirty_map[last_byte / kPageSize] = 1;
+    ++r.cell;
+    return Next::run(r);
+  }
+};
+
+// Follows the edge in the next cell.
+struct Jump {
+  template <class>
+  TERCET_INLINE static void run(Registers r) {
+    return follow(r, r.cell[1].edge);
+  }
+};
+
+// Follows the edge in the next cell if the comparison of left and right holds.
+template <auto kComparison, Source kLeft, Source kRight>
+struct Branch {
+  template <class Next>
+  TERCET_INLINE static void run(Registers r) {
+    if (Binary<kComparison, kLeft, kRight>::evaluate(r)) return follow(r, r.cell[1].edge);
+    r.cell += 2;
+    return Next::run(r);
+  }
+};
+
+// Follows edge number `left` of those after it, or the last, which is number `right`.
+template <Source kLeft>
+struct BranchTable {
+  template <class>
+  TERCET_INLINE static void run(Registers r) {
+    const u32 choice = read<u32, kLeft>(r, r.cell->step.left);
+    const u32 last = r.cell->step.right;
+    return follow(r, r.cell[1 + (choice < last ? choice : last)].edge);
+  }
+};
+
+struct Unreachable {
+  template <class>
+  TERCET_INLINE static void run(Registers r) {
+    return raise(r, Trap::kUnreachable);
+  }
+};
+
+}  // namespace tercet::wasm::steps

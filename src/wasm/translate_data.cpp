@@ -1,0 +1,179 @@
+#include <wabt/cast.h>
+
+#include <limits>
+#include <utility>
+
+#include "wasm/steps.h"
+#include "wasm/translator.h"
+
+namespace tercet::wasm {
+namespace {
+
+using enum Source;
+using steps::handler;
+using wabt::Opcode;
+
+bool tests_condition(const wabt::Expr* instruction) {
+  return instruction &&
+         (instruction->type() == wabt::ExprType::BrIf || instruction->type() == wabt::ExprType::If);
+}
+
+bool negates_condition(const wabt::Expr* instruction) {
+  return instruction && instruction->type() == wabt::ExprType::Convert &&
+         wabt::cast<wabt::ConvertExpr>(instruction)->opcode == Opcode::I32Eqz;
+}
+
+std::optional<Slot> local_set_by(const wabt::Expr* instruction) {
+  if (!instruction) return std::nullopt;
+  if (const auto* set = wabt::dyn_cast<wabt::LocalSetExpr>(instruction)) return set->var.index();
+  if (const auto* tee = wabt::dyn_cast<wabt::LocalTeeExpr>(instruction)) return tee->var.index();
+  return std::nullopt;
+}
+
+// An immediate is sign-extended from 32 bits.
+bool fits_immediate(Value constant, wabt::Type type) {
+  return type == wabt::Type::I32 || type == wabt::Type::F32 ||
+         constant == static_cast<Value>(static_cast<int32_t>(constant));
+}
+
+// Folds a constant address into the offset. False if the sum is too large for that.
+bool fold_address(Operand& address, uint32_t& offset) {
+  if (!address.constant || *address.constant + offset > std::numeric_limits<uint32_t>::max()) {
+    return false;
+  }
+  offset += *address.constant;
+  address = Operand::of(0);
+  return true;
+}
+
+}  // namespace
+
+void Translator::unary(Opcode opcode) {
+  if (opcode == Opcode::I32Eqz) return compare_with_zero(Opcode::I32Eq);
+  if (opcode == Opcode::I64Eqz) return compare_with_zero(Opcode::I64Eq);
+  const std::optional<catalog::OneOperand> forms = catalog::unary(opcode);
+  if (!forms) return;
+
+  Operand operand = stack_.pop();
+  const Slot target = choose_target();
+  stack_.materialize(operand);
+  produce({(*forms)[stack_.source_of(operand)], target, operand.slot});
+}
+
+void Translator::binary(Opcode opcode) {
+  const Operand right = stack_.pop();
+  const Operation operation{opcode, stack_.pop(), right};
+  const bool feeds_branch =
+      tests_condition(peek()) || (negates_condition(peek()) && tests_condition(peek(1)));
+  if (feeds_branch && catalog::negated(opcode)) {
+    condition_ = operation;
+    return;
+  }
+  const Slot target = choose_target();
+  Step step = encode(operation, catalog::binary);
+  step.target = target;
+  produce(step);
+}
+
+void Translator::compare_with_zero(Opcode equality) {
+  if (condition_) {
+    condition_->opcode = *catalog::negated(condition_->opcode);
+    return;
+  }
+  stack_.push(Operand::of(0));
+  binary(equality);
+}
+
+void Translator::select() {
+  Operand condition = stack_.pop();
+  Operand otherwise = stack_.pop();
+  Operand chosen = stack_.pop();
+  const Slot target = choose_target();
+  for (Operand* operand : {&chosen, &otherwise, &condition}) stack_.materialize(*operand);
+  produce({choose(condition, handler<steps::Select<kSlot>>, handler<steps::Select<kLast>>), target,
+           condition.slot, uint32_t{otherwise.slot} << 16 | chosen.slot});
+}
+
+void Translator::set_local(Slot local) {
+  const Operand value = stack_.pop();
+  if (value.is_in(local)) return;
+  stack_.detach_from(local);
+  stack_.copy(value, local);
+}
+
+void Translator::set_global(uint32_t global) {
+  Operand value = stack_.pop();
+  stack_.materialize(value);
+  assembler_.add_step(
+      {choose(value, handler<steps::SetGlobal<kSlot>>, handler<steps::SetGlobal<kLast>>), 0,
+       value.slot, global});
+}
+
+void Translator::load(Opcode opcode, uint32_t offset) {
+  Operand address = stack_.pop();
+  const Slot target = choose_target();
+  if (!fold_address(address, offset)) stack_.materialize(address);
+  produce({catalog::load(opcode)[stack_.source_of(address)], target, address.slot, offset});
+}
+
+void Translator::store(Opcode opcode, uint32_t offset) {
+  Operand value = stack_.pop();
+  Operand address = stack_.pop();
+  if (!fold_address(address, offset)) stack_.materialize(address);
+  if (value.constant > std::numeric_limits<Slot>::max()) stack_.materialize(value);
+  assembler_.add_step({catalog::store(opcode)[stack_.source_of(address)][stack_.source_of(value)],
+                       static_cast<Slot>(value.constant.value_or(value.slot)), address.slot,
+                       offset});
+}
+
+void Translator::bulk(Handler handler, size_t operands, size_t results, uint32_t item, Slot table) {
+  stack_.settle();
+  const Slot first = stack_.height() - operands;
+  Label again;
+  bind(again);
+  assembler_.add_step({handler, table, first, item});
+  assembler_.add_edge(again);
+  stack_.reset(first, results);
+}
+
+// A result goes straight to the local that the next instruction would put it in. This may add
+// steps, so it comes after the operands are popped and before their sources are read.
+Slot Translator::choose_target() {
+  const std::optional<Slot> local = local_set_by(peek());
+  if (!local) return stack_.height();
+  stack_.detach_from(*local);
+  return *local;
+}
+
+void Translator::produce(const Step& step) {
+  assembler_.add_step(step);
+  stack_.set_last(step.target);
+  stack_.push(Operand::in(step.target));
+}
+
+Step Translator::encode(Operation operation, catalog::TwoOperands (*forms)(Opcode)) {
+  auto& [opcode, left, right] = operation;
+  const auto exchange = [&operation] {
+    const std::optional<Opcode> mirror = catalog::mirrored(operation.opcode);
+    if (mirror) operation = {*mirror, operation.right, operation.left};
+  };
+  // Fewer forms in use mean that fewer fused handlers cover them.
+  if (left.constant && !right.constant) exchange();
+  stack_.materialize(left);
+  if (right.constant && !fits_immediate(*right.constant, opcode.GetParamType2())) {
+    stack_.materialize(right);
+  }
+  if (stack_.source_of(right) == kLast) exchange();
+
+  const Source left_source = stack_.source_of(left);
+  Source right_source = stack_.source_of(right);
+  if (left_source == kLast && right_source == kLast) right_source = kSlot;
+  return {forms(opcode)[left_source][right_source], 0, left.slot,
+          static_cast<uint32_t>(right.constant.value_or(right.slot))};
+}
+
+Handler Translator::choose(const Operand& operand, Handler from_slot, Handler from_last) const {
+  return stack_.source_of(operand) == kLast ? from_last : from_slot;
+}
+
+}  // namespace tercet::wasm

@@ -1,0 +1,196 @@
+#include "wasm/translator.h"
+
+#include <wabt/cast.h>
+
+#include "base/check.h"
+#include "wasm/call_steps.h"
+#include "wasm/limits.h"
+#include "wasm/steps.h"
+
+namespace tercet::wasm {
+namespace {
+
+using steps::Bulk;
+using steps::handler;
+
+template <class T>
+const T& as(const wabt::Expr& instruction) {
+  return *wabt::cast<T>(&instruction);
+}
+
+// The index that an instruction of this type names.
+template <class T>
+uint32_t index(const wabt::Expr& instruction) {
+  return as<T>(instruction).var.index();
+}
+
+}  // namespace
+
+Value value_of(const wabt::Const& constant) {
+  const bool is_wide = constant.type() == wabt::Type::I64 || constant.type() == wabt::Type::F64;
+  return is_wide ? constant.u64() : constant.u32();
+}
+
+Translator::Translator(const Definition& definition, std::span<const uint32_t> signature_of_type,
+                       Assembler& assembler, uint32_t function, const wabt::Func& source)
+    : definition_(definition),
+      signature_of_type_(signature_of_type),
+      assembler_(assembler),
+      function_(function),
+      source_(source),
+      stack_(assembler, source.GetNumParamsAndLocals()) {}
+
+Result<> Translator::translate() {
+  const Slot parameters = source_.GetNumParams();
+  assembler_.begin_function(parameters, stack_.height(),
+                            definition_.function_signatures[function_]);
+  open_block(source_.exprs, 0, source_.GetNumResults());
+
+  // An import gets a body that calls it, so that it can be exported and put in tables.
+  if (function_ < definition_.imported_functions) {
+    for (Slot slot = 0; slot < parameters; ++slot) stack_.push(Operand::in(slot));
+    assembler_.count(parameters + 1);
+    call(function_);
+  }
+
+  while (!blocks_.empty()) {
+    if (peek()) {
+      ensure_safe_point();
+      translate(*blocks_.back().next++);
+    } else {
+      close_block();
+    }
+    if (stack_.frame_size() > limits::kFrameSlots) {
+      return fail("function {} needs more than the limit of {} locals and operands", function_,
+                  limits::kFrameSlots);
+    }
+  }
+  assembler_.end_function(stack_.frame_size());
+  return {};
+}
+
+const wabt::Expr* Translator::peek(size_t ahead) const {
+  const Block& block = blocks_.back();
+  Cursor cursor = block.next;
+  for (; ahead > 0 && cursor != block.end; --ahead) ++cursor;
+  return cursor == block.end ? nullptr : &*cursor;
+}
+
+void Translator::translate(const wabt::Expr& it) {
+  using Kind = wabt::ExprType;
+  if (it.type() != Kind::Block && it.type() != Kind::Loop) assembler_.count(1);
+
+  switch (it.type()) {
+    case Kind::Nop:
+      return;
+    case Kind::Drop:
+      return void(stack_.pop());
+    case Kind::Const:
+      return stack_.push(Operand::of(value_of(as<wabt::ConstExpr>(it).const_)));
+    case Kind::RefNull:
+      return stack_.push(Operand::of(0));
+    case Kind::RefIsNull:
+      return compare_with_zero(wabt::Opcode::I32Eq);
+    case Kind::Unary:
+      return unary(as<wabt::UnaryExpr>(it).opcode);
+    case Kind::Convert:
+      return unary(as<wabt::ConvertExpr>(it).opcode);
+    case Kind::Binary:
+      return binary(as<wabt::BinaryExpr>(it).opcode);
+    case Kind::Compare:
+      return binary(as<wabt::CompareExpr>(it).opcode);
+    case Kind::Select:
+      return select();
+    case Kind::Load:
+      return load(as<wabt::LoadExpr>(it).opcode, as<wabt::LoadExpr>(it).offset);
+    case Kind::Store:
+      return store(as<wabt::StoreExpr>(it).opcode, as<wabt::StoreExpr>(it).offset);
+
+    case Kind::LocalGet:
+      return stack_.push(Operand::in(index<wabt::LocalGetExpr>(it)));
+    case Kind::LocalSet:
+      return set_local(index<wabt::LocalSetExpr>(it));
+    case Kind::LocalTee:
+      set_local(index<wabt::LocalTeeExpr>(it));
+      return stack_.push(Operand::in(index<wabt::LocalTeeExpr>(it)));
+    case Kind::GlobalGet:
+      return produce(
+          {handler<steps::GetGlobal>, choose_target(), 0, index<wabt::GlobalGetExpr>(it)});
+    case Kind::GlobalSet:
+      return set_global(index<wabt::GlobalSetExpr>(it));
+
+    case Kind::Block: {
+      const wabt::Block& block = as<wabt::BlockExpr>(it).block;
+      return void(open_block(block.exprs, block.decl.GetNumParams(), block.decl.GetNumResults()));
+    }
+    case Kind::Loop:
+      return open_loop(as<wabt::LoopExpr>(it).block);
+    case Kind::If:
+      return open_if(as<wabt::IfExpr>(it));
+    case Kind::Br:
+      return branch(index<wabt::BrExpr>(it));
+    case Kind::BrIf:
+      return branch_if(index<wabt::BrIfExpr>(it));
+    case Kind::BrTable:
+      return branch_table(as<wabt::BrTableExpr>(it));
+    case Kind::Return:
+      return return_from_function();
+    case Kind::Call:
+      return call(index<wabt::CallExpr>(it));
+    case Kind::CallIndirect:
+      return call_indirect(as<wabt::CallIndirectExpr>(it));
+    case Kind::Unreachable:
+      assembler_.add_step({handler<steps::Unreachable>});
+      return skip_rest_of_block();
+
+    default:
+      return translate_bulk(it);
+  }
+}
+
+void Translator::translate_bulk(const wabt::Expr& it) {
+  using Kind = wabt::ExprType;
+  using namespace bulk;
+
+  switch (it.type()) {
+    case Kind::MemorySize:
+      return bulk(handler<Bulk<memory_size>>, 0, 1);
+    case Kind::MemoryGrow:
+      return bulk(handler<Bulk<memory_grow>>, 1, 1);
+    case Kind::MemoryFill:
+      return bulk(handler<Bulk<memory_fill>>, 3, 0);
+    case Kind::MemoryCopy:
+      return bulk(handler<Bulk<memory_copy>>, 3, 0);
+    case Kind::MemoryInit:
+      return bulk(handler<Bulk<memory_init>>, 3, 0, index<wabt::MemoryInitExpr>(it));
+    case Kind::DataDrop:
+      return bulk(handler<Bulk<data_drop>>, 0, 0, index<wabt::DataDropExpr>(it));
+    case Kind::ElemDrop:
+      return bulk(handler<Bulk<element_drop>>, 0, 0, index<wabt::ElemDropExpr>(it));
+    case Kind::RefFunc:
+      return bulk(handler<Bulk<function_reference>>, 0, 1, index<wabt::RefFuncExpr>(it));
+    case Kind::TableGet:
+      return bulk(handler<Bulk<table_get>>, 1, 1, 0, index<wabt::TableGetExpr>(it));
+    case Kind::TableSet:
+      return bulk(handler<Bulk<table_set>>, 2, 0, 0, index<wabt::TableSetExpr>(it));
+    case Kind::TableSize:
+      return bulk(handler<Bulk<table_size>>, 0, 1, 0, index<wabt::TableSizeExpr>(it));
+    case Kind::TableGrow:
+      return bulk(handler<Bulk<table_grow>>, 2, 1, 0, index<wabt::TableGrowExpr>(it));
+    case Kind::TableFill:
+      return bulk(handler<Bulk<table_fill>>, 3, 0, 0, index<wabt::TableFillExpr>(it));
+    case Kind::TableCopy: {
+      const auto& copy = as<wabt::TableCopyExpr>(it);
+      return bulk(handler<Bulk<table_copy>>, 3, 0, copy.src_table.index(), copy.dst_table.index());
+    }
+    case Kind::TableInit: {
+      const auto& init = as<wabt::TableInitExpr>(it);
+      return bulk(handler<Bulk<table_init>>, 3, 0, init.segment_index.index(),
+                  init.table_index.index());
+    }
+    default:
+      check_failed("validation admits only known instructions", __FILE__, __LINE__);
+  }
+}
+
+}  // namespace tercet::wasm
