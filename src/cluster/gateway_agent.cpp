@@ -20,7 +20,7 @@ GatewayAgent::GatewayAgent(Context context, GatewayRecord self, Handler handler)
               [this](const std::vector<Store::Item>& changes) { follow(changes); }),
       uplink_(context_, Uplink::identify(context_.loop, Role::kGateway, keys::kGateways, self),
               mirror_,
-              {.on_connect = [this] { report_all(); },
+              {.on_accept = [this] { report_all(); },
                .on_quiesce = [this](const Quiesce& order) { quiesce(order); }}),
       report_timer_(context_.loop.make_timer([this] { report_all(); })),
       leave_timer_(context_.loop.make_timer([this] {

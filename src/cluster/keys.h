@@ -4,9 +4,12 @@
 
 #include <fmt/core.h>
 
+#include <optional>
 #include <string>
+#include <utility>
 
 #include "base/ids.h"
+#include "cluster/messages.h"
 
 namespace tercet::cluster::keys {
 
@@ -25,9 +28,16 @@ inline const std::string kLeader = kRoutes + "leader";
 inline const std::string kGateways = kRoutes + "gateways/";
 inline const std::string kGuests = kRoutes + "guests/";
 
-// Only that host follows these.
-inline std::string tenancies(const HostId& host) {
-  return fmt::format("/tercet/tenancies/{}/", host);
+// Where each kind of node registers.
+inline const std::pair<Role, std::string> kRegisters[] = {
+    {Role::kHost, kHosts}, {Role::kGateway, kGateways}, {Role::kController, kControllers}};
+
+// Each host follows its own.
+inline const std::string kTenancies = "/tercet/tenancies/";
+inline std::string tenancies(const HostId& host) { return kTenancies + host.value + "/"; }
+inline std::optional<HostId> host_of_tenancy(const std::string& key) {
+  if (!key.starts_with(kTenancies)) return std::nullopt;
+  return HostId{key.substr(kTenancies.size(), key.rfind('/') - kTenancies.size())};
 }
 inline std::string tenancy(const HostId& host, GuestId guest) {
   return fmt::format("{}{}", tenancies(host), guest);

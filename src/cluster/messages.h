@@ -55,10 +55,11 @@ struct Quiesce {
 
 // The leader's answer to a heartbeat.
 struct Echo {
-  bool registered = false;  // The leader has seen this very process's record.
-  bool behind = false;      // The node should have seen a change in etcd by now.
+  Store::Revision term = 0;  // Of its election. A new term begins with no reports.
+  bool registered = false;   // The leader has seen this very process's record.
+  bool behind = false;       // The node should have seen a change in etcd by now.
 
-  TERCET_FIELDS(registered, behind)
+  TERCET_FIELDS(term, registered, behind)
 };
 
 using ToLeader = std::variant<Hello, Heartbeat, Reports, Quiesce>;

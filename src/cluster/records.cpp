@@ -43,6 +43,7 @@ Result<Record> parse_record(ByteView value) {
 #define TERCET_RECORD(Record)                 \
   template Bytes print_record(const Record&); \
   template Result<Record> parse_record(ByteView);
+TERCET_RECORD(NodeRecord)
 TERCET_RECORD(HostRecord)
 TERCET_RECORD(GatewayRecord)
 TERCET_RECORD(ControllerRecord)

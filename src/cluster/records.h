@@ -18,6 +18,8 @@ struct NodeRecord {
   int64_t pid = 0;
   Address admin;             // Of its admin port. A controller's also serves the management API.
   uint64_t incarnation = 0;  // Drawn by the node's agent: leave it zero.
+
+  TERCET_FIELDS(id, machine, pid, admin, incarnation)
 };
 
 struct HostRecord : NodeRecord {

@@ -70,16 +70,15 @@ void Uplink::connect() {
                 .on_close =
                     [this] {
                       // Hurry, or the leader will take a link that broke for a node that died.
-                      if (accepted_) timer_->set(context_.loop.now() + kReconnect);
+                      if (accepted()) timer_->set(context_.loop.now() + kReconnect);
                       disconnect();
                     }});
   send(self_.hello);
-  handler_.on_connect();
 }
 
 void Uplink::disconnect() {
   link_.reset();
-  accepted_ = false;
+  accepted_in_ = 0;
 }
 
 void Uplink::beat() {
@@ -98,14 +97,18 @@ void Uplink::beat() {
 void Uplink::receive(const SharedBytes& message) {
   const auto decoded = decode<FromLeader>(message);
   if (!decoded) return disconnect();
-  std::visit(Overloaded{[this](const Echo& echo) {
-                          unanswered_ = 0;
-                          accepted_ = echo.registered;
-                          if (!echo.registered && registered_) register_self();
-                          if (echo.behind) followed_.refresh();
-                        },
-                        [this](const Quiesce& quiesce) { handler_.on_quiesce(quiesce); }},
-             *decoded);
+  std::visit(Overloaded{[this](const Echo& echo) { hear(echo); }, handler_.on_quiesce}, *decoded);
+}
+
+void Uplink::hear(const Echo& echo) {
+  unanswered_ = 0;
+  if (echo.behind) followed_.refresh();
+  if (!echo.registered) {
+    accepted_in_ = 0;
+    register_self();
+  } else if (std::exchange(accepted_in_, echo.term) != echo.term) {
+    handler_.on_accept();
+  }
 }
 
 }  // namespace tercet::cluster

@@ -22,7 +22,8 @@ class Uplink {
     Bytes record;
   };
   struct Handler {
-    std::function<void()> on_connect = [] {};
+    // A leader listens that may have missed whatever was sent before.
+    std::function<void()> on_accept = [] {};
     std::function<void(const Quiesce&)> on_quiesce = [](const Quiesce&) {};
   };
 
@@ -43,7 +44,7 @@ class Uplink {
   void announce_leaving();
 
   // The leader knows of this process, and answers it.
-  bool accepted() const { return accepted_; }
+  bool accepted() const { return accepted_in_ != 0; }
   uint64_t incarnation() const { return self_.hello.incarnation; }
   // As last heard from etcd. Empty before the first election.
   const std::optional<ControllerRecord>& leader() const { return leader_; }
@@ -55,6 +56,7 @@ class Uplink {
   void disconnect();
   void beat();
   void receive(const SharedBytes& message);
+  void hear(const Echo& echo);
 
   const Context& context_;
   const Identity self_;
@@ -62,7 +64,7 @@ class Uplink {
   const Handler handler_;
   bool registering_ = false;
   bool registered_ = false;
-  bool accepted_ = false;
+  Store::Revision accepted_in_ = 0;  // The leader's term.
   bool leaving_ = false;
   std::optional<ControllerRecord> leader_;
   Mirror leader_mirror_;

@@ -2,14 +2,20 @@
 // remember is in etcd. It is never on a request's path: guests serve on while it is away.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
 
-#include "cluster/context.h"
+#include "cluster/mirror.h"
+#include "cluster/uplink.h"
+#include "controller/election.h"
 #include "controller/requests.h"
+#include "controller/roster.h"
 
 namespace tercet::controller {
+
+class Leader;
 
 class Controller {
  public:
@@ -19,7 +25,7 @@ class Controller {
   ~Controller();
 
   bool leads() const;
-  // As last heard from etcd.
+  // As last heard from etcd. Empty if that names this controller, and it does not lead.
   std::optional<cluster::ControllerRecord> leader() const;
   // Any controller can answer this.
   std::optional<std::string> tenant_of(const std::string& token_hash) const;
@@ -45,6 +51,31 @@ class Controller {
 
   // An empty hash revokes the tenant's token.
   void set_token(const std::string& tenant, const std::string& token_hash, Done<> done);
+
+ private:
+  Controller(cluster::Context context, cluster::ControllerRecord self);
+
+  Result<> join();
+  void follow(const std::vector<Store::Item>& changes);
+  void note_token(const std::string& tenant, const std::string& token_hash);
+  void tick();
+  void step_down();
+  Outcome<> check_leads() const;
+  // If not, it has told `done` why.
+  template <class T>
+  bool takes_command(const Done<T>& done) const;
+
+  const cluster::Context context_;
+  cluster::ControllerRecord self_;
+  Roster roster_;
+  cluster::Mirror mirror_;
+  RealTime pulse_seen_at_;
+  std::map<std::string, std::string> tenants_;  // By the hash of their token.
+  Election election_;
+  std::unique_ptr<Leader> leader_;
+  std::unique_ptr<Listener> listener_;
+  std::optional<cluster::Uplink> uplink_;
+  std::unique_ptr<Timer> timer_;
 };
 
 }  // namespace tercet::controller

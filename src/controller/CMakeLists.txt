@@ -1,0 +1,1 @@
+tercet_library(controller tercet::cluster tercet::placement)

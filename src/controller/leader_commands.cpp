@@ -1,0 +1,100 @@
+// What an operator or a tenant can have the leader do.
+#include "cluster/keys.h"
+#include "controller/leader.h"
+
+namespace tercet::controller {
+
+using namespace cluster;
+using Kind = Refusal::Kind;
+
+Outcome<> Leader::check_writable() const {
+  if (!chain_.stalled()) return {};
+  return refuse(Kind::kUnavailable,
+                "etcd does not answer, so nothing can be changed: guests serve on meanwhile");
+}
+
+Outcome<const Guest*> Leader::find_guest(const std::string& name) const {
+  if (const Guest* guest = ledger_.find(name)) return guest;
+  return refuse(Kind::kNotFound, "there is no guest named {}: see `tercet status`", name);
+}
+
+void Leader::deploy(Deployment deployment, Done<GuestStatus> done) {
+  starter_.start(std::move(deployment), [this, done](const Outcome<GuestId>& guest) {
+    guest ? await_serving(*guest, {}, done) : done(tl::unexpected(guest.error()));
+  });
+}
+
+void Leader::stop(const std::string& name, const std::optional<std::string>& tenant, Done<> done) {
+  if (starter_.cancel(name, tenant)) return done({});
+  const Guest* guest = ledger_.find(name);
+  if (!guest || (tenant && *tenant != guest->record.spec.tenant)) {
+    return done(refuse(Kind::kNotFound, "there is no guest named {}: see `tercet status`", name));
+  }
+  ledger_.remove(guest->id());
+  chain_.when_committed(std::move(done));
+}
+
+void Leader::move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done) {
+  const Outcome<const Guest*> found = find_guest(name);
+  if (!found) return done(tl::unexpected(found.error()));
+  const Guest& guest = **found;
+  if (!gateways_.takes_guests(gateway)) {
+    return done(refuse(Kind::kNotFound, "no gateway {} is up: see `tercet status`", gateway));
+  }
+  if (guest.assignment().gateway == gateway) return await_serving(guest.id(), {}, std::move(done));
+  gateways_.move(guest, gateway);
+  await_serving(guest.id(), {guest.assignment().epoch.value + 1}, std::move(done));
+}
+
+void Leader::force_recovery(const std::string& name, Done<> done) {
+  const Outcome<const Guest*> found = find_guest(name);
+  if (!found) return done(tl::unexpected(found.error()));
+  const Guest& guest = **found;
+  if (!guest.is(GuestState::kRecovering) || gateways_.is_orphan(guest)) {
+    return done(
+        refuse(Kind::kConflict, "{} is not waiting for its hosts, so there is no need", name));
+  }
+  context_.log(fmt::format("{}: an operator forces its recovery", name));
+  Assignment assignment = gateways_.handed_to(guest.assignment().gateway, guest.assignment());
+  assignment.forced = true;
+  ledger_.reassign(guest.id(), std::move(assignment));
+  chain_.when_committed(std::move(done));
+}
+
+void Leader::drain(const HostId& host, bool draining, Done<> done) {
+  if (!ledger_.hosts().contains(host)) {
+    return done(refuse(Kind::kNotFound, "there is no host {}: see `tercet status`", host));
+  }
+  ledger_.set_draining(host, draining, roster_.is_up(Role::kHost, host.value));
+  for (const GuestId guest : ledger_.guests_on(host)) seats_.review(guest);
+  chain_.when_committed(std::move(done));
+}
+
+void Leader::forget(const std::string& node, Done<> done) {
+  for (const auto& [role, prefix] : keys::kRegisters) {
+    const Store::Item item = mirror_.get(prefix + node);
+    if (!item.value) continue;
+    if (roster_.node(role, node).liveness != Liveness::kDown) {
+      return done(refuse(Kind::kConflict, "{} is not down: stop it first", node));
+    }
+    if (role == Role::kHost && ledger_.hosts().contains({node})) {
+      ledger_.forget_host({node});
+    } else {
+      chain_.append({{item.key, std::nullopt}});
+    }
+    return chain_.when_committed(std::move(done));
+  }
+  done(refuse(Kind::kNotFound, "there is no node {}: see `tercet status`", node));
+}
+
+void Leader::set_token(const std::string& tenant, const std::string& token_hash, Done<> done) {
+  if (const Result<> named = check_name("tenant", tenant); !named) {
+    return done(refuse(Kind::kInvalid, "{}", named.error().message));
+  }
+  Store::Write write{keys::kTenants + tenant};
+  if (!token_hash.empty()) write.value = print_record(TenantRecord{token_hash});
+  chain_.append({std::move(write)});
+  chain_.when_committed(std::move(done));
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,271 @@
+#include "controller/ledger.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "cluster/keys.h"
+
+namespace tercet::controller {
+namespace {
+
+using namespace cluster;
+
+// So that idle guests, too, are spread over the gateways.
+constexpr uint64_t kLoadOfIdleGuest = 50;
+constexpr Duration kRateWindow = 1500ms;
+
+bool is_forgotten(const GuestRecord& record, const HostId& host) {
+  return std::ranges::count(record.forgotten, host) != 0;
+}
+
+std::set<HostId> landlords_of(const GuestRecord* record) {
+  std::set<HostId> hosts;
+  if (!record) return hosts;
+  for (const Member& member : members_of(record->assignment)) {
+    if (!is_forgotten(*record, member.host)) hosts.insert(member.host);
+  }
+  return hosts;
+}
+
+}  // namespace
+
+placement::Start start_of(const GuestSpec& spec) {
+  return {{spec.memory_mib, spec.mips}, spec.timing.seats()};
+}
+
+std::vector<Member> members_of(const Assignment& assignment) {
+  std::vector<Member> members = assignment.seats;
+  if (assignment.newcomer) members.push_back(assignment.newcomer->member);
+  return members;
+}
+
+const GuestReport* Guest::current_report() const {
+  return report && report->version == assignment().version ? &*report : nullptr;
+}
+
+Guest::Spell Guest::spell_of(const HostId& host) const {
+  const auto found = spells.find(host);
+  return found == spells.end() ? Spell{.since = epoch_since} : found->second;
+}
+
+Ledger::Ledger(const Context& context, const Mirror& mirror, CommitChain& chain)
+    : context_(context), chain_(chain) {
+  for (const Store::Item& item : mirror.under(keys::kDrains)) {
+    draining_.insert({item.key.substr(keys::kDrains.size())});
+  }
+  for (const Store::Item& item : mirror.under(keys::kGuests)) {
+    if (auto record = context.read<GuestRecord>(item)) admit(std::move(*record));
+  }
+}
+
+const Guest* Ledger::find(GuestId id) const {
+  const auto found = guests_.find(id);
+  return found == guests_.end() ? nullptr : &found->second;
+}
+
+const Guest* Ledger::find(const std::string& name) const {
+  const auto found = names_.find(name);
+  return found == names_.end() ? nullptr : find(found->second);
+}
+
+std::vector<GuestId> Ledger::guests_on(const HostId& host) const {
+  const auto place = fleet_.find(host);
+  return place ? fleet_.host(*place).guests : std::vector<GuestId>();
+}
+
+Guest& Ledger::admit(GuestRecord record) {
+  Guest& guest = guests_[record.spec.id];
+  guest.record = std::move(record);
+  guest.epoch_since = context_.loop.now();
+  guest.epoch_version = guest.assignment().version;
+  names_[guest.name()] = guest.id();
+  ++module_users_[guest.record.spec.module];
+  enter(guest);
+  return guest;
+}
+
+const Guest& Ledger::add(GuestSpec spec, Assignment assignment) {
+  spec.id = chain_.take_guest_id();
+  assignment.version = 1;
+  const Guest& guest = admit({std::move(spec), std::move(assignment)});
+  write(nullptr, &guest.record);
+  return guest;
+}
+
+void Ledger::reassign(GuestId id, Assignment assignment) {
+  Guest& guest = guests_.at(id);
+  GuestRecord record = guest.record;
+  assignment.version = record.assignment.version + 1;
+  if (assignment.epoch != record.assignment.epoch) {
+    record.rebuilds_before_epoch = record.rebuilds;
+    guest.epoch_since = context_.loop.now();
+    guest.epoch_version = assignment.version;
+    guest.report.reset();
+    guest.spells.clear();
+    guest.sampled_at.reset();
+  }
+  std::erase_if(record.forgotten, [&](const HostId& host) {
+    return std::ranges::count(assignment.seats, host, &Member::host) == 0;
+  });
+  record.assignment = std::move(assignment);
+  rewrite(guest, std::move(record));
+}
+
+void Ledger::remove(GuestId id) {
+  const Guest guest = std::move(guests_.extract(id).mapped());
+  withdraw(guest);
+  names_.erase(guest.name());
+  const std::string& module = guest.record.spec.module;
+  if (--module_users_[module] == 0) module_users_.erase(module);
+  write(&guest.record, nullptr);
+}
+
+bool Ledger::take(const GuestReport& report) {
+  Guest& guest = guests_.at(report.guest);
+  const uint64_t oldest = guest.report ? guest.report->version : guest.epoch_version;
+  if (report.version < oldest || report.version > guest.assignment().version) return false;
+
+  std::map<HostId, Guest::Spell> spells;
+  for (const ReplicaReport& replica : report.replicas) {
+    const auto before = guest.spells.find(replica.host);
+    const bool same = before != guest.spells.end() && before->second.state == replica.state;
+    spells[replica.host] = same ? before->second : Guest::Spell{replica.state, context_.loop.now()};
+  }
+  guest.spells = std::move(spells);
+  guest.report = report;
+  sample_rate(guest);
+
+  const uint64_t rebuilds = guest.record.rebuilds_before_epoch + report.counters.rebuilds;
+  if (rebuilds > guest.record.rebuilds) {
+    guest.record.rebuilds = rebuilds;
+    write(&guest.record, &guest.record);
+  }
+  return true;
+}
+
+void Ledger::sample_rate(Guest& guest) {
+  const RealTime now = context_.loop.now();
+  const uint64_t requests = guest.report->counters.requests;
+  if (guest.sampled_at && now - *guest.sampled_at < kRateWindow) return;
+  if (guest.sampled_at && requests >= guest.sampled_requests) {
+    const double rate = (requests - guest.sampled_requests) / to_seconds(now - *guest.sampled_at);
+    // Small changes are not worth ranking the hosts again.
+    if (std::abs(rate - guest.requests_per_second) > 0.1 * load_of(guest)) {
+      withdraw(guest);
+      guest.requests_per_second = static_cast<uint32_t>(rate);
+      enter(guest);
+    }
+  }
+  guest.sampled_at = now;
+  guest.sampled_requests = requests;
+}
+
+void Ledger::enter(const Guest& guest) {
+  const Assignment& assignment = guest.assignment();
+  placement::Footprint footprint{.demand = start_of(guest.record.spec).demand,
+                                 .requests_per_second = guest.requests_per_second};
+  for (const Member& seat : assignment.seats) {
+    if (!is_forgotten(guest.record, seat.host))
+      footprint.seats.push_back(fleet_.place_of(seat.host));
+  }
+  if (assignment.newcomer) footprint.newcomer = fleet_.place_of(assignment.newcomer->member.host);
+  fleet_.put(guest.id(), std::move(footprint));
+  gateway_loads_[assignment.gateway] += load_of(guest);
+}
+
+void Ledger::withdraw(const Guest& guest) {
+  fleet_.erase(guest.id());
+  const GatewayId& gateway = guest.assignment().gateway;
+  if ((gateway_loads_[gateway] -= load_of(guest)) == 0) gateway_loads_.erase(gateway);
+}
+
+void Ledger::rewrite(Guest& guest, GuestRecord record) {
+  write(&guest.record, &record);
+  withdraw(guest);
+  guest.record = std::move(record);
+  enter(guest);
+}
+
+void Ledger::write(const GuestRecord* before, const GuestRecord* after) {
+  const GuestSpec& spec = (after ? after : before)->spec;
+  const std::set<HostId> old_hosts = landlords_of(before);
+  const std::set<HostId> new_hosts = landlords_of(after);
+  std::vector<Store::Write> writes{
+      {keys::kGuests + spec.name, after ? std::optional(print_record(*after)) : std::nullopt}};
+  for (const HostId& host : old_hosts) {
+    if (!new_hosts.contains(host)) writes.push_back({keys::tenancy(host, spec.id), std::nullopt});
+  }
+  for (const HostId& host : new_hosts) {
+    const Epoch epoch = after->assignment.epoch;
+    if (old_hosts.contains(host) && before->assignment.epoch == epoch) continue;
+    writes.push_back({keys::tenancy(host, spec.id), print_record(TenancyRecord{spec, epoch})});
+  }
+  chain_.append(std::move(writes));
+}
+
+void Ledger::set_host(const HostId& host, std::optional<HostRecord> record, bool up) {
+  const placement::Place place = fleet_.place_of(host);
+  if (!record) {
+    hosts_.erase(host);
+    return fleet_.set_host(place, std::nullopt, false);
+  }
+  fleet_.set_host(place, {{record->machine, record->slots, record->memory_mib, record->mips}},
+                  up && !is_draining(host));
+  hosts_[host] = *record;
+
+  for (const GuestId id : guests_on(host)) {
+    Assignment assignment = guests_.at(id).assignment();
+    const auto correct = [&](Member& member) {
+      if (member.host == host) member.address = record->address;
+    };
+    std::ranges::for_each(assignment.seats, correct);
+    if (assignment.newcomer) correct(assignment.newcomer->member);
+    if (assignment != guests_.at(id).assignment()) reassign(id, std::move(assignment));
+  }
+}
+
+void Ledger::set_draining(const HostId& host, bool draining, bool up) {
+  draining_.erase(host);
+  if (draining) draining_.insert(host);
+  chain_.append(
+      {{keys::kDrains + host.value, draining ? std::optional<Bytes>("{}") : std::nullopt}});
+  set_host(host, hosts_.at(host), up);
+}
+
+void Ledger::forget_host(const HostId& host) {
+  for (const GuestId id : guests_on(host)) {
+    Guest& guest = guests_.at(id);
+    GuestRecord record = guest.record;
+    std::optional<Newcomer>& newcomer = record.assignment.newcomer;
+    if (newcomer && newcomer->member.host == host) {
+      newcomer.reset();
+      ++record.assignment.version;
+    } else {
+      record.forgotten.push_back(host);
+    }
+    rewrite(guest, std::move(record));
+  }
+  set_draining(host, false, false);
+  set_host(host, std::nullopt, false);
+  chain_.append({{keys::kHosts + host.value, std::nullopt}});
+}
+
+uint64_t Ledger::load_of(const GatewayId& gateway) const {
+  const auto found = gateway_loads_.find(gateway);
+  return found == gateway_loads_.end() ? 0 : found->second;
+}
+
+uint64_t Ledger::load_of(const Guest& guest) {
+  return kLoadOfIdleGuest + guest.requests_per_second;
+}
+
+Member Ledger::member_at(placement::Place place) const {
+  const HostId& host = fleet_.host(place).id;
+  return {host, hosts_.at(host).address};
+}
+
+placement::Replacement Ledger::replacement(const Guest& guest, const HostId& seat) const {
+  return {guest.id(), is_forgotten(guest.record, seat) ? std::nullopt : fleet_.find(seat)};
+}
+
+}  // namespace tercet::controller

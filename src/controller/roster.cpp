@@ -1,0 +1,204 @@
+#include "controller/roster.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+
+namespace tercet::controller {
+namespace {
+
+using namespace cluster;
+
+// A longer gap between two ticks means that this process was paused, and so could hear nobody.
+constexpr Duration kOwnPause = 250ms;
+// A live gateway whose link broke has made another by then.
+constexpr Duration kReconnectGrace = 80ms;
+constexpr Duration kBehindAfter = 500ms;
+constexpr Duration kLostTrackAfter = 2s;
+constexpr Duration kAbandonedAfter = 10s;
+constexpr size_t kMaxBacklog = 1 << 20;
+
+void send_on(Link& link, const FromLeader& message) {
+  if (link.backlog() < kMaxBacklog) link.send(encode(message));
+}
+
+}  // namespace
+
+void Roster::accept(std::unique_ptr<Link> link) {
+  const uint64_t number = ++accepted_;
+  link->start({.on_message = [this, number](SharedBytes message) { receive(number, message); },
+               .on_close = [this, number] { close(number); }});
+  connections_[number] = {.link = std::move(link), .heard_at = context_.loop.now()};
+}
+
+void Roster::enrol(Role role, const std::string& id, uint64_t incarnation) {
+  const Name name{role, id};
+  if (incarnation == 0) {
+    members_.erase(name);
+    if (term_ != 0) handler_.on_change(role, id);
+    return;
+  }
+  Member& member = members_[name] = {};
+  member.incarnation = incarnation;
+  member.excused_until = context_.loop.now() + silence_limit(role);
+  for (auto& [number, connection] : connections_) {
+    if (member_on(connection) == &member) member.connection = &connection;
+  }
+  if (member.connection) echo(*member.connection);
+  judge(name, member, true);
+}
+
+void Roster::begin_term(Store::Revision term, Handler handler) {
+  excuse_all();
+  for (auto& [name, member] : members_) {
+    member.liveness = Liveness::kUnknown;
+    judge(name, member);
+  }
+  term_ = term;
+  handler_ = std::move(handler);
+  for (auto& [number, connection] : connections_) echo(connection);
+}
+
+void Roster::end_term() { term_ = 0; }
+
+void Roster::excuse_all() {
+  ticked_at_ = context_.loop.now();
+  for (auto& [name, member] : members_) {
+    member.excused_until = ticked_at_ + silence_limit(name.first);
+    member.owed_since = ticked_at_;
+  }
+}
+
+void Roster::tick() {
+  const RealTime now = context_.loop.now();
+  if (now - ticked_at_ > kOwnPause) return excuse_all();
+  ticked_at_ = now;
+  std::vector<uint64_t> abandoned;
+  for (const auto& [number, connection] : connections_) {
+    if (now - connection.heard_at > kAbandonedAfter) abandoned.push_back(number);
+  }
+  for (const uint64_t number : abandoned) close(number);
+  for (auto& [name, member] : members_) judge(name, member);
+}
+
+// An excuse keeps a node from being found down. It does not bring back one that was.
+void Roster::judge(const Name& name, Member& member, bool changed) {
+  const RealTime now = context_.loop.now();
+  if (now - ticked_at_ > kOwnPause) excuse_all();
+  if (member.connection) member.heard_at = member.connection->heard_at;
+  const bool heard = member.connection && now - member.heard_at < silence_limit(name.first);
+  const bool excused = now < member.excused_until && member.liveness != Liveness::kDown;
+
+  Liveness liveness = Liveness::kDown;
+  if (heard && !member.lost_track) {
+    liveness = Liveness::kUp;
+  } else if (excused && !member.lost_track) {
+    liveness = member.connection ? member.liveness : Liveness::kUnknown;
+  }
+  if (liveness == member.liveness && !changed) return;
+  if (liveness == Liveness::kUp && member.liveness != liveness) member.up_since = now;
+  member.liveness = liveness;
+  if (term_ != 0) handler_.on_change(name.first, name.second);
+}
+
+Roster::Member* Roster::member_on(const Connection& connection) {
+  if (!connection.hello) return nullptr;
+  const auto found = members_.find({connection.hello->role, connection.hello->id});
+  const bool same =
+      found != members_.end() && found->second.incarnation == connection.hello->incarnation;
+  return same ? &found->second : nullptr;
+}
+
+void Roster::receive(uint64_t number, const SharedBytes& message) {
+  Connection& connection = connections_.at(number);
+  const auto decoded = decode<ToLeader>(message);
+  if (!decoded || std::holds_alternative<Hello>(*decoded) == connection.hello.has_value()) {
+    return close(number);
+  }
+  connection.heard_at = context_.loop.now();
+  if (const auto* hello = std::get_if<Hello>(&*decoded)) {
+    if (hello->format == kLinkFormat) return greet(connection, *hello);
+    context_.log(fmt::format("{} speaks format {} and this controller {}: run the same release",
+                             hello->id, hello->format, kLinkFormat));
+    return close(number);
+  }
+
+  const Hello& from = *connection.hello;
+  Member* member = member_on(connection);
+  if (const auto* heartbeat = std::get_if<Heartbeat>(&*decoded)) {
+    const bool changed = member && member->leaving != heartbeat->leaving;
+    if (member) {
+      hear(*member, *heartbeat);
+      judge({from.role, from.id}, *member, changed);
+    }
+    return echo(connection);
+  }
+  if (!member || term_ == 0 || from.role != Role::kGateway) return;
+  if (const auto* reports = std::get_if<Reports>(&*decoded)) handler_.on_reports(from, *reports);
+  if (const auto* quiesce = std::get_if<Quiesce>(&*decoded)) handler_.on_quiesced(from, *quiesce);
+}
+
+void Roster::greet(Connection& connection, const Hello& hello) {
+  connection.hello = hello;
+  if (Member* member = member_on(connection)) member->connection = &connection;
+}
+
+void Roster::hear(Member& member, const Heartbeat& heartbeat) {
+  const RealTime now = context_.loop.now();
+  member.leaving = heartbeat.leaving;
+  if (heartbeat.revision >= member.owed) {
+    member.owed = heartbeat.revision >= member.newest ? 0 : member.newest;
+    member.owed_since = now;
+  }
+  member.behind = now - member.owed_since > kBehindAfter;
+  member.lost_track = now - member.owed_since > kLostTrackAfter;
+}
+
+void Roster::echo(Connection& connection) {
+  if (term_ == 0) return;
+  const Member* member = member_on(connection);
+  send_on(*connection.link, Echo{term_, member != nullptr, member && member->behind});
+}
+
+void Roster::close(uint64_t number) {
+  const auto entry = connections_.extract(number);
+  const Connection& connection = entry.mapped();
+  Member* member = member_on(connection);
+  if (!member || member->connection != &connection) return;
+  member->connection = nullptr;
+  member->excused_until = std::max(member->excused_until, context_.loop.now() + kReconnectGrace);
+  judge({connection.hello->role, connection.hello->id}, *member);
+}
+
+void Roster::expect(Role role, const std::string& id, Store::Revision revision) {
+  const auto found = members_.find({role, id});
+  if (found == members_.end()) return;
+  Member& member = found->second;
+  member.newest = revision;
+  if (member.owed != 0) return;
+  member.owed = revision;
+  member.owed_since = context_.loop.now();
+}
+
+void Roster::send(Role role, const std::string& id, const FromLeader& message) {
+  const auto found = members_.find({role, id});
+  if (found == members_.end() || !found->second.connection) return;
+  send_on(*found->second.connection->link, message);
+}
+
+Roster::Node Roster::node(Role role, const std::string& id) const {
+  const auto found = members_.find({role, id});
+  return found == members_.end() ? Node{.liveness = Liveness::kDown} : Node(found->second);
+}
+
+bool Roster::is_up(Role role, const std::string& id) const {
+  return node(role, id).liveness == Liveness::kUp;
+}
+
+size_t Roster::count(Role role, Liveness liveness) const {
+  return std::ranges::count_if(members_, [&](const auto& entry) {
+    return entry.first.first == role && entry.second.liveness == liveness;
+  });
+}
+
+}  // namespace tercet::controller

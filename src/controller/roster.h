@@ -1,0 +1,96 @@
+// Which nodes are alive, as far as this controller can tell from their links to it.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "cluster/context.h"
+#include "cluster/messages.h"
+
+namespace tercet::controller {
+
+using cluster::Role;
+
+enum class Liveness {
+  kUp,
+  kUnknown,  // Not heard from, but it has not yet had its chance.
+  kDown,     // Gone, silent, or not following etcd.
+};
+
+class Roster {
+ public:
+  struct Node {
+    uint64_t incarnation = 0;  // As registered in etcd.
+    Liveness liveness = Liveness::kUnknown;
+    bool leaving = false;
+    RealTime up_since;
+    RealTime heard_at;
+  };
+  // Called only during a term, and only of registered processes.
+  struct Handler {
+    std::function<void(Role, const std::string& id)> on_change;
+    std::function<void(const cluster::Hello& from, const cluster::Reports&)> on_reports;
+    std::function<void(const cluster::Hello& from, const cluster::Quiesce&)> on_quiesced;
+  };
+
+  explicit Roster(const cluster::Context& context) : context_(context) {}
+
+  void accept(std::unique_ptr<Link> link);
+  // What etcd says of a node. Zero if it has no record.
+  void enrol(Role role, const std::string& id, uint64_t incarnation);
+
+  // Nodes are answered only during a term.
+  void begin_term(Store::Revision term, Handler handler);
+  void end_term();
+  void tick();
+
+  // The node should soon have followed etcd this far.
+  void expect(Role role, const std::string& id, Store::Revision revision);
+  void send(Role role, const std::string& id, const cluster::FromLeader& message);
+
+  // A node that has no record is down.
+  Node node(Role role, const std::string& id) const;
+  bool is_up(Role role, const std::string& id) const;
+  size_t count(Role role, Liveness liveness) const;
+
+ private:
+  using Name = std::pair<Role, std::string>;
+
+  struct Connection {
+    std::unique_ptr<Link> link;
+    std::optional<cluster::Hello> hello;
+    RealTime heard_at;
+  };
+  struct Member : Node {
+    Connection* connection = nullptr;
+    RealTime excused_until;
+    // The oldest change that it has not yet seen, and the newest.
+    Store::Revision owed = 0;
+    Store::Revision newest = 0;
+    RealTime owed_since;
+    bool behind = false;
+    bool lost_track = false;
+  };
+
+  void receive(uint64_t number, const SharedBytes& message);
+  void greet(Connection& connection, const cluster::Hello& hello);
+  void hear(Member& member, const cluster::Heartbeat& heartbeat);
+  void echo(Connection& connection);
+  void close(uint64_t number);
+  void excuse_all();
+  void judge(const Name& name, Member& member, bool changed = false);
+  Member* member_on(const Connection& connection);
+
+  const cluster::Context& context_;
+  std::map<uint64_t, Connection> connections_;
+  uint64_t accepted_ = 0;
+  std::map<Name, Member> members_;
+  Store::Revision term_ = 0;
+  Handler handler_;
+  RealTime ticked_at_;
+};
+
+}  // namespace tercet::controller

@@ -1,0 +1,252 @@
+#include "controller/seat_keeper.h"
+
+#include <algorithm>
+#include <array>
+
+namespace tercet::controller {
+namespace {
+
+// On top of the gateway's own wait. A hiccup of a whole machine is over by then, or shows as one.
+constexpr Duration kSlowConfirmed = 50ms;
+constexpr Duration kTwoSlowConfirmed = 1s;
+constexpr Duration kSlowSwapGap = 2s;  // For one guest.
+// The gateway is rebuilding such a seat in place.
+constexpr Duration kCatchUpLimit = 3s;
+// A gateway calls a host down until it has first reached it.
+constexpr Duration kFirstContact = 400ms;
+// Doubled after each newcomer that was given up, in case the fault is not the newcomer's.
+constexpr Duration kBuildLimit = 4s;
+
+// Replacements that can wait: ten a second, after a burst of one host's worth and a few more.
+constexpr Duration kCostOfReplacement = 100ms;
+constexpr Duration kMaxAllowance = 16 * kCostOfReplacement;
+constexpr Duration kRoomSearchGap = 200ms;
+
+}  // namespace
+
+SeatKeeper::SeatKeeper(const cluster::Context& context, Ledger& ledger, Suspects& suspects,
+                       RoomMaker& room)
+    : context_(context),
+      ledger_(ledger),
+      suspects_(suspects),
+      room_(room),
+      allowance_from_(context.loop.now() - kMaxAllowance) {}
+
+void SeatKeeper::review_troubled() {
+  freed_room_ = false;
+  for (auto next = cases_.begin(); next != cases_.end();) review(next++->first);
+}
+
+void SeatKeeper::review(GuestId id) {
+  const Guest* guest = ledger_.find(id);
+  Case& notes = cases_[id];
+  if (!guest || is_at_rest(*guest, notes)) {
+    cases_.erase(id);
+    return;
+  }
+  const GuestReport* report = guest->current_report();
+  if (!report) return;
+  notes.unplaced.reset();
+  if (guest->assignment().fresh) return start(*guest);
+  if (report->wants_swap && guest->assignment().newcomer) return swap(*guest, notes);
+  // Without the log there is nothing to build a newcomer from.
+  if (guest->is(GuestState::kRecovering) || guest->is(GuestState::kDeposed)) return;
+
+  for (const Member& seat : guest->assignment().seats) {
+    const ReplicaState state = guest->spell_of(seat.host).state;
+    if (state == ReplicaState::kSlow || state == ReplicaState::kDown) suspects_.accuse(seat.host);
+  }
+  const Patient patient = worst_seat(*guest);
+  if (guest->assignment().newcomer) return supervise_newcomer(*guest, notes, patient);
+  notes.newcomer.reset();
+  if (patient.need != Need::kNone) add_newcomer(*guest, notes, patient);
+}
+
+// Nothing is saved yet, so a seat that does not answer is simply given to another host.
+void SeatKeeper::start(const Guest& guest) {
+  Assignment assignment = guest.assignment();
+  if (guest.is(GuestState::kStarted) || guest.is(GuestState::kHalted)) {
+    assignment.fresh = false;
+    return ledger_.reassign(guest.id(), std::move(assignment));
+  }
+  for (Member& seat : assignment.seats) {
+    const Guest::Spell spell = guest.spell_of(seat.host);
+    const Duration limit = spell.state == ReplicaState::kDown ? kFirstContact : kBuildLimit;
+    const bool others_wait = std::ranges::any_of(guest.spells, [](const auto& entry) {
+      return entry.second.state == ReplicaState::kVoting;
+    });
+    if (spell.state == ReplicaState::kVoting || context_.loop.now() - spell.since < limit) continue;
+    if (spell.state != ReplicaState::kDown && !others_wait) continue;
+
+    suspects_.accuse(seat.host);
+    const auto place = suspects_.avoiding(false, [&](const placement::Avoid& avoid) {
+      return choose_newcomer(ledger_.fleet(), ledger_.replacement(guest, seat.host), avoid);
+    });
+    if (!place) continue;
+    context_.log(fmt::format("{}: {} did not start it, so {} will", guest.name(), seat.host,
+                             ledger_.member_at(*place).host));
+    seat = ledger_.member_at(*place);
+    ++assignment.epoch.value;
+    return ledger_.reassign(guest.id(), std::move(assignment));
+  }
+}
+
+void SeatKeeper::swap(const Guest& guest, Case& notes) {
+  Assignment assignment = guest.assignment();
+  const Newcomer newcomer = *std::exchange(assignment.newcomer, std::nullopt);
+  *std::ranges::find(assignment.seats, newcomer.replaces, &Member::host) = newcomer.member;
+  context_.log(fmt::format("{}: {} takes the seat of {}", guest.name(), newcomer.member.host,
+                           newcomer.replaces));
+  ledger_.reassign(guest.id(), std::move(assignment));
+  notes.newcomer.reset();
+  notes.newcomers_given_up = 0;
+  freed_room_ = true;
+}
+
+void SeatKeeper::add_newcomer(const Guest& guest, Case& notes, const Patient& patient) {
+  const RealTime now = context_.loop.now();
+  const bool urgent = patient.need >= Need::kStuck;
+  if (patient.need == Need::kSlow && (now < notes.no_slow_swap_until || is_storm())) return;
+  if (!urgent && !has_allowance()) return;
+  if (!place_newcomer(guest, notes, patient)) {
+    notes.unplaced = patient.seat;
+    return ask_for_room(guest, patient.seat);
+  }
+  if (!urgent) allowance_from_ += kCostOfReplacement;
+  if (patient.need == Need::kSlow) notes.no_slow_swap_until = now + kSlowSwapGap;
+}
+
+bool SeatKeeper::place_newcomer(const Guest& guest, Case& notes, const Patient& patient) {
+  const auto place =
+      suspects_.avoiding(patient.need >= Need::kStuck, [&](const placement::Avoid& avoid) {
+        return choose_newcomer(ledger_.fleet(), ledger_.replacement(guest, patient.seat), avoid);
+      });
+  if (!place) return false;
+  static constexpr std::array kReasons{"is to be left", "is to be left", "is slow",
+                                       "does not catch up", "is down"};
+  Assignment assignment = guest.assignment();
+  assignment.newcomer = {ledger_.member_at(*place), patient.seat};
+  notes.newcomer = assignment.newcomer->member.host;
+  notes.newcomer_since = context_.loop.now();
+  context_.log(fmt::format("{}: {} {}, building a replica on {}", guest.name(), patient.seat,
+                           kReasons.at(static_cast<size_t>(patient.need)), *notes.newcomer));
+  ledger_.reassign(guest.id(), std::move(assignment));
+  return true;
+}
+
+void SeatKeeper::supervise_newcomer(const Guest& guest, Case& notes, const Patient& patient) {
+  const RealTime now = context_.loop.now();
+  const placement::Fleet& fleet = ledger_.fleet();
+  Assignment assignment = guest.assignment();
+  const HostId host = assignment.newcomer->member.host;
+  const placement::Place place = *fleet.find(host);
+  if (std::exchange(notes.newcomer, host) != host) notes.newcomer_since = now;
+
+  Patient served{assignment.newcomer->replaces, need_of(guest, assignment.newcomer->replaces)};
+  const bool retarget = patient.need > served.need && patient.need >= Need::kSlow;
+  if (retarget) served = patient;
+
+  const Guest::Spell spell = guest.spell_of(host);
+  const Duration age = now - std::max(notes.newcomer_since, guest.epoch_since);
+  const bool lost = spell.state == ReplicaState::kDown &&
+                    (!fleet.host(place).open || now - spell.since > kFirstContact);
+  const bool late = age > kBuildLimit * (1 << std::min(notes.newcomers_given_up, 4));
+  const bool misplaced = ledger_.is_draining(host) ||
+                         !spreads_after_swap(fleet, ledger_.replacement(guest, served.seat), place);
+
+  if (lost || late || misplaced) {
+    if (lost || late) suspects_.accuse(host);
+    const bool needed = served.need != Need::kNone;
+    if (needed && place_newcomer(guest, notes, served)) {
+      notes.newcomers_given_up += late;
+      return;
+    }
+    // A late one is better than none.
+    if (!needed || lost || misplaced) {
+      context_.log(fmt::format("{}: giving up the replica on {}", guest.name(), host));
+      assignment.newcomer.reset();
+      return ledger_.reassign(guest.id(), std::move(assignment));
+    }
+  }
+  if (!retarget) return;
+  assignment.newcomer->replaces = served.seat;
+  ledger_.reassign(guest.id(), std::move(assignment));
+}
+
+// While a neighbour is leaving the same host, wait: that alone often makes room.
+void SeatKeeper::ask_for_room(const Guest& guest, const HostId& seat) {
+  const auto is_moving = [&](GuestId id) { return ledger_.find(id)->assignment().newcomer; };
+  const RealTime now = context_.loop.now();
+  if (now < next_room_search_) return;
+  for (const GuestId neighbour : ledger_.guests_on(seat)) {
+    if (is_moving(neighbour)) return;
+  }
+  const placement::Replacement replacement = ledger_.replacement(guest, seat);
+  if (choose_newcomer(ledger_.fleet(), replacement))
+    return;  // A suspect, which may soon be cleared.
+  next_room_search_ = now + kRoomSearchGap;
+  room_.work_towards(replacement);
+}
+
+SeatKeeper::Need SeatKeeper::need_of(const Guest& guest, const HostId& seat) const {
+  const Guest::Spell spell = guest.spell_of(seat);
+  const Duration lasted = context_.loop.now() - spell.since;
+  const auto leaving = ledger_.replacement(guest, seat).leaving;
+  if (spell.state == ReplicaState::kDown || !leaving) return Need::kDown;
+  if (spell.state == ReplicaState::kCatchingUp && lasted > kCatchUpLimit) return Need::kStuck;
+  if (spell.state == ReplicaState::kSlow) {
+    const std::vector<Member>& seats = guest.assignment().seats;
+    const size_t slow = std::ranges::count_if(seats, [&](const Member& other) {
+      return guest.spell_of(other.host).state == ReplicaState::kSlow;
+    });
+    // If all are slow it is the guest or its gateway, and other hosts would be no better.
+    if (slow < seats.size() && lasted >= (slow == 1 ? kSlowConfirmed : kTwoSlowConfirmed)) {
+      return Need::kSlow;
+    }
+  }
+  const bool planned =
+      ledger_.is_draining(seat) || find_crowded_seat(ledger_.fleet(), guest.id()) == leaving;
+  return planned ? Need::kPlanned : Need::kNone;
+}
+
+SeatKeeper::Patient SeatKeeper::worst_seat(const Guest& guest) const {
+  Patient worst;
+  for (const Member& seat : guest.assignment().seats) {
+    const Need need = need_of(guest, seat.host);
+    if (need > worst.need) worst = {seat.host, need};
+  }
+  return worst;
+}
+
+bool SeatKeeper::is_at_rest(const Guest& guest, const Case& notes) const {
+  const Assignment& assignment = guest.assignment();
+  const auto votes = [&](const Member& seat) {
+    return guest.spell_of(seat.host).state == ReplicaState::kVoting;
+  };
+  return !assignment.fresh && !assignment.newcomer &&
+         std::ranges::all_of(assignment.seats, votes) && worst_seat(guest).need == Need::kNone &&
+         context_.loop.now() >= notes.no_slow_swap_until;
+}
+
+// When many hosts are slow at once the cause is not theirs, and moving replicas only adds load.
+bool SeatKeeper::is_storm() const {
+  return suspects_.count_within(500ms) > std::max<size_t>(2, ledger_.hosts().size() / 4);
+}
+
+bool SeatKeeper::has_allowance() {
+  const RealTime now = context_.loop.now();
+  allowance_from_ = std::max(allowance_from_, now - kMaxAllowance);
+  return now - allowance_from_ >= kCostOfReplacement;
+}
+
+std::string SeatKeeper::obstacle(const Guest& guest) const {
+  const auto found = cases_.find(guest.id());
+  if (found == cases_.end() || !found->second.unplaced) return {};
+  const HostId& seat = *found->second.unplaced;
+  const placement::Replacement replacement = ledger_.replacement(guest, seat);
+  if (choose_newcomer(ledger_.fleet(), replacement)) return {};
+  return fmt::format("no host can take over from {}: {}", seat,
+                     explain(ledger_.fleet(), replacement));
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,70 @@
+// Keeps each guest on three good hosts: adds a newcomer beside a seat that is down, slow or being
+// drained, and swaps the two when the gateway asks. The contract is in model/assignment.h.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "controller/ledger.h"
+#include "controller/room_maker.h"
+#include "controller/suspects.h"
+
+namespace tercet::controller {
+
+class SeatKeeper {
+ public:
+  SeatKeeper(const cluster::Context& context, Ledger& ledger, Suspects& suspects, RoomMaker& room);
+
+  // Acts on the guest's latest report.
+  void review(GuestId id);
+  // Looks again at every guest that is not at rest. Call it often, and after a swap.
+  void review_troubled();
+  // Whether a seat has changed hands since the last review_troubled().
+  bool has_freed_room() const { return freed_room_; }
+
+  // Why a seat that should be replaced is not. Empty if there is no such seat.
+  std::string obstacle(const Guest& guest) const;
+
+ private:
+  // How badly a seat needs replacing, least first.
+  enum class Need { kNone, kPlanned, kSlow, kStuck, kDown };
+  struct Patient {
+    HostId seat;
+    Need need = Need::kNone;
+  };
+  // What is remembered of a guest while it is not at rest.
+  struct Case {
+    std::optional<HostId> newcomer;
+    RealTime newcomer_since;
+    int newcomers_given_up = 0;
+    RealTime no_slow_swap_until;
+    std::optional<HostId> unplaced;  // The seat for which no host was found.
+  };
+
+  void start(const Guest& guest);
+  void swap(const Guest& guest, Case& notes);
+  void add_newcomer(const Guest& guest, Case& notes, const Patient& patient);
+  void supervise_newcomer(const Guest& guest, Case& notes, const Patient& patient);
+  bool place_newcomer(const Guest& guest, Case& notes, const Patient& patient);
+  void ask_for_room(const Guest& guest, const HostId& seat);
+
+  Need need_of(const Guest& guest, const HostId& seat) const;
+  Patient worst_seat(const Guest& guest) const;
+  bool is_at_rest(const Guest& guest, const Case& notes) const;
+  bool is_storm() const;
+  bool has_allowance();
+
+  const cluster::Context& context_;
+  Ledger& ledger_;
+  Suspects& suspects_;
+  RoomMaker& room_;
+  std::map<GuestId, Case> cases_;
+  bool freed_room_ = false;
+  // Replacements that can wait are paid for with time, which runs from here.
+  RealTime allowance_from_;
+  RealTime next_room_search_;
+};
+
+}  // namespace tercet::controller

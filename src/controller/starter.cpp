@@ -1,0 +1,150 @@
+#include "controller/starter.h"
+
+#include "base/codec.h"
+#include "base/hash.h"
+#include "cluster/module_fetcher.h"
+
+namespace tercet::controller {
+namespace {
+
+using Kind = Refusal::Kind;
+
+// A spec is written five times in one transaction, and JSON may take six bytes for one.
+constexpr size_t kMaxSpecSize = 24 << 10;
+constexpr size_t kMaxPending = 1024;
+constexpr size_t kMaxPendingBytes = 256 << 20;
+constexpr Duration kWaitForRoom = 10s;
+
+}  // namespace
+
+Starter::Starter(const cluster::Context& context, Ledger& ledger, ModuleShelf& shelf,
+                 GatewayKeeper& gateways, Suspects& suspects, RoomMaker& room)
+    : context_(context),
+      ledger_(ledger),
+      shelf_(shelf),
+      gateways_(gateways),
+      suspects_(suspects),
+      room_(room) {}
+
+Outcome<> Starter::check(const Deployment& deployment) const {
+  const GuestSpec& spec = deployment.spec;
+  if (const Result<> named = cluster::check_name("guest", spec.name); !named) {
+    return refuse(Kind::kInvalid, "{}", named.error().message);
+  }
+  if (encode(spec).size() > kMaxSpecSize) {
+    return refuse(Kind::kInvalid, "its settings take more than {} KiB: shorten --env",
+                  kMaxSpecSize >> 10);
+  }
+  if (deployment.wasm.size() > cluster::kMaxModuleSize) {
+    return refuse(Kind::kInvalid, "the module is larger than {} MiB: strip or optimise it",
+                  cluster::kMaxModuleSize >> 20);
+  }
+  if (ledger_.find(spec.name) || pending_.contains(spec.name)) {
+    return refuse(Kind::kConflict,
+                  "a guest named {} already exists: stop it, or choose another name", spec.name);
+  }
+  size_t bytes = deployment.wasm.size();
+  for (const auto& [name, pending] : pending_) bytes += pending.module_size;
+  if (pending_.size() >= kMaxPending || bytes > kMaxPendingBytes) {
+    return refuse(Kind::kUnavailable, "too many guests are starting: try again shortly");
+  }
+  return {};
+}
+
+void Starter::start(Deployment deployment, Done<GuestId> done) {
+  if (const Outcome<> checked = check(deployment); !checked) {
+    return done(tl::unexpected(checked.error()));
+  }
+  const std::string name = deployment.spec.name;
+  const auto wasm = std::make_shared<const Bytes>(std::move(deployment.wasm));
+  Pending& pending = pending_[name] = {std::move(deployment), std::move(done), wasm->size()};
+
+  const auto shelved = pending.lifetime.guard([this, name, &pending](const Outcome<>& outcome) {
+    if (!outcome) return finish(name, tl::unexpected(outcome.error()));
+    pending.deadline = context_.loop.now() + kWaitForRoom;
+    place(name);
+  });
+  const auto hash = std::make_shared<std::string>();
+  context_.loop.offload(
+      Lane::kBulk, [wasm, hash] { *hash = to_hex(sha256(*wasm)); },
+      pending.lifetime.guard([this, wasm, hash, shelved, &pending] {
+        pending.deployment.spec.module = *hash;
+        shelf_.put(*hash, wasm, shelved);
+      }));
+}
+
+Outcome<std::vector<placement::Place>> Starter::find_seats(const Deployment& deployment) {
+  const placement::Fleet& fleet = ledger_.fleet();
+  const placement::Start start = start_of(deployment.spec);
+  const std::string& name = deployment.spec.name;
+  if (deployment.on.empty()) {
+    const auto seats = suspects_.avoiding(
+        true, [&](const placement::Avoid& avoid) { return choose_seats(fleet, start, avoid); });
+    if (seats) return *seats;
+    return refuse(Kind::kNoRoom, "cannot place {}: {}", name, explain(fleet, start));
+  }
+  std::vector<placement::Place> seats;
+  for (const HostId& host : deployment.on) {
+    if (!ledger_.hosts().contains(host)) {
+      return refuse(Kind::kInvalid, "there is no host {}: see `tercet status`", host);
+    }
+    seats.push_back(*fleet.find(host));
+  }
+  if (const Result<> allowed = check_seats(fleet, start, seats); !allowed) {
+    return refuse(Kind::kNoRoom, "cannot place {}: {}", name, allowed.error().message);
+  }
+  return seats;
+}
+
+void Starter::place(const std::string& name) {
+  const Pending& pending = pending_.at(name);
+  const Deployment& deployment = pending.deployment;
+  const auto seats = find_seats(deployment);
+  if (!seats) {
+    const bool may_wait = deployment.on.empty() && context_.loop.now() < *pending.deadline;
+    if (may_wait && room_.work_towards(start_of(deployment.spec))) return;
+    return finish(name, tl::unexpected(seats.error()));
+  }
+  Assignment assignment;
+  for (const placement::Place seat : *seats) assignment.seats.push_back(ledger_.member_at(seat));
+  const auto gateway = deployment.gateway ? deployment.gateway : gateways_.choose(assignment.seats);
+  if (!gateway || !gateways_.takes_guests(*gateway)) {
+    return finish(name, refuse(Kind::kNoRoom, "cannot place {}: {} gateway is up: start one", name,
+                               gateway ? "no such" : "no"));
+  }
+
+  GuestSpec spec = deployment.spec;
+  spec.born = context_.loop.wall_time();
+  if (spec.seed.empty()) spec.seed = to_hex(context_.loop.random_bytes(32));
+  finish(name, ledger_.add(std::move(spec), gateways_.handed_to(*gateway, assignment)).id());
+}
+
+void Starter::finish(const std::string& name, Outcome<GuestId> outcome) {
+  const Done<GuestId> done = std::move(pending_.extract(name).mapped().done);
+  done(std::move(outcome));
+}
+
+bool Starter::cancel(const std::string& name, const std::optional<std::string>& tenant) {
+  const auto found = pending_.find(name);
+  if (found == pending_.end() || (tenant && *tenant != found->second.deployment.spec.tenant)) {
+    return false;
+  }
+  finish(name, refuse(Kind::kConflict, "{} was stopped before it started", name));
+  return true;
+}
+
+void Starter::cancel_all(const Refusal& why) {
+  for (auto& [name, pending] : std::exchange(pending_, {})) pending.done(tl::unexpected(why));
+}
+
+void Starter::tick() {
+  std::vector<std::string> waiting;
+  for (const auto& [name, pending] : pending_) {
+    if (pending.deadline) waiting.push_back(name);
+  }
+  for (const std::string& name : waiting) {
+    if (pending_.contains(name) && pending_.at(name).deadline) place(name);
+  }
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,49 @@
+// Hosts that gateways have lately complained of, though they may look well from here. A slow host
+// that has been emptied would otherwise be the first choice for the next replica.
+#pragma once
+
+#include <algorithm>
+#include <map>
+
+#include "placement/choice.h"
+#include "runtime/loop.h"
+
+namespace tercet::controller {
+
+class Suspects {
+ public:
+  Suspects(const Loop& loop, const placement::Fleet& fleet) : loop_(loop), fleet_(fleet) {}
+
+  void accuse(const HostId& host) { accused_at_[host] = loop_.now(); }
+  // For a host that has restarted, or is gone.
+  void clear(const HostId& host) { accused_at_.erase(host); }
+
+  size_t count_within(Duration age) const {
+    return std::ranges::count_if(
+        accused_at_, [&](const auto& entry) { return loop_.now() - entry.second < age; });
+  }
+
+  // Calls `choose` with ever fewer hosts to avoid, until it finds some. Unless `desperate`, hosts
+  // that are in trouble right now stay out.
+  template <class Choose>
+  auto avoiding(bool desperate, Choose choose) const {
+    auto chosen = choose(accused_within(60s));
+    if (!chosen) chosen = choose(accused_within(3s));
+    if (!chosen && desperate) chosen = choose(placement::Avoid());
+    return chosen;
+  }
+
+ private:
+  placement::Avoid accused_within(Duration age) const {
+    return [this, age](placement::Place place) {
+      const auto found = accused_at_.find(fleet_.host(place).id);
+      return found != accused_at_.end() && loop_.now() - found->second < age;
+    };
+  }
+
+  const Loop& loop_;
+  const placement::Fleet& fleet_;
+  std::map<HostId, RealTime> accused_at_;
+};
+
+}  // namespace tercet::controller

@@ -1,0 +1,17 @@
+// Steiner triple systems: sets of triples in which every pair of points occurs exactly once. With
+// hosts for points, that is the most guests that the rule allows.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+namespace tercet::placement {
+
+using Triple = std::array<uint32_t, 3>;
+
+// Triples of the points below `points`, no two with a pair in common. Every pair is used if
+// `points` is 1 or 3 modulo 6; otherwise this is what is left of the next larger system.
+std::vector<Triple> steiner_triples(uint32_t points);
+
+}  // namespace tercet::placement
