@@ -14,9 +14,10 @@ constexpr Duration kMirrorLagLimit = 2s;
 
 }  // namespace
 
-Result<std::unique_ptr<Controller>> Controller::open(Context context, ControllerRecord self) {
+Result<std::unique_ptr<Controller>> Controller::open(Context context, ControllerRecord self,
+                                                     const Advertise& advertise) {
   std::unique_ptr<Controller> controller(new Controller(std::move(context), std::move(self)));
-  TERCET_TRY(controller->join());
+  TERCET_TRY(controller->join(advertise));
   return controller;
 }
 
@@ -35,12 +36,12 @@ Controller::Controller(Context context, ControllerRecord self)
 
 Controller::~Controller() = default;
 
-Result<> Controller::join() {
+Result<> Controller::join(const Advertise& advertise) {
   auto listener =
       context_.network.listen(self_.address, std::bind_front(&Roster::accept, &roster_));
   TERCET_TRY(listener);
   listener_ = std::move(*listener);
-  self_.address = listener_->address();
+  self_.address = advertise(listener_->address());
   uplink_.emplace(context_,
                   Uplink::identify(context_.loop, Role::kController, keys::kControllers, self_),
                   mirror_, Uplink::Handler{});

@@ -2,6 +2,7 @@
 // remember is in etcd. It is never on a request's path: guests serve on while it is away.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -19,9 +20,13 @@ class Leader;
 
 class Controller {
  public:
+  // Turns the address that was bound into the one at which other nodes reach it.
+  using Advertise = std::function<Address(const Address& bound)>;
+
   // Listens at `self.address`, where port 0 picks a free port, and stands for election.
   static Result<std::unique_ptr<Controller>> open(cluster::Context context,
-                                                  cluster::ControllerRecord self);
+                                                  cluster::ControllerRecord self,
+                                                  const Advertise& advertise = std::identity());
   ~Controller();
 
   bool leads() const;
@@ -55,7 +60,7 @@ class Controller {
  private:
   Controller(cluster::Context context, cluster::ControllerRecord self);
 
-  Result<> join();
+  Result<> join(const Advertise& advertise);
   void follow(const std::vector<Store::Item>& changes);
   void note_token(const std::string& tenant, const std::string& token_hash);
   void tick();

@@ -84,7 +84,7 @@ void GatewayKeeper::review(const Guest& guest) {
   const Assignment& assignment = guest.assignment();
   if (guest.is(GuestState::kDeposed)) {
     hand_over(guest, choose(assignment.seats), "since a host knows of a later epoch");
-  } else if (guest.is(GuestState::kRecovering) && is_cut_off(guest)) {
+  } else if (is_cut_off(guest)) {
     hand_over(guest, choose(assignment.seats, assignment.gateway),
               "since it cannot reach hosts that are up");
   }

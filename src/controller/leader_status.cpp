@@ -12,7 +12,10 @@ GuestStatus Leader::describe(const Guest& guest) const {
   const Assignment& assignment = guest.assignment();
   GuestStatus status{.spec = guest.record.spec, .assignment = assignment};
   const auto gateway = gateways_.gateways().find(assignment.gateway);
-  if (gateway != gateways_.gateways().end()) status.gateway_url = gateway->second.url;
+  if (gateway != gateways_.gateways().end()) {
+    status.gateway_url = gateway->second.url;
+    status.gateway_admin = gateway->second.admin;
+  }
 
   GuestReport report{.reason = fmt::format("waiting to hear from gateway {}", assignment.gateway)};
   if (gateways_.is_orphan(guest)) {

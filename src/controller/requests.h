@@ -14,6 +14,7 @@ namespace tercet::controller {
 struct Refusal {
   enum class Kind {
     kInvalid,
+    kForbidden,
     kNotFound,
     kConflict,     // The name is taken, or the node is in the wrong state.
     kNoRoom,       // The message says which limit was hit, and what would help.
@@ -62,6 +63,7 @@ struct GuestStatus {
   GuestSpec spec;  // Its seed is secret: show it to nobody.
   Assignment assignment;
   std::string gateway_url;
+  Address gateway_admin;
   GuestState state = GuestState::kRecovering;
   std::string reason;                   // It may name hosts, so it is not for tenants,
   std::string halt_reason;              // but this is: why the guest trapped or exited.

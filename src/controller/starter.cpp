@@ -1,16 +1,14 @@
 #include "controller/starter.h"
 
-#include "base/codec.h"
 #include "base/hash.h"
 #include "cluster/module_fetcher.h"
+#include "controller/spec_check.h"
 
 namespace tercet::controller {
 namespace {
 
 using Kind = Refusal::Kind;
 
-// A spec is written five times in one transaction, and JSON may take six bytes for one.
-constexpr size_t kMaxSpecSize = 24 << 10;
 constexpr size_t kMaxPending = 1024;
 constexpr size_t kMaxPendingBytes = 256 << 20;
 constexpr Duration kWaitForRoom = 10s;
@@ -28,12 +26,8 @@ Starter::Starter(const cluster::Context& context, Ledger& ledger, ModuleShelf& s
 
 Outcome<> Starter::check(const Deployment& deployment) const {
   const GuestSpec& spec = deployment.spec;
-  if (const Result<> named = cluster::check_name("guest", spec.name); !named) {
-    return refuse(Kind::kInvalid, "{}", named.error().message);
-  }
-  if (encode(spec).size() > kMaxSpecSize) {
-    return refuse(Kind::kInvalid, "its settings take more than {} KiB: shorten --env",
-                  kMaxSpecSize >> 10);
+  if (const Result<> valid = check_spec(spec); !valid) {
+    return refuse(Kind::kInvalid, "{}", valid.error().message);
   }
   if (deployment.wasm.size() > cluster::kMaxModuleSize) {
     return refuse(Kind::kInvalid, "the module is larger than {} MiB: strip or optimise it",

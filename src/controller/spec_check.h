@@ -1,0 +1,11 @@
+#pragma once
+
+#include "base/result.h"
+#include "model/spec.h"
+
+namespace tercet::controller {
+
+// Whether gateways and hosts can work with these settings. They rely on this, and check no more.
+Result<> check_spec(const GuestSpec& spec);
+
+}  // namespace tercet::controller
