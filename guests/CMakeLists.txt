@@ -14,7 +14,7 @@ function(tercet_guest name)
   add_custom_command(
     OUTPUT ${module}
     COMMAND ${TERCET_WASM_CLANG} ${language} --target=wasm32-wasi -O2 -flto -Wall -Wextra
-            -mbulk-memory -msign-ext -funsigned-char -Wl,--strip-all
+            -mbulk-memory -msign-ext -funsigned-char -Wl,--strip-debug
             -I${PROJECT_SOURCE_DIR}/sdk -I${PROJECT_SOURCE_DIR}/guests ${sources} -o ${module}
     DEPENDS ${sources} ${headers}
     WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}
@@ -31,3 +31,19 @@ tercet_guest(payments ALL payments/main.c payments/ledger.c common/json_reader.c
 tercet_guest(probe ALL probe/main.c)
 tercet_guest(spinner ALL spinner/main.c)
 tercet_guest(checkout ALL checkout/main.c common/json_reader.c)
+
+# The examples, which only the tests need.
+tercet_guest(hello examples/hello.c)
+tercet_guest(mailbox examples/mailbox.cpp)
+
+# Debian's rustc comes first: it is the one that libstd-rust-dev-wasm32 goes with.
+find_program(TERCET_RUSTC rustc HINTS /usr/bin)
+add_custom_command(
+  OUTPUT rates.wasm
+  COMMAND ${TERCET_RUSTC} --edition=2021 --target=wasm32-wasi -O -Cstrip=symbols
+          ${CMAKE_CURRENT_SOURCE_DIR}/examples/rates.rs -o rates.wasm
+  DEPENDS examples/rates.rs ${PROJECT_SOURCE_DIR}/sdk/tercet.rs
+  COMMENT "Building guest rates.wasm"
+  VERBATIM)
+add_custom_target(example_guests DEPENDS rates.wasm)
+add_dependencies(example_guests hello_wasm mailbox_wasm)

@@ -53,7 +53,7 @@ void Process::run(VirtualTime horizon, uint64_t limit) {
     case wasm::Stop::kHostCall:
       return serve_host_call();
     case wasm::Stop::kReturned:
-      return context_.state.in_main ? context_.halt("exited with status 0") : enter_main();
+      return context_.state.in_main ? context_.halt(Bytes(kCleanExit)) : enter_main();
     case wasm::Stop::kTrapped:
       return context_.halt(fmt::format("trapped: {}", to_string(context_.instance.trap())));
   }

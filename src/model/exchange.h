@@ -79,6 +79,9 @@ enum class OutputKind : uint8_t {
   kHalt,   // The guest trapped or exited. `id` is 0; `payload` is the reason.
 };
 
+// The reason of a halt that is no failure.
+constexpr ByteView kCleanExit = "exited with status 0";
+
 // Two copies of an output are identical if all four fields are.
 struct Output {
   OutputKind kind = OutputKind::kReply;

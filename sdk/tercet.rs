@@ -1,0 +1,195 @@
+//! The interface between a guest and Tercet, for Rust. See docs/guest-interface.md.
+//!
+//! It is one file with no dependencies: copy it beside your program and write `mod tercet;`.
+//! Clocks, sleep, randomness and logging come from `std`, and all are virtual.
+#![allow(dead_code)]
+
+use std::time::Duration;
+
+/// A request from a client. Keep it for as long as you like, then answer it.
+#[must_use = "a request that is dropped is never answered"]
+pub struct Request {
+    id: u64,
+    pub method: String,
+    /// The path and query below the guest's URL.
+    pub target: String,
+    pub headers: Headers,
+    pub body: Vec<u8>,
+}
+
+pub struct Response {
+    pub status: u16,
+    pub headers: Headers,
+    pub body: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+pub struct CallId(u64);
+
+pub enum Event {
+    Request(Request),
+    /// How a [`call`] ended: with a response, or with the reason why there was none.
+    CallResult(CallId, Result<Response, String>),
+}
+
+/// A function that returns one of these has done nothing.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Error {
+    /// It was already answered.
+    UnknownRequest,
+    /// Not 200 to 599, or 204 or 304 with a body.
+    BadStatus,
+    /// Malformed, or a header that only Tercet may set.
+    BadHeaders,
+    /// Over 1 MiB of body or 16 KiB of headers.
+    TooLarge,
+    /// The method, URL or timeout.
+    BadCall,
+    /// 256 calls, or 4 MiB of them, are still unanswered.
+    TooManyCalls,
+}
+
+pub struct Headers(String);
+
+impl Headers {
+    pub fn iter(&self) -> impl Iterator<Item = (&str, &str)> {
+        let pairs = self.0.lines().filter_map(|line| line.split_once(':'));
+        pairs.map(|(name, value)| (name, value.trim()))
+    }
+
+    /// The first of this name, in any case.
+    pub fn get(&self, name: &str) -> Option<&str> {
+        self.iter().find(|(found, _)| found.eq_ignore_ascii_case(name)).map(|(_, value)| value)
+    }
+}
+
+impl Request {
+    /// Tercet adds Content-Length.
+    pub fn reply(&self, status: u16, headers: &[(&str, &str)], body: &[u8]) -> Result<(), Error> {
+        let lines = header_lines(headers)?;
+        let code = unsafe {
+            host::reply(self.id, status.into(), lines.as_ptr(), lines.len(), body.as_ptr(), body.len())
+        };
+        check(code.into()).map(drop)
+    }
+}
+
+/// Waits for the next event.
+pub fn next() -> Event {
+    wait(-1).expect("a wait for ever has ended")
+}
+
+/// `None` if no event came in time.
+pub fn next_within(timeout: Duration) -> Option<Event> {
+    wait(nanoseconds(timeout))
+}
+
+/// Starts an HTTP request to an origin that was allowed at deploy, with a timeout of at most one
+/// minute. Exactly one [`Event::CallResult`] follows. The server may get the request more than
+/// once, always with the same Idempotency-Key.
+pub fn call(
+    method: &str,
+    url: &str,
+    headers: &[(&str, &str)],
+    body: &[u8],
+    timeout: Duration,
+) -> Result<CallId, Error> {
+    let lines = header_lines(headers)?;
+    let code = unsafe {
+        host::call(
+            method.as_ptr(), method.len(),
+            url.as_ptr(), url.len(),
+            lines.as_ptr(), lines.len(),
+            body.as_ptr(), body.len(),
+            nanoseconds(timeout),
+        )
+    };
+    check(code).map(CallId)
+}
+
+fn wait(timeout_ns: i64) -> Option<Event> {
+    let size = unsafe { host::wait(timeout_ns) };
+    if size == 0 {
+        return None;
+    }
+    let mut buffer = vec![0; size];
+    let mut event = host::Event::default();
+    assert_eq!(unsafe { host::read(&mut event, buffer.as_mut_ptr(), size) }, 0);
+
+    let [method, target, headers, body] =
+        event.texts.map(|[address, size]| &buffer[address - buffer.as_ptr() as usize..][..size]);
+    let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
+    let headers = Headers(text(headers));
+    Some(match (event.kind, event.status as u16) {
+        (host::REQUEST, _) => Event::Request(Request {
+            id: event.id,
+            method: text(method),
+            target: text(target),
+            headers,
+            body: body.to_vec(),
+        }),
+        (_, 0) => Event::CallResult(CallId(event.id), Err(text(body))),
+        (_, status) => {
+            Event::CallResult(CallId(event.id), Ok(Response { status, headers, body: body.to_vec() }))
+        }
+    })
+}
+
+fn header_lines(headers: &[(&str, &str)]) -> Result<String, Error> {
+    let mut lines = String::new();
+    for &(name, value) in headers {
+        // The host would take a line break inside a value for the start of another header.
+        if name.contains([':', '\n']) || value.contains('\n') {
+            return Err(Error::BadHeaders);
+        }
+        lines.extend([name, ": ", value, "\r\n"]);
+    }
+    Ok(lines)
+}
+
+fn nanoseconds(duration: Duration) -> i64 {
+    duration.as_nanos().try_into().unwrap_or(i64::MAX)
+}
+
+fn check(code: i64) -> Result<u64, Error> {
+    code.try_into().map_err(|_| match code {
+        -1 => Error::UnknownRequest,
+        -2 => Error::BadStatus,
+        -3 => Error::BadHeaders,
+        -4 => Error::TooLarge,
+        -5 => Error::BadCall,
+        _ => Error::TooManyCalls,
+    })
+}
+
+/// The host's functions, which tercet.h describes.
+mod host {
+    pub const REQUEST: u32 = 1;
+
+    #[derive(Default)]
+    #[repr(C)]
+    pub struct Event {
+        pub id: u64,
+        pub kind: u32,
+        pub status: u32,
+        pub texts: [[usize; 2]; 4],
+    }
+
+    #[link(wasm_import_module = "tercet")]
+    extern "C" {
+        pub fn wait(timeout_ns: i64) -> usize;
+        pub fn read(event: *mut Event, buffer: *mut u8, capacity: usize) -> i32;
+        pub fn reply(
+            request: u64, status: u32,
+            headers: *const u8, headers_size: usize,
+            body: *const u8, body_size: usize,
+        ) -> i32;
+        pub fn call(
+            method: *const u8, method_size: usize,
+            url: *const u8, url_size: usize,
+            headers: *const u8, headers_size: usize,
+            body: *const u8, body_size: usize,
+            timeout_ns: i64,
+        ) -> i64;
+    }
+}
