@@ -1,0 +1,89 @@
+// A guest that does what each request's path says. A path is /COMMAND or /COMMAND/NUMBER.
+#include <stdio.h>
+#include <time.h>
+#include <unistd.h>
+
+#include "common/burn.h"
+#include "common/setting.h"
+#include "tercet.h"
+
+static uint64_t held[10000];
+static size_t held_count;
+static char large[(1 << 20) + 1];
+
+static int reply_number(uint64_t request, long long number) {
+  char text[32];
+  snprintf(text, sizeof text, "%lld", number);
+  return tercet_reply(request, 200, TERCET_TEXT(""), tercet_string(text));
+}
+
+// Answers with what `verdict` refused, if it did.
+static void report_refusal(uint64_t request, int verdict) {
+  if (verdict != 0) reply_number(request, verdict);
+}
+
+static int64_t read_clock(clockid_t clock) {
+  struct timespec time;
+  clock_gettime(clock, &time);
+  return time.tv_sec * 1000000000LL + time.tv_nsec;
+}
+
+// Returns the number to answer with, unless it has answered or held the request itself.
+static int64_t obey(const tercet_event* event, const char* command, int64_t number) {
+#define ON(name) if (strcmp(command, name) == 0)
+  static int64_t count;
+  const tercet_text none = TERCET_TEXT("");
+  const int64_t start = tercet_now();
+  int64_t result = 0;
+  ON("count") return ++count;
+  ON("id") return event->id;
+  ON("now") return start;
+  ON("calendar") return read_clock(CLOCK_REALTIME);
+  ON("random") return getentropy(&result, sizeof result), result;
+  ON("burn") return burn(number), tercet_now() - start;
+  ON("sleep") return nanosleep(&(struct timespec){0, number}, NULL), tercet_now() - start;
+  ON("open") return fopen("/etc/passwd", "r") != NULL;
+  ON("allocate") {
+    char* volatile memory = malloc(number);
+    return memory && memset(memory, 1, number);
+  }
+  ON("print") {
+    while (number--) printf("%s\n", event->body.data);
+  }
+  ON("call") {
+    do {
+      result = tercet_call(TERCET_TEXT("POST"), event->body, event->headers, none, 1000000000);
+    } while (--number > 0);
+  }
+  ON("release") {
+    while (held_count) result += reply_number(held[--held_count], ++count) == 0;
+  }
+  ON("reply-to") return reply_number(number, 0);
+  ON("headers") report_refusal(event->id, tercet_reply(event->id, number, event->body, none));
+  ON("large") {
+    memset(large, 'a' + ++count % 26, number);
+    report_refusal(event->id, tercet_reply(event->id, 200, none, tercet_text_of(large, number)));
+  }
+  ON("stray") tercet_reply(event->id, 200, none, tercet_text_of((const char*)-16, 32));
+  ON("trap") __builtin_trap();
+  ON("exit") exit(number);
+  return result;
+}
+
+int main(void) {
+  const int64_t timeout = setting("TIMEOUT_NS", TERCET_FOREVER, 0, UINT64_MAX);
+  for (tercet_event event;;) {
+    if (!tercet_next(&event, timeout)) {
+      printf("timed out\n");
+    } else if (event.kind == TERCET_CALL_RESULT) {
+      printf("call %llu: %u %s\n", event.id, event.status, event.body.data);
+    } else if (tercet_equals(event.target, "/hold")) {
+      held[held_count++] = event.id;
+    } else {
+      char command[16] = "";
+      long long number = 0;
+      sscanf(event.target.data, "/%15[^/]/%lld", command, &number);
+      reply_number(event.id, obey(&event, command, number));
+    }
+  }
+}
