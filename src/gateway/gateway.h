@@ -1,61 +1,30 @@
 // A gateway without its HTTP: the guests that it owns, its links to their hosts, and the tick.
 #pragma once
 
-#include <functional>
+#include <map>
 #include <memory>
-#include <string>
+#include <set>
 #include <vector>
 
-#include "model/assignment.h"
-#include "model/exchange.h"
+#include "gateway/answer.h"
+#include "gateway/counters.h"
+#include "gateway/options.h"
 #include "model/record.h"
-#include "model/spec.h"
 #include "runtime/loop.h"
 #include "runtime/network.h"
 
 namespace tercet::gateway {
 
-enum class Verdict {
-  kReplied,      // The voted reply is attached.
-  kSaved,        // Logged on two hosts, which is all that was asked.
-  kRateLimited,  // Not saved (429).
-  kUnavailable,  // Not saved (503).
-  kUnknown,      // It may yet be delivered (504).
-};
-
-// Its views last only for the call that passes it.
-struct Answer {
-  Verdict verdict = Verdict::kUnknown;
-  Reply reply;
-  ByteView reason;  // For a person, when there is no reply.
-};
-
-enum class Await { kReply, kSaved };
-
-struct GatewayCounters {
-  uint64_t frames_sent = 0;
-  uint64_t frames_received = 0;
-  uint64_t proposal_frames = 0;  // Received frames that carried a proposal.
-  uint64_t bytes_sent = 0;
-  uint64_t bytes_received = 0;
-};
+class Desk;
+class HostLinks;
 
 class Gateway {
  public:
-  using Respond = std::function<void(const Answer&)>;
-
-  struct Options {
-    Duration reply_timeout = 10s;
-    // A guest's report changed in more than its lags and counters.
-    std::function<void(const GuestReport&)> on_report;
-    // Makes a voted outbound call, and reports once how it ended. The call's views last only
-    // until this returns. Every gateway that makes it is given the same `number`.
-    std::function<void(const GuestSpec&, uint64_t number, const Call&,
-                       std::function<void(const Response&)> done)>
-        place_call;
-  };
+  using Respond = gateway::Respond;
+  using Options = gateway::Options;
 
   Gateway(Loop& loop, Network& network, Options options);
+  ~Gateway();
 
   // Takes a guest that etcd gives to this very process, or a change to its assignment.
   void assign(const GuestSpec& spec, const Assignment& assignment);
@@ -67,6 +36,7 @@ class Gateway {
 
   // Holds a guest's new inputs back, to be refused as not saved, and calls `drained` when no
   // client waits on a sealed one: then it can move, or the gateway stop, with no outcome unknown.
+  // It lasts until the guest's next epoch.
   void quiesce(GuestId guest, Task drained);
 
   std::vector<GuestReport> reports() const;
@@ -78,6 +48,32 @@ class Gateway {
   // Null to stop recording.
   void set_recorder(record::Recorder* recorder);
   GatewayCounters counters() const;
+
+ private:
+  struct Guest {
+    std::unique_ptr<Desk> desk;
+    std::optional<RealTime> next_tick;
+    bool stirred = false;
+  };
+
+  Desk* desk_of(GuestId guest) const;
+  void stir(GuestId guest);
+  void attend_stirred();
+  void on_tick();
+  void schedule(GuestId id, Guest& guest, std::optional<RealTime> when);
+
+  Loop& loop_;
+  const Options options_;
+  std::unique_ptr<HostLinks> links_;
+  std::map<GuestId, Guest> guests_;
+  // A sequencer's memory is part of its epoch, so one that is gone must not be made again.
+  std::map<GuestId, Epoch> released_;
+  record::Recorder* recorder_ = nullptr;
+
+  std::vector<GuestId> stirred_;
+  std::set<std::pair<RealTime, GuestId>> ticks_;
+  std::unique_ptr<Timer> timer_;
+  std::optional<RealTime> timer_set_for_;
 };
 
 }  // namespace tercet::gateway

@@ -15,7 +15,7 @@ struct Member {
   HostId host;
   Address address;  // Of its link listener.
 
-  bool operator==(const Member&) const = default;
+  auto operator<=>(const Member&) const = default;
   TERCET_FIELDS(host, address)
 };
 

@@ -1,0 +1,1 @@
+tercet_library(gateway tercet::protocol tercet::runtime)

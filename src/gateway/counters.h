@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstdint>
+
+namespace tercet::gateway {
+
+struct GatewayCounters {
+  uint64_t frames_sent = 0;
+  uint64_t frames_received = 0;
+  uint64_t proposal_frames = 0;  // Received frames that carried a proposal.
+  uint64_t bytes_sent = 0;
+  uint64_t bytes_received = 0;
+};
+
+}  // namespace tercet::gateway

@@ -1,0 +1,241 @@
+#include "gateway/desk.h"
+
+#include <algorithm>
+
+#include "protocol/median.h"
+
+namespace tercet::gateway {
+namespace {
+
+// How long an input waits for a recovery before it is refused.
+constexpr Duration kUnsealedPatience = 2s;
+constexpr size_t kMaxLogBytes = 256 << 10;
+constexpr size_t kRememberedCalls = 4096;
+constexpr size_t kMaxResultsPerBatch = 256;
+constexpr size_t kMaxResultBytesPerBatch = 1 << 20;
+
+std::vector<Member> members_of(const Assignment& assignment) {
+  std::vector<Member> members = assignment.seats;
+  if (assignment.newcomer) members.push_back(assignment.newcomer->member);
+  return members;
+}
+
+}  // namespace
+
+Desk::Desk(const GuestSpec& spec, const Assignment& assignment, const Options& options, Loop& loop,
+           HostLinks& links, Task stir)
+    : spec_(spec),
+      epoch_(assignment.epoch),
+      options_(options),
+      loop_(loop),
+      links_(links),
+      stir_(std::move(stir)),
+      sequencer_(spec, assignment, options.checkpoint_age, *this),
+      rate_limit_(spec.rate_limit) {
+  set_members(members_of(assignment));
+}
+
+Desk::~Desk() { set_members({}); }
+
+void Desk::set_members(std::vector<Member> members) {
+  for (const Member& member : members) links_.retain(member);
+  for (const Member& member : std::exchange(members_, std::move(members))) links_.let_go(member);
+}
+
+void Desk::reassign(const Assignment& assignment) {
+  set_members(members_of(assignment));
+  sequencer_.reassign(assignment, loop_.now());
+}
+
+void Desk::send(const Member& to, protocol::Session session, const protocol::ToSeat& message) {
+  links_.send(to, spec_.id, session, message);
+}
+
+// Inbound.
+
+void Desk::submit(const ClientInput& input, Await await, Respond respond) {
+  const RealTime now = loop_.now();
+  const auto refuse = [&](Verdict verdict, ByteView reason) {
+    ++refused_;
+    respond({.verdict = verdict, .reason = reason});
+  };
+  ++requests_;
+  if (sequencer_.deposed()) return refuse(Verdict::kUnavailable, "the guest has moved");
+  if (room_.full()) return refuse(Verdict::kUnavailable, "too many inputs are waiting");
+  if (const auto why = sequencer_.congestion(now)) return refuse(Verdict::kUnavailable, *why);
+  if (!rate_limit_.take(now)) return refuse(Verdict::kRateLimited, "over the guest's rate limit");
+
+  if (!room_.has_unsealed()) stir_();
+  room_.add(input, await, std::move(respond), now);
+}
+
+void Desk::seal(RealTime now) {
+  const bool has_inputs = !quiescing_ && (room_.has_unsealed() || !call_results_.empty());
+  if (!has_inputs || !sequencer_.can_seal() || !sequencer_.tick_is_free(now)) {
+    return sequencer_.seal_if_needed(now);
+  }
+  Bytes results;
+  size_t count = 0;
+  for (; !call_results_.empty() && count < kMaxResultsPerBatch &&
+         results.size() < kMaxResultBytesPerBatch;
+       ++count, call_results_.pop_front()) {
+    results += call_results_.front();
+  }
+  auto batch = room_.take_batch(results, count);
+  room_.sealed_as(sequencer_.seal(std::move(batch.bytes), batch.count, now), now);
+}
+
+void Desk::quiesce(Task drained) {
+  quiescing_ = true;
+  drained_ = std::move(drained);
+}
+
+void Desk::close(ByteView reason) {
+  room_.refuse_unsealed(RealTime::max(), reason);
+  room_.abandon_sealed(RealTime::max(), reason);
+  for (const Held& held : std::exchange(held_, {})) {
+    if (held.respond) held.respond({.verdict = Verdict::kUnknown, .reason = reason});
+  }
+}
+
+// The schedule.
+
+Duration Desk::hold() const {
+  return spec_.timing.release == ReleaseRule::kScheduled ? spec_.timing.hold : 0ns;
+}
+
+VirtualTime Desk::scheduled_time(const Output& output) const {
+  return protocol::output_tick(spec_.timing, output.at) + hold();
+}
+
+void Desk::tick(RealTime now) {
+  const VirtualTime clock = sequencer_.virtual_time(now);
+  while (!held_.empty() && scheduled_time(held_.front().output) <= clock) {
+    const Held held = std::move(held_.front());
+    held_.pop_front();
+    release(held.output, held.respond);
+  }
+  // Acknowledgements leave on the schedule, so that they do not tell which disks were fast.
+  for (auto anchor = room_.next_acknowledgement(); anchor && *anchor + hold() <= clock;
+       anchor = room_.next_acknowledgement()) {
+    const auto testify = [&](const record::Acknowledged& event) { sequencer_.witness().saw(event); };
+    if (!room_.acknowledge_next(sequencer_.saved(), testify)) break;
+  }
+  seal(now);
+  room_.refuse_unsealed(now - kUnsealedPatience, "too few of the guest's replicas are up");
+  room_.abandon_sealed(now - options_.reply_timeout, "the guest has not answered in time");
+}
+
+std::optional<RealTime> Desk::attend(protocol::Sequencer::Now now) {
+  sequencer_.attend(now);
+  if (sequencer_.deposed()) close("the guest has moved");
+  if (drained_ && !room_.has_sealed() && held_.empty()) loop_.defer(std::exchange(drained_, {}));
+
+  const uint64_t signature = sequencer_.report_signature(now.real) << 1 | halt_reason_.has_value();
+  if (std::exchange(reported_, signature) != signature && options_.on_report) {
+    options_.on_report(report(now.real));
+  }
+  return next_tick(now.real);
+}
+
+std::optional<RealTime> Desk::next_tick(RealTime now) const {
+  RealTime next = sequencer_.next_wake(now).value_or(RealTime::max());
+  const auto by = [&](RealTime time) { next = std::min(next, time); };
+  if (room_.has_unsealed() || !call_results_.empty()) by(now);
+  if (const auto anchor = room_.next_acknowledgement()) by(sequencer_.real_time(*anchor + hold()));
+  if (!held_.empty()) by(sequencer_.real_time(scheduled_time(held_.front().output)));
+  if (const auto sealed = room_.oldest_sealed()) by(*sealed + options_.reply_timeout);
+  if (next == RealTime::max()) return std::nullopt;
+  return round_up(std::max(next, now + 1ns), spec_.timing.tick);
+}
+
+// Outbound.
+
+bool Desk::awaits(OutputKind kind, uint64_t id) const {
+  switch (kind) {
+    case OutputKind::kReply:
+      return room_.awaits_reply(id);
+    case OutputKind::kCall:
+      return !placed_calls_.contains(id) &&
+             (placed_calls_.size() < kRememberedCalls || id > *placed_calls_.begin());
+    case OutputKind::kLog:
+      return !last_log_line_ || id > *last_log_line_;
+    case OutputKind::kHalt:
+      return !halt_reason_;
+  }
+  return false;
+}
+
+void Desk::on_voted(Output output) {
+  Respond respond;
+  switch (output.kind) {
+    case OutputKind::kReply:
+      respond = room_.take(output.id);
+      break;
+    case OutputKind::kCall:
+      placed_calls_.insert(output.id);
+      if (placed_calls_.size() > kRememberedCalls) placed_calls_.erase(placed_calls_.begin());
+      break;
+    case OutputKind::kLog:
+      last_log_line_ = output.id;
+      break;
+    case OutputKind::kHalt:
+      halt_reason_ = output.payload.view();
+      break;
+  }
+  if (spec_.timing.release == ReleaseRule::kScheduled) {
+    held_.push_back({std::move(output), std::move(respond)});
+  } else {
+    release(output, respond);
+  }
+}
+
+void Desk::release(const Output& output, const Respond& respond) {
+  const protocol::Witness& witness = sequencer_.witness();
+  if (witness.listening()) witness.saw(record::Released{protocol::describe(output)});
+
+  if (output.kind == OutputKind::kReply) {
+    const auto reply = decode<Reply>(output.payload.view());
+    if (!reply) return respond({.verdict = Verdict::kUnknown, .reason = "the reply is malformed"});
+    ++replies_;
+    respond({.verdict = Verdict::kReplied, .reply = *reply});
+  } else if (output.kind == OutputKind::kCall) {
+    if (const auto call = decode<Call>(output.payload.view())) place_call(output.id, *call);
+  } else if (output.kind == OutputKind::kLog) {
+    keep_in_log(output);
+  }
+}
+
+void Desk::place_call(uint64_t number, const Call& call) {
+  auto done = [self = std::weak_ptr(self_), number](const Response& response) {
+    const auto desk = self.lock();
+    if (!desk) return;
+    (*desk)->call_results_.push_back(encode(Input(CallResult{number, response})));
+    (*desk)->stir_();
+  };
+  if (!options_.place_call) return done({.body = "this gateway makes no outbound calls"});
+  options_.place_call(spec_, number, call, std::move(done));
+}
+
+void Desk::keep_in_log(const Output& output) {
+  // A copy, so that a line does not keep its whole frame alive.
+  log_.push_back({output.kind, output.id, output.at, SharedBytes(Bytes(output.payload.view()))});
+  log_bytes_ += sizeof(Output) + output.payload.size();
+  for (; log_bytes_ > kMaxLogBytes; log_.pop_front()) {
+    log_bytes_ -= sizeof(Output) + log_.front().payload.size();
+  }
+}
+
+GuestReport Desk::report(RealTime now) const {
+  GuestReport report = sequencer_.report(now);
+  if (halt_reason_ && report.state == GuestState::kServing) {
+    report.state = GuestState::kHalted;
+    report.reason = *halt_reason_;
+  }
+  report.counters.requests = requests_;
+  report.counters.replies = replies_;
+  report.counters.refused = refused_;
+  return report;
+}
+
+}  // namespace tercet::gateway

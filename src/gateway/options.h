@@ -1,0 +1,24 @@
+#pragma once
+
+#include <functional>
+
+#include "model/assignment.h"
+#include "model/exchange.h"
+#include "model/spec.h"
+#include "protocol/limits.h"
+
+namespace tercet::gateway {
+
+struct Options {
+  Duration reply_timeout = 10s;
+  Duration checkpoint_age = protocol::kCheckpointAge;
+  // A guest's report changed in more than its lags and counters.
+  std::function<void(const GuestReport&)> on_report;
+  // Makes a voted outbound call, and reports once how it ended. The call's views last only
+  // until this returns. Every gateway that makes it is given the same `number`.
+  std::function<void(const GuestSpec&, uint64_t number, const Call&,
+                     std::function<void(const Response&)> done)>
+      place_call;
+};
+
+}  // namespace tercet::gateway

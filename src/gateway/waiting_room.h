@@ -1,0 +1,76 @@
+// One guest's clients, from the arrival of their inputs until each has had its one answer.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "gateway/answer.h"
+#include "model/record.h"
+#include "protocol/entry.h"
+
+namespace tercet::gateway {
+
+class WaitingRoom {
+ public:
+  struct Inputs {
+    SharedBytes bytes;
+    size_t count = 0;
+  };
+
+  // Inputs that no host has seen. They can still be refused as not saved.
+  void add(const ClientInput& input, Await await, Respond respond, RealTime now);
+  bool has_unsealed() const { return !unsealed_.empty(); }
+  bool full() const { return unsealed_.size() > kMaxUnsealedBatches; }
+  void refuse_unsealed(RealTime arrived_before, ByteView reason);
+
+  // The next batch, with `extra` after the clients' inputs. Followed by sealed_as().
+  Inputs take_batch(ByteView extra, size_t extra_count);
+  void sealed_as(const protocol::Entry& entry, RealTime now);
+
+  bool has_sealed() const { return !sealed_.empty(); }
+  bool awaits_reply(InputId input) const;
+  InputId first_awaited() const;
+  // Hands over whoever awaits this reply.
+  Respond take(InputId input);
+
+  // The anchor of the oldest batch whose clients want to hear that it is saved.
+  std::optional<VirtualTime> next_acknowledgement() const;
+  // Tells them, if that batch is saved, calling `testify` first for each.
+  bool acknowledge_next(Index saved, const std::function<void(const record::Acknowledged&)>& testify);
+
+  // When the client that has waited longest was sealed.
+  std::optional<RealTime> oldest_sealed() const;
+  // Their outcome is unknown: a recovery may yet deliver them.
+  void abandon_sealed(RealTime sealed_before, ByteView reason);
+
+ private:
+  static constexpr size_t kMaxUnsealedBatches = 8;
+
+  struct Client {
+    Respond respond;  // Null once answered.
+    Await await;
+  };
+  struct Batch {
+    RealTime since;
+    Bytes inputs;  // Until it is sealed.
+    std::vector<Client> clients;
+    size_t waiting = 0;
+    record::EntryId id;
+    VirtualTime anchor;
+  };
+
+  const Batch* find(Index batch) const;
+  Batch* find(Index batch) { return const_cast<Batch*>(std::as_const(*this).find(batch)); }
+  void drop_answered();
+  static void answer_all(Batch batch, const Answer& answer);
+
+  std::deque<Batch> unsealed_;
+  std::deque<Batch> sealed_;
+  std::deque<Index> unacknowledged_;
+  Index last_sealed_ = 0;
+  size_t usual_bytes_ = 0;
+  size_t usual_clients_ = 0;
+};
+
+}  // namespace tercet::gateway

@@ -1,0 +1,1 @@
+tercet_library(protocol tercet::model absl::flat_hash_map)

@@ -1,0 +1,38 @@
+#include "protocol/checkpointer.h"
+
+#include "protocol/limits.h"
+
+namespace tercet::protocol {
+
+void Checkpointer::note(const Entry& entry, bool active) {
+  if (entry.agreed) {
+    agreed_ = std::max(agreed_, entry.agreed->index);
+    unannounced_.reset();
+  }
+  if (entry.checkpoint) {
+    due_.reset();
+    weight_ = 0;
+  }
+  if (active && !due_) due_ = entry.anchor + age_;
+  weight_ += entry.weight();
+  if (weight_ >= kCheckpointBytes) hurry();
+}
+
+bool Checkpointer::hear(Slot slot, const Checkpoint& hash, const Quorum& quorum) {
+  if (hash.index <= agreed_) return true;
+  Ballot<Checkpoint>& ballot = ballots_[hash.index];
+  if (!quorum.met_by(ballot.cast(slot, hash))) {
+    if ((ballot.voters() & quorum.seats) != quorum.seats) return true;
+    return Quorum{quorum.seats}.met_by(ballot.largest_bloc());
+  }
+  agreed_ = hash.index;
+  unannounced_ = hash;
+  ballots_.erase(ballots_.begin(), ballots_.upper_bound(agreed_));
+  return true;
+}
+
+void Checkpointer::withdraw(Slot slot) {
+  for (auto& [index, ballot] : ballots_) ballot.withdraw(slot);
+}
+
+}  // namespace tercet::protocol

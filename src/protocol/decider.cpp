@@ -1,0 +1,67 @@
+#include "protocol/decider.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "protocol/median.h"
+
+namespace tercet::protocol {
+namespace {
+
+constexpr size_t kHistoryLength = 128;
+
+Decider::Batch* find(std::deque<Decider::Batch>& batches, Index index) {
+  const auto found = std::ranges::lower_bound(
+      batches, index, {}, [](const Decider::Batch& batch) { return batch.id.index; });
+  return found != batches.end() && found->id.index == index ? &*found : nullptr;
+}
+
+}  // namespace
+
+void Decider::note(const Entry& entry) {
+  if (!entry.decisions.empty() && entry.decisions.back().batch > last_.batch) {
+    last_ = entry.decisions.back();
+    while (!undecided_.empty() && undecided_.front().id.index <= last_.batch) undecided_.pop_front();
+  }
+  if (entry.is_batch()) undecided_.push_back({entry.id(), entry.anchor});
+}
+
+void Decider::open(Slot slot) { floors_[slot] = last_.time; }
+
+void Decider::close(Slot slot) {
+  for (Batch& batch : undecided_) batch.proposals[slot].reset();
+  for (Batch& batch : history_) batch.proposals[slot].reset();
+}
+
+bool Decider::hear(Slot slot, const Proposal& proposal) {
+  if (proposal.time < floors_[slot]) return false;
+  floors_[slot] = proposal.time;
+  Batch* batch = find(proposal.batch > last_.batch ? undecided_ : history_, proposal.batch);
+  if (!batch) return true;
+  if (proposal.time < batch->anchor) return false;
+  batch->proposals[slot] = proposal.time;
+  return true;
+}
+
+const Decider::Batch* Decider::decide_next() {
+  if (undecided_.empty()) return nullptr;
+  Batch& batch = undecided_.front();
+
+  PerSlot<VirtualTime> heard;
+  size_t count = 0;
+  for (const auto& proposal : batch.proposals) {
+    if (proposal) heard[count++] = *proposal;
+  }
+  const auto time = median(timing_, std::span(heard).first(count));
+  if (!time) return nullptr;
+
+  TERCET_CHECK(*time >= last_.time);
+  batch.time = *time;
+  last_ = {batch.id.index, *time};
+  if (history_.size() == kHistoryLength) history_.pop_front();
+  history_.push_back(batch);
+  undecided_.pop_front();
+  return &history_.back();
+}
+
+}  // namespace tercet::protocol

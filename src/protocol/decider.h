@@ -1,0 +1,51 @@
+// Gathers the seats' proposals, and decides the batches in order.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "model/spec.h"
+#include "protocol/entry.h"
+#include "protocol/quorum.h"
+
+namespace tercet::protocol {
+
+class Decider {
+ public:
+  struct Batch {
+    record::EntryId id;
+    VirtualTime anchor;
+    PerSlot<std::optional<VirtualTime>> proposals;
+    VirtualTime time;  // Once decided.
+  };
+
+  explicit Decider(const Timing& timing) : timing_(timing) {}
+
+  // Each entry of the log in order, whether adopted or newly sealed.
+  void note(const Entry& entry);
+
+  // A seat begins to propose, from first_undecided() on, and no earlier than last_decision(). So
+  // two seats are always at or after the last decision, and medians never decrease.
+  void open(Slot slot);
+  // Forgets what a seat proposed: it may have lost that with its disk.
+  void close(Slot slot);
+  // False if no honest seat could have said it.
+  [[nodiscard]] bool hear(Slot slot, const Proposal& proposal);
+
+  // Decides the oldest undecided batch, if its median is known.
+  const Batch* decide_next();
+
+  const Batch* first_undecided() const { return undecided_.empty() ? nullptr : &undecided_.front(); }
+  const Decision& last_decision() const { return last_; }
+  // The newest decided batches. The slowest seat's proposal is added when it comes.
+  const std::deque<Batch>& history() const { return history_; }
+
+ private:
+  Timing timing_;
+  std::deque<Batch> undecided_;
+  std::deque<Batch> history_;
+  Decision last_;
+  PerSlot<VirtualTime> floors_{};
+};
+
+}  // namespace tercet::protocol

@@ -1,0 +1,135 @@
+// What a gateway and a seat say to each other about one guest. docs/protocol.md tells the story:
+//
+//   gateway                     seat
+//   Fence              ->       refuses older epochs from now on
+//                      <-       Standing
+//   Fetch              <->      Fetched       only while a new gateway looks for the log
+//   Rebuild            ->       gets a snapshot from another host, then says Lost
+//   Follow, Append...  ->
+//                      <-       Progress...
+//   Admit              ->       it has caught up, and counts
+//
+// Each Fence opens a session, which ends with the link, with Lost, or with the next Fence. Within a
+// session nothing is lost or reordered.
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "model/assignment.h"
+#include "model/exchange.h"
+#include "protocol/entry.h"
+
+namespace tercet::protocol {
+
+struct Session {
+  Epoch epoch;
+  uint64_t number = 0;
+
+  auto operator<=>(const Session&) const = default;
+  TERCET_FIELDS(epoch, number)
+};
+
+struct Fence {
+  TERCET_FIELDS()
+};
+
+struct Fetch {
+  Index from = 0;
+
+  TERCET_FIELDS(from)
+};
+
+// The seat cannot go on from what it has. With no suppliers, it starts from genesis.
+struct Rebuild {
+  Index at_least = 0;  // The oldest checkpoint that is of use.
+  std::vector<Member> suppliers;
+
+  TERCET_FIELDS(at_least, suppliers)
+};
+
+struct Follow {
+  Index keep = 0;           // The seat's log is right up to here, and no further.
+  Duration clock_offset{};  // The guest's virtual time, less the gateway's real time.
+
+  TERCET_FIELDS(keep, clock_offset)
+};
+
+struct Append {
+  Entry entry;
+  InputId first_awaited = 0;  // Nobody waits for the reply to an earlier input.
+
+  TERCET_FIELDS(entry, first_awaited)
+};
+
+// A newcomer is admitted twice: when it has caught up, and again, to propose, when it is seated.
+struct Admit {
+  bool proposes = false;
+  Index first_undecided = 0;
+  VirtualTime last_decision;  // No proposal may be earlier.
+
+  TERCET_FIELDS(proposes, first_undecided, last_decision)
+};
+
+// No two replicas agree: start over from the last checkpoint on which two did.
+struct Rewind {
+  TERCET_FIELDS()
+};
+
+using ToSeat = std::variant<Fence, Fetch, Rebuild, Follow, Append, Admit, Rewind>;
+
+struct Standing {
+  std::optional<Checkpoint> stored;  // Empty if the snapshot that its log starts from is lost.
+  std::vector<record::EntryId> runs;  // The first entry of each epoch in its log.
+  Index last = 0;
+  // It has not restarted since it caught up, so it still has all that it ever said it had synced.
+  bool intact = false;
+  WallTime wall_time;
+
+  bool blank() const { return runs.empty(); }
+  TERCET_FIELDS(stored, runs, last, intact, wall_time)
+};
+
+struct Fetched {
+  std::vector<Entry> entries;
+
+  TERCET_FIELDS(entries)
+};
+
+// How the guest stood at some horizon. It is the same on every replica that is right.
+struct Appetite {
+  std::optional<VirtualTime> next_activity;  // When it needs its horizon moved.
+  bool glutted = false;                      // It is not taking the inputs that it has.
+
+  TERCET_FIELDS(next_activity, glutted)
+};
+
+// Whatever it carries rests on synced entries alone.
+struct Progress {
+  Index synced = 0;
+  Index executed = 0;  // The replica has reached the horizon that this entry gives.
+  Index stored = 0;    // The checkpoint on its disk.
+  Appetite appetite;   // As of `executed`.
+  std::vector<Proposal> proposals;
+  std::vector<Output> outputs;
+  std::vector<Checkpoint> hashes;
+
+  TERCET_FIELDS(synced, executed, stored, appetite, proposals, outputs, hashes)
+};
+
+struct Lost {
+  enum class Cause : uint8_t {
+    kUnknown,   // The host knows of no such guest, or no such session.
+    kDeposed,   // It has seen a newer epoch.
+    kDiverged,  // Its replica or its snapshot proved to be wrong.
+    kRebuilt,   // It has the snapshot that it was told to get.
+  };
+  Cause cause = Cause::kUnknown;
+
+  TERCET_FIELDS(cause)
+};
+
+using ToGateway = std::variant<Standing, Fetched, Progress, Lost>;
+
+}  // namespace tercet::protocol

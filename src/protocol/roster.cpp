@@ -1,0 +1,100 @@
+#include "protocol/roster.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/probe.h"
+
+namespace tercet::protocol {
+namespace {
+
+// A replica that has just been admitted may still be working off what it missed.
+constexpr Duration kProbation = 1s;
+
+}  // namespace
+
+Roster::Change Roster::apply(const Assignment& assignment) {
+  std::vector<Member> members = assignment.seats;
+  if (assignment.newcomer) members.push_back(assignment.newcomer->member);
+  TERCET_CHECK(members.size() <= kSlots);
+
+  Change change;
+  for (const Slot slot : order_) {
+    if (std::ranges::count(members, peers_[slot]->member.host, &Member::host) > 0) continue;
+    peers_[slot].reset();
+    change.left.set(slot);
+  }
+
+  order_.clear();
+  quorum_ = {};
+  for (const Member& member : members) {
+    std::optional<Slot> slot = find(member.host);
+    const bool stays = slot.has_value();
+    if (!stays) {
+      slot = std::ranges::find(peers_, false, &std::optional<Peer>::has_value) - peers_.begin();
+      peers_[*slot] = Peer{member};
+    }
+    change.moved[*slot] = std::exchange(peers_[*slot]->member, member) != member;
+    quorum_.seats[*slot] = order_.size() < assignment.seats.size();
+    change.seated[*slot] = stays && slot == newcomer_ && is_seat(*slot);
+    order_.push_back(*slot);
+  }
+
+  newcomer_.reset();
+  if (assignment.newcomer) {
+    newcomer_ = order_.back();
+    leaver_ = find(assignment.newcomer->replaces).value();
+  }
+  return change;
+}
+
+std::optional<Slot> Roster::find(const HostId& host) const {
+  for (Slot slot = 0; slot < kSlots; ++slot) {
+    if (peers_[slot] && peers_[slot]->member.host == host) return slot;
+  }
+  return std::nullopt;
+}
+
+Slots Roster::admitted() const {
+  return slots_where([&](Slot slot) { return peers_[slot] && peers_[slot]->admitted(); });
+}
+
+Index Roster::reached(const Quorum& quorum, Index Peer::*measure) const {
+  PerSlot<Index> points{};
+  for (const Slot slot : order_) {
+    if (peers_[slot]->admitted()) points[slot] = *peers_[slot].*measure;
+  }
+  return quorum.reached(points);
+}
+
+bool Roster::caught_up(Slot slot, RealTime now) const {
+  const Peer& peer = *peers_[slot];
+  // Delivery may be waiting for it. If not, it can take the time to get close.
+  const Duration allowed_lag = all_seats_vote() ? kSlowLag / 3 : kMaxGap / 2;
+  return peer.executed >= peer.target && lag(slot, now) <= allowed_lag;
+}
+
+void Roster::prepare_swap(Index last) {
+  if (!newcomer_ || quorum_.next_seats || !peers_[*newcomer_]->admitted()) return;
+  TERCET_PROBE("roster: joint quorum");
+  quorum_.next_seats = Slots(quorum_.seats).reset(leaver_).set(*newcomer_);
+  swap_target_ = last;
+}
+
+bool Roster::swap_is_safe() const {
+  return quorum_.next_seats && peers_[*newcomer_]->admitted() &&
+         reached(Quorum{*quorum_.next_seats}, &Peer::synced) >= swap_target_;
+}
+
+void Roster::measure_pace(RealTime now) {
+  pace_.advance(reached(Quorum{quorum_.seats}, &Peer::executed), now);
+}
+
+ReplicaState Roster::state(Slot slot, RealTime now) const {
+  const Peer& peer = *peers_[slot];
+  if (!peer.admitted()) return peer.down ? ReplicaState::kDown : ReplicaState::kCatchingUp;
+  const bool slow = lag(slot, now) > kSlowLag && now - peer.since > kProbation;
+  return slow ? ReplicaState::kSlow : ReplicaState::kVoting;
+}
+
+}  // namespace tercet::protocol

@@ -1,0 +1,21 @@
+#include "protocol/seat_log.h"
+
+#include "base/overloaded.h"
+
+namespace tercet::protocol {
+
+void replay(SeatLog& log, LogRecord record, Ticket ticket) {
+  std::visit(Overloaded{[&](Entry& entry) {
+                          log.drop_after(entry.index - 1);
+                          if (entry.index != log.last() + 1) log.restart_at(entry.index);
+                          log.append(std::move(entry), {.ticket = ticket});
+                        },
+                        [&](const Proposal& proposal) {
+                          if (!log.contains(proposal.batch)) return;
+                          log.note(proposal.batch).proposal = proposal.time;
+                        },
+                        [&](Reset) { log.restart_at(1); }},
+             record);
+}
+
+}  // namespace tercet::protocol

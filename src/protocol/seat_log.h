@@ -1,0 +1,33 @@
+// A seat's log and its own proposals, as they are written to the host's disk and read back.
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "protocol/entry_log.h"
+
+namespace tercet::protocol {
+
+// Whatever the disk held of this guest's log before is void.
+struct Reset {
+  TERCET_FIELDS()
+};
+
+// An entry also voids any earlier record of its own index or a later one.
+using LogRecord = std::variant<Entry, Proposal, Reset>;
+
+// Numbers the host's syncs. A record is durable once the sync of its ticket is done.
+using Ticket = uint64_t;
+
+struct SeatNote {
+  Ticket ticket = 0;
+  RealTime arrived;
+  std::optional<VirtualTime> proposal;
+};
+
+using SeatLog = EntryLog<SeatNote>;
+
+// Applies one record that was read back. The disk's oldest records may be gone.
+void replay(SeatLog& log, LogRecord record, Ticket ticket);
+
+}  // namespace tercet::protocol

@@ -1,0 +1,324 @@
+#include "protocol/sequencer.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "protocol/limits.h"
+#include "protocol/median.h"
+
+namespace tercet::protocol {
+namespace {
+
+// How often replicas are looked at while any of them has something left to do.
+constexpr Duration kWatchPeriod = 20ms;
+constexpr Duration kPrunePeriod = 1s;
+
+}  // namespace
+
+Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, Duration checkpoint_age,
+                     Effects& effects)
+    : guest_(spec.id),
+      timing_(spec.timing),
+      born_(spec.born),
+      assignment_(assignment),
+      effects_(effects),
+      witness_(spec.id),
+      decider_(spec.timing),
+      checkpointer_(checkpoint_age) {
+  roster_.apply(assignment);
+}
+
+void Sequencer::receive(const HostId& from, Session session, ToGateway message, RealTime now) {
+  const auto slot = roster_.find(from);
+  if (!slot || deposed_) return;
+  Peer& peer = roster_[*slot];
+  if (session != Session{assignment_.epoch, peer.session}) return;
+  peer.heard_at = now;
+  std::visit([&](auto& chosen) { handle(*slot, chosen, now); }, message);
+}
+
+void Sequencer::attend(Now now) {
+  if (deposed_) return;
+  if (epoch_start_ == 0) recover(now);
+  for (const Slot slot : roster_.slots()) supervise(slot, now.real);
+  roster_.prepare_swap(log_.last());
+  decide();
+
+  if (state() == GuestState::kPaused) {
+    paused_since_ = paused_since_.value_or(now.real);
+  } else if (const auto since = std::exchange(paused_since_, std::nullopt)) {
+    counters_.longest_pause = std::max(counters_.longest_pause, now.real - *since);
+  }
+  if (now.real >= prune_at_) {
+    vote_.prune([&](OutputKind kind, uint64_t id) { return effects_.awaits(kind, id); });
+    prune_at_ = now.real + kPrunePeriod;
+  }
+}
+
+std::optional<RealTime> Sequencer::next_wake(RealTime now) const {
+  if (deposed_) return std::nullopt;
+  RealTime wake = RealTime::max();
+  for (const Slot slot : roster_.slots()) {
+    const Peer& peer = roster_[slot];
+    if (peer.stage == Peer::Stage::kWaiting) {
+      wake = std::min(wake, peer.retry_at);
+    } else if (!peer.admitted() || peer.executed < log_.last()) {
+      wake = std::min(wake, round_down(now, kWatchPeriod) + kWatchPeriod);
+    }
+  }
+  if (const auto anchor = next_anchor_needed(now)) {
+    const VirtualTime next_free = std::max(log_[log_.last()].anchor, anchor_at(now)) + timing_.tick;
+    wake = std::min(wake, real_time(std::max(*anchor, next_free) - anchor_delay(timing_)));
+  }
+  return wake == RealTime::max() ? std::nullopt : std::optional(wake);
+}
+
+// Sealing.
+
+bool Sequencer::can_seal() const {
+  return !deposed_ && !assignment_.fresh && roster_.quorum().met_by(roster_.admitted());
+}
+
+bool Sequencer::quorum_is_behind(RealTime now) const {
+  const Index awaited = std::max(roster_.pace().passed() + 1, epoch_start_);
+  return log_.contains(awaited) && now - log_.note(awaited).when > kMaxQuorumLag;
+}
+
+std::optional<ByteView> Sequencer::congestion(RealTime now) const {
+  if (!can_seal()) return std::nullopt;
+  if (log_.weight() > kMaxTailBytes) return "too many of its inputs are waiting to be delivered";
+  if (quorum_is_behind(now)) return "its hosts cannot keep up";
+  const Slots glutted = slots_where([&](Slot slot) {
+    return roster_.is_seat(slot) && roster_[slot].admitted() && roster_[slot].appetite.glutted;
+  });
+  if (Quorum{roster_.quorum().seats}.met_by(glutted)) return "it is not taking its requests";
+  return std::nullopt;
+}
+
+// A guest that its hosts cannot run, or that has long been paused, gets no more time for now.
+// Otherwise it would pile up a debt of computation that it could never repay.
+bool Sequencer::time_is_withheld(RealTime now) const {
+  const Decider::Batch* undecided = decider_.first_undecided();
+  return quorum_is_behind(now) || (undecided && virtual_time(now) - undecided->anchor > kMaxGap);
+}
+
+VirtualTime Sequencer::anchor_at(RealTime now) const {
+  return round_down(virtual_time(now), timing_.tick) + anchor_delay(timing_);
+}
+
+bool Sequencer::tick_is_free(RealTime now) const {
+  return anchor_at(now) > log_[log_.last()].anchor;
+}
+
+std::optional<VirtualTime> Sequencer::next_anchor_needed(RealTime now) const {
+  if (!can_seal()) return std::nullopt;
+  if (!unannounced_.empty() || checkpointer_.unannounced()) return VirtualTime{};
+  std::optional<VirtualTime> needed;
+  if (const auto due = checkpointer_.due()) needed = round_up(*due, timing_.tick);
+  if (next_activity_ && !time_is_withheld(now)) {
+    needed = std::min(needed.value_or(VirtualTime::max()), round_down(*next_activity_, timing_.tick));
+  }
+  return needed;
+}
+
+void Sequencer::seal_if_needed(RealTime now) {
+  if (!can_seal() || !tick_is_free(now)) return;
+  const auto needed = next_anchor_needed(now);
+  if (needed && *needed <= anchor_at(now)) return void(seal({}, 0, now));
+  if (next_activity_ && *next_activity_ < anchor_at(now)) time_withheld_ = true;
+}
+
+const Entry& Sequencer::seal(SharedBytes inputs, size_t count, RealTime now) {
+  TERCET_CHECK(can_seal() && tick_is_free(now));
+  Entry entry{.anchor = anchor_at(now), .inputs = std::move(inputs)};
+  entry.skips = std::exchange(time_withheld_, false);
+  entry.decisions = std::exchange(unannounced_, {});
+  entry.agreed = checkpointer_.unannounced();
+  entry.checkpoint = checkpointer_.due() && *checkpointer_.due() <= entry.anchor;
+  // The log may come to start here, and whoever adopts it must know the last decision.
+  if (entry.checkpoint && entry.decisions.empty()) entry.decisions = {decider_.last_decision()};
+
+  const bool active =
+      entry.is_batch() || (next_activity_ && *next_activity_ < entry.anchor + timing_.tick);
+  const Entry& sealed = append(std::move(entry), active, now);
+  if (sealed.is_batch()) {
+    ++counters_.batches;
+    if (witness_.listening()) {
+      witness_.saw(record::Sealed{sealed.id(), sealed.anchor, static_cast<uint32_t>(count),
+                                  checksum(sealed.inputs.view())});
+    }
+  }
+  return sealed;
+}
+
+const Entry& Sequencer::append(Entry entry, bool active, RealTime now) {
+  entry.index = log_.last() + 1;
+  entry.epoch = assignment_.epoch;
+  decider_.note(entry);
+  checkpointer_.note(entry, active);
+  log_.append(std::move(entry), {now});
+  for (const Slot slot : roster_.slots()) stream(slot);
+  return log_[log_.last()];
+}
+
+// What the seats say.
+
+void Sequencer::handle(Slot slot, Progress& progress, RealTime now) {
+  Peer& peer = roster_[slot];
+  if (!peer.following()) return;
+  if (progress.synced > peer.sent || progress.executed > peer.sent) return convict(slot, now);
+  peer.synced = progress.synced;
+  peer.executed = progress.executed;
+  peer.stored = progress.stored;
+  peer.appetite = progress.appetite;
+  stream(slot);
+  if (!peer.admitted()) return;
+
+  saved_ = std::max(saved_, roster_.reached(roster_.quorum(), &Peer::synced));
+  roster_.measure_pace(now);
+  hear_appetite(progress);
+  cut_log(now);
+
+  for (const Proposal& proposal : progress.proposals) {
+    const bool honest = roster_.is_seat(slot) &&
+                        proposal.time <= virtual_time(now) + kMaxProposalLead &&
+                        decider_.hear(slot, proposal);
+    if (!honest) {
+      TERCET_PROBE("sequencer: impossible proposal");
+      return convict(slot, now);
+    }
+  }
+  for (Output& copy : progress.outputs) count_copy(slot, copy, now);
+  for (const Checkpoint& hash : progress.hashes) {
+    if (checkpointer_.hear(slot, hash, roster_.quorum())) continue;
+    TERCET_PROBE("sequencer: no two hashes agree");
+    for (const Slot each : roster_.slots()) {
+      if (!roster_[each].admitted()) continue;
+      send(each, Rewind{});
+      convict(each, now);
+    }
+    return;
+  }
+}
+
+// The fastest replica knows first when the guest needs time. If it is wrong, another that comes to
+// the same entry corrects it.
+void Sequencer::hear_appetite(const Progress& progress) {
+  const auto& wanted = progress.appetite.next_activity;
+  if (progress.executed > appetite_as_of_) {
+    appetite_as_of_ = progress.executed;
+    next_activity_ = wanted;
+  } else if (progress.executed == appetite_as_of_ && wanted) {
+    next_activity_ = std::min(next_activity_.value_or(*wanted), *wanted);
+  }
+}
+
+void Sequencer::count_copy(Slot slot, Output& copy, RealTime now) {
+  if (!effects_.awaits(copy.kind, copy.id)) return;
+  if (witness_.listening()) {
+    witness_.saw(record::CopyArrived{roster_[slot].member.host, describe(copy)});
+  }
+  const OutputVote::Tally tally = vote_.cast(slot, copy, roster_.quorum());
+  if (tally.disputed) checkpointer_.hurry();
+  if (!tally.passed) return;
+
+  if (virtual_time(now) >= output_tick(timing_, copy.at) + timing_.tick) ++counters_.missed_ticks;
+  effects_.on_voted(std::move(copy));
+  for (const Slot other : roster_.slots()) {
+    if (!tally.outvoted[other] || !roster_[other].admitted()) continue;
+    TERCET_PROBE("sequencer: an output was outvoted");
+    send(other, Rewind{});
+    convict(other, now);
+  }
+}
+
+void Sequencer::decide() {
+  if (!roster_.all_seats_vote()) return;
+  while (const Decider::Batch* batch = decider_.decide_next()) {
+    unannounced_.push_back(decider_.last_decision());
+    if (batch->time > batch->anchor) ++counters_.late_medians;
+    if (witness_.listening()) witness_.saw(describe_decision(*batch));
+  }
+}
+
+void Sequencer::cut_log(RealTime now) {
+  Index first_needed = roster_.reached(roster_.quorum(), &Peer::stored);
+  if (first_needed <= log_.first()) return;
+  // Spare a living laggard a snapshot, as long as that is cheap.
+  if (log_.weight() < kMaxTailBytes / 2) {
+    for (const Slot slot : roster_.slots()) {
+      const Peer& peer = roster_[slot];
+      if (now - peer.heard_at < kMaxGap) first_needed = std::min(first_needed, peer.synced);
+    }
+  }
+  log_.drop_before(std::min(first_needed, log_.last()));
+}
+
+// Reports.
+
+GuestState Sequencer::state() const {
+  if (deposed_) return GuestState::kDeposed;
+  if (epoch_start_ == 0) return GuestState::kRecovering;
+  if (assignment_.fresh) {
+    return roster_.all_seats_vote() ? GuestState::kStarted : GuestState::kRecovering;
+  }
+  return roster_.all_seats_vote() ? GuestState::kServing : GuestState::kPaused;
+}
+
+uint64_t Sequencer::report_signature(RealTime now) const {
+  uint64_t signature = assignment_.version << 4 | static_cast<uint64_t>(state()) << 1;
+  signature |= roster_.swap_is_safe();
+  for (const Slot slot : roster_.slots()) {
+    signature = signature << 2 | static_cast<uint64_t>(roster_.state(slot, now));
+  }
+  return signature;
+}
+
+GuestReport Sequencer::report(RealTime now) const {
+  GuestReport report{.guest = guest_,
+                     .version = assignment_.version,
+                     .state = state(),
+                     .wants_swap = !deposed_ && roster_.swap_is_safe(),
+                     .counters = counters_};
+  for (const Slot slot : roster_.slots()) {
+    report.replicas.push_back(
+        {roster_[slot].member.host, roster_.state(slot, now), roster_.lag(slot, now)});
+  }
+  if (deposed_) {
+    report.reason = "another gateway has taken it over";
+  } else if (report.state == GuestState::kPaused) {
+    report.reason = can_seal() ? "inputs are saved, but wait for a third replica to vote"
+                               : "too few replicas are up to save an input";
+  } else if (report.state == GuestState::kRecovering) {
+    report.reason = assignment_.fresh
+                        ? "its replicas are starting"
+                        : "its log must be read from two seats that have not restarted, or else "
+                          "from all three, of which two must have their disks";
+  }
+  return report;
+}
+
+record::Decided Sequencer::describe_decision(const Decider::Batch& batch) const {
+  record::Decided decided{batch.id, batch.anchor, batch.time};
+  for (const Slot slot : roster_.slots()) {
+    if (const auto& time = batch.proposals[slot]) {
+      decided.proposals.push_back({roster_[slot].member.host, *time});
+    }
+  }
+  return decided;
+}
+
+std::vector<record::Decided> Sequencer::recent_decisions() const {
+  std::vector<record::Decided> decisions;
+  for (const Decider::Batch& batch : decider_.history()) {
+    decisions.push_back(describe_decision(batch));
+  }
+  return decisions;
+}
+
+void Sequencer::set_recorder(record::Recorder* recorder) {
+  witness_.set_recorder(recorder);
+  testify_seats();
+}
+
+}  // namespace tercet::protocol

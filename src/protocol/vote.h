@@ -1,0 +1,49 @@
+// The vote on outputs: one passes when its second identical copy arrives.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <utility>
+
+#include "model/exchange.h"
+#include "protocol/quorum.h"
+
+namespace tercet::protocol {
+
+class OutputVote {
+ public:
+  struct Tally {
+    bool passed = false;
+    bool disputed = false;  // Some copy differs from this one.
+    Slots outvoted;         // Whose copies differ from the one that passed.
+  };
+
+  // An output that has passed is forgotten, so the caller casts no further copy of it.
+  Tally cast(Slot slot, const Output& copy, const Quorum& quorum) {
+    const auto ballot = ballots_.try_emplace(Key{copy.kind, copy.id}).first;
+    const Slots alike = ballot->second.cast(slot, copy);
+    const Slots unlike = ballot->second.voters() & ~alike;
+    if (!quorum.met_by(alike)) return {.disputed = unlike.any()};
+    ballots_.erase(ballot);
+    return {.passed = true, .outvoted = unlike};
+  }
+
+  void withdraw(Slot slot) {
+    for (auto& [key, ballot] : ballots_) ballot.withdraw(slot);
+  }
+
+  // Forgets the copies for which `wanted(kind, id)` no longer holds.
+  template <class Wanted>
+  void prune(Wanted wanted) {
+    absl::erase_if(ballots_, [&](const auto& item) {
+      return item.second.voters().none() || !wanted(item.first.first, item.first.second);
+    });
+  }
+  bool empty() const { return ballots_.empty(); }
+
+ private:
+  using Key = std::pair<OutputKind, uint64_t>;
+  absl::flat_hash_map<Key, Ballot<Output>> ballots_;
+};
+
+}  // namespace tercet::protocol
