@@ -118,7 +118,9 @@ void Desk::tick(RealTime now) {
   // Acknowledgements leave on the schedule, so that they do not tell which disks were fast.
   for (auto anchor = room_.next_acknowledgement(); anchor && *anchor + hold() <= clock;
        anchor = room_.next_acknowledgement()) {
-    const auto testify = [&](const record::Acknowledged& event) { sequencer_.witness().saw(event); };
+    const auto testify = [&](const record::Acknowledged& event) {
+      sequencer_.witness().saw(event);
+    };
     if (!room_.acknowledge_next(sequencer_.saved(), testify)) break;
   }
   seal(now);
@@ -207,13 +209,11 @@ void Desk::release(const Output& output, const Respond& respond) {
 }
 
 void Desk::place_call(uint64_t number, const Call& call) {
-  auto done = [self = std::weak_ptr(self_), number](const Response& response) {
-    const auto desk = self.lock();
-    if (!desk) return;
-    (*desk)->call_results_.push_back(encode(Input(CallResult{number, response})));
-    (*desk)->stir_();
-  };
-  if (!options_.place_call) return done({.body = "this gateway makes no outbound calls"});
+  auto done = lifetime_.guard([this, number](const Response& response) {
+    call_results_.push_back(encode(Input(CallResult{number, response})));
+    stir_();
+  });
+  if (!options_.place_call) return done(Response{.body = "this gateway makes no outbound calls"});
   options_.place_call(spec_, number, call, std::move(done));
 }
 

@@ -12,6 +12,7 @@
 #include "gateway/token_bucket.h"
 #include "gateway/waiting_room.h"
 #include "protocol/sequencer.h"
+#include "runtime/lifetime.h"
 
 namespace tercet::gateway {
 
@@ -79,7 +80,7 @@ class Desk final : private protocol::Sequencer::Effects {
 
   std::set<uint64_t> placed_calls_;  // The newest of them.
   std::deque<Bytes> call_results_;   // Encoded inputs, not yet sealed.
-  std::shared_ptr<Desk*> self_ = std::make_shared<Desk*>(this);  // Calls may outlive the desk.
+  Lifetime lifetime_;
 
   std::deque<Output> log_;
   size_t log_bytes_ = 0;

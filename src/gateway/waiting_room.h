@@ -37,7 +37,8 @@ class WaitingRoom {
   // The anchor of the oldest batch whose clients want to hear that it is saved.
   std::optional<VirtualTime> next_acknowledgement() const;
   // Tells them, if that batch is saved, calling `testify` first for each.
-  bool acknowledge_next(Index saved, const std::function<void(const record::Acknowledged&)>& testify);
+  bool acknowledge_next(Index saved,
+                        const std::function<void(const record::Acknowledged&)>& testify);
 
   // When the client that has waited longest was sealed.
   std::optional<RealTime> oldest_sealed() const;

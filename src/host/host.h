@@ -2,15 +2,16 @@
 #pragma once
 
 #include <functional>
+#include <list>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "host/tenant.h"
 #include "model/record.h"
 #include "model/spec.h"
 #include "runtime/disk.h"
-#include "runtime/loop.h"
-#include "runtime/network.h"
 
 namespace tercet::host {
 
@@ -36,16 +37,18 @@ class Host {
     Address listen;
     size_t segment_size = 8 << 20;
     // Finds a module by its hash, however long that takes.
-    std::function<void(const std::string& hash, std::function<void(Bytes wasm)>)> fetch_module;
+    Programs::Fetch fetch_module;
     // The disk failed. The host has closed its links and will do nothing more.
     std::function<void(const Error&)> on_failure;
+    // Something that the operator should know of, though the host goes on.
+    std::function<void(const std::string&)> on_warning;
   };
 
   // Reads the disk, and listens. It serves no guest until set_tenancies().
   static Result<std::unique_ptr<Host>> open(Loop& loop, Network& network, Disk& disk,
                                             Options options);
 
-  Address address() const;
+  Address address() const { return address_; }
 
   // All of them; whatever else the disk holds is deleted. The first call must come from a
   // linearizable read made after this process started, for that is what fences old gateways.
@@ -57,6 +60,62 @@ class Host {
 
   // Fault injection: flips a bit in the memory of this guest's replica. False if there is none.
   bool corrupt(GuestId guest);
+
+ private:
+  // After its Hello it is an uplink or an upload.
+  struct Connection {
+    std::unique_ptr<Link> link;
+    std::optional<Uplink> uplink;
+    std::optional<Upload> upload;
+    unsigned silent_patrols = 0;
+  };
+  using Connections = std::list<Connection>;
+
+  Host(Loop& loop, Network& network, Disk& disk, Options options);
+  Result<> read_disk();
+  std::shared_ptr<Vault> vault_of(GuestId guest);
+  void erase_snapshot(GuestId guest);
+  Tenant* tenant_of(GuestId guest) const;
+
+  void accept(std::unique_ptr<Link> link);
+  void on_message(Connections::iterator connection, const SharedBytes& message);
+  bool greet(Connections::iterator connection, const SharedBytes& message);
+  bool on_frame(Uplink& uplink, const SharedBytes& frame);
+  void close(Connections::iterator connection);
+
+  void stir();
+  void attend();
+  void commit();
+  void patrol();
+  void stop(const Error& error);
+  void warn(const std::string& message) const;
+
+  Loop& loop_;
+  Disk& disk_;
+  const Options options_;
+  GroupLog log_;
+  Programs programs_;
+  const Premises premises_;
+
+  // What the disk held, until etcd has said whose it is.
+  std::map<GuestId, protocol::SeatLog> found_logs_;
+  std::map<GuestId, std::shared_ptr<Vault>> found_vaults_;
+  // A vault outlives its tenant until its jobs are done, and the guest may be back before that.
+  std::map<GuestId, std::weak_ptr<Vault>> vaults_;
+  std::map<GuestId, std::unique_ptr<Tenant>> tenants_;
+
+  std::unique_ptr<Listener> listener_;
+  Address address_;
+  Connections connections_;
+
+  bool stirred_ = false;
+  bool stopped_ = false;
+  std::unique_ptr<Timer> report_timer_;
+  std::optional<RealTime> report_timer_set_for_;
+  std::unique_ptr<Timer> patrol_timer_;
+  record::Recorder* recorder_ = nullptr;
+  HostCounters counters_;
+  Lifetime lifetime_;
 };
 
 }  // namespace tercet::host

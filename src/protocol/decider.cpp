@@ -21,7 +21,8 @@ Decider::Batch* find(std::deque<Decider::Batch>& batches, Index index) {
 void Decider::note(const Entry& entry) {
   if (!entry.decisions.empty() && entry.decisions.back().batch > last_.batch) {
     last_ = entry.decisions.back();
-    while (!undecided_.empty() && undecided_.front().id.index <= last_.batch) undecided_.pop_front();
+    while (!undecided_.empty() && undecided_.front().id.index <= last_.batch)
+      undecided_.pop_front();
   }
   if (entry.is_batch()) undecided_.push_back({entry.id(), entry.anchor});
 }

@@ -35,7 +35,9 @@ class Decider {
   // Decides the oldest undecided batch, if its median is known.
   const Batch* decide_next();
 
-  const Batch* first_undecided() const { return undecided_.empty() ? nullptr : &undecided_.front(); }
+  const Batch* first_undecided() const {
+    return undecided_.empty() ? nullptr : &undecided_.front();
+  }
   const Decision& last_decision() const { return last_; }
   // The newest decided batches. The slowest seat's proposal is added when it comes.
   const std::deque<Batch>& history() const { return history_; }

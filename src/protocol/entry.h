@@ -35,10 +35,10 @@ struct Entry {
   // No proposal for this entry is earlier, and the next entry's anchor is at least a tick later.
   // So even an entry that holds nothing moves the horizon.
   VirtualTime anchor;
-  SharedBytes inputs;               // An entry that has any is a batch, and needs a decision.
-  std::vector<Decision> decisions;  // Of earlier batches, in order. One may be repeated.
-  bool skips = false;               // The clock jumps to the anchor, and the guest does not run.
-  bool checkpoint = false;          // Replicas hash their state at the anchor.
+  SharedBytes inputs;                // An entry that has any is a batch, and needs a decision.
+  std::vector<Decision> decisions;   // Of earlier batches, in order. One may be repeated.
+  bool skips = false;                // The clock jumps to the anchor, and the guest does not run.
+  bool checkpoint = false;           // Replicas hash their state at the anchor.
   std::optional<Checkpoint> agreed;  // Two replicas gave an earlier checkpoint this hash.
 
   bool is_batch() const { return !inputs.empty(); }

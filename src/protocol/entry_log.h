@@ -40,7 +40,8 @@ class EntryLog {
   }
 
   void drop_after(Index index) {
-    for (; !empty() && last() > index; lines_.pop_back()) total_weight_ = lines_.back().weight_before;
+    for (; !empty() && last() > index; lines_.pop_back())
+      total_weight_ = lines_.back().weight_before;
   }
 
   void drop_before(Index index) {

@@ -8,8 +8,8 @@ Result<Hello> decode_hello(ByteView message) {
   Decoder decoder(message);
   const auto version = decoder.take<uint32_t>();
   if (decoder.ok() && version != kWireVersion) {
-    return fail("the peer speaks wire version {} and this node {}: run one release on both", version,
-                kWireVersion);
+    return fail("the peer speaks wire version {} and this node {}: run one release on both",
+                version, kWireVersion);
   }
   auto hello = decode<Hello>(decoder.rest());
   if (!hello) return fail("the peer is not a Tercet gateway or host");

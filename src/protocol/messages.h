@@ -41,7 +41,7 @@ struct Fetch {
   TERCET_FIELDS(from)
 };
 
-// The seat cannot go on from what it has. With no suppliers, it starts from genesis.
+// The seat cannot go on from what it has. If nobody can supply a snapshot, genesis may do.
 struct Rebuild {
   Index at_least = 0;  // The oldest checkpoint that is of use.
   std::vector<Member> suppliers;
@@ -80,7 +80,7 @@ struct Rewind {
 using ToSeat = std::variant<Fence, Fetch, Rebuild, Follow, Append, Admit, Rewind>;
 
 struct Standing {
-  std::optional<Checkpoint> stored;  // Empty if the snapshot that its log starts from is lost.
+  std::optional<Checkpoint> stored;   // Empty if the snapshot that its log starts from is lost.
   std::vector<record::EntryId> runs;  // The first entry of each epoch in its log.
   Index last = 0;
   // It has not restarted since it caught up, so it still has all that it ever said it had synced.

@@ -71,7 +71,8 @@ class Ballot {
 
  private:
   Slots bloc_of(Slot slot) const {
-    return slots_where([&](Slot other) { return other == slot || copies_[other] == copies_[slot]; });
+    return slots_where(
+        [&](Slot other) { return other == slot || copies_[other] == copies_[slot]; });
   }
 
   PerSlot<std::optional<T>> copies_;

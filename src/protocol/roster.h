@@ -13,11 +13,11 @@ namespace tercet::protocol {
 
 struct Peer {
   enum class Stage {
-    kWaiting,     // For `retry_at`, to be fenced again.
-    kFencing,     // For its standing.
-    kFenced,      // For the gateway to have the log.
-    kFollowing,   // It is sent entries, but does not count.
-    kAdmitted,    // It has caught up. If it has a seat, it votes.
+    kWaiting,    // For `retry_at`, to be fenced again.
+    kFencing,    // For its standing.
+    kFenced,     // For the gateway to have the log.
+    kFollowing,  // It is sent entries, but does not count.
+    kAdmitted,   // It has caught up. If it has a seat, it votes.
   };
 
   Member member;

@@ -31,7 +31,7 @@ Seat::Seat(const GuestSpec& spec, Epoch promised, SeatLog log, const Checkpoint&
   }
   start_from(stored);
   for (Index index = log_.first(); index <= log_.last(); ++index) learn_agreement(log_[index]);
-  effects_.restart_replica();
+  effects_.restore_replica();
 }
 
 // The session.
@@ -273,7 +273,8 @@ void Seat::on_outcome(Outcome outcome) {
         outcome.appetite.next_activity.value_or(kNever) < appetite_.next_activity.value_or(kNever);
     executed_ = *outcome.executed;
     appetite_ = outcome.appetite;
-    report_by(sooner || !admitted() || !log_.contains(executed_) ? kAtOnce : log_[executed_].anchor);
+    report_by(sooner || !admitted() || !log_.contains(executed_) ? kAtOnce
+                                                                 : log_[executed_].anchor);
   }
   if (!outcome.hashes.empty()) {
     own_hashes_.insert(own_hashes_.end(), outcome.hashes.begin(), outcome.hashes.end());
@@ -289,6 +290,7 @@ void Seat::on_memory_corrupt() {
 }
 
 void Seat::forget_replica() {
+  effects_.discard_replica();
   playhead_.reset();
   executed_ = 0;
   appetite_ = {};
@@ -299,7 +301,7 @@ void Seat::forget_replica() {
 
 void Seat::restart_replica() {
   forget_replica();
-  effects_.restart_replica();
+  effects_.restore_replica();
 }
 
 // Checkpoints.

@@ -25,9 +25,10 @@ class Seat {
    public:
     virtual void send(Session session, const ToGateway& message) = 0;
     virtual Ticket write(const LogRecord& record) = 0;
-    // Discard the replica and restore it from the stored checkpoint. Ends in on_replica_ready().
-    virtual void restart_replica() = 0;
-    // Discard the replica and get a snapshot. Ends in on_installed() and on_replica_ready().
+    virtual void discard_replica() = 0;
+    // From the stored checkpoint. Ends in on_replica_ready() or on_snapshot_lost().
+    virtual void restore_replica() = 0;
+    // From another host. If that works, it ends in on_installed() and on_replica_ready().
     virtual void install_snapshot(const Rebuild& order) = 0;
     // Put a snapshot that the replica took on disk. Ends in on_stored().
     virtual void store(const Checkpoint& checkpoint) = 0;
@@ -71,6 +72,7 @@ class Seat {
   void on_synced(Ticket ticket);
   // The oldest write that is still needed.
   std::optional<Ticket> oldest_ticket() const;
+  size_t log_weight() const { return log_.weight(); }
   // Writes all that is needed again, so that older writes are not.
   void rewrite_log();
 

@@ -4,7 +4,8 @@
 
 namespace tercet::protocol {
 
-void replay(SeatLog& log, LogRecord record, Ticket ticket) {
+bool replay(SeatLog& log, LogRecord record, Ticket ticket) {
+  if (const auto* entry = std::get_if<Entry>(&record); entry && entry->index == 0) return false;
   std::visit(Overloaded{[&](Entry& entry) {
                           log.drop_after(entry.index - 1);
                           if (entry.index != log.last() + 1) log.restart_at(entry.index);
@@ -16,6 +17,7 @@ void replay(SeatLog& log, LogRecord record, Ticket ticket) {
                         },
                         [&](Reset) { log.restart_at(1); }},
              record);
+  return true;
 }
 
 }  // namespace tercet::protocol

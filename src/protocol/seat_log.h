@@ -27,7 +27,8 @@ struct SeatNote {
 
 using SeatLog = EntryLog<SeatNote>;
 
-// Applies one record that was read back. The disk's oldest records may be gone.
-void replay(SeatLog& log, LogRecord record, Ticket ticket);
+// Applies one record that was read back. The disk's oldest records may be gone. False if no seat
+// can have written it.
+[[nodiscard]] bool replay(SeatLog& log, LogRecord record, Ticket ticket);
 
 }  // namespace tercet::protocol

@@ -12,6 +12,8 @@ namespace {
 // How often replicas are looked at while any of them has something left to do.
 constexpr Duration kWatchPeriod = 20ms;
 constexpr Duration kPrunePeriod = 1s;
+// A guest that was kept from running for longer than this finds that its clock has jumped.
+constexpr Duration kMaxTimeOwed = 250ms;
 
 }  // namespace
 
@@ -116,7 +118,8 @@ std::optional<VirtualTime> Sequencer::next_anchor_needed(RealTime now) const {
   std::optional<VirtualTime> needed;
   if (const auto due = checkpointer_.due()) needed = round_up(*due, timing_.tick);
   if (next_activity_ && !time_is_withheld(now)) {
-    needed = std::min(needed.value_or(VirtualTime::max()), round_down(*next_activity_, timing_.tick));
+    needed =
+        std::min(needed.value_or(VirtualTime::max()), round_down(*next_activity_, timing_.tick));
   }
   return needed;
 }
@@ -124,14 +127,14 @@ std::optional<VirtualTime> Sequencer::next_anchor_needed(RealTime now) const {
 void Sequencer::seal_if_needed(RealTime now) {
   if (!can_seal() || !tick_is_free(now)) return;
   const auto needed = next_anchor_needed(now);
-  if (needed && *needed <= anchor_at(now)) return void(seal({}, 0, now));
-  if (next_activity_ && *next_activity_ < anchor_at(now)) time_withheld_ = true;
+  if (needed && *needed <= anchor_at(now)) seal({}, 0, now);
 }
 
 const Entry& Sequencer::seal(SharedBytes inputs, size_t count, RealTime now) {
   TERCET_CHECK(can_seal() && tick_is_free(now));
   Entry entry{.anchor = anchor_at(now), .inputs = std::move(inputs)};
-  entry.skips = std::exchange(time_withheld_, false);
+  entry.skips = next_activity_ &&
+                entry.anchor - std::max(*next_activity_, log_[log_.last()].anchor) > kMaxTimeOwed;
   entry.decisions = std::exchange(unannounced_, {});
   entry.agreed = checkpointer_.unannounced();
   entry.checkpoint = checkpointer_.due() && *checkpointer_.due() <= entry.anchor;

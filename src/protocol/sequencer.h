@@ -140,7 +140,6 @@ class Sequencer {
   EntryLog<Sealing> log_;
   Index saved_ = 0;
   Duration clock_offset_{};
-  bool time_withheld_ = false;
 
   Decider decider_;
   std::vector<Decision> unannounced_;

@@ -76,7 +76,8 @@ void Sequencer::begin_epoch(Now now) {
 
   // The guest's clock keeps to the calendar, but resumes no earlier than the horizon.
   const VirtualTime calendar(cautious_wall_time(now.wall, standings()) - born_);
-  const VirtualTime horizon = log_.empty() ? VirtualTime{} : log_[log_.last()].anchor + timing_.tick;
+  const VirtualTime horizon =
+      log_.empty() ? VirtualTime{} : log_[log_.last()].anchor + timing_.tick;
   const VirtualTime resume = log_.empty() ? std::clamp(calendar, horizon, horizon + kMaxGap)
                                           : std::max(calendar, horizon - anchor_delay(timing_));
   // Whole ticks, so that all of a gateway's guests tick together and share their frames.

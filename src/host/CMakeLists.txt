@@ -1,0 +1,1 @@
+tercet_library(host tercet::protocol tercet::replica tercet::runtime tercet::storage)

@@ -1,0 +1,77 @@
+#include "host/group_log.h"
+
+#include "base/codec.h"
+#include "host/offload.h"
+
+namespace tercet::host {
+namespace {
+
+// A rare large block should not keep its memory for ever.
+constexpr size_t kMaxKeptBuffer = 1 << 20;
+
+}  // namespace
+
+Result<std::map<GuestId, protocol::SeatLog>> GroupLog::open(Disk& disk) {
+  std::map<GuestId, protocol::SeatLog> logs;
+  bool understood = true;
+  auto log = storage::Log::open(
+      disk, {.segment_size = segment_size_}, [&](storage::Segment segment, SharedBytes block) {
+        note_segment(segment, ticket_);
+        for (Decoder decoder(block); understood && !decoder.at_end();) {
+          const auto guest = decoder.take<GuestId>();
+          auto record = decoder.take<protocol::LogRecord>();
+          understood = decoder.ok() && protocol::replay(logs[guest], std::move(record), ticket_);
+        }
+        ++ticket_;
+      });
+  TERCET_TRY(log);
+  if (!understood) return fail("the log was written by another release: run that one, or wipe it");
+  log_ = std::move(*log);
+  return logs;
+}
+
+GroupLog::Ticket GroupLog::write(GuestId guest, const protocol::LogRecord& record) {
+  encode_to(block_, guest, record);
+  return ticket_;
+}
+
+void GroupLog::commit(Ticket oldest_needed) {
+  std::optional<storage::Segment> first_needed;
+  while (segments_.size() > 1 && segments_[1].first <= oldest_needed) {
+    segments_.pop_front();
+    first_needed = segments_.front().segment;
+  }
+
+  committing_ = true;
+  ++syncs_;
+  bytes_written_ += block_.size();
+  block_.swap(*committed_);
+  block_.clear();
+  if (block_.capacity() > kMaxKeptBuffer) block_.shrink_to_fit();
+
+  offload(
+      loop_, Lane::kLog,
+      [log = log_, block = committed_, first_needed]() -> Result<storage::Segment> {
+        auto segment = log->commit(*block);
+        if (segment && first_needed) TERCET_TRY(log->discard_before(*first_needed));
+        return segment;
+      },
+      lifetime_.guard([this, ticket = ticket_++](Result<storage::Segment> segment) {
+        if (!segment) return handler_.on_failure(segment.error());
+        committing_ = false;
+        note_segment(*segment, ticket);
+        handler_.on_synced(ticket);
+      }));
+}
+
+void GroupLog::note_segment(storage::Segment segment, Ticket ticket) {
+  if (segments_.empty() || segments_.back().segment != segment)
+    segments_.push_back({segment, ticket});
+}
+
+GroupLog::Ticket GroupLog::overdue_before(size_t live_bytes) const {
+  const size_t allowed = 2 + 4 * live_bytes / segment_size_;
+  return segments_.size() > allowed ? segments_[segments_.size() - allowed].first : 0;
+}
+
+}  // namespace tercet::host

@@ -1,0 +1,66 @@
+// The log that all of a host's seats share: one sync for whatever is waiting.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "protocol/seat_log.h"
+#include "runtime/lifetime.h"
+#include "runtime/loop.h"
+#include "storage/log.h"
+
+namespace tercet::host {
+
+class GroupLog {
+ public:
+  using Ticket = protocol::Ticket;
+
+  struct Handler {
+    std::function<void(Ticket)> on_synced;
+    std::function<void(const Error&)> on_failure;
+  };
+
+  GroupLog(Loop& loop, size_t segment_size, Handler handler)
+      : loop_(loop), segment_size_(segment_size), handler_(std::move(handler)) {}
+
+  // Blocks. Returns what the disk holds of each guest.
+  Result<std::map<GuestId, protocol::SeatLog>> open(Disk& disk);
+
+  Ticket write(GuestId guest, const protocol::LogRecord& record);
+  bool can_commit() const { return !committing_ && !block_.empty(); }
+  // Starts a sync, after which everything older than `oldest_needed` may go.
+  void commit(Ticket oldest_needed);
+
+  // Writes older than this pin far more of the disk than the `live_bytes` that the seats need.
+  Ticket overdue_before(size_t live_bytes) const;
+
+  uint64_t syncs() const { return syncs_; }
+  uint64_t bytes_written() const { return bytes_written_; }
+
+ private:
+  struct SegmentStart {
+    storage::Segment segment;
+    Ticket first;
+  };
+
+  void note_segment(storage::Segment segment, Ticket ticket);
+
+  Loop& loop_;
+  const size_t segment_size_;
+  const Handler handler_;
+  std::shared_ptr<storage::Log> log_;
+  std::deque<SegmentStart> segments_;
+
+  Bytes block_;
+  std::shared_ptr<Bytes> committed_ = std::make_shared<Bytes>();
+  Ticket ticket_ = 1;  // Of `block_`.
+  bool committing_ = false;
+
+  uint64_t syncs_ = 0;
+  uint64_t bytes_written_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace tercet::host

@@ -1,0 +1,282 @@
+#include "host/host.h"
+
+#include <algorithm>
+#include <limits>
+#include <set>
+
+#include "base/probe.h"
+
+namespace tercet::host {
+namespace {
+
+constexpr Duration kPatrolPeriod = 1s;
+// A gateway that needs a link says something on it every few seconds.
+constexpr unsigned kCloseAfterPatrols = 30;
+
+}  // namespace
+
+Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
+    : loop_(loop),
+      disk_(disk),
+      options_(std::move(options)),
+      log_(loop, options_.segment_size,
+           {.on_synced =
+                [this](protocol::Ticket ticket) {
+                  for (auto& [id, tenant] : tenants_) tenant->seat().on_synced(ticket);
+                  stir();
+                },
+            .on_failure = [this](const Error& error) { stop(error); }}),
+      programs_(loop, options_.fetch_module),
+      premises_{.loop = loop,
+                .network = network,
+                .log = log_,
+                .programs = programs_,
+                .stir = [this] { stir(); },
+                .on_disk_failure = [this](const Error& error) { stop(error); },
+                .warn = [this](const std::string& message) { warn(message); }},
+      report_timer_(loop.make_timer([this] {
+        report_timer_set_for_.reset();
+        attend();
+      })),
+      patrol_timer_(loop.make_timer([this] { patrol(); })) {}
+
+Result<std::unique_ptr<Host>> Host::open(Loop& loop, Network& network, Disk& disk,
+                                         Options options) {
+  std::unique_ptr<Host> host(new Host(loop, network, disk, std::move(options)));
+  TERCET_TRY(host->read_disk());
+  auto listener = network.listen(host->options_.listen,
+                                 [self = host.get()](auto link) { self->accept(std::move(link)); });
+  TERCET_TRY(listener);
+  host->listener_ = std::move(*listener);
+  host->address_ = host->listener_->address();
+  host->patrol_timer_->set(loop.now() + kPatrolPeriod);
+  return host;
+}
+
+Result<> Host::read_disk() {
+  auto logs = log_.open(disk_);
+  TERCET_TRY(logs);
+  found_logs_ = std::move(*logs);
+
+  const auto guests = storage::SnapshotFile::list(disk_);
+  TERCET_TRY(guests);
+  for (const GuestId guest : *guests) {
+    auto file = storage::SnapshotFile::open(disk_, guest);
+    TERCET_TRY(file);
+    vaults_[guest] = found_vaults_[guest] =
+        std::make_shared<Vault>(loop_, disk_, guest, std::move(*file));
+  }
+  return {};
+}
+
+// Tenants.
+
+void Host::set_tenancies(const std::vector<Tenancy>& tenancies) {
+  if (stopped_) return;
+  std::set<GuestId> wanted;
+  for (const auto& [spec, epoch] : tenancies) {
+    wanted.insert(spec.id);
+    if (Tenant* tenant = tenant_of(spec.id)) {
+      tenant->seat().promise(epoch);
+      continue;
+    }
+    auto& tenant = tenants_[spec.id] = std::make_unique<Tenant>(
+        premises_, spec, epoch, std::move(found_logs_[spec.id]), vault_of(spec.id));
+    tenant->seat().witness().set_recorder(recorder_);
+  }
+
+  const auto evict = [&](const auto& item) {
+    if (wanted.contains(item.first)) return false;
+    erase_snapshot(item.first);
+    return true;
+  };
+  std::erase_if(tenants_, evict);
+  std::erase_if(found_vaults_, evict);
+  found_vaults_.clear();
+  found_logs_.clear();
+  std::erase_if(vaults_, [](const auto& item) { return item.second.expired(); });
+  stir();
+}
+
+std::shared_ptr<Vault> Host::vault_of(GuestId guest) {
+  std::shared_ptr<Vault> vault = vaults_[guest].lock();
+  if (!vault) vaults_[guest] = vault = std::make_shared<Vault>(loop_, disk_, guest, nullptr);
+  return vault;
+}
+
+void Host::erase_snapshot(GuestId guest) {
+  vault_of(guest)->erase(lifetime_.guard([this](Result<> erased) {
+    if (!erased) stop(erased.error());
+  }));
+}
+
+Tenant* Host::tenant_of(GuestId guest) const {
+  const auto found = tenants_.find(guest);
+  return found == tenants_.end() ? nullptr : found->second.get();
+}
+
+// Links.
+
+void Host::accept(std::unique_ptr<Link> link) {
+  const auto connection = connections_.emplace(connections_.end());
+  connection->link = std::move(link);
+  connection->link->start(
+      {[this, connection](SharedBytes message) { on_message(connection, message); },
+       [this, connection] { close(connection); }});
+}
+
+void Host::on_message(Connections::iterator connection, const SharedBytes& message) {
+  connection->silent_patrols = 0;
+  if (connection->upload) return connection->upload->on_piece_taken();
+  const bool understood =
+      connection->uplink ? on_frame(*connection->uplink, message) : greet(connection, message);
+  if (!understood) close(connection);
+}
+
+bool Host::greet(Connections::iterator connection, const SharedBytes& message) {
+  const auto hello = protocol::decode_hello(message.view());
+  if (!hello || hello->to != options_.id) {
+    warn(hello ? fmt::format("a peer expects host {} at this address", hello->to)
+               : hello.error().message);
+    return false;
+  }
+  if (!hello->snapshot) {
+    connection->uplink.emplace(loop_, *connection->link, counters_.frames_sent);
+    return true;
+  }
+
+  const auto [guest, at_least] = *hello->snapshot;
+  Tenant* tenant = tenant_of(guest);
+  if (!tenant || !tenant->vault().reader() || tenant->vault().checkpoint().index < at_least) {
+    return false;
+  }
+  connection->upload.emplace(loop_, *connection->link, *tenant->vault().reader(),
+                             counters_.snapshot_bytes_supplied,
+                             [this, connection, id = guest](const Error& error) {
+                               TERCET_PROBE("host: its snapshot was unreadable when asked for");
+                               if (Tenant* owner = tenant_of(id)) owner->lose_snapshot(error);
+                               close(connection);
+                             });
+  return true;
+}
+
+bool Host::on_frame(Uplink& uplink, const SharedBytes& frame) {
+  const auto opened = protocol::open_frame(frame);
+  if (!opened) return false;
+  const auto& [header, messages] = *opened;
+  ++counters_.frames_received;
+  const RealTime now = loop_.now();
+  uplink.clock().observe(header, now);
+  if (messages.empty()) {
+    uplink.send_frame();
+    return true;
+  }
+
+  stir();
+  const protocol::Seat::Arrival arrival{now, loop_.wall_time(), uplink.clock().lead()};
+  return protocol::read_messages<protocol::ToSeat>(messages, [&](auto addressed) {
+    if (Tenant* tenant = tenant_of(addressed.guest)) {
+      tenant->receive(uplink, addressed.session, std::move(addressed.message), arrival);
+    } else {
+      uplink.send(addressed.guest, addressed.session, protocol::Lost{});
+    }
+  });
+}
+
+void Host::close(Connections::iterator connection) {
+  if (connection->uplink) {
+    for (auto& [id, tenant] : tenants_) tenant->on_uplink_closed(*connection->uplink);
+  }
+  connections_.erase(connection);
+}
+
+// The round.
+
+void Host::stir() {
+  if (std::exchange(stirred_, true)) return;
+  loop_.defer(lifetime_.guard([this] {
+    stirred_ = false;
+    attend();
+  }));
+}
+
+void Host::attend() {
+  if (stopped_) return;
+  if (log_.can_commit()) commit();
+
+  const RealTime now = loop_.now();
+  RealTime next = RealTime::max();
+  for (auto& [id, tenant] : tenants_) next = std::min(next, tenant->attend(now).value_or(next));
+  for (Connection& connection : connections_) {
+    if (connection.uplink) connection.uplink->flush();
+  }
+  if (next < report_timer_set_for_.value_or(RealTime::max())) {
+    report_timer_set_for_ = next;
+    report_timer_->set(next);
+  }
+}
+
+void Host::commit() {
+  size_t live_bytes = 0;
+  for (auto& [id, tenant] : tenants_) live_bytes += tenant->seat().log_weight();
+  const protocol::Ticket overdue = log_.overdue_before(live_bytes);
+
+  auto oldest_needed = std::numeric_limits<protocol::Ticket>::max();
+  for (auto& [id, tenant] : tenants_) {
+    protocol::Seat& seat = tenant->seat();
+    if (seat.oldest_ticket().value_or(overdue) < overdue) {
+      TERCET_PROBE("host: rewrote a quiet guest's log");
+      seat.rewrite_log();
+    }
+    oldest_needed = std::min(oldest_needed, seat.oldest_ticket().value_or(oldest_needed));
+  }
+  log_.commit(oldest_needed);
+}
+
+void Host::patrol() {
+  const RealTime now = loop_.now();
+  for (auto& [id, tenant] : tenants_) tenant->patrol(now);
+  for (auto next = connections_.begin(); next != connections_.end();) {
+    const auto connection = next++;
+    if (++connection->silent_patrols > kCloseAfterPatrols) close(connection);
+  }
+  attend();
+  patrol_timer_->set(now + kPatrolPeriod);
+}
+
+// After a failed write nothing on the disk can be vouched for, so the replicas must move.
+void Host::stop(const Error& error) {
+  if (std::exchange(stopped_, true)) return;
+  TERCET_PROBE("host: its disk failed");
+  loop_.defer(lifetime_.guard([this, error] {
+    listener_.reset();
+    connections_.clear();
+    tenants_.clear();
+    if (options_.on_failure) options_.on_failure(error);
+  }));
+}
+
+void Host::warn(const std::string& message) const {
+  if (options_.on_warning) options_.on_warning(message);
+}
+
+void Host::set_recorder(record::Recorder* recorder) {
+  recorder_ = recorder;
+  for (auto& [id, tenant] : tenants_) tenant->seat().witness().set_recorder(recorder);
+}
+
+HostCounters Host::counters() const {
+  HostCounters counters = counters_;
+  counters.replicas = tenants_.size();
+  counters.syncs = log_.syncs();
+  counters.log_bytes = log_.bytes_written();
+  return counters;
+}
+
+bool Host::corrupt(GuestId guest) {
+  Tenant* tenant = tenant_of(guest);
+  stir();
+  return tenant && tenant->corrupt(checksum(loop_.random_bytes(sizeof(uint64_t))));
+}
+
+}  // namespace tercet::host

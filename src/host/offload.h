@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <type_traits>
+
+#include "runtime/loop.h"
+
+namespace tercet::host {
+
+struct Job {
+  Task work;
+  Task done;
+};
+
+// A job that passes what `work` returns to `done`.
+template <class Work, class Done>
+Job make_job(Work work, Done done) {
+  auto result = std::make_shared<std::optional<std::invoke_result_t<Work>>>();
+  return {[work = std::move(work), result]() mutable { result->emplace(work()); },
+          [done = std::move(done), result]() mutable { done(std::move(**result)); }};
+}
+
+template <class Work, class Done>
+void offload(Loop& loop, Lane lane, Work work, Done done) {
+  Job job = make_job(std::move(work), std::move(done));
+  loop.offload(lane, std::move(job.work), std::move(job.done));
+}
+
+}  // namespace tercet::host

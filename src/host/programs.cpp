@@ -1,0 +1,28 @@
+#include "host/programs.h"
+
+#include "host/offload.h"
+
+namespace tercet::host {
+
+void Programs::get(const std::string& hash, Ready ready) {
+  std::erase_if(loaded_, [](const auto& item) { return item.second.expired(); });
+  if (SharedProgram program = loaded_[hash].lock()) {
+    return loop_.defer([ready = std::move(ready), program] { ready(program); });
+  }
+  std::vector<Ready>& waiting = waiting_[hash];
+  waiting.push_back(std::move(ready));
+  if (waiting.size() > 1) return;
+  fetch_(hash, lifetime_.guard([this, hash](Bytes wasm) { translate(hash, std::move(wasm)); }));
+}
+
+void Programs::translate(const std::string& hash, Bytes wasm) {
+  offload(
+      loop_, Lane::kBulk, [wasm = std::move(wasm)] { return replica::load_program(wasm); },
+      lifetime_.guard([this, hash](Result<SharedProgram> program) {
+        if (program) loaded_[hash] = *program;
+        const auto waiting = waiting_.extract(hash);
+        for (const Ready& ready : waiting.mapped()) ready(program);
+      }));
+}
+
+}  // namespace tercet::host

@@ -1,0 +1,120 @@
+#include "host/transfer.h"
+
+#include "base/check.h"
+#include "base/probe.h"
+#include "protocol/frame.h"
+
+namespace tercet::host {
+namespace {
+
+constexpr size_t kPiecesInFlight = 8;
+constexpr Duration kPatience = 600ms;
+
+}  // namespace
+
+Upload::Upload(Loop& loop, Link& link, storage::SnapshotReader reader, uint64_t& bytes_sent,
+               OnUnreadable on_unreadable)
+    : loop_(loop),
+      link_(link),
+      reader_(std::make_shared<storage::SnapshotReader>(std::move(reader))),
+      bytes_sent_(bytes_sent),
+      on_unreadable_(std::move(on_unreadable)) {
+  link_.send(encode(reader_->checkpoint()));
+  read_next();
+}
+
+void Upload::on_piece_taken() {
+  if (in_flight_ > 0) --in_flight_;
+  read_next();
+}
+
+void Upload::read_next() {
+  if (reading_ || in_flight_ == kPiecesInFlight) return;
+  reading_ = true;
+  offload(
+      loop_, Lane::kBulk,
+      [reader = reader_]() -> Result<Bytes> {
+        const auto piece = reader->next();
+        TERCET_TRY(piece);
+        return *piece ? encode(**piece) : Bytes();
+      },
+      lifetime_.guard([this](Result<Bytes> message) {
+        if (!message) return OnUnreadable(on_unreadable_)(message.error());
+        reading_ = message->empty();
+        ++in_flight_;
+        bytes_sent_ += message->size();
+        link_.send(std::move(*message));
+        read_next();
+      }));
+}
+
+Download::Download(Loop& loop, Network& network, Vault& vault, SharedProgram program,
+                   const GuestSpec& spec, protocol::Rebuild order, Handler handler)
+    : loop_(loop),
+      network_(network),
+      vault_(vault),
+      program_(std::move(program)),
+      spec_(spec),
+      order_(std::move(order)),
+      handler_(std::move(handler)),
+      patience_(loop.make_timer([this] { try_next_supplier(); })) {
+  TERCET_CHECK(!order_.suppliers.empty());
+  try_next_supplier();
+}
+
+void Download::try_next_supplier() {
+  if (next_supplier_ == order_.suppliers.size()) return Task(handler_.on_no_supplier)();
+  if (next_supplier_ > 0) TERCET_PROBE("host: tried a second supplier");
+  const Member& supplier = order_.suppliers[next_supplier_++];
+
+  attempt_.renew();
+  checkpoint_.reset();
+  pieces_queued_ = 0;
+  import_ = vault_.begin_import(program_, spec_);
+  link_ = network_.connect(supplier.address);
+  link_->start({[this](SharedBytes message) { on_message(std::move(message)); },
+                [this] { try_next_supplier(); }});
+  link_->send(protocol::encode_hello({supplier.host, {{spec_.id, order_.at_least}}}));
+  expect_message();
+}
+
+// While pieces wait for our own disk, silence is not the supplier's fault.
+void Download::expect_message() {
+  if (link_ && pieces_queued_ == 0) {
+    patience_->set(loop_.now() + kPatience);
+  } else {
+    patience_->cancel();
+  }
+}
+
+void Download::on_message(SharedBytes message) {
+  if (!checkpoint_) {
+    checkpoint_ = decode<Checkpoint>(message);
+    if (!checkpoint_ || checkpoint_->index < order_.at_least) return try_next_supplier();
+  } else if (!message.empty()) {
+    ++pieces_queued_;
+    vault_.import_piece(import_, std::move(message),
+                        attempt_.guard([this](Vault::Imported<> added) {
+                          if (!added) return on_error(added.error());
+                          --pieces_queued_;
+                          if (link_) link_->send({});
+                          expect_message();
+                        }));
+  } else {
+    link_.reset();
+    vault_.finish_import(import_, *checkpoint_, attempt_.guard([this](auto replica) {
+      if (!replica) return on_error(replica.error());
+      const auto on_done = handler_.on_done;
+      on_done(Checkpoint(*checkpoint_), std::move(*replica));
+    }));
+  }
+  expect_message();
+}
+
+void Download::on_error(const Vault::ImportError& error) {
+  if (error.fault == Vault::ImportFault::kDisk) return handler_.on_disk_failure(error.error);
+  TERCET_PROBE("host: was sent a bad snapshot");
+  try_next_supplier();
+}
+
+}  // namespace tercet::host

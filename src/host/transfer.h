@@ -1,0 +1,77 @@
+// A snapshot's way from one host's disk to another's. It never touches the supplier's replica, so
+// the supplier's timing is not disturbed.
+//
+// After the receiver's Hello, the supplier sends the checkpoint, then each piece, then an empty
+// message. The receiver sends an empty message for each piece that it has dealt with.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "host/vault.h"
+#include "protocol/messages.h"
+#include "runtime/lifetime.h"
+#include "runtime/network.h"
+
+namespace tercet::host {
+
+class Upload {
+ public:
+  // The snapshot proved to be damaged. It may destroy the upload.
+  using OnUnreadable = std::function<void(const Error&)>;
+
+  Upload(Loop& loop, Link& link, storage::SnapshotReader reader, uint64_t& bytes_sent,
+         OnUnreadable on_unreadable);
+
+  void on_piece_taken();
+
+ private:
+  void read_next();
+
+  Loop& loop_;
+  Link& link_;
+  std::shared_ptr<storage::SnapshotReader> reader_;
+  uint64_t& bytes_sent_;
+  OnUnreadable on_unreadable_;
+  size_t in_flight_ = 0;
+  bool reading_ = false;  // Stays set after the last piece.
+  Lifetime lifetime_;
+};
+
+// Tries each supplier in turn. Any callback may destroy it.
+class Download {
+ public:
+  struct Handler {
+    std::function<void(const Checkpoint&, std::unique_ptr<replica::Replica>)> on_done;
+    Task on_no_supplier;
+    std::function<void(const Error&)> on_disk_failure;
+  };
+
+  Download(Loop& loop, Network& network, Vault& vault, SharedProgram program, const GuestSpec& spec,
+           protocol::Rebuild order, Handler handler);
+
+ private:
+  void try_next_supplier();
+  void on_message(SharedBytes message);
+  void on_error(const Vault::ImportError& error);
+  void expect_message();
+
+  Loop& loop_;
+  Network& network_;
+  Vault& vault_;
+  const SharedProgram program_;
+  const GuestSpec& spec_;
+  const protocol::Rebuild order_;
+  const Handler handler_;
+  const std::unique_ptr<Timer> patience_;
+
+  size_t next_supplier_ = 0;
+  std::unique_ptr<Link> link_;
+  std::optional<Checkpoint> checkpoint_;
+  std::shared_ptr<Vault::Import> import_;
+  size_t pieces_queued_ = 0;
+  Lifetime attempt_;
+};
+
+}  // namespace tercet::host

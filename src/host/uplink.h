@@ -1,0 +1,39 @@
+// A host's end of one gateway's link.
+#pragma once
+
+#include "protocol/frame.h"
+#include "protocol/link_clock.h"
+#include "runtime/loop.h"
+#include "runtime/network.h"
+
+namespace tercet::host {
+
+class Uplink {
+ public:
+  Uplink(Loop& loop, Link& link, uint64_t& frames_sent)
+      : loop_(loop), link_(link), frames_sent_(frames_sent) {}
+
+  protocol::LinkClock& clock() { return clock_; }
+
+  void send(GuestId guest, protocol::Session session, const protocol::ToGateway& message) {
+    frame_.add(guest, session, message);
+    if (frame_.full()) send_frame();
+  }
+  void flush() {
+    if (!frame_.empty()) send_frame();
+  }
+  // Even an empty one, which answers a ping.
+  void send_frame() {
+    ++frames_sent_;
+    link_.send(frame_.finish({loop_.now().time_since_epoch()}));
+  }
+
+ private:
+  Loop& loop_;
+  Link& link_;
+  uint64_t& frames_sent_;
+  protocol::LinkClock clock_;
+  protocol::FrameWriter frame_;
+};
+
+}  // namespace tercet::host
