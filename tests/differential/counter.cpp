@@ -1,0 +1,79 @@
+#include "counter.h"
+
+#include <wabt/binary-reader-ir.h>
+#include <wabt/binary-reader.h>
+#include <wabt/cast.h>
+#include <wabt/ir.h>
+
+#include <bit>
+
+#include "base/check.h"
+#include "wasm_kit/text.h"
+
+namespace tercet::wasm::differential {
+namespace {
+
+using namespace wabt;
+
+void count_before(ExprList& list, ExprList::iterator place, const Var& counter, uint64_t amount) {
+  list.insert(place, std::make_unique<GlobalGetExpr>(counter));
+  list.insert(place, std::make_unique<ConstExpr>(Const::I64(amount)));
+  list.insert(place, std::make_unique<BinaryExpr>(Opcode::I64Add));
+  list.insert(place, std::make_unique<GlobalSetExpr>(counter));
+}
+
+// wabt makes NaNs canonical as we do, except in these two, so they are followed by "times one".
+void canonicalize_after(ExprList& list, ExprList::iterator& place) {
+  const auto* conversion = dyn_cast<ConvertExpr>(&*place);
+  if (!conversion) return;
+  const bool widens = conversion->opcode == Opcode::F64PromoteF32;
+  if (!widens && conversion->opcode != Opcode::F32DemoteF64) return;
+  const Const one =
+      widens ? Const::F64(std::bit_cast<uint64_t>(1.0)) : Const::F32(std::bit_cast<uint32_t>(1.0f));
+  list.insert(++place, std::make_unique<ConstExpr>(one));
+  place =
+      list.insert(place, std::make_unique<BinaryExpr>(widens ? Opcode::F64Mul : Opcode::F32Mul));
+}
+
+void count_each(ExprList& list, const Var& counter) {
+  for (auto it = list.begin(); it != list.end(); ++it) {
+    if (auto* block = dyn_cast<BlockExpr>(&*it)) {
+      count_each(block->block.exprs, counter);
+    } else if (auto* loop = dyn_cast<LoopExpr>(&*it)) {
+      count_each(loop->block.exprs, counter);
+    } else {
+      count_before(list, it, counter, 1);
+    }
+    if (auto* choice = dyn_cast<IfExpr>(&*it)) {
+      count_each(choice->true_.exprs, counter);
+      count_each(choice->false_, counter);
+    }
+    canonicalize_after(list, it);
+  }
+}
+
+}  // namespace
+
+Bytes with_counter(ByteView binary) {
+  wabt::Module module;
+  Errors errors;
+  TERCET_CHECK(Succeeded(ReadBinaryIr("", binary.data(), binary.size(), {}, &errors, &module)));
+
+  const Var counter(module.globals.size(), {});
+  auto global = std::make_unique<GlobalModuleField>();
+  global->global.type = Type::I64;
+  global->global.mutable_ = true;
+  global->global.init_expr.push_back(std::make_unique<ConstExpr>(Const::I64(0)));
+  module.AppendField(std::move(global));
+  auto exported = std::make_unique<ExportModuleField>();
+  exported->export_ = {"count", wabt::ExternalKind::Global, counter};
+  module.AppendField(std::move(exported));
+
+  for (Func* function : module.funcs) {
+    count_each(function->exprs, counter);
+    count_before(function->exprs, function->exprs.begin(), counter, function->GetNumLocals() / 8);
+  }
+  return kit::to_binary(module);
+}
+
+}  // namespace tercet::wasm::differential

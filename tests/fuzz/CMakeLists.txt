@@ -1,0 +1,20 @@
+# libFuzzer targets. README.md says how to run them.
+add_custom_target(fuzzers)
+
+# tercet_fuzzer(NAME DEPENDENCY...) makes NAME_fuzzer from NAME_fuzzer.cpp. Other presets than
+# `fuzz` only compile it, with the tests, so that it cannot rot.
+function(tercet_fuzzer name)
+  if(TERCET_FUZZ)
+    add_executable(${name}_fuzzer EXCLUDE_FROM_ALL ${name}_fuzzer.cpp)
+    target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+    add_dependencies(fuzzers ${name}_fuzzer)
+  else()
+    add_library(${name}_fuzzer OBJECT EXCLUDE_FROM_ALL ${name}_fuzzer.cpp)
+    target_compile_options(${name}_fuzzer PRIVATE -O0)
+    add_dependencies(tests ${name}_fuzzer)
+  endif()
+  target_include_directories(${name}_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_fuzzer PRIVATE ${ARGN})
+endfunction()
+
+tercet_fuzzer(wasm wasm_kit)
