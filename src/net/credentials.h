@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "base/bytes.h"
 #include "base/result.h"
 #include "net/tls.h"
 
@@ -19,8 +18,5 @@ Result<TlsFiles> issue_certificate(const std::filesystem::path& folder, const st
 
 // Where issue_certificate() puts them.
 TlsFiles certificate_files(const std::filesystem::path& folder, const std::string& name);
-
-// Replaces `file` whole or not at all.
-Result<> write_private_file(const std::filesystem::path& file, ByteView contents);
 
 }  // namespace tercet::net

@@ -10,6 +10,7 @@
 namespace tercet::net {
 
 class Poller;
+class Resolver;
 
 // Whatever was made with a loop must be destroyed before it, and only one thread may run it.
 // Making one also raises the process's limit on open files as far as it may go.
@@ -50,6 +51,7 @@ class EventLoop final : public Loop {
   void offload(Lane lane, Task work, Task done) override;
 
   Poller& poller();
+  Resolver& resolver();
 
  private:
   struct Parts;

@@ -67,9 +67,9 @@ class Faults {
   Result<> before_sync() const;
 
   // For connections: gives a stream to `peer` that suffers the faults. `dial` is put off for as
-  // long as the way is cut.
+  // long as the way is cut. `unread` was taken from the accepted stream, and is given back first.
   std::unique_ptr<Stream> afflict(std::string peer, std::function<std::unique_ptr<Stream>()> dial);
-  std::unique_ptr<Stream> afflict(std::string peer, std::unique_ptr<Stream> accepted);
+  std::unique_ptr<Stream> afflict(std::string peer, std::unique_ptr<Stream> accepted, Bytes unread);
 
  private:
   struct Parts;

@@ -1,0 +1,75 @@
+#include "net/acceptor.h"
+
+#include <netinet/in.h>
+
+#include "net/resolver.h"
+#include "net/tcp_stream.h"
+#include "net/tls_stream.h"
+
+namespace tercet::net {
+namespace {
+
+constexpr int kAcceptsPerTurn = 16;
+constexpr Duration kRestWhenExhausted = 50ms;
+
+uint16_t local_port(const Descriptor& socket) {
+  sockaddr_in6 bound{};  // The port is at the same place in both families.
+  socklen_t size = sizeof bound;
+  ::getsockname(socket.get(), reinterpret_cast<sockaddr*>(&bound), &size);
+  return ntohs(bound.sin6_port);
+}
+
+bool is_exhaustion(int error) {
+  return error == EMFILE || error == ENFILE || error == ENOBUFS || error == ENOMEM;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Acceptor>> Acceptor::open(EventLoop& loop, const Address& address,
+                                                 std::shared_ptr<Tls> tls, OnAccept on_accept) {
+  Result<HostPort> where = parse_address(address);
+  TERCET_TRY(where);
+  const Endpoints endpoints = resolve_name(*where);
+  TERCET_TRY(endpoints);
+
+  const Endpoint& endpoint = endpoints->front();
+  Descriptor socket = open_socket(endpoint.storage.ss_family);
+  if (!socket || ::bind(socket.get(), endpoint.get(), endpoint.size) != 0 ||
+      ::listen(socket.get(), SOMAXCONN) != 0) {
+    return fail("cannot listen on {}: {}. Choose another address or port", address, error_text());
+  }
+  where->port = local_port(socket);
+  return std::make_unique<Acceptor>(loop, std::move(socket), where->address(), std::move(tls),
+                                    std::move(on_accept));
+}
+
+Acceptor::Acceptor(EventLoop& loop, Descriptor socket, Address address, std::shared_ptr<Tls> tls,
+                   OnAccept on_accept)
+    : loop_(loop),
+      socket_(std::move(socket)),
+      address_(std::move(address)),
+      tls_(std::move(tls)),
+      on_accept_(std::move(on_accept)),
+      watch_(loop.poller().watch(socket_.get(), *this)),
+      resume_(loop.make_timer([this] { watch_->want(true, false); })) {
+  watch_->want(true, false);
+}
+
+void Acceptor::on_ready(bool, bool) {
+  const auto alive = lifetime_.witness();
+  for (int taken = 0; taken < kAcceptsPerTurn && !alive.expired(); ++taken) {
+    Descriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!socket) {
+      if (is_exhaustion(errno)) {
+        watch_->want(false, false);
+        resume_->set(loop_.now() + kRestWhenExhausted);
+      }
+      return;
+    }
+    std::unique_ptr<Stream> stream = adopt_socket(loop_, std::move(socket));
+    if (tls_) stream = secure_as_server(std::move(stream), *tls_);
+    on_accept_(std::move(stream));
+  }
+}
+
+}  // namespace tercet::net

@@ -1,0 +1,209 @@
+#include "net/tls_stream.h"
+
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+
+#include <array>
+#include <utility>
+
+#include "base/check.h"
+#include "net/lifetime.h"
+#include "net/openssl.h"
+
+namespace tercet::net {
+namespace {
+
+constexpr size_t kRecordSize = 16 << 10;
+
+// OpenSSL's view of the stream below: it reads what has just come, and its writes are gathered.
+struct Ciphertext {
+  ByteView in;
+  Bytes out;
+
+  static Ciphertext& of(BIO* bio) { return *static_cast<Ciphertext*>(BIO_get_data(bio)); }
+
+  static int read(BIO* bio, char* into, int size) {
+    ByteView& in = of(bio).in;
+    BIO_clear_retry_flags(bio);
+    if (in.empty()) {
+      BIO_set_retry_read(bio);
+      return -1;
+    }
+    const size_t taken = in.copy(into, size);
+    in.remove_prefix(taken);
+    return static_cast<int>(taken);
+  }
+
+  static int write(BIO* bio, const char* bytes, int size) {
+    of(bio).out.append(bytes, size);
+    return size;
+  }
+
+  BIO* make_bio() {
+    static BIO_METHOD* const method = [] {
+      BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "stream");
+      BIO_meth_set_read(made, read);
+      BIO_meth_set_write(made, write);
+      BIO_meth_set_ctrl(
+          made, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
+      return made;
+    }();
+    BIO* bio = BIO_new(method);
+    TERCET_CHECK(bio);
+    BIO_set_data(bio, this);
+    BIO_set_init(bio, 1);
+    return bio;
+  }
+};
+
+class TlsStream final : public Stream, private Stream::Reader {
+ public:
+  TlsStream(std::unique_ptr<Stream> plain, const Tls& tls)
+      : below_(std::move(plain)), session_(SSL_new(tls.context())) {
+    TERCET_CHECK(session_);
+    BIO* bio = ciphertext_.make_bio();
+    SSL_set_bio(session_.get(), bio, bio);
+    below_->start(*this);
+  }
+
+  void accept() { SSL_set_accept_state(session_.get()); }
+
+  void connect(const std::string& host, bool check_host) {
+    SSL* session = session_.get();
+    if (check_host && X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), host.c_str()) != 1) {
+      TERCET_CHECK(SSL_set1_host(session, host.c_str()) == 1);
+      SSL_set_tlsext_host_name(session, host.c_str());
+    }
+    SSL_connect(session);
+    ERR_clear_error();
+    send_ciphertext();
+  }
+
+  void start(Stream::Reader& reader) override { reader_ = &reader; }
+
+  void write(ByteView head, ByteView body) override {
+    if (failed_) return;
+    if (!established_) {
+      early_.append(head).append(body);
+      return;
+    }
+    // A short head shares a record with the start of the body.
+    if (head.size() < kRecordSize && !body.empty()) {
+      std::array<char, kRecordSize> joined;
+      const size_t size = head.copy(joined.data(), head.size());
+      const size_t borrowed = body.copy(joined.data() + size, joined.size() - size);
+      encrypt({joined.data(), size + borrowed});
+      body.remove_prefix(borrowed);
+    } else {
+      encrypt(head);
+    }
+    encrypt(body);
+    send_ciphertext();
+  }
+
+  size_t backlog() const override { return early_.size() + below_->backlog(); }
+  void set_reading(bool reading) override { below_->set_reading(reading); }
+
+  void finish() override {
+    if (established_ && !failed_ && SSL_shutdown(session_.get()) < 0) ERR_clear_error();
+    send_ciphertext();
+    below_->finish();
+  }
+
+ private:
+  void on_bytes(ByteView bytes) override {
+    if (failed_ || ended_) return;
+    ciphertext_.in = bytes;
+    Bytes plaintext;
+    const int status = decrypt(plaintext);
+    const std::string failure = describe(status);
+    ciphertext_.in = {};
+    send_ciphertext();
+    if (failure.empty() && !established_ && SSL_is_init_finished(session_.get())) {
+      established_ = true;
+      write(std::exchange(early_, {}), {});
+    }
+
+    failed_ = !failure.empty();
+    const auto alive = lifetime_.witness();
+    if (!plaintext.empty()) reader_->on_bytes(plaintext);
+    if (alive.expired()) return;
+    if (failed_) return reader_->on_error(failure);
+    if (status == SSL_ERROR_ZERO_RETURN) on_end();
+  }
+
+  void on_drained() override {
+    if (!failed_ && early_.empty()) reader_->on_drained();
+  }
+
+  // Many peers close without saying so in TLS. Links and HTTP notice a cut-off message themselves.
+  void on_end() override {
+    if (!established_) return on_error("the peer closed the connection during the TLS handshake");
+    if (!failed_ && !std::exchange(ended_, true)) reader_->on_end();
+  }
+
+  void on_error(ByteView reason) override {
+    if (!std::exchange(failed_, true)) reader_->on_error(reason);
+  }
+
+  // Returns SSL_get_error()'s reason for stopping.
+  int decrypt(Bytes& plaintext) {
+    std::array<char, kRecordSize> record;
+    while (true) {
+      const int size = SSL_read(session_.get(), record.data(), record.size());
+      if (size <= 0) return SSL_get_error(session_.get(), size);
+      plaintext.append(record.data(), size);
+      if (ciphertext_.in.empty() && !SSL_has_pending(session_.get())) return SSL_ERROR_WANT_READ;
+    }
+  }
+
+  // Empty if nothing is wrong.
+  std::string describe(int status) const {
+    if (status == SSL_ERROR_WANT_READ || status == SSL_ERROR_ZERO_RETURN) return {};
+    std::string reason = take_openssl_error();
+    if (const long verdict = SSL_get_verify_result(session_.get()); verdict != X509_V_OK) {
+      reason = X509_verify_cert_error_string(verdict);
+    }
+    return "TLS: " + reason;
+  }
+
+  void encrypt(ByteView bytes) {
+    size_t taken;
+    if (!bytes.empty() && SSL_write_ex(session_.get(), bytes.data(), bytes.size(), &taken) != 1) {
+      // Nothing may follow a gap in the stream.
+      ERR_clear_error();
+      below_->finish();
+    }
+  }
+
+  void send_ciphertext() {
+    if (!ciphertext_.out.empty()) below_->write(std::exchange(ciphertext_.out, {}));
+  }
+
+  std::unique_ptr<Stream> below_;
+  Ciphertext ciphertext_;
+  Owned<SSL, SSL_free> session_;
+  Stream::Reader* reader_ = nullptr;
+  Bytes early_;  // Written during the handshake.
+  bool established_ = false;
+  bool ended_ = false;
+  bool failed_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+std::unique_ptr<Stream> secure_as_server(std::unique_ptr<Stream> plain, const Tls& tls) {
+  auto stream = std::make_unique<TlsStream>(std::move(plain), tls);
+  stream->accept();
+  return stream;
+}
+
+std::unique_ptr<Stream> secure_as_client(std::unique_ptr<Stream> plain, const Tls& tls,
+                                         const std::string& host) {
+  auto stream = std::make_unique<TlsStream>(std::move(plain), tls);
+  stream->connect(host, tls.checks_host());
+  return stream;
+}
+
+}  // namespace tercet::net
