@@ -1,1 +1,8 @@
-tercet_library(http tercet::net tercet::model)
+# Debian ships llhttp as C sources, in node-llhttp.
+find_path(LLHTTP_SOURCES llhttp.c PATHS /usr/share/llhttp REQUIRED)
+find_path(LLHTTP_HEADERS llhttp.h PATHS /usr/share/include/llhttp REQUIRED)
+add_library(llhttp STATIC ${LLHTTP_SOURCES}/api.c ${LLHTTP_SOURCES}/http.c ${LLHTTP_SOURCES}/llhttp.c)
+target_include_directories(llhttp SYSTEM PUBLIC ${LLHTTP_HEADERS})
+target_compile_options(llhttp PRIVATE -w)
+
+tercet_library(http tercet::net tercet::model llhttp)

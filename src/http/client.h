@@ -60,7 +60,7 @@ class Client {
 
  private:
   struct Parts;
-  std::shared_ptr<Parts> parts_;
+  std::unique_ptr<Parts> parts_;
 };
 
 struct OwnedResponse {
