@@ -1,1 +1,1 @@
-tercet_library(etcd tercet::http nlohmann_json::nlohmann_json)
+tercet_library(etcd tercet::http)
