@@ -7,6 +7,7 @@
 
 #include "http/client.h"
 #include "model/spec.h"
+#include "net/lifetime.h"
 
 namespace tercet::front {
 
@@ -23,9 +24,13 @@ class Caller {
              std::function<void(const Response&)> done);
 
  private:
+  // Shorter than the 5 s after which many servers close a connection, perhaps just as it is reused.
+  static constexpr Duration kIdle = 2s;
+
   net::EventLoop& loop_;
   std::unordered_map<GuestId, size_t> under_way_;
   http::Client client_;
+  net::Lifetime lifetime_;
 };
 
 }  // namespace tercet::front

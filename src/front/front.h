@@ -42,11 +42,15 @@ class Front {
   void handle(const Request& request, http::Responder responder);
 
  private:
+  // `request.target` is now below the guest's URL.
   void submit(const GuestSpec& spec, const Request& request, http::Responder responder);
 
   const Directory& directory_;
   Submit submit_;
-  Bytes headers_;  // Scratch space, to spare each request an allocation.
+  // Scratch space, to spare each request some allocations.
+  Bytes key_;
+  Bytes target_;
+  Bytes headers_;
 };
 
 }  // namespace tercet::front
