@@ -1,0 +1,93 @@
+#include "front/caller.h"
+
+#include "http/headers.h"
+#include "http/server.h"
+#include "support/loop_test.h"
+
+namespace tercet::front {
+namespace {
+
+using testing::HasSubstr;
+
+class CallerTest : public test::LoopTest {
+ protected:
+  void serve(const Request& request, http::Responder responder) {
+    heard.emplace_back(request.headers);
+    if (request.target == "/never") return;
+    responder.send(
+        {201, "X-Code: 7\r\n", request.target == "/big" ? Bytes(kMaxBody + 1, 'x') : "approved"});
+  }
+
+  http::OwnedResponse place(const Request& request, uint64_t number = 1, Duration timeout = 30s) {
+    std::optional<http::OwnedResponse> outcome;
+    caller.place(spec, number, {timeout, request}, [&](const Response& response) {
+      outcome = {response.status, Bytes(response.headers), Bytes(response.body)};
+    });
+    EXPECT_TRUE(eventually([&] { return outcome.has_value(); }));
+    return outcome.value();
+  }
+
+  ByteView key_of(size_t call) {
+    return http::find_header(heard.at(call), "idempotency-key").value();
+  }
+
+  std::vector<Bytes> heard;
+  std::unique_ptr<http::Server> issuer =
+      *http::Server::listen(loop, test::kAnyPort, {}, std::bind_front(&CallerTest::serve, this));
+  const std::string url = "http://" + issuer->address();
+  GuestSpec spec{.id = {42}, .allowed_calls = {url}};
+  Caller caller{loop};
+};
+
+TEST_F(CallerTest, ARepeatedCallHasTheSameKeyAndNoOtherHas) {
+  const http::OwnedResponse response = place({"POST", url + "/approve"}, 1);
+  EXPECT_EQ(response.status, 201);
+  EXPECT_EQ(response.body, "approved");
+  EXPECT_EQ(http::find_header(response.headers, "x-code"), "7");
+  place({"POST", url}, 1);
+  place({"POST", url}, 2);
+  spec.id = {43};
+  place({"POST", url}, 1);
+  EXPECT_EQ(key_of(0), key_of(1));
+  EXPECT_NE(key_of(0), key_of(2));
+  EXPECT_NE(key_of(0), key_of(3));
+}
+
+TEST_F(CallerTest, NothingGoesToAnOriginThatWasNotAllowed) {
+  spec.allowed_calls = {"http://allowed.invalid", "https://" + issuer->address()};
+  for (const std::string& target :
+       {url, "http://allowed.invalid@" + issuer->address(),
+        "http://allowed.invalid:80@" + issuer->address(), std::string("/")}) {
+    EXPECT_EQ(place({"GET", target}).status, 0);
+  }
+  EXPECT_EQ(issuer->counters().accepted, 0);
+}
+
+TEST_F(CallerTest, AGuestCannotSmuggleARequestOrChooseTheHost) {
+  EXPECT_EQ(place({"GET", url + "/ HTTP/1.1\r\n\r\nGET /"}).status, 0);
+  EXPECT_EQ(place({"GET / HTTP/1.1\r\n\r\nGET", url}).status, 0);
+  EXPECT_EQ(place({"POST", url, "Host: other\r\nTransfer-Encoding: chunked\r\n", "body"}).status,
+            201);
+  ASSERT_EQ(heard.size(), 1);
+  EXPECT_THAT(heard[0], testing::Not(HasSubstr("other")));
+}
+
+TEST_F(CallerTest, ALateOrOversizedResponseEndsTheCallWithTheReason) {
+  EXPECT_EQ(place({"GET", url + "/never"}, 1, 10ms).body, "no response in time");
+  const http::OwnedResponse big = place({"GET", url + "/big"});
+  EXPECT_EQ(big.status, 0);
+  EXPECT_THAT(big.body, HasSubstr("too long"));
+}
+
+TEST_F(CallerTest, OneGuestsStuckCallsLeaveRoomForAnothers) {
+  for (size_t number = 0; number < Caller::kCallsPerGuest; ++number) {
+    caller.place(spec, number, {60s, {"GET", url + "/never"}},
+                 [](const Response&) { ADD_FAILURE(); });
+  }
+  EXPECT_THAT(place({"GET", url}).body, HasSubstr("under way"));
+  spec.id = {43};
+  EXPECT_EQ(place({"GET", url}).status, 201);
+}
+
+}  // namespace
+}  // namespace tercet::front
