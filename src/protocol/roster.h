@@ -64,6 +64,7 @@ class Roster {
 
   const Quorum& quorum() const { return quorum_; }
   bool is_seat(Slot slot) const { return quorum_.seats[slot]; }
+  bool is_leaving(Slot slot) const { return newcomer_ && slot == leaver_; }
   Slots admitted() const;
   bool all_seats_vote() const { return (admitted() & quorum_.seats) == quorum_.seats; }
 

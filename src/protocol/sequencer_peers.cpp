@@ -143,7 +143,8 @@ Rebuild Sequencer::rebuild_order(Slot slot, RealTime now) const {
     if (other != slot && stored > 1 && stored >= log_.first()) able.push_back(other);
   }
   std::ranges::stable_sort(able, {}, [&](Slot other) {
-    return std::pair(!roster_[other].admitted(), roster_.lag(other, now));
+    return std::tuple(!roster_[other].admitted(), roster_.is_leaving(other),
+                      roster_.lag(other, now));
   });
   Rebuild order{.at_least = log_.first()};
   for (const Slot other : able) order.suppliers.push_back(roster_[other].member);

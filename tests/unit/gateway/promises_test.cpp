@@ -1,0 +1,144 @@
+#include <algorithm>
+
+#include "stage.h"
+
+namespace tercet::gateway {
+namespace {
+
+using Promises = Stage;
+
+TEST_F(Promises, RequestsAreAnsweredInOrderAtTheirAnchors) {
+  EXPECT_EQ(call().field("seq"), 1);
+  EXPECT_EQ(call().field("seq"), 2);
+  EXPECT_EQ(report().counters.late_medians, 0u);
+  EXPECT_EQ(report().counters.missed_ticks, 0u);
+}
+
+TEST_F(Promises, AnIdleGuestCostsNoSyncs) {
+  call();
+  pass_a_checkpoint();
+  const uint64_t syncs = machines[0].host->counters().syncs;
+  world.scheduler.run_for(20s);
+  EXPECT_EQ(machines[0].host->counters().syncs, syncs);
+}
+
+TEST_F(Promises, DeliveryIsAtTheMiddleOfThreeDifferentProposals) {
+  world.fabric.slow_down("h0", {60ms, 0ms});
+  world.fabric.slow_down("h1", {120ms, 0ms});
+  const Heard& heard = call();
+
+  record::Decided decided = gateway->decisions_of(spec.id).at(0);
+  std::ranges::sort(decided.proposals, {}, &record::HeardProposal::time);
+  ASSERT_EQ(decided.proposals.size(), 3u);
+  EXPECT_EQ(decided.proposals[0].time, decided.anchor);
+  const VirtualTime seen(Duration(heard.field("now_ns")));
+  EXPECT_GT(seen, decided.proposals[0].time + 1ms);
+  EXPECT_GE(seen, decided.proposals[1].time);
+  EXPECT_LT(seen, decided.proposals[1].time + 1ms);
+  EXPECT_LT(seen, decided.proposals[2].time);
+}
+
+TEST_F(Promises, OnePausedHostDelaysNothing) {
+  machines[1].process->loop.pause_for(1s);
+  for (int i = 0; i < 50; ++i) {
+    const sim::Instant sent = world.scheduler.now();
+    EXPECT_LT(call().when - sent, spec.timing.delay + 3 * spec.timing.tick);
+  }
+  EXPECT_EQ(report().counters.late_medians, 0u);
+}
+
+TEST_F(Promises, NoInputIsAcknowledgedOnOneLog) {
+  machines[0].process->loop.pace.log = machines[1].process->loop.pace.log = 2s;
+  const Heard& heard = send("key", Await::kSaved);
+  EXPECT_FALSE(is_answered(heard, 490ms));
+  EXPECT_TRUE(is_answered(heard, 2s));
+  EXPECT_EQ(heard.verdict, Verdict::kSaved);
+}
+
+TEST_F(Promises, NoOutputLeavesOnOneCopy) {
+  machines[0].process->loop.pace.guest = machines[1].process->loop.pace.guest = 2s;
+  const Heard& heard = send();
+  EXPECT_FALSE(is_answered(heard, 490ms));
+  EXPECT_TRUE(is_answered(heard, 8s));
+  EXPECT_EQ(heard.verdict, Verdict::kReplied);
+}
+
+TEST_F(Promises, WhileAReplicaIsDownInputsAreSavedButNotDelivered) {
+  kill_host(2);
+  ASSERT_TRUE(reaches(GuestState::kPaused));
+  const Heard& saved = send("key", Await::kSaved);
+  const Heard& replied = send();
+  EXPECT_FALSE(is_answered(replied, 3s));
+  EXPECT_EQ(saved.verdict, Verdict::kSaved);
+
+  start_host(2);
+  ASSERT_TRUE(is_answered(replied));
+  EXPECT_EQ(replied.field("seq"), 2);
+}
+
+TEST_F(Promises, ANewcomerIsBuiltFromASnapshotAndSeatedWithNoPause) {
+  call();
+  pass_a_checkpoint();
+  call();
+  pass_a_checkpoint();
+  change([](Assignment& next) { next.newcomer = {member(3), member(0).host}; });
+  ASSERT_TRUE(comes_to([](const GuestReport& now) { return now.wants_swap; }));
+  change([](Assignment& next) { next.seats[0] = std::exchange(next.newcomer, {})->member; });
+  kill_host(0);
+
+  machines[1].process->loop.pause_for(1s);
+  EXPECT_EQ(call().field("seq"), 3);
+  EXPECT_EQ(report().counters.longest_pause, 0ns);
+  EXPECT_GT(machines[1].host->counters().snapshot_bytes_supplied, 0u);
+}
+
+TEST_F(Promises, ASavedInputIsDeliveredOnceAfterEverythingLosesPower) {
+  call();
+  pass_a_checkpoint();
+  ASSERT_TRUE(is_answered(send("key", Await::kSaved)));
+  for (size_t host = 0; host < 3; ++host) kill_host(host);
+  start_gateway();
+  start_host(0);
+  start_host(1);
+  world.scheduler.run_for(3s);
+  EXPECT_EQ(report().state, GuestState::kRecovering) << "either disk may be an old one";
+
+  start_host(2);
+  const Heard& repeated = call("key");
+  EXPECT_TRUE(repeated.replayed);
+  EXPECT_EQ(repeated.field("seq"), 2);
+  EXPECT_EQ(call().field("seq"), 3);
+}
+
+TEST_F(Promises, AWipedHostCatchesUpBeforeItVotes) {
+  call();
+  pass_a_checkpoint();
+  kill_host(0);
+  machines[0].disk.restore({});
+  ASSERT_TRUE(reaches(GuestState::kPaused));
+  start_host(0);
+  ASSERT_TRUE(reaches(GuestState::kServing));
+  machines[1].process->loop.pause_for(1s);
+  EXPECT_EQ(call().field("seq"), 2);
+}
+
+TEST_F(Promises, AFlippedBitInAnIdleReplicaIsFoundAndTheReplicaRebuilt) {
+  call();
+  pass_a_checkpoint();
+  ASSERT_TRUE(machines[1].host->corrupt(spec.id));
+  ASSERT_TRUE(comes_to([](const GuestReport& now) { return now.counters.rebuilds == 1; }));
+  EXPECT_EQ(call().field("seq"), 2);
+}
+
+TEST_F(Promises, AHostsDiskUseIsBounded) {
+  const std::string long_key(200, 'k');
+  uint64_t after_warming_up = 0;
+  for (int round = 0; round < 12; ++round) {
+    for (int i = 0; i < 300; ++i) call(long_key);
+    if (round == 4) after_warming_up = machines[0].disk.bytes_used();
+  }
+  EXPECT_LT(machines[0].disk.bytes_used(), after_warming_up * 3 / 2);
+}
+
+}  // namespace
+}  // namespace tercet::gateway
