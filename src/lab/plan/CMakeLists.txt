@@ -1,0 +1,1 @@
+tercet_library(plan tercet::placement)
