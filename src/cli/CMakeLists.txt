@@ -2,6 +2,7 @@ tercet_library(cli
   CLI11::CLI11
   tercet::base
   tercet::client
+  tercet::plan
 )
 # Parsing a command line needs no speed, and CLI11 is slow to optimise.
 set_source_files_properties(command.cpp PROPERTIES COMPILE_OPTIONS -O0)

@@ -8,19 +8,22 @@ namespace tercet::cli {
 namespace {
 
 void print(const plan::Scenario& scenario, const plan::Findings& found) {
-  fmt::print("guests      {} wanted, {} placed from empty, then at least {} and {:.1f} on average\n",
-             scenario.guests, found.filled, found.fewest_guests, found.mean_guests);
+  fmt::print(
+      "guests      {} wanted, {} placed from empty, then at least {} and {:.1f} on average\n",
+      scenario.guests, found.filled, found.fewest_guests, found.mean_guests);
   fmt::print("slots       {:.1f}% in use\n", 100 * found.utilisation);
   fmt::print("starts      {} made, {} refused, {} replicas moved to make room\n", found.starts,
              found.refusals, found.moves);
   if (found.refusals > 0) fmt::print("            last refused because {}\n", found.last_refusal);
   if (found.hosts_failed > 0) {
-    fmt::print("failures    {} hosts, {} replicas replaced in at most {} waves, {} guests left paused\n",
-               found.hosts_failed, found.replacements, found.most_waves, found.most_paused);
+    fmt::print(
+        "failures    {} hosts, {} replicas replaced in at most {} waves, {} guests left paused\n",
+        found.hosts_failed, found.replacements, found.most_waves, found.most_paused);
   }
-  fmt::print("spare room  at the end, {:.0f}% of the hosts could be lost, one at a time, with no "
-             "guest left paused\n",
-             100 * found.survivable);
+  fmt::print(
+      "spare room  at the end, {:.0f}% of the hosts could be lost, one at a time, with no "
+      "guest left paused\n",
+      100 * found.survivable);
   fmt::print("decisions   p50 {:.1f} us, p99 {:.1f} us, longest {:.0f} us\n", found.decision_p50_us,
              found.decision_p99_us, found.decision_max_us);
   fmt::print("the rule    held after each of {} steps\n", found.steps_checked);
@@ -29,7 +32,8 @@ void print(const plan::Scenario& scenario, const plan::Findings& found) {
 }  // namespace
 
 void add_plan(Command root) {
-  Command command = root.subcommand("plan", "Try a cluster's size on paper, with the real placement");
+  Command command =
+      root.subcommand("plan", "Try a cluster's size on paper, with the real placement");
   auto& scenario = command.keep<plan::Scenario>();
   auto& json = command.keep<bool>();
   command.option("--hosts", &scenario.hosts, "How many hosts").between(1, 100'000);

@@ -24,7 +24,8 @@ class PaperCluster {
   };
 
   // Hosts are dealt out to the machines in turn. `capacity.machine` is ignored.
-  PaperCluster(size_t hosts, size_t machines, placement::Capacity capacity, placement::Demand demand);
+  PaperCluster(size_t hosts, size_t machines, placement::Capacity capacity,
+               placement::Demand demand);
 
   // The time that each decision takes is appended to `times`.
   Result<> start(std::vector<Duration>& times);

@@ -43,7 +43,9 @@ class Run {
   }
 
  private:
-  size_t draw(double mean) { return mean > 0 ? std::poisson_distribution<size_t>(mean)(random_) : 0; }
+  size_t draw(double mean) {
+    return mean > 0 ? std::poisson_distribution<size_t>(mean)(random_) : 0;
+  }
 
   void fill() {
     while (cluster_.guests() < scenario_.guests) {
