@@ -142,10 +142,10 @@ FakeDisk::Image FakeDisk::image() const {
   return image;
 }
 
-FakeDisk::Image FakeDisk::durable_image() const {
-  Image image;
-  for (const auto& [name, inode] : durable_) image[name] = inode->durable;
-  return image;
+bool FakeDisk::holds_durably(ByteView bytes) const {
+  return std::ranges::any_of(durable_, [&](const auto& file) {
+    return file.second->durable.find(bytes) != Bytes::npos;
+  });
 }
 
 void FakeDisk::restore(const Image& image) {

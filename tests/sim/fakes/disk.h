@@ -30,10 +30,12 @@ class FakeDisk final : public Disk {
   // `on_failure` is called from inside the first that fails.
   void fail_after(uint64_t changes, Task on_failure = nullptr);
   void repair() { changes_left_.reset(); }
+  bool failing() const { return changes_left_ == 0u; }
 
-  // What a reader would see, and what a loss of power is sure to leave.
+  // Whether a loss of power is sure to leave these bytes in some file.
+  bool holds_durably(ByteView bytes) const;
+  // What a reader would see.
   Image image() const;
-  Image durable_image() const;
   // An empty image wipes the disk.
   void restore(const Image& image);
   // Flips one bit of one file, likelier near its start. False if there is nothing to flip.

@@ -13,6 +13,7 @@ namespace tercet::sim {
 class Etcd {
  public:
   static inline const std::string kMachine = "etcd";
+  static constexpr Duration kUsualLatency = 2ms;
 
   Etcd(Scheduler& scheduler, Fabric& fabric, Random random)
       : scheduler_(scheduler), fabric_(fabric), random_(random) {}
@@ -28,7 +29,7 @@ class Etcd {
   bool available = true;
   // Calls that time out although they take effect.
   uint64_t lost_reply_percent = 0;
-  Duration latency = 2ms;  // The most, each way.
+  Duration latency = kUsualLatency;  // The most, each way.
   Duration timeout = 1s;
   // Called with each revision as it is made.
   std::function<void(const std::vector<Store::Item>&)> on_revision;

@@ -1,0 +1,103 @@
+#include "sim/census.h"
+
+#include <algorithm>
+
+#include "cluster/keys.h"
+#include "sim/describe.h"
+
+namespace tercet::sim {
+
+using cluster::GuestRecord;
+
+std::vector<HostId> members_of(const Assignment& assignment) {
+  std::vector<HostId> members;
+  for (const Member& seat : assignment.seats) members.push_back(seat.host);
+  if (assignment.newcomer) members.push_back(assignment.newcomer->member.host);
+  return members;
+}
+
+Census::Census(World& world, const Narration& narration, Fleet& fleet)
+    : narration_(narration), fleet_(fleet) {
+  world.etcd.on_revision = std::bind_front(&Census::follow, this);
+}
+
+const GuestRecord* Census::find(GuestId guest) const {
+  const auto found = guests_.find(guest);
+  return found == guests_.end() ? nullptr : &found->second;
+}
+
+void Census::follow(const std::vector<Store::Item>& changes) {
+  bool changed = false;
+  for (const Store::Item& item : changes) {
+    if (!item.key.starts_with(cluster::keys::kGuests)) continue;
+    changed = true;
+    std::optional<GuestRecord> record;
+    if (item.value) record = cluster::parse_record<GuestRecord>(*item.value).value();
+
+    if (const auto old = ids_.extract(item.key); old && (!record || record->spec.id != old.mapped())) {
+      narration_.say("etcd: guest {} is stopped", old.mapped());
+      guests_.erase(old.mapped());
+      stopped_.insert(old.mapped());
+    }
+    if (!record) continue;
+    const GuestId guest = ids_[item.key] = record->spec.id;
+    if (narration_.tracing()) {
+      narration_.say("etcd: guest {} {}", guest, describe(record->assignment));
+    }
+    if (stopped_.contains(guest)) narration_.violation("guest id {} is used again", guest);
+    const auto before = guests_.extract(guest);
+    guests_[guest] = *record;
+    if (before) check_change(before.mapped(), *record);
+  }
+  if (changed) check_placement();
+}
+
+void Census::check_change(const GuestRecord& before, const GuestRecord& after) {
+  const Assignment& from = before.assignment;
+  const Assignment& to = after.assignment;
+  const GuestId guest = after.spec.id;
+  const bool moved =
+      to.gateway != from.gateway || to.gateway_incarnation != from.gateway_incarnation;
+  if (to.epoch < from.epoch || (moved && to.epoch == from.epoch)) {
+    narration_.violation("guest {} changed gateways without a new epoch", guest);
+  }
+  if (from.fresh) return;
+  if (to.fresh) narration_.violation("guest {} became fresh again", guest);
+
+  bool swapped = false;
+  for (const Member& seat : to.seats) {
+    if (std::ranges::count(from.seats, seat.host, &Member::host) > 0) continue;
+    if (!from.newcomer || from.newcomer->member.host != seat.host) {
+      narration_.violation("{} got a seat of guest {} without being built", seat.host, guest);
+    }
+    swapped = true;
+  }
+  if (swapped) on_swap(after);
+}
+
+void Census::check_placement() {
+  std::map<std::pair<HostId, HostId>, GuestId> pairs;
+  std::map<HostId, uint32_t> replicas;
+  for (const auto& [guest, record] : guests_) {
+    std::set<std::string> labels;
+    for (const Member& seat : record.assignment.seats) {
+      labels.insert(fleet_.named(seat.host.value).label);
+    }
+    if (labels.size() != record.spec.timing.seats()) {
+      narration_.violation("the seats of guest {} are on {} machines", guest, labels.size());
+    }
+    const std::vector<HostId> members = members_of(record.assignment);
+    for (const HostId& one : members) {
+      if (std::ranges::count(members, one) > 1 || ++replicas[one] > Fleet::kSlots) {
+        narration_.violation("{} has a replica too many", one);
+      }
+      for (const HostId& other : members) {
+        if (one >= other || pairs.try_emplace({one, other}, guest).second) continue;
+        narration_.violation("guests {} and {} share both {} and {}", pairs[{one, other}], guest,
+                             one, other);
+      }
+    }
+  }
+}
+
+}  // namespace tercet::sim

@@ -1,0 +1,40 @@
+// Who runs where, read from etcd at every revision and checked against the placement rule. It
+// shares no code with src/placement.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "cluster/records.h"
+#include "sim/fleet.h"
+
+namespace tercet::sim {
+
+// The seats, and any newcomer.
+std::vector<HostId> members_of(const Assignment& assignment);
+
+class Census {
+ public:
+  Census(World& world, const Narration& narration, Fleet& fleet);
+
+  const std::map<GuestId, cluster::GuestRecord>& guests() const { return guests_; }
+  // Null once it has been stopped.
+  const cluster::GuestRecord* find(GuestId guest) const;
+
+  // A guest that has accepted inputs got a new seat.
+  std::function<void(const cluster::GuestRecord&)> on_swap;
+
+ private:
+  void follow(const std::vector<Store::Item>& changes);
+  void check_change(const cluster::GuestRecord& before, const cluster::GuestRecord& after);
+  void check_placement();
+
+  const Narration& narration_;
+  Fleet& fleet_;
+  std::map<std::string, GuestId> ids_;  // By key.
+  std::map<GuestId, cluster::GuestRecord> guests_;
+  std::set<GuestId> stopped_;
+};
+
+}  // namespace tercet::sim

@@ -1,0 +1,152 @@
+#include "sim/clients.h"
+
+#include <algorithm>
+
+namespace tercet::sim {
+
+using gateway::Verdict;
+
+Clients::Clients(World& world, Narration& narration, Fleet& fleet, const Census& census)
+    : scheduler_(world.scheduler),
+      narration_(narration),
+      fleet_(fleet),
+      census_(census),
+      arrivals_(world.random.fork()),
+      reactions_(world.random.fork()) {
+  fleet.on_call = std::bind_front(&Clients::serve_call, this);
+}
+
+History& Clients::history_of(GuestId guest) {
+  return histories_.try_emplace(guest, narration_, guest).first->second;
+}
+
+bool Clients::idle() const {
+  return std::ranges::all_of(unfinished_, [&](const auto& count) {
+    return count.second == 0 || !census_.find(count.first);
+  });
+}
+
+const Errand& Clients::send(GuestId guest, TallyAction action, uint32_t amount, Manner manner) {
+  Errand& errand = history_of(guest).add({arrivals_.next(), action, amount}, scheduler_.now());
+  Client& client = clients_.emplace_back(Client{guest, errand, manner});
+  ++unfinished_[guest];
+  attempt(client);
+  if (manner.stutters) attempt(client);
+  return errand;
+}
+
+void Clients::send_any(GuestId guest, Random& random) {
+  Manner manner{.keyed = random.percent(80)};
+  manner.asks_saved = manner.keyed && random.percent(25);
+  manner.stutters = manner.keyed && random.percent(5);
+  manner.padding = random.below(random.percent(97) ? 64 : 20'000);
+
+  const uint64_t kind = random.below(100);
+  const auto microseconds = static_cast<uint32_t>(random.spread(100us, 100ms) / 1us);
+  if (kind < 6) {
+    send(guest, kTallyCompute, random.below(3000), manner);
+  } else if (kind < 12) {
+    send(guest, kTallyDefer, microseconds, manner);
+  } else if (kind < 15) {
+    send(guest, kTallyTick, microseconds, manner);
+  } else if (kind < 21 && makes_calls) {
+    send(guest, kTallyCall, 0, manner);
+  } else if (kind < 26) {
+    send(guest, kTallyScribble, random.below(4), manner);
+  } else {
+    send(guest, kind < 30 ? kTallyPrint : kTallyCount, 0, manner);
+  }
+}
+
+void Clients::send_burst(GuestId guest, int count, Duration span) {
+  for (int sent = 0; sent < count; ++sent) {
+    ++unfinished_[guest];
+    scheduler_.after(arrivals_.between(0ns, span), [this, guest] {
+      --unfinished_[guest];
+      send_any(guest, arrivals_);
+    });
+  }
+}
+
+void Clients::attempt_after(Duration delay, Client& client) {
+  scheduler_.cancel(client.patience);
+  client.patience = scheduler_.after(delay, [this, &client] {
+    const bool may_repeat = client.manner.keyed || client.errand.attempts_not_refused == 0;
+    may_repeat && repeats ? attempt(client) : finish(client);
+  });
+}
+
+void Clients::attempt(Client& client) {
+  const cluster::GuestRecord* record = census_.find(client.guest);
+  if (!record) return;
+  std::vector<GatewayNode*> owners;
+  for (const Machine& machine : fleet_.machines()) {
+    if (machine.role != Role::kGateway || !machine.node) continue;
+    const auto route = machine.gateway()->agent().find(record->spec.name);
+    if (route.local && route.spec->id == client.guest) owners.push_back(machine.gateway());
+  }
+  if (client.waiting) {
+    attempt_after(owners.empty() ? reactions_.between(50ms, 400ms) : reactions_.between(1s, 2s),
+                  client);
+  }
+  if (owners.empty()) return;
+  GatewayNode& gateway = *reactions_.pick(owners);
+  ++client.errand.attempts_not_refused;
+  gateway.process.loop.defer([this, &client, &gateway] { submit(client, gateway); });
+}
+
+void Clients::submit(Client& client, GatewayNode& gateway) {
+  const TallyOrder& order = client.errand.order;
+  Bytes body(reinterpret_cast<const char*>(&order), sizeof order);
+  body.append(client.manner.padding, static_cast<char>(order.token));
+  const std::string key = client.manner.keyed ? fmt::format("{:x}", order.token) : "";
+  const bool asks_saved = client.manner.asks_saved && !client.errand.acknowledged;
+  narration_.say("client sends {:x} to guest {}, action {}", order.token, client.guest,
+                 order.action);
+  gateway.gateway().submit(
+      client.guest, {key, {"POST", "/", "", body}},
+      asks_saved ? gateway::Await::kSaved : gateway::Await::kReply,
+      [this, &client, &loop = gateway.process.loop,
+       answered = std::make_shared<bool>()](const gateway::Answer& answer) {
+        if (std::exchange(*answered, true)) narration_.violation("one request got two answers");
+        if (!loop.stopped()) hear(client, answer);
+      });
+}
+
+void Clients::hear(Client& client, const gateway::Answer& answer) {
+  Errand& errand = client.errand;
+  narration_.say("client hears of {:x}: verdict {} {}", errand.order.token,
+                 static_cast<int>(answer.verdict), answer.reason);
+  narration_.fold(answer.reply.response.body);
+  const bool saved = answer.verdict == Verdict::kReplied || answer.verdict == Verdict::kSaved;
+  if (saved && !errand.acknowledged) {
+    errand.acknowledged = scheduler_.now();
+    on_acknowledged(client.guest, errand);
+  }
+  if (answer.verdict == Verdict::kReplied) {
+    history_of(client.guest).note_reply(errand, answer.reply.response.body, scheduler_.now());
+    finish(client);
+    if (std::exchange(client.manner.stutters, false) && repeats) {
+      attempt_after(reactions_.spread(1ms, 1s), client);
+    }
+    return;
+  }
+  if (!saved && answer.verdict != Verdict::kUnknown) --errand.attempts_not_refused;
+  if (client.waiting) attempt_after(reactions_.spread(saved ? 1ms : 50ms, 800ms), client);
+}
+
+void Clients::finish(Client& client) {
+  scheduler_.cancel(client.patience);
+  if (std::exchange(client.waiting, false)) --unfinished_[client.guest];
+}
+
+// Each attempt at a call gets another response, so a guest that took two would show it.
+void Clients::serve_call(Machine& gateway, const GuestSpec& spec, uint64_t number, const Call& call,
+                         std::function<void(const Response&)> done) {
+  history_of(spec.id).note_call(number, call.request.body);
+  gateway.node->process.loop.after(
+      reactions_.spread(1ms, 300ms),
+      [done = std::move(done), body = reactions_.bytes(8)] { done({200, "", body}); });
+}
+
+}  // namespace tercet::sim

@@ -1,0 +1,71 @@
+// The world outside: clients that retry as the documents tell them to, and a server for the
+// guests to call. They go to any gateway that believes it owns the guest, deposed ones included.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "sim/census.h"
+#include "sim/fleet.h"
+#include "sim/history.h"
+
+namespace tercet::sim {
+
+class Clients {
+ public:
+  struct Manner {
+    bool keyed = true;
+    bool asks_saved = false;  // First for the acknowledgement alone, then for the reply.
+    bool stutters = false;    // Sends a duplicate at once, and another after the reply.
+    size_t padding = 0;
+  };
+
+  Clients(World& world, Narration& narration, Fleet& fleet, const Census& census);
+
+  const Errand& send(GuestId guest, TallyAction action, uint32_t amount, Manner manner);
+  // A request of any kind, drawn from `random` alone.
+  void send_any(GuestId guest, Random& random);
+  // `count` of them at uneven times within `span`.
+  void send_burst(GuestId guest, int count, Duration span);
+
+  // No client of a running guest waits any more.
+  bool idle() const;
+  History& history_of(GuestId guest);
+
+  // A client has heard for the first time that its request is saved.
+  std::function<void(GuestId, const Errand&)> on_acknowledged;
+  // Outbound calls end at instants of the outside's choosing, which a closed loop feeds back.
+  bool makes_calls = true;
+  // Whether a client asks again, when it has waited too long or to get a saved request's reply.
+  bool repeats = true;
+
+ private:
+  struct Client {
+    GuestId guest;
+    Errand& errand;
+    Manner manner;
+    bool waiting = true;
+    Scheduler::Handle patience;
+  };
+
+  void attempt(Client& client);
+  void attempt_after(Duration delay, Client& client);
+  void submit(Client& client, GatewayNode& gateway);
+  void hear(Client& client, const gateway::Answer& answer);
+  void finish(Client& client);
+  void serve_call(Machine& gateway, const GuestSpec& spec, uint64_t number, const Call& call,
+                  std::function<void(const Response&)> done);
+
+  Scheduler& scheduler_;
+  Narration& narration_;
+  Fleet& fleet_;
+  const Census& census_;
+  Random arrivals_;  // Never drawn from in answer to the cluster, so faults do not shift it.
+  Random reactions_;
+  std::deque<Client> clients_;
+  std::map<GuestId, int> unfinished_;
+  std::map<GuestId, History> histories_;
+};
+
+}  // namespace tercet::sim

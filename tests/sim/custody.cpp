@@ -1,0 +1,117 @@
+#include "sim/custody.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace tercet::sim {
+namespace {
+
+// The newest are the ones at risk, and searching a disk is slow.
+constexpr size_t kCheckedAtSwap = 8;
+
+}  // namespace
+
+Custody::Custody(World& world, const Narration& narration, Fleet& fleet, Census& census,
+                 Clients& clients)
+    : scheduler_(world.scheduler),
+      narration_(narration),
+      fleet_(fleet),
+      census_(census),
+      clients_(clients) {
+  clients.on_acknowledged = std::bind_front(&Custody::check_saved, this);
+  census.on_swap = std::bind_front(&Custody::check_swap, this);
+}
+
+bool Custody::damaged(GuestId guest, const HostId& host) const {
+  const auto found = damages_.find({guest, host.value});
+  return found != damages_.end() && !found->second.mended;
+}
+
+bool Custody::may_damage(const Machine& host) const {
+  for (const auto& [guest, record] : census_.guests()) {
+    std::vector<HostId> others = members_of(record.assignment);
+    if (std::erase(others, HostId{host.name}) == 0) continue;
+    for (const HostId& other : others) {
+      if (damaged(guest, other)) return false;
+    }
+  }
+  return true;
+}
+
+void Custody::note_damage(const Machine& host) {
+  for (const auto& [guest, record] : census_.guests()) {
+    damages_[{guest, host.name}] = {scheduler_.now(), host.lives};
+  }
+}
+
+bool Custody::may_corrupt(GuestId guest) const {
+  const auto found = corruptions_.find(guest);
+  if (found == corruptions_.end()) return true;
+  const auto& [host, life] = found->second;
+  return !host->node || host->lives != life;
+}
+
+void Custody::note_corruption(GuestId guest, const Machine& host) {
+  corruptions_[guest] = {&host, host.lives};
+}
+
+// A replica has caught up when it has answered a batch that was sealed after the damage.
+void Custody::observe(const Machine& machine, GuestId guest, const record::Event& event) {
+  if (const auto* sealed = std::get_if<record::Sealed>(&event)) {
+    sealed_[{guest, sealed->batch}] = scheduler_.now();
+  }
+  if (std::holds_alternative<record::Restarted>(event)) {
+    const auto found = corruptions_.find(guest);
+    if (found != corruptions_.end() && found->second.host == &machine) corruptions_.erase(found);
+  }
+
+  const auto found = damages_.find({guest, machine.name});
+  if (found == damages_.end()) return;
+  Damage& damage = found->second;
+  if (damage.mended || machine.lives == damage.life) return;
+  if (const auto* proposed = std::get_if<record::Proposed>(&event)) {
+    const cluster::GuestRecord* record = census_.find(guest);
+    if (record && proposed->batch.epoch == record->assignment.epoch &&
+        sealed_[{guest, proposed->batch}] > damage.when && !damage.first_new_batch) {
+      damage.first_new_batch = proposed->batch.index;
+    }
+  } else if (const auto* produced = std::get_if<record::Produced>(&event)) {
+    if (produced->kind == OutputKind::kReply && damage.first_new_batch &&
+        batch_of(produced->id) >= *damage.first_new_batch) {
+      damage.mended = scheduler_.now();
+      narration_.say("{} has caught up with guest {}", machine.name, guest);
+    }
+  }
+}
+
+// A request's token is in the log, and later in the guest's own history in a snapshot. A disk that
+// we damaged is given the benefit of the doubt.
+bool Custody::holds(GuestId guest, const HostId& host, const Errand& errand) const {
+  const ByteView token(reinterpret_cast<const char*>(&errand.order.token), sizeof(uint64_t));
+  if (fleet_.named(host.value).disk.holds_durably(token)) return true;
+  const auto found = damages_.find({guest, host.value});
+  return found != damages_.end() && found->second.when >= errand.first_sent &&
+         !found->second.mended;
+}
+
+void Custody::check_saved(GuestId guest, const Errand& errand) {
+  const cluster::GuestRecord* record = census_.find(guest);
+  if (!record) return;
+  size_t copies = 0;
+  for (const Member& seat : record->assignment.seats) {
+    if (holds(guest, seat.host, errand) && ++copies == 2) return;
+  }
+  narration_.violation("{:x} is acknowledged, and durable on {} of the seats of guest {}",
+                       errand.order.token, copies, guest);
+}
+
+void Custody::check_swap(const cluster::GuestRecord& record) {
+  size_t checked = 0;
+  for (const Errand& errand : std::views::reverse(clients_.history_of(record.spec.id).errands())) {
+    if (!errand.acknowledged) continue;
+    check_saved(record.spec.id, errand);
+    if (++checked == kCheckedAtSwap) return;
+  }
+}
+
+}  // namespace tercet::sim

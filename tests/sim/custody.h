@@ -1,0 +1,57 @@
+// Looks at the disks themselves: is what was acknowledged really durable on two of them?
+//
+// It also keeps the faults inside the model. Of one guest's disks, only one at a time may lose
+// synced data, and it counts as damaged until its replica has caught up. Likewise for memory.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "sim/census.h"
+#include "sim/clients.h"
+
+namespace tercet::sim {
+
+class Custody {
+ public:
+  Custody(World& world, const Narration& narration, Fleet& fleet, Census& census, Clients& clients);
+
+  bool may_damage(const Machine& host) const;
+  // Its current process, if any, proves nothing: only a later one reads the disk again.
+  void note_damage(const Machine& host);
+
+  bool may_corrupt(GuestId guest) const;
+  void note_corruption(GuestId guest, const Machine& host);
+  bool corrupt(GuestId guest) const { return !may_corrupt(guest); }
+
+  void observe(const Machine& machine, GuestId guest, const record::Event& event);
+
+ private:
+  struct Damage {
+    Instant when;
+    uint64_t life = 0;
+    std::optional<Index> first_new_batch;  // That a later process has logged.
+    std::optional<Instant> mended;
+  };
+  struct Corruption {
+    const Machine* host;
+    uint64_t life;
+  };
+  using Seat = std::pair<GuestId, std::string>;
+
+  bool damaged(GuestId guest, const HostId& host) const;
+  bool holds(GuestId guest, const HostId& host, const Errand& errand) const;
+  void check_saved(GuestId guest, const Errand& errand);
+  void check_swap(const cluster::GuestRecord& record);
+
+  const Scheduler& scheduler_;
+  const Narration& narration_;
+  Fleet& fleet_;
+  const Census& census_;
+  Clients& clients_;
+  std::map<Seat, Damage> damages_;
+  std::map<GuestId, Corruption> corruptions_;
+  std::map<std::pair<GuestId, record::EntryId>, Instant> sealed_;
+};
+
+}  // namespace tercet::sim

@@ -1,0 +1,155 @@
+#include "sim/fleet.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "sim/describe.h"
+
+namespace tercet::sim {
+namespace {
+
+template <class Record>
+Record record_of(const Machine& machine) {
+  Record record;
+  record.id = machine.name;
+  record.machine = machine.label;
+  if constexpr (requires { record.address; }) record.address = machine.name + ":7000";
+  return record;
+}
+
+template <class Kind>
+Kind& install(Machine& machine, World& world, const Narration& narration, FakeLoop::Pace pace) {
+  machine.node = std::make_unique<Kind>(world, narration, machine.name);
+  machine.node->process.loop.pace = pace;
+  return static_cast<Kind&>(*machine.node);
+}
+
+}  // namespace
+
+class Fleet::Witness final : public record::Recorder {
+ public:
+  Witness(Fleet& fleet, Machine& machine)
+      : testimony_({machine.name, "true"}, now(fleet)), fleet_(fleet), machine_(machine) {}
+
+  void record(GuestId guest, const record::Event& event) override {
+    if (!machine_.node) return;
+    testimony_.add(now(fleet_), guest, event);
+    fleet_.narration_.fold(encode(guest, event));
+    if (fleet_.narration_.tracing()) {
+      fleet_.narration_.say("{} guest {} {}", machine_.name, guest, describe(event));
+    }
+    fleet_.on_event(machine_, guest, event);
+  }
+
+  // A node that is down does nothing, and that is known too.
+  record::Testimony close() {
+    testimony_.extend(now(fleet_) + 1ns);
+    return std::move(testimony_);
+  }
+
+ private:
+  static RealTime now(Fleet& fleet) { return RealTime(fleet.world_.scheduler.now()); }
+
+  record::Testimony testimony_;
+  Fleet& fleet_;
+  Machine& machine_;
+};
+
+Fleet::Fleet(World& world, Narration& narration, Plan plan)
+    : world_(world), narration_(narration), plan_(std::move(plan)) {
+  const auto add = [&](Role role, char letter, size_t count) {
+    for (size_t number = 0; number < count; ++number) {
+      machines_.push_back({role, fmt::format("{}{}", letter, number + 1),
+                           fmt::format("m{}", number % plan_.labels + 1),
+                           FakeDisk(world.random.fork())});
+    }
+  };
+  add(Role::kHost, 'h', plan_.hosts);
+  add(Role::kGateway, 'g', plan_.gateways);
+  add(Role::kController, 'c', plan_.controllers);
+}
+
+Fleet::~Fleet() {
+  for (Machine& machine : machines_) kill(machine);
+}
+
+void Fleet::start(Machine& machine) {
+  if (machine.node) return;
+  narration_.say("{} starts", machine.name);
+  ++machine.lives;
+  world_.fabric.power_on(machine.name);
+  if (machine.role == Role::kController) {
+    return install<ControllerNode>(machine, world_, narration_, plan_.pace)
+        .open(record_of<cluster::ControllerRecord>(machine));
+  }
+  Witness& witness = *witnesses_.emplace_back(std::make_unique<Witness>(*this, machine));
+  machine.role == Role::kHost ? start_host(machine, witness) : start_gateway(machine, witness);
+}
+
+void Fleet::start_host(Machine& machine, Witness& witness) {
+  auto self = record_of<cluster::HostRecord>(machine);
+  self.slots = kSlots;
+  const auto give_up = [this, &machine](const Error& error) {
+    if (!machine.disk.failing()) {
+      narration_.violation("{} gave up on a working disk: {}", machine.name, error.message);
+    }
+    narration_.say("{} gives up: {}", machine.name, error.message);
+    machine.node->process.loop.after(0ns, [this, &machine] { kill(machine); });
+  };
+  host::Host::Options options = plan_.host;
+  options.on_failure = give_up;
+  const Result<> opened = install<HostNode>(machine, world_, narration_, plan_.pace)
+                              .open(machine.disk, self, options, witness);
+  if (opened) return;
+  give_up(opened.error());
+  kill(machine);
+}
+
+void Fleet::start_gateway(Machine& machine, Witness& witness) {
+  gateway::Gateway::Options options = plan_.gateway;
+  options.place_call = std::bind_front(std::ref(on_call), std::ref(machine));
+  install<GatewayNode>(machine, world_, narration_, plan_.pace)
+      .open(record_of<cluster::GatewayRecord>(machine), options, witness);
+}
+
+void Fleet::kill(Machine& machine) {
+  if (!machine.node) return;
+  narration_.say("{} ends", machine.name);
+  machine.node->process.loop.stop();
+  machine.node.reset();
+}
+
+void Fleet::cut_power(Machine& machine) {
+  narration_.say("{} loses power", machine.name);
+  world_.fabric.power_off(machine.name);
+  kill(machine);
+  machine.disk.lose_power();
+}
+
+std::vector<Machine*> Fleet::with_role(Role role) {
+  std::vector<Machine*> found;
+  for (Machine& machine : machines_) {
+    if (machine.role == role) found.push_back(&machine);
+  }
+  return found;
+}
+
+Machine& Fleet::named(const std::string& name) {
+  return *std::ranges::find(machines_, name, &Machine::name);
+}
+
+Machine* Fleet::leader() {
+  for (Machine& machine : machines_) {
+    if (machine.role != Role::kController || !machine.node) continue;
+    if (machine.controller()->controller().leads()) return &machine;
+  }
+  return nullptr;
+}
+
+std::vector<record::Testimony> Fleet::testimonies() {
+  std::vector<record::Testimony> all;
+  for (const auto& witness : witnesses_) all.push_back(witness->close());
+  return all;
+}
+
+}  // namespace tercet::sim

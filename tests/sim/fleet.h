@@ -1,0 +1,77 @@
+// The machines of one run, each with one process that can be started and ended.
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "record/testimony.h"
+#include "sim/nodes.h"
+
+namespace tercet::sim {
+
+using cluster::Role;
+
+struct Machine {
+  Role role;
+  std::string name;
+  std::string label;  // What placement takes for its machine.
+  FakeDisk disk;
+  std::unique_ptr<Node> node;  // Null while it is down.
+  uint64_t lives = 0;          // Processes started so far.
+
+  HostNode* host() const { return dynamic_cast<HostNode*>(node.get()); }
+  GatewayNode* gateway() const { return dynamic_cast<GatewayNode*>(node.get()); }
+  ControllerNode* controller() const { return dynamic_cast<ControllerNode*>(node.get()); }
+};
+
+class Fleet {
+ public:
+  struct Plan {
+    size_t hosts = 4;
+    size_t labels = 4;
+    size_t gateways = 2;
+    size_t controllers = 1;
+    FakeLoop::Pace pace;
+    host::Host::Options host;
+    gateway::Gateway::Options gateway;
+  };
+  static constexpr uint32_t kSlots = 3;
+
+  Fleet(World& world, Narration& narration, Plan plan);
+  ~Fleet();
+
+  // Does nothing if it runs, and may fail on a failing disk.
+  void start(Machine& machine);
+  void kill(Machine& machine);
+  void cut_power(Machine& machine);
+
+  std::deque<Machine>& machines() { return machines_; }
+  std::vector<Machine*> with_role(Role role);
+  Machine& named(const std::string& name);
+  // Null unless some controller believes that it leads.
+  Machine* leader();
+  const Plan& plan() const { return plan_; }
+
+  // One for each process that ever ran, all stamped by the true clock.
+  std::vector<record::Testimony> testimonies();
+
+  std::function<void(Machine&, GuestId, const record::Event&)> on_event;
+  std::function<void(Machine&, const GuestSpec&, uint64_t number, const Call&,
+                     std::function<void(const Response&)>)>
+      on_call;
+
+ private:
+  class Witness;
+
+  void start_host(Machine& machine, Witness& witness);
+  void start_gateway(Machine& machine, Witness& witness);
+
+  World& world_;
+  Narration& narration_;
+  Plan plan_;
+  std::vector<std::unique_ptr<Witness>> witnesses_;
+  std::deque<Machine> machines_;
+};
+
+}  // namespace tercet::sim

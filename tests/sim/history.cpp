@@ -1,0 +1,92 @@
+#include "sim/history.h"
+
+#include <cstring>
+#include <set>
+
+namespace tercet::sim {
+
+Errand& History::add(const TallyOrder& order, Instant now) {
+  return errands_.emplace_back(Errand{order, now});
+}
+
+std::vector<TallyEntry> History::parse(ByteView body) const {
+  if (body.empty() || body.size() % sizeof(TallyEntry) != 0) {
+    narration_.violation("guest {} let out {} bytes that it cannot have made", guest_, body.size());
+  }
+  std::vector<TallyEntry> entries(body.size() / sizeof(TallyEntry));
+  std::memcpy(entries.data(), body.data(), body.size());
+  return entries;
+}
+
+void History::note_entry(const TallyEntry& entry) {
+  const auto at = seen_.try_emplace(entry.place, entry).first;
+  if (std::memcmp(&at->second, &entry, sizeof entry) != 0) {
+    narration_.violation("guest {} has two pasts: event {} was {:x} at {} ns, then {:x} at {} ns",
+                         guest_, entry.place, at->second.token, at->second.now, entry.token,
+                         entry.now);
+  }
+  if ((at != seen_.begin() && std::prev(at)->second.now > entry.now) ||
+      (std::next(at) != seen_.end() && std::next(at)->second.now < entry.now)) {
+    narration_.violation("the clock of guest {} went back near event {}", guest_, entry.place);
+  }
+}
+
+void History::note_reply(Errand& errand, ByteView body, Instant now) {
+  const std::vector<TallyEntry> entries = parse(body);
+  if (entries.back().token != errand.order.token) {
+    narration_.violation("{:x} got the reply to {:x}", errand.order.token, entries.back().token);
+  }
+  for (const TallyEntry& entry : entries) note_entry(entry);
+  if (errand.answered && errand.reply != body) {
+    narration_.violation("{:x} got two different replies", errand.order.token);
+  }
+  errand.reply = body;
+  errand.answered = errand.answered.value_or(now);
+}
+
+void History::note_call(uint64_t number, ByteView body) {
+  note_entry(parse(body).front());
+  if (calls_.try_emplace(number, body).first->second != body) {
+    narration_.violation("guest {} made two different calls as number {}", guest_, number);
+  }
+}
+
+void History::check_against(const Errand& last) {
+  std::map<uint64_t, const Errand*> undelivered;
+  for (const Errand& errand : errands_) undelivered[errand.order.token] = &errand;
+  std::vector<const Errand*> delivered;
+  std::set<uint64_t> calling;
+  for (const auto& [number, body] : calls_) calling.insert(parse(body).front().token);
+
+  for (const TallyEntry& entry : parse(last.reply)) {
+    if (entry.cause == kTallyCallResult && calling.erase(entry.token) == 0) {
+      narration_.violation("guest {} got a result too many, for call {:x}", guest_, entry.token);
+    }
+    if (entry.cause != kTallyRequest) continue;
+    const auto errand = undelivered.extract(entry.token);
+    if (!errand) narration_.violation("{:x} was delivered twice, or never sent", entry.token);
+    if (errand.mapped()->attempts_not_refused == 0) {
+      narration_.violation("{:x} was refused as not saved, and then delivered", entry.token);
+    }
+    delivered.push_back(errand.mapped());
+  }
+  for (const auto& [token, errand] : undelivered) {
+    if (errand->acknowledged && *errand->acknowledged < last.first_sent) {
+ narration_.violation("{:x} was acknowledged and is lost", token);
+}
+  }
+  check_order(delivered);
+}
+
+void History::check_order(const std::vector<const Errand*>& delivered) const {
+  const Errand* latest = delivered.front();
+  for (const Errand* errand : delivered) {
+    if (errand->acknowledged && *errand->acknowledged < latest->first_sent) {
+      narration_.violation("{:x} overtook {:x}, which was saved before it was sent",
+                           latest->order.token, errand->order.token);
+    }
+    if (errand->first_sent > latest->first_sent) latest = errand;
+  }
+}
+
+}  // namespace tercet::sim

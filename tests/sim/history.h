@@ -1,0 +1,51 @@
+// What the clients of one guest sent and were told, checked as each answer comes, and at the end
+// against what the guest itself wrote down. It knows nothing of the protocol.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "sim/narration.h"
+#include "sim/tally/tally.h"
+
+namespace tercet::sim {
+
+// One request, however often it is sent.
+struct Errand {
+  TallyOrder order;
+  Instant first_sent;
+  int attempts_not_refused = 0;
+  std::optional<Instant> acknowledged;  // When a client first heard that it is saved.
+  std::optional<Instant> answered;
+  Bytes reply;
+};
+
+class History {
+ public:
+  History(const Narration& narration, GuestId guest) : narration_(narration), guest_(guest) {}
+
+  Errand& add(const TallyOrder& order, Instant now);
+  void note_reply(Errand& errand, ByteView body, Instant now);
+  void note_call(uint64_t number, ByteView body);
+
+  // `last` asked for the guest's history, and was answered.
+  void check_against(const Errand& last);
+
+  const std::deque<Errand>& errands() const { return errands_; }
+
+ private:
+  std::vector<TallyEntry> parse(ByteView body) const;
+  void note_entry(const TallyEntry& entry);
+  void check_order(const std::vector<const Errand*>& delivered) const;
+
+  const Narration& narration_;
+  GuestId guest_;
+  std::deque<Errand> errands_;
+  std::map<uint32_t, TallyEntry> seen_;  // By place.
+  std::map<uint64_t, Bytes> calls_;      // By number.
+};
+
+}  // namespace tercet::sim

@@ -1,0 +1,337 @@
+#include "sim/nemesis.h"
+
+#include "base/probe.h"
+
+namespace tercet::sim {
+
+const std::vector<Nemesis::Fault> Nemesis::kFaults = {
+    {"kill", &Nemesis::kill, Aim::kHost},
+    {"kill", &Nemesis::kill, Aim::kGateway},
+    {"kill", &Nemesis::kill, Aim::kAny},
+    {"power cut", &Nemesis::cut_power, Aim::kHost},
+    {"power cut", &Nemesis::cut_power, Aim::kAny},
+    {"blackout", &Nemesis::black_out, Aim::kAny},
+    {"pause", &Nemesis::pause, Aim::kHost},
+    {"pause", &Nemesis::pause, Aim::kAny},
+    {"isolation", &Nemesis::isolate, Aim::kAny},
+    {"cut", &Nemesis::cut_one_path, Aim::kHost},
+    {"cut", &Nemesis::cut_one_path, Aim::kGateway},
+    {"split", &Nemesis::split, Aim::kAny},
+    {"reset", &Nemesis::reset_links, Aim::kAny},
+    {"slow CPU", &Nemesis::slow_cpu, Aim::kAny},
+    {"slow disk", &Nemesis::slow_disk, Aim::kHost},
+    {"slow network", &Nemesis::slow_network, Aim::kAny},
+    {"bad clock", &Nemesis::upset_clock, Aim::kAny},
+    {"etcd outage", &Nemesis::stop_etcd, Aim::kAny},
+    {"etcd trouble", &Nemesis::upset_etcd, Aim::kAny},
+    {"disk failure", &Nemesis::break_disk, Aim::kHost},
+    {"wipe", &Nemesis::wipe, Aim::kHost},
+    {"old disk", &Nemesis::restore_old_disk, Aim::kHost},
+    {"bit rot", &Nemesis::rot, Aim::kHost},
+    {"flipped bit", &Nemesis::corrupt, Aim::kHost},
+    {"drain", &Nemesis::drain, Aim::kHost},
+    {"move", &Nemesis::move_guest, Aim::kGateway},
+    {"churn", &Nemesis::churn, Aim::kGateway},
+    {"clean stop", &Nemesis::retire, Aim::kGateway},
+};
+
+Nemesis::Nemesis(Simulation& simulation)
+    : simulation_(simulation), random_(simulation.random.fork()), fleet_(simulation.fleet) {
+  const uint64_t share = random_.between(10, 70);
+  while (repertoire_.size() < 2) {
+    for (const Fault& fault : kFaults) {
+      if (random_.percent(share)) repertoire_.push_back(&fault);
+    }
+  }
+  simulation.on_event = [this](Machine& machine, GuestId, const record::Event& event) {
+    if (awaited_event_ != event.index()) return;
+    awaited_event_.reset();
+    simulation_.world.scheduler.after(random_.between(0ns, 600us), [this, &machine] {
+      const Fault& fault = *random_.pick(repertoire_);
+      const bool fits = (fault.aim == Aim::kHost) == (machine.role == Role::kHost);
+      if (!healed_) inflict(fault, fits || fault.aim == Aim::kAny ? machine : choose(fault.aim));
+    });
+  };
+}
+
+void Nemesis::strike() {
+  const Fault& fault = *random_.pick(repertoire_);
+  inflict(fault, choose(fault.aim));
+}
+
+void Nemesis::ambush() { awaited_event_ = random_.below(std::variant_size_v<record::Event>); }
+
+void Nemesis::inflict(const Fault& fault, Machine& machine) {
+  if (Machine& host = some_host(); random_.percent(30)) backups_[&host] = host.disk.image();
+  const Duration lasts = random_.spread(random_.percent(30) ? 1ms : 100ms, 3s);
+  simulation_.narration.say("FAULT: {} at {}, for {:.0f} ms", fault.name, machine.name,
+                            to_milliseconds(lasts));
+  (this->*fault.inflict)(machine, lasts);
+}
+
+const cluster::GuestRecord* Nemesis::some_guest() {
+  const auto& guests = simulation_.census.guests();
+  return guests.empty() ? nullptr : &random_.pick(guests).second;
+}
+
+Machine& Nemesis::some_host() {
+  const cluster::GuestRecord* guest = some_guest();
+  if (!guest) return *fleet_.with_role(Role::kHost).front();
+  const std::vector<HostId> members = members_of(guest->assignment);
+  return fleet_.named(random_.pick(members).value);
+}
+
+Machine& Nemesis::some_gateway() {
+  const cluster::GuestRecord* guest = some_guest();
+  if (!guest) return *fleet_.with_role(Role::kGateway).front();
+  return fleet_.named(guest->assignment.gateway.value);
+}
+
+Machine& Nemesis::choose(Aim aim) {
+  if (aim == Aim::kHost) return some_host();
+  if (aim == Aim::kGateway) return some_gateway();
+  const uint64_t draw = random_.below(100);
+  if (draw < 35) return some_host();
+  if (draw < 70) return some_gateway();
+  return draw < 85 && fleet_.leader() ? *fleet_.leader() : random_.pick(fleet_.machines());
+}
+
+void Nemesis::mend_after(Duration lasts, Task mend) {
+  mends_[++mends_made_] = std::move(mend);
+  simulation_.world.scheduler.after(lasts, [this, number = mends_made_] {
+    if (const auto due = mends_.extract(number)) due.mapped()();
+  });
+}
+
+void Nemesis::heal() {
+  healed_ = true;
+  while (!mends_.empty()) mends_.extract(mends_.begin()).mapped()();
+  for (Machine& machine : fleet_.machines()) fleet_.start(machine);
+}
+
+// Processes.
+
+void Nemesis::kill(Machine& machine, Duration lasts) {
+  fleet_.kill(machine);
+  mend_after(lasts, [this, &machine] { fleet_.start(machine); });
+}
+
+void Nemesis::cut_power(Machine& machine, Duration lasts) {
+  fleet_.cut_power(machine);
+  mend_after(lasts, [this, &machine] { fleet_.start(machine); });
+}
+
+void Nemesis::crash(Machine& machine, Duration lasts) {
+  random_.percent(50) ? kill(machine, lasts) : cut_power(machine, lasts);
+}
+
+void Nemesis::black_out(Machine&, Duration lasts) {
+  TERCET_PROBE("fault: every machine loses power");
+  for (Machine& machine : fleet_.machines()) cut_power(machine, random_.between(0ns, lasts));
+}
+
+void Nemesis::pause(Machine& machine, Duration lasts) {
+  if (machine.node) machine.node->process.loop.pause_for(lasts);
+}
+
+void Nemesis::slow(Machine& machine, FakeLoop::Pace pace, Duration lasts) {
+  if (machine.node) machine.node->process.loop.pace = pace;
+  mend_after(lasts, [this, &machine] {
+    if (machine.node) machine.node->process.loop.pace = fleet_.plan().pace;
+  });
+}
+
+void Nemesis::slow_cpu(Machine& machine, Duration lasts) {
+  const Duration wait = random_.spread(2ms, 100ms);
+  slow(machine, {.reaction = wait, .log = wait, .guest = wait, .bulk = 4 * wait}, lasts);
+}
+
+void Nemesis::upset_clock(Machine& machine, Duration) {
+  if (!machine.node) return;
+  FakeLoop& loop = machine.node->process.loop;
+  const int sign = random_.percent(50) ? 1 : -1;
+  loop.step_wall_clock(sign * random_.spread(1ms, 100s));
+  loop.set_drift(sign * static_cast<int64_t>(random_.below(1000)));
+  if (random_.percent(50)) loop.leap(random_.spread(1ms, 10s));
+}
+
+// The network.
+
+void Nemesis::cut(const std::string& from, const std::string& to, Duration lasts) {
+  simulation_.world.fabric.cut(from, to);
+  mend_after(lasts, [this, from, to] { simulation_.world.fabric.mend(from, to); });
+}
+
+void Nemesis::isolate(Machine& machine, Duration lasts) {
+  const uint64_t ways = random_.between(1, 3);
+  const auto cut_from = [&](const std::string& other) {
+    if (ways & 1) cut(machine.name, other, lasts);
+    if (ways & 2) cut(other, machine.name, lasts);
+  };
+  for (const Machine& other : fleet_.machines()) cut_from(other.name);
+  cut_from(Etcd::kMachine);
+}
+
+// A node that is cut off from etcd and the controllers alone goes on with stale news.
+void Nemesis::cut_one_path(Machine& machine, Duration lasts) {
+  std::vector<std::string> others;
+  if (random_.percent(50)) {
+    others = {machine.role == Role::kHost ? some_gateway().name : some_host().name};
+  } else {
+    others = {Etcd::kMachine};
+    for (const Machine* other : fleet_.with_role(Role::kController)) others.push_back(other->name);
+  }
+  const uint64_t ways = std::min<uint64_t>(random_.between(1, 5), 3);
+  for (const std::string& other : others) {
+    simulation_.narration.say("  between {} and {}, ways {}", machine.name, other, ways);
+    if (ways & 1) cut(machine.name, other, lasts);
+    if (ways & 2) cut(other, machine.name, lasts);
+  }
+}
+
+void Nemesis::split(Machine&, Duration lasts) {
+  std::vector<std::string> sides[2] = {{Etcd::kMachine}, {}};
+  for (const Machine& machine : fleet_.machines()) {
+    sides[random_.percent(35)].push_back(machine.name);
+  }
+  for (const std::string& one : sides[1]) {
+    simulation_.narration.say("  {} is on the side without etcd", one);
+    for (const std::string& other : sides[0]) {
+      cut(one, other, lasts);
+      cut(other, one, lasts);
+    }
+  }
+}
+
+void Nemesis::reset_links(Machine& machine, Duration) {
+  simulation_.world.fabric.reset_links(machine.name, 70);
+}
+
+void Nemesis::slow_network(Machine& machine, Duration lasts) {
+  Fabric& fabric = simulation_.world.fabric;
+  fabric.slow_down(machine.name, {random_.spread(1ms, 100ms), random_.spread(1ms, 100ms)});
+  mend_after(lasts, [&] { fabric.slow_down(machine.name, {0ns, 0ns}); });
+}
+
+void Nemesis::stop_etcd(Machine&, Duration lasts) {
+  simulation_.world.etcd.available = false;
+  mend_after(lasts, [this] { simulation_.world.etcd.available = true; });
+}
+
+void Nemesis::upset_etcd(Machine&, Duration lasts) {
+  Etcd& etcd = simulation_.world.etcd;
+  if (random_.percent(50)) etcd.break_watches();
+  etcd.lost_reply_percent = random_.below(50);
+  etcd.latency = random_.spread(2ms, 300ms);
+  mend_after(lasts, [&etcd] {
+    etcd.lost_reply_percent = 0;
+    etcd.latency = Etcd::kUsualLatency;
+  });
+}
+
+// Disks and memory.
+
+void Nemesis::slow_disk(Machine& host, Duration lasts) {
+  FakeLoop::Pace pace = fleet_.plan().pace;
+  pace.bulk = random_.spread(5ms, 500ms);
+  if (random_.percent(70)) pace.log = pace.bulk;
+  slow(host, pace, lasts);
+}
+
+// Either the host sees the error, or it crashes in the middle of that write or sync.
+void Nemesis::break_disk(Machine& host, Duration lasts) {
+  if (!broken_disks_.insert(&host).second) return;
+  host.disk.fail_after(random_.below(20), [this, &host, lasts] {
+    TERCET_PROBE("fault: a write or sync fails");
+    if (random_.percent(50)) return;
+    simulation_.world.scheduler.after(0ns, [this, &host, lasts] {
+      if (!healed_) crash(host, lasts);
+    });
+  });
+  mend_after(lasts, [this, &host] {
+    if (host.disk.failing()) fleet_.kill(host);
+    host.disk.repair();
+    broken_disks_.erase(&host);
+    fleet_.start(host);
+  });
+}
+
+void Nemesis::wipe(Machine& host, Duration lasts) {
+  crash(host, lasts);
+  if (!simulation_.custody.may_damage(host)) return;
+  TERCET_PROBE("fault: a disk is wiped");
+  simulation_.custody.note_damage(host);
+  host.disk.restore({});
+}
+
+void Nemesis::restore_old_disk(Machine& host, Duration lasts) {
+  if (!backups_.contains(&host) || !simulation_.custody.may_damage(host)) {
+    backups_[&host] = host.disk.image();
+    return;
+  }
+  TERCET_PROBE("fault: an old disk comes back");
+  crash(host, lasts);
+  simulation_.custody.note_damage(host);
+  host.disk.restore(backups_[&host]);
+}
+
+void Nemesis::rot(Machine& host, Duration lasts) {
+  if (!simulation_.custody.may_damage(host) || !host.disk.rot()) return;
+  TERCET_PROBE("fault: a bit rots on a disk");
+  simulation_.custody.note_damage(host);
+  if (random_.percent(70)) crash(host, lasts);
+}
+
+void Nemesis::corrupt(Machine& host, Duration) {
+  const cluster::GuestRecord* guest = some_guest();
+  if (!guest || !host.node || !simulation_.custody.may_corrupt(guest->spec.id)) return;
+  if (!host.host()->host().corrupt(guest->spec.id)) return;
+  TERCET_PROBE("fault: a bit flips in a replica");
+  simulation_.custody.note_corruption(guest->spec.id, host);
+}
+
+// The operator.
+
+template <class Order>
+void Nemesis::instruct(Order order) {
+  Machine* leader = fleet_.leader();
+  if (!leader) return;
+  leader->node->process.loop.defer(
+      [leader, order] { order(leader->controller()->controller(), [](const auto&) {}); });
+}
+
+// The order to undo it may be lost, which leaves the cluster a host short and must do no harm.
+void Nemesis::drain(Machine& host, Duration lasts) {
+  const auto set = [this, id = HostId{host.name}](bool draining) {
+    instruct([=](auto& leader, auto done) { leader.drain(id, draining, done); });
+  };
+  set(true);
+  mend_after(lasts, [set] { set(false); });
+}
+
+void Nemesis::move_guest(Machine&, Duration) {
+  const cluster::GuestRecord* guest = some_guest();
+  if (!guest) return;
+  const std::vector<Machine*> gateways = fleet_.with_role(Role::kGateway);
+  instruct([name = guest->spec.name, to = GatewayId{random_.pick(gateways)->name}](
+               auto& leader, auto done) { leader.move(name, to, done); });
+}
+
+// The first guest stays, so that every run ends with a history to check.
+void Nemesis::churn(Machine&, Duration) {
+  const std::string name = fmt::format("tally{}", random_.between(2, 3));
+  if (random_.percent(60)) return simulation_.deploy(name);
+  instruct([name](auto& leader, auto done) { leader.stop(name, std::nullopt, done); });
+}
+
+void Nemesis::retire(Machine& gateway, Duration lasts) {
+  if (!gateway.node) return;
+  FakeLoop& loop = gateway.node->process.loop;
+  loop.defer([this, &gateway, &loop, lasts] {
+    gateway.gateway()->agent().leave([this, &gateway, &loop, lasts] {
+      loop.defer([this, &gateway, lasts] { kill(gateway, healed_ ? 0ns : lasts); });
+    });
+  });
+}
+
+}  // namespace tercet::sim

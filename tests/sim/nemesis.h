@@ -1,0 +1,86 @@
+// Everything that can go wrong, and what an operator may do meanwhile. Each fault lasts a while
+// and then mends by itself.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "sim/simulation.h"
+
+namespace tercet::sim {
+
+class Nemesis {
+ public:
+  explicit Nemesis(Simulation& simulation);
+
+  // Any fault of this run's repertoire, which is a random part of all: a run that leaves most kinds
+  // out goes deeper with the rest.
+  void strike();
+  // Strikes at whichever node next records a certain kind of event, right after it has.
+  void ambush();
+  // Mends everything at once.
+  void heal();
+
+  void kill(Machine& machine, Duration lasts);
+  void cut_power(Machine& machine, Duration lasts);
+  void pause(Machine& machine, Duration lasts);
+  void isolate(Machine& machine, Duration lasts);
+  void slow_cpu(Machine& machine, Duration lasts);
+  void slow_disk(Machine& host, Duration lasts);
+  void slow_network(Machine& machine, Duration lasts);
+  void stop_etcd(Machine&, Duration lasts);
+
+  // Of a random guest: one of its hosts, or its gateway.
+  Machine& some_host();
+  Machine& some_gateway();
+
+ private:
+  enum class Aim { kHost, kGateway, kAny };
+  struct Fault {
+    const char* name;
+    void (Nemesis::*inflict)(Machine&, Duration);
+    Aim aim;
+  };
+  static const std::vector<Fault> kFaults;
+
+  void inflict(const Fault& fault, Machine& machine);
+  Machine& choose(Aim aim);
+  const cluster::GuestRecord* some_guest();
+  void mend_after(Duration lasts, Task mend);
+  void cut(const std::string& from, const std::string& to, Duration lasts);
+  void crash(Machine& machine, Duration lasts);
+  void slow(Machine& machine, FakeLoop::Pace pace, Duration lasts);
+  template <class Order>
+  void instruct(Order order);
+
+  void black_out(Machine&, Duration lasts);
+  void cut_one_path(Machine& machine, Duration lasts);
+  void split(Machine&, Duration lasts);
+  void reset_links(Machine& machine, Duration);
+  void upset_clock(Machine& machine, Duration);
+  void upset_etcd(Machine&, Duration lasts);
+  void break_disk(Machine& host, Duration lasts);
+  void wipe(Machine& host, Duration lasts);
+  void restore_old_disk(Machine& host, Duration lasts);
+  void rot(Machine& host, Duration lasts);
+  void corrupt(Machine& host, Duration);
+  void drain(Machine& host, Duration lasts);
+  void move_guest(Machine&, Duration);
+  void churn(Machine&, Duration);
+  void retire(Machine& gateway, Duration lasts);
+
+  Simulation& simulation_;
+  Random random_;
+  Fleet& fleet_;
+  std::vector<const Fault*> repertoire_;
+  std::map<uint64_t, Task> mends_;
+  uint64_t mends_made_ = 0;
+  std::optional<size_t> awaited_event_;
+  bool healed_ = false;
+  std::set<const Machine*> broken_disks_;
+  std::map<const Machine*, FakeDisk::Image> backups_;
+};
+
+}  // namespace tercet::sim

@@ -1,0 +1,50 @@
+#include "sim/nodes.h"
+
+namespace tercet::sim {
+
+Node::Node(World& world, const Narration& narration, const std::string& name)
+    : process(world, name),
+      context_{process.loop, process.network, process.store,
+               [&narration, name](const std::string& line) {
+                 narration.say("{} logs: {}", name, line);
+               }} {}
+
+Result<> HostNode::open(Disk& disk, cluster::HostRecord self, host::Host::Options options,
+                        record::Recorder& recorder) {
+  options.id = HostId{self.id};
+  options.listen = self.address;
+  options.fetch_module = [this](const std::string& hash, std::function<void(Bytes)> done) {
+    agent_->fetch_module(hash, std::move(done));
+  };
+  auto host = host::Host::open(process.loop, process.network, disk, std::move(options));
+  TERCET_TRY(host);
+  host_ = std::move(*host);
+  host_->set_recorder(&recorder);
+  agent_ = std::make_unique<cluster::HostAgent>(
+      context_, std::move(self), [this](const std::vector<cluster::TenancyRecord>& records) {
+        std::vector<host::Tenancy> tenancies;
+        for (const auto& record : records) tenancies.push_back({record.spec, record.epoch});
+        host_->set_tenancies(tenancies);
+      });
+  return {};
+}
+
+void GatewayNode::open(cluster::GatewayRecord self, gateway::Gateway::Options options,
+                       record::Recorder& recorder) {
+  using gateway::Gateway;
+  options.on_report = [this](const GuestReport& report) { agent_->report(report); };
+  gateway_ = std::make_unique<Gateway>(process.loop, process.network, std::move(options));
+  gateway_->set_recorder(&recorder);
+  agent_ = std::make_unique<cluster::GatewayAgent>(
+      context_, std::move(self),
+      cluster::GatewayAgent::Handler{std::bind_front(&Gateway::assign, gateway_.get()),
+                                     std::bind_front(&Gateway::release, gateway_.get()),
+                                     std::bind_front(&Gateway::quiesce, gateway_.get()),
+                                     std::bind_front(&Gateway::reports, gateway_.get())});
+}
+
+void ControllerNode::open(cluster::ControllerRecord self) {
+  controller_ = controller::Controller::open(context_, std::move(self)).value();
+}
+
+}  // namespace tercet::sim

@@ -1,0 +1,74 @@
+// The three kinds of process: the real objects, joined as src/node joins them, on a fake runtime.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "cluster/gateway_agent.h"
+#include "cluster/host_agent.h"
+#include "controller/controller.h"
+#include "gateway/gateway.h"
+#include "host/host.h"
+#include "sim/fakes/world.h"
+#include "sim/narration.h"
+
+namespace tercet::sim {
+
+// Stop its loop before destroying it.
+class Node {
+ public:
+  Node(World& world, const Narration& narration, const std::string& name);
+  virtual ~Node() = default;
+
+  // The leading controller knows this process.
+  virtual bool ready() const = 0;
+
+  Process process;
+
+ protected:
+  cluster::Context context_;
+};
+
+class HostNode final : public Node {
+ public:
+  using Node::Node;
+
+  Result<> open(Disk& disk, cluster::HostRecord self, host::Host::Options options,
+                record::Recorder& recorder);
+  bool ready() const override { return agent_->ready(); }
+  host::Host& host() { return *host_; }
+
+ private:
+  std::unique_ptr<host::Host> host_;
+  std::unique_ptr<cluster::HostAgent> agent_;
+};
+
+class GatewayNode final : public Node {
+ public:
+  using Node::Node;
+
+  void open(cluster::GatewayRecord self, gateway::Gateway::Options options,
+            record::Recorder& recorder);
+  bool ready() const override { return agent_->ready(); }
+  gateway::Gateway& gateway() { return *gateway_; }
+  cluster::GatewayAgent& agent() { return *agent_; }
+
+ private:
+  std::unique_ptr<gateway::Gateway> gateway_;
+  std::unique_ptr<cluster::GatewayAgent> agent_;
+};
+
+class ControllerNode final : public Node {
+ public:
+  using Node::Node;
+
+  void open(cluster::ControllerRecord self);
+  bool ready() const override { return controller_->leader().has_value(); }
+  controller::Controller& controller() { return *controller_; }
+
+ private:
+  std::unique_ptr<controller::Controller> controller_;
+};
+
+}  // namespace tercet::sim

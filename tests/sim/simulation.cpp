@@ -1,0 +1,171 @@
+#include "sim/simulation.h"
+
+#include <algorithm>
+
+#include "base/files.h"
+#include "lab/audit/audit.h"
+#include "sim/describe.h"
+
+namespace tercet::sim {
+namespace {
+
+// Far more than any run needs, so that a livelock is a failure and not a hang.
+constexpr uint64_t kMaxSteps = 5'000'000;
+constexpr Duration kPoll = 10ms;
+constexpr Duration kTimeToRecover = 20s;
+
+const Bytes& tally_module() {
+  static const Bytes module = read_file(TERCET_TALLY_WASM).value();
+  return module;
+}
+
+}  // namespace
+
+Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
+    : world(seed),
+      narration(world.scheduler, seed, tracing),
+      random(world.random.fork()),
+      fleet(world, narration, setup.fleet),
+      census(world, narration, fleet),
+      clients(world, narration, fleet, census),
+      custody(world, narration, fleet, census, clients),
+      spec_(setup.spec) {
+  world.fabric.latency = setup.latency;
+  fleet.on_event = std::bind_front(&Simulation::observe, this);
+  for (Machine& machine : fleet.machines()) fleet.start(machine);
+  await("the cluster to start", 10s, [&] {
+    return fleet.leader() && std::ranges::all_of(fleet.machines(), [](const Machine& machine) {
+             return machine.node->ready();
+           });
+  });
+  for (size_t guest = 1; guest <= setup.guests; ++guest) deploy(fmt::format("tally{}", guest));
+  await("the guests to start", 5s,
+        [&] { return census.guests().size() == setup.guests && all_healthy(); });
+}
+
+void Simulation::observe(Machine& machine, GuestId guest, const record::Event& event) {
+  custody.observe(machine, guest, event);
+  if (const auto* produced = std::get_if<record::Produced>(&event)) {
+    if (produced->kind == OutputKind::kReply) {
+      replies_[{guest, machine.name}][produced->id] = produced->payload_checksum;
+    }
+  } else if (const auto* released = std::get_if<record::Released>(&event)) {
+    if (released->output.kind == OutputKind::kReply) last_released_[guest] = released->output;
+    if (released->output.kind == OutputKind::kHalt) narration.violation("guest {} halted", guest);
+  }
+  if (on_event) on_event(machine, guest, event);
+}
+
+void Simulation::pass(Duration duration) {
+  Scheduler& scheduler = world.scheduler;
+  if (scheduler.run_until([&] { return scheduler.steps() > kMaxSteps; }, duration)) {
+    narration.violation("the cluster never comes to rest");
+  }
+}
+
+void Simulation::await(const char* what, Duration patience,
+                       const std::function<bool()>& condition) {
+  for (Duration waited = 0ns; !condition(); waited += kPoll) {
+    if (waited < patience) {
+      pass(kPoll);
+      continue;
+    }
+    std::string reports;
+    for (const auto& [guest, record] : census.guests()) {
+      const std::optional<GuestReport> report = report_of(guest);
+      reports += "\n    " + (report ? describe(*report) : "no report");
+    }
+    narration.violation("waited {} s for {}{}", to_seconds(patience), what, reports);
+  }
+}
+
+void Simulation::deploy(const std::string& name) {
+  Machine* leader = fleet.leader();
+  if (!leader) return;
+  controller::Deployment deployment{spec_, tally_module()};
+  deployment.spec.name = name;
+  leader->node->process.loop.defer([this, leader, deployment] {
+    leader->controller()->controller().deploy(deployment, [this](const auto& outcome) {
+      if (!outcome) narration.say("a deployment is refused: {}", outcome.error().message);
+    });
+  });
+}
+
+void Simulation::send_traffic(Duration span) {
+  for (const auto& [guest, record] : census.guests()) {
+    clients.send_burst(guest, 1 + span / 250ms, span);
+    for (int clump = 0; clump <= span / 1s; ++clump) {
+      world.scheduler.after(random.between(0ns, span), [this, guest = guest] {
+        clients.send_burst(guest, 5, 10ms);
+      });
+    }
+  }
+}
+
+std::optional<GuestReport> Simulation::report_of(GuestId guest) {
+  const cluster::GuestRecord* record = census.find(guest);
+  if (!record || record->assignment.gateway.value.empty()) return std::nullopt;
+  GatewayNode* node = fleet.named(record->assignment.gateway.value).gateway();
+  if (!node) return std::nullopt;
+  for (GuestReport& report : node->gateway().reports()) {
+    if (report.guest == guest && report.version == record->assignment.version) return report;
+  }
+  return std::nullopt;
+}
+
+bool Simulation::healthy(GuestId guest) {
+  const std::optional<GuestReport> report = report_of(guest);
+  return report && report->state == GuestState::kServing && report->replicas.size() == 3 &&
+         std::ranges::count(report->replicas, ReplicaState::kVoting, &ReplicaReport::state) == 3;
+}
+
+bool Simulation::all_healthy() {
+  return std::ranges::all_of(census.guests(),
+                             [&](const auto& guest) { return healthy(guest.first); });
+}
+
+// Each seat has itself produced the reply that left last.
+bool Simulation::replicas_agree(GuestId guest) {
+  const record::Produced& last = last_released_[guest];
+  return std::ranges::all_of(census.find(guest)->assignment.seats, [&](const Member& seat) {
+    return replies_[{guest, seat.host.value}][last.id] == last.payload_checksum;
+  });
+}
+
+std::vector<Bytes> Simulation::demand_progress() {
+  narration.say("all is healed");
+  std::vector<Bytes> histories;
+  await("every client to be answered", kTimeToRecover, [&] { return clients.idle(); });
+  await("every replica to vote", kTimeToRecover, [&] { return all_healthy(); });
+
+  std::vector<GuestId> guests;
+  for (const auto& [guest, record] : census.guests()) guests.push_back(guest);
+  for (const GuestId guest : guests) {
+    const Errand* last = nullptr;
+    // A replica that is rebuilt from a later snapshot never gives this reply, so ask again.
+    for (int asked = 0; !last || (census.find(guest) && !replicas_agree(guest)); ++asked) {
+      if (asked == 20) narration.violation("the replicas of guest {} never agree", guest);
+      if (asked > 1) pass(1s);
+      last = &clients.send(guest, kTallyHistory, 0, {});
+      await("a last reply", kTimeToRecover, [&] { return last->answered || !census.find(guest); });
+      pass(2 * kPoll);
+    }
+    if (!last->answered) continue;
+    clients.history_of(guest).check_against(*last);
+    histories.push_back(last->reply);
+  }
+  return histories;
+}
+
+void Simulation::audit(std::optional<Duration> max_pause) {
+  for (Machine& machine : fleet.machines()) fleet.kill(machine);
+  const audit::Report report = audit::check(fleet.testimonies(), {.max_pause = max_pause});
+  if (narration.tracing()) narration.say("{}", audit::describe(report));
+  for (const audit::Finding& finding : report.findings) {
+    if (finding.violated > 0) {
+      narration.violation("not so that {}: {}", finding.promise, finding.examples.front());
+    }
+  }
+}
+
+}  // namespace tercet::sim

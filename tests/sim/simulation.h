@@ -1,0 +1,63 @@
+// One seed's cluster, its clients and everything that watches them. A story acts on it.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "sim/custody.h"
+
+namespace tercet::sim {
+
+class Simulation {
+ public:
+  struct Setup {
+    Fleet::Plan fleet;
+    Fabric::Latency latency;
+    size_t guests = 1;
+    GuestSpec spec;
+  };
+
+  // Returns when every guest serves.
+  Simulation(uint64_t seed, bool tracing, const Setup& setup);
+
+  void pass(Duration duration);
+  // It is a violation if `condition` does not come to hold.
+  void await(const char* what, Duration patience, const std::function<bool()>& condition);
+
+  // Asks the leader, if there is one, and does not wait.
+  void deploy(const std::string& name);
+  // A few requests a second to each guest, in clumps.
+  void send_traffic(Duration span);
+
+  // The view of the gateway that etcd names. Empty if that one is down or has not heard.
+  std::optional<GuestReport> report_of(GuestId guest);
+  // It serves, and its three seats vote.
+  bool healthy(GuestId guest);
+
+  // With every fault healed: demands that all clients are answered and all replicas come back and
+  // agree. Returns each guest's own history.
+  std::vector<Bytes> demand_progress();
+  // Checks the nodes' records, and ends the run.
+  void audit(std::optional<Duration> max_pause = std::nullopt);
+
+  World world;
+  Narration narration;
+  Random random;  // The story's own.
+  Fleet fleet;
+  Census census;
+  Clients clients;
+  Custody custody;
+  // Lets a story strike at the worst moment.
+  std::function<void(Machine&, GuestId, const record::Event&)> on_event;
+
+ private:
+  void observe(Machine& machine, GuestId guest, const record::Event& event);
+  bool all_healthy();
+  bool replicas_agree(GuestId guest);
+
+  GuestSpec spec_;
+  std::map<GuestId, record::Produced> last_released_;
+  std::map<std::pair<GuestId, std::string>, std::map<InputId, uint64_t>> replies_;
+};
+
+}  // namespace tercet::sim

@@ -1,0 +1,276 @@
+#include "sim/stories.h"
+
+#include <array>
+
+#include "base/probe.h"
+#include "sim/nemesis.h"
+
+namespace tercet::sim {
+namespace {
+
+constexpr Duration kForGood = 1h;
+
+// A healthy cluster, with room to replace any one host.
+Simulation::Setup draw_setup(uint64_t seed) {
+  Random random(~seed);
+  Simulation::Setup setup;
+  setup.guests = random.percent(75) ? 1 : 2;
+  setup.fleet.hosts = setup.guests == 1 ? random.between(4, 5) : 7;
+  setup.fleet.labels = setup.fleet.hosts;
+  setup.fleet.controllers = random.between(1, 2);
+  setup.fleet.pace = {.log = random.spread(100us, 1ms), .bulk = random.spread(500us, 30ms)};
+  setup.fleet.host.segment_size = 512 << random.below(8);
+  setup.fleet.gateway.reply_timeout = random.percent(30) ? 1s : 10s;
+  setup.latency = {random.spread(20us, 400us), random.spread(20us, 400us)};
+
+  Timing& timing = setup.spec.timing;
+  timing.tick = random.percent(50) ? 2ms : 5ms;
+  timing.delay = 2 * timing.tick;
+  timing.release = random.percent(80) ? ReleaseRule::kSecondCopy : ReleaseRule::kScheduled;
+  setup.spec.mips = random.percent(50) ? 200 : 2;
+  setup.spec.memory_mib = 1;
+  setup.spec.key_limit = 10'000;
+  setup.spec.allowed_calls = {"http://outside"};
+  return setup;
+}
+
+void send_burst(Simulation& run, int count, Duration span) {
+  for (const auto& [guest, record] : run.census.guests()) run.clients.send_burst(guest, count, span);
+}
+
+// Leaves requests at every stage of their way.
+void warm_up(Simulation& run) {
+  const Duration span = run.random.spread(50ms, 3s);
+  run.send_traffic(span);
+  run.pass(span);
+  send_burst(run, 10, 30ms);
+  run.pass(run.random.between(0ms, 30ms));
+}
+
+// A request to each guest, sent now and only once, must be answered within `patience`.
+void expect_replies(Simulation& run, const char* what, Duration patience) {
+  std::vector<const Errand*> errands;
+  for (const auto& [guest, record] : run.census.guests()) {
+    errands.push_back(&run.clients.send(guest, kTallyCount, 0, {.keyed = false}));
+  }
+  run.await(what, patience, [&] {
+    return std::ranges::all_of(errands, [](const Errand* errand) { return !!errand->answered; });
+  });
+}
+
+void take_away(Simulation& run, Nemesis& nemesis, Machine& machine) {
+  const uint64_t how = run.random.below(4);
+  run.narration.say("FAULT: {} is taken away, in manner {}", machine.name, how);
+  if (how == 0) nemesis.kill(machine, kForGood);
+  if (how == 1) nemesis.cut_power(machine, kForGood);
+  if (how == 2) nemesis.pause(machine, 3s);
+  if (how == 3) nemesis.isolate(machine, kForGood);
+}
+
+uint64_t conclude(Simulation& run, Nemesis& nemesis, std::optional<Duration> max_pause = {}) {
+  nemesis.heal();
+  run.demand_progress();
+  run.audit(max_pause);
+  return run.narration.fingerprint();
+}
+
+uint64_t chaos(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup(seed);
+  Random random(seed * 31);
+  if (random.percent(40)) setup.fleet.hosts = setup.guests == 1 ? 3 : random.between(5, 6);
+  if (random.percent(20)) setup.fleet.gateways = 1;
+  if (random.percent(20)) setup.fleet.labels = setup.fleet.hosts / 2 + 2;
+  if (random.percent(50)) setup.fleet.pace.reaction = random.spread(20us, 2ms);
+  if (random.percent(30)) setup.spec.timing.grace = random.spread(2ms, 25ms);
+
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  if (random.percent(80)) warm_up(run);
+  for (uint64_t faults = random.between(2, 14); faults > 0; --faults) {
+    send_burst(run, random.below(8), 20ms);
+    run.pass(random.between(0ms, 15ms));
+    random.percent(70) ? nemesis.strike() : nemesis.ambush();
+    const Duration calm = random.spread(random.percent(40) ? 200us : 50ms, 1500ms);
+    if (calm > 20ms) run.send_traffic(calm);
+    run.pass(calm);
+  }
+  return conclude(run, nemesis);
+}
+
+uint64_t host_lost(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_setup(seed));
+  Nemesis nemesis(run);
+  warm_up(run);
+  take_away(run, nemesis, nemesis.some_host());
+  run.send_traffic(2500ms);
+  expect_replies(run, "replies after the loss of a host", 2s);
+  run.pass(2500ms);
+  expect_replies(run, "replies with a host still lost", 100ms);
+  return conclude(run, nemesis, 2s);
+}
+
+uint64_t gateway_lost(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_setup(seed));
+  Nemesis nemesis(run);
+  warm_up(run);
+  const GatewayId lost{nemesis.some_gateway().name};
+  take_away(run, nemesis, run.fleet.named(lost.value));
+  run.send_traffic(2s);
+  run.await("the next gateway to serve", 2s, [&] {
+    return std::ranges::all_of(run.census.guests(), [&](const auto& guest) {
+      return guest.second.assignment.gateway != lost && run.healthy(guest.first);
+    });
+  });
+  run.pass(2s);
+  return conclude(run, nemesis);
+}
+
+uint64_t control_lost(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_setup(seed));
+  Nemesis nemesis(run);
+  warm_up(run);
+  const uint64_t what = run.random.between(1, 3);
+  for (Machine* controller : run.fleet.with_role(Role::kController)) {
+    if (what & 1) take_away(run, nemesis, *controller);
+    if (what & 2) nemesis.stop_etcd(*controller, kForGood);
+  }
+  for (int round = 0; round < 10; ++round) {
+    run.pass(400ms);
+    expect_replies(run, "replies without a controller or etcd", 100ms);
+  }
+  return conclude(run, nemesis, 2s);
+}
+
+// The guest is idle, so it neither reads the flipped bit nor writes over it.
+uint64_t flipped_bit(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_setup(seed));
+  Nemesis nemesis(run);
+  warm_up(run);
+  run.await("the clients", 5s, [&] { return run.clients.idle(); });
+  run.pass(500ms + run.random.spread(1ms, 5s));
+
+  const auto& [guest, record] = *run.census.guests().begin();
+  Machine& host = run.fleet.named(run.random.pick(record.assignment.seats).host.value);
+  run.narration.say("FAULT: a bit flips in guest {} on {}", guest, host.name);
+  TERCET_CHECK(host.host()->host().corrupt(guest));
+  run.custody.note_corruption(guest, host);
+  run.await("the flipped bit to be found", 10s, [&] { return !run.custody.corrupt(guest); });
+  return conclude(run, nemesis, 2s);
+}
+
+// This is outside the fault model. The guest may wait for ever, but must not answer wrongly.
+uint64_t two_disks_lost(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup(seed);
+  setup.guests = 1;
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  warm_up(run);
+  const GuestId guest = run.census.guests().begin()->first;
+  std::vector<Member> seats = run.census.find(guest)->assignment.seats;
+  std::swap(seats.back(), run.random.pick(seats));
+
+  // The disk that survives may lack the newest inputs.
+  if (run.random.percent(70)) nemesis.isolate(run.fleet.named(seats.back().host.value), 100ms);
+  send_burst(run, 10, 40ms);
+  run.pass(50ms);
+  seats.pop_back();
+  for (const Member& seat : seats) {
+    Machine& host = run.fleet.named(seat.host.value);
+    nemesis.cut_power(host, run.random.spread(1ms, 1s));
+    run.custody.note_damage(host);
+    host.disk.restore({});
+  }
+  if (run.random.percent(70)) nemesis.cut_power(nemesis.some_gateway(), 100ms);
+  run.send_traffic(2s);
+  run.pass(3s);
+
+  const Errand& last = run.clients.send(guest, kTallyHistory, 0, {});
+  run.pass(1s);
+  if (last.answered) {
+    TERCET_PROBE("story: a live gateway makes good two lost disks");
+    run.clients.history_of(guest).check_against(last);
+  } else if (const auto report = run.report_of(guest); !report || report->reason.empty()) {
+    run.narration.violation("guest {} waits and does not say why", guest);
+  } else {
+    TERCET_PROBE("story: a guest waits for two lost disks");
+  }
+  run.audit();
+  return run.narration.fingerprint();
+}
+
+// The guests' whole histories, with the same arrivals whatever the noise.
+std::vector<Bytes> histories_beside(size_t noisy_hosts, uint64_t seed, bool tracing,
+                                    uint64_t& fingerprint) {
+  Simulation run(seed, tracing, draw_setup(seed));
+  Nemesis nemesis(run);
+  run.clients.makes_calls = run.clients.repeats = false;
+  const GuestId guest = run.census.guests().begin()->first;
+  std::vector<Member> seats = run.census.find(guest)->assignment.seats;
+  std::swap(seats.front(), run.random.pick(seats));
+  Random noise = run.random.fork();
+
+  constexpr std::array kNoises = {&Nemesis::pause, &Nemesis::slow_cpu, &Nemesis::slow_disk,
+                                  &Nemesis::slow_network};
+  for (int round = 0; round < 4; ++round) {
+    send_burst(run, 6, 30ms);
+    Machine& host = run.fleet.named(seats[0].host.value);
+    if (noisy_hosts == 1) (nemesis.*noise.pick(kNoises))(host, noise.spread(10ms, 3s));
+    if (noisy_hosts == 2) {
+      nemesis.pause(host, 80ms);
+      nemesis.pause(run.fleet.named(seats[1].host.value), 90ms);
+    }
+    const Duration calm = run.random.spread(100ms, 1s);
+    run.send_traffic(calm);
+    run.pass(calm);
+  }
+  std::vector<const Errand*> lasts;
+  for (const auto& [id, record] : run.census.guests()) {
+    lasts.push_back(&run.clients.send(id, kTallyHistory, 0, {}));
+  }
+  run.pass(500ms);
+  std::vector<Bytes> histories;
+  for (const Errand* last : lasts) {
+    if (!last->answered) run.narration.violation("{} noisy hosts hold up a reply", noisy_hosts);
+    histories.push_back(last->reply);
+  }
+  run.audit();
+  fingerprint += run.narration.fingerprint();
+  return histories;
+}
+
+uint64_t noisy_neighbour(uint64_t seed, bool tracing) {
+  const Scheduler timeless;
+  const Narration narration(timeless, seed, tracing);
+  uint64_t fingerprint = 0;
+  const auto beside = [&](size_t noisy_hosts) {
+    narration.say("WITH {} NOISY HOSTS", noisy_hosts);
+    return histories_beside(noisy_hosts, seed, tracing, fingerprint);
+  };
+  const std::vector<Bytes> quiet = beside(0);
+  if (beside(1) != quiet) narration.violation("one noisy host changed what a guest observed");
+  if (beside(2) == quiet) narration.violation("two slow hosts did not move the median");
+  return fingerprint;
+}
+
+constexpr std::array kStories = {
+    Story{"chaos", 80, chaos},
+    Story{"host-lost", 5, host_lost},
+    Story{"gateway-lost", 3, gateway_lost},
+    Story{"control-lost", 1, control_lost},
+    Story{"flipped-bit", 2, flipped_bit},
+    Story{"two-disks-lost", 4, two_disks_lost},
+    Story{"noisy-neighbour", 5, noisy_neighbour},
+};
+
+}  // namespace
+
+std::span<const Story> stories() { return kStories; }
+
+const Story& story_of(uint64_t seed) {
+  uint64_t place = seed % 100;
+  const Story* story = kStories.data();
+  for (; place >= story->share; ++story) place -= story->share;
+  return *story;
+}
+
+}  // namespace tercet::sim

@@ -1,0 +1,126 @@
+// The simulator's guest. It writes down all that it observes and when, so that a lost, doubled,
+// reordered or retimed event shows in every later reply.
+#include "tally.h"
+
+#include <tercet.h>
+#include <unistd.h>
+
+enum { kMaxEntries = 8192, kMaxWaiting = 64, kTicks = 4, kScratchPages = 16, kPage = 4096 };
+
+typedef struct {
+  uint64_t request;  // Still to be answered, unless 0.
+  TallyEntry entry;
+  int64_t call;  // It waits for this call, or else for `due`.
+  int64_t due;
+  int64_t period;
+  int wakings;
+} Waiting;
+
+static TallyEntry history[kMaxEntries];
+static uint32_t entries;
+static uint64_t hash;
+static Waiting waiting[kMaxWaiting];
+static int waiters;
+static volatile uint64_t scratch[kScratchPages][kPage / 8];
+
+static void mix(uint64_t word) {
+  hash = (hash ^ word) * 0x9e3779b97f4a7c15;
+  hash ^= hash >> 29;
+}
+
+static void mix_text(tercet_text text) {
+  for (size_t at = 0; at < text.size; at += 8) {
+    uint64_t word;
+    memcpy(&word, text.data + at, 8);
+    mix(word);
+  }
+}
+
+static TallyEntry observe(enum TallyCause cause, uint64_t token) {
+  if (entries == kMaxEntries) abort();
+  const int64_t now = tercet_now();
+  mix(token);
+  mix((uint64_t)now);
+  history[entries] = (TallyEntry){token, now, hash, entries, cause};
+  return history[entries++];
+}
+
+static void reply(uint64_t request, const TallyEntry* first, size_t count) {
+  tercet_reply(request, 200, TERCET_TEXT(""),
+               tercet_text_of((const char*)first, count * sizeof *first));
+}
+
+static void finish(Waiting* waiter) {
+  if (waiter->request) reply(waiter->request, &waiter->entry, 1);
+  *waiter = waiting[--waiters];
+}
+
+static void take_request(const tercet_event* event) {
+  TallyOrder order;
+  memcpy(&order, event->body.data, sizeof order);
+  mix_text(event->body);
+  const TallyEntry entry = observe(kTallyRequest, order.token);
+  const int64_t period = order.amount * (int64_t)1000;
+  const bool has_room = waiters < kMaxWaiting;
+
+  if (order.action == kTallyCompute) {
+    for (uint32_t round = 0; round < order.amount; ++round) mix(round);
+  } else if (order.action == kTallyScribble) {
+    for (uint32_t page = 0; page < order.amount; ++page) {
+      volatile uint64_t* word = &scratch[hash % kScratchPages][(hash >> 32) % 4];
+      mix(*word);
+      *word = hash;
+    }
+  } else if (order.action == kTallyPrint) {
+    write(STDOUT_FILENO, "tally\n", 6);
+  } else if (order.action == kTallyHistory) {
+    return reply(event->id, history, entries);
+  } else if (order.action == kTallyTick && has_room) {
+    waiting[waiters++] = (Waiting){0, entry, 0, entry.now + period, period, kTicks};
+  } else if (order.action == kTallyDefer && has_room) {
+    waiting[waiters++] = (Waiting){event->id, entry, 0, entry.now + period, period, 1};
+    return;
+  } else if (order.action == kTallyCall && has_room) {
+    const int64_t call =
+        tercet_call(TERCET_TEXT("POST"), TERCET_TEXT("http://outside/"), TERCET_TEXT(""),
+                    tercet_text_of((const char*)&entry, sizeof entry), 5000000000);
+    if (call < 0) abort();
+    waiting[waiters++] = (Waiting){event->id, entry, call};
+    return;
+  }
+  reply(event->id, &entry, 1);
+}
+
+// A result that nobody waits for is written down under token 0, which the clients refuse.
+static void take_call_result(const tercet_event* event) {
+  mix_text(event->body);
+  for (Waiting* waiter = waiting; waiter < waiting + waiters; ++waiter) {
+    if (waiter->call != (int64_t)event->id) continue;
+    observe(kTallyCallResult, waiter->entry.token);
+    return finish(waiter);
+  }
+  observe(kTallyCallResult, 0);
+}
+
+static Waiting* first_due(void) {
+  Waiting* first = NULL;
+  for (Waiting* waiter = waiting; waiter < waiting + waiters; ++waiter) {
+    if (!waiter->call && (!first || waiter->due < first->due)) first = waiter;
+  }
+  return first;
+}
+
+int main(void) {
+  for (;;) {
+    Waiting* const sleeper = first_due();
+    const int64_t timeout = sleeper ? sleeper->due - tercet_now() : TERCET_FOREVER;
+    tercet_event event;
+    if (sleeper && timeout <= 0) {
+      observe(kTallyTimer, sleeper->entry.token);
+      sleeper->due += sleeper->period;
+      if (--sleeper->wakings == 0) finish(sleeper);
+    } else if (tercet_next(&event, timeout)) {
+      (event.kind == TERCET_REQUEST ? take_request : take_call_result)(&event);
+    }
+  }
+}

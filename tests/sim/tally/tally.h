@@ -1,0 +1,36 @@
+// What the simulator's clients and its guest say to each other, as plain little-endian structs.
+#ifndef TALLY_H
+#define TALLY_H
+
+#include <stdint.h>
+
+enum TallyAction {
+  kTallyCount,     // Replies at once.
+  kTallyCompute,   // Runs `amount` rounds of hashing, and then replies.
+  kTallyDefer,     // Replies after `amount` microseconds.
+  kTallyTick,      // Replies, and then wakes a few times, `amount` microseconds apart.
+  kTallyCall,      // Calls the outside, and replies when that has ended.
+  kTallyScribble,  // Dirties `amount` pages, and replies.
+  kTallyPrint,     // Writes to its log, and replies.
+  kTallyHistory,   // Replies with every entry so far.
+};
+
+// The start of a request's body. The rest is padding, and is hashed too.
+typedef struct {
+  uint64_t token;  // Random, so that it names one request and can be searched for on a disk.
+  uint32_t action;
+  uint32_t amount;
+} TallyOrder;
+
+enum TallyCause { kTallyRequest, kTallyTimer, kTallyCallResult };
+
+// One thing that the guest observed. The reply to a request is that request's entry.
+typedef struct {
+  uint64_t token;  // Of the request that led to it.
+  int64_t now;
+  uint64_t hash;  // Of everything that the guest has observed, this included.
+  uint32_t place;
+  uint32_t cause;
+} TallyEntry;
+
+#endif  // TALLY_H
