@@ -1,7 +1,9 @@
 #include "sim/stories.h"
 
+#include <algorithm>
 #include <array>
 
+#include "base/check.h"
 #include "base/probe.h"
 #include "sim/nemesis.h"
 
