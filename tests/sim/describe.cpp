@@ -7,6 +7,7 @@
 #include <typeinfo>
 
 #include "base/codec.h"
+#include "protocol/frame.h"
 
 namespace tercet::sim {
 namespace {
@@ -61,5 +62,19 @@ std::string show(const T& value) {
 std::string describe(const record::Event& event) { return show(event); }
 std::string describe(const Assignment& assignment) { return show(assignment); }
 std::string describe(const GuestReport& report) { return show(report); }
+
+std::vector<std::string> describe_frame(ByteView frame, bool from_gateway) {
+  using namespace protocol;
+  std::vector<std::string> lines;
+  const auto opened = open_frame(SharedBytes(Bytes(frame)));
+  if (!opened) return lines;
+  const auto add = [&](const auto& one) {
+    lines.push_back(fmt::format("guest {} session {}.{} {}", one.guest, one.session.epoch,
+                                one.session.number, show(one.message)));
+  };
+  std::ignore = from_gateway ? read_messages<ToSeat>(opened->second, add)
+                             : read_messages<ToGateway>(opened->second, add);
+  return lines;
+}
 
 }  // namespace tercet::sim

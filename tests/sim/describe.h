@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "model/assignment.h"
 #include "model/record.h"
@@ -11,5 +12,7 @@ namespace tercet::sim {
 std::string describe(const record::Event& event);
 std::string describe(const Assignment& assignment);
 std::string describe(const GuestReport& report);
+// Each message of a frame between a gateway and a host.
+std::vector<std::string> describe_frame(ByteView frame, bool from_gateway);
 
 }  // namespace tercet::sim

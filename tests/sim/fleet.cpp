@@ -67,6 +67,16 @@ Fleet::Fleet(World& world, Narration& narration, Plan plan)
   add(Role::kHost, 'h', plan_.hosts);
   add(Role::kGateway, 'g', plan_.gateways);
   add(Role::kController, 'c', plan_.controllers);
+
+  if (!narration.tracing()) return;
+  world.fabric.tap = [this](const std::string& from, const std::string& to, ByteView message) {
+    const Role sender = named(from).role;
+    const Role receiver = named(to).role;
+    if (sender == receiver || sender == Role::kController || receiver == Role::kController) return;
+    for (const std::string& line : describe_frame(message, sender == Role::kGateway)) {
+      narration_.say("{} > {} {}", from, to, line);
+    }
+  };
 }
 
 Fleet::~Fleet() {

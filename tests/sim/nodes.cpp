@@ -12,6 +12,7 @@ Node::Node(World& world, const Narration& narration, const std::string& name)
 Result<> HostNode::open(Disk& disk, cluster::HostRecord self, host::Host::Options options,
                         record::Recorder& recorder) {
   options.id = HostId{self.id};
+  options.on_warning = context_.log;
   options.listen = self.address;
   options.fetch_module = [this](const std::string& hash, std::function<void(Bytes)> done) {
     agent_->fetch_module(hash, std::move(done));

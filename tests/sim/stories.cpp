@@ -23,6 +23,7 @@ Simulation::Setup draw_setup(uint64_t seed) {
   setup.fleet.pace = {.log = random.spread(100us, 1ms), .bulk = random.spread(500us, 30ms)};
   setup.fleet.host.segment_size = 512 << random.below(8);
   setup.fleet.gateway.reply_timeout = random.percent(30) ? 1s : 10s;
+  setup.fleet.gateway.checkpoint_age = random.spread(20ms, 3s);
   setup.latency = {random.spread(20us, 400us), random.spread(20us, 400us)};
 
   Timing& timing = setup.spec.timing;

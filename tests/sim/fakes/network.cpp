@@ -130,7 +130,7 @@ void Fabric::arrive(End& at, Packet packet) {
   const std::shared_ptr<Link::Handler> handler = at.handler;
   TERCET_CHECK(handler);
   if (packet.kind == Packet::Kind::kMessage) {
-    ++messages_;
+    if (tap) tap(at.peer->machine->name, at.machine->name, packet.message);
     return handler->on_message(SharedBytes(std::move(packet.message)));
   }
   at.loop = nullptr;
@@ -161,16 +161,20 @@ std::vector<std::shared_ptr<Fabric::Connection>> Fabric::connections() {
   return {connections_.begin(), connections_.end()};
 }
 
-void Fabric::slow_down(const std::string& machine, Latency extra) {
-  machines_[machine].extra = extra;
+Fabric::Machine& Fabric::machine(const std::string& name) {
+  return machines_.try_emplace(name, Machine{name}).first->second;
+}
+
+void Fabric::slow_down(const std::string& name, Latency extra) {
+  machine(name).extra = extra;
 }
 
 void Fabric::cut(const std::string& from, const std::string& to) {
-  machines_[from].cut_to.insert(&machines_[to]);
+  machine(from).cut_to.insert(&machine(to));
 }
 
 void Fabric::mend(const std::string& from, const std::string& to) {
-  machines_[from].cut_to.extract(&machines_[to]);
+  machine(from).cut_to.extract(&machine(to));
   retry_stalled();
 }
 
@@ -179,13 +183,13 @@ bool Fabric::passes(const Machine& from, const Machine& to) {
 }
 
 bool Fabric::passes(const std::string& from, const std::string& to) {
-  return passes(machines_[from], machines_[to]);
+  return passes(machine(from), machine(to));
 }
 
 void Fabric::reset_links(const std::string& name, uint64_t percent) {
-  const Machine* machine = &machines_[name];
+  const Machine* victim = &machine(name);
   for (const auto& connection : connections()) {
-    if (connection->caller.machine != machine && connection->callee.machine != machine) continue;
+    if (connection->caller.machine != victim && connection->callee.machine != victim) continue;
     if (!random_.percent(percent)) continue;
     for (End* end : {&connection->caller, &connection->callee}) {
       // What is sent from now on queues behind the close, and finds nobody there.
@@ -198,11 +202,11 @@ void Fabric::reset_links(const std::string& name, uint64_t percent) {
 }
 
 void Fabric::power_off(const std::string& name) {
-  Machine& machine = machines_[name];
-  machine.powered = false;
+  Machine& victim = machine(name);
+  victim.powered = false;
   for (const auto& connection : connections()) {
     for (End* end : {&connection->caller, &connection->callee}) {
-      if (end->machine != &machine) continue;
+      if (end->machine != &victim) continue;
       end->loop = nullptr;
       end->said_close = false;
       end->outgoing.clear();
@@ -212,7 +216,7 @@ void Fabric::power_off(const std::string& name) {
 }
 
 void Fabric::power_on(const std::string& name) {
-  machines_[name].powered = true;
+  machine(name).powered = true;
   retry_stalled();
 }
 
@@ -227,10 +231,10 @@ Result<std::unique_ptr<Listener>> FakeNetwork::listen(const Address& address, On
 std::unique_ptr<Link> FakeNetwork::connect(const Address& address) {
   const auto connection = std::make_shared<Fabric::Connection>();
   connection->address = address;
-  connection->caller = {connection.get(), &connection->callee, &fabric_.machines_[machine_],
+  connection->caller = {connection.get(), &connection->callee, &fabric_.machine(machine_),
                         &loop_};
   connection->callee = {connection.get(), &connection->caller,
-                        &fabric_.machines_[address.substr(0, address.rfind(':'))]};
+                        &fabric_.machine(address.substr(0, address.rfind(':')))};
   fabric_.connections_.push_back(connection);
   fabric_.send(connection->caller, {Fabric::Packet::Kind::kOpen});
   return std::make_unique<Fabric::FakeLink>(fabric_, connection->caller);

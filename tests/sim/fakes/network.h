@@ -36,10 +36,10 @@ class Fabric {
   void power_off(const std::string& machine);
   void power_on(const std::string& machine);
 
-  uint64_t messages() const { return messages_; }
-
   Latency latency;
   size_t kernel_buffer = 64 << 10;
+  // Sees each message as it is delivered, with the names of the two machines.
+  std::function<void(const std::string& from, const std::string& to, ByteView message)> tap;
 
  private:
   friend class FakeNetwork;
@@ -49,11 +49,13 @@ class Fabric {
   struct End;
   struct Connection;
   struct Machine {
+    std::string name;
     bool powered = true;
     Latency extra{0ns, 0ns};
     std::multiset<const Machine*> cut_to;
   };
 
+  Machine& machine(const std::string& name);
   static bool passes(const Machine& from, const Machine& to);
   std::vector<std::shared_ptr<Connection>> connections();
   void send(End& from, Packet packet);
@@ -71,7 +73,6 @@ class Fabric {
   std::vector<std::weak_ptr<Connection>> connections_;
   std::vector<std::shared_ptr<End>> stalled_;
   int next_port_ = 30000;
-  uint64_t messages_ = 0;
 };
 
 // One process's sockets.

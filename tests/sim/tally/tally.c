@@ -85,7 +85,7 @@ static void take_request(const tercet_event* event) {
         tercet_call(TERCET_TEXT("POST"), TERCET_TEXT("http://outside/"), TERCET_TEXT(""),
                     tercet_text_of((const char*)&entry, sizeof entry), 5000000000);
     if (call < 0) abort();
-    waiting[waiters++] = (Waiting){event->id, entry, call};
+    waiting[waiters++] = (Waiting){.request = event->id, .entry = entry, .call = call};
     return;
   }
   reply(event->id, &entry, 1);
