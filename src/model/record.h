@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <variant>
 #include <vector>
 
@@ -19,6 +20,12 @@ struct EntryId {
 
   auto operator<=>(const EntryId&) const = default;
   TERCET_FIELDS(index, epoch)
+};
+
+// By a host: the batch is on its disk, and it is not proposing for it, as a newcomer does not.
+struct Logged {
+  EntryId batch;
+  TERCET_FIELDS(batch)
 };
 
 // By a host: the batch and this proposal are on its disk. Again if the proposal is raised.
@@ -63,7 +70,10 @@ struct Seated {
   Epoch epoch;
   Timing timing;
   std::vector<HostId> seats;
-  TERCET_FIELDS(epoch, timing, seats)
+  std::optional<HostId> newcomer;
+  // While a swap may happen at any moment: the seats that it would leave. Two of these count too.
+  std::vector<HostId> next_seats;
+  TERCET_FIELDS(epoch, timing, seats, newcomer, next_seats)
 };
 
 // By a gateway: a seat began or ceased to vote. Repeated when recording starts.
@@ -124,7 +134,7 @@ struct Diverged {
 };
 
 using Event = std::variant<Proposed, Delivered, Produced, Restarted, Truncated, Seated, Voting,
-                           Sealed, Decided, Acknowledged, CopyArrived, Released, Diverged>;
+                           Sealed, Decided, Acknowledged, CopyArrived, Released, Diverged, Logged>;
 
 // One node's record. It is called on the loop, and stamps the time itself.
 class Recorder {

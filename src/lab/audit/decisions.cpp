@@ -58,6 +58,11 @@ class DecisionChecker {
   bool logged(const HostId& host, EntryId batch, std::optional<VirtualTime> proposal) const {
     const auto past = history_.hosts.find(host);
     if (past == history_.hosts.end()) return false;
+    const auto kept = past->second.logged.find(batch);
+    if (!proposal && kept != past->second.logged.end() &&
+        !timeline_.surely_before(now_, kept->second)) {
+      return true;
+    }
     const auto made = past->second.proposals.find(batch);
     if (made == past->second.proposals.end()) return false;
     return std::ranges::any_of(made->second, [&](const auto& one) {

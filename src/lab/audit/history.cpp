@@ -28,6 +28,9 @@ class Clerk {
     saw(proposed.batch.epoch);
     host().proposals[proposed.batch].try_emplace(proposed.time, when);
   }
+  void file_one(Moment when, const Logged& logged) {
+    host().logged.try_emplace(logged.batch, when);
+  }
   void file_one(Moment, const Delivered& delivered) {
     saw(delivered.batch.epoch);
     run().deliveries.push_back({delivered, run().outputs.size()});

@@ -41,6 +41,7 @@ struct HostHistory {
   std::vector<Run> runs;
   // When each was first recorded. Void ones stay, for the gateway may have heard them.
   std::map<record::EntryId, std::map<VirtualTime, Moment>> proposals;
+  std::map<record::EntryId, Moment> logged;  // Without a proposal.
   absl::flat_hash_map<OutputCopy, Moment> produced;
 };
 

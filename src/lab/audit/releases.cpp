@@ -19,6 +19,10 @@ class ReleaseChecker {
       now_ = when;
       std::visit(Overloaded{
                      [&](const Sealed& sealed) { note(sealed); },
+                     [&](const Seated& seated) { note(seated); },
+                     [&](const Diverged& diverged) {
+                       withdraw([&](const HostId& host) { return host == diverged.host; });
+                     },
                      [&](const CopyArrived& arrived) { note(arrived); },
                      [&](const Released& released) { check_release(released.output); },
                      [](const auto&) {},
@@ -30,8 +34,8 @@ class ReleaseChecker {
  private:
   struct Ballot {
     std::vector<const HostId*> hosts;
-    WallTime carried;            // When the copy that made a majority arrived,
-    uint64_t seals_by_then = 0;  // and how many batches had been sealed.
+    std::optional<WallTime> carried;  // When the copy that made a majority arrived,
+    uint64_t seals_by_then = 0;       // and how many batches had been sealed.
   };
 
   void note(const Sealed& sealed) {
@@ -50,7 +54,38 @@ class ReleaseChecker {
     const auto same = [&](const HostId* host) { return *host == arrived.host; };
     if (std::ranges::any_of(ballot.hosts, same)) return;
     ballot.hosts.push_back(&arrived.host);
-    if (ballot.hosts.size() != history_.quorum()) return;
+    count(ballot);
+  }
+
+  void note(const Seated& seated) {
+    const bool new_epoch = seated_ && seated_->epoch != seated.epoch;
+    seated_ = &seated;
+    if (new_epoch) ballots_.clear();
+    withdraw([&](const HostId& host) {
+      return std::ranges::count(seated.seats, host) == 0 && host != seated.newcomer;
+    });
+    for (auto& [copy, ballot] : ballots_) count(ballot);
+  }
+
+  template <class Predicate>
+  void withdraw(Predicate no_longer_counts) {
+    for (auto& [copy, ballot] : ballots_) {
+      if (ballot.carried) continue;
+      std::erase_if(ballot.hosts, [&](const HostId* host) { return no_longer_counts(*host); });
+    }
+  }
+
+  // The second copy is the second from the seats, and during a swap from the next seats too.
+  void count(Ballot& ballot) {
+    const auto enough_of = [&](const std::vector<HostId>& seats) {
+      const size_t copies = std::ranges::count_if(ballot.hosts, [&](const HostId* host) {
+        return seats.empty() || std::ranges::count(seats, *host) > 0;
+      });
+      return copies >= history_.quorum();
+    };
+    const bool enough =
+        seated_ ? enough_of(seated_->seats) && enough_of(seated_->next_seats) : enough_of({});
+    if (ballot.carried || !enough) return;
     ballot.carried = now_.time;
     ballot.seals_by_then = seals_;
   }
@@ -58,7 +93,7 @@ class ReleaseChecker {
   void check_release(const Produced& output) {
     const Ballot ballot = std::move(ballots_[output_copy(output)]);
     ballots_.erase(output_copy(output));
-    if (ballot.hosts.size() >= history_.quorum()) {
+    if (ballot.carried) {
       check_copies(output, ballot);
       check_time(output, ballot);
     } else if (sealing_of(output) || (first_anchor_ && output.at >= *first_anchor_)) {
@@ -112,7 +147,7 @@ class ReleaseChecker {
                              to_milliseconds(due - now_.time));
     }
     // A gateway may lose the CPU at any point, so a wait shows only if it ticked on meanwhile.
-    const Duration waited = now_.time - ballot.carried;
+    const Duration waited = now_.time - *ballot.carried;
     if (seals_ == ballot.seals_by_then || waited < timing.tick) return tally_.held(kPromise);
     tally_.violated(kPromise, "{} was kept {:.1f} ms after its second copy", name_of(output),
                     to_milliseconds(waited));
@@ -124,6 +159,7 @@ class ReleaseChecker {
   const Timeline& timeline_;
   Tally& tally_;
   Moment now_;
+  const Seated* seated_ = nullptr;
   Epoch epoch_;
   uint64_t seals_ = 0;
   std::optional<VirtualTime> first_anchor_;
