@@ -74,11 +74,12 @@ bool Roster::caught_up(Slot slot, RealTime now) const {
   return peer.executed >= peer.target && lag(slot, now) <= allowed_lag;
 }
 
-void Roster::prepare_swap(Index last) {
-  if (!newcomer_ || quorum_.next_seats || !peers_[*newcomer_]->admitted()) return;
+bool Roster::prepare_swap(Index last) {
+  if (!newcomer_ || quorum_.next_seats || !peers_[*newcomer_]->admitted()) return false;
   TERCET_PROBE("roster: joint quorum");
   quorum_.next_seats = Slots(quorum_.seats).reset(leaver_).set(*newcomer_);
   swap_target_ = last;
+  return true;
 }
 
 bool Roster::swap_is_safe() const {

@@ -75,8 +75,8 @@ class Roster {
   bool caught_up(Slot slot, RealTime now) const;
 
   // Once the newcomer is admitted, requires both the old and the new majority until the assignment
-  // next changes. `last` is the end of the log.
-  void prepare_swap(Index last);
+  // next changes. `last` is the end of the log. True if that begins now.
+  bool prepare_swap(Index last);
   // Whether all that was saved before prepare_swap() is on a majority of the new seats too.
   bool swap_is_safe() const;
 

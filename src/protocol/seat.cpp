@@ -118,6 +118,7 @@ void Seat::handle(const Follow& follow, const Arrival&) {
     }
   }
   stage_ = Stage::kFollowing;
+  reported_ = 0;
   clock_offset_ = follow.clock_offset;
   report_by(kAtOnce);
 }
@@ -194,7 +195,17 @@ std::optional<RealTime> Seat::next_report() const {
   return *due == kAtOnce ? RealTime::min() : RealTime(due->time_since_epoch() - clock_lead());
 }
 
+void Seat::testify_logged() {
+  for (Index index = std::max(reported_ + 1, log_.first()); index <= synced_; ++index) {
+    const bool proposes = !proposals_.empty() && index >= proposals_.front().proposal.batch &&
+                          proposals_.back().ticket <= durable_;
+    if (log_[index].is_batch() && !proposes) witness_.saw(record::Logged{log_[index].id()});
+  }
+}
+
 void Seat::report(RealTime now) {
+  if (witness_.listening()) testify_logged();
+  reported_ = synced_;
   Progress progress{
       .synced = synced_, .executed = executed_, .stored = stored_->index, .appetite = appetite_};
   for (; !proposals_.empty() && proposals_.front().ticket <= durable_; proposals_.pop_front()) {

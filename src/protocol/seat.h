@@ -106,6 +106,7 @@ class Seat {
   void handle(Rewind, const Arrival&);
 
   void offer_proposal(Index batch, RealTime now);
+  void testify_logged();
   void learn_agreement(const Entry& entry);
   void check_hashes();
   void start_from(const Checkpoint& checkpoint);
@@ -134,6 +135,7 @@ class Seat {
   SeatLog log_;  // Starts at `stored_`, when there is one.
   std::optional<Checkpoint> stored_;
   Index synced_ = 0;
+  Index reported_ = 0;  // As synced, in this session.
   Ticket durable_ = 0;
   Ticket rewritten_ = 0;
 

@@ -43,7 +43,7 @@ void Sequencer::attend(Now now) {
   if (deposed_) return;
   if (epoch_start_ == 0) recover(now);
   for (const Slot slot : roster_.slots()) supervise(slot, now.real);
-  roster_.prepare_swap(log_.last());
+  if (roster_.prepare_swap(log_.last())) testify_seats();
   decide();
 
   if (state() == GuestState::kPaused) {
@@ -232,6 +232,15 @@ void Sequencer::count_copy(Slot slot, Output& copy, RealTime now) {
     TERCET_PROBE("sequencer: an output was outvoted");
     send(other, Rewind{});
     convict(other, now);
+  }
+}
+
+// What waited for a joint quorum may be enough now, and no seat will say it again.
+void Sequencer::recount(RealTime now) {
+  saved_ = std::max(saved_, roster_.reached(roster_.quorum(), &Peer::synced));
+  for (auto& [slot, copy] : vote_.passing(roster_.quorum())) {
+    TERCET_PROBE("sequencer: an output passed when the seats changed");
+    count_copy(slot, copy, now);
   }
 }
 

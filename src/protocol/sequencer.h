@@ -94,6 +94,7 @@ class Sequencer {
   void handle(Slot slot, Progress& progress, RealTime now);
   void hear_appetite(const Progress& progress);
   void count_copy(Slot slot, Output& copy, RealTime now);
+  void recount(RealTime now);
   void decide();
   void cut_log(RealTime now);
   record::Decided describe_decision(const Decider::Batch& batch) const;

@@ -39,6 +39,7 @@ void Sequencer::reassign(const Assignment& assignment, RealTime now) {
     if (roster_[slot].admitted()) admit(slot, now);
   }
   testify_seats();
+  recount(now);
 }
 
 bool Sequencer::on_link_lost(const Member& member, RealTime now) {
@@ -213,6 +214,12 @@ void Sequencer::testify_seats() const {
   if (!witness_.listening()) return;
   record::Seated seated{assignment_.epoch, timing_};
   for (const Member& seat : assignment_.seats) seated.seats.push_back(seat.host);
+  if (assignment_.newcomer) seated.newcomer = assignment_.newcomer->member.host;
+  for (const Slot slot : roster_.slots()) {
+    if (roster_.quorum().next_seats.value_or(Slots())[slot]) {
+      seated.next_seats.push_back(roster_[slot].member.host);
+    }
+  }
   witness_.saw(seated);
   for (const Slot slot : roster_.slots()) {
     const Peer& peer = roster_[slot];

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <utility>
+#include <vector>
 
 #include "model/exchange.h"
 #include "protocol/quorum.h"
@@ -26,6 +27,19 @@ class OutputVote {
     if (!quorum.met_by(alike)) return {.disputed = unlike.any()};
     ballots_.erase(ballot);
     return {.passed = true, .outvoted = unlike};
+  }
+
+  // The copies that pass now that the quorum has changed, in the order in which they were made.
+  std::vector<std::pair<Slot, Output>> passing(const Quorum& quorum) const {
+    std::vector<std::pair<Slot, Output>> copies;
+    for (const auto& [key, ballot] : ballots_) {
+      if (const auto slot = ballot.winner(quorum))
+        copies.emplace_back(*slot, *ballot.copy_of(*slot));
+    }
+    std::ranges::sort(copies, {}, [](const auto& copy) {
+      return std::tuple(copy.second.at, copy.second.kind, copy.second.id);
+    });
+    return copies;
   }
 
   void withdraw(Slot slot) {
