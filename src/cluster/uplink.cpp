@@ -10,6 +10,7 @@ namespace {
 
 // After this long without an answer, the link or the news of who leads is presumed stale.
 constexpr Duration kPatience = 2s;
+constexpr int kDeafAfterBeats = 5;
 constexpr Duration kReconnect = 20ms;
 constexpr size_t kMaxBacklog = 4 << 20;
 
@@ -28,8 +29,11 @@ Uplink::Uplink(const Context& context, Identity self, Mirror& followed, Handler 
   timer_->set(context.loop.now() + heartbeat_period(self_.hello.role));
 }
 
+// A node that hears nothing falls silent. Else a gateway that can send but not receive would look
+// well to the leader, and keep guests that it cannot serve.
 void Uplink::send(const ToLeader& message) {
-  if (link_ && link_->backlog() < kMaxBacklog) link_->send(encode(message));
+  const bool deaf = beats_unheard_ > kDeafAfterBeats;
+  if (link_ && !deaf && link_->backlog() < kMaxBacklog) link_->send(encode(message));
 }
 
 void Uplink::announce_leaving() {
@@ -78,6 +82,7 @@ void Uplink::connect() {
 
 void Uplink::disconnect() {
   link_.reset();
+  beats_unheard_ = 0;
   accepted_in_ = 0;
 }
 
@@ -92,6 +97,7 @@ void Uplink::beat() {
   }
   if (!link_ && leader_) connect();
   send(Heartbeat{followed_.revision(), leaving_});
+  beats_unheard_ += link_ != nullptr;
 }
 
 void Uplink::receive(const SharedBytes& message) {
@@ -101,7 +107,7 @@ void Uplink::receive(const SharedBytes& message) {
 }
 
 void Uplink::hear(const Echo& echo) {
-  unanswered_ = 0;
+  unanswered_ = beats_unheard_ = 0;
   if (echo.behind) followed_.refresh();
   if (!echo.registered) {
     accepted_in_ = 0;

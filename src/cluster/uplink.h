@@ -69,7 +69,8 @@ class Uplink {
   std::optional<ControllerRecord> leader_;
   Mirror leader_mirror_;
   std::unique_ptr<Link> link_;
-  int unanswered_ = 0;  // Heartbeats. Counting them, not time, discounts this node's own pauses.
+  int unanswered_ = 0;     // Heartbeats. Counting them, not time, discounts this node's own pauses.
+  int beats_unheard_ = 0;  // On this link.
   std::unique_ptr<Timer> timer_;
   Lifetime lifetime_;
 };
