@@ -34,7 +34,8 @@ void Census::follow(const std::vector<Store::Item>& changes) {
     std::optional<GuestRecord> record;
     if (item.value) record = cluster::parse_record<GuestRecord>(*item.value).value();
 
-    if (const auto old = ids_.extract(item.key); old && (!record || record->spec.id != old.mapped())) {
+    if (const auto old = ids_.extract(item.key);
+        old && (!record || record->spec.id != old.mapped())) {
       narration_.say("etcd: guest {} is stopped", old.mapped());
       guests_.erase(old.mapped());
       stopped_.insert(old.mapped());

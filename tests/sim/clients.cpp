@@ -72,7 +72,7 @@ void Clients::attempt_after(Duration delay, Client& client) {
   scheduler_.cancel(client.patience);
   client.patience = scheduler_.after(delay, [this, &client] {
     const bool may_repeat = client.manner.keyed || client.errand.attempts_not_refused == 0;
-    may_repeat && repeats ? attempt(client) : finish(client);
+    may_repeat&& repeats ? attempt(client) : finish(client);
   });
 }
 
@@ -103,14 +103,14 @@ void Clients::submit(Client& client, GatewayNode& gateway) {
   const bool asks_saved = client.manner.asks_saved && !client.errand.acknowledged;
   narration_.say("client sends {:x} to guest {}, action {}", order.token, client.guest,
                  order.action);
-  gateway.gateway().submit(
-      client.guest, {key, {"POST", "/", "", body}},
-      asks_saved ? gateway::Await::kSaved : gateway::Await::kReply,
-      [this, &client, &loop = gateway.process.loop,
-       answered = std::make_shared<bool>()](const gateway::Answer& answer) {
-        if (std::exchange(*answered, true)) narration_.violation("one request got two answers");
-        if (!loop.stopped()) hear(client, answer);
-      });
+  gateway.gateway().submit(client.guest, {key, {"POST", "/", "", body}},
+                           asks_saved ? gateway::Await::kSaved : gateway::Await::kReply,
+                           [this, &client, &loop = gateway.process.loop,
+                            answered = std::make_shared<bool>()](const gateway::Answer& answer) {
+                             if (std::exchange(*answered, true))
+                               narration_.violation("one request got two answers");
+                             if (!loop.stopped()) hear(client, answer);
+                           });
 }
 
 void Clients::hear(Client& client, const gateway::Answer& answer) {
@@ -144,9 +144,10 @@ void Clients::finish(Client& client) {
 void Clients::serve_call(Machine& gateway, const GuestSpec& spec, uint64_t number, const Call& call,
                          std::function<void(const Response&)> done) {
   history_of(spec.id).note_call(number, call.request.body);
-  gateway.node->process.loop.after(
-      reactions_.spread(1ms, 300ms),
-      [done = std::move(done), body = reactions_.bytes(8)] { done({200, "", body}); });
+  gateway.node->process.loop.after(reactions_.spread(1ms, 300ms),
+                                   [done = std::move(done), body = reactions_.bytes(8)] {
+                                     done({200, "", body});
+                                   });
 }
 
 }  // namespace tercet::sim

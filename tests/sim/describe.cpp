@@ -22,7 +22,8 @@ std::string short_name(const std::type_info& type) {
 // Whatever base/codec.h can encode.
 template <class T>
 std::string show(const T& value) {
-  if constexpr (requires { value.value.size(); } || requires { value.value + 1; }) {
+  if constexpr (
+      requires { value.value.size(); } || requires { value.value + 1; }) {
     return fmt::format("{}", value.value);
   } else if constexpr (std::is_enum_v<T>) {
     return std::to_string(static_cast<int>(value));

@@ -92,7 +92,7 @@ void Fleet::start(Machine& machine) {
     return install<ControllerNode>(machine, world_, narration_, plan_.pace)
         .open(record_of<cluster::ControllerRecord>(machine));
   }
-  Witness& witness = *witnesses_.emplace_back(std::make_unique<Witness>(*this, machine));
+  Witness& witness = swear_in(machine);
   machine.role == Role::kHost ? start_host(machine, witness) : start_gateway(machine, witness);
 }
 
@@ -134,6 +134,15 @@ void Fleet::cut_power(Machine& machine) {
   world_.fabric.power_off(machine.name);
   kill(machine);
   machine.disk.lose_power();
+}
+
+void Fleet::leap(Machine& machine, Duration forward) {
+  machine.node->process.loop.leap(forward);
+  if (machine.role == Role::kGateway) machine.gateway()->gateway().set_recorder(&swear_in(machine));
+}
+
+Fleet::Witness& Fleet::swear_in(Machine& machine) {
+  return *witnesses_.emplace_back(std::make_unique<Witness>(*this, machine));
 }
 
 std::vector<Machine*> Fleet::with_role(Role role) {

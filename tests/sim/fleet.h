@@ -45,6 +45,9 @@ class Fleet {
   void start(Machine& machine);
   void kill(Machine& machine);
   void cut_power(Machine& machine);
+  // Its monotonic clock leaps. Events are stamped by the true clock, from which the audit infers a
+  // gateway's schedule, so a gateway begins a new record.
+  void leap(Machine& machine, Duration forward);
 
   std::deque<Machine>& machines() { return machines_; }
   std::vector<Machine*> with_role(Role role);
@@ -64,6 +67,7 @@ class Fleet {
  private:
   class Witness;
 
+  Witness& swear_in(Machine& machine);
   void start_host(Machine& machine, Witness& witness);
   void start_gateway(Machine& machine, Witness& witness);
 

@@ -72,8 +72,8 @@ void History::check_against(const Errand& last) {
   }
   for (const auto& [token, errand] : undelivered) {
     if (errand->acknowledged && *errand->acknowledged < last.first_sent) {
- narration_.violation("{:x} was acknowledged and is lost", token);
-}
+      narration_.violation("{:x} was acknowledged and is lost", token);
+    }
   }
   check_order(delivered);
 }

@@ -58,8 +58,8 @@ uint64_t run_seed(const Options& options, uint64_t seed) {
 
 [[noreturn]] void work(const Options& options, Board& board, size_t worker) {
   std::map<std::string, uint64_t> before = probe_counts();
-  for (uint64_t number; board.failed < options.max_failures &&
-                        (number = board.taken++) < options.seeds;) {
+  for (uint64_t number;
+       board.failed < options.max_failures && (number = board.taken++) < options.seeds;) {
     board.running[worker] = options.first + number;
     board.fingerprint += run_seed(options, options.first + number);
     ++board.passed;

@@ -152,7 +152,7 @@ void Nemesis::upset_clock(Machine& machine, Duration) {
   const int sign = random_.percent(50) ? 1 : -1;
   loop.step_wall_clock(sign * random_.spread(1ms, 100s));
   loop.set_drift(sign * static_cast<int64_t>(random_.below(1000)));
-  if (random_.percent(50)) loop.leap(random_.spread(1ms, 10s));
+  if (random_.percent(50)) fleet_.leap(machine, random_.spread(1ms, 10s));
 }
 
 // The network.

@@ -95,9 +95,8 @@ void Simulation::send_traffic(Duration span) {
   for (const auto& [guest, record] : census.guests()) {
     clients.send_burst(guest, 1 + span / 250ms, span);
     for (int clump = 0; clump <= span / 1s; ++clump) {
-      world.scheduler.after(random.between(0ns, span), [this, guest = guest] {
-        clients.send_burst(guest, 5, 10ms);
-      });
+      world.scheduler.after(random.between(0ns, span),
+                            [this, guest = guest] { clients.send_burst(guest, 5, 10ms); });
     }
   }
 }

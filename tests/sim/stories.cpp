@@ -38,7 +38,8 @@ Simulation::Setup draw_setup(uint64_t seed) {
 }
 
 void send_burst(Simulation& run, int count, Duration span) {
-  for (const auto& [guest, record] : run.census.guests()) run.clients.send_burst(guest, count, span);
+  for (const auto& [guest, record] : run.census.guests())
+    run.clients.send_burst(guest, count, span);
 }
 
 // Leaves requests at every stage of their way.

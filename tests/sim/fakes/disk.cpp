@@ -143,9 +143,8 @@ FakeDisk::Image FakeDisk::image() const {
 }
 
 bool FakeDisk::holds_durably(ByteView bytes) const {
-  return std::ranges::any_of(durable_, [&](const auto& file) {
-    return file.second->durable.find(bytes) != Bytes::npos;
-  });
+  return std::ranges::any_of(
+      durable_, [&](const auto& file) { return file.second->durable.find(bytes) != Bytes::npos; });
 }
 
 void FakeDisk::restore(const Image& image) {

@@ -113,8 +113,10 @@ void Fabric::carry(End& from) {
     const Instant due =
         std::max(from.outgoing.front().due, receiver ? receiver->paused_until() : 0ns);
     if (due > scheduler_.now()) return schedule(from, due);
-    if (!passes(*from.machine, *to.machine))
+    const bool handshake = from.outgoing.front().kind == Packet::Kind::kOpen;
+    if (!passes(*from.machine, *to.machine) || (handshake && !passes(*to.machine, *from.machine))) {
       return stalled_.push_back(from.connection->share(from));
+    }
 
     Packet packet = std::move(from.outgoing.front());
     from.outgoing.pop_front();
@@ -165,9 +167,7 @@ Fabric::Machine& Fabric::machine(const std::string& name) {
   return machines_.try_emplace(name, Machine{name}).first->second;
 }
 
-void Fabric::slow_down(const std::string& name, Latency extra) {
-  machine(name).extra = extra;
-}
+void Fabric::slow_down(const std::string& name, Latency extra) { machine(name).extra = extra; }
 
 void Fabric::cut(const std::string& from, const std::string& to) {
   machine(from).cut_to.insert(&machine(to));
@@ -231,8 +231,7 @@ Result<std::unique_ptr<Listener>> FakeNetwork::listen(const Address& address, On
 std::unique_ptr<Link> FakeNetwork::connect(const Address& address) {
   const auto connection = std::make_shared<Fabric::Connection>();
   connection->address = address;
-  connection->caller = {connection.get(), &connection->callee, &fabric_.machine(machine_),
-                        &loop_};
+  connection->caller = {connection.get(), &connection->callee, &fabric_.machine(machine_), &loop_};
   connection->callee = {connection.get(), &connection->caller,
                         &fabric_.machine(address.substr(0, address.rfind(':')))};
   fabric_.connections_.push_back(connection);
