@@ -11,10 +11,11 @@ function(tercet_guest name)
     set(language --driver-mode=g++ -std=c++20 -fno-exceptions)
   endif()
   set(module ${CMAKE_CURRENT_BINARY_DIR}/${name}.wasm)
+  # With a plain -O2, clang would also run wasm-opt wherever that happens to be installed.
   add_custom_command(
     OUTPUT ${module}
-    COMMAND ${TERCET_WASM_CLANG} ${language} --target=wasm32-wasi -O2 -flto -Wall -Wextra
-            -mbulk-memory -msign-ext -funsigned-char -Wl,--strip-debug
+    COMMAND ${TERCET_WASM_CLANG} ${language} --target=wasm32-wasi -Xclang -O2 -flto -Wall -Wextra
+            -mbulk-memory -msign-ext -funsigned-char -Wl,--strip-all
             -I${PROJECT_SOURCE_DIR}/sdk -I${PROJECT_SOURCE_DIR}/guests ${sources} -o ${module}
     DEPENDS ${sources} ${headers}
     WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}

@@ -23,7 +23,7 @@ void ledger_open(uint32_t count, uint64_t balance, uint32_t state_mib) {
   payment_capacity = state_size / sizeof(Payment);
 
   for (uint32_t i = 0; i < count; ++i) accounts[i] = (Account){.balance = balance};
-  // The host's generator takes a tenth of the virtual time of the simplest one written here.
+  // Requests wait for this, and the host's generator is far cheaper than an interpreted one.
   for (size_t done = 0; done < state_size; done += kRandomChunk) {
     if (__wasi_random_get((uint8_t*)payments + done, kRandomChunk) != 0) abort();
   }
