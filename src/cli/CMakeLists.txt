@@ -3,6 +3,7 @@ tercet_library(cli
   tercet::base
   tercet::client
   tercet::plan
+  tercet::solo
 )
 # Parsing a command line needs no speed, and CLI11 is slow to optimise.
 set_source_files_properties(command.cpp PROPERTIES COMPILE_OPTIONS -O0)

@@ -11,6 +11,7 @@ namespace tercet::cli {
 void add_stop(Command root);
 
 // Without a cluster.
+void add_run(Command root);
 void add_plan(Command root);
 
 // Measuring.

@@ -14,6 +14,7 @@ int main(int argc, char** argv) {
                          add_stop(root);
 
                          // Without a cluster.
+                         add_run(root);
                          add_plan(root);
 
                          // Measuring.

@@ -1,0 +1,1 @@
+tercet_library(solo tercet::front tercet::replica)

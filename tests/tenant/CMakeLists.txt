@@ -1,0 +1,4 @@
+find_package(Python3 REQUIRED)
+add_test(NAME tenant.run
+  COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/run.py ${PROJECT_BINARY_DIR})
+set_tests_properties(tenant.run PROPERTIES TIMEOUT 180)
