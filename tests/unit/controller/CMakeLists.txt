@@ -1,0 +1,1 @@
+tercet_unit_test(controller tercet::controller tercet::fakes tercet::plan)

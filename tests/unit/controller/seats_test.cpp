@@ -1,0 +1,179 @@
+#include "unit/controller/stage.h"
+
+namespace tercet::controller {
+namespace {
+
+using cluster::GuestRecord;
+using testing::HasSubstr;
+
+class Seats : public Stage {
+ protected:
+  // Guests "0", "1"... share h1 and nothing else.
+  void crowd_first_host(int guests, int spare_hosts) {
+    start_cluster(1 + 2 * guests + spare_hosts);
+    const auto host = [](int number) { return HostId{fmt::format("h{}", number)}; };
+    for (int n = 0; n < guests; ++n) {
+      ASSERT_TRUE(deploy(std::to_string(n), {host(1), host(2 + 2 * n), host(3 + 2 * n)}));
+    }
+    guests_ = guests;
+  }
+  bool all_leave_first_host(Duration patience = 10s) {
+    return eventually(
+        [&] {
+          for (int n = 0; n < guests_; ++n) {
+            if (sits_on(std::to_string(n), "h1")) return false;
+          }
+          return true;
+        },
+        patience);
+  }
+  std::optional<Newcomer> newcomer() { return record("0").assignment.newcomer; }
+  bool gets_newcomer() {
+    return eventually([&] { return newcomer().has_value(); });
+  }
+
+ private:
+  int guests_ = 0;
+};
+
+TEST_F(Seats, ALostHostsReplicasAreRebuiltInParallel) {
+  crowd_first_host(10, 10);
+  swaps_held = true;
+  kill("h1");
+  ASSERT_TRUE(eventually([&] { return newcomers_added == 10; }, 30ms));
+  swaps_held = false;
+  EXPECT_TRUE(all_leave_first_host(30ms));
+  EXPECT_EQ(record("0").assignment.epoch.value, 1u);
+}
+
+TEST_F(Seats, OneSpareHostTakesThemOneAfterTheOther) {
+  crowd_first_host(4, 1);
+  kill("h1");
+  EXPECT_TRUE(all_leave_first_host(300ms));
+}
+
+TEST_F(Seats, WithNoHostToTakeItStatusSaysWhyAndItResumesByItself) {
+  crowd_first_host(1, 0);
+  EXPECT_EQ(leader().status()->guests_without_spare, 1u);
+  kill("h1");
+  wait(1s);
+  EXPECT_EQ(status("0").state, GuestState::kPaused);
+  EXPECT_THAT(status("0").reason, HasSubstr("no host can take over from h1"));
+  start_host("h4");
+  EXPECT_TRUE(eventually([&] { return status("0").state == GuestState::kServing; }));
+}
+
+TEST_F(Seats, ForgettingADeadHostFreesTheGuestsThatItTiedTogether) {
+  crowd_first_host(2, 0);
+  const auto forget = [&] { return ask([&](auto done) { leader().forget("h1", done); }); };
+  EXPECT_EQ(forget().error().kind, Refusal::Kind::kConflict);
+  kill("h1");
+  EXPECT_FALSE(all_leave_first_host(2s));
+  swaps_held = true;
+  ASSERT_TRUE(forget() && gets_newcomer());
+
+  start_host("h1");
+  wait(1s);
+  EXPECT_TRUE(hosts.at("h1").tenancies.empty());
+  swaps_held = false;
+  EXPECT_TRUE(eventually([&] { return status("0").state == GuestState::kServing; }));
+}
+
+TEST_F(Seats, TwoLostSeatsAreReplacedInTurn) {
+  crowd_first_host(1, 2);
+  kill("h1");
+  kill("h2");
+  EXPECT_TRUE(eventually([&] { return sits_on("0", "h4") && sits_on("0", "h5"); }, 200ms));
+}
+
+TEST_F(Seats, ANewcomerThatDiesIsReplaced) {
+  crowd_first_host(1, 2);
+  swaps_held = true;
+  kill("h1");
+  ASSERT_TRUE(gets_newcomer());
+  kill(newcomer()->member.host.value);
+  swaps_held = false;
+  EXPECT_TRUE(all_leave_first_host(200ms));
+}
+
+TEST_F(Seats, ANewcomerTurnsToTheSeatThatIsWorseOff) {
+  crowd_first_host(1, 1);
+  swaps_held = true;
+  hosts.at("h1").slow = true;
+  ASSERT_TRUE(gets_newcomer());
+  kill("h2");
+  EXPECT_TRUE(eventually([&] { return newcomer()->replaces.value == "h2"; }, 100ms));
+}
+
+TEST_F(Seats, AWishForAnOlderVersionIsNoReasonToSwap) {
+  crowd_first_host(1, 1);
+  swaps_held = true;
+  kill("h1");
+  ASSERT_TRUE(gets_newcomer());
+  const GuestRecord guest = record("0");
+  Gateway& gateway = gateways.at(guest.assignment.gateway.value);
+  GuestReport stale = gateway.reports.at(guest.spec.id);
+  stale.version = guest.assignment.version - 1;
+  stale.wants_swap = true;
+  gateway.agent->report(stale);
+  EXPECT_FALSE(all_leave_first_host(1s));
+}
+
+TEST_F(Seats, ASlowHostIsLeftAndNotChosenAgain) {
+  crowd_first_host(10, 10);
+  hosts.at("h1").slow = true;
+  EXPECT_TRUE(all_leave_first_host(200ms));
+  ASSERT_TRUE(deploy("next"));
+  EXPECT_FALSE(sits_on("next", "h1"));
+}
+
+TEST_F(Seats, AHiccupOfManyHostsSetsOffNoStorm) {
+  crowd_first_host(10, 10);
+  for (int n = 2; n <= 20; n += 2) hosts.at(fmt::format("h{}", n)).slow = true;
+  wait(3s);
+  EXPECT_EQ(newcomers_added, 0u);
+}
+
+TEST_F(Seats, ADrainedHostGetsNothingUntilItIsUndrained) {
+  crowd_first_host(3, 1);
+  const auto drain = [&](bool on) {
+    return ask([&](auto done) { leader().drain({"h1"}, on, done); });
+  };
+  ASSERT_TRUE(drain(true));
+  kill(leader_id());
+  ASSERT_TRUE(all_leave_first_host());
+  EXPECT_THAT(deploy("next", {{"h1"}, {"h2"}, {"h4"}}).error().message, HasSubstr("draining"));
+  ASSERT_TRUE(drain(false));
+  EXPECT_TRUE(deploy("next", {{"h1"}, {"h2"}, {"h4"}}));
+}
+
+TEST_F(Seats, AReturningHostIsToldThatItsReplicasAreStale) {
+  crowd_first_host(1, 1);
+  kill("h1");
+  ASSERT_TRUE(all_leave_first_host());
+  start_host("h1");
+  ASSERT_TRUE(eventually([&] { return hosts.at("h1").updates > 0; }));
+  EXPECT_TRUE(hosts.at("h1").tenancies.empty());
+}
+
+TEST_F(Seats, AHostThatReturnsAtAnotherAddressIsFoundThere) {
+  crowd_first_host(1, 0);
+  kill("h1");
+  start_host("h1", 12, "2");
+  EXPECT_TRUE(eventually([&] { return record("0").assignment.seats[0].address == "h1:2"; }));
+}
+
+TEST_F(Seats, RebuildsAreCountedAcrossGatewaysAndControllers) {
+  crowd_first_host(1, 2);
+  kill("h1");
+  ASSERT_TRUE(eventually([&] { return record("0").rebuilds == 1; }));
+  kill(record("0").assignment.gateway.value);
+  kill(leader_id());
+  ASSERT_TRUE(eventually([&] { return record("0").assignment.epoch.value == 2; }));
+  kill("h2");
+  EXPECT_TRUE(eventually([&] { return record("0").rebuilds == 2; }));
+  EXPECT_EQ(status("0").counters.rebuilds, 2u);
+}
+
+}  // namespace
+}  // namespace tercet::controller
