@@ -1,7 +1,7 @@
 #pragma once
 
 #include <functional>
-#include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -29,21 +29,6 @@ struct Context {
     log(fmt::format("cannot read {} in etcd: {}", item.key, record.error().message));
     return std::nullopt;
   }
-};
-
-// A call to the store cannot be cancelled, so its callback may outlive the object that made it.
-class Lifetime {
- public:
-  // `callback`, except that it does nothing once this object is gone.
-  template <class Callback>
-  auto guard(Callback callback) const {
-    return [alive = std::weak_ptr(alive_), callback = std::move(callback)](auto&&... arguments) {
-      if (!alive.expired()) callback(std::forward<decltype(arguments)>(arguments)...);
-    };
-  }
-
- private:
-  std::shared_ptr<int> alive_ = std::make_shared<int>();
 };
 
 }  // namespace tercet::cluster

@@ -11,6 +11,7 @@
 #include "cluster/context.h"
 #include "cluster/mirror.h"
 #include "cluster/uplink.h"
+#include "runtime/lifetime.h"
 
 namespace tercet::cluster {
 

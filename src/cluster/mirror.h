@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/context.h"
+#include "runtime/lifetime.h"
 
 namespace tercet::cluster {
 

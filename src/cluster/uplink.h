@@ -8,6 +8,7 @@
 #include "cluster/context.h"
 #include "cluster/messages.h"
 #include "cluster/mirror.h"
+#include "runtime/lifetime.h"
 
 namespace tercet::cluster {
 

@@ -12,6 +12,7 @@
 
 #include "cluster/context.h"
 #include "controller/requests.h"
+#include "runtime/lifetime.h"
 
 namespace tercet::controller {
 
@@ -64,7 +65,7 @@ class CommitChain {
   size_t steps_in_flight_ = 0;
   RealTime sent_at_;
   std::unique_ptr<Timer> retry_;
-  cluster::Lifetime lifetime_;
+  Lifetime lifetime_;
 };
 
 }  // namespace tercet::controller

@@ -11,6 +11,8 @@ using namespace cluster;
 // Nothing that a paused guest waits for hangs on this, except noticing silence.
 constexpr Duration kTick = 25ms;
 constexpr Duration kMirrorLagLimit = 2s;
+// If the nodes are really gone, every controller finds so, and one had better stay.
+constexpr Duration kResignationGap = 20s;
 
 }  // namespace
 
@@ -71,7 +73,11 @@ void Controller::tick() {
   roster_.tick();
   if (!leader_) return election_.consider();
   leader_->tick();
-  if (leader_->should_end()) return step_down();
+  if (leader_->is_deposed()) return step_down();
+  if (leader_->is_out_of_touch() && now >= next_resignation_) {
+    next_resignation_ = now + kResignationGap;
+    return step_down();
+  }
   if (now - pulse_seen_at_ > kMirrorLagLimit) {
     pulse_seen_at_ = now;
     mirror_.refresh();

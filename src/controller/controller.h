@@ -77,6 +77,7 @@ class Controller {
   RealTime pulse_seen_at_;
   std::map<std::string, std::string> tenants_;  // By the hash of their token.
   Election election_;
+  RealTime next_resignation_;
   std::unique_ptr<Leader> leader_;
   std::unique_ptr<Listener> listener_;
   std::optional<cluster::Uplink> uplink_;

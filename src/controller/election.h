@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "cluster/mirror.h"
+#include "runtime/lifetime.h"
 
 namespace tercet::controller {
 
@@ -33,7 +34,7 @@ class Election {
   RealTime seen_at_;
   RealTime not_before_;
   bool standing_ = false;
-  cluster::Lifetime lifetime_;
+  Lifetime lifetime_;
 };
 
 }  // namespace tercet::controller

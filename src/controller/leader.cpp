@@ -48,8 +48,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, Roster& roster, Pul
 
 Leader::~Leader() { roster_.end_term(); }
 
-bool Leader::should_end() const {
-  if (deposed_) return true;
+bool Leader::is_out_of_touch() const {
   const Duration limit = chain_.stalled() ? 0s : kOutOfTouchLimit;
   return context_.loop.now() - in_touch_at_ > limit + CommitChain::kPulsePeriod &&
          mirror_.under(keys::kControllers).size() > 1;
@@ -68,11 +67,11 @@ bool Leader::decides() const { return ready_ && !deposed_ && !chain_.stalled(); 
 
 void Leader::tick() {
   const RealTime now = context_.loop.now();
-  const auto hears = [&](Role role) { return roster_.count(role, Liveness::kUp) > 0; };
-  const auto awaits = [&](Role role) { return roster_.count(role, Liveness::kUnknown) > 0; };
-  if (ledger_.guests().empty() || (hears(Role::kGateway) && hears(Role::kHost))) in_touch_at_ = now;
-  ready_ =
-      ready_ || now - elected_at_ >= kRollCall || (!awaits(Role::kGateway) && !awaits(Role::kHost));
+  const bool cut_off =
+      roster_.is_cut_off_from(Role::kGateway) || roster_.is_cut_off_from(Role::kHost);
+  if (!cut_off || ledger_.guests().empty()) in_touch_at_ = now;
+  ready_ = ready_ || now - elected_at_ >= kRollCall ||
+           (!roster_.awaits(Role::kGateway) && !roster_.awaits(Role::kHost));
 
   if (decides()) {
     gateways_.tick();

@@ -22,8 +22,9 @@ class Leader {
   Store::Revision term() const { return term_; }
   // It has heard enough of the cluster to answer for it.
   bool is_ready() const { return ready_; }
-  // It has been deposed, or hears so little that another should try.
-  bool should_end() const;
+  bool is_deposed() const { return deposed_; }
+  // It hears so little that another controller might do better.
+  bool is_out_of_touch() const;
   // Answers everybody who still waits. Nothing may follow but the destructor.
   void end();
   void tick();

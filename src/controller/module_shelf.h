@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "controller/ledger.h"
+#include "runtime/lifetime.h"
 
 namespace tercet::controller {
 
@@ -37,7 +38,7 @@ class ModuleShelf {
   const Store::Revision term_;
   std::map<std::string, Module> modules_;
   RealTime next_sweep_;
-  cluster::Lifetime lifetime_;
+  Lifetime lifetime_;
 };
 
 }  // namespace tercet::controller

@@ -49,8 +49,10 @@ void Roster::enrol(Role role, const std::string& id, uint64_t incarnation) {
 }
 
 void Roster::begin_term(Store::Revision term, Handler handler) {
-  excuse_all();
+  ticked_at_ = context_.loop.now();
   for (auto& [name, member] : members_) {
+    member.excused_until = ticked_at_ + silence_limit(name.first);
+    member.owed = member.newest = 0;
     member.liveness = Liveness::kUnknown;
     judge(name, member);
   }
@@ -61,17 +63,14 @@ void Roster::begin_term(Store::Revision term, Handler handler) {
 
 void Roster::end_term() { term_ = 0; }
 
-void Roster::excuse_all() {
-  ticked_at_ = context_.loop.now();
-  for (auto& [name, member] : members_) {
-    member.excused_until = ticked_at_ + silence_limit(name.first);
-    member.owed_since = ticked_at_;
-  }
+void Roster::wake() {
+  woke_at_ = ticked_at_ = context_.loop.now();
+  for (auto& [name, member] : members_) member.owed_since = woke_at_;
 }
 
 void Roster::tick() {
   const RealTime now = context_.loop.now();
-  if (now - ticked_at_ > kOwnPause) return excuse_all();
+  if (now - ticked_at_ > kOwnPause) return wake();
   ticked_at_ = now;
   std::vector<uint64_t> abandoned;
   for (const auto& [number, connection] : connections_) {
@@ -84,10 +83,11 @@ void Roster::tick() {
 // An excuse keeps a node from being found down. It does not bring back one that was.
 void Roster::judge(const Name& name, Member& member, bool changed) {
   const RealTime now = context_.loop.now();
-  if (now - ticked_at_ > kOwnPause) excuse_all();
+  if (now - ticked_at_ > kOwnPause) wake();
   if (member.connection) member.heard_at = member.connection->heard_at;
   const bool heard = member.connection && now - member.heard_at < silence_limit(name.first);
-  const bool excused = now < member.excused_until && member.liveness != Liveness::kDown;
+  const bool excused = member.liveness != Liveness::kDown &&
+                       now < std::max(member.excused_until, woke_at_ + silence_limit(name.first));
 
   Liveness liveness = Liveness::kDown;
   if (heard && !member.lost_track) {
@@ -146,6 +146,7 @@ void Roster::greet(Connection& connection, const Hello& hello) {
 void Roster::hear(Member& member, const Heartbeat& heartbeat) {
   const RealTime now = context_.loop.now();
   member.leaving = heartbeat.leaving;
+  member.hung_up = false;
   if (heartbeat.revision >= member.owed) {
     member.owed = heartbeat.revision >= member.newest ? 0 : member.newest;
     member.owed_since = now;
@@ -166,7 +167,8 @@ void Roster::close(uint64_t number) {
   Member* member = member_on(connection);
   if (!member || member->connection != &connection) return;
   member->connection = nullptr;
-  member->excused_until = std::max(member->excused_until, context_.loop.now() + kReconnectGrace);
+  member->excused_until = context_.loop.now() + kReconnectGrace;
+  member->hung_up = true;
   judge({connection.hello->role, connection.hello->id}, *member);
 }
 
@@ -195,10 +197,20 @@ bool Roster::is_up(Role role, const std::string& id) const {
   return node(role, id).liveness == Liveness::kUp;
 }
 
-size_t Roster::count(Role role, Liveness liveness) const {
-  return std::ranges::count_if(members_, [&](const auto& entry) {
-    return entry.first.first == role && entry.second.liveness == liveness;
+bool Roster::awaits(Role role) const {
+  return std::ranges::any_of(members_, [&](const auto& entry) {
+    return entry.first.first == role && entry.second.liveness == Liveness::kUnknown;
   });
+}
+
+bool Roster::is_cut_off_from(Role role) const {
+  bool silence = false;
+  for (auto at = members_.lower_bound({role, ""}); at != members_.end(); ++at) {
+    if (at->first.first != role) break;
+    if (at->second.liveness == Liveness::kUp) return false;
+    silence |= !at->second.hung_up;
+  }
+  return silence;
 }
 
 }  // namespace tercet::controller

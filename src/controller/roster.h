@@ -54,7 +54,10 @@ class Roster {
   // A node that has no record is down.
   Node node(Role role, const std::string& id) const;
   bool is_up(Role role, const std::string& id) const;
-  size_t count(Role role, Liveness liveness) const;
+  // Some node of that role has not yet had its chance.
+  bool awaits(Role role) const;
+  // None of that role is heard, and not all were seen to go: the fault may be on this side.
+  bool is_cut_off_from(Role role) const;
 
  private:
   using Name = std::pair<Role, std::string>;
@@ -71,6 +74,7 @@ class Roster {
     Store::Revision owed = 0;
     Store::Revision newest = 0;
     RealTime owed_since;
+    bool hung_up = false;
     bool behind = false;
     bool lost_track = false;
   };
@@ -80,7 +84,7 @@ class Roster {
   void hear(Member& member, const cluster::Heartbeat& heartbeat);
   void echo(Connection& connection);
   void close(uint64_t number);
-  void excuse_all();
+  void wake();
   void judge(const Name& name, Member& member, bool changed = false);
   Member* member_on(const Connection& connection);
 
@@ -91,6 +95,7 @@ class Roster {
   Store::Revision term_ = 0;
   Handler handler_;
   RealTime ticked_at_;
+  RealTime woke_at_;
 };
 
 }  // namespace tercet::controller

@@ -51,9 +51,12 @@ void Starter::start(Deployment deployment, Done<GuestId> done) {
   }
   const std::string name = deployment.spec.name;
   const auto wasm = std::make_shared<const Bytes>(std::move(deployment.wasm));
-  Pending& pending = pending_[name] = {std::move(deployment), std::move(done), wasm->size()};
+  Pending& pending = pending_[name];
+  pending.deployment = std::move(deployment);
+  pending.done = std::move(done);
+  pending.module_size = wasm->size();
 
-  const auto shelved = pending.lifetime.guard([this, name, &pending](const Outcome<>& outcome) {
+  auto shelved = pending.lifetime.guard([this, name, &pending](const Outcome<>& outcome) {
     if (!outcome) return finish(name, tl::unexpected(outcome.error()));
     pending.deadline = context_.loop.now() + kWaitForRoom;
     place(name);
@@ -128,7 +131,7 @@ bool Starter::cancel(const std::string& name, const std::optional<std::string>& 
 }
 
 void Starter::cancel_all(const Refusal& why) {
-  for (auto& [name, pending] : std::exchange(pending_, {})) pending.done(tl::unexpected(why));
+  while (!pending_.empty()) finish(std::string(pending_.begin()->first), tl::unexpected(why));
 }
 
 void Starter::tick() {

@@ -9,6 +9,7 @@
 #include "controller/module_shelf.h"
 #include "controller/room_maker.h"
 #include "controller/suspects.h"
+#include "runtime/lifetime.h"
 
 namespace tercet::controller {
 
@@ -30,7 +31,7 @@ class Starter {
     Done<GuestId> done;
     size_t module_size = 0;
     std::optional<RealTime> deadline;  // Set once the module is on the shelf.
-    cluster::Lifetime lifetime;
+    Lifetime lifetime;
   };
 
   Outcome<> check(const Deployment& deployment) const;

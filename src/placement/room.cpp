@@ -30,13 +30,18 @@ bool has_enough_slots(const Fleet& fleet, const Goal& goal) {
   return false;
 }
 
-std::optional<Move> draw_move(const Fleet& fleet, const Movable& movable, std::mt19937_64& random) {
+std::optional<Move> draw_move(const Fleet& fleet, const Movable& movable,
+                              const std::vector<Move>& earlier, std::mt19937_64& random) {
   const auto from = static_cast<Place>(random() % fleet.hosts().size());
   const Fleet::Host& host = fleet.host(from);
   if (!host.open || host.guests.empty()) return std::nullopt;
   const GuestId guest = host.guests[random() % host.guests.size()];
   if (fleet.footprint(guest).newcomer || !movable(guest)) return std::nullopt;
-  const std::optional<Place> to = choose_newcomer(fleet, {guest, from});
+  // The slot that an earlier move freed may be what the goal needs, or what this move needs.
+  const bool keep_freed = random() % 2 == 0;
+  const std::optional<Place> to = choose_newcomer(fleet, {guest, from}, [&](Place place) {
+    return keep_freed && std::ranges::count(earlier, place, &Move::from) != 0;
+  });
   return to ? std::optional(Move{guest, from, *to}) : std::nullopt;
 }
 
@@ -60,7 +65,7 @@ std::vector<Move> make_room(Fleet& fleet, const Goal& goal, const Movable& movab
     std::vector<Move> moves;
     bool possible = false;
     for (size_t step = 0; step <= walk / kWalksOfEachLength && !possible; ++step) {
-      const std::optional<Move> move = draw_move(fleet, other, random);
+      const std::optional<Move> move = draw_move(fleet, other, moves, random);
       if (!move) continue;
       apply(fleet, moves.emplace_back(*move));
       possible = is_possible(fleet, goal);
