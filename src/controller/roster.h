@@ -36,7 +36,8 @@ class Roster {
     std::function<void(const cluster::Hello& from, const cluster::Quiesce&)> on_quiesced;
   };
 
-  explicit Roster(const cluster::Context& context) : context_(context) {}
+  explicit Roster(const cluster::Context& context)
+      : context_(context), ticked_at_(context.loop.now()) {}
 
   void accept(std::unique_ptr<Link> link);
   // What etcd says of a node. Zero if it has no record.
