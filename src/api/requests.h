@@ -9,12 +9,16 @@
 
 namespace tercet::api {
 
+// A record is downloaded this much at a time. A shorter piece is the last.
+constexpr size_t kRecordPiece = 4 << 20;
+
 // A GuestSpec as its tenant writes it.
 struct Deployment {
   std::string name;
   std::string tenant;  // Only the operator may choose.
   std::vector<std::string> env;
   std::vector<std::string> on;          // Hosts. Only the operator may choose.
+  std::string gateway;                  // Likewise.
   std::string timing = "anchored";      // Or "paper" or "none".
   std::string release = "second-copy";  // Or "scheduled".
   double tick_ms = to_milliseconds(Timing{}.tick);
@@ -29,8 +33,28 @@ struct Deployment {
   std::vector<std::string> allowed_calls;
   std::string caller_token;  // Callers must present it as a bearer token. Only its hash is kept.
 
-  TERCET_FIELDS(name, tenant, env, on, timing, release, tick_ms, delay_ms, grace_ms, hold_ms, mips,
-                memory_mib, rate_limit, key_limit, key_lifetime_s, allowed_calls, caller_token)
+  TERCET_FIELDS(name, tenant, env, on, gateway, timing, release, tick_ms, delay_ms, grace_ms,
+                hold_ms, mips, memory_mib, rate_limit, key_limit, key_lifetime_s, allowed_calls,
+                caller_token)
+};
+
+// Beside a Deployment's members, in the same object.
+struct Module {
+  std::string wasm;  // In base64.
+
+  TERCET_FIELDS(wasm)
+};
+
+struct Move {
+  std::string gateway;
+
+  TERCET_FIELDS(gateway)
+};
+
+struct Token {
+  std::string token;
+
+  TERCET_FIELDS(token)
 };
 
 // Replaces whatever was injected into the node before, so the default heals it.
@@ -42,13 +66,17 @@ struct Fault {
   bool cut_in = false;   // Its links receive nothing.
   bool cut_out = false;  // Its links send nothing.
   bool cut_etcd = false;
+  // Confines delays and cuts to these nodes. Give each one's id, and for a host its address too.
+  std::vector<std::string> peers;
   double disk_delay_ms = 0;  // Added to each sync.
-  bool disk_fail = false;    // Writes and syncs fail.
+  bool disk_fail = false;    // Syncs fail.
+  bool disk_full = false;    // Writes fail.
   uint64_t corrupt = 0;      // The id of a guest: flips one bit of its replica's memory, once.
   double for_ms = 0;         // Heals by itself after this long. 0 for never.
 
-  TERCET_FIELDS(cpu, pause_ms, delay_ms, jitter_ms, cut_in, cut_out, cut_etcd, disk_delay_ms,
-                disk_fail, corrupt, for_ms)
+  bool operator==(const Fault&) const = default;
+  TERCET_FIELDS(cpu, pause_ms, delay_ms, jitter_ms, cut_in, cut_out, cut_etcd, peers, disk_delay_ms,
+                disk_fail, disk_full, corrupt, for_ms)
 };
 
 }  // namespace tercet::api

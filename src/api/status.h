@@ -19,17 +19,19 @@ struct NodeStatus {
 };
 
 struct HostStatus : NodeStatus {
+  std::string address;  // Of its link listener.
   std::string data_dir;
   uint32_t slots = 0;
   uint32_t replicas = 0;
 
-  TERCET_FIELDS(id, machine, pid, state, admin_url, data_dir, slots, replicas)
+  TERCET_FIELDS(id, machine, pid, state, admin_url, address, data_dir, slots, replicas)
 };
 
 struct GatewayStatus : NodeStatus {
   std::string url;
+  uint32_t guests = 0;
 
-  TERCET_FIELDS(id, machine, pid, state, admin_url, url)
+  TERCET_FIELDS(id, machine, pid, state, admin_url, url, guests)
 };
 
 struct ControllerStatus : NodeStatus {
@@ -50,7 +52,6 @@ struct ReplicaStatus {
 // All that a tenant may know: nothing here depends on a host, a neighbour or their load.
 struct TenantGuestStatus {
   std::string name;
-  uint64_t id = 0;
   std::string tenant;
   std::string url;
   std::string state;  // "starting", "recovering", "serving", "paused" or "halted".
@@ -58,11 +59,12 @@ struct TenantGuestStatus {
   std::string timing;
   std::string release;
 
-  TERCET_FIELDS(name, id, tenant, url, state, reason, timing, release)
+  TERCET_FIELDS(name, tenant, url, state, reason, timing, release)
 };
 
-// The counts start again with each epoch. See GuestCounters.
+// The counts, but for `rebuilds`, start again with each epoch. See GuestCounters.
 struct GuestStatus : TenantGuestStatus {
+  uint64_t id = 0;  // It counts the cluster's deployments, so it is not for tenants.
   std::string gateway;
   uint64_t epoch = 0;
   std::vector<ReplicaStatus> replicas;
@@ -86,14 +88,41 @@ struct Status {
   std::vector<GatewayStatus> gateways;
   std::vector<ControllerStatus> controllers;
   std::vector<GuestStatus> guests;
+  uint32_t guests_without_spare = 0;  // With a seat that no other host could take over now.
 
-  TERCET_FIELDS(hosts, gateways, controllers, guests)
+  TERCET_FIELDS(hosts, gateways, controllers, guests, guests_without_spare)
 };
 
 struct TenantStatus {
   std::vector<TenantGuestStatus> guests;
 
   TERCET_FIELDS(guests)
+};
+
+// One voted write to stdout or stderr.
+struct LogEntry {
+  uint64_t number = 0;
+  int64_t at_ns = 0;  // Virtual time.
+  std::string text;
+
+  TERCET_FIELDS(number, at_ns, text)
+};
+
+struct Proposal {
+  std::string host;
+  int64_t time_ns = 0;
+
+  TERCET_FIELDS(host, time_ns)
+};
+
+// A batch's delivery time, and the proposals of which it is the median. All times are virtual.
+struct Decision {
+  uint64_t batch = 0;
+  int64_t anchor_ns = 0;
+  int64_t time_ns = 0;
+  std::vector<Proposal> proposals;
+
+  TERCET_FIELDS(batch, anchor_ns, time_ns, proposals)
 };
 
 // One process's totals since it started. What does not apply to its role is zero.

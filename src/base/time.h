@@ -34,6 +34,9 @@ constexpr Time round_up(Time time, Duration step) {
 }
 
 constexpr double to_milliseconds(Duration duration) { return duration.count() / 1e6; }
+constexpr Duration from_milliseconds(double count) {
+  return Duration(static_cast<int64_t>(count * 1e6 + 0.5));
+}
 constexpr double to_seconds(Duration duration) { return duration.count() / 1e9; }
 
 }  // namespace tercet

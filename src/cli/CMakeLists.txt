@@ -4,6 +4,8 @@ tercet_library(cli
   tercet::client
   tercet::plan
   tercet::solo
+  tercet::launch
+  tercet::node
 )
 # Parsing a command line needs no speed, and CLI11 is slow to optimise.
 set_source_files_properties(command.cpp PROPERTIES COMPILE_OPTIONS -O0)

@@ -53,34 +53,48 @@ Option Option::comma_separated() { return Option(option_->delimiter(',')); }
 Option Option::from_environment(const std::string& variable) {
   return Option(option_->envname(variable));
 }
+Option Option::hide_default() { return Option(option_->default_str("")); }
 Option Option::value_name(const std::string& name) { return Option(option_->type_name(name)); }
 
 Command Command::subcommand(const std::string& name, const std::string& description) {
   return Command(app_->add_subcommand(name, description), kept_);
 }
 
+Command Command::group(std::string title) const {
+  Command grouped = *this;
+  grouped.group_ = std::move(title);
+  return grouped;
+}
+
 Option Command::option(const std::string& name, Target target, const std::string& help) {
+  const auto add_duration = [&](Duration usual, std::function<void(Duration)> set) {
+    const auto read = [=](const std::string& text) {
+      const std::optional<Duration> parsed = parse_duration(text);
+      if (!parsed) throw CLI::ValidationError(name, "write a duration like 250ms, 2s or 10m");
+      set(*parsed);
+    };
+    return app_->add_option_function<std::string>(name, read, help)
+        ->type_name("DURATION")
+        ->default_str(print_duration(usual));
+  };
   const Overloaded add{
-      [&](Duration* duration) {
-        const auto read = [=](const std::string& text) {
-          const std::optional<Duration> parsed = parse_duration(text);
-          if (!parsed) throw CLI::ValidationError(name, "write a duration like 250ms, 2s or 10m");
-          *duration = *parsed;
-        };
-        return app_->add_option_function<std::string>(name, read, help)
-            ->type_name("DURATION")
-            ->default_str(print_duration(*duration));
+      [&](Duration* kept) { return add_duration(*kept, [=](Duration given) { *kept = given; }); },
+      [&](Units kept) {
+        const auto unit = static_cast<double>(kept.unit.count());
+        return add_duration(Duration(std::llround(*kept.count * unit)), [=](Duration given) {
+          *kept.count = static_cast<double>(given.count()) / unit;
+        });
       },
       [&](std::vector<std::string>* list) {
         return app_->add_option(name, *list, help)->allow_extra_args(!name.starts_with('-'));
       },
       [&](auto* value) { return app_->add_option(name, *value, help)->capture_default_str(); },
   };
-  return Option(std::visit(add, target));
+  return Option(std::visit(add, target)->group(group_));
 }
 
 void Command::flag(const std::string& name, bool& target, const std::string& help) {
-  app_->add_flag(name, target, help);
+  app_->add_flag(name, target, help)->group(group_);
 }
 
 void Command::action(std::function<Result<>()> run) {

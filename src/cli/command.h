@@ -28,6 +28,7 @@ class Option {
   // For a list: "a,b" is two items.
   Option comma_separated();
   Option from_environment(const std::string& variable);
+  Option hide_default();
   // What --help calls the value, such as "FILE".
   Option value_name(const std::string& name);
 
@@ -37,12 +38,20 @@ class Option {
 
 class Command {
  public:
-  // A Duration is written with its unit, as in 250ms, 1.5s, 10m or 24h; a bare number is seconds.
+  // A duration that is kept as a number of `unit`s.
+  struct Units {
+    double* count;
+    Duration unit;
+  };
+  // A duration is written with its unit, as in 250ms, 1.5s, 10m or 24h; a bare number is seconds.
   // A list takes one value each time that its option is given.
-  using Target = std::variant<std::string*, int*, uint32_t*, uint64_t*, double*, Duration*,
+  using Target = std::variant<std::string*, int*, uint32_t*, uint64_t*, double*, Duration*, Units,
                               std::vector<std::string>*>;
 
   Command subcommand(const std::string& name, const std::string& description);
+
+  // The same command, but --help lists what is added to it under `title`.
+  Command group(std::string title) const;
 
   // Storage for the options' values, which lives as long as the program.
   template <class T>
@@ -70,6 +79,7 @@ class Command {
 
   CLI::App* app_;
   Kept* kept_;
+  std::string group_ = "Options";
 };
 
 }  // namespace tercet::cli

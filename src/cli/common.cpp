@@ -1,24 +1,73 @@
 #include "cli/common.h"
 
+#include "api/names.h"
+
 namespace tercet::cli {
+namespace {
+
+struct Done {
+  std::string done;
+
+  TERCET_FIELDS(done)
+};
+
+}  // namespace
 
 void add_json_flag(Command command, bool& json) {
   command.flag("--json", json, "Report in JSON, for programs");
 }
 
-void cluster_action(Command command, std::function<Result<>(const client::Cluster&)> run) {
+void report_done(bool json, const std::string& summary) {
+  json ? print_json(Done{summary}) : fmt::print("{}\n", summary);
+}
+
+std::function<Result<client::Cluster>()> add_cluster_option(Command command) {
   auto& path = command.keep<std::string>();
   command.option("--cluster", &path, "The cluster's cluster.json")
       .from_environment("TERCET_CLUSTER")
       .value_name("FILE");
-  command.action([&path, run = std::move(run)]() -> Result<> {
-    if (path.empty()) {
-      return fail(
-          "which cluster? Pass --cluster D/cluster.json or set TERCET_CLUSTER; "
-          "`tercet up --dir D` starts one");
-    }
-    return client::Cluster::open(path).and_then(run);
+  return [&path]() -> Result<client::Cluster> {
+    if (!path.empty()) return client::Cluster::open(path);
+    return fail(
+        "which cluster? Pass --cluster D/cluster.json or set TERCET_CLUSTER; "
+        "`tercet up --dir D` starts one");
+  };
+}
+
+void cluster_action(Command command, std::function<Result<>(const client::Cluster&)> run) {
+  command.action(
+      [open = add_cluster_option(command), run = std::move(run)] { return open().and_then(run); });
+}
+
+void cluster_order(Command command,
+                   std::function<Result<std::string>(const client::Cluster&)> run) {
+  auto& json = command.keep<bool>();
+  add_json_flag(command, json);
+  cluster_action(command, [&json, run = std::move(run)](const client::Cluster& cluster) {
+    return run(cluster).map([&](const std::string& summary) { report_done(json, summary); });
   });
+}
+
+void add_timing_options(Command command, api::Deployment& guest) {
+  command.option("--timing", &guest.timing, "paper and none leak: they are for measurement")
+      .one_of(api::kTimingRules);
+  command.option("--release", &guest.release, "When a voted output leaves")
+      .one_of(api::kReleaseRules);
+  const auto add = [&](const char* name, double& milliseconds, const char* help) {
+    command.option(name, Command::Units{&milliseconds, 1ms}, help);
+  };
+  add("--tick", guest.tick_ms, "How often inputs are sealed and outputs sent");
+  add("--delay", guest.delay_ms, "From a batch's sealing to its anchor");
+  add("--grace", guest.grace_ms, "How far behind a replica may be and still propose the anchor");
+  add("--hold", guest.hold_ms, "How long scheduled release holds an output");
+}
+
+void add_limit_options(Command command, api::Deployment& guest) {
+  command.option("--mips", &guest.mips, "Million instructions per virtual second");
+  command.option("--memory-mib", &guest.memory_mib, "The most memory that a guest may have");
+  command.option("--rate-limit", &guest.rate_limit, "Requests per second; more get 429");
+  command.option("--key-limit", &guest.key_limit, "How many idempotency keys are remembered");
+  command.option("--key-lifetime", Command::Units{&guest.key_lifetime_s, 1s}, "And for how long");
 }
 
 }  // namespace tercet::cli

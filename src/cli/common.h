@@ -1,8 +1,9 @@
-// The options that many commands share.
+// The options and the ways of reporting that many commands share.
 #pragma once
 
 #include <string>
 
+#include "base/json.h"
 #include "cli/command.h"
 #include "client/cluster.h"
 
@@ -10,7 +11,26 @@ namespace tercet::cli {
 
 void add_json_flag(Command command, bool& json);
 
+template <class T>
+void print_json(const T& report) {
+  fmt::print("{}\n", json::print_indented(report));
+}
+
+// For a command with nothing to report but that it succeeded.
+void report_done(bool json, const std::string& summary);
+
+// Adds --cluster. Call what it returns from the command's action.
+std::function<Result<client::Cluster>()> add_cluster_option(Command command);
+
 // Adds --cluster, and makes `run` the command's action, called with that cluster.
 void cluster_action(Command command, std::function<Result<>(const client::Cluster&)> run);
+
+// Likewise, with --json too. `run` returns a summary for report_done().
+void cluster_order(Command command, std::function<Result<std::string>(const client::Cluster&)> run);
+
+// --timing, --release, --tick, --delay, --grace and --hold.
+void add_timing_options(Command command, api::Deployment& guest);
+// --mips, --memory-mib, --rate-limit, --key-limit and --key-lifetime.
+void add_limit_options(Command command, api::Deployment& guest);
 
 }  // namespace tercet::cli

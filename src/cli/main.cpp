@@ -2,21 +2,43 @@
 
 #include "cli/commands.h"
 
+namespace tercet::cli {
+namespace {
+
+void add_commands(Command root) {
+  // Running a cluster.
+  add_up(root);
+  add_down(root);
+  add_host(root);
+  add_gateway(root);
+  add_controller(root);
+  add_credentials(root);
+
+  // Using one.
+  add_deploy(root);
+  add_stop(root);
+  add_status(root);
+  add_logs(root);
+  add_inject(root);
+  add_drain(root);
+  add_move(root);
+  add_recover(root);
+  add_forget(root);
+  add_token(root);
+
+  // Without a cluster.
+  add_run(root);
+  add_plan(root);
+
+  // Measuring.
+}
+
+}  // namespace
+}  // namespace tercet::cli
+
 int main(int argc, char** argv) {
-  using namespace tercet::cli;
   std::signal(SIGPIPE, SIG_IGN);
-  return Command::main(argc, argv,
-                       "Runs each guest as three replicas that agree on when everything happens.",
-                       TERCET_VERSION, [](Command root) {
-                         // Running a cluster.
-
-                         // Using one.
-                         add_stop(root);
-
-                         // Without a cluster.
-                         add_run(root);
-                         add_plan(root);
-
-                         // Measuring.
-                       });
+  return tercet::cli::Command::main(
+      argc, argv, "Runs each guest as three replicas that agree on when everything happens.",
+      TERCET_VERSION, tercet::cli::add_commands);
 }

@@ -1,1 +1,1 @@
-tercet_library(client tercet::api)
+tercet_library(client absl::strings tercet::api tercet::http)

@@ -16,7 +16,7 @@ struct NodeRecord {
   std::string id;
   std::string machine;
   int64_t pid = 0;
-  Address admin;             // Of its admin port. A controller's also serves the management API.
+  std::string admin;         // Its admin URL. A controller's also serves the management API.
   uint64_t incarnation = 0;  // Drawn by the node's agent: leave it zero.
 
   TERCET_FIELDS(id, machine, pid, admin, incarnation)

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace tercet::api {
+
+// In the order of TimingRule and ReleaseRule.
+inline const std::vector<std::string> kTimingRules = {"anchored", "paper", "none"};
+inline const std::vector<std::string> kReleaseRules = {"second-copy", "scheduled"};
+
+}  // namespace tercet::api

@@ -1,0 +1,15 @@
+#include "cli/commands.h"
+#include "cli/node_options.h"
+
+namespace tercet::cli {
+
+void add_controller(Command root) {
+  Command command = root.subcommand("controller", "Run one controller, which places guests");
+  auto& options = command.keep<node::ControllerOptions>();
+  options.listen = "127.0.0.1:7000";
+  add_node_options(command, options, "For other nodes; commands use --admin");
+  add_tenant_call_option(command, options.tenant_calls);
+  command.action([&] { return node::run_controller(options); });
+}
+
+}  // namespace tercet::cli

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "cli/command.h"
+#include "node/processes.h"
+
+namespace tercet::cli {
+
+// The flags that hosts, gateways and controllers share. `listen` says who connects to it.
+void add_node_options(Command command, node::NodeOptions& options, const std::string& listen);
+
+void add_record_option(Command command, node::NodeOptions& options);
+void add_tenant_call_option(Command command, std::vector<std::string>& origins);
+
+}  // namespace tercet::cli

@@ -1,0 +1,1 @@
+tercet_library(launch tercet::client tercet::node)

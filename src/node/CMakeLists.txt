@@ -1,0 +1,15 @@
+find_package(prometheus-cpp REQUIRED)
+
+tercet_library(node
+  absl::strings
+  prometheus-cpp::core
+  tercet::api
+  tercet::cluster
+  tercet::controller
+  tercet::etcd
+  tercet::front
+  tercet::gateway
+  tercet::host
+  tercet::record
+  tercet::replica
+)

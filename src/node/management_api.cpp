@@ -1,0 +1,185 @@
+#include "node/management_api.h"
+
+#include "http/headers.h"
+#include "node/admission.h"
+#include "node/credentials.h"
+#include "node/views.h"
+
+namespace tercet::node {
+namespace {
+
+using controller::Outcome;
+using Kind = controller::Refusal::Kind;
+
+constexpr size_t kMaxAdmissions = 32;
+constexpr Duration kGatewayTimeout = 2s;
+
+}  // namespace
+
+ManagementApi::ManagementApi(Node& node, controller::Controller& controller,
+                             std::vector<std::string> tenant_calls)
+    : node_(node),
+      controller_(controller),
+      tenant_calls_(std::move(tenant_calls)),
+      gateways_(node.loop(), {.tls = node.client_tls(), .connections = 4, .waiting = 256}) {
+  node.router().admit_tenants(std::bind_front(&controller::Controller::tenant_of, &controller));
+  add_guest_routes();
+  add_operator_routes();
+}
+
+void ManagementApi::add_guest_routes() {
+  const auto route = [this](const char* method, const char* pattern, Router::Handler handler) {
+    add(method, pattern, Audience::kTenantsToo, std::move(handler));
+  };
+  route("GET", "/v1/leader", [](const Exchange& exchange) { exchange.reply_done(); });
+  route("GET", "/v1/status", [this](const Exchange& exchange) { status(exchange); });
+  route("POST", "/v1/guests", [this](const Exchange& exchange) { deploy(exchange); });
+  route("GET", "/v1/guests/*",
+        [this](const Exchange& exchange) { when_serving(exchange)(find_guest(exchange)); });
+  route("DELETE", "/v1/guests/*", [this](const Exchange& exchange) {
+    if (const auto guest = find_guest(exchange); !guest) return refuse(exchange, guest.error());
+    controller_.stop(exchange.name, exchange.tenant, when_done(exchange));
+  });
+  route("GET", "/v1/guests/*/logs", [this](const Exchange& exchange) { relay(exchange, "logs"); });
+}
+
+void ManagementApi::add_operator_routes() {
+  const auto route = [this](const char* method, const char* pattern, Router::Handler handler) {
+    add(method, pattern, Audience::kOperator, std::move(handler));
+  };
+  route("GET", "/v1/guests/*/decisions",
+        [this](const Exchange& exchange) { relay(exchange, "decisions"); });
+  route("POST", "/v1/guests/*/move", [this](const Exchange& exchange) {
+    if (const auto move = exchange.parse_body<api::Move>()) {
+      controller_.move(exchange.name, {move->gateway}, when_serving(exchange));
+    }
+  });
+  route("POST", "/v1/guests/*/recover", [this](const Exchange& exchange) {
+    controller_.force_recovery(exchange.name, when_done(exchange));
+  });
+  route("PUT", "/v1/hosts/*/drain", [this](const Exchange& exchange) {
+    controller_.drain({exchange.name}, true, when_done(exchange));
+  });
+  route("DELETE", "/v1/hosts/*/drain", [this](const Exchange& exchange) {
+    controller_.drain({exchange.name}, false, when_done(exchange));
+  });
+  route("DELETE", "/v1/nodes/*", [this](const Exchange& exchange) {
+    controller_.forget(exchange.name, when_done(exchange));
+  });
+  route("POST", "/v1/tenants/*/token", [this](const Exchange& exchange) { issue_token(exchange); });
+  route("DELETE", "/v1/tenants/*/token", [this](const Exchange& exchange) {
+    controller_.set_token(exchange.name, "", when_done(exchange));
+  });
+}
+
+void ManagementApi::add(const char* method, const char* pattern, Audience audience,
+                        Router::Handler handler) {
+  const auto if_leading = [this, handler = std::move(handler)](const Exchange& exchange) {
+    controller_.leads() ? handler(exchange) : refuse(exchange, {Kind::kNotLeader});
+  };
+  node_.router().add(method, pattern, if_leading, audience);
+}
+
+void ManagementApi::status(const Exchange& exchange) {
+  const Outcome<controller::Status> status = controller_.status();
+  if (!status) return refuse(exchange, status.error());
+  if (exchange.tenant) return exchange.reply(tenant_view(*status, *exchange.tenant));
+  exchange.reply(view(*status));
+}
+
+void ManagementApi::deploy(const Exchange& exchange) {
+  if (admissions_ == kMaxAdmissions) return exchange.refuse_for_now("too many deployments at once");
+  ++admissions_;
+  auto admitted = std::make_shared<Outcome<controller::Deployment>>();
+  node_.loop().offload(
+      Lane::kBulk,
+      [admitted, body = exchange.body, applicant = Applicant{exchange.tenant, tenant_calls_}] {
+        *admitted = admit(body.view(), applicant);
+      },
+      [this, admitted,
+       exchange = Exchange{exchange.path, {}, exchange.tenant, {}, exchange.responder}] {
+        --admissions_;
+        if (!*admitted) return refuse(exchange, admitted->error());
+        controller_.deploy(std::move(**admitted), when_serving(exchange));
+      });
+}
+
+void ManagementApi::issue_token(const Exchange& exchange) {
+  const api::Token issued{draw_token()};
+  controller_.set_token(exchange.name, hash_token(issued.token), [=, this](Outcome<> stored) {
+    stored ? exchange.reply(issued) : refuse(exchange, stored.error());
+  });
+}
+
+void ManagementApi::relay(const Exchange& exchange, const char* topic) {
+  const Outcome<controller::GuestStatus> guest = find_guest(exchange);
+  if (!guest) return refuse(exchange, guest.error());
+
+  Bytes headers;
+  if (!node_.operator_token().empty()) {
+    http::append_header(headers, "Authorization", "Bearer " + node_.operator_token());
+  }
+  const std::string url =
+      fmt::format("{}/v1/hosted/{}/{}", guest->gateway_admin, guest->spec.id, topic);
+  gateways_.send({"GET", url, headers}, kGatewayTimeout, [exchange](const Result<Response>& got) {
+    if (got && got->status == 200) return exchange.reply_bytes("application/json", got->body);
+    exchange.refuse_for_now("the guest's gateway does not answer for it: try again");
+  });
+}
+
+Outcome<controller::GuestStatus> ManagementApi::find_guest(const Exchange& exchange) const {
+  Outcome<controller::GuestStatus> guest = controller_.guest_status(exchange.name);
+  const bool hidden = guest ? exchange.tenant && guest->spec.tenant != *exchange.tenant
+                            : guest.error().kind == Kind::kNotFound;
+  if (!hidden) return guest;
+  return controller::refuse(Kind::kNotFound, "there is no guest named {}: see `tercet status`",
+                            exchange.name);
+}
+
+controller::Done<> ManagementApi::when_done(const Exchange& exchange) const {
+  return [this, exchange](Outcome<> outcome) {
+    outcome ? exchange.reply_done() : refuse(exchange, outcome.error());
+  };
+}
+
+controller::Done<controller::GuestStatus> ManagementApi::when_serving(
+    const Exchange& exchange) const {
+  return [this, exchange](Outcome<controller::GuestStatus> guest) {
+    if (!guest) return refuse(exchange, guest.error());
+    exchange.tenant ? exchange.reply(tenant_view(*guest)) : exchange.reply(view(*guest));
+  };
+}
+
+// The controller's own words may tell of hosts and their load, so tenants are given others.
+void ManagementApi::refuse(const Exchange& exchange, const controller::Refusal& refusal) const {
+  const auto words = [&](const char* for_tenants) {
+    return exchange.tenant ? ByteView(for_tenants) : ByteView(refusal.message);
+  };
+  switch (refusal.kind) {
+    case Kind::kInvalid:
+      return exchange.refuse(400, refusal.message);
+    case Kind::kForbidden:
+      return exchange.refuse(403, refusal.message);
+    case Kind::kNotFound:
+      return exchange.refuse(404, refusal.message);
+    case Kind::kConflict:
+      return exchange.refuse(409, words("that name is taken: choose another, or stop that guest"));
+    case Kind::kNoRoom:
+      return exchange.refuse(507, words("there is no room for the guest: ask the operator"));
+    case Kind::kUnavailable:
+      return exchange.refuse(504, words("it may or may not have been done: see `tercet status`"));
+    case Kind::kNotLeader:
+      break;
+  }
+  const std::optional<cluster::ControllerRecord> leader = controller_.leader();
+  if (!leader || leader->id == node_.options().id) {
+    return exchange.refuse_for_now("no controller leads just now. If that lasts, look at etcd");
+  }
+  Bytes headers;
+  http::append_header(headers, "Location", leader->admin + exchange.path);
+  exchange.responder.send_problem(
+      307, fmt::format("the leader is at {}: is it running, and in cluster.json?", leader->admin),
+      headers);
+}
+
+}  // namespace tercet::node

@@ -1,0 +1,44 @@
+// The routes by which operators and tenants manage a cluster. Only the leader answers them: other
+// controllers redirect to it.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "controller/controller.h"
+#include "http/client.h"
+#include "node/node.h"
+
+namespace tercet::node {
+
+class ManagementApi {
+ public:
+  ManagementApi(Node& node, controller::Controller& controller,
+                std::vector<std::string> tenant_calls);
+
+ private:
+  void add_guest_routes();
+  void add_operator_routes();
+  void add(const char* method, const char* pattern, Audience audience, Router::Handler handler);
+
+  void status(const Exchange& exchange);
+  void deploy(const Exchange& exchange);
+  void issue_token(const Exchange& exchange);
+  // Passes on what the guest's gateway knows of it.
+  void relay(const Exchange& exchange, const char* topic);
+
+  // To a tenant, another's guest is like one that does not exist.
+  controller::Outcome<controller::GuestStatus> find_guest(const Exchange& exchange) const;
+
+  controller::Done<> when_done(const Exchange& exchange) const;
+  controller::Done<controller::GuestStatus> when_serving(const Exchange& exchange) const;
+  void refuse(const Exchange& exchange, const controller::Refusal& refusal) const;
+
+  Node& node_;
+  controller::Controller& controller_;
+  const std::vector<std::string> tenant_calls_;
+  http::Client gateways_;
+  size_t admissions_ = 0;  // Modules being checked.
+};
+
+}  // namespace tercet::node

@@ -1,0 +1,35 @@
+// Switches a node's record on and off, and hands it out. A marker file says that it is on, so that
+// a node which is killed in the middle of an audited run goes on recording when it is back.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+
+#include "node/node.h"
+#include "record/file_recorder.h"
+
+namespace tercet::node {
+
+class Recording {
+ public:
+  using Attach = std::function<void(record::Recorder*)>;
+
+  // Adds its routes to the node's admin port. Whatever `attach` refers to must outlive it.
+  Recording(Node& node, Attach attach);
+  ~Recording() { attach_(nullptr); }
+
+ private:
+  Result<> resume();
+  Result<> start();
+  void stop(bool discard, Task stopped);
+  void send_piece(const Exchange& exchange);
+
+  Node& node_;
+  const Attach attach_;
+  const std::filesystem::path file_;
+  const std::filesystem::path marker_;
+  std::shared_ptr<record::FileRecorder> recorder_;
+};
+
+}  // namespace tercet::node

@@ -1,0 +1,135 @@
+#include "node/views.h"
+
+#include <algorithm>
+
+#include "api/names.h"
+
+namespace tercet::node {
+namespace {
+
+std::string name_of(ReplicaState state) {
+  switch (state) {
+    case ReplicaState::kVoting:
+      return "voting";
+    case ReplicaState::kSlow:
+      return "slow";
+    case ReplicaState::kCatchingUp:
+      return "catching-up";
+    case ReplicaState::kDown:
+      break;
+  }
+  return "down";
+}
+
+api::NodeStatus view_node(const cluster::NodeRecord& record, bool up) {
+  return {record.id, record.machine, record.pid, up ? "up" : "down", record.admin};
+}
+
+// So that h2 comes before h10.
+template <class Node>
+std::vector<Node> in_natural_order(std::vector<Node> nodes) {
+  std::ranges::sort(nodes, {}, [](const Node& node) {
+    return std::pair(node.id.size(), std::string_view(node.id));
+  });
+  return nodes;
+}
+
+int64_t nanoseconds(VirtualTime time) { return time.time_since_epoch().count(); }
+
+}  // namespace
+
+std::string name_of(GuestState state) {
+  switch (state) {
+    case GuestState::kStarted:
+      return "starting";
+    case GuestState::kServing:
+      return "serving";
+    case GuestState::kPaused:
+      return "paused";
+    case GuestState::kHalted:
+      return "halted";
+    case GuestState::kRecovering:
+    case GuestState::kDeposed:
+      break;
+  }
+  return "recovering";
+}
+
+api::HostStatus view(const controller::HostStatus& host) {
+  api::HostStatus status{view_node(host.record, host.up), host.record.address, host.record.data_dir,
+                         host.record.slots, host.replicas};
+  if (host.up && host.draining) status.state = host.replicas == 0 ? "drained" : "draining";
+  return status;
+}
+
+api::GatewayStatus view(const controller::GatewayStatus& gateway) {
+  return {view_node(gateway.record, gateway.up), gateway.record.url, gateway.guests};
+}
+
+api::ControllerStatus view(const controller::ControllerStatus& controller) {
+  return {view_node(controller.record, controller.up), controller.leader};
+}
+
+api::TenantGuestStatus tenant_view(const controller::GuestStatus& guest) {
+  const GuestSpec& spec = guest.spec;
+  return {.name = spec.name,
+          .tenant = spec.tenant,
+          .url = fmt::format("{}/g/{}", guest.gateway_url, spec.name),
+          .state = name_of(guest.state),
+          .reason = guest.halt_reason,
+          .timing = std::string(api::kTimingRules[static_cast<size_t>(spec.timing.rule)]),
+          .release = std::string(api::kReleaseRules[static_cast<size_t>(spec.timing.release)])};
+}
+
+api::GuestStatus view(const controller::GuestStatus& guest) {
+  api::GuestStatus status{tenant_view(guest)};
+  if (status.reason.empty()) status.reason = guest.reason;
+  status.id = guest.spec.id.value;
+  status.gateway = guest.assignment.gateway.value;
+  status.epoch = guest.assignment.epoch.value;
+  for (const ReplicaReport& replica : guest.replicas) {
+    const bool newcomer = status.replicas.size() >= guest.assignment.seats.size();
+    status.replicas.push_back(
+        {replica.host.value, name_of(replica.state), to_milliseconds(replica.lag), newcomer});
+  }
+  const GuestCounters& counters = guest.counters;
+  status.requests = counters.requests;
+  status.replies = counters.replies;
+  status.refused = counters.refused;
+  status.batches = counters.batches;
+  status.late_medians = counters.late_medians;
+  status.missed_ticks = counters.missed_ticks;
+  status.divergences = counters.divergences;
+  status.rebuilds = counters.rebuilds;
+  status.longest_pause_ms = to_milliseconds(counters.longest_pause);
+  return status;
+}
+
+api::Status view(const controller::Status& status) {
+  return {in_natural_order(view_all(status.hosts)), in_natural_order(view_all(status.gateways)),
+          in_natural_order(view_all(status.controllers)), view_all(status.guests),
+          status.guests_without_spare};
+}
+
+api::TenantStatus tenant_view(const controller::Status& status, const std::string& tenant) {
+  api::TenantStatus visible;
+  for (const controller::GuestStatus& guest : status.guests) {
+    if (guest.spec.tenant == tenant) visible.guests.push_back(tenant_view(guest));
+  }
+  return visible;
+}
+
+api::LogEntry view(const Output& log) {
+  return {log.id, nanoseconds(log.at), std::string(log.payload.view())};
+}
+
+api::Decision view(const record::Decided& decided) {
+  api::Decision decision{decided.batch.index, nanoseconds(decided.anchor),
+                         nanoseconds(decided.time)};
+  for (const record::HeardProposal& proposal : decided.proposals) {
+    decision.proposals.push_back({proposal.host.value, nanoseconds(proposal.time)});
+  }
+  return decision;
+}
+
+}  // namespace tercet::node
