@@ -3,7 +3,7 @@
 #include <set>
 
 #include "etcd/messages.h"
-#include "net/lifetime.h"
+#include "runtime/lifetime.h"
 
 namespace tercet::etcd {
 
@@ -64,7 +64,7 @@ class Watches::Watch final : public Store::Watch {
   std::unique_ptr<Timer> breaker_;
   std::unique_ptr<http::Client::Download> stream_;
   Bytes line_;
-  net::Lifetime lifetime_;
+  Lifetime lifetime_;
 };
 
 Watches::Watches(Loop& loop, Members& members, const Options& options)

@@ -60,10 +60,9 @@ void Caller::place(const GuestSpec& spec, uint64_t number, const Call& call,
     allowed = fail("this guest already has {} calls under way", kCallsPerGuest);
   }
   if (!allowed) {
-    return loop_.defer(
-        [error = allowed.error(), done = std::move(done), alive = lifetime_.witness()] {
-          if (!alive.expired()) report(tl::unexpected(error), done);
-        });
+    return loop_.defer(lifetime_.guard([error = allowed.error(), done = std::move(done)] {
+      report(tl::unexpected(error), done);
+    }));
   }
 
   ++under_way_[spec.id];

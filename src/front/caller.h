@@ -7,7 +7,7 @@
 
 #include "http/client.h"
 #include "model/spec.h"
-#include "net/lifetime.h"
+#include "runtime/lifetime.h"
 
 namespace tercet::front {
 
@@ -30,7 +30,7 @@ class Caller {
   net::EventLoop& loop_;
   std::unordered_map<GuestId, size_t> under_way_;
   http::Client client_;
-  net::Lifetime lifetime_;
+  Lifetime lifetime_;
 };
 
 }  // namespace tercet::front

@@ -5,7 +5,7 @@
 #include <string>
 #include <variant>
 
-#include "gateway/gateway.h"
+#include "gateway/answer.h"
 #include "http/server.h"
 #include "model/spec.h"
 
@@ -32,8 +32,7 @@ class Directory {
 class Front {
  public:
   // Gateway::submit, or whatever stands in for a gateway.
-  using Submit =
-      std::function<void(GuestId, const ClientInput&, gateway::Await, gateway::Gateway::Respond)>;
+  using Submit = std::function<void(GuestId, const ClientInput&, gateway::Await, gateway::Respond)>;
 
   Front(const Directory& directory, Submit submit)
       : directory_(directory), submit_(std::move(submit)) {}

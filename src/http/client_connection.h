@@ -6,8 +6,8 @@
 #include "base/result.h"
 #include "http/parser.h"
 #include "model/exchange.h"
-#include "net/lifetime.h"
 #include "net/stream.h"
+#include "runtime/lifetime.h"
 
 namespace tercet::http {
 
@@ -31,7 +31,7 @@ class ClientConnection : private net::Stream::Reader {
 
   void write(ByteView head, ByteView body = {});
   Parser& parser() { return parser_; }
-  net::Lifetime::Witness witness() const { return lifetime_.witness(); }
+  const Lifetime& lifetime() const { return lifetime_; }
 
  private:
   void on_bytes(ByteView bytes) override;
@@ -40,7 +40,7 @@ class ClientConnection : private net::Stream::Reader {
 
   std::unique_ptr<net::Stream> stream_;
   Parser parser_;
-  net::Lifetime lifetime_;
+  Lifetime lifetime_;
 };
 
 }  // namespace tercet::http

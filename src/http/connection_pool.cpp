@@ -38,12 +38,11 @@ class ConnectionPool::Connection final : public ClientConnection {
 
     // Pipelined requests of one turn share a write, and then another connection has its turn.
     if (std::exchange(flushing_soon_, true)) return;
-    pool_.loop_.defer([this, alive = witness()] {
-      if (alive.expired()) return;
+    pool_.loop_.defer(lifetime().guard([this] {
       flushing_soon_ = false;
       flush();
       if (list_ == &pool_.busy_) list_->splice(list_->end(), *list_, place);
-    });
+    }));
   }
 
   // A server that has let a request time out gets no more on this connection.
@@ -87,7 +86,7 @@ class ConnectionPool::Connection final : public ClientConnection {
     // The response lies in this connection, which must outlast the callback.
     retired_ = true;
     pool_.full_.splice(pool_.full_.end(), *std::exchange(list_, &pool_.full_), place);
-    const auto alive = witness();
+    const auto alive = lifetime().witness();
     if (done) done(response);
     if (alive.expired()) return;
     if (!parser().keeps_alive()) return on_failure("the server closed the connection");
@@ -125,9 +124,9 @@ ConnectionPool::~ConnectionPool() = default;
 void ConnectionPool::send(const Request& request, Duration timeout, Client::Done done) {
   Connection* connection = waiting_.empty() ? find_connection() : nullptr;
   if (!connection && waiting_.size() >= options_.waiting) {
-    return loop_.defer([alive = lifetime_.witness(), done = std::move(done)] {
-      if (!alive.expired()) done(fail("too many requests are waiting for a connection"));
-    });
+    return loop_.defer(lifetime_.guard([done = std::move(done)] {
+      done(fail("too many requests are waiting for a connection"));
+    }));
   }
 
   const auto call = waiting_.insert(waiting_.end(), {std::move(done), request.method == "HEAD"});

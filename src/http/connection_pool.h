@@ -6,8 +6,8 @@
 #include <memory>
 
 #include "http/client.h"
-#include "net/lifetime.h"
 #include "net/stream.h"
+#include "runtime/lifetime.h"
 
 namespace tercet::http {
 
@@ -41,7 +41,7 @@ class ConnectionPool {
   Connections busy_;  // With room for more requests.
   Connections full_;
   Calls waiting_;
-  net::Lifetime lifetime_;
+  Lifetime lifetime_;
 };
 
 }  // namespace tercet::http

@@ -7,10 +7,10 @@
 #include "base/result.h"
 #include "net/descriptor.h"
 #include "net/event_loop.h"
-#include "net/lifetime.h"
 #include "net/poller.h"
 #include "net/stream.h"
 #include "net/tls.h"
+#include "runtime/lifetime.h"
 
 namespace tercet::net {
 

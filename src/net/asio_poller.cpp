@@ -5,8 +5,8 @@
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
 
-#include "net/lifetime.h"
 #include "net/poller.h"
+#include "runtime/lifetime.h"
 
 namespace tercet::net {
 namespace {

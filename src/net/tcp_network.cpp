@@ -44,11 +44,11 @@ class TcpLink final : public Link, private Stream::Reader {
   void receive_soon(Loop& loop, Bytes bytes) {
     if (bytes.empty()) return;
     stream_->set_reading(false);
-    loop.defer([this, alive = lifetime_.witness(), bytes = std::move(bytes)] {
-      if (alive.expired() || !stream_) return;
+    loop.defer(lifetime_.guard([this, bytes = std::move(bytes)] {
+      if (!stream_) return;
       stream_->set_reading(true);
       on_bytes(bytes);
-    });
+    }));
   }
 
  private:

@@ -8,9 +8,9 @@
 
 #include <algorithm>
 
-#include "net/lifetime.h"
 #include "net/poller.h"
 #include "net/resolver.h"
+#include "runtime/lifetime.h"
 
 namespace tercet::net {
 namespace {
@@ -32,15 +32,12 @@ class TcpStream final : public Stream, private Poller::Watcher {
   void dial(const HostPort& server) {
     server_ = server.address();
     if (const Endpoints endpoints = resolve_numbers(server)) return try_endpoints(endpoints);
-    loop_.resolver().resolve(server, [this, alive = lifetime_.witness()](const Endpoints& found) {
-      if (!alive.expired()) try_endpoints(found);
-    });
+    loop_.resolver().resolve(
+        server, lifetime_.guard([this](const Endpoints& found) { try_endpoints(found); }));
   }
 
   void fail_soon(Error error) {
-    loop_.defer([this, alive = lifetime_.witness(), error = std::move(error)] {
-      if (!alive.expired()) fail_now(error.message);
-    });
+    loop_.defer(lifetime_.guard([this, error = std::move(error)] { fail_now(error.message); }));
   }
 
   void start(Reader& reader) override { reader_ = &reader; }

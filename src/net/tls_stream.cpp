@@ -7,8 +7,8 @@
 #include <utility>
 
 #include "base/check.h"
-#include "net/lifetime.h"
 #include "net/openssl.h"
+#include "runtime/lifetime.h"
 
 namespace tercet::net {
 namespace {

@@ -20,6 +20,10 @@ class Lifetime {
     };
   }
 
+  // For an owner that a callback may destroy: take this before the call, and touch nothing after
+  // it if this has expired.
+  std::weak_ptr<char> witness() const { return token_; }
+
   // Voids every callback guarded so far.
   void renew() { token_ = std::make_shared<char>(); }
 

@@ -18,3 +18,4 @@ function(tercet_fuzzer name)
 endfunction()
 
 tercet_fuzzer(wasm wasm_kit)
+tercet_fuzzer(http tercet::front)
