@@ -84,6 +84,6 @@ class AsioPoller final : public Poller {
 
 }  // namespace
 
-std::unique_ptr<Poller> Poller::create() { return std::make_unique<AsioPoller>(); }
+std::unique_ptr<Poller> make_asio_poller() { return std::make_unique<AsioPoller>(); }
 
 }  // namespace tercet::net

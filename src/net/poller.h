@@ -4,6 +4,7 @@
 #include <memory>
 #include <span>
 
+#include "base/bytes.h"
 #include "base/time.h"
 
 namespace tercet::net {
@@ -27,8 +28,14 @@ class Poller {
    public:
     virtual ~Watch() = default;
     virtual void want(bool read, bool write) = 0;
+
+    // Like the system calls, which io_uring replaces.
+    virtual ssize_t receive(int descriptor, std::span<char> buffer, ByteView& bytes);
+    virtual ssize_t send(int descriptor, ByteView head, ByteView body);
+    virtual void flush() {}
   };
 
+  // TERCET_POLLER=asio or uring chooses another than epoll, to compare them.
   static std::unique_ptr<Poller> create();
   virtual ~Poller() = default;
 

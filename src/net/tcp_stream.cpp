@@ -63,7 +63,9 @@ class TcpStream final : public Stream, private Poller::Watcher {
 
   void finish() override {
     finishing_ = true;
-    if (connected_ && backlog() == 0) ::shutdown(socket_.get(), SHUT_WR);
+    if (!watch_ || !connected_ || backlog() > 0) return;
+    watch_->flush();
+    ::shutdown(socket_.get(), SHUT_WR);
   }
 
  private:
@@ -110,15 +112,7 @@ class TcpStream final : public Stream, private Poller::Watcher {
   }
 
   size_t send(ByteView head, ByteView body) {
-    ssize_t sent;
-    if (body.empty()) {
-      sent = ::send(socket_.get(), head.data(), head.size(), MSG_NOSIGNAL);
-    } else {
-      iovec parts[] = {{const_cast<char*>(head.data()), head.size()},
-                       {const_cast<char*>(body.data()), body.size()}};
-      const msghdr message{.msg_iov = parts, .msg_iovlen = std::size(parts)};
-      sent = ::sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
-    }
+    const ssize_t sent = watch_->send(socket_.get(), head, body);
     if (sent < 0 && !must_wait(errno)) write_error_ = errno;
     return std::max<ssize_t>(sent, 0);
   }
@@ -135,9 +129,9 @@ class TcpStream final : public Stream, private Poller::Watcher {
   }
 
   void receive() {
-    const std::span<char> buffer = loop_.poller().read_buffer();
-    const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
-    if (size > 0) return reader_->on_bytes({buffer.data(), static_cast<size_t>(size)});
+    ByteView bytes;
+    const ssize_t size = watch_->receive(socket_.get(), loop_.poller().read_buffer(), bytes);
+    if (size > 0) return reader_->on_bytes(bytes);
     if (write_error_) return fail_now(error_text(write_error_));
     if (size == 0) {
       ended_ = true;
