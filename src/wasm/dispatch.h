@@ -47,7 +47,7 @@ template <class T, Source kSource>
 TERCET_INLINE T read(Registers r, uint32_t field) {
   if constexpr (kSource == Source::kSlot) return numeric::from_value<T>(r.frame[field]);
   if constexpr (kSource == Source::kLast) return numeric::from_value<T>(r.last);
-  return numeric::from_value<T>(static_cast<int32_t>(field));
+  return numeric::from_value<T>(field);
 }
 
 // The ways out are shaped like handlers, with the detail in place of `last`, so that a step
@@ -73,11 +73,11 @@ TERCET_INLINE void produce(Registers r, T result) {
   return Next::run(r);
 }
 
-template <class Next, class T>
+template <class Next, size_t kCells = 1, class T>
 TERCET_INLINE void produce(Registers r, numeric::Checked<T> result) {
   if (result.trapped) [[unlikely]]
     return raise(r, result.trap);
-  return produce<Next>(r, result.value);
+  return produce<Next, kCells>(r, result.value);
 }
 
 TERCET_INLINE const Cell* destination(const Cell* step, const Edge& edge) {

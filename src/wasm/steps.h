@@ -20,13 +20,12 @@ Operand first_operand(Result (*)(Operand, Others...));
 template <auto kFunction>
 using OperandOf = decltype(first_operand(kFunction));
 
-// target = right. An immediate is not sign-extended here.
+// target = right.
 template <Source kRight>
 struct Copy {
   template <class Next>
   TERCET_INLINE static void run(Registers r) {
-    using T = std::conditional_t<kRight == Source::kImmediate, u32, Value>;
-    return produce<Next>(r, read<T, kRight>(r, r.cell->step.right));
+    return produce<Next>(r, read<Value, kRight>(r, r.cell->step.right));
   }
 };
 
@@ -56,16 +55,21 @@ struct Unary {
   }
 };
 
+// target = left op right. An immediate of 64 bits is in the next cell.
 template <auto kFunction, Source kLeft, Source kRight>
 struct Binary {
+  using T = OperandOf<kFunction>;
+  static constexpr bool kIsWide = kRight == Source::kImmediate && sizeof(T) == 8;
+  static constexpr size_t kCells = kIsWide ? 2 : 1;
+
   TERCET_INLINE static auto evaluate(Registers r) {
-    using T = OperandOf<kFunction>;
-    return kFunction(read<T, kLeft>(r, r.cell->step.left), read<T, kRight>(r, r.cell->step.right));
+    const T right = kIsWide ? numeric::from_value<T>(r.cell[1].constant) : read<T, kRight>(r, r.cell->step.right);
+    return kFunction(read<T, kLeft>(r, r.cell->step.left), right);
   }
 
   template <class Next>
   TERCET_INLINE static void run(Registers r) {
-    return produce<Next>(r, evaluate(r));
+    return produce<Next, kCells>(r, evaluate(r));
   }
 };
 
@@ -150,13 +154,14 @@ struct Jump {
   }
 };
 
-// Follows the edge in the next cell if the comparison of left and right holds.
+// A comparison, laid out as a Binary, and then an edge that is followed if it holds.
 template <auto kComparison, Source kLeft, Source kRight>
 struct Branch {
   template <class Next>
   TERCET_INLINE static void run(Registers r) {
-    if (Binary<kComparison, kLeft, kRight>::evaluate(r)) return follow(r, r.cell[1].edge);
-    r.cell += 2;
+    using Test = Binary<kComparison, kLeft, kRight>;
+    if (Test::evaluate(r)) return follow(r, r.cell[Test::kCells].edge);
+    r.cell += Test::kCells + 1;
     return Next::run(r);
   }
 };

@@ -160,7 +160,7 @@ void Translator::jump(Label& label) {
 }
 
 void Translator::jump_if(const Operation& condition, Label& label) {
-  assembler_.add_step(encode(condition, catalog::branch));
+  add_operation(condition, catalog::branch);
   assembler_.add_edge(label);
 }
 

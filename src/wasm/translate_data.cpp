@@ -30,11 +30,7 @@ std::optional<Slot> local_set_by(const wabt::Expr* instruction) {
   return std::nullopt;
 }
 
-// An immediate is sign-extended from 32 bits.
-bool fits_immediate(Value constant, wabt::Type type) {
-  return type == wabt::Type::I32 || type == wabt::Type::F32 ||
-         constant == static_cast<Value>(static_cast<int32_t>(constant));
-}
+bool is_wide(wabt::Type type) { return type == wabt::Type::I64 || type == wabt::Type::F64; }
 
 // Folds a constant address into the offset. False if the sum is too large for that.
 bool fold_address(Operand& address, uint32_t& offset) {
@@ -70,9 +66,8 @@ void Translator::binary(Opcode opcode) {
     return;
   }
   const Slot target = choose_target();
-  Step step = encode(operation, catalog::binary);
-  step.target = target;
-  produce(step);
+  add_operation(operation, catalog::binary, target);
+  push_result(target);
 }
 
 void Translator::compare_with_zero(Opcode equality) {
@@ -147,29 +142,37 @@ Slot Translator::choose_target() {
 
 void Translator::produce(const Step& step) {
   assembler_.add_step(step);
-  stack_.set_last(step.target);
-  stack_.push(Operand::in(step.target));
+  push_result(step.target);
 }
 
-Step Translator::encode(Operation operation, catalog::TwoOperands (*forms)(Opcode)) {
-  auto& [opcode, left, right] = operation;
-  const auto exchange = [&operation] {
-    const std::optional<Opcode> mirror = catalog::mirrored(operation.opcode);
-    if (mirror) operation = {*mirror, operation.right, operation.left};
-  };
-  // Fewer forms in use mean that fewer fused handlers cover them.
-  if (left.constant && !right.constant) exchange();
-  stack_.materialize(left);
-  if (right.constant && !fits_immediate(*right.constant, opcode.GetParamType2())) {
-    stack_.materialize(right);
-  }
-  if (stack_.source_of(right) == kLast) exchange();
+void Translator::push_result(Slot target) {
+  stack_.set_last(target);
+  stack_.push(Operand::in(target));
+}
 
+void Translator::add_operation(Operation operation, catalog::TwoOperands (*forms)(Opcode), Slot target) {
+  normalize(operation);
+  const auto& [opcode, left, right] = operation;
   const Source left_source = stack_.source_of(left);
   Source right_source = stack_.source_of(right);
   if (left_source == kLast && right_source == kLast) right_source = kSlot;
-  return {forms(opcode)[left_source][right_source], 0, left.slot,
-          static_cast<uint32_t>(right.constant.value_or(right.slot))};
+  assembler_.add_step({forms(opcode)[left_source][right_source], target, left.slot,
+                       static_cast<uint32_t>(right.constant.value_or(right.slot))});
+  if (right.constant && is_wide(opcode.GetParamType2())) assembler_.add_constant(*right.constant);
+}
+
+// The fewer forms are in use, the fewer fused handlers it takes to cover them.
+void Translator::normalize(Operation& operation) {
+  auto& [opcode, left, right] = operation;
+  const std::optional<Opcode> mirror = catalog::mirrored(opcode);
+  if (mirror && !right.constant && (left.constant || stack_.source_of(right) == kLast)) {
+    operation = {*mirror, right, left};
+  }
+  stack_.materialize(left);
+  if (right.constant && (opcode == Opcode::I32Sub || opcode == Opcode::I64Sub)) {
+    opcode = opcode == Opcode::I32Sub ? Opcode::I32Add : Opcode::I64Add;
+    right.constant = -*right.constant;
+  }
 }
 
 Handler Translator::choose(const Operand& operand, Handler from_slot, Handler from_last) const {

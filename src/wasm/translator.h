@@ -66,7 +66,9 @@ class Translator {
   void bulk(Handler handler, size_t operands, size_t results, uint32_t item = 0, Slot table = 0);
   Slot choose_target();
   void produce(const Step& step);
-  Step encode(Operation operation, catalog::TwoOperands (*forms)(wabt::Opcode));
+  void push_result(Slot target);
+  void add_operation(Operation operation, catalog::TwoOperands (*forms)(wabt::Opcode), Slot target = 0);
+  void normalize(Operation& operation);
   Handler choose(const Operand& operand, Handler from_slot, Handler from_last) const;
 
   Block& open_block(const wabt::ExprList& body, size_t parameters, size_t results);
