@@ -63,7 +63,8 @@ struct Binary {
   static constexpr size_t kCells = kIsWide ? 2 : 1;
 
   TERCET_INLINE static auto evaluate(Registers r) {
-    const T right = kIsWide ? numeric::from_value<T>(r.cell[1].constant) : read<T, kRight>(r, r.cell->step.right);
+    const T right = kIsWide ? numeric::from_value<T>(r.cell[1].constant)
+                            : read<T, kRight>(r, r.cell->step.right);
     return kFunction(read<T, kLeft>(r, r.cell->step.left), right);
   }
 

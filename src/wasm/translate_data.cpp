@@ -150,7 +150,8 @@ void Translator::push_result(Slot target) {
   stack_.push(Operand::in(target));
 }
 
-void Translator::add_operation(Operation operation, catalog::TwoOperands (*forms)(Opcode), Slot target) {
+void Translator::add_operation(Operation operation, catalog::TwoOperands (*forms)(Opcode),
+                               Slot target) {
   normalize(operation);
   const auto& [opcode, left, right] = operation;
   const Source left_source = stack_.source_of(left);

@@ -67,7 +67,8 @@ class Translator {
   Slot choose_target();
   void produce(const Step& step);
   void push_result(Slot target);
-  void add_operation(Operation operation, catalog::TwoOperands (*forms)(wabt::Opcode), Slot target = 0);
+  void add_operation(Operation operation, catalog::TwoOperands (*forms)(wabt::Opcode),
+                     Slot target = 0);
   void normalize(Operation& operation);
   Handler choose(const Operand& operand, Handler from_slot, Handler from_last) const;
 
