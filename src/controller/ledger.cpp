@@ -43,6 +43,8 @@ const GuestReport* Guest::current_report() const {
   return report && report->version == assignment().version ? &*report : nullptr;
 }
 
+bool Guest::has_forgotten(const HostId& seat) const { return is_forgotten(record, seat); }
+
 Guest::Spell Guest::spell_of(const HostId& host) const {
   const auto found = spells.find(host);
   return found == spells.end() ? Spell{.since = epoch_since} : found->second;
@@ -165,8 +167,7 @@ void Ledger::enter(const Guest& guest) {
   placement::Footprint footprint{.demand = start_of(guest.record.spec).demand,
                                  .requests_per_second = guest.requests_per_second};
   for (const Member& seat : assignment.seats) {
-    if (!is_forgotten(guest.record, seat.host))
-      footprint.seats.push_back(fleet_.place_of(seat.host));
+    if (!guest.has_forgotten(seat.host)) footprint.seats.push_back(fleet_.place_of(seat.host));
   }
   if (assignment.newcomer) footprint.newcomer = fleet_.place_of(assignment.newcomer->member.host);
   fleet_.put(guest.id(), std::move(footprint));
@@ -250,6 +251,16 @@ void Ledger::forget_host(const HostId& host) {
   chain_.append({{keys::kHosts + host.value, std::nullopt}});
 }
 
+void Ledger::reinstate(GuestId id, const HostId& seat) {
+  Guest& guest = guests_.at(id);
+  GuestRecord record = guest.record;
+  std::ranges::find(record.assignment.seats, seat, &Member::host)->address =
+      hosts_.at(seat).address;
+  std::erase(record.forgotten, seat);
+  ++record.assignment.version;
+  rewrite(guest, std::move(record));
+}
+
 uint64_t Ledger::load_of(const GatewayId& gateway) const {
   const auto found = gateway_loads_.find(gateway);
   return found == gateway_loads_.end() ? 0 : found->second;
@@ -265,7 +276,7 @@ Member Ledger::member_at(placement::Place place) const {
 }
 
 placement::Replacement Ledger::replacement(const Guest& guest, const HostId& seat) const {
-  return {guest.id(), is_forgotten(guest.record, seat) ? std::nullopt : fleet_.find(seat)};
+  return {guest.id(), guest.has_forgotten(seat) ? std::nullopt : fleet_.find(seat)};
 }
 
 }  // namespace tercet::controller

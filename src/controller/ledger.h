@@ -38,6 +38,7 @@ struct Guest {
   // Null unless the gateway has spoken of the assignment as it now is. Act on nothing else.
   const GuestReport* current_report() const;
   bool is(GuestState state) const { return report && report->state == state; }
+  bool has_forgotten(const HostId& seat) const;
   Spell spell_of(const HostId& host) const;
 };
 
@@ -65,6 +66,8 @@ class Ledger {
   bool is_draining(const HostId& host) const { return draining_.contains(host); }
   void set_draining(const HostId& host, bool draining, bool up);
   void forget_host(const HostId& host);
+  // Gives a forgotten seat its tenancy again.
+  void reinstate(GuestId id, const HostId& seat);
 
   // Its guests' requests a second, and a little for each guest.
   uint64_t load_of(const GatewayId& gateway) const;

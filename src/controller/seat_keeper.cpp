@@ -47,6 +47,7 @@ void SeatKeeper::review(GuestId id) {
   const GuestReport* report = guest->current_report();
   if (!report) return;
   notes.unplaced.reset();
+  if (reinstate(*guest)) return;
   if (guest->assignment().fresh) return start(*guest);
   if (report->wants_swap && guest->assignment().newcomer) return swap(*guest, notes);
   // Without the log there is nothing to build a newcomer from.
@@ -79,9 +80,7 @@ void SeatKeeper::start(const Guest& guest) {
     if (spell.state != ReplicaState::kDown && !others_wait) continue;
 
     suspects_.accuse(seat.host);
-    const auto place = suspects_.avoiding(false, [&](const placement::Avoid& avoid) {
-      return choose_newcomer(ledger_.fleet(), ledger_.replacement(guest, seat.host), avoid);
-    });
+    const auto place = find_host(guest, seat.host, false);
     if (!place) continue;
     context_.log(fmt::format("{}: {} did not start it, so {} will", guest.name(), seat.host,
                              ledger_.member_at(*place).host));
@@ -116,11 +115,31 @@ void SeatKeeper::add_newcomer(const Guest& guest, Case& notes, const Patient& pa
   if (patient.need == Need::kSlow) notes.no_slow_swap_until = now + kSlowSwapGap;
 }
 
+std::optional<placement::Place> SeatKeeper::find_host(const Guest& guest, const HostId& seat,
+                                                      bool desperate) const {
+  const placement::Fleet& fleet = ledger_.fleet();
+  return suspects_.avoiding(desperate, [&](const placement::Avoid& suspect) {
+    return choose_newcomer(fleet, ledger_.replacement(guest, seat), [&](placement::Place place) {
+      return guest.has_forgotten(fleet.host(place).id) || (suspect && suspect(place));
+    });
+  });
+}
+
+// A forgotten host that comes back empty is like one with a wiped disk, if the rule still lets it.
+bool SeatKeeper::reinstate(const Guest& guest) {
+  if (guest.assignment().newcomer) return false;
+  for (const HostId& seat : guest.record.forgotten) {
+    const auto place = ledger_.fleet().find(seat);
+    if (place && can_be_newcomer(ledger_.fleet(), ledger_.replacement(guest, seat), *place)) {
+      ledger_.reinstate(guest.id(), seat);
+      return true;
+    }
+  }
+  return false;
+}
+
 bool SeatKeeper::place_newcomer(const Guest& guest, Case& notes, const Patient& patient) {
-  const auto place =
-      suspects_.avoiding(patient.need >= Need::kStuck, [&](const placement::Avoid& avoid) {
-        return choose_newcomer(ledger_.fleet(), ledger_.replacement(guest, patient.seat), avoid);
-      });
+  const auto place = find_host(guest, patient.seat, patient.need >= Need::kStuck);
   if (!place) return false;
   static constexpr std::array kReasons{"is to be left", "is to be left", "is slow",
                                        "does not catch up", "is down"};

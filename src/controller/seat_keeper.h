@@ -48,6 +48,9 @@ class SeatKeeper {
   void add_newcomer(const Guest& guest, Case& notes, const Patient& patient);
   void supervise_newcomer(const Guest& guest, Case& notes, const Patient& patient);
   bool place_newcomer(const Guest& guest, Case& notes, const Patient& patient);
+  bool reinstate(const Guest& guest);
+  std::optional<placement::Place> find_host(const Guest& guest, const HostId& seat,
+                                            bool desperate) const;
   void ask_for_room(const Guest& guest, const HostId& seat);
 
   Need need_of(const Guest& guest, const HostId& seat) const;

@@ -79,6 +79,16 @@ TEST_F(Seats, ForgettingADeadHostFreesTheGuestsThatItTiedTogether) {
   EXPECT_TRUE(eventually([&] { return status("0").state == GuestState::kServing; }));
 }
 
+TEST_F(Seats, AForgottenHostThatComesBackAfterAllTakesItsSeatAgain) {
+  crowd_first_host(1, 0);
+  kill("h1");
+  wait(1s);
+  ASSERT_TRUE(ask([&](auto done) { leader().forget("h1", done); }));
+  start_host("h1");
+  EXPECT_TRUE(eventually([&] { return status("0").state == GuestState::kServing; }));
+  EXPECT_EQ(newcomers_added, 0u);
+}
+
 TEST_F(Seats, TwoLostSeatsAreReplacedInTurn) {
   crowd_first_host(1, 2);
   kill("h1");
