@@ -5,6 +5,11 @@
 namespace tercet::controller {
 namespace {
 
+// Guests that share a host share its frames if they share a gateway, but also their fate and
+// timing.
+constexpr bool kNeighboursTogether = true;
+constexpr uint64_t kLoadSlack = 50;
+
 constexpr Duration kQuiesceLimit = 2s;
 // Between two epochs that a guest is given because its gateway makes no progress with it.
 constexpr Duration kNewEpochGap = 3s;
@@ -39,12 +44,26 @@ bool GatewayKeeper::is_orphan(const Guest& guest) const {
   return node.liveness == Liveness::kDown || node.incarnation != assignment.gateway_incarnation;
 }
 
-std::optional<GatewayId> GatewayKeeper::choose(const std::vector<Member>& /*seats*/,
+std::optional<GatewayId> GatewayKeeper::choose(const std::vector<Member>& seats,
                                                const std::optional<GatewayId>& except) const {
   std::optional<GatewayId> best;
   for (const auto& [id, record] : gateways_) {
     if (id == except || !takes_guests(id)) continue;
     if (!best || ledger_.load_of(id) < ledger_.load_of(*best)) best = id;
+  }
+  if (!best) return best;
+
+  // Among the gateways that are nearly as idle, go by how many of its neighbours each has.
+  std::map<GatewayId, int> neighbours;
+  for (const Member& seat : seats) {
+    for (const GuestId guest : ledger_.guests_on(seat.host)) {
+      neighbours[ledger_.find(guest)->assignment().gateway] += kNeighboursTogether ? 1 : -1;
+    }
+  }
+  const uint64_t nearly_as_idle = ledger_.load_of(*best) * 11 / 10 + kLoadSlack;
+  for (const auto& [id, record] : gateways_) {
+    if (id == except || !takes_guests(id) || ledger_.load_of(id) > nearly_as_idle) continue;
+    if (neighbours[id] > neighbours[*best]) best = id;
   }
   return best;
 }
