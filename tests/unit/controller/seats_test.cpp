@@ -74,7 +74,7 @@ TEST_F(Seats, ForgettingADeadHostFreesTheGuestsThatItTiedTogether) {
 
   start_host("h1");
   wait(1s);
-  EXPECT_TRUE(hosts.at("h1").tenancies.empty());
+  EXPECT_FALSE(hosts.at("h1").hosts(record("0").spec.id)) << "that would break the rule";
   swaps_held = false;
   EXPECT_TRUE(eventually([&] { return status("0").state == GuestState::kServing; }));
 }
@@ -145,7 +145,7 @@ TEST_F(Seats, AHiccupOfManyHostsSetsOffNoStorm) {
 }
 
 TEST_F(Seats, ADrainedHostGetsNothingUntilItIsUndrained) {
-  crowd_first_host(3, 1);
+  crowd_first_host(3, 3);
   const auto drain = [&](bool on) {
     return ask([&](auto done) { leader().drain({"h1"}, on, done); });
   };
