@@ -38,8 +38,7 @@ front::Directory::Location SoloGuest::locate(ByteView name) const {
   return name == spec_.name ? Location(Here{&spec_}) : Unknown{};
 }
 
-void SoloGuest::submit(const ClientInput& input, gateway::Await await,
-                       gateway::Gateway::Respond respond) {
+void SoloGuest::submit(const ClientInput& input, gateway::Await await, gateway::Respond respond) {
   if (replica_->backlog() > kMaxBacklog) {
     return respond({Verdict::kUnavailable, {}, "The guest is not taking its requests."});
   }

@@ -29,11 +29,11 @@ class SoloGuest final : private front::Directory {
  private:
   struct Client {
     RealTime deadline;
-    gateway::Gateway::Respond respond;
+    gateway::Respond respond;
   };
 
   Location locate(ByteView name) const override;
-  void submit(const ClientInput& input, gateway::Await await, gateway::Gateway::Respond respond);
+  void submit(const ClientInput& input, gateway::Await await, gateway::Respond respond);
   InputId deliver(const Input& input);
   void advance();
   void release(const Output& output);
