@@ -1,0 +1,12 @@
+# Real processes, seen from outside. Each test_*.py is one CTest test; see harness.py.
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
+
+file(GLOB suites CONFIGURE_DEPENDS test_*.py)
+foreach(suite ${suites})
+  cmake_path(GET suite STEM module)
+  string(REGEX REPLACE "^test_" "cluster." name ${module})
+  add_test(NAME ${name} COMMAND Python3::Interpreter -m unittest --verbose ${module}
+           WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  set_tests_properties(${name} PROPERTIES TIMEOUT 900 LABELS cluster
+                       ENVIRONMENT TERCET_BUILD=${PROJECT_BINARY_DIR})
+endforeach()

@@ -1,0 +1,314 @@
+"""Starts real clusters, and drives them as a user would: by the command line and by HTTP.
+
+Run one file or one test from this folder, with TERCET_BUILD set if the build is not in build/:
+
+    python3 -m unittest -v test_host_faults -k wiped
+
+A cluster's folder, with its logs, is kept if its test fails.
+"""
+
+import dataclasses
+import http.client
+import json
+import os
+import pathlib
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+import unittest
+import urllib.parse
+import uuid
+
+BUILD = pathlib.Path(os.environ.get("TERCET_BUILD", pathlib.Path(__file__).parents[2] / "build"))
+TERCET = BUILD / "tercet"
+
+# Only ever reached by a test that is failing.
+PATIENCE = 60
+
+
+def wasm(guest):
+    return BUILD / "guests" / f"{guest}.wasm"
+
+
+def wait_until(what, condition, patience=PATIENCE):
+    """Returns the first true value of condition()."""
+    deadline = time.monotonic() + patience
+    while not (value := condition()):
+        if time.monotonic() > deadline:
+            raise AssertionError(f"waited {patience} s until {what}")
+        time.sleep(0.03)
+    return value
+
+
+def tercet(*arguments, check=True, **options):
+    command = [str(word) for word in (TERCET, *arguments)]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=600, **options)
+    if check and done.returncode != 0:
+        raise AssertionError(f"{' '.join(command)} failed:\n{done.stdout}{done.stderr}")
+    return done
+
+
+def is_running(pid):
+    try:
+        fields = pathlib.Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+    return fields[0] not in "ZX" or int(fields[17]) > 1
+
+
+@dataclasses.dataclass
+class Reply:
+    status: int
+    headers: http.client.HTTPMessage
+    body: bytes
+
+    @property
+    def json(self):
+        return json.loads(self.body)
+
+
+def request(method, url, body=None, headers=None, token=None, tls=None, timeout=PATIENCE):
+    """One request on a connection of its own. It follows no redirect."""
+    parts = urllib.parse.urlsplit(url)
+    headers = dict(headers or {})
+    if token:
+        headers["Authorization"] = f"Bearer {token}"
+    if isinstance(body, dict):
+        body = json.dumps(body)
+    if parts.scheme == "https":
+        connection = http.client.HTTPSConnection(parts.netloc, timeout=timeout, context=tls)
+    else:
+        connection = http.client.HTTPConnection(parts.netloc, timeout=timeout)
+    try:
+        connection.request(method, url.removeprefix(f"{parts.scheme}://{parts.netloc}"), body,
+                           headers)
+        response = connection.getresponse()
+        return Reply(response.status, response.headers, response.read())
+    finally:
+        connection.close()
+
+
+def fresh_key():
+    return {"Idempotency-Key": str(uuid.uuid4())}
+
+
+class Cluster:
+    """A cluster of `tercet up`. Keyword arguments become its flags."""
+
+    def __init__(self, **flags):
+        self.folder = pathlib.Path(tempfile.mkdtemp(prefix="tercet-test-"))
+        self.file = self.folder / "cluster.json"
+        self.up(port=0, **flags)
+        self.token = json.loads(self.file.read_text())["token"]
+
+    def up(self, **flags):
+        words = [f"--{name.replace('_', '-')}" + ("" if value is True else f"={value}")
+                 for name, value in flags.items()]
+        status = json.loads(tercet("up", "--dir", self.folder, "--detach", "--json", *words).stdout)
+        # Their addresses never change, so these serve while no controller does.
+        self.nodes = {node["id"]: node for role in ("hosts", "gateways", "controllers")
+                      for node in status[role]}
+
+    def down(self):
+        tercet("down", "--dir", self.folder)
+
+    def close(self, keep=False):
+        self.down()
+        if keep:
+            print(f"\nThe cluster's logs are in {self.folder}/logs")
+        else:
+            shutil.rmtree(self.folder)
+
+    def run(self, *arguments, check=True):
+        return tercet(*arguments, "--cluster", self.file, check=check)
+
+    def report(self, *arguments):
+        return json.loads(self.run(*arguments, "--json").stdout)
+
+    def status(self):
+        return self.report("status")
+
+    def deploy(self, name, guest="payments", *flags):
+        return self.report("deploy", name, wasm(guest), *flags)["url"]
+
+    def guest(self, name):
+        return next((guest for guest in self.status()["guests"] if guest["name"] == name), None)
+
+    def seats(self, name):
+        return [seat["host"] for seat in self.guest(name)["replicas"] if not seat["newcomer"]]
+
+    def leader(self):
+        return next(node["id"] for node in self.status()["controllers"] if node["leader"])
+
+    def ids(self, initial):
+        """Of the hosts ("h"), gateways ("g"), controllers ("c") or etcd members ("e")."""
+        return sorted(path.stem for path in (self.folder / "run").glob(f"{initial}*.json"))
+
+    def pid(self, node):
+        return json.loads((self.folder / "run" / f"{node}.json").read_text())["pid"]
+
+    def data_dir(self, host):
+        return pathlib.Path(self.nodes[host]["data_dir"])
+
+    def send(self, number, *nodes):
+        for node in nodes:
+            os.kill(self.pid(node), number)
+
+    def kill(self, *nodes, how=signal.SIGKILL):
+        self.send(how, *nodes)
+        self.await_exit(*nodes)
+
+    def await_exit(self, *nodes):
+        wait_until(f"{nodes} have exited", lambda: not any(is_running(self.pid(n)) for n in nodes))
+
+    def admin(self, node, method, path, body=None):
+        return request(method, self.nodes[node]["admin_url"] + path, body, token=self.token)
+
+    def metrics(self, node):
+        lines = self.admin(node, "GET", "/metrics").body.decode().splitlines()
+        pairs = (line.rsplit(" ", 1) for line in lines if line and not line.startswith("#"))
+        return {name: float(value) for name, value in pairs}
+
+    def await_whole(self):
+        """Until every guest serves from voting seats, with no replica under construction."""
+        def is_whole(guest):
+            return guest["state"] == "serving" and all(
+                replica["state"] == "voting" and not replica["newcomer"]
+                for replica in guest["replicas"])
+        wait_until("every guest is whole", lambda: all(map(is_whole, self.status()["guests"])))
+
+    def insist(self, name, method, path, body=None, headers=None):
+        """As a good client would: follows the guest, and repeats with one key until it answers."""
+        headers = headers or fresh_key()
+
+        def ask():
+            for gateway in self.ids("g"):
+                try:
+                    url = f"{self.nodes[gateway]['url']}/g/{name}{path}"
+                    reply = request(method, url, body, headers, timeout=2)
+                except (OSError, http.client.HTTPException):
+                    continue
+                if reply.status not in (307, 429, 503, 504):
+                    return reply
+            return None
+        return wait_until(f"{name} answers", ask)
+
+
+def check_placement(status):
+    """Any two guests share at most one host, and no host is over its slots."""
+    owners = {}
+    for guest in status["guests"]:
+        hosts = sorted(replica["host"] for replica in guest["replicas"])
+        assert len(set(hosts)) == len(hosts), f"{guest['name']} is twice on one host: {hosts}"
+        for at, first in enumerate(hosts):
+            for second in hosts[at + 1:]:
+                other = owners.setdefault((first, second), guest["name"])
+                assert other == guest["name"], f"{other} and {guest['name']} share {first, second}"
+    for host in status["hosts"]:
+        assert host["replicas"] <= host["slots"], f"{host['id']} is over its slots"
+
+
+class Load:
+    """`tercet bench`, which checks every reply, running until finish(), and then `tercet audit`."""
+
+    def __init__(self, cluster, placements, *flags, rate=450):
+        self.cluster = cluster
+        self.guests = [f"load-{number + 1}" for number in range(len(placements))]
+        for name, hosts in zip(self.guests, placements):
+            cluster.deploy(name, "payments", "--on", hosts, *flags)
+        cluster.run("audit", "--start")
+        self.process = subprocess.Popen(
+            [TERCET, "bench", "--cluster", cluster.file, "--use", ",".join(self.guests),
+             f"--rate={rate}", "--duration=1h", "--warmup=0", "--try-timeout=500ms",
+             f"--patience={PATIENCE}", "--env=ACCOUNTS=50", "--unmetered", "--quiet", "--json"],
+            stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+    def await_replies(self, gateways=None, count=100):
+        """Until each guest has given that many more, by the word of the gateways named."""
+        def replies():
+            assert self.process.poll() is None, f"the bench ended: {self.process.communicate()}"
+            return {(gateway, guest): metrics.get(f'tercet_guest_replies_total{{guest="{guest}"}}', 0)
+                    for gateway in gateways or self.cluster.ids("g")
+                    for metrics in [self.cluster.metrics(gateway)] for guest in self.guests}
+
+        def enough():
+            for (gateway, guest), total in replies().items():
+                gained[guest] += max(0, total - last[gateway, guest])
+                last[gateway, guest] = total
+            return min(gained.values()) >= count
+
+        last, gained = replies(), dict.fromkeys(self.guests, 0)
+        wait_until("every guest has replied some more", enough)
+
+    def finish(self, max_pause=None):
+        """Returns the bench's and the audit's reports, and fails unless both are clean."""
+        self.process.send_signal(signal.SIGUSR1)
+        report, errors = self.process.communicate(timeout=2 * PATIENCE)
+        assert self.process.returncode == 0, f"the bench failed: {errors}{report[:2000]}"
+        limit = [f"--max-pause={max_pause}"] if max_pause else []
+        return json.loads(report), self.cluster.report("audit", *limit)
+
+    def close(self):
+        self.process.kill()
+        self.process.communicate()
+
+
+class ClusterTest(unittest.TestCase):
+    """Its tests share `cls.cluster` if the class sets SHARED to its flags; or each starts its own."""
+
+    SHARED = None
+    failed = False
+
+    @classmethod
+    def setUpClass(cls):
+        if cls.SHARED is not None:
+            cls.cluster = Cluster(**cls.SHARED)
+            cls.addClassCleanup(lambda: cls.cluster.close(keep=cls.failed))
+
+    def run(self, result=None):
+        self.own_cluster = None
+        problems = len(result.failures) + len(result.errors)
+        try:
+            return super().run(result)
+        finally:
+            failed = len(result.failures) + len(result.errors) > problems
+            type(self).failed |= failed
+            if self.own_cluster:
+                self.own_cluster.close(keep=failed)
+
+    def start(self, **flags):
+        self.cluster = self.own_cluster = Cluster(**flags)
+        return self.cluster
+
+    def deploy(self, name, *arguments):
+        """A guest that is stopped when the test ends."""
+        url = self.cluster.deploy(name, *arguments)
+        self.addCleanup(self.cluster.run, "stop", name, check=False)
+        return url
+
+    def start_load(self, placements, *flags, **options):
+        self.load = Load(self.cluster, placements, "--env=ACCOUNTS=50", *flags, **options)
+        self.addCleanup(self.load.close)
+        self.load.await_replies(count=150)
+        return self.load
+
+    def verify(self, max_pause=None):
+        """Brings back what is dead, demands progress, and has every answer and record checked."""
+        self.cluster.up()
+        self.cluster.await_whole()
+        self.load.await_replies()
+        check_placement(self.cluster.status())
+        return self.load.finish(max_pause)
+
+    def assertRefused(self, done, *words):
+        """A command failed, and said so on stderr in these words."""
+        self.assertNotEqual(done.returncode, 0, done.stdout)
+        for word in words:
+            self.assertIn(word, done.stderr)
+
+    def assertProblem(self, reply, status):
+        self.assertEqual((reply.status, reply.headers["Content-Type"]),
+                         (status, "application/problem+json"), reply.body)
+        self.assertEqual(reply.json["status"], status)

@@ -1,0 +1,110 @@
+"""Hosts come back with their disks intact, old, damaged or empty.
+
+There are only three hosts, so the one that returns cannot be replaced: it must catch up.
+"""
+
+import random
+
+import faults
+from harness import ClusterTest, fresh_key, request, wait_until
+
+TRANSFER = {"from": 0, "to": 1, "amount": 7}
+
+
+class UnderLoad(ClusterTest):
+    def setUp(self):
+        self.start(hosts=3, gateways=2)
+        self.start_load(["h1,h2,h3"], "--gateway=g1", rate=300)
+
+    def await_checkpoint(self, host):
+        def snapshots():
+            return [(path.name, path.stat().st_size)
+                    for path in self.cluster.data_dir(host).glob("snapshot*")
+                    if path.stat().st_size > 0]
+        before = snapshots()
+        wait_until(f"{host} has stored a checkpoint", lambda: snapshots() != before)
+
+    def test_each_host_in_turn_comes_back_wiped(self):
+        self.await_checkpoint("h1")
+        for host in ("h1", "h2", "h3"):
+            with faults.wiped(self.cluster, host):
+                pass
+            self.load.await_replies()
+            self.cluster.await_whole()
+        self.verify()
+
+    def test_a_host_comes_back_with_an_old_disk(self):
+        backup = faults.back_up(self.cluster, "h1")
+        self.await_checkpoint("h1")
+        with faults.restored(self.cluster, "h1", backup):
+            pass
+        self.verify()
+
+    def test_a_host_comes_back_with_a_damaged_log_and_snapshot(self):
+        self.await_checkpoint("h1")
+        with faults.damaged(self.cluster, "h1", random.Random()):
+            pass
+        self.verify()
+
+    def test_every_process_is_killed_at_once_and_one_disk_is_old(self):
+        backup = faults.back_up(self.cluster, "h3")
+        self.await_checkpoint("h1")
+        others = [node for node in [*self.cluster.nodes, "e1"] if node != "h3"]
+        self.cluster.kill(*others)
+        with faults.restored(self.cluster, "h3", backup):
+            pass
+        self.verify()
+
+
+class OneRequestAtATime(ClusterTest):
+    def setUp(self):
+        self.start(hosts=3)
+        self.url = self.cluster.deploy("shop")
+
+    def await_state(self, state):
+        return wait_until(f"the guest is {state}", lambda: (
+            guest := self.cluster.guest("shop"))["state"] == state and guest["reason"] and guest)
+
+    def save(self, key):
+        reply = self.cluster.insist("shop", "POST", "/transfer", TRANSFER,
+                                    key | {"Prefer": "respond-async"})
+        self.assertEqual(reply.status, 202)
+
+    def balance(self):
+        return self.cluster.insist("shop", "GET", "/balance/1").json["balance"]
+
+    def test_with_no_host_to_take_a_replica_inputs_are_saved_but_not_delivered(self):
+        key = fresh_key()
+        with faults.killed(self.cluster, "h1"):
+            self.assertIn("h1", self.await_state("paused")["reason"])
+            self.save(key)
+            with self.assertRaises(TimeoutError):
+                request("POST", self.url + "/transfer", TRANSFER, key, timeout=1)
+        self.assertEqual(self.cluster.insist("shop", "POST", "/transfer", TRANSFER, key).json,
+                         {"seq": 1, "from_balance": 999_993, "to_balance": 1_000_007})
+
+    def test_two_seats_that_lack_a_saved_input_cannot_recover_without_the_third(self):
+        backup = faults.back_up(self.cluster, "h2")
+        self.cluster.kill("h3")
+        self.save(fresh_key())
+        self.cluster.kill("g1")
+        with faults.paused(self.cluster, "h1"):
+            with faults.restored(self.cluster, "h2", backup):
+                pass
+            self.await_state("recovering")
+            self.assertProblem(request("GET", self.url + "/balance/1"), 503)
+        self.assertEqual(self.balance(), 1_000_007)
+
+    def test_only_an_operator_can_make_a_guest_go_on_from_one_seat(self):
+        with faults.paused(self.cluster, "h3"):
+            self.save(fresh_key())
+            self.cluster.kill("g1")
+            with faults.wiped(self.cluster, "h2"):
+                pass
+            self.await_state("recovering")
+            self.assertProblem(request("GET", self.url + "/balance/1"), 503)
+            self.assertRefused(self.cluster.run("recover", "shop", check=False), "--force")
+            self.cluster.run("recover", "shop", "--force")
+            self.await_state("paused")
+        self.cluster.await_whole()
+        self.assertEqual(self.balance(), 1_000_007)

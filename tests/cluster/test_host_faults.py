@@ -1,0 +1,115 @@
+"""A host fails under verified load, in a cluster that has room to replace it."""
+
+import time
+
+import faults
+from harness import ClusterTest, wait_until
+
+# h1 has a seat of each, and h8 to h10 have none.
+PLACEMENTS = ["h1,h2,h3", "h1,h4,h5", "h1,h6,h7"]
+
+
+class OneHostFails(ClusterTest):
+    def setUp(self):
+        self.start(hosts=10)
+        self.start_load(PLACEMENTS)
+
+    def await_replaced(self, host):
+        wait_until(f"{host} has no seat", lambda: not any(
+            host in self.cluster.seats(guest) for guest in self.load.guests))
+        self.load.await_replies()
+
+    def survive(self, fault):
+        with fault:
+            self.await_replaced("h1")
+        self.verify(max_pause="2s")
+
+    def test_a_killed_host_is_replaced(self):
+        self.survive(faults.killed(self.cluster, "h1"))
+        self.assertTrue(all(guest["rebuilds"] >= 1 for guest in self.cluster.status()["guests"]))
+
+    def test_a_paused_host_is_replaced_and_does_no_harm_when_it_wakes(self):
+        self.survive(faults.paused(self.cluster, "h1"))
+
+    def test_a_host_that_is_cut_off_is_replaced(self):
+        self.survive(faults.cut_off(self.cluster, "h1"))
+
+    def test_a_host_that_hears_but_is_not_heard_is_replaced(self):
+        self.survive(faults.injected(self.cluster, ["h1"], cut_out=True))
+
+    def test_a_host_that_only_its_gateway_cannot_reach_is_replaced(self):
+        self.survive(faults.injected(self.cluster, ["h1"], cut_in=True, peers=["g1"]))
+
+    def test_a_host_with_a_slow_disk_is_replaced(self):
+        self.survive(faults.injected(self.cluster, ["h1"], disk_delay_ms=400))
+
+    def test_a_host_whose_disk_fails_stops_and_is_replaced(self):
+        for flag in ("--disk-fail", "--disk-full"):
+            host = self.cluster.seats("load-1")[0]
+            self.cluster.run("inject", host, flag)
+            self.cluster.await_exit(host)
+            self.await_replaced(host)
+        self.verify(max_pause="2s")
+
+    def test_a_flipped_bit_is_found_within_ten_seconds_and_mended(self):
+        self.cluster.run("inject", "h2", "--corrupt", "load-1")
+        flipped = time.monotonic()
+        wait_until("it is found", lambda: self.cluster.guest("load-1")["divergences"])
+        self.assertLess(time.monotonic() - flipped, 10)
+        wait_until("it is rebuilt", lambda: self.cluster.guest("load-1")["rebuilds"])
+        self.verify(max_pause="2s")
+
+
+class TwoThingsFail(ClusterTest):
+    """The spare hosts' disks are slowed, so that a rebuild lasts long enough to be hit."""
+
+    def setUp(self):
+        self.start(hosts=7, gateways=2)
+        self.start_load(["h1,h2,h3"], "--gateway=g1", rate=300)
+
+    def slow_spares(self):
+        for host in ("h4", "h5", "h6", "h7"):
+            self.cluster.run("inject", host, "--disk-delay=300ms", "--for=3s")
+
+    def await_newcomer(self):
+        return wait_until("a replica is being built", lambda: next(
+            (replica["host"] for replica in self.cluster.guest("load-1")["replicas"]
+             if replica["newcomer"]), None))
+
+    def test_the_newcomer_dies_during_its_rebuild(self):
+        self.slow_spares()
+        self.cluster.kill("h1")
+        self.cluster.kill(self.await_newcomer())
+        self.cluster.await_whole()
+        self.load.await_replies()
+        self.verify()
+
+    def test_a_second_seat_dies_during_a_rebuild(self):
+        self.slow_spares()
+        self.cluster.kill("h1")
+        self.await_newcomer()
+        self.cluster.kill("h2")
+        self.cluster.await_whole()
+        self.load.await_replies()
+        self.verify()
+
+    def test_the_gateway_dies_during_a_rebuild(self):
+        self.slow_spares()
+        self.cluster.kill("h1")
+        self.await_newcomer()
+        self.cluster.kill("g1")
+        self.load.await_replies(["g2"])
+        self.verify()
+
+    def test_the_gateway_dies_when_a_swap_is_ready_but_not_recorded(self):
+        self.slow_spares()
+        self.cluster.run("drain", "h1", "--wait=0")
+        newcomer = self.await_newcomer()
+        with faults.paused(self.cluster, "c1"):
+            self.cluster.admin(newcomer, "PUT", "/v1/fault", {})
+            wait_until("the newcomer logs batches", lambda: self.cluster.metrics(newcomer)[
+                "tercet_host_syncs_total"] > 100)
+            self.cluster.kill("g1")
+        self.load.await_replies(["g2"])
+        wait_until("h1 has left", lambda: "h1" not in self.cluster.seats("load-1"))
+        self.verify()
