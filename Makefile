@@ -4,10 +4,13 @@ BUILD := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 # Cluster tests start a dozen processes each, so tests get a quarter of the cores.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: all test configure packages format check-format clean
+.PHONY: all demo test configure packages format check-format clean
 
 all: configure
 	cmake --build $(BUILD)
+
+demo: all
+	tools/demo $(BUILD)
 
 test: configure
 	cmake --build $(BUILD) --target all tests

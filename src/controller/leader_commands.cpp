@@ -50,7 +50,11 @@ void Leader::force_recovery(const std::string& name, Done<> done) {
   const Outcome<const Guest*> found = find_guest(name);
   if (!found) return done(tl::unexpected(found.error()));
   const Guest& guest = **found;
-  if (!guest.is(GuestState::kRecovering) || gateways_.is_orphan(guest)) {
+  if (!guest.report || gateways_.is_orphan(guest)) {
+    return done(
+        refuse(Kind::kNotYet, "no gateway has tried to recover {} yet: see that one is up", name));
+  }
+  if (!guest.is(GuestState::kRecovering)) {
     return done(
         refuse(Kind::kConflict, "{} is not waiting for its hosts, so there is no need", name));
   }

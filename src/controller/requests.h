@@ -19,6 +19,7 @@ struct Refusal {
     kConflict,     // The name is taken, or the node is in the wrong state.
     kNoRoom,       // The message says which limit was hit, and what would help.
     kNotLeader,    // Nothing was done: ask Controller::leader(), or wait for one.
+    kNotYet,       // Nothing was done: ask again shortly.
     kUnavailable,  // It may or may not have been done.
   };
 

@@ -166,6 +166,8 @@ void ManagementApi::refuse(const Exchange& exchange, const controller::Refusal& 
       return exchange.refuse(409, words("that name is taken: choose another, or stop that guest"));
     case Kind::kNoRoom:
       return exchange.refuse(507, words("there is no room for the guest: ask the operator"));
+    case Kind::kNotYet:
+      return exchange.refuse_for_now(words("try again"));
     case Kind::kUnavailable:
       return exchange.refuse(504, words("it may or may not have been done: see `tercet status`"));
     case Kind::kNotLeader:
