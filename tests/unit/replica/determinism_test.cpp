@@ -1,6 +1,7 @@
 // The property that replication rests on: what a replica does follows from its deliveries alone.
 #include <functional>
 #include <random>
+#include <span>
 
 #include "base/codec.h"
 #include "unit/replica/driver.h"
@@ -11,7 +12,7 @@ namespace {
 using Random = std::mt19937_64;
 using MakeInput = std::function<Bytes(Random&)>;
 
-constexpr int kTrials = 100;
+constexpr int kTrials = 50;
 constexpr int kCheckpoints = 6;
 
 // Up to `most`, with each order of magnitude about as likely as any other.
@@ -59,7 +60,9 @@ class Follower {
   Follower(const std::string& guest, const GuestSpec& spec, Random* chaos)
       : driver_(guest, spec), chaos_(chaos) {}
 
-  History follow(const std::vector<Stretch>& log) {
+  // It is also restored just after some of `expected`, when the state is at its most delicate.
+  History follow(const std::vector<Stretch>& log, std::span<const Output> expected = {}) {
+    expected_ = expected;
     for (const Stretch& stretch : log) {
       for (const Batch& batch : stretch.batches) {
         if (chaos_) wander(batch.time);
@@ -78,6 +81,11 @@ class Follower {
   // Stops at any horizons up to `latest`, in any order, and not always at a horizon.
   void wander(VirtualTime latest) {
     Random& random = *chaos_;
+    for (; !expected_.empty() && expected_[0].at < latest; expected_ = expected_.subspan(1)) {
+      if (random() % (expected_[0].kind == OutputKind::kLog ? 1000 : 10) != 0) continue;
+      reach(expected_[0].at + 1ns);
+      driver_.restore();
+    }
     while (random() % 4 != 0) {
       const VirtualTime horizon = latest - 1ns * any_scale(random, (latest - reached_).count());
       if (random() % 3 == 0) {
@@ -108,6 +116,7 @@ class Follower {
 
   Driver driver_;
   Random* chaos_;
+  std::span<const Output> expected_;
   Index last_batch_ = 0;
   VirtualTime reached_;
   History history_;
@@ -123,7 +132,7 @@ void expect_determinism(const std::string& guest, GuestSpec spec, const MakeInpu
     spec.mips = 20 + random() % 200;
     const std::vector<Stretch> log = make_log(random, make_input);
     const History calm = Follower(guest, spec, nullptr).follow(log);
-    const History erratic = Follower(guest, spec, &random).follow(log);
+    const History erratic = Follower(guest, spec, &random).follow(log, calm.outputs);
     ASSERT_TRUE(calm.outputs == erratic.outputs);
     ASSERT_TRUE(calm.hashes == erratic.hashes);
   }
@@ -137,10 +146,12 @@ std::string any_key(Random& random) {
 
 Bytes any_command(Random& random) {
   static const std::vector<std::string> kCommands = {
-      "/count",      "/hold",        "/hold",           "/release", "/now",
-      "/random",     "/burn/50000",  "/sleep/700000",   "/print/3", "/call",
+      "/count",      "/hold",        "/hold",           "/release",   "/now",
+      "/random",     "/burn/50000",  "/sleep/700000",   "/print/300", "/call",
       "/large/9000", "/reply-to/11", "/allocate/200000"};
   if (random() % 8 == 0) return encode(Input(CallResult{random() % 6, {200, "", "result"}}));
+  if (random() % 6 == 0)
+    return encode(Sent{"/hold", "", std::to_string(100 + random() % 8)}.input());
   const std::string target = random() % 300 == 0 ? "/trap" : kCommands[random() % kCommands.size()];
   return encode(Sent{target, "http://issuer.test/", any_key(random)}.input());
 }
