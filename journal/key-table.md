@@ -10,7 +10,7 @@ thread CPU time.
 built: 10,000 random insertions between checkpoints would dirty most of its 10,000 pages. So the
 records are appended to a queue, and the index is ordinary memory that a restore rebuilds. A
 snapshot after 10,000 payments is 1.4 MiB and takes 0.5 ms. The price is paid at restore: 47 to 64 ms
-for a 64 MiB guest with no keys, and 110 to 130 ms with a full table (106 MiB).
+for a 64 MiB guest with no keys, and 110 to 146 ms with a full table (106 MiB).
 
 The queue is a chain of reused blocks. One ring would in time touch all of its 293 MiB, though small
 replies need 42 MiB.
@@ -23,8 +23,9 @@ replies need 42 MiB.
 | 64 of them | 0.3 to 0.5 ms in five runs of six, 5.0 ms in one | 3.3 to 4.1 µs |
 
 All three replicas rehash at the same request, so the median would not hide an 11 ms stall. We kept
-64. We did not find the cause of the 5 ms run. Keys cost about 0.9 µs a request in all; the largest
-part in the profile is SipHash over the body. XXH3 would be faster, but clients choose these bytes.
+64. We did not find the cause of the 5 ms run. Keys cost about 0.9 µs a request in all. In the
+profile, SipHash over the body and the table itself have about equal shares. XXH3 would be faster,
+but clients choose these bytes.
 
 **UUIDv7 from a fast clock.** To answer 410 for every forgotten key, it is enough to keep the newest
 timestamp that was forgotten. But then one key stamped four minutes ahead, once dropped, refuses

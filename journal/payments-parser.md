@@ -4,7 +4,7 @@
 fields that the ledger ignores, but it must still refuse a malformed one.
 
 `benchmarks/replica` gave these for a 518-byte transfer without a key, host calls included: medians
-of seven, in thread CPU time, on a busy machine. The interpreter has been tuned since.
+of seven, in thread CPU time, on a busy machine.
 
 | the guest | CPU | virtual time at 200 mips |
 | --- | --- | --- |

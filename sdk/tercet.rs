@@ -68,7 +68,14 @@ impl Request {
     pub fn reply(&self, status: u16, headers: &[(&str, &str)], body: &[u8]) -> Result<(), Error> {
         let lines = header_lines(headers)?;
         let code = unsafe {
-            host::reply(self.id, status.into(), lines.as_ptr(), lines.len(), body.as_ptr(), body.len())
+            host::reply(
+                self.id,
+                status.into(),
+                lines.as_ptr(),
+                lines.len(),
+                body.as_ptr(),
+                body.len(),
+            )
         };
         check(code.into()).map(drop)
     }
@@ -97,10 +104,14 @@ pub fn call(
     let lines = header_lines(headers)?;
     let code = unsafe {
         host::call(
-            method.as_ptr(), method.len(),
-            url.as_ptr(), url.len(),
-            lines.as_ptr(), lines.len(),
-            body.as_ptr(), body.len(),
+            method.as_ptr(),
+            method.len(),
+            url.as_ptr(),
+            url.len(),
+            lines.as_ptr(),
+            lines.len(),
+            body.as_ptr(),
+            body.len(),
             nanoseconds(timeout),
         )
     };
@@ -129,9 +140,10 @@ fn wait(timeout_ns: i64) -> Option<Event> {
             body: body.to_vec(),
         }),
         (_, 0) => Event::CallResult(CallId(event.id), Err(text(body))),
-        (_, status) => {
-            Event::CallResult(CallId(event.id), Ok(Response { status, headers, body: body.to_vec() }))
-        }
+        (_, status) => Event::CallResult(
+            CallId(event.id),
+            Ok(Response { status, headers, body: body.to_vec() }),
+        ),
     })
 }
 
@@ -180,15 +192,22 @@ mod host {
         pub fn wait(timeout_ns: i64) -> usize;
         pub fn read(event: *mut Event, buffer: *mut u8, capacity: usize) -> i32;
         pub fn reply(
-            request: u64, status: u32,
-            headers: *const u8, headers_size: usize,
-            body: *const u8, body_size: usize,
+            request: u64,
+            status: u32,
+            headers: *const u8,
+            headers_size: usize,
+            body: *const u8,
+            body_size: usize,
         ) -> i32;
         pub fn call(
-            method: *const u8, method_size: usize,
-            url: *const u8, url_size: usize,
-            headers: *const u8, headers_size: usize,
-            body: *const u8, body_size: usize,
+            method: *const u8,
+            method_size: usize,
+            url: *const u8,
+            url_size: usize,
+            headers: *const u8,
+            headers_size: usize,
+            body: *const u8,
+            body_size: usize,
             timeout_ns: i64,
         ) -> i64;
     }

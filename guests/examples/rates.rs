@@ -23,8 +23,16 @@ fn main() {
     loop {
         match tercet::next() {
             Event::Request(request) => match known.get(&request.target) {
-                Some((fetched, rate)) if fetched.elapsed() < FRESH_FOR => reply(&request, 200, rate),
-                _ => match tercet::call("GET", &(source.clone() + &request.target), &[], b"", TIMEOUT) {
+                Some((fetched, rate)) if fetched.elapsed() < FRESH_FOR => {
+                    reply(&request, 200, rate)
+                }
+                _ => match tercet::call(
+                    "GET",
+                    &(source.clone() + &request.target),
+                    &[],
+                    b"",
+                    TIMEOUT,
+                ) {
                     Ok(call) => drop(asked.insert(call, request)),
                     Err(error) => reply(&request, 502, format!("{error:?}\n").as_bytes()),
                 },
