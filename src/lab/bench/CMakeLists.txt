@@ -1,0 +1,1 @@
+tercet_library(bench tercet::load absl::flat_hash_map absl::strings)

@@ -1,0 +1,1 @@
+tercet_library(load tercet::client tercet::http)

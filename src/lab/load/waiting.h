@@ -1,0 +1,16 @@
+// Waiting that Ctrl-C cuts short, so that an instrument can take its guests and faults away again.
+#pragma once
+
+#include "base/result.h"
+#include "base/time.h"
+
+namespace tercet::load {
+
+inline RealTime now() { return std::chrono::steady_clock::now(); }
+
+// From now on the first SIGINT or SIGTERM only makes wait_until() fail.
+void catch_interruption();
+
+Result<> wait_until(RealTime time);
+
+}  // namespace tercet::load
