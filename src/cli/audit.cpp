@@ -28,8 +28,9 @@ Result<> show(const Result<audit::Report>& report, bool json) {
 Result<> run_on(const client::Cluster& cluster, const Arguments& arguments) {
   if (arguments.start) {
     TERCET_TRY(cluster.set_recording(true));
-    fmt::print("{}\n", arguments.json ? R"({"recording": true})"
-                                      : "Recording. `tercet audit` ends it and checks the records.");
+    fmt::print("{}\n", arguments.json
+                           ? R"({"recording": true})"
+                           : "Recording. `tercet audit` ends it and checks the records.");
     return {};
   }
   if (!arguments.go_on) {

@@ -15,7 +15,6 @@ using load::wait_until;
 
 constexpr size_t kManagementThreads = 16;
 
-
 // The guests of a run. Each place has its share of the load, and one guest at a time.
 class Fleet {
  public:
@@ -44,7 +43,7 @@ class Fleet {
 
     std::jthread churner([&] { churn(session); });
     TERCET_TRY(session.watch([this] { return cluster_.counters(); },
-                                           [this] { renew_gateways_if_wanted(); }));
+                             [this] { renew_gateways_if_wanted(); }));
     churner.join();
 
     std::vector<std::future<Stream::Outcome>> outcomes(places_.size());
@@ -108,7 +107,8 @@ class Fleet {
     TERCET_TRY(wait_until(now()));
     api::Deployment deployment = plan_.deployment;
     deployment.name += fmt::format("-{}", ++deployed_);
-    if (place < plan_.placements.size()) deployment.on = absl::StrSplit(plan_.placements[place], ',');
+    if (place < plan_.placements.size())
+      deployment.on = absl::StrSplit(plan_.placements[place], ',');
     const auto guest = cluster_.deploy(deployment, plan_.wasm);
     TERCET_TRY(guest);
     places_[place].guest = *guest;

@@ -29,10 +29,11 @@ Bodies::Bodies(BodyProfile profile, uint64_t seed) : profile_(profile) {
   prose_ = words(kProse, random);
   for (size_t item = 0; item < kItems; ++item) {
     starts_.push_back(items_.size());
-    items_ += fmt::format(R"({{"sku":"{:010X}","name":"{}{}","quantity":{},"price":{},"taxed":{}}},)",
-                          random.bits() >> 24, words(8 + random.below(32), random),
-                          random.chance(0.1) ? R"( \"café\")" : "", 1 + random.below(9),
-                          random.log_uniform(10, 1e5), random.chance(0.8));
+    items_ +=
+        fmt::format(R"({{"sku":"{:010X}","name":"{}{}","quantity":{},"price":{},"taxed":{}}},)",
+                    random.bits() >> 24, words(8 + random.below(32), random),
+                    random.chance(0.1) ? R"( \"café\")" : "", 1 + random.below(9),
+                    random.log_uniform(10, 1e5), random.chance(0.8));
   }
 }
 

@@ -23,9 +23,8 @@ Crew::~Crew() {
 
 void Crew::start(size_t place, MakeStream make) {
   Worker& worker = *by_place_[place];
-  worker.loop.post([&worker, place, make = std::move(make)] {
-    worker.streams[place] = make(worker.loop);
-  });
+  worker.loop.post(
+      [&worker, place, make = std::move(make)] { worker.streams[place] = make(worker.loop); });
 }
 
 std::future<Stream::Outcome> Crew::finish(size_t place) {

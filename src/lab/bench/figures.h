@@ -29,10 +29,10 @@ struct Counts {
 
 struct Figures {
   Counts counts;
-  load::Histogram latency;         // From the intended send to the reply.
-  load::Histogram acknowledgement;  // From the intended send to the 202.
-  load::Histogram lateness;        // From the intended send to the real one.
-  Duration longest_stall{};        // For which a guest owed a reply and gave none.
+  load::Histogram latency;            // From the intended send to the reply.
+  load::Histogram acknowledgement;    // From the intended send to the 202.
+  load::Histogram lateness;           // From the intended send to the real one.
+  Duration longest_stall{};           // For which a guest owed a reply and gave none.
   std::vector<std::string> failures;  // The first few, in words.
 
   void note_failure(uint64_t Counts::*kind, std::string what);

@@ -75,7 +75,8 @@ void PaymentStream::on_first_response(const ExchangePointer& exchange, Ending en
 }
 
 void PaymentStream::repeat_later(const ExchangePointer& exchange) {
-  agenda_.after(random_.up_to(options_.repeat_within), [this, exchange] { repeat(exchange, true); });
+  agenda_.after(random_.up_to(options_.repeat_within),
+                [this, exchange] { repeat(exchange, true); });
 }
 
 void PaymentStream::repeat(const ExchangePointer& exchange, bool known_saved) {
@@ -117,8 +118,9 @@ void PaymentStream::take(Exchange& exchange, const Response& response) {
   if (answer == *exchange.answer) return;
   const auto seq = load::integer_field(answer.body, "seq");
   const bool taken_again = seq && seq != load::integer_field(exchange.answer->body, "seq");
-  figures_.note_failure(taken_again ? &Counts::doubled : &Counts::wrong,
-                        fmt::format("one key got {} and then {}", exchange.answer->body, answer.body));
+  figures_.note_failure(
+      taken_again ? &Counts::doubled : &Counts::wrong,
+      fmt::format("one key got {} and then {}", exchange.answer->body, answer.body));
 }
 
 // One last request shows whether the guest took anything after the last reply that we know of.
@@ -148,8 +150,9 @@ Result<Ledger> survey(const std::string& url, const Ledger::Settings& settings,
                       .headers = load::fresh_key_header(loop.wall_time(), random)});
     caller.insist(message, [&, account](Ending, const Response& response) {
       if (response.status != (account < settings.accounts ? 200 : 404)) {
-        outcome = fail("{}/balance/{} gave {} {}. Is it a payments guest, and is --env ACCOUNTS right?",
-                       url, account, response.status, response.body);
+        outcome =
+            fail("{}/balance/{} gave {} {}. Is it a payments guest, and is --env ACCOUNTS right?",
+                 url, account, response.status, response.body);
       } else if (account < settings.accounts) {
         accounts[account] = {load::integer_field(response.body, "balance").value_or(0),
                              load::integer_field(response.body, "held").value_or(0)};

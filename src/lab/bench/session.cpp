@@ -56,7 +56,8 @@ Result<> Session::watch(const ReadCounters& read_counters, const Task& each_seco
   auto metering = std::async(std::launch::async, [&]() -> Result<> {
     TERCET_TRY(wait_until(run_.measured_from));
     TERCET_TRY(sample());
-    for (RealTime at = run_.measured_from + kSamplePeriod; at + 1s < run_.end; at += kSamplePeriod) {
+    for (RealTime at = run_.measured_from + kSamplePeriod; at + 1s < run_.end;
+         at += kSamplePeriod) {
       TERCET_TRY(wait_until(at));
       if (now() < at + 1s) sample();
     }
@@ -70,12 +71,11 @@ Result<> Session::watch(const ReadCounters& read_counters, const Task& each_seco
   for (RealTime last = now(); last + 1s < run_.end;) {
     TERCET_TRY(wait_until(last + 1s));
     const RealTime earlier = std::exchange(last, now());
-const double seconds = to_seconds(last - earlier);
+    const double seconds = to_seconds(last - earlier);
     const uint64_t before = std::exchange(replies, run_.replies);
-    plan_.on_progress(fmt::format("{:4.0f} s {:8.0f} replies/s {:7} unanswered",
-                                  to_seconds(last - run_.measured_from),
-                                  static_cast<double>(replies - before) / seconds,
-                                  run_.unanswered.load()));
+    plan_.on_progress(fmt::format(
+        "{:4.0f} s {:8.0f} replies/s {:7} unanswered", to_seconds(last - run_.measured_from),
+        static_cast<double>(replies - before) / seconds, run_.unanswered.load()));
     each_second();
   }
   TERCET_TRY(wait_until(run_.end));

@@ -40,7 +40,8 @@ Result<Observations> merge(std::span<const Observations> runs) {
 Summary::Summary(Observations observations) : observed(std::move(observations)) {
   const Figures& figures = observed.figures;
   counts = figures.counts;
-  correct = counts.replies > 0 && counts.wrong + counts.lost + counts.doubled + counts.unverified == 0;
+  correct =
+      counts.replies > 0 && counts.wrong + counts.lost + counts.doubled + counts.unverified == 0;
 
   const auto replies = static_cast<double>(counts.replies);
   replies_per_second = per(replies, to_seconds(observed.duration));
@@ -71,12 +72,13 @@ std::string Summary::describe() const {
                                 to_seconds(observed.duration)));
   line("replies per CPU-second", fmt::format("{:.0f}", replies_per_cpu_second));
   line("CPU-seconds",
-       fmt::format("hosts {:.1f}, gateways {:.1f}, controllers {:.1f}, etcd {:.1f}  (generator {:.1f})",
-                   cost.host_cpu_seconds, cost.gateway_cpu_seconds, cost.controller_cpu_seconds,
-                   cost.etcd_cpu_seconds, observed.generator_cpu_seconds));
-  line("latency", fmt::format("p50 {:.1f} ms, p99 {:.1f} ms, p99.9 {:.1f} ms, longest {:.1f} ms",
-                              p50_ms, p99_ms, p999_ms,
-                              to_milliseconds(observed.figures.latency.longest)));
+       fmt::format(
+           "hosts {:.1f}, gateways {:.1f}, controllers {:.1f}, etcd {:.1f}  (generator {:.1f})",
+           cost.host_cpu_seconds, cost.gateway_cpu_seconds, cost.controller_cpu_seconds,
+           cost.etcd_cpu_seconds, observed.generator_cpu_seconds));
+  line("latency",
+       fmt::format("p50 {:.1f} ms, p99 {:.1f} ms, p99.9 {:.1f} ms, longest {:.1f} ms", p50_ms,
+                   p99_ms, p999_ms, to_milliseconds(observed.figures.latency.longest)));
   line("worst guest's p99", fmt::format("{:.1f} ms  ({})", worst_guest_p99_ms, worst_guest));
   line("longest stall", fmt::format("{:.1f} ms", longest_stall_ms));
   line("messages per request", fmt::format("{:.3f}, of which {:.3f} carry proposals",
@@ -88,17 +90,18 @@ std::string Summary::describe() const {
                      quantile_ms(observed.start_to_first_reply, 0.5), start_to_first_reply_p99_ms,
                      starts, observed.failed_starts));
   }
-  line("requests", fmt::format("{} sent, {} refused, {} asynchronous, {} duplicates, {} retries",
-                               counts.sent, counts.refused, counts.acknowledged, counts.duplicates,
-                               counts.retries));
-  line("checked", fmt::format("{} right, {} wrong, {} lost, {} doubled, {} unverified",
-                              counts.verified, counts.wrong, counts.lost, counts.doubled,
-                              counts.unverified));
+  line("requests",
+       fmt::format("{} sent, {} refused, {} asynchronous, {} duplicates, {} retries", counts.sent,
+                   counts.refused, counts.acknowledged, counts.duplicates, counts.retries));
+  line("checked",
+       fmt::format("{} right, {} wrong, {} lost, {} doubled, {} unverified", counts.verified,
+                   counts.wrong, counts.lost, counts.doubled, counts.unverified));
   line("seed", fmt::format("{}", fmt::join(observed.seeds, ", ")));
   for (const std::string& failure : observed.figures.failures) line("FAILED", failure);
   if (generator_ran_late) {
-    text += fmt::format("\nThe generator ran late, by {:.1f} ms at p99. The latencies include that.\n",
-                        generator_lateness_p99_ms);
+    text +=
+        fmt::format("\nThe generator ran late, by {:.1f} ms at p99. The latencies include that.\n",
+                    generator_lateness_p99_ms);
   }
   return text;
 }

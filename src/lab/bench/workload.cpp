@@ -80,7 +80,9 @@ load::Message Workload::message_for(const Operation& operation) {
     case Verb::kCapture:
     case Verb::kVoid:
     case Verb::kRefund:
-      message.path = verb == Verb::kCapture ? "/capture" : verb == Verb::kVoid ? "/void" : "/refund";
+      message.path = verb == Verb::kCapture ? "/capture"
+                     : verb == Verb::kVoid  ? "/void"
+                                            : "/refund";
       message.body = fmt::format(FMT_COMPILE(R"({{"payment":{},)"), subject);
       break;
   }

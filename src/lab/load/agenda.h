@@ -20,7 +20,8 @@ class Agenda {
  private:
   void run_due() {
     const RealTime now = loop_.now();
-    while (!tasks_.empty() && tasks_.begin()->first <= now) tasks_.extract(tasks_.begin()).mapped()();
+    while (!tasks_.empty() && tasks_.begin()->first <= now)
+      tasks_.extract(tasks_.begin()).mapped()();
     if (!tasks_.empty()) timer_->set(tasks_.begin()->first);
   }
 

@@ -40,9 +40,9 @@ Caller::Caller(net::EventLoop& loop, ByteView guest_url, Gateways& gateways, Opt
       client_(loop, options_.http) {}
 
 void Caller::call(std::shared_ptr<const Message> message, Done done) {
-  try_once(std::make_shared<Errand>(Errand{std::move(message), std::move(done),
-                                           loop_.now() + options_.patience,
-                                           options_.accept_refusal}));
+  try_once(
+      std::make_shared<Errand>(Errand{std::move(message), std::move(done),
+                                      loop_.now() + options_.patience, options_.accept_refusal}));
 }
 
 void Caller::insist(std::shared_ptr<const Message> message, Done done) {
@@ -105,8 +105,8 @@ Bytes fresh_key_header(WallTime now, Random& random) {
   const uint64_t milliseconds = now.time_since_epoch() / 1ms;
   const uint64_t high = random.bits();
   return fmt::format(FMT_COMPILE("Idempotency-Key: {:08x}-{:04x}-7{:03x}-{:04x}-{:012x}\r\n"),
-                     milliseconds >> 16, milliseconds & 0xffff, high & 0xfff,
-                     0x8000 | (high >> 50), random.bits() >> 16);
+                     milliseconds >> 16, milliseconds & 0xffff, high & 0xfff, 0x8000 | (high >> 50),
+                     random.bits() >> 16);
 }
 
 std::optional<int64_t> integer_field(ByteView json, ByteView name) {

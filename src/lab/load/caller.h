@@ -48,8 +48,9 @@ class Caller {
   struct Options {
     http::Client::Options http = {.connections = 256, .pipeline = 8};
     Duration try_timeout = 2s;
-    Duration patience = 30s;      // For all tries together.
-    bool accept_refusal = false;  // Give up at a 429 or 503, unless an earlier try may have counted.
+    Duration patience = 30s;  // For all tries together.
+    bool accept_refusal =
+        false;  // Give up at a 429 or 503, unless an earlier try may have counted.
   };
   // The response is empty unless the request was answered. This must not destroy the caller.
   using Done = std::function<void(Ending, const Response&)>;

@@ -14,8 +14,9 @@ class Random {
   explicit Random(uint64_t seed) : engine_(seed) {}
 
   static uint64_t fresh_seed() {
- std::random_device device;
- return uint64_t{device()} << 32 | device(); }
+    std::random_device device;
+    return uint64_t{device()} << 32 | device();
+  }
 
   uint64_t bits() { return engine_(); }
   uint64_t below(uint64_t bound) { return bits() % bound; }

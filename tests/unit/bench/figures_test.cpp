@@ -18,7 +18,8 @@ Observations thousand_replies_in(Duration latency) {
 }
 
 TEST(Figures, OfSeveralMachinesAddRepliesButCountTheClustersCostOnce) {
-  const Summary all(merge(std::vector{thousand_replies_in(5ms), thousand_replies_in(40ms)}).value());
+  const Summary all(
+      merge(std::vector{thousand_replies_in(5ms), thousand_replies_in(40ms)}).value());
   EXPECT_EQ(all.replies_per_second, 200);
   EXPECT_EQ(all.replies_per_cpu_second, 1000);
   EXPECT_NEAR(all.p50_ms, 5, 0.05);

@@ -1,0 +1,40 @@
+#include "lab/leak/attacks.h"
+
+#include <algorithm>
+
+namespace tercet::leak {
+
+std::span<const Attack> attacks() {
+  static const api::Fault kCpu{.cpu = 0.95};
+  static const api::Fault kPause{.pause_ms = 1};  // For as long as the symbol is active.
+  static const std::vector<Attack> kAttacks = {
+      {.name = "cpu", .fault = kCpu},
+      {.name = "cpu-heavy-probe", .fault = kCpu, .probe_work = 100'000'000},
+      {.name = "pause-50ms", .fault = kPause, .active = 50ms, .rest = 30ms},
+      {.name = "pause-1s", .fault = kPause, .active = 1s, .rest = 100ms, .most_symbols = 300},
+      {.name = "pause-10s", .fault = kPause, .active = 10s, .rest = 1s, .most_symbols = 20},
+      {.name = "network", .fault = {.delay_ms = 15, .jitter_ms = 20}},
+      {.name = "disk", .fault = {.disk_delay_ms = 30}},
+      {.name = "neighbour", .means = Means::kNeighbour},
+      {.name = "two-hosts", .means = Means::kTwoHosts, .fault = kCpu},
+      {.name = "two-hosts-paused",
+       .means = Means::kTwoHosts,
+       .fault = kPause,
+       .active = 50ms,
+       .rest = 30ms},
+      {.name = "second-host",
+       .means = Means::kSecondHost,
+       .fault = kCpu,
+       .active = 300ms,
+       .rest = 100ms},
+      {.name = "same-gateway", .means = Means::kSameGateway},
+  };
+  return kAttacks;
+}
+
+const Attack* find_attack(std::string_view name) {
+  const auto found = std::ranges::find(attacks(), name, &Attack::name);
+  return found == attacks().end() ? nullptr : &*found;
+}
+
+}  // namespace tercet::leak
