@@ -49,6 +49,7 @@ static void finish_call(const tercet_event* result, int64_t now) {
 int main(void) {
   const uint64_t work = setting("WORK", 0, 0, UINT64_MAX);
   const char* const call_url = getenv("CALL_URL");
+  const char* const call_for = getenv("CALL_FOR");
 
   tercet_event event;
   while (tercet_next(&event, TERCET_FOREVER)) {
@@ -59,7 +60,7 @@ int main(void) {
     }
     const Observation observation = {.request = event.id, .taken_at = now};
     burn(work);
-    if (call_url) {
+    if (call_url && (!call_for || strcmp(event.target.data, call_for) == 0)) {
       start_call(observation, call_url);
     } else {
       report(&observation, now, 0);

@@ -6,6 +6,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <utility>
@@ -69,6 +70,10 @@ Value to_value(const T& from) {
     Array array;
     for (const auto& item : from) array.push_back(to_value(item));
     return {std::move(array)};
+  } else if constexpr (detail::kIs<T, std::map>) {
+    Object object;
+    for (const auto& [name, item] : from) object.emplace_back(name, to_value(item));
+    return {std::move(object)};
   } else {
     Object object;
     std::string_view names = T::kFieldNames;

@@ -1,7 +1,10 @@
 tercet_library(cli
   CLI11::CLI11
+  tercet::audit
   tercet::base
+  tercet::bench
   tercet::client
+  tercet::leak
   tercet::plan
   tercet::solo
   tercet::launch

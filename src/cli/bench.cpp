@@ -153,7 +153,7 @@ void add_bench(Command root) {
   const auto open = add_cluster_option(command);
   command.action([&arguments, open]() -> Result<> {
     if (!arguments.merge.empty()) return show(merge_files(arguments.merge), {}, arguments.json);
-    load::catch_interruption();
+    load::catch_signals();
     if (!arguments.etcd.empty()) {
       return show(bench::run_on_etcd(arguments.etcd, complete_plan(arguments)), {}, arguments.json);
     }

@@ -30,5 +30,8 @@ void add_run(Command root);
 void add_plan(Command root);
 
 // Measuring.
+void add_bench(Command root);
+void add_audit(Command root);
+void add_leak(Command root);
 
 }  // namespace tercet::cli

@@ -53,6 +53,10 @@ void add_timing_options(Command command, api::Deployment& guest) {
       .one_of(api::kTimingRules);
   command.option("--release", &guest.release, "When a voted output leaves")
       .one_of(api::kReleaseRules);
+  add_pacing_options(command, guest);
+}
+
+void add_pacing_options(Command command, api::Deployment& guest) {
   const auto add = [&](const char* name, double& milliseconds, const char* help) {
     command.option(name, Command::Units{&milliseconds, 1ms}, help);
   };

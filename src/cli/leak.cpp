@@ -56,7 +56,7 @@ Result<> run_on(const client::Cluster& cluster, Arguments& arguments) {
   if (arguments.releases.empty()) arguments.releases = {"second-copy", "scheduled"};
   TERCET_TRY(make_private_folder(arguments.out));
 
-  load::catch_interruption();
+  load::catch_signals();
   const auto trials = leak::plan_trials(chosen_attacks(arguments.senders), arguments.releases);
   const Result<leak::Report> report = leak::run(clusters, settings, trials, show_progress);
   TERCET_TRY(report);

@@ -31,6 +31,9 @@ void add_commands(Command root) {
   add_plan(root);
 
   // Measuring.
+  add_bench(root);
+  add_audit(root);
+  add_leak(root);
 }
 
 }  // namespace

@@ -13,11 +13,12 @@ namespace {
 
 // The record of a dead node can still be read, if it ran on this machine.
 Result<> copy_record(const client::Cluster& cluster, const api::NodeStatus& node,
-                     const std::string& data_dir, const fs::path& into) {
+                     const fs::path& into) {
   const Result<> downloaded = cluster.download_record(node, into);
+  const fs::path local = cluster.file().record_dir;
+  if (downloaded || local.empty()) return downloaded;
   std::error_code ignored;
-  if (downloaded || data_dir.empty()) return downloaded;
-  const bool copied = fs::copy_file(fs::path(data_dir) / "record", into,
+  const bool copied = fs::copy_file(local / (node.id + ".record"), into,
                                     fs::copy_options::overwrite_existing, ignored);
   return copied ? Result<>{} : downloaded;
 }
@@ -49,14 +50,14 @@ Result<audit::Report> audit_cluster(const client::Cluster& cluster, const audit:
   TERCET_TRY(make_private_folder(place));
 
   std::vector<std::string> files;
-  const auto gather = [&](const api::NodeStatus& node, const std::string& data_dir) {
+  const auto gather = [&](const api::NodeStatus& node) {
     const fs::path file = fs::path(place) / (node.id + ".record");
-    const Result<> copied = copy_record(cluster, node, data_dir, file);
+    const Result<> copied = copy_record(cluster, node, file);
     if (copied) return files.push_back(file);
     show_progress(fmt::format("No record from {}: {}", node.id, copied.error().message));
   };
-  for (const api::GatewayStatus& gateway : status->gateways) gather(gateway, "");
-  for (const api::HostStatus& host : status->hosts) gather(host, host.data_dir);
+  for (const api::GatewayStatus& gateway : status->gateways) gather(gateway);
+  for (const api::HostStatus& host : status->hosts) gather(host);
 
   Result<audit::Report> report = audit_files(files, options);
   std::error_code ignored;

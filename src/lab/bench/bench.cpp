@@ -136,8 +136,10 @@ class Fleet {
     const Run& run = session.run();
     const auto turns = static_cast<size_t>(plan_.churn * to_seconds(plan_.duration) / 60);
     load::side_by_side(turns, kManagementThreads, [&](size_t turn) -> Result<> {
-      TERCET_TRY(wait_until(run.measured_from + plan_.duration * turn / turns));
-      if (now() < run.end) replace(session, load::Random(plan_.seed ^ turn).below(places_.size()));
+      if (!session.wait_until(run.measured_from + plan_.duration / turns * turn)) {
+        return fail("the run is over");
+      }
+      replace(session, load::Random(plan_.seed ^ turn).below(places_.size()));
       return Result<>{};
     });
   }

@@ -9,7 +9,6 @@ namespace tercet::bench {
 namespace {
 
 using load::now;
-using load::wait_until;
 
 constexpr double kRatePerThread = 20'000;
 constexpr double kBurstFactor = 8;
@@ -38,7 +37,6 @@ Session::Session(const Plan& plan, size_t places, double skew)
   run_.overload = plan.payments.caller.accept_refusal;
   observed_.seeds = {plan.seed};
   observed_.measured_from = start + plan.warmup;
-  observed_.duration = plan.duration;
 }
 
 load::Pace Session::pace_of(size_t place) const {
@@ -46,46 +44,51 @@ load::Pace Session::pace_of(size_t place) const {
   return {mean, plan_.bursts ? std::min(mean * kBurstFactor, plan_.guest_cap) : mean};
 }
 
-Result<> Session::watch(const ReadCounters& read_counters, const Task& each_second) {
+bool Session::wait_until(RealTime time) {
+  while (now() < run_.end.load()) {
+    if (now() >= time) return true;
+    const bool interrupted = !load::wait_until(std::min({time, run_.end.load(), now() + 100ms}));
+    if (interrupted || load::asked_to_wind_up()) run_.end = std::min(now(), run_.end.load());
+  }
+  return false;
+}
+
+Result<Meter> Session::meter(const ReadCounters& read_counters) {
   Meter meter;
-  const auto sample = [&]() -> Result<> {
-    if (!plan_.metered) return {};
+  if (!plan_.metered) return meter;
+  const auto sample = [&] {
     return read_counters().map([&](const auto& counters) { meter.sample(counters); });
   };
-  // Sampling waits for nodes that are paused, and must not hold up the rest.
-  auto metering = std::async(std::launch::async, [&]() -> Result<> {
-    TERCET_TRY(wait_until(run_.measured_from));
-    TERCET_TRY(sample());
-    for (RealTime at = run_.measured_from + kSamplePeriod; at + 1s < run_.end;
-         at += kSamplePeriod) {
-      TERCET_TRY(wait_until(at));
-      if (now() < at + 1s) sample();
-    }
-    TERCET_TRY(wait_until(run_.end));
-    return sample();
-  });
+  TERCET_TRY(sample());
+  while (wait_until(now() + kSamplePeriod)) sample();
+  TERCET_TRY(sample());
+  return meter;
+}
 
-  TERCET_TRY(wait_until(run_.measured_from));
+Result<> Session::watch(const ReadCounters& read_counters, const Task& each_second) {
+  wait_until(run_.measured_from);
+  // Sampling waits for nodes that are paused, and must not hold up the rest.
+  auto metering = std::async(std::launch::async, [&] { return meter(read_counters); });
   const double cpu_before = own_cpu_seconds();
   uint64_t replies = run_.replies;
-  for (RealTime last = now(); last + 1s < run_.end;) {
-    TERCET_TRY(wait_until(last + 1s));
+  for (RealTime last = now(); wait_until(last + 1s);) {
     const RealTime earlier = std::exchange(last, now());
-    const double seconds = to_seconds(last - earlier);
     const uint64_t before = std::exchange(replies, run_.replies);
     plan_.on_progress(fmt::format(
         "{:4.0f} s {:8.0f} replies/s {:7} unanswered", to_seconds(last - run_.measured_from),
-        static_cast<double>(replies - before) / seconds, run_.unanswered.load()));
+        static_cast<double>(replies - before) / to_seconds(last - earlier),
+        run_.unanswered.load()));
     each_second();
   }
-  TERCET_TRY(wait_until(run_.end));
+  TERCET_TRY(load::wait_until(now()));
+  observed_.duration = std::max(0ns, run_.end.load() - run_.measured_from);
   observed_.generator_cpu_seconds = own_cpu_seconds() - cpu_before;
-  if (const Result<> metered = metering.get(); !metered) {
+  if (const Result<Meter> metered = metering.get()) {
+    observed_.cost = metered->cost();
+    observed_.resident_bytes = metered->resident_bytes();
+  } else {
     plan_.on_progress("The cost is not known: " + metered.error().message);
-    return {};
   }
-  observed_.cost = meter.cost();
-  observed_.resident_bytes = meter.resident_bytes();
   return {};
 }
 

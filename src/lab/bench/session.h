@@ -23,13 +23,19 @@ class Session {
   // Returns at the end of the run. Calls `each_second` meanwhile.
   Result<> watch(const ReadCounters& read_counters, const Task& each_second);
 
-  // Any thread may call these. `started` is when churn asked for the guest, if it did.
+  // Any thread may call the rest.
+
+  // False if the run ends first.
+  bool wait_until(RealTime time);
+  // `started` is when churn asked for the guest, if it did.
   void add(GuestSummary guest, Stream::Outcome outcome, std::optional<RealTime> started);
   void add_failed_start();
 
   Observations take() { return std::move(observed_); }
 
  private:
+  Result<Meter> meter(const ReadCounters& read_counters);
+
   const Plan& plan_;
   const std::vector<double> rates_;
   const Bodies bodies_;

@@ -23,7 +23,8 @@ Stream::Stream(Loop& loop, Run& run, load::Pace pace, uint64_t seed)
 
 void Stream::send_due() {
   const RealTime now = loop_.now();
-  for (int sends = 0; next_ <= now && next_ < run_.end && sends < kMostSendsPerTurn; ++sends) {
+  for (int sends = 0; next_ <= now && next_ < run_.end.load() && sends < kMostSendsPerTurn;
+       ++sends) {
     ++figures_.counts.sent;
     ++run_.unanswered;
     if (unanswered_++ == 0) owed_since_ = next_;
@@ -35,7 +36,7 @@ void Stream::send_due() {
     }
     next_ = arrivals_.next();
   }
-  if (next_ < run_.end) timer_->set(next_);
+  if (next_ < run_.end.load()) timer_->set(next_);
 }
 
 void Stream::answered() {
@@ -63,7 +64,7 @@ void Stream::abandoned(bool refused) {
 void Stream::count_reply() {
   const RealTime now = loop_.now();
   if (!first_reply_) first_reply_ = now;
-  figures_.counts.replies += now >= run_.measured_from && now < run_.end;
+  figures_.counts.replies += now >= run_.measured_from && now < run_.end.load();
   ++run_.replies;
 }
 

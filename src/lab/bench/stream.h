@@ -15,8 +15,8 @@ namespace tercet::bench {
 struct Run {
   RealTime start;
   RealTime measured_from;
-  RealTime end;
-  bool overload = false;  // Refusals are counted, and are no failure.
+  std::atomic<RealTime> end;  // It may be brought forward.
+  bool overload = false;      // Refusals are counted, and are no failure.
 
   // For showing progress.
   std::atomic<uint64_t> replies = 0;

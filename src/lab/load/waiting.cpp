@@ -9,6 +9,7 @@ namespace tercet::load {
 namespace {
 
 std::atomic<bool> interrupted = false;
+std::atomic<bool> winding_up = false;
 
 void on_signal(int number) {
   interrupted = true;
@@ -17,10 +18,13 @@ void on_signal(int number) {
 
 }  // namespace
 
-void catch_interruption() {
+void catch_signals() {
   std::signal(SIGINT, on_signal);
   std::signal(SIGTERM, on_signal);
+  std::signal(SIGUSR1, [](int) { winding_up = true; });
 }
+
+bool asked_to_wind_up() { return winding_up; }
 
 Result<> wait_until(RealTime time) {
   while (!interrupted) {

@@ -8,8 +8,9 @@ namespace tercet::load {
 
 inline RealTime now() { return std::chrono::steady_clock::now(); }
 
-// From now on the first SIGINT or SIGTERM only makes wait_until() fail.
-void catch_interruption();
+// From now on the first SIGINT or SIGTERM only makes wait_until() fail, and SIGUSR1 is noted.
+void catch_signals();
+bool asked_to_wind_up();
 
 Result<> wait_until(RealTime time);
 
