@@ -167,7 +167,7 @@ Result<Definition> decode_module(ByteView binary) {
           wabt::ReadBinaryIr("", essence->data(), essence->size(), options, &errors, &module)) ||
       wabt::Failed(
           wabt::ValidateModule(&module, &errors, wabt::ValidateOptions(options.features)))) {
-    return fail("the module is invalid: {}",
+    return fail("the module is invalid: {:.300}",
                 errors.empty() ? "no reason given" : errors.front().message);
   }
   return Converter(module).convert();

@@ -2,7 +2,7 @@
 
 #include <wabt/binary-reader-nop.h>
 
-#include <optional>
+#include <span>
 #include <vector>
 
 #include "base/codec.h"
@@ -57,46 +57,72 @@ class Screener final : public wabt::BinaryReaderNop {
   Verdict OnDataCount(Index count) override { return declare(count, "data segments"); }
 
   Verdict OnFuncType(Index, Index parameters, Type*, Index results, Type*) override {
-    arities_.push_back(parameters + results);
+    type_weights_.push_back((parameters + results) / kValuesPerInstruction);
     return within(parameters, limits::kParameters, "parameters in one type") |
            within(results, limits::kResults, "results in one type");
   }
 
   Verdict OnImportFunc(Index, std::string_view, std::string_view, Index, Index type) override {
-    return grow_code(weight_of(type));
+    return add_function(type);
   }
-  Verdict OnFunction(Index, Index type) override { return grow_code(weight_of(type)); }
+  Verdict OnFunction(Index, Index type) override { return add_function(type); }
   Verdict OnElemSegmentElemExprCount(Index, Index count) override { return grow_code(count); }
 
-  Verdict BeginFunctionBody(Index, wabt::Offset) override {
-    locals_ = nesting_ = 0;
+  Verdict BeginFunctionBody(Index function, wabt::Offset) override {
+    locals_ = 0;
+    label_weights_ = {weight_at(function_weights_, function)};
     return Verdict::Ok;
   }
   Verdict OnLocalDecl(Index, Index count, Type) override {
     return within(locals_ += count, limits::kLocals, "locals in one function") | grow_code(1);
   }
   Verdict OnOpcode(wabt::Opcode) override { return grow_code(1); }
-  Verdict OnBrTableExpr(Index targets, Index*, Index) override { return grow_code(targets); }
-  Verdict OnCallIndirectExpr(Index type, Index) override { return grow_code(weight_of(type)); }
+  Verdict OnBrExpr(Index depth) override { return grow_code(label_weight(depth)); }
+  Verdict OnBrIfExpr(Index depth) override { return grow_code(label_weight(depth)); }
+  Verdict OnBrTableExpr(Index count, Index* depths, Index otherwise) override {
+    size_t weight = label_weight(otherwise);
+    for (const Index depth : std::span(depths, count)) weight += 1 + label_weight(depth);
+    return grow_code(weight);
+  }
+  Verdict OnReturnExpr() override { return grow_code(weight_at(label_weights_, 0)); }
+  Verdict OnCallExpr(Index function) override {
+    return grow_code(weight_at(function_weights_, function));
+  }
+  Verdict OnCallIndirectExpr(Index type, Index) override {
+    return grow_code(kSignatureWeight + weight_at(type_weights_, type));
+  }
   Verdict OnBlockExpr(Type type) override { return nest(type); }
   Verdict OnLoopExpr(Type type) override { return nest(type); }
   Verdict OnIfExpr(Type type) override { return nest(type); }
   Verdict OnEndExpr() override {
-    if (nesting_ > 0) --nesting_;
+    if (!label_weights_.empty()) label_weights_.pop_back();
     return Verdict::Ok;
   }
 
  private:
   static constexpr size_t kHeaderSize = 8;
 
-  // Whatever has a type carries a copy of it in wabt's tree.
-  size_t weight_of(Index type) const {
-    return 3 + (type < arities_.size() ? arities_[type] / 4 : 0);
+  // An instruction weighs more if wabt keeps a copy of a signature for it, or checks many values.
+  static constexpr size_t kSignatureWeight = 3;
+  static constexpr size_t kValuesPerInstruction = 4;
+
+  // Nothing is validated yet, so any index may be out of range.
+  static size_t weight_at(const std::vector<size_t>& weights, size_t index) {
+    return index < weights.size() ? weights[index] : 0;
+  }
+  size_t label_weight(Index depth) const {
+    return weight_at(label_weights_, label_weights_.size() - 1 - depth);
   }
 
+  Verdict add_function(Index type) {
+    function_weights_.push_back(weight_at(type_weights_, type));
+    return grow_code(kSignatureWeight + function_weights_.back());
+  }
   Verdict nest(Type type) {
-    return within(++nesting_, limits::kNesting, "nested blocks") |
-           grow_code(weight_of(type.IsIndex() ? type.GetIndex() : wabt::kInvalidIndex));
+    const size_t depth = label_weights_.size();
+    label_weights_.push_back(type.IsIndex() ? weight_at(type_weights_, type.GetIndex()) : 0);
+    return within(depth, limits::kNesting, "nested blocks") |
+           grow_code(kSignatureWeight + label_weights_.back());
   }
   Verdict declare(size_t count, std::string_view what) {
     return within(count, limits::kDeclarations, what);
@@ -113,11 +139,12 @@ class Screener final : public wabt::BinaryReaderNop {
   ByteView binary_;
   Bytes essence_;
   std::string complaint_;
-  std::vector<size_t> arities_;
+  std::vector<size_t> type_weights_;
+  std::vector<size_t> function_weights_;
+  std::vector<size_t> label_weights_;  // Of the enclosing blocks, outermost first.
   bool in_custom_payload_ = false;
   size_t code_size_ = 0;
   size_t locals_ = 0;
-  size_t nesting_ = 0;
 };
 
 }  // namespace

@@ -57,6 +57,12 @@ TEST(Loading, BoundsNestingAndSizeBeforeBuildingATree) {
               HasSubstr("4000000 instructions"));
 }
 
+TEST(Loading, WeighsInstructionsThatTakeManyValues) {
+  const std::string wide = "(func $wide (param" + repeat(" i32", limits::kParameters) + "))";
+  EXPECT_THAT(refusal(wide + "(func" + repeat(" call $wide", 70'000) + ")"),
+              HasSubstr("4000000 instructions"));
+}
+
 TEST(Loading, IgnoresWhatCustomSectionsHold) {
   EXPECT_EQ(refusal_of_binary(kit::assemble("(func)") + '\0' + "\x0b\x07linking\xff\xff\xff"),
             "accepted");
