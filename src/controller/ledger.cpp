@@ -181,6 +181,13 @@ void Ledger::withdraw(const Guest& guest) {
 }
 
 void Ledger::rewrite(Guest& guest, GuestRecord record) {
+  const std::optional<Newcomer>& newcomer = record.assignment.newcomer;
+  for (Member& seat : record.assignment.seats) {
+    const bool stays_vacated = newcomer && newcomer->replaces == seat.host;
+    if (seat.is_vacated() && !stays_vacated && hosts_.contains(seat.host)) {
+      seat.address = hosts_.at(seat.host).address;
+    }
+  }
   write(&guest.record, &record);
   withdraw(guest);
   guest.record = std::move(record);
@@ -217,7 +224,7 @@ void Ledger::set_host(const HostId& host, std::optional<HostRecord> record, bool
   for (const GuestId id : guests_on(host)) {
     Assignment assignment = guests_.at(id).assignment();
     const auto correct = [&](Member& member) {
-      if (member.host == host) member.address = record->address;
+      if (member.host == host && !member.is_vacated()) member.address = record->address;
     };
     std::ranges::for_each(assignment.seats, correct);
     if (assignment.newcomer) correct(assignment.newcomer->member);

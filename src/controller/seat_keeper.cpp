@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/probe.h"
+
 namespace tercet::controller {
 namespace {
 
@@ -51,7 +53,8 @@ void SeatKeeper::review(GuestId id) {
   if (guest->assignment().fresh) return start(*guest);
   if (report->wants_swap && guest->assignment().newcomer) return swap(*guest, notes);
   // Without the log there is nothing to build a newcomer from.
-  if (guest->is(GuestState::kRecovering) || guest->is(GuestState::kDeposed)) return;
+  if (guest->is(GuestState::kRecovering)) return restore_vacated_seat(*guest);
+  if (guest->is(GuestState::kDeposed)) return;
 
   for (const Member& seat : guest->assignment().seats) {
     const ReplicaState state = guest->spell_of(seat.host).state;
@@ -80,7 +83,7 @@ void SeatKeeper::start(const Guest& guest) {
     if (spell.state != ReplicaState::kDown && !others_wait) continue;
 
     suspects_.accuse(seat.host);
-    const auto place = find_host(guest, seat.host, false);
+    const auto place = find_host(ledger_.replacement(guest, seat.host), false);
     if (!place) continue;
     context_.log(fmt::format("{}: {} did not start it, so {} will", guest.name(), seat.host,
                              ledger_.member_at(*place).host));
@@ -108,21 +111,45 @@ void SeatKeeper::add_newcomer(const Guest& guest, Case& notes, const Patient& pa
   if (patient.need == Need::kSlow && (now < notes.no_slow_swap_until || is_storm())) return;
   if (!urgent && !has_allowance()) return;
   if (!place_newcomer(guest, notes, patient)) {
-    notes.unplaced = patient.seat;
-    return ask_for_room(guest, patient.seat);
+    notes.unplaced = patient;
+    return ask_for_room(guest, patient);
   }
   if (!urgent) allowance_from_ += kCostOfReplacement;
   if (patient.need == Need::kSlow) notes.no_slow_swap_until = now + kSlowSwapGap;
 }
 
-std::optional<placement::Place> SeatKeeper::find_host(const Guest& guest, const HostId& seat,
+std::optional<placement::Place> SeatKeeper::find_host(const placement::Replacement& replacement,
                                                       bool desperate) const {
   const placement::Fleet& fleet = ledger_.fleet();
+  const Guest& guest = *ledger_.find(replacement.guest);
   return suspects_.avoiding(desperate, [&](const placement::Avoid& suspect) {
-    return choose_newcomer(fleet, ledger_.replacement(guest, seat), [&](placement::Place place) {
+    return choose_newcomer(fleet, replacement, [&](placement::Place place) {
       return guest.has_forgotten(fleet.host(place).id) || (suspect && suspect(place));
     });
   });
+}
+
+placement::Replacement SeatKeeper::last_resort(const Guest& guest, const Patient& patient) const {
+  placement::Replacement replacement = ledger_.replacement(guest, patient.seat);
+  replacement.vacates = patient.need == Need::kDown;
+  return replacement;
+}
+
+// A recovery that does not finish may be waiting for all three seats.
+void SeatKeeper::restore_vacated_seat(const Guest& guest) {
+  if (std::ranges::any_of(guest.assignment().seats, &Member::is_vacated) &&
+      context_.loop.now() - guest.epoch_since > kFirstContact) {
+    drop_newcomer(guest);
+  }
+}
+
+void SeatKeeper::drop_newcomer(const Guest& guest) {
+  Assignment assignment = guest.assignment();
+  if (!assignment.newcomer) return;
+  context_.log(fmt::format("{}: giving up the replica on {}", guest.name(),
+                           assignment.newcomer->member.host));
+  assignment.newcomer.reset();
+  ledger_.reassign(guest.id(), std::move(assignment));
 }
 
 // A forgotten host that comes back empty is like one with a wiped disk, if the rule still lets it.
@@ -139,12 +166,18 @@ bool SeatKeeper::reinstate(const Guest& guest) {
 }
 
 bool SeatKeeper::place_newcomer(const Guest& guest, Case& notes, const Patient& patient) {
-  const auto place = find_host(guest, patient.seat, patient.need >= Need::kStuck);
+  auto place = find_host(ledger_.replacement(guest, patient.seat), patient.need >= Need::kStuck);
+  const bool vacates = !place && patient.need == Need::kDown;
+  if (vacates) place = find_host(last_resort(guest, patient), true);
   if (!place) return false;
   static constexpr std::array kReasons{"is to be left", "is to be left", "is slow",
                                        "does not catch up", "is down"};
   Assignment assignment = guest.assignment();
   assignment.newcomer = {ledger_.member_at(*place), patient.seat};
+  if (vacates) {
+    TERCET_PROBE("controller: vacated a seat");
+    std::ranges::find(assignment.seats, patient.seat, &Member::host)->address.clear();
+  }
   notes.newcomer = assignment.newcomer->member.host;
   notes.newcomer_since = context_.loop.now();
   context_.log(fmt::format("{}: {} {}, building a replica on {}", guest.name(), patient.seat,
@@ -180,11 +213,13 @@ void SeatKeeper::supervise_newcomer(const Guest& guest, Case& notes, const Patie
       notes.newcomers_given_up += late;
       return;
     }
-    // A late one is better than none.
-    if (!needed || lost || misplaced) {
-      context_.log(fmt::format("{}: giving up the replica on {}", guest.name(), host));
-      assignment.newcomer.reset();
-      return ledger_.reassign(guest.id(), std::move(assignment));
+    // A late one is better than none, unless it keeps out a seat whose host is back.
+    const auto is_back = [&](const Member& seat) {
+      return seat.is_vacated() && fleet.host(*fleet.find(seat.host)).open;
+    };
+    if (!needed || lost || misplaced || std::ranges::any_of(assignment.seats, is_back)) {
+      notes.newcomers_given_up += late;
+      return drop_newcomer(guest);
     }
   }
   if (!retarget) return;
@@ -193,14 +228,14 @@ void SeatKeeper::supervise_newcomer(const Guest& guest, Case& notes, const Patie
 }
 
 // While a neighbour is leaving the same host, wait: that alone often makes room.
-void SeatKeeper::ask_for_room(const Guest& guest, const HostId& seat) {
+void SeatKeeper::ask_for_room(const Guest& guest, const Patient& patient) {
   const auto is_moving = [&](GuestId id) { return ledger_.find(id)->assignment().newcomer; };
   const RealTime now = context_.loop.now();
   if (now < next_room_search_) return;
-  for (const GuestId neighbour : ledger_.guests_on(seat)) {
+  for (const GuestId neighbour : ledger_.guests_on(patient.seat)) {
     if (is_moving(neighbour)) return;
   }
-  const placement::Replacement replacement = ledger_.replacement(guest, seat);
+  const placement::Replacement replacement = last_resort(guest, patient);
   if (choose_newcomer(ledger_.fleet(), replacement))
     return;  // A suspect, which may soon be cleared.
   next_room_search_ = now + kRoomSearchGap;
@@ -211,7 +246,9 @@ SeatKeeper::Need SeatKeeper::need_of(const Guest& guest, const HostId& seat) con
   const Guest::Spell spell = guest.spell_of(seat);
   const Duration lasted = context_.loop.now() - spell.since;
   const auto leaving = ledger_.replacement(guest, seat).leaving;
-  if (spell.state == ReplicaState::kDown || !leaving) return Need::kDown;
+  const bool vacated =
+      std::ranges::find(guest.assignment().seats, seat, &Member::host)->is_vacated();
+  if (spell.state == ReplicaState::kDown || vacated || !leaving) return Need::kDown;
   if (spell.state == ReplicaState::kCatchingUp && lasted > kCatchUpLimit) return Need::kStuck;
   if (spell.state == ReplicaState::kSlow) {
     const std::vector<Member>& seats = guest.assignment().seats;
@@ -261,10 +298,10 @@ bool SeatKeeper::has_allowance() {
 std::string SeatKeeper::obstacle(const Guest& guest) const {
   const auto found = cases_.find(guest.id());
   if (found == cases_.end() || !found->second.unplaced) return {};
-  const HostId& seat = *found->second.unplaced;
-  const placement::Replacement replacement = ledger_.replacement(guest, seat);
+  const Patient& patient = *found->second.unplaced;
+  const placement::Replacement replacement = last_resort(guest, patient);
   if (choose_newcomer(ledger_.fleet(), replacement)) return {};
-  return fmt::format("no host can take over from {}: {}", seat,
+  return fmt::format("no host can take over from {}: {}", patient.seat,
                      explain(ledger_.fleet(), replacement));
 }
 

@@ -40,7 +40,7 @@ class SeatKeeper {
     RealTime newcomer_since;
     int newcomers_given_up = 0;
     RealTime no_slow_swap_until;
-    std::optional<HostId> unplaced;  // The seat for which no host was found.
+    std::optional<Patient> unplaced;  // No host was found for it.
   };
 
   void start(const Guest& guest);
@@ -49,9 +49,12 @@ class SeatKeeper {
   void supervise_newcomer(const Guest& guest, Case& notes, const Patient& patient);
   bool place_newcomer(const Guest& guest, Case& notes, const Patient& patient);
   bool reinstate(const Guest& guest);
-  std::optional<placement::Place> find_host(const Guest& guest, const HostId& seat,
+  std::optional<placement::Place> find_host(const placement::Replacement& replacement,
                                             bool desperate) const;
-  void ask_for_room(const Guest& guest, const HostId& seat);
+  void restore_vacated_seat(const Guest& guest);
+  void drop_newcomer(const Guest& guest);
+  void ask_for_room(const Guest& guest, const Patient& patient);
+  placement::Replacement last_resort(const Guest& guest, const Patient& patient) const;
 
   Need need_of(const Guest& guest, const HostId& seat) const;
   Patient worst_seat(const Guest& guest) const;

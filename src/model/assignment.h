@@ -15,6 +15,9 @@ struct Member {
   HostId host;
   Address address;  // Of its link listener.
 
+  // A seat that is down may be cut off until its newcomer has taken over or been given up. It
+  // keeps its disk, but is sent nothing, and so does not count in the placement rule.
+  bool is_vacated() const { return address.empty(); }
   auto operator<=>(const Member&) const = default;
   TERCET_FIELDS(host, address)
 };

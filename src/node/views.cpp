@@ -88,7 +88,8 @@ api::GuestStatus view(const controller::GuestStatus& guest) {
   status.gateway = guest.assignment.gateway.value;
   status.epoch = guest.assignment.epoch.value;
   for (const ReplicaReport& replica : guest.replicas) {
-    const bool newcomer = status.replicas.size() >= guest.assignment.seats.size();
+    const bool newcomer =
+        guest.assignment.newcomer && guest.assignment.newcomer->member.host == replica.host;
     status.replicas.push_back(
         {replica.host.value, name_of(replica.state), to_milliseconds(replica.lag), newcomer});
   }

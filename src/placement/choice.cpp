@@ -102,9 +102,11 @@ size_t machines_after_swap(const Fleet& fleet, const Replacement& replacement, P
   return std::ranges::all_of(seats, beside) ? 1 : 2;
 }
 
-bool is_stranger(const Fleet& fleet, const Footprint& footprint, Place place) {
+bool is_stranger(const Fleet& fleet, const Replacement& replacement, Place place) {
+  const Footprint& footprint = fleet.footprint(replacement.guest);
   return place != footprint.newcomer && std::ranges::none_of(footprint.seats, [&](Place seat) {
-           return seat == place || fleet.are_partners(seat, place);
+           const bool counts = !replacement.vacates || seat != replacement.leaving;
+           return seat == place || (counts && fleet.are_partners(seat, place));
          });
 }
 
@@ -195,9 +197,8 @@ bool spreads_after_swap(const Fleet& fleet, const Replacement& replacement, Plac
 }
 
 bool can_be_newcomer(const Fleet& fleet, const Replacement& replacement, Place place) {
-  const Footprint& footprint = fleet.footprint(replacement.guest);
-  return fleet.host(place).fits(footprint.demand) && is_stranger(fleet, footprint, place) &&
-         spreads_after_swap(fleet, replacement, place);
+  return fleet.host(place).fits(fleet.footprint(replacement.guest).demand) &&
+         is_stranger(fleet, replacement, place) && spreads_after_swap(fleet, replacement, place);
 }
 
 std::optional<Place> choose_newcomer(const Fleet& fleet, const Replacement& replacement,
@@ -225,7 +226,7 @@ std::optional<Place> find_crowded_seat(const Fleet& fleet, GuestId guest) {
 bool has_spare(const Fleet& fleet, GuestId guest) {
   const Footprint& footprint = fleet.footprint(guest);
   return footprint.newcomer || std::ranges::all_of(footprint.seats, [&](Place seat) {
-           return choose_newcomer(fleet, {guest, seat}).has_value();
+           return choose_newcomer(fleet, {guest, seat, true}).has_value();
          });
 }
 
@@ -242,13 +243,12 @@ std::string explain(const Fleet& fleet, const Replacement& replacement) {
   if (const auto shortage = explain_budgets(fleet, footprint.demand, 1, own)) {
     return "beside its own " + *shortage;
   }
-  const auto acquainted = [&](Place place) { return !is_stranger(fleet, footprint, place); };
+  const auto acquainted = [&](Place place) { return !is_stranger(fleet, replacement, place); };
   if (!list_fitting(fleet, footprint.demand, acquainted, 1).empty()) {
     return std::string(kTooFewMachines);
   }
   return "by the placement rule two guests may share at most one host, and every host with room "
-         "already shares a guest with one of its own: add a host, or `tercet forget` one that is "
-         "gone for good";
+         "already shares a guest with one of its own: add a host, or stop a guest";
 }
 
 }  // namespace tercet::placement

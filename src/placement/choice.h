@@ -26,6 +26,9 @@ struct Start {
 struct Replacement {
   GuestId guest;
   std::optional<Place> leaving;
+  // The seat is down, and will be cut off while the newcomer is there. So the newcomer may share
+  // another guest with it. Its pairs with the staying seats stay taken, in case it is needed back.
+  bool vacates = false;
 };
 
 std::optional<std::vector<Place>> choose_seats(const Fleet& fleet, const Start& start,
@@ -44,7 +47,7 @@ bool spreads_after_swap(const Fleet& fleet, const Replacement& replacement, Plac
 
 // A seat that must move because the cluster has grown to three machines.
 std::optional<Place> find_crowded_seat(const Fleet& fleet, GuestId guest);
-// Each of its seats could be replaced now.
+// Each of its seats could be replaced, if it went down now.
 bool has_spare(const Fleet& fleet, GuestId guest);
 
 // After a search that failed: which limit was hit, and what would help.

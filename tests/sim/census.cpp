@@ -87,7 +87,14 @@ void Census::check_placement() {
     if (labels.size() != record.spec.timing.seats()) {
       narration_.violation("the seats of guest {} are on {} machines", guest, labels.size());
     }
-    const std::vector<HostId> members = members_of(record.assignment);
+    std::vector<HostId> members = members_of(record.assignment);
+    for (const Member& seat : record.assignment.seats) {
+      if (!seat.is_vacated()) continue;
+      if (!record.assignment.newcomer || record.assignment.newcomer->replaces != seat.host) {
+        narration_.violation("guest {} has vacated {} with no newcomer for it", guest, seat.host);
+      }
+      std::erase(members, seat.host);
+    }
     for (const HostId& one : members) {
       if (std::ranges::count(members, one) > 1 || ++replicas[one] > Fleet::kSlots) {
         narration_.violation("{} has a replica too many", one);

@@ -61,7 +61,7 @@ std::vector<Replacement> PaperCluster::list_paused() const {
     for (const GuestId guest : fleet_.host(host).guests) lost.emplace(guest, host);
   }
   std::vector<Replacement> paused;
-  for (const auto& [guest, host] : lost) paused.push_back({guest, host});
+  for (const auto& [guest, host] : lost) paused.push_back({guest, host, true});
   return paused;
 }
 
@@ -70,8 +70,13 @@ size_t PaperCluster::repair(std::vector<Duration>& times) {
     const std::vector<Replacement> paused = list_paused();
     std::vector<Move> wave;
     for (const Replacement& seat : paused) {
-      const auto place = (Stopwatch(times), choose_newcomer(fleet_, seat));
-      if (place) add_newcomer(wave.emplace_back(Move{seat.guest, *seat.leaving, *place}));
+      for (const bool vacates : {false, true}) {
+        const auto place =
+            (Stopwatch(times), choose_newcomer(fleet_, {seat.guest, seat.leaving, vacates}));
+        if (!place) continue;
+        add_newcomer(wave.emplace_back(Move{seat.guest, *seat.leaving, *place}), vacates);
+        break;
+      }
     }
     for (const Move& move : wave) swap(move);
     tally_.replacements += wave.size();
@@ -91,17 +96,17 @@ bool PaperCluster::make_room(const Goal& goal) {
   };
   const std::vector<Move> moves = placement::make_room(fleet_, goal, serves, ++searches_);
   for (const Move& move : moves) {
-    add_newcomer(move);
+    add_newcomer(move, false);
     swap(move);
   }
   tally_.moves += moves.size();
   return !moves.empty();
 }
 
-void PaperCluster::add_newcomer(const Move& move) {
+void PaperCluster::add_newcomer(const Move& move, bool vacates) {
   Footprint footprint = fleet_.footprint(move.guest);
   footprint.newcomer = move.to;
-  record(move.guest, std::move(footprint));
+  record(move.guest, std::move(footprint), vacates ? std::optional(move.from) : std::nullopt);
 }
 
 void PaperCluster::swap(const Move& move) {
@@ -111,9 +116,11 @@ void PaperCluster::swap(const Move& move) {
   record(move.guest, std::move(footprint));
 }
 
-void PaperCluster::record(GuestId guest, Footprint footprint) {
+void PaperCluster::record(GuestId guest, Footprint footprint, std::optional<Place> vacated) {
   std::vector<std::string> seats;
-  for (const Place seat : footprint.seats) seats.push_back(fleet_.host(seat).id.value);
+  for (const Place seat : footprint.seats) {
+    if (seat != vacated) seats.push_back(fleet_.host(seat).id.value);
+  }
   const std::string newcomer = footprint.newcomer ? fleet_.host(*footprint.newcomer).id.value : "";
   const Result<> verdict = referee_.place(guest.value, seats, newcomer);
   if (!verdict && !tally_.violation) tally_.violation = verdict.error();

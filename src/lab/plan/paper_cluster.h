@@ -45,9 +45,10 @@ class PaperCluster {
  private:
   std::vector<placement::Replacement> list_paused() const;
   bool make_room(const placement::Goal& goal);
-  void add_newcomer(const placement::Move& move);
+  void add_newcomer(const placement::Move& move, bool vacates);
   void swap(const placement::Move& move);
-  void record(GuestId guest, placement::Footprint footprint);
+  void record(GuestId guest, placement::Footprint footprint,
+              std::optional<placement::Place> vacated = {});
 
   placement::Start start_;
   placement::Fleet fleet_;

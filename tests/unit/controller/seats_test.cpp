@@ -63,20 +63,51 @@ TEST_F(Seats, WithNoHostToTakeItStatusSaysWhyAndItResumesByItself) {
   EXPECT_TRUE(eventually([&] { return status("0").state == GuestState::kServing; }));
 }
 
-TEST_F(Seats, ForgettingADeadHostFreesTheGuestsThatItTiedTogether) {
-  crowd_first_host(2, 0);
-  const auto forget = [&] { return ask([&](auto done) { leader().forget("h1", done); }); };
-  EXPECT_EQ(forget().error().kind, Refusal::Kind::kConflict);
-  kill("h1");
-  EXPECT_FALSE(all_leave_first_host(2s));
+TEST_F(Seats, WhenEveryHostSharesAGuestWithTheLostOneItsSeatsAreVacated) {
+  crowd_first_host(10, 0);
   swaps_held = true;
-  ASSERT_TRUE(forget() && gets_newcomer());
+  kill("h1");
+  ASSERT_TRUE(eventually([&] { return newcomers_added == 10; }, 30ms));
+  EXPECT_THAT(status("0").replicas,
+              testing::Each(testing::Field(&ReplicaReport::host, testing::Ne(HostId{"h1"}))));
+  swaps_held = false;
+  EXPECT_TRUE(all_leave_first_host(30ms));
+}
 
+TEST_F(Seats, ASlowSeatIsNeverVacated) {
+  crowd_first_host(3, 0);
+  hosts.at("h1").slow = true;
+  wait(3s);
+  EXPECT_EQ(newcomers_added, 0u);
+}
+
+TEST_F(Seats, AVacatedSeatKeepsItsDiskAndIsRestoredForARecovery) {
+  crowd_first_host(3, 0);
+  swaps_held = recoveries_held = true;
+  kill("h1");
+  ASSERT_TRUE(gets_newcomer());
   start_host("h1");
   wait(1s);
-  EXPECT_FALSE(hosts.at("h1").hosts(record("0").spec.id)) << "that would break the rule";
-  swaps_held = false;
-  EXPECT_TRUE(eventually([&] { return status("0").state == GuestState::kServing; }));
+  const auto is_vacated = [&] { return record("0").assignment.seats[0].is_vacated(); };
+  EXPECT_TRUE(is_vacated());
+  EXPECT_TRUE(hosts.at("h1").hosts(record("0").spec.id));
+  kill(record("0").assignment.gateway.value);
+  EXPECT_TRUE(eventually([&] { return !is_vacated() && !newcomer(); }, 1s));
+}
+
+TEST_F(Seats, OnlyANodeThatIsDownCanBeForgotten) {
+  crowd_first_host(1, 1);
+  const auto forget = [&] { return ask([&](auto done) { leader().forget("h1", done); }); };
+  EXPECT_EQ(forget().error().kind, Refusal::Kind::kConflict);
+  swaps_held = true;
+  kill("h1");
+  wait(1s);
+  ASSERT_TRUE(forget());
+  wait(100ms);
+  EXPECT_EQ(leader().status()->hosts.size(), 3u);
+  start_host("h1");
+  wait(1s);
+  EXPECT_TRUE(hosts.at("h1").tenancies.empty());
 }
 
 TEST_F(Seats, AForgottenHostThatComesBackAfterAllTakesItsSeatAgain) {

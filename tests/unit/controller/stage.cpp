@@ -105,7 +105,8 @@ bool Stage::sits_on(const std::string& name, const std::string& host) {
 
 ReplicaState Stage::state_of(const Gateway& gateway, GuestId guest, const Member& member) const {
   const auto host = hosts.find(member.host.value);
-  if (host == hosts.end() || gateway.unreachable.contains(host->first)) return ReplicaState::kDown;
+  if (host == hosts.end() || member.is_vacated() || gateway.unreachable.contains(host->first))
+    return ReplicaState::kDown;
   if (!host->second.hosts(guest)) return ReplicaState::kCatchingUp;
   return host->second.slow ? ReplicaState::kSlow : ReplicaState::kVoting;
 }
@@ -123,6 +124,7 @@ void Stage::play_gateway(Gateway& gateway) {
     }
     report.state = all_vote ? GuestState::kServing : GuestState::kPaused;
     if (assignment.fresh) report.state = all_vote ? GuestState::kStarted : GuestState::kRecovering;
+    if (recoveries_held && assignment.epoch.value > 1) report.state = GuestState::kRecovering;
     if (const auto& newcomer = assignment.newcomer) {
       const ReplicaState state = state_of(gateway, guest, newcomer->member);
       report.replicas.push_back({newcomer->member.host, state});
@@ -149,7 +151,8 @@ void Stage::check_revision(const std::vector<Store::Item>& changes) {
   for (const GuestRecord* record : changed) {
     std::vector<std::string> seats;
     for (const Member& seat : record->assignment.seats) {
-      if (std::ranges::count(record->forgotten, seat.host) == 0) seats.push_back(seat.host.value);
+      if (!seat.is_vacated() && std::ranges::count(record->forgotten, seat.host) == 0)
+        seats.push_back(seat.host.value);
     }
     const auto& newcomer = record->assignment.newcomer;
     const Result<> verdict =

@@ -87,7 +87,8 @@ class Stage : public testing::Test {
   std::map<std::string, Host> hosts;
   std::map<std::string, Gateway> gateways;
   std::map<std::string, Chief> controllers;
-  bool swaps_held = false;  // Newcomers never become ready.
+  bool swaps_held = false;       // Newcomers never become ready.
+  bool recoveries_held = false;  // No later epoch gets the log.
   size_t newcomers_added = 0;
 
  private:
