@@ -19,6 +19,7 @@ Result<Context> load(const TlsFiles& files) {
   SSL_CTX_set_num_tickets(raw, 0);
   SSL_CTX_set_options(raw, SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_mode(raw, SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_read_ahead(raw, 1);
   SSL_CTX_set_ciphersuites(
       raw, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
 
@@ -64,7 +65,10 @@ Result<std::shared_ptr<Tls>> Tls::for_client(const TlsFiles& files) {
 Result<std::shared_ptr<Tls>> Tls::for_peers(const TlsFiles& files) {
   if (files.authority.empty()) return fail("links need the cluster's certificate authority");
   Result<std::shared_ptr<Tls>> tls = for_server(files);
-  if (tls) SSL_CTX_set_min_proto_version((*tls)->context(), TLS1_3_VERSION);
+  TERCET_TRY(tls);
+  SSL_CTX_set_min_proto_version((*tls)->context(), TLS1_3_VERSION);
+  // Links are few and busy, so they keep their buffers from one message to the next.
+  SSL_CTX_clear_mode((*tls)->context(), SSL_MODE_RELEASE_BUFFERS);
   return tls;
 }
 

@@ -4,6 +4,8 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <optional>
+
 namespace tercet::net {
 
 void WorkerPool::submit(Task work, Task done) {
@@ -29,7 +31,7 @@ RealTime WorkerPool::dispatch(RealTime now) {
   }
   submitted_.clear();
   // Rung without the lock, which the worker needs first of all.
-  for (Worker* worker : to_ring_) worker->bell.notify_one();
+  for (Worker* worker : to_ring_) sem_post(&worker->bell);
   to_ring_.clear();
   return again;
 }
@@ -40,7 +42,6 @@ void WorkerPool::call_worker() {
     worker.thread = std::thread([this, &worker] { serve(worker); });
     idle_.push_back(&worker);
   }
-  idle_.back()->called = true;
   to_ring_.push_back(idle_.back());
   idle_.pop_back();
   ++on_their_way_;
@@ -50,36 +51,32 @@ void WorkerPool::serve(Worker& self) {
   pthread_setname_np(pthread_self(), options_.name);
   setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + options_.niceness);
 
+  do {
+    TEMP_FAILURE_RETRY(sem_wait(&self.bell));
+  } while (answer_call(self));
+}
+
+bool WorkerPool::answer_call(Worker& self) {
   std::unique_lock lock(mutex_);
-  while (true) {
-    self.bell.wait(lock, [&] { return self.called || stopping_; });
-    if (stopping_) return;
-    self.called = false;
-    --on_their_way_;
-    if (queue_.empty()) idle_.push_back(&self);
+  if (stopping_) return false;
+  --on_their_way_;
 
-    for (bool more = !queue_.empty(); more;) {
-      Job job = std::move(queue_.front());
-      queue_.pop_front();
-      lock.unlock();
-      job.work();
-      lock.lock();
-
-      Mailbox::Letter letter{std::move(job.done), std::move(job.work)};
-      more = !queue_.empty();
-      if (more) {
-        // Posted under the lock: the loop's next dispatch() then comes after, and it finds the
-        // mail.
-        mailbox_.post(std::move(letter), !loop_will_return_);
-      } else {
-        // Idle before the loop hears of it, or its next job would call a second thread.
-        idle_.push_back(&self);
-        lock.unlock();
-        mailbox_.post(std::move(letter));
-        lock.lock();
-      }
-    }
+  std::optional<Mailbox::Letter> report;
+  while (!queue_.empty()) {
+    // Under the lock, so that the loop's next dispatch() comes after it and the mail is found.
+    if (report) mailbox_.post(std::move(*report), /*wake=*/!loop_will_return_);
+    Job job = std::move(queue_.front());
+    queue_.pop_front();
+    lock.unlock();
+    job.work();
+    report = {std::move(job.done), std::move(job.work)};
+    lock.lock();
   }
+  // Idle before the loop hears of it, or the loop's next job would call a second thread.
+  idle_.push_back(&self);
+  lock.unlock();
+  if (report) mailbox_.post(std::move(*report));
+  return true;
 }
 
 void WorkerPool::abandon() {
@@ -89,7 +86,7 @@ void WorkerPool::abandon() {
     dropped.swap(queue_);
     stopping_ = true;
   }
-  for (Worker& worker : workers_) worker.bell.notify_one();
+  for (Worker& worker : workers_) sem_post(&worker.bell);
   for (Worker& worker : workers_) worker.thread.join();
   workers_.clear();
   idle_.clear();

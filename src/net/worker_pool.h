@@ -4,7 +4,8 @@
 // thread, which reports them together, and another joins in only when a job has waited too long.
 #pragma once
 
-#include <condition_variable>
+#include <semaphore.h>
+
 #include <deque>
 #include <list>
 #include <mutex>
@@ -41,14 +42,19 @@ class WorkerPool {
     RealTime queued;
   };
   struct Worker {
-    std::condition_variable bell;
-    bool called = false;
+    Worker() { sem_init(&bell, 0, 0); }
+    ~Worker() { sem_destroy(&bell); }
+
+    // One system call on each side. A condition variable makes a third, and std::semaphore spins.
+    sem_t bell;
     std::thread thread;
   };
 
   bool has_spare() const { return !idle_.empty() || workers_.size() < options_.threads; }
   void call_worker();
   void serve(Worker& self);
+  // Runs jobs until none is left, and then the worker is idle. False if the pool is stopping.
+  bool answer_call(Worker& self);
 
   Mailbox& mailbox_;
   const Options options_;
