@@ -77,10 +77,12 @@ struct GuestStatus : TenantGuestStatus {
   uint64_t divergences = 0;
   uint64_t rebuilds = 0;
   double longest_pause_ms = 0;
+  std::vector<uint64_t> latencies;  // Replies in each bucket of Status::latency_bounds_ms.
+  double counted_for_ms = 0;
 
   TERCET_FIELDS(name, id, tenant, url, state, reason, timing, release, gateway, epoch, replicas,
                 requests, replies, refused, batches, late_medians, missed_ticks, divergences,
-                rebuilds, longest_pause_ms)
+                rebuilds, longest_pause_ms, latencies, counted_for_ms)
 };
 
 struct Status {
@@ -88,15 +90,32 @@ struct Status {
   std::vector<GatewayStatus> gateways;
   std::vector<ControllerStatus> controllers;
   std::vector<GuestStatus> guests;
-  uint32_t guests_without_spare = 0;  // With a seat that no other host could take over now.
+  uint32_t guests_without_spare = 0;      // With a seat that no other host could take over now.
+  std::vector<double> latency_bounds_ms;  // The last bucket has no bound.
 
-  TERCET_FIELDS(hosts, gateways, controllers, guests, guests_without_spare)
+  TERCET_FIELDS(hosts, gateways, controllers, guests, guests_without_spare, latency_bounds_ms)
 };
 
 struct TenantStatus {
   std::vector<TenantGuestStatus> guests;
 
   TERCET_FIELDS(guests)
+};
+
+// A node, in the form of Prometheus's HTTP service discovery.
+struct ScrapeTarget {
+  struct Labels {
+    std::string scheme;
+    std::string role;
+    std::string node;
+    std::string machine;
+
+    TERCET_FIELDS(scheme, role, node, machine)
+  };
+  std::vector<std::string> targets;
+  Labels labels;
+
+  TERCET_FIELDS(targets, labels)
 };
 
 // One voted write to stdout or stderr.

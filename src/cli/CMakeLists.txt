@@ -1,6 +1,7 @@
 tercet_library(cli
   CLI11::CLI11
   tercet::audit
+  tercet::assets
   tercet::base
   tercet::bench
   tercet::client

@@ -17,6 +17,8 @@ void add_credentials(Command root);
 void add_deploy(Command root);
 void add_stop(Command root);
 void add_status(Command root);
+void add_page(Command root);
+void add_prometheus(Command root);
 void add_logs(Command root);
 void add_inject(Command root);
 void add_drain(Command root);

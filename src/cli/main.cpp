@@ -18,6 +18,8 @@ void add_commands(Command root) {
   add_deploy(root);
   add_stop(root);
   add_status(root);
+  add_page(root);
+  add_prometheus(root);
   add_logs(root);
   add_inject(root);
   add_drain(root);

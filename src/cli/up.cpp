@@ -27,7 +27,8 @@ void announce(const Options& options, const launch::LocalCluster& cluster,
     fmt::print("Gateway {} is at {}\n", gateway.id, gateway.url);
   }
   fmt::print("\n  export TERCET_CLUSTER={}\n", cluster.cluster_file().string());
-  fmt::print("  tercet deploy shop build/guests/payments.wasm\n\n");
+  fmt::print("  tercet deploy shop build/guests/payments.wasm\n");
+  fmt::print("  tercet page\n\n");
   fmt::print("Stop it with {}`tercet down --dir {}`.\n", options.detach ? "" : "Ctrl-C, or with ",
              options.folder);
 }

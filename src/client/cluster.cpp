@@ -128,6 +128,11 @@ Result<std::vector<api::LogEntry>> Cluster::logs(const std::string& name) const 
       .and_then(json::parse<std::vector<api::LogEntry>>);
 }
 
+Result<std::string> Cluster::leader_for_operator() const {
+  TERCET_TRY(ask_leader("GET", "/v1/targets"));
+  return find_leader(now() + kElectionTimeout);
+}
+
 Result<api::GuestStatus> Cluster::move(const std::string& name, const std::string& gateway) const {
   return ask_leader("POST", path_of("guests", name, "/move"), json::print(api::Move{gateway}))
       .and_then(json::parse<api::GuestStatus>);

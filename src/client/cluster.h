@@ -47,6 +47,8 @@ class Cluster {
 
   // The rest is for the operator.
 
+  // The leading controller's admin URL.
+  Result<std::string> leader_for_operator() const;
   Result<api::GuestStatus> move(const std::string& name, const std::string& gateway) const;
   Result<> force_recovery(const std::string& name) const;
   Result<> set_draining(const std::string& host, bool draining) const;

@@ -94,7 +94,7 @@ void Desk::close(ByteView reason) {
   room_.refuse_unsealed(RealTime::max(), reason);
   room_.abandon_sealed(RealTime::max(), reason);
   for (const Held& held : std::exchange(held_, {})) {
-    if (held.respond) held.respond({.verdict = Verdict::kUnknown, .reason = reason});
+    if (held.asker.respond) held.asker.respond({.verdict = Verdict::kUnknown, .reason = reason});
   }
 }
 
@@ -113,7 +113,7 @@ void Desk::tick(RealTime now) {
   while (!held_.empty() && scheduled_time(held_.front().output) <= clock) {
     const Held held = std::move(held_.front());
     held_.pop_front();
-    release(held.output, held.respond);
+    release(held.output, held.asker);
   }
   // Acknowledgements leave on the schedule, so that they do not tell which disks were fast.
   for (auto anchor = room_.next_acknowledgement(); anchor && *anchor + hold() <= clock;
@@ -169,10 +169,10 @@ bool Desk::awaits(OutputKind kind, uint64_t id) const {
 }
 
 void Desk::on_voted(Output output) {
-  Respond respond;
+  WaitingRoom::Asker asker;
   switch (output.kind) {
     case OutputKind::kReply:
-      respond = room_.take(output.id);
+      asker = room_.take(output.id);
       break;
     case OutputKind::kCall:
       placed_calls_.insert(output.id);
@@ -186,20 +186,22 @@ void Desk::on_voted(Output output) {
       break;
   }
   if (spec_.timing.release == ReleaseRule::kScheduled) {
-    held_.push_back({std::move(output), std::move(respond)});
+    held_.push_back({std::move(output), std::move(asker)});
   } else {
-    release(output, respond);
+    release(output, asker);
   }
 }
 
-void Desk::release(const Output& output, const Respond& respond) {
+void Desk::release(const Output& output, const WaitingRoom::Asker& asker) {
   const protocol::Witness& witness = sequencer_.witness();
   if (witness.listening()) witness.saw(record::Released{protocol::describe(output)});
 
   if (output.kind == OutputKind::kReply) {
+    const Respond& respond = asker.respond;
     const auto reply = decode<Reply>(output.payload.view());
     if (!reply) return respond({.verdict = Verdict::kUnknown, .reason = "the reply is malformed"});
     ++replies_;
+    latencies_.add(loop_.now() - asker.arrived);
     respond({.verdict = Verdict::kReplied, .reply = *reply});
   } else if (output.kind == OutputKind::kCall) {
     if (const auto call = decode<Call>(output.payload.view())) place_call(output.id, *call);
@@ -235,6 +237,8 @@ GuestReport Desk::report(RealTime now) const {
   report.counters.requests = requests_;
   report.counters.replies = replies_;
   report.counters.refused = refused_;
+  report.counters.latencies = latencies_;
+  report.counters.counted_for = now - opened_;
   return report;
 }
 

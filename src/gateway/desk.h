@@ -39,13 +39,14 @@ class Desk final : private protocol::Sequencer::Effects {
   std::optional<RealTime> attend(protocol::Sequencer::Now now);
 
   GuestReport report(RealTime now) const;
+  const Latencies& latencies() const { return latencies_; }
   const std::deque<Output>& log() const { return log_; }
 
  private:
   // A voted output that waits for its scheduled time.
   struct Held {
     Output output;
-    Respond respond;
+    WaitingRoom::Asker asker;
   };
 
   void send(const Member& to, protocol::Session session, const protocol::ToSeat& message) override;
@@ -55,7 +56,7 @@ class Desk final : private protocol::Sequencer::Effects {
 
   void set_members(std::vector<Member> members);
   void seal(RealTime now);
-  void release(const Output& output, const Respond& respond);
+  void release(const Output& output, const WaitingRoom::Asker& asker);
   void place_call(uint64_t number, const Call& call);
   void keep_in_log(const Output& output);
   VirtualTime scheduled_time(const Output& output) const;
@@ -91,6 +92,8 @@ class Desk final : private protocol::Sequencer::Effects {
   uint64_t requests_ = 0;
   uint64_t replies_ = 0;
   uint64_t refused_ = 0;
+  Latencies latencies_;
+  const RealTime opened_ = loop_.now();
 };
 
 }  // namespace tercet::gateway

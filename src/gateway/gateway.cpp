@@ -60,6 +60,7 @@ void Gateway::release(GuestId guest) {
   schedule(guest, node.mapped(), std::nullopt);
   if (released_.size() == kRememberedReleases) released_.erase(released_.begin());
   released_[guest] = node.mapped().desk->epoch();
+  released_latencies_.add(node.mapped().desk->latencies());
   node.mapped().desk->close("the guest has stopped or moved");
 }
 
@@ -144,5 +145,11 @@ void Gateway::set_recorder(record::Recorder* recorder) {
 }
 
 GatewayCounters Gateway::counters() const { return links_->counters(); }
+
+Latencies Gateway::latencies() const {
+  Latencies all = released_latencies_;
+  for (const auto& [id, guest] : guests_) all.add(guest.desk->latencies());
+  return all;
+}
 
 }  // namespace tercet::gateway

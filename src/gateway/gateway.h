@@ -48,6 +48,8 @@ class Gateway {
   // Null to stop recording.
   void set_recorder(record::Recorder* recorder);
   GatewayCounters counters() const;
+  // Of every guest that it has or has had.
+  Latencies latencies() const;
 
  private:
   struct Guest {
@@ -68,6 +70,7 @@ class Gateway {
   std::map<GuestId, Guest> guests_;
   // A sequencer's memory is part of its epoch, so one that is gone must not be made again.
   std::map<GuestId, Epoch> released_;
+  Latencies released_latencies_;
   record::Recorder* recorder_ = nullptr;
 
   std::vector<GuestId> stirred_;

@@ -23,7 +23,7 @@ void WaitingRoom::add(const ClientInput& input, Await await, Respond respond, Re
   }
   Batch& batch = unsealed_.back();
   encode_to(batch.inputs, Input(input));
-  batch.clients.push_back({std::move(respond), await});
+  batch.clients.push_back({std::move(respond), await, now});
   ++batch.waiting;
 }
 
@@ -80,12 +80,13 @@ InputId WaitingRoom::first_awaited() const {
   return input_id(sealed_.empty() ? last_sealed_ + 1 : sealed_.front().id.index, 0);
 }
 
-Respond WaitingRoom::take(InputId input) {
+WaitingRoom::Asker WaitingRoom::take(InputId input) {
   Batch& batch = *find(batch_of(input));
-  Respond respond = std::exchange(batch.clients[place_of(input)].respond, nullptr);
+  Client& client = batch.clients[place_of(input)];
+  Asker asker{std::exchange(client.respond, nullptr), client.arrived};
   --batch.waiting;
   drop_answered();
-  return respond;
+  return asker;
 }
 
 std::optional<VirtualTime> WaitingRoom::next_acknowledgement() const {

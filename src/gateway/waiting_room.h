@@ -18,6 +18,12 @@ class WaitingRoom {
     size_t count = 0;
   };
 
+  // Whoever awaits a reply.
+  struct Asker {
+    Respond respond;
+    RealTime arrived;
+  };
+
   // Inputs that no host has seen. They can still be refused as not saved.
   void add(const ClientInput& input, Await await, Respond respond, RealTime now);
   bool has_unsealed() const { return !unsealed_.empty(); }
@@ -31,8 +37,7 @@ class WaitingRoom {
   bool has_sealed() const { return !sealed_.empty(); }
   bool awaits_reply(InputId input) const;
   InputId first_awaited() const;
-  // Hands over whoever awaits this reply.
-  Respond take(InputId input);
+  Asker take(InputId input);
 
   // The anchor of the oldest batch whose clients want to hear that it is saved.
   std::optional<VirtualTime> next_acknowledgement() const;
@@ -51,6 +56,7 @@ class WaitingRoom {
   struct Client {
     Respond respond;  // Null once answered.
     Await await;
+    RealTime arrived;
   };
   struct Batch {
     RealTime since;

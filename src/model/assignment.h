@@ -8,6 +8,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "model/latency.h"
 
 namespace tercet {
 
@@ -90,9 +91,11 @@ struct GuestCounters {
   uint64_t divergences = 0;
   uint64_t rebuilds = 0;  // Replicas rebuilt in place or swapped.
   Duration longest_pause{};
+  Latencies latencies;
+  Duration counted_for{};  // With this, two reports give a rate however late they were read.
 
   TERCET_FIELDS(requests, replies, refused, batches, late_medians, missed_ticks, divergences,
-                rebuilds, longest_pause)
+                rebuilds, longest_pause, latencies, counted_for)
 };
 
 // A gateway's view of one of its guests. It states facts, not events, so any may be lost.

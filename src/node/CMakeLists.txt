@@ -4,6 +4,7 @@ tercet_library(node
   absl::strings
   prometheus-cpp::core
   tercet::api
+  tercet::assets
   tercet::cluster
   tercet::controller
   tercet::etcd

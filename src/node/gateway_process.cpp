@@ -95,6 +95,8 @@ class GatewayRole final : public Role, front::Directory {
     count("http_evicted", "Connections closed to make room.", clients.evicted);
     count("http_timed_out", "Connections closed for slowness.", clients.timed_out);
     metrics.gauge("tercet_gateway_http_connections", "Clients connected.", clients.connections);
+    metrics.histogram("tercet_gateway_latency_seconds", "From a request's arrival to its reply.",
+                      gateway_.latencies());
 
     for (const GuestReport& report : gateway_.reports()) {
       const auto name = names_.find(report.guest);

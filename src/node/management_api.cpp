@@ -3,6 +3,7 @@
 #include "http/headers.h"
 #include "node/admission.h"
 #include "node/credentials.h"
+#include "node/page.h"
 #include "node/views.h"
 
 namespace tercet::node {
@@ -23,16 +24,29 @@ ManagementApi::ManagementApi(Node& node, controller::Controller& controller,
       tenant_calls_(std::move(tenant_calls)),
       gateways_(node.loop(), {.tls = node.client_tls(), .connections = 4, .waiting = 256}) {
   node.router().admit_tenants(std::bind_front(&controller::Controller::tenant_of, &controller));
+  add_viewer_routes();
   add_guest_routes();
   add_operator_routes();
+}
+
+void ManagementApi::add_viewer_routes() {
+  add("GET", "/v1/leader", Audience::kTenantsAndViewersToo,
+      [](const Exchange& exchange) { exchange.reply_done(); });
+  add("GET", "/v1/status", Audience::kTenantsAndViewersToo,
+      [this](const Exchange& exchange) { status(exchange); });
+  add("GET", "/v1/guests/*/decisions", Audience::kViewersToo,
+      [this](const Exchange& exchange) { relay(exchange, "decisions"); });
+  add("GET", "/v1/targets", Audience::kViewersToo, [this](const Exchange& exchange) {
+    const Outcome<controller::Status> status = controller_.status();
+    status ? exchange.reply(scrape_targets(*status)) : refuse(exchange, status.error());
+  });
+  add("GET", "/page/*", Audience::kViewersToo, send_page_file);
 }
 
 void ManagementApi::add_guest_routes() {
   const auto route = [this](const char* method, const char* pattern, Router::Handler handler) {
     add(method, pattern, Audience::kTenantsToo, std::move(handler));
   };
-  route("GET", "/v1/leader", [](const Exchange& exchange) { exchange.reply_done(); });
-  route("GET", "/v1/status", [this](const Exchange& exchange) { status(exchange); });
   route("POST", "/v1/guests", [this](const Exchange& exchange) { deploy(exchange); });
   route("GET", "/v1/guests/*",
         [this](const Exchange& exchange) { when_serving(exchange)(find_guest(exchange)); });
@@ -47,8 +61,6 @@ void ManagementApi::add_operator_routes() {
   const auto route = [this](const char* method, const char* pattern, Router::Handler handler) {
     add(method, pattern, Audience::kOperator, std::move(handler));
   };
-  route("GET", "/v1/guests/*/decisions",
-        [this](const Exchange& exchange) { relay(exchange, "decisions"); });
   route("POST", "/v1/guests/*/move", [this](const Exchange& exchange) {
     if (const auto move = exchange.parse_body<api::Move>()) {
       controller_.move(exchange.name, {move->gateway}, when_serving(exchange));
@@ -81,10 +93,11 @@ void ManagementApi::add(const char* method, const char* pattern, Audience audien
 }
 
 void ManagementApi::status(const Exchange& exchange) {
-  const Outcome<controller::Status> status = controller_.status();
+  Outcome<controller::Status> status = controller_.status();
   if (!status) return refuse(exchange, status.error());
   if (exchange.tenant) return exchange.reply(tenant_view(*status, *exchange.tenant));
-  exchange.reply(view(*status));
+  exchange.reply_printed(node_.loop(), "application/json",
+                         [status = std::move(*status)] { return json::print(view(status)); });
 }
 
 void ManagementApi::deploy(const Exchange& exchange) {

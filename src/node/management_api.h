@@ -17,6 +17,7 @@ class ManagementApi {
                 std::vector<std::string> tenant_calls);
 
  private:
+  void add_viewer_routes();
   void add_guest_routes();
   void add_operator_routes();
   void add(const char* method, const char* pattern, Audience audience, Router::Handler handler);

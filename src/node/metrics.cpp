@@ -2,6 +2,8 @@
 
 #include <prometheus/text_serializer.h>
 
+#include <cmath>
+
 namespace tercet::node {
 
 void Metrics::counter(const std::string& name, const char* help, double value, Labels labels) {
@@ -10,6 +12,17 @@ void Metrics::counter(const std::string& name, const char* help, double value, L
 
 void Metrics::gauge(const std::string& name, const char* help, double value, Labels labels) {
   add(name, help, prometheus::MetricType::Gauge, std::move(labels)).gauge.value = value;
+}
+
+void Metrics::histogram(const std::string& name, const char* help, const Latencies& latencies) {
+  auto& histogram = add(name, help, prometheus::MetricType::Histogram, {}).histogram;
+  histogram.sample_sum = to_seconds(latencies.sum);
+  for (size_t at = 0; at < latencies.counts.size(); ++at) {
+    histogram.sample_count += latencies.counts[at];
+    histogram.bucket.push_back({histogram.sample_count, at < kLatencyBounds.size()
+                                                            ? to_seconds(kLatencyBounds[at])
+                                                            : INFINITY});
+  }
 }
 
 prometheus::ClientMetric& Metrics::add(const std::string& name, const char* help,

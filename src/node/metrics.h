@@ -8,6 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "model/latency.h"
+
 namespace tercet::node {
 
 class Metrics {
@@ -16,6 +18,7 @@ class Metrics {
 
   void counter(const std::string& name, const char* help, double value, Labels labels = {});
   void gauge(const std::string& name, const char* help, double value, Labels labels = {});
+  void histogram(const std::string& name, const char* help, const Latencies& latencies);
 
   std::string print() &&;
 

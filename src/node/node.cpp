@@ -166,21 +166,29 @@ void Node::give_up(const Error& error) {
 }
 
 void Node::add_routes(Role& role) {
-  router_->add("GET", "/health", [&](const Exchange& exchange) {
-    if (role.ready()) return exchange.reply_bytes("text/plain", "ready\n");
-    exchange.refuse_for_now("it is waiting for etcd or for a leading controller");
-  });
-  router_->add("GET", "/v1/counters",
-               [&](const Exchange& exchange) { exchange.reply(counters(role)); });
-  router_->add("GET", "/metrics", [&](const Exchange& exchange) {
-    Metrics metrics;
-    metrics.counter("process_cpu_seconds_total", "User and system CPU time.", cpu_seconds());
-    metrics.gauge("process_resident_memory_bytes", "Resident memory.", resident_bytes());
-    metrics.gauge("tercet_ready", "Whether the node is ready for work.", role.ready(),
-                  {{"role", role_name_}, {"node", options_.id}});
-    role.measure(metrics);
-    exchange.reply_bytes("text/plain; version=0.0.4", std::move(metrics).print());
-  });
+  router_->add(
+      "GET", "/health",
+      [&](const Exchange& exchange) {
+        if (role.ready()) return exchange.reply_bytes("text/plain", "ready\n");
+        exchange.refuse_for_now("it is waiting for etcd or for a leading controller");
+      },
+      Audience::kViewersToo);
+  router_->add(
+      "GET", "/v1/counters", [&](const Exchange& exchange) { exchange.reply(counters(role)); },
+      Audience::kViewersToo);
+  router_->add(
+      "GET", "/metrics",
+      [&](const Exchange& exchange) {
+        Metrics metrics;
+        metrics.counter("process_cpu_seconds_total", "User and system CPU time.", cpu_seconds());
+        metrics.gauge("process_resident_memory_bytes", "Resident memory.", resident_bytes());
+        metrics.gauge("tercet_ready", "Whether the node is ready for work.", role.ready());
+        role.measure(metrics);
+        exchange.reply_printed(
+            loop_, "text/plain; version=0.0.4",
+            [metrics = std::move(metrics)]() mutable { return std::move(metrics).print(); });
+      },
+      Audience::kViewersToo);
   router_->add("PUT", "/v1/fault", [&](const Exchange& exchange) { inject_fault(role, exchange); });
 }
 

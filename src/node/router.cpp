@@ -1,5 +1,6 @@
 #include "node/router.h"
 
+#include "api/viewer.h"
 #include "http/headers.h"
 #include "node/credentials.h"
 
@@ -20,10 +21,18 @@ std::optional<ByteView> match(ByteView pattern, ByteView path) {
 
 }  // namespace
 
-void Exchange::reply_bytes(ByteView content_type, ByteView bytes) const {
-  Bytes headers = "Cache-Control: no-store\r\n";
-  http::append_header(headers, "Content-Type", content_type);
-  responder.send({200, headers, bytes});
+void Exchange::reply_bytes(ByteView content_type, ByteView bytes, ByteView headers) const {
+  Bytes all = "Cache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\n";
+  http::append_header(all, "Content-Type", content_type);
+  responder.send({200, all.append(headers), bytes});
+}
+
+void Exchange::reply_printed(Loop& loop, const char* content_type,
+                             std::function<Bytes()> print) const {
+  auto printed = std::make_shared<Bytes>();
+  loop.offload(
+      Lane::kBulk, [printed, print = std::move(print)] { *printed = print(); },
+      [*this, printed, content_type] { reply_bytes(content_type, *printed); });
 }
 
 void Exchange::refuse_for_now(ByteView detail) const {
@@ -31,41 +40,57 @@ void Exchange::refuse_for_now(ByteView detail) const {
 }
 
 Router::Router(const std::string& operator_token)
-    : operator_hash_(operator_token.empty() ? "" : hash_token(operator_token)) {}
+    : operator_hash_(operator_token.empty() ? "" : hash_token(operator_token)),
+      viewer_hash_(hash_token(api::viewer_token(operator_token))) {}
 
 void Router::add(std::string method, std::string pattern, Handler handler, Audience audience) {
   routes_.push_back({std::move(method), std::move(pattern), std::move(handler), audience});
 }
 
 // Only hashes are compared, so the time that it takes tells nothing of a token.
-bool Router::identify(ByteView headers, std::optional<std::string>& tenant) const {
+std::optional<Router::Caller> Router::identify(ByteView headers, ByteView& path) const {
+  if (path.starts_with(api::kViewPrefix)) {
+    path.remove_prefix(api::kViewPrefix.size());
+    const ByteView token = path.substr(0, path.find('/'));
+    path.remove_prefix(token.size());
+    if (hash_token(token) != viewer_hash_) return std::nullopt;
+    return Caller{.is_viewer = true};
+  }
   const std::optional<ByteView> token = http::bearer_token(headers);
-  if (!token) return operator_hash_.empty();
+  if (!token) return operator_hash_.empty() ? std::optional(Caller{}) : std::nullopt;
   const std::string hash = hash_token(*token);
-  if (hash == operator_hash_) return true;
-  if (find_tenant_) tenant = find_tenant_(hash);
-  return tenant.has_value();
+  if (hash == operator_hash_) return Caller{};
+  if (hash == viewer_hash_) return Caller{.is_viewer = true};
+  const auto tenant = find_tenant_ ? find_tenant_(hash) : std::nullopt;
+  return tenant ? std::optional(Caller{.tenant = tenant}) : std::nullopt;
+}
+
+bool Router::Caller::belongs_to(Audience audience) const {
+  if (audience == Audience::kTenantsAndViewersToo) return true;
+  if (is_viewer) return audience == Audience::kViewersToo;
+  return !tenant || audience == Audience::kTenantsToo;
 }
 
 void Router::handle(const Request& request, const http::Responder& responder) const {
-  std::optional<std::string> tenant;
-  if (!identify(request.headers, tenant)) {
+  const ByteView whole_path = request.target.substr(0, request.target.find('?'));
+  ByteView path = whole_path;
+  const std::optional<Caller> caller = identify(request.headers, path);
+  if (!caller) {
     return responder.send_problem(
         401, "the token is missing, wrong or revoked: use the one in this cluster's cluster.json",
         "WWW-Authenticate: Bearer\r\n");
   }
 
-  const ByteView path = request.target.substr(0, request.target.find('?'));
   std::string allowed;
   for (const Route& route : routes_) {
     const std::optional<ByteView> name = match(route.pattern, path);
     if (!name) continue;
     if (route.method != request.method) {
       allowed += (allowed.empty() ? "" : ", ") + route.method;
-    } else if (tenant && route.audience == Audience::kOperator) {
+    } else if (!caller->belongs_to(route.audience)) {
       return responder.send_problem(403, "only the cluster's operator may do that");
     } else {
-      return route.handler({std::string(path), std::string(*name), std::move(tenant),
+      return route.handler({std::string(whole_path), std::string(*name), caller->tenant,
                             SharedBytes(Bytes(request.body)), responder});
     }
   }

@@ -16,12 +16,14 @@ namespace tercet::node {
 struct Exchange {
   std::string path;
   std::string name;                   // What the pattern's * stood for.
-  std::optional<std::string> tenant;  // Empty for the operator.
+  std::optional<std::string> tenant;  // Empty for the operator and for viewers.
   SharedBytes body;
   http::Responder responder;
 
   void reply_done() const { responder.send({.status = 204}); }
-  void reply_bytes(ByteView content_type, ByteView bytes) const;
+  void reply_bytes(ByteView content_type, ByteView bytes, ByteView headers = {}) const;
+  // For a body that grows with the cluster: `print` runs on another thread.
+  void reply_printed(Loop& loop, const char* content_type, std::function<Bytes()> print) const;
   template <class T>
   void reply(const T& value) const {
     reply_bytes("application/json", json::print(value));
@@ -40,7 +42,8 @@ struct Exchange {
   }
 };
 
-enum class Audience { kOperator, kTenantsToo };
+// The operator may use every route. For viewers, see api/viewer.h.
+enum class Audience { kOperator, kTenantsToo, kViewersToo, kTenantsAndViewersToo };
 
 class Router {
  public:
@@ -65,9 +68,18 @@ class Router {
     Audience audience;
   };
 
-  bool identify(ByteView headers, std::optional<std::string>& tenant) const;
+  struct Caller {
+    bool is_viewer = false;
+    std::optional<std::string> tenant;
+
+    bool belongs_to(Audience audience) const;
+  };
+
+  // Takes a viewer's token off the front of `path`, if it is there.
+  std::optional<Caller> identify(ByteView headers, ByteView& path) const;
 
   std::string operator_hash_;
+  std::string viewer_hash_;
   FindTenant find_tenant_;
   std::vector<Route> routes_;
 };

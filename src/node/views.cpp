@@ -1,5 +1,7 @@
 #include "node/views.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 
 #include "api/names.h"
@@ -103,13 +105,36 @@ api::GuestStatus view(const controller::GuestStatus& guest) {
   status.divergences = counters.divergences;
   status.rebuilds = counters.rebuilds;
   status.longest_pause_ms = to_milliseconds(counters.longest_pause);
+  status.latencies = counters.latencies.counts;
+  status.counted_for_ms = to_milliseconds(counters.counted_for);
   return status;
 }
 
 api::Status view(const controller::Status& status) {
-  return {in_natural_order(view_all(status.hosts)), in_natural_order(view_all(status.gateways)),
-          in_natural_order(view_all(status.controllers)), view_all(status.guests),
-          status.guests_without_spare};
+  std::vector<double> bounds;
+  for (const Duration bound : kLatencyBounds) bounds.push_back(to_milliseconds(bound));
+  return {in_natural_order(view_all(status.hosts)),
+          in_natural_order(view_all(status.gateways)),
+          in_natural_order(view_all(status.controllers)),
+          view_all(status.guests),
+          status.guests_without_spare,
+          bounds};
+}
+
+// Nodes that are down are listed too, so that Prometheus misses them.
+std::vector<api::ScrapeTarget> scrape_targets(const controller::Status& status) {
+  std::vector<api::ScrapeTarget> targets;
+  const auto add = [&](const char* role, const auto& nodes) {
+    for (const auto& node : nodes) {
+      const cluster::NodeRecord& record = node.record;
+      const std::pair<std::string, std::string> url = absl::StrSplit(record.admin, "://");
+      targets.push_back({{url.second}, {url.first, role, record.id, record.machine}});
+    }
+  };
+  add("controller", status.controllers);
+  add("gateway", status.gateways);
+  add("host", status.hosts);
+  return targets;
 }
 
 api::TenantStatus tenant_view(const controller::Status& status, const std::string& tenant) {

@@ -20,6 +20,8 @@ api::Status view(const controller::Status& status);
 api::LogEntry view(const Output& log);
 api::Decision view(const record::Decided& decided);
 
+std::vector<api::ScrapeTarget> scrape_targets(const controller::Status& status);
+
 api::TenantGuestStatus tenant_view(const controller::GuestStatus& guest);
 api::TenantStatus tenant_view(const controller::Status& status, const std::string& tenant);
 

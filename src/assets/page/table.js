@@ -1,0 +1,43 @@
+// The guests, those in trouble first. Only so many are drawn: the filter finds the rest.
+import { byId, duration, html, whole } from "./dom.js";
+import { quantile } from "./rates.js";
+
+const MOST_ROWS = 50;
+const { compare } = new Intl.Collator("en", { numeric: true });
+
+function trouble({ state, replicas }) {
+  if (state === "paused" || state === "recovering") return 3;
+  if (replicas.some((replica) => replica.state !== "voting")) return 2;
+  return state === "serving" ? 0 : 1;
+}
+
+export function inOrderOfConcern(guests) {
+  return guests.toSorted((a, b) => trouble(b) - trouble(a) || compare(a.name, b.name));
+}
+
+function matches(guest, word) {
+  return guest.name.includes(word) || [guest.tenant, guest.state, guest.gateway].includes(word) ||
+    guest.replicas.some(({ host, state }) => host === word || state === word);
+}
+
+function row(guest, isWatched, bounds) {
+  const chip = ({ host, state, newcomer }) =>
+    html("span", { class: `pill chip ${state}`, title: state }, newcomer ? `+${host}` : host);
+  const number = (text, tone = "") => html("td", { class: `number ${tone}` }, text);
+  const lag = Math.max(0, ...guest.replicas.map((replica) => replica.lag_ms));
+  return html("tr", { class: isWatched ? "watched" : "", "data-guest": guest.name },
+    html("td", {}, html("a", { href: `#${guest.name}` }, guest.name)),
+    html("td", { class: guest.state, title: guest.reason }, guest.state),
+    html("td", {}, ...guest.replicas.map(chip)),
+    number(duration(lag), trouble(guest) > 1 ? "warn" : ""),
+    number(whole(guest.rate.replies)),
+    number(duration(quantile(0.99, guest.rate.latencies, bounds))),
+    number(whole(guest.late_medians), guest.rate.lateMedians ? "warn" : ""),
+    number(whole(guest.rebuilds)));
+}
+
+export function showTable({ guests, latency_bounds_ms }, watched, filter) {
+  const shown = inOrderOfConcern(guests.filter((guest) => matches(guest, filter))).slice(0, MOST_ROWS);
+  byId("shown").textContent = shown.length < guests.length ? `${shown.length} of ${whole(guests.length)}` : "";
+  byId("rows").replaceChildren(...shown.map((guest) => row(guest, guest === watched, latency_bounds_ms)));
+}

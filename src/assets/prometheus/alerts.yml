@@ -1,0 +1,72 @@
+# docs/operations.md says what to do about each of these.
+groups:
+  - name: tercet
+    interval: 5s
+    rules:
+      - alert: TercetGuestPaused
+        expr: tercet_guest_state{state=~"paused|recovering"} == 1
+        for: 5s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.guest }} is {{ $labels.state }}, and takes no inputs. `tercet status` says why."
+
+      # It was over before a scrape could see it, but it broke the promise of 2 s.
+      - alert: TercetLongPause
+        expr: >
+          tercet_guest_longest_pause_seconds > 2
+          unless tercet_guest_longest_pause_seconds == tercet_guest_longest_pause_seconds offset 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.guest }} took no inputs for {{ $value | humanizeDuration }}."
+
+      - alert: TercetLateMedians
+        expr: rate(tercet_guest_late_medians_total[1m]) / rate(tercet_guest_batches_total[1m]) > 0.01
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Two hosts of {{ $labels.guest }} are slow at once: they moved {{ $value | humanizePercentage }} of its delivery times."
+
+      # The second half is for a count that was not zero even when it was first scraped.
+      - alert: TercetDivergence
+        expr: >
+          increase(tercet_guest_divergences_total[10m]) > 0
+          or (tercet_guest_divergences_total > 0 unless tercet_guest_divergences_total offset 10m)
+        labels: {severity: critical}
+        annotations:
+          summary: "A replica of {{ $labels.guest }} disagreed with the others, and is rebuilt. Find out why."
+
+      - alert: TercetNoSpareRoom
+        expr: max by (job) (tercet_guests_without_spare) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} guests have a seat that no other host could take over. Add hosts."
+
+      # No gateway speaks for a guest whose own is down, so TercetGuestPaused cannot see this.
+      - alert: TercetNoGateway
+        expr: max by (job) (tercet_gateways{state="up"}) == 0
+        for: 5s
+        labels: {severity: critical}
+        annotations:
+          summary: "No gateway is up, so no guest can be reached."
+
+      - alert: TercetNoLeader
+        expr: absent(tercet_controller_leader == 1)
+        for: 20s
+        labels: {severity: critical}
+        annotations:
+          summary: "No controller leads, so nothing that fails is replaced. Look at the controllers and at etcd."
+
+      - alert: TercetNodeDown
+        expr: up{job="tercet"} == 0 or tercet_ready == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} on {{ $labels.machine }} does not answer, or is not ready."
+
+      - alert: TercetSlowReplies
+        expr: histogram_quantile(0.99, rate(tercet_gateway_latency_seconds_bucket[1m])) > 0.025
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of replies at {{ $labels.node }} is {{ $value | humanizeDuration }}."
