@@ -19,3 +19,6 @@ endfunction()
 
 tercet_fuzzer(wasm wasm_kit)
 tercet_fuzzer(http tercet::front)
+tercet_fuzzer(log tercet::storage tercet::fakes)
+tercet_fuzzer(snapshot tercet::storage tercet::fakes)
+tercet_fuzzer(frame tercet::protocol)
