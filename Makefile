@@ -4,7 +4,7 @@ BUILD := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 # Cluster tests start a dozen processes each, so tests get a quarter of the cores.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: all demo test configure packages format check-format clean
+.PHONY: all demo test planted-bugs configure packages format check-format clean
 
 all: configure
 	cmake --build $(BUILD)
@@ -15,6 +15,11 @@ demo: all
 test: configure
 	cmake --build $(BUILD) --target all tests
 	ctest --test-dir $(BUILD) --output-on-failure --parallel $(TEST_JOBS)
+
+# Each of a list of deliberate bugs must make the simulator fail. It takes some minutes.
+planted-bugs: configure
+	cmake --build $(BUILD) --target simulate
+	tests/sim/planted/run --build $(BUILD)
 
 configure: packages
 	@test -f $(BUILD)/build.ninja || cmake --preset $(PRESET)

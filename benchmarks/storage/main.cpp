@@ -51,9 +51,10 @@ void measure_log(const Path& folder, int hosts, size_t mean_size) {
   }
   const double cpu_us = 1e6 * (std::clock() - start) / CLOCKS_PER_SEC / waits.size();
   std::ranges::sort(waits);
-  fmt::print("{} hosts, {:>6} bytes: {:.0f} us of CPU a commit; p50 {:.2f}, p99 {:.2f}, max {:.1f} ms\n",
-             hosts, mean_size, cpu_us, to_milliseconds(waits[waits.size() / 2]),
-             to_milliseconds(waits[waits.size() * 99 / 100]), to_milliseconds(waits.back()));
+  fmt::print(
+      "{} hosts, {:>6} bytes: {:.0f} us of CPU a commit; p50 {:.2f}, p99 {:.2f}, max {:.1f} ms\n",
+      hosts, mean_size, cpu_us, to_milliseconds(waits[waits.size() / 2]),
+      to_milliseconds(waits[waits.size() * 99 / 100]), to_milliseconds(waits.back()));
   std::filesystem::remove_all(folder);
 }
 
@@ -82,8 +83,8 @@ void measure_snapshot(const Path& folder) {
       }
     }
     TERCET_CHECK(pages == kStatePages);
-    fmt::print("128 MiB, {:>3}% changed: stored in {:.0f} ms, opened and read in {:.0f} ms\n", percent,
-               to_milliseconds(stored - start), to_milliseconds(now() - stored));
+    fmt::print("128 MiB, {:>3}% changed: stored in {:.0f} ms, opened and read in {:.0f} ms\n",
+               percent, to_milliseconds(stored - start), to_milliseconds(now() - stored));
   }
   std::filesystem::remove_all(folder);
 }

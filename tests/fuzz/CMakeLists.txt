@@ -1,6 +1,10 @@
 # libFuzzer targets. README.md says how to run them.
 add_custom_target(fuzzers)
 
+# Where other compilers find libFuzzer's FuzzedDataProvider.h.
+execute_process(COMMAND ${TERCET_WASM_CLANG} -print-resource-dir OUTPUT_VARIABLE clang_resources
+                OUTPUT_STRIP_TRAILING_WHITESPACE)
+
 # tercet_fuzzer(NAME DEPENDENCY...) makes NAME_fuzzer from NAME_fuzzer.cpp. Other presets than
 # `fuzz` only compile it, with the tests, so that it cannot rot.
 function(tercet_fuzzer name)
@@ -10,7 +14,7 @@ function(tercet_fuzzer name)
     add_dependencies(fuzzers ${name}_fuzzer)
   else()
     add_library(${name}_fuzzer OBJECT EXCLUDE_FROM_ALL ${name}_fuzzer.cpp)
-    target_compile_options(${name}_fuzzer PRIVATE -O0)
+    target_compile_options(${name}_fuzzer PRIVATE -O0 -idirafter ${clang_resources}/include)
     add_dependencies(tests ${name}_fuzzer)
   endif()
   target_include_directories(${name}_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/tests)

@@ -55,7 +55,9 @@ void fuzz(FuzzedDataProvider input) {
     }
     damage(disk, input);
     const std::vector<Bytes> replayed = reopen();
-    TERCET_CHECK(replayed.empty() || std::search(committed.begin(), committed.end(), replayed.begin(), replayed.end()) != committed.end());
+    TERCET_CHECK(replayed.empty() ||
+                 std::search(committed.begin(), committed.end(), replayed.begin(),
+                             replayed.end()) != committed.end());
     disk.lose_power();
     committed = reopen();
     TERCET_CHECK(committed == replayed);

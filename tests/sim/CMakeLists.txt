@@ -12,3 +12,4 @@ add_dependencies(simulate tally_wasm)
 add_dependencies(tests simulate)
 
 add_test(NAME sim.seeds COMMAND simulate --seeds 2000 --probes)
+add_test(NAME sim.planted-bugs-apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/planted/run --check)

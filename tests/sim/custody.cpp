@@ -44,25 +44,10 @@ void Custody::note_damage(const Machine& host) {
   }
 }
 
-bool Custody::may_corrupt(GuestId guest) const {
-  const auto found = corruptions_.find(guest);
-  if (found == corruptions_.end()) return true;
-  const auto& [host, life] = found->second;
-  return !host->node || host->lives != life;
-}
-
-void Custody::note_corruption(GuestId guest, const Machine& host) {
-  corruptions_[guest] = {&host, host.lives};
-}
-
 // A replica has caught up when it has answered a batch that was sealed after the damage.
 void Custody::observe(const Machine& machine, GuestId guest, const record::Event& event) {
   if (const auto* sealed = std::get_if<record::Sealed>(&event)) {
     sealed_[{guest, sealed->batch}] = scheduler_.now();
-  }
-  if (std::holds_alternative<record::Restarted>(event)) {
-    const auto found = corruptions_.find(guest);
-    if (found != corruptions_.end() && found->second.host == &machine) corruptions_.erase(found);
   }
 
   const auto found = damages_.find({guest, machine.name});
@@ -88,10 +73,12 @@ void Custody::observe(const Machine& machine, GuestId guest, const record::Event
 // we damaged is given the benefit of the doubt.
 bool Custody::holds(GuestId guest, const HostId& host, const Errand& errand) const {
   const ByteView token(reinterpret_cast<const char*>(&errand.order.token), sizeof(uint64_t));
-  if (fleet_.named(host.value).disk.holds_durably(token)) return true;
+  const Machine& machine = fleet_.named(host.value);
+  if (machine.disk.holds_durably(token)) return true;
   const auto found = damages_.find({guest, host.value});
-  return found != damages_.end() && found->second.when >= errand.first_sent &&
-         !found->second.mended;
+  if (found == damages_.end() || found->second.mended) return false;
+  // Rot takes its toll only when the disk is next read.
+  return std::max(found->second.when, machine.started) >= errand.first_sent;
 }
 
 void Custody::check_saved(GuestId guest, const Errand& errand) {

@@ -1,7 +1,7 @@
 // Looks at the disks themselves: is what was acknowledged really durable on two of them?
 //
 // It also keeps the faults inside the model. Of one guest's disks, only one at a time may lose
-// synced data, and it counts as damaged until its replica has caught up. Likewise for memory.
+// synced data, and it counts as damaged until its replica has caught up.
 #pragma once
 
 #include <map>
@@ -20,10 +20,6 @@ class Custody {
   // Its current process, if any, proves nothing: only a later one reads the disk again.
   void note_damage(const Machine& host);
 
-  bool may_corrupt(GuestId guest) const;
-  void note_corruption(GuestId guest, const Machine& host);
-  bool corrupt(GuestId guest) const { return !may_corrupt(guest); }
-
   void observe(const Machine& machine, GuestId guest, const record::Event& event);
 
  private:
@@ -32,10 +28,6 @@ class Custody {
     uint64_t life = 0;
     std::optional<Index> first_new_batch;  // That a later process has logged.
     std::optional<Instant> mended;
-  };
-  struct Corruption {
-    const Machine* host;
-    uint64_t life;
   };
   using Seat = std::pair<GuestId, std::string>;
 
@@ -50,7 +42,6 @@ class Custody {
   const Census& census_;
   Clients& clients_;
   std::map<Seat, Damage> damages_;
-  std::map<GuestId, Corruption> corruptions_;
   std::map<std::pair<GuestId, record::EntryId>, Instant> sealed_;
 };
 

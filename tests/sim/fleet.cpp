@@ -42,9 +42,9 @@ class Fleet::Witness final : public record::Recorder {
   }
 
   // A node that is down does nothing, and that is known too.
-  record::Testimony close() {
-    testimony_.extend(now(fleet_) + 1ns);
-    return std::move(testimony_);
+  record::Testimony so_far() {
+    testimony_.extend(now(fleet_));
+    return testimony_;
   }
 
  private:
@@ -87,6 +87,7 @@ void Fleet::start(Machine& machine) {
   if (machine.node) return;
   narration_.say("{} starts", machine.name);
   ++machine.lives;
+  machine.started = world_.scheduler.now();
   world_.fabric.power_on(machine.name);
   if (machine.role == Role::kController) {
     return install<ControllerNode>(machine, world_, narration_, plan_.pace)
@@ -167,7 +168,7 @@ Machine* Fleet::leader() {
 
 std::vector<record::Testimony> Fleet::testimonies() {
   std::vector<record::Testimony> all;
-  for (const auto& witness : witnesses_) all.push_back(witness->close());
+  for (const auto& witness : witnesses_) all.push_back(witness->so_far());
   return all;
 }
 

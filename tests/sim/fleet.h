@@ -18,7 +18,8 @@ struct Machine {
   std::string label;  // What placement takes for its machine.
   FakeDisk disk;
   std::unique_ptr<Node> node;  // Null while it is down.
-  uint64_t lives = 0;          // Processes started so far.
+  uint64_t lives = 0;          // Processes started so far,
+  Instant started{};           // and when the last was.
 
   HostNode* host() const { return dynamic_cast<HostNode*>(node.get()); }
   GatewayNode* gateway() const { return dynamic_cast<GatewayNode*>(node.get()); }

@@ -36,15 +36,17 @@ void History::note_reply(Errand& errand, ByteView body, Instant now) {
   if (entries.back().token != errand.order.token) {
     narration_.violation("{:x} got the reply to {:x}", errand.order.token, entries.back().token);
   }
+  errand.answered = errand.answered.value_or(now);
+  if (forgiven_) return;
   for (const TallyEntry& entry : entries) note_entry(entry);
-  if (errand.answered && errand.reply != body) {
+  if (!errand.reply.empty() && errand.reply != body) {
     narration_.violation("{:x} got two different replies", errand.order.token);
   }
   errand.reply = body;
-  errand.answered = errand.answered.value_or(now);
 }
 
 void History::note_call(uint64_t number, ByteView body) {
+  if (forgiven_) return;
   note_entry(parse(body).front());
   if (calls_.try_emplace(number, body).first->second != body) {
     narration_.violation("guest {} made two different calls as number {}", guest_, number);

@@ -34,6 +34,8 @@ class History {
   // `last` asked for the guest's history, and was answered.
   void check_against(const Errand& last);
 
+  void forgive() { forgiven_ = true; }
+
   const std::deque<Errand>& errands() const { return errands_; }
 
  private:
@@ -43,6 +45,7 @@ class History {
 
   const Narration& narration_;
   GuestId guest_;
+  bool forgiven_ = false;
   std::deque<Errand> errands_;
   std::map<uint32_t, TallyEntry> seen_;  // By place.
   std::map<uint64_t, Bytes> calls_;      // By number.

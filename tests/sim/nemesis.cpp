@@ -16,6 +16,7 @@ const std::vector<Nemesis::Fault> Nemesis::kFaults = {
     {"isolation", &Nemesis::isolate, Aim::kAny},
     {"cut", &Nemesis::cut_one_path, Aim::kHost},
     {"cut", &Nemesis::cut_one_path, Aim::kGateway},
+    {"stranding", &Nemesis::strand, Aim::kGateway},
     {"split", &Nemesis::split, Aim::kAny},
     {"reset", &Nemesis::reset_links, Aim::kAny},
     {"slow CPU", &Nemesis::slow_cpu, Aim::kAny},
@@ -26,6 +27,7 @@ const std::vector<Nemesis::Fault> Nemesis::kFaults = {
     {"etcd trouble", &Nemesis::upset_etcd, Aim::kAny},
     {"disk failure", &Nemesis::break_disk, Aim::kHost},
     {"wipe", &Nemesis::wipe, Aim::kHost},
+    {"destruction", &Nemesis::destroy, Aim::kHost},
     {"old disk", &Nemesis::restore_old_disk, Aim::kHost},
     {"bit rot", &Nemesis::rot, Aim::kHost},
     {"flipped bit", &Nemesis::corrupt, Aim::kHost},
@@ -35,23 +37,28 @@ const std::vector<Nemesis::Fault> Nemesis::kFaults = {
     {"clean stop", &Nemesis::retire, Aim::kGateway},
 };
 
-Nemesis::Nemesis(Simulation& simulation)
-    : simulation_(simulation), random_(simulation.random.fork()), fleet_(simulation.fleet) {
+Nemesis::Nemesis(Simulation& simulation, Duration longest)
+    : simulation_(simulation), random_(simulation.random.fork()), fleet_(simulation.fleet), longest_(longest) {
   const uint64_t share = random_.between(10, 70);
   while (repertoire_.size() < 2) {
     for (const Fault& fault : kFaults) {
       if (random_.percent(share)) repertoire_.push_back(&fault);
     }
   }
-  simulation.on_event = [this](Machine& machine, GuestId, const record::Event& event) {
-    if (awaited_event_ != event.index()) return;
-    awaited_event_.reset();
-    simulation_.world.scheduler.after(random_.between(0ns, 600us), [this, &machine] {
-      const Fault& fault = *random_.pick(repertoire_);
-      const bool fits = (fault.aim == Aim::kHost) == (machine.role == Role::kHost);
-      if (!healed_) inflict(fault, fits || fault.aim == Aim::kAny ? machine : choose(fault.aim));
-    });
-  };
+  simulation.on_event = std::bind_front(&Nemesis::observe, this);
+}
+
+void Nemesis::observe(Machine& machine, GuestId guest, const record::Event& event) {
+  if (std::holds_alternative<record::Diverged>(event) && !gave_cause_to_diverge_) {
+    simulation_.narration.violation("a replica of guest {} diverged for no reason", guest);
+  }
+  if (awaited_event_ != event.index()) return;
+  awaited_event_.reset();
+  simulation_.world.scheduler.after(random_.between(0ns, 600us), [this, &machine] {
+    const Fault& fault = *random_.pick(repertoire_);
+    const bool fits = (fault.aim == Aim::kHost) == (machine.role == Role::kHost);
+    if (!healed_) inflict(fault, fits || fault.aim == Aim::kAny ? machine : choose(fault.aim));
+  });
 }
 
 void Nemesis::strike() {
@@ -63,7 +70,7 @@ void Nemesis::ambush() { awaited_event_ = random_.below(std::variant_size_v<reco
 
 void Nemesis::inflict(const Fault& fault, Machine& machine) {
   if (Machine& host = some_host(); random_.percent(30)) backups_[&host] = host.disk.image();
-  const Duration lasts = random_.spread(random_.percent(30) ? 1ms : 100ms, 3s);
+  const Duration lasts = random_.spread(random_.percent(30) ? 1ms : longest_ / 30, longest_);
   simulation_.narration.say("FAULT: {} at {}, for {:.0f} ms", fault.name, machine.name,
                             to_milliseconds(lasts));
   (this->*fault.inflict)(machine, lasts);
@@ -152,7 +159,9 @@ void Nemesis::upset_clock(Machine& machine, Duration) {
   const int sign = random_.percent(50) ? 1 : -1;
   loop.step_wall_clock(sign * random_.spread(1ms, 100s));
   loop.set_drift(sign * static_cast<int64_t>(random_.below(1000)));
-  if (random_.percent(50)) fleet_.leap(machine, random_.spread(1ms, 10s));
+  if (random_.percent(50)) return;
+  gave_cause_to_diverge_ = true;  // It may propose far in the future.
+  fleet_.leap(machine, random_.spread(1ms, 10s));
 }
 
 // The network.
@@ -187,6 +196,21 @@ void Nemesis::cut_one_path(Machine& machine, Duration lasts) {
     if (ways & 1) cut(machine.name, other, lasts);
     if (ways & 2) cut(other, machine.name, lasts);
   }
+}
+
+// The gateway's last entries reach only some of the seats, and the next may not hear from those.
+void Nemesis::strand(Machine& gateway, Duration lasts) {
+  const Duration last_words = random_.spread(2ms, 60ms);
+  Machine& heir = some_host();
+  for (const Machine* host : fleet_.with_role(Role::kHost)) {
+    if (host != &heir && random_.percent(70)) cut(gateway.name, host->name, last_words + 1ms);
+  }
+  if (const auto* guest = some_guest()) simulation_.clients.send_burst(guest->spec.id, 4, last_words);
+  simulation_.world.scheduler.after(last_words, [this, &gateway, &heir, lasts] {
+    if (healed_) return;
+    cut_power(gateway, random_.spread(1ms, 50ms));
+    if (random_.percent(60)) isolate(heir, lasts);
+  });
 }
 
 void Nemesis::split(Machine&, Duration lasts) {
@@ -243,6 +267,7 @@ void Nemesis::break_disk(Machine& host, Duration lasts) {
   if (!broken_disks_.insert(&host).second) return;
   host.disk.fail_after(random_.below(20), [this, &host, lasts] {
     TERCET_PROBE("fault: a write or sync fails");
+    gave_cause_to_diverge_ = true;
     if (random_.percent(50)) return;
     simulation_.world.scheduler.after(0ns, [this, &host, lasts] {
       if (!healed_) crash(host, lasts);
@@ -278,16 +303,41 @@ void Nemesis::restore_old_disk(Machine& host, Duration lasts) {
 void Nemesis::rot(Machine& host, Duration lasts) {
   if (!simulation_.custody.may_damage(host) || !host.disk.rot()) return;
   TERCET_PROBE("fault: a bit rots on a disk");
+  gave_cause_to_diverge_ = true;
   simulation_.custody.note_damage(host);
   if (random_.percent(70)) crash(host, lasts);
 }
 
+// It is lost for good, and the operator says so. An empty machine of the same name comes later.
+void Nemesis::destroy(Machine& host, Duration lasts) {
+  if (!simulation_.custody.may_damage(host)) return;
+  fleet_.cut_power(host);
+  simulation_.custody.note_damage(host);
+  host.disk.restore({});
+  mend_after(lasts + 2s, [this, &host] { fleet_.start(host); });
+  simulation_.world.scheduler.after(1800ms, [this, &host, life = host.lives] {
+    if (host.lives != life) return;
+    TERCET_PROBE("fault: a host is forgotten");
+    instruct([&host](auto& leader, auto done) { leader.forget(host.name, done); });
+  });
+}
+
+// Many bits, so that some fall where the guest reads and writes. Any number of replicas may be hit,
+// since they will not go wrong in the same way.
 void Nemesis::corrupt(Machine& host, Duration) {
   const cluster::GuestRecord* guest = some_guest();
-  if (!guest || !host.node || !simulation_.custody.may_corrupt(guest->spec.id)) return;
-  if (!host.host()->host().corrupt(guest->spec.id)) return;
+  if (!guest) return;
+  for (uint64_t bits = random_.between(1, 40); bits > 0; --bits) {
+    simulation_.world.scheduler.after(random_.between(0ms, 30ms), [this, &host, id = guest->spec.id] {
+      if (!healed_) flip_bit(host, id);
+    });
+  }
+}
+
+void Nemesis::flip_bit(Machine& host, GuestId guest) {
+  if (!host.node || !host.host()->host().corrupt(guest)) return;
   TERCET_PROBE("fault: a bit flips in a replica");
-  simulation_.custody.note_corruption(guest->spec.id, host);
+  gave_cause_to_diverge_ = true;
 }
 
 // The operator.

@@ -13,7 +13,8 @@ namespace tercet::sim {
 
 class Nemesis {
  public:
-  explicit Nemesis(Simulation& simulation);
+  // No fault that it chooses lasts longer than `longest`.
+  explicit Nemesis(Simulation& simulation, Duration longest = 3s);
 
   // Any fault of this run's repertoire, which is a random part of all: a run that leaves most kinds
   // out goes deeper with the rest.
@@ -30,6 +31,7 @@ class Nemesis {
   void slow_cpu(Machine& machine, Duration lasts);
   void slow_disk(Machine& host, Duration lasts);
   void slow_network(Machine& machine, Duration lasts);
+  void flip_bit(Machine& host, GuestId guest);
   void stop_etcd(Machine&, Duration lasts);
 
   // Of a random guest: one of its hosts, or its gateway.
@@ -45,6 +47,7 @@ class Nemesis {
   };
   static const std::vector<Fault> kFaults;
 
+  void observe(Machine& machine, GuestId guest, const record::Event& event);
   void inflict(const Fault& fault, Machine& machine);
   Machine& choose(Aim aim);
   const cluster::GuestRecord* some_guest();
@@ -57,6 +60,7 @@ class Nemesis {
 
   void black_out(Machine&, Duration lasts);
   void cut_one_path(Machine& machine, Duration lasts);
+  void strand(Machine& gateway, Duration lasts);
   void split(Machine&, Duration lasts);
   void reset_links(Machine& machine, Duration);
   void upset_clock(Machine& machine, Duration);
@@ -65,6 +69,7 @@ class Nemesis {
   void wipe(Machine& host, Duration lasts);
   void restore_old_disk(Machine& host, Duration lasts);
   void rot(Machine& host, Duration lasts);
+  void destroy(Machine& host, Duration lasts);
   void corrupt(Machine& host, Duration);
   void drain(Machine& host, Duration lasts);
   void move_guest(Machine&, Duration);
@@ -74,11 +79,13 @@ class Nemesis {
   Simulation& simulation_;
   Random random_;
   Fleet& fleet_;
+  const Duration longest_;
   std::vector<const Fault*> repertoire_;
   std::map<uint64_t, Task> mends_;
   uint64_t mends_made_ = 0;
   std::optional<size_t> awaited_event_;
   bool healed_ = false;
+  bool gave_cause_to_diverge_ = false;
   std::set<const Machine*> broken_disks_;
   std::map<const Machine*, FakeDisk::Image> backups_;
 };

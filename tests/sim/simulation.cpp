@@ -5,6 +5,7 @@
 #include "base/files.h"
 #include "lab/audit/audit.h"
 #include "sim/describe.h"
+#include "storage/snapshot_file.h"
 
 namespace tercet::sim {
 namespace {
@@ -45,6 +46,7 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
 
 void Simulation::observe(Machine& machine, GuestId guest, const record::Event& event) {
   custody.observe(machine, guest, event);
+  admissions_.observe(machine, guest, event);
   if (const auto* produced = std::get_if<record::Produced>(&event)) {
     if (produced->kind == OutputKind::kReply) {
       replies_[{guest, machine.name}][produced->id] = produced->payload_checksum;
@@ -131,9 +133,8 @@ bool Simulation::replicas_agree(GuestId guest) {
   });
 }
 
-std::vector<Bytes> Simulation::demand_progress() {
+void Simulation::demand_progress() {
   narration.say("all is healed");
-  std::vector<Bytes> histories;
   await("every client to be answered", kTimeToRecover, [&] { return clients.idle(); });
   await("every replica to vote", kTimeToRecover, [&] { return all_healthy(); });
 
@@ -149,15 +150,31 @@ std::vector<Bytes> Simulation::demand_progress() {
       await("a last reply", kTimeToRecover, [&] { return last->answered || !census.find(guest); });
       pass(2 * kPoll);
     }
-    if (!last->answered) continue;
-    clients.history_of(guest).check_against(*last);
-    histories.push_back(last->reply);
+    if (last->answered) clients.history_of(guest).check_against(*last);
   }
-  return histories;
+  await("the disks to drop what is not theirs", 5s, [&] { return disks_are_tidy(); });
+}
+
+bool Simulation::disks_are_tidy() {
+  for (Machine* host : fleet.with_role(Role::kHost)) {
+    const std::vector<GuestId> guests = storage::SnapshotFile::list(host->disk).value();
+    for (const GuestId guest : guests) {
+      const cluster::GuestRecord* record = census.find(guest);
+      if (!record || std::ranges::count(members_of(record->assignment), HostId{host->name}) == 0) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+void Simulation::forgive(GuestId guest) {
+  clients.history_of(guest).forgive();
+  clients.on_acknowledged = [](GuestId, const Errand&) {};
+  census.on_swap = [](const cluster::GuestRecord&) {};
 }
 
 void Simulation::audit(std::optional<Duration> max_pause) {
-  for (Machine& machine : fleet.machines()) fleet.kill(machine);
   const audit::Report report = audit::check(fleet.testimonies(), {.max_pause = max_pause});
   if (narration.tracing()) narration.say("{}", audit::describe(report));
   for (const audit::Finding& finding : report.findings) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 
+#include "sim/admissions.h"
 #include "sim/custody.h"
 
 namespace tercet::sim {
@@ -35,10 +36,13 @@ class Simulation {
   bool healthy(GuestId guest);
 
   // With every fault healed: demands that all clients are answered and all replicas come back and
-  // agree. Returns each guest's own history.
-  std::vector<Bytes> demand_progress();
-  // Checks the nodes' records, and ends the run.
+  // agree.
+  void demand_progress();
+  // Checks the nodes' records so far.
   void audit(std::optional<Duration> max_pause = std::nullopt);
+
+  // From now on nothing is promised about this guest's past.
+  void forgive(GuestId guest);
 
   World world;
   Narration narration;
@@ -53,8 +57,10 @@ class Simulation {
  private:
   void observe(Machine& machine, GuestId guest, const record::Event& event);
   bool all_healthy();
+  bool disks_are_tidy();
   bool replicas_agree(GuestId guest);
 
+  Admissions admissions_{world.scheduler, narration};
   GuestSpec spec_;
   std::map<GuestId, record::Produced> last_released_;
   std::map<std::pair<GuestId, std::string>, std::map<InputId, uint64_t>> replies_;

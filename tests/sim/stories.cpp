@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "base/check.h"
 #include "base/probe.h"
 #include "sim/nemesis.h"
 
@@ -78,7 +77,15 @@ uint64_t conclude(Simulation& run, Nemesis& nemesis, std::optional<Duration> max
   return run.narration.fingerprint();
 }
 
-uint64_t chaos(uint64_t seed, bool tracing) {
+// How thick and fast the faults come.
+struct Weather {
+  uint64_t most_faults;
+  Duration longest_calm;
+  Duration longest_fault;
+  int large_requests = 0;  // With each fault. Enough of them fill the protocol's windows.
+};
+
+uint64_t endure(const Weather& weather, uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_setup(seed);
   Random random(seed * 31);
   if (random.percent(40)) setup.fleet.hosts = setup.guests == 1 ? 3 : random.between(5, 6);
@@ -86,20 +93,31 @@ uint64_t chaos(uint64_t seed, bool tracing) {
   if (random.percent(20)) setup.fleet.labels = setup.fleet.hosts / 2 + 2;
   if (random.percent(50)) setup.fleet.pace.reaction = random.spread(20us, 2ms);
   if (random.percent(30)) setup.spec.timing.grace = random.spread(2ms, 25ms);
+  if (random.percent(5)) setup.spec.timing.rule = TimingRule::kPaper;
+  if (weather.large_requests > 0) setup.spec.memory_mib = 8;
 
   Simulation run(seed, tracing, setup);
-  Nemesis nemesis(run);
+  Nemesis nemesis(run, weather.longest_fault);
   if (random.percent(80)) warm_up(run);
-  for (uint64_t faults = random.between(2, 14); faults > 0; --faults) {
-    send_burst(run, random.below(8), 20ms);
+  for (uint64_t faults = random.between(2, weather.most_faults); faults > 0; --faults) {
+    for (int sent = 0; sent < weather.large_requests; ++sent) {
+      run.clients.send(run.census.guests().begin()->first, kTallyCount, 0, {.padding = 1'000'000});
+    }
+    send_burst(run, random.below(6), 20ms);
     run.pass(random.between(0ms, 15ms));
     random.percent(70) ? nemesis.strike() : nemesis.ambush();
-    const Duration calm = random.spread(random.percent(40) ? 200us : 50ms, 1500ms);
-    if (calm > 20ms) run.send_traffic(calm);
+    const Duration shortest_calm = random.percent(40) ? 200us : weather.longest_calm / 30;
+    const Duration calm = random.spread(shortest_calm, weather.longest_calm);
+    if (calm > 100ms) run.send_traffic(std::min<Duration>(calm, 1s));
     run.pass(calm);
   }
   return conclude(run, nemesis);
 }
+
+uint64_t chaos(uint64_t seed, bool tracing) { return endure({14, 1500ms, 3s}, seed, tracing); }
+uint64_t melee(uint64_t seed, bool tracing) { return endure({40, 150ms, 500ms}, seed, tracing); }
+uint64_t siege(uint64_t seed, bool tracing) { return endure({8, 20s, 60s}, seed, tracing); }
+uint64_t flood(uint64_t seed, bool tracing) { return endure({5, 1s, 3s, 5}, seed, tracing); }
 
 uint64_t host_lost(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_setup(seed));
@@ -156,10 +174,20 @@ uint64_t flipped_bit(uint64_t seed, bool tracing) {
   const auto& [guest, record] = *run.census.guests().begin();
   Machine& host = run.fleet.named(run.random.pick(record.assignment.seats).host.value);
   run.narration.say("FAULT: a bit flips in guest {} on {}", guest, host.name);
-  TERCET_CHECK(host.host()->host().corrupt(guest));
-  run.custody.note_corruption(guest, host);
-  run.await("the flipped bit to be found", 10s, [&] { return !run.custody.corrupt(guest); });
+  nemesis.flip_bit(host, guest);
+  run.await("the flipped bit to be found", 10s, [&] {
+    return run.report_of(guest).value().counters.divergences == 1 && run.healthy(guest);
+  });
   return conclude(run, nemesis, 2s);
+}
+
+// The operator gives up what may be lost, so only progress can be demanded.
+void force_recovery(Simulation& run, GuestId guest) {
+  run.forgive(guest);
+  run.fleet.leader()->controller()->controller().force_recovery(run.census.find(guest)->spec.name,
+                                                                [](const auto&) {});
+  run.await("a forced recovery", 10s, [&] { return run.healthy(guest); });
+  expect_replies(run, "replies after a forced recovery", 1s);
 }
 
 // This is outside the fault model. The guest may wait for ever, but must not answer wrongly.
@@ -180,11 +208,13 @@ uint64_t two_disks_lost(uint64_t seed, bool tracing) {
   seats.pop_back();
   for (const Member& seat : seats) {
     Machine& host = run.fleet.named(seat.host.value);
-    nemesis.cut_power(host, run.random.spread(1ms, 1s));
+    nemesis.cut_power(host, run.random.spread(1ms, 300ms));
     run.custody.note_damage(host);
     host.disk.restore({});
   }
-  if (run.random.percent(70)) nemesis.cut_power(nemesis.some_gateway(), 100ms);
+  // A gateway that lives on knows the log, and may have begun to fill the disks again.
+  if (run.random.percent(50)) run.pass(run.random.spread(1ms, 300ms));
+  if (run.random.percent(80)) nemesis.cut_power(nemesis.some_gateway(), 100ms);
   run.send_traffic(2s);
   run.pass(3s);
 
@@ -199,6 +229,7 @@ uint64_t two_disks_lost(uint64_t seed, bool tracing) {
     TERCET_PROBE("story: a guest waits for two lost disks");
   }
   run.audit();
+  if (!last.answered) force_recovery(run, guest);
   return run.narration.fingerprint();
 }
 
@@ -257,21 +288,25 @@ uint64_t noisy_neighbour(uint64_t seed, bool tracing) {
 }
 
 constexpr std::array kStories = {
-    Story{"chaos", 80, chaos},
-    Story{"host-lost", 5, host_lost},
-    Story{"gateway-lost", 3, gateway_lost},
-    Story{"control-lost", 1, control_lost},
-    Story{"flipped-bit", 2, flipped_bit},
-    Story{"two-disks-lost", 4, two_disks_lost},
-    Story{"noisy-neighbour", 5, noisy_neighbour},
+    Story{"chaos", 200, chaos},
+    Story{"melee", 180, melee},
+    Story{"siege", 14, siege},
+    Story{"flood", 1, flood},
+    Story{"host-lost", 25, host_lost},
+    Story{"gateway-lost", 15, gateway_lost},
+    Story{"control-lost", 5, control_lost},
+    Story{"flipped-bit", 10, flipped_bit},
+    Story{"two-disks-lost", 25, two_disks_lost},
+    Story{"noisy-neighbour", 25, noisy_neighbour},
 };
 
 }  // namespace
 
 std::span<const Story> stories() { return kStories; }
 
+// The stride shuffles the stories, so that a few seeds already tell most of them.
 const Story& story_of(uint64_t seed) {
-  uint64_t place = seed % 100;
+  uint64_t place = seed * 193 % 500;
   const Story* story = kStories.data();
   for (; place >= story->share; ++story) place -= story->share;
   return *story;

@@ -5,7 +5,7 @@
 #include <tercet.h>
 #include <unistd.h>
 
-enum { kMaxEntries = 8192, kMaxWaiting = 64, kTicks = 4, kScratchPages = 16, kPage = 4096 };
+enum { kMaxEntries = 4096, kMaxWaiting = 64, kTicks = 4, kScratchPages = 8, kPage = 4096 };
 
 typedef struct {
   uint64_t request;  // Still to be answered, unless 0.

@@ -1,0 +1,56 @@
+#include "sim/admissions.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+
+namespace tercet::sim {
+
+using namespace record;
+
+void Admissions::observe(const Machine& machine, GuestId guest, const Event& event) {
+  const Instant now = scheduler_.now();
+  Reign& reign = reigns_[{guest, machine.name}];
+  const Overloaded note{
+      [&](const Delivered& delivered) { note_progress(machine, guest, delivered.batch.index); },
+      [&](const Restarted& restarted) { note_progress(machine, guest, restarted.from - 1); },
+      [&](const Seated& seated) {
+        if (seated.epoch != reign.epoch) reign = {seated.epoch};
+        if (seated.newcomer) reign.away_since.try_emplace(*seated.newcomer, now);
+      },
+      [&](const Released& released) {
+        if (released.output.kind != OutputKind::kReply) return;
+        const Index before = reign.answered.empty() ? 0 : reign.answered.rbegin()->second;
+        reign.answered[now] = std::max(before, batch_of(released.output.id));
+      },
+      [&](const Voting& voting) {
+        if (!voting.voting) {
+          reign.away_since.try_emplace(voting.host, now);
+        } else if (const auto away = reign.away_since.extract(voting.host)) {
+          check_admission(guest, voting.host, reign, away.mapped());
+        }
+      },
+      [](const auto&) {},
+  };
+  std::visit(note, event);
+}
+
+void Admissions::note_progress(const Machine& host, GuestId guest, Index reached) {
+  Life& life = lives_[{guest, host.name}][host.lives];
+  life = {host.started, std::max(life.reached, reached)};
+}
+
+// The gateway may be acting on word from a process that has since died, so any will do.
+void Admissions::check_admission(GuestId guest, const HostId& host, const Reign& reign,
+                                 Instant away_since) {
+  const auto& lives = lives_[{guest, host.value}];
+  for (auto life = lives.begin(); life != lives.end(); ++life) {
+    const auto next = std::next(life);
+    if (next != lives.end() && next->second.started < away_since) continue;
+    const auto later = reign.answered.lower_bound(std::max(away_since, life->second.started));
+    if (later == reign.answered.begin() || life->second.reached >= std::prev(later)->second) return;
+  }
+  narration_.violation("{} votes for guest {} before it has caught up", host, guest);
+}
+
+}  // namespace tercet::sim

@@ -1,0 +1,41 @@
+// Checks that a replica has caught up before it votes: it must have been given every batch that its
+// gateway had answered while it was away.
+#pragma once
+
+#include <map>
+
+#include "sim/fleet.h"
+
+namespace tercet::sim {
+
+class Admissions {
+ public:
+  Admissions(const Scheduler& scheduler, const Narration& narration)
+      : scheduler_(scheduler), narration_(narration) {}
+
+  void observe(const Machine& machine, GuestId guest, const record::Event& event);
+
+ private:
+  // One gateway's epoch.
+  struct Reign {
+    Epoch epoch;
+    std::map<Instant, Index> answered;  // The furthest batch, as of each release.
+    std::map<HostId, Instant> away_since;
+  };
+  // One process of a host.
+  struct Life {
+    Instant started;
+    Index reached = 0;
+  };
+  using Key = std::pair<GuestId, std::string>;
+
+  void note_progress(const Machine& host, GuestId guest, Index reached);
+  void check_admission(GuestId guest, const HostId& host, const Reign& reign, Instant away_since);
+
+  const Scheduler& scheduler_;
+  const Narration& narration_;
+  std::map<Key, Reign> reigns_;
+  std::map<Key, std::map<uint64_t, Life>> lives_;
+};
+
+}  // namespace tercet::sim
