@@ -95,6 +95,8 @@ void Census::check_placement() {
       }
       std::erase(members, seat.host);
     }
+    // A forgotten seat is only a name: its host holds no replica, even if it has come back.
+    for (const HostId& gone : record.forgotten) std::erase(members, gone);
     for (const HostId& one : members) {
       if (std::ranges::count(members, one) > 1 || ++replicas[one] > Fleet::kSlots) {
         narration_.violation("{} has a replica too many", one);

@@ -1,5 +1,6 @@
 // Runs seeds in worker processes, since a violation or a broken invariant ends its process.
 // See docs/simulator.md.
+#include <malloc.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -94,6 +95,9 @@ void supervise(const Options& options, Board& board) {
 
 int simulate(const Options& options) {
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  // Freed memory is kept for the next seed, since faulting it in again costs more than the run.
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, 512 << 20);
   void* shared =
       mmap(nullptr, sizeof(Board), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   TERCET_CHECK(shared != MAP_FAILED);

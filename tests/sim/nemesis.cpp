@@ -114,6 +114,7 @@ void Nemesis::heal() {
   healed_ = true;
   while (!mends_.empty()) mends_.extract(mends_.begin()).mapped()();
   for (Machine& machine : fleet_.machines()) fleet_.start(machine);
+  simulation_.pass(std::max(0ns, last_waking_ - simulation_.world.scheduler.now()));
 }
 
 // Processes.
@@ -139,6 +140,7 @@ void Nemesis::black_out(Machine&, Duration lasts) {
 
 void Nemesis::pause(Machine& machine, Duration lasts) {
   if (machine.node) machine.node->process.loop.pause_for(lasts);
+  last_waking_ = std::max(last_waking_, simulation_.world.scheduler.now() + lasts);
 }
 
 void Nemesis::slow(Machine& machine, FakeLoop::Pace pace, Duration lasts) {

@@ -21,7 +21,7 @@ class Nemesis {
   void strike();
   // Strikes at whichever node next records a certain kind of event, right after it has.
   void ambush();
-  // Mends everything at once.
+  // Mends everything at once, and waits out any pauses.
   void heal();
 
   void kill(Machine& machine, Duration lasts);
@@ -84,6 +84,7 @@ class Nemesis {
   std::map<uint64_t, Task> mends_;
   uint64_t mends_made_ = 0;
   std::optional<size_t> awaited_event_;
+  Instant last_waking_{};
   bool healed_ = false;
   bool gave_cause_to_diverge_ = false;
   std::set<const Machine*> broken_disks_;
