@@ -52,8 +52,9 @@ struct Rebuild {
 struct Follow {
   Index keep = 0;           // The seat's log is right up to here, and no further.
   Duration clock_offset{};  // The guest's virtual time, less the gateway's real time.
+  Index end = 0;            // Of the gateway's log. It covers whatever the seat may have lost.
 
-  TERCET_FIELDS(keep, clock_offset)
+  TERCET_FIELDS(keep, clock_offset, end)
 };
 
 struct Append {
@@ -85,10 +86,11 @@ struct Standing {
   Index last = 0;
   // It has not restarted since it caught up, so it still has all that it ever said it had synced.
   bool intact = false;
+  bool whole = false;  // See SeatLog::whole. An old copy of a disk says so too.
   WallTime wall_time;
 
   bool blank() const { return runs.empty(); }
-  TERCET_FIELDS(stored, runs, last, intact, wall_time)
+  TERCET_FIELDS(stored, runs, last, intact, whole, wall_time)
 };
 
 struct Fetched {

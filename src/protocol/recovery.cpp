@@ -9,8 +9,8 @@ namespace tercet::protocol {
 bool covers_all_saved(std::span<const Standing> standings, size_t seats) {
   const size_t majority = seats / 2 + 1;
   const size_t intact = std::ranges::count_if(standings, &Standing::intact);
-  const size_t blank = std::ranges::count_if(standings, &Standing::blank);
-  return intact >= majority || (standings.size() == seats && seats - blank >= majority);
+  const size_t whole = std::ranges::count_if(standings, &Standing::whole);
+  return intact >= majority || (standings.size() == seats && whole >= majority);
 }
 
 bool less_advanced(const Standing& left, const Standing& right) {

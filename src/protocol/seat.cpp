@@ -73,8 +73,11 @@ void Seat::give_up_session(Lost::Cause cause) {
 void Seat::handle(Fence, const Arrival& arrival) {
   end_session();
   stage_ = Stage::kFenced;
-  Standing standing{
-      .stored = stored_, .last = log_.last(), .intact = intact_, .wall_time = arrival.wall_time};
+  Standing standing{.stored = stored_,
+                    .last = log_.last(),
+                    .intact = intact_,
+                    .whole = log_.whole,
+                    .wall_time = arrival.wall_time};
   for (Index index = log_.first(); index <= log_.last(); ++index) {
     if (standing.blank() || standing.runs.back().epoch != log_[index].epoch) {
       standing.runs.push_back(log_[index].id());
@@ -120,6 +123,9 @@ void Seat::handle(const Follow& follow, const Arrival&) {
   stage_ = Stage::kFollowing;
   reported_ = 0;
   clock_offset_ = follow.clock_offset;
+  whole_at_ = follow.end;
+  if (follow.keep == follow.end && !std::exchange(log_.whole, true))
+    effects_.write(Wholeness{true});
   report_by(kAtOnce);
 }
 
@@ -131,6 +137,8 @@ void Seat::handle(Append& append, const Arrival& arrival) {
   LogRecord record(std::move(append.entry));
   const Ticket ticket = effects_.write(record);
   log_.append(std::get<Entry>(std::move(record)), {.ticket = ticket, .arrived = arrival.now});
+  log_.whole = log_.whole || index >= whole_at_;
+  if (!log_.whole) effects_.write(Wholeness{false});
   if (stage_ == Stage::kProposing && index >= first_to_propose_) offer_proposal(index, arrival.now);
 
   outbox_.set_first_awaited(append.first_awaited);
@@ -235,7 +243,7 @@ void Seat::on_synced(Ticket ticket) {
 }
 
 std::optional<Ticket> Seat::oldest_ticket() const {
-  if (log_.empty()) return std::nullopt;
+  if (log_.empty()) return log_.whole ? std::optional(rewritten_) : std::nullopt;
   return std::max(rewritten_, log_.note(log_.first()).ticket);
 }
 
@@ -245,6 +253,7 @@ void Seat::rewrite_log() {
     effects_.write(log_[index]);
     if (const auto& time = log_.note(index).proposal) effects_.write(Proposal{index, *time});
   }
+  effects_.write(Wholeness{log_.whole});
 }
 
 // The replica.
@@ -349,10 +358,12 @@ void Seat::start_from(const Checkpoint& checkpoint) {
     log_.drop_before(checkpoint.index);
     synced_ = std::max(synced_, checkpoint.index - 1);
   } else {
+    // A later snapshot stands for the entries that it replaces. An earlier one does not.
+    log_.whole = log_.whole && checkpoint.index >= log_.first();
     log_.restart_at(checkpoint.index);
     synced_ = log_.last();
     intact_ = false;
-    effects_.write(Reset{});
+    rewrite_log();
   }
   std::erase_if(agreed_hashes_,
                 [&](const Checkpoint& agreed) { return agreed.index <= checkpoint.index; });

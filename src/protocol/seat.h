@@ -134,6 +134,7 @@ class Seat {
 
   SeatLog log_;  // Starts at `stored_`, when there is one.
   std::optional<Checkpoint> stored_;
+  Index whole_at_ = 0;  // A log that is not whole becomes so with this entry.
   Index synced_ = 0;
   Index reported_ = 0;  // As synced, in this session.
   Ticket durable_ = 0;

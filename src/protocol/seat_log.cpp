@@ -10,12 +10,14 @@ bool replay(SeatLog& log, LogRecord record, Ticket ticket) {
                           log.drop_after(entry.index - 1);
                           if (entry.index != log.last() + 1) log.restart_at(entry.index);
                           log.append(std::move(entry), {.ticket = ticket});
+                          log.whole = true;
                         },
                         [&](const Proposal& proposal) {
                           if (!log.contains(proposal.batch)) return;
                           log.note(proposal.batch).proposal = proposal.time;
                         },
-                        [&](Reset) { log.restart_at(1); }},
+                        [&](Reset) { log = {}; },
+                        [&](Wholeness wholeness) { log.whole = wholeness.whole; }},
              record);
   return true;
 }

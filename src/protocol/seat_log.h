@@ -13,8 +13,16 @@ struct Reset {
   TERCET_FIELDS()
 };
 
-// An entry also voids any earlier record of its own index or a later one.
-using LogRecord = std::variant<Entry, Proposal, Reset>;
+// Sets SeatLog::whole, in the same commit as the record before it.
+struct Wholeness {
+  bool whole = false;
+
+  TERCET_FIELDS(whole)
+};
+
+// An entry also voids any earlier record of its own index or a later one. It implies that the log
+// is whole, and a Reset implies that it is not.
+using LogRecord = std::variant<Entry, Proposal, Reset, Wholeness>;
 
 // Numbers the host's syncs. A record is durable once the sync of its ticket is done.
 using Ticket = uint64_t;
@@ -25,7 +33,11 @@ struct SeatNote {
   std::optional<VirtualTime> proposal;
 };
 
-using SeatLog = EntryLog<SeatNote>;
+struct SeatLog : EntryLog<SeatNote> {
+  // As far as the seat knows, its log and snapshot cover all that it ever had. An empty disk does
+  // not, until it has been filled again to where the log ended when the filling began.
+  bool whole = false;
+};
 
 // Applies one record that was read back. The disk's oldest records may be gone. False if no seat
 // can have written it.

@@ -133,7 +133,7 @@ void Sequencer::take_on(Slot slot, RealTime now) {
   peer.sent = *keep;
   peer.enter(Stage::kFollowing, now);
   peer.heard_at = now;
-  send(slot, Follow{*keep, clock_offset_});
+  send(slot, Follow{*keep, clock_offset_, peer.target});
   stream(slot);
 }
 

@@ -35,7 +35,7 @@ void Sequencer::recover(Now now) {
   const std::vector<Standing> heard = standings();
   const size_t seats = assignment_.seats.size();
   const bool safe = covers_all_saved(heard, seats);
-  if (!safe && (!assignment_.forced || std::ranges::all_of(heard, &Standing::blank))) {
+  if ((!safe && !assignment_.forced) || std::ranges::all_of(heard, &Standing::blank)) {
     adopt_at_.reset();
     return;
   }

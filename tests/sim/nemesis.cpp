@@ -38,7 +38,10 @@ const std::vector<Nemesis::Fault> Nemesis::kFaults = {
 };
 
 Nemesis::Nemesis(Simulation& simulation, Duration longest)
-    : simulation_(simulation), random_(simulation.random.fork()), fleet_(simulation.fleet), longest_(longest) {
+    : simulation_(simulation),
+      random_(simulation.random.fork()),
+      fleet_(simulation.fleet),
+      longest_(longest) {
   const uint64_t share = random_.between(10, 70);
   while (repertoire_.size() < 2) {
     for (const Fault& fault : kFaults) {
@@ -207,7 +210,8 @@ void Nemesis::strand(Machine& gateway, Duration lasts) {
   for (const Machine* host : fleet_.with_role(Role::kHost)) {
     if (host != &heir && random_.percent(70)) cut(gateway.name, host->name, last_words + 1ms);
   }
-  if (const auto* guest = some_guest()) simulation_.clients.send_burst(guest->spec.id, 4, last_words);
+  if (const auto* guest = some_guest())
+    simulation_.clients.send_burst(guest->spec.id, 4, last_words);
   simulation_.world.scheduler.after(last_words, [this, &gateway, &heir, lasts] {
     if (healed_) return;
     cut_power(gateway, random_.spread(1ms, 50ms));
@@ -330,9 +334,10 @@ void Nemesis::corrupt(Machine& host, Duration) {
   const cluster::GuestRecord* guest = some_guest();
   if (!guest) return;
   for (uint64_t bits = random_.between(1, 40); bits > 0; --bits) {
-    simulation_.world.scheduler.after(random_.between(0ms, 30ms), [this, &host, id = guest->spec.id] {
-      if (!healed_) flip_bit(host, id);
-    });
+    simulation_.world.scheduler.after(random_.between(0ms, 30ms),
+                                      [this, &host, id = guest->spec.id] {
+                                        if (!healed_) flip_bit(host, id);
+                                      });
   }
 }
 

@@ -19,7 +19,12 @@ SeatLog log_of(Index first, std::initializer_list<uint64_t> epochs) {
 }
 
 Standing standing(std::vector<record::EntryId> runs, Index last, bool intact = false) {
-  return {.stored = Checkpoint{}, .runs = std::move(runs), .last = last, .intact = intact};
+  const bool whole = !runs.empty();
+  return {.stored = Checkpoint{},
+          .runs = std::move(runs),
+          .last = last,
+          .intact = intact,
+          .whole = whole};
 }
 
 TEST(Recovery, NeedsTwoIntactSeatsOrAllThree) {
@@ -30,6 +35,19 @@ TEST(Recovery, NeedsTwoIntactSeatsOrAllThree) {
   EXPECT_FALSE(covers_all_saved(std::array{intact, restarted}, 3));
   EXPECT_TRUE(covers_all_saved(std::array{restarted, restarted, wiped}, 3));
   EXPECT_FALSE(covers_all_saved(std::array{intact, wiped, wiped}, 3));
+}
+
+TEST(Recovery, AWipedDiskCountsOnlyOnceItIsFullAgain) {
+  const Standing laggard = standing({{1, Epoch{1}}}, 5);
+  Standing half_filled = standing({{1, Epoch{1}}}, 3);
+  half_filled.whole = false;
+  EXPECT_FALSE(covers_all_saved(std::array{laggard, half_filled, standing({}, 0)}, 3));
+}
+
+TEST(Recovery, ASeatWhoseSnapshotHasJustReplacedItsLogHasLostNothing) {
+  const Standing installed{.stored = Checkpoint{8, Epoch{1}}, .last = 7, .whole = true};
+  EXPECT_TRUE(
+      covers_all_saved(std::array{standing({{8, Epoch{1}}}, 9), installed, standing({}, 0)}, 3));
 }
 
 TEST(Recovery, PrefersALaterEpochToALongerLog) {
