@@ -3,10 +3,11 @@
 namespace tercet::leak {
 namespace {
 
-// 5,000 requests a second, which take 20 MB/s of log and three quarters of the guest's time.
-constexpr Duration kSpacing = 200us;
-constexpr size_t kBodyBytes = 4096;
-constexpr const char* kWork = "WORK=30000";
+// A host with cores to spare hardly notices many small requests. Large ones hold up what its guests
+// share: the loop and the log. These take 100 MB/s of it, and most of the guest's time.
+constexpr Duration kSpacing = 2500us;
+constexpr size_t kBodyBytes = 256 << 10;
+constexpr const char* kWork = "WORK=350000";
 
 }  // namespace
 
@@ -25,7 +26,7 @@ Neighbour::Neighbour(const client::Cluster& cluster, const api::GuestStatus& gue
       message_(std::make_shared<const load::Message>(
           load::Message{.method = "POST", .path = "/", .body = Bytes(kBodyBytes, 'x')})),
       caller_(loop_, guest.url, no_others_,
-              {.http = {.tls = cluster.tls(), .connections = 128, .pipeline = 8, .waiting = 1000},
+              {.http = {.tls = cluster.tls(), .connections = 32, .waiting = 8},
                .patience = 0s}) {}
 
 Neighbour::~Neighbour() {
