@@ -85,10 +85,11 @@ Result<size_t> PagedMemory::apply(const Delta& delta) {
   if (delta.data.size() != delta.pages.size() * kPageSize) {
     return fail("a delta names {} pages but holds {} bytes", delta.pages.size(), delta.data.size());
   }
+  populate(delta.pages);
   size_t taken = 0;
   for (size_t i = 0; i < delta.pages.size(); ++i) {
-    const size_t page = PageId{delta.pages[i] - first_page_};
-    if (page >= capacity_ / kPageSize) continue;
+    if (!owns(delta.pages[i])) continue;
+    const size_t page = delta.pages[i] - first_page_;
     const char* content = delta.data.data() + i * kPageSize;
     grow_to((page + 1) * kPageSize);
     std::memcpy(data_ + page * kPageSize, content, kPageSize);
@@ -96,6 +97,20 @@ Result<size_t> PagedMemory::apply(const Delta& delta) {
     ++taken;
   }
   return taken;
+}
+
+// Most of a restore's time is page faults, and one call for a run of pages is cheaper than theirs.
+// It is only advice: where the kernel refuses it, the pages are faulted in as they are written.
+void PagedMemory::populate(std::span<const PageId> pages) {
+  constexpr size_t kShortestRun = 8;
+  while (!pages.empty()) {
+    size_t run = 1;
+    while (run < pages.size() && pages[run] == pages[0] + run && owns(pages[run])) ++run;
+    if (run >= kShortestRun && owns(pages[0])) {
+      madvise(data_ + (pages[0] - first_page_) * kPageSize, run * kPageSize, MADV_POPULATE_WRITE);
+    }
+    pages = pages.subspan(run);
+  }
 }
 
 bool PagedMemory::scrub(double fraction) {

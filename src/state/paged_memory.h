@@ -8,6 +8,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <span>
 
 #include "base/check.h"
 #include "base/result.h"
@@ -66,6 +67,8 @@ class PagedMemory {
   PagedMemory(char* mapping, size_t capacity, PageId first_page, const PageHasher& hasher);
 
   size_t page_count() const { return (size_ + kPageSize - 1) / kPageSize; }
+  bool owns(PageId id) const { return id - first_page_ < capacity_ / kPageSize; }
+  void populate(std::span<const PageId> pages);
   Digest digest_of(size_t page, const void* content) const;
   void record(size_t page, const Digest& digest);
   bool scrub_pages(size_t first, size_t count) const;

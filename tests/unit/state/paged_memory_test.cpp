@@ -86,6 +86,13 @@ TEST(PagedMemory, AppliesOnlyItsOwnPagesAndRefusesAMalformedDelta) {
   EXPECT_FALSE(memory->apply({.pages = {10}, .data = "short"}));
 }
 
+TEST(PagedMemory, AppliesARunThatStartsBeforeItAndEndsAfterIt) {
+  const auto wide = make(3 * kPages), middle = make(kPages, kPages);
+  wide->write(0, Bytes(wide->size(), 'x'));
+  EXPECT_EQ(middle->apply(changes(*wide)).value(), kPages);
+  EXPECT_EQ(middle->hash(), hash_with(0, Bytes(middle->size(), 'x'), make(kPages, kPages)));
+}
+
 TEST(PagedMemory, OneRoundOfScrubbingFindsAFlippedBitInAnyPage) {
   for (uint64_t page = 0; page < kPages; ++page) {
     const auto memory = make();
