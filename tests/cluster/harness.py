@@ -4,7 +4,7 @@ Run one file or one test from this folder, with TERCET_BUILD set if the build is
 
     python3 -m unittest -v test_host_faults -k wiped
 
-A cluster's folder, with its logs, is kept if its test fails.
+Once a test has failed, clusters' folders are kept, with their logs.
 """
 
 import dataclasses
@@ -100,10 +100,13 @@ class Cluster:
     def __init__(self, **flags):
         self.folder = pathlib.Path(tempfile.mkdtemp(prefix="tercet-test-"))
         self.file = self.folder / "cluster.json"
+        self.ended = set()
         self.up(port=0, **flags)
         self.token = json.loads(self.file.read_text())["token"]
 
     def up(self, **flags):
+        self.check_no_crash()
+        self.ended.clear()
         words = [f"--{name.replace('_', '-')}" + ("" if value is True else f"={value}")
                  for name, value in flags.items()]
         status = json.loads(tercet("up", "--dir", self.folder, "--detach", "--json", *words).stdout)
@@ -112,10 +115,22 @@ class Cluster:
                       for node in status[role]}
 
     def down(self):
-        tercet("down", "--dir", self.folder)
+        try:
+            self.check_no_crash()
+        finally:
+            tercet("down", "--dir", self.folder)
+            self.ended.update(self.ids(""))
+
+    def check_no_crash(self):
+        """The cluster would ride out a crash, and `up` would hide it."""
+        dead = {node for node in self.ids("") if not is_running(self.pid(node))} - self.ended
+        assert not dead, f"{dead} stopped unasked: see {self.folder}/logs"
 
     def close(self, keep=False):
         self.down()
+        for log in self.folder.glob("logs/[hgc]*.log"):
+            for line in log.read_text().splitlines():
+                assert line.startswith("{") or "the disk failed" in line, f"{log}: {line}"
         if keep:
             print(f"\nThe cluster's logs are in {self.folder}/logs")
         else:
@@ -161,6 +176,7 @@ class Cluster:
         self.await_exit(*nodes)
 
     def await_exit(self, *nodes):
+        self.ended.update(nodes)
         wait_until(f"{nodes} have exited", lambda: not any(is_running(self.pid(n)) for n in nodes))
 
     def admin(self, node, method, path, body=None):
@@ -259,27 +275,25 @@ class ClusterTest(unittest.TestCase):
     """Its tests share `cls.cluster` if the class sets SHARED to its flags; or each starts its own."""
 
     SHARED = None
-    failed = False
 
     @classmethod
     def setUpClass(cls):
+        cls.result = None
         if cls.SHARED is not None:
             cls.cluster = Cluster(**cls.SHARED)
-            cls.addClassCleanup(lambda: cls.cluster.close(keep=cls.failed))
+            cls.addClassCleanup(cls.close, cls.cluster)
+
+    @classmethod
+    def close(cls, cluster):
+        cluster.close(keep=not (cls.result and cls.result.wasSuccessful()))
 
     def run(self, result=None):
-        self.own_cluster = None
-        problems = len(result.failures) + len(result.errors)
-        try:
-            return super().run(result)
-        finally:
-            failed = len(result.failures) + len(result.errors) > problems
-            type(self).failed |= failed
-            if self.own_cluster:
-                self.own_cluster.close(keep=failed)
+        type(self).result = result
+        return super().run(result)
 
     def start(self, **flags):
-        self.cluster = self.own_cluster = Cluster(**flags)
+        self.cluster = Cluster(**flags)
+        self.addCleanup(self.close, self.cluster)
         return self.cluster
 
     def deploy(self, name, *arguments):
