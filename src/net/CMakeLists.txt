@@ -1,1 +1,1 @@
-tercet_library(net tercet::runtime OpenSSL::SSL Threads::Threads absl::strings spdlog::spdlog uring)
+tercet_library(net tercet::runtime OpenSSL::SSL Threads::Threads absl::strings spdlog::spdlog)

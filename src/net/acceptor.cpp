@@ -1,6 +1,7 @@
 #include "net/acceptor.h"
 
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include "net/resolver.h"
 #include "net/tcp_stream.h"
@@ -26,7 +27,7 @@ bool is_exhaustion(int error) {
 }  // namespace
 
 Result<std::unique_ptr<Acceptor>> Acceptor::open(EventLoop& loop, const Address& address,
-                                                 std::shared_ptr<Tls> tls, OnAccept on_accept) {
+                                                 Options options, OnAccept on_accept) {
   Result<HostPort> where = parse_address(address);
   TERCET_TRY(where);
   const Endpoints endpoints = resolve_name(*where);
@@ -38,21 +39,22 @@ Result<std::unique_ptr<Acceptor>> Acceptor::open(EventLoop& loop, const Address&
       ::listen(socket.get(), SOMAXCONN) != 0) {
     return fail("cannot listen on {}: {}. Choose another address or port", address, error_text());
   }
+  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &options.most_unsent, sizeof(int));
   where->port = local_port(socket);
-  return std::make_unique<Acceptor>(loop, std::move(socket), where->address(), std::move(tls),
+  return std::make_unique<Acceptor>(loop, std::move(socket), where->address(), std::move(options),
                                     std::move(on_accept));
 }
 
-Acceptor::Acceptor(EventLoop& loop, Descriptor socket, Address address, std::shared_ptr<Tls> tls,
+Acceptor::Acceptor(EventLoop& loop, Descriptor socket, Address address, Options options,
                    OnAccept on_accept)
     : loop_(loop),
       socket_(std::move(socket)),
       address_(std::move(address)),
-      tls_(std::move(tls)),
+      options_(std::move(options)),
       on_accept_(std::move(on_accept)),
-      watch_(loop.poller().watch(socket_.get(), *this)),
-      resume_(loop.make_timer([this] { watch_->want(true, false); })) {
-  watch_->want(true, false);
+      watch_(loop.poller(), socket_.get(), *this),
+      resume_(loop.make_timer([this] { watch_.want(true, false); })) {
+  watch_.want(true, false);
 }
 
 void Acceptor::on_ready(bool, bool) {
@@ -61,13 +63,13 @@ void Acceptor::on_ready(bool, bool) {
     Descriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket) {
       if (is_exhaustion(errno)) {
-        watch_->want(false, false);
+        watch_.want(false, false);
         resume_->set(loop_.now() + kRestWhenExhausted);
       }
       return;
     }
-    std::unique_ptr<Stream> stream = adopt_socket(loop_, std::move(socket));
-    if (tls_) stream = secure_as_server(std::move(stream), *tls_);
+    std::unique_ptr<Stream> stream = adopt_socket(loop_, std::move(socket), options_.priority);
+    if (options_.tls) stream = secure_as_server(std::move(stream), *options_.tls);
     on_accept_(std::move(stream));
   }
 }

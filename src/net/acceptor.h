@@ -19,11 +19,17 @@ class Acceptor final : private Poller::Watcher {
  public:
   using OnAccept = std::function<void(std::unique_ptr<Stream>)>;
 
-  // With `tls`, a stream carries no bytes until its handshake has succeeded.
-  static Result<std::unique_ptr<Acceptor>> open(EventLoop& loop, const Address& address,
-                                                std::shared_ptr<Tls> tls, OnAccept on_accept);
+  struct Options {
+    std::shared_ptr<Tls> tls;  // If given, a stream carries no bytes until its handshake succeeds.
+    Priority priority = Priority::kOrdinary;
+    // How much the kernel may hold for a peer that does not read. 0 leaves it at megabytes.
+    int most_unsent = 0;
+  };
 
-  Acceptor(EventLoop& loop, Descriptor socket, Address address, std::shared_ptr<Tls> tls,
+  static Result<std::unique_ptr<Acceptor>> open(EventLoop& loop, const Address& address,
+                                                Options options, OnAccept on_accept);
+
+  Acceptor(EventLoop& loop, Descriptor socket, Address address, Options options,
            OnAccept on_accept);
 
   // With the real port.
@@ -35,9 +41,9 @@ class Acceptor final : private Poller::Watcher {
   EventLoop& loop_;
   Descriptor socket_;
   Address address_;
-  std::shared_ptr<Tls> tls_;
+  Options options_;
   OnAccept on_accept_;
-  std::unique_ptr<Poller::Watch> watch_;
+  Poller::Watch watch_;
   std::unique_ptr<Timer> resume_;
   Lifetime lifetime_;
 };

@@ -54,9 +54,9 @@ struct EventLoop::Parts {
   // Those that a Lane names come first, in its order.
   std::array<WorkerPool*, 4> pools() { return {&log, &guest, &bulk, &names}; }
 
-  std::unique_ptr<Poller> poller = Poller::create();
+  Poller poller;
   TimerQueue timers;
-  Mailbox mailbox{*poller};
+  Mailbox mailbox{poller};
   WorkerPool log;
   WorkerPool guest;
   WorkerPool bulk;
@@ -97,7 +97,7 @@ void EventLoop::turn(RealTime latest) {
   for (WorkerPool* pool : parts.pools()) deadline = std::min(deadline, pool->dispatch(start));
   if (!parts.deferred.empty() || !parts.mailbox.prepare_to_sleep()) deadline = start;
 
-  parts.poller->wait(now(), deadline);
+  parts.poller.wait(deadline);
   parts.mailbox.deliver();
   parts.timers.fire_due(now());
 
@@ -109,13 +109,13 @@ void EventLoop::turn(RealTime latest) {
 
 void EventLoop::stop() {
   parts_->stopping = true;
-  parts_->poller->wake();
+  parts_->poller.wake();
 }
 
 void EventLoop::post(Task task) { parts_->mailbox.post({std::move(task)}); }
 
 void EventLoop::on_signals(std::initializer_list<int> signals, Task task) {
-  if (!parts_->signals) parts_->signals.emplace(*parts_->poller);
+  if (!parts_->signals) parts_->signals.emplace(parts_->poller);
   for (const int signal : signals) parts_->signals->on(signal, task);
 }
 
@@ -146,7 +146,7 @@ void EventLoop::offload(Lane lane, Task work, Task done) {
   parts_->pools()[static_cast<size_t>(lane)]->submit(std::move(work), std::move(done));
 }
 
-Poller& EventLoop::poller() { return *parts_->poller; }
+Poller& EventLoop::poller() { return parts_->poller; }
 Resolver& EventLoop::resolver() { return parts_->resolver; }
 
 }  // namespace tercet::net

@@ -1,34 +1,89 @@
 #include "net/poller.h"
 
-#include <sys/socket.h>
+#include <poll.h>
+#include <sys/eventfd.h>
 
-#include <cstdlib>
+#include <algorithm>
+
+#include "base/check.h"
 
 namespace tercet::net {
+namespace {
 
-std::unique_ptr<Poller> make_asio_poller();
-std::unique_ptr<Poller> make_epoll_poller();
-std::unique_ptr<Poller> make_uring_poller();
+// Sockets get at least this long at a time, however overdue the timers are.
+constexpr Duration kShortestSpell = 250us;
 
-std::unique_ptr<Poller> Poller::create() {
-  const char* chosen = std::getenv("TERCET_POLLER");
-  if (chosen && ByteView(chosen) == "asio") return make_asio_poller();
-  if (chosen && ByteView(chosen) == "uring") return make_uring_poller();
-  return make_epoll_poller();
+RealTime clock_now() { return std::chrono::steady_clock::now(); }
+
+void change(const Descriptor& set, int how, int descriptor, uint32_t events, void* watch) {
+  epoll_event event{.events = events, .data = {.ptr = watch}};
+  TERCET_CHECK(epoll_ctl(set.get(), how, descriptor, &event) == 0);
 }
 
-ssize_t Poller::Watch::receive(int descriptor, std::span<char> buffer, ByteView& bytes) {
-  const ssize_t size = ::recv(descriptor, buffer.data(), buffer.size(), 0);
-  if (size > 0) bytes = {buffer.data(), static_cast<size_t>(size)};
-  return size;
+size_t take_events(const Descriptor& set, std::span<epoll_event> into, RealTime deadline) {
+  const int64_t left = std::max(deadline - clock_now(), 0ns).count();
+  const timespec timeout{left / 1'000'000'000, left % 1'000'000'000};
+  const timespec* limit = deadline == RealTime::max() ? nullptr : &timeout;
+  int count = epoll_pwait2(set.get(), into.data(), into.size(), limit, nullptr);
+  if (count < 0 && (errno == ENOSYS || errno == EPERM)) {
+    // Before Linux 5.11, and in some containers, only ppoll() has so fine a timeout.
+    pollfd any{.fd = set.get(), .events = POLLIN};
+    ppoll(&any, 1, limit, nullptr);
+    count = epoll_wait(set.get(), into.data(), into.size(), 0);
+  }
+  TERCET_CHECK(count >= 0 || errno == EINTR);
+  return std::max(count, 0);
 }
 
-ssize_t Poller::Watch::send(int descriptor, ByteView head, ByteView body) {
-  if (body.empty()) return ::send(descriptor, head.data(), head.size(), MSG_NOSIGNAL);
-  iovec parts[] = {{const_cast<char*>(head.data()), head.size()},
-                   {const_cast<char*>(body.data()), body.size()}};
-  const msghdr message{.msg_iov = parts, .msg_iovlen = std::size(parts)};
-  return ::sendmsg(descriptor, &message, MSG_NOSIGNAL);
+}  // namespace
+
+Poller::Watch::~Watch() {
+  want(false, false);
+  for (epoll_event& event : poller_.undelivered_) {
+    if (event.data.ptr == this) event.data.ptr = nullptr;
+  }
 }
+
+// One that wants nothing leaves the set, or an error would be reported all the same, for ever.
+void Poller::Watch::want(bool read, bool write) {
+  const uint32_t wanted = (read ? uint32_t{EPOLLIN} : 0) | (write ? uint32_t{EPOLLOUT} : 0);
+  if (wanted == wanted_) return;
+  const int how = wanted_ == 0 ? EPOLL_CTL_ADD : wanted == 0 ? EPOLL_CTL_DEL : EPOLL_CTL_MOD;
+  change(poller_.all_, how, descriptor_, wanted, this);
+  if (priority_ == Priority::kUrgent) change(poller_.urgent_, how, descriptor_, wanted, this);
+  wanted_ = wanted;
+}
+
+Poller::Poller()
+    : all_(epoll_create1(EPOLL_CLOEXEC)),
+      urgent_(epoll_create1(EPOLL_CLOEXEC)),
+      bell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  // Edge-triggered, so that it never has to be read.
+  change(all_, EPOLL_CTL_ADD, bell_.get(), EPOLLIN | EPOLLET, nullptr);
+}
+
+void Poller::wait(RealTime deadline) {
+  if (undelivered_.empty()) collect(deadline);
+  const RealTime latest = std::max(deadline, clock_now() + kShortestSpell);
+  while (!undelivered_.empty()) {
+    const epoll_event event = undelivered_.front();
+    undelivered_ = undelivered_.subspan(1);
+    const auto* watch = static_cast<const Watch*>(event.data.ptr);
+    if (!watch) continue;
+    const uint32_t ready =
+        watch->wanted_ & ((event.events & (EPOLLERR | EPOLLHUP)) ? ~0u : event.events);
+    if (ready) watch->watcher_.on_ready(ready & EPOLLIN, ready & EPOLLOUT);
+    if (clock_now() >= latest) return;
+  }
+}
+
+void Poller::collect(RealTime deadline) {
+  const std::span room(events_);
+  size_t count = take_events(all_, room.first(kBatch), deadline);
+  if (count == kBatch) count += take_events(urgent_, room.subspan(kBatch), RealTime{});
+  undelivered_ = room.first(count);
+}
+
+void Poller::wake() { eventfd_write(bell_.get(), 1); }
 
 }  // namespace tercet::net

@@ -1,22 +1,27 @@
-// The one place where a loop sleeps. Everything above it is the same for any way of waiting.
+// The one place where a loop sleeps: level-triggered epoll. A wait is one system call, timeout
+// included, and a socket whose wants do not change costs no other.
 #pragma once
 
-#include <memory>
+#include <sys/epoll.h>
+
+#include <array>
 #include <span>
 
-#include "base/bytes.h"
 #include "base/time.h"
+#include "net/descriptor.h"
 
 namespace tercet::net {
 
+// Under overload thousands of clients' sockets are ready at once. Work that has been accepted
+// finishes only if the links do not have to queue behind them.
+enum class Priority { kOrdinary, kUrgent };
+
 class Poller {
  public:
-  // Timers are served between calls to wait(), so this bounds how late sockets can make them.
-  static constexpr int kEventsPerWait = 32;
-
   class Watcher {
    public:
-    // Called again and again for as long as it holds. An error counts as ready.
+    // Called again and again for as long as it holds, and now and then when it no longer does. An
+    // error counts as ready.
     virtual void on_ready(bool readable, bool writable) = 0;
 
    protected:
@@ -26,31 +31,46 @@ class Poller {
   // Destroy it before closing the descriptor. That is allowed inside any callback.
   class Watch {
    public:
-    virtual ~Watch() = default;
-    virtual void want(bool read, bool write) = 0;
+    // At first it wants nothing.
+    Watch(Poller& poller, int descriptor, Watcher& watcher, Priority priority = Priority::kOrdinary)
+        : poller_(poller), descriptor_(descriptor), watcher_(watcher), priority_(priority) {}
+    Watch(const Watch&) = delete;
+    ~Watch();
 
-    // Like the system calls, which io_uring replaces.
-    virtual ssize_t receive(int descriptor, std::span<char> buffer, ByteView& bytes);
-    virtual ssize_t send(int descriptor, ByteView head, ByteView body);
-    virtual void flush() {}
+    void want(bool read, bool write);
+
+   private:
+    friend class Poller;
+
+    Poller& poller_;
+    const int descriptor_;
+    Watcher& watcher_;
+    const Priority priority_;
+    uint32_t wanted_ = 0;
   };
 
-  // TERCET_POLLER=asio or uring chooses another than epoll, to compare them.
-  static std::unique_ptr<Poller> create();
-  virtual ~Poller() = default;
+  Poller();
 
-  // At first the watch wants nothing.
-  virtual std::unique_ptr<Watch> watch(int descriptor, Watcher& watcher) = 0;
-  // Sleeps until something is ready, wake() is called or `deadline` comes. Calls the watchers.
-  virtual void wait(RealTime now, RealTime deadline) = 0;
+  // Sleeps until something is ready, wake() is called or `deadline` comes, and calls the watchers.
+  // If they run past the deadline, the rest are left for the next call.
+  void wait(RealTime deadline);
   // Ends the current wait, or else the next. Any thread may call.
-  virtual void wake() = 0;
+  void wake();
 
   // Every socket reads into this, so that an idle one has no buffer.
   std::span<char> read_buffer() { return buffer_; }
 
  private:
-  char buffer_[64 << 10];
+  static constexpr size_t kBatch = 32;
+
+  void collect(RealTime deadline);
+
+  Descriptor all_;
+  Descriptor urgent_;  // Those are in both sets. This one is asked only when the other has a queue.
+  Descriptor bell_;
+  std::array<epoll_event, 2 * kBatch> events_;
+  std::span<epoll_event> undelivered_;
+  std::array<char, 64 << 10> buffer_;
 };
 
 }  // namespace tercet::net

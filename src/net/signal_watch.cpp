@@ -26,7 +26,7 @@ SignalWatch::SignalWatch(Poller& poller) {
   read_end_ = Descriptor(ends[0]);
   write_end_ = Descriptor(ends[1]);
   TERCET_CHECK(signal_pipe.exchange(write_end_.get()) == -1);
-  watch_ = poller.watch(read_end_.get(), *this);
+  watch_.emplace(poller, read_end_.get(), static_cast<Watcher&>(*this));
   watch_->want(true, false);
 }
 

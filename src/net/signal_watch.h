@@ -2,6 +2,7 @@
 
 #include <csignal>
 #include <map>
+#include <optional>
 
 #include "net/descriptor.h"
 #include "net/poller.h"
@@ -23,7 +24,7 @@ class SignalWatch final : private Poller::Watcher {
 
   Descriptor read_end_;
   Descriptor write_end_;
-  std::unique_ptr<Poller::Watch> watch_;
+  std::optional<Poller::Watch> watch_;
   std::map<int, Task> tasks_;
 };
 

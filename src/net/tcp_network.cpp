@@ -98,11 +98,12 @@ class TcpListener final : public Listener {
       : loop_(loop), faults_(faults), on_accept_(std::move(on_accept)) {}
 
   Result<> open(const Address& address, std::shared_ptr<Tls> tls) {
-    auto acceptor = Acceptor::open(loop_, address, std::move(tls), [this](auto stream) {
-      if (strangers_.size() == kMostStrangers) strangers_.pop_front();
-      const auto place = strangers_.emplace(strangers_.end(), *this, std::move(stream));
-      place->place = place;
-    });
+    auto acceptor =
+        Acceptor::open(loop_, address, {std::move(tls), Priority::kUrgent}, [this](auto stream) {
+          if (strangers_.size() == kMostStrangers) strangers_.pop_front();
+          const auto place = strangers_.emplace(strangers_.end(), *this, std::move(stream));
+          place->place = place;
+        });
     TERCET_TRY(acceptor);
     acceptor_ = std::move(*acceptor);
     return {};
@@ -172,7 +173,7 @@ Result<std::unique_ptr<Listener>> TcpNetwork::listen(const Address& address, OnA
 std::unique_ptr<Link> TcpNetwork::connect(const Address& address) {
   const auto open = [&loop = loop_, tls = options_.tls, server = parse_address(address)] {
     if (!server) return failed_stream(loop, server.error());
-    std::unique_ptr<Stream> stream = dial(loop, *server);
+    std::unique_ptr<Stream> stream = dial(loop, *server, Priority::kUrgent);
     return tls ? secure_as_client(std::move(stream), *tls, server->host) : std::move(stream);
   };
   std::unique_ptr<Stream> stream =

@@ -7,6 +7,7 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "net/poller.h"
 #include "net/resolver.h"
@@ -19,12 +20,12 @@ bool must_wait(int error) { return error == EAGAIN || error == EINTR; }
 
 class TcpStream final : public Stream, private Poller::Watcher {
  public:
-  explicit TcpStream(EventLoop& loop) : loop_(loop) {}
+  TcpStream(EventLoop& loop, Priority priority) : loop_(loop), priority_(priority) {}
 
   void adopt(Descriptor socket, bool connected) {
     watch_.reset();
     socket_ = std::move(socket);
-    watch_ = loop_.poller().watch(socket_.get(), *this);
+    watch_.emplace(loop_.poller(), socket_.get(), static_cast<Watcher&>(*this), priority_);
     connected_ = connected;
     update_watch();
   }
@@ -63,9 +64,7 @@ class TcpStream final : public Stream, private Poller::Watcher {
 
   void finish() override {
     finishing_ = true;
-    if (!watch_ || !connected_ || backlog() > 0) return;
-    watch_->flush();
-    ::shutdown(socket_.get(), SHUT_WR);
+    if (connected_ && backlog() == 0) ::shutdown(socket_.get(), SHUT_WR);
   }
 
  private:
@@ -112,7 +111,15 @@ class TcpStream final : public Stream, private Poller::Watcher {
   }
 
   size_t send(ByteView head, ByteView body) {
-    const ssize_t sent = watch_->send(socket_.get(), head, body);
+    ssize_t sent;
+    if (body.empty()) {
+      sent = ::send(socket_.get(), head.data(), head.size(), MSG_NOSIGNAL);
+    } else {
+      iovec parts[] = {{const_cast<char*>(head.data()), head.size()},
+                       {const_cast<char*>(body.data()), body.size()}};
+      const msghdr message{.msg_iov = parts, .msg_iovlen = std::size(parts)};
+      sent = ::sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+    }
     if (sent < 0 && !must_wait(errno)) write_error_ = errno;
     return std::max<ssize_t>(sent, 0);
   }
@@ -129,9 +136,9 @@ class TcpStream final : public Stream, private Poller::Watcher {
   }
 
   void receive() {
-    ByteView bytes;
-    const ssize_t size = watch_->receive(socket_.get(), loop_.poller().read_buffer(), bytes);
-    if (size > 0) return reader_->on_bytes(bytes);
+    const std::span<char> buffer = loop_.poller().read_buffer();
+    const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
+    if (size > 0) return reader_->on_bytes({buffer.data(), static_cast<size_t>(size)});
     if (write_error_) return fail_now(error_text(write_error_));
     if (size == 0) {
       ended_ = true;
@@ -154,8 +161,9 @@ class TcpStream final : public Stream, private Poller::Watcher {
   }
 
   EventLoop& loop_;
+  const Priority priority_;
   Descriptor socket_;
-  std::unique_ptr<Poller::Watch> watch_;
+  std::optional<Poller::Watch> watch_;
   Reader* reader_ = nullptr;
 
   Address server_;
@@ -173,20 +181,20 @@ class TcpStream final : public Stream, private Poller::Watcher {
 
 }  // namespace
 
-std::unique_ptr<Stream> dial(EventLoop& loop, const HostPort& server) {
-  auto stream = std::make_unique<TcpStream>(loop);
+std::unique_ptr<Stream> dial(EventLoop& loop, const HostPort& server, Priority priority) {
+  auto stream = std::make_unique<TcpStream>(loop, priority);
   stream->dial(server);
   return stream;
 }
 
 std::unique_ptr<Stream> failed_stream(EventLoop& loop, Error error) {
-  auto stream = std::make_unique<TcpStream>(loop);
+  auto stream = std::make_unique<TcpStream>(loop, Priority::kOrdinary);
   stream->fail_soon(std::move(error));
   return stream;
 }
 
-std::unique_ptr<Stream> adopt_socket(EventLoop& loop, Descriptor socket) {
-  auto stream = std::make_unique<TcpStream>(loop);
+std::unique_ptr<Stream> adopt_socket(EventLoop& loop, Descriptor socket, Priority priority) {
+  auto stream = std::make_unique<TcpStream>(loop, priority);
   stream->adopt(std::move(socket), true);
   return stream;
 }

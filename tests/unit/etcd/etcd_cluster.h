@@ -59,7 +59,7 @@ class EtcdCluster {
     std::vector<std::unique_ptr<net::Acceptor>> held;
     std::vector<Address> addresses;
     while (addresses.size() < count) {
-      held.push_back(*net::Acceptor::open(loop, test::kAnyPort, nullptr, nullptr));
+      held.push_back(*net::Acceptor::open(loop, test::kAnyPort, {}, nullptr));
       addresses.push_back(held.back()->address());
     }
     return addresses;

@@ -27,7 +27,7 @@ class ClientTest : public test::LoopTest {
 
   // Says `words` to whoever connects.
   std::string scripted_server(Bytes words, bool then_close) {
-    acceptor = *net::Acceptor::open(loop, test::kAnyPort, nullptr, [=, this](auto stream) {
+    acceptor = *net::Acceptor::open(loop, test::kAnyPort, {}, [=, this](auto stream) {
       peers.emplace_back(std::move(stream)).stream->write(words);
       if (then_close) peers.back().stream->finish();
     });
