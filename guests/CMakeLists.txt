@@ -33,7 +33,10 @@ tercet_guest(probe ALL probe/main.c)
 tercet_guest(spinner ALL spinner/main.c)
 tercet_guest(checkout ALL checkout/main.c common/json_reader.c)
 
-# The examples, which only the tests need.
+# The rest are examples, which only the tests need.
+if(NOT BUILD_TESTING)
+  return()
+endif()
 tercet_guest(hello examples/hello.c)
 tercet_guest(mailbox examples/mailbox.cpp)
 

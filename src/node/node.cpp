@@ -189,6 +189,8 @@ void Node::add_routes(Role& role) {
             [metrics = std::move(metrics)]() mutable { return std::move(metrics).print(); });
       },
       Audience::kViewersToo);
+  router_->add("GET", "/v1/routes",
+               [&](const Exchange& exchange) { exchange.reply(router_->describe()); });
   router_->add("PUT", "/v1/fault", [&](const Exchange& exchange) { inject_fault(role, exchange); });
 }
 

@@ -47,6 +47,12 @@ void Router::add(std::string method, std::string pattern, Handler handler, Audie
   routes_.push_back({std::move(method), std::move(pattern), std::move(handler), audience});
 }
 
+std::vector<std::string> Router::describe() const {
+  std::vector<std::string> lines;
+  for (const Route& route : routes_) lines.push_back(route.method + ' ' + route.pattern);
+  return lines;
+}
+
 // Only hashes are compared, so the time that it takes tells nothing of a token.
 std::optional<Router::Caller> Router::identify(ByteView headers, ByteView& path) const {
   if (path.starts_with(api::kViewPrefix)) {

@@ -58,6 +58,9 @@ class Router {
            Audience audience = Audience::kOperator);
   void admit_tenants(FindTenant find_tenant) { find_tenant_ = std::move(find_tenant); }
 
+  // Each as "METHOD PATTERN".
+  std::vector<std::string> describe() const;
+
   void handle(const Request& request, const http::Responder& responder) const;
 
  private:

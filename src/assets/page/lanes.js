@@ -4,7 +4,7 @@ import { areaUnder, byId, duration, pathThrough, svg } from "./dom.js";
 
 const SPAN_MS = 15_000;
 const MOST_PROPOSERS = 5;
-const MARGIN = { left: 84, right: 58, bottom: 20 };
+const MARGIN = { left: 84, right: 66, bottom: 20 };
 const COLUMN = 2; // Pixels. Each column shows the worst of its batches.
 const SCALES_MS = [50, 100, 200, 500, 1000, 2000, 5000, 20_000];
 

@@ -2,7 +2,7 @@
 import { areaUnder, byId, counted, duration, html, pathThrough, sum, svg, whole } from "./dom.js";
 import { quantile } from "./rates.js";
 
-const POINTS = 60;
+const POINTS = 120;
 const histories = new Map();
 
 function verdict({ guests, hosts, gateways, controllers, guests_without_spare }) {
@@ -18,8 +18,8 @@ function verdict({ guests, hosts, gateways, controllers, guests_without_spare })
 
 function sparkline(values) {
   const top = Math.max(...values) || 1;
-  const points = values.map((value, at) => [POINTS - values.length + at, 32 - (26 * value) / top]);
-  return svg("svg", { viewBox: `0 0 ${POINTS - 1} 34`, preserveAspectRatio: "none" },
+  const points = values.map((value, at) => [at, 32 - (26 * value) / top]);
+  return svg("svg", { viewBox: `0 0 ${Math.max(1, values.length - 1)} 34`, preserveAspectRatio: "none" },
     svg("path", { class: "area", d: areaUnder(points, 34) }),
     svg("path", { class: "line", d: pathThrough(points) }));
 }

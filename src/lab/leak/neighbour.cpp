@@ -26,8 +26,7 @@ Neighbour::Neighbour(const client::Cluster& cluster, const api::GuestStatus& gue
       message_(std::make_shared<const load::Message>(
           load::Message{.method = "POST", .path = "/", .body = Bytes(kBodyBytes, 'x')})),
       caller_(loop_, guest.url, no_others_,
-              {.http = {.tls = cluster.tls(), .connections = 32, .waiting = 8},
-               .patience = 0s}) {}
+              {.http = {.tls = cluster.tls(), .connections = 32, .waiting = 8}, .patience = 0s}) {}
 
 Neighbour::~Neighbour() {
   loop_.post([this] { loop_.stop(); });
