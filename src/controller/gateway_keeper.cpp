@@ -20,6 +20,7 @@ constexpr Duration kOutlivedBy = 300ms;
 // busy, and much busier than another, for several rounds on end.
 constexpr Duration kBalanceRound = 1s;
 constexpr int kUnevenRounds = 5;
+constexpr size_t kMaxMoves = 32;
 constexpr uint64_t kBusyGateway = 30'000;
 
 }  // namespace
@@ -164,13 +165,20 @@ void GatewayKeeper::balance() {
   uneven_rounds_ = uneven ? uneven_rounds_ + 1 : 0;
   if (uneven_rounds_ < kUnevenRounds) return;
 
-  const Guest* largest = nullptr;
+  std::vector<const Guest*> movable;
   for (const auto& [id, guest] : ledger_.guests()) {
-    if (guest.assignment().gateway != busiest.second || !guest.is(GuestState::kServing)) continue;
-    if (Ledger::load_of(guest) > (busiest.first - idlest.first) / 2) continue;
-    if (!largest || Ledger::load_of(guest) > Ledger::load_of(*largest)) largest = &guest;
+    if (guest.assignment().gateway == busiest.second && guest.is(GuestState::kServing)) {
+      movable.push_back(&guest);
+    }
   }
-  if (largest) move(*largest, idlest.second);
+  std::ranges::stable_sort(movable, std::greater(), &Guest::requests_per_second);
+  uint64_t excess = (busiest.first - idlest.first) / 2;
+  for (const Guest* guest : movable) {
+    if (moves_.size() >= kMaxMoves) break;
+    if (Ledger::load_of(*guest) > excess) continue;
+    excess -= Ledger::load_of(*guest);
+    move(*guest, idlest.second);
+  }
 }
 
 }  // namespace tercet::controller

@@ -87,8 +87,6 @@ void Leader::tick() {
 }
 
 void Leader::follow_node(Role role, const std::string& id) {
-  const Liveness liveness = roster_.node(role, id).liveness;
-  if (liveness == Liveness::kDown) context_.log(fmt::format("{} is down", id));
   if (role == Role::kGateway) {
     gateways_.set_gateway({id}, context_.read<GatewayRecord>(mirror_.get(keys::kGateways + id)));
   } else if (role == Role::kHost) {
@@ -98,7 +96,7 @@ void Leader::follow_node(Role role, const std::string& id) {
         known->second.incarnation != record->incarnation) {
       suspects_.clear({id});
     }
-    ledger_.set_host({id}, record, liveness == Liveness::kUp);
+    ledger_.set_host({id}, record, roster_.is_up(role, id));
   }
 }
 

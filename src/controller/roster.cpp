@@ -14,6 +14,7 @@ constexpr Duration kOwnPause = 250ms;
 // A live gateway whose link broke has made another by then.
 constexpr Duration kReconnectGrace = 80ms;
 constexpr Duration kBehindAfter = 500ms;
+constexpr Duration kNudgeGap = 3s;
 constexpr Duration kLostTrackAfter = 2s;
 constexpr Duration kAbandonedAfter = 10s;
 constexpr size_t kMaxBacklog = 1 << 20;
@@ -97,6 +98,12 @@ void Roster::judge(const Name& name, Member& member, bool changed) {
   }
   if (liveness == member.liveness && !changed) return;
   if (liveness == Liveness::kUp && member.liveness != liveness) member.up_since = now;
+  if (liveness == Liveness::kDown && member.liveness != liveness && term_ != 0) {
+    context_.log(fmt::format("{} is down: {}", name.second,
+                             member.hung_up ? "its link closed"
+                             : heard        ? "it does not follow etcd"
+                                            : "it is silent"));
+  }
   member.liveness = liveness;
   if (term_ != 0) handler_.on_change(name.first, name.second);
 }
@@ -151,7 +158,9 @@ void Roster::hear(Member& member, const Heartbeat& heartbeat) {
     member.owed = heartbeat.revision >= member.newest ? 0 : member.newest;
     member.owed_since = now;
   }
-  member.behind = now - member.owed_since > kBehindAfter;
+  // If it is etcd that is slow, more lists would only make it slower.
+  member.behind = now - member.owed_since > kBehindAfter && now >= member.next_nudge;
+  if (member.behind) member.next_nudge = now + kNudgeGap;
   member.lost_track = now - member.owed_since > kLostTrackAfter;
 }
 

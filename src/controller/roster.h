@@ -75,6 +75,7 @@ class Roster {
     Store::Revision owed = 0;
     Store::Revision newest = 0;
     RealTime owed_since;
+    RealTime next_nudge;
     bool hung_up = false;
     bool behind = false;
     bool lost_track = false;

@@ -286,7 +286,7 @@ bool SeatKeeper::is_at_rest(const Guest& guest, const Case& notes) const {
 
 // When many hosts are slow at once the cause is not theirs, and moving replicas only adds load.
 bool SeatKeeper::is_storm() const {
-  return suspects_.count_within(500ms) > std::max<size_t>(2, ledger_.hosts().size() / 4);
+  return suspects_.count_within(500ms) > 2 + ledger_.hosts().size() / 16;
 }
 
 bool SeatKeeper::has_allowance() {

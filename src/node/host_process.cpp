@@ -2,6 +2,7 @@
 #include "cluster/host_agent.h"
 #include "host/host.h"
 #include "net/folder_disk.h"
+#include "node/heap.h"
 #include "node/node.h"
 #include "node/recording.h"
 
@@ -81,6 +82,7 @@ class HostRole final : public Role {
 
   Node& node_;
   const HostOptions& options_;
+  HeapTrimmer heap_{node_.loop()};
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<host::Host> host_;
   std::optional<Recording> recording_;

@@ -13,6 +13,7 @@ using controller::Outcome;
 using Kind = controller::Refusal::Kind;
 
 constexpr size_t kMaxAdmissions = 32;
+constexpr size_t kMaxStatusCallers = 256;
 constexpr Duration kGatewayTimeout = 2s;
 
 }  // namespace
@@ -93,11 +94,38 @@ void ManagementApi::add(const char* method, const char* pattern, Audience audien
 }
 
 void ManagementApi::status(const Exchange& exchange) {
+  if (status_callers_.size() == kMaxStatusCallers)
+    return exchange.refuse_for_now("too many ask at once");
+  status_callers_.push_back(exchange);
+  if (!printing_status_) print_status();
+}
+
+// A large fleet's status takes long enough to print that it would hold up a failover. So that is
+// done off the loop, once for all who have asked meanwhile.
+void ManagementApi::print_status() {
+  const std::vector<Exchange> callers = std::exchange(status_callers_, {});
   Outcome<controller::Status> status = controller_.status();
-  if (!status) return refuse(exchange, status.error());
-  if (exchange.tenant) return exchange.reply(tenant_view(*status, *exchange.tenant));
-  exchange.reply_printed(node_.loop(), "application/json",
-                         [status = std::move(*status)] { return json::print(view(status)); });
+  if (!status) {
+    for (const Exchange& caller : callers) refuse(caller, status.error());
+    return;
+  }
+  const auto texts = std::make_shared<std::map<std::optional<std::string>, std::string>>();
+  for (const Exchange& caller : callers) texts->try_emplace(caller.tenant);
+  printing_status_ = true;
+  node_.loop().offload(
+      Lane::kBulk,
+      [texts, status = std::move(*status)] {
+        for (auto& [tenant, text] : *texts) {
+          text = tenant ? json::print(tenant_view(status, *tenant)) : json::print(view(status));
+        }
+      },
+      [this, texts, callers] {
+        printing_status_ = false;
+        for (const Exchange& caller : callers) {
+          caller.reply_bytes("application/json", texts->at(caller.tenant));
+        }
+        if (!status_callers_.empty()) print_status();
+      });
 }
 
 void ManagementApi::deploy(const Exchange& exchange) {

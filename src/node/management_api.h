@@ -23,6 +23,7 @@ class ManagementApi {
   void add(const char* method, const char* pattern, Audience audience, Router::Handler handler);
 
   void status(const Exchange& exchange);
+  void print_status();
   void deploy(const Exchange& exchange);
   void issue_token(const Exchange& exchange);
   // Passes on what the guest's gateway knows of it.
@@ -40,6 +41,8 @@ class ManagementApi {
   const std::vector<std::string> tenant_calls_;
   http::Client gateways_;
   size_t admissions_ = 0;  // Modules being checked.
+  std::vector<Exchange> status_callers_;
+  bool printing_status_ = false;
 };
 
 }  // namespace tercet::node
