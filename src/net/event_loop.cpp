@@ -2,7 +2,6 @@
 
 #include <openssl/rand.h>
 #include <sched.h>
-#include <sys/prctl.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -11,6 +10,7 @@
 #include <optional>
 
 #include "base/check.h"
+#include "net/deputy.h"
 #include "net/mailbox.h"
 #include "net/poller.h"
 #include "net/resolver.h"
@@ -39,8 +39,7 @@ void raise_open_file_limit() {
   setrlimit(RLIMIT_NOFILE, &files);
 }
 
-// By default the kernel may make any of a thread's timeouts 50 us late.
-void sharpen_timers() { prctl(PR_SET_TIMERSLACK, 1000); }
+RealTime clock_now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 
@@ -54,6 +53,46 @@ struct EventLoop::Parts {
   // Those that a Lane names come first, in its order.
   std::array<WorkerPool*, 4> pools() { return {&log, &guest, &bulk, &names}; }
 
+  // Hands out the jobs that were offloaded, and returns when the next turn is due at the latest.
+  RealTime prepare_to_sleep(RealTime now) {
+    RealTime deadline = timers.earliest();
+    for (WorkerPool* pool : pools()) deadline = std::min(deadline, pool->dispatch(now));
+    return deferred.empty() && mailbox.prepare_to_sleep() ? deadline : now;
+  }
+
+  void turn(RealTime deadline) {
+    poller.wait(deadline);
+    catch_up();
+  }
+
+  void catch_up() {
+    mailbox.deliver();
+    timers.fire_due(clock_now());
+    running.swap(deferred);
+    for (Task& task : running) std::exchange(task, nullptr)();
+    running.clear();
+  }
+
+  WorkerPool* find_borrower(RealTime now) {
+    if (!deferred.empty() || poller.has_undelivered() || timers.earliest() <= now) return nullptr;
+    return log.borrow(now) ? &log : guest.borrow(now) ? &guest : nullptr;
+  }
+
+  void lend_thread(WorkerPool& borrower, RealTime deadline) {
+    if (!deputy) deputy.emplace(poller, [this] { return take_turn_as_deputy(); });
+    poller.set_alarm(deadline);
+    deputy->stand_in_during([&] { borrower.work_as_borrowed(); });
+    borrower.give_back();
+    if (!stopping) catch_up();
+  }
+
+  bool take_turn_as_deputy() {
+    if (stopping) return false;
+    turn(clock_now());
+    poller.set_alarm(prepare_to_sleep(clock_now()));
+    return true;
+  }
+
   Poller poller;
   TimerQueue timers;
   Mailbox mailbox{poller};
@@ -66,6 +105,7 @@ struct EventLoop::Parts {
   std::vector<Task> deferred;
   std::vector<Task> running;
   std::atomic<bool> stopping = false;
+  std::optional<Deputy> deputy;
 };
 
 EventLoop::EventLoop(Options options) : parts_(std::make_unique<Parts>(options)) {
@@ -75,36 +115,23 @@ EventLoop::EventLoop(Options options) : parts_(std::make_unique<Parts>(options))
 EventLoop::~EventLoop() { abandon_work(); }
 
 void EventLoop::run() {
-  sharpen_timers();
-  while (!parts_->stopping) turn(RealTime::max());
-  parts_->stopping = false;
+  Parts& parts = *parts_;
+  while (!parts.stopping) {
+    WorkerPool* borrower = parts.find_borrower(now());
+    const RealTime deadline = parts.prepare_to_sleep(now());
+    borrower ? parts.lend_thread(*borrower, deadline) : parts.turn(deadline);
+  }
+  parts.stopping = false;
 }
 
 bool EventLoop::run_until(const std::function<bool()>& condition, Duration timeout) {
-  sharpen_timers();
   const RealTime start = now();
   while (!condition()) {
     if (parts_->stopping.exchange(false) || now() - start >= timeout) return false;
-    turn(now() + std::min<Duration>(10ms, timeout));
+    const RealTime next_look = round_up(now() + 1ns, std::clamp<Duration>(timeout, 1ns, 10ms));
+    parts_->turn(std::min(next_look, parts_->prepare_to_sleep(now())));
   }
   return true;
-}
-
-void EventLoop::turn(RealTime latest) {
-  Parts& parts = *parts_;
-  const RealTime start = now();
-  RealTime deadline = std::min(latest, parts.timers.earliest());
-  for (WorkerPool* pool : parts.pools()) deadline = std::min(deadline, pool->dispatch(start));
-  if (!parts.deferred.empty() || !parts.mailbox.prepare_to_sleep()) deadline = start;
-
-  parts.poller.wait(deadline);
-  parts.mailbox.deliver();
-  parts.timers.fire_due(now());
-
-  parts.running.swap(parts.deferred);
-  // By number, since a task may call abandon_work().
-  for (size_t next = 0; next < parts.running.size(); ++next) Task(std::move(parts.running[next]))();
-  parts.running.clear();
 }
 
 void EventLoop::stop() {
@@ -123,11 +150,10 @@ void EventLoop::abandon_work() {
   for (WorkerPool* pool : parts_->pools()) pool->abandon();
   parts_->resolver.abandon();
   parts_->mailbox.clear();
-  std::exchange(parts_->running, {}).clear();
   std::exchange(parts_->deferred, {}).clear();
 }
 
-RealTime EventLoop::now() const { return std::chrono::steady_clock::now(); }
+RealTime EventLoop::now() const { return clock_now(); }
 WallTime EventLoop::wall_time() const { return std::chrono::system_clock::now(); }
 
 Bytes EventLoop::random_bytes(size_t count) {

@@ -26,7 +26,8 @@ class EventLoop final : public Loop {
   explicit EventLoop(Options options);
   ~EventLoop() override;
 
-  // Returns after stop(), and may then be called again.
+  // Returns after stop(), and may then be called again. While the caller's thread runs offloaded
+  // work, callbacks come on another, but never two at once.
   void run();
   // Runs until `condition` holds, which is asked after every turn and at least every 10 ms.
   // False if `timeout` passed or stop() was called first.
@@ -40,7 +41,7 @@ class EventLoop final : public Loop {
   void on_signals(std::initializer_list<int> signals, Task task);
 
   // Waits for offloaded work that has begun, and drops the rest with every callback still due.
-  // Call it before destroying anything that such work refers to.
+  // Call it once the loop has stopped, before destroying anything that such work refers to.
   void abandon_work();
 
   RealTime now() const override;
@@ -55,7 +56,6 @@ class EventLoop final : public Loop {
 
  private:
   struct Parts;
-  void turn(RealTime latest);
 
   std::unique_ptr<Parts> parts_;
 };

@@ -24,18 +24,15 @@ void Mailbox::deliver() {
     asleep_ = false;
     taken_.swap(letters_);
   }
-  // By number, since a task may call clear().
-  for (size_t next = 0; next < taken_.size(); ++next) {
-    Letter letter = std::move(taken_[next]);
+  for (Letter& letter : taken_) {
     letter.spent = nullptr;
-    if (letter.task) letter.task();
+    if (letter.task) std::exchange(letter.task, nullptr)();
   }
   taken_.clear();
 }
 
 void Mailbox::clear() {
-  std::vector<Letter> dropped = std::move(taken_);
-  dropped.clear();
+  std::vector<Letter> dropped;
   const std::lock_guard lock(mutex_);
   dropped.swap(letters_);
 }

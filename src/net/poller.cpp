@@ -1,9 +1,10 @@
 #include "net/poller.h"
 
-#include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/timerfd.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 
@@ -20,17 +21,8 @@ void change(const Descriptor& set, int how, int descriptor, uint32_t events, voi
   TERCET_CHECK(epoll_ctl(set.get(), how, descriptor, &event) == 0);
 }
 
-size_t take_events(const Descriptor& set, std::span<epoll_event> into, RealTime deadline) {
-  const int64_t left = std::max(deadline - clock_now(), 0ns).count();
-  const timespec timeout{left / 1'000'000'000, left % 1'000'000'000};
-  const timespec* limit = deadline == RealTime::max() ? nullptr : &timeout;
-  int count = epoll_pwait2(set.get(), into.data(), into.size(), limit, nullptr);
-  if (count < 0 && (errno == ENOSYS || errno == EPERM)) {
-    // Before Linux 5.11, and in some containers, only ppoll() has so fine a timeout.
-    pollfd any{.fd = set.get(), .events = POLLIN};
-    ppoll(&any, 1, limit, nullptr);
-    count = epoll_wait(set.get(), into.data(), into.size(), 0);
-  }
+size_t take_events(const Descriptor& set, std::span<epoll_event> into, bool sleep) {
+  const int count = epoll_wait(set.get(), into.data(), into.size(), sleep ? -1 : 0);
   TERCET_CHECK(count >= 0 || errno == EINTR);
   return std::max(count, 0);
 }
@@ -57,8 +49,10 @@ void Poller::Watch::want(bool read, bool write) {
 Poller::Poller()
     : all_(epoll_create1(EPOLL_CLOEXEC)),
       urgent_(epoll_create1(EPOLL_CLOEXEC)),
-      bell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
-  // Edge-triggered, so that it never has to be read.
+      bell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      alarm_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)) {
+  // Edge-triggered, so that they never have to be read.
+  change(all_, EPOLL_CTL_ADD, alarm_.get(), EPOLLIN | EPOLLET, nullptr);
   change(all_, EPOLL_CTL_ADD, bell_.get(), EPOLLIN | EPOLLET, nullptr);
 }
 
@@ -79,9 +73,19 @@ void Poller::wait(RealTime deadline) {
 
 void Poller::collect(RealTime deadline) {
   const std::span room(events_);
-  size_t count = take_events(all_, room.first(kBatch), deadline);
-  if (count == kBatch) count += take_events(urgent_, room.subspan(kBatch), RealTime{});
+  const bool sleep = deadline > clock_now();
+  if (sleep) set_alarm(deadline);
+  size_t count = take_events(all_, room.first(kBatch), sleep);
+  if (count == kBatch) count += take_events(urgent_, room.subspan(kBatch), false);
   undelivered_ = room.first(count);
+}
+
+void Poller::set_alarm(RealTime deadline) {
+  if (has_undelivered() || deadline <= clock_now()) return wake();
+  if (std::exchange(alarm_at_, deadline) == deadline) return;
+  const int64_t at = deadline == RealTime::max() ? 0 : deadline.time_since_epoch().count();
+  const itimerspec setting{.it_value = {at / 1'000'000'000, at % 1'000'000'000}};
+  TERCET_CHECK(timerfd_settime(alarm_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
 }
 
 void Poller::wake() { eventfd_write(bell_.get(), 1); }

@@ -1,5 +1,5 @@
-// The one place where a loop sleeps: level-triggered epoll. A wait is one system call, timeout
-// included, and a socket whose wants do not change costs no other.
+// The one place where a loop sleeps: level-triggered epoll. A wait is one system call, and neither
+// a socket whose wants do not change nor a deadline that stays costs another.
 #pragma once
 
 #include <sys/epoll.h>
@@ -57,6 +57,12 @@ class Poller {
   // Ends the current wait, or else the next. Any thread may call.
   void wake();
 
+  // For another thread to sleep on. After set_alarm(), it is readable whenever wait(deadline) would
+  // not sleep.
+  int descriptor() const { return all_.get(); }
+  void set_alarm(RealTime deadline);
+  bool has_undelivered() const { return !undelivered_.empty(); }
+
   // Every socket reads into this, so that an idle one has no buffer.
   std::span<char> read_buffer() { return buffer_; }
 
@@ -68,6 +74,8 @@ class Poller {
   Descriptor all_;
   Descriptor urgent_;  // Those are in both sets. This one is asked only when the other has a queue.
   Descriptor bell_;
+  Descriptor alarm_;
+  RealTime alarm_at_ = RealTime::max();
   std::array<epoll_event, 2 * kBatch> events_;
   std::span<epoll_event> undelivered_;
   std::array<char, 64 << 10> buffer_;

@@ -4,9 +4,15 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include <optional>
-
 namespace tercet::net {
+namespace {
+
+constexpr Duration kLongestLoan = 1ms;
+constexpr Duration kPenalty = 20ms;
+
+RealTime clock_now() { return std::chrono::steady_clock::now(); }
+
+}  // namespace
 
 void WorkerPool::submit(Task work, Task done) {
   submitted_.push_back({std::move(work), std::move(done)});
@@ -21,7 +27,7 @@ RealTime WorkerPool::dispatch(RealTime now) {
       job.queued = now;
       queue_.push_back(std::move(job));
     }
-    if (!queue_.empty() && idle_.size() == workers_.size()) call_worker();
+    if (!queue_.empty() && awake() == 0) call_worker();
     while (has_spare() && on_their_way_ < queue_.size() &&
            queue_[on_their_way_].queued + options_.patience <= now) {
       call_worker();
@@ -51,18 +57,23 @@ void WorkerPool::serve(Worker& self) {
   pthread_setname_np(pthread_self(), options_.name);
   setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + options_.niceness);
 
-  do {
+  while (true) {
     TEMP_FAILURE_RETRY(sem_wait(&self.bell));
-  } while (answer_call(self));
+    std::unique_lock lock(mutex_);
+    if (stopping_) return;
+    std::optional<Mailbox::Letter> report = work(lock, RealTime::max());
+    // Idle before the loop hears of it, or the loop's next job would call a second thread.
+    idle_.push_back(&self);
+    lock.unlock();
+    if (report) mailbox_.post(std::move(*report));
+  }
 }
 
-bool WorkerPool::answer_call(Worker& self) {
-  std::unique_lock lock(mutex_);
-  if (stopping_) return false;
+std::optional<Mailbox::Letter> WorkerPool::work(std::unique_lock<std::mutex>& lock,
+                                                RealTime until) {
   --on_their_way_;
-
   std::optional<Mailbox::Letter> report;
-  while (!queue_.empty()) {
+  while (!queue_.empty() && (!report || clock_now() < until)) {
     // Under the lock, so that the loop's next dispatch() comes after it and the mail is found.
     if (report) mailbox_.post(std::move(*report), /*wake=*/!loop_will_return_);
     Job job = std::move(queue_.front());
@@ -72,11 +83,33 @@ bool WorkerPool::answer_call(Worker& self) {
     report = {std::move(job.done), std::move(job.work)};
     lock.lock();
   }
-  // Idle before the loop hears of it, or the loop's next job would call a second thread.
-  idle_.push_back(&self);
-  lock.unlock();
-  if (report) mailbox_.post(std::move(*report));
+  return report;
+}
+
+bool WorkerPool::borrow(RealTime now) {
+  if (submitted_.empty() || now < no_borrowing_before_) return false;
+  const std::lock_guard lock(mutex_);
+  if (awake() > 0) return false;
+  borrowed_ = true;
+  borrowed_at_ = now;
+  ++on_their_way_;
   return true;
+}
+
+void WorkerPool::work_as_borrowed() {
+  std::unique_lock lock(mutex_);
+  std::optional<Mailbox::Letter> report = work(lock, borrowed_at_ + options_.patience);
+  if (report) mailbox_.post(std::move(*report), /*wake=*/false);
+}
+
+void WorkerPool::give_back() {
+  // The loop's thread cannot lower its priority and raise it again, so long jobs lose the favour.
+  const RealTime now = clock_now();
+  if (options_.niceness > 0 && now - borrowed_at_ > kLongestLoan)
+    no_borrowing_before_ = now + kPenalty;
+  const std::lock_guard lock(mutex_);
+  borrowed_ = false;
+  loop_will_return_ = !queue_.empty();
 }
 
 void WorkerPool::abandon() {

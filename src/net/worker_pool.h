@@ -2,6 +2,7 @@
 //
 // Waking a thread costs more than most jobs do. So a turn's jobs are handed over together to one
 // thread, which reports them together, and another joins in only when a job has waited too long.
+// If the loop has nothing else to do, that first thread is its own: see Deputy.
 #pragma once
 
 #include <semaphore.h>
@@ -9,6 +10,7 @@
 #include <deque>
 #include <list>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -30,6 +32,13 @@ class WorkerPool {
   ~WorkerPool() { abandon(); }
 
   void submit(Task work, Task done);
+  // Counts the loop's own thread in, if there are jobs and no worker is awake. If so, call
+  // dispatch(), work_as_borrowed() and give_back(), in that order.
+  bool borrow(RealTime now);
+  // Runs a job, and more until `patience` is over. The loop may be on another thread meanwhile.
+  void work_as_borrowed();
+  void give_back();
+
   // Hands over what was submitted. Returns the time by which it must be called again.
   RealTime dispatch(RealTime now);
   // Waits for the jobs that have begun, and drops the others. The pool may be used again.
@@ -50,16 +59,20 @@ class WorkerPool {
     std::thread thread;
   };
 
-  bool has_spare() const { return !idle_.empty() || workers_.size() < options_.threads; }
+  size_t awake() const { return workers_.size() - idle_.size() + borrowed_; }
+  bool has_spare() const { return awake() < options_.threads; }
   void call_worker();
   void serve(Worker& self);
-  // Runs jobs until none is left, and then the worker is idle. False if the pool is stopping.
-  bool answer_call(Worker& self);
+  // Begins no job after `until` but the first. Returns the last one's report, which is yet to be
+  // posted.
+  std::optional<Mailbox::Letter> work(std::unique_lock<std::mutex>& lock, RealTime until);
 
   Mailbox& mailbox_;
   const Options options_;
   std::vector<Job> submitted_;
   std::vector<Worker*> to_ring_;
+  RealTime borrowed_at_;
+  RealTime no_borrowing_before_;
 
   std::mutex mutex_;
   std::deque<Job> queue_;
@@ -67,6 +80,7 @@ class WorkerPool {
   std::vector<Worker*> idle_;  // A stack, so that the thread with the warmest cache goes first.
   size_t on_their_way_ = 0;
   bool loop_will_return_ = false;  // Within `patience`. Only the loop writes it.
+  bool borrowed_ = false;
   bool stopping_ = false;
 };
 

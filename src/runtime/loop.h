@@ -1,8 +1,8 @@
 // A node's view of time and threads. Gateways, hosts and controllers touch the world only through
 // the interfaces of this folder, so the simulator can run them unchanged.
 //
-// Everything here is called, and calls back, on the loop's one thread. No callback is ever made
-// from inside the call that asked for it.
+// Everything here is called, and calls back, on the loop, one thing at a time. No callback is ever
+// made from inside the call that asked for it.
 #pragma once
 
 #include <functional>
@@ -26,7 +26,7 @@ class Timer {
 
 // Where blocking or long work runs. No lane ever waits for another.
 enum class Lane {
-  kLog,    // One thread, in order: the log's writes and syncs.
+  kLog,    // One at a time, in order: the log's writes and syncs.
   kGuest,  // A pool, first come first served: short slices of guest code.
   kBulk,   // A pool: snapshots, modules, and whatever else may take long.
 };

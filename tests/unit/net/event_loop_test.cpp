@@ -76,7 +76,10 @@ TEST_F(EventLoopTest, TheLogLaneKeepsItsOrder) {
     loop.offload(
         Lane::kLog, [&, job] { worked.push_back(job); }, [&, job] { reported.push_back(job); });
   }
-  ASSERT_TRUE(eventually([&] { return reported.size() == 1000; }));
+  loop.offload(
+      Lane::kLog, [] {}, [&] { loop.stop(); });
+  loop.run();
+  ASSERT_EQ(reported.size(), 1000);
   EXPECT_TRUE(std::ranges::is_sorted(worked));
   EXPECT_EQ(reported, worked);
 }
@@ -113,14 +116,58 @@ TEST(WorkerPoolTest, EveryJobOfABusyPoolIsReported) {
   EXPECT_EQ(chains, 0);
 }
 
+TEST_F(EventLoopTest, WhileItsThreadRunsAJobTheLoopServesTimersSocketsAndOtherLanes) {
+  const std::thread::id own_thread = std::this_thread::get_id();
+  std::promise<void> release;
+  loop.on_signals({SIGUSR1}, [&] {
+    loop.offload(
+        Lane::kGuest, [] {}, [&] { release.set_value(); });
+  });
+  std::unique_ptr<Timer> timer = loop.make_timer([] { std::raise(SIGUSR1); });
+  loop.offload(
+      Lane::kLog,
+      [&] {
+        EXPECT_EQ(std::this_thread::get_id(), own_thread);
+        loop.post([&] { timer->set(loop.now() + 1ms); });
+        release.get_future().wait();
+      },
+      [&] { loop.stop(); });
+  loop.run();
+}
+
+TEST_F(EventLoopTest, CallbacksNeverOverlapAndLogJobsNeitherWhoeverRunsThem) {
+  std::atomic<int> in_callback = 0, in_log = 0;
+  const auto alone = [](std::atomic<int>& inside) {
+    EXPECT_EQ(++inside, 1);
+    std::this_thread::yield();
+    --inside;
+  };
+  int left = 5000;
+  std::unique_ptr<Timer> timer;
+  timer = loop.make_timer([&] {
+    alone(in_callback);
+    loop.offload(
+        Lane::kLog, [&] { alone(in_log); },
+        [&] {
+          alone(in_callback);
+          loop.offload(
+              Lane::kGuest, [] {}, [&] { --left == 0 ? loop.stop() : alone(in_callback); });
+        });
+    timer->set(loop.now() + left % 50 * 1us);
+  });
+  timer->set(loop.now());
+  loop.run();
+}
+
 TEST_F(EventLoopTest, GuestsAndBulkWorkYieldToTheLoopAndTheLog) {
   const auto niceness = [] { return getpriority(PRIO_PROCESS, gettid()); };
   if (niceness() == 19) GTEST_SKIP() << "there is no lower priority than this test's";
   const auto niceness_on = [&](Lane lane) {
     int found = 0;
+    bool done = false;
     loop.offload(
-        lane, [&] { found = niceness(); }, [&] { loop.stop(); });
-    loop.run();
+        lane, [&] { found = niceness(); }, [&] { done = true; });
+    EXPECT_TRUE(eventually([&] { return done; }));
     return found;
   };
   EXPECT_EQ(niceness_on(Lane::kLog), niceness());
