@@ -288,16 +288,16 @@ uint64_t noisy_neighbour(uint64_t seed, bool tracing) {
 }
 
 constexpr std::array kStories = {
-    Story{"chaos", 200, chaos},
-    Story{"melee", 180, melee},
-    Story{"siege", 14, siege},
+    Story{"chaos", 800, chaos},
+    Story{"melee", 720, melee},
+    Story{"siege", 59, siege},
     Story{"flood", 1, flood},
-    Story{"host-lost", 25, host_lost},
-    Story{"gateway-lost", 15, gateway_lost},
-    Story{"control-lost", 5, control_lost},
-    Story{"flipped-bit", 10, flipped_bit},
-    Story{"two-disks-lost", 25, two_disks_lost},
-    Story{"noisy-neighbour", 25, noisy_neighbour},
+    Story{"host-lost", 100, host_lost},
+    Story{"gateway-lost", 60, gateway_lost},
+    Story{"control-lost", 20, control_lost},
+    Story{"flipped-bit", 40, flipped_bit},
+    Story{"two-disks-lost", 100, two_disks_lost},
+    Story{"noisy-neighbour", 100, noisy_neighbour},
 };
 
 }  // namespace
@@ -306,7 +306,7 @@ std::span<const Story> stories() { return kStories; }
 
 // The stride shuffles the stories, so that a few seeds already tell most of them.
 const Story& story_of(uint64_t seed) {
-  uint64_t place = seed * 193 % 500;
+  uint64_t place = seed * 773 % 2000;
   const Story* story = kStories.data();
   for (; place >= story->share; ++story) place -= story->share;
   return *story;

@@ -140,8 +140,9 @@ class ReleaseChecker {
     if (timing.release == ReleaseRule::kScheduled) {
       // Sealing is stamped a little after its tick, which makes `due` a little late.
       if (seals_ < kSealsToLearnClock) return tally_.unchecked(kPromise, "too few batches yet");
-      const WallTime due =
-          virtual_zero_ + round_up(output.at, timing.tick).time_since_epoch() + timing.hold;
+      const VirtualTime sent =
+          timing.rule == TimingRule::kAnchored ? round_up(output.at, timing.tick) : output.at;
+      const WallTime due = virtual_zero_ + sent.time_since_epoch() + timing.hold;
       if (now_.time + timing.tick >= due) return tally_.held(kPromise);
       return tally_.violated(kPromise, "{} left {:.1f} ms before its schedule", name_of(output),
                              to_milliseconds(due - now_.time));
