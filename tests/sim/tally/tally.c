@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 enum { kMaxEntries = 4096, kMaxWaiting = 64, kTicks = 4, kScratchPages = 8, kPage = 4096 };
+enum { kGrowth = 65536 };
 
 typedef struct {
   uint64_t request;  // Still to be answered, unless 0.
@@ -110,6 +111,16 @@ static Waiting* first_due(void) {
   return first;
 }
 
+// As tercet_next(), but without malloc, which would be most of the module. Every host of every run
+// has to load it.
+static bool next_event(tercet_event* event, int64_t timeout) {
+  static char* buffer;
+  static size_t capacity;
+  const size_t size = tercet_host_wait(timeout);
+  for (; capacity < size; capacity += kGrowth) buffer = (char*)sbrk(kGrowth) - capacity;
+  return size > 0 && tercet_host_read(event, buffer, capacity) == 0;
+}
+
 int main(void) {
   for (;;) {
     Waiting* const sleeper = first_due();
@@ -119,7 +130,7 @@ int main(void) {
       observe(kTallyTimer, sleeper->entry.token);
       sleeper->due += sleeper->period;
       if (--sleeper->wakings == 0) finish(sleeper);
-    } else if (tercet_next(&event, timeout)) {
+    } else if (next_event(&event, timeout)) {
       (event.kind == TERCET_REQUEST ? take_request : take_call_result)(&event);
     }
   }
