@@ -135,6 +135,8 @@ void Roster::receive(uint64_t number, const SharedBytes& message) {
   if (const auto* heartbeat = std::get_if<Heartbeat>(&*decoded)) {
     const bool changed = member && member->leaving != heartbeat->leaving;
     if (member) {
+      // A link that the node had already given up may have greeted later than this one.
+      member->connection = &connection;
       hear(*member, *heartbeat);
       judge({from.role, from.id}, *member, changed);
     }
