@@ -61,10 +61,8 @@ struct GuestRecord {
   Assignment assignment;
   uint64_t rebuilds = 0;
   uint64_t rebuilds_before_epoch = 0;
-  // Seats on hosts that an operator has declared gone for good. They hold no tenancy.
-  std::vector<HostId> forgotten;
 
-  TERCET_FIELDS(spec, assignment, rebuilds, rebuilds_before_epoch, forgotten)
+  TERCET_FIELDS(spec, assignment, rebuilds, rebuilds_before_epoch)
 };
 
 // A host's part in one guest, as a seat or a newcomer alike.

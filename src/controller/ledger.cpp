@@ -15,7 +15,7 @@ constexpr uint64_t kLoadOfIdleGuest = 50;
 constexpr Duration kRateWindow = 1500ms;
 
 bool is_forgotten(const GuestRecord& record, const HostId& host) {
-  return std::ranges::count(record.forgotten, host) != 0;
+  return std::ranges::count(record.assignment.forgotten, host) != 0;
 }
 
 std::set<HostId> landlords_of(const GuestRecord* record) {
@@ -106,7 +106,7 @@ void Ledger::reassign(GuestId id, Assignment assignment) {
     guest.spells.clear();
     guest.sampled_at.reset();
   }
-  std::erase_if(record.forgotten, [&](const HostId& host) {
+  std::erase_if(assignment.forgotten, [&](const HostId& host) {
     return std::ranges::count(assignment.seats, host, &Member::host) == 0;
   });
   record.assignment = std::move(assignment);
@@ -247,10 +247,10 @@ void Ledger::forget_host(const HostId& host) {
     std::optional<Newcomer>& newcomer = record.assignment.newcomer;
     if (newcomer && newcomer->member.host == host) {
       newcomer.reset();
-      ++record.assignment.version;
     } else {
-      record.forgotten.push_back(host);
+      record.assignment.forgotten.push_back(host);
     }
+    ++record.assignment.version;
     rewrite(guest, std::move(record));
   }
   set_draining(host, false, false);
@@ -263,7 +263,7 @@ void Ledger::reinstate(GuestId id, const HostId& seat) {
   GuestRecord record = guest.record;
   std::ranges::find(record.assignment.seats, seat, &Member::host)->address =
       hosts_.at(seat).address;
-  std::erase(record.forgotten, seat);
+  std::erase(record.assignment.forgotten, seat);
   ++record.assignment.version;
   rewrite(guest, std::move(record));
 }

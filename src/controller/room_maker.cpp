@@ -23,7 +23,7 @@ bool RoomMaker::is_movable(GuestId id) const {
   const Guest& guest = *ledger_.find(id);
   const auto votes = [](const auto& entry) { return entry.second.state == ReplicaState::kVoting; };
   return guest.is(GuestState::kServing) && !guest.assignment().newcomer &&
-         guest.record.forgotten.empty() && std::ranges::all_of(guest.spells, votes);
+         guest.record.assignment.forgotten.empty() && std::ranges::all_of(guest.spells, votes);
 }
 
 // Only starts each move. Once a newcomer is there, the seat keeper sees the swap through.

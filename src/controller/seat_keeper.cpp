@@ -155,7 +155,7 @@ void SeatKeeper::drop_newcomer(const Guest& guest) {
 // A forgotten host that comes back empty is like one with a wiped disk, if the rule still lets it.
 bool SeatKeeper::reinstate(const Guest& guest) {
   if (guest.assignment().newcomer) return false;
-  for (const HostId& seat : guest.record.forgotten) {
+  for (const HostId& seat : guest.record.assignment.forgotten) {
     const auto place = ledger_.fleet().find(seat);
     if (place && can_be_newcomer(ledger_.fleet(), ledger_.replacement(guest, seat), *place)) {
       ledger_.reinstate(guest.id(), seat);

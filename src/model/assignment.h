@@ -51,9 +51,13 @@ struct Assignment {
   bool fresh = true;
   // An operator allowed this epoch to recover from whichever seats answer. Data may be lost.
   bool forced = false;
+  // Seats on hosts that an operator has declared gone for good. They hold no tenancy, and a
+  // recovery takes them for empty disks.
+  std::vector<HostId> forgotten;
 
   bool operator==(const Assignment&) const = default;
-  TERCET_FIELDS(version, epoch, gateway, gateway_incarnation, seats, newcomer, fresh, forced)
+  TERCET_FIELDS(version, epoch, gateway, gateway_incarnation, seats, newcomer, fresh, forced,
+                forgotten)
 };
 
 enum class ReplicaState : uint8_t {

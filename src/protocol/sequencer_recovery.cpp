@@ -23,6 +23,8 @@ std::vector<Standing> Sequencer::standings() const {
     const Peer& peer = roster_[slot];
     if (roster_.is_seat(slot) && peer.stage == Peer::Stage::kFenced) {
       standings.push_back(peer.standing);
+    } else if (std::ranges::count(assignment_.forgotten, peer.member.host) > 0) {
+      standings.emplace_back();
     }
   }
   return standings;

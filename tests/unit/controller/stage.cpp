@@ -151,7 +151,7 @@ void Stage::check_revision(const std::vector<Store::Item>& changes) {
   for (const GuestRecord* record : changed) {
     std::vector<std::string> seats;
     for (const Member& seat : record->assignment.seats) {
-      if (!seat.is_vacated() && std::ranges::count(record->forgotten, seat.host) == 0)
+      if (!seat.is_vacated() && std::ranges::count(record->assignment.forgotten, seat.host) == 0)
         seats.push_back(seat.host.value);
     }
     const auto& newcomer = record->assignment.newcomer;
