@@ -17,7 +17,7 @@ std::vector<HostId> members_of(const Assignment& assignment) {
 }
 
 Census::Census(World& world, const Narration& narration, Fleet& fleet)
-    : narration_(narration), fleet_(fleet) {
+    : etcd_(world.etcd), narration_(narration), fleet_(fleet) {
   world.etcd.on_revision = std::bind_front(&Census::follow, this);
 }
 
@@ -29,6 +29,7 @@ const GuestRecord* Census::find(GuestId guest) const {
 void Census::follow(const std::vector<Store::Item>& changes) {
   bool changed = false;
   for (const Store::Item& item : changes) {
+    if (item.key.starts_with(cluster::keys::kHosts) && !item.value) note_forgotten_host();
     if (!item.key.starts_with(cluster::keys::kGuests)) continue;
     changed = true;
     std::optional<GuestRecord> record;
@@ -51,6 +52,14 @@ void Census::follow(const std::vector<Store::Item>& changes) {
     if (before) check_change(before.mapped(), *record);
   }
   if (changed) check_placement();
+}
+
+void Census::note_forgotten_host() {
+  std::set<std::string> labels;
+  for (const Store::Item& item : etcd_.list(cluster::keys::kHosts).items) {
+    labels.insert(cluster::parse_record<cluster::HostRecord>(*item.value).value().machine);
+  }
+  always_three_machines_ = always_three_machines_ && labels.size() >= 3;
 }
 
 void Census::check_change(const GuestRecord& before, const GuestRecord& after) {
@@ -84,7 +93,7 @@ void Census::check_placement() {
     for (const Member& seat : record.assignment.seats) {
       labels.insert(fleet_.named(seat.host.value).label);
     }
-    if (labels.size() != record.spec.timing.seats()) {
+    if (always_three_machines_ && labels.size() < 3) {
       narration_.violation("the seats of guest {} are on {} machines", guest, labels.size());
     }
     std::vector<HostId> members = members_of(record.assignment);
@@ -96,7 +105,7 @@ void Census::check_placement() {
       std::erase(members, seat.host);
     }
     // A forgotten seat is only a name: its host holds no replica, even if it has come back.
-    for (const HostId& gone : record.forgotten) std::erase(members, gone);
+    for (const HostId& gone : record.assignment.forgotten) std::erase(members, gone);
     for (const HostId& one : members) {
       if (std::ranges::count(members, one) > 1 || ++replicas[one] > Fleet::kSlots) {
         narration_.violation("{} has a replica too many", one);

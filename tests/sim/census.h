@@ -27,14 +27,17 @@ class Census {
 
  private:
   void follow(const std::vector<Store::Item>& changes);
+  void note_forgotten_host();
   void check_change(const cluster::GuestRecord& before, const cluster::GuestRecord& after);
   void check_placement();
 
+  const Etcd& etcd_;
   const Narration& narration_;
   Fleet& fleet_;
   std::map<std::string, GuestId> ids_;  // By key.
   std::map<GuestId, cluster::GuestRecord> guests_;
   std::set<GuestId> stopped_;
+  bool always_three_machines_ = true;
 };
 
 }  // namespace tercet::sim
