@@ -58,6 +58,9 @@ constant in slot 0, over a local. And telling wabt to forgive errors in custom s
 The differential test's first disagreement was not ours: wabt keeps a NaN's payload when it converts between the two
 float types, as it may. The test now multiplies those results by one on wabt's side.
 
+After that, 10,000 generated programs agreed with wabt in every result, count and byte of memory. The fuzzer ran 1.6 million
+inputs in 10 minutes on two cores and found nothing. wabt is not instrumented, so the fuzzer explores its reader blindly.
+
 To see that the tests can fail, we planted five bugs.
 
 | bug | caught by |

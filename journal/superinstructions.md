@@ -1,4 +1,4 @@
-# Superinstructions: 60% fewer jumps bought 9% on payments
+# Superinstructions: 58% fewer jumps bought 9% on payments
 
 ## The problem
 
@@ -10,7 +10,8 @@ guessed that the jumps were the bottleneck, and that removing half of them would
 
 A scratch build counted how often each step ran, in the payments guest, the benchmark's kernels and a C++ program of
 maps and strings. The lists in `src/wasm/idioms.cpp` were written from those counts. A Rust program (`BTreeMap`,
-`HashMap`, formatting, parsing) was kept out of the counts; we saw its hottest loop, a `memcmp` that the others have too.
+`HashMap`, formatting, parsing) was kept out of the counts. We did see its hottest loop, a `memcmp`, and two
+of the longer idioms fit it, so only the row of pairs is a fair test on unseen code.
 
 Steps are templates, so a fused handler is just `handler<A, B, C>`. Only the first cell's handler is replaced, so
 fusion cannot change a count or a saved state.
@@ -27,7 +28,7 @@ CPU time, the best of 14 runs, on a shared machine. Payments are in ns each, and
 
 ## The guess was wrong
 
-A payment now takes 952 jumps, and is only 9% faster for it. The parser is one long chain of dependent steps, and
+Fusion took a payment from 2,257 jumps to 952, and made it only 9% faster. The parser is one long chain of dependent steps, and
 each time that its cursor goes through a slot, it waits for the store to reach the load. A microbenchmark put that at 2.4 ns,
 seven cycles. The jumps had been running in that shadow. (The machine has no performance counters, so we could not
 count mispredicted branches, which must be much of the rest.)
@@ -38,7 +39,7 @@ nothing else moved beyond the noise. It needed one more fact at each safe point,
 ## The choice
 
 Both lists stay: about 1,100 handlers, 140 KiB of code and 11 s of compiling. The pairs are what helps
-programs that we have not seen: the Rust one nearly doubled. Going further means keeping locals in
+programs that we have not seen: alone, they made the Rust one 1.8 times as fast. Going further means keeping locals in
 machine registers, and that is a compiler's job.
 
 `interpreter_benchmark` afterwards, with the machine heavily loaded by other work, which slowed both sides:
