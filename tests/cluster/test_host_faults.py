@@ -60,6 +60,18 @@ class OneHostFails(ClusterTest):
         self.verify(max_pause="2s")
 
 
+class TwoHostsAreSlow(ClusterTest):
+    def test_two_slow_hosts_move_the_median(self):
+        """With no spare host they keep their seats, and all three proposals differ."""
+        self.start(hosts=3)
+        self.start_load(["h1,h2,h3"], rate=300)
+        with faults.injected(self.cluster, ["h1"], disk_delay_ms=60):
+            with faults.injected(self.cluster, ["h2"], disk_delay_ms=120):
+                self.load.await_replies(count=300)
+        _, audit = self.verify()
+        self.assertGreater(audit["late_medians"], 50)
+
+
 class TwoThingsFail(ClusterTest):
     """The spare hosts' disks are slowed, so that a rebuild lasts long enough to be hit."""
 
