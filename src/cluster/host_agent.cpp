@@ -9,6 +9,7 @@ namespace tercet::cluster {
 HostAgent::HostAgent(Context context, HostRecord self, SetTenancies set_tenancies)
     : context_(std::move(context)),
       set_tenancies_(std::move(set_tenancies)),
+      deed_key_(keys::deed({self.id})),
       mirror_(context_, keys::tenancies({self.id}),
               [this](const std::vector<Store::Item>& changes) { follow(changes); }),
       modules_(context_, [this](const std::string& module) { return needs(module); }),
@@ -23,6 +24,7 @@ bool HostAgent::ready() const { return mirror_.revision() != 0 && uplink_.accept
 
 void HostAgent::follow(const std::vector<Store::Item>& changes) {
   for (const Store::Item& item : changes) {
+    if (item.key == deed_key_) continue;
     if (item.value) {
       tenancies_[item.key] = context_.read<TenancyRecord>(item);
     } else {

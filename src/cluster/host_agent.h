@@ -27,6 +27,8 @@ class HostAgent {
 
   // It has its tenancies, and the leading controller can place guests on it.
   bool ready() const;
+  // As of the newest call to `set_tenancies`, which is also made when only this has changed.
+  Store::Item deed() const { return mirror_.get(deed_key_); }
 
  private:
   void follow(const std::vector<Store::Item>& changes);
@@ -34,6 +36,7 @@ class HostAgent {
 
   const Context context_;
   const SetTenancies set_tenancies_;
+  const std::string deed_key_;
   std::map<std::string, std::optional<TenancyRecord>> tenancies_;  // By key. Empty if unreadable.
   Mirror mirror_;
   ModuleFetcher modules_;

@@ -42,6 +42,8 @@ inline std::optional<HostId> host_of_tenancy(const std::string& key) {
 inline std::string tenancy(const HostId& host, GuestId guest) {
   return fmt::format("{}{}", tenancies(host), guest);
 }
+// Written by the host itself: see node/deed.h.
+inline std::string deed(const HostId& host) { return tenancies(host) + "deed"; }
 
 // Nobody follows these: they are read when needed.
 inline std::string chunk(const std::string& module, size_t number) {

@@ -7,9 +7,9 @@
 #include <set>
 #include <string>
 
+#include "base/token_bucket.h"
 #include "gateway/host_links.h"
 #include "gateway/options.h"
-#include "gateway/token_bucket.h"
 #include "gateway/waiting_room.h"
 #include "protocol/sequencer.h"
 #include "runtime/lifetime.h"

@@ -126,12 +126,10 @@ Result<> LocalCluster::revive(Member& member) const {
 }
 
 Result<api::Status> LocalCluster::start() const {
+  const bool was_running = is_running();
   std::vector<Member> all = members();
   Result<api::Status> status = await_ready(all);
-  if (!status) {
-    std::erase_if(all, [](const Member& member) { return !member.started_now; });
-    (void)stop(all);
-  }
+  if (!status && !was_running) (void)stop(all);
   return status;
 }
 

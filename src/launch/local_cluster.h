@@ -24,7 +24,8 @@ class LocalCluster {
 
   std::filesystem::path cluster_file() const { return folder_ / "cluster.json"; }
 
-  // Starts whatever is not running, and waits until that is ready. If it fails, it stops them.
+  // Starts whatever is not running, and waits until that is ready. If that fails and nothing was
+  // running before, it leaves nothing running.
   Result<api::Status> start() const;
   // Returns how many processes were running.
   Result<size_t> stop() const;

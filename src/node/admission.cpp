@@ -15,6 +15,15 @@
 namespace tercet::node {
 namespace {
 
+// Parsed JSON takes dozens of bytes for each value, and a module's base64 has none of these marks.
+Result<json::Value> parse_sparse(ByteView body) {
+  constexpr ptrdiff_t kMaxValues = 30'000;
+  const auto begins_value = [](char mark) { return mark == ',' || mark == '[' || mark == '{'; };
+  if (std::ranges::count_if(body, begins_value) > kMaxValues)
+    return fail("its settings are too long");
+  return json::parse_value(body);
+}
+
 // A tenant who could choose its hosts, or loosen its timing, could watch its neighbours. One who
 // could call any address could time the hosts themselves.
 Result<> check_tenant_may(const api::Deployment& asked, const Applicant& applicant) {
@@ -98,7 +107,7 @@ controller::Outcome<controller::Deployment> admit(ByteView body, const Applicant
   using Kind = controller::Refusal::Kind;
   api::Deployment asked;
   api::Module module;
-  const Result<> read = json::parse_value(body).and_then([&](const json::Value& value) {
+  const Result<> read = parse_sparse(body).and_then([&](const json::Value& value) {
     return json::from_value(value, asked).and_then([&] { return json::from_value(value, module); });
   });
   if (!read) return controller::refuse(Kind::kInvalid, "{}", read.error().message);

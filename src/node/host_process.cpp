@@ -2,6 +2,7 @@
 #include "cluster/host_agent.h"
 #include "host/host.h"
 #include "net/folder_disk.h"
+#include "node/deed.h"
 #include "node/heap.h"
 #include "node/node.h"
 #include "node/recording.h"
@@ -33,11 +34,12 @@ class HostRole final : public Role {
     host_ = std::move(*host);
 
     recording_.emplace(node_, [this](record::Recorder* to) { host_->set_recorder(to); });
+    deed_.emplace(node_.context(), options_.data_dir);
     agent_.emplace(node_.context(), self(), [this](const auto& records) { adopt(records); });
     return {};
   }
 
-  bool ready() const override { return agent_->ready(); }
+  bool ready() const override { return adopted_ && agent_->ready(); }
   bool corrupt(GuestId guest) override { return host_->corrupt(guest); }
 
   void count(api::NodeCounters& into) const override {
@@ -75,6 +77,10 @@ class HostRole final : public Role {
   }
 
   void adopt(const std::vector<cluster::TenancyRecord>& records) {
+    const Result<bool> ours = deed_->matches(agent_->deed());
+    if (!ours) return node_.give_up(ours.error());
+    if (!*ours) return;
+    adopted_ = true;
     std::vector<host::Tenancy> tenancies;
     for (const auto& record : records) tenancies.push_back({record.spec, record.epoch});
     host_->set_tenancies(tenancies);
@@ -86,7 +92,9 @@ class HostRole final : public Role {
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<host::Host> host_;
   std::optional<Recording> recording_;
+  std::optional<Deed> deed_;
   std::optional<cluster::HostAgent> agent_;
+  bool adopted_ = false;
 };
 
 }  // namespace

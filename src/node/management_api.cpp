@@ -13,6 +13,8 @@ using controller::Outcome;
 using Kind = controller::Refusal::Kind;
 
 constexpr size_t kMaxAdmissions = 32;
+constexpr size_t kMaxTenantAdmissions = 2;
+constexpr uint32_t kTenantRequestsPerSecond = 50;
 constexpr size_t kMaxStatusCallers = 256;
 constexpr Duration kGatewayTimeout = 2s;
 
@@ -88,14 +90,24 @@ void ManagementApi::add_operator_routes() {
 void ManagementApi::add(const char* method, const char* pattern, Audience audience,
                         Router::Handler handler) {
   const auto if_leading = [this, handler = std::move(handler)](const Exchange& exchange) {
+    if (exchange.tenant && !allowance_of(*exchange.tenant).requests.take(node_.loop().now())) {
+      return exchange.responder.send_problem(429, "too many requests: slow down",
+                                             "Retry-After: 1\r\n");
+    }
     controller_.leads() ? handler(exchange) : refuse(exchange, {Kind::kNotLeader});
   };
   node_.router().add(method, pattern, if_leading, audience);
 }
 
+ManagementApi::Allowance& ManagementApi::allowance_of(const std::string& tenant) {
+  return allowances_.try_emplace(tenant, Allowance{TokenBucket(kTenantRequestsPerSecond)})
+      .first->second;
+}
+
 void ManagementApi::status(const Exchange& exchange) {
-  if (status_callers_.size() == kMaxStatusCallers)
+  if (status_callers_.size() == kMaxStatusCallers) {
     return exchange.refuse_for_now("too many ask at once");
+  }
   status_callers_.push_back(exchange);
   if (!printing_status_) print_status();
 }
@@ -129,17 +141,20 @@ void ManagementApi::print_status() {
 }
 
 void ManagementApi::deploy(const Exchange& exchange) {
-  if (admissions_ == kMaxAdmissions) return exchange.refuse_for_now("too many deployments at once");
-  ++admissions_;
+  size_t& under_way = exchange.tenant ? allowance_of(*exchange.tenant).admissions : admissions_;
+  if (under_way == (exchange.tenant ? kMaxTenantAdmissions : kMaxAdmissions)) {
+    return exchange.refuse_for_now("too many deployments at once");
+  }
+  ++under_way;
   auto admitted = std::make_shared<Outcome<controller::Deployment>>();
   node_.loop().offload(
       Lane::kBulk,
       [admitted, body = exchange.body, applicant = Applicant{exchange.tenant, tenant_calls_}] {
         *admitted = admit(body.view(), applicant);
       },
-      [this, admitted,
+      [this, admitted, &under_way,
        exchange = Exchange{exchange.path, {}, exchange.tenant, {}, exchange.responder}] {
-        --admissions_;
+        --under_way;
         if (!*admitted) return refuse(exchange, admitted->error());
         controller_.deploy(std::move(**admitted), when_serving(exchange));
       });

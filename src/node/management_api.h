@@ -2,9 +2,11 @@
 // controllers redirect to it.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
+#include "base/token_bucket.h"
 #include "controller/controller.h"
 #include "http/client.h"
 #include "node/node.h"
@@ -17,6 +19,14 @@ class ManagementApi {
                 std::vector<std::string> tenant_calls);
 
  private:
+  // The leader also detects failures, so no tenant may keep it busy.
+  struct Allowance {
+    TokenBucket requests;
+    size_t admissions = 0;
+  };
+
+  Allowance& allowance_of(const std::string& tenant);
+
   void add_viewer_routes();
   void add_guest_routes();
   void add_operator_routes();
@@ -40,7 +50,8 @@ class ManagementApi {
   controller::Controller& controller_;
   const std::vector<std::string> tenant_calls_;
   http::Client gateways_;
-  size_t admissions_ = 0;  // Modules being checked.
+  size_t admissions_ = 0;  // Of the operator's modules, how many are being checked.
+  std::map<std::string, Allowance> allowances_;
   std::vector<Exchange> status_callers_;
   bool printing_status_ = false;
 };

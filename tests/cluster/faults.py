@@ -55,6 +55,14 @@ def wiped(cluster, *hosts):
         yield
 
 
+def await_checkpoint(cluster, host):
+    def snapshots():
+        return [(path.name, path.stat().st_size) for path in cluster.data_dir(host).glob("snapshot*")
+                if path.stat().st_size > 0]
+    before = snapshots()
+    wait_until(f"{host} has stored a checkpoint", lambda: snapshots() != before)
+
+
 def back_up(cluster, host):
     """A copy of the host's disk as of one instant."""
     copy = cluster.folder / f"{host}.backup"

@@ -130,7 +130,7 @@ class Cluster:
         self.down()
         for log in self.folder.glob("logs/[hgc]*.log"):
             for line in log.read_text().splitlines():
-                assert line.startswith("{") or "the disk failed" in line, f"{log}: {line}"
+                assert line.startswith(("{", "tercet ")), f"{log}: {line}"
         if keep:
             print(f"\nThe cluster's logs are in {self.folder}/logs")
         else:

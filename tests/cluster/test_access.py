@@ -2,6 +2,7 @@
 
 import json
 import pathlib
+import re
 import socket
 import ssl
 import subprocess
@@ -96,6 +97,17 @@ class Access(ClusterTest):
         self.run_as("ann", "deploy", "fine", wasm("probe"), "--release=scheduled", "--mips=100",
                     "--allow-call=https://issuer.example:443", check=True)
         self.run_as("ann", "stop", "fine", check=True)
+
+    def test_a_tenant_cannot_keep_the_leader_busy(self):
+        token, leader = self.admit("eve"), self.cluster.leader()
+        url = self.cluster.nodes[leader]["admin_url"]
+        nested = request("POST", url + "/v1/guests", "[" * 10**7, token=token)
+        self.assertIn("too long", nested.json["detail"])
+        flood = subprocess.check_output(["wrk", "-t1", "-c8", "-d1s", url + "/v1/status",
+                                         "-H", f"Authorization: Bearer {token}"], text=True)
+        sent, refused = re.search(r"(\d+) requests in.*responses: (\d+)", flood, re.DOTALL).groups()
+        self.assertLess(int(sent) - int(refused), 200)
+        self.run_as("bob", "status", check=True)
 
     def test_a_token_stops_working_when_it_is_replaced_or_revoked(self):
         old, new = self.admit("cat"), self.admit("cat")

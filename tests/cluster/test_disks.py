@@ -4,9 +4,10 @@ There are only three hosts, so the one that returns cannot be replaced: it must 
 """
 
 import random
+import shutil
 
 import faults
-from harness import ClusterTest, fresh_key, request, wait_until
+from harness import ClusterTest, fresh_key, request, tercet, wait_until
 
 TRANSFER = {"from": 0, "to": 1, "amount": 7}
 
@@ -16,16 +17,8 @@ class UnderLoad(ClusterTest):
         self.start(hosts=3, gateways=2)
         self.start_load(["h1,h2,h3"], "--gateway=g1", rate=300)
 
-    def await_checkpoint(self, host):
-        def snapshots():
-            return [(path.name, path.stat().st_size)
-                    for path in self.cluster.data_dir(host).glob("snapshot*")
-                    if path.stat().st_size > 0]
-        before = snapshots()
-        wait_until(f"{host} has stored a checkpoint", lambda: snapshots() != before)
-
     def test_each_host_in_turn_comes_back_wiped(self):
-        self.await_checkpoint("h1")
+        faults.await_checkpoint(self.cluster, "h1")
         for host in ("h1", "h2", "h3"):
             with faults.wiped(self.cluster, host):
                 pass
@@ -35,20 +28,20 @@ class UnderLoad(ClusterTest):
 
     def test_a_host_comes_back_with_an_old_disk(self):
         backup = faults.back_up(self.cluster, "h1")
-        self.await_checkpoint("h1")
+        faults.await_checkpoint(self.cluster, "h1")
         with faults.restored(self.cluster, "h1", backup):
             pass
         self.verify()
 
     def test_a_host_comes_back_with_a_damaged_log_and_snapshot(self):
-        self.await_checkpoint("h1")
+        faults.await_checkpoint(self.cluster, "h1")
         with faults.damaged(self.cluster, "h1", random.Random()):
             pass
         self.verify()
 
     def test_every_process_is_killed_at_once_and_one_disk_is_old(self):
         backup = faults.back_up(self.cluster, "h3")
-        self.await_checkpoint("h1")
+        faults.await_checkpoint(self.cluster, "h1")
         others = [node for node in [*self.cluster.nodes, "e1"] if node != "h3"]
         self.cluster.kill(*others)
         with faults.restored(self.cluster, "h3", backup):
@@ -107,4 +100,16 @@ class OneRequestAtATime(ClusterTest):
             self.cluster.run("recover", "shop", "--force")
             self.await_state("paused")
         self.cluster.await_whole()
+        self.assertEqual(self.balance(), 1_000_007)
+
+    def test_hosts_keep_their_replicas_when_etcd_comes_back_empty(self):
+        self.save(fresh_key())
+        self.cluster.down()
+        etcd, aside = self.cluster.folder / "etcd", self.cluster.folder / "etcd-aside"
+        etcd.rename(aside)
+        self.assertRefused(tercet("up", "--dir", self.cluster.folder, "--detach", check=False),
+                           "etcd has lost its data")
+        shutil.rmtree(etcd)
+        aside.rename(etcd)
+        self.cluster.up()
         self.assertEqual(self.balance(), 1_000_007)

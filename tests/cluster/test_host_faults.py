@@ -60,6 +60,18 @@ class OneHostFails(ClusterTest):
         self.verify(max_pause="2s")
 
 
+class AnIdleGuest(ClusterTest):
+    def test_a_bit_flipped_in_memory_that_it_never_reads_is_found_within_ten_seconds(self):
+        cluster = self.start(hosts=3)
+        cluster.deploy("shop", "payments", "--env=STATE_MIB=8")
+        cluster.insist("shop", "GET", "/total")
+        faults.await_checkpoint(cluster, "h2")
+        cluster.run("inject", "h2", "--corrupt", "shop")
+        wait_until("it is found", lambda: cluster.guest("shop")["divergences"], patience=10)
+        wait_until("it is rebuilt", lambda: cluster.guest("shop")["rebuilds"])
+        self.assertEqual(cluster.insist("shop", "GET", "/total").json, {"seq": 2, "total": 10**9})
+
+
 class TwoHostsAreSlow(ClusterTest):
     def test_two_slow_hosts_move_the_median(self):
         """With no spare host they keep their seats, and all three proposals differ."""

@@ -5,7 +5,7 @@
 
 #include "base/time.h"
 
-namespace tercet::gateway {
+namespace tercet {
 
 // Allows a steady rate, and a burst of one second's worth.
 class TokenBucket {
@@ -24,4 +24,4 @@ class TokenBucket {
   RealTime paid_until_ = RealTime::min();
 };
 
-}  // namespace tercet::gateway
+}  // namespace tercet

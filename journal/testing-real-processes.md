@@ -1,0 +1,60 @@
+# Testing real processes
+
+The simulator checks the protocol. `tests/cluster` checks the program that ships: real sockets, TLS,
+etcd, signals and files, driven from outside by the command line and HTTP.
+
+Each fault test starts its own cluster, runs `tercet bench` against it, does harm, waits for a
+condition such as "h1 has no seat", and heals. It then demands progress, a clean bench and a clean
+`tercet audit`. The bench runs until the test sends it SIGUSR1, so no test guesses how long a repair
+takes.
+
+## They nearly all passed the first time
+
+That proves little, so we checked the tests.
+
+**`up` hid crashes.** Tests heal with `tercet up`, which starts whatever is dead. A node that broke an
+invariant would have been replaced, restarted and forgiven. The harness now fails a test if any
+process stops unasked. That found nothing in the real code, also under the address and
+undefined-behaviour sanitizers.
+
+**We planted the simulator's bugs in the real program.** Each was run once, against the test most
+likely to see it:
+
+| bug | result |
+| --- | --- |
+| acknowledge on one log | audit: 3 violations |
+| release on one copy | audit: 726 violations |
+| the anchor for the median | audit: 486 violations |
+| the minimum, the maximum, or two different proposals | the gateway stopped itself |
+| decide while a replica is down | a reply came that should not have |
+| trust a seat that has restarted | the guest did not wait for the third seat |
+| accept an old epoch | bench: a `seq` was given twice |
+| never reread memory | **missed** |
+| vote before catching up | **missed** |
+
+The first was missed because a busy guest's flipped bit is found by other means. A test with an idle
+guest was added. The second is left to the simulator.
+
+The one failure on the first run was in the system. `status` called a guest "recovering" before its
+new gateway had reported, and `recover --force` then answered that there was no need. It now waits
+for the report.
+
+## The long mixture
+
+Three runs of 10 minutes at b05a0e3, side by side on a busy machine, with 9 hosts, 2 gateways,
+2 controllers and 3 members of etcd. Up to three faults overlap.
+
+| seed | faults | replies | wrong, lost or doubled | events audited | violations |
+| --- | --- | --- | --- | --- | --- |
+| 647738699 | 533 | 271,967 | 0 | 4,106,707 | 0 |
+| 563324817 | 532 | 270,955 | 0 | 4,135,714 | 0 |
+| 985413869 | 555 | 272,318 | 0 | 4,098,856 | 0 |
+
+Killing a process keeps the page cache, so none of this tests fsync.
+
+## Ports for `up`
+
+A node must come back on its old port. The kernel's free ports are the ones that it also gives to
+outgoing connections, so a stopped node's port could be taken at any time. `up` takes one unbroken run
+of ports below that range, and keeps it in `layout.json`. It started 600 hosts in 4.4 s and stopped
+them in 0.4 s, on 32 shared cores.
