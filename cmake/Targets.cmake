@@ -8,6 +8,7 @@ function(tercet_add_folders parent)
 endfunction()
 
 # tercet_library(NAME DEPENDENCY...) makes the current folder the library tercet::NAME.
+# Optimise all of it: the linker may pick any one file's copy of std::string for the whole program.
 function(tercet_library name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")

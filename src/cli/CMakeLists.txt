@@ -11,8 +11,6 @@ tercet_library(cli
   tercet::launch
   tercet::node
 )
-# Parsing a command line needs no speed, and CLI11 is slow to optimise.
-set_source_files_properties(command.cpp PROPERTIES COMPILE_OPTIONS -O0)
 
 add_executable(tercet main.cpp)
 target_link_libraries(tercet PRIVATE tercet::cli)
