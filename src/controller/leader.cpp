@@ -34,7 +34,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, Roster& roster, Pul
       seats_(context, ledger_, suspects_, room_),
       gateways_(context, ledger_, roster),
       shelf_(context, mirror, chain_, ledger_, term),
-      starter_(context, ledger_, shelf_, gateways_, suspects_, room_) {
+      starter_(context, roster, ledger_, shelf_, gateways_, suspects_, room_) {
   roster.begin_term(term, {.on_change = std::bind_front(&Leader::follow_node, this),
                            .on_reports = std::bind_front(&Leader::take_reports, this),
                            .on_quiesced = std::bind_front(&Leader::take_quiesced, this)});

@@ -15,9 +15,10 @@ constexpr Duration kWaitForRoom = 10s;
 
 }  // namespace
 
-Starter::Starter(const cluster::Context& context, Ledger& ledger, ModuleShelf& shelf,
-                 GatewayKeeper& gateways, Suspects& suspects, RoomMaker& room)
+Starter::Starter(const cluster::Context& context, const Roster& roster, Ledger& ledger,
+                 ModuleShelf& shelf, GatewayKeeper& gateways, Suspects& suspects, RoomMaker& room)
     : context_(context),
+      roster_(roster),
       ledger_(ledger),
       shelf_(shelf),
       gateways_(gateways),
@@ -96,16 +97,18 @@ Outcome<std::vector<placement::Place>> Starter::find_seats(const Deployment& dep
 void Starter::place(const std::string& name) {
   const Pending& pending = pending_.at(name);
   const Deployment& deployment = pending.deployment;
+  const bool may_wait = context_.loop.now() < *pending.deadline;
   const auto seats = find_seats(deployment);
   if (!seats) {
-    const bool may_wait = deployment.on.empty() && context_.loop.now() < *pending.deadline;
-    if (may_wait && room_.work_towards(start_of(deployment.spec))) return;
+    if (may_wait && roster_.awaits(Role::kHost)) return;
+    if (may_wait && deployment.on.empty() && room_.work_towards(start_of(deployment.spec))) return;
     return finish(name, tl::unexpected(seats.error()));
   }
   Assignment assignment;
   for (const placement::Place seat : *seats) assignment.seats.push_back(ledger_.member_at(seat));
   const auto gateway = deployment.gateway ? deployment.gateway : gateways_.choose(assignment.seats);
   if (!gateway || !gateways_.takes_guests(*gateway)) {
+    if (may_wait && roster_.awaits(Role::kGateway)) return;
     return finish(name, refuse(Kind::kNoRoom, "cannot place {}: {} gateway is up: start one", name,
                                gateway ? "no such" : "no"));
   }

@@ -15,7 +15,7 @@ namespace tercet::controller {
 
 class Starter {
  public:
-  Starter(const cluster::Context& context, Ledger& ledger, ModuleShelf& shelf,
+  Starter(const cluster::Context& context, const Roster& roster, Ledger& ledger, ModuleShelf& shelf,
           GatewayKeeper& gateways, Suspects& suspects, RoomMaker& room);
 
   // Done once the guest is in the ledger.
@@ -40,6 +40,7 @@ class Starter {
   void finish(const std::string& name, Outcome<GuestId> outcome);
 
   const cluster::Context& context_;
+  const Roster& roster_;
   Ledger& ledger_;
   ModuleShelf& shelf_;
   GatewayKeeper& gateways_;
