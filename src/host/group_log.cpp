@@ -8,6 +8,8 @@ namespace {
 
 // A rare large block should not keep its memory for ever.
 constexpr size_t kMaxKeptBuffer = 1 << 20;
+// Only whole segments are discarded, and a quiet host would take hours to fill one.
+constexpr Duration kMaxSegmentAge = 20s;
 
 }  // namespace
 
@@ -42,6 +44,7 @@ void GroupLog::commit(Ticket oldest_needed) {
     first_needed = segments_.front().segment;
   }
 
+  const bool aged = loop_.now() - segment_since_ > kMaxSegmentAge;
   committing_ = true;
   ++syncs_;
   bytes_written_ += block_.size();
@@ -51,7 +54,8 @@ void GroupLog::commit(Ticket oldest_needed) {
 
   offload(
       loop_, Lane::kLog,
-      [log = log_, block = committed_, first_needed]() -> Result<storage::Segment> {
+      [log = log_, block = committed_, first_needed, aged]() -> Result<storage::Segment> {
+        if (aged) log->end_segment();
         auto segment = log->commit(*block);
         if (segment && first_needed) TERCET_TRY(log->discard_before(*first_needed));
         return segment;
@@ -65,8 +69,9 @@ void GroupLog::commit(Ticket oldest_needed) {
 }
 
 void GroupLog::note_segment(storage::Segment segment, Ticket ticket) {
-  if (segments_.empty() || segments_.back().segment != segment)
-    segments_.push_back({segment, ticket});
+  if (!segments_.empty() && segments_.back().segment == segment) return;
+  segments_.push_back({segment, ticket});
+  segment_since_ = loop_.now();
 }
 
 GroupLog::Ticket GroupLog::overdue_before(size_t live_bytes) const {

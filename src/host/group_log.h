@@ -52,6 +52,7 @@ class GroupLog {
   const Handler handler_;
   std::shared_ptr<storage::Log> log_;
   std::deque<SegmentStart> segments_;
+  RealTime segment_since_;
 
   Bytes block_;
   std::shared_ptr<Bytes> committed_ = std::make_shared<Bytes>();

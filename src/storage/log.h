@@ -30,6 +30,9 @@ class Log {
   // Writes one block of any size and syncs it. After one failure, every commit fails.
   Result<Segment> commit(ByteView block);
 
+  // The next commit begins a segment, however little the current one holds.
+  void end_segment() { file_.reset(); }
+
   // The segments before `first_needed` may be reused or removed, oldest first.
   Result<> discard_before(Segment first_needed);
 
@@ -50,7 +53,7 @@ class Log {
   Segment current_ = 0;
   Segment spares_ = 0;  // Discarded files, already named as the segments after the current one.
 
-  std::unique_ptr<File> file_;  // Of the current segment. Null until there is one.
+  std::unique_ptr<File> file_;  // Of the current segment. Null if the next commit begins one.
   uint64_t end_ = 0;            // Where its next block goes.
   uint64_t written_ = 0;        // Its size. Writing below this changes no metadata.
   Chain chain_ = 0;

@@ -63,6 +63,17 @@ TEST_F(LogTest, DiscardingBoundsTheDiskAndReusedFilesReplayNothingOld) {
   EXPECT_THAT(reopen(), ElementsAre(Bytes(500, 'a')));
 }
 
+TEST_F(LogTest, SegmentsEndedEarlyReplayInOrderAndKeepAQuietLogSmall) {
+  reopen({});
+  for (int count = 0; count < 100; ++count) {
+    log->end_segment();
+    ASSERT_TRUE(log->discard_before(log->commit(Bytes(10'000, 'a' + count % 2)).value() - 1));
+  }
+  EXPECT_LE(disk.bytes_used(), 100'000);
+  disk.lose_power();
+  EXPECT_THAT(reopen({}), ElementsAre(Bytes(10'000, 'a'), Bytes(10'000, 'b')));
+}
+
 TEST_F(LogTest, WhatFollowsDamageStaysGoneEvenIfTheDamagedBlockIsWrittenAgain) {
   reopen();
   for (const Bytes& block : {Bytes("one"), Bytes("two"), Bytes("three"), Bytes(5000, 'x')}) {
