@@ -1,6 +1,7 @@
 #include "http/client_connection.h"
 
 #include "http/headers.h"
+#include "http/text.h"
 #include "net/address.h"
 
 namespace tercet::http {
@@ -12,13 +13,12 @@ constexpr size_t kHeadLimit = 64 << 10;
 
 void append_request_head(Bytes& out, const Request& request) {
   const auto [origin, target] = net::split_url(request.target);
-  out.append(request.method).append(target.starts_with('/') ? " " : " /").append(target);
-  out.append(" HTTP/1.1\r\n");
-  append_header(out, "Host", origin.substr(origin.rfind('/') + 1));
+  append_all(out, request.method, target.starts_with('/') ? " " : " /", target,
+             " HTTP/1.1\r\nHost: ", origin.substr(origin.rfind('/') + 1), "\r\n");
   if (!request.body.empty() || (request.method != "GET" && request.method != "HEAD")) {
-    append_header(out, "Content-Length", fmt::format_int(request.body.size()).c_str());
+    append_header(out, "Content-Length", Digits(request.body.size()));
   }
-  out.append(request.headers).append("\r\n");
+  append_all(out, request.headers, "\r\n");
 }
 
 ClientConnection::ClientConnection(std::unique_ptr<net::Stream> stream, size_t body_limit)

@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <array>
 
+#include "http/text.h"
+
 namespace tercet::http {
 namespace {
 
@@ -67,7 +69,7 @@ std::optional<ByteView> find_header(ByteView headers, ByteView name) {
 }
 
 void append_header(Bytes& headers, ByteView name, ByteView value) {
-  headers.append(name).append(": ").append(value).append("\r\n");
+  append_all(headers, name, ": ", value, "\r\n");
 }
 
 bool lists_token(ByteView value, ByteView token) {

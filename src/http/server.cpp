@@ -13,7 +13,6 @@ namespace {
 
 using Connections = std::list<std::shared_ptr<ServerConnection>>;
 
-constexpr size_t kEvictionCandidates = 64;
 constexpr int kMostUnsentInKernel = 128 << 10;
 constexpr Duration kDrainPoll = 5ms;
 
@@ -78,10 +77,6 @@ class TcpServer final : public Server, private ConnectionOwner {
     handler_(request, std::move(responder));
   }
 
-  void note_progress(ServerConnection& connection) override {
-    connections_.splice(connections_.end(), connections_, connection.place);
-  }
-
   void note_buffered(size_t before, size_t now) override {
     counters_.buffered_bytes += now - before;
     if (counters_.buffered_bytes > limits_.buffered_bytes) evict_hoarders();
@@ -94,14 +89,15 @@ class TcpServer final : public Server, private ConnectionOwner {
     connections_.erase(connection.place);
   }
 
-  // Spares those that wait for us, if it can.
+  // Those that wait for us go last. It makes some room to spare, so that the search is rare.
   void evict_idlest() {
-    const auto last =
-        std::next(connections_.begin(), std::min(kEvictionCandidates, connections_.size()));
-    const auto idle = std::find_if(connections_.begin(), last,
-                                   [](const auto& each) { return !each->awaits_answers(); });
-    ++counters_.evicted;
-    close(idle == last ? connections_.front() : *idle);
+    std::vector<std::shared_ptr<ServerConnection>> all(connections_.begin(), connections_.end());
+    const auto spared = all.begin() + 1 + all.size() / 64;
+    std::ranges::nth_element(all, spared - 1, {}, [](const auto& each) {
+      return std::pair(each->awaits_answers(), each->waiting_since());
+    });
+    counters_.evicted += spared - all.begin();
+    std::for_each(all.begin(), spared, close);
   }
 
   // Those that have held the most for the longest go first. It makes some room to spare, so that
@@ -151,7 +147,7 @@ class TcpServer final : public Server, private ConnectionOwner {
   std::unique_ptr<Timer> sweep_;
   std::unique_ptr<net::Acceptor> acceptor_;
   Address address_;
-  Connections connections_;  // Those that have done least lately come first.
+  Connections connections_;
   ServerCounters counters_;
   Task drained_;
 };

@@ -8,6 +8,7 @@
 
 #include "base/json.h"
 #include "http/headers.h"
+#include "http/text.h"
 #include "net/address.h"
 
 namespace tercet::http {
@@ -31,11 +32,10 @@ ByteView date_line() {
 bool can_have_body(uint16_t status) { return status != 204 && status != 304; }
 
 void append_head(Bytes& out, const Response& response, bool keep_alive, bool version_1_0) {
-  out.append("HTTP/1.1 ").append(fmt::format_int(response.status).c_str()).append(" ");
-  out.append(reason_phrase(response.status)).append("\r\n");
-  out.append(date_line()).append(response.headers);
+  append_all(out, "HTTP/1.1 ", Digits(response.status), " ", reason_phrase(response.status), "\r\n",
+             date_line(), response.headers);
   if (can_have_body(response.status)) {
-    append_header(out, "Content-Length", fmt::format_int(response.body.size()).c_str());
+    append_header(out, "Content-Length", Digits(response.body.size()));
   }
   if (!keep_alive || version_1_0)
     append_header(out, "Connection", keep_alive ? "keep-alive" : "close");
@@ -60,8 +60,9 @@ void Responder::send_problem(uint16_t status, ByteView detail, ByteView headers)
   thread_local Bytes all_headers;
   thread_local Bytes body;
   all_headers.assign("Content-Type: application/problem+json\r\n").append(headers);
-  body.assign(R"({"title":")").append(reason_phrase(status)).append(R"(","status":)");
-  body.append(fmt::format_int(status).c_str()).append(R"(,"detail":)");
+  body.clear();
+  append_all(body, R"({"title":")", reason_phrase(status), R"(","status":)", Digits(status),
+             R"(,"detail":)");
   append_json_string(body, detail);
   body.append("}\n");
   send({status, all_headers, body});
@@ -103,10 +104,7 @@ void ServerConnection::take_requests(ByteView& input) {
     if (between_requests && !has_room()) break;
 
     const Parser::Step step = parser_.advance(input);
-    if (between_requests && parser_.is_inside_message()) {
-      waiting_since_ = loop_.now();
-      owner_.note_progress(*this);
-    }
+    if (between_requests && parser_.is_inside_message()) waiting_since_ = loop_.now();
     if (step == Parser::Step::kError) refuse(parser_.fault());
     if (step == Parser::Step::kMessage) take_request();
     if (step == Parser::Step::kHead && input.empty() && !parser_.is_version_1_0()) {
@@ -158,20 +156,26 @@ void ServerConnection::respond(uint64_t number, const Response& response) {
     return settle_soon();
   }
 
-  append_head(gathered_, response, exchange.keep_alive, exchange.version_1_0);
+  // With more answers due, those of this turn share a write. A lone one leaves from a buffer that
+  // all
+  // connections use, and that is therefore in the cache.
+  const bool lone = exchanges_.size() == 1 && gathered_.empty() && !parsing_;
+  thread_local Bytes shared;
+  Bytes& out = lone ? shared : gathered_;
+  append_head(out, response, exchange.keep_alive, exchange.version_1_0);
   finish_exchange();
-  if (body.size() > kKeptCapacity) {
-    write(std::exchange(gathered_, {}), body);
-  } else {
-    gathered_.append(body);
+  const bool copy_body = body.size() <= kKeptCapacity;
+  if (copy_body) out.append(body);
+  if (lone || !copy_body) {
+    write(out, copy_body ? "" : body);
+    out.clear();
   }
   while (!exchanges_.empty() && exchanges_.front().reply) {
     gathered_.append(*exchanges_.front().reply);
     out_of_turn_bytes_ -= exchanges_.front().reply->size();
     finish_exchange();
   }
-  // With more answers due, those of this turn share a write. And the next request must not reach
-  // the handler from inside this call.
+  // The next request must not reach the handler from inside this call.
   parsing_ || awaits_answers() || !unparsed_.empty() ? settle_soon() : settle();
 }
 
@@ -179,7 +183,6 @@ void ServerConnection::finish_exchange() {
   exchanges_.pop_front();
   ++first_number_;
   if (!awaits_answers() && !parser_.is_inside_message()) waiting_since_ = loop_.now();
-  owner_.note_progress(*this);
 }
 
 void ServerConnection::write(ByteView head, ByteView body) {
@@ -215,7 +218,6 @@ void ServerConnection::settle() {
     phase_ = Phase::kLingering;
     waiting_since_ = loop_.now();
     stream_->finish();
-    owner_.note_progress(*this);
   }
   if (phase_ == Phase::kLingering && client_ended_) return close();
 

@@ -16,8 +16,7 @@ namespace tercet::http {
 class ConnectionOwner {
  public:
   virtual void handle(const Request& request, Responder responder) = 0;
-  // The connection has begun a request or finished a reply.
-  virtual void note_progress(ServerConnection& connection) = 0;
+
   // May close any connection.
   virtual void note_buffered(size_t before, size_t now) = 0;
   virtual void note_malformed() = 0;
@@ -44,6 +43,8 @@ class ServerConnection final : public std::enable_shared_from_this<ServerConnect
   bool awaits_answers() const { return !exchanges_.empty(); }
   // It takes no more requests, and the kernel has every reply.
   bool is_finished() const { return phase_ >= Phase::kLingering; }
+  // When it last began a request, or was left with none.
+  RealTime waiting_since() const { return waiting_since_; }
   size_t buffered() const { return buffered_; }
   // Since when it has held buffers without a break.
   RealTime buffering_since() const { return buffering_since_; }

@@ -70,7 +70,6 @@ class Session final : http::ConnectionOwner, front::Directory {
     is_head_.push_back(request.method == "HEAD");
     front_.handle(request, std::move(responder));
   }
-  void note_progress(http::ServerConnection&) override {}
   void note_buffered(size_t, size_t) override {}
   void note_malformed() override { is_head_.push_back(false); }
   void forget(http::ServerConnection&) override { closed_ = true; }
