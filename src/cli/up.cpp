@@ -48,7 +48,11 @@ Result<> up(const Options& options) {
   // Held back, so that an early Ctrl-C does not leave half a cluster behind.
   sigset_t stop_signals;
   sigemptyset(&stop_signals);
-  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&stop_signals, signal);
+  sigaddset(&stop_signals, SIGINT);
+  sigaddset(&stop_signals, SIGTERM);
+  struct sigaction on_hangup {};
+  sigaction(SIGHUP, nullptr, &on_hangup);
+  if (on_hangup.sa_handler != SIG_IGN) sigaddset(&stop_signals, SIGHUP);  // Unless under nohup.
   if (!options.detach) sigprocmask(SIG_BLOCK, &stop_signals, nullptr);
 
   const auto cluster =

@@ -167,7 +167,7 @@ class Calling(ClusterTest):
 
         alone = median_latency()
         for number, hosts in enumerate(("h1,h4,h5", "h2,h4,h6", "h3,h4,h7")):
-            self.deploy(f"spinner-{number}", "spinner", "--mips=20", "--on", hosts)
+            self.deploy(f"spinner-{number}", "spinner", "--on", hosts)
         self.assertLess(median_latency(), 2 * alone)
 
     def test_curl_works_unmodified_through_any_gateway(self):
