@@ -1,0 +1,77 @@
+"""What goes on beside the load: an operator watches, guests come and go, an issuer takes calls."""
+
+import http.server
+import itertools
+import json
+import time
+import urllib.request
+from time import monotonic
+
+from cluster import wait_for
+
+
+def watch(cluster, guests, writer, stop):
+    """Samples the status, and each guest's decisions in turn."""
+    for name in itertools.cycle(guest.name for guest in guests):
+        if stop.wait(0.15):
+            return
+        if status := cluster.status():
+            writer.write("status", status | {"time": monotonic()})
+        if batches := cluster.manage(f"/v1/guests/{name}/decisions"):
+            writer.write("decisions", {"guest": name, "time": monotonic(), "batches": batches})
+
+
+def churn(cluster, random, writer, stop):
+    """Deploys, calls and stops a guest, always under one name and with one key."""
+    name = "visitor"
+
+    def is_gone():
+        if cluster.tercet("stop", name).returncode == 0:
+            return True
+        status = cluster.status()
+        return status and all(guest["name"] != name for guest in status["guests"])
+
+    while not stop.wait(0.2):
+        options = []
+        if random.random() < 0.3 and (status := cluster.status()):
+            # Two hosts of another guest's: the rule must refuse them.
+            taken = [each["host"] for each in random.choice(status["guests"])["replicas"]]
+            options = ["--on", ",".join([*taken[:2], random.choice(status["hosts"])["id"]])]
+        deployed = cluster.tercet("deploy", name, cluster.module("probe"), "--json", *options)
+        if deployed.returncode == 0:
+            guest = json.loads(deployed.stdout)
+            call = urllib.request.Request(guest["url"] + "/", headers={"Idempotency-Key": "visit"})
+            try:
+                with urllib.request.urlopen(call, timeout=3) as reply:
+                    writer.write("churn", {"time": monotonic(), "id": guest["id"],
+                                           "replayed": "Idempotent-Replayed" in reply.headers,
+                                           "seq": json.load(reply)["seq"]})
+            except OSError:
+                pass  # A fault came between.
+            stop.wait(0.3)
+        wait_for(lambda: is_gone() or stop.is_set(), 120)
+
+
+def issuer(writer):
+    """The server that the checkout guest calls. It declines odd amounts."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            charge = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+            writer.write("call", {"time": monotonic(), "card": charge["card"],
+                                  "key": self.headers["Idempotency-Key"]})
+            time.sleep(charge["amount"] / 10_000)  # So that faults find calls under way.
+            self.send_response(402 if charge["amount"] % 2 else 200)
+            self.send_header("Content-Length", "0")
+            self.end_headers()
+
+        def log_message(self, *_):
+            pass
+
+    class Server(http.server.ThreadingHTTPServer):
+        request_queue_size = 512
+
+        def handle_error(self, *_):
+            pass  # Gateways die in the middle of calls.
+
+    return Server(("127.0.0.1", 0), Handler)

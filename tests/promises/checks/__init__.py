@@ -1,0 +1,8 @@
+"""Each check reads a record, and yields (rule, evidence) for whatever breaks a promise."""
+
+from . import answers, deliveries, operator, windows
+
+ALL = [*answers.CHECKS, *deliveries.CHECKS, *operator.CHECKS, *windows.CHECKS]
+
+# A machine too busy to run the cluster breaks these, so they count only when asked for.
+TIMED_RULES = {"short-pause", "rebuilt-in-time", "unshifted"}

@@ -1,0 +1,90 @@
+"""What each request, and each idempotency key, may be answered."""
+
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from math import inf
+
+from record import REFUSALS
+
+
+def _requests(record):
+    return ((guest, request) for guest in record.guests.values() for request in guest.requests)
+
+
+def documented_answers(record):
+    for guest, request in _requests(record):
+        for exchange in request.exchanges:
+            if not _is_documented(request, exchange):
+                yield "documented-answer", f"{guest.name}: {exchange} to {request.describe()}"
+
+
+def _is_documented(request, exchange):
+    if not exchange.problem:
+        return exchange.status != 202 or exchange.respond_async
+    if exchange.status in (429, 503):
+        return exchange.retry_after
+    if exchange.status in (400, 401, 404, 413):
+        return exchange.status == request.must_get
+    return exchange.status in REFUSALS or exchange.status == 504
+
+
+def faulty_requests_are_refused(record):
+    for guest, request in _requests(record):
+        if request.must_get and request.confirmed_at:
+            yield "faulty-refused", f"{guest.name}: wanted {request.must_get} for {request}"
+
+
+def all_are_answered(record):
+    for guest, request in _requests(record):
+        is_final = request.reply or request.got(410) or request.got(422)
+        if request.persistent and not is_final:
+            yield "answered", f"{guest.name}: no final answer to {request.describe()}"
+
+
+def repeats_get_the_first_reply(record):
+    for guest, request in _requests(record):
+        replies = [each for each in request.exchanges if each.is_reply]
+        if len({(reply.status, reply.body) for reply in replies}) > 1:
+            yield "same-reply", f"{guest.name}: {request}"
+        fresh = [reply for reply in replies if not reply.replayed]
+        if len(fresh) > 1 or any(reply.sent > request.confirmed_at for reply in fresh):
+            yield "repeat-is-replayed", f"{guest.name}: taken as new again: {request}"
+        for reply in replies:
+            if reply.replayed and not any(
+                    other is not reply and not other.denies and other.sent < reply.ended
+                    for other in request.exchanges):
+                yield "replay-has-original", f"{guest.name}: all else was refused: {request}"
+
+
+def one_request_for_each_key(record):
+    for guest in record.guests.values():
+        by_key = defaultdict(list)
+        for request in guest.requests:
+            if request.key:
+                by_key[request.key].append(request)
+        for rivals in by_key.values():
+            if sum(bool(request.reply) for request in rivals) > 1:
+                yield "one-request-a-key", f"{guest.name}: {rivals}"
+            for request in rivals:
+                others = [each for each in rivals if each is not request and each.offered_at]
+                if request.got(422) and (request.reply or not others):
+                    yield "422-has-rival", f"{guest.name}: {rivals}"
+
+
+def keys_are_remembered(record):
+    """A 410 needs `key_limit` other keys answered since this one was made."""
+    for guest in record.guests.values():
+        made = [request.made for request in guest.requests]
+        answered = sorted(request.reply.ended if request.reply else inf
+                          for request in guest.requests if request.offered_at)
+        for request in guest.requests:
+            if gone := request.got(410):
+                key_time = int(request.key.replace("-", "")[:12], 16) / 1000
+                key_made = key_time - record.events["calendar"][0] - 0.01
+                since = bisect_right(made, gone.ended) - bisect_left(answered, key_made)
+                if since < guest.key_limit:
+                    yield "key-remembered", f"{guest.name}: after {since} keys: {request}"
+
+
+CHECKS = [documented_answers, faulty_requests_are_refused, all_are_answered,
+          repeats_get_the_first_reply, one_request_for_each_key, keys_are_remembered]

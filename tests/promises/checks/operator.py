@@ -1,0 +1,56 @@
+"""What an operator is shown: placement in every status, decisions, and guests that come and go."""
+
+from collections import Counter
+from itertools import combinations, pairwise
+
+from faults import seats
+
+
+def placement(record):
+    for status in record.events["status"]:
+        when = f"at {status['time']:.3f}"
+        hosts = {host["id"]: host for host in status["hosts"]}
+        used = {guest["name"]: [replica["host"] for replica in guest["replicas"]]
+                for guest in status["guests"]}
+        for first, second in combinations(used, 2):
+            if len(set(used[first]) & set(used[second])) > 1:
+                yield "share-one-host", f"{when}: {first} {used[first]}, {second} {used[second]}"
+        for guest in status["guests"]:
+            machines = [hosts[host]["machine"] for host in seats(guest)]
+            if len(machines) != 3 or len(set(machines)) != 3:
+                yield "three-machines", f"{when}: {guest['name']} on {seats(guest)}, {machines}"
+        for host, count in Counter(host for each in used.values() for host in each).items():
+            if count > hosts[host]["slots"]:
+                yield "slots", f"{when}: {count} replicas on {host}"
+
+
+def decisions(record):
+    decided = {}
+    for sample in record.events["decisions"]:
+        name = sample["guest"]
+        for batch in sample["batches"]:
+            if not _is_median(batch):
+                yield "median", f"{name}: {batch}"
+            first = decided.setdefault((name, batch["batch"]), batch)
+            if first["time_ns"] != batch["time_ns"]:
+                yield "decided-once", f"{name}: {first}, and later {batch}"
+    for (earlier_place, earlier), (later_place, later) in pairwise(sorted(decided.items())):
+        if earlier_place[0] == later_place[0] and later["time_ns"] < earlier["time_ns"]:
+            yield "medians-go-forward", f"{later_place[0]}: {earlier}, then {later}"
+
+
+def _is_median(batch):
+    """Of three hosts' proposals, or of two that are equal."""
+    by_host = {each["host"]: each["time_ns"] for each in batch["proposals"]}
+    times = sorted(time for time in by_host.values() if time is not None)
+    time = batch["time_ns"]
+    return times == [time, time] or (len(times) == 3 and times[1] == time)
+
+
+def stopped_guests_leave_nothing(record):
+    for visit in record.events["churn"]:
+        if visit["seq"] != 1 or visit["replayed"]:
+            yield "stop-deletes", f"a new guest remembers an old one: {visit}"
+
+
+CHECKS = [placement, decisions, stopped_guests_leave_nothing]

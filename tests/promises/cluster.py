@@ -1,0 +1,118 @@
+"""A real cluster on this machine, handled only in the ways that docs/cluster.md describes."""
+
+import http.client
+import json
+import os
+import random
+import signal
+import subprocess
+import time
+from pathlib import Path
+from urllib.parse import urlsplit
+
+HOSTS = [f"h{number}" for number in range(1, 16)]
+GATEWAYS = ["g1", "g2", "g3"]
+CONTROLLERS = ["c1", "c2"]
+ETCD = ["e1", "e2", "e3"]
+NODES = HOSTS + GATEWAYS + CONTROLLERS + ETCD
+MACHINES = 5
+
+
+def wait_for(condition, seconds):
+    """The condition's first true value, or None if the time runs out."""
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        if value := condition():
+            return value
+        time.sleep(0.05)
+    return None
+
+
+class Cluster:
+    def __init__(self, build: Path, folder: Path):
+        self.build = build
+        self.folder = folder
+        # A loopback address of its own, or another cluster could take a dead node's port.
+        self.address = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
+
+    def command(self, *arguments):
+        return [str(self.build / "tercet"), *map(str, arguments)]
+
+    def tercet(self, *arguments, check=False):
+        environment = os.environ | {"TERCET_CLUSTER": str(self.folder / "cluster.json")}
+        result = subprocess.run(self.command(*arguments), env=environment, text=True,
+                                capture_output=True, timeout=300)
+        if check and result.returncode:
+            raise RuntimeError(f"tercet {arguments[0]} failed: {result.stderr}")
+        return result
+
+    def create(self):
+        self.tercet("up", "--dir", self.folder, "--detach", "--port", 0, "--hosts", len(HOSTS),
+                    "--gateways", len(GATEWAYS), "--controllers", len(CONTROLLERS),
+                    "--etcd-members", len(ETCD), "--machines", MACHINES,
+                    "--bind", self.address, check=True)
+
+    def restart(self):
+        """Begins to start whatever is not running. The process ends when all nodes are ready."""
+        with open(self.folder / "restarts.log", "a") as log:
+            return subprocess.Popen(self.command("up", "--dir", self.folder, "--detach"),
+                                    stdout=log, stderr=log)
+
+    def destroy(self):
+        self.signal(NODES, signal.SIGCONT)
+        self.tercet("down", "--dir", self.folder)
+
+    def module(self, name):
+        return self.build / "guests" / f"{name}.wasm"
+
+    def deploy(self, guest, *more):
+        options = ["--key-limit", guest.key_limit, "--rate-limit", guest.rate_limit,
+                   "--release", guest.release, *more]
+        for name, value in guest.env.items():
+            options += ["--env", f"{name}={value}"]
+        if guest.caller_token:
+            options += ["--caller-token", guest.caller_token]
+        return json.loads(self.tercet("deploy", guest.name, self.module(guest.module), "--json",
+                                      *options, check=True).stdout)
+
+    def disk(self, host):
+        return self.folder / "hosts" / host
+
+    def pid(self, node):
+        """None unless the node runs. A pid may be reused, so the process must name our folder."""
+        try:
+            pid = json.loads((self.folder / "run" / f"{node}.json").read_text())["pid"]
+            ours = bytes(self.folder) in Path(f"/proc/{pid}/cmdline").read_bytes()
+        except (OSError, ValueError):
+            return None
+        return pid if ours else None
+
+    def signal(self, nodes, number):
+        """Returns the processes that got it."""
+        pids = [pid for pid in map(self.pid, nodes) if pid]
+        for pid in pids:
+            try:
+                os.kill(pid, number)
+            except ProcessLookupError:
+                pass
+        return pids
+
+    def manage(self, route):
+        """The leading controller's answer to a GET, or None if there is none just now."""
+        access = json.loads((self.folder / "cluster.json").read_text())
+        for url in access["controllers"]:
+            connection = http.client.HTTPConnection(urlsplit(url).netloc, timeout=1)
+            try:
+                connection.request("GET", route,
+                                   headers={"Authorization": f"Bearer {access['token']}"})
+                response = connection.getresponse()
+                if response.status == 200:
+                    return json.load(response)
+            except (OSError, http.client.HTTPException):
+                pass
+            finally:
+                connection.close()
+        return None
+
+    def status(self):
+        return self.manage("/v1/status")

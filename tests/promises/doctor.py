@@ -1,0 +1,301 @@
+"""Shows that no check is blind: for each rule, a real record is falsified, and must be caught."""
+
+import json
+import pickle
+from dataclasses import replace
+
+import checks
+from record import Exchange, Record
+
+FORGERIES = {}
+
+
+def forges(rule):
+    def register(forgery):
+        FORGERIES[rule] = forgery
+        return forgery
+    return register
+
+
+def _plain(guest):
+    """The requests that were sent once, and got the guest's 200."""
+    return [request for request in guest.requests if request.key
+            and [(each.status, each.replayed) for each in request.exchanges] == [(200, False)]]
+
+
+def _payment(record):
+    requests = [each for each in _plain(record.guests["guarded"]) if each.path == "/transfer"]
+    return requests[len(requests) // 2]
+
+
+def _rewrite(exchange, name, change):
+    fields = json.loads(exchange.body)
+    fields[name] = change(fields[name])
+    exchange.body = json.dumps(fields, separators=(",", ":"))
+
+
+def _refusal(exchange, status):
+    return replace(exchange, status=status, problem=True, retry_after=True, body="")
+
+
+def _unanswered_marker(record, status, times):
+    """Rewrites the story of an input that had no reply: its answer, and how often it was taken."""
+    guest = record.guests["guarded"]
+    request = next(each for each in guest.requests if each.marker and not each.reply)
+    request.exchanges = [Exchange(request.id, 0, True, 1, 2, status, status != 202, True)]
+    taken = times + sum(each.marker == request.marker for each in guest.requests if each.reply)
+    reading = next(each for each in guest.requests if each.path == f"/balance/{request.marker}")
+    _rewrite(reading.reply, "balance", lambda _: guest.env["BALANCE"] - taken)
+
+
+def _window(record, claim, around):
+    """Claims something of the time around one plain payment."""
+    window = {"claim": claim, "episode": "forged", "guests": ["guarded"], "load": 0,
+              "start": around.made - 0.001, "end": around.reply.ended + 0.001}
+    record.events["window"].append(window)
+    return window
+
+
+def _batch(record):
+    return next(each for each in record.events["decisions"] if len(each["batches"]) > 1)
+
+
+def _status(record):
+    return record.events["status"][0]
+
+
+@forges("documented-answer")
+def a_running_guest_is_not_found(record):
+    request = _payment(record)
+    request.exchanges.append(_refusal(request.reply, 404))
+
+
+@forges("faulty-refused")
+def an_oversized_body_is_taken(record):
+    _payment(record).must_get = 413
+
+
+@forges("answered")
+def a_request_hangs_for_ever(record):
+    request = _payment(record)
+    request.exchanges = [_refusal(request.reply, 504)]
+
+
+@forges("same-reply")
+def a_repeat_gets_another_reply(record):
+    request = _payment(record)
+    request.exchanges.append(replace(request.reply, replayed=True))
+    _rewrite(request.exchanges[-1], "seq", lambda seq: seq + 1)
+
+
+@forges("repeat-is-replayed")
+def an_input_is_new_after_its_202(record):
+    request = _payment(record)
+    request.exchanges.append(replace(request.reply, status=202, ended=request.reply.sent - 0.1))
+
+
+@forges("replay-has-original")
+def a_refused_input_is_replayed(record):
+    request = _payment(record)
+    request.exchanges = [_refusal(request.reply, 503), replace(request.reply, replayed=True)]
+
+
+@forges("one-request-a-key")
+def two_bodies_pass_with_one_key(record):
+    _plain(record.guests["guarded"])[0].key = _payment(record).key
+
+
+@forges("422-has-rival")
+def an_unused_key_gets_422(record):
+    request = _payment(record)
+    request.key, request.exchanges = "unused", [_refusal(request.reply, 422)]
+
+
+@forges("key-remembered")
+def a_fresh_key_gets_410(record):
+    request = _plain(record.guests["clock"])[0]
+    request.exchanges = [_refusal(request.reply, 410)]
+
+
+@forges("one-order")
+def two_inputs_get_one_seq(record):
+    _rewrite(_payment(record).reply, "seq", lambda seq: 1)
+
+
+@forges("real-time-order")
+def a_later_input_is_delivered_first(record):
+    first, *_, last = _plain(record.guests["clock"])
+    first.reply.body, last.reply.body = last.reply.body, first.reply.body
+
+
+@forges("right-reply")
+def a_balance_is_off_by_a_cent(record):
+    _rewrite(_payment(record).reply, "to_balance", lambda balance: balance + 1)
+
+
+@forges("saved-is-delivered")
+def a_saved_input_is_lost(record):
+    _unanswered_marker(record, 202, times=0)
+
+
+@forges("refused-is-not-delivered")
+def a_refused_input_is_delivered(record):
+    _unanswered_marker(record, 503, times=1)
+
+
+@forges("at-most-once")
+def an_input_is_delivered_twice(record):
+    _unanswered_marker(record, 504, times=2)
+
+
+@forges("no-stray-delivery")
+def the_guest_takes_what_nobody_sent(record):
+    _rewrite(record.guests["guarded"].requests[-1].reply, "seq", lambda seq: seq + 1)
+
+
+@forges("clock-goes-forward")
+def a_clock_goes_back(record):
+    _rewrite(_plain(record.guests["clock"])[-1].reply, "now_ns", lambda now: -now)
+
+
+@forges("one-key-a-call")
+def a_call_is_repeated_with_a_new_key(record):
+    record.events["call"].append(record.events["call"][0] | {"key": "new"})
+
+
+@forges("call-result-once")
+def an_approval_counts_twice(record):
+    _rewrite(record.guests["till"].requests[-1].reply, "approved", lambda cents: cents + 2)
+
+
+@forges("share-one-host")
+def a_newcomer_makes_a_second_shared_host(record):
+    first, second = _status(record)["guests"][:2]
+    first["replicas"] += [replica | {"newcomer": True} for replica in second["replicas"][:2]]
+
+
+@forges("three-machines")
+def two_seats_are_on_one_host(record):
+    replicas = _status(record)["guests"][0]["replicas"]
+    replicas[0]["host"] = replicas[1]["host"]
+
+
+@forges("slots")
+def a_host_is_overfull(record):
+    for host in _status(record)["hosts"]:
+        host["slots"] = 0
+
+
+@forges("median")
+def two_unequal_proposals_decide(record):
+    batch = _batch(record)["batches"][0]
+    batch["proposals"] = [{"host": "h1", "time_ns": batch["time_ns"]},
+                          {"host": "h2", "time_ns": batch["time_ns"] + 1}]
+
+
+@forges("decided-once")
+def a_batch_is_decided_anew(record):
+    batches = _batch(record)["batches"]
+    batches.append(batches[0] | {"time_ns": batches[0]["time_ns"] + 1})
+
+
+@forges("medians-go-forward")
+def a_median_goes_back(record):
+    _batch(record)["batches"][-1]["time_ns"] = -1
+
+
+@forges("stop-deletes")
+def a_new_guest_has_old_keys(record):
+    record.events["churn"].append({"seq": 1, "replayed": True})
+
+
+@forges("never-from-two")
+def two_replicas_deliver(record):
+    _window(record, "delivers_nothing", _payment(record))
+
+
+@forges("never-on-one")
+def one_replica_saves(record):
+    request = _payment(record)
+    _window(record, "saves_nothing", request)
+    request.reply.status = 202
+
+
+@forges("saves-on-two")
+def two_replicas_save_nothing(record):
+    request = _payment(record)
+    window = _window(record, "saves", request)
+    window["end"] = request.made
+
+
+@forges("outputs-continue")
+def a_reply_waits_for_the_third_replica(record):
+    _window(record, "replies", _payment(record))["replied"] = False
+
+
+@forges("keeps-serving")
+def replies_wait_for_etcd(record):
+    _silence(record, "serves", 3)
+
+
+@forges("short-pause")
+def a_pause_is_a_little_too_long(record):
+    _silence(record, "short_pause", 2.1)
+
+
+def _silence(record, claim, seconds):
+    first = _payment(record)
+    window = _window(record, claim, first)
+    window["end"] = first.made + seconds
+    for request in record.guests["guarded"].requests:
+        if window["start"] <= request.made <= window["end"]:
+            for exchange in request.exchanges:
+                exchange.ended = max(exchange.ended, window["end"])
+
+
+@forges("recovers")
+def a_guest_stays_down(record):
+    _window(record, "recovers", _payment(record))["recovered"] = False
+
+
+@forges("rebuilt")
+def a_flipped_bit_is_never_found(record):
+    _window(record, "rebuilt", _payment(record))["rebuilt"] = False
+
+
+@forges("rebuilt-in-time")
+def a_flipped_bit_is_found_late(record):
+    window = _window(record, "rebuilt", _payment(record))
+    window.update(rebuilt=True, end=window["start"] + 10.1)
+
+
+@forges("unshifted")
+def a_slow_host_moves_deliveries_by_a_tick(record):
+    """Repeats the probe's first replies later on, with its clock one tick further ahead."""
+    guest = record.guests["clock"]
+    guest.requests = _plain(guest)[:100]
+    start, later = guest.requests[0].made, 1000
+    for request in list(guest.requests):
+        reply = replace(request.reply, sent=request.reply.sent + later)
+        _rewrite(reply, "now_ns", lambda now: now + later * 10**9 + 2_000_000)
+        guest.requests.append(replace(request, made=request.made + later, exchanges=[reply]))
+    record.events["window"].append({
+        "claim": "unshifted", "episode": "forged", "guests": ["clock"], "load": 0,
+        "start": start, "slowed": start + later, "end": start + 2 * later})
+
+
+def missed(record):
+    """The forgeries that add no finding under their rule. Uses the small guests, to be quick."""
+    small = Record({name: record.guests[name] for name in ("guarded", "clock", "till")},
+                   record.events | {kind: record.events[kind][:20]
+                                    for kind in ("status", "decisions")})
+    clock = small.guests["clock"]
+    small.guests["clock"] = replace(clock, requests=clock.requests[:1000])
+    original = pickle.dumps(small)
+    honest = {finding for check in checks.ALL for finding in check(small)}
+    for rule, forgery in FORGERIES.items():
+        forged = pickle.loads(original)
+        forgery(forged)
+        findings = (finding for check in checks.ALL for finding in check(forged))
+        if not any(finding[0] == rule and finding not in honest for finding in findings):
+            yield forgery.__name__

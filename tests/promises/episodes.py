@@ -1,0 +1,251 @@
+"""The ways in which the cluster is attacked, all within the faults of docs/guarantees.md.
+
+An episode starts from a whole cluster, and is healed afterwards. It spoils at most one host, so no
+guest ever has two spoiled seats.
+"""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
+from functools import partial
+from time import monotonic
+from urllib.request import urlopen
+
+from cluster import CONTROLLERS, ETCD, GATEWAYS, HOSTS, NODES, wait_for
+from faults import seats
+from record import Guest
+
+SLOWDOWNS = {
+    "cpu": ["--cpu", 95],
+    "network": ["--delay", "30ms", "--jitter", "20ms"],
+    "disk": ["--disk-delay", "60ms"],
+    "pause": ["--pause", "1500ms"],
+}
+
+
+def _strike(faults, node, how):
+    if how in ("kill", "terminate", "pause"):
+        getattr(faults, how)(node)
+    else:
+        faults.inject(node, *how.split())
+
+
+def _short_pause(faults):
+    return faults.claim("short_pause") if faults.has_spares else nullcontext()
+
+
+def one_host(how, faults):
+    with _short_pause(faults):
+        _strike(faults, faults.seat(), how)
+        faults.linger(3, 4)
+        faults.heal()
+
+
+def one_gateway(how, faults):
+    with _short_pause(faults):
+        _strike(faults, faults.victim()["gateway"], how)
+        faults.linger(3, 4)
+        faults.heal()
+
+
+def one_slow_host(how, faults):
+    """Slows a seat of the probe's, after a quiet time to compare with."""
+    with faults.claim("unshifted", ["clock"]) as window, _short_pause(faults):
+        faults.linger(2)
+        faults.look()
+        window["slowed"] = monotonic()
+        faults.inject(faults.seat(faults.guests["clock"]), *SLOWDOWNS[how])
+        faults.linger(2)
+
+
+def bad_disk(how, faults):
+    """The host is back at once, so that it may well keep its seats."""
+    host = faults.seat()
+    faults.keep_disk(host)
+    faults.linger(0.5, 4)
+    with _short_pause(faults):
+        faults.kill(host)
+        faults.spoil_disk(host, how)
+        faults.heal()
+
+
+def flipped_bit(where, faults):
+    guest = faults.guests["sleeper"] if where == "idle" else faults.victim()
+    host = faults.seat(guest)
+
+    def is_rebuilt():
+        now = faults.cluster.manage(f"/v1/guests/{guest['name']}")
+        return now and (host not in seats(now) or all(
+            now[count] > guest[count] for count in ("divergences", "rebuilds")))
+
+    if faults.inject(host, "--corrupt", guest["name"]):
+        with faults.claim("rebuilt", [guest["name"]]) as window, _short_pause(faults):
+            window["rebuilt"] = bool(wait_for(is_rebuilt, 60))
+
+
+def flipped_bit_and_failures(faults):
+    """The wrong replica is one of only two that are left, under a new gateway."""
+    guest = faults.victim()
+    wrong, other, _ = faults.random.sample(seats(guest), 3)
+    faults.inject(wrong, "--corrupt", guest["name"])
+    faults.linger(0, 1)
+    faults.kill(other, guest["gateway"])
+    faults.linger(3)
+    faults.heal()
+    faults.linger(10)  # Until then the seat may still be spoiled.
+
+
+def stranded(faults):
+    """With no controller nothing is replaced, so what two seats and one seat do can be seen."""
+    first, second, _ = faults.random.sample(seats(faults.victim()), 3)
+    faults.pause(*CONTROLLERS)
+    faults.kill(first)
+    faults.linger(0.5)
+    with faults.claim("delivers_nothing", faults.seated_on([first], 1)), \
+            faults.claim("serves", faults.seated_on([first, second], 0)):
+        with faults.claim("saves", faults.seated_on([first], 1)):
+            faults.linger(3)
+        faults.pause(second)
+        faults.linger(0.2)
+        with faults.claim("saves_nothing", faults.seated_on([first, second], 2)):
+            faults.linger(2)
+
+
+def reply_under_way(faults):
+    """A guest that needs two virtual seconds for a reply loses a seat meanwhile, for good."""
+    cluster = faults.cluster
+    guest = cluster.deploy(Guest("thinker", "probe", 0, {"WORK": 2_000_000}), "--mips", 1)
+    with ThreadPoolExecutor() as pool, faults.claim("replies", ["thinker"]) as window:
+        reply = pool.submit(urlopen, guest["url"] + "/", timeout=20)
+        wait_for(lambda: cluster.manage("/v1/guests/thinker/decisions"), 20)
+        faults.pause(*CONTROLLERS)
+        faults.kill(faults.seat(guest))
+        window["replied"] = not reply.exception()
+    faults.heal()
+    wait_for(lambda: faults.operate("stop", "thinker"), 60)
+
+
+def two_paused_seats(faults):
+    hosts = faults.random.sample(seats(faults.victim()), 2)
+    faults.pause(*CONTROLLERS, *hosts)
+    faults.linger(0.2)
+    with faults.claim("saves_nothing", faults.seated_on(hosts, 2)):
+        faults.linger(3)
+
+
+def no_control_plane(how, faults):
+    with faults.claim("serves"):
+        getattr(faults, how)(*CONTROLLERS, *ETCD)
+        faults.linger(5)
+        faults.heal()
+
+
+def amnesia(how, faults):
+    """Inputs are saved on two seats. One forgets them, and the other is away for the takeover."""
+    guest = faults.victim()
+    behind, forgetful, witness = faults.random.sample(seats(guest), 3)
+    faults.keep_disk(forgetful)
+    faults.pause(*CONTROLLERS, behind)
+    faults.linger(0.5, 1.5)
+    faults.pause(witness)
+    faults.kill(guest["gateway"], forgetful, *faults.random.choice(([], [behind])))
+    faults.spoil_disk(forgetful, how)
+    faults.resume(*CONTROLLERS, behind)
+    faults.restart()
+    faults.linger(4, 6)
+
+
+def blackout(how, faults):
+    host = faults.seat()
+    faults.keep_disk(host)
+    faults.linger(0.5, 2)
+    faults.kill(*NODES)
+    if how != "intact":
+        faults.spoil_disk(host, how)
+
+
+def blackout_during_recovery(faults):
+    for _ in range(3):
+        faults.kill(*NODES)
+        faults.restart()
+        faults.await_restarts()
+        faults.linger(0, 1)
+
+
+def two_gateways(faults):
+    """The old owner comes back, and is not told that it has been replaced."""
+    guest = faults.victim()
+    faults.inject(guest["gateway"], "--cut-etcd", "--cut", "both", "--peer",
+                  ",".join(faults.random.sample(seats(guest), faults.random.randint(1, 2))))
+    faults.pause(guest["gateway"])
+    faults.linger(1.5, 3)
+    faults.resume(guest["gateway"])
+    faults.linger(2)
+
+
+def failure_during_replacement(faults):
+    guest = faults.victim()
+    first, second, _ = faults.random.sample(seats(guest), 3)
+    faults.pause(first)
+    faults.linger(0.15, 0.5)
+    faults.kill(*faults.random.sample([guest["gateway"], second, *CONTROLLERS], 2))
+    faults.linger(0, 1)
+    faults.resume(first)
+    faults.linger(2)
+
+
+def maintenance(faults):
+    host = faults.seat()
+    with _short_pause(faults):
+        faults.operate("drain", host, "--wait", "0s")
+        for _ in range(4):
+            faults.operate("move", faults.victim()["name"], faults.random.choice(GATEWAYS))
+            faults.linger(0, 0.5)
+    wait_for(lambda: faults.operate("drain", host, "--undo"), 60)
+
+
+def storm(faults):
+    """Overlapping faults of every kind of node, mostly around one guest."""
+    random, guest = faults.random, faults.victim()
+    near = [*seats(guest), guest["gateway"]]
+    for _ in range(14):
+        node = random.choice(random.choice((near, near, HOSTS, GATEWAYS, CONTROLLERS, ETCD)))
+        draw = random.random()
+        if draw < 0.3:
+            faults.kill(node)
+        elif draw < 0.5 or node in ETCD:
+            faults.pause(node)
+            faults.linger(0.1, 1.5)
+            faults.resume(node)
+        elif draw < 0.8 and faults.cluster.pid(node):
+            fault = random.choice((["--cut", "in"], ["--cut", "out"], ["--cut-etcd"],
+                                   ["--cut", "both", "--peer", random.choice(near)],
+                                   ["--cpu", 90], ["--delay", "200ms", "--jitter", "200ms"]))
+            faults.inject(node, *fault, "--for", f"{random.randint(200, 4000)}ms")
+        else:
+            faults.restart()
+        faults.linger(0, 0.6)
+
+
+def _each(episode, *ways):
+    return {f"{episode.__name__}:{how.replace('--', '').replace(' ', '-')}": partial(episode, how)
+            for how in ways}
+
+
+CUTS = ("--cut in", "--cut out", "--cut both", "--cut both --cut-etcd", "--cut-etcd")
+DISKS = ("old", "wiped", "damaged")
+ALL = {
+    **_each(one_host, "kill", "pause", "--disk-fail", "--disk-full", *CUTS),
+    **_each(one_gateway, "kill", "pause", "terminate", *CUTS),
+    **_each(one_slow_host, *SLOWDOWNS),
+    **_each(bad_disk, *DISKS),
+    **_each(flipped_bit, "idle", "busy"),
+    **_each(amnesia, *DISKS),
+    **_each(blackout, "intact", *DISKS),
+    **_each(no_control_plane, "kill", "pause"),
+    **{episode.__name__: episode for episode in (
+        flipped_bit_and_failures, stranded, reply_under_way, two_paused_seats, two_gateways,
+        blackout_during_recovery, failure_during_replacement, maintenance, storm)},
+}
+SHORT = ["one_slow_host:cpu", "one_host:kill", "one_gateway:pause", "flipped_bit:idle",
+         "stranded", "amnesia:old", "blackout:wiped"]
+LONG = [*ALL, "storm", "storm", "failure_during_replacement", "two_gateways"]

@@ -1,0 +1,176 @@
+"""The single faults from which episodes are made, and the healing that ends each episode."""
+
+import os
+import shutil
+import signal
+import time
+from contextlib import contextmanager
+from pathlib import Path
+from time import monotonic
+
+from cluster import NODES, wait_for
+
+RECOVERY_SECONDS = 90
+
+
+class Stuck(Exception):
+    """The cluster did not mend itself, so more faults would be outside the promises."""
+
+
+def seats(guest):
+    return [replica["host"] for replica in guest["replicas"] if not replica["newcomer"]]
+
+
+def _has_exited(pid):
+    try:
+        return [task.name for task in Path(f"/proc/{pid}/task").iterdir()] == [str(pid)] and \
+            "zombie" in Path(f"/proc/{pid}/status").read_text()
+    except OSError:
+        return True
+
+
+class Faults:
+    def __init__(self, cluster, guests, writer, random):
+        self.cluster = cluster
+        self.names = [guest.name for guest in guests if guest.rate]  # Of those under load.
+        self._all_names = [guest.name for guest in guests]
+        self.random = random
+        self.episode = "start"
+        self.guests = {}  # Their status when last seen whole.
+        self.has_spares = True
+        self.is_healed = False
+        self._writer = writer
+        self._injected = set()
+        self._restarts = []
+
+    def note(self, *words):
+        self.is_healed = False
+        self._writer.write("fault", {"time": monotonic(), "episode": self.episode,
+                                     "what": " ".join(map(str, words))})
+
+    @contextmanager
+    def claim(self, claim, guests=None):
+        """Records a stretch of time over which a promise applies. The checks know each claim."""
+        window = {"claim": claim, "episode": self.episode, "start": monotonic(),
+                  "guests": list(self.names if guests is None else guests)}
+        try:
+            yield window
+        finally:
+            self._writer.write("window", window | {"end": monotonic(), "load": os.getloadavg()[0]})
+
+    def linger(self, least, most=None):
+        time.sleep(self.random.uniform(least, most or least))
+
+    def victim(self):
+        return self.guests[self.random.choice(self.names)]
+
+    def seat(self, guest=None):
+        return self.random.choice(seats(guest or self.victim()))
+
+    def seated_on(self, hosts, count):
+        """The guests that have just so many seats among these hosts."""
+        return [name for name in self.names
+                if len(set(hosts) & set(seats(self.guests[name]))) == count]
+
+    def kill(self, *nodes):
+        self.note("kill", *nodes)
+        pids = self.cluster.signal(nodes, signal.SIGKILL)
+        wait_for(lambda: all(map(_has_exited, pids)), 30)
+
+    def terminate(self, *nodes):
+        self.note("terminate", *nodes)
+        self.cluster.signal(nodes, signal.SIGTERM)
+
+    def pause(self, *nodes):
+        self.note("pause", *nodes)
+        self.cluster.signal(nodes, signal.SIGSTOP)
+
+    def resume(self, *nodes):
+        self.note("resume", *nodes)
+        self.cluster.signal(nodes, signal.SIGCONT)
+
+    def operate(self, *arguments):
+        result = self.cluster.tercet(*arguments)
+        self.note(*arguments, result.stderr.strip())
+        return result.returncode == 0
+
+    def inject(self, node, *options):
+        self._injected.add(node)
+        return self.operate("inject", node, *options)
+
+    def restart(self):
+        self.note("restart")
+        self._restarts.append(self.cluster.restart())
+
+    def await_restarts(self):
+        while self._restarts:
+            self._restarts.pop().wait()
+
+    def keep_disk(self, host):
+        """Copies a host's disk as a crash would leave it, for `spoil_disk` to put back."""
+        shutil.rmtree(self._old_disk(), ignore_errors=True)
+        self.pause(host)
+        time.sleep(0.05)
+        shutil.copytree(self.cluster.disk(host), self._old_disk())
+        self.resume(host)
+
+    def spoil_disk(self, host, how):
+        """The host must be dead. `how` is old, wiped or damaged."""
+        self.note(how, "disk", host)
+        disk = self.cluster.disk(host)
+        if how == "damaged":
+            for file in sorted(disk.iterdir()):
+                self._damage(file)
+            return
+        shutil.rmtree(disk)
+        if how == "old":
+            self._old_disk().rename(disk)
+
+    def heal(self):
+        """Ends every fault, and waits until each guest has three voting seats again."""
+        with self.claim("recovers") as window:
+            self.note("heal")
+            self.cluster.signal(NODES, signal.SIGCONT)
+            self.await_restarts()
+            window["recovered"] = bool(wait_for(self._mend, RECOVERY_SECONDS))
+        if not window["recovered"]:
+            raise Stuck(self.episode)
+        self.is_healed = True
+
+    def look(self):
+        """Refreshes `guests`, and tells whether all is whole."""
+        status = self.cluster.status()
+        if not status:
+            return False
+        guests = {each["name"]: each for each in status["guests"]
+                  if each["name"] in self._all_names}
+        whole = len(guests) == len(self._all_names) and all(
+            guest["state"] == "serving"
+            and [replica["state"] for replica in guest["replicas"]] == ["voting"] * 3
+            for guest in guests.values())
+        if not whole or any(node["state"] != "up" for node in status["hosts"] + status["gateways"]):
+            return False
+        self.guests, self.has_spares = guests, status["guests_without_spare"] == 0
+        return True
+
+    def _mend(self):
+        if not all(map(self.cluster.pid, NODES)):
+            self.cluster.restart().wait()
+        self._injected = {node for node in self._injected
+                          if not self.operate("inject", node, "--clear")}
+        # A status may be a little old, and so show a seat voting that has just lost its disk.
+        return not self._injected and self.look() and not time.sleep(1.2) and self.look()
+
+    def _old_disk(self):
+        return self.cluster.folder.parent / "old-disk"
+
+    def _damage(self, file):
+        content = bytearray(file.read_bytes())
+        if not content:
+            return
+        at = self.random.randrange(len(content))
+        if self.random.random() < 0.3:
+            del content[at:]
+        else:
+            content[at] ^= 1 << self.random.randrange(8)
+        file.write_bytes(content)

@@ -1,0 +1,156 @@
+"""The record: all that clients sent and got back, and what was done to the cluster meanwhile.
+
+It is a folder of JSON lines, and the checks see nothing else. Times are seconds on the machine's
+monotonic clock, which all processes share.
+"""
+
+import json
+import threading
+from collections import defaultdict
+from dataclasses import dataclass, field
+from pathlib import Path
+
+UNSENT = -1  # No connection was made.
+SILENCE = 0  # The connection broke, or the client stopped waiting.
+REFUSALS = {400, 401, 404, 410, 413, 422, 429, 503}
+
+
+@dataclass(slots=True)
+class Exchange:
+    """One HTTP request, and what came of it."""
+
+    request: int
+    gateway: int  # Its port.
+    respond_async: bool
+    sent: float
+    ended: float
+    status: int
+    problem: bool = False  # The answer is application/problem+json, so Tercet's own.
+    retry_after: bool = False
+    replayed: bool = False
+    body: str = ""
+
+    @property
+    def is_reply(self):
+        return self.status >= 200 and self.status not in (202, 307) and not self.problem
+
+    @property
+    def confirms(self):
+        """The input is saved, and is or will be delivered once."""
+        return self.status == 202 or self.is_reply
+
+    @property
+    def denies(self):
+        """This copy of the input was not given to the guest, and never will be."""
+        return self.status in (UNSENT, 307) or (self.problem and self.status in REFUSALS)
+
+
+@dataclass(slots=True)
+class Request:
+    """One input, however often it was sent."""
+
+    id: int
+    made: float
+    key: str | None
+    method: str
+    path: str
+    body: str
+    padding: int = 0  # Spaces sent after the body.
+    marker: int | None = None  # An account that loses a cent each time this input is delivered.
+    persistent: bool = True  # The client repeats it until it has a final answer.
+    must_get: int | None = None  # It is faulty on purpose, and this is the documented refusal.
+    exchanges: list = field(default_factory=list)
+
+    @property
+    def reply(self):
+        return next((each for each in self.exchanges if each.is_reply), None)
+
+    def got(self, refusal):
+        return next((each for each in self.exchanges if each.problem and each.status == refusal),
+                    None)
+
+    def describe(self):
+        return f"request {self.id}, {self.method} {self.path}, made at {self.made:.3f}"
+
+    @property
+    def confirmed_at(self):
+        """A 202 says that the input is saved. Its key is judged later, and may still be refused."""
+        if not self.reply and (self.got(410) or self.got(422)):
+            return None
+        return min((each.ended for each in self.exchanges if each.confirms), default=None)
+
+    @property
+    def offered_at(self):
+        """The first moment at which the guest could have been given it, if it could at all."""
+        return min((each.sent for each in self.exchanges if not each.denies), default=None)
+
+
+@dataclass
+class Guest:
+    name: str
+    module: str
+    rate: float  # Of new requests a second.
+    env: dict = field(default_factory=dict)
+    key_limit: int = 300_000
+    rate_limit: int = 10_000
+    caller_token: str = ""
+    release: str = "second-copy"
+    requests: list = field(default_factory=list)
+
+    def deliveries(self):
+        """(seq, request, reply) for each request that was answered, in the guest's order."""
+        answered = ((request, request.reply) for request in self.requests)
+        numbered = [(json.loads(reply.body)["seq"], request, reply)
+                    for request, reply in answered if reply]
+        return sorted(numbered, key=lambda delivery: delivery[0])
+
+
+@dataclass
+class Record:
+    guests: dict
+    events: dict  # Lists, by kind: calendar, status, decisions, window, call, churn, fault.
+
+    def running(self, *modules):
+        return [guest for guest in self.guests.values() if guest.module in modules]
+
+    def windows(self, claim):
+        return [window for window in self.events["window"] if window["claim"] == claim]
+
+
+class Writer:
+    """Appends to one file of a record, from any thread."""
+
+    def __init__(self, path):
+        self._file = open(path, "w")
+        self._lock = threading.Lock()
+
+    def write(self, kind, value):
+        line = json.dumps([kind, value]) + "\n"
+        with self._lock:
+            self._file.write(line)
+
+    def write_fields(self, kind, value):
+        self.write(kind, [getattr(value, name) for name in value.__slots__])
+
+    def close(self):
+        with self._lock:
+            self._file.close()
+
+
+def _lines(path):
+    with open(path) as file:
+        yield from map(json.loads, file)
+
+
+def load(folder: Path):
+    events = defaultdict(list)
+    for kind, value in _lines(folder / "events.jsonl"):
+        events[kind].append(value)
+    guests = {settings["name"]: Guest(**settings) for settings in events.pop("guest")}
+    for guest in guests.values():
+        for kind, values in _lines(folder / f"{guest.name}.jsonl"):
+            if kind == "request":
+                guest.requests.append(Request(*values))
+            else:
+                guest.requests[values[0]].exchanges.append(Exchange(*values))
+    return Record(guests, events)

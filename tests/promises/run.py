@@ -1,0 +1,98 @@
+#!/usr/bin/env python3
+"""Checks Tercet's promises from outside, while its nodes fail under load. See README.md."""
+
+import argparse
+import gc
+import os
+import random
+import resource
+import shutil
+import signal
+import sys
+import tempfile
+from collections import Counter, defaultdict
+from pathlib import Path
+
+import checks
+import doctor
+import episodes
+import experiment
+import record as records
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--build", type=Path, default=Path(__file__).parents[2] / "build")
+    parser.add_argument("--long", action="store_true", help="every episode, under more load")
+    parser.add_argument("--timed", action="store_true", help="assert the bounds on time as well")
+    parser.add_argument("--seed", type=int, default=random.randrange(10**9))
+    parser.add_argument("--episodes", nargs="+", choices=episodes.ALL, metavar="NAME",
+                        help="only these, of: " + ", ".join(episodes.ALL))
+    parser.add_argument("--rate", type=int, help="requests a second: 300, or 2500 with --long")
+    parser.add_argument("--keep", type=Path, help="a new folder for the record and the nodes' logs")
+    parser.add_argument("--check", type=Path, help="check a kept record again, with no cluster")
+    return parser.parse_args()
+
+
+def make_record(arguments, folder):
+    names = arguments.episodes or list(episodes.LONG if arguments.long else episodes.SHORT)
+    if not arguments.episodes:
+        random.Random(arguments.seed).shuffle(names)
+    print(f"seed {arguments.seed}, record in {folder}", flush=True)
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is stopped.
+    experiment.run(arguments.build.resolve(), folder, arguments.seed, names,
+                   arguments.rate or (2500 if arguments.long else 300))
+
+
+def summarize(record):
+    requests = [request for guest in record.guests.values() for request in guest.requests]
+    answers = Counter("reply" if exchange.is_reply else exchange.status
+                      for request in requests for exchange in request.exchanges)
+    print(f"{len(requests)} requests; answers (-1 unsent, 0 silence):",
+          dict(answers.most_common()))
+    print(", ".join(f"{len(events)} {kind}" for kind, events in sorted(record.events.items())))
+    for seconds, where in sorted(checks.windows.pauses(record))[-1:]:
+        print(f"longest pause {seconds:.2f} s: {where}")
+    for milliseconds, where in sorted(checks.windows.shifts(record))[-1:]:
+        print(f"largest shift {milliseconds:.2f} ms: {where}")
+
+
+def judge(record, timed):
+    """Prints the findings. Returns whether every promise was kept and every forgery caught."""
+    findings = defaultdict(list)
+    for check in checks.ALL:
+        for rule, evidence in check(record):
+            findings[rule].append(evidence)
+    broken = {rule for rule in findings if timed or rule not in checks.TIMED_RULES}
+    for rule, evidence in findings.items():
+        print(f"{'BROKEN' if rule in broken else 'not asserted'}: {rule}, {len(evidence)} times")
+        for each in evidence[:5]:
+            print("   ", each[:1500])
+    if broken - checks.TIMED_RULES:
+        return False
+    missed = list(doctor.missed(record))
+    print(f"caught {len(doctor.FORGERIES) - len(missed)} of {len(doctor.FORGERIES)} forgeries",
+          *missed, sep="\n    missed: ")
+    return not broken and not missed
+
+
+def main():
+    arguments = parse_arguments()
+    folder = arguments.check or arguments.keep or Path(tempfile.mkdtemp(prefix="tercet-promises-"))
+    if not arguments.check:
+        os.makedirs(folder, exist_ok=not arguments.keep)
+        make_record(arguments, folder.resolve())
+    gc.disable()  # The record is large, and has no cycles.
+    record = records.load(folder)
+    summarize(record)
+    passed = judge(record, arguments.timed)
+    if passed and not (arguments.check or arguments.keep):
+        shutil.rmtree(folder)
+    print("Passed." if passed else f"FAILED. The record and the nodes' logs are in {folder}.")
+    return 0 if passed else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
