@@ -1,7 +1,7 @@
 """The ways in which the cluster is attacked, all within the faults of docs/guarantees.md.
 
-An episode starts from a whole cluster, and is healed afterwards. It spoils at most one host, so no
-guest ever has two spoiled seats.
+An episode starts from a whole cluster, and is healed afterwards. No guest ever has two spoiled
+seats at a time.
 """
 
 from concurrent.futures import ThreadPoolExecutor
@@ -14,6 +14,7 @@ from cluster import CONTROLLERS, ETCD, GATEWAYS, HOSTS, NODES, wait_for
 from faults import seats
 from record import Guest
 
+DISKS = ("old", "wiped", "damaged")
 SLOWDOWNS = {
     "cpu": ["--cpu", 95],
     "network": ["--delay", "30ms", "--jitter", "20ms"],
@@ -45,6 +46,30 @@ def one_gateway(how, faults):
         _strike(faults, faults.victim()["gateway"], how)
         faults.linger(3, 4)
         faults.heal()
+
+
+def one_machine(how, faults):
+    hosts = wait_for(faults.cluster.status, 30)["hosts"]
+    machine = faults.random.choice(hosts)["machine"]
+    with _short_pause(faults):
+        getattr(faults, how)(*(host["id"] for host in hosts if host["machine"] == machine))
+        faults.linger(3, 4)
+        faults.heal()
+
+
+def every_seat_in_turn(faults):
+    """Each is destroyed the moment that the one before it has been replaced."""
+    guest = faults.victim()
+
+    def is_replaced(host):
+        guests = (faults.cluster.status() or {}).get("guests")
+        return guests and all(len(seats(each)) == 3 and host not in seats(each) for each in guests)
+
+    for host in seats(guest):
+        faults.kill(host)
+        faults.spoil_disk(host, "wiped")
+        if not wait_for(partial(is_replaced, host), 5):
+            return  # The cluster has run out of hosts that may take a seat.
 
 
 def one_slow_host(how, faults):
@@ -207,7 +232,13 @@ def storm(faults):
     """Overlapping faults of every kind of node, mostly around one guest."""
     random, guest = faults.random, faults.victim()
     near = [*seats(guest), guest["gateway"]]
-    for _ in range(14):
+    spoiled, spoil_at = faults.seat(guest), random.randrange(14)
+    faults.keep_disk(spoiled)
+    for step in range(14):
+        if step == spoil_at:
+            faults.await_restarts()
+            faults.kill(spoiled)
+            faults.spoil_disk(spoiled, random.choice(DISKS))
         node = random.choice(random.choice((near, near, HOSTS, GATEWAYS, CONTROLLERS, ETCD)))
         draw = random.random()
         if draw < 0.3:
@@ -232,10 +263,10 @@ def _each(episode, *ways):
 
 
 CUTS = ("--cut in", "--cut out", "--cut both", "--cut both --cut-etcd", "--cut-etcd")
-DISKS = ("old", "wiped", "damaged")
 ALL = {
     **_each(one_host, "kill", "pause", "--disk-fail", "--disk-full", *CUTS),
     **_each(one_gateway, "kill", "pause", "terminate", *CUTS),
+    **_each(one_machine, "kill", "pause"),
     **_each(one_slow_host, *SLOWDOWNS),
     **_each(bad_disk, *DISKS),
     **_each(flipped_bit, "idle", "busy"),
@@ -244,7 +275,8 @@ ALL = {
     **_each(no_control_plane, "kill", "pause"),
     **{episode.__name__: episode for episode in (
         flipped_bit_and_failures, stranded, reply_under_way, two_paused_seats, two_gateways,
-        blackout_during_recovery, failure_during_replacement, maintenance, storm)},
+        blackout_during_recovery, failure_during_replacement, every_seat_in_turn, maintenance,
+        storm)},
 }
 SHORT = ["one_slow_host:cpu", "one_host:kill", "one_gateway:pause", "flipped_bit:idle",
          "stranded", "amnesia:old", "blackout:wiped"]

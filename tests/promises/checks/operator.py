@@ -16,9 +16,11 @@ def placement(record):
             if len(set(used[first]) & set(used[second])) > 1:
                 yield "share-one-host", f"{when}: {first} {used[first]}, {second} {used[second]}"
         for guest in status["guests"]:
-            machines = [hosts[host]["machine"] for host in seats(guest)]
+            # A vacated seat leaves the status, and a newcomer stands for it (placement.md).
+            held = seats(guest) if len(seats(guest)) == 3 else used[guest["name"]]
+            machines = [hosts[host]["machine"] for host in held]
             if len(machines) != 3 or len(set(machines)) != 3:
-                yield "three-machines", f"{when}: {guest['name']} on {seats(guest)}, {machines}"
+                yield "three-machines", f"{when}: {guest['name']} on {held}, {machines}"
         for host, count in Counter(host for each in used.values() for host in each).items():
             if count > hosts[host]["slots"]:
                 yield "slots", f"{when}: {count} replicas on {host}"
