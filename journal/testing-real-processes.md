@@ -55,6 +55,11 @@ Killing a process keeps the page cache, so none of this tests fsync.
 ## Ports for `up`
 
 A node must come back on its old port. The kernel's free ports are the ones that it also gives to
-outgoing connections, so a stopped node's port could be taken at any time. `up` takes one unbroken run
-of ports below that range, and keeps it in `layout.json`. It started 600 hosts in 4.4 s and stopped
-them in 0.4 s, on 32 shared cores.
+outgoing connections, so a stopped node's port could be taken at any time. `up` takes its ports from
+below that range, and keeps them in `layout.json`. It started 600 hosts in 4.4 s and stopped them in
+0.4 s, on 32 shared cores.
+
+At first it took one unbroken run of free ports, so that no other cluster would fit in the gap that a
+dead node leaves. That was not enough: with many clusters on one machine, a restart found its port
+taken. Now `up` also claims blocks of ports, by links in `/tmp/tercet-ports-UID` that point to the
+cluster's folder and lapse when it is deleted.

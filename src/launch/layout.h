@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -49,8 +50,8 @@ struct Layout {
   Settings settings;
   std::vector<Place> places;
 
-  // Adds places, on ports that are free now, until there are at least this many.
-  Result<> grow_to(Size size);
+  // Adds places, on ports reserved for `folder`, until there are at least this many.
+  Result<> grow_to(Size size, const std::filesystem::path& folder);
   std::vector<Place> all(std::string_view role) const;
 
   TERCET_FIELDS(settings, places)

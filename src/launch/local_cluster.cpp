@@ -66,7 +66,7 @@ Result<LocalCluster> LocalCluster::prepare(const fs::path& folder, const Setting
                                      : LocalCluster(fs::canonical(folder), {settings});
   TERCET_TRY(cluster);
   Layout& layout = cluster->layout_;
-  TERCET_TRY(layout.grow_to(size));
+  TERCET_TRY(layout.grow_to(size, cluster->folder_));
   if (!local_credentials(folder).operator_token()) {
     TERCET_TRY(node::issue_credentials(folder / "credentials", kLocalMachine,
                                        {node::reachable_name(layout.settings.bind)}));

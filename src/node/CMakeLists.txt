@@ -3,6 +3,7 @@ find_package(prometheus-cpp REQUIRED)
 tercet_library(node
   absl::strings
   prometheus-cpp::core
+  spdlog::spdlog
   tercet::api
   tercet::assets
   tercet::cluster

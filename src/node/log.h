@@ -5,19 +5,14 @@
 
 namespace tercet::node {
 
+// Whatever any part of the process then gives to spdlog comes out in this form too.
 class Log {
  public:
-  Log(std::string role, std::string node) : role_(std::move(role)), node_(std::move(node)) {}
+  Log(std::string role, std::string node);
 
-  void info(const std::string& message) const { write("info", message); }
-  void warning(const std::string& message) const { write("warning", message); }
-  void error(const std::string& message) const { write("error", message); }
-
- private:
-  void write(const char* level, const std::string& message) const;
-
-  std::string role_;
-  std::string node_;
+  void info(const std::string& message) const;
+  void warning(const std::string& message) const;
+  void error(const std::string& message) const;
 };
 
 }  // namespace tercet::node
