@@ -12,7 +12,7 @@ using Column = std::vector<float>;  // One feature, for each symbol.
 using Row = std::vector<float>;     // Each feature, for one symbol.
 
 constexpr size_t kNeighbours = 5;
-constexpr size_t kRetrainings = 15;
+constexpr size_t kRetrainings = 20;
 constexpr int kSteps = 150;
 constexpr float kStepSize = 0.3f;
 constexpr float kRidge = 0.01f;
@@ -107,10 +107,11 @@ double bound(double share, double count, double z) {
 
 Score decode(std::span<const Symbol> symbols) {
   Score score;
-  if (symbols.size() < 4) return score;
+  if (symbols.size() <= kRound) return score;
   const std::vector<Row> rows = features_of(symbols);
-  const size_t first = symbols.size() / 4;
-  const size_t stride = std::max<size_t>(1, (symbols.size() - first) / kRetrainings);
+  const size_t rounds = symbols.size() / kRound;
+  const size_t first = std::max<size_t>(1, rounds / 4) * kRound;
+  const size_t stride = std::max<size_t>(1, rounds / kRetrainings) * kRound;
   Row weights(rows.front().size());
   for (size_t at = first; at < symbols.size(); ++at) {
     if ((at - first) % stride == 0) train(weights, std::span(rows).first(at), symbols);
@@ -122,8 +123,9 @@ Score decode(std::span<const Symbol> symbols) {
 
 Estimate Score::accuracy() const {
   if (guesses == 0) return {0.5, 0, 1};
-  const auto count = static_cast<double>(guesses);
-  const double share = static_cast<double>(right) / count;
+  const double share = static_cast<double>(right) / static_cast<double>(guesses);
+  // The last bit of a round follows from the others, so a round is worth one toss fewer.
+  const double count = static_cast<double>(guesses) * (kRound - 1) / kRound;
   return {share, bound(share, count, -3.09), bound(share, count, 1.645)};
 }
 

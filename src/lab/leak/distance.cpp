@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kGrid = 256;
 constexpr size_t kResamples = 400;
+constexpr size_t kEach = kRound / 2;
 
 // How many values are at most each point of a grid. The last point is above them all.
 using Counts = std::array<float, kGrid + 1>;
@@ -35,12 +36,14 @@ Counts count_on(const std::vector<float>& grid, const std::vector<float>& values
   return counts;
 }
 
-// The distribution function of `blocks`, or of as many drawn from them with replacement.
+// The distribution function of the symbols of one bit, or of as many drawn with replacement from
+// each round.
 Counts distribution(const std::vector<Counts>& blocks, load::Random* resample) {
   Counts sum{};
-  for (size_t drawn = 0; drawn < blocks.size(); ++drawn) {
-    const Counts& block = blocks[resample ? resample->below(blocks.size()) : drawn];
-    for (size_t at = 0; at <= kGrid; ++at) sum[at] += block[at];
+  for (size_t at = 0; at < blocks.size(); ++at) {
+    const size_t round = at - at % kEach;
+    const Counts& block = blocks[resample ? round + resample->below(kEach) : at];
+    std::ranges::transform(sum, block, sum.begin(), std::plus());
   }
   const float total = std::max(sum[kGrid], 1.0f);
   for (float& count : sum) count /= total;
@@ -48,6 +51,18 @@ Counts distribution(const std::vector<Counts>& blocks, load::Random* resample) {
 }
 
 }  // namespace
+
+std::vector<bool> draw_bits(size_t count, uint64_t seed) {
+  load::Random random(seed);
+  std::array<bool, kRound> round{};
+  std::fill_n(round.begin(), kEach, true);
+  std::vector<bool> bits;
+  while (bits.size() < count) {
+    std::ranges::shuffle(round, random.engine());
+    bits.insert(bits.end(), round.begin(), round.end());
+  }
+  return bits;
+}
 
 std::vector<float> pooled(std::span<const Symbol> symbols, bool bit) {
   std::vector<float> values;
@@ -82,7 +97,8 @@ Estimate ks_distance(std::span<const Symbol> symbols, uint64_t seed) {
     }
   }
   std::ranges::sort(errors);
-  const double band = quantile(errors, 0.95);
+  // Drawing n of n shows only (n - 1) / n of the variance.
+  const double band = quantile(errors, 0.95) * std::sqrt(kEach / (kEach - 1.0));
   const double distance = exact_distance(quiet, noisy);
   return {distance, std::max(0.0, distance - band), std::min(1.0, distance + band)};
 }

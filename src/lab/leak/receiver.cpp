@@ -126,7 +126,7 @@ void Receiver::go_round(std::optional<int64_t> last_clock, Duration thought) {
 }
 
 // The guest's clock has another zero than ours, and on another machine another rate. Both are taken
-// from the quickest readings at either end, which no interference has touched.
+// from the lower quartile at either end, where interference has the least effect.
 void Receiver::remove_drift(std::vector<Reading>& readings) {
   std::vector<Reading> answered;
   std::ranges::copy_if(readings, std::back_inserter(answered),
@@ -135,8 +135,8 @@ void Receiver::remove_drift(std::vector<Reading>& readings) {
   if (third == 0) return;
   const auto floor_of = [&](auto first) {
     const RealTime middle = first[third / 2].sent;
-    std::ranges::nth_element(first, first + third / 50, first + third, {}, &Reading::value);
-    return Reading{middle, first[third / 50].value};
+    std::ranges::nth_element(first, first + third / 4, first + third, {}, &Reading::value);
+    return Reading{middle, first[third / 4].value};
   };
   const Reading early = floor_of(answered.begin());
   const Reading late = floor_of(answered.end() - third);

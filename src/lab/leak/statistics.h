@@ -13,6 +13,13 @@
 
 namespace tercet::leak {
 
+// Each round of this many symbols has as many 1s as 0s, so whatever drifts more slowly than a
+// round, such as other load on the machine, falls on both alike.
+constexpr size_t kRound = 10;
+
+// Whole rounds of random bits, at least `count` of them.
+std::vector<bool> draw_bits(size_t count, uint64_t seed);
+
 // What a receiver saw during one symbol, in milliseconds.
 struct Symbol {
   bool bit = false;

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "lab/leak/leak.h"
+#include "lab/load/random.h"
 
 namespace tercet::leak {
 namespace {
