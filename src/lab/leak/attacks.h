@@ -25,6 +25,9 @@ struct Attack {
   Duration rest = 40ms;
   size_t most_symbols = 1'000'000;
   uint64_t probe_work = 0;  // Instructions per virtual second.
+  // It follows a replica at once, not only between symbols. The fault must be one that can be
+  // healed.
+  bool chases = false;
 
   // Whether the promise covers it. The rest are measured to be published.
   bool single_host() const { return means == Means::kOneHost || means == Means::kNeighbour; }

@@ -1,5 +1,6 @@
 #include "lab/leak/receiver.h"
 
+#include <algorithm>
 #include <numbers>
 
 #include "lab/load/waiting.h"

@@ -35,7 +35,7 @@ Sender::Sender(const client::Cluster& cluster, const api::Status& status, const 
 Result<> Sender::prepare() {
   const bool needs_guest =
       attack_.means == Means::kNeighbour || attack_.means == Means::kSameGateway;
-  return needs_guest ? settle_neighbour() : inject(0, {}, load::now());
+  return needs_guest ? settle_neighbour() : inject(seats_[0], {}, load::now());
 }
 
 Result<> Sender::settle_neighbour() {
@@ -85,6 +85,18 @@ Result<> Sender::send(const Schedule& schedule) {
     const RealTime until = start + schedule.active;
     const bool in_time = load::now() < until - schedule.active / 2;
     missed_ += !in_time || !signal(schedule.bits[symbol], until);
+    if (attack_.chases) TERCET_TRY(chase(schedule.bits[symbol], until));
+  }
+  return {};
+}
+
+// The host that the replica has left is healed, so that only one is ever slow.
+Result<> Sender::chase(bool bit, RealTime until) {
+  while (load::now() + 2 * kTimeToLook < until) {
+    TERCET_TRY(load::wait_until(load::now() + kTimeToLook));
+    const std::string left = seats_[0];
+    follow();
+    if (seats_[0] != left) missed_ += !inject(left, {}, until) || !signal(bit, until);
   }
   return {};
 }
@@ -94,13 +106,13 @@ Result<> Sender::signal(bool bit, RealTime until) {
   const api::Fault fault = bit ? attack_.fault : api::Fault{};
   switch (attack_.means) {
     case Means::kOneHost:
-      return inject(0, fault, until);
+      return inject(seats_[0], fault, until);
     case Means::kTwoHosts:
     case Means::kSecondHost:
-      TERCET_TRY(inject(0, fault, until));
+      TERCET_TRY(inject(seats_[0], fault, until));
       if (seats_.size() == 1) return {};
-      return inject(1, attack_.means == Means::kTwoHosts ? fault : api::Fault{.pause_ms = 1},
-                    until);
+      return inject(seats_[1],
+                    attack_.means == Means::kTwoHosts ? fault : api::Fault{.pause_ms = 1}, until);
     case Means::kNeighbour:
     case Means::kSameGateway:
       break;
@@ -110,9 +122,9 @@ Result<> Sender::signal(bool bit, RealTime until) {
   return {};
 }
 
-Result<> Sender::inject(size_t seat, api::Fault fault, RealTime until) const {
-  const auto host = std::ranges::find(status_.hosts, seats_[seat], &api::HostStatus::id);
-  if (host == status_.hosts.end()) return fail("{} joined during the trial", seats_[seat]);
+Result<> Sender::inject(const std::string& id, api::Fault fault, RealTime until) const {
+  const auto host = std::ranges::find(status_.hosts, id, &api::HostStatus::id);
+  if (host == status_.hosts.end()) return fail("{} joined during the trial", id);
   (fault.pause_ms > 0 ? fault.pause_ms : fault.for_ms) =
       std::max(1.0, to_milliseconds(until - load::now()));
   return cluster_.inject(*host, fault);

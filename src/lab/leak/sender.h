@@ -24,9 +24,10 @@ class Sender {
 
  private:
   void follow();
+  Result<> chase(bool bit, RealTime until);
   Result<> settle_neighbour();
   Result<> signal(bool bit, RealTime until);
-  Result<> inject(size_t seat, api::Fault fault, RealTime until) const;
+  Result<> inject(const std::string& id, api::Fault fault, RealTime until) const;
 
   const client::Cluster& cluster_;
   const api::Status& status_;
