@@ -11,7 +11,9 @@ namespace {
 // On top of the gateway's own wait. A hiccup of a whole machine is over by then, or shows as one.
 constexpr Duration kSlowConfirmed = 50ms;
 constexpr Duration kTwoSlowConfirmed = 1s;
-constexpr Duration kSlowSwapGap = 2s;  // For one guest.
+// For one guest. Well inside the bound on the gap, or a neighbour that follows the replica from
+// host to host could push it past the bound, and pause the guest, before it may be moved again.
+constexpr Duration kSlowSwapGap = 1s;
 // The gateway is rebuilding such a seat in place.
 constexpr Duration kCatchUpLimit = 3s;
 // A gateway calls a host down until it has first reached it.
