@@ -119,10 +119,13 @@ class Fleet {
   void start_stream(Session& session, size_t place) {
     PaymentTarget target{places_[place].guest->url, *std::exchange(places_[place].ledger, {}),
                          session.pace_of(place), plan_.seed + ++streams_};
-    session.crew().start(place, [this, &session, target = std::move(target)](net::EventLoop& loop) {
-      return std::make_unique<PaymentStream>(loop, session.run(), gateways_, session.bodies(),
-                                             plan_.payments, target);
-    });
+    PaymentOptions options = plan_.payments;
+    options.caller = session.caller_of(place);
+    session.crew().start(
+        place, [this, &session, options, target = std::move(target)](net::EventLoop& loop) {
+          return std::make_unique<PaymentStream>(loop, session.run(), gateways_, session.bodies(),
+                                                 options, target);
+        });
   }
 
   void collect(Session& session, size_t place, std::future<Stream::Outcome> outcome) {
@@ -186,7 +189,7 @@ Result<Observations> run_on_etcd(const std::vector<std::string>& members, const 
   for (size_t place = 0; place < members.size(); ++place) {
     session.crew().start(place, [&, place](net::EventLoop& loop) {
       return std::make_unique<EtcdStream>(loop, session.run(), session.bodies(),
-                                          plan.payments.caller, members[place],
+                                          session.caller_of(place), members[place],
                                           session.pace_of(place), plan.seed + place);
     });
   }

@@ -22,7 +22,13 @@ PaymentStream::PaymentStream(net::EventLoop& loop, Run& run, load::Gateways& gat
       workload_(target.ledger.accounts(), bodies, ~target.seed),
       verifier_(std::move(target.ledger), figures_),
       agenda_(loop),
-      caller_(loop, target.url, gateways, options.caller) {}
+      caller_(loop, target.url, gateways, options.caller) {
+  // Opens the connections now, so that a hiccup in mid-run is not made worse by opening them then.
+  if (loop.now() >= run.start) return;
+  for (size_t opened = 0; opened < options.caller.http.connections; ++opened) {
+    repeat(begin({Verb::kBalance}, loop.now()), false);
+  }
+}
 
 PaymentStream::ExchangePointer PaymentStream::begin(Operation operation, RealTime intended) {
   load::Message message = workload_.message_for(operation);

@@ -1,5 +1,7 @@
 #include "lab/bench/session.h"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <ctime>
 
@@ -10,7 +12,10 @@ namespace {
 
 using load::now;
 
-constexpr double kRatePerThread = 20'000;
+constexpr double kRatePerThread = 10'000;
+// A guest has a connection for each request that it could be sent in this many seconds.
+constexpr double kSecondsUnpipelined = 0.025;
+constexpr double kFewestConnections = 4;
 constexpr double kBurstFactor = 8;
 constexpr Duration kSamplePeriod = 5s;
 constexpr Duration kTimeToSetUp = 200ms;
@@ -18,8 +23,20 @@ constexpr Duration kTimeToSetUp = 200ms;
 double own_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
 size_t threads_for(const Plan& plan, size_t places) {
-  const auto suited = static_cast<size_t>(std::ceil(plan.rate / kRatePerThread));
+  const size_t suited =
+      std::min<size_t>(std::ceil(plan.rate / kRatePerThread), std::thread::hardware_concurrency());
   return std::clamp<size_t>(plan.threads ? plan.threads : suited, 1, places);
+}
+
+double connections_wanted(load::Pace pace) {
+  return kFewestConnections + pace.peak * kSecondsUnpipelined;
+}
+
+// Half are left for guests that move to another gateway, and for everything else.
+double connections_allowed() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  return static_cast<double>(files.rlim_max) / 2;
 }
 
 }  // namespace
@@ -29,6 +46,10 @@ Session::Session(const Plan& plan, size_t places, double skew)
       rates_(load::share_out(plan.rate, places, skew, plan.guest_cap)),
       bodies_(plan.bodies, plan.seed),
       crew_(threads_for(plan, places), rates_) {
+  double wanted = 0;
+  for (size_t place = 0; place < places; ++place) wanted += connections_wanted(pace_of(place));
+  connection_share_ = std::min(1.0, connections_allowed() / wanted);
+
   const WallTime wall = std::chrono::system_clock::now();
   const WallTime start = std::max(wall + kTimeToSetUp, plan.start_at.value_or(wall));
   run_.start = now() + (start - wall);
@@ -42,6 +63,13 @@ Session::Session(const Plan& plan, size_t places, double skew)
 load::Pace Session::pace_of(size_t place) const {
   const double mean = rates_[place];
   return {mean, plan_.bursts ? std::min(mean * kBurstFactor, plan_.guest_cap) : mean};
+}
+
+load::Caller::Options Session::caller_of(size_t place) const {
+  load::Caller::Options options = plan_.payments.caller;
+  options.http.connections = std::clamp<size_t>(
+      connections_wanted(pace_of(place)) * connection_share_, 1, options.http.connections);
+  return options;
 }
 
 bool Session::wait_until(RealTime time) {

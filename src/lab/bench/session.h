@@ -19,6 +19,7 @@ class Session {
   Crew& crew() { return crew_; }
   const Bodies& bodies() const { return bodies_; }
   load::Pace pace_of(size_t place) const;
+  load::Caller::Options caller_of(size_t place) const;
 
   // Returns at the end of the run. Calls `each_second` meanwhile.
   Result<> watch(const ReadCounters& read_counters, const Task& each_second);
@@ -39,6 +40,7 @@ class Session {
   const Plan& plan_;
   const std::vector<double> rates_;
   const Bodies bodies_;
+  double connection_share_ = 1;
   Run run_;
   std::mutex mutex_;
   Observations observed_;

@@ -14,7 +14,6 @@ const char* at_chance(const ChannelResult& channel) {
 }
 
 void judge_control(const TrialResult& trial, std::vector<Claim>& claims) {
-  const ChannelResult& clock = trial.channels[kGuestClock];
   if (trial.sender == kNoSender.name) {
     claims.push_back({trial.sender, "control: nothing is decoded on any channel",
                       verdict(std::ranges::none_of(trial.channels, &ChannelResult::above_chance)),
@@ -26,8 +25,11 @@ void judge_control(const TrialResult& trial, std::vector<Claim>& claims) {
     claims.push_back({trial.sender, "control: none is decoded, at least 90% right",
                       verdict(std::ranges::any_of(trial.channels, decoded)), true});
   } else {
-    claims.push_back({trial.sender, "control: paper shifts (a)",
-                      verdict(clock.ks.low > 0 || clock.above_chance()), true});
+    const auto shifted = [](const ChannelResult& channel) {
+      return channel.ks.low > kKsMargin || channel.above_chance();
+    };
+    claims.push_back({trial.sender, "control: paper shows a shift",
+                      verdict(std::ranges::any_of(trial.channels, shifted)), true});
   }
 }
 
@@ -56,9 +58,9 @@ void judge_protected(const TrialResult& trial, const TrialResult& unprotected,
 std::string describe(const TrialResult& trial) {
   std::string text = fmt::format(
       "\n{} against {}: {} symbols of {:g} ms, {} not sent, {} moves; of {} batches {} late, {} "
-      "outputs missed their tick\n",
+      "outputs missed their tick; longest pause {:.0f} ms\n",
       trial.sender, trial.variant, trial.symbols, trial.symbol_ms, trial.missed_symbols,
-      trial.moves, trial.batches, trial.late_medians, trial.missed_ticks);
+      trial.moves, trial.batches, trial.late_medians, trial.missed_ticks, trial.longest_pause_ms);
   for (const ChannelResult& channel : trial.channels) {
     text += fmt::format(
         "  {:<20}{:>8}  {:.4f} ({:.4f})  {:5.1f}% ({:5.1f}%)  {:6.2f} ({:6.2f})  {:7.3f} "

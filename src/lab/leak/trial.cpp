@@ -98,7 +98,8 @@ Result<TrialResult> attack(const client::Cluster& cluster, const api::Status& st
                      .moves = sender.moves(),
                      .batches = after->batches,
                      .late_medians = after->late_medians,
-                     .missed_ticks = after->missed_ticks};
+                     .missed_ticks = after->missed_ticks,
+                     .longest_pause_ms = after->longest_pause_ms};
   for (size_t channel = 0; channel < kChannels; ++channel) {
     result.channels.push_back(analyse(kChannelNames[channel], (*seen)[channel], schedule.period));
   }

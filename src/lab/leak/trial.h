@@ -47,10 +47,11 @@ struct TrialResult {
   uint64_t batches = 0;
   uint64_t late_medians = 0;
   uint64_t missed_ticks = 0;
+  double longest_pause_ms = 0;
   std::vector<ChannelResult> channels;  // In the order of Channel.
 
   TERCET_FIELDS(sender, variant, symbols, symbol_ms, missed_symbols, moves, batches, late_medians,
-                missed_ticks, channels)
+                missed_ticks, longest_pause_ms, channels)
 };
 
 ChannelResult analyse(std::string name, std::span<const Symbol> symbols, Duration period);

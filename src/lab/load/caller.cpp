@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kFirstBackoff = 10ms;
 constexpr Duration kLongestBackoff = 160ms;
+constexpr int kTriesBeforeDoubt = 4;
 
 bool is_problem(const Response& response) {
   return http::find_header(response.headers, "Content-Type") == "application/problem+json";
@@ -75,7 +76,7 @@ void Caller::on_response(std::shared_ptr<Errand> errand, const Result<Response>&
     return errand->done(Ending::kAnswered, *response);
   } else if (errand->accept_refusal && !errand->maybe_saved) {
     return errand->done(Ending::kRefused, {});
-  } else if (status == 503) {
+  } else if (status == 503 && errand->tries >= kTriesBeforeDoubt) {
     reroute(*errand, gateways_.next());  // A gateway that is cut off does not know it is deposed.
   }
   const bool at_once = status == 307 && errand->tries == 1;

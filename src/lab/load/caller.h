@@ -46,7 +46,7 @@ enum class Ending {
 class Caller {
  public:
   struct Options {
-    http::Client::Options http = {.connections = 256, .pipeline = 8};
+    http::Client::Options http = {.connections = 256, .pipeline = 32, .idle = 100s};
     Duration try_timeout = 2s;
     Duration patience = 30s;  // For all tries together.
     bool accept_refusal =
