@@ -16,6 +16,7 @@ struct Arguments {
   std::vector<std::string> senders;
   std::vector<std::string> releases;
   std::vector<std::string> also;
+  std::vector<std::string> merge;
   std::string guests_dir;
   std::string out = "leak-report";
   bool json = false;
@@ -41,6 +42,31 @@ Result<> write_report(const leak::Report& report, const std::filesystem::path& f
   return write_private_file(folder / "leak.html", leak::page_html(report));
 }
 
+Result<> show(const leak::Report& report, const Arguments& arguments) {
+  fmt::print("{}\n", arguments.json ? json::print(report) : leak::describe(report));
+  TERCET_TRY(write_report(report, arguments.out));
+  show_progress(fmt::format("The plots are in {}/leak.html", arguments.out));
+  if (!report.failures.empty()) return fail("{}", report.failures.front());
+  for (const leak::Claim& claim : report.claims) {
+    if (claim.required && claim.verdict == "missed") {
+      return fail("missed: {}, {}. See docs/timing.md", claim.sender, claim.text);
+    }
+  }
+  return {};
+}
+
+Result<> merge_files(const Arguments& arguments) {
+  std::vector<leak::Report> reports;
+  for (const std::string& file : arguments.merge) {
+    auto report = read_file(file).and_then(json::parse<leak::Report>);
+    if (!report || !std::ranges::all_of(report->trials, &leak::TrialResult::is_whole)) {
+      return fail("{} is not a leak.json that this command wrote", file);
+    }
+    reports.push_back(std::move(*report));
+  }
+  return show(leak::merge(reports), arguments);
+}
+
 Result<> run_on(const client::Cluster& cluster, Arguments& arguments) {
   std::vector<client::Cluster> clusters = {cluster};
   for (const std::string& file : arguments.also) {
@@ -54,21 +80,10 @@ Result<> run_on(const client::Cluster& cluster, Arguments& arguments) {
     *wasm = *found;
   }
   if (arguments.releases.empty()) arguments.releases = {"second-copy", "scheduled"};
-  TERCET_TRY(make_private_folder(arguments.out));
 
   load::catch_signals();
   const auto trials = leak::plan_trials(chosen_attacks(arguments.senders), arguments.releases);
-  const Result<leak::Report> report = leak::run(clusters, settings, trials, show_progress);
-  TERCET_TRY(report);
-  fmt::print("{}\n", arguments.json ? json::print(*report) : leak::describe(*report));
-  TERCET_TRY(write_report(*report, arguments.out));
-  show_progress(fmt::format("The plots are in {}/leak.html", arguments.out));
-  for (const leak::Claim& claim : report->claims) {
-    if (claim.required && claim.verdict == "missed") {
-      return fail("missed: {}, {}. See docs/timing.md", claim.sender, claim.text);
-    }
-  }
-  return {};
+  return show(leak::run(clusters, settings, trials, show_progress), arguments);
 }
 
 }  // namespace
@@ -100,8 +115,16 @@ void add_leak(Command root) {
   command.option("--guests-dir", &arguments.guests_dir, "Where probe.wasm and payments.wasm are")
       .value_name("DIR");
   command.option("--out", &arguments.out, "Where to write the plots").value_name("DIR");
+  command.option("--merge", &arguments.merge, "Only join these leak.json files into one report")
+      .comma_separated();
   add_json_flag(command, arguments.json);
-  cluster_action(command, [&](const auto& cluster) { return run_on(cluster, arguments); });
+
+  const auto open = add_cluster_option(command);
+  command.action([&arguments, open]() -> Result<> {
+    TERCET_TRY(make_private_folder(arguments.out));
+    if (!arguments.merge.empty()) return merge_files(arguments);
+    return open().and_then([&](const auto& cluster) { return run_on(cluster, arguments); });
+  });
 }
 
 }  // namespace tercet::cli

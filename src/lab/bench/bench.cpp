@@ -185,12 +185,14 @@ Result<Observations> run(const client::Cluster& cluster, const Plan& plan) {
 
 Result<Observations> run_on_etcd(const std::vector<std::string>& members, const Plan& plan) {
   TERCET_TRY(etcd_counters(members));
+  // etcd takes a connection's requests one at a time, so pipelining would hold it back.
+  const load::Caller::Options caller{.http = {.connections = 1024, .pipeline = 1}};
   Session session(plan, members.size(), 0);
   for (size_t place = 0; place < members.size(); ++place) {
     session.crew().start(place, [&, place](net::EventLoop& loop) {
-      return std::make_unique<EtcdStream>(loop, session.run(), session.bodies(),
-                                          session.caller_of(place), members[place],
-                                          session.pace_of(place), plan.seed + place);
+      return std::make_unique<EtcdStream>(loop, session.run(), session.bodies(), caller,
+                                          members[place], session.pace_of(place),
+                                          plan.seed + place);
     });
   }
   TERCET_TRY(session.watch([&] { return etcd_counters(members); }, [] {}));

@@ -36,6 +36,7 @@ void EtcdStream::issue(RealTime intended) {
                                    fmt::format("got {} {}", response.status, response.body));
     }
     add_time(figures_.latency, intended);
+    ++figures_.counts.verified;
     count_reply();
   });
 }

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "lab/load/side_by_side.h"
+#include "lab/load/waiting.h"
 
 namespace tercet::leak {
 
@@ -31,27 +32,42 @@ std::vector<Trial> plan_trials(std::span<const Attack* const> chosen,
   return trials;
 }
 
-Result<Report> run(std::span<const client::Cluster> clusters, const Settings& settings,
-                   const std::vector<Trial>& trials,
-                   const std::function<void(const std::string&)>& on_progress) {
-  Report report{.trials = std::vector<TrialResult>(trials.size())};
+Report run(std::span<const client::Cluster> clusters, const Settings& settings,
+           const std::vector<Trial>& trials,
+           const std::function<void(const std::string&)>& on_progress) {
+  std::vector<Report> parts(trials.size());
   std::atomic<size_t> next = 0;
-  TERCET_TRY(load::side_by_side(clusters.size(), clusters.size(), [&](size_t cluster) -> Result<> {
+  load::side_by_side(clusters.size(), clusters.size(), [&](size_t cluster) -> Result<> {
     for (size_t at = next++; at < trials.size(); at = next++) {
       const std::string name =
           fmt::format("{} against {}", trials[at].attack->name, trials[at].variant);
       on_progress(fmt::format("Trial {} of {}: {}", at + 1, trials.size(), name));
-      Result<TrialResult> result = run_trial(clusters[cluster], settings, trials[at]);
-      if (!result) {
-        next = trials.size();
-        return fail("{}: {}", name, result.error().message);
+      if (Result<TrialResult> result = run_trial(clusters[cluster], settings, trials[at])) {
+        parts[at].trials = {std::move(*result)};
+      } else {
+        parts[at].failures = {fmt::format("{}: {}", name, result.error().message)};
+        on_progress(parts[at].failures.front());
+        TERCET_TRY(load::wait_until(load::now()));
       }
-      report.trials[at] = std::move(*result);
     }
     return {};
-  }));
-  report.claims = judge(report);
-  return report;
+  });
+  return merge(parts);
+}
+
+Report merge(std::span<const Report> reports) {
+  Report all;
+  for (const Report& report : reports) {
+    for (const TrialResult& trial : report.trials) {
+      std::erase_if(all.trials, [&](const TrialResult& earlier) {
+        return earlier.sender == trial.sender && earlier.variant == trial.variant;
+      });
+      all.trials.push_back(trial);
+    }
+    all.failures.insert(all.failures.end(), report.failures.begin(), report.failures.end());
+  }
+  all.claims = judge(all);
+  return all;
 }
 
 }  // namespace tercet::leak

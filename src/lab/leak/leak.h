@@ -24,11 +24,12 @@ struct Claim {
 struct Report {
   std::vector<TrialResult> trials;
   std::vector<Claim> claims;
+  std::vector<std::string> failures;  // Of trials that could not be finished.
 
   const TrialResult* find(std::string_view sender, std::string_view variant) const;
   // In the order in which they first appear.
   std::vector<std::string> senders() const;
-  TERCET_FIELDS(trials, claims)
+  TERCET_FIELDS(trials, claims, failures)
 };
 
 // The trials of these attacks under these release rules, with their controls.
@@ -36,9 +37,12 @@ std::vector<Trial> plan_trials(std::span<const Attack* const> chosen,
                                const std::vector<std::string>& releases);
 
 // Each cluster takes one trial at a time.
-Result<Report> run(std::span<const client::Cluster> clusters, const Settings& settings,
-                   const std::vector<Trial>& trials,
-                   const std::function<void(const std::string&)>& on_progress);
+Report run(std::span<const client::Cluster> clusters, const Settings& settings,
+           const std::vector<Trial>& trials,
+           const std::function<void(const std::string&)>& on_progress);
+
+// Where two have the same trial, the later counts.
+Report merge(std::span<const Report> reports);
 
 std::vector<Claim> judge(const Report& report);
 

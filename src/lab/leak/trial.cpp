@@ -108,6 +108,12 @@ Result<TrialResult> attack(const client::Cluster& cluster, const api::Status& st
 
 }  // namespace
 
+bool TrialResult::is_whole() const {
+  return channels.size() == kChannels && std::ranges::all_of(channels, [](const auto& channel) {
+           return channel.quiet_ms.size() == 101 && channel.noisy_ms.size() == 101;
+         });
+}
+
 ChannelResult analyse(std::string name, std::span<const Symbol> symbols, Duration period) {
   ChannelResult result{.name = std::move(name),
                        .ks = ks_distance(symbols, 1),

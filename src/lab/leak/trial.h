@@ -50,6 +50,8 @@ struct TrialResult {
   double longest_pause_ms = 0;
   std::vector<ChannelResult> channels;  // In the order of Channel.
 
+  // For one that was read from a file.
+  bool is_whole() const;
   TERCET_FIELDS(sender, variant, symbols, symbol_ms, missed_symbols, moves, batches, late_medians,
                 missed_ticks, longest_pause_ms, channels)
 };
