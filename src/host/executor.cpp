@@ -46,6 +46,7 @@ bool Executor::take(const protocol::Skip& skip, Slice& slice) {
 bool Executor::take(const protocol::Mark& mark, Slice& slice) {
   if (!run_to(mark.time, slice)) return false;
   auto [hash, delta] = replica_->snapshot();
+  has_run_ = false;
   slice.outcome.hashes.push_back({mark.entry.index, mark.entry.epoch, hash});
   slice.deltas.push_back(std::move(delta));
   return true;
@@ -57,6 +58,7 @@ bool Executor::take(protocol::Delivery& delivery, Slice&) {
 }
 
 bool Executor::run_to(VirtualTime time, Slice& slice) {
+  has_run_ = has_run_ || replica_->next_activity().value_or(time) < time;
   return replica_->run(time, kSliceInstructions, slice.outcome.outputs);
 }
 
@@ -64,7 +66,8 @@ protocol::Appetite Executor::appetite(VirtualTime horizon) const {
   const auto oldest = replica_->oldest_waiting();
   return {.next_activity = replica_->next_activity(),
           .glutted = replica_->backlog() > protocol::kMaxUntakenBytes ||
-                     (oldest && horizon - *oldest > protocol::kMaxInputAge)};
+                     (oldest && horizon - *oldest > protocol::kMaxInputAge),
+          .has_run = has_run_};
 }
 
 }  // namespace tercet::host

@@ -46,6 +46,7 @@ class Executor {
   std::unique_ptr<replica::Replica> replica_;
   std::optional<protocol::Passage> passage_;
   size_t next_step_ = 0;
+  bool has_run_ = false;  // Since the last snapshot.
 };
 
 }  // namespace tercet::host

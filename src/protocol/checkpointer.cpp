@@ -4,18 +4,24 @@
 
 namespace tercet::protocol {
 
-void Checkpointer::note(const Entry& entry, bool active) {
+void Checkpointer::note(const Entry& entry) {
   if (entry.agreed) {
     agreed_ = std::max(agreed_, entry.agreed->index);
     unannounced_.reset();
   }
   if (entry.checkpoint) {
+    marked_ = entry.index;
     due_.reset();
     weight_ = 0;
   }
-  if (active && !due_) due_ = entry.anchor + age_;
+  last_anchor_ = entry.anchor;
+  if (entry.is_batch()) note_run(entry.index);
   weight_ += entry.weight();
   if (weight_ >= kCheckpointBytes) hurry();
+}
+
+void Checkpointer::note_run(Index executed) {
+  if (executed >= marked_ && !due_) due_ = last_anchor_ + age_;
 }
 
 bool Checkpointer::hear(Slot slot, const Checkpoint& hash, const Quorum& quorum) {

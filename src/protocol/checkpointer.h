@@ -13,8 +13,11 @@ class Checkpointer {
  public:
   explicit Checkpointer(Duration age) : age_(age) {}
 
-  // Each entry of the log in order. `active` if it gave the guest something to do.
-  void note(const Entry& entry, bool active);
+  // Each entry of the log in order.
+  void note(const Entry& entry);
+  // A replica that has executed this entry has run since its last checkpoint. What it wrote is
+  // beyond the scrubber until the next.
+  void note_run(Index executed);
   // Replicas disagree about something, so look now.
   void hurry() { due_ = VirtualTime{}; }
   // The anchor from which on an entry should be a checkpoint. Empty while the guest is idle.
@@ -30,6 +33,8 @@ class Checkpointer {
   Duration age_;
   std::optional<VirtualTime> due_;
   size_t weight_ = 0;  // Since the last checkpoint.
+  VirtualTime last_anchor_;
+  Index marked_ = 0;
   Index agreed_ = 0;
   std::optional<Checkpoint> unannounced_;
   std::map<Index, Ballot<Checkpoint>> ballots_;

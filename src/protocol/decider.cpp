@@ -27,11 +27,15 @@ void Decider::note(const Entry& entry) {
   if (entry.is_batch()) undecided_.push_back({entry.id(), entry.anchor});
 }
 
-void Decider::open(Slot slot) { floors_[slot] = last_.time; }
+void Decider::open(Slot slot, const HostId& host) {
+  floors_[slot] = last_.time;
+  auto hosts = std::make_shared<PerSlot<HostId>>(*hosts_);
+  (*hosts)[slot] = host;
+  hosts_ = std::move(hosts);
+}
 
 void Decider::close(Slot slot) {
   for (Batch& batch : undecided_) batch.proposals[slot].reset();
-  for (Batch& batch : history_) batch.proposals[slot].reset();
 }
 
 bool Decider::hear(Slot slot, const Proposal& proposal) {
@@ -58,6 +62,7 @@ const Decider::Batch* Decider::decide_next() {
 
   TERCET_CHECK(*time >= last_.time);
   batch.time = *time;
+  batch.hosts = hosts_;
   last_ = {batch.id.index, *time};
   if (history_.size() == kHistoryLength) history_.pop_front();
   history_.push_back(batch);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <optional>
 
 #include "model/spec.h"
@@ -16,7 +17,9 @@ class Decider {
     record::EntryId id;
     VirtualTime anchor;
     PerSlot<std::optional<VirtualTime>> proposals;
-    VirtualTime time;  // Once decided.
+    // Once decided. Slots change hands, so it remembers whose they were.
+    VirtualTime time;
+    std::shared_ptr<const PerSlot<HostId>> hosts;
   };
 
   explicit Decider(const Timing& timing) : timing_(timing) {}
@@ -26,7 +29,7 @@ class Decider {
 
   // A seat begins to propose, from first_undecided() on, and no earlier than last_decision(). So
   // two seats are always at or after the last decision, and medians never decrease.
-  void open(Slot slot);
+  void open(Slot slot, const HostId& host);
   // Forgets what a seat proposed: it may have lost that with its disk.
   void close(Slot slot);
   // False if no honest seat could have said it.
@@ -46,6 +49,7 @@ class Decider {
   Timing timing_;
   std::deque<Batch> undecided_;
   std::deque<Batch> history_;
+  std::shared_ptr<const PerSlot<HostId>> hosts_ = std::make_shared<PerSlot<HostId>>();
   Decision last_;
   PerSlot<VirtualTime> floors_{};
 };

@@ -103,8 +103,9 @@ struct Fetched {
 struct Appetite {
   std::optional<VirtualTime> next_activity;  // When it needs its horizon moved.
   bool glutted = false;                      // It is not taking the inputs that it has.
+  bool has_run = false;                      // Since its last checkpoint.
 
-  TERCET_FIELDS(next_activity, glutted)
+  TERCET_FIELDS(next_activity, glutted, has_run)
 };
 
 // Whatever it carries rests on synced entries alone.

@@ -141,9 +141,7 @@ const Entry& Sequencer::seal(SharedBytes inputs, size_t count, RealTime now) {
   // The log may come to start here, and whoever adopts it must know the last decision.
   if (entry.checkpoint && entry.decisions.empty()) entry.decisions = {decider_.last_decision()};
 
-  const bool active =
-      entry.is_batch() || (next_activity_ && *next_activity_ < entry.anchor + timing_.tick);
-  const Entry& sealed = append(std::move(entry), active, now);
+  const Entry& sealed = append(std::move(entry), now);
   if (sealed.is_batch()) {
     ++counters_.batches;
     if (witness_.listening()) {
@@ -154,11 +152,11 @@ const Entry& Sequencer::seal(SharedBytes inputs, size_t count, RealTime now) {
   return sealed;
 }
 
-const Entry& Sequencer::append(Entry entry, bool active, RealTime now) {
+const Entry& Sequencer::append(Entry entry, RealTime now) {
   entry.index = log_.last() + 1;
   entry.epoch = assignment_.epoch;
   decider_.note(entry);
-  checkpointer_.note(entry, active);
+  checkpointer_.note(entry);
   log_.append(std::move(entry), {now});
   for (const Slot slot : roster_.slots()) stream(slot);
   return log_[log_.last()];
@@ -207,6 +205,7 @@ void Sequencer::handle(Slot slot, Progress& progress, RealTime now) {
 // The fastest replica knows first when the guest needs time. If it is wrong, another that comes to
 // the same entry corrects it.
 void Sequencer::hear_appetite(const Progress& progress) {
+  if (progress.appetite.has_run) checkpointer_.note_run(progress.executed);
   const auto& wanted = progress.appetite.next_activity;
   if (progress.executed > appetite_as_of_) {
     appetite_as_of_ = progress.executed;
@@ -310,11 +309,11 @@ GuestReport Sequencer::report(RealTime now) const {
   return report;
 }
 
-record::Decided Sequencer::describe_decision(const Decider::Batch& batch) const {
+record::Decided Sequencer::describe_decision(const Decider::Batch& batch) {
   record::Decided decided{batch.id, batch.anchor, batch.time};
-  for (const Slot slot : roster_.slots()) {
+  for (Slot slot = 0; slot < kSlots; ++slot) {
     if (const auto& time = batch.proposals[slot]) {
-      decided.proposals.push_back({roster_[slot].member.host, *time});
+      decided.proposals.push_back({(*batch.hosts)[slot], *time});
     }
   }
   return decided;

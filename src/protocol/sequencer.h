@@ -90,14 +90,14 @@ class Sequencer {
   std::optional<VirtualTime> next_anchor_needed(RealTime now) const;
   bool quorum_is_behind(RealTime now) const;
   bool time_is_withheld(RealTime now) const;
-  const Entry& append(Entry entry, bool active, RealTime now);
+  const Entry& append(Entry entry, RealTime now);
   void handle(Slot slot, Progress& progress, RealTime now);
   void hear_appetite(const Progress& progress);
   void count_copy(Slot slot, Output& copy, RealTime now);
   void recount(RealTime now);
   void decide();
   void cut_log(RealTime now);
-  record::Decided describe_decision(const Decider::Batch& batch) const;
+  static record::Decided describe_decision(const Decider::Batch& batch);
 
   // sequencer_peers.cpp
   void send(Slot slot, const ToSeat& message);

@@ -171,7 +171,7 @@ void Sequencer::admit(Slot slot, RealTime now) {
   if (std::exchange(peer.rebuilding, false)) ++counters_.rebuilds;
 
   const Decider::Batch* undecided = decider_.first_undecided();
-  decider_.open(slot);
+  decider_.open(slot, peer.member.host);
   send(slot, Admit{.proposes = roster_.is_seat(slot),
                    .first_undecided = undecided ? undecided->id.index : log_.last() + 1,
                    .last_decision = decider_.last_decision().time});

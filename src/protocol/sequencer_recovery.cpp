@@ -72,7 +72,7 @@ void Sequencer::handle(Slot slot, Fetched& fetched, RealTime now) {
 void Sequencer::begin_epoch(Now now) {
   for (Index index = log_.first(); index <= log_.last(); ++index) {
     decider_.note(log_[index]);
-    checkpointer_.note(log_[index], log_[index].is_batch());
+    checkpointer_.note(log_[index]);
   }
   if (decider_.first_undecided()) TERCET_PROBE("recovery: adopted an undecided batch");
 
@@ -89,7 +89,7 @@ void Sequencer::begin_epoch(Now now) {
   // A fresh guest may yet be started over, so its first entry is the same in every epoch.
   Entry first{.anchor = log_.empty() ? VirtualTime{} : anchor_at(now.real)};
   first.skips = first.anchor - horizon > kMaxGap;
-  epoch_start_ = append(std::move(first), false, now.real).index;
+  epoch_start_ = append(std::move(first), now.real).index;
 }
 
 }  // namespace tercet::protocol

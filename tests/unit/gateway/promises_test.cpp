@@ -130,6 +130,13 @@ TEST_F(Promises, AFlippedBitInAnIdleReplicaIsFoundAndTheReplicaRebuilt) {
   EXPECT_EQ(call().field("seq"), 2);
 }
 
+TEST_F(Promises, AGuestThatWasNeverCalledHasItsMemoryHashedToo) {
+  pass_a_checkpoint();
+  for (size_t host = 0; host < 3; ++host) {
+    EXPECT_EQ(storage::SnapshotFile::list(machines[host].disk)->size(), 1u);
+  }
+}
+
 TEST_F(Promises, AHostsDiskUseIsBounded) {
   const std::string long_key(200, 'k');
   uint64_t after_warming_up = 0;

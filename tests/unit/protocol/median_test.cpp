@@ -81,7 +81,7 @@ TEST(Decider, ANewSeatMayNotProposeBeforeTheLastDecision) {
   ASSERT_TRUE(decider.decide_next());
 
   decider.close(1);
-  decider.open(1);
+  decider.open(1, HostId{"h4"});
   EXPECT_FALSE(decider.hear(1, {2, at(12ms)}));
 }
 
