@@ -5,6 +5,7 @@
 namespace tercet::gateway {
 namespace {
 
+constexpr Duration kDoze = 500us;
 constexpr size_t kRememberedReleases = 1 << 14;
 
 }  // namespace
@@ -68,6 +69,10 @@ void Gateway::submit(GuestId guest, const ClientInput& input, Await await, Respo
   Desk* desk = desk_of(guest);
   if (!desk) return respond({.verdict = Verdict::kUnavailable, .reason = "the guest is not here"});
   desk->submit(input, await, std::move(respond));
+
+  // Inputs wait for the tick anyway, so a busy gateway takes them a few at a time.
+  const RealTime now = loop_.now();
+  if (now - std::exchange(last_input_at_, now) < kDoze) loop_.doze_until(round_up(now, kDoze));
 }
 
 void Gateway::quiesce(GuestId guest, Task drained) {

@@ -73,6 +73,7 @@ class Gateway {
   Latencies released_latencies_;
   record::Recorder* recorder_ = nullptr;
 
+  RealTime last_input_at_;
   std::vector<GuestId> stirred_;
   std::set<std::pair<RealTime, GuestId>> ticks_;
   std::unique_ptr<Timer> timer_;

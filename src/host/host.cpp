@@ -13,6 +13,10 @@ constexpr Duration kPatrolPeriod = 1s;
 // A gateway that needs a link says something on it every few seconds.
 constexpr unsigned kCloseAfterPatrols = 30;
 
+constexpr Duration kGatherTime = 500us;
+constexpr Duration kGatherRest = 1ms;
+constexpr Duration kBusyLinkSilence = 5ms;
+
 }  // namespace
 
 Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
@@ -36,6 +40,7 @@ Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
                 .warn = [this](const std::string& message) { warn(message); }},
       report_timer_(loop.make_timer([this] {
         report_timer_set_for_.reset();
+        expect_frames(loop_.now());
         attend();
       })),
       patrol_timer_(loop.make_timer([this] { patrol(); })) {}
@@ -127,6 +132,7 @@ void Host::accept(std::unique_ptr<Link> link) {
 
 void Host::on_message(Connections::iterator connection, const SharedBytes& message) {
   connection->silent_patrols = 0;
+  connection->heard_at = loop_.now();
   if (connection->upload) return connection->upload->on_piece_taken();
   const bool understood =
       connection->uplink ? on_frame(*connection->uplink, message) : greet(connection, message);
@@ -202,10 +208,15 @@ void Host::stir() {
 
 void Host::attend() {
   if (stopped_) return;
-  if (log_.can_commit()) commit();
-
   const RealTime now = loop_.now();
   RealTime next = RealTime::max();
+  if (log_.can_commit()) expect_frames(now);
+  if (now < gather_until_) {
+    next = gather_until_;
+  } else if (log_.can_commit()) {
+    commit();
+  }
+
   for (auto& [id, tenant] : tenants_) next = std::min(next, tenant->attend(now).value_or(next));
   for (Connection& connection : connections_) {
     if (connection.uplink) connection.uplink->flush();
@@ -214,6 +225,19 @@ void Host::attend() {
     report_timer_set_for_ = next;
     report_timer_->set(next);
   }
+}
+
+// Gateways tick together, and outputs are due at the same moment. So when a host that several of
+// them keep busy is woken, their frames are about to come: it lets them gather, and syncs them as
+// one.
+void Host::expect_frames(RealTime now) {
+  if (now < gather_until_ + kGatherRest) return;
+  const auto is_busy = [&](const Connection& connection) {
+    return connection.uplink && now - connection.heard_at < kBusyLinkSilence;
+  };
+  if (std::ranges::count_if(connections_, is_busy) < 2) return;
+  gather_until_ = now + kGatherTime;
+  loop_.doze_until(gather_until_);
 }
 
 void Host::commit() {

@@ -67,6 +67,7 @@ class Host {
     std::unique_ptr<Link> link;
     std::optional<Uplink> uplink;
     std::optional<Upload> upload;
+    RealTime heard_at;
     unsigned silent_patrols = 0;
   };
   using Connections = std::list<Connection>;
@@ -85,6 +86,7 @@ class Host {
 
   void stir();
   void attend();
+  void expect_frames(RealTime now);
   void commit();
   void patrol();
   void stop(const Error& error);
@@ -108,6 +110,7 @@ class Host {
   Address address_;
   Connections connections_;
 
+  RealTime gather_until_;
   bool stirred_ = false;
   bool stopped_ = false;
   std::unique_ptr<Timer> report_timer_;

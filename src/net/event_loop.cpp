@@ -61,6 +61,7 @@ struct EventLoop::Parts {
   }
 
   void turn(RealTime deadline) {
+    poller.doze(std::min(deadline, doze_until));
     poller.wait(deadline);
     catch_up();
   }
@@ -104,6 +105,7 @@ struct EventLoop::Parts {
   std::optional<SignalWatch> signals;
   std::vector<Task> deferred;
   std::vector<Task> running;
+  RealTime doze_until;
   std::atomic<bool> stopping = false;
   std::optional<Deputy> deputy;
 };
@@ -167,6 +169,8 @@ std::unique_ptr<Timer> EventLoop::make_timer(Task on_fire) {
 }
 
 void EventLoop::defer(Task task) { parts_->deferred.push_back(std::move(task)); }
+
+void EventLoop::doze_until(RealTime when) { parts_->doze_until = when; }
 
 void EventLoop::offload(Lane lane, Task work, Task done) {
   parts_->pools()[static_cast<size_t>(lane)]->submit(std::move(work), std::move(done));

@@ -49,6 +49,7 @@ class EventLoop final : public Loop {
   Bytes random_bytes(size_t count) override;
   std::unique_ptr<Timer> make_timer(Task on_fire) override;
   void defer(Task task) override;
+  void doze_until(RealTime when) override;
   void offload(Lane lane, Task work, Task done) override;
 
   Poller& poller();

@@ -16,6 +16,11 @@ constexpr Duration kShortestSpell = 250us;
 
 RealTime clock_now() { return std::chrono::steady_clock::now(); }
 
+timespec to_timespec(RealTime time) {
+  const Duration since = time.time_since_epoch();
+  return {since / 1s, (since % 1s).count()};
+}
+
 void change(const Descriptor& set, int how, int descriptor, uint32_t events, void* watch) {
   epoll_event event{.events = events, .data = {.ptr = watch}};
   TERCET_CHECK(epoll_ctl(set.get(), how, descriptor, &event) == 0);
@@ -71,20 +76,27 @@ void Poller::wait(RealTime deadline) {
   }
 }
 
+void Poller::doze(RealTime until) const {
+  if (has_undelivered() || crowded_ || until <= clock_now()) return;
+  const timespec at = to_timespec(until);
+  clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &at, nullptr);
+}
+
 void Poller::collect(RealTime deadline) {
   const std::span room(events_);
   const bool sleep = deadline > clock_now();
   if (sleep) set_alarm(deadline);
   size_t count = take_events(all_, room.first(kBatch), sleep);
-  if (count == kBatch) count += take_events(urgent_, room.subspan(kBatch), false);
+  crowded_ = count == kBatch;
+  if (crowded_) count += take_events(urgent_, room.subspan(kBatch), false);
   undelivered_ = room.first(count);
 }
 
 void Poller::set_alarm(RealTime deadline) {
   if (has_undelivered() || deadline <= clock_now()) return wake();
   if (std::exchange(alarm_at_, deadline) == deadline) return;
-  const int64_t at = deadline == RealTime::max() ? 0 : deadline.time_since_epoch().count();
-  const itimerspec setting{.it_value = {at / 1'000'000'000, at % 1'000'000'000}};
+  const itimerspec setting{.it_value =
+                               to_timespec(deadline == RealTime::max() ? RealTime{} : deadline)};
   TERCET_CHECK(timerfd_settime(alarm_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
 }
 

@@ -54,6 +54,8 @@ class Poller {
   // Sleeps until something is ready, wake() is called or `deadline` comes, and calls the watchers.
   // If they run past the deadline, the rest are left for the next call.
   void wait(RealTime deadline);
+  // Sleeps whatever becomes ready, unless the last wait left something undelivered.
+  void doze(RealTime until) const;
   // Ends the current wait, or else the next. Any thread may call.
   void wake();
 
@@ -78,6 +80,7 @@ class Poller {
   RealTime alarm_at_ = RealTime::max();
   std::array<epoll_event, 2 * kBatch> events_;
   std::span<epoll_event> undelivered_;
+  bool crowded_ = false;  // More was ready than the last wait took.
   std::array<char, 64 << 10> buffer_;
 };
 

@@ -44,6 +44,9 @@ class Loop {
   // Runs `task` after the events that are ready now: the place to batch their effects.
   virtual void defer(Task task) = 0;
 
+  // A hint: until then, let messages gather instead of waking for each. Timers still fire.
+  virtual void doze_until(RealTime) {}
+
   // Runs `work` on a thread of `lane`, then `done` on the loop. When the loop is torn down, work
   // that has begun is waited for and the rest is dropped.
   virtual void offload(Lane lane, Task work, Task done) = 0;
