@@ -5,6 +5,7 @@
 #include "base/json.h"
 #include "lab/bench/bodies.h"
 #include "lab/bench/summary.h"
+#include "lab/bench/verifier.h"
 #include "lab/load/arrivals.h"
 
 namespace tercet::bench {
@@ -30,6 +31,17 @@ TEST(Figures, OfRunsAtDifferentTimesDoNotMerge) {
   std::vector runs(2, thousand_replies_in(5ms));
   runs[1].measured_from += 5s;
   EXPECT_FALSE(merge(runs));
+}
+
+TEST(Verifier, TakesRepliesInAnyOrderButNotAnOrderThatContradictsRealTime) {
+  for (const bool sent_after_the_other_reply : {false, true}) {
+    Figures figures;
+    Verifier verifier(Ledger({.accounts = 1, .balance = 5}), figures);
+    verifier.add({Verb::kTotal}, 0, {200, R"({"seq":2,"total":5})"});
+    verifier.add({Verb::kTotal}, sent_after_the_other_reply ? verifier.highest_seq() : 0,
+                 {200, R"({"seq":1,"total":5})"});
+    EXPECT_EQ(figures.counts.wrong, sent_after_the_other_reply);
+  }
 }
 
 TEST(Meter, CountsAProcessThatDiedAndTheOneThatTookItsPlace) {

@@ -1,0 +1,55 @@
+"""The measuring commands themselves: a check that cannot fail is worth nothing."""
+
+import json
+import time
+import xml.etree.ElementTree
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import ClusterTest, request, wait_until
+
+LIGHT = ("--rate=200", "--warmup=0", "--quiet")
+
+
+class Instruments(ClusterTest):
+    SHARED = {"hosts": 6}
+
+    def test_benches_that_start_together_merge_and_their_saved_records_are_clean(self):
+        cluster = self.cluster
+        cluster.run("audit", "--start")
+        together = ("bench", *LIGHT, "--guests=1", "--duration=1s", f"--start-at={time.time() + 4}")
+        with ThreadPoolExecutor() as pool:
+            reports = list(pool.map(lambda _: cluster.report(*together), range(2)))
+        files = [cluster.folder / f"{number}.json" for number in range(2)]
+        for file, report in zip(files, reports):
+            file.write_text(json.dumps(report))
+        merged = cluster.report("bench", "--merge", ",".join(map(str, files)))
+        self.assertEqual(merged["counts"]["replies"], sum(r["counts"]["replies"] for r in reports))
+
+        live = cluster.report("audit", "--save", cluster.folder / "saved")
+        self.assertEqual(cluster.report("audit", *(cluster.folder / "saved").iterdir()), live)
+
+    def test_bench_fails_when_its_guest_takes_a_request_that_it_did_not_send(self):
+        url = self.deploy("shared", "payments", "--env=ACCOUNTS=10")
+        with ThreadPoolExecutor() as pool:
+            bench = pool.submit(self.cluster.run, "bench", *LIGHT, "--use=shared", "--duration=1s",
+                                "--env=ACCOUNTS=10", check=False)
+            wait_until("the bench ends", lambda: request("GET", url + "/total") and bench.done())
+        self.assertRefused(bench.result(), "no request accounts for seq")
+
+    def test_an_audit_of_nothing_is_no_pass(self):
+        self.cluster.run("audit", "--start")
+        self.assertRefused(self.cluster.run("audit", check=False), "nothing was recorded")
+
+    def test_a_paused_host_moves_the_clock_of_one_copy_far_more_than_that_of_three(self):
+        out = self.cluster.folder / "leak"
+        # So few symbols may fail a control, so the figures are judged and not the exit status.
+        done = self.cluster.run("leak", "--senders=pause-50ms", "--release=second-copy", "--json",
+                                "--symbols=20", "--active=100ms", "--rate=300", "--load=60",
+                                "--out", out, check=False)
+        report = json.loads(done.stdout)
+        self.assertEqual(report["failures"], [])
+        distance = {trial["variant"]: trial["channels"][0]["ks"]["value"]
+                    for trial in report["trials"] if trial["sender"] == "pause-50ms"}
+        self.assertGreater(distance["none"], 0.5)
+        self.assertLess(distance["second-copy"], distance["none"] / 2)
+        xml.etree.ElementTree.parse(out / "channel-a.svg")
