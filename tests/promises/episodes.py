@@ -94,7 +94,8 @@ def bad_disk(how, faults):
 
 
 def flipped_bit(where, faults):
-    guest = faults.guests["sleeper"] if where == "idle" else faults.victim()
+    """Both guests hold almost nothing but memory that they never write, so the bit stays wrong."""
+    guest = faults.guests["sleeper" if where == "idle" else "large"]
     host = faults.seat(guest)
 
     def is_rebuilt():

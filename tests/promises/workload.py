@@ -12,6 +12,7 @@ from record import Writer
 
 TRADING_ACCOUNTS = 100  # The accounts above these come in pairs, and serve as markers.
 MOST_IN_FLIGHT = 300
+TRICKLE = 30  # Requests a second beyond that, so that a paused guest is still asked to save some.
 SETTLE_SECONDS = 90
 
 
@@ -192,9 +193,14 @@ async def _drive(workload, stop):
             due += random.expovariate(guest.rate * (3 if bursting else 1))
             await asyncio.sleep(due - time.monotonic())
             if len(in_flight) < MOST_IN_FLIGHT:
-                task = tasks.create_task(random.choices(habits, weights)[0]())
-                in_flight.add(task)
-                task.add_done_callback(in_flight.discard)
+                habit = random.choices(habits, weights)[0]
+            elif len(in_flight) < 3 * MOST_IN_FLIGHT and random.random() < TRICKLE / guest.rate:
+                habit = workload.ask_async
+            else:
+                continue
+            task = tasks.create_task(habit())
+            in_flight.add(task)
+            task.add_done_callback(in_flight.discard)
         deadline.reschedule(asyncio.get_running_loop().time() + SETTLE_SECONDS)
     await asyncio.wait_for(workload.close(), SETTLE_SECONDS)
 
