@@ -27,9 +27,13 @@ class Caller {
   // Shorter than the 5 s after which many servers close a connection, perhaps just as it is reused.
   static constexpr Duration kIdle = 2s;
 
+  http::Client& client_of(const std::string& tenant);
+
   net::EventLoop& loop_;
+  const std::shared_ptr<net::Tls> tls_;
   std::unordered_map<GuestId, size_t> under_way_;
-  http::Client client_;
+  // Tenants share no connection, or one could confuse a server into giving it another's response.
+  std::unordered_map<std::string, http::Client> clients_;
   Lifetime lifetime_;
 };
 

@@ -105,7 +105,8 @@ ManagementApi::Allowance& ManagementApi::allowance_of(const std::string& tenant)
 }
 
 void ManagementApi::status(const Exchange& exchange) {
-  if (status_callers_.size() == kMaxStatusCallers) {
+  // Half of the places are kept for the operator, whom no tenant may shut out.
+  if (status_callers_.size() >= kMaxStatusCallers / (exchange.tenant ? 2 : 1)) {
     return exchange.refuse_for_now("too many ask at once");
   }
   status_callers_.push_back(exchange);

@@ -53,6 +53,27 @@ TEST_F(CallerTest, ARepeatedCallHasTheSameKeyAndNoOtherHas) {
   EXPECT_NE(key_of(0), key_of(3));
 }
 
+TEST_F(CallerTest, AGuestWithTheSameIdInAnotherClusterHasOtherKeys) {
+  place({"POST", url}, 1);
+  spec.seed = "another";
+  place({"POST", url}, 1);
+  EXPECT_NE(key_of(0), key_of(1));
+}
+
+TEST_F(CallerTest, AnotherSpellingOfAnOriginOpensNoNewConnection) {
+  for (const std::string scheme : {"http", "Http", "hTTP"}) {
+    EXPECT_EQ(place({"GET", scheme + "://" + issuer->address() + "/x"}).status, 201);
+  }
+  EXPECT_EQ(issuer->counters().accepted, 1);
+}
+
+TEST_F(CallerTest, TenantsShareNoConnection) {
+  place({"GET", url});
+  spec.tenant = "bob";
+  place({"GET", url});
+  EXPECT_EQ(issuer->counters().accepted, 2);
+}
+
 TEST_F(CallerTest, NothingGoesToAnOriginThatWasNotAllowed) {
   spec.allowed_calls = {"http://allowed.invalid", "https://" + issuer->address()};
   for (const std::string& target :
