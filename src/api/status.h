@@ -75,6 +75,7 @@ struct GuestStatus : TenantGuestStatus {
   uint64_t late_medians = 0;
   uint64_t missed_ticks = 0;
   uint64_t divergences = 0;
+  std::string last_diverged;  // The host.
   uint64_t rebuilds = 0;
   double longest_pause_ms = 0;
   std::vector<uint64_t> latencies;  // Replies in each bucket of Status::latency_bounds_ms.
@@ -82,7 +83,7 @@ struct GuestStatus : TenantGuestStatus {
 
   TERCET_FIELDS(name, id, tenant, url, state, reason, timing, release, gateway, epoch, replicas,
                 requests, replies, refused, batches, late_medians, missed_ticks, divergences,
-                rebuilds, longest_pause_ms, latencies, counted_for_ms)
+                last_diverged, rebuilds, longest_pause_ms, latencies, counted_for_ms)
 };
 
 struct Status {

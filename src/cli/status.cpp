@@ -71,6 +71,9 @@ void print_guests(const api::Status& status) {
 
   for (const api::GuestStatus& guest : status.guests) {
     if (!guest.reason.empty()) fmt::print("{} is {}: {}\n", guest.name, guest.state, guest.reason);
+    if (!guest.last_diverged.empty()) {
+      fmt::print("{} last diverged on {}, and was outvoted.\n", guest.name, guest.last_diverged);
+    }
   }
   if (status.guests.empty()) fmt::print("No guests. `tercet deploy NAME FILE.wasm` starts one.\n");
   if (status.guests_without_spare > 0) {

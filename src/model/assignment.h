@@ -93,13 +93,14 @@ struct GuestCounters {
   uint64_t late_medians = 0;  // Decisions later than their anchor.
   uint64_t missed_ticks = 0;  // Outputs whose second copy came after the tick that it was due in.
   uint64_t divergences = 0;
+  HostId last_diverged;
   uint64_t rebuilds = 0;  // Replicas rebuilt in place or swapped.
   Duration longest_pause{};
   Latencies latencies;
   Duration counted_for{};  // With this, two reports give a rate however late they were read.
 
   TERCET_FIELDS(requests, replies, refused, batches, late_medians, missed_ticks, divergences,
-                rebuilds, longest_pause, latencies, counted_for)
+                last_diverged, rebuilds, longest_pause, latencies, counted_for)
 };
 
 // A gateway's view of one of its guests. It states facts, not events, so any may be lost.

@@ -103,6 +103,7 @@ api::GuestStatus view(const controller::GuestStatus& guest) {
   status.late_medians = counters.late_medians;
   status.missed_ticks = counters.missed_ticks;
   status.divergences = counters.divergences;
+  status.last_diverged = counters.last_diverged.value;
   status.rebuilds = counters.rebuilds;
   status.longest_pause_ms = to_milliseconds(counters.longest_pause);
   status.latencies = counters.latencies.counts;

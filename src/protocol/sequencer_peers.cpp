@@ -199,6 +199,7 @@ void Sequencer::mark_down(Slot slot, RealTime now) {
 
 void Sequencer::convict(Slot slot, RealTime now) {
   ++counters_.divergences;
+  counters_.last_diverged = roster_[slot].member.host;
   witness_.saw(record::Diverged{roster_[slot].member.host});
   roster_[slot].rebuilding = true;
   forget_votes(slot);

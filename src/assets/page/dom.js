@@ -19,7 +19,7 @@ export const sum = (items, measure) => items.reduce((total, item) => total + mea
 export function duration(ms) {
   if (ms === null) return "–";
   if (ms >= 1000) return `${(ms / 1000).toFixed(1)} s`;
-  return `${ms < 9.95 && ms > 0 ? ms.toFixed(1) : Math.round(ms)} ms`;
+  return `${ms < 9.95 && ms >= 0.05 ? ms.toFixed(1) : Math.round(ms)} ms`;
 }
 
 export const pathThrough = (points) =>

@@ -11,7 +11,7 @@ function* guestChanges(was, guest) {
   const { name, state, reason } = guest;
   if (state !== was.state) yield [state, `${name} is ${state}${reason && `: ${reason}`}`];
   if (guest.gateway !== was.gateway) yield ["up", `${name} moved to gateway ${guest.gateway}`];
-  if (guest.divergences > was.divergences) yield ["bad", `A replica of ${name} diverged`];
+  if (guest.divergences > was.divergences) yield ["bad", `${name} diverged on ${guest.last_diverged}`];
   for (const { host, state } of guest.replicas) {
     const before = was.replicas.find((replica) => replica.host === host);
     if (state === "slow" && before?.state !== "slow") yield ["slow", `${host} is slow for ${name}`];
