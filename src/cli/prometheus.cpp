@@ -7,28 +7,29 @@
 namespace tercet::cli {
 namespace {
 
-// Prometheus takes these names as relative to its configuration, so the folder can be moved.
-std::string access(const client::ClusterFile& cluster) {
-  return fmt::format("authorization: {{credentials_file: viewer.token}}, tls_config: {{{}}}",
-                     cluster.authority.empty() ? "" : "ca_file: ca.crt");
-}
-
+// Prometheus takes the files' names as relative to this one, so the folder can be moved.
+// Its discovery, unlike its scraping, does not default the type to Bearer.
 std::string configuration(const client::ClusterFile& cluster) {
   std::string text = fmt::format(R"(rule_files: [alerts.yml]
 scrape_configs:
   - job_name: tercet
     scrape_interval: 5s
-    <<: &access {{{}}}
+    authorization: &token {{type: Bearer, credentials_file: viewer.token}}
+    tls_config: &tls {{{}}}
     relabel_configs:
       - {{source_labels: [scheme], target_label: __scheme__}}
       - {{regex: scheme, action: labeldrop}}
     # The controllers list the nodes. Prometheus merges the lists, and keeps the last of each.
     http_sd_configs:
 )",
-                                 access(cluster));
+                                 cluster.authority.empty() ? "" : "ca_file: ca.crt");
   for (const std::string& url : cluster.controllers) {
-    text +=
-        fmt::format("      - {{url: '{}/v1/targets', refresh_interval: 15s, <<: *access}}\n", url);
+    text += fmt::format(R"(      - url: {}/v1/targets
+        refresh_interval: 15s
+        authorization: *token
+        tls_config: *tls
+)",
+                        url);
   }
   return text;
 }

@@ -1,0 +1,595 @@
+openapi: 3.1.0
+info:
+  title: Tercet
+  version: "1"
+  license: {name: Apache 2.0, identifier: Apache-2.0}
+  description: |
+    Each operation's tags say which ports have it. `client` is a gateway's client port, and the
+    others are admin ports. Only the leading controller answers the management API: the others send
+    307 to it. `tests/ops/test_openapi.py` holds this file against running nodes.
+servers:
+  - {url: "http://127.0.0.1:8080", description: "A client port. `tercet status --json` gives every node's `admin_url`."}
+tags:
+  - {name: client, description: A gateway's client port.}
+  - {name: controller, description: A controller's admin port.}
+  - {name: gateway, description: A gateway's admin port.}
+  - {name: host, description: A host's admin port.}
+security: [operator: []]
+
+paths:
+  /g/{guest}/{path}:
+    parameters:
+      - $ref: "#/components/parameters/guest"
+      - {name: path, in: path, required: true, schema: {type: string}, description: "The guest's own, with any slashes and query."}
+      - name: Idempotency-Key
+        in: header
+        schema: {type: string, maxLength: 257}
+        description: Up to 255 bytes, quoted or bare. A repeat gets the first reply, and the guest does not see it.
+      - name: Prefer
+        in: header
+        schema: {type: string, examples: [respond-async]}
+        description: With a key, `respond-async` gets 202 once the input is saved. Repeat without it for the reply.
+    post:
+      summary: Call a guest. Every other method works in the same way.
+      operationId: callGuest
+      tags: [client]
+      security: [{}, caller: []]
+      requestBody: {content: {"*/*": {}}, description: At most 1 MiB.}
+      responses:
+        "202": {description: "Saved on two hosts, with `Preference-Applied: respond-async`."}
+        "307": {description: Another gateway has the guest. See `Location`.}
+        "400": {$ref: "#/components/responses/Problem", description: The request or its key is malformed.}
+        "401": {$ref: "#/components/responses/Problem", description: The guest needs its callers' token.}
+        "404": {$ref: "#/components/responses/Problem", description: There is no such guest.}
+        "410": {$ref: "#/components/responses/Problem", description: The key is a UUIDv7 older than those remembered.}
+        "413": {$ref: "#/components/responses/Problem", description: The body is too long.}
+        "422": {$ref: "#/components/responses/Problem", description: The key was used with another request.}
+        "429": {$ref: "#/components/responses/Problem", description: Over the rate limit. Not saved. See `Retry-After`.}
+        "502": {$ref: "#/components/responses/Problem", description: The guest gave no reply that HTTP allows.}
+        "503": {$ref: "#/components/responses/Problem", description: Not saved. See `Retry-After`.}
+        "504": {$ref: "#/components/responses/Problem", description: The outcome is unknown. Repeat with the same key.}
+        default:
+          description: The guest's voted reply. It may have any status, those above included.
+          headers:
+            Idempotent-Replayed: {schema: {const: "true"}, description: The reply is that of an earlier request.}
+          content: {"*/*": {}}
+
+  /v1/leader:
+    get:
+      summary: Find out whether this controller leads.
+      operationId: findLeader
+      tags: [controller]
+      security: [operator: [], tenant: [], viewer: []]
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/status:
+    get:
+      summary: The nodes and the guests.
+      operationId: getStatus
+      tags: [controller]
+      security: [operator: [], tenant: [], viewer: []]
+      responses:
+        "200":
+          description: A tenant gets the second form, with its own guests.
+          content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/Status"}, {$ref: "#/components/schemas/TenantStatus"}]}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/guests:
+    post:
+      summary: Start a guest, and wait until it serves.
+      operationId: deployGuest
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Deployment"}}}}
+      responses:
+        "200":
+          description: The guest.
+          content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/Guest"}, {$ref: "#/components/schemas/TenantGuest"}]}}}
+        "409": {$ref: "#/components/responses/Problem", description: The name is taken.}
+        "507": {$ref: "#/components/responses/Problem", description: No three hosts may take it.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/guests/{guest}:
+    parameters: [$ref: "#/components/parameters/guest"]
+    get:
+      summary: One guest.
+      operationId: getGuest
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "200":
+          description: The guest.
+          content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/Guest"}, {$ref: "#/components/schemas/TenantGuest"}]}}}
+        "404": {$ref: "#/components/responses/Problem", description: There is none or it is another tenant's.}
+        default: {$ref: "#/components/responses/Refusal"}
+    delete:
+      summary: Stop a guest, and delete all that it saved.
+      operationId: stopGuest
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/guests/{guest}/logs:
+    parameters: [$ref: "#/components/parameters/guest"]
+    get:
+      summary: A guest's newest voted stdout and stderr.
+      operationId: getLogs
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "200":
+          description: Oldest first.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/LogEntry"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/guests/{guest}/decisions:
+    parameters: [$ref: "#/components/parameters/guest"]
+    get:
+      summary: A guest's newest batches, with their proposals and medians.
+      operationId: getDecisions
+      tags: [controller]
+      security: [operator: [], viewer: []]
+      responses:
+        "200":
+          description: Oldest first.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Decision"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/guests/{guest}/move:
+    parameters: [$ref: "#/components/parameters/guest"]
+    post:
+      summary: Give a guest to another gateway.
+      operationId: moveGuest
+      tags: [controller]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Move"}}}}
+      responses:
+        "200":
+          description: The guest, once it serves there.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Guest"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/guests/{guest}/recover:
+    parameters: [$ref: "#/components/parameters/guest"]
+    post:
+      summary: Let a guest go on from too few seats. Acknowledged inputs may be lost.
+      operationId: forceRecovery
+      tags: [controller]
+      responses:
+        "204": {description: Done.}
+        "409": {$ref: "#/components/responses/Problem", description: It is not waiting to recover.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/hosts/{host}/drain:
+    parameters: [{name: host, in: path, required: true, schema: {type: string}}]
+    put:
+      summary: Begin to move a host's replicas away.
+      operationId: drainHost
+      tags: [controller]
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+    delete:
+      summary: Let it take replicas again.
+      operationId: undrainHost
+      tags: [controller]
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/nodes/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    delete:
+      summary: Remove a node that is gone for good.
+      operationId: forgetNode
+      tags: [controller]
+      responses:
+        "204": {description: Done.}
+        "409": {$ref: "#/components/responses/Problem", description: It is still up.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/tenants/{tenant}/token:
+    parameters: [{name: tenant, in: path, required: true, schema: {type: string}}]
+    post:
+      summary: Make a tenant's token, in place of any earlier one.
+      operationId: issueToken
+      tags: [controller]
+      responses:
+        "200":
+          description: It is shown only this once.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+    delete:
+      summary: Revoke it. The tenant's guests keep running.
+      operationId: revokeToken
+      tags: [controller]
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/etcd:
+    get:
+      summary: What etcd's members have spent.
+      operationId: getEtcdCounters
+      tags: [controller]
+      responses:
+        "200":
+          description: One for each that answers.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Counters"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/targets:
+    get:
+      summary: Every node, for Prometheus's HTTP service discovery.
+      operationId: getTargets
+      tags: [controller]
+      security: [operator: [], viewer: []]
+      responses:
+        "200":
+          description: Those that are down too.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Target"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /page/{file}:
+    parameters: [{name: file, in: path, required: true, schema: {type: string}}]
+    get:
+      summary: The live page, which starts at index.html.
+      operationId: getPage
+      tags: [controller]
+      security: [operator: [], viewer: []]
+      responses:
+        "200":
+          description: One of its files.
+          content: {"*/*": {}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /health:
+    get:
+      summary: Find out whether the node is ready for work.
+      operationId: getHealth
+      tags: [controller, gateway, host]
+      security: [operator: [], viewer: []]
+      responses:
+        "200":
+          description: It is.
+          content: {text/plain: {}}
+        "503": {$ref: "#/components/responses/Problem", description: It waits for etcd or for a leader.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /metrics:
+    get:
+      summary: The node's metrics.
+      operationId: getMetrics
+      tags: [controller, gateway, host]
+      security: [operator: [], viewer: []]
+      responses:
+        "200":
+          description: In Prometheus's text format.
+          content: {text/plain: {}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/counters:
+    get:
+      summary: What the node has spent.
+      operationId: getCounters
+      tags: [controller, gateway, host]
+      security: [operator: [], viewer: []]
+      responses:
+        "200":
+          description: Totals since it started.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Counters"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/routes:
+    get:
+      summary: The routes of this port.
+      operationId: getRoutes
+      tags: [controller, gateway, host]
+      responses:
+        "200":
+          description: Each as a method and a pattern.
+          content: {application/json: {schema: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/fault:
+    put:
+      summary: Inject a fault in place of any earlier one. Needs --allow-inject.
+      operationId: injectFault
+      tags: [controller, gateway, host]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Fault"}}}}
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/recording:
+    put:
+      summary: Begin a new record for an audit. Needs --record-dir.
+      operationId: startRecording
+      tags: [gateway, host]
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+    delete:
+      summary: End it.
+      operationId: stopRecording
+      tags: [gateway, host]
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/record/{offset}:
+    parameters: [{name: offset, in: path, required: true, schema: {type: integer}}]
+    get:
+      summary: Up to 4 MiB of the record.
+      operationId: getRecord
+      tags: [gateway, host]
+      responses:
+        "200":
+          description: A shorter piece is the last.
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/hosted/{id}/logs:
+    parameters: [{name: id, in: path, required: true, schema: {type: integer}}]
+    get:
+      summary: The log of a guest of this gateway, for controllers to relay.
+      operationId: getHostedLogs
+      tags: [gateway]
+      responses:
+        "200":
+          description: Oldest first.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/LogEntry"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/hosted/{id}/decisions:
+    parameters: [{name: id, in: path, required: true, schema: {type: integer}}]
+    get:
+      summary: Its decisions, likewise.
+      operationId: getHostedDecisions
+      tags: [gateway]
+      responses:
+        "200":
+          description: Oldest first.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Decision"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+components:
+  securitySchemes:
+    operator: {type: http, scheme: bearer, description: The token in the cluster's cluster.json.}
+    tenant: {type: http, scheme: bearer, description: From `tercet token`. It reaches only that tenant's guests.}
+    viewer:
+      type: http
+      scheme: bearer
+      description: From `tercet page` or `tercet prometheus`. It may go before the path instead, as /view/TOKEN/v1/status.
+    caller: {type: http, scheme: bearer, description: The guest's `caller_token`.}
+
+  parameters:
+    guest: {name: guest, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}}
+
+  responses:
+    Problem:
+      description: An error of Tercet's own, as in RFC 9457.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Refusal:
+      description: |
+        307: ask the leader, at `Location`. 400: malformed. 401: the token is missing or wrong.
+        403: not with this token. 404: no such thing. 429 and 503: nothing was done, so try again.
+        504: it may have been done.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+
+  # Later releases may add members, so ignore unknown ones.
+  schemas:
+    Problem:
+      type: object
+      properties:
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string, description: "For a person."}
+
+    Deployment:
+      type: object
+      description: A tenant may lower limits but not raise them, and may not give what is marked as the operator's.
+      required: [name, wasm]
+      properties:
+        name: {type: string}
+        wasm: {type: string, description: "The module, in base64."}
+        env: {type: array, items: {type: string}, description: "Each is KEY=VALUE."}
+        allowed_calls: {type: array, items: {type: string}, description: "The origins that the guest may call."}
+        caller_token: {type: string, description: "Callers must then present it."}
+        release: {enum: [second-copy, scheduled], default: second-copy}
+        mips: {type: integer, default: 200, description: "Million instructions per virtual second."}
+        memory_mib: {type: integer, default: 128}
+        rate_limit: {type: integer, default: 10000, description: "Requests per second."}
+        key_limit: {type: integer, default: 300000, description: "How many idempotency keys are remembered."}
+        key_lifetime_s: {type: number, default: 86400}
+        tenant: {type: string, description: "The operator's."}
+        "on": {type: array, items: {type: string}, description: "The operator's. Three hosts."}
+        gateway: {type: string, description: "The operator's."}
+        timing: {enum: [anchored, paper, none], default: anchored, description: "The operator's."}
+        tick_ms: {type: number, description: "The operator's."}
+        delay_ms: {type: number, description: "The operator's."}
+        grace_ms: {type: number, description: "The operator's."}
+        hold_ms: {type: number, description: "The operator's."}
+
+    TenantGuest:
+      type: object
+      properties:
+        name: {type: string}
+        tenant: {type: string}
+        url: {type: string}
+        state: {enum: [starting, recovering, serving, paused, halted]}
+        reason: {type: string, description: "Why it is not serving."}
+        timing: {enum: [anchored, paper, none]}
+        release: {enum: [second-copy, scheduled]}
+
+    Guest:
+      type: object
+      description: The counts, but for rebuilds, start again with each epoch.
+      properties:
+        name: {type: string}
+        tenant: {type: string}
+        url: {type: string}
+        state: {enum: [starting, recovering, serving, paused, halted]}
+        reason: {type: string, description: "Why it is not serving."}
+        timing: {enum: [anchored, paper, none]}
+        release: {enum: [second-copy, scheduled]}
+        id: {type: integer}
+        gateway: {type: string}
+        epoch: {type: integer}
+        replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}, description: "The seats, then any newcomer."}
+        requests: {type: integer}
+        replies: {type: integer}
+        refused: {type: integer}
+        batches: {type: integer}
+        late_medians: {type: integer, description: "Decisions later than their anchor."}
+        missed_ticks: {type: integer, description: "Outputs whose second copy missed its tick."}
+        divergences: {type: integer}
+        last_diverged: {type: string, description: "The host."}
+        rebuilds: {type: integer}
+        longest_pause_ms: {type: number}
+        latencies: {type: array, items: {type: integer}, description: "Replies in each bucket of the status's latency_bounds_ms."}
+        counted_for_ms: {type: number}
+
+    Replica:
+      type: object
+      properties:
+        host: {type: string}
+        state: {enum: [voting, slow, catching-up, down]}
+        lag_ms: {type: number}
+        newcomer: {type: boolean}
+
+    Host:
+      type: object
+      properties:
+        id: {type: string}
+        machine: {type: string}
+        pid: {type: integer}
+        admin_url: {type: string}
+        state: {enum: [up, down, draining, drained]}
+        address: {type: string}
+        data_dir: {type: string}
+        slots: {type: integer}
+        replicas: {type: integer}
+
+    Gateway:
+      type: object
+      properties:
+        id: {type: string}
+        machine: {type: string}
+        pid: {type: integer}
+        admin_url: {type: string}
+        state: {enum: [up, down]}
+        url: {type: string}
+        guests: {type: integer}
+
+    Controller:
+      type: object
+      properties:
+        id: {type: string}
+        machine: {type: string}
+        pid: {type: integer}
+        admin_url: {type: string}
+        state: {enum: [up, down]}
+        leader: {type: boolean}
+
+    Status:
+      type: object
+      properties:
+        hosts: {type: array, items: {$ref: "#/components/schemas/Host"}}
+        gateways: {type: array, items: {$ref: "#/components/schemas/Gateway"}}
+        controllers: {type: array, items: {$ref: "#/components/schemas/Controller"}}
+        guests: {type: array, items: {$ref: "#/components/schemas/Guest"}}
+        guests_without_spare: {type: integer, description: "With a seat that no other host could take over now."}
+        latency_bounds_ms: {type: array, items: {type: number}, description: "The last bucket has no bound."}
+
+    TenantStatus:
+      type: object
+      properties:
+        guests: {type: array, items: {$ref: "#/components/schemas/TenantGuest"}}
+
+    LogEntry:
+      type: object
+      properties:
+        number: {type: integer}
+        at_ns: {type: integer, description: "Virtual time."}
+        text: {type: string}
+
+    Decision:
+      type: object
+      description: All times are virtual.
+      properties:
+        batch: {type: integer}
+        anchor_ns: {type: integer}
+        time_ns: {type: integer, description: "The median."}
+        proposals: {type: array, items: {$ref: "#/components/schemas/Proposal"}, description: "Those heard so far."}
+
+    Proposal:
+      type: object
+      properties:
+        host: {type: string}
+        time_ns: {type: integer}
+
+    Move:
+      type: object
+      required: [gateway]
+      properties:
+        gateway: {type: string}
+
+    Token:
+      type: object
+      properties:
+        token: {type: string}
+
+    Target:
+      type: object
+      properties:
+        targets: {type: array, items: {type: string}}
+        labels: {$ref: "#/components/schemas/TargetLabels"}
+
+    TargetLabels:
+      type: object
+      properties:
+        scheme: {enum: [http, https]}
+        role: {enum: [controller, gateway, host]}
+        node: {type: string}
+        machine: {type: string}
+
+    Counters:
+      type: object
+      description: What does not apply to the node's role is zero.
+      properties:
+        id: {type: string}
+        role: {enum: [controller, gateway, host, etcd]}
+        incarnation: {type: integer, description: "Differs after a restart."}
+        cpu_seconds: {type: number}
+        resident_bytes: {type: integer}
+        frames_sent: {type: integer}
+        frames_received: {type: integer}
+        proposal_frames: {type: integer}
+        bytes_sent: {type: integer}
+        bytes_received: {type: integer}
+        replicas: {type: integer}
+        syncs: {type: integer}
+        log_bytes: {type: integer}
+        snapshot_bytes_supplied: {type: integer}
+
+    Fault:
+      type: object
+      description: The empty object heals.
+      properties:
+        cpu: {type: number, description: "The share of time, below 1, for which it is denied the CPU."}
+        pause_ms: {type: number}
+        delay_ms: {type: number}
+        jitter_ms: {type: number}
+        cut_in: {type: boolean}
+        cut_out: {type: boolean}
+        cut_etcd: {type: boolean}
+        peers: {type: array, items: {type: string}, description: "Confines delays and cuts to these nodes."}
+        disk_delay_ms: {type: number}
+        disk_fail: {type: boolean}
+        disk_full: {type: boolean}
+        corrupt: {type: integer, description: "The id of a guest, in whose replica one bit is flipped."}
+        for_ms: {type: number, description: "Heals after this long. 0 for never."}

@@ -1,0 +1,91 @@
+# For `promtool test rules`. Each alert has a series that must raise it, and one that must not.
+rule_files: [../../src/assets/prometheus/alerts.yml]
+evaluation_interval: 5s
+
+tests:
+  - name: a pause raises an alert only if it lasts
+    interval: 5s
+    input_series:
+      - {series: 'tercet_guest_state{guest="stuck", state="paused"}', values: 1x12}
+      - {series: 'tercet_guest_state{guest="brief", state="paused"}', values: _x11 1 stale}
+      - {series: 'tercet_guest_state{guest="fine", state="serving"}', values: 1x12}
+    promql_expr_test:
+      - expr: sum by (guest) (max_over_time(ALERTS{alertname="TercetGuestPaused", alertstate="firing"}[5m]))
+        eval_time: 2m
+        exp_samples: [{labels: '{guest="stuck"}', value: 1}]
+
+  - name: a pause of over 2 s is reported for ten minutes
+    interval: 1m
+    input_series:
+      - {series: 'tercet_guest_longest_pause_seconds{guest="long"}', values: 0x14 2.5x20}
+      - {series: 'tercet_guest_longest_pause_seconds{guest="short"}', values: 0x14 1.9x20}
+    alert_rule_test:
+      - alertname: TercetLongPause
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {guest: long, severity: warning}
+            exp_annotations: {summary: long took no inputs for 2.5s.}
+      - {alertname: TercetLongPause, eval_time: 26m}
+
+  - name: late medians count as a share of batches
+    interval: 5s
+    input_series:
+      - {series: 'tercet_guest_batches_total{guest="often"}', values: 0+1000x60}
+      - {series: 'tercet_guest_late_medians_total{guest="often"}', values: 0+50x60}
+      - {series: 'tercet_guest_batches_total{guest="seldom"}', values: 0+1000x60}
+      - {series: 'tercet_guest_late_medians_total{guest="seldom"}', values: 0+5x60}
+      - {series: 'tercet_guest_batches_total{guest="idle"}', values: 9x60}
+      - {series: 'tercet_guest_late_medians_total{guest="idle"}', values: 9x60}
+    alert_rule_test:
+      - alertname: TercetLateMedians
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {guest: often, severity: warning}
+            exp_annotations: {summary: "Two hosts of often are slow at once: they moved 5% of its delivery times."}
+
+  - name: a divergence is reported once, even if it came before the first scrape
+    interval: 1m
+    input_series:
+      - {series: 'tercet_guest_divergences_total{guest="again"}', values: 1x14 2x20}
+      - {series: 'tercet_guest_divergences_total{guest="new"}', values: _x14 1x20}
+      - {series: 'tercet_guest_divergences_total{guest="long-ago"}', values: 1x35}
+      - {series: 'tercet_guest_divergences_total{guest="never"}', values: _x14 0x20}
+    promql_expr_test:
+      - expr: sum by (guest) (ALERTS{alertname="TercetDivergence", alertstate="firing"})
+        eval_time: 16m
+        exp_samples: [{labels: '{guest="again"}', value: 1}, {labels: '{guest="new"}', value: 1}]
+      - {expr: 'ALERTS{alertname="TercetDivergence"}', eval_time: 30m}
+
+  - name: a lack of room outlasts a change of leader
+    interval: 1m
+    input_series:
+      - {series: 'tercet_guests_without_spare{job="tercet", node="c1"}', values: 0 0 0 0 4 stale}
+      - {series: 'tercet_guests_without_spare{job="tercet", node="c2"}', values: _x5 4 4}
+    alert_rule_test:
+      - {alertname: TercetNoSpareRoom, eval_time: 3m}
+      - alertname: TercetNoSpareRoom
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {job: tercet, severity: warning}
+            exp_annotations: {summary: 4 guests have a seat that no other host could take over. Add hosts.}
+
+  - name: a healthy cluster raises nothing, and then everything goes wrong
+    interval: 30s
+    input_series:
+      - {series: 'tercet_controller_leader{node="c1"}', values: 1x20 0x20}
+      - {series: 'tercet_controller_leader{node="c2"}', values: 0x41}
+      - {series: 'tercet_gateways{job="tercet", state="up"}', values: 2x20 0x20}
+      - {series: 'up{job="tercet", node="h1"}', values: 1x20 0x20}
+      - {series: 'tercet_ready{job="tercet", node="h2"}', values: 1x20 0x20}
+      - {series: 'tercet_gateway_latency_seconds_bucket{le="0.025"}', values: 0+100x20 2090+90x20}
+      - {series: 'tercet_gateway_latency_seconds_bucket{le="0.05"}', values: 0+100x41}
+      - {series: 'tercet_gateway_latency_seconds_bucket{le="+Inf"}', values: 0+100x41}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 10m}
+      - expr: sum by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="TercetNoLeader"}', value: 1}
+          - {labels: '{alertname="TercetNoGateway"}', value: 1}
+          - {labels: '{alertname="TercetNodeDown"}', value: 2}
+          - {labels: '{alertname="TercetSlowReplies"}', value: 1}

@@ -1,0 +1,148 @@
+"""docs/openapi.yaml describes the routes that nodes really have, who gets in, and what they say."""
+
+import base64
+import fnmatch
+import json
+import pathlib
+import re
+import urllib.parse
+
+import jsonschema
+import yaml
+from harness import ClusterTest, request, wait_until, wasm
+
+SPEC = yaml.safe_load((pathlib.Path(__file__).parents[2] / "docs/openapi.yaml").read_text())
+OPERATIONS = {operation["operationId"]: {**operation, "method": method.upper(), "path": path}
+              for path, item in SPEC["paths"].items()
+              for method, operation in item.items() if method != "parameters"}
+NODES = {"controller": "c1", "gateway": "g1", "host": "h1"}
+
+
+def closed(schema):
+    """The description leaves room for later releases, but must say all that this one does."""
+    return {"required": list(schema["properties"]), **schema, "additionalProperties": False}
+
+
+COMPONENTS = {"schemas": {name: closed(schema)
+                          for name, schema in SPEC["components"]["schemas"].items()}}
+
+
+def validate(value, schema):
+    jsonschema.Draft202012Validator({**schema, "components": COMPONENTS}).validate(value)
+
+
+class Description(ClusterTest):
+    SHARED = {"hosts": 7, "gateways": 2}
+
+    @classmethod
+    def setUpClass(cls):
+        super().setUpClass()
+        page = urllib.parse.urlsplit(cls.cluster.report("page")["url"])
+        cls.tokens = {"operator": cls.cluster.token, "viewer": page.path.split("/")[2],
+                      "tenant": json.loads(cls.cluster.run("token", "ann").stdout)["token"]}
+
+    def setUp(self):
+        self.called = set()
+
+    def send(self, name, body=None, who="operator", node=None, headers=None, **parameters):
+        operation = OPERATIONS[name]
+        port = operation["tags"][0]
+        origin = self.cluster.nodes[node or NODES[port]]["url" if port == "client" else "admin_url"]
+        path = re.sub(r"\{(\w+)\}", lambda hole: str(parameters.get(hole[1], "-")), operation["path"])
+        return request(operation["method"], origin + path, body, headers, self.tokens.get(who))
+
+    def call(self, name, status, body=None, **options):
+        """Fails unless the reply has that status, and both it and the request are as described."""
+        operation = OPERATIONS[name]
+        if schema := operation.get("requestBody", {}).get("content", {}).get("application/json"):
+            validate(body, schema["schema"])
+        reply = self.send(name, body, **options)
+        self.assertEqual(reply.status, status, f"{name}: {reply.body}")
+
+        described = operation["responses"].get(str(status)) or operation["responses"]["default"]
+        if "$ref" in described:
+            described = SPEC["components"]["responses"][described["$ref"].rpartition("/")[2]]
+        if reply.body:
+            kind = reply.headers["Content-Type"].partition(";")[0]
+            [content] = [content for pattern, content in described["content"].items()
+                         if fnmatch.fnmatch(kind, pattern)]
+            if "schema" in content:
+                validate(reply.json, content["schema"])
+        self.called.add(name)
+        return reply
+
+    def test_each_admin_port_has_exactly_the_routes_described(self):
+        for role, node in NODES.items():
+            described = [operation["method"] + " " + re.sub(r"\{\w+\}", "*", operation["path"])
+                         for operation in OPERATIONS.values() if role in operation["tags"]]
+            self.assertCountEqual(self.send("getRoutes", node=node).json, described, role)
+
+    def test_each_route_lets_in_exactly_those_described(self):
+        for name, operation in OPERATIONS.items():
+            allowed = {who for way in operation.get("security", SPEC["security"]) for who in way}
+            for role in set(operation["tags"]) - {"client"}:
+                for who in ("viewer", "tenant", "nobody"):
+                    status = self.send(name, who=who, node=NODES[role]).status
+                    self.assertEqual(status not in (401, 403), who in allowed, (name, role, who))
+
+    def test_a_path_takes_only_the_viewers_token(self):
+        for who, token in {**self.tokens, "nobody": "", "a guess": "0" * 64}.items():
+            url = f"{self.cluster.nodes['c1']['admin_url']}/view/{token}"
+            self.assertEqual(request("GET", url + "/page/index.html").status,
+                             200 if who == "viewer" else 401)
+            self.assertEqual(request("PUT", url + "/v1/hosts/h1/drain").status,
+                             403 if who == "viewer" else 401)
+
+    def test_every_operation_answers_as_described(self):
+        guest = self.deploy_and_call()
+        self.look_at(guest)
+        self.manage()
+        self.assertCountEqual(self.called, OPERATIONS)
+
+    def deploy_and_call(self):
+        module = base64.b64encode(wasm("hello").read_bytes()).decode()
+        shop = {"name": "shop", "wasm": module, "tenant": "ann", "gateway": "g1", "on": ["h1", "h2", "h3"]}
+        guest = self.call("deployGuest", 200, shop).json
+        self.call("deployGuest", 409, {"name": "shop", "wasm": module})
+        self.call("deployGuest", 507, {**shop, "name": "twin"})
+
+        def call_shop(status, body="x", node="g1", guest="shop", **headers):
+            self.call("callGuest", status, body, who="nobody", node=node, guest=guest,
+                      headers={"Idempotency-Key": "one", **headers})
+        call_shop(202, Prefer="respond-async")
+        call_shop(200)
+        call_shop(422, body="y")
+        call_shop(404, guest="none")
+        call_shop(307, node="g2")
+        return guest
+
+    def look_at(self, guest):
+        for who in ("operator", "tenant"):
+            self.assertTrue(self.call("getStatus", 200, who=who).json["guests"])
+            self.call("getGuest", 200, who=who, guest="shop")
+        self.call("getGuest", 404, guest="none")
+        self.call("findLeader", 204)
+        for name in ("getLogs", "getDecisions", "getHostedLogs", "getHostedDecisions",
+                     "getEtcdCounters", "getTargets"):
+            wait_until(f"{name} lists something",
+                       lambda: self.call(name, 200, guest="shop", id=guest["id"]).json)
+        self.call("getPage", 200, file="index.html")
+        for node in NODES.values():
+            for name in ("getHealth", "getMetrics", "getCounters", "getRoutes"):
+                self.call(name, 200, node=node)
+
+    def manage(self):
+        harmless = {name: {"integer": 0, "number": 0, "boolean": False, "array": []}[member["type"]]
+                    for name, member in COMPONENTS["schemas"]["Fault"]["properties"].items()}
+        self.call("injectFault", 204, harmless)
+        self.call("startRecording", 204)
+        self.call("stopRecording", 204)
+        self.call("getRecord", 200, offset=0)
+        self.call("drainHost", 204, host="h7")
+        self.call("undrainHost", 204, host="h7")
+        self.call("forgetNode", 409, id="h7")
+        self.call("issueToken", 200, tenant="bob")
+        self.call("revokeToken", 204, tenant="bob")
+        self.call("forceRecovery", 409, guest="shop")
+        self.call("moveGuest", 200, {"gateway": "g2"}, guest="shop")
+        self.call("stopGuest", 204, guest="shop")

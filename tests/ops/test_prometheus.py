@@ -1,0 +1,70 @@
+"""A real Prometheus, with the files of `tercet prometheus`, finds every node and raises alerts."""
+
+import pathlib
+import re
+import subprocess
+import urllib.parse
+
+from harness import ClusterTest, request, wait_until
+
+OPERATIONS = pathlib.Path(__file__).parents[2] / "docs/operations.md"
+
+
+class Monitoring(ClusterTest):
+    def start_prometheus(self):
+        self.folder = self.cluster.folder / "prometheus"
+        self.cluster.run("prometheus", "--dir", self.folder)
+        log = self.folder / "log"
+        with log.open("w") as output:
+            process = subprocess.Popen(
+                ["prometheus", f"--config.file={self.folder}/prometheus.yml",
+                 f"--storage.tsdb.path={self.folder}/data", "--web.listen-address=127.0.0.1:0"],
+                stderr=output)
+        self.addCleanup(process.wait)
+        self.addCleanup(process.kill)
+        wait_until("Prometheus is ready", lambda: "Server is ready" in log.read_text())
+        self.prometheus = re.search(r'msg="Listening on" address=(\S+)', log.read_text())[1]
+
+    def query(self, expression):
+        url = f"http://{self.prometheus}/api/v1/query?query={urllib.parse.quote(expression)}"
+        return request("GET", url).json["data"]["result"]
+
+    def await_alert(self, name, state="firing"):
+        [alert] = wait_until(f"{name} is {state}", lambda: self.query(
+            f'ALERTS{{alertname="{name}", alertstate="{state}"}}'))
+        return alert["metric"]
+
+    def test_it_scrapes_every_node_and_alerts_on_a_divergence_and_a_paused_guest(self):
+        cluster = self.start(hosts=3, controllers=2)
+        self.start_prometheus()
+        url = cluster.deploy("shop")
+        for _ in range(20):
+            request("GET", url + "/total")
+        self.check_metrics()
+
+        def answering():
+            return {series["metric"]["node"] for series in self.query("tercet_ready == 1")}
+        wait_until("every node is scraped", lambda: answering() == set(cluster.nodes))
+        self.assertEqual(len(self.query("up")), len(cluster.nodes))
+        wait_until("the histogram has every reply",
+                   lambda: self.query('tercet_gateway_latency_seconds_bucket{le="+Inf"} == 20'))
+        self.assertEqual(self.query('ALERTS{alertstate="firing"}'), [])
+
+        cluster.run("inject", "h1", "--corrupt", "shop")
+        wait_until("it is found", lambda: cluster.guest("shop")["last_diverged"] == "h1")
+        cluster.kill("h2")
+        self.assertEqual(self.await_alert("TercetDivergence")["guest"], "shop")
+        self.assertEqual(self.await_alert("TercetGuestPaused")["guest"], "shop")
+        self.await_alert("TercetNoSpareRoom", "pending")
+        self.assertEqual(self.await_alert("TercetNodeDown", "pending")["node"], "h2")
+
+    def check_metrics(self):
+        """They are well formed, the rules use no other, and each alert has its advice."""
+        scrapes = [self.cluster.admin(node, "GET", "/metrics").body for node in self.cluster.nodes]
+        for scrape in scrapes:
+            subprocess.run(["promtool", "check", "metrics"], input=scrape, check=True)
+        names = set(re.findall(r"^\w+", b"".join(scrapes).decode(), re.MULTILINE))
+        rules = (self.folder / "alerts.yml").read_text()
+        self.assertLessEqual(set(re.findall(r"tercet_\w+", rules)), names)
+        self.assertCountEqual(re.findall(r"alert: (\w+)", rules),
+                              re.findall(r"^### (Tercet\w+)", OPERATIONS.read_text(), re.MULTILINE))
