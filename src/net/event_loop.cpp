@@ -2,6 +2,7 @@
 
 #include <openssl/rand.h>
 #include <sched.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -117,6 +118,7 @@ EventLoop::EventLoop(Options options) : parts_(std::make_unique<Parts>(options))
 EventLoop::~EventLoop() { abandon_work(); }
 
 void EventLoop::run() {
+  prctl(PR_SET_TIMERSLACK, 1000);  // Or the kernel may let a doze run 50 us past a timer.
   Parts& parts = *parts_;
   while (!parts.stopping) {
     WorkerPool* borrower = parts.find_borrower(now());
