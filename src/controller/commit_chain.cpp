@@ -15,6 +15,7 @@ constexpr size_t kMaxBytes = 768 << 10;
 
 constexpr Duration kRetry = 50ms;
 constexpr Duration kStalledAfter = 1s;
+constexpr Duration kStuckAfter = 5s;
 
 size_t size_of(const std::vector<Store::Write>& writes) {
   size_t size = 0;
@@ -56,13 +57,16 @@ void CommitChain::disappoint() {
 }
 
 void CommitChain::tick() {
-  const Duration waited = context_.loop.now() - sent_at_;
-  if (!in_flight_ && waited >= kPulsePeriod) return send_next();
-  if (in_flight_ && waited > kCallersWait) disappoint();
+  if (!in_flight_ && context_.loop.now() - sent_at_ >= kPulsePeriod) send_next();
+  if (stuck()) disappoint();
 }
 
 bool CommitChain::stalled() const {
   return in_flight_ && context_.loop.now() - sent_at_ > kStalledAfter;
+}
+
+bool CommitChain::stuck() const {
+  return in_flight_ && context_.loop.now() - sent_at_ > kStuckAfter;
 }
 
 void CommitChain::send_next() {
@@ -103,6 +107,10 @@ void CommitChain::inquire() {
 }
 
 void CommitChain::finish(Store::Revision revision) {
+  if (stalled()) {
+    context_.log(fmt::format("etcd took {:.1f} s over a commit",
+                             to_seconds(context_.loop.now() - sent_at_)));
+  }
   revision_ = revision;
   handler_.on_commit(in_flight_->writes, revision);
   for (; steps_in_flight_ > 0; --steps_in_flight_) {

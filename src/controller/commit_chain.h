@@ -19,7 +19,6 @@ namespace tercet::controller {
 class CommitChain {
  public:
   static constexpr Duration kPulsePeriod = 250ms;
-  static constexpr Duration kCallersWait = 5s;
 
   struct Handler {
     // With every key that the transaction wrote.
@@ -42,8 +41,8 @@ class CommitChain {
   GuestId take_guest_id() { return {++pulse_.last_guest.value}; }
   // etcd is away. Decide nothing more: it would be out of date by the time it took effect.
   bool stalled() const;
-  // When the latest transaction was first sent.
-  RealTime sent_at() const { return sent_at_; }
+  // And for so long that callers should wait no more.
+  bool stuck() const;
 
  private:
   struct Step {

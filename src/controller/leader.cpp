@@ -79,7 +79,7 @@ void Leader::tick() {
     starter_.tick();
     room_.tick();
     shelf_.tick();
-  } else if (chain_.stalled() && now - chain_.sent_at() > CommitChain::kCallersWait) {
+  } else if (chain_.stuck()) {
     starter_.cancel_all(check_writable().error());
   }
   answer_waiters();

@@ -8,7 +8,7 @@ using namespace cluster;
 using Kind = Refusal::Kind;
 
 Outcome<> Leader::check_writable() const {
-  if (!chain_.stalled()) return {};
+  if (!chain_.stuck()) return {};
   return refuse(Kind::kUnavailable,
                 "etcd does not answer, so nothing can be changed: guests serve on meanwhile");
 }

@@ -100,7 +100,9 @@ class HostRole final : public Role {
 }  // namespace
 
 Result<> run_host(const HostOptions& options) {
-  return Node::run<HostRole>(options, {.role = "host", .guest_threads = options.threads});
+  // Hosts are many, and the controller tells one whose watch has stalled, so they seldom ask.
+  return Node::run<HostRole>(
+      options, {.role = "host", .guest_threads = options.threads, .etcd_probe_interval = 30s});
 }
 
 }  // namespace tercet::node

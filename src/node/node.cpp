@@ -58,12 +58,12 @@ Result<std::unique_ptr<Node>> Node::open(NodeOptions options, const Settings& se
   }
 
   std::unique_ptr<Node> node(new Node(std::move(options), settings));
-  TERCET_TRY(node->join_network());
+  TERCET_TRY(node->join_network(settings.etcd_probe_interval));
   TERCET_TRY(node->open_admin_port(settings.largest_request));
   return node;
 }
 
-Result<> Node::join_network() {
+Result<> Node::join_network(Duration etcd_probe_interval) {
   std::shared_ptr<net::Tls> link_tls;
   if (uses_tls()) {
     const net::TlsFiles files = Credentials{options_.credentials}.tls_files();
@@ -84,7 +84,10 @@ Result<> Node::join_network() {
   if (options_.allow_inject) faults_ = std::make_unique<net::Faults>(loop_);
   network_ = std::make_unique<net::TcpNetwork>(
       loop_, net::TcpNetwork::Options{options_.id, link_tls, faults()});
-  auto store = etcd::open_store(loop_, {options_.etcd, client_tls_, faults()});
+  auto store = etcd::open_store(loop_, {.endpoints = options_.etcd,
+                                        .tls = client_tls_,
+                                        .faults = faults(),
+                                        .probe_interval = etcd_probe_interval});
   TERCET_TRY(store);
   store_ = std::move(*store);
   return {};

@@ -43,6 +43,7 @@ class Node {
   struct Settings {
     std::string role;
     unsigned guest_threads = 0;
+    Duration etcd_probe_interval = 2s;
     size_t largest_request = 64 << 10;  // On the admin port.
   };
 
@@ -83,7 +84,7 @@ class Node {
  private:
   Node(NodeOptions options, const Settings& settings);
 
-  Result<> join_network();
+  Result<> join_network(Duration etcd_probe_interval);
   Result<> open_admin_port(size_t largest_request);
   bool uses_tls() const { return !options_.credentials.empty() && !options_.no_tls; }
 

@@ -142,6 +142,14 @@ TEST_F(Failover, WithEtcdAwayNothingMovesAndAfterwardsRepairsGoOn) {
   EXPECT_EQ(epoch(), 1u);
 }
 
+TEST_F(Failover, AStartWaitsOutAHiccupOfEtcd) {
+  kill(leader_id() == "c1" ? "c2" : "c1");
+  world.etcd.available = false;
+  world.scheduler.after(3s, [&] { world.etcd.available = true; });
+  wait(2s);
+  EXPECT_TRUE(deploy("next"));
+}
+
 TEST_F(Failover, ALeaderThatHearsNobodyMakesWay) {
   const std::string id = leader_id();
   for (const char* gateway : {"g1", "g2"}) world.fabric.cut(gateway, id);
