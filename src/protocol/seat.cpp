@@ -115,6 +115,9 @@ void Seat::handle(const Follow& follow, const Arrival&) {
     witness_.saw(record::Truncated{follow.keep});
     log_.drop_after(follow.keep);
     synced_ = std::min(synced_, follow.keep);
+    // A forced recovery can void even an agreed checkpoint.
+    std::erase_if(agreed_hashes_,
+                  [&](const Checkpoint& agreed) { return agreed.index > follow.keep; });
     if (playhead_ && playhead_->read() > follow.keep) {
       TERCET_PROBE("seat: had run entries that were never saved");
       restart_replica();
