@@ -131,6 +131,30 @@ uint64_t host_lost(uint64_t seed, bool tracing) {
   return conclude(run, nemesis, 2s);
 }
 
+uint64_t no_spare_host(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup(seed);
+  setup.guests = 1;
+  setup.fleet.hosts = 3;
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  warm_up(run);
+  const GuestId guest = run.census.guests().begin()->first;
+  // No guest runs past an undecided batch, so no other input may come before this reply is due.
+  run.pass(2s);
+  const Errand& delivered = run.clients.send(guest, kTallyDefer, 300'000, {.keyed = false});
+  run.pass(50ms);
+  nemesis.kill(nemesis.some_host(), kForGood);
+  run.await("an output with a replica down", 400ms, [&] { return !!delivered.answered; });
+  const Errand& waiting = run.clients.send(guest, kTallyCount, 0, {.asks_saved = true});
+  run.await("an input to be saved on two hosts", 100ms, [&] { return !!waiting.acknowledged; });
+  run.pass(run.random.spread(500ms, 5s));
+  if (waiting.answered) run.narration.violation("an input was delivered with a replica down");
+  if (run.report_of(guest).value().reason.empty()) run.narration.violation("it does not say why");
+  nemesis.heal();
+  run.await("delivery to resume", 3s, [&] { return !!waiting.answered; });
+  return conclude(run, nemesis);
+}
+
 uint64_t gateway_lost(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_setup(seed));
   Nemesis nemesis(run);
@@ -167,9 +191,9 @@ uint64_t control_lost(uint64_t seed, bool tracing) {
 uint64_t flipped_bit(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_setup(seed));
   Nemesis nemesis(run);
-  warm_up(run);
+  if (run.random.percent(70)) warm_up(run);
   run.await("the clients", 5s, [&] { return run.clients.idle(); });
-  run.pass(500ms + run.random.spread(1ms, 5s));
+  run.pass(500ms + run.random.spread(10ms, 10s));
 
   const auto& [guest, record] = *run.census.guests().begin();
   Machine& host = run.fleet.named(run.random.pick(record.assignment.seats).host.value);
@@ -188,6 +212,28 @@ void force_recovery(Simulation& run, GuestId guest) {
                                                                 [](const auto&) {});
   run.await("a forced recovery", 10s, [&] { return run.healthy(guest); });
   expect_replies(run, "replies after a forced recovery", 1s);
+}
+
+// The seats that the recovery did without come back with a longer past, and must give it up.
+uint64_t forced_recovery(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup(seed);
+  setup.guests = 1;
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  warm_up(run);
+  const GuestId guest = run.census.guests().begin()->first;
+  const std::vector<Member> seats = run.census.find(guest)->assignment.seats;
+  const Duration alone = run.random.spread(5ms, 140ms);
+  nemesis.isolate(run.fleet.named(seats[0].host.value), alone);
+  send_burst(run, 10, alone);
+  run.pass(alone);
+  for (size_t seat = 1; seat < seats.size(); ++seat) {
+    nemesis.cut_power(run.fleet.named(seats[seat].host.value), run.random.between(2s, 5s));
+  }
+  nemesis.cut_power(nemesis.some_gateway(), 100ms);
+  run.pass(500ms);
+  force_recovery(run, guest);
+  return run.narration.fingerprint();
 }
 
 // This is outside the fault model. The guest may wait for ever, but must not answer wrongly.
@@ -236,7 +282,11 @@ uint64_t two_disks_lost(uint64_t seed, bool tracing) {
 // The guests' whole histories, with the same arrivals whatever the noise.
 std::vector<Bytes> histories_beside(size_t noisy_hosts, uint64_t seed, bool tracing,
                                     uint64_t& fingerprint) {
-  Simulation run(seed, tracing, draw_setup(seed));
+  // With no host to move to, a replica that falls past the bound rightly pauses delivery.
+  Simulation::Setup setup = draw_setup(seed);
+  const bool has_spare = setup.guests > 1 || Random(seed).percent(60);
+  if (!has_spare) setup.fleet.hosts = 3;
+  Simulation run(seed, tracing, setup);
   Nemesis nemesis(run);
   run.clients.makes_calls = run.clients.repeats = false;
   const GuestId guest = run.census.guests().begin()->first;
@@ -249,7 +299,8 @@ std::vector<Bytes> histories_beside(size_t noisy_hosts, uint64_t seed, bool trac
   for (int round = 0; round < 4; ++round) {
     send_burst(run, 6, 30ms);
     Machine& host = run.fleet.named(seats[0].host.value);
-    if (noisy_hosts == 1) (nemesis.*noise.pick(kNoises))(host, noise.spread(10ms, 3s));
+    if (noisy_hosts == 1)
+      (nemesis.*noise.pick(kNoises))(host, noise.spread(10ms, has_spare ? 3s : 400ms));
     if (noisy_hosts == 2) {
       nemesis.pause(host, 80ms);
       nemesis.pause(run.fleet.named(seats[1].host.value), 90ms);
@@ -292,11 +343,13 @@ constexpr std::array kStories = {
     Story{"melee", 720, melee},
     Story{"siege", 59, siege},
     Story{"flood", 1, flood},
-    Story{"host-lost", 100, host_lost},
+    Story{"host-lost", 80, host_lost},
+    Story{"no-spare-host", 20, no_spare_host},
+    Story{"forced-recovery", 20, forced_recovery},
     Story{"gateway-lost", 60, gateway_lost},
     Story{"control-lost", 20, control_lost},
     Story{"flipped-bit", 40, flipped_bit},
-    Story{"two-disks-lost", 100, two_disks_lost},
+    Story{"two-disks-lost", 80, two_disks_lost},
     Story{"noisy-neighbour", 100, noisy_neighbour},
 };
 
