@@ -170,6 +170,7 @@ bool Simulation::disks_are_tidy() {
 
 void Simulation::forgive(GuestId guest) {
   clients.history_of(guest).forgive();
+  on_event = nullptr;
   clients.on_acknowledged = [](GuestId, const Errand&) {};
   census.on_swap = [](const cluster::GuestRecord&) {};
 }

@@ -41,6 +41,16 @@ void send_burst(Simulation& run, int count, Duration span) {
     run.clients.send_burst(guest, count, span);
 }
 
+// In a random order.
+std::vector<Machine*> seats_of(Simulation& run, GuestId guest) {
+  std::vector<Machine*> seats;
+  for (const Member& seat : run.census.find(guest)->assignment.seats) {
+    seats.push_back(&run.fleet.named(seat.host.value));
+    std::swap(seats.back(), run.random.pick(seats));
+  }
+  return seats;
+}
+
 // Leaves requests at every stage of their way.
 void warm_up(Simulation& run) {
   const Duration span = run.random.spread(50ms, 3s);
@@ -195,13 +205,12 @@ uint64_t flipped_bit(uint64_t seed, bool tracing) {
   run.await("the clients", 5s, [&] { return run.clients.idle(); });
   run.pass(500ms + run.random.spread(10ms, 10s));
 
-  const auto& [guest, record] = *run.census.guests().begin();
-  Machine& host = run.fleet.named(run.random.pick(record.assignment.seats).host.value);
+  const GuestId guest = run.census.guests().begin()->first;
+  Machine& host = *seats_of(run, guest).front();
   run.narration.say("FAULT: a bit flips in guest {} on {}", guest, host.name);
   nemesis.flip_bit(host, guest);
-  run.await("the flipped bit to be found", 10s, [&] {
-    return run.report_of(guest).value().counters.divergences == 1 && run.healthy(guest);
-  });
+  run.await("the flipped bit to be found", 10s,
+            [&] { return run.healthy(guest) && run.report_of(guest)->counters.divergences == 1; });
   return conclude(run, nemesis, 2s);
 }
 
@@ -222,13 +231,13 @@ uint64_t forced_recovery(uint64_t seed, bool tracing) {
   Nemesis nemesis(run);
   warm_up(run);
   const GuestId guest = run.census.guests().begin()->first;
-  const std::vector<Member> seats = run.census.find(guest)->assignment.seats;
+  std::vector<Machine*> seats = seats_of(run, guest);
   const Duration alone = run.random.spread(5ms, 140ms);
-  nemesis.isolate(run.fleet.named(seats[0].host.value), alone);
+  nemesis.isolate(*seats[0], alone);
   send_burst(run, 10, alone);
   run.pass(alone);
   for (size_t seat = 1; seat < seats.size(); ++seat) {
-    nemesis.cut_power(run.fleet.named(seats[seat].host.value), run.random.between(2s, 5s));
+    nemesis.cut_power(*seats[seat], run.random.between(2s, 5s));
   }
   nemesis.cut_power(nemesis.some_gateway(), 100ms);
   run.pass(500ms);
@@ -244,16 +253,15 @@ uint64_t two_disks_lost(uint64_t seed, bool tracing) {
   Nemesis nemesis(run);
   warm_up(run);
   const GuestId guest = run.census.guests().begin()->first;
-  std::vector<Member> seats = run.census.find(guest)->assignment.seats;
-  std::swap(seats.back(), run.random.pick(seats));
+  std::vector<Machine*> seats = seats_of(run, guest);
 
   // The disk that survives may lack the newest inputs.
-  if (run.random.percent(70)) nemesis.isolate(run.fleet.named(seats.back().host.value), 100ms);
+  if (run.random.percent(70)) nemesis.isolate(*seats.back(), 100ms);
   send_burst(run, 10, 40ms);
   run.pass(50ms);
   seats.pop_back();
-  for (const Member& seat : seats) {
-    Machine& host = run.fleet.named(seat.host.value);
+  for (Machine* seat : seats) {
+    Machine& host = *seat;
     nemesis.cut_power(host, run.random.spread(1ms, 300ms));
     run.custody.note_damage(host);
     host.disk.restore({});
@@ -290,20 +298,19 @@ std::vector<Bytes> histories_beside(size_t noisy_hosts, uint64_t seed, bool trac
   Nemesis nemesis(run);
   run.clients.makes_calls = run.clients.repeats = false;
   const GuestId guest = run.census.guests().begin()->first;
-  std::vector<Member> seats = run.census.find(guest)->assignment.seats;
-  std::swap(seats.front(), run.random.pick(seats));
+  std::vector<Machine*> seats = seats_of(run, guest);
   Random noise = run.random.fork();
 
   constexpr std::array kNoises = {&Nemesis::pause, &Nemesis::slow_cpu, &Nemesis::slow_disk,
                                   &Nemesis::slow_network};
   for (int round = 0; round < 4; ++round) {
     send_burst(run, 6, 30ms);
-    Machine& host = run.fleet.named(seats[0].host.value);
+    Machine& host = *seats[0];
     if (noisy_hosts == 1)
       (nemesis.*noise.pick(kNoises))(host, noise.spread(10ms, has_spare ? 3s : 400ms));
     if (noisy_hosts == 2) {
       nemesis.pause(host, 80ms);
-      nemesis.pause(run.fleet.named(seats[1].host.value), 90ms);
+      nemesis.pause(*seats[1], 90ms);
     }
     const Duration calm = run.random.spread(100ms, 1s);
     run.send_traffic(calm);
