@@ -40,7 +40,7 @@ struct Delivered {
   EntryId batch;
   VirtualTime time;
   uint64_t inputs_checksum = 0;
-  Index decided_in = 0;  // The entry that carried the decision.
+  EntryId decided_in;  // The entry that carried the decision.
   TERCET_FIELDS(batch, time, inputs_checksum, decided_in)
 };
 

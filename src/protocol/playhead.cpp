@@ -6,7 +6,7 @@ void Playhead::gather_decisions(const Entry& entry) {
   for (const Decision& decision : entry.decisions) {
     if (decision.batch <= decided_) continue;
     decided_ = decision.batch;
-    decisions_.push_back({decision, entry.index});
+    decisions_.push_back({decision, entry.id()});
   }
 }
 

@@ -25,7 +25,7 @@ struct Delivery {
   record::EntryId batch;
   VirtualTime time;
   SharedBytes inputs;
-  Index decided_in = 0;
+  record::EntryId decided_in;
 };
 
 using Step = std::variant<Skip, Mark, Delivery>;
@@ -59,7 +59,7 @@ class Playhead {
  private:
   struct Decided {
     Decision decision;
-    Index in;
+    record::EntryId in;
   };
 
   void gather_decisions(const Entry& entry);

@@ -73,7 +73,7 @@ class DeliveryChecker {
   // A gateway's last decisions may die with it, and the next may then decide otherwise.
   bool surely_stood(const Batch::Decision& decision, const Delivered& delivery) const {
     return delivery.batch.epoch == history_.last_epoch ||
-           last_decided_.at(decision.reign).index >= delivery.decided_in;
+           last_decided_.at(decision.reign).index >= delivery.decided_in.index;
   }
 
   void check_against_gateway(const Delivered& delivery) {

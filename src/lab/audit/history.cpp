@@ -32,7 +32,7 @@ class Clerk {
     host().logged.try_emplace(logged.batch, when);
   }
   void file_one(Moment, const Delivered& delivered) {
-    saw(delivered.batch.epoch);
+    saw(delivered.decided_in.epoch);
     run().deliveries.push_back({delivered, run().outputs.size()});
   }
   void file_one(Moment when, const Produced& produced) {
@@ -45,7 +45,7 @@ class Clerk {
   }
   void file_one(Moment, const Truncated& truncated) {
     for (Run& past : host().runs) {
-      while (!past.deliveries.empty() && past.deliveries.back().decided_in > truncated.last) {
+      while (!past.deliveries.empty() && past.deliveries.back().decided_in.index > truncated.last) {
         drop_last_delivery(past);
       }
     }
@@ -91,18 +91,22 @@ class Clerk {
 // hears from the next gateway, it never records that this was void.
 void set_aside_doubtful_tails(History& history) {
   if (history.quorum() == 1) return;
-  std::map<std::pair<EntryId, VirtualTime>, std::set<HostId>> deliverers;
+  // Two epochs may decide a batch alike, and those are two decisions.
+  const auto decision_of = [](const Delivered& delivery) {
+    return std::tuple(delivery.batch, delivery.time, delivery.decided_in);
+  };
+  std::map<std::tuple<EntryId, VirtualTime, EntryId>, std::set<HostId>> deliverers;
   for (const auto& [host, past] : history.hosts) {
     for (const Run& run : past.runs) {
       for (const auto& delivery : run.deliveries) {
-        if (delivery.batch.epoch == history.last_epoch) break;
-        deliverers[{delivery.batch, delivery.time}].insert(host);
+        if (delivery.decided_in.epoch == history.last_epoch) break;
+        deliverers[decision_of(delivery)].insert(host);
       }
     }
   }
   const auto doubtful = [&](const Delivered& delivery) {
-    return delivery.batch.epoch < history.last_epoch &&
-           deliverers[{delivery.batch, delivery.time}].size() < 2;
+    return delivery.decided_in.epoch < history.last_epoch &&
+           deliverers[decision_of(delivery)].size() < 2;
   };
   for (auto& [host, past] : history.hosts) {
     for (Run& run : past.runs) {

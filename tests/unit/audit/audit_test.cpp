@@ -101,7 +101,7 @@ TEST(Audit, CatchesASavedInputThatIsSkippedOrDoubledOrReplaced) {
   expect_broken(skipped, Promise::kExactlyOnce);
 
   Story doubled;
-  doubled.add("a", kStart + 5ms, Delivered{kId, kAnchor, kBatch, kBatch + 1});
+  doubled.add("a", kStart + 5ms, Delivered{kId, kAnchor, kBatch, {kBatch + 1, kId.epoch}});
   expect_broken(doubled, Promise::kExactlyOnce);
 
   Story replaced;
@@ -145,7 +145,7 @@ TEST(Audit, AWrongReplicaMustBeRebuilt) {
 
   story.add("g", kStart + 7ms, Diverged{{"c"}});
   story.add("c", kStart + 8ms, Restarted{kBatch});
-  story.add("c", kStart + 9ms, Delivered{kId, kAnchor, kBatch, kBatch + 1});
+  story.add("c", kStart + 9ms, Delivered{kId, kAnchor, kBatch, {kBatch + 1, kId.epoch}});
   EXPECT_EQ(expect_clean(story).divergences, 1);
 }
 
@@ -169,7 +169,8 @@ TEST(Audit, ExcusesADeliveryOnlyIfItsDecisionWasNeverSaved) {
   constexpr Index kNext = Story::kBatches + 1;
   const auto lone_decision = [&] {
     Story story;
-    const Delivered stood{{kNext, Story::kEpoch}, Story::anchor(kNext), 0, kNext + 1};
+    const Delivered stood{
+        {kNext, Story::kEpoch}, Story::anchor(kNext), 0, {kNext + 1, Story::kEpoch}};
     Delivered lone = stood;
     lone.time += 2ms;
     story.add("a", 50s, lone);

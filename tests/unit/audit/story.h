@@ -86,7 +86,7 @@ class Story {
     for (size_t seat = 0; seat < seats.size(); ++seat) {
       const HostId& host = seats[seat];
       add(host.value, start + 1ms, Proposed{id, anchor(batch)});
-      add(host.value, start + 3ms, Delivered{id, anchor(batch), batch, batch + 1});
+      add(host.value, start + 3ms, Delivered{id, anchor(batch), batch, {batch + 1, id.epoch}});
       add(host.value, start + 4ms, reply(batch));
       if (seat < majority) add("g", start + 6ms, CopyArrived{host, reply(batch)});
       if (seat < majority || timing.rule == TimingRule::kPaper) {
