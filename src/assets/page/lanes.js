@@ -6,7 +6,7 @@ const SPAN_MS = 15_000;
 const MOST_PROPOSERS = 5;
 const MARGIN = { left: 84, right: 66, bottom: 20 };
 const COLUMN = 2; // Pixels. Each column shows the worst of its batches.
-const SCALES_MS = [50, 100, 200, 500, 1000, 2000, 5000, 20_000];
+const SCALES_MS = [50, 100, 200, 300, 500, 1000, 2000, 5000, 20_000];
 
 export class Lanes {
   #batches = new Map();

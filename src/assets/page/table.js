@@ -24,7 +24,7 @@ function row(guest, isWatched, bounds) {
   const chip = ({ host, state, newcomer }) =>
     html("span", { class: `pill chip ${state}`, title: state }, newcomer ? `+${host}` : host);
   const number = (text, tone = "") => html("td", { class: `number ${tone}` }, text);
-  const lag = Math.max(0, ...guest.replicas.map((replica) => replica.lag_ms));
+  const lag = Math.max(0, ...guest.replicas.map(({ lag_ms, newcomer }) => (newcomer ? 0 : lag_ms)));
   return html("tr", { class: isWatched ? "watched" : "", "data-guest": guest.name },
     html("td", {}, html("a", { href: `#${guest.name}` }, guest.name)),
     html("td", { class: guest.state, title: guest.reason }, guest.state),
