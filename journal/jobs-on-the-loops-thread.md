@@ -22,7 +22,7 @@ another's proposals.
 
 These gained nothing that we could tell from noise:
 
-- Pinning each host to one core.
+- Pinning each host to one core (this one was not run side by side).
 - A short scheduler slice (`sched_setattr`, 300 us) for the loop and the log. It cost 5 to 8% more CPU.
 - mimalloc in place of glibc's allocator.
 

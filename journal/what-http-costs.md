@@ -25,7 +25,7 @@ gateway (`benchmarks/http`), the server and front took 8 to 10 us at 30,000 to 5
 
 ## What was tried
 
-Each ran beside the unchanged build, on the same seed. None moved the gateway's CPU time by more than 4%, which is about
+Each ran beside the unchanged build, on the same seed. None moved the gateway's CPU time by more than 6%, which is about
 the noise.
 
 - **Less memory touched.** A reply is built in a buffer that all connections share, and no list of connections is kept
