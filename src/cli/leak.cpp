@@ -101,7 +101,9 @@ void add_leak(Command root) {
   command.option("--release", &arguments.releases, "The rules to attack. The default is both")
       .comma_separated()
       .one_of({"second-copy", "scheduled"});
-  command.option("--symbols", &settings.symbols, "Bits sent in each trial").between(20, 1e5);
+  command
+      .option("--symbols", &settings.symbols, "Bits in each trial, if not the sender's own number")
+      .between(20, 1e5);
   command.option("--active", &settings.active, "How long a 1 lasts, if not the sender's own time");
   command.option("--rate", &settings.rate, "Open-loop requests to the probe per second")
       .between(10, 1e5);

@@ -23,7 +23,7 @@ struct Attack {
   api::Fault fault;
   Duration active = 160ms;  // Longer than it takes for a slow replica to be replaced.
   Duration rest = 40ms;
-  size_t most_symbols = 1'000'000;
+  size_t symbols = 500;
   uint64_t probe_work = 0;  // Instructions per virtual second.
   // It follows a replica at once, not only between symbols. The fault must be one that can be
   // healed.

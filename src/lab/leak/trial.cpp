@@ -74,10 +74,9 @@ Result<TrialResult> attack(const client::Cluster& cluster, const api::Status& st
   TERCET_TRY(sender.prepare());
 
   const Duration active = settings.active > 0s ? settings.active : attack.active;
-  const Schedule schedule{load::now() + kWarmup, active,
-                          active + attack.rest * (active / 1us) / (attack.active / 1us),
-                          draw_bits(std::min<size_t>(settings.symbols, attack.most_symbols),
-                                    load::Random::fresh_seed())};
+  const Schedule schedule{
+      load::now() + kWarmup, active, active + attack.rest * (active / 1us) / (attack.active / 1us),
+      draw_bits(settings.symbols ? settings.symbols : attack.symbols, load::Random::fresh_seed())};
   auto background = std::async(std::launch::async, [&]() -> Result<> {
     if (settings.background_rate == 0) return {};
     return run_background(cluster, background_plan(settings, cluster, status, schedule));

@@ -12,8 +12,8 @@ struct Settings {
   api::Deployment deployment;  // The probe's, but for its timing and release rules.
   Bytes probe_wasm;
   Bytes payments_wasm;
-  uint32_t symbols = 500;
-  Duration active{};  // Zero for each attack's own.
+  uint32_t symbols = 0;  // Zero for each attack's own,
+  Duration active{};     // and likewise.
   double rate = Receiver::Options{}.rate;
   double background_rate = 1500;  // Of verified payments, to guests on the probe's hosts.
   std::string address = Receiver::Options{}.address;
