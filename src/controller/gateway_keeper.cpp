@@ -5,11 +5,6 @@
 namespace tercet::controller {
 namespace {
 
-// Guests that share a host share its frames if they share a gateway, but also their fate and
-// timing.
-constexpr bool kNeighboursTogether = true;
-constexpr uint64_t kLoadSlack = 50;
-
 constexpr Duration kQuiesceLimit = 2s;
 // Between two epochs that a guest is given because its gateway makes no progress with it.
 constexpr Duration kNewEpochGap = 3s;
@@ -54,14 +49,15 @@ std::optional<GatewayId> GatewayKeeper::choose(const std::vector<Member>& seats,
   }
   if (!best) return best;
 
-  // Among the gateways that are nearly as idle, go by how many of its neighbours each has.
+  // Among the gateways that are nearly as idle, take the one with most of its neighbours: guests
+  // that share a host and a gateway share their frames.
   std::map<GatewayId, int> neighbours;
   for (const Member& seat : seats) {
     for (const GuestId guest : ledger_.guests_on(seat.host)) {
-      neighbours[ledger_.find(guest)->assignment().gateway] += kNeighboursTogether ? 1 : -1;
+      ++neighbours[ledger_.find(guest)->assignment().gateway];
     }
   }
-  const uint64_t nearly_as_idle = ledger_.load_of(*best) * 11 / 10 + kLoadSlack;
+  const uint64_t nearly_as_idle = ledger_.load_of(*best) * 11 / 10 + Ledger::load_of(Guest{});
   for (const auto& [id, record] : gateways_) {
     if (id == except || !takes_guests(id) || ledger_.load_of(id) > nearly_as_idle) continue;
     if (neighbours[id] > neighbours[*best]) best = id;
