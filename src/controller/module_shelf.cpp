@@ -11,6 +11,10 @@ using namespace cluster;
 // Longer than a start may wait for room.
 constexpr Duration kKeptUnused = 20s;
 constexpr Duration kSweepPeriod = 2s;
+// etcd takes no more writes at 2 GiB, and keeps what was deleted until its next compaction. So a
+// tenant must be able neither to fill it nor to churn through it.
+constexpr uint64_t kMaxBytes = 1 << 30;
+constexpr uint64_t kMaxUnusedBytes = 128 << 20;
 
 }  // namespace
 
@@ -24,7 +28,29 @@ ModuleShelf::ModuleShelf(const Context& context, const Mirror& mirror, CommitCha
   }
 }
 
+Outcome<> ModuleShelf::check_room(uint64_t size) const {
+  uint64_t all = size, unused = size;
+  for (const auto& [hash, module] : modules_) {
+    all += module.record.size;
+    if (!ledger_.uses_module(hash)) unused += module.record.size;
+  }
+  if (unused > kMaxUnusedBytes) {
+    return refuse(Refusal::Kind::kNoRoom, "too many modules came and went: try again in {} s",
+                  kKeptUnused / 1s);
+  }
+  if (all > kMaxBytes) {
+    return refuse(
+        Refusal::Kind::kNoRoom,
+        "the modules would take more than {} MiB of etcd: stop guests, or make modules smaller",
+        kMaxBytes >> 20);
+  }
+  return {};
+}
+
 void ModuleShelf::put(const std::string& hash, std::shared_ptr<const Bytes> wasm, Done<> done) {
+  if (!modules_.contains(hash)) {
+    if (const Outcome<> fits = check_room(wasm->size()); !fits) return done(fits);
+  }
   Module& module = modules_[hash];
   module.wanted_at = context_.loop.now();
   if (module.record.complete) return done({});

@@ -29,6 +29,7 @@ class ModuleShelf {
     std::vector<Done<>> waiting;  // Not empty while it is being written.
   };
 
+  Outcome<> check_room(uint64_t size) const;
   void write_chunk(const std::string& hash, std::shared_ptr<const Bytes> wasm, size_t number);
   void finish(const std::string& hash, const Outcome<>& outcome);
 

@@ -217,7 +217,8 @@ void SeatKeeper::supervise_newcomer(const Guest& guest, Case& notes, const Patie
     }
     // A late one is better than none, unless it keeps out a seat whose host is back.
     const auto is_back = [&](const Member& seat) {
-      return seat.is_vacated() && fleet.host(*fleet.find(seat.host)).open;
+      const auto at = fleet.find(seat.host);
+      return seat.is_vacated() && at && fleet.host(*at).open;
     };
     if (!needed || lost || misplaced || std::ranges::any_of(assignment.seats, is_back)) {
       notes.newcomers_given_up += late;

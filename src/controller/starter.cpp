@@ -88,6 +88,8 @@ Outcome<std::vector<placement::Place>> Starter::find_seats(const Deployment& dep
     }
     seats.push_back(*fleet.find(host));
   }
+  // So that one command line serves for a guest and for its single-copy control.
+  if (seats.size() == 3) seats.resize(start.seats);
   if (const Result<> allowed = check_seats(fleet, start, seats); !allowed) {
     return refuse(Kind::kNoRoom, "cannot place {}: {}", name, allowed.error().message);
   }

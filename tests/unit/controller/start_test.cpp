@@ -92,6 +92,17 @@ TEST_F(Starting, AHostGetsALargeModuleOnlyIfItMatchesItsHash) {
   EXPECT_TRUE(*fetched == wasm);
 }
 
+TEST_F(Starting, ModulesThatComeAndGoCannotFillEtcd) {
+  start_cluster(3);
+  const auto module = [](char filling) { return Bytes(cluster::kMaxModuleSize, filling); };
+  for (char filling = 'a'; filling < 'f'; ++filling) {
+    ASSERT_TRUE(deploy("shop", {}, module(filling)) && stop("shop"));
+  }
+  EXPECT_THAT(deploy("shop", {}, module('f')).error().message, HasSubstr("try again"));
+  wait(30s);
+  EXPECT_TRUE(deploy("shop", {}, module('f')));
+}
+
 TEST_F(Starting, ASeatThatNeverAnswersIsGivenToAnotherHost) {
   start_cluster(4, 1);
   gateways.at("g1").unreachable = {"h1"};
