@@ -26,12 +26,17 @@ class Programs {
   void get(const std::string& hash, Ready ready);
 
  private:
+  struct Waiting {
+    std::vector<Ready> ready;
+    bool translating = false;
+  };
+
   void translate(const std::string& hash, Bytes wasm);
 
   Loop& loop_;
   const Fetch fetch_;
   std::map<std::string, std::weak_ptr<const replica::Program>> loaded_;
-  std::map<std::string, std::vector<Ready>> waiting_;
+  std::map<std::string, Waiting> waiting_;
   Lifetime lifetime_;
 };
 

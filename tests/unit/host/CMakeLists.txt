@@ -1,0 +1,1 @@
+tercet_unit_test(host tercet::host tercet::fakes)
