@@ -104,7 +104,10 @@ uint64_t endure(const Weather& weather, uint64_t seed, bool tracing) {
   if (random.percent(50)) setup.fleet.pace.reaction = random.spread(20us, 2ms);
   if (random.percent(30)) setup.spec.timing.grace = random.spread(2ms, 25ms);
   if (random.percent(5)) setup.spec.timing.rule = TimingRule::kPaper;
-  if (weather.large_requests > 0) setup.spec.memory_mib = 8;
+  if (weather.large_requests > 0) {
+    setup.spec.memory_mib = 8;
+    setup.spec.mips = 200;  // At 2, each would take the guest more than a second of its own time.
+  }
 
   Simulation run(seed, tracing, setup);
   Nemesis nemesis(run, weather.longest_fault);
