@@ -50,7 +50,27 @@ Three runs of 10 minutes at b05a0e3, side by side on a busy machine, with 9 host
 | 563324817 | 532 | 270,955 | 0 | 4,135,714 | 0 |
 | 985413869 | 555 | 272,318 | 0 | 4,098,856 | 0 |
 
+Those runs could not yet see a crash. Two more at 913fee6 could, and were clean too: seeds 832924741
+and 639543430, with 545 and 555 faults, and 271,565 and 270,997 replies.
+
 Killing a process keeps the page cache, so none of this tests fsync.
+
+## A spinner beside payments
+
+This test first put three replicated spinners on seven hosts, and demanded that the payments' median
+stay under twice the quiet one. It failed once, 45 ms against 13, on two cores of a machine with a
+load average near 90.
+
+Our guess was that the spinners' slices spoil the scheduling of the thread that also runs payments.
+We tried a pool of their own, at lower priority. With the whole cluster on one shared core, the
+median was 8 ms without spinners, 20 to 21 ms with them, and 15 to 16 ms with the extra pool. With
+three more busy processes there it was 29 to 31 ms, against 24 to 29. That is not the main cause, so
+we dropped it.
+
+The nine spinning replicas need about one core between them, and the kernel shares a short machine
+out by process, whatever the threads' priorities. On two cores, even beside six busy processes, the
+median went only from 8.0 to 9.9 ms. So the test now puts one copy of a spinner on each of the three
+hosts that matter. Hosts on one machine do delay each other when it runs out of cores.
 
 ## Ports for `up`
 

@@ -166,9 +166,11 @@ class Calling(ClusterTest):
             return sorted(latencies)[50]
 
         alone = median_latency()
-        for number, hosts in enumerate(("h1,h4,h5", "h2,h4,h6", "h3,h4,h7")):
-            self.deploy(f"spinner-{number}", "spinner", "--on", hosts)
+        # One copy each: more, on other hosts, would only take the test machine's few cores.
+        for host in self.cluster.seats("shop"):
+            self.deploy(f"spinner-{host}", "spinner", "--timing=none", "--on", host)
         self.assertLess(median_latency(), 2 * alone)
+        self.assertEqual({guest["state"] for guest in self.cluster.status()["guests"]}, {"serving"})
 
     def test_curl_works_unmodified_through_any_gateway(self):
         other = self.cluster.nodes["g2"]["url"] + "/g/shop/transfer"
