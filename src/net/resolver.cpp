@@ -11,7 +11,9 @@ Endpoints look_up(const HostPort& where, int flags) {
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   const std::string port = std::to_string(where.port);
-  if (const int error = getaddrinfo(where.host.c_str(), port.c_str(), &hints, &found)) {
+  // is_loopback() vouches for "localhost", so no name server may be asked what it means.
+  const char* host = where.host == "localhost" ? nullptr : where.host.c_str();
+  if (const int error = getaddrinfo(host, port.c_str(), &hints, &found)) {
     return fail("cannot resolve {}: {}", where.host, gai_strerror(error));
   }
   std::vector<Endpoint> endpoints;

@@ -11,6 +11,7 @@ import threading
 from harness import ClusterTest, wait_until
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common import utils
 
 ASSETS = pathlib.Path(__file__).parents[2] / "src/assets"
 MARKUP = "<img src=x id=planted>"
@@ -44,6 +45,17 @@ class StandIn(http.server.SimpleHTTPRequestHandler):
         pass
 
 
+class Driver(Service):
+    """Reached by number, since a bare system may have no entry for localhost."""
+
+    @property
+    def service_url(self):
+        return f"http://127.0.0.1:{self.port}"
+
+    def is_connectable(self):
+        return utils.is_connectable(self.port, "127.0.0.1")
+
+
 class Page(ClusterTest):
     @classmethod
     def setUpClass(cls):
@@ -51,7 +63,7 @@ class Page(ClusterTest):
         for flag in ("--headless", "--no-sandbox", "--disable-dev-shm-usage", "--window-size=1320,1060",
                      "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"):
             options.add_argument(flag)
-        cls.browser = webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options)
+        cls.browser = webdriver.Chrome(service=Driver(shutil.which("chromedriver")), options=options)
         cls.addClassCleanup(cls.browser.quit)
 
     def open(self, url):
