@@ -61,6 +61,7 @@ class Page(ClusterTest):
     def setUpClass(cls):
         options = webdriver.ChromeOptions()
         for flag in ("--headless", "--no-sandbox", "--disable-dev-shm-usage", "--window-size=1320,1060",
+                     "--remote-debugging-pipe",
                      "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"):
             options.add_argument(flag)
         cls.browser = webdriver.Chrome(service=Driver(shutil.which("chromedriver")), options=options)
