@@ -219,6 +219,17 @@ def failure_during_replacement(faults):
     faults.linger(2)
 
 
+def planned_handover(faults):
+    """The checkout guest always has requests in flight, which wait for the results of its calls."""
+    with _short_pause(faults):
+        owner = faults.guests["till"]["gateway"]
+        faults.operate("move", "till", faults.random.choice([g for g in GATEWAYS if g != owner]))
+        faults.linger(3)
+        faults.look()
+        faults.terminate(faults.guests["till"]["gateway"])
+        faults.linger(3)
+
+
 def maintenance(faults):
     host = faults.seat()
     with _short_pause(faults):
@@ -226,6 +237,7 @@ def maintenance(faults):
         for _ in range(4):
             faults.operate("move", faults.victim()["name"], faults.random.choice(GATEWAYS))
             faults.linger(0, 0.5)
+        faults.linger(2)
     wait_for(lambda: faults.operate("drain", host, "--undo"), 60)
 
 
@@ -277,7 +289,7 @@ ALL = {
     **{episode.__name__: episode for episode in (
         flipped_bit_and_failures, stranded, reply_under_way, two_paused_seats, two_gateways,
         blackout_during_recovery, failure_during_replacement, every_seat_in_turn, maintenance,
-        storm)},
+        planned_handover, storm)},
 }
 SHORT = ["one_slow_host:cpu", "one_host:kill", "one_gateway:pause", "flipped_bit:idle",
          "stranded", "amnesia:old", "blackout:wiped"]

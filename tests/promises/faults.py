@@ -73,13 +73,10 @@ class Faults:
                 if len(set(hosts) & set(seats(self.guests[name]))) == count]
 
     def kill(self, *nodes):
-        self.note("kill", *nodes)
-        pids = self.cluster.signal(nodes, signal.SIGKILL)
-        wait_for(lambda: all(map(_has_exited, pids)), 30)
+        self._end(nodes, signal.SIGKILL)
 
     def terminate(self, *nodes):
-        self.note("terminate", *nodes)
-        self.cluster.signal(nodes, signal.SIGTERM)
+        self._end(nodes, signal.SIGTERM)
 
     def pause(self, *nodes):
         self.note("pause", *nodes)
@@ -153,13 +150,21 @@ class Faults:
         self.guests, self.has_spares = guests, status["guests_without_spare"] == 0
         return True
 
+    def _end(self, nodes, how):
+        self.note(how.name, *nodes)
+        pids = self.cluster.signal(nodes, how)
+        wait_for(lambda: all(map(_has_exited, pids)), 30)
+
     def _mend(self):
         if not all(map(self.cluster.pid, NODES)):
             self.cluster.restart().wait()
         self._injected = {node for node in self._injected
                           if not self.operate("inject", node, "--clear")}
+        if self._injected or not self.look():
+            return False
         # A status may be a little old, and so show a seat voting that has just lost its disk.
-        return not self._injected and self.look() and not time.sleep(1.2) and self.look()
+        time.sleep(1.2)
+        return self.look()
 
     def _old_disk(self):
         return self.cluster.folder.parent / "old-disk"
