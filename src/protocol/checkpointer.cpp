@@ -1,8 +1,17 @@
 #include "protocol/checkpointer.h"
 
+#include "base/codec.h"
 #include "protocol/limits.h"
 
 namespace tercet::protocol {
+
+Checkpointer::Checkpointer(GuestId guest, Duration age) : guest_(guest), age_(age) {
+  draw_interval();
+}
+
+void Checkpointer::draw_interval() {
+  share_ = 1 - checksum(encode(guest_, marked_)) % 512 / 1024.0;
+}
 
 void Checkpointer::note(const Entry& entry) {
   if (entry.agreed) {
@@ -11,17 +20,19 @@ void Checkpointer::note(const Entry& entry) {
   }
   if (entry.checkpoint) {
     marked_ = entry.index;
+    draw_interval();
     due_.reset();
     weight_ = 0;
   }
   last_anchor_ = entry.anchor;
   if (entry.is_batch()) note_run(entry.index);
   weight_ += entry.weight();
-  if (weight_ >= kCheckpointBytes) hurry();
+  if (weight_ >= share_ * kCheckpointBytes) hurry();
 }
 
 void Checkpointer::note_run(Index executed) {
-  if (executed >= marked_ && !due_) due_ = last_anchor_ + age_;
+  if (executed >= marked_ && !due_)
+    due_ = last_anchor_ + std::chrono::duration_cast<Duration>(share_ * age_);
 }
 
 bool Checkpointer::hear(Slot slot, const Checkpoint& hash, const Quorum& quorum) {

@@ -11,7 +11,9 @@ namespace tercet::protocol {
 
 class Checkpointer {
  public:
-  explicit Checkpointer(Duration age) : age_(age) {}
+  // Guests that start together must not all write their snapshots together, so each interval is
+  // cut short by up to half, by a draw that depends on the guest and its log alone.
+  Checkpointer(GuestId guest, Duration age);
 
   // Each entry of the log in order.
   void note(const Entry& entry);
@@ -30,7 +32,11 @@ class Checkpointer {
   const std::optional<Checkpoint>& unannounced() const { return unannounced_; }
 
  private:
+  void draw_interval();
+
+  GuestId guest_;
   Duration age_;
+  double share_ = 1;  // Of the longest interval, by age and by weight.
   std::optional<VirtualTime> due_;
   size_t weight_ = 0;  // Since the last checkpoint.
   VirtualTime last_anchor_;

@@ -25,9 +25,9 @@ constexpr size_t kMaxTailBytes = 96 << 20;
 // How much log one seat may have been sent and not yet have run.
 constexpr size_t kWindowBytes = 8 << 20;
 
-// A checkpoint follows any activity by this long, which bounds both replay and the time that a
-// divergence can hide. Much input brings it forward.
-constexpr Duration kCheckpointAge = 3s;
-constexpr size_t kCheckpointBytes = 8 << 20;
+// A checkpoint follows any activity by at most this long, which bounds both replay and the time
+// that a divergence can hide. Much input brings it forward.
+constexpr Duration kCheckpointAge = 4s;
+constexpr size_t kCheckpointBytes = 12 << 20;
 
 }  // namespace tercet::protocol

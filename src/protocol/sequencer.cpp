@@ -26,7 +26,7 @@ Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, Durati
       effects_(effects),
       witness_(spec.id),
       decider_(spec.timing),
-      checkpointer_(checkpoint_age) {
+      checkpointer_(spec.id, checkpoint_age) {
   roster_.apply(assignment);
 }
 

@@ -9,7 +9,8 @@ namespace {
 
 constexpr Format kFormat{"TercetLg", 1};
 constexpr std::string_view kPrefix = "log";
-constexpr Segment kMaxSpares = 2;
+// A busy log frees segments in bursts, so it may keep as many spares as it has segments in use.
+constexpr Segment kLeastSpares = 2;
 
 // A sync is cheap only if the file's size and extents stay as they are. So a commit that must grow
 // the file writes zeros after its block: as many as the file holds already, within these bounds.
@@ -145,8 +146,8 @@ Result<> Log::discard_before(Segment first_needed) {
 // Each is durable before the next begins: a gap among the names would end the replay.
 Result<> Log::discard_oldest() {
   const std::string name = name_of(oldest_++);
-  TERCET_TRY(spares_ < kMaxSpares ? disk_.rename(name, name_of(current_ + ++spares_))
-                                  : disk_.remove(name));
+  const bool spare = spares_ < std::max(kLeastSpares, current_ + 1 - oldest_);
+  TERCET_TRY(spare ? disk_.rename(name, name_of(current_ + ++spares_)) : disk_.remove(name));
   return disk_.sync_names();
 }
 
