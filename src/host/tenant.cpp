@@ -6,7 +6,7 @@ namespace tercet::host {
 namespace {
 
 // Every page that the guest has not written is reread this often, a little at a time.
-constexpr Duration kScrubCycle = 5s;
+constexpr Duration kScrubCycle = 4s;
 constexpr Duration kScrubStep = 50ms;
 constexpr Duration kIdleScrubStep = 500ms;
 constexpr double kMaxScrubFraction = 0.25;
