@@ -25,10 +25,12 @@ void Gateways::set(std::vector<std::string> origins) {
   origins_ = std::move(origins);
 }
 
-std::string Gateways::next() {
+std::string Gateways::next_after(ByteView failed) {
   demanded_ = true;
   const std::lock_guard lock(mutex_);
-  return origins_.empty() ? "" : origins_[turn_++ % origins_.size()];
+  if (origins_.empty()) return "";
+  if (origins_[turn_ % origins_.size()] == failed) ++turn_;
+  return origins_[turn_++ % origins_.size()];
 }
 
 Caller::Caller(net::EventLoop& loop, ByteView guest_url, Gateways& gateways, Options options)
@@ -66,18 +68,20 @@ void Caller::on_response(std::shared_ptr<Errand> errand, const Result<Response>&
   const int status = response ? response->status : 0;
   if (status == 0 || status == 504) {
     errand->maybe_saved = true;
-    if (status == 0) reroute(*errand, gateways_.next());
+    if (status == 0) reroute(*errand, gateways_.next_after(origin_));
   } else if (status == 307) {
     const ByteView location = http::find_header(response->headers, "Location").value_or("");
     reroute(*errand, net::split_url(location).origin);
   } else if (status == 404 && is_problem(*response)) {
-    reroute(*errand, gateways_.next());  // This one may not have heard of the guest yet.
+    reroute(*errand,
+            gateways_.next_after(origin_));  // This one may not have heard of the guest yet.
   } else if (status != 429 && status != 503) {
     return errand->done(Ending::kAnswered, *response);
   } else if (errand->accept_refusal && !errand->maybe_saved) {
     return errand->done(Ending::kRefused, {});
   } else if (status == 503 && errand->tries >= kTriesBeforeDoubt) {
-    reroute(*errand, gateways_.next());  // A gateway that is cut off does not know it is deposed.
+    reroute(*errand, gateways_.next_after(
+                         origin_));  // A gateway that is cut off does not know it is deposed.
   }
   const bool at_once = status == 307 && errand->tries == 1;
   try_again(std::move(errand), at_once);

@@ -19,7 +19,7 @@ class Gateways {
  public:
   void set(std::vector<std::string> origins);
   // Each in turn. Empty if none is known.
-  std::string next();
+  std::string next_after(ByteView failed);
   // Whether anyone has asked since this was last called, so that the list is worth renewing.
   bool take_demand() { return demanded_.exchange(false); }
 
