@@ -124,10 +124,20 @@ std::optional<placement::Place> SeatKeeper::find_host(const placement::Replaceme
                                                       bool desperate) const {
   const placement::Fleet& fleet = ledger_.fleet();
   const Guest& guest = *ledger_.find(replacement.guest);
+  // What ails a host often ails its whole machine, whose other hosts may not have been accused yet.
+  const auto is_beside_leaver = [&](placement::Place place) {
+    if (!replacement.leaving || fleet.machines() <= 3) return false;
+    const auto& leaver = fleet.host(*replacement.leaving).capacity;
+    return leaver && leaver->machine == fleet.host(place).capacity->machine;
+  };
   return suspects_.avoiding(desperate, [&](const placement::Avoid& suspect) {
-    return choose_newcomer(fleet, replacement, [&](placement::Place place) {
+    const auto unfit = [&](placement::Place place) {
       return guest.has_forgotten(fleet.host(place).id) || (suspect && suspect(place));
+    };
+    const auto elsewhere = choose_newcomer(fleet, replacement, [&](placement::Place place) {
+      return unfit(place) || is_beside_leaver(place);
     });
+    return elsewhere ? elsewhere : choose_newcomer(fleet, replacement, unfit);
   });
 }
 

@@ -74,6 +74,14 @@ TEST_F(Seats, WhenEveryHostSharesAGuestWithTheLostOneItsSeatsAreVacated) {
   EXPECT_TRUE(all_leave_first_host(30ms));
 }
 
+TEST_F(Seats, ANewcomerKeepsOffTheSlowHostsMachineIfItCan) {
+  for (int n = 4; n <= 12; ++n) machine_of[fmt::format("h{}", n)] = "h1";
+  crowd_first_host(1, 10);
+  swaps_held = hosts.at("h1").slow = true;
+  ASSERT_TRUE(gets_newcomer());
+  EXPECT_EQ(newcomer()->member.host.value, "h13");
+}
+
 TEST_F(Seats, ASlowSeatIsNeverVacated) {
   crowd_first_host(3, 0);
   hosts.at("h1").slow = true;

@@ -26,9 +26,10 @@ void Stage::start_cluster(int host_count, int gateway_count, int controller_coun
 
 void Stage::start_host(const std::string& id, uint32_t slots, const std::string& port) {
   Host& host = hosts.try_emplace(id, world, id).first->second;
-  HostRecord self{{.id = id, .machine = id}, id + ":" + port};
+  const std::string machine = machine_of.try_emplace(id, id).first->second;
+  HostRecord self{{.id = id, .machine = machine}, id + ":" + port};
   self.slots = slots;
-  referee_.add_host(id, id, slots);
+  referee_.add_host(id, machine, slots);
   host.agent.emplace(host.context(), self, [&host](const std::vector<TenancyRecord>& tenancies) {
     host.tenancies = tenancies;
     ++host.updates;

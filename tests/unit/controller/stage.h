@@ -87,8 +87,9 @@ class Stage : public testing::Test {
   std::map<std::string, Host> hosts;
   std::map<std::string, Gateway> gateways;
   std::map<std::string, Chief> controllers;
-  bool swaps_held = false;       // Newcomers never become ready.
-  bool recoveries_held = false;  // No later epoch gets the log.
+  std::map<std::string, std::string> machine_of;  // A host that is not here has its own.
+  bool swaps_held = false;                        // Newcomers never become ready.
+  bool recoveries_held = false;                   // No later epoch gets the log.
   size_t newcomers_added = 0;
 
  private:
