@@ -7,14 +7,15 @@
 namespace tercet::cluster {
 
 HostAgent::HostAgent(Context context, HostRecord self, SetTenancies set_tenancies)
-    : context_(std::move(context)),
+    : store_(context.loop, context.store),
+      context_{context.loop, context.network, store_, std::move(context.log)},
       set_tenancies_(std::move(set_tenancies)),
       deed_key_(keys::deed({self.id})),
       mirror_(context_, keys::tenancies({self.id}),
               [this](const std::vector<Store::Item>& changes) { follow(changes); }),
       modules_(context_, [this](const std::string& module) { return needs(module); }),
       uplink_(context_, Uplink::identify(context_.loop, Role::kHost, keys::kHosts, self), mirror_,
-              {}) {}
+              {.on_accept = [this] { store_.relax(); }, .on_behind = [this] { store_.relax(); }}) {}
 
 void HostAgent::fetch_module(const std::string& hash, std::function<void(Bytes)> done) {
   modules_.fetch(hash, std::move(done));

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/context.h"
+#include "cluster/gentle_store.h"
 #include "cluster/mirror.h"
 #include "cluster/module_fetcher.h"
 #include "cluster/uplink.h"
@@ -34,6 +35,7 @@ class HostAgent {
   void follow(const std::vector<Store::Item>& changes);
   bool needs(const std::string& module) const;
 
+  GentleStore store_;
   const Context context_;
   const SetTenancies set_tenancies_;
   const std::string deed_key_;

@@ -19,9 +19,9 @@ Mirror::Mirror(const Context& context, std::string prefix, OnChanges on_changes)
 
 void Mirror::refresh() {
   if (std::exchange(listing_, true)) return;
-  context_.store.list(prefix_, lifetime_.guard([this](Result<Store::Listing> listing) {
+  context_.store.list(prefix_, lifetime_.guard([this](const Result<Store::Listing>& listing) {
     listing_ = false;
-    if (listing) return adopt(std::move(*listing));
+    if (listing) return adopt(*listing);
     retry_->set(context_.loop.now() + kRetry);
   }));
 }
@@ -40,26 +40,40 @@ std::vector<Store::Item> Mirror::under(const std::string& prefix) const {
   return items;
 }
 
-void Mirror::adopt(Store::Listing listing) {
-  // The old watch ran on meanwhile, and may have overtaken the listing.
+void Mirror::adopt(const Store::Listing& listing) {
+  // The watch ran on meanwhile, and may have overtaken the listing.
   const bool overtaken = listing.revision < revision_;
+  const std::vector<Store::Item> missed =
+      overtaken ? std::vector<Store::Item>() : differences(listing);
   revision_ = std::max(revision_, listing.revision);
+  // A new watch is a new connection, so one that has missed nothing is kept.
+  if (watch_ && missed.empty()) return;
   watch_ = context_.store.watch(
       prefix_, revision_,
-      {.on_changes = [this](std::vector<Store::Item> changes) { apply(changes); },
-       .on_broken = [this] { retry_->set(context_.loop.now() + kRetry / 5); }});
-  if (overtaken) return;
+      {.on_changes =
+           [this](std::vector<Store::Item> changes) {
+             std::erase_if(changes, [&](const auto& item) { return item.modified <= revision_; });
+             apply(changes);
+           },
+       .on_broken =
+           [this] {
+             retry_->set(context_.loop.now() + kRetry / 5);
+             watch_.reset();
+           }});
+  if (!overtaken) apply(missed);
+}
 
+std::vector<Store::Item> Mirror::differences(const Store::Listing& listing) const {
   std::vector<Store::Item> changes;
   for (const auto& [key, item] : items_) {
     if (!std::ranges::binary_search(listing.items, key, {}, &Store::Item::key)) {
       changes.push_back({key, std::nullopt, listing.revision});
     }
   }
-  for (Store::Item& item : listing.items) {
-    if (get(item.key).modified != item.modified) changes.push_back(std::move(item));
+  for (const Store::Item& item : listing.items) {
+    if (get(item.key).modified != item.modified) changes.push_back(item);
   }
-  apply(changes);
+  return changes;
 }
 
 void Mirror::apply(const std::vector<Store::Item>& changes) {

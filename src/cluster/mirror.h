@@ -28,7 +28,8 @@ class Mirror {
   std::vector<Store::Item> under(const std::string& prefix) const;
 
  private:
-  void adopt(Store::Listing listing);
+  void adopt(const Store::Listing& listing);
+  std::vector<Store::Item> differences(const Store::Listing& listing) const;
   void apply(const std::vector<Store::Item>& changes);
 
   const Context& context_;

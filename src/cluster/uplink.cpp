@@ -108,7 +108,10 @@ void Uplink::receive(const SharedBytes& message) {
 
 void Uplink::hear(const Echo& echo) {
   unanswered_ = beats_unheard_ = 0;
-  if (echo.behind) followed_.refresh();
+  if (echo.behind) {
+    handler_.on_behind();
+    followed_.refresh();
+  }
   if (!echo.registered) {
     accepted_in_ = 0;
     register_self();

@@ -25,6 +25,8 @@ class Uplink {
   struct Handler {
     // A leader listens that may have missed whatever was sent before.
     std::function<void()> on_accept = [] {};
+    // The leader has written something that this node has not seen.
+    std::function<void()> on_behind = [] {};
     std::function<void(const Quiesce&)> on_quiesce = [](const Quiesce&) {};
   };
 

@@ -1,0 +1,68 @@
+#include "cluster/gentle_store.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+
+namespace tercet::cluster {
+namespace {
+
+// A quicker failure is a refusal, which costs etcd nothing.
+constexpr Duration kTimedOut = 500ms;
+constexpr Duration kFirstHold = 1s;
+constexpr Duration kLongestHold = 16s;
+
+}  // namespace
+
+GentleStore::GentleStore(Loop& loop, Store& store)
+    : loop_(loop), store_(store), timer_(loop.make_timer([this] {
+        holding_ = false;
+        for (const Task& call : std::exchange(held_, {})) call();
+      })) {}
+
+template <class T>
+auto GentleStore::observed(std::function<void(Result<T>)> done) {
+  return lifetime_.guard([this, began = loop_.now(), done = std::move(done)](Result<T> result) {
+    if (!result) note_failure(began);
+    done(std::move(result));
+  });
+}
+
+void GentleStore::list(const std::string& prefix, std::function<void(Result<Listing>)> done) {
+  when_allowed([this, prefix, done] { store_.list(prefix, observed(done)); });
+}
+
+void GentleStore::commit(Transaction transaction, std::function<void(Result<Outcome>)> done) {
+  when_allowed([this, transaction, done] { store_.commit(transaction, observed(done)); });
+}
+
+std::unique_ptr<Store::Watch> GentleStore::watch(const std::string& prefix, Revision after,
+                                                 WatchHandler handler) {
+  handler.on_broken = [this, began = loop_.now(), on_broken = std::move(handler.on_broken)] {
+    note_failure(began);
+    on_broken();
+  };
+  return store_.watch(prefix, after, std::move(handler));
+}
+
+void GentleStore::relax() {
+  longest_hold_ = {};
+  if (holding_) timer_->set(loop_.now());
+}
+
+void GentleStore::when_allowed(Task call) {
+  if (!holding_) return call();
+  held_.push_back(std::move(call));
+}
+
+void GentleStore::note_failure(RealTime began) {
+  const RealTime now = loop_.now();
+  if (holding_ || now - began < kTimedOut) return;
+  if (now - failed_at_ > 2 * kLongestHold) longest_hold_ = {};
+  failed_at_ = now;
+  longest_hold_ = std::clamp(2 * longest_hold_, kFirstHold, kLongestHold);
+  holding_ = true;
+  timer_->set(now + Duration(checksum(loop_.random_bytes(8)) % longest_hold_.count()));
+}
+
+}  // namespace tercet::cluster
