@@ -17,13 +17,15 @@ constexpr Duration kLongestHold = 16s;
 GentleStore::GentleStore(Loop& loop, Store& store)
     : loop_(loop), store_(store), timer_(loop.make_timer([this] {
         holding_ = false;
-        for (const Task& call : std::exchange(held_, {})) call();
+        call_next();
       })) {}
 
 template <class T>
 auto GentleStore::observed(std::function<void(Result<T>)> done) {
   return lifetime_.guard([this, began = loop_.now(), done = std::move(done)](Result<T> result) {
+    calling_ = false;
     if (!result) note_failure(began);
+    call_next();
     done(std::move(result));
   });
 }
@@ -51,8 +53,16 @@ void GentleStore::relax() {
 }
 
 void GentleStore::when_allowed(Task call) {
-  if (!holding_) return call();
   held_.push_back(std::move(call));
+  call_next();
+}
+
+void GentleStore::call_next() {
+  if (holding_ || calling_ || held_.empty()) return;
+  calling_ = true;
+  const Task call = std::move(held_.front());
+  held_.pop_front();
+  call();
 }
 
 void GentleStore::note_failure(RealTime began) {

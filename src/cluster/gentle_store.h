@@ -1,11 +1,12 @@
-// A store that holds its calls back, for a random and growing time, after one has timed out.
+// A store that makes one call at a time, so that one connection will do, and that holds its calls
+// back for a random and growing time after one has timed out.
 //
 // Hosts are many, and each new connection costs etcd a handshake. If they all repeat at once what
 // etcd was too busy to answer, it stays too busy, and no controller is ever elected.
 #pragma once
 
+#include <deque>
 #include <memory>
-#include <vector>
 
 #include "runtime/lifetime.h"
 #include "runtime/loop.h"
@@ -28,6 +29,7 @@ class GentleStore final : public Store {
 
  private:
   void when_allowed(Task call);
+  void call_next();
   template <class T>
   auto observed(std::function<void(Result<T>)> done);
   void note_failure(RealTime began);
@@ -37,7 +39,8 @@ class GentleStore final : public Store {
   Duration longest_hold_{};
   RealTime failed_at_;
   bool holding_ = false;
-  std::vector<Task> held_;  // Few: each caller waits for its answer before it calls again.
+  bool calling_ = false;
+  std::deque<Task> held_;  // Few: each caller waits for its answer before it calls again.
   std::unique_ptr<Timer> timer_;
   Lifetime lifetime_;
 };

@@ -14,6 +14,7 @@ Bytes with_checksum(ByteView deed) { return fmt::format("{} {:016x}\n", deed, ch
 
 Deed::Deed(cluster::Context context, const std::filesystem::path& data_dir)
     : context_(std::move(context)),
+      store_(context_.loop, context_.store),
       file_(data_dir / "deed"),
       retry_(context_.loop.make_timer([this] { register_new(); })) {
   const Bytes line = read_file(file_).value_or("");
@@ -40,11 +41,14 @@ Result<bool> Deed::matches(const Store::Item& recorded) {
   return true;
 }
 
-// The outcome does not matter: whichever deed is in etcd comes back through matches().
+// Win or lose, whichever deed is in etcd comes back through matches().
 void Deed::register_new() {
-  context_.store.commit({{{key_, 0}}, {{key_, to_hex(context_.loop.random_bytes(16))}}},
-                        [](const Result<Store::Outcome>&) {});
-  retry_->set(context_.loop.now() + kRetry);
+  if (!held_.empty() || std::exchange(registering_, true)) return;
+  store_.commit({{{key_, 0}}, {{key_, to_hex(context_.loop.random_bytes(16))}}},
+                [this](const Result<Store::Outcome>& outcome) {
+                  registering_ = false;
+                  if (!outcome) retry_->set(context_.loop.now() + kRetry);
+                });
 }
 
 }  // namespace tercet::node

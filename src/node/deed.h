@@ -8,6 +8,7 @@
 #include <string>
 
 #include "cluster/context.h"
+#include "cluster/gentle_store.h"
 
 namespace tercet::node {
 
@@ -23,9 +24,11 @@ class Deed {
   void register_new();
 
   const cluster::Context context_;
+  cluster::GentleStore store_;
   const std::filesystem::path file_;
   Bytes held_;  // Empty if the file is missing or damaged.
   std::string key_;
+  bool registering_ = false;
   std::unique_ptr<Timer> retry_;
 };
 
