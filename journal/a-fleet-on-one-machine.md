@@ -31,7 +31,7 @@ thread, which keep whatever a snapshot once needed. With fixed thresholds and a 
 **Idle, the fleet cost 2.04 cores,** and 0.66 of them were etcd's: every host asked it every 2 s whether it was alive. The
 controller already tells a host that has missed a change, so hosts now ask every 30 s.
 
-**Disks crept up,** from 6.2 to 11.1 GB in ten minutes. Part of it was the log: a quiet host needs about 45 minutes to fill a
+**Disks crept up,** from 6,232 MiB after half a minute to 11,146 after ten. Part of it was the log: a quiet host needs about 45 minutes to fill a
 segment of 8 MiB, and only whole segments are discarded. A segment now also ends after 20 s.
 
 **Three of 2,000 starts failed,** and we had not kept the errors. The controller refused every command once etcd had been
