@@ -13,3 +13,7 @@ add_dependencies(tests simulate)
 
 add_test(NAME sim.seeds COMMAND simulate --seeds 2000 --probes)
 add_test(NAME sim.planted-bugs-apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/planted/run --check)
+# In another process, addresses and hash tables' seeds differ too.
+add_test(NAME sim.same-seeds-same-runs
+         COMMAND sh -c [[one=$("$0" --seeds 60 --jobs 1) && two=$("$0" --seeds 60 --jobs 2) &&
+                         test "$one" = "$two"]] $<TARGET_FILE:simulate>)
