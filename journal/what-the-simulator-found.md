@@ -59,3 +59,31 @@ Each of these failed a correct run. Each check was replaced, not dropped.
 - One story gave a guest of 2 million instructions a second 17 s of work, and demanded replies in 20 s.
 - One story expected a timer's output while a replica was down and a later input was waiting. No guest can run
   past an undecided batch. That limit is now in `docs/guarantees.md`.
+
+## Where it stands
+
+At `7d2072b`, 100,000 seeds passed in 37 CPU-minutes. They reached 35 of 37 probes. Not reached: a snapshot whose pages
+pass their checksums and not its hash, and a seat that changes between its standing and the order to follow.
+4,500 seeds of an earlier commit passed under the address and undefined-behaviour sanitizers.
+
+All 17 planted bugs are caught. The late ones show how thin the cover of that rule is.
+
+| planted bug | first seed to fail |
+| --- | --- |
+| acknowledge on one log | 2 |
+| skip the log's fsync | 0 |
+| decide from two different proposals | 3 |
+| vote before catching up | 0 |
+| accept an old epoch | 766 |
+| run past the horizon | 33 |
+| the minimum for the median | 3 |
+| the maximum for the median | 3 |
+| the anchor for the median | 3 |
+| release on one copy | 0 |
+| decide while a replica is down | 1 |
+| trust a seat that has restarted | 5 |
+| adopt the longest log, whatever its epoch | 3696 |
+| swap seats without a joint quorum | 659 |
+| keep a replica that ran unsaved entries | 120 |
+| skip a snapshot's fsync | 3 |
+| never look at memory that the guest does not read | 67 |

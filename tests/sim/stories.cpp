@@ -36,6 +36,12 @@ Simulation::Setup draw_setup(uint64_t seed) {
   return setup;
 }
 
+Simulation::Setup draw_setup_of_one_guest(uint64_t seed) {
+  Simulation::Setup setup = draw_setup(seed);
+  setup.guests = 1;
+  return setup;
+}
+
 void send_burst(Simulation& run, int count, Duration span) {
   for (const auto& [guest, record] : run.census.guests())
     run.clients.send_burst(guest, count, span);
@@ -145,8 +151,7 @@ uint64_t host_lost(uint64_t seed, bool tracing) {
 }
 
 uint64_t no_spare_host(uint64_t seed, bool tracing) {
-  Simulation::Setup setup = draw_setup(seed);
-  setup.guests = 1;
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
   setup.fleet.hosts = 3;
   Simulation run(seed, tracing, setup);
   Nemesis nemesis(run);
@@ -228,9 +233,7 @@ void force_recovery(Simulation& run, GuestId guest) {
 
 // The seats that the recovery did without come back with a longer past, and must give it up.
 uint64_t forced_recovery(uint64_t seed, bool tracing) {
-  Simulation::Setup setup = draw_setup(seed);
-  setup.guests = 1;
-  Simulation run(seed, tracing, setup);
+  Simulation run(seed, tracing, draw_setup_of_one_guest(seed));
   Nemesis nemesis(run);
   warm_up(run);
   const GuestId guest = run.census.guests().begin()->first;
@@ -250,9 +253,7 @@ uint64_t forced_recovery(uint64_t seed, bool tracing) {
 
 // This is outside the fault model. The guest may wait for ever, but must not answer wrongly.
 uint64_t two_disks_lost(uint64_t seed, bool tracing) {
-  Simulation::Setup setup = draw_setup(seed);
-  setup.guests = 1;
-  Simulation run(seed, tracing, setup);
+  Simulation run(seed, tracing, draw_setup_of_one_guest(seed));
   Nemesis nemesis(run);
   warm_up(run);
   const GuestId guest = run.census.guests().begin()->first;
