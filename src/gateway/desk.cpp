@@ -9,6 +9,8 @@ namespace {
 
 // How long an input waits for a recovery before it is refused.
 constexpr Duration kUnsealedPatience = 2s;
+// A guest may put its replies off for long, and its new inputs wait meanwhile.
+constexpr Duration kDrainPatience = 500ms;
 constexpr size_t kMaxLogBytes = 256 << 10;
 constexpr size_t kRememberedCalls = 4096;
 constexpr size_t kMaxResultsPerBatch = 256;
@@ -70,7 +72,7 @@ void Desk::submit(const ClientInput& input, Await await, Respond respond) {
 }
 
 void Desk::seal(RealTime now) {
-  const bool has_inputs = !quiescing_ && (room_.has_unsealed() || !call_results_.empty());
+  const bool has_inputs = (room_.has_unsealed() && !quiescing_) || !call_results_.empty();
   if (!has_inputs || !sequencer_.can_seal() || !sequencer_.tick_is_free(now)) {
     return sequencer_.seal_if_needed(now);
   }
@@ -81,6 +83,8 @@ void Desk::seal(RealTime now) {
        ++count, call_results_.pop_front()) {
     results += call_results_.front();
   }
+  // Those who are already in may be waiting for these results.
+  if (quiescing_) room_.hold_back();
   auto batch = room_.take_batch(results, count);
   room_.sealed_as(sequencer_.seal(std::move(batch.bytes), batch.count, now), now);
 }
@@ -88,6 +92,7 @@ void Desk::seal(RealTime now) {
 void Desk::quiesce(Task drained) {
   quiescing_ = true;
   drained_ = std::move(drained);
+  drain_until_ = loop_.now() + kDrainPatience;
 }
 
 void Desk::close(ByteView reason) {
@@ -124,14 +129,18 @@ void Desk::tick(RealTime now) {
     if (!room_.acknowledge_next(sequencer_.saved(), testify)) break;
   }
   seal(now);
-  room_.refuse_unsealed(now - kUnsealedPatience, "too few of the guest's replicas are up");
+  room_.refuse_unsealed(now - kUnsealedPatience, quiescing_
+                                                     ? "the guest is moving"
+                                                     : "too few of the guest's replicas are up");
   room_.abandon_sealed(now - options_.reply_timeout, "the guest has not answered in time");
 }
 
 std::optional<RealTime> Desk::attend(protocol::Sequencer::Now now) {
   sequencer_.attend(now);
   if (sequencer_.deposed()) close("the guest has moved");
-  if (drained_ && !room_.has_sealed() && held_.empty()) loop_.defer(std::exchange(drained_, {}));
+  if (drained_ && ((!room_.has_sealed() && held_.empty()) || now.real >= drain_until_)) {
+    loop_.defer(std::exchange(drained_, {}));
+  }
 
   const uint64_t signature = sequencer_.report_signature(now.real) << 1 | halt_reason_.has_value();
   if (std::exchange(reported_, signature) != signature && options_.on_report) {
@@ -146,6 +155,7 @@ std::optional<RealTime> Desk::next_tick(RealTime now) const {
   if (room_.has_unsealed() || !call_results_.empty()) by(now);
   if (const auto anchor = room_.next_acknowledgement()) by(sequencer_.real_time(*anchor + hold()));
   if (!held_.empty()) by(sequencer_.real_time(scheduled_time(held_.front().output)));
+  if (drained_) by(drain_until_);
   if (const auto sealed = room_.oldest_sealed()) by(*sealed + options_.reply_timeout);
   if (next == RealTime::max()) return std::nullopt;
   return round_up(std::max(next, now + 1ns), spec_.timing.tick);

@@ -78,6 +78,7 @@ class Desk final : private protocol::Sequencer::Effects {
 
   bool quiescing_ = false;
   Task drained_;
+  RealTime drain_until_;
 
   std::set<uint64_t> placed_calls_;  // The newest of them.
   std::deque<Bytes> call_results_;   // Encoded inputs, not yet sealed.

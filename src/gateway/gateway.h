@@ -36,7 +36,7 @@ class Gateway {
 
   // Holds a guest's new inputs back, to be refused as not saved, and calls `drained` when no
   // client waits on a sealed one: then it can move, or the gateway stop, with no outcome unknown.
-  // It lasts until the guest's next epoch.
+  // It waits half a second at most. Inputs are held back until the guest's next epoch.
   void quiesce(GuestId guest, Task drained);
 
   std::vector<GuestReport> reports() const;

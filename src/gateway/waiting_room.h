@@ -30,6 +30,8 @@ class WaitingRoom {
   bool full() const { return unsealed_.size() > kMaxUnsealedBatches; }
   void refuse_unsealed(RealTime arrived_before, ByteView reason);
 
+  // Puts a batch with no clients ahead of those that wait.
+  void hold_back() { unsealed_.emplace_front(); }
   // The next batch, with `extra` after the clients' inputs. Followed by sealed_as().
   Inputs take_batch(ByteView extra, size_t extra_count);
   void sealed_as(const protocol::Entry& entry, RealTime now);
