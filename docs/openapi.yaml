@@ -411,6 +411,7 @@ components:
         timing: {enum: [anchored, paper, none], default: anchored, description: "The operator's."}
         tick_ms: {type: number, description: "The operator's."}
         delay_ms: {type: number, description: "The operator's."}
+        quiet_tick_ms: {type: number, description: "The operator's."}
         grace_ms: {type: number, description: "The operator's."}
         hold_ms: {type: number, description: "The operator's."}
 

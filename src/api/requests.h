@@ -22,6 +22,7 @@ struct Deployment {
   std::string timing = "anchored";      // Or "paper" or "none".
   std::string release = "second-copy";  // Or "scheduled".
   double tick_ms = to_milliseconds(Timing{}.tick);
+  double quiet_tick_ms = to_milliseconds(Timing{}.quiet_tick);
   double delay_ms = to_milliseconds(Timing{}.delay);
   double grace_ms = to_milliseconds(Timing{}.grace);
   double hold_ms = to_milliseconds(Timing{}.hold);
@@ -33,9 +34,9 @@ struct Deployment {
   std::vector<std::string> allowed_calls;
   std::string caller_token;  // Callers must present it as a bearer token. Only its hash is kept.
 
-  TERCET_FIELDS(name, tenant, env, on, gateway, timing, release, tick_ms, delay_ms, grace_ms,
-                hold_ms, mips, memory_mib, rate_limit, key_limit, key_lifetime_s, allowed_calls,
-                caller_token)
+  TERCET_FIELDS(name, tenant, env, on, gateway, timing, release, tick_ms, quiet_tick_ms, delay_ms,
+                grace_ms, hold_ms, mips, memory_mib, rate_limit, key_limit, key_lifetime_s,
+                allowed_calls, caller_token)
 };
 
 // Beside a Deployment's members, in the same object.
@@ -61,6 +62,7 @@ struct Token {
 struct Fault {
   double cpu = 0;       // The share of time, below 1, for which its threads are denied the CPU.
   double pause_ms = 0;  // Stops the whole process once, for this long.
+  double quiet_tick_ms = to_milliseconds(Timing{}.quiet_tick);
   double delay_ms = 0;  // Added to each message on its links, each way.
   double jitter_ms = 0;
   bool cut_in = false;   // Its links receive nothing.

@@ -61,6 +61,8 @@ void add_pacing_options(Command command, api::Deployment& guest) {
     command.option(name, Command::Units{&milliseconds, 1ms}, help);
   };
   add("--tick", guest.tick_ms, "How often inputs are sealed and outputs sent");
+  add("--quiet-tick", guest.quiet_tick_ms,
+      "How often they are sealed below 2,000 to 3,000 a second");
   add("--delay", guest.delay_ms, "From a batch's sealing to its anchor");
   add("--grace", guest.grace_ms, "How far behind a replica may be and still propose the anchor");
   add("--hold", guest.hold_ms, "How long scheduled release holds an output");

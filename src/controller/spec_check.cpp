@@ -25,6 +25,9 @@ Result<> check_timing(const Timing& timing) {
   if (timing.release == ReleaseRule::kScheduled && !is_multiple(timing.hold, timing.tick)) {
     return fail("the hold must be a multiple of the tick, and at most {} ms", most);
   }
+  if (!is_multiple(timing.quiet_tick, 1ms)) {
+    return fail("the quiet tick must be whole milliseconds, and at most {}", most);
+  }
   if (!is_multiple(timing.grace, 1ns)) return fail("the grace must be at most {} ms", most);
   return {};
 }

@@ -67,13 +67,18 @@ void Desk::submit(const ClientInput& input, Await await, Respond respond) {
   if (const auto why = sequencer_.congestion(now)) return refuse(Verdict::kUnavailable, *why);
   if (!rate_limit_.take(now)) return refuse(Verdict::kRateLimited, "over the guest's rate limit");
 
+  sequencer_.cadence().advance(now);
+  sequencer_.cadence().count_input();
   if (!room_.has_unsealed()) stir_();
   room_.add(input, await, std::move(respond), now);
 }
 
 void Desk::seal(RealTime now) {
-  const bool has_inputs = (room_.has_unsealed() && !quiescing_) || !call_results_.empty();
-  if (!has_inputs || !sequencer_.can_seal() || !sequencer_.tick_is_free(now)) {
+  // What else woke this desk may depend on a host, so it must not bring an input's turn forward.
+  const RealTime turn = sequencer_.cadence().last_turn();
+  const bool has_inputs = (room_.has_unsealed_from_before(turn) && !quiescing_) ||
+                          (!call_results_.empty() && call_results_since_ < turn);
+  if (!has_inputs || !sequencer_.can_seal() || !sequencer_.tick_is_free()) {
     return sequencer_.seal_if_needed(now);
   }
   Bytes results;
@@ -115,6 +120,7 @@ VirtualTime Desk::scheduled_time(const Output& output) const {
 
 void Desk::tick(RealTime now) {
   const VirtualTime clock = sequencer_.virtual_time(now);
+  sequencer_.cadence().advance(now);
   while (!held_.empty() && scheduled_time(held_.front().output) <= clock) {
     const Held held = std::move(held_.front());
     held_.pop_front();
@@ -152,7 +158,8 @@ std::optional<RealTime> Desk::attend(protocol::Sequencer::Now now) {
 std::optional<RealTime> Desk::next_tick(RealTime now) const {
   RealTime next = sequencer_.next_wake(now).value_or(RealTime::max());
   const auto by = [&](RealTime time) { next = std::min(next, time); };
-  if (room_.has_unsealed() || !call_results_.empty()) by(now);
+  if (room_.has_unsealed() || !call_results_.empty())
+    by(sequencer_.cadence().first_turn_from(now + 1ns));
   if (const auto anchor = room_.next_acknowledgement()) by(sequencer_.real_time(*anchor + hold()));
   if (!held_.empty()) by(sequencer_.real_time(scheduled_time(held_.front().output)));
   if (drained_) by(drain_until_);
@@ -222,6 +229,7 @@ void Desk::release(const Output& output, const WaitingRoom::Asker& asker) {
 
 void Desk::place_call(uint64_t number, const Call& call) {
   auto done = lifetime_.guard([this, number](const Response& response) {
+    if (call_results_.empty()) call_results_since_ = loop_.now();
     call_results_.push_back(encode(Input(CallResult{number, response})));
     stir_();
   });

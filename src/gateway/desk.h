@@ -82,6 +82,7 @@ class Desk final : private protocol::Sequencer::Effects {
 
   std::set<uint64_t> placed_calls_;  // The newest of them.
   std::deque<Bytes> call_results_;   // Encoded inputs, not yet sealed.
+  RealTime call_results_since_;
   Lifetime lifetime_;
 
   std::deque<Output> log_;

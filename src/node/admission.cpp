@@ -34,6 +34,7 @@ Result<> check_tenant_may(const api::Deployment& asked, const Applicant& applica
       {"choose a gateway", !asked.gateway.empty()},
       {"change the timing", asked.timing != usual.timing || asked.tick_ms != usual.tick_ms ||
                                 asked.delay_ms != usual.delay_ms ||
+                                asked.quiet_tick_ms != usual.quiet_tick_ms ||
                                 asked.grace_ms != usual.grace_ms || asked.hold_ms != usual.hold_ms},
       {"raise a limit above its default",
        asked.mips > usual.mips || asked.memory_mib > usual.memory_mib ||
@@ -78,6 +79,7 @@ Result<GuestSpec> make_spec(const api::Deployment& asked) {
   TERCET_TRY(choose(spec.timing.rule, asked.timing, api::kTimingRules));
   TERCET_TRY(choose(spec.timing.release, asked.release, api::kReleaseRules));
   TERCET_TRY(convert(spec.timing.tick, "the tick", asked.tick_ms));
+  TERCET_TRY(convert(spec.timing.quiet_tick, "the quiet tick", asked.quiet_tick_ms));
   TERCET_TRY(convert(spec.timing.delay, "the delay", asked.delay_ms));
   TERCET_TRY(convert(spec.timing.grace, "the grace", asked.grace_ms));
   TERCET_TRY(convert(spec.timing.hold, "the hold", asked.hold_ms));

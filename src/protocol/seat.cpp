@@ -194,6 +194,8 @@ void Seat::offer_proposal(Index batch, RealTime now) {
   proposals_.push_back({proposal, effects_.write(proposal)});
 }
 
+VirtualTime Seat::tick_of(Index index) const { return output_tick(timing_, log_[index].anchor); }
+
 void Seat::report_by(VirtualTime time) { report_due_ = std::min(report_due_.value_or(time), time); }
 
 std::optional<RealTime> Seat::next_report() const {
@@ -242,7 +244,7 @@ void Seat::on_synced(Ticket ticket) {
   while (synced_ < log_.last() && log_.note(synced_ + 1).ticket <= ticket) ++synced_;
 
   if (!proposals_.empty() && proposals_.front().ticket <= ticket) report_by(kAtOnce);
-  if (synced_ > before) report_by(stage_ == Stage::kProposing ? log_[synced_].anchor : kAtOnce);
+  if (synced_ > before) report_by(stage_ == Stage::kProposing ? tick_of(synced_) : kAtOnce);
 }
 
 std::optional<Ticket> Seat::oldest_ticket() const {
@@ -296,8 +298,7 @@ void Seat::on_outcome(Outcome outcome) {
         outcome.appetite.next_activity.value_or(kNever) < appetite_.next_activity.value_or(kNever);
     executed_ = *outcome.executed;
     appetite_ = outcome.appetite;
-    report_by(sooner || !admitted() || !log_.contains(executed_) ? kAtOnce
-                                                                 : log_[executed_].anchor);
+    report_by(sooner || !admitted() || !log_.contains(executed_) ? kAtOnce : tick_of(executed_));
   }
   if (!outcome.hashes.empty()) {
     own_hashes_.insert(own_hashes_.end(), outcome.hashes.begin(), outcome.hashes.end());

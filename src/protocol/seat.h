@@ -113,6 +113,8 @@ class Seat {
   void forget_replica();
   void restart_replica();
   void give_up_session(Lost::Cause cause);
+  // When the first outputs of this entry would be sent. News that can wait rides with them.
+  VirtualTime tick_of(Index index) const;
   void report_by(VirtualTime time);
 
   bool admitted() const { return stage_ >= Stage::kAdmitted; }

@@ -25,6 +25,7 @@ Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, Durati
       assignment_(assignment),
       effects_(effects),
       witness_(spec.id),
+      cadence_(spec.timing),
       decider_(spec.timing),
       checkpointer_(spec.id, checkpoint_age) {
   roster_.apply(assignment);
@@ -41,6 +42,7 @@ void Sequencer::receive(const HostId& from, Session session, ToGateway message, 
 
 void Sequencer::attend(Now now) {
   if (deposed_) return;
+  cadence_.advance(now.real);
   if (epoch_start_ == 0) recover(now);
   for (const Slot slot : roster_.slots()) supervise(slot, now.real);
   if (roster_.prepare_swap(log_.last())) testify_seats();
@@ -68,10 +70,7 @@ std::optional<RealTime> Sequencer::next_wake(RealTime now) const {
       wake = std::min(wake, round_down(now, kWatchPeriod) + kWatchPeriod);
     }
   }
-  if (const auto anchor = next_anchor_needed(now)) {
-    const VirtualTime next_free = std::max(log_[log_.last()].anchor, anchor_at(now)) + timing_.tick;
-    wake = std::min(wake, real_time(std::max(*anchor, next_free) - anchor_delay(timing_)));
-  }
+  wake = std::min(wake, next_entry_due(now).value_or(wake));
   return wake == RealTime::max() ? std::nullopt : std::optional(wake);
 }
 
@@ -104,35 +103,32 @@ bool Sequencer::time_is_withheld(RealTime now) const {
   return quorum_is_behind(now) || (undecided && virtual_time(now) - undecided->anchor > kMaxGap);
 }
 
-VirtualTime Sequencer::anchor_at(RealTime now) const {
-  return round_down(virtual_time(now), timing_.tick) + anchor_delay(timing_);
-}
-
-bool Sequencer::tick_is_free(RealTime now) const {
-  return anchor_at(now) > log_[log_.last()].anchor;
-}
-
-std::optional<VirtualTime> Sequencer::next_anchor_needed(RealTime now) const {
+std::optional<RealTime> Sequencer::next_entry_due(RealTime now) const {
   if (!can_seal()) return std::nullopt;
-  if (!unannounced_.empty() || checkpointer_.unannounced()) return VirtualTime{};
-  std::optional<VirtualTime> needed;
-  if (const auto due = checkpointer_.due()) needed = round_up(*due, timing_.tick);
+  const auto turn_after = [&](Index index) {
+    return cadence_.first_turn_from(log_.note(index).when + 1ns);
+  };
+  if (!unannounced_.empty()) return turn_after(unannounced_.front().batch);
+  if (checkpointer_.unannounced()) return turn_after(log_.last());
+
+  std::optional<VirtualTime> anchor = checkpointer_.due();
   if (next_activity_ && !time_is_withheld(now)) {
-    needed =
-        std::min(needed.value_or(VirtualTime::max()), round_down(*next_activity_, timing_.tick));
+    anchor =
+        std::min(anchor.value_or(VirtualTime::max()), round_down(*next_activity_, timing_.tick));
   }
-  return needed;
+  if (!anchor) return std::nullopt;
+  return std::max(turn_after(log_.last()),
+                  cadence_.first_turn_from(real_time(*anchor) - cadence_.delay()));
 }
 
 void Sequencer::seal_if_needed(RealTime now) {
-  if (!can_seal() || !tick_is_free(now)) return;
-  const auto needed = next_anchor_needed(now);
-  if (needed && *needed <= anchor_at(now)) seal({}, 0, now);
+  const auto due = next_entry_due(now);
+  if (due && *due <= now && tick_is_free()) seal({}, 0, now);
 }
 
 const Entry& Sequencer::seal(SharedBytes inputs, size_t count, RealTime now) {
-  TERCET_CHECK(can_seal() && tick_is_free(now));
-  Entry entry{.anchor = anchor_at(now), .inputs = std::move(inputs)};
+  TERCET_CHECK(can_seal() && tick_is_free());
+  Entry entry{.anchor = anchor(), .inputs = std::move(inputs)};
   entry.skips = next_activity_ &&
                 entry.anchor - std::max(*next_activity_, log_[log_.last()].anchor) > kMaxTimeOwed;
   entry.decisions = std::exchange(unannounced_, {});

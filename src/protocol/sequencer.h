@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/cadence.h"
 #include "protocol/checkpointer.h"
 #include "protocol/decider.h"
 #include "protocol/entry_log.h"
@@ -54,8 +55,11 @@ class Sequencer {
   bool can_seal() const;
   // Why no new input should be taken just now, if none should.
   std::optional<ByteView> congestion(RealTime now) const;
+  // Inputs are to be sealed on its turns only. The caller advances it, and counts them.
+  Cadence& cadence() { return cadence_; }
+  const Cadence& cadence() const { return cadence_; }
   // Whether this tick has no entry yet.
-  bool tick_is_free(RealTime now) const;
+  bool tick_is_free() const { return anchor() > log_[log_.last()].anchor; }
   // Seals this tick's entry. It must be free, and can_seal().
   const Entry& seal(SharedBytes inputs, size_t count, RealTime now);
   // Seals an entry with no inputs if there is something to say, or the guest needs time.
@@ -86,8 +90,8 @@ class Sequencer {
   };
 
   // sequencer.cpp
-  VirtualTime anchor_at(RealTime now) const;
-  std::optional<VirtualTime> next_anchor_needed(RealTime now) const;
+  VirtualTime anchor() const { return virtual_time(cadence_.anchor()); }
+  std::optional<RealTime> next_entry_due(RealTime now) const;
   bool quorum_is_behind(RealTime now) const;
   bool time_is_withheld(RealTime now) const;
   const Entry& append(Entry entry, RealTime now);
@@ -141,6 +145,7 @@ class Sequencer {
   EntryLog<Sealing> log_;
   Index saved_ = 0;
   Duration clock_offset_{};
+  Cadence cadence_;
 
   Decider decider_;
   std::vector<Decision> unannounced_;

@@ -87,7 +87,7 @@ void Sequencer::begin_epoch(Now now) {
                   round_down(now.real, timing_.tick).time_since_epoch();
 
   // A fresh guest may yet be started over, so its first entry is the same in every epoch.
-  Entry first{.anchor = log_.empty() ? VirtualTime{} : anchor_at(now.real)};
+  Entry first{.anchor = log_.empty() ? VirtualTime{} : anchor()};
   first.skips = first.anchor - horizon > kMaxGap;
   epoch_start_ = append(std::move(first), now.real).index;
 }
