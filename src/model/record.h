@@ -89,7 +89,8 @@ struct Sealed {
   VirtualTime anchor;
   uint32_t inputs = 0;
   uint64_t inputs_checksum = 0;
-  TERCET_FIELDS(batch, anchor, inputs, inputs_checksum)
+  Duration extra_delay{};  // Of a quiet guest, beyond Timing::delay.
+  TERCET_FIELDS(batch, anchor, inputs, inputs_checksum, extra_delay)
 };
 
 struct HeardProposal {
