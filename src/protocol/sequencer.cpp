@@ -142,7 +142,8 @@ const Entry& Sequencer::seal(SharedBytes inputs, size_t count, RealTime now) {
     ++counters_.batches;
     if (witness_.listening()) {
       witness_.saw(record::Sealed{sealed.id(), sealed.anchor, static_cast<uint32_t>(count),
-                                  checksum(sealed.inputs.view()), cadence_.delay() - anchor_delay(timing_)});
+                                  checksum(sealed.inputs.view()),
+                                  cadence_.delay() - anchor_delay(timing_)});
     }
   }
   return sealed;
