@@ -1,23 +1,23 @@
 #include "lab/leak/receiver.h"
 
-#include <algorithm>
-#include <numbers>
+#include <future>
 
-#include "lab/load/waiting.h"
+#include "http/headers.h"
 
 namespace tercet::leak {
 namespace {
 
-constexpr Duration kTimeout = 12s;
 constexpr int kClosedLoops = 8;
-constexpr double kAcknowledgedShare = 0.25;
 constexpr double kCallingShare = 0.1;
+constexpr size_t kCollectedAtOnce = 256;
 
-// Evenly spaced sends whose spacing fits no tick meet every phase of the tick equally often. That
-// takes the tick's own scatter out of each symbol, and so shows shifts far smaller than a tick.
-Duration spacing_for(double rate) {
-  constexpr double kIrrational = 0.6 * std::numbers::phi;
-  return Duration(static_cast<int64_t>(1e9 / rate * kIrrational));
+std::optional<Duration> clock_in(const Response& response, ByteView field = "now_ns") {
+  const auto nanoseconds = load::integer_field(response.body, field);
+  return nanoseconds ? std::optional(Duration(*nanoseconds)) : std::nullopt;
+}
+
+load::Message numbered(size_t number, ByteView more_headers = "") {
+  return {.path = "/", .headers = fmt::format("Idempotency-Key: {}\r\n{}", number, more_headers)};
 }
 
 }  // namespace
@@ -38,25 +38,21 @@ std::vector<std::string> Receiver::probe_env() const {
 
 Result<std::array<std::vector<Symbol>, kChannels>> Receiver::listen(const std::string& url,
                                                                     const Schedule& schedule) {
-  caller_.emplace(
-      loop_, url, no_others_,
-      load::Caller::Options{.http = {.tls = options_.tls, .connections = 256, .pipeline = 64},
-                            .try_timeout = kTimeout,
-                            .patience = kTimeout,
-                            .accept_refusal = true});
   end_ = schedule.end();
-  const double rate = options_.rate;
-  every(spacing_for(rate), loop_.now(), [this] { read_clock_and_reply_time(); });
-  every(spacing_for(rate * kAcknowledgedShare), loop_.now(), [this] { read_acknowledgement(); });
-  every(spacing_for(rate * kCallingShare), loop_.now(), [this] { read_own_call(); });
-  for (int client = 0; client < kClosedLoops; ++client) go_round(std::nullopt, 0ns);
+  const double rate = std::min(options_.rate, kMostInputs / to_seconds(end_ - loop_.now()));
+  auto blind = std::async(std::launch::async, [&] { return send_blind(url, rate); });
 
-  while (loop_.now() < end_ || unanswered_ > 0) {
-    TERCET_TRY(load::wait_until(loop_.now()));
-    agenda_.after(100ms, [this] { loop_.stop(); });
-    loop_.run();
-  }
+  client_.emplace(loop_, url, options_.tls);
+  client_->repeat(rate, end_, [this](RealTime due) { read_reply_time(due); });
+  client_->repeat(rate * kCallingShare, end_, [this](RealTime due) { read_own_call(due); });
+  for (int round = 0; round < kClosedLoops; ++round) go_round(std::nullopt, 0ns);
+  TERCET_TRY(client_->run(end_));
+  TERCET_TRY(blind.get());
+
+  for (size_t first = 0; first < kCollectedAtOnce; ++first) collect_clock(first);
+  TERCET_TRY(client_->run(end_));
   remove_drift(readings_[kGuestClock]);
+
   std::array<std::vector<Symbol>, kChannels> seen;
   for (size_t channel = 0; channel < kChannels; ++channel) {
     seen[channel] = sort_into_symbols(readings_[channel], schedule);
@@ -64,102 +60,64 @@ Result<std::array<std::vector<Symbol>, kChannels>> Receiver::listen(const std::s
   return seen;
 }
 
-void Receiver::send(load::Message message, OnReply on_reply) {
-  ++unanswered_;
-  caller_->call(std::make_shared<const load::Message>(std::move(message)),
-                [this, sent = loop_.now(), on_reply = std::move(on_reply)](
-                    load::Ending, const Response& response) {
-                  --unanswered_;
-                  on_reply(sent, response);
+// A thread that reads replies sends a little late whenever some come, and so passes their timing on
+// to the guest. That is channel (b). For (a), a thread of its own asks only for acknowledgements,
+// and what the guest's clock read is collected after the trial.
+Result<> Receiver::send_blind(const std::string& url, double rate) {
+  net::EventLoop loop;
+  ProbeClient client(loop, url, options_.tls);
+  client.repeat(rate, end_, [&](RealTime due) {
+    client.send(numbered(readings_[kGuestClock].size(), "Prefer: respond-async\r\n"),
+                [&, due](const Response& response) {
+                  readings_[kAcknowledge].push_back({due});
+                  if (response.status == 202)
+                    readings_[kAcknowledge].back().value = loop.now() - due;
                 });
+    readings_[kGuestClock].push_back({due});
+  });
+  return client.run(end_);
 }
 
-void Receiver::every(Duration period, RealTime next, const Task& task) {
-  if (next >= end_) return;
-  agenda_.after(next - loop_.now(), [=, this] {
-    task();
-    every(period, next + period, task);
+void Receiver::collect_clock(size_t number) {
+  if (number >= readings_[kGuestClock].size()) return;
+  client_->send(numbered(number), [=, this](const Response& response) {
+    Reading& reading = readings_[kGuestClock][number];
+    const auto clock = clock_in(response);
+    if (clock && http::find_header(response.headers, "Idempotent-Replayed")) {
+      reading.value = *clock - reading.sent.time_since_epoch();
+    }
+    collect_clock(number + kCollectedAtOnce);
   });
 }
 
-void Receiver::note(Channel channel, RealTime sent, bool answered, Duration value) {
-  readings_[channel].push_back({sent, answered ? std::optional(value) : std::nullopt});
-}
-
-void Receiver::read_clock_and_reply_time() {
-  send({.path = "/"}, [this](RealTime sent, const Response& response) {
-    const auto clock = load::integer_field(response.body, "now_ns");
-    note(kReplyTime, sent, clock.has_value(), loop_.now() - sent);
-    note(kGuestClock, sent, clock.has_value(),
-         Duration(clock.value_or(0)) - sent.time_since_epoch());
+void Receiver::read_reply_time(RealTime due) {
+  client_->send({.path = "/"}, [=, this](const Response& response) {
+    readings_[kReplyTime].push_back({due});
+    if (response.status == 200) readings_[kReplyTime].back().value = loop_.now() - due;
   });
 }
 
-void Receiver::read_acknowledgement() {
-  const Bytes key = load::fresh_key_header(loop_.wall_time(), random_);
-  send({.path = "/", .headers = key + "Prefer: respond-async\r\n"},
-       [this](RealTime sent, const Response& response) {
-         note(kAcknowledge, sent, response.status == 202, loop_.now() - sent);
-       });
-}
-
-void Receiver::read_own_call() {
-  send({.path = "/call"}, [this](RealTime sent, const Response& response) {
+void Receiver::read_own_call(RealTime due) {
+  client_->send({.path = "/call"}, [=, this](const Response& response) {
     const bool called = load::integer_field(response.body, "call_status") == 204;
-    note(kOwnCall, sent, called,
-         Duration(load::integer_field(response.body, "call_ns").value_or(0)));
+    readings_[kOwnCall].push_back({due, called ? clock_in(response, "call_ns") : std::nullopt});
   });
 }
 
 // A client that answered at once would always land in the same tick, and hide any smaller shift.
 // This one first thinks for part of a tick, and the guest knows for how long.
-void Receiver::go_round(std::optional<int64_t> last_clock, Duration thought) {
-  if (loop_.now() >= end_) return;
-  send({.path = "/"}, [=, this](RealTime sent, const Response& response) {
-    const auto clock = load::integer_field(response.body, "now_ns");
+void Receiver::go_round(std::optional<Duration> last_clock, Duration thought) {
+  const RealTime sent = loop_.now();
+  if (sent >= end_) return;
+  client_->send({.path = "/"}, [=, this](const Response& response) {
+    const auto clock = clock_in(response);
     if (last_clock) {
-      note(kClosedLoop, sent, clock.has_value(),
-           Duration(clock.value_or(0) - *last_clock) - thought);
+      readings_[kClosedLoop].push_back({sent});
+      if (clock) readings_[kClosedLoop].back().value = *clock - *last_clock - thought;
     }
     const Duration thinking = random_.up_to(options_.tick);
-    agenda_.after(thinking, [=, this] { go_round(clock, thinking); });
+    client_->after(thinking, [=, this] { go_round(clock, thinking); });
   });
-}
-
-// The guest's clock has another zero than ours, and on another machine another rate. Both are taken
-// from the lower quartile at either end, where interference has the least effect.
-void Receiver::remove_drift(std::vector<Reading>& readings) {
-  std::vector<Reading> answered;
-  std::ranges::copy_if(readings, std::back_inserter(answered),
-                       [](const Reading& reading) { return reading.value.has_value(); });
-  const auto third = static_cast<ptrdiff_t>(answered.size() / 3);
-  if (third == 0) return;
-  const auto floor_of = [&](auto first) {
-    const RealTime middle = first[third / 2].sent;
-    std::ranges::nth_element(first, first + third / 4, first + third, {}, &Reading::value);
-    return Reading{middle, first[third / 4].value};
-  };
-  const Reading early = floor_of(answered.begin());
-  const Reading late = floor_of(answered.end() - third);
-  const double slope = to_seconds(*late.value - *early.value) / to_seconds(late.sent - early.sent);
-  for (Reading& reading : readings) {
-    const auto drift = std::chrono::duration_cast<Duration>((reading.sent - early.sent) * slope);
-    if (reading.value) *reading.value -= *early.value + drift;
-  }
-}
-
-std::vector<Symbol> Receiver::sort_into_symbols(const std::vector<Reading>& readings,
-                                                const Schedule& schedule) {
-  std::vector<Symbol> symbols;
-  for (const bool bit : schedule.bits) symbols.push_back({.bit = bit});
-  for (const auto& [sent, value] : readings) {
-    if (sent < schedule.start || sent >= schedule.end()) continue;
-    const Duration since = sent - schedule.start;
-    Symbol& symbol = symbols[since / schedule.period];
-    (since % schedule.period < schedule.active ? symbol.during : symbol.after)
-        .push_back(static_cast<float>(to_milliseconds(value.value_or(kTimeout))));
-  }
-  return symbols;
 }
 
 }  // namespace tercet::leak

@@ -4,14 +4,12 @@
 #include <array>
 
 #include "http/server.h"
-#include "lab/leak/schedule.h"
-#include "lab/leak/statistics.h"
-#include "lab/load/caller.h"
+#include "lab/leak/probe_client.h"
 
 namespace tercet::leak {
 
 enum Channel : uint8_t {
-  kGuestClock,   // The guest's clock when it takes a request, less the time that it was sent.
+  kGuestClock,   // The guest's clock when it takes a request, less the time it was due.
   kClosedLoop,   // The guest's clock between two requests of a client that waits for its replies.
   kReplyTime,    // At the client.
   kAcknowledge,  // At the client.
@@ -25,8 +23,11 @@ constexpr std::array<const char*, kChannels> kChannelNames = {
 
 class Receiver {
  public:
+  // Of each open-loop kind, so that the probe remembers all their keys. A long trial sends slower.
+  static constexpr double kMostInputs = 250'000;
+
   struct Options {
-    double rate = 2000;                 // Of the open-loop requests. The other kinds are fewer.
+    double rate = 2000;                 // Of inputs for (a) and (d), and again for (c).
     std::string address = "127.0.0.1";  // Of this machine, as the gateways can reach it.
     Duration tick = 2ms;
     std::shared_ptr<net::Tls> tls;
@@ -43,35 +44,20 @@ class Receiver {
                                                             const Schedule& schedule);
 
  private:
-  struct Reading {
-    RealTime sent;
-    std::optional<Duration> value;  // Empty if no answer came, which can be seen too.
-  };
-  using OnReply = std::function<void(RealTime sent, const Response&)>;
-
   explicit Receiver(Options options) : options_(std::move(options)) {}
 
-  void send(load::Message message, OnReply on_reply);
-  void every(Duration period, RealTime next, const Task& task);
-  void read_clock_and_reply_time();
-  void read_acknowledgement();
-  void read_own_call();
-  void go_round(std::optional<int64_t> last_clock, Duration thought);
-  void note(Channel channel, RealTime sent, bool answered, Duration value);
-
-  static void remove_drift(std::vector<Reading>& readings);
-  static std::vector<Symbol> sort_into_symbols(const std::vector<Reading>& readings,
-                                               const Schedule& schedule);
+  Result<> send_blind(const std::string& url, double rate);
+  void collect_clock(size_t number);
+  void read_reply_time(RealTime due);
+  void read_own_call(RealTime due);
+  void go_round(std::optional<Duration> last_clock, Duration thought);
 
   const Options options_;
   net::EventLoop loop_;
   load::Random random_{load::Random::fresh_seed()};
-  load::Gateways no_others_;
-  load::Agenda agenda_{loop_};
   std::unique_ptr<http::Server> server_;
-  std::optional<load::Caller> caller_;
+  std::optional<ProbeClient> client_;
   RealTime end_;
-  size_t unanswered_ = 0;
   std::array<std::vector<Reading>, kChannels> readings_;
 };
 

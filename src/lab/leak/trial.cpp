@@ -10,6 +10,7 @@ namespace tercet::leak {
 namespace {
 
 constexpr Duration kWarmup = 3s;
+constexpr uint32_t kCollectionRate = 100'000;
 
 // Those that are up, one from each machine in turn, so that any three in a row can hold a guest.
 std::vector<api::HostStatus> interleaved(const std::vector<api::HostStatus>& hosts) {
@@ -34,8 +35,9 @@ api::Deployment probe_deployment(const Settings& settings, const Trial& trial,
   }
   deployment.allowed_calls = {receiver.call_origin()};
   deployment.env = receiver.probe_env();
-  // Half as many requests again come from the other channels' clients.
-  const double work = static_cast<double>(trial.attack->probe_work) / (settings.rate * 1.5);
+  deployment.rate_limit = kCollectionRate;
+  // Two open loops at that rate, and half as much again from the rest.
+  const double work = static_cast<double>(trial.attack->probe_work) / (settings.rate * 2.5);
   deployment.env.push_back(fmt::format("WORK={:.0f}", work));
   return deployment;
 }
