@@ -30,9 +30,9 @@ api::Deployment probe_deployment(const Settings& settings, const Trial& trial,
   deployment.name = fmt::format("leak-{:06x}", load::Random::fresh_seed() >> 40);
   const bool control = trial.variant == "none" || trial.variant == "paper";
   (control ? deployment.timing : deployment.release) = trial.variant;
-  for (size_t seat = 0; seat < (trial.variant == "none" ? 1 : 3); ++seat) {
-    deployment.on.push_back(status.hosts[seat].id);
-  }
+  // With no load to put beside it, it goes wherever there is room, as it must in a full cluster.
+  const size_t pinned = settings.background_rate == 0 ? 0 : trial.variant == "none" ? 1 : 3;
+  for (size_t seat = 0; seat < pinned; ++seat) deployment.on.push_back(status.hosts[seat].id);
   deployment.allowed_calls = {receiver.call_origin()};
   deployment.env = receiver.probe_env();
   deployment.rate_limit = kCollectionRate;
