@@ -13,6 +13,8 @@
 #include "shop.h"
 #include "storage/snapshot_file.h"
 
+#include "base/clock.h"
+
 namespace tercet::benchmark {
 namespace {
 
@@ -73,14 +75,14 @@ void measure_restore(Shop& shop, storage::SnapshotFile& file, std::string_view l
   for (int i = 0; i < kRepeats; ++i) {
     shop.replica.reset();
     bytes = 0;
-    const RealTime start = std::chrono::steady_clock::now();
+    const RealTime start = real_now();
     replica::Restorer restorer(shop.program, shop.spec);
     for (const auto reader = file.read(); const auto piece = reader->next().value();) {
       TERCET_CHECK(restorer.apply(*piece));
       bytes += piece->data.size();
     }
     shop.replica = restorer.finish(hash).value();
-    milliseconds.push_back(to_milliseconds(std::chrono::steady_clock::now() - start));
+    milliseconds.push_back(to_milliseconds(real_now() - start));
   }
   fmt::print("restore of {} MiB, {}: {} ms\n", bytes >> 20, label, spread(milliseconds));
 }

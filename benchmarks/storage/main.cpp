@@ -10,6 +10,8 @@
 #include "storage/log.h"
 #include "storage/snapshot_file.h"
 
+#include "base/clock.h"
+
 namespace tercet {
 namespace {
 
@@ -17,8 +19,6 @@ using Path = std::filesystem::path;
 
 constexpr int kCommits = 2000;
 constexpr size_t kStatePages = (128 << 20) / kPageSize;
-
-RealTime now() { return std::chrono::steady_clock::now(); }
 
 // Sizes are uneven, with `mean_size` as their mean.
 void run_host(const Path& folder, size_t mean_size, std::span<Duration> waits) {
@@ -29,13 +29,13 @@ void run_host(const Path& folder, size_t mean_size, std::span<Duration> waits) {
   Bytes noise(16 * mean_size, '\0');
   std::ranges::generate(noise, std::ref(random));
 
-  RealTime tick = now() + 1us * (random() % 2000);
+  RealTime tick = real_now() + 1us * (random() % 2000);
   for (Duration& wait : waits) {
     std::this_thread::sleep_until(tick += 2ms);
-    const RealTime start = now();
+    const RealTime start = real_now();
     const storage::Segment segment = log->commit(ByteView(noise).substr(0, size(random))).value();
     TERCET_CHECK(log->discard_before(segment));
-    wait = now() - start;
+    wait = real_now() - start;
   }
 }
 
@@ -71,9 +71,9 @@ void measure_snapshot(const Path& folder) {
       delta.pages.push_back(page);
       delta.data.append(kPageSize, marks[page] = static_cast<char>(random()));
     }
-    const RealTime start = now();
+    const RealTime start = real_now();
     TERCET_CHECK(file->advance({file->checkpoint().index + 1}, {&delta, 1}));
-    const RealTime stored = now();
+    const RealTime stored = real_now();
 
     file = storage::SnapshotFile::open(*disk, {1}).value();
     size_t pages = 0;
@@ -84,7 +84,7 @@ void measure_snapshot(const Path& folder) {
     }
     TERCET_CHECK(pages == kStatePages);
     fmt::print("128 MiB, {:>3}% changed: stored in {:.0f} ms, opened and read in {:.0f} ms\n",
-               percent, to_milliseconds(stored - start), to_milliseconds(now() - stored));
+               percent, to_milliseconds(stored - start), to_milliseconds(real_now() - stored));
   }
   std::filesystem::remove_all(folder);
 }

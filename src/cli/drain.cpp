@@ -4,6 +4,8 @@
 #include "cli/commands.h"
 #include "cli/common.h"
 
+#include "base/clock.h"
+
 namespace tercet::cli {
 namespace {
 
@@ -18,7 +20,7 @@ Result<std::string> drain(const client::Cluster& cluster, const Options& options
   if (options.undo) return fmt::format("{} takes replicas again.", options.host);
   if (options.wait == 0s) return fmt::format("{} is draining.", options.host);
 
-  const RealTime deadline = std::chrono::steady_clock::now() + options.wait;
+  const RealTime deadline = real_now() + options.wait;
   for (;; std::this_thread::sleep_for(100ms)) {
     const Result<api::Status> status = cluster.status();
     TERCET_TRY(status);
@@ -26,7 +28,7 @@ Result<std::string> drain(const client::Cluster& cluster, const Options& options
     if (host == status->hosts.end() || host->replicas == 0) {
       return fmt::format("{} has no replicas, and can be stopped.", options.host);
     }
-    if (std::chrono::steady_clock::now() >= deadline) {
+    if (real_now() >= deadline) {
       return fail(
           "{} still has {} replicas, and goes on draining. If no other host can take "
           "them, add hosts, or give up with --undo",

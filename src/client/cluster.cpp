@@ -8,14 +8,14 @@
 #include "base/files.h"
 #include "base/json.h"
 
+#include "base/clock.h"
+
 namespace tercet::client {
 namespace {
 
 constexpr Duration kElectionTimeout = 10s;
 constexpr Duration kLeaderTimeout = 120s;  // A deployment waits for the guest to start.
 constexpr Duration kNodeTimeout = 5s;
-
-RealTime now() { return std::chrono::steady_clock::now(); }
 
 Result<> discard(const Bytes&) { return {}; }
 
@@ -76,7 +76,7 @@ Result<std::string> Cluster::find_leader(RealTime deadline) const {
       return fail("{}. Is the cluster running? `tercet up --dir D` starts a local one again",
                   answers.front().error().message);
     }
-    if (!refusal->try_again || now() >= deadline) return refusal->outcome();
+    if (!refusal->try_again || real_now() >= deadline) return refusal->outcome();
     std::this_thread::sleep_for(50ms);
   }
 }
@@ -85,7 +85,7 @@ Result<std::string> Cluster::find_leader(RealTime deadline) const {
 // first, with a request that can be, makes that rare.
 Result<Bytes> Cluster::ask_leader(const std::string& method, const std::string& path,
                                   const Bytes& body) const {
-  const RealTime deadline = now() + kElectionTimeout;
+  const RealTime deadline = real_now() + kElectionTimeout;
   while (true) {
     const Result<std::string> leader = find_leader(deadline);
     TERCET_TRY(leader);
@@ -93,7 +93,7 @@ Result<Bytes> Cluster::ask_leader(const std::string& method, const std::string& 
     const Result<Answer> answer =
         messenger_.ask({method, *leader + path, body}, reading ? kNodeTimeout : kLeaderTimeout);
     const bool again = answer ? answer->try_again : reading;
-    if (again && now() < deadline) {
+    if (again && real_now() < deadline) {
       std::this_thread::sleep_for(50ms);
     } else if (!answer && !reading) {
       return fail("{}. It may have been done: see `tercet status`", answer.error().message);
@@ -130,7 +130,7 @@ Result<std::vector<api::LogEntry>> Cluster::logs(const std::string& name) const 
 
 Result<std::string> Cluster::leader_for_operator() const {
   TERCET_TRY(ask_leader("GET", "/v1/targets"));
-  return find_leader(now() + kElectionTimeout);
+  return find_leader(real_now() + kElectionTimeout);
 }
 
 Result<api::GuestStatus> Cluster::move(const std::string& name, const std::string& gateway) const {

@@ -12,6 +12,8 @@
 #include "launch/command_lines.h"
 #include "node/node.h"
 
+#include "base/clock.h"
+
 namespace tercet::launch {
 namespace {
 
@@ -22,8 +24,6 @@ using State = Process::State;
 constexpr Duration kStartPatience = 30s;
 constexpr Duration kStopPatience = 10s;
 constexpr Duration kPollPeriod = 25ms;
-
-RealTime now() { return std::chrono::steady_clock::now(); }
 
 std::string last_line_of(const fs::path& log) {
   std::ifstream file(log);
@@ -138,13 +138,13 @@ Result<api::Status> LocalCluster::await_ready(std::vector<Member>& members) cons
   const Result<client::Cluster> cluster = client::Cluster::open(cluster_file());
   TERCET_TRY(cluster);
   std::set<int64_t> answering;
-  for (RealTime progress = now();; std::this_thread::sleep_for(kPollPeriod)) {
+  for (RealTime progress = real_now();; std::this_thread::sleep_for(kPollPeriod)) {
     std::vector<const Member*> asked;
     std::vector<std::string> urls;
     for (Member& member : members) {
       const bool was_started = member.started_now;
       TERCET_TRY(revive(member));
-      if (member.started_now != was_started) progress = now();
+      if (member.started_now != was_started) progress = real_now();
       if (member.place.role == "etcd" || answering.contains(member.process.pid)) continue;
       if (!member.started_now && member.process.state() == State::kSuspended) continue;
       asked.push_back(&member);
@@ -159,7 +159,7 @@ Result<api::Status> LocalCluster::await_ready(std::vector<Member>& members) cons
         awaited = asked[at];
       } else {
         answering.insert(asked[at]->process.pid);
-        progress = now();
+        progress = real_now();
       }
     }
     if (!awaited) {
@@ -169,9 +169,9 @@ Result<api::Status> LocalCluster::await_ready(std::vector<Member>& members) cons
         const bool is_node = member.place.role != "etcd";
         if (member.started_now && is_node && !known.contains(member.process.pid)) awaited = &member;
       }
-      if (!awaited && (status || now() - progress > kStartPatience)) return status;
+      if (!awaited && (status || real_now() - progress > kStartPatience)) return status;
     }
-    if (awaited && now() - progress > kStartPatience) {
+    if (awaited && real_now() - progress > kStartPatience) {
       return fail("{} {} did not become ready. See {} and the logs beside it", awaited->place.role,
                   awaited->place.id(), log_of(awaited->place).string());
     }
@@ -195,7 +195,8 @@ Result<size_t> LocalCluster::stop(const std::vector<Member>& members) {
         process.signal(signal);
         process.signal(SIGCONT);
       }
-      for (const RealTime deadline = now() + kStopPatience; !left.empty() && now() < deadline;) {
+      for (const RealTime deadline = real_now() + kStopPatience;
+           !left.empty() && real_now() < deadline;) {
         std::this_thread::sleep_for(kPollPeriod);
         std::erase_if(left, is_gone);
       }

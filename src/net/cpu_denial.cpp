@@ -11,12 +11,12 @@
 #include <csignal>
 #include <vector>
 
+#include "base/clock.h"
+
 namespace tercet::net {
 namespace {
 
 constexpr size_t kHelperStack = 256 << 10;
-
-RealTime clock_now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 
@@ -48,18 +48,17 @@ int CpuDenial::run_helper(void* self) {
 }
 
 void CpuDenial::alternate() const {
-  while (!cancelled_ && clock_now() < plan_.until && getppid() == victim_) {
+  while (!cancelled_ && real_now() < plan_.until && getppid() == victim_) {
     kill(victim_, SIGSTOP);
-    sleep_until(std::min(clock_now() + plan_.stopped, plan_.until));
+    sleep_until(std::min(real_now() + plan_.stopped, plan_.until));
     kill(victim_, SIGCONT);
-    sleep_until(std::min(clock_now() + plan_.running, plan_.until));
+    sleep_until(std::min(real_now() + plan_.running, plan_.until));
   }
 }
 
 void CpuDenial::sleep_until(RealTime when) const {
-  const int64_t nanoseconds = when.time_since_epoch().count();
-  const timespec deadline{nanoseconds / 1'000'000'000, nanoseconds % 1'000'000'000};
-  while (!cancelled_ && clock_now() < when) {
+  const timespec deadline = to_timespec(when);
+  while (!cancelled_ && real_now() < when) {
     syscall(SYS_futex, &cancelled_, FUTEX_WAIT_BITSET_PRIVATE, 0, &deadline, nullptr,
             FUTEX_BITSET_MATCH_ANY);
   }

@@ -19,6 +19,8 @@
 #include "net/timer_queue.h"
 #include "net/worker_pool.h"
 
+#include "base/clock.h"
+
 namespace tercet::net {
 namespace {
 
@@ -39,8 +41,6 @@ void raise_open_file_limit() {
   files.rlim_cur = files.rlim_max;
   setrlimit(RLIMIT_NOFILE, &files);
 }
-
-RealTime clock_now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 
@@ -69,7 +69,7 @@ struct EventLoop::Parts {
 
   void catch_up() {
     mailbox.deliver();
-    timers.fire_due(clock_now());
+    timers.fire_due(real_now());
     running.swap(deferred);
     for (Task& task : running) std::exchange(task, nullptr)();
     running.clear();
@@ -90,8 +90,8 @@ struct EventLoop::Parts {
 
   bool take_turn_as_deputy() {
     if (stopping) return false;
-    turn(clock_now());
-    poller.set_alarm(prepare_to_sleep(clock_now()));
+    turn(real_now());
+    poller.set_alarm(prepare_to_sleep(real_now()));
     return true;
   }
 
@@ -157,8 +157,8 @@ void EventLoop::abandon_work() {
   std::exchange(parts_->deferred, {}).clear();
 }
 
-RealTime EventLoop::now() const { return clock_now(); }
-WallTime EventLoop::wall_time() const { return std::chrono::system_clock::now(); }
+RealTime EventLoop::now() const { return real_now(); }
+WallTime EventLoop::wall_time() const { return wall_now(); }
 
 Bytes EventLoop::random_bytes(size_t count) {
   Bytes bytes(count, '\0');

@@ -8,18 +8,13 @@
 
 #include "base/check.h"
 
+#include "base/clock.h"
+
 namespace tercet::net {
 namespace {
 
 // Sockets get at least this long at a time, however overdue the timers are.
 constexpr Duration kShortestSpell = 250us;
-
-RealTime clock_now() { return std::chrono::steady_clock::now(); }
-
-timespec to_timespec(RealTime time) {
-  const Duration since = time.time_since_epoch();
-  return {since / 1s, (since % 1s).count()};
-}
 
 void change(const Descriptor& set, int how, int descriptor, uint32_t events, void* watch) {
   epoll_event event{.events = events, .data = {.ptr = watch}};
@@ -63,7 +58,7 @@ Poller::Poller()
 
 void Poller::wait(RealTime deadline) {
   if (undelivered_.empty()) collect(deadline);
-  const RealTime latest = std::max(deadline, clock_now() + kShortestSpell);
+  const RealTime latest = std::max(deadline, real_now() + kShortestSpell);
   while (!undelivered_.empty()) {
     const epoll_event event = undelivered_.front();
     undelivered_ = undelivered_.subspan(1);
@@ -72,19 +67,19 @@ void Poller::wait(RealTime deadline) {
     const uint32_t ready =
         watch->wanted_ & ((event.events & (EPOLLERR | EPOLLHUP)) ? ~0u : event.events);
     if (ready) watch->watcher_.on_ready(ready & EPOLLIN, ready & EPOLLOUT);
-    if (clock_now() >= latest) return;
+    if (real_now() >= latest) return;
   }
 }
 
 void Poller::doze(RealTime until) const {
-  if (has_undelivered() || crowded_ || until <= clock_now()) return;
+  if (has_undelivered() || crowded_ || until <= real_now()) return;
   const timespec at = to_timespec(until);
   clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &at, nullptr);
 }
 
 void Poller::collect(RealTime deadline) {
   const std::span room(events_);
-  const bool sleep = deadline > clock_now();
+  const bool sleep = deadline > real_now();
   if (sleep) set_alarm(deadline);
   size_t count = take_events(all_, room.first(kBatch), sleep);
   crowded_ = count == kBatch;
@@ -93,7 +88,7 @@ void Poller::collect(RealTime deadline) {
 }
 
 void Poller::set_alarm(RealTime deadline) {
-  if (has_undelivered() || deadline <= clock_now()) return wake();
+  if (has_undelivered() || deadline <= real_now()) return wake();
   if (std::exchange(alarm_at_, deadline) == deadline) return;
   const itimerspec setting{.it_value =
                                to_timespec(deadline == RealTime::max() ? RealTime{} : deadline)};

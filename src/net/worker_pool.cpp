@@ -4,13 +4,13 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include "base/clock.h"
+
 namespace tercet::net {
 namespace {
 
 constexpr Duration kLongestLoan = 1ms;
 constexpr Duration kPenalty = 20ms;
-
-RealTime clock_now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 
@@ -73,7 +73,7 @@ std::optional<Mailbox::Letter> WorkerPool::work(std::unique_lock<std::mutex>& lo
                                                 RealTime until) {
   --on_their_way_;
   std::optional<Mailbox::Letter> report;
-  while (!queue_.empty() && (!report || clock_now() < until)) {
+  while (!queue_.empty() && (!report || real_now() < until)) {
     // Under the lock, so that the loop's next dispatch() comes after it and the mail is found.
     if (report) mailbox_.post(std::move(*report), /*wake=*/!loop_will_return_);
     Job job = std::move(queue_.front());
@@ -104,7 +104,7 @@ void WorkerPool::work_as_borrowed() {
 
 void WorkerPool::give_back() {
   // The loop's thread cannot lower its priority and raise it again, so long jobs lose the favour.
-  const RealTime now = clock_now();
+  const RealTime now = real_now();
   if (options_.niceness > 0 && now - borrowed_at_ > kLongestLoan)
     no_borrowing_before_ = now + kPenalty;
   const std::lock_guard lock(mutex_);

@@ -6,13 +6,13 @@
 #include "base/codec.h"
 #include "record/format.h"
 
+#include "base/clock.h"
+
 namespace tercet::record {
 namespace {
 
 // A killed node loses at most this much of its record.
 constexpr Duration kWritePeriod = 100ms;
-
-RealTime now() { return std::chrono::steady_clock::now(); }
 
 std::string first_line(const char* path) {
   std::string line;
@@ -25,7 +25,7 @@ Witness witness_of(std::string node) {
   return {.node = std::move(node),
           .clock = first_line("/proc/sys/kernel/hostname") + "/" +
                    first_line("/proc/sys/kernel/random/boot_id"),
-          .wall_zero = std::chrono::system_clock::now() - now().time_since_epoch()};
+          .wall_zero = wall_now() - real_now().time_since_epoch()};
 }
 
 }  // namespace
@@ -44,7 +44,7 @@ FileRecorder::FileRecorder(std::ofstream file, uint64_t size, std::string node, 
       limits_(limits),
       file_(std::move(file)),
       size_(size),
-      from_(now()),
+      from_(real_now()),
       writer_([this] { write_until_closed(); }) {}
 
 FileRecorder::~FileRecorder() {
@@ -59,9 +59,9 @@ FileRecorder::~FileRecorder() {
 void FileRecorder::record(GuestId guest, const Event& event) {
   const std::lock_guard lock(mutex_);
   if (events_.size() < limits_.buffer) {
-    encode_to(events_, now() - from_, guest, event);
+    encode_to(events_, real_now() - from_, guest, event);
   } else if (!overflowed_) {
-    overflowed_ = now();
+    overflowed_ = real_now();
   }
 }
 
@@ -72,7 +72,7 @@ void FileRecorder::write_until_closed() {
     {
       std::unique_lock lock(mutex_);
       last = on_closed_.wait_for(lock, kWritePeriod, [this] { return closed_; });
-      block.from = std::exchange(from_, now());
+      block.from = std::exchange(from_, real_now());
       block.until = std::exchange(overflowed_, std::nullopt).value_or(from_);
       events.clear();
       events.swap(events_);

@@ -7,10 +7,11 @@
 #include "lab/load/side_by_side.h"
 #include "lab/load/waiting.h"
 
+#include "base/clock.h"
+
 namespace tercet::bench {
 namespace {
 
-using load::now;
 using load::wait_until;
 
 constexpr size_t kManagementThreads = 16;
@@ -35,7 +36,7 @@ class Fleet {
   Result<Observations> run() {
     TERCET_TRY(find_gateways());
     TERCET_TRY(fill_places());
-    if (plan_.start_at && *plan_.start_at < std::chrono::system_clock::now()) {
+    if (plan_.start_at && *plan_.start_at < wall_now()) {
       return fail("--start-at passed before the guests were ready: allow more time");
     }
     Session session(plan_, places_.size(), plan_.skew);
@@ -104,7 +105,7 @@ class Fleet {
   }
 
   Result<> deploy(size_t place) {
-    TERCET_TRY(wait_until(now()));
+    TERCET_TRY(wait_until(real_now()));
     api::Deployment deployment = plan_.deployment;
     deployment.name += fmt::format("-{}", ++deployed_);
     if (place < plan_.placements.size())
@@ -156,7 +157,7 @@ class Fleet {
       const Result<> stopped = cluster_.stop(std::exchange(place.guest, {})->name);
       if (!stopped) plan_.on_progress("A stop failed: " + stopped.error().message);
     }
-    place.started = now();
+    place.started = real_now();
     const Result<> started = deploy(index);
     if (started) return start_stream(session, index);
     session.add_failed_start();

@@ -7,10 +7,10 @@
 
 #include "lab/load/waiting.h"
 
+#include "base/clock.h"
+
 namespace tercet::bench {
 namespace {
-
-using load::now;
 
 constexpr double kRatePerThread = 10'000;
 // A guest has a connection for each request that it could be sent in this many seconds.
@@ -50,9 +50,9 @@ Session::Session(const Plan& plan, size_t places, double skew)
   for (size_t place = 0; place < places; ++place) wanted += connections_wanted(pace_of(place));
   connection_share_ = std::min(1.0, connections_allowed() / wanted);
 
-  const WallTime wall = std::chrono::system_clock::now();
+  const WallTime wall = wall_now();
   const WallTime start = std::max(wall + kTimeToSetUp, plan.start_at.value_or(wall));
-  run_.start = now() + (start - wall);
+  run_.start = real_now() + (start - wall);
   run_.measured_from = run_.start + plan.warmup;
   run_.end = run_.measured_from + plan.duration;
   run_.overload = plan.payments.caller.accept_refusal;
@@ -73,10 +73,11 @@ load::Caller::Options Session::caller_of(size_t place) const {
 }
 
 bool Session::wait_until(RealTime time) {
-  while (now() < run_.end.load()) {
-    if (now() >= time) return true;
-    const bool interrupted = !load::wait_until(std::min({time, run_.end.load(), now() + 100ms}));
-    if (interrupted || load::asked_to_wind_up()) run_.end = std::min(now(), run_.end.load());
+  while (real_now() < run_.end.load()) {
+    if (real_now() >= time) return true;
+    const bool interrupted =
+        !load::wait_until(std::min({time, run_.end.load(), real_now() + 100ms}));
+    if (interrupted || load::asked_to_wind_up()) run_.end = std::min(real_now(), run_.end.load());
   }
   return false;
 }
@@ -88,7 +89,7 @@ Result<Meter> Session::meter(const ReadCounters& read_counters) {
     return read_counters().map([&](const auto& counters) { meter.sample(counters); });
   };
   TERCET_TRY(sample());
-  while (wait_until(now() + kSamplePeriod)) sample();
+  while (wait_until(real_now() + kSamplePeriod)) sample();
   TERCET_TRY(sample());
   return meter;
 }
@@ -99,8 +100,8 @@ Result<> Session::watch(const ReadCounters& read_counters, const Task& each_seco
   auto metering = std::async(std::launch::async, [&] { return meter(read_counters); });
   const double cpu_before = own_cpu_seconds();
   uint64_t replies = run_.replies;
-  for (RealTime last = now(); wait_until(last + 1s);) {
-    const RealTime earlier = std::exchange(last, now());
+  for (RealTime last = real_now(); wait_until(last + 1s);) {
+    const RealTime earlier = std::exchange(last, real_now());
     const uint64_t before = std::exchange(replies, run_.replies);
     plan_.on_progress(fmt::format(
         "{:4.0f} s {:8.0f} replies/s {:7} unanswered", to_seconds(last - run_.measured_from),
@@ -108,7 +109,7 @@ Result<> Session::watch(const ReadCounters& read_counters, const Task& each_seco
         run_.unanswered.load()));
     each_second();
   }
-  TERCET_TRY(load::wait_until(now()));
+  TERCET_TRY(load::wait_until(real_now()));
   observed_.duration = std::max(0ns, run_.end.load() - run_.measured_from);
   observed_.generator_cpu_seconds = own_cpu_seconds() - cpu_before;
   if (const Result<Meter> metered = metering.get()) {

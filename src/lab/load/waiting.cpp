@@ -5,6 +5,8 @@
 #include <csignal>
 #include <thread>
 
+#include "base/clock.h"
+
 namespace tercet::load {
 namespace {
 
@@ -28,8 +30,8 @@ bool asked_to_wind_up() { return winding_up; }
 
 Result<> wait_until(RealTime time) {
   while (!interrupted) {
-    if (now() >= time) return {};
-    std::this_thread::sleep_until(std::min<RealTime>(time, now() + 100ms));
+    if (real_now() >= time) return {};
+    std::this_thread::sleep_until(std::min<RealTime>(time, real_now() + 100ms));
   }
   return fail("interrupted");
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "base/clock.h"
+
 namespace tercet::plan {
 namespace {
 
@@ -12,11 +14,11 @@ using namespace placement;
 class Stopwatch {
  public:
   explicit Stopwatch(std::vector<Duration>& times) : times_(times) {}
-  ~Stopwatch() { times_.push_back(std::chrono::steady_clock::now() - began_); }
+  ~Stopwatch() { times_.push_back(real_now() - began_); }
 
  private:
   std::vector<Duration>& times_;
-  const RealTime began_ = std::chrono::steady_clock::now();
+  const RealTime began_ = real_now();
 };
 
 }  // namespace
