@@ -1,15 +1,14 @@
 tercet_library(cli
   CLI11::CLI11
-  tercet::audit
   tercet::assets
-  tercet::base
+  tercet::audit
   tercet::bench
   tercet::client
+  tercet::launch
   tercet::leak
+  tercet::node
   tercet::plan
   tercet::solo
-  tercet::launch
-  tercet::node
 )
 
 add_executable(tercet main.cpp)

@@ -1,1 +1,1 @@
-tercet_library(front tercet::http)
+tercet_library(front tercet::gateway tercet::http)

@@ -7,4 +7,4 @@ target_compile_options(llhttp PRIVATE -w)
 # Otherwise it lets control characters into URLs, and any two bytes end a chunk.
 target_compile_definitions(llhttp PUBLIC LLHTTP_STRICT_MODE=1)
 
-tercet_library(http tercet::net tercet::model llhttp)
+tercet_library(http tercet::net tercet::model absl::strings llhttp)

@@ -1,25 +1,17 @@
 #include "node/etcd_usage.h"
 
-#include <charconv>
+#include "etcd/metrics.h"
 
 namespace tercet::node {
 namespace {
 
-double read_metric(ByteView page, ByteView name) {
-  const std::string start = fmt::format("\n{} ", name);
-  const size_t at = page.find(start);
-  double value = 0;
-  if (at != ByteView::npos) std::from_chars(page.data() + at + start.size(), page.end(), value);
-  return value;
-}
-
 api::NodeCounters read_counters(const std::string& endpoint, ByteView page) {
-  return {
-      .id = endpoint,
-      .role = "etcd",
-      .incarnation = static_cast<uint64_t>(read_metric(page, "process_start_time_seconds")),
-      .cpu_seconds = read_metric(page, "process_cpu_seconds_total"),
-      .resident_bytes = static_cast<uint64_t>(read_metric(page, "process_resident_memory_bytes"))};
+  const auto metric = [&](ByteView name) { return etcd::read_metric(page, name).value_or(0); };
+  return {.id = endpoint,
+          .role = "etcd",
+          .incarnation = static_cast<uint64_t>(metric("process_start_time_seconds")),
+          .cpu_seconds = metric("process_cpu_seconds_total"),
+          .resident_bytes = static_cast<uint64_t>(metric("process_resident_memory_bytes"))};
 }
 
 }  // namespace

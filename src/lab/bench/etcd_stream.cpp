@@ -2,7 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
-#include <charconv>
+#include "etcd/metrics.h"
 
 namespace tercet::bench {
 namespace {
@@ -42,17 +42,14 @@ void EtcdStream::issue(RealTime intended) {
 }
 
 Result<std::vector<api::NodeCounters>> etcd_counters(const std::vector<std::string>& members) {
-  constexpr ByteView kLabel = "\nprocess_cpu_seconds_total ";
   std::vector<api::NodeCounters> counters;
   for (const std::string& member : members) {
     const std::string url = member + "/metrics";
     const auto page = http::fetch({.method = "GET", .target = url}, 5s);
     TERCET_TRY(page);
-    const ByteView text = page->body;
-    const size_t at = text.find(kLabel);
-    if (at == ByteView::npos) return fail("{} does not give its CPU time. Is it etcd?", url);
-    counters.push_back({.id = member, .role = "etcd"});
-    std::from_chars(text.begin() + at + kLabel.size(), text.end(), counters.back().cpu_seconds);
+    const auto cpu_seconds = etcd::read_metric(page->body, "process_cpu_seconds_total");
+    if (!cpu_seconds) return fail("{} does not give its CPU time. Is it etcd?", url);
+    counters.push_back({.id = member, .role = "etcd", .cpu_seconds = *cpu_seconds});
   }
   return counters;
 }

@@ -1,1 +1,1 @@
-tercet_library(load tercet::client tercet::http)
+tercet_library(load tercet::http)
