@@ -33,10 +33,7 @@ Result<> run_on(const client::Cluster& cluster, const Arguments& arguments) {
                            : "Recording. `tercet audit` ends it and checks the records.");
     return {};
   }
-  if (!arguments.go_on) {
-    const Result<> stopped = cluster.set_recording(false);
-    if (!stopped) show_progress("Some nodes still record: " + stopped.error().message);
-  }
+  if (!arguments.go_on) stop_recording(cluster);
   return show(audit_cluster(cluster, arguments.options(), arguments.save), arguments.json);
 }
 

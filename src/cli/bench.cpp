@@ -83,8 +83,7 @@ Result<> run_on(const client::Cluster& cluster, const Arguments& arguments) {
 
   TERCET_TRY(cluster.set_recording(true));
   auto observed = bench::run(cluster, plan);
-  const Result<> stopped = cluster.set_recording(false);
-  if (!stopped) show_progress("Some nodes still record: " + stopped.error().message);
+  stop_recording(cluster);
   TERCET_TRY(observed);
   const Result<audit::Report> report = audit_cluster(cluster, {}, "");
   TERCET_TRY(report);

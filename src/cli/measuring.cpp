@@ -38,6 +38,11 @@ Result<Bytes> example_guest(const std::string& name, const std::string& folder) 
 
 void show_progress(const std::string& line) { fmt::print(stderr, "{}\n", line); }
 
+void stop_recording(const client::Cluster& cluster) {
+  const Result<> stopped = cluster.set_recording(false);
+  if (!stopped) show_progress("Some nodes still record: " + stopped.error().message);
+}
+
 Result<audit::Report> audit_cluster(const client::Cluster& cluster, const audit::Options& options,
                                     const std::string& folder) {
   const Result<api::Status> status = cluster.status();

@@ -11,6 +11,8 @@ Result<Bytes> example_guest(const std::string& name, const std::string& folder);
 
 void show_progress(const std::string& line);
 
+// A node that does not answer is only mentioned: its record can be checked all the same.
+void stop_recording(const client::Cluster& cluster);
 // Checks the nodes' records as they stand. They are copied into `folder`, if one is given.
 Result<audit::Report> audit_cluster(const client::Cluster& cluster, const audit::Options& options,
                                     const std::string& folder);

@@ -57,7 +57,7 @@ void add_plan(Command root) {
   command.action([&]() -> Result<> {
     const Result<plan::Findings> findings = plan::run(scenario);
     TERCET_TRY(findings);
-    json ? fmt::print("{}\n", json::print_indented(*findings)) : print(scenario, *findings);
+    json ? print_json(*findings) : print(scenario, *findings);
     return {};
   });
 }

@@ -8,7 +8,7 @@
 namespace tercet::cli {
 namespace {
 
-struct RunOptions {
+struct Options {
   std::string file;
   uint32_t port = 8080;
   GuestSpec spec;
@@ -26,7 +26,7 @@ void print_now(ByteView text) {
   std::fflush(stdout);
 }
 
-Result<> run(RunOptions options) {
+Result<> run(Options options) {
   net::EventLoop loop;
   GuestSpec& spec = options.spec;
   if (spec.name.empty()) spec.name = std::filesystem::path(options.file).stem();
@@ -61,7 +61,7 @@ Result<> run(RunOptions options) {
 
 void add_run(Command root) {
   Command command = root.subcommand("run", "Serve one guest with no cluster, for development");
-  auto& options = command.keep<RunOptions>();
+  auto& options = command.keep<Options>();
   GuestSpec& spec = options.spec;
   command.option("FILE", &options.file, "The guest's WebAssembly file").required();
   command.option("--port", &options.port, "On loopback. 0 picks a free one").between(0, 65535);

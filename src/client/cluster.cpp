@@ -196,12 +196,6 @@ Result<std::vector<api::NodeCounters>> Cluster::counters() const {
   return all;
 }
 
-Result<> Cluster::set_recording(const api::NodeStatus& node, bool on) const {
-  return messenger_.ask({on ? "PUT" : "DELETE", node.admin_url + "/v1/recording"}, kNodeTimeout)
-      .and_then(&Answer::outcome)
-      .and_then(discard);
-}
-
 Result<> Cluster::set_recording(bool on) const {
   const Result<api::Status> nodes = status();
   TERCET_TRY(nodes);

@@ -65,9 +65,8 @@ class Cluster {
   // Of every process that answers, etcd's members included. They are asked side by side.
   Result<std::vector<api::NodeCounters>> counters() const;
 
-  // Switching on discards the node's earlier record. A node that restarts goes on recording.
-  Result<> set_recording(const api::NodeStatus& node, bool on) const;
-  // For every host and gateway that is up.
+  // For every host and gateway that is up. Switching on discards their earlier records. A node that
+  // restarts goes on recording.
   Result<> set_recording(bool on) const;
   // Copies a host's or gateway's record, as it stands, to the file `into`.
   Result<> download_record(const api::NodeStatus& node, const std::filesystem::path& into) const;

@@ -15,7 +15,7 @@ Outcome<> Leader::check_writable() const {
 
 Outcome<const Guest*> Leader::find_guest(const std::string& name) const {
   if (const Guest* guest = ledger_.find(name)) return guest;
-  return refuse(Kind::kNotFound, "there is no guest named {}: see `tercet status`", name);
+  return no_such_guest(name);
 }
 
 void Leader::deploy(Deployment deployment, Done<GuestStatus> done) {
@@ -28,7 +28,7 @@ void Leader::stop(const std::string& name, const std::optional<std::string>& ten
   if (starter_.cancel(name, tenant)) return done({});
   const Guest* guest = ledger_.find(name);
   if (!guest || (tenant && *tenant != guest->record.spec.tenant)) {
-    return done(refuse(Kind::kNotFound, "there is no guest named {}: see `tercet status`", name));
+    return done(no_such_guest(name));
   }
   ledger_.remove(guest->id());
   chain_.when_committed(std::move(done));

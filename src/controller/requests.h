@@ -88,4 +88,9 @@ template <class... Arguments>
   return tl::unexpected(Refusal{kind, fmt::format(format, std::forward<Arguments>(arguments)...)});
 }
 
+// Also for another tenant's guest, which must not be told from one that does not exist.
+[[nodiscard]] inline tl::unexpected<Refusal> no_such_guest(const std::string& name) {
+  return refuse(Refusal::Kind::kNotFound, "there is no guest named {}: see `tercet status`", name);
+}
+
 }  // namespace tercet::controller

@@ -8,7 +8,6 @@
 #include <string>
 #include <vector>
 
-#include "base/fields.h"
 #include "base/result.h"
 #include "net/event_loop.h"
 
@@ -43,8 +42,6 @@ struct Fault {
   // that we accepted by its dialler's id: to single out a node, give both.
   std::vector<std::string> peers;
   bool etcd = false;  // Traffic with etcd too. For that alone, give "etcd" as the only peer.
-
-  TERCET_FIELDS(kind, duration, percent, period, delay, jitter, direction, peers, etcd)
 };
 
 // Must outlive whatever it is given to. Use it on the loop, except where it says otherwise.

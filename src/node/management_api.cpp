@@ -189,8 +189,7 @@ Outcome<controller::GuestStatus> ManagementApi::find_guest(const Exchange& excha
   const bool hidden = guest ? exchange.tenant && guest->spec.tenant != *exchange.tenant
                             : guest.error().kind == Kind::kNotFound;
   if (!hidden) return guest;
-  return controller::refuse(Kind::kNotFound, "there is no guest named {}: see `tercet status`",
-                            exchange.name);
+  return controller::no_such_guest(exchange.name);
 }
 
 controller::Done<> ManagementApi::when_done(const Exchange& exchange) const {
