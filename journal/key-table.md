@@ -38,5 +38,5 @@ what remains is this: a caller who sends over 4,096 future keys, and enough othe
 of the table, can keep UUIDv7 users out for up to five minutes after it stops. It cannot cause a
 second charge.
 
-**A limit that INTERFACE.md did not have.** 300,000 replies of 1 MiB are 293 GiB, so the table is
+**A limit that the starting design did not have.** 300,000 replies of 1 MiB are 293 GiB, so the table is
 also bounded at 1 KiB a key on average. The guest's documentation says so.

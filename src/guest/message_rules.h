@@ -1,5 +1,7 @@
 // What a guest may put in an HTTP message. Its bytes go out on connections that others share, so
 // nothing that it writes may end a line early or change how the message is framed.
+//
+// These verdicts are replicated state, so they share no code with src/http, which may change.
 #pragma once
 
 #include <cstdint>

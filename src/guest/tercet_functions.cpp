@@ -117,8 +117,8 @@ constexpr HostFunction kFunctions[] = {
 std::span<const HostFunction> tercet_functions() { return kFunctions; }
 
 uint32_t buffer_size_for(const Event& event) {
-  // The encoding is longer than the texts in it. One zero follows each of three, and eight the
-  // last.
+  // The encoding is longer than the texts in it. One zero follows each of the first three, and
+  // eight follow the last.
   return event.input.size() + 3 + 8;
 }
 

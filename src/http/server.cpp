@@ -13,7 +13,7 @@ namespace {
 
 using Connections = std::list<std::shared_ptr<ServerConnection>>;
 
-constexpr int kMostUnsentInKernel = 128 << 10;
+constexpr int kMaxUnsentInKernel = 128 << 10;
 constexpr Duration kDrainPoll = 5ms;
 
 // Clients must leave descriptors for the node's links and files.
@@ -38,7 +38,7 @@ class TcpServer final : public Server, private ConnectionOwner {
 
   Result<> open(const Address& address, std::shared_ptr<net::Tls> tls) {
     auto acceptor = net::Acceptor::open(loop_, address,
-                                        {.tls = std::move(tls), .most_unsent = kMostUnsentInKernel},
+                                        {.tls = std::move(tls), .most_unsent = kMaxUnsentInKernel},
                                         [this](auto stream) { accept(std::move(stream)); });
     TERCET_TRY(acceptor);
     acceptor_ = std::move(*acceptor);

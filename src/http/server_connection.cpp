@@ -15,7 +15,7 @@ namespace tercet::http {
 namespace {
 
 // With this much unsent, a client's next request waits until it has read its replies.
-constexpr size_t kMostUnsent = 256 << 10;
+constexpr size_t kMaxUnsent = 256 << 10;
 constexpr size_t kKeptCapacity = 4096;
 constexpr Duration kLinger = 2s;
 
@@ -141,7 +141,7 @@ void ServerConnection::refuse(const Parser::Fault& fault) {
 
 bool ServerConnection::has_room() const {
   return exchanges_.size() < limits_.pipeline &&
-         gathered_.size() + out_of_turn_bytes_ + stream_->backlog() < kMostUnsent;
+         gathered_.size() + out_of_turn_bytes_ + stream_->backlog() < kMaxUnsent;
 }
 
 void ServerConnection::respond(uint64_t number, const Response& response) {
@@ -157,8 +157,7 @@ void ServerConnection::respond(uint64_t number, const Response& response) {
   }
 
   // With more answers due, those of this turn share a write. A lone one leaves from a buffer that
-  // all
-  // connections use, and that is therefore in the cache.
+  // all connections use, and that is therefore in the cache.
   const bool lone = exchanges_.size() == 1 && gathered_.empty() && !parsing_;
   thread_local Bytes shared;
   Bytes& out = lone ? shared : gathered_;

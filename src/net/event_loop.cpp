@@ -24,15 +24,15 @@
 namespace tercet::net {
 namespace {
 
-constexpr unsigned kMostGuestThreads = 8;
+constexpr unsigned kMaxGuestThreads = 8;
 // A small part of a tick, and several times what a guest needs for a batch of payments.
 constexpr Duration kGuestPatience = 250us;
 
 unsigned guest_threads(const EventLoop::Options& options) {
   if (options.guest_threads > 0) return options.guest_threads;
   cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof cores, &cores) != 0) return kMostGuestThreads;
-  return std::min<unsigned>(CPU_COUNT(&cores), kMostGuestThreads);
+  if (sched_getaffinity(0, sizeof cores, &cores) != 0) return kMaxGuestThreads;
+  return std::min<unsigned>(CPU_COUNT(&cores), kMaxGuestThreads);
 }
 
 void raise_open_file_limit() {

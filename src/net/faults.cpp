@@ -12,7 +12,7 @@
 namespace tercet::net {
 namespace {
 
-constexpr size_t kMostFaults = 256;
+constexpr size_t kMaxFaults = 256;
 
 bool denies_cpu(FaultKind kind) { return kind == FaultKind::kCpu || kind == FaultKind::kPause; }
 bool hits_network(FaultKind kind) { return kind == FaultKind::kDelay || kind == FaultKind::kCut; }
@@ -112,7 +112,7 @@ Faults::~Faults() = default;
 
 Result<> Faults::inject(Fault fault) {
   TERCET_TRY(validate(fault));
-  if (parts_->active.size() >= kMostFaults) return fail("too many faults: clear some first");
+  if (parts_->active.size() >= kMaxFaults) return fail("too many faults: clear some first");
   parts_->remove_if([&](const Parts::Active& old) {
     if (denies_cpu(fault.kind)) return denies_cpu(old.fault.kind);
     return old.fault.kind == fault.kind && old.fault.peers == fault.peers;

@@ -20,7 +20,7 @@ constexpr ByteView kProtocol = "tercet-link ";
 constexpr ByteView kGreeting = "tercet-link 1 ";
 constexpr size_t kLongestGreeting = 512;
 constexpr Duration kGreetingTimeout = 10s;
-constexpr size_t kMostStrangers = 1024;
+constexpr size_t kMaxStrangers = 1024;
 
 class TcpLink final : public Link, private Stream::Reader {
  public:
@@ -100,7 +100,7 @@ class TcpListener final : public Listener {
   Result<> open(const Address& address, std::shared_ptr<Tls> tls) {
     auto acceptor =
         Acceptor::open(loop_, address, {std::move(tls), Priority::kUrgent}, [this](auto stream) {
-          if (strangers_.size() == kMostStrangers) strangers_.pop_front();
+          if (strangers_.size() == kMaxStrangers) strangers_.pop_front();
           const auto place = strangers_.emplace(strangers_.end(), *this, std::move(stream));
           place->place = place;
         });

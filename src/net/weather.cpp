@@ -6,8 +6,8 @@ namespace tercet::net {
 namespace {
 
 // Beyond this the socket is not read, as if the receive window had closed.
-constexpr size_t kMostHeldInbound = 4 << 20;
-constexpr size_t kMostOrphans = 1024;
+constexpr size_t kMaxHeldInbound = 4 << 20;
+constexpr size_t kMaxOrphans = 1024;
 
 bool applies(const Fault& fault, const std::string& peer, Direction way) {
   if (fault.direction != Direction::kBoth && fault.direction != way) return false;
@@ -81,7 +81,7 @@ class Weather::Pipe final : private Stream::Reader {
   }
 
   void close() {
-    if (!below_ || is_clear(out_) || weather_.orphans_ >= kMostOrphans) return erase();
+    if (!below_ || is_clear(out_) || weather_.orphans_ >= kMaxOrphans) return erase();
     reader_ = nullptr;
     orphaned_ = true;
     ++weather_.orphans_;
@@ -93,7 +93,7 @@ class Weather::Pipe final : private Stream::Reader {
     RealTime next = std::min(next_due(out_), reading_ ? next_due(in_) : RealTime::max());
     if (!below_ && !is_either_way_cut()) next = weather_.loop_.now();
     next == RealTime::max() ? timer_->cancel() : timer_->set(next);
-    if (below_) below_->set_reading(!orphaned_ && reading_ && in_.bytes < kMostHeldInbound);
+    if (below_) below_->set_reading(!orphaned_ && reading_ && in_.bytes < kMaxHeldInbound);
   }
 
  private:

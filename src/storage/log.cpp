@@ -16,7 +16,7 @@ constexpr Segment kLeastSpares = 2;
 // the file writes zeros after its block: as many as the file holds already, within these bounds.
 // An idle host then claims little, and no commit pays for a whole segment.
 constexpr uint64_t kLeastGrowth = 4 << 10;
-constexpr uint64_t kMostGrowth = 256 << 10;
+constexpr uint64_t kMaxGrowth = 256 << 10;
 
 std::string name_of(Segment segment) { return file_name(kPrefix, segment); }
 
@@ -110,7 +110,7 @@ Result<> Log::append(ByteView block) {
   const uint64_t offset = end_;
   end_ += buffer_.size();
   if (end_ > written_) {
-    const uint64_t wanted = end_ + std::clamp(written_, kLeastGrowth, kMostGrowth);
+    const uint64_t wanted = end_ + std::clamp(written_, kLeastGrowth, kMaxGrowth);
     written_ = std::max(end_, std::min<uint64_t>(wanted, options_.segment_size));
     buffer_.resize(written_ - offset);
   }

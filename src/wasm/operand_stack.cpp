@@ -9,7 +9,7 @@ namespace tercet::wasm {
 namespace {
 
 // Keeps detach_from() short, so that no module makes translation quadratic.
-constexpr size_t kMostUnsettled = 32;
+constexpr size_t kMaxUnsettled = 32;
 
 }  // namespace
 
@@ -17,7 +17,7 @@ void OperandStack::push(Operand operand) {
   operand.home = height();
   operands_.push_back(operand);
   frame_size_ = std::max(frame_size_, locals_ + operands_.size());
-  if (operands_.size() - settled_ > kMostUnsettled) send_home(operands_[settled_++]);
+  if (operands_.size() - settled_ > kMaxUnsettled) send_home(operands_[settled_++]);
 }
 
 Operand OperandStack::pop() {

@@ -1,4 +1,4 @@
-"""INTERFACE.md's "Command line", line by line."""
+"""What each command of `tercet` does, and how it refuses."""
 
 import json
 import os

@@ -1,4 +1,4 @@
-"""INTERFACE.md's "Calling a guest" and "The example guests", line by line."""
+"""Calling a guest over HTTP, and what the example guests answer."""
 
 import concurrent.futures
 import http.client

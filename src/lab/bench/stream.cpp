@@ -5,9 +5,9 @@
 namespace tercet::bench {
 namespace {
 
-constexpr uint64_t kMostUnanswered = 100'000;
+constexpr uint64_t kMaxUnanswered = 100'000;
 // A generator that has fallen behind must still read its replies.
-constexpr int kMostSendsPerTurn = 256;
+constexpr int kMaxSendsPerTurn = 256;
 
 }  // namespace
 
@@ -23,13 +23,13 @@ Stream::Stream(Loop& loop, Run& run, load::Pace pace, uint64_t seed)
 
 void Stream::send_due() {
   const RealTime now = loop_.now();
-  for (int sends = 0; next_ <= now && next_ < run_.end.load() && sends < kMostSendsPerTurn;
+  for (int sends = 0; next_ <= now && next_ < run_.end.load() && sends < kMaxSendsPerTurn;
        ++sends) {
     ++figures_.counts.sent;
     ++run_.unanswered;
     if (unanswered_++ == 0) owed_since_ = next_;
     add_time(figures_.lateness, next_);
-    if (unanswered_ > kMostUnanswered) {
+    if (unanswered_ > kMaxUnanswered) {
       abandoned(true);
     } else {
       issue(next_);

@@ -6,7 +6,7 @@ namespace tercet::bench {
 namespace {
 
 // More than a guest can answer while a client's patience with one request lasts.
-constexpr size_t kMostWaiting = 2'000'000;
+constexpr size_t kMaxWaiting = 2'000'000;
 
 }  // namespace
 
@@ -31,7 +31,7 @@ void Verifier::add(const Operation& operation, uint64_t seen_before, Answer answ
   highest_seq_ = std::max(highest_seq_, seq);
   waiting_.emplace(seq, Waiting{operation, std::move(answer)});
   while (const auto next = waiting_.extract(ledger_.seq() + 1)) replay(next.mapped());
-  if (waiting_.size() > kMostWaiting) finish();
+  if (waiting_.size() > kMaxWaiting) finish();
 }
 
 void Verifier::replay(const Waiting& reply) {

@@ -39,7 +39,7 @@ std::vector<std::string> Receiver::probe_env() const {
 Result<std::array<std::vector<Symbol>, kChannels>> Receiver::listen(const std::string& url,
                                                                     const Schedule& schedule) {
   end_ = schedule.end();
-  const double rate = std::min(options_.rate, kMostInputs / to_seconds(end_ - loop_.now()));
+  const double rate = std::min(options_.rate, kMaxInputs / to_seconds(end_ - loop_.now()));
   auto blind = std::async(std::launch::async, [&] { return send_blind(url, rate); });
 
   client_.emplace(loop_, url, options_.tls);

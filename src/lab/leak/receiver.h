@@ -24,7 +24,7 @@ constexpr std::array<const char*, kChannels> kChannelNames = {
 class Receiver {
  public:
   // Of each open-loop kind, so that the probe remembers all their keys. A long trial sends slower.
-  static constexpr double kMostInputs = 250'000;
+  static constexpr double kMaxInputs = 250'000;
 
   struct Options {
     double rate = 2000;                 // Of inputs for (a) and (d), and again for (c).

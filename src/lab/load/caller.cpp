@@ -73,15 +73,15 @@ void Caller::on_response(std::shared_ptr<Errand> errand, const Result<Response>&
     const ByteView location = http::find_header(response->headers, "Location").value_or("");
     reroute(*errand, net::split_url(location).origin);
   } else if (status == 404 && is_problem(*response)) {
-    reroute(*errand,
-            gateways_.next_after(origin_));  // This one may not have heard of the guest yet.
+    // This one may not have heard of the guest yet.
+    reroute(*errand, gateways_.next_after(origin_));
   } else if (status != 429 && status != 503) {
     return errand->done(Ending::kAnswered, *response);
   } else if (errand->accept_refusal && !errand->maybe_saved) {
     return errand->done(Ending::kRefused, {});
   } else if (status == 503 && errand->tries >= kTriesBeforeDoubt) {
-    reroute(*errand, gateways_.next_after(
-                         origin_));  // A gateway that is cut off does not know it is deposed.
+    // A gateway that is cut off does not know it is deposed.
+    reroute(*errand, gateways_.next_after(origin_));
   }
   const bool at_once = status == 307 && errand->tries == 1;
   try_again(std::move(errand), at_once);

@@ -1,4 +1,4 @@
-// Checks the placement rule as the brief words it, guest against guest. It shares no code and no
+// Checks the placement rule as it is promised, guest against guest. It shares no code and no
 // idea with src/placement, which reasons about pairs of hosts.
 #pragma once
 
