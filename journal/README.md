@@ -1,0 +1,54 @@
+# Journal
+
+Why Tercet is as it is. Each entry has one decision: the problem, what was tried, the numbers, and what went
+wrong. Entries are not kept up to date; [docs/](../docs) is. Most figures here were taken on a shared machine,
+and say so.
+
+The *brief* is the requirement that the project began with. The *starting design* is its first plan, made
+before any code.
+
+## The protocol
+
+- [One log for each guest](one-log-per-guest.md): one kind of entry and one rule of durability, in place of four.
+- [A joint quorum for swaps](joint-quorum-for-swaps.md): the first plan for changing a seat could lose a saved input.
+- [Following the gateway's clock](following-the-gateways-clock.md): by bounds, since a neighbour could move an average.
+- [The log on disk](log-on-disk.md): zeroed, reused segments and plain `fdatasync`; `O_DIRECT` did not pay.
+
+## Running a guest
+
+- [The interpreter](interpreter.md): a register machine that counts only when it jumps.
+- [Superinstructions](superinstructions.md): 58% fewer jumps bought 9%, so the guess about the bottleneck was wrong.
+- [Paged memory](paged-memory.md): state is hashed and saved by dirty page.
+- [A replica's steps](replica-steps.md): why no horizon, budget or restore leaves a trace.
+- [The key table](key-table.md): 300,000 idempotency keys inside the replicated state.
+- [The payments parser](payments-parser.md): a guest pays by the instruction, so it reads eight bytes at a time.
+
+## Placement and control
+
+- [Small clusters](placement-in-small-clusters.md): filled after a Steiner system, looking one failure ahead.
+- [Vacating a dead seat](vacating-a-dead-seat.md): it is cut off, not deleted, when the rule leaves no other way.
+- [Neighbours on one gateway](neighbours-on-one-gateway.md): together or apart, both measured.
+- [One key for leadership](one-key-for-leadership.md): the leader's heartbeat, fence and check in one.
+- [An empty etcd](an-empty-etcd-must-not-empty-the-disks.md): it must not empty the disks.
+
+## Cost and scale
+
+- [epoll against io_uring](epoll-against-io-uring.md): three were built, and the plainest won.
+- [Jobs on the loop's thread](jobs-on-the-loops-thread.md): waking a thread costs more than the job.
+- [What HTTP costs](what-http-costs.md): over half of a gateway's time is the kernel's.
+- [A fleet on one machine](a-fleet-on-one-machine.md): what went wrong with 600 hosts.
+
+## Tenants and operators
+
+- [What a tenant may ask](what-a-tenant-may-ask.md): anything that tells of hosts is the timing channel again.
+- [Screening modules](screening-modules.md): a hostile module could keep wabt busy for over 20 s.
+- [Reading as an attacker](reading-as-an-attacker.md): four holes, found and closed.
+- [The live page](live-page.md): showing the operator what no tenant may see.
+
+## Knowing that it works
+
+- [What the simulator found](what-the-simulator-found.md): bugs in the system, and bugs in the checks.
+- [Testing real processes](testing-real-processes.md): the tests passed at once, so we tested the tests.
+- [Checking replies as they come](checking-replies-as-they-come.md): the guest names the order, and a model replays it.
+- [Auditing incomplete records](auditing-incomplete-records.md): a missing event counts only while the node was recording.
+- [Denying the CPU](denying-the-cpu.md): slowing one host of many, and no other.
