@@ -50,7 +50,7 @@ Three runs of 10 minutes at b05a0e3, side by side on a busy machine, with 9 host
 | 563324817 | 532 | 270,955 | 0 | 4,135,714 | 0 |
 | 985413869 | 555 | 272,318 | 0 | 4,098,856 | 0 |
 
-Those runs could not yet see a crash. Two more at 913fee6 could, and were clean too: seeds 832924741
+Those runs could not yet see a crash. Two more at 4732efe (before it was rebased) could, and were clean too: seeds 832924741
 and 639543430, with 545 and 555 faults, and 271,565 and 270,997 replies.
 
 Killing a process keeps the page cache, so none of this tests fsync.
