@@ -31,6 +31,7 @@ class Nemesis {
   void slow_cpu(Machine& machine, Duration lasts);
   void slow_disk(Machine& host, Duration lasts);
   void slow_network(Machine& machine, Duration lasts);
+  void retire(Machine& gateway, Duration lasts);
   void flip_bit(Machine& host, GuestId guest);
   void stop_etcd(Machine&, Duration lasts);
 
@@ -74,7 +75,6 @@ class Nemesis {
   void drain(Machine& host, Duration lasts);
   void move_guest(Machine&, Duration);
   void churn(Machine&, Duration);
-  void retire(Machine& gateway, Duration lasts);
 
   Simulation& simulation_;
   Random random_;

@@ -173,12 +173,13 @@ uint64_t no_spare_host(uint64_t seed, bool tracing) {
   return conclude(run, nemesis);
 }
 
-uint64_t gateway_lost(uint64_t seed, bool tracing) {
+uint64_t change_gateways(bool planned, uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_setup(seed));
   Nemesis nemesis(run);
   warm_up(run);
   const GatewayId lost{nemesis.some_gateway().name};
-  take_away(run, nemesis, run.fleet.named(lost.value));
+  Machine& gateway = run.fleet.named(lost.value);
+  planned ? nemesis.retire(gateway, kForGood) : take_away(run, nemesis, gateway);
   run.send_traffic(2s);
   run.await("the next gateway to serve", 2s, [&] {
     return std::ranges::all_of(run.census.guests(), [&](const auto& guest) {
@@ -187,6 +188,11 @@ uint64_t gateway_lost(uint64_t seed, bool tracing) {
   });
   run.pass(2s);
   return conclude(run, nemesis);
+}
+
+uint64_t gateway_lost(uint64_t seed, bool tracing) { return change_gateways(false, seed, tracing); }
+uint64_t gateway_leaves(uint64_t seed, bool tracing) {
+  return change_gateways(true, seed, tracing);
 }
 
 uint64_t control_lost(uint64_t seed, bool tracing) {
@@ -358,7 +364,8 @@ constexpr std::array kStories = {
     Story{"no-spare-host", 20, no_spare_host},
     Story{"forced-recovery", 20, forced_recovery},
     Story{"gateway-lost", 60, gateway_lost},
-    Story{"control-lost", 20, control_lost},
+    Story{"gateway-leaves", 10, gateway_leaves},
+    Story{"control-lost", 10, control_lost},
     Story{"flipped-bit", 40, flipped_bit},
     Story{"two-disks-lost", 80, two_disks_lost},
     Story{"noisy-neighbour", 100, noisy_neighbour},
