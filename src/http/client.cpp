@@ -66,7 +66,8 @@ struct Client::Parts {
       if (!origin) return net::failed_stream(loop, origin.error());
       if (!origin->secure) return net::dial(loop, origin->server);
       if (!tls) return net::failed_stream(loop, {"cannot set up TLS"});
-      return net::secure_as_client(net::dial(loop, origin->server), *tls, origin->server.host);
+      return net::secure_as_client(loop, net::dial(loop, origin->server), *tls,
+                                   origin->server.host);
     };
     if (!options.faults) return dial;
     return [this, dial] { return options.faults->afflict(options.peer, dial); };

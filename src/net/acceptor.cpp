@@ -69,7 +69,7 @@ void Acceptor::on_ready(bool, bool) {
       return;
     }
     std::unique_ptr<Stream> stream = adopt_socket(loop_, std::move(socket), options_.priority);
-    if (options_.tls) stream = secure_as_server(std::move(stream), *options_.tls);
+    if (options_.tls) stream = secure_as_server(loop_, std::move(stream), *options_.tls);
     on_accept_(std::move(stream));
   }
 }

@@ -49,10 +49,11 @@ struct EventLoop::Parts {
       : log(mailbox, {.name = "log"}),
         guest(mailbox, {"guest", guest_threads(options), /*niceness=*/2, kGuestPatience}),
         bulk(mailbox, {.name = "bulk", .threads = options.bulk_threads, .niceness = 5}),
-        names(mailbox, {.name = "resolver", .threads = 16}) {}
+        names(mailbox, {.name = "resolver", .threads = 16}),
+        handshakes(mailbox, {.name = "handshake", .threads = 2}) {}
 
   // Those that a Lane names come first, in its order.
-  std::array<WorkerPool*, 4> pools() { return {&log, &guest, &bulk, &names}; }
+  std::array<WorkerPool*, 5> pools() { return {&log, &guest, &bulk, &names, &handshakes}; }
 
   // Hands out the jobs that were offloaded, and returns when the next turn is due at the latest.
   RealTime prepare_to_sleep(RealTime now) {
@@ -102,6 +103,7 @@ struct EventLoop::Parts {
   WorkerPool guest;
   WorkerPool bulk;
   WorkerPool names;
+  WorkerPool handshakes;
   Resolver resolver{names};
   std::optional<SignalWatch> signals;
   std::vector<Task> deferred;
@@ -176,6 +178,10 @@ void EventLoop::doze_until(RealTime when) { parts_->doze_until = when; }
 
 void EventLoop::offload(Lane lane, Task work, Task done) {
   parts_->pools()[static_cast<size_t>(lane)]->submit(std::move(work), std::move(done));
+}
+
+void EventLoop::offload_handshake(Task work, Task done) {
+  parts_->handshakes.submit(std::move(work), std::move(done));
 }
 
 Poller& EventLoop::poller() { return parts_->poller; }

@@ -51,6 +51,8 @@ class EventLoop final : public Loop {
   void defer(Task task) override;
   void doze_until(RealTime when) override;
   void offload(Lane lane, Task work, Task done) override;
+  // On a lane of its own, so that no snapshot can hold up a new link.
+  void offload_handshake(Task work, Task done);
 
   Poller& poller();
   Resolver& resolver();

@@ -174,7 +174,7 @@ std::unique_ptr<Link> TcpNetwork::connect(const Address& address) {
   const auto open = [&loop = loop_, tls = options_.tls, server = parse_address(address)] {
     if (!server) return failed_stream(loop, server.error());
     std::unique_ptr<Stream> stream = dial(loop, *server, Priority::kUrgent);
-    return tls ? secure_as_client(std::move(stream), *tls, server->host) : std::move(stream);
+    return tls ? secure_as_client(loop, std::move(stream), *tls, server->host) : std::move(stream);
   };
   std::unique_ptr<Stream> stream =
       options_.faults ? options_.faults->afflict(address, open) : open();

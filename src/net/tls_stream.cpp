@@ -56,27 +56,54 @@ struct Ciphertext {
   }
 };
 
+// While a step of the handshake runs, it belongs to that thread.
+struct Session {
+  explicit Session(const Tls& tls) : ssl(SSL_new(tls.context())) {
+    TERCET_CHECK(ssl);
+    BIO* bio = ciphertext.make_bio();
+    SSL_set_bio(ssl.get(), bio, bio);
+  }
+
+  void step_handshake() {
+    ciphertext.in = unread;
+    const int result = SSL_do_handshake(ssl.get());
+    failure = result == 1 ? "" : describe(SSL_get_error(ssl.get(), result));
+    unread = Bytes(std::exchange(ciphertext.in, {}));
+  }
+
+  // Empty if nothing is wrong.
+  std::string describe(int status) const {
+    if (status == SSL_ERROR_WANT_READ || status == SSL_ERROR_ZERO_RETURN) return {};
+    std::string reason = take_openssl_error();
+    if (const long verdict = SSL_get_verify_result(ssl.get()); verdict != X509_V_OK) {
+      reason = X509_verify_cert_error_string(verdict);
+    }
+    return "TLS: " + reason;
+  }
+
+  Ciphertext ciphertext;
+  Owned<SSL, SSL_free> ssl;
+  Bytes unread;
+  std::string failure;
+};
+
 class TlsStream final : public Stream, private Stream::Reader {
  public:
-  TlsStream(std::unique_ptr<Stream> plain, const Tls& tls)
-      : below_(std::move(plain)), session_(SSL_new(tls.context())) {
-    TERCET_CHECK(session_);
-    BIO* bio = ciphertext_.make_bio();
-    SSL_set_bio(session_.get(), bio, bio);
+  TlsStream(EventLoop& loop, std::unique_ptr<Stream> plain, const Tls& tls)
+      : loop_(loop), below_(std::move(plain)), session_(std::make_shared<Session>(tls)) {
     below_->start(*this);
   }
 
-  void accept() { SSL_set_accept_state(session_.get()); }
+  void accept() { SSL_set_accept_state(ssl()); }
 
   void connect(const std::string& host, bool check_host) {
-    SSL* session = session_.get();
+    SSL* session = ssl();
     if (check_host && X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), host.c_str()) != 1) {
       TERCET_CHECK(SSL_set1_host(session, host.c_str()) == 1);
       SSL_set_tlsext_host_name(session, host.c_str());
     }
-    SSL_connect(session);
-    ERR_clear_error();
-    send_ciphertext();
+    SSL_set_connect_state(session);
+    step_handshake();
   }
 
   void start(Stream::Reader& reader) override { reader_ = &reader; }
@@ -102,27 +129,63 @@ class TlsStream final : public Stream, private Stream::Reader {
   }
 
   size_t backlog() const override { return early_.size() + below_->backlog(); }
-  void set_reading(bool reading) override { below_->set_reading(reading); }
+
+  void set_reading(bool reading) override {
+    reading_ = reading;
+    below_->set_reading(reading_ && !stepping_);
+  }
 
   void finish() override {
-    if (established_ && !failed_ && SSL_shutdown(session_.get()) < 0) ERR_clear_error();
-    send_ciphertext();
+    if (established_ && !failed_ && SSL_shutdown(ssl()) < 0) ERR_clear_error();
+    if (!stepping_) send_ciphertext();
     below_->finish();
   }
 
  private:
+  SSL* ssl() const { return session_->ssl.get(); }
+
+  void step_handshake() {
+    stepping_ = true;
+    set_reading(reading_);
+    session_->unread += std::exchange(arrived_, {});
+    loop_.offload_handshake(
+        [weak = std::weak_ptr(session_)] {
+          if (const auto session = weak.lock()) session->step_handshake();
+        },
+        lifetime_.guard([this] { on_stepped(); }));
+  }
+
+  void on_stepped() {
+    stepping_ = false;
+    if (!closing_) {
+      set_reading(reading_);
+      send_ciphertext();
+    }
+    if (!session_->failure.empty()) return on_error(Bytes(session_->failure));
+    const auto alive = lifetime_.witness();
+    if (SSL_is_init_finished(ssl())) {
+      established_ = true;
+      if (!closing_) write(std::exchange(early_, {}), {});
+      on_bytes(std::exchange(session_->unread, {}) + std::exchange(arrived_, {}));
+    } else if (!arrived_.empty()) {
+      return step_handshake();
+    }
+    if (!alive.expired() && closing_) std::exchange(closing_, nullptr)();
+  }
+
   void on_bytes(ByteView bytes) override {
     if (failed_ || ended_) return;
-    ciphertext_.in = bytes;
+    if (!established_) {
+      arrived_ += bytes;
+      if (!stepping_) step_handshake();
+      return;
+    }
+    session_->ciphertext.in = bytes;
     Bytes plaintext;
     const int status = decrypt(plaintext);
-    const std::string failure = describe(status);
-    ciphertext_.in = {};
+    const std::string failure = session_->describe(status);
+    session_->ciphertext.in = {};
     send_ciphertext();
-    if (failure.empty() && !established_ && SSL_is_init_finished(session_.get())) {
-      established_ = true;
-      write(std::exchange(early_, {}), {});
-    }
 
     failed_ = !failure.empty();
     const auto alive = lifetime_.witness();
@@ -138,11 +201,19 @@ class TlsStream final : public Stream, private Stream::Reader {
 
   // Many peers close without saying so in TLS. Links and HTTP notice a cut-off message themselves.
   void on_end() override {
+    if (stepping_) {
+      closing_ = [this] { on_end(); };
+      return;
+    }
     if (!established_) return on_error("the peer closed the connection during the TLS handshake");
     if (!failed_ && !std::exchange(ended_, true)) reader_->on_end();
   }
 
   void on_error(ByteView reason) override {
+    if (stepping_) {
+      closing_ = [this, kept = Bytes(reason)] { on_error(kept); };
+      return;
+    }
     if (!std::exchange(failed_, true)) reader_->on_error(reason);
   }
 
@@ -150,26 +221,16 @@ class TlsStream final : public Stream, private Stream::Reader {
   int decrypt(Bytes& plaintext) {
     std::array<char, kRecordSize> record;
     while (true) {
-      const int size = SSL_read(session_.get(), record.data(), record.size());
-      if (size <= 0) return SSL_get_error(session_.get(), size);
+      const int size = SSL_read(ssl(), record.data(), record.size());
+      if (size <= 0) return SSL_get_error(ssl(), size);
       plaintext.append(record.data(), size);
-      if (ciphertext_.in.empty() && !SSL_has_pending(session_.get())) return SSL_ERROR_WANT_READ;
+      if (session_->ciphertext.in.empty() && !SSL_has_pending(ssl())) return SSL_ERROR_WANT_READ;
     }
-  }
-
-  // Empty if nothing is wrong.
-  std::string describe(int status) const {
-    if (status == SSL_ERROR_WANT_READ || status == SSL_ERROR_ZERO_RETURN) return {};
-    std::string reason = take_openssl_error();
-    if (const long verdict = SSL_get_verify_result(session_.get()); verdict != X509_V_OK) {
-      reason = X509_verify_cert_error_string(verdict);
-    }
-    return "TLS: " + reason;
   }
 
   void encrypt(ByteView bytes) {
     size_t taken;
-    if (!bytes.empty() && SSL_write_ex(session_.get(), bytes.data(), bytes.size(), &taken) != 1) {
+    if (!bytes.empty() && SSL_write_ex(ssl(), bytes.data(), bytes.size(), &taken) != 1) {
       // Nothing may follow a gap in the stream.
       ERR_clear_error();
       below_->finish();
@@ -177,14 +238,20 @@ class TlsStream final : public Stream, private Stream::Reader {
   }
 
   void send_ciphertext() {
-    if (!ciphertext_.out.empty()) below_->write(std::exchange(ciphertext_.out, {}));
+    if (!session_->ciphertext.out.empty())
+      below_->write(std::exchange(session_->ciphertext.out, {}));
   }
 
+  EventLoop& loop_;
   std::unique_ptr<Stream> below_;
-  Ciphertext ciphertext_;
-  Owned<SSL, SSL_free> session_;
+  std::shared_ptr<Session> session_;
   Stream::Reader* reader_ = nullptr;
   Bytes early_;  // Written during the handshake.
+  // What the stream below brought while a step of the handshake ran.
+  Bytes arrived_;
+  Task closing_;
+  bool stepping_ = false;
+  bool reading_ = true;
   bool established_ = false;
   bool ended_ = false;
   bool failed_ = false;
@@ -193,15 +260,16 @@ class TlsStream final : public Stream, private Stream::Reader {
 
 }  // namespace
 
-std::unique_ptr<Stream> secure_as_server(std::unique_ptr<Stream> plain, const Tls& tls) {
-  auto stream = std::make_unique<TlsStream>(std::move(plain), tls);
+std::unique_ptr<Stream> secure_as_server(EventLoop& loop, std::unique_ptr<Stream> plain,
+                                         const Tls& tls) {
+  auto stream = std::make_unique<TlsStream>(loop, std::move(plain), tls);
   stream->accept();
   return stream;
 }
 
-std::unique_ptr<Stream> secure_as_client(std::unique_ptr<Stream> plain, const Tls& tls,
-                                         const std::string& host) {
-  auto stream = std::make_unique<TlsStream>(std::move(plain), tls);
+std::unique_ptr<Stream> secure_as_client(EventLoop& loop, std::unique_ptr<Stream> plain,
+                                         const Tls& tls, const std::string& host) {
+  auto stream = std::make_unique<TlsStream>(loop, std::move(plain), tls);
   stream->connect(host, tls.checks_host());
   return stream;
 }

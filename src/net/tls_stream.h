@@ -3,14 +3,17 @@
 #include <memory>
 #include <string>
 
+#include "net/event_loop.h"
 #include "net/stream.h"
 #include "net/tls.h"
 
 namespace tercet::net {
 
-// Each gives a stream that is encrypted over `plain`. Writes wait for the handshake.
-std::unique_ptr<Stream> secure_as_server(std::unique_ptr<Stream> plain, const Tls& tls);
-std::unique_ptr<Stream> secure_as_client(std::unique_ptr<Stream> plain, const Tls& tls,
-                                         const std::string& host);
+// Each gives a stream that is encrypted over `plain`. Writes wait for the handshake, which
+// is computed off the loop: it takes milliseconds, and guests would see the loop stand still.
+std::unique_ptr<Stream> secure_as_server(EventLoop& loop, std::unique_ptr<Stream> plain,
+                                         const Tls& tls);
+std::unique_ptr<Stream> secure_as_client(EventLoop& loop, std::unique_ptr<Stream> plain,
+                                         const Tls& tls, const std::string& host);
 
 }  // namespace tercet::net
