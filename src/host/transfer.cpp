@@ -7,7 +7,7 @@
 namespace tercet::host {
 namespace {
 
-constexpr size_t kPiecesInFlight = 8;
+constexpr size_t kPiecesInFlight = 32;
 constexpr Duration kPatience = 600ms;
 
 }  // namespace

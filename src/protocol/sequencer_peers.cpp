@@ -17,6 +17,9 @@ constexpr Duration kLongestRetry = 250ms;
 // A host answers a fence at once, whatever its guests and its disk are doing.
 constexpr Duration kFencePatience = 400ms;
 constexpr Duration kCatchUpPatience = 10s;
+// A laggard is fed a little at each of its reports. All at once would keep the gateway from its
+// clients for milliseconds, and the guest would see that in when its inputs arrive.
+constexpr size_t kMaxBytesAtOnce = 128 << 10;
 
 }  // namespace
 
@@ -157,7 +160,9 @@ void Sequencer::stream(Slot slot) {
   if (!peer.following()) return;
   // A replica that is still being restored has executed nothing, but needs no old entries either.
   const Index done = std::max(peer.executed + 1, peer.stored) - 1;
+  const Index first = peer.sent;
   while (log_.contains(peer.sent + 1) &&
+         log_.weight_after(first) < log_.weight_after(peer.sent) + kMaxBytesAtOnce &&
          log_.weight_after(done) < log_.weight_after(peer.sent) + kWindowBytes) {
     send(slot, Append{log_[++peer.sent], effects_.first_awaited()});
   }

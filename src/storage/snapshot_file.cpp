@@ -9,6 +9,9 @@
 namespace tercet::storage {
 namespace {
 
+// A supplier encrypts and sends what it reads on its loop, which must not be late for a tick.
+constexpr size_t kPagesPerRead = 32;
+
 constexpr std::string_view kCurrent = "snapshot";
 constexpr std::string_view kRewritten = "rewritten";
 constexpr std::string_view kIncoming = "incoming";
@@ -65,7 +68,7 @@ Result<std::optional<Delta>> SnapshotReader::next() {
 
   const std::span rest = std::span(layout_->pages).subspan(pages_read_);
   if (rest.empty() && piece.core.empty()) return std::nullopt;
-  const std::span pages = rest.first(std::min(rest.size(), kPagesPerPiece));
+  const std::span pages = rest.first(std::min(rest.size(), kPagesPerRead));
   auto data = layout_->read_pages(pages);
   TERCET_TRY(data);
   piece.data = std::move(*data);
