@@ -21,7 +21,7 @@ class SnapshotReader {
       : layout_(std::move(layout)) {}
 
   const Checkpoint& checkpoint() const { return layout_->checkpoint; }
-  // The next piece, of about 1 MiB at most; empty after the last. Each page comes once.
+  // The next piece, of 128 KiB of pages at most; empty after the last. Each page comes once.
   Result<std::optional<Delta>> next();
 
  private:
