@@ -44,9 +44,9 @@ protocol::Ticket Tenant::write(const protocol::LogRecord& record) {
 }
 
 std::optional<RealTime> Tenant::attend(RealTime now) {
+  start_slice(now);
   std::optional<RealTime> due = seat_.next_report();
   for (; due && *due <= now; due = seat_.next_report()) seat_.report(now);
-  start_slice(now);
   return due;
 }
 

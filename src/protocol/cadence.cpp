@@ -19,7 +19,9 @@ Cadence::Cadence(const Timing& timing)
       quiet_tick_(timing.rule == TimingRule::kAnchored
                       ? std::max<int64_t>(1, timing.quiet_tick / tick_) * tick_
                       : tick_),
-      delay_(anchor_delay(timing)) {}
+      delay_(anchor_delay(timing)),
+      quiet_delay_(round_up(RealTime(delay_ + quiet_tick_), quiet_tick_).time_since_epoch() -
+                   tick_) {}
 
 void Cadence::advance(RealTime now) {
   now_ = now;
@@ -29,7 +31,7 @@ void Cadence::advance(RealTime now) {
   const RealTime window = round_down(now, length);
   const double rate = window == window_ + length ? inputs_ / to_seconds(length) : 0;
   const bool busy = rate >= (busy_ ? kBecomesQuiet : kBecomesBusy);
-  first_turn_ = busy && !busy_ ? window + quiet_tick_ - tick_ : RealTime::min();
+  first_turn_ = busy && !busy_ ? window + quiet_delay_ - delay_ : RealTime::min();
   busy_ = busy;
   window_ = window;
   inputs_ = 0;

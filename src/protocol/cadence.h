@@ -22,8 +22,8 @@ class Cadence {
   RealTime first_turn_from(RealTime time) const;
 
   // From a turn to its anchor. It is longer for a quiet guest, whose decisions wait for its next
-  // turn.
-  Duration delay() const { return busy_ ? delay_ : delay_ + quiet_tick_ - tick_; }
+  // turn, and whose outputs for the one after: its hosts then wake on its turns alone.
+  Duration delay() const { return busy_ ? delay_ : quiet_delay_; }
   // Of an entry that is sealed now, by the gateway's clock. It never decreases.
   RealTime anchor() const;
 
@@ -33,6 +33,7 @@ class Cadence {
   Duration tick_;
   Duration quiet_tick_;
   Duration delay_;
+  Duration quiet_delay_;
 
   RealTime now_;
   RealTime window_;  // When the present count began.

@@ -272,6 +272,12 @@ std::optional<Passage> Seat::next_passage() {
   if (!playhead_ || playhead_->read() >= synced_) return std::nullopt;
   Passage passage =
       playhead_->read_to(std::min(synced_, playhead_->read() + kMaxPassageEntries), log_);
+  // Half of a quiet guest's entries give its replica nothing to do, and need not wake it.
+  const bool idle = appetite_.next_activity.value_or(passage.horizon) >= passage.horizon;
+  if (executed_ != 0 && idle && passage.steps.empty()) {
+    on_outcome({.executed = passage.through, .appetite = appetite_});
+    return next_passage();
+  }
   if (witness_.listening()) {
     for (const Step& step : passage.steps) {
       if (const auto* delivery = std::get_if<Delivery>(&step)) {

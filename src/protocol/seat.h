@@ -78,6 +78,7 @@ class Seat {
 
   // The replica.
   void on_replica_ready();
+  // Only once the last one is finished.
   std::optional<Passage> next_passage();
   void on_outcome(Outcome outcome);
   void on_memory_corrupt();

@@ -42,8 +42,7 @@ TEST_F(Promises, OnePausedHostDelaysNothing) {
   machines[1].process->loop.pause_for(1s);
   for (int i = 0; i < 50; ++i) {
     const sim::Instant sent = world.scheduler.now();
-    EXPECT_LT(call().when - sent,
-              spec.timing.delay + 2 * spec.timing.quiet_tick + spec.timing.tick);
+    EXPECT_LT(call().when - sent, 3 * spec.timing.quiet_tick + spec.timing.tick);
   }
   EXPECT_EQ(report().counters.late_medians, 0u);
 }

@@ -27,7 +27,7 @@ TEST(Cadence, FollowsTheGuestsOwnRateAndNeverReusesAnAnchor) {
   Cadence cadence(kTiming);
   RealTime now(1200ms);
   EXPECT_EQ(count_turns(cadence, now, 600ms, 1), 100);
-  EXPECT_EQ(cadence.delay(), 8ms);
+  EXPECT_EQ(cadence.delay(), 10ms);
 
   count_turns(cadence, now, 240ms, 10);
   EXPECT_EQ(count_turns(cadence, now, 600ms, 10), 300);
