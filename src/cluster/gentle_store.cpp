@@ -10,7 +10,8 @@ namespace {
 // A quicker failure is a refusal, which costs etcd nothing.
 constexpr Duration kTimedOut = 500ms;
 constexpr Duration kFirstHold = 1s;
-constexpr Duration kLongestHold = 16s;
+// After an outage, a host takes this long to come back.
+constexpr Duration kLongestHold = 3s;
 
 }  // namespace
 
@@ -68,7 +69,7 @@ void GentleStore::call_next() {
 void GentleStore::note_failure(RealTime began) {
   const RealTime now = loop_.now();
   if (holding_ || now - began < kTimedOut) return;
-  if (now - failed_at_ > 2 * kLongestHold) longest_hold_ = {};
+  if (now - failed_at_ > 4 * kLongestHold) longest_hold_ = {};
   failed_at_ = now;
   longest_hold_ = std::clamp(2 * longest_hold_, kFirstHold, kLongestHold);
   holding_ = true;

@@ -7,7 +7,7 @@
 namespace tercet::cluster {
 namespace {
 
-TEST(GentleStore, AsksEverLessOftenWhileEtcdTimesOutAndAtOnceWhenRelaxed) {
+TEST(GentleStore, AsksLessOftenWhileEtcdTimesOutAndAtOnceWhenRelaxed) {
   sim::World world;
   sim::Process process(world, "h1");
   GentleStore store(process.loop, process.store);
@@ -24,7 +24,7 @@ TEST(GentleStore, AsksEverLessOftenWhileEtcdTimesOutAndAtOnceWhenRelaxed) {
   world.etcd.available = false;
   ask();
   ASSERT_TRUE(world.scheduler.run_until([&] { return failures == 20; }, 1h));
-  EXPECT_GT(world.scheduler.now(), 4 * 20 * world.etcd.timeout);
+  EXPECT_GT(world.scheduler.now(), 2 * 20 * world.etcd.timeout);
 
   world.etcd.available = true;
   store.relax();
