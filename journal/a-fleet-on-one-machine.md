@@ -17,6 +17,10 @@ it also renewed a watch every 2 s. To repeat it, we stopped etcd for 5 s during 
 
 Controllers and gateways are few, and do not back off, so they get through first. See `cluster/gentle_store.h`.
 
+Those runs backed off for up to 16 s. The simulator then found a host that sat out its wait long after an outage had ended. With a
+limit of 3 s that seed passed, and the herd failed again, with 2,756 handshakes given up. A host cannot tell an etcd that is
+swamped from one that is away, so the limit is 3 s, and `--etcd-backoff` raises it for a large fleet. `tercet up` does that itself.
+
 **Status starved the controller.** Clients that polled status kept its one thread 75% busy printing JSON. That is now
 done on another thread, once for all who are waiting.
 

@@ -14,6 +14,9 @@ void add_host(Command root) {
   command.option("--slots", &options.slots, "How many replicas it takes").between(1, 1000);
   command.option("--memory-mib", &options.memory_mib, "Budget for its guests' memory; 0 for none");
   command.option("--mips", &options.mips, "Budget for its guests' --mips; 0 for none");
+  command.option(
+      "--etcd-backoff", &options.etcd_backoff,
+      "The longest wait after etcd timed out; give 1s for every 40 hosts, if that is more");
   command.option("--threads", &options.threads, "For guest code; 0 for one per core, up to 8");
   add_record_option(command, options);
   command.action([&] { return node::run_host(options); });

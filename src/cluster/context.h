@@ -19,6 +19,8 @@ struct Context {
   Store& store;
   // Takes one line for the operator's log.
   std::function<void(const std::string&)> log = [](const std::string&) {};
+  // How long a host may leave etcd alone after timeouts, and so take to come back after an outage.
+  Duration max_backoff = 3s;
 
   // Empty for a deletion, and for a record that cannot be read, which is logged.
   template <class Record>

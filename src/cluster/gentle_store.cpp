@@ -10,13 +10,14 @@ namespace {
 // A quicker failure is a refusal, which costs etcd nothing.
 constexpr Duration kTimedOut = 500ms;
 constexpr Duration kFirstHold = 1s;
-// After an outage, a host takes this long to come back.
-constexpr Duration kLongestHold = 3s;
 
 }  // namespace
 
-GentleStore::GentleStore(Loop& loop, Store& store)
-    : loop_(loop), store_(store), timer_(loop.make_timer([this] {
+GentleStore::GentleStore(Loop& loop, Store& store, Duration limit)
+    : loop_(loop),
+      store_(store),
+      limit_(std::max(limit, kFirstHold)),
+      timer_(loop.make_timer([this] {
         holding_ = false;
         call_next();
       })) {}
@@ -69,9 +70,9 @@ void GentleStore::call_next() {
 void GentleStore::note_failure(RealTime began) {
   const RealTime now = loop_.now();
   if (holding_ || now - began < kTimedOut) return;
-  if (now - failed_at_ > 4 * kLongestHold) longest_hold_ = {};
+  if (now - failed_at_ > 4 * limit_) longest_hold_ = {};
   failed_at_ = now;
-  longest_hold_ = std::clamp(2 * longest_hold_, kFirstHold, kLongestHold);
+  longest_hold_ = std::clamp(2 * longest_hold_, kFirstHold, limit_);
   holding_ = true;
   timer_->set(now + Duration(checksum(loop_.random_bytes(8)) % longest_hold_.count()));
 }

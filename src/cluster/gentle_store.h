@@ -16,7 +16,8 @@ namespace tercet::cluster {
 
 class GentleStore final : public Store {
  public:
-  GentleStore(Loop& loop, Store& store);
+  // No hold is longer than `limit`.
+  GentleStore(Loop& loop, Store& store, Duration limit);
 
   void list(const std::string& prefix, std::function<void(Result<Listing>)> done) override;
   void commit(Transaction transaction, std::function<void(Result<Outcome>)> done) override;
@@ -36,6 +37,7 @@ class GentleStore final : public Store {
 
   Loop& loop_;
   Store& store_;
+  const Duration limit_;
   Duration longest_hold_{};
   RealTime failed_at_;
   bool holding_ = false;

@@ -7,7 +7,7 @@
 namespace tercet::cluster {
 
 HostAgent::HostAgent(Context context, HostRecord self, SetTenancies set_tenancies)
-    : store_(context.loop, context.store),
+    : store_(context.loop, context.store, context.max_backoff),
       context_{context.loop, context.network, store_, std::move(context.log)},
       set_tenancies_(std::move(set_tenancies)),
       deed_key_(keys::deed({self.id})),

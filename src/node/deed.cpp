@@ -14,7 +14,7 @@ Bytes with_checksum(ByteView deed) { return fmt::format("{} {:016x}\n", deed, ch
 
 Deed::Deed(cluster::Context context, const std::filesystem::path& data_dir)
     : context_(std::move(context)),
-      store_(context_.loop, context_.store),
+      store_(context_.loop, context_.store, context_.max_backoff),
       file_(data_dir / "deed"),
       retry_(context_.loop.make_timer([this] { register_new(); })) {
   const Bytes line = read_file(file_).value_or("");

@@ -34,8 +34,10 @@ class HostRole final : public Role {
     host_ = std::move(*host);
 
     recording_.emplace(node_, [this](record::Recorder* to) { host_->set_recorder(to); });
-    deed_.emplace(node_.context(), options_.data_dir);
-    agent_.emplace(node_.context(), self(), [this](const auto& records) { adopt(records); });
+    cluster::Context context = node_.context();
+    context.max_backoff = options_.etcd_backoff;
+    deed_.emplace(context, options_.data_dir);
+    agent_.emplace(context, self(), [this](const auto& records) { adopt(records); });
     return {};
   }
 

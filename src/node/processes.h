@@ -30,6 +30,7 @@ struct HostOptions : NodeOptions {
   uint32_t memory_mib = 0;
   uint32_t mips = 0;
   uint32_t threads = 0;
+  Duration etcd_backoff = 3s;
 };
 
 struct GatewayOptions : NodeOptions {

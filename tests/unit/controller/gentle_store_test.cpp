@@ -10,7 +10,7 @@ namespace {
 TEST(GentleStore, AsksLessOftenWhileEtcdTimesOutAndAtOnceWhenRelaxed) {
   sim::World world;
   sim::Process process(world, "h1");
-  GentleStore store(process.loop, process.store);
+  GentleStore store(process.loop, process.store, 16s);
   int failures = 0;
   bool answered = false;
   const std::function<void()> ask = [&] {
@@ -24,7 +24,7 @@ TEST(GentleStore, AsksLessOftenWhileEtcdTimesOutAndAtOnceWhenRelaxed) {
   world.etcd.available = false;
   ask();
   ASSERT_TRUE(world.scheduler.run_until([&] { return failures == 20; }, 1h));
-  EXPECT_GT(world.scheduler.now(), 2 * 20 * world.etcd.timeout);
+  EXPECT_GT(world.scheduler.now(), 4 * 20 * world.etcd.timeout);
 
   world.etcd.available = true;
   store.relax();
