@@ -33,6 +33,7 @@ faults that come every few milliseconds, and one that strands a gateway's last e
 | A host is forgotten, and a second restarts. Recovery needs all three seats, and one will never answer. | 2 of 30,000 | A forgotten seat counts as an empty disk. |
 | A guest that was never called has no checkpoint, so its memory has no hash to be compared with. | 9 of 1,500 flipped bits, after a test from outside had shown it | Any running brings a checkpoint. |
 | A host's fetch of a module fails, and is given up because the guest has left. The host still believes that it is fetching, and never loads that module again. | 1 of 60,000 | Every request fetches. |
+| After an outage of etcd, a restarted host sits out up to 16 s of its back-off. | seeds 2817 and 32936 | See [a fleet on one machine](a-fleet-on-one-machine.md). |
 
 ### Empty is not the same as lost
 
@@ -53,7 +54,8 @@ Each of these failed a correct run. Each check was replaced, not dropped.
 - A decision reached one disk, which was then restored from an old copy. The next gateway decided that batch
   otherwise, and the following one alike. The audit took the second for a shared decision, and so held the first
   against the replica (1 of 40,000). Deliveries now name the epoch of their decision.
-- It rounded the schedule of `--timing paper` to a tick, and inferred a gateway's schedule across a leap of its clock.
+- It rounded the schedule of `--timing paper` to a tick, and inferred a gateway's schedule across a leap of its clock,
+  and across a new epoch on the same gateway.
 - A rotten bit destroys data when the log is next opened, not when it flips.
 - The placement check counted forgotten seats, and demanded three machines of a cluster that had two.
 - One story gave a guest of 2 million instructions a second 17 s of work, and demanded replies in 20 s.

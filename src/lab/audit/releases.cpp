@@ -60,7 +60,10 @@ class ReleaseChecker {
   void note(const Seated& seated) {
     const bool new_epoch = seated_ && seated_->epoch != seated.epoch;
     seated_ = &seated;
-    if (new_epoch) ballots_.clear();
+    if (new_epoch) {
+      ballots_.clear();
+      seals_ = 0;  // Each epoch has a clock of its own, to be learnt again.
+    }
     withdraw([&](const HostId& host) {
       return std::ranges::count(seated.seats, host) == 0 && host != seated.newcomer;
     });
