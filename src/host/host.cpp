@@ -133,7 +133,7 @@ void Host::accept(std::unique_ptr<Link> link) {
 void Host::on_message(Connections::iterator connection, const SharedBytes& message) {
   connection->silent_patrols = 0;
   connection->heard_at = loop_.now();
-  if (connection->upload) return connection->upload->on_piece_taken();
+  if (connection->upload) return connection->upload->on_part_taken();
   const bool understood =
       connection->uplink ? on_frame(*connection->uplink, message) : greet(connection, message);
   if (!understood) close(connection);

@@ -7,8 +7,17 @@
 namespace tercet::host {
 namespace {
 
-constexpr size_t kPiecesInFlight = 32;
+constexpr size_t kPartsInFlight = 32;
 constexpr Duration kPatience = 600ms;
+// The supplier reads and checks the whole core before it sends any of it.
+constexpr Duration kPatiencePerCoreByte = 20ns;
+
+struct Header {
+  Checkpoint checkpoint;
+  uint32_t core_size = 0;
+
+  TERCET_FIELDS(checkpoint, core_size)
+};
 
 }  // namespace
 
@@ -16,28 +25,23 @@ Upload::Upload(Loop& loop, Link& link, storage::SnapshotReader reader, uint64_t&
                OnUnreadable on_unreadable)
     : loop_(loop),
       link_(link),
-      reader_(std::make_shared<storage::SnapshotReader>(std::move(reader))),
+      reader_(std::make_shared<PartReader>(reader)),
       bytes_sent_(bytes_sent),
       on_unreadable_(std::move(on_unreadable)) {
-  link_.send(encode(reader_->checkpoint()));
+  link_.send(encode(Header{reader.checkpoint(), static_cast<uint32_t>(reader.core_size())}));
   read_next();
 }
 
-void Upload::on_piece_taken() {
+void Upload::on_part_taken() {
   if (in_flight_ > 0) --in_flight_;
   read_next();
 }
 
 void Upload::read_next() {
-  if (reading_ || in_flight_ == kPiecesInFlight) return;
+  if (reading_ || in_flight_ == kPartsInFlight) return;
   reading_ = true;
   offload(
-      loop_, Lane::kBulk,
-      [reader = reader_]() -> Result<Bytes> {
-        const auto piece = reader->next();
-        TERCET_TRY(piece);
-        return *piece ? encode(**piece) : Bytes();
-      },
+      loop_, Lane::kBulk, [reader = reader_] { return reader->next(); },
       lifetime_.guard([this](Result<Bytes> message) {
         if (!message) return OnUnreadable(on_unreadable_)(message.error());
         reading_ = message->empty();
@@ -69,7 +73,7 @@ void Download::try_next_supplier() {
 
   attempt_.renew();
   checkpoint_.reset();
-  pieces_queued_ = 0;
+  parts_queued_ = 0;
   import_ = vault_.begin_import(program_, spec_);
   link_ = network_.connect(supplier.address);
   link_->start({[this](SharedBytes message) { on_message(std::move(message)); },
@@ -78,10 +82,10 @@ void Download::try_next_supplier() {
   expect_message();
 }
 
-// While pieces wait for our own disk, silence is not the supplier's fault.
-void Download::expect_message() {
-  if (link_ && pieces_queued_ == 0) {
-    patience_->set(loop_.now() + kPatience);
+// While parts wait for our own disk, silence is not the supplier's fault.
+void Download::expect_message(Duration extra_patience) {
+  if (link_ && parts_queued_ == 0) {
+    patience_->set(loop_.now() + kPatience + extra_patience);
   } else {
     patience_->cancel();
   }
@@ -89,17 +93,19 @@ void Download::expect_message() {
 
 void Download::on_message(SharedBytes message) {
   if (!checkpoint_) {
-    checkpoint_ = decode<Checkpoint>(message);
-    if (!checkpoint_ || checkpoint_->index < order_.at_least) return try_next_supplier();
-  } else if (!message.empty()) {
-    ++pieces_queued_;
-    vault_.import_piece(import_, std::move(message),
-                        attempt_.guard([this](Vault::Imported<> added) {
-                          if (!added) return on_error(added.error());
-                          --pieces_queued_;
-                          if (link_) link_->send({});
-                          expect_message();
-                        }));
+    const auto header = decode<Header>(message);
+    if (!header || header->checkpoint.index < order_.at_least) return try_next_supplier();
+    checkpoint_ = header->checkpoint;
+    return expect_message(header->core_size * kPatiencePerCoreByte);
+  }
+  if (!message.empty()) {
+    ++parts_queued_;
+    vault_.import_part(import_, std::move(message), attempt_.guard([this](Vault::Imported<> added) {
+      if (!added) return on_error(added.error());
+      --parts_queued_;
+      if (link_) link_->send({});
+      expect_message();
+    }));
   } else {
     link_.reset();
     vault_.finish_import(import_, *checkpoint_, attempt_.guard([this](auto replica) {

@@ -1,14 +1,15 @@
 // A snapshot's way from one host's disk to another's. It never touches the supplier's replica, so
 // the supplier's timing is not disturbed.
 //
-// After the receiver's Hello, the supplier sends the checkpoint, then each piece, then an empty
-// message. The receiver sends an empty message for each piece that it has dealt with.
+// After the receiver's Hello, the supplier sends a header, then the parts of each piece, then an
+// empty message. The receiver sends an empty message for each part that it has dealt with.
 #pragma once
 
 #include <deque>
 #include <functional>
 #include <memory>
 
+#include "host/snapshot_parts.h"
 #include "host/vault.h"
 #include "protocol/messages.h"
 #include "runtime/lifetime.h"
@@ -24,18 +25,18 @@ class Upload {
   Upload(Loop& loop, Link& link, storage::SnapshotReader reader, uint64_t& bytes_sent,
          OnUnreadable on_unreadable);
 
-  void on_piece_taken();
+  void on_part_taken();
 
  private:
   void read_next();
 
   Loop& loop_;
   Link& link_;
-  std::shared_ptr<storage::SnapshotReader> reader_;
+  std::shared_ptr<PartReader> reader_;
   uint64_t& bytes_sent_;
   OnUnreadable on_unreadable_;
   size_t in_flight_ = 0;
-  bool reading_ = false;  // Stays set after the last piece.
+  bool reading_ = false;  // Stays set after the last part.
   Lifetime lifetime_;
 };
 
@@ -55,7 +56,7 @@ class Download {
   void try_next_supplier();
   void on_message(SharedBytes message);
   void on_error(const Vault::ImportError& error);
-  void expect_message();
+  void expect_message(Duration extra_patience = 0ns);
 
   Loop& loop_;
   Network& network_;
@@ -70,7 +71,7 @@ class Download {
   std::unique_ptr<Link> link_;
   std::optional<Checkpoint> checkpoint_;
   std::shared_ptr<Vault::Import> import_;
-  size_t pieces_queued_ = 0;
+  size_t parts_queued_ = 0;
   Lifetime attempt_;
 };
 

@@ -1,6 +1,7 @@
 #include "host/vault.h"
 
 #include "base/codec.h"
+#include "host/snapshot_parts.h"
 
 namespace tercet::host {
 namespace {
@@ -17,15 +18,17 @@ class Vault::Import {
   Import(SharedProgram program, GuestSpec spec)
       : program_(std::move(program)), spec_(std::move(spec)) {}
 
-  Imported<> add(Disk& disk, const SharedBytes& encoded_delta) {
+  Imported<> add(Disk& disk, const SharedBytes& part) {
     if (error_) return tl::unexpected(*error_);
+    const std::optional<SharedBytes> piece = joiner_.add(part);
+    if (!piece) return {};
     if (!writer_) {
       auto writer = storage::SnapshotWriter::create(disk, spec_.id);
       if (!writer) return abort(ImportFault::kDisk, writer.error());
       writer_ = std::move(*writer);
       restorer_.emplace(program_, spec_);
     }
-    const auto delta = decode<Delta>(encoded_delta);
+    const auto delta = decode<Delta>(*piece);
     if (!delta) return abort(ImportFault::kBadSnapshot, {"a piece is malformed"});
     if (auto fit = restorer_->apply(*delta); !fit)
       return abort(ImportFault::kBadSnapshot, fit.error());
@@ -53,6 +56,7 @@ class Vault::Import {
 
   SharedProgram program_;
   GuestSpec spec_;
+  PartJoiner joiner_;
   std::unique_ptr<storage::SnapshotWriter> writer_;
   std::optional<replica::Restorer> restorer_;
   std::optional<ImportError> error_;
@@ -137,10 +141,9 @@ std::shared_ptr<Vault::Import> Vault::begin_import(SharedProgram program, const 
   return std::make_shared<Import>(std::move(program), spec);
 }
 
-void Vault::import_piece(std::shared_ptr<Import> import, SharedBytes encoded_delta,
-                         std::function<void(Imported<>)> done) {
-  enqueue([this, import, encoded_delta] { return import->add(disk_, encoded_delta); },
-          std::move(done));
+void Vault::import_part(std::shared_ptr<Import> import, SharedBytes part,
+                        std::function<void(Imported<>)> done) {
+  enqueue([this, import, part] { return import->add(disk_, part); }, std::move(done));
 }
 
 void Vault::finish_import(std::shared_ptr<Import> import, const Checkpoint& checkpoint,

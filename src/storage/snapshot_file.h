@@ -21,7 +21,9 @@ class SnapshotReader {
       : layout_(std::move(layout)) {}
 
   const Checkpoint& checkpoint() const { return layout_->checkpoint; }
-  // The next piece, of 128 KiB of pages at most; empty after the last. Each page comes once.
+  size_t core_size() const { return layout_->core.size; }
+  // The next piece: up to 128 KiB of pages, and in the first the core. Empty after the last. Each
+  // page comes once.
   Result<std::optional<Delta>> next();
 
  private:

@@ -113,3 +113,25 @@ class OneRequestAtATime(ClusterTest):
         aside.rename(etcd)
         self.cluster.up()
         self.assertEqual(self.balance(), 1_000_007)
+
+
+class LargeCore(ClusterTest):
+    def test_a_guest_with_more_untaken_input_than_fits_one_message_is_rebuilt(self):
+        cluster = self.start(hosts=3)
+        url = cluster.deploy("hoarder", "spinner", "--mips=1")
+        # While nothing is delivered, nobody can know that the guest will not take it.
+        cluster.kill("h1")
+        for _ in range(66):
+            headers = {**fresh_key(), "Prefer": "respond-async"}
+            wait_until("it is saved",
+                       lambda: request("POST", url, bytes(1 << 20), headers).status == 202)
+        cluster.up()
+        wait_until("the log has been cut", lambda: all(
+            sum(file.stat().st_size for file in cluster.data_dir(host).glob("log-*")) < 60 << 20
+            for host in ("h2", "h3")))
+        with faults.wiped(cluster, "h1"):
+            pass
+        wait_until("it is rebuilt from a snapshot", lambda: cluster.check_no_crash() or any(
+            cluster.metrics(host)["tercet_host_snapshot_bytes_supplied_total"] > 64 << 20
+            for host in ("h2", "h3")))
+        cluster.await_whole()
