@@ -73,12 +73,16 @@ void Desk::submit(const ClientInput& input, Await await, Respond respond) {
   room_.add(input, await, std::move(respond), now);
 }
 
-void Desk::seal(RealTime now) {
-  // What else woke this desk may depend on a host, so it must not bring an input's turn forward.
+// What else wakes this desk may depend on a host. So it must not bring an input's turn forward, and
+// an input that its turn had no room for must not wait for it.
+bool Desk::has_inputs_due() const {
   const RealTime turn = sequencer_.cadence().last_turn();
-  const bool has_inputs = (room_.has_unsealed_from_before(turn) && !quiescing_) ||
-                          (!call_results_.empty() && call_results_since_ < turn);
-  if (!has_inputs || !sequencer_.can_seal() || !sequencer_.tick_is_free()) {
+  return (room_.has_unsealed_from_before(turn) && !quiescing_) ||
+         (!call_results_.empty() && call_results_since_ < turn);
+}
+
+void Desk::seal(RealTime now) {
+  if (!has_inputs_due() || !sequencer_.can_seal() || !sequencer_.tick_is_free()) {
     return sequencer_.seal_if_needed(now);
   }
   Bytes results;
@@ -158,6 +162,7 @@ std::optional<RealTime> Desk::attend(protocol::Sequencer::Now now) {
 std::optional<RealTime> Desk::next_tick(RealTime now) const {
   RealTime next = sequencer_.next_wake(now).value_or(RealTime::max());
   const auto by = [&](RealTime time) { next = std::min(next, time); };
+  if (has_inputs_due()) by(now);
   if (room_.has_unsealed() || !call_results_.empty())
     by(sequencer_.cadence().first_turn_from(now + 1ns));
   if (const auto anchor = room_.next_acknowledgement()) by(sequencer_.real_time(*anchor + hold()));

@@ -1,6 +1,7 @@
 #include "host/tenant.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace tercet::host {
 namespace {
@@ -52,9 +53,16 @@ std::optional<RealTime> Tenant::attend(RealTime now) {
 
 // Running the replica.
 
+// A guest can change its memory faster than a disk takes it. Its replica then waits, and is slow
+// like any other, for otherwise its snapshots would fill the host's memory.
+bool Tenant::outruns_its_disk() const {
+  return storing_.size() > 1 &&
+         std::reduce(storing_.begin(), storing_.end()) > size_t{spec_.memory_mib} << 20;
+}
+
 void Tenant::start_slice(RealTime now) {
   if (!executor_ || running_) return;
-  if (!unfinished_) order_.passage = seat_.next_passage();
+  if (!unfinished_ && !outruns_its_disk()) order_.passage = seat_.next_passage();
   if (!unfinished_ && !order_.passage && !order_.repeat_standing_outputs &&
       order_.scrub_fraction == 0 && !order_.corrupt_with) {
     return;
@@ -142,10 +150,13 @@ void Tenant::adopt(std::unique_ptr<replica::Replica> replica) {
 
 void Tenant::store(const Checkpoint& checkpoint) {
   std::vector<Delta> deltas;
+  size_t& size = storing_.emplace_back();
   for (; !deltas_.empty() && deltas_.front().first <= checkpoint.index; deltas_.pop_front()) {
-    deltas.push_back(std::move(deltas_.front().second));
+    const Delta& delta = deltas.emplace_back(std::move(deltas_.front().second));
+    size += delta.core.size() + delta.data.size();
   }
   vault_->store(checkpoint, std::move(deltas), lifetime_.guard([this, checkpoint](Result<> stored) {
+    storing_.pop_front();
     if (!stored) return lose_snapshot(stored.error());
     seat_.on_stored(checkpoint);
     premises_.stir();

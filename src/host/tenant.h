@@ -59,6 +59,7 @@ class Tenant final : private protocol::Seat::Effects {
   void when_loaded(Task task);
   void download(const protocol::Rebuild& order);
   void adopt(std::unique_ptr<replica::Replica> replica);
+  bool outruns_its_disk() const;
   void start_slice(RealTime now);
   void on_slice(Executor::Slice slice);
   void schedule_scrub(RealTime now, Duration at_least_every);
@@ -78,6 +79,7 @@ class Tenant final : private protocol::Seat::Effects {
   bool unfinished_ = false;
   RealTime scrubbed_at_;
   std::deque<std::pair<Index, Delta>> deltas_;  // Of checkpoints that are not yet agreed.
+  std::deque<size_t> storing_;  // The sizes of those that are on their way to the disk.
 
   Lifetime lifetime_;
   Lifetime replica_lifetime_;

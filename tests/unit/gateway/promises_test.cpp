@@ -147,5 +147,24 @@ TEST_F(Promises, AHostsDiskUseIsBounded) {
   EXPECT_LT(machines[0].disk.bytes_used(), after_warming_up * 3 / 2);
 }
 
+// Or it would go on whichever tick a host's news happened to wake the desk.
+TEST_F(Promises, WhatOverflowsAQuietGuestsBatchIsSealedOnTheNextTick) {
+  for (size_t i = 0; i < kMaxBatchInputs / 2; ++i) send();
+  call();
+  const auto batches = gateway->decisions_of(spec.id);
+  ASSERT_EQ(batches.size(), 2u);
+  EXPECT_EQ(batches[1].anchor - batches[0].anchor, spec.timing.tick);
+}
+
+TEST_F(Promises, AReplicaWaitsRatherThanPileUpSnapshotsThatItsDiskCannotTake) {
+  call();
+  machines[0].process->loop.pace.bulk = 100h;
+  for (int round = 0; round < 10 && report().state == GuestState::kServing; ++round) {
+    for (int i = 0; i < 4000; ++i) send(fmt::format("{} of {}", i, round));
+    pass_a_checkpoint();
+  }
+  EXPECT_EQ(report().replicas[0].state, ReplicaState::kDown);
+}
+
 }  // namespace
 }  // namespace tercet::gateway

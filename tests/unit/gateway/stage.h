@@ -108,7 +108,7 @@ class Stage : public testing::Test {
   void pass_a_checkpoint() { world.scheduler.run_for(protocol::kCheckpointAge + 500ms); }
 
   sim::World world;
-  GuestSpec spec{.id = {1}, .name = "probe", .seed = std::string(64, 'a')};
+  GuestSpec spec{.id = {1}, .name = "probe", .seed = std::string(64, 'a'), .memory_mib = 1};
   Assignment assignment{.seats = {member(0), member(1), member(2)}};
   std::array<Machine, 4> machines;
   std::unique_ptr<sim::Process> gateway_process;
