@@ -17,6 +17,7 @@ struct Arguments {
   double start_at = 0;
   uint64_t connections = plan.payments.caller.http.connections;
   uint64_t pipeline = plan.payments.caller.http.pipeline;
+  uint32_t guests = 0;
   bool unmetered = false;
   bool audit = false;
   bool quiet = false;
@@ -27,6 +28,7 @@ struct Arguments {
 
 bench::Plan complete_plan(const Arguments& arguments) {
   bench::Plan plan = arguments.plan;
+  if (arguments.guests > 0) plan.guests = arguments.guests;
   if (plan.seed == 0) plan.seed = load::Random::fresh_seed() >> 16;
   if (plan.deployment.name.empty()) {
     plan.deployment.name = fmt::format("bench-{:06x}", load::Random::fresh_seed() >> 40);
@@ -71,8 +73,19 @@ Result<bench::Observations> merge_files(const std::vector<std::string>& files) {
   return bench::merge(runs);
 }
 
+// Two guests may share one host at most, so a small cluster has room for few.
+Result<> fit_to(const client::Cluster& cluster, bench::Plan& plan) {
+  return cluster.status().map([&](const api::Status& status) {
+    const auto hosts = std::ranges::count(status.hosts, "up", &api::HostStatus::state);
+    if (hosts < 7) plan.guests = hosts < 5 ? 1 : 2;
+  });
+}
+
 Result<> run_on(const client::Cluster& cluster, const Arguments& arguments) {
   bench::Plan plan = complete_plan(arguments);
+  if (arguments.guests == 0 && plan.existing.empty() && plan.placements.empty()) {
+    TERCET_TRY(fit_to(cluster, plan));
+  }
   plan.payments.caller.http.tls = cluster.tls();
   if (plan.existing.empty()) {
     const Result<Bytes> wasm = example_guest("payments", arguments.guests_dir);
@@ -92,7 +105,9 @@ Result<> run_on(const client::Cluster& cluster, const Arguments& arguments) {
 
 void add_guest_options(Command command, Arguments& arguments) {
   bench::Plan& plan = arguments.plan;
-  command.option("--guests", &plan.guests, "How many payments guests to deploy").between(1, 1e6);
+  command.option("--guests", &arguments.guests, "How many to deploy: 4, or fewer on a few hosts")
+      .between(1, 1e6)
+      .hide_default();
   command.option("--use", &plan.existing, "Load these guests instead. Nobody else may call them")
       .comma_separated();
   command.option("--name", &plan.deployment.name, "Call the guests NAME-1, NAME-2, ...");

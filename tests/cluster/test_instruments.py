@@ -53,3 +53,8 @@ class Instruments(ClusterTest):
         self.assertGreater(distance["none"], 0.5)
         self.assertLess(distance["second-copy"], distance["none"] / 2)
         xml.etree.ElementTree.parse(out / "channel-a.svg")
+
+
+class SmallestCluster(ClusterTest):
+    def test_the_bench_deploys_no_more_guests_than_three_hosts_can_take(self):
+        self.assertTrue(self.start(hosts=3).report("bench", *LIGHT, "--duration=1s")["correct"])
