@@ -128,7 +128,8 @@ def stranded(faults):
     faults.linger(0.5)
     with faults.claim("delivers_nothing", faults.seated_on([first], 1)), \
             faults.claim("serves", faults.seated_on([first, second], 0)):
-        with faults.claim("saves", faults.seated_on([first], 1)):
+        with faults.claim("saves", faults.seated_on([first], 1)), \
+                faults.claim("serves", faults.seated_on([first], 0)):
             faults.linger(3)
         faults.pause(second)
         faults.linger(0.2)

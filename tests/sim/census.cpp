@@ -29,7 +29,7 @@ const GuestRecord* Census::find(GuestId guest) const {
 void Census::follow(const std::vector<Store::Item>& changes) {
   bool changed = false;
   for (const Store::Item& item : changes) {
-    if (item.key.starts_with(cluster::keys::kHosts) && !item.value) note_forgotten_host();
+    if (item.key.starts_with(cluster::keys::kHosts)) count_machines();
     if (!item.key.starts_with(cluster::keys::kGuests)) continue;
     changed = true;
     std::optional<GuestRecord> record;
@@ -54,12 +54,30 @@ void Census::follow(const std::vector<Store::Item>& changes) {
   if (changed) check_placement();
 }
 
-void Census::note_forgotten_host() {
+void Census::count_machines() {
   std::set<std::string> labels;
   for (const Store::Item& item : etcd_.list(cluster::keys::kHosts).items) {
     labels.insert(cluster::parse_record<cluster::HostRecord>(*item.value).value().machine);
   }
-  always_three_machines_ = always_three_machines_ && labels.size() >= 3;
+  machines_ = labels.size();
+  for (const auto& [guest, record] : guests_) {
+    if (machines_ < 3) crowded_.insert(guest);
+  }
+}
+
+void Census::check_spread(const GuestRecord& record) {
+  const GuestId guest = record.spec.id;
+  std::set<std::string> labels;
+  for (const Member& seat : record.assignment.seats) {
+    labels.insert(fleet_.named(seat.host.value).label);
+  }
+  if (machines_ < 3) {
+    crowded_.insert(guest);
+  } else if (labels.size() < 3 && !crowded_.contains(guest)) {
+    narration_.violation("the seats of guest {} are on {} machines", guest, labels.size());
+  } else if (labels.size() == 3 && !record.assignment.newcomer) {
+    crowded_.erase(guest);
+  }
 }
 
 void Census::check_change(const GuestRecord& before, const GuestRecord& after) {
@@ -89,13 +107,7 @@ void Census::check_placement() {
   std::map<std::pair<HostId, HostId>, GuestId> pairs;
   std::map<HostId, uint32_t> replicas;
   for (const auto& [guest, record] : guests_) {
-    std::set<std::string> labels;
-    for (const Member& seat : record.assignment.seats) {
-      labels.insert(fleet_.named(seat.host.value).label);
-    }
-    if (always_three_machines_ && labels.size() < 3) {
-      narration_.violation("the seats of guest {} are on {} machines", guest, labels.size());
-    }
+    check_spread(record);
     std::vector<HostId> members = members_of(record.assignment);
     for (const Member& seat : record.assignment.seats) {
       if (!seat.is_vacated()) continue;

@@ -27,7 +27,8 @@ class Census {
 
  private:
   void follow(const std::vector<Store::Item>& changes);
-  void note_forgotten_host();
+  void count_machines();
+  void check_spread(const cluster::GuestRecord& record);
   void check_change(const cluster::GuestRecord& before, const cluster::GuestRecord& after);
   void check_placement();
 
@@ -37,7 +38,9 @@ class Census {
   std::map<std::string, GuestId> ids_;  // By key.
   std::map<GuestId, cluster::GuestRecord> guests_;
   std::set<GuestId> stopped_;
-  bool always_three_machines_ = true;
+  size_t machines_ = 0;
+  // Placed while the cluster had under three machines, and not spread out again since.
+  std::set<GuestId> crowded_;
 };
 
 }  // namespace tercet::sim

@@ -38,9 +38,9 @@ bool Custody::may_damage(const Machine& host) const {
   return true;
 }
 
-void Custody::note_damage(const Machine& host) {
+void Custody::note_damage(const Machine& host, Toll toll) {
   for (const auto& [guest, record] : census_.guests()) {
-    damages_[{guest, host.name}] = {scheduler_.now(), host.lives};
+    damages_[{guest, host.name}] = {scheduler_.now(), host.lives, toll == Toll::kAtNextStart};
   }
 }
 
@@ -77,8 +77,9 @@ bool Custody::holds(GuestId guest, const HostId& host, const Errand& errand) con
   if (machine.disk.holds_durably(token)) return true;
   const auto found = damages_.find({guest, host.value});
   if (found == damages_.end() || found->second.mended) return false;
-  // Rot takes its toll only when the disk is next read.
-  return std::max(found->second.when, machine.started) >= errand.first_sent;
+  const Damage& damage = found->second;
+  return damage.when >= errand.first_sent ||
+         (damage.rotten && machine.started >= errand.first_sent);
 }
 
 void Custody::check_saved(GuestId guest, const Errand& errand) {

@@ -17,8 +17,10 @@ class Custody {
   Custody(World& world, const Narration& narration, Fleet& fleet, Census& census, Clients& clients);
 
   bool may_damage(const Machine& host) const;
+  // Rot takes its toll only when the disk is next read.
+  enum class Toll { kAtOnce, kAtNextStart };
   // Its current process, if any, proves nothing: only a later one reads the disk again.
-  void note_damage(const Machine& host);
+  void note_damage(const Machine& host, Toll toll = Toll::kAtOnce);
 
   void observe(const Machine& machine, GuestId guest, const record::Event& event);
 
@@ -26,6 +28,7 @@ class Custody {
   struct Damage {
     Instant when;
     uint64_t life = 0;
+    bool rotten = false;
     std::optional<Index> first_new_batch;  // That a later process has logged.
     std::optional<Instant> mended;
   };

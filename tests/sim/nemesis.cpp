@@ -310,7 +310,7 @@ void Nemesis::rot(Machine& host, Duration lasts) {
   if (!simulation_.custody.may_damage(host) || !host.disk.rot()) return;
   TERCET_PROBE("fault: a bit rots on a disk");
   gave_cause_to_diverge_ = true;
-  simulation_.custody.note_damage(host);
+  simulation_.custody.note_damage(host, Custody::Toll::kAtNextStart);
   if (random_.percent(70)) crash(host, lasts);
 }
 

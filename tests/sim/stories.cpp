@@ -136,7 +136,7 @@ uint64_t endure(const Weather& weather, uint64_t seed, bool tracing) {
 uint64_t chaos(uint64_t seed, bool tracing) { return endure({14, 1500ms, 3s}, seed, tracing); }
 uint64_t melee(uint64_t seed, bool tracing) { return endure({40, 150ms, 500ms}, seed, tracing); }
 uint64_t siege(uint64_t seed, bool tracing) { return endure({8, 20s, 60s}, seed, tracing); }
-uint64_t flood(uint64_t seed, bool tracing) { return endure({5, 1s, 3s, 3}, seed, tracing); }
+uint64_t flood(uint64_t seed, bool tracing) { return endure({5, 1s, 3s, 5}, seed, tracing); }
 
 uint64_t host_lost(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_setup(seed));
@@ -358,8 +358,8 @@ uint64_t noisy_neighbour(uint64_t seed, bool tracing) {
 constexpr std::array kStories = {
     Story{"chaos", 800, chaos},
     Story{"melee", 720, melee},
-    Story{"siege", 59, siege},
-    Story{"flood", 1, flood},
+    Story{"siege", 56, siege},
+    Story{"flood", 4, flood},
     Story{"host-lost", 80, host_lost},
     Story{"no-spare-host", 20, no_spare_host},
     Story{"forced-recovery", 20, forced_recovery},
