@@ -126,12 +126,20 @@ class LargeCore(ClusterTest):
             wait_until("it is saved",
                        lambda: request("POST", url, bytes(1 << 20), headers).status == 202)
         cluster.up()
-        wait_until("the log has been cut", lambda: all(
-            sum(file.stat().st_size for file in cluster.data_dir(host).glob("log-*")) < 60 << 20
-            for host in ("h2", "h3")))
-        with faults.wiped(cluster, "h1"):
-            pass
-        wait_until("it is rebuilt from a snapshot", lambda: cluster.check_no_crash() or any(
-            cluster.metrics(host)["tercet_host_snapshot_bytes_supplied_total"] > 64 << 20
-            for host in ("h2", "h3")))
-        cluster.await_whole()
+
+        def supplied():
+            cluster.check_no_crash()
+            return sum(cluster.metrics(host)["tercet_host_snapshot_bytes_supplied_total"]
+                       for host in ("h2", "h3"))
+
+        # The first checkpoints hold only some of it.
+        def is_rebuilt_from_a_snapshot_of_it_all():
+            before = supplied()
+            with faults.wiped(cluster, "h1"):
+                pass
+            wait_until("h1 has a snapshot", lambda: cluster.check_no_crash() or list(
+                cluster.data_dir("h1").glob("snapshot-*")))
+            cluster.await_whole()
+            return supplied() - before > 64 << 20
+
+        wait_until("the largest core has been sent", is_rebuilt_from_a_snapshot_of_it_all)
