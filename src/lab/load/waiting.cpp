@@ -15,7 +15,8 @@ std::atomic<bool> winding_up = false;
 
 void on_signal(int number) {
   interrupted = true;
-  std::signal(number, SIG_DFL);
+  // A second Ctrl-C insists. A second SIGTERM does not: `timeout` always sends two.
+  if (number == SIGINT) std::signal(number, SIG_DFL);
 }
 
 }  // namespace
