@@ -1,5 +1,8 @@
 #include "launch/local_cluster.h"
 
+#include <dirent.h>
+#include <sys/file.h>
+
 #include <algorithm>
 #include <csignal>
 #include <fstream>
@@ -24,6 +27,13 @@ using State = Process::State;
 constexpr Duration kStartPatience = 30s;
 constexpr Duration kStopPatience = 10s;
 constexpr Duration kPollPeriod = 25ms;
+
+// Two commands at once would both start a dead node, and `down` would know of only one of them.
+auto lock_folder(const fs::path& folder) {
+  std::unique_ptr<DIR, int (*)(DIR*)> held(opendir(folder.c_str()), closedir);
+  if (held) TEMP_FAILURE_RETRY(flock(dirfd(held.get()), LOCK_EX));
+  return held;
+}
 
 std::string last_line_of(const fs::path& log) {
   std::ifstream file(log);
@@ -61,6 +71,7 @@ Result<LocalCluster> LocalCluster::prepare(const fs::path& folder, const Setting
   for (const char* part : {"logs", "run", "hosts", "etcd", "records"}) {
     TERCET_TRY(make_private_folder(folder / part));
   }
+  const auto lock = lock_folder(folder);
   Result<LocalCluster> cluster = fs::exists(folder / "layout.json")
                                      ? find(folder)
                                      : LocalCluster(fs::canonical(folder), {settings});
@@ -126,6 +137,7 @@ Result<> LocalCluster::revive(Member& member) const {
 }
 
 Result<api::Status> LocalCluster::start() const {
+  const auto lock = lock_folder(folder_);
   const bool was_running = is_running();
   std::vector<Member> all = members();
   Result<api::Status> status = await_ready(all);
@@ -178,7 +190,10 @@ Result<api::Status> LocalCluster::await_ready(std::vector<Member>& members) cons
   }
 }
 
-Result<size_t> LocalCluster::stop() const { return stop(members()); }
+Result<size_t> LocalCluster::stop() const {
+  const auto lock = lock_folder(folder_);
+  return stop(members());
+}
 
 // Controllers go first, so that they do not set about replacing the others.
 Result<size_t> LocalCluster::stop(const std::vector<Member>& members) {

@@ -131,6 +131,14 @@ class Commands(ClusterTest):
 
 
 class UpAndDown(ClusterTest):
+    def test_ups_at_once_start_each_node_once(self):
+        cluster = self.start(hosts=3)
+        cluster.down()
+        ups = [subprocess.Popen([TERCET, "up", "--dir", cluster.folder, "--detach"],
+                                stdout=subprocess.DEVNULL) for _ in range(4)]
+        self.assertEqual([up.wait(PATIENCE) for up in ups], [0] * 4)
+        self.assertTrue(all(is_running(cluster.pid(node)) for node in cluster.ids("")))
+
     def test_up_starts_again_only_what_is_not_running_and_down_keeps_the_data(self):
         cluster = self.start(hosts=3)
         url, key = cluster.deploy("shop"), fresh_key()

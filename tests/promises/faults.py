@@ -96,7 +96,6 @@ class Faults:
         return self.operate("inject", node, *options)
 
     def restart(self):
-        self.await_restarts()  # Two `tercet up` at once on one folder race for its ports.
         self.note("restart")
         self._restarts.append(self.cluster.restart())
 
