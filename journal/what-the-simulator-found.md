@@ -64,7 +64,7 @@ Each of these failed a correct run. Each check was replaced, not dropped.
 
 ## Where it stands
 
-At `7d2072b`, 100,000 seeds passed in 37 CPU-minutes. They reached 35 of 37 probes. Not reached: a snapshot whose pages
+At `4d27c65`, 100,000 seeds passed in 37 CPU-minutes. They reached 35 of 37 probes. Not reached: a snapshot whose pages
 pass their checksums and not its hash, and a seat that changes between its standing and the order to follow.
 4,500 seeds of an earlier commit passed under the address and undefined-behaviour sanitizers.
 
@@ -72,20 +72,20 @@ All 17 planted bugs are caught. The late ones show how thin the cover of that ru
 
 | planted bug | first seed to fail |
 | --- | --- |
-| acknowledge on one log | 2 |
+| acknowledge on one log | 3 |
 | skip the log's fsync | 0 |
 | decide from two different proposals | 3 |
 | vote before catching up | 0 |
-| accept an old epoch | 766 |
-| run past the horizon | 33 |
+| accept an old epoch | 828 |
+| run past the horizon | 34 |
 | the minimum for the median | 3 |
 | the maximum for the median | 3 |
 | the anchor for the median | 3 |
 | release on one copy | 0 |
-| decide while a replica is down | 1 |
+| decide while a replica is down | 8 |
 | trust a seat that has restarted | 5 |
 | adopt the longest log, whatever its epoch | 3696 |
-| swap seats without a joint quorum | 659 |
+| swap seats without a joint quorum | 857 |
 | keep a replica that ran unsaved entries | 120 |
 | skip a snapshot's fsync | 3 |
 | never look at memory that the guest does not read | 67 |
