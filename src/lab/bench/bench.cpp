@@ -12,8 +12,6 @@
 namespace tercet::bench {
 namespace {
 
-using load::wait_until;
-
 constexpr size_t kManagementThreads = 16;
 
 // The guests of a run. Each place has its share of the load, and one guest at a time.
@@ -105,7 +103,7 @@ class Fleet {
   }
 
   Result<> deploy(size_t place) {
-    TERCET_TRY(wait_until(real_now()));
+    TERCET_TRY(load::wait_until(real_now()));
     api::Deployment deployment = plan_.deployment;
     deployment.name += fmt::format("-{}", ++deployed_);
     if (place < plan_.placements.size())

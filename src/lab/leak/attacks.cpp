@@ -1,6 +1,6 @@
 #include "lab/leak/attacks.h"
 
-#include <algorithm>
+#include <vector>
 
 namespace tercet::leak {
 
@@ -37,11 +37,6 @@ std::span<const Attack> attacks() {
       {.name = "same-gateway", .means = Means::kSameGateway},
   };
   return kAttacks;
-}
-
-const Attack* find_attack(std::string_view name) {
-  const auto found = std::ranges::find(attacks(), name, &Attack::name);
-  return found == attacks().end() ? nullptr : &*found;
 }
 
 }  // namespace tercet::leak

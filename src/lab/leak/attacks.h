@@ -37,6 +37,5 @@ struct Attack {
 inline const Attack kNoSender{.name = "nobody"};
 
 std::span<const Attack> attacks();
-const Attack* find_attack(std::string_view name);
 
 }  // namespace tercet::leak

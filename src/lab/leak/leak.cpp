@@ -47,7 +47,7 @@ Report run(std::span<const client::Cluster> clusters, const Settings& settings,
       } else {
         parts[at].failures = {fmt::format("{}: {}", name, result.error().message)};
         on_progress(parts[at].failures.front());
-        TERCET_TRY(load::wait_until(load::now()));
+        TERCET_TRY(load::wait_until(real_now()));
       }
     }
     return {};

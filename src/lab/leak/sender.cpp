@@ -35,7 +35,7 @@ Sender::Sender(const client::Cluster& cluster, const api::Status& status, const 
 Result<> Sender::prepare() {
   const bool needs_guest =
       attack_.means == Means::kNeighbour || attack_.means == Means::kSameGateway;
-  return needs_guest ? settle_neighbour() : inject(seats_[0], {}, load::now());
+  return needs_guest ? settle_neighbour() : inject(seats_[0], {}, real_now());
 }
 
 Result<> Sender::settle_neighbour() {
@@ -80,10 +80,10 @@ Result<> Sender::send(const Schedule& schedule) {
   for (size_t symbol = 0; symbol < schedule.bits.size(); ++symbol) {
     const RealTime start = schedule.start_of(symbol);
     TERCET_TRY(load::wait_until(start - kTimeToLook));
-    if (load::now() < start) follow();
+    if (real_now() < start) follow();
     TERCET_TRY(load::wait_until(start));
     const RealTime until = start + schedule.active;
-    const bool in_time = load::now() < until - schedule.active / 2;
+    const bool in_time = real_now() < until - schedule.active / 2;
     missed_ += !in_time || !signal(schedule.bits[symbol], until);
     if (attack_.chases) TERCET_TRY(chase(schedule.bits[symbol], until));
   }
@@ -92,8 +92,8 @@ Result<> Sender::send(const Schedule& schedule) {
 
 // The host that the replica has left is healed, so that only one is ever slow.
 Result<> Sender::chase(bool bit, RealTime until) {
-  while (load::now() + 2 * kTimeToLook < until) {
-    TERCET_TRY(load::wait_until(load::now() + kTimeToLook));
+  while (real_now() + 2 * kTimeToLook < until) {
+    TERCET_TRY(load::wait_until(real_now() + kTimeToLook));
     const std::string left = seats_[0];
     follow();
     if (seats_[0] != left) missed_ += !inject(left, {}, until) || !signal(bit, until);
@@ -126,7 +126,7 @@ Result<> Sender::inject(const std::string& id, api::Fault fault, RealTime until)
   const auto host = std::ranges::find(status_.hosts, id, &api::HostStatus::id);
   if (host == status_.hosts.end()) return fail("{} joined during the trial", id);
   (fault.pause_ms > 0 ? fault.pause_ms : fault.for_ms) =
-      std::max(1.0, to_milliseconds(until - load::now()));
+      std::max(1.0, to_milliseconds(until - real_now()));
   return cluster_.inject(*host, fault);
 }
 

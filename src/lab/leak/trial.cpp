@@ -50,7 +50,7 @@ bench::Plan background_plan(const Settings& settings, const client::Cluster& clu
   plan.deployment.name = fmt::format("leak-load-{:06x}", plan.seed >> 40);
   plan.skew = 0;
   plan.warmup = 0s;
-  plan.duration = schedule.end() - load::now();
+  plan.duration = schedule.end() - real_now();
   plan.metered = false;
   plan.payments.caller.http.tls = cluster.tls();
   for (size_t seat = 0; seat < plan.guests; ++seat) {
@@ -77,7 +77,7 @@ Result<TrialResult> attack(const client::Cluster& cluster, const api::Status& st
 
   const Duration active = settings.active > 0s ? settings.active : attack.active;
   const Schedule schedule{
-      load::now() + kWarmup, active, active + attack.rest * (active / 1us) / (attack.active / 1us),
+      real_now() + kWarmup, active, active + attack.rest * (active / 1us) / (attack.active / 1us),
       draw_bits(settings.symbols ? settings.symbols : attack.symbols, load::Random::fresh_seed())};
   auto background = std::async(std::launch::async, [&]() -> Result<> {
     if (settings.background_rate == 0) return {};
@@ -141,7 +141,8 @@ Result<TrialResult> run_trial(const client::Cluster& cluster, const Settings& se
   if (status->hosts.size() < (settings.background_rate > 0 ? 6 : 3)) {
     return fail("the attack needs 6 hosts, or 3 with --load 0. With 9 its replicas can move");
   }
-  const Duration tick(static_cast<int64_t>(settings.deployment.tick_ms * 1e6));
+  const api::Deployment& pacing = settings.deployment;
+  const Duration tick(static_cast<int64_t>(std::max(pacing.tick_ms, pacing.quiet_tick_ms) * 1e6));
   auto receiver = Receiver::open({settings.rate, settings.address, tick, cluster.tls()});
   TERCET_TRY(receiver);
   const Result<api::GuestStatus> probe =
