@@ -3,6 +3,8 @@
 #include "base/hash.h"
 #include "cluster/keys.h"
 
+#include "runtime/offload.h"
+
 namespace tercet::cluster {
 namespace {
 
@@ -35,17 +37,17 @@ void ModuleFetcher::read_next(const std::string& hash) {
 
 void ModuleFetcher::verify(const std::string& hash) {
   const auto wasm = std::make_shared<const Bytes>(std::move(fetches_.at(hash).so_far));
-  const auto found = std::make_shared<std::string>();
-  const auto deliver = [this, hash, wasm, found] {
-    if (*found != hash) {
+  const auto deliver = [this, hash, wasm](const std::string& found) {
+    if (found != hash) {
       context_.log(fmt::format("module {} in etcd does not match its hash", hash));
       return start_over(hash);
     }
     const Fetch fetch = std::move(fetches_.extract(hash).mapped());
     for (const Done& done : fetch.waiting) done(*wasm);
   };
-  context_.loop.offload(
-      Lane::kBulk, [wasm, found] { *found = to_hex(sha256(*wasm)); }, lifetime_.guard(deliver));
+  offload(
+      context_.loop, Lane::kBulk, [wasm] { return to_hex(sha256(*wasm)); },
+      lifetime_.guard(deliver));
 }
 
 void ModuleFetcher::start_over(const std::string& hash) {

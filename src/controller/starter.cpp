@@ -4,6 +4,8 @@
 #include "cluster/module_fetcher.h"
 #include "controller/spec_check.h"
 
+#include "runtime/offload.h"
+
 namespace tercet::controller {
 namespace {
 
@@ -62,12 +64,11 @@ void Starter::start(Deployment deployment, Done<GuestId> done) {
     pending.deadline = context_.loop.now() + kWaitForRoom;
     place(name);
   });
-  const auto hash = std::make_shared<std::string>();
-  context_.loop.offload(
-      Lane::kBulk, [wasm, hash] { *hash = to_hex(sha256(*wasm)); },
-      pending.lifetime.guard([this, wasm, hash, shelved, &pending] {
-        pending.deployment.spec.module = *hash;
-        shelf_.put(*hash, wasm, shelved);
+  offload(
+      context_.loop, Lane::kBulk, [wasm] { return to_hex(sha256(*wasm)); },
+      pending.lifetime.guard([this, wasm, shelved, &pending](const std::string& hash) {
+        pending.deployment.spec.module = hash;
+        shelf_.put(hash, wasm, shelved);
       }));
 }
 

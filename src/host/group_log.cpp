@@ -1,7 +1,7 @@
 #include "host/group_log.h"
 
 #include "base/codec.h"
-#include "host/offload.h"
+#include "runtime/offload.h"
 
 namespace tercet::host {
 namespace {

@@ -1,6 +1,6 @@
 #include "host/programs.h"
 
-#include "host/offload.h"
+#include "runtime/offload.h"
 
 namespace tercet::host {
 

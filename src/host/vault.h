@@ -7,8 +7,8 @@
 #include <memory>
 #include <optional>
 
-#include "host/offload.h"
 #include "host/programs.h"
+#include "runtime/offload.h"
 #include "storage/snapshot_file.h"
 
 namespace tercet::host {

@@ -6,6 +6,8 @@
 #include "node/page.h"
 #include "node/views.h"
 
+#include "runtime/offload.h"
+
 namespace tercet::node {
 namespace {
 
@@ -147,17 +149,17 @@ void ManagementApi::deploy(const Exchange& exchange) {
     return exchange.refuse_for_now("too many deployments at once");
   }
   ++under_way;
-  auto admitted = std::make_shared<Outcome<controller::Deployment>>();
-  node_.loop().offload(
-      Lane::kBulk,
-      [admitted, body = exchange.body, applicant = Applicant{exchange.tenant, tenant_calls_}] {
-        *admitted = admit(body.view(), applicant);
+  offload(
+      node_.loop(), Lane::kBulk,
+      [body = exchange.body, applicant = Applicant{exchange.tenant, tenant_calls_}] {
+        return admit(body.view(), applicant);
       },
-      [this, admitted, &under_way,
-       exchange = Exchange{exchange.path, {}, exchange.tenant, {}, exchange.responder}] {
+      [this, &under_way,
+       exchange = Exchange{exchange.path, {}, exchange.tenant, {}, exchange.responder}](
+          Outcome<controller::Deployment> admitted) {
         --under_way;
-        if (!*admitted) return refuse(exchange, admitted->error());
-        controller_.deploy(std::move(**admitted), when_serving(exchange));
+        if (!admitted) return refuse(exchange, admitted.error());
+        controller_.deploy(std::move(*admitted), when_serving(exchange));
       });
 }
 

@@ -6,6 +6,8 @@
 
 #include "base/files.h"
 
+#include "runtime/offload.h"
+
 namespace tercet::node {
 
 namespace fs = std::filesystem;
@@ -71,16 +73,16 @@ void Recording::stop(bool discard, Task stopped) {
 void Recording::send_piece(const Exchange& exchange) {
   uint64_t offset = 0;
   if (!absl::SimpleAtoi(exchange.name, &offset)) return exchange.refuse(400, "give an offset");
-  auto piece = std::make_shared<Bytes>();
-  node_.loop().offload(
-      Lane::kBulk,
-      [piece, offset, path = file_] {
-        piece->resize(api::kRecordPiece);
-        std::ifstream file(path, std::ios::binary);
-        file.seekg(static_cast<std::streamoff>(offset)).read(piece->data(), std::ssize(*piece));
-        piece->resize(file.gcount());
-      },
-      [piece, exchange] { exchange.reply_bytes("application/octet-stream", *piece); });
+  const auto read = [offset, path = file_] {
+    Bytes piece(api::kRecordPiece, '\0');
+    std::ifstream file(path, std::ios::binary);
+    file.seekg(static_cast<std::streamoff>(offset)).read(piece.data(), std::ssize(piece));
+    piece.resize(file.gcount());
+    return piece;
+  };
+  offload(node_.loop(), Lane::kBulk, read, [exchange](const Bytes& piece) {
+    exchange.reply_bytes("application/octet-stream", piece);
+  });
 }
 
 }  // namespace tercet::node

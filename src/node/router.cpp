@@ -4,6 +4,8 @@
 #include "http/headers.h"
 #include "node/credentials.h"
 
+#include "runtime/offload.h"
+
 namespace tercet::node {
 namespace {
 
@@ -29,10 +31,8 @@ void Exchange::reply_bytes(ByteView content_type, ByteView bytes, ByteView heade
 
 void Exchange::reply_printed(Loop& loop, const char* content_type,
                              std::function<Bytes()> print) const {
-  auto printed = std::make_shared<Bytes>();
-  loop.offload(
-      Lane::kBulk, [printed, print = std::move(print)] { *printed = print(); },
-      [*this, printed, content_type] { reply_bytes(content_type, *printed); });
+  offload(loop, Lane::kBulk, std::move(print),
+          [*this, content_type](const Bytes& printed) { reply_bytes(content_type, printed); });
 }
 
 void Exchange::refuse_for_now(ByteView detail) const {

@@ -1,3 +1,4 @@
+// Loop::offload for work that has a result.
 #pragma once
 
 #include <memory>
@@ -6,7 +7,7 @@
 
 #include "runtime/loop.h"
 
-namespace tercet::host {
+namespace tercet {
 
 struct Job {
   Task work;
@@ -27,4 +28,4 @@ void offload(Loop& loop, Lane lane, Work work, Done done) {
   loop.offload(lane, std::move(job.work), std::move(job.done));
 }
 
-}  // namespace tercet::host
+}  // namespace tercet
