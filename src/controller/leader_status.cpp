@@ -31,7 +31,7 @@ GuestStatus Leader::describe(const Guest& guest) const {
   }
   status.counters = report.counters;
   status.counters.rebuilds = guest.record.rebuilds;
-  for (const Member& member : members_of(assignment)) {
+  for (const Member& member : assignment.members()) {
     if (member.is_vacated() || guest.has_forgotten(member.host)) continue;
     const auto replica = std::ranges::find(report.replicas, member.host, &ReplicaReport::host);
     status.replicas.push_back(replica == report.replicas.end() ? ReplicaReport{member.host}

@@ -21,7 +21,7 @@ bool is_forgotten(const GuestRecord& record, const HostId& host) {
 std::set<HostId> landlords_of(const GuestRecord* record) {
   std::set<HostId> hosts;
   if (!record) return hosts;
-  for (const Member& member : members_of(record->assignment)) {
+  for (const Member& member : record->assignment.members()) {
     if (!is_forgotten(*record, member.host)) hosts.insert(member.host);
   }
   return hosts;
@@ -31,12 +31,6 @@ std::set<HostId> landlords_of(const GuestRecord* record) {
 
 placement::Start start_of(const GuestSpec& spec) {
   return {{spec.memory_mib, spec.mips}, spec.timing.seats()};
-}
-
-std::vector<Member> members_of(const Assignment& assignment) {
-  std::vector<Member> members = assignment.seats;
-  if (assignment.newcomer) members.push_back(assignment.newcomer->member);
-  return members;
 }
 
 const GuestReport* Guest::current_report() const {

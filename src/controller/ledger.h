@@ -98,7 +98,5 @@ class Ledger {
 };
 
 placement::Start start_of(const GuestSpec& spec);
-// The seats in order, then any newcomer.
-std::vector<Member> members_of(const Assignment& assignment);
 
 }  // namespace tercet::controller

@@ -16,12 +16,6 @@ constexpr size_t kRememberedCalls = 4096;
 constexpr size_t kMaxResultsPerBatch = 256;
 constexpr size_t kMaxResultBytesPerBatch = 1 << 20;
 
-std::vector<Member> members_of(const Assignment& assignment) {
-  std::vector<Member> members = assignment.seats;
-  if (assignment.newcomer) members.push_back(assignment.newcomer->member);
-  return members;
-}
-
 }  // namespace
 
 Desk::Desk(const GuestSpec& spec, const Assignment& assignment, const Options& options, Loop& loop,
@@ -34,7 +28,7 @@ Desk::Desk(const GuestSpec& spec, const Assignment& assignment, const Options& o
       stir_(std::move(stir)),
       sequencer_(spec, assignment, options.checkpoint_age, *this),
       rate_limit_(spec.rate_limit) {
-  set_members(members_of(assignment));
+  set_members(assignment.members());
 }
 
 Desk::~Desk() { set_members({}); }
@@ -45,7 +39,7 @@ void Desk::set_members(std::vector<Member> members) {
 }
 
 void Desk::reassign(const Assignment& assignment) {
-  set_members(members_of(assignment));
+  set_members(assignment.members());
   sequencer_.reassign(assignment, loop_.now());
 }
 

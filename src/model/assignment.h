@@ -55,6 +55,13 @@ struct Assignment {
   // recovery takes them for empty disks.
   std::vector<HostId> forgotten;
 
+  // The seats in order, then any newcomer.
+  std::vector<Member> members() const {
+    std::vector<Member> all = seats;
+    if (newcomer) all.push_back(newcomer->member);
+    return all;
+  }
+
   bool operator==(const Assignment&) const = default;
   TERCET_FIELDS(version, epoch, gateway, gateway_incarnation, seats, newcomer, fresh, forced,
                 forgotten)

@@ -14,8 +14,7 @@ constexpr Duration kProbation = 1s;
 }  // namespace
 
 Roster::Change Roster::apply(const Assignment& assignment) {
-  std::vector<Member> members = assignment.seats;
-  if (assignment.newcomer) members.push_back(assignment.newcomer->member);
+  const std::vector<Member> members = assignment.members();
   TERCET_CHECK(members.size() <= kSlots);
 
   Change change;
