@@ -89,8 +89,9 @@ CommandLine for_node(const fs::path& folder, const Layout& layout, const Place& 
   if (place.role == "host") {
     line.add("data-dir", (folder / "hosts" / place.id()).string());
     line.add("slots", settings.slots);
-    if (const size_t seconds = layout.all("host").size() / 40; seconds > 3)
+    if (const size_t seconds = layout.all("host").size() / 40; seconds > 3) {
       line.add("etcd-backoff", seconds);
+    }
   } else if (settings.client_tls) {
     line.add("tls-cert", credentials.tls_files().certificate.string());
     line.add("tls-key", credentials.tls_files().key.string());
