@@ -38,13 +38,14 @@ The 2 s of promise 5 are for guests of up to 64 MiB, and the fourth row is beyon
 
 ## Replaced checks
 
-Every check that had been replaced had been wrong. Five replacements gave away more than they had to, and were
-tightened:
+Most checks that had been replaced had been wrong. Six changes gave away more than they had to, and were
+taken back:
 
 - The allowance for a rotten disk had gone to wiped and old disks too.
 - Once a cluster had been down to two machines, the three-machine rule was off for the rest of the run.
+- A leap of a gateway's clock cut its record in two, though only scheduled release needs that.
 - The flood story had lost two of its five large requests, and three quarters of its seeds.
 - Guests on a host that an episode would pause later were not asked to serve before then.
 - A storm ran one `tercet up` at a time, since two raced. That was a bug in `up`, which now locks its folder.
 
-The first four exposed nothing.
+The first five exposed nothing.

@@ -137,9 +137,10 @@ void Fleet::cut_power(Machine& machine) {
   machine.disk.lose_power();
 }
 
-void Fleet::leap(Machine& machine, Duration forward) {
+void Fleet::leap(Machine& machine, Duration forward, ReleaseRule release) {
   machine.node->process.loop.leap(forward);
-  if (machine.role == Role::kGateway) machine.gateway()->gateway().set_recorder(&swear_in(machine));
+  if (machine.role != Role::kGateway || release != ReleaseRule::kScheduled) return;
+  machine.gateway()->gateway().set_recorder(&swear_in(machine));
 }
 
 Fleet::Witness& Fleet::swear_in(Machine& machine) {

@@ -47,8 +47,8 @@ class Fleet {
   void kill(Machine& machine);
   void cut_power(Machine& machine);
   // Its monotonic clock leaps. Events are stamped by the true clock, from which the audit infers a
-  // gateway's schedule, so a gateway begins a new record.
-  void leap(Machine& machine, Duration forward);
+  // gateway's schedule. So a gateway that releases on a schedule begins a new record.
+  void leap(Machine& machine, Duration forward, ReleaseRule release);
 
   std::deque<Machine>& machines() { return machines_; }
   std::vector<Machine*> with_role(Role role);

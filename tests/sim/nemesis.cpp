@@ -166,7 +166,7 @@ void Nemesis::upset_clock(Machine& machine, Duration) {
   loop.set_drift(sign * static_cast<int64_t>(random_.below(1000)));
   if (random_.percent(50)) return;
   gave_cause_to_diverge_ = true;  // It may propose far in the future.
-  fleet_.leap(machine, random_.spread(1ms, 10s));
+  fleet_.leap(machine, random_.spread(1ms, 10s), simulation_.timing().release);
 }
 
 // The network.

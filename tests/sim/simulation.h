@@ -21,6 +21,8 @@ class Simulation {
   // Returns when every guest serves.
   Simulation(uint64_t seed, bool tracing, const Setup& setup);
 
+  const Timing& timing() const { return spec_.timing; }
+
   void pass(Duration duration);
   // It is a violation if `condition` does not come to hold.
   void await(const char* what, Duration patience, const std::function<bool()>& condition);
