@@ -80,6 +80,13 @@ bool Sequencer::can_seal() const {
   return !deposed_ && !assignment_.fresh && roster_.quorum().met_by(roster_.admitted());
 }
 
+// A slow network or disk does not lengthen it, and refusing inputs would not help those.
+Duration Sequencer::run_queue() const {
+  const Index next = roster_.pace().passed() + 1;
+  if (next > saved_ || !log_.contains(next)) return 0ns;
+  return log_.note(saved_).when - log_.note(next).when;
+}
+
 bool Sequencer::quorum_is_behind(RealTime now) const {
   const Index awaited = std::max(roster_.pace().passed() + 1, epoch_start_);
   return log_.contains(awaited) && now - log_.note(awaited).when > kMaxQuorumLag;
@@ -88,7 +95,7 @@ bool Sequencer::quorum_is_behind(RealTime now) const {
 std::optional<ByteView> Sequencer::congestion(RealTime now) const {
   if (!can_seal()) return std::nullopt;
   if (log_.weight() > kMaxTailBytes) return "too many of its inputs are waiting to be delivered";
-  if (quorum_is_behind(now)) return "its hosts cannot keep up";
+  if (quorum_is_behind(now) || overload_.should_refuse(now)) return "its hosts cannot keep up";
   const Slots glutted = slots_where([&](Slot slot) {
     return roster_.is_seat(slot) && roster_[slot].admitted() && roster_[slot].appetite.glutted;
   });
@@ -174,6 +181,7 @@ void Sequencer::handle(Slot slot, Progress& progress, RealTime now) {
 
   saved_ = std::max(saved_, roster_.reached(roster_.quorum(), &Peer::synced));
   roster_.measure_pace(now);
+  overload_.observe(run_queue(), now);
   hear_appetite(progress);
   cut_log(now);
 

@@ -12,6 +12,7 @@
 #include "protocol/checkpointer.h"
 #include "protocol/decider.h"
 #include "protocol/entry_log.h"
+#include "protocol/overload.h"
 #include "protocol/roster.h"
 #include "protocol/vote.h"
 #include "protocol/witness.h"
@@ -92,6 +93,7 @@ class Sequencer {
   // sequencer.cpp
   VirtualTime anchor() const { return virtual_time(cadence_.anchor()); }
   std::optional<RealTime> next_entry_due(RealTime now) const;
+  Duration run_queue() const;
   bool quorum_is_behind(RealTime now) const;
   bool time_is_withheld(RealTime now) const;
   const Entry& append(Entry entry, RealTime now);
@@ -146,6 +148,7 @@ class Sequencer {
   Index saved_ = 0;
   Duration clock_offset_{};
   Cadence cadence_;
+  Overload overload_;
 
   Decider decider_;
   std::vector<Decision> unannounced_;
