@@ -14,6 +14,12 @@ before any code.
 - [Following the gateway's clock](following-the-gateways-clock.md): by bounds, since a neighbour could move an average.
 - [The log on disk](log-on-disk.md): zeroed, reused segments and plain `fdatasync`; `O_DIRECT` did not pay.
 
+## Timing
+
+- [Tick, delay and grace](tick-delay-and-grace.md): latency against leak, in seven settings.
+- [Measuring the leak](measuring-the-leak.md): an attack built to find a leak, not to pass.
+- [A replacement could be seen](a-replacement-could-be-seen.md): no median moved, and the guest read 85% of the bits.
+
 ## Running a guest
 
 - [The interpreter](interpreter.md): a register machine that counts only when it jumps.

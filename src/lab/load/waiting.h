@@ -6,7 +6,7 @@
 
 namespace tercet::load {
 
-// From now on the first SIGINT or SIGTERM only makes wait_until() fail, and SIGUSR1 is noted.
+// From now on SIGTERM and the first SIGINT only make wait_until() fail, and SIGUSR1 is noted.
 void catch_signals();
 bool asked_to_wind_up();
 
