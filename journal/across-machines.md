@@ -1,0 +1,44 @@
+# What separate machines showed
+
+On one machine a frame takes microseconds, a killed process keeps its page cache, and a dead peer's
+socket closes. None of that holds on several. [docs/fleet.md](../docs/fleet.md) has the figures. This is how we got to them.
+
+**Does the power test test anything?** Eight losses of power lost nothing, at the first try. That could
+also mean that the machines drop no unsynced writes. So we ran it again with `fsync` and `fdatasync` stubbed out on
+the hosts. After one loss all eight guests refused to recover, and the bench failed with 43,104 requests lost.
+
+**Four outputs in five missed their tick.** With 12 hosts 1.1% did. With 60, at the same load for each host,
+81% did. Every guest was then sealed on every 2 ms tick (c8eeb9c). The larger cluster has room for many quiet
+guests, and a quiet guest costs frames for each request. A round trip had grown from about 1 ms to between 2 and 3, longer than the
+tick, so decisions missed the next entry. With 100,000 requests/s on twelve machines:
+
+| timing | frames a reply | missed ticks | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| tick 2 ms, delay 4 ms | 3.12 | 78% | 13.0 | 24.6 |
+| the same, half the guests and half the load | 3.87 | 7.3% | 9.5 | 14.4 |
+| tick 2 ms, delay 8 ms | 2.80 | 38% | 14.9 | 24.3 |
+| tick 4 ms, delay 8 ms | 1.84 | 1.2% | 17.3 | 29.4 |
+| quiet guests on every third tick (53e4d28) | 1.58 | 11% | 15.2 | 21.2 |
+
+We expected a longer delay to be enough. It only halved the misses. The first round trip has to fit in a tick,
+whatever the delay. These are single runs of 20 to 30 s.
+
+**Stalls of one second.** In most runs a few guests stalled for almost exactly 1 s, with no fault injected. We suspected
+our own back-pressure, whose bound is 1 s, and then the disks. A small probe with none of our code timed
+sleeps, syncs and TCP round trips on every machine. Sleeps and syncs never took over 6 ms. But in 40 s, five times,
+several of one machine's paths stopped together, for 0.1 to 1 s. The three gateways whose guests stalled for 460 ms or more were on the
+three machines with the longest of those stalls. Three replicas hide a stalled host. Nothing hides a stalled
+gateway, until it has been silent for 700 ms and is replaced. We left that limit alone: a shorter one would move guests on
+every such stall.
+
+**A newcomer on the dying machine.** When a machine was cut off, the first complaint named one of its hosts.
+The controller then chose another host of the same machine as the newcomer, since nobody had accused that one yet. It now
+looks elsewhere first.
+
+**The bench retried the dead gateway.** One guest of a gateway that was cut off stalled for 4 s, twice the client's
+timeout, though the guests had moved within 1 s. The likely cause: the client takes the next gateway from a list that may still name the
+dead one. It now skips the one that has just failed.
+
+**A wrong suspect under overload.** At 400,000 requests/s on 60 hosts, 434,753 requests were never answered. Two gateways
+were at 95% of a core, and we blamed them. But the stalls were spread over all twelve gateways, and every one of over 4 s belonged to one
+generator's machine. All four generators' machines were dropping packets, at 100,000 requests/s each. Later runs gave each at most half of that to start with.
