@@ -72,6 +72,14 @@ out by process, whatever the threads' priorities. On two cores, even beside six 
 median went only from 8.0 to 9.9 ms. So the test now puts one copy of a spinner on each of the three
 hosts that matter. Hosts on one machine do delay each other when it runs out of cores.
 
+## A flipped bit that was never found
+
+The test of a busy guest failed once: after 60 s no divergence had been counted, and the replica's hashes had agreed all
+along. The likely cause is that the guest overwrote the bit before anything read it. In a unit test, 4 of 130 bits spread
+over its memory went that way, all within 40 KB, the size of one request. No harm is done, but a fault that 3% of the time
+is no fault is a poor instrument. So when the page of an injected bit is next hashed, the bit beside it is flipped too.
+The test is unchanged.
+
 ## Ports for `up`
 
 A node must come back on its old port. The kernel's free ports are the ones that it also gives to

@@ -65,6 +65,10 @@ void PagedMemory::write(size_t offset, ByteView bytes) {
 }
 
 Digest PagedMemory::commit(Delta& delta) {
+  if (injected_bit_ && dirty_[*injected_bit_ / 8 / kPageSize]) {
+    flip(*injected_bit_ ^ 1);
+    injected_bit_.reset();
+  }
   uint8_t* const end = dirty_ + page_count();
   const size_t dirty_pages = std::count(dirty_, end, 1);
   delta.data.reserve(delta.data.size() + dirty_pages * kPageSize);
@@ -143,7 +147,7 @@ bool PagedMemory::scrub_pages(size_t first, size_t count) const {
 }
 
 void PagedMemory::corrupt(uint64_t entropy) {
-  if (size_ > 0) data_[entropy / 8 % size_] ^= static_cast<char>(1 << entropy % 8);
+  if (size_ > 0) flip(injected_bit_.emplace(entropy % (8 * size_)));
 }
 
 Digest PagedMemory::digest_of(size_t page, const void* content) const {

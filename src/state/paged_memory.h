@@ -8,6 +8,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "base/check.h"
@@ -61,6 +62,7 @@ class PagedMemory {
   bool scrub(double fraction);
 
   // Fault injection: flips one bit within size(), chosen by `entropy`, without marking its page.
+  // The guest may overwrite it unread, so the next commit of that page flips the bit beside it too.
   void corrupt(uint64_t entropy);
 
  private:
@@ -71,6 +73,7 @@ class PagedMemory {
   void populate(std::span<const PageId> pages);
   Digest digest_of(size_t page, const void* content) const;
   void record(size_t page, const Digest& digest);
+  void flip(uint64_t bit) { data_[bit / 8] ^= static_cast<char>(1 << bit % 8); }
   bool scrub_pages(size_t first, size_t count) const;
 
   // One mapping holds all three, so that they too are paid for only where touched.
@@ -84,6 +87,7 @@ class PagedMemory {
   PageHasher hasher_;
   Digest hash_;
   size_t scrub_cursor_ = 0;
+  std::optional<uint64_t> injected_bit_;
 };
 
 }  // namespace tercet::state

@@ -63,5 +63,28 @@ TEST(Scrub, FindsABitThatFlippedWhereTheGuestNeverLooks) {
   EXPECT_FALSE(driver.replica().scrub(1));
 }
 
+TEST(Scrub, AnInjectedBitIsFoundEvenWhereTheGuestWritesNext) {
+  const auto large = [](char filler) {
+    return Sent{"/transfer",
+                R"({"from":1,"to":2,"amount":5,"note":")" + std::string(40'000, filler) + "\"}"};
+  };
+  // Empty if the scrubber found something.
+  const auto hash_after = [&](std::optional<uint64_t> bit) -> std::optional<Digest> {
+    Driver driver("payments");
+    driver.ask(large('a'));
+    driver.snapshot();
+    if (bit) driver.replica().corrupt(*bit);
+    driver.send(large('b'));
+    driver.run_for(1s);
+    const Digest hash = driver.snapshot();
+    return driver.replica().scrub(1) ? std::optional(hash) : std::nullopt;
+  };
+  const std::optional<Digest> right = hash_after(std::nullopt);
+  ASSERT_TRUE(right);
+  for (uint64_t byte = 0; byte < 1'300'000; byte += 10'007) {
+    EXPECT_NE(hash_after(8 * byte), right) << byte;
+  }
+}
+
 }  // namespace
 }  // namespace tercet::replica
