@@ -43,6 +43,7 @@ before any code.
 - [Jobs on the loop's thread](jobs-on-the-loops-thread.md): waking a thread costs more than the job.
 - [What HTTP costs](what-http-costs.md): over half of a gateway's time is the kernel's.
 - [A fleet on one machine](a-fleet-on-one-machine.md): what went wrong with 600 hosts.
+- [Across machines](across-machines.md): what one machine could not show.
 
 ## Tenants and operators
 
