@@ -18,7 +18,7 @@ tick, so decisions missed the next entry. With 100,000 requests/s on twelve mach
 | the same, half the guests and half the load | 3.87 | 7.3% | 9.5 | 14.4 |
 | tick 2 ms, delay 8 ms | 2.80 | 38% | 14.9 | 24.3 |
 | tick 4 ms, delay 8 ms | 1.84 | 1.2% | 17.3 | 29.4 |
-| quiet guests on every third tick (53e4d28) | 1.58 | 11% | 15.2 | 21.2 |
+| quiet guests on every third tick (6b5ec28) | 1.58 | 11% | 15.2 | 21.2 |
 
 We expected a longer delay to be enough. It only halved the misses. The first round trip has to fit in a tick,
 whatever the delay. These are single runs of 20 to 30 s.
