@@ -34,7 +34,6 @@ Result<std::map<GuestId, protocol::SeatLog>> GroupLog::open(Disk& disk) {
 
 GroupLog::Ticket GroupLog::write(GuestId guest, const protocol::LogRecord& record) {
   encode_to(block_, guest, record);
-  if (!std::holds_alternative<protocol::Decision>(record)) due_ = RealTime::min();
   return ticket_;
 }
 
@@ -47,7 +46,6 @@ void GroupLog::commit(Ticket oldest_needed) {
 
   const bool aged = loop_.now() - segment_since_ > kMaxSegmentAge;
   committing_ = true;
-  due_ = RealTime::max();
   ++syncs_;
   bytes_written_ += block_.size();
   block_.swap(*committed_);

@@ -29,9 +29,7 @@ class GroupLog {
   Result<std::map<GuestId, protocol::SeatLog>> open(Disk& disk);
 
   Ticket write(GuestId guest, const protocol::LogRecord& record);
-  void sync_by(RealTime time) { due_ = std::min(due_, time); }
-  RealTime commit_due() const { return committing_ ? RealTime::max() : due_; }
-  bool can_commit() const { return commit_due() <= loop_.now(); }
+  bool can_commit() const { return !committing_ && !block_.empty(); }
   // Starts a sync, after which everything older than `oldest_needed` may go.
   void commit(Ticket oldest_needed);
 
@@ -59,7 +57,6 @@ class GroupLog {
   Bytes block_;
   std::shared_ptr<Bytes> committed_ = std::make_shared<Bytes>();
   Ticket ticket_ = 1;  // Of `block_`.
-  RealTime due_ = RealTime::max();
   bool committing_ = false;
 
   uint64_t syncs_ = 0;

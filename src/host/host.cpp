@@ -5,7 +5,6 @@
 #include <set>
 
 #include "base/probe.h"
-#include "protocol/route.h"
 
 namespace tercet::host {
 namespace {
@@ -28,20 +27,14 @@ Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
            {.on_synced =
                 [this](protocol::Ticket ticket) {
                   for (auto& [id, tenant] : tenants_) tenant->seat().on_synced(ticket);
-                  if (protocol::seats_decide()) {
-                    const RealTime now = loop_.now();
-                    for (auto& [id, tenant] : tenants_) tenant->seat().share_proposals(now);
-                  }
                   stir();
                 },
             .on_failure = [this](const Error& error) { stop(error); }}),
       programs_(loop, options_.fetch_module),
-      peers_(network, counters_.frames_sent),
       premises_{.loop = loop,
                 .network = network,
                 .log = log_,
                 .programs = programs_,
-                .peers = peers_,
                 .stir = [this] { stir(); },
                 .on_disk_failure = [this](const Error& error) { stop(error); },
                 .warn = [this](const std::string& message) { warn(message); }},
@@ -141,9 +134,8 @@ void Host::on_message(Connections::iterator connection, const SharedBytes& messa
   connection->silent_patrols = 0;
   connection->heard_at = loop_.now();
   if (connection->upload) return connection->upload->on_part_taken();
-  const bool understood = connection->from_seat ? on_proposals(message)
-                          : connection->uplink  ? on_frame(*connection->uplink, message)
-                                                : greet(connection, message);
+  const bool understood =
+      connection->uplink ? on_frame(*connection->uplink, message) : greet(connection, message);
   if (!understood) close(connection);
 }
 
@@ -154,8 +146,6 @@ bool Host::greet(Connections::iterator connection, const SharedBytes& message) {
                : hello.error().message);
     return false;
   }
-  connection->from_seat = hello->from_seat;
-  if (hello->from_seat) return true;
   if (!hello->snapshot) {
     connection->uplink.emplace(loop_, *connection->link, counters_.frames_sent);
     return true;
@@ -199,21 +189,6 @@ bool Host::on_frame(Uplink& uplink, const SharedBytes& frame) {
   });
 }
 
-bool Host::on_proposals(const SharedBytes& frame) {
-  const auto opened = protocol::open_frame(frame);
-  if (!opened) return false;
-  ++counters_.frames_received;
-  const RealTime now = loop_.now();
-  const RealTime due = log_.commit_due();
-  const bool understood =
-      protocol::read_messages<protocol::Proposal>(opened->second, [&](auto addressed) {
-        if (Tenant* tenant = tenant_of(addressed.guest))
-          tenant->seat().hear(addressed.message, now);
-      });
-  if (log_.commit_due() != due) stir();
-  return understood;
-}
-
 void Host::close(Connections::iterator connection) {
   if (connection->uplink) {
     for (auto& [id, tenant] : tenants_) tenant->on_uplink_closed(*connection->uplink);
@@ -234,15 +209,12 @@ void Host::stir() {
 void Host::attend() {
   if (stopped_) return;
   const RealTime now = loop_.now();
-  peers_.flush();
   RealTime next = RealTime::max();
   if (log_.can_commit()) expect_frames(now);
   if (now < gather_until_) {
     next = gather_until_;
   } else if (log_.can_commit()) {
     commit();
-  } else {
-    next = log_.commit_due();
   }
 
   for (auto& [id, tenant] : tenants_) next = std::min(next, tenant->attend(now).value_or(next));
@@ -290,8 +262,7 @@ void Host::patrol() {
   for (auto& [id, tenant] : tenants_) tenant->patrol(now);
   for (auto next = connections_.begin(); next != connections_.end();) {
     const auto connection = next++;
-    if (!connection->from_seat && ++connection->silent_patrols > kCloseAfterPatrols)
-      close(connection);
+    if (++connection->silent_patrols > kCloseAfterPatrols) close(connection);
   }
   attend();
   patrol_timer_->set(now + kPatrolPeriod);

@@ -67,7 +67,6 @@ class Host {
     std::unique_ptr<Link> link;
     std::optional<Uplink> uplink;
     std::optional<Upload> upload;
-    bool from_seat = false;
     RealTime heard_at;
     unsigned silent_patrols = 0;
   };
@@ -83,7 +82,6 @@ class Host {
   void on_message(Connections::iterator connection, const SharedBytes& message);
   bool greet(Connections::iterator connection, const SharedBytes& message);
   bool on_frame(Uplink& uplink, const SharedBytes& frame);
-  bool on_proposals(const SharedBytes& frame);
   void close(Connections::iterator connection);
 
   void stir();
@@ -99,7 +97,6 @@ class Host {
   const Options options_;
   GroupLog log_;
   Programs programs_;
-  PeerLinks peers_;
   const Premises premises_;
 
   // What the disk held, until etcd has said whose it is.

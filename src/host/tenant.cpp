@@ -40,15 +40,6 @@ void Tenant::send(protocol::Session session, const protocol::ToGateway& message)
   uplink_->send(spec_.id, session, message);
 }
 
-void Tenant::meet_peers(const std::vector<Member>& peers) {
-  peers_ = peers;
-  for (const Member& peer : peers_) premises_.peers.open(peer);
-}
-
-void Tenant::tell_peers(protocol::Session session, const protocol::Proposal& proposal) {
-  for (const Member& peer : peers_) premises_.peers.send(peer.host, spec_.id, session, proposal);
-}
-
 protocol::Ticket Tenant::write(const protocol::LogRecord& record) {
   return premises_.log.write(spec_.id, record);
 }

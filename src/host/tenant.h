@@ -8,7 +8,6 @@
 
 #include "host/executor.h"
 #include "host/group_log.h"
-#include "host/peer_links.h"
 #include "host/transfer.h"
 #include "host/uplink.h"
 #include "host/vault.h"
@@ -22,7 +21,6 @@ struct Premises {
   Network& network;
   GroupLog& log;
   Programs& programs;
-  PeerLinks& peers;
   // Asks for a call of Tenant::attend() soon.
   Task stir;
   std::function<void(const Error&)> on_disk_failure;
@@ -57,9 +55,6 @@ class Tenant final : private protocol::Seat::Effects {
   void install_snapshot(const protocol::Rebuild& order) override;
   void store(const Checkpoint& checkpoint) override;
   void repeat_standing_outputs() override { order_.repeat_standing_outputs = true; }
-  void meet_peers(const std::vector<Member>& peers) override;
-  void tell_peers(protocol::Session session, const protocol::Proposal& proposal) override;
-  void sync_by(RealTime time) override { premises_.log.sync_by(time); }
 
   void when_loaded(Task task);
   void download(const protocol::Rebuild& order);
@@ -73,7 +68,6 @@ class Tenant final : private protocol::Seat::Effects {
   const GuestSpec spec_;
   const std::shared_ptr<Vault> vault_;
   Uplink* uplink_ = nullptr;  // Where the session is.
-  std::vector<Member> peers_;
   SharedProgram program_;
 
   bool installing_ = false;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "protocol/median.h"
-#include "protocol/route.h"
 
 namespace tercet::protocol {
 namespace {
@@ -21,10 +20,7 @@ Cadence::Cadence(const Timing& timing)
                       ? std::max<int64_t>(1, timing.quiet_tick / tick_) * tick_
                       : tick_),
       delay_(anchor_delay(timing)),
-      // A decision that is synced at once does not wait for the next turn.
-      quiet_delay_(round_up(RealTime(delay_ + (route() == Route::kDirect ? tick_ : quiet_tick_)),
-                            quiet_tick_)
-                       .time_since_epoch() -
+      quiet_delay_(round_up(RealTime(delay_ + quiet_tick_), quiet_tick_).time_since_epoch() -
                    tick_) {}
 
 void Cadence::advance(RealTime now) {

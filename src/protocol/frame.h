@@ -23,9 +23,8 @@ struct SnapshotRequest {
 struct Hello {
   HostId to;  // Addresses are reused, and one disk must never be counted as two.
   std::optional<SnapshotRequest> snapshot;  // Empty from a gateway.
-  bool from_seat = false;                   // Frames of proposals follow.
 
-  TERCET_FIELDS(to, snapshot, from_seat)
+  TERCET_FIELDS(to, snapshot)
 };
 
 Bytes encode_hello(const Hello& hello);

@@ -69,9 +69,8 @@ struct Admit {
   bool proposes = false;
   Index first_undecided = 0;
   VirtualTime last_decision;  // No proposal may be earlier.
-  std::vector<Member> peers;  // The other seats, if proposals go straight to them.
 
-  TERCET_FIELDS(proposes, first_undecided, last_decision, peers)
+  TERCET_FIELDS(proposes, first_undecided, last_decision)
 };
 
 // No two replicas agree: start over from the last checkpoint on which two did.

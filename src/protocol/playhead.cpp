@@ -1,11 +1,8 @@
 #include "protocol/playhead.h"
 
-#include "protocol/route.h"
-
 namespace tercet::protocol {
 
 void Playhead::gather_decisions(const Entry& entry) {
-  if (seats_decide()) return;
   for (const Decision& decision : entry.decisions) {
     if (decision.batch <= decided_) continue;
     decided_ = decision.batch;

@@ -46,11 +46,6 @@ class Playhead {
 
   Index read() const { return read_; }
 
-  // A decision that the seat made itself.
-  void add(const Decision& decision, record::EntryId batch) {
-    decisions_.push_back({decision, batch});
-  }
-
   // Reads on to `through`, which is after read().
   template <class Note>
   Passage read_to(Index through, const EntryLog<Note>& log) {

@@ -5,7 +5,6 @@
 #include "base/probe.h"
 #include "protocol/limits.h"
 #include "protocol/median.h"
-#include "protocol/route.h"
 
 namespace tercet::protocol {
 namespace {
@@ -144,7 +143,6 @@ void Seat::handle(Append& append, const Arrival& arrival) {
   log_.whole = log_.whole || index >= whole_at_;
   if (!log_.whole) effects_.write(Wholeness{false});
   if (stage_ == Stage::kProposing && index >= first_to_propose_) offer_proposal(index, arrival.now);
-  if (seats_decide()) decide(arrival.now);
 
   outbox_.set_first_awaited(append.first_awaited);
   outbox_.trim(admitted());
@@ -163,7 +161,6 @@ void Seat::handle(const Admit& admit, const Arrival& arrival) {
   stage_ = admit.proposes ? Stage::kProposing : Stage::kAdmitted;
   if (!admit.proposes) return;
 
-  effects_.meet_peers(admit.peers);
   first_to_propose_ = admit.first_undecided;
   proposal_floor_ = admit.last_decision;
   for (Index index = std::max(first_to_propose_, log_.first()); index <= log_.last(); ++index) {
@@ -189,9 +186,7 @@ void Seat::offer_proposal(Index batch, RealTime now) {
     time = *note.proposal;
   } else {
     const Duration run_lag =
-        log_.contains(executed_ + 1) && (!seats_decide() || executed_ < decided_)
-            ? now - log_.note(executed_ + 1).arrived
-            : 0ns;
+        log_.contains(executed_ + 1) ? now - log_.note(executed_ + 1).arrived : 0ns;
     time = propose(timing_, entry.anchor, clock, run_lag);
   }
   const Proposal proposal{batch, std::max(time, proposal_floor_)};
@@ -248,8 +243,7 @@ void Seat::on_synced(Ticket ticket) {
   const Index before = synced_;
   while (synced_ < log_.last() && log_.note(synced_ + 1).ticket <= ticket) ++synced_;
 
-  if (!seats_decide() && !proposals_.empty() && proposals_.front().ticket <= ticket)
-    report_by(kAtOnce);
+  if (!proposals_.empty() && proposals_.front().ticket <= ticket) report_by(kAtOnce);
   if (synced_ > before) report_by(stage_ == Stage::kProposing ? tick_of(synced_) : kAtOnce);
 }
 
@@ -275,14 +269,9 @@ void Seat::on_replica_ready() {
 }
 
 std::optional<Passage> Seat::next_passage() {
-  if (!playhead_ || playhead_->read() >= playable()) return std::nullopt;
-  const Index through = std::min(playable(), playhead_->read() + kMaxPassageEntries);
-  for (; !decisions_.empty() && decisions_.front().decision.batch <= through;
-       decisions_.pop_front()) {
-    const Decision& decision = decisions_.front().decision;
-    playhead_->add(decision, log_[decision.batch].id());
-  }
-  Passage passage = playhead_->read_to(through, log_);
+  if (!playhead_ || playhead_->read() >= synced_) return std::nullopt;
+  Passage passage =
+      playhead_->read_to(std::min(synced_, playhead_->read() + kMaxPassageEntries), log_);
   // Half of a quiet guest's entries give its replica nothing to do, and need not wake it.
   const bool idle = appetite_.next_activity.value_or(passage.horizon) >= passage.horizon;
   if (executed_ != 0 && idle && passage.steps.empty()) {

@@ -7,7 +7,6 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <optional>
 #include <vector>
 
@@ -35,10 +34,6 @@ class Seat {
     virtual void store(const Checkpoint& checkpoint) = 0;
     // Have the replica repeat its standing outputs.
     virtual void repeat_standing_outputs() = 0;
-    // For the direct routes. A written decision starts no sync until it is asked for.
-    virtual void meet_peers(const std::vector<Member>&) {}
-    virtual void tell_peers(Session, const Proposal&) {}
-    virtual void sync_by(RealTime) {}
 
    protected:
     ~Effects() = default;
@@ -73,10 +68,6 @@ class Seat {
   std::optional<RealTime> next_report() const;
   void report(RealTime now);
 
-  // To and from the other seats, on the direct routes.
-  void share_proposals(RealTime now);
-  void hear(const Proposal& proposal, RealTime now);
-
   // The host's log.
   void on_synced(Ticket ticket);
   // The oldest write that is still needed.
@@ -106,15 +97,6 @@ class Seat {
     Proposal proposal;
     Ticket ticket;
   };
-
-  struct OwnDecision {
-    Decision decision;
-    Ticket ticket;
-  };
-
-  void decide(RealTime now);
-  // The replica may be given the log up to here.
-  Index playable() const;
 
   void handle(Fence, const Arrival& arrival);
   void handle(const Fetch& fetch, const Arrival&);
@@ -164,11 +146,6 @@ class Seat {
   Index first_to_propose_ = 0;
   VirtualTime proposal_floor_;
   std::deque<UnsentProposal> proposals_;
-
-  Index shared_ = 0;
-  Index decided_ = 0;  // No batch up to here lacks its decision.
-  std::map<Index, std::vector<VirtualTime>> heard_;
-  std::deque<OwnDecision> decisions_;  // Not yet given to the playhead.
 
   std::optional<Playhead> playhead_;  // Empty while there is no replica.
   Index executed_ = 0;

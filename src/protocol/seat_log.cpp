@@ -16,7 +16,6 @@ bool replay(SeatLog& log, LogRecord record, Ticket ticket) {
                           if (!log.contains(proposal.batch)) return;
                           log.note(proposal.batch).proposal = proposal.time;
                         },
-                        [](const Decision&) {},  // The direct routes do not recover.
                         [&](Reset) { log = {}; },
                         [&](Wholeness wholeness) { log.whole = wholeness.whole; }},
              record);

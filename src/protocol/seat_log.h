@@ -22,7 +22,7 @@ struct Wholeness {
 
 // An entry also voids any earlier record of its own index or a later one. It implies that the log
 // is whole, and a Reset implies that it is not.
-using LogRecord = std::variant<Entry, Proposal, Reset, Wholeness, Decision>;
+using LogRecord = std::variant<Entry, Proposal, Reset, Wholeness>;
 
 // Numbers the host's syncs. A record is durable once the sync of its ticket is done.
 using Ticket = uint64_t;

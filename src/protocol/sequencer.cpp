@@ -5,7 +5,6 @@
 #include "base/probe.h"
 #include "protocol/limits.h"
 #include "protocol/median.h"
-#include "protocol/route.h"
 
 namespace tercet::protocol {
 namespace {
@@ -252,8 +251,7 @@ void Sequencer::recount(RealTime now) {
 void Sequencer::decide() {
   if (!roster_.all_seats_vote()) return;
   while (const Decider::Batch* batch = decider_.decide_next()) {
-    // Otherwise the proposals came with the outputs, and serve only the counters.
-    if (!seats_decide()) unannounced_.push_back(decider_.last_decision());
+    unannounced_.push_back(decider_.last_decision());
     if (batch->time > batch->anchor) ++counters_.late_medians;
     if (witness_.listening()) witness_.saw(describe_decision(*batch));
   }

@@ -5,7 +5,6 @@
 #include "base/probe.h"
 #include "protocol/limits.h"
 #include "protocol/recovery.h"
-#include "protocol/route.h"
 #include "protocol/sequencer.h"
 
 namespace tercet::protocol {
@@ -178,14 +177,9 @@ void Sequencer::admit(Slot slot, RealTime now) {
 
   const Decider::Batch* undecided = decider_.first_undecided();
   decider_.open(slot, peer.member.host);
-  std::vector<Member> peers;
-  for (const Member& seat : assignment_.seats) {
-    if (seats_decide() && seat.host != peer.member.host) peers.push_back(seat);
-  }
   send(slot, Admit{.proposes = roster_.is_seat(slot),
                    .first_undecided = undecided ? undecided->id.index : log_.last() + 1,
-                   .last_decision = decider_.last_decision().time,
-                   .peers = peers});
+                   .last_decision = decider_.last_decision().time});
   if (roster_.is_seat(slot)) witness_.saw(record::Voting{peer.member.host, true});
 }
 
