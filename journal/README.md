@@ -10,6 +10,7 @@ before any code.
 ## The protocol
 
 - [One log for each guest](one-log-per-guest.md): one kind of entry and one rule of durability, in place of four.
+- [Proposals through the gateway](proposals-through-the-gateway.md): seat to seat answers quiet guests 6 ms sooner, for half as much CPU again.
 - [A joint quorum for swaps](joint-quorum-for-swaps.md): the first plan for changing a seat could lose a saved input.
 - [Following the gateway's clock](following-the-gateways-clock.md): by bounds, since a neighbour could move an average.
 - [The log on disk](log-on-disk.md): zeroed, reused segments and plain `fdatasync`; `O_DIRECT` did not pay.
