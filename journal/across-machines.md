@@ -42,3 +42,11 @@ dead one. It now skips the one that has just failed.
 **A wrong suspect under overload.** At 400,000 requests/s on 60 hosts, 434,753 requests were never answered. Two gateways
 were at 95% of a core, and we blamed them. But the stalls were spread over all twelve gateways, and every one of over 4 s belonged to one
 generator's machine. All four generators' machines were dropping packets, at 100,000 requests/s each. Later runs gave each at most half of that to start with.
+
+**The same symptom, and this time it was the gateways.** At 2,000,000 requests/s on 600 hosts, requests again went unanswered. Now they
+belonged to five generators' machines and two gateways. We have not fixed that: a gateway that is out of CPU should refuse, and should not let
+handshakes crowd out the clients that it has.
+
+**Latency was traded twice.** Sealing quiet guests on every third tick halved the frames, and took most of the 25 ms that we allow at p99. With 60 hosts
+we tried a quiet tick of 4 ms instead of 6 (481fe46). p50 fell from 18.6 to 15.7 ms, but the median guest's p99 only from 26.6 to 26.1, and missed ticks doubled to 52%.
+So the full run kept the defaults, and missed its p99.
