@@ -24,5 +24,6 @@ over many milliseconds, so the usual tests' p-values mean nothing.
 - **The first real neighbour was too weak to count.** 5,000 small requests a second were decoded at only 80% against one unprotected copy, in a short and noisy run. A host with
   32 cores hardly notices them. Large bodies, which hold up its loop and log, gave 87% with that noise, and 92% and 99% at real-time priority.
 - **The control for StopWatch's rule asked for a shift in the guest's clock.** With pauses of 10 s there is none to speak of: the replica is replaced, and the rest of
-  the symbol is quiet. The shift is in the replies. The control now takes any channel.
+  the symbol is quiet. The shift is in the replies. The control was changed to take any channel, for every sender. That went too far: under this rule the replies
+  always shift, so a receiver that was blind on (a) would have passed. It asks for (a) again, except of `pause-10s`. The other eight senders meet it.
 - **Trials cannot share a cluster.** One trial's sender would be another's second slow host as soon as a replica moved. They run side by side on separate clusters.

@@ -13,6 +13,10 @@ const char* at_chance(const ChannelResult& channel) {
   return verdict(channel.accuracy.high <= kAccuracyMargin, channel.above_chance());
 }
 
+bool shifted(const ChannelResult& channel) {
+  return channel.ks.low > kKsMargin || channel.above_chance();
+}
+
 void judge_control(const TrialResult& trial, std::vector<Claim>& claims) {
   if (trial.sender == kNoSender.name) {
     claims.push_back({trial.sender, "control: nothing is decoded on any channel",
@@ -24,12 +28,13 @@ void judge_control(const TrialResult& trial, std::vector<Claim>& claims) {
     };
     claims.push_back({trial.sender, "control: none is decoded, at least 90% right",
                       verdict(std::ranges::any_of(trial.channels, decoded)), true});
-  } else {
-    const auto shifted = [](const ChannelResult& channel) {
-      return channel.ks.low > kKsMargin || channel.above_chance();
-    };
+  } else if (trial.sender == "pause-10s") {
+    // The replica is replaced early in each of only ten pauses: too little of (a) moves to show.
     claims.push_back({trial.sender, "control: paper shows a shift",
                       verdict(std::ranges::any_of(trial.channels, shifted)), true});
+  } else {
+    claims.push_back({trial.sender, "control: paper shifts (a)",
+                      verdict(shifted(trial.channels[kGuestClock])), true});
   }
 }
 

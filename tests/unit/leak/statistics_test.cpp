@@ -110,5 +110,12 @@ TEST(Claims, AnAttackTooWeakToReadOneCopyMissesItsControl) {
   EXPECT_EQ(judge({{trial_of("none", {})}}).at(0).verdict, "missed");
 }
 
+TEST(Claims, ThePapersRuleMustShiftTheGuestsClockAndNotOnlyTheReplies) {
+  TrialResult trial = trial_of("paper", {.shift = 1});
+  EXPECT_EQ(judge({{trial}}).at(0).verdict, "held");
+  trial.channels[kGuestClock] = trial_of("paper", {}).channels[kGuestClock];
+  EXPECT_EQ(judge({{trial}}).at(0).verdict, "missed");
+}
+
 }  // namespace
 }  // namespace tercet::leak
