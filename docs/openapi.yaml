@@ -592,5 +592,5 @@ components:
         disk_delay_ms: {type: number}
         disk_fail: {type: boolean}
         disk_full: {type: boolean}
-        corrupt: {type: integer, description: "The id of a guest, in whose replica one bit is flipped."}
+        corrupt: {type: integer, description: "The id of a guest, in whose replica a bit is flipped, and a second if the guest then writes that page."}
         for_ms: {type: number, description: "Heals after this long. 0 for never."}

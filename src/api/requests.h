@@ -62,7 +62,6 @@ struct Token {
 struct Fault {
   double cpu = 0;       // The share of time, below 1, for which its threads are denied the CPU.
   double pause_ms = 0;  // Stops the whole process once, for this long.
-  double quiet_tick_ms = to_milliseconds(Timing{}.quiet_tick);
   double delay_ms = 0;  // Added to each message on its links, each way.
   double jitter_ms = 0;
   bool cut_in = false;   // Its links receive nothing.
@@ -73,7 +72,7 @@ struct Fault {
   double disk_delay_ms = 0;  // Added to each sync.
   bool disk_fail = false;    // Syncs fail.
   bool disk_full = false;    // Writes fail.
-  uint64_t corrupt = 0;      // The id of a guest: flips one bit of its replica's memory, once.
+  uint64_t corrupt = 0;      // The id of a guest whose replica is to be corrupted, once.
   double for_ms = 0;         // Heals by itself after this long. 0 for never.
 
   bool operator==(const Fault&) const = default;

@@ -102,7 +102,9 @@ void add_inject(Command root) {
   duration("--disk-delay", options.disk_delay, "Make each sync take this much longer");
   command.flag("--disk-full", options.disk_full, "Make writes fail");
   command.flag("--disk-fail", options.disk_fail, "Make syncs fail");
-  command.option("--corrupt", &options.corrupt, "Flip one bit in its replica of this guest")
+  command
+      .option("--corrupt", &options.corrupt,
+              "Flip a bit in its replica of this guest, and a second if the guest writes that page")
       .value_name("GUEST");
   duration("--for", options.duration, "Heal after this long; otherwise use --clear");
   command.flag("--clear", options.clear, "Heal it");
