@@ -205,6 +205,11 @@ void Ledger::write(const GuestRecord* before, const GuestRecord* after) {
   chain_.append(std::move(writes));
 }
 
+std::string Ledger::machine_of(const HostId& host) const {
+  const auto found = hosts_.find(host);
+  return found == hosts_.end() ? std::string() : found->second.machine;
+}
+
 void Ledger::set_host(const HostId& host, std::optional<HostRecord> record, bool up) {
   const placement::Place place = fleet_.place_of(host);
   if (!record) {

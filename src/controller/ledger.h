@@ -61,6 +61,8 @@ class Ledger {
   bool take(const GuestReport& report);
 
   const std::map<HostId, cluster::HostRecord>& hosts() const { return hosts_; }
+  // Empty for a host that has no record.
+  std::string machine_of(const HostId& host) const;
   // An empty record for a host that has none.
   void set_host(const HostId& host, std::optional<cluster::HostRecord> record, bool up);
   bool is_draining(const HostId& host) const { return draining_.contains(host); }

@@ -35,7 +35,7 @@ template <class T = void>
 using Done = std::function<void(Outcome<T>)>;
 
 struct Deployment {
-  GuestSpec spec;  // The controller fills in `id`, `module`, `born` and, if it is empty, `seed`.
+  GuestSpec spec;  // The controller fills in `id`, `born`, the module and, if empty, `seed`.
   Bytes wasm;      // The caller has checked that it loads.
   std::vector<HostId> on;            // Empty to let the controller choose,
   std::optional<GatewayId> gateway;  // and likewise.

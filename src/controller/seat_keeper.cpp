@@ -10,7 +10,8 @@ namespace {
 
 // On top of the gateway's own wait. A hiccup of a whole machine is over by then, or shows as one.
 constexpr Duration kSlowConfirmed = 50ms;
-constexpr Duration kTwoSlowConfirmed = 1s;
+// When the fault may well not be the host's. It still leaves time to build before the seat is down.
+constexpr Duration kDoubtfulSlowConfirmed = 1s;
 // For one guest. Well inside the bound on the gap, or a neighbour that follows the replica from
 // host to host could push it past the bound, and pause the guest, before it may be moved again.
 constexpr Duration kSlowSwapGap = 1s;
@@ -26,6 +27,12 @@ constexpr Duration kCostOfReplacement = 100ms;
 constexpr Duration kMaxAllowance = 16 * kCostOfReplacement;
 constexpr Duration kRoomSearchGap = 200ms;
 
+// How long a newcomer may be slow or down while its guest needs it. Not at all, at first. But when
+// one after another fails, they may only need more time.
+Duration patience_after(int hurried) {
+  return hurried < 2 ? 0ns : kFirstContact * (1 << std::min(hurried - 2, 3));
+}
+
 }  // namespace
 
 SeatKeeper::SeatKeeper(const cluster::Context& context, Ledger& ledger, Suspects& suspects,
@@ -34,10 +41,12 @@ SeatKeeper::SeatKeeper(const cluster::Context& context, Ledger& ledger, Suspects
       ledger_(ledger),
       suspects_(suspects),
       room_(room),
+      complaints_(context.loop),
       allowance_from_(context.loop.now() - kMaxAllowance) {}
 
 void SeatKeeper::review_troubled() {
   freed_room_ = false;
+  complaints_.expire();
   for (auto next = cases_.begin(); next != cases_.end();) review(next++->first);
 }
 
@@ -58,10 +67,7 @@ void SeatKeeper::review(GuestId id) {
   if (guest->is(GuestState::kRecovering)) return restore_vacated_seat(*guest);
   if (guest->is(GuestState::kDeposed)) return;
 
-  for (const Member& seat : guest->assignment().seats) {
-    const ReplicaState state = guest->spell_of(seat.host).state;
-    if (state == ReplicaState::kSlow || state == ReplicaState::kDown) suspects_.accuse(seat.host);
-  }
+  hear_complaints(*guest);
   const Patient patient = worst_seat(*guest);
   if (guest->assignment().newcomer) return supervise_newcomer(*guest, notes, patient);
   notes.newcomer.reset();
@@ -103,7 +109,7 @@ void SeatKeeper::swap(const Guest& guest, Case& notes) {
                            newcomer.replaces));
   ledger_.reassign(guest.id(), std::move(assignment));
   notes.newcomer.reset();
-  notes.newcomers_given_up = 0;
+  notes.newcomers_late = notes.newcomers_hurried = 0;
   freed_room_ = true;
 }
 
@@ -212,17 +218,23 @@ void SeatKeeper::supervise_newcomer(const Guest& guest, Case& notes, const Patie
 
   const Guest::Spell spell = guest.spell_of(host);
   const Duration age = now - std::max(notes.newcomer_since, guest.epoch_since);
-  const bool lost = spell.state == ReplicaState::kDown &&
-                    (!fleet.host(place).open || now - spell.since > kFirstContact);
-  const bool late = age > kBuildLimit * (1 << std::min(notes.newcomers_given_up, 4));
+  const Duration patience = patience_after(notes.newcomers_hurried);
+  const bool down = spell.state == ReplicaState::kDown;
+  const bool lost =
+      down && (!fleet.host(place).open || now - spell.since > std::max(kFirstContact, patience));
+  const bool late = age > kBuildLimit * (1 << std::min(notes.newcomers_late, 4));
+  const bool pressing = served.need > Need::kSlow || (served.need == Need::kSlow && !is_storm());
+  const bool hurried =
+      pressing && (down || spell.state == ReplicaState::kSlow) && now - spell.since >= patience;
   const bool misplaced = ledger_.is_draining(host) ||
                          !spreads_after_swap(fleet, ledger_.replacement(guest, served.seat), place);
 
-  if (lost || late || misplaced) {
-    if (lost || late) suspects_.accuse(host);
+  if (lost || late || hurried || misplaced) {
+    if (lost || late || hurried) suspects_.accuse_with_machine(place);
     const bool needed = served.need != Need::kNone;
     if (needed && place_newcomer(guest, notes, served)) {
-      notes.newcomers_given_up += late;
+      notes.newcomers_late += late;
+      notes.newcomers_hurried += hurried;
       return;
     }
     // A late one is better than none, unless it keeps out a seat whose host is back.
@@ -231,7 +243,7 @@ void SeatKeeper::supervise_newcomer(const Guest& guest, Case& notes, const Patie
       return seat.is_vacated() && at && fleet.host(*at).open;
     };
     if (!needed || lost || misplaced || std::ranges::any_of(assignment.seats, is_back)) {
-      notes.newcomers_given_up += late;
+      notes.newcomers_late += late;
       return drop_newcomer(guest);
     }
   }
@@ -255,6 +267,28 @@ void SeatKeeper::ask_for_room(const Guest& guest, const Patient& patient) {
   room_.work_towards(replacement);
 }
 
+void SeatKeeper::hear_complaints(const Guest& guest) {
+  for (const Member& seat : guest.assignment().seats) {
+    const ReplicaState state = guest.spell_of(seat.host).state;
+    if (state == ReplicaState::kSlow || state == ReplicaState::kDown) suspects_.accuse(seat.host);
+    if (state == ReplicaState::kSlow) {
+      complaints_.note(guest.assignment().gateway, ledger_.machine_of(seat.host));
+    }
+  }
+}
+
+Duration SeatKeeper::slowness_to_bear(const Guest& guest, const HostId& seat) const {
+  const Assignment& assignment = guest.assignment();
+  const size_t slow = std::ranges::count_if(assignment.seats, [&](const Member& other) {
+    return guest.spell_of(other.host).state == ReplicaState::kSlow;
+  });
+  // If all are slow it is the guest or its gateway, and other hosts would be no better.
+  if (slow == assignment.seats.size()) return Duration::max();
+  const bool doubtful =
+      slow > 1 || complaints_.point_at(assignment.gateway, ledger_.machine_of(seat));
+  return doubtful ? kDoubtfulSlowConfirmed : kSlowConfirmed;
+}
+
 SeatKeeper::Need SeatKeeper::need_of(const Guest& guest, const HostId& seat) const {
   const Guest::Spell spell = guest.spell_of(seat);
   const Duration lasted = context_.loop.now() - spell.since;
@@ -263,15 +297,8 @@ SeatKeeper::Need SeatKeeper::need_of(const Guest& guest, const HostId& seat) con
       std::ranges::find(guest.assignment().seats, seat, &Member::host)->is_vacated();
   if (spell.state == ReplicaState::kDown || vacated || !leaving) return Need::kDown;
   if (spell.state == ReplicaState::kCatchingUp && lasted > kCatchUpLimit) return Need::kStuck;
-  if (spell.state == ReplicaState::kSlow) {
-    const std::vector<Member>& seats = guest.assignment().seats;
-    const size_t slow = std::ranges::count_if(seats, [&](const Member& other) {
-      return guest.spell_of(other.host).state == ReplicaState::kSlow;
-    });
-    // If all are slow it is the guest or its gateway, and other hosts would be no better.
-    if (slow < seats.size() && lasted >= (slow == 1 ? kSlowConfirmed : kTwoSlowConfirmed)) {
-      return Need::kSlow;
-    }
+  if (spell.state == ReplicaState::kSlow && lasted >= slowness_to_bear(guest, seat)) {
+    return Need::kSlow;
   }
   const bool planned =
       ledger_.is_draining(seat) || find_crowded_seat(ledger_.fleet(), guest.id()) == leaving;

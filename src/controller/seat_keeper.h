@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 
+#include "controller/complaints.h"
 #include "controller/ledger.h"
 #include "controller/room_maker.h"
 #include "controller/suspects.h"
@@ -38,7 +39,8 @@ class SeatKeeper {
   struct Case {
     std::optional<HostId> newcomer;
     RealTime newcomer_since;
-    int newcomers_given_up = 0;
+    int newcomers_late = 0;     // Given up since the last swap, at the limit on a build,
+    int newcomers_hurried = 0;  // or before it.
     RealTime no_slow_swap_until;
     std::optional<Patient> unplaced;  // No host was found for it.
   };
@@ -56,6 +58,8 @@ class SeatKeeper {
   void ask_for_room(const Guest& guest, const Patient& patient);
   placement::Replacement last_resort(const Guest& guest, const Patient& patient) const;
 
+  void hear_complaints(const Guest& guest);
+  Duration slowness_to_bear(const Guest& guest, const HostId& seat) const;
   Need need_of(const Guest& guest, const HostId& seat) const;
   Patient worst_seat(const Guest& guest) const;
   bool is_at_rest(const Guest& guest, const Case& notes) const;
@@ -66,6 +70,7 @@ class SeatKeeper {
   Ledger& ledger_;
   Suspects& suspects_;
   RoomMaker& room_;
+  Complaints complaints_;
   std::map<GuestId, Case> cases_;
   bool freed_room_ = false;
   // Replacements that can wait are paid for with time, which runs from here.

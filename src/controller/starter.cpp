@@ -68,6 +68,7 @@ void Starter::start(Deployment deployment, Done<GuestId> done) {
       context_.loop, Lane::kBulk, [wasm] { return to_hex(sha256(*wasm)); },
       pending.lifetime.guard([this, wasm, shelved, &pending](const std::string& hash) {
         pending.deployment.spec.module = hash;
+        pending.deployment.spec.module_size = pending.module_size;
         shelf_.put(hash, wasm, shelved);
       }));
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <string>
 
 #include "placement/choice.h"
 #include "runtime/loop.h"
@@ -15,6 +16,15 @@ class Suspects {
   Suspects(const Loop& loop, const placement::Fleet& fleet) : loop_(loop), fleet_(fleet) {}
 
   void accuse(const HostId& host) { accused_at_[host] = loop_.now(); }
+  // A machine that cannot build one replica may well be out of its gateway's reach. Its other hosts
+  // would look well from here, and be the emptiest. Three machines leave no other choice.
+  void accuse_with_machine(placement::Place place) {
+    const auto& host = fleet_.host(place);
+    accuse(host.id);
+    if (host.capacity && fleet_.machines() > 3) {
+      machine_accused_at_[host.capacity->machine] = loop_.now();
+    }
+  }
   // For a host that has restarted, or is gone.
   void clear(const HostId& host) { accused_at_.erase(host); }
 
@@ -36,14 +46,20 @@ class Suspects {
  private:
   placement::Avoid accused_within(Duration age) const {
     return [this, age](placement::Place place) {
-      const auto found = accused_at_.find(fleet_.host(place).id);
-      return found != accused_at_.end() && loop_.now() - found->second < age;
+      const auto is_in = [&](const auto& accused, const auto& name) {
+        const auto found = accused.find(name);
+        return found != accused.end() && loop_.now() - found->second < age;
+      };
+      const auto& host = fleet_.host(place);
+      return is_in(accused_at_, host.id) ||
+             (host.capacity && is_in(machine_accused_at_, host.capacity->machine));
     };
   }
 
   const Loop& loop_;
   const placement::Fleet& fleet_;
   std::map<HostId, RealTime> accused_at_;
+  std::map<std::string, RealTime> machine_accused_at_;
 };
 
 }  // namespace tercet::controller

@@ -189,6 +189,7 @@ void Tenant::download(const protocol::Rebuild& order) {
     download_.reset();
   };
   Download::Handler handler{.on_no_supplier = end, .on_disk_failure = premises_.on_disk_failure};
+  handler.on_headway = [this](size_t bytes) { seat_.on_downloaded(bytes); };
   handler.on_done = [this, end](const Checkpoint& checkpoint, auto replica) {
     end();
     seat_.on_installed(checkpoint);

@@ -69,7 +69,7 @@ struct Assignment {
 
 enum class ReplicaState : uint8_t {
   kVoting,
-  kSlow,        // Still voting, but silent or behind for so long that it should be replaced.
+  kSlow,        // To be replaced: a seat that votes but lags, or a newcomer making no headway.
   kCatchingUp,  // Reachable, and being brought up to date.
   kDown,        // Unreachable, or past the bound on the gap.
 };

@@ -39,7 +39,8 @@ struct GuestSpec {
   GuestId id;
   std::string name;
   std::string tenant;
-  std::string module;            // SHA-256 of the WebAssembly file, in hex.
+  std::string module;  // SHA-256 of the WebAssembly file, in hex.
+  uint32_t module_size = 0;
   std::vector<std::string> env;  // "KEY=value".
   std::string seed;              // Secret, in hex: keys the guest's randomness and hashes.
   WallTime born;                 // The calendar time of virtual time zero.
@@ -52,8 +53,8 @@ struct GuestSpec {
   std::vector<std::string> allowed_calls;  // Origins that it may call, as "https://host:port".
   std::string caller_token_hash;           // SHA-256 in hex. Empty if anyone may call it.
 
-  TERCET_FIELDS(id, name, tenant, module, env, seed, born, timing, mips, memory_mib, rate_limit,
-                key_limit, key_lifetime, allowed_calls, caller_token_hash)
+  TERCET_FIELDS(id, name, tenant, module, module_size, env, seed, born, timing, mips, memory_mib,
+                rate_limit, key_limit, key_lifetime, allowed_calls, caller_token_hash)
 };
 
 }  // namespace tercet

@@ -24,6 +24,11 @@ constexpr size_t kMaxTailBytes = 96 << 20;
 
 // How much log one seat may have been sent and not yet have run.
 constexpr size_t kWindowBytes = 8 << 20;
+// A laggard is fed a little at a time. All at once would keep the gateway from its clients for
+// milliseconds, and the guest would see that in when its inputs arrive. The next helping comes with
+// the laggard's next report, or on the first tick after this period: a far one reports too seldom.
+constexpr size_t kFeedBytes = 128 << 10;
+constexpr Duration kFeedPeriod = 1ms;
 
 // A checkpoint follows any activity by at most this long, which bounds both replay and the time
 // that a divergence can hide. Much input brings it forward.

@@ -88,9 +88,10 @@ struct Standing {
   bool intact = false;
   bool whole = false;  // See SeatLog::whole. An old copy of a disk says so too.
   WallTime wall_time;
+  uint64_t downloaded = 0;  // Bytes of snapshots so far. It rises while a Rebuild gets anywhere.
 
   bool blank() const { return runs.empty(); }
-  TERCET_FIELDS(stored, runs, last, intact, whole, wall_time)
+  TERCET_FIELDS(stored, runs, last, intact, whole, wall_time, downloaded)
 };
 
 struct Fetched {

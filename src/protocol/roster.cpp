@@ -92,7 +92,11 @@ void Roster::measure_pace(RealTime now) {
 
 ReplicaState Roster::state(Slot slot, RealTime now) const {
   const Peer& peer = *peers_[slot];
-  if (!peer.admitted()) return peer.down ? ReplicaState::kDown : ReplicaState::kCatchingUp;
+  if (!peer.admitted()) {
+    if (peer.down) return ReplicaState::kDown;
+    const bool stalled = slot == newcomer_ && peer.headway.is_lacking(now);
+    return stalled ? ReplicaState::kSlow : ReplicaState::kCatchingUp;
+  }
   const bool slow = lag(slot, now) > kSlowLag && now - peer.since > kProbation;
   return slow ? ReplicaState::kSlow : ReplicaState::kVoting;
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "model/assignment.h"
+#include "protocol/headway.h"
 #include "protocol/messages.h"
 #include "protocol/pace.h"
 #include "protocol/quorum.h"
@@ -25,6 +26,8 @@ struct Peer {
   RealTime since;  // When it entered this stage.
   RealTime retry_at;
   RealTime heard_at;
+  RealTime fed_at;        // When it was last sent an entry.
+  Headway headway;        // Until it is admitted.
   unsigned failures = 0;  // Sessions in a row that came to nothing.
   bool down = false;      // From a failure until it is admitted again.
   bool rebuilding = false;

@@ -85,6 +85,7 @@ class Seat {
 
   // The snapshot.
   void on_stored(const Checkpoint& checkpoint);
+  void on_downloaded(size_t bytes) { downloaded_ += bytes; }
   void on_installed(const Checkpoint& checkpoint);
   void on_snapshot_lost();
 
@@ -137,6 +138,7 @@ class Seat {
 
   SeatLog log_;  // Starts at `stored_`, when there is one.
   std::optional<Checkpoint> stored_;
+  uint64_t downloaded_ = 0;
   Index whole_at_ = 0;  // A log that is not whole becomes so with this entry.
   Index synced_ = 0;
   Index reported_ = 0;  // As synced, in this session.

@@ -22,6 +22,7 @@ Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, Durati
     : guest_(spec.id),
       timing_(spec.timing),
       born_(spec.born),
+      module_size_(spec.module_size),
       assignment_(assignment),
       effects_(effects),
       witness_(spec.id),
@@ -64,9 +65,10 @@ std::optional<RealTime> Sequencer::next_wake(RealTime now) const {
   RealTime wake = RealTime::max();
   for (const Slot slot : roster_.slots()) {
     const Peer& peer = roster_[slot];
-    if (peer.stage == Peer::Stage::kWaiting) {
-      wake = std::min(wake, peer.retry_at);
-    } else if (!peer.admitted() || peer.executed < log_.last()) {
+    const bool waits = peer.stage == Peer::Stage::kWaiting;
+    if (waits) wake = std::min(wake, peer.retry_at);
+    if (can_feed(peer)) wake = std::min(wake, peer.fed_at + kFeedPeriod);
+    if (waits ? !roster_.is_seat(slot) : !peer.admitted() || peer.executed < log_.last()) {
       wake = std::min(wake, round_down(now, kWatchPeriod) + kWatchPeriod);
     }
   }
@@ -162,7 +164,7 @@ const Entry& Sequencer::append(Entry entry, RealTime now) {
   decider_.note(entry);
   checkpointer_.note(entry);
   log_.append(std::move(entry), {now});
-  for (const Slot slot : roster_.slots()) stream(slot);
+  for (const Slot slot : roster_.slots()) feed(slot, now);
   return log_[log_.last()];
 }
 
@@ -172,14 +174,15 @@ void Sequencer::handle(Slot slot, Progress& progress, RealTime now) {
   Peer& peer = roster_[slot];
   if (!peer.following()) return;
   if (progress.synced > peer.sent || progress.executed > peer.sent) return convict(slot, now);
+  if (!peer.admitted()) credit_headway(peer, progress, now);
   peer.synced = progress.synced;
   peer.executed = progress.executed;
   peer.stored = progress.stored;
   peer.appetite = progress.appetite;
-  stream(slot);
+  feed(slot, now);
   if (!peer.admitted()) return;
 
-  saved_ = std::max(saved_, roster_.reached(roster_.quorum(), &Peer::synced));
+  count_saved();
   roster_.measure_pace(now);
   overload_.observe(run_queue(), now);
   hear_appetite(progress);
@@ -199,9 +202,7 @@ void Sequencer::handle(Slot slot, Progress& progress, RealTime now) {
     if (checkpointer_.hear(slot, hash, roster_.quorum())) continue;
     TERCET_PROBE("sequencer: no two hashes agree");
     for (const Slot each : roster_.slots()) {
-      if (!roster_[each].admitted()) continue;
-      send(each, Rewind{});
-      convict(each, now);
+      if (roster_[each].admitted()) rewind(each, now);
     }
     return;
   }
@@ -229,19 +230,24 @@ void Sequencer::count_copy(Slot slot, Output& copy, RealTime now) {
   if (tally.disputed) checkpointer_.hurry();
   if (!tally.passed) return;
 
-  if (virtual_time(now) >= output_tick(timing_, copy.at) + timing_.tick) ++counters_.missed_ticks;
+  if (keeps_schedule() && virtual_time(now) >= output_tick(timing_, copy.at) + timing_.tick) {
+    ++counters_.missed_ticks;
+  }
   effects_.on_voted(std::move(copy));
   for (const Slot other : roster_.slots()) {
     if (!tally.outvoted[other] || !roster_[other].admitted()) continue;
     TERCET_PROBE("sequencer: an output was outvoted");
-    send(other, Rewind{});
-    convict(other, now);
+    rewind(other, now);
   }
+}
+
+void Sequencer::count_saved() {
+  saved_ = std::max(saved_, roster_.reached(roster_.quorum(), &Peer::synced));
 }
 
 // What waited for a joint quorum may be enough now, and no seat will say it again.
 void Sequencer::recount(RealTime now) {
-  saved_ = std::max(saved_, roster_.reached(roster_.quorum(), &Peer::synced));
+  count_saved();
   for (auto& [slot, copy] : vote_.passing(roster_.quorum())) {
     TERCET_PROBE("sequencer: an output passed when the seats changed");
     count_copy(slot, copy, now);
@@ -252,7 +258,7 @@ void Sequencer::decide() {
   if (!roster_.all_seats_vote()) return;
   while (const Decider::Batch* batch = decider_.decide_next()) {
     unannounced_.push_back(decider_.last_decision());
-    if (batch->time > batch->anchor) ++counters_.late_medians;
+    if (keeps_schedule() && batch->time > batch->anchor) ++counters_.late_medians;
     if (witness_.listening()) witness_.saw(describe_decision(*batch));
   }
 }

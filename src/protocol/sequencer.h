@@ -92,6 +92,8 @@ class Sequencer {
 
   // sequencer.cpp
   VirtualTime anchor() const { return virtual_time(cadence_.anchor()); }
+  // Under the other rules nothing is due on a tick, so nothing can be late.
+  bool keeps_schedule() const { return timing_.rule == TimingRule::kAnchored; }
   std::optional<RealTime> next_entry_due(RealTime now) const;
   Duration run_queue() const;
   bool quorum_is_behind(RealTime now) const;
@@ -100,6 +102,7 @@ class Sequencer {
   void handle(Slot slot, Progress& progress, RealTime now);
   void hear_appetite(const Progress& progress);
   void count_copy(Slot slot, Output& copy, RealTime now);
+  void count_saved();
   void recount(RealTime now);
   void decide();
   void cut_log(RealTime now);
@@ -113,11 +116,14 @@ class Sequencer {
   void handle(Slot slot, const Lost& lost, RealTime now);
   void take_on(Slot slot, RealTime now);
   Rebuild rebuild_order(Slot slot, RealTime now) const;
-  void stream(Slot slot);
+  bool can_feed(const Peer& peer) const;
+  void feed(Slot slot, RealTime now);
+  void credit_headway(Peer& peer, const Progress& progress, RealTime now) const;
   void admit(Slot slot, RealTime now);
   void dismiss(Slot slot, RealTime now);
   void mark_down(Slot slot, RealTime now);
   void convict(Slot slot, RealTime now);
+  void rewind(Slot slot, RealTime now);
   void forget_votes(Slot slot);
   void testify_seats() const;
 
@@ -130,6 +136,7 @@ class Sequencer {
   const GuestId guest_;
   const Timing timing_;
   const WallTime born_;
+  const size_t module_size_;
   Assignment assignment_;
   Effects& effects_;
   Witness witness_;

@@ -17,9 +17,6 @@ constexpr Duration kLongestRetry = 250ms;
 // A host answers a fence at once, whatever its guests and its disk are doing.
 constexpr Duration kFencePatience = 400ms;
 constexpr Duration kCatchUpPatience = 10s;
-// A laggard is fed a little at each of its reports. All at once would keep the gateway from its
-// clients for milliseconds, and the guest would see that in when its inputs arrive.
-constexpr size_t kMaxBytesAtOnce = 128 << 10;
 
 }  // namespace
 
@@ -59,6 +56,8 @@ void Sequencer::send(Slot slot, const ToSeat& message) {
 
 void Sequencer::supervise(Slot slot, RealTime now) {
   Peer& peer = roster_[slot];
+  if (epoch_start_ != 0 && !peer.admitted()) peer.headway.begin(module_size_, now);
+  if (now >= peer.fed_at + kFeedPeriod) feed(slot, now);
   switch (peer.stage) {
     case Stage::kWaiting:
       if (now >= peer.retry_at) fence(slot, now);
@@ -98,6 +97,9 @@ void Sequencer::handle(Slot slot, Standing& standing, RealTime now) {
   Peer& peer = roster_[slot];
   if (peer.stage != Stage::kFencing) return;
   peer.stored = standing.stored ? standing.stored->index : 0;
+  if (standing.downloaded > peer.standing.downloaded) {
+    peer.headway.on_received(standing.downloaded - peer.standing.downloaded, now);
+  }
   peer.standing = std::move(standing);
   peer.enter(Stage::kFenced, now);
 }
@@ -137,7 +139,7 @@ void Sequencer::take_on(Slot slot, RealTime now) {
   peer.enter(Stage::kFollowing, now);
   peer.heard_at = now;
   send(slot, Follow{*keep, clock_offset_, peer.target});
-  stream(slot);
+  feed(slot, now);
 }
 
 Rebuild Sequencer::rebuild_order(Slot slot, RealTime now) const {
@@ -155,16 +157,29 @@ Rebuild Sequencer::rebuild_order(Slot slot, RealTime now) const {
   return order;
 }
 
-void Sequencer::stream(Slot slot) {
-  Peer& peer = roster_[slot];
-  if (!peer.following()) return;
+bool Sequencer::can_feed(const Peer& peer) const {
+  if (!peer.following() || !log_.contains(peer.sent + 1)) return false;
   // A replica that is still being restored has executed nothing, but needs no old entries either.
   const Index done = std::max(peer.executed + 1, peer.stored) - 1;
-  const Index first = peer.sent;
-  while (log_.contains(peer.sent + 1) &&
-         log_.weight_after(first) < log_.weight_after(peer.sent) + kMaxBytesAtOnce &&
-         log_.weight_after(done) < log_.weight_after(peer.sent) + kWindowBytes) {
+  return log_.weight_after(done) < log_.weight_after(peer.sent) + kWindowBytes;
+}
+
+void Sequencer::feed(Slot slot, RealTime now) {
+  Peer& peer = roster_[slot];
+  for (size_t fed = 0; fed < kFeedBytes && can_feed(peer); fed += log_[peer.sent].weight()) {
     send(slot, Append{log_[++peer.sent], effects_.first_awaited()});
+    peer.fed_at = now;
+  }
+}
+
+void Sequencer::credit_headway(Peer& peer, const Progress& progress, RealTime now) const {
+  if (progress.synced > peer.synced) {
+    peer.headway.on_received(log_.weight_after(peer.synced) - log_.weight_after(progress.synced),
+                             now);
+  }
+  const Index from = std::max(peer.executed, log_.first());
+  if (progress.executed > from) {
+    peer.headway.on_replayed(log_[progress.executed].anchor - log_[from].anchor, now);
   }
 }
 
@@ -173,6 +188,7 @@ void Sequencer::admit(Slot slot, RealTime now) {
   peer.enter(Stage::kAdmitted, now);
   peer.down = false;
   peer.failures = 0;
+  peer.headway = {};
   if (std::exchange(peer.rebuilding, false)) ++counters_.rebuilds;
 
   const Decider::Batch* undecided = decider_.first_undecided();
@@ -209,6 +225,11 @@ void Sequencer::convict(Slot slot, RealTime now) {
   roster_[slot].rebuilding = true;
   forget_votes(slot);
   dismiss(slot, now);
+}
+
+void Sequencer::rewind(Slot slot, RealTime now) {
+  send(slot, Rewind{});
+  convict(slot, now);
 }
 
 void Sequencer::forget_votes(Slot slot) {

@@ -12,6 +12,9 @@ add_dependencies(simulate tally_wasm)
 add_dependencies(tests simulate)
 
 add_test(NAME sim.seeds COMMAND simulate --seeds 2000 --probes)
+foreach(story newcomer-stalls newcomers-unreachable)
+  add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
+endforeach()
 add_test(NAME sim.planted-bugs-apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/planted/run --check)
 # In another process, addresses and hash tables' seeds differ too.
 add_test(NAME sim.same-seeds-same-runs

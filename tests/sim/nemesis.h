@@ -28,6 +28,7 @@ class Nemesis {
   void cut_power(Machine& machine, Duration lasts);
   void pause(Machine& machine, Duration lasts);
   void isolate(Machine& machine, Duration lasts);
+  void cut(const std::string& from, const std::string& to, Duration lasts);
   void slow_cpu(Machine& machine, Duration lasts);
   void slow_disk(Machine& host, Duration lasts);
   void slow_network(Machine& machine, Duration lasts);
@@ -53,7 +54,6 @@ class Nemesis {
   Machine& choose(Aim aim);
   const cluster::GuestRecord* some_guest();
   void mend_after(Duration lasts, Task mend);
-  void cut(const std::string& from, const std::string& to, Duration lasts);
   void crash(Machine& machine, Duration lasts);
   void slow(Machine& machine, FakeLoop::Pace pace, Duration lasts);
   template <class Order>

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "base/probe.h"
 #include "sim/nemesis.h"
@@ -147,6 +148,58 @@ uint64_t host_lost(uint64_t seed, bool tracing) {
   expect_replies(run, "replies after the loss of a host", 2s);
   run.pass(2500ms);
   expect_replies(run, "replies with a host still lost", 100ms);
+  return conclude(run, nemesis, 2s);
+}
+
+// One guest with a snapshot to supply, and hosts for several newcomers.
+Simulation::Setup draw_roomy_setup(uint64_t seed) {
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  setup.fleet.hosts = setup.fleet.labels = 7;
+  setup.fleet.gateway.checkpoint_age = 100ms;
+  return setup;
+}
+
+// Cuts each of the next `count` newcomers off from `others`, as soon as etcd names it.
+void hinder_newcomers(Simulation& run, Nemesis& nemesis, size_t count,
+                      const std::vector<std::string>& others) {
+  std::set<HostId> hindered;
+  const auto hinder = [&] {
+    const auto& newcomer = run.census.guests().begin()->second.assignment.newcomer;
+    if (newcomer && hindered.insert(newcomer->member.host).second) {
+      run.narration.say("FAULT: newcomer {} is hindered", newcomer->member.host);
+      for (const std::string& other : others) {
+        nemesis.cut(newcomer->member.host.value, other, kForGood);
+      }
+    }
+    return hindered.size() == count;
+  };
+  if (!run.world.scheduler.run_until(hinder, 5s)) run.narration.violation("too few newcomers");
+}
+
+// The newcomer answers its gateway, but gets no snapshot. The seat may be only slow at first.
+uint64_t newcomer_stalls(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_roomy_setup(seed));
+  Nemesis nemesis(run);
+  warm_up(run);
+  run.pass(1s);
+  const std::vector<Machine*> seats = seats_of(run, run.census.guests().begin()->first);
+  send_burst(run, 100, 4s);
+  take_away(run, nemesis, *seats[0]);
+  hinder_newcomers(run, nemesis, 1, {seats[0]->name, seats[1]->name, seats[2]->name});
+  run.pass(run.random.between(0ms, 500ms));
+  nemesis.kill(*seats[0], kForGood);
+  run.pass(5s);
+  return conclude(run, nemesis, 2s);
+}
+
+uint64_t newcomers_unreachable(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_roomy_setup(seed));
+  Nemesis nemesis(run);
+  warm_up(run);
+  send_burst(run, 100, 4s);
+  nemesis.kill(nemesis.some_host(), kForGood);
+  hinder_newcomers(run, nemesis, 3, {nemesis.some_gateway().name});
+  run.pass(5s);
   return conclude(run, nemesis, 2s);
 }
 
@@ -369,6 +422,8 @@ constexpr std::array kStories = {
     Story{"flipped-bit", 40, flipped_bit},
     Story{"two-disks-lost", 80, two_disks_lost},
     Story{"noisy-neighbour", 100, noisy_neighbour},
+    Story{"newcomer-stalls", 0, newcomer_stalls},
+    Story{"newcomers-unreachable", 0, newcomers_unreachable},
 };
 
 }  // namespace

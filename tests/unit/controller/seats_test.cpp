@@ -82,6 +82,21 @@ TEST_F(Seats, ANewcomerKeepsOffTheSlowHostsMachineIfItCan) {
   EXPECT_EQ(newcomer()->member.host.value, "h13");
 }
 
+TEST_F(Seats, AfterANewcomerThatCannotBeReachedTheNextKeepsOffItsMachine) {
+  for (int n = 4; n <= 12; ++n) machine_of[fmt::format("h{}", n)] = "far";
+  crowd_first_host(1, 12);
+  ASSERT_TRUE(deploy("so-that-far-hosts-are-the-emptiest", {{"h13"}, {"h14"}, {"h15"}}));
+  for (auto& [id, gateway] : gateways) {
+    for (int n = 4; n <= 12; ++n) gateway.unreachable.insert(fmt::format("h{}", n));
+  }
+  kill("h1");
+  ASSERT_TRUE(gets_newcomer());
+  const HostId first = newcomer()->member.host;
+  ASSERT_EQ(machine_of[first.value], "far");
+  ASSERT_TRUE(eventually([&] { return !newcomer() || newcomer()->member.host != first; }));
+  EXPECT_NE(machine_of[newcomer().value().member.host.value], "far");
+}
+
 TEST_F(Seats, ASlowSeatIsNeverVacated) {
   crowd_first_host(3, 0);
   hosts.at("h1").slow = true;
@@ -181,6 +196,44 @@ TEST_F(Seats, AHiccupOfManyHostsSetsOffNoStorm) {
   for (int n = 2; n <= 20; n += 2) hosts.at(fmt::format("h{}", n)).slow = true;
   wait(3s);
   EXPECT_EQ(newcomers_added, 0u);
+}
+
+// Too few hosts for a storm, and each guest has two good seats.
+class OneGatewaysComplaints : public Seats {
+ protected:
+  void SetUp() override {
+    crowd_first_host(10, 40);
+    for (const char* guest : {"0", "1", "2", "3", "4", "5", "6", "7", "8", "9"}) {
+      const Assignment assignment = record(guest).assignment;
+      if (assignment.gateway.value != "g1" || complainer().lagging.size() == 3) continue;
+      complainer().lagging.insert(assignment.seats[1].host.value);
+    }
+    ASSERT_EQ(complainer().lagging.size(), 3u);
+  }
+  Gateway& complainer() { return gateways.at("g1"); }
+};
+
+TEST_F(OneGatewaysComplaints, OfSeveralMachinesForAMomentReplaceNothing) {
+  wait(850ms);
+  complainer().lagging.clear();
+  wait(3s);
+  EXPECT_EQ(newcomers_added, 0u);
+}
+
+TEST_F(OneGatewaysComplaints, ThatLastAreHeededWellInsideTheBoundOnTheGap) {
+  EXPECT_TRUE(eventually([&] { return newcomers_added == 3; }, 1100ms));
+}
+
+TEST_F(OneGatewaysComplaints, DoNotDelayLeavingAHostThatOthersFindSlowToo) {
+  wait(100ms);
+  hosts.at("h1").slow = true;
+  const auto leavers = [&] {
+    return std::ranges::count_if(leader().status()->guests, [&](const GuestStatus& guest) {
+      return !sits_on(guest.spec.name, "h1");
+    });
+  };
+  // The other three have two slow seats each.
+  EXPECT_TRUE(eventually([&] { return leavers() == 7; }, 200ms));
 }
 
 TEST_F(Seats, ADrainedHostGetsNothingUntilItIsUndrained) {

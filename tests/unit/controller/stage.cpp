@@ -109,7 +109,8 @@ ReplicaState Stage::state_of(const Gateway& gateway, GuestId guest, const Member
   if (host == hosts.end() || member.is_vacated() || gateway.unreachable.contains(host->first))
     return ReplicaState::kDown;
   if (!host->second.hosts(guest)) return ReplicaState::kCatchingUp;
-  return host->second.slow ? ReplicaState::kSlow : ReplicaState::kVoting;
+  const bool slow = host->second.slow || gateway.lagging.contains(host->first);
+  return slow ? ReplicaState::kSlow : ReplicaState::kVoting;
 }
 
 void Stage::play_gateway(Gateway& gateway) {

@@ -49,8 +49,8 @@ class Stage : public testing::Test {
   void start_host(size_t host) {
     Machine& machine = machines[host];
     auto& process = *(machine.process = std::make_unique<sim::Process>(world, name(host)));
-    const auto fetch = [](const std::string&, std::function<void(Bytes)> done) {
-      done(read_file(BUILD_FOLDER "/guests/probe.wasm").value());
+    const auto fetch = [this](const std::string&, std::function<void(Bytes)> done) {
+      done(read_file(BUILD_FOLDER "/guests/" + spec.name + ".wasm").value());
     };
     machine.host = host::Host::open(process.loop, process.network, machine.disk,
                                     {member(host).host, member(host).address, 64 << 10, fetch})
@@ -80,12 +80,13 @@ class Stage : public testing::Test {
     gateway->assign(spec, assignment);
   }
 
-  const Heard& send(const std::string& key = "", Await await = Await::kReply) {
+  const Heard& send(const std::string& key = "", Await await = Await::kReply, ByteView body = {}) {
     Heard& heard = answers.emplace_back();
-    gateway->submit(spec.id, {key, {"GET", "/"}}, await, [this, &heard](const Answer& answer) {
-      heard = {answer.verdict, Bytes(answer.reply.response.body), answer.reply.replayed,
-               world.scheduler.now()};
-    });
+    gateway->submit(spec.id, {key, {.method = "GET", .target = "/", .body = body}}, await,
+                    [this, &heard](const Answer& answer) {
+                      heard = {answer.verdict, Bytes(answer.reply.response.body),
+                               answer.reply.replayed, world.scheduler.now()};
+                    });
     return heard;
   }
   bool is_answered(const Heard& heard, Duration within = 1s) {

@@ -1,0 +1,84 @@
+#include "stage.h"
+
+namespace tercet::gateway {
+namespace {
+
+class Newcomers : public Stage {
+ protected:
+  // 5,000 requests a second, of 600 bytes each.
+  void be_busy_for(Duration span) {
+    for (Duration at = 0ns; at < span; at += 200us) {
+      gateway_process->loop.after(at, [this] { send("", Await::kReply, body_); });
+    }
+  }
+  void replace_first_host() {
+    kill_host(0);
+    change([](Assignment& next) { next.newcomer = {member(3), member(0).host}; });
+  }
+  // The newcomer must never seem slow meanwhile.
+  Duration time_to_build() {
+    const sim::Instant began = world.scheduler.now();
+    const auto ends = [&] { return report().wants_swap || newcomer_is_slow(); };
+    world.scheduler.run_until(ends, 10s);
+    EXPECT_TRUE(report().wants_swap);
+    return world.scheduler.now() - began;
+  }
+  bool newcomer_is_slow() const { return report().replicas.at(3).state == ReplicaState::kSlow; }
+
+ private:
+  const Bytes body_ = Bytes(600, 'x');
+};
+
+class FarNewcomers : public Newcomers {
+ protected:
+  void SetUp() override {
+    Newcomers::SetUp();
+    world.fabric.slow_down("h3", {75ms, 0ms});
+  }
+};
+
+// Its clients wait for their replies, so no new entries set the pace.
+TEST_F(FarNewcomers, AreFedALongLogInAFewRoundTrips) {
+  be_busy_for(1900ms);
+  world.scheduler.run_for(1900ms);
+  replace_first_host();
+  EXPECT_LT(time_to_build(), 1s);
+}
+
+TEST_F(FarNewcomers, CatchUpWithAGuestThatStaysBusy) {
+  be_busy_for(4s);
+  world.scheduler.run_for(1900ms);
+  replace_first_host();
+  EXPECT_LT(time_to_build(), 1s);
+}
+
+class NewcomersOfALargeGuest : public Newcomers {
+ protected:
+  void SetUp() override {
+    spec.name = "payments";
+    spec.env = {"STATE_MIB=64"};
+    spec.memory_mib = 128;
+    Newcomers::SetUp();
+    call();
+    pass_a_checkpoint();
+    call();
+    pass_a_checkpoint();
+  }
+};
+
+TEST_F(NewcomersOfALargeGuest, AreNotSlowWhileTheSnapshotComes) {
+  machines[3].process->loop.pace.bulk = 8ms;
+  replace_first_host();
+  EXPECT_GT(time_to_build(), 2s);
+}
+
+TEST_F(NewcomersOfALargeGuest, AreSlowSoonAfterItStopsComing) {
+  machines[3].process->loop.pace.bulk = 8ms;
+  replace_first_host();
+  world.scheduler.run_for(1s);
+  machines[3].process->loop.pace.bulk = 1h;
+  EXPECT_TRUE(world.scheduler.run_until([&] { return newcomer_is_slow(); }, 1500ms));
+}
+
+}  // namespace
+}  // namespace tercet::gateway
