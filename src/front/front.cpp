@@ -10,6 +10,7 @@
 namespace tercet::front {
 namespace {
 
+using gateway::Admission;
 using gateway::Verdict;
 
 constexpr ByteView kPrefix = "/g/";
@@ -115,6 +116,13 @@ void Front::submit(const GuestSpec& spec, const Request& request, http::Responde
   if (!is_allowed(spec, request.headers)) {
     return responder.send_problem(401, "This guest needs its callers' bearer token",
                                   "WWW-Authenticate: Bearer\r\n");
+  }
+  // Not before the token is checked, or strangers could use up the guest's share.
+  const Admission admission =
+      admit_ ? admit_(spec.id, request.headers.size() + request.body.size()) : Admission::kWelcome;
+  if (admission != Admission::kWelcome) responder.demote();
+  if (admission == Admission::kRefused) {
+    return responder.send_problem(503, "The gateway is overloaded", kRetrySoon);
   }
   const Result<Wishes> wishes = read_wishes(request.headers, key_);
   if (!wishes) return responder.send_problem(400, wishes.error().message);

@@ -34,8 +34,11 @@ class Front {
   // Gateway::submit, or whatever stands in for a gateway.
   using Submit = std::function<void(GuestId, const ClientInput&, gateway::Await, gateway::Respond)>;
 
-  Front(const Directory& directory, Submit submit)
-      : directory_(directory), submit_(std::move(submit)) {}
+  // Whether there is time for a request of this many bytes. If null, there always is.
+  using Admit = std::function<gateway::Admission(GuestId, size_t bytes)>;
+
+  Front(const Directory& directory, Submit submit, Admit admit = nullptr)
+      : directory_(directory), submit_(std::move(submit)), admit_(std::move(admit)) {}
 
   // An http::Server::Handler. Whatever is not under /g/ gets 404.
   void handle(const Request& request, http::Responder responder);
@@ -46,6 +49,7 @@ class Front {
 
   const Directory& directory_;
   Submit submit_;
+  Admit admit_;
   // Scratch space, to spare each request some allocations.
   Bytes key_;
   Bytes target_;

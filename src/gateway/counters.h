@@ -10,6 +10,7 @@ struct GatewayCounters {
   uint64_t proposal_frames = 0;  // Received frames that carried a proposal.
   uint64_t bytes_sent = 0;
   uint64_t bytes_received = 0;
+  uint64_t shed = 0;  // Requests that the gateway had no time for.
 };
 
 }  // namespace tercet::gateway

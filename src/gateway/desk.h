@@ -29,6 +29,7 @@ class Desk final : private protocol::Sequencer::Effects {
   void reassign(const Assignment& assignment);
 
   void submit(const ClientInput& input, Await await, Respond respond);
+  void count_refusal() { ++requests_, ++refused_; }
   void quiesce(Task drained);
   // Answers everybody who still waits.
   void close(ByteView reason);

@@ -65,6 +65,14 @@ void Gateway::release(GuestId guest) {
   node.mapped().desk->close("the guest has stopped or moved");
 }
 
+Admission Gateway::admit(GuestId guest, size_t bytes, Triage::Queue queue) {
+  const Admission admission = triage_.admit(guest, bytes, queue, loop_.now());
+  if (admission != Admission::kRefused) return admission;
+  ++shed_;
+  if (Desk* desk = desk_of(guest)) desk->count_refusal();
+  return admission;
+}
+
 void Gateway::submit(GuestId guest, const ClientInput& input, Await await, Respond respond) {
   Desk* desk = desk_of(guest);
   if (!desk) return respond({.verdict = Verdict::kUnavailable, .reason = "the guest is not here"});
@@ -149,7 +157,11 @@ void Gateway::set_recorder(record::Recorder* recorder) {
   for (auto& [id, guest] : guests_) guest.desk->sequencer().set_recorder(recorder);
 }
 
-GatewayCounters Gateway::counters() const { return links_->counters(); }
+GatewayCounters Gateway::counters() const {
+  GatewayCounters counters = links_->counters();
+  counters.shed = shed_;
+  return counters;
+}
 
 Latencies Gateway::latencies() const {
   Latencies all = released_latencies_;

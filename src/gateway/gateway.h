@@ -9,6 +9,7 @@
 #include "gateway/answer.h"
 #include "gateway/counters.h"
 #include "gateway/options.h"
+#include "gateway/triage.h"
 #include "model/record.h"
 #include "runtime/loop.h"
 #include "runtime/network.h"
@@ -31,6 +32,8 @@ class Gateway {
   // The guest was stopped or given to another. Whoever still waits for it is told so.
   void release(GuestId guest);
 
+  // Asked first, so that a refusal costs little.
+  Admission admit(GuestId guest, size_t bytes, Triage::Queue queue);
   // Copies `input`. Calls `respond` exactly once, perhaps before returning.
   void submit(GuestId guest, const ClientInput& input, Await await, Respond respond);
 
@@ -73,6 +76,8 @@ class Gateway {
   Latencies released_latencies_;
   record::Recorder* recorder_ = nullptr;
 
+  Triage triage_;
+  uint64_t shed_ = 0;
   RealTime last_input_at_;
   std::vector<GuestId> stirred_;
   std::set<std::pair<RealTime, GuestId>> ticks_;

@@ -2,16 +2,12 @@
 
 #include <utility>
 
+#include "net/shared_buffer.h"
+
 namespace tercet::http {
 namespace {
 
-// A connection keeps at most this much of each buffer between messages.
-constexpr size_t kKeptCapacity = 1024;
-
-void empty(Bytes& buffer) {
-  buffer.clear();
-  if (buffer.capacity() > kKeptCapacity) buffer.shrink_to_fit();
-}
+thread_local net::SharedBuffer heads;
 
 Parser& parser_of(llhttp_t* state) { return *static_cast<Parser*>(state->data); }
 
@@ -25,7 +21,7 @@ Parser::Parser(Side side, size_t head_limit, size_t body_limit)
 
 const llhttp_settings_t* Parser::settings() {
   constexpr auto add_to_headers = [](llhttp_t* state, const char* at, size_t size) {
-    return parser_of(state).add_to_head(parser_of(state).headers_, {at, size});
+    return parser_of(state).add_to_headers({at, size});
   };
   static const llhttp_settings_t table = {
       .on_message_begin =
@@ -36,7 +32,7 @@ const llhttp_settings_t* Parser::settings() {
           },
       .on_url =
           [](llhttp_t* state, const char* at, size_t size) {
-            return parser_of(state).add_to_head(parser_of(state).target_, {at, size});
+            return parser_of(state).add_to_target({at, size});
           },
       .on_header_field = add_to_headers,
       .on_header_value = add_to_headers,
@@ -47,13 +43,9 @@ const llhttp_settings_t* Parser::settings() {
           },
       .on_message_complete = [](llhttp_t* state) { return parser_of(state).end_message(); },
       .on_header_field_complete =
-          [](llhttp_t* state) {
-            return parser_of(state).add_to_head(parser_of(state).headers_, ": ");
-          },
+          [](llhttp_t* state) { return parser_of(state).add_to_headers(": "); },
       .on_header_value_complete =
-          [](llhttp_t* state) {
-            return parser_of(state).add_to_head(parser_of(state).headers_, "\r\n");
-          },
+          [](llhttp_t* state) { return parser_of(state).add_to_headers("\r\n"); },
   };
   return &table;
 }
@@ -91,13 +83,12 @@ ByteView Parser::method() const {
 
 void Parser::drop_body() {
   body_in_input_ = {};
-  empty(body_);
+  if (!body_.empty()) Bytes().swap(body_);
 }
 
 void Parser::drop_message() {
-  empty(target_);
-  empty(headers_);
-  head_size_ = 0;
+  if (!head_.empty()) heads.take_back(head_);
+  target_size_ = head_size_ = 0;
   drop_body();
 }
 
@@ -106,13 +97,23 @@ int Parser::refuse(uint16_t status, ByteView reason) {
   return -1;
 }
 
-int Parser::add_to_head(Bytes& part, ByteView bytes) {
+void Parser::append_to_head(ByteView bytes) {
+  if (head_.empty() && !bytes.empty()) heads.lend(head_);
+  head_.append(bytes);
+}
+
+int Parser::add_to_target(ByteView bytes) {
   head_size_ += bytes.size();
-  if (head_size_ > head_limit_) {
-    return &part == &target_ ? refuse(414, "The URL is too long")
-                             : refuse(431, "The headers are too long");
-  }
-  if (!inside_body_) part.append(bytes);
+  if (head_size_ > head_limit_) return refuse(414, "The URL is too long");
+  append_to_head(bytes);
+  target_size_ = head_.size();
+  return 0;
+}
+
+int Parser::add_to_headers(ByteView bytes) {
+  head_size_ += bytes.size();
+  if (head_size_ > head_limit_) return refuse(431, "The headers are too long");
+  if (!inside_body_) append_to_head(bytes);
   return 0;
 }
 

@@ -36,9 +36,9 @@ class Parser {
 
   // Of the latest message. The body may lie in the input.
   ByteView method() const;
-  ByteView target() const { return target_; }
+  ByteView target() const { return ByteView(head_).substr(0, target_size_); }
   uint16_t status() const { return state_.status_code; }
-  ByteView headers() const { return headers_; }
+  ByteView headers() const { return ByteView(head_).substr(target_size_); }
   ByteView body() const { return body_.empty() ? body_in_input_ : body_; }
   bool is_version_1_0() const { return state_.http_minor == 0; }
   bool keeps_alive() const { return keeps_alive_; }
@@ -47,14 +47,16 @@ class Parser {
 
   bool is_inside_message() const { return inside_message_; }
   const Fault& fault() const { return fault_; }
-  size_t buffered() const { return target_.size() + headers_.size() + body_.size(); }
+  size_t buffered() const { return (head_.empty() ? 0 : head_.capacity()) + body_.size(); }
   // Frees the latest message, which must be complete.
   void drop_message();
 
  private:
   static const llhttp_settings_t* settings();
   int refuse(uint16_t status, ByteView reason);
-  int add_to_head(Bytes& part, ByteView bytes);
+  void append_to_head(ByteView bytes);
+  int add_to_target(ByteView bytes);
+  int add_to_headers(ByteView bytes);
   int add_to_body(ByteView bytes);
   int end_head();
   int end_message();
@@ -64,8 +66,8 @@ class Parser {
   const size_t head_limit_;
   const size_t body_limit_;
 
-  Bytes target_;
-  Bytes headers_;
+  Bytes head_;  // The target, and then the headers.
+  size_t target_size_ = 0;
   size_t head_size_ = 0;    // With the trailers, which are counted and not kept.
   ByteView body_in_input_;  // A body that comes in one piece is never copied.
   Bytes body_;

@@ -28,6 +28,8 @@ class Responder {
   void send(const Response& response) const;
   // As application/problem+json (RFC 9457).
   void send_problem(uint16_t status, ByteView detail, ByteView headers = {}) const;
+  // From the handler: this client's next requests may wait behind everybody else's.
+  void demote() const;
 
  private:
   std::weak_ptr<ServerConnection> connection_;

@@ -10,14 +10,17 @@
 #include "http/headers.h"
 #include "http/text.h"
 #include "net/address.h"
+#include "net/shared_buffer.h"
 
 namespace tercet::http {
 namespace {
 
 // With this much unsent, a client's next request waits until it has read its replies.
 constexpr size_t kMaxUnsent = 256 << 10;
-constexpr size_t kKeptCapacity = 4096;
+constexpr size_t kLongestCopiedBody = 4096;
 constexpr Duration kLinger = 2s;
+
+thread_local net::SharedBuffer replies;
 
 ByteView date_line() {
   thread_local std::time_t second = 0;
@@ -68,6 +71,10 @@ void Responder::send_problem(uint16_t status, ByteView detail, ByteView headers)
   send({status, all_headers, body});
 }
 
+void Responder::demote() const {
+  if (const auto connection = connection_.lock()) connection->demote();
+}
+
 ServerConnection::ServerConnection(Loop& loop, ConnectionOwner& owner, const Limits& limits,
                                    std::unique_ptr<net::Stream> stream)
     : loop_(loop),
@@ -99,6 +106,8 @@ void ServerConnection::on_error(ByteView) { close(); }
 
 void ServerConnection::take_requests(ByteView& input) {
   parsing_ = true;
+  const uint64_t taken_before = requests_taken();
+  const net::Priority priority_before = std::exchange(priority_, net::Priority::kOrdinary);
   for (bool more = !input.empty(); more && phase_ == Phase::kOpen;) {
     const bool between_requests = !parser_.is_inside_message();
     if (between_requests && !has_room()) break;
@@ -113,6 +122,8 @@ void ServerConnection::take_requests(ByteView& input) {
     }
     more = !input.empty() || step == Parser::Step::kHead;
   }
+  if (requests_taken() == taken_before) priority_ = priority_before;
+  if (priority_ != priority_before && stream_) stream_->set_priority(priority_);
   if (phase_ != Phase::kOpen) input = {};
   parsing_ = false;
 }
@@ -126,7 +137,7 @@ void ServerConnection::take_request() {
   ByteView target = parser_.target();
   if (!target.starts_with('/')) target = net::split_url(target).target;
   owner_.handle({method, target, parser_.headers(), parser_.body()},
-                {weak_from_this(), first_number_ + exchanges_.size() - 1});
+                {weak_from_this(), requests_taken() - 1});
   parser_.drop_message();
 }
 
@@ -134,9 +145,8 @@ void ServerConnection::refuse(const Parser::Fault& fault) {
   owner_.note_malformed();
   phase_ = Phase::kClosing;
   parser_.drop_message();
-  exchanges_.emplace_back();
-  Responder(weak_from_this(), first_number_ + exchanges_.size() - 1)
-      .send_problem(fault.status, fault.reason);
+  exchanges_.push_back({});
+  Responder(weak_from_this(), requests_taken() - 1).send_problem(fault.status, fault.reason);
 }
 
 bool ServerConnection::has_room() const {
@@ -156,18 +166,14 @@ void ServerConnection::respond(uint64_t number, const Response& response) {
     return settle_soon();
   }
 
-  // With more answers due, those of this turn share a write. A lone one leaves from a buffer that
-  // all connections use, and that is therefore in the cache.
-  const bool lone = exchanges_.size() == 1 && gathered_.empty() && !parsing_;
-  thread_local Bytes shared;
-  Bytes& out = lone ? shared : gathered_;
-  append_head(out, response, exchange.keep_alive, exchange.version_1_0);
+  // With more answers due, those of this turn share a write.
+  if (gathered_.empty()) replies.lend(gathered_);
+  append_head(gathered_, response, exchange.keep_alive, exchange.version_1_0);
   finish_exchange();
-  const bool copy_body = body.size() <= kKeptCapacity;
-  if (copy_body) out.append(body);
-  if (lone || !copy_body) {
-    write(out, copy_body ? "" : body);
-    out.clear();
+  if (body.size() <= kLongestCopiedBody) {
+    gathered_.append(body);
+  } else {
+    write_gathered(body);
   }
   while (!exchanges_.empty() && exchanges_.front().reply) {
     gathered_.append(*exchanges_.front().reply);
@@ -184,9 +190,10 @@ void ServerConnection::finish_exchange() {
   if (!awaits_answers() && !parser_.is_inside_message()) waiting_since_ = loop_.now();
 }
 
-void ServerConnection::write(ByteView head, ByteView body) {
-  written_ += head.size() + body.size();
-  stream_->write(head, body);
+void ServerConnection::write_gathered(ByteView body) {
+  written_ += gathered_.size() + body.size();
+  stream_->write(gathered_, body);
+  replies.take_back(gathered_);
 }
 
 void ServerConnection::settle_soon() {
@@ -208,9 +215,7 @@ void ServerConnection::settle() {
   if (phase_ == Phase::kOpen && !awaits_answers() && std::exchange(owes_continue_, false)) {
     gathered_.append("HTTP/1.1 100 Continue\r\n\r\n");
   }
-  if (!gathered_.empty()) write(gathered_);
-  gathered_.clear();
-  if (gathered_.capacity() > kKeptCapacity) gathered_.shrink_to_fit();
+  if (!gathered_.empty()) write_gathered();
 
   if (phase_ == Phase::kOpen && client_ended_ && unparsed_.empty()) phase_ = Phase::kClosing;
   if (phase_ == Phase::kClosing && !awaits_answers() && stream_->backlog() == 0) {

@@ -1,13 +1,13 @@
 // One client of a Server.
 #pragma once
 
-#include <deque>
 #include <list>
 #include <memory>
 #include <optional>
 
 #include "http/parser.h"
 #include "http/server.h"
+#include "http/small_queue.h"
 #include "net/stream.h"
 
 namespace tercet::http {
@@ -33,6 +33,8 @@ class ServerConnection final : public std::enable_shared_from_this<ServerConnect
                    std::unique_ptr<net::Stream> stream);
 
   void respond(uint64_t number, const Response& response);
+  // It lasts until the client has sent requests of which none was demoted.
+  void demote() { priority_ = net::Priority::kLow; }
 
   // Takes no new request, and closes once those that it has are answered.
   void wind_down();
@@ -74,9 +76,10 @@ class ServerConnection final : public std::enable_shared_from_this<ServerConnect
   void take_requests(ByteView& input);
   void take_request();
   void refuse(const Parser::Fault& fault);
+  uint64_t requests_taken() const { return first_number_ + exchanges_.size(); }
   bool has_room() const;
   void finish_exchange();
-  void write(ByteView head, ByteView body = {});
+  void write_gathered(ByteView body = {});
   void settle_soon();
   // Writes what was gathered, and brings the stream and the owner up to date.
   void settle();
@@ -87,8 +90,9 @@ class ServerConnection final : public std::enable_shared_from_this<ServerConnect
   std::unique_ptr<net::Stream> stream_;
   Parser parser_;
   Phase phase_ = Phase::kOpen;
+  net::Priority priority_ = net::Priority::kOrdinary;
 
-  std::deque<Exchange> exchanges_;
+  SmallQueue<Exchange> exchanges_;
   uint64_t first_number_ = 0;  // Of `exchanges_`.
   Bytes unparsed_;
   Bytes gathered_;  // Replies that will share one write.

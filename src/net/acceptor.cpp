@@ -12,6 +12,9 @@ namespace {
 
 constexpr int kAcceptsPerTurn = 16;
 constexpr Duration kRestWhenExhausted = 50ms;
+// While clients queue for this long, newcomers are let in at a pace that leaves them the loop.
+constexpr Duration kLongQueue = 20ms;
+constexpr Duration kRestWhenCrowded = 10ms;
 
 uint16_t local_port(const Descriptor& socket) {
   sockaddr_in6 bound{};  // The port is at the same place in both families.
@@ -52,24 +55,32 @@ Acceptor::Acceptor(EventLoop& loop, Descriptor socket, Address address, Options 
       address_(std::move(address)),
       options_(std::move(options)),
       on_accept_(std::move(on_accept)),
-      watch_(loop.poller(), socket_.get(), *this),
+      watch_(loop.poller(), socket_.get(), *this, Priority::kUrgent),
       resume_(loop.make_timer([this] { watch_.want(true, false); })) {
+  if (options_.priority == Priority::kOrdinary)
+    handshakes_ = std::make_shared<HandshakeQueue>(loop);
   watch_.want(true, false);
 }
 
+void Acceptor::rest(Duration length) {
+  watch_.want(false, false);
+  resume_->set(loop_.now() + length);
+}
+
 void Acceptor::on_ready(bool, bool) {
+  if (options_.priority == Priority::kOrdinary && loop_.poller().crowd().wait > kLongQueue) {
+    rest(kRestWhenCrowded);
+  }
   const auto alive = lifetime_.witness();
   for (int taken = 0; taken < kAcceptsPerTurn && !alive.expired(); ++taken) {
     Descriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket) {
-      if (is_exhaustion(errno)) {
-        watch_.want(false, false);
-        resume_->set(loop_.now() + kRestWhenExhausted);
-      }
+      if (is_exhaustion(errno)) rest(kRestWhenExhausted);
       return;
     }
     std::unique_ptr<Stream> stream = adopt_socket(loop_, std::move(socket), options_.priority);
-    if (options_.tls) stream = secure_as_server(loop_, std::move(stream), *options_.tls);
+    if (options_.tls)
+      stream = secure_as_server(loop_, std::move(stream), *options_.tls, handshakes_);
     on_accept_(std::move(stream));
   }
 }

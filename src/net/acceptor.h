@@ -7,6 +7,7 @@
 #include "base/result.h"
 #include "net/descriptor.h"
 #include "net/event_loop.h"
+#include "net/handshake_queue.h"
 #include "net/poller.h"
 #include "net/stream.h"
 #include "net/tls.h"
@@ -37,12 +38,14 @@ class Acceptor final : private Poller::Watcher {
 
  private:
   void on_ready(bool readable, bool writable) override;
+  void rest(Duration length);
 
   EventLoop& loop_;
   Descriptor socket_;
   Address address_;
   Options options_;
   OnAccept on_accept_;
+  std::shared_ptr<HandshakeQueue> handshakes_;  // Null if they are urgent.
   Poller::Watch watch_;
   std::unique_ptr<Timer> resume_;
   Lifetime lifetime_;

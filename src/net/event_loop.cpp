@@ -50,10 +50,13 @@ struct EventLoop::Parts {
         guest(mailbox, {"guest", guest_threads(options), /*niceness=*/2, kGuestPatience}),
         bulk(mailbox, {.name = "bulk", .threads = options.bulk_threads, .niceness = 5}),
         names(mailbox, {.name = "resolver", .threads = 16}),
-        handshakes(mailbox, {.name = "handshake", .threads = 2}) {}
+        handshakes(mailbox, {.name = "handshake", .threads = 2}),
+        welcomes(mailbox, {.name = "welcome", .threads = 2, .niceness = 10}) {}
 
   // Those that a Lane names come first, in its order.
-  std::array<WorkerPool*, 5> pools() { return {&log, &guest, &bulk, &names, &handshakes}; }
+  std::array<WorkerPool*, 6> pools() {
+    return {&log, &guest, &bulk, &names, &handshakes, &welcomes};
+  }
 
   // Hands out the jobs that were offloaded, and returns when the next turn is due at the latest.
   RealTime prepare_to_sleep(RealTime now) {
@@ -104,6 +107,7 @@ struct EventLoop::Parts {
   WorkerPool bulk;
   WorkerPool names;
   WorkerPool handshakes;
+  WorkerPool welcomes;  // Handshakes with clients.
   Resolver resolver{names};
   std::optional<SignalWatch> signals;
   std::vector<Task> deferred;
@@ -180,8 +184,9 @@ void EventLoop::offload(Lane lane, Task work, Task done) {
   parts_->pools()[static_cast<size_t>(lane)]->submit(std::move(work), std::move(done));
 }
 
-void EventLoop::offload_handshake(Task work, Task done) {
-  parts_->handshakes.submit(std::move(work), std::move(done));
+void EventLoop::offload_handshake(Priority priority, Task work, Task done) {
+  WorkerPool& pool = priority == Priority::kUrgent ? parts_->handshakes : parts_->welcomes;
+  pool.submit(std::move(work), std::move(done));
 }
 
 Poller& EventLoop::poller() { return parts_->poller; }

@@ -5,6 +5,7 @@
 #include <initializer_list>
 #include <memory>
 
+#include "net/priority.h"
 #include "runtime/loop.h"
 
 namespace tercet::net {
@@ -51,8 +52,9 @@ class EventLoop final : public Loop {
   void defer(Task task) override;
   void doze_until(RealTime when) override;
   void offload(Lane lane, Task work, Task done) override;
-  // On a lane of its own, so that no snapshot can hold up a new link.
-  void offload_handshake(Task work, Task done);
+  // On lanes of their own, so that no snapshot and no client can hold up a new link. Where they
+  // must share a core with the loop, ordinary ones get a sixth of it.
+  void offload_handshake(Priority priority, Task work, Task done);
 
   Poller& poller();
   Resolver& resolver();

@@ -16,17 +16,6 @@ namespace {
 // Sockets get at least this long at a time, however overdue the timers are.
 constexpr Duration kShortestSpell = 250us;
 
-void change(const Descriptor& set, int how, int descriptor, uint32_t events, void* watch) {
-  epoll_event event{.events = events, .data = {.ptr = watch}};
-  TERCET_CHECK(epoll_ctl(set.get(), how, descriptor, &event) == 0);
-}
-
-size_t take_events(const Descriptor& set, std::span<epoll_event> into, bool sleep) {
-  const int count = epoll_wait(set.get(), into.data(), into.size(), sleep ? -1 : 0);
-  TERCET_CHECK(count >= 0 || errno == EINTR);
-  return std::max(count, 0);
-}
-
 }  // namespace
 
 Poller::Watch::~Watch() {
@@ -41,19 +30,27 @@ void Poller::Watch::want(bool read, bool write) {
   const uint32_t wanted = (read ? uint32_t{EPOLLIN} : 0) | (write ? uint32_t{EPOLLOUT} : 0);
   if (wanted == wanted_) return;
   const int how = wanted_ == 0 ? EPOLL_CTL_ADD : wanted == 0 ? EPOLL_CTL_DEL : EPOLL_CTL_MOD;
-  change(poller_.all_, how, descriptor_, wanted, this);
-  if (priority_ == Priority::kUrgent) change(poller_.urgent_, how, descriptor_, wanted, this);
+  ReadyQueue& queue = priority_ == Priority::kLow ? poller_.low_ : poller_.main_;
+  queue.change(how, descriptor_, wanted, this);
+  if (priority_ == Priority::kUrgent) poller_.urgent_.change(how, descriptor_, wanted, this);
   wanted_ = wanted;
 }
 
+void Poller::Watch::set_priority(Priority priority) {
+  if (priority == priority_) return;
+  const uint32_t wanted = wanted_;
+  want(false, false);
+  priority_ = priority;
+  want(wanted & EPOLLIN, wanted & EPOLLOUT);
+}
+
 Poller::Poller()
-    : all_(epoll_create1(EPOLL_CLOEXEC)),
-      urgent_(epoll_create1(EPOLL_CLOEXEC)),
-      bell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+    : bell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       alarm_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)) {
   // Edge-triggered, so that they never have to be read.
-  change(all_, EPOLL_CTL_ADD, alarm_.get(), EPOLLIN | EPOLLET, nullptr);
-  change(all_, EPOLL_CTL_ADD, bell_.get(), EPOLLIN | EPOLLET, nullptr);
+  main_.change(EPOLL_CTL_ADD, alarm_.get(), EPOLLIN | EPOLLET, nullptr);
+  main_.change(EPOLL_CTL_ADD, bell_.get(), EPOLLIN | EPOLLET, nullptr);
+  main_.change(EPOLL_CTL_ADD, low_.descriptor(), EPOLLIN, &low_);
 }
 
 void Poller::wait(RealTime deadline) {
@@ -72,7 +69,7 @@ void Poller::wait(RealTime deadline) {
 }
 
 void Poller::doze(RealTime until) const {
-  if (has_undelivered() || crowded_ || until <= real_now()) return;
+  if (has_undelivered() || main_.crowded() || low_.crowded() || until <= real_now()) return;
   const timespec at = to_timespec(until);
   clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &at, nullptr);
 }
@@ -81,9 +78,15 @@ void Poller::collect(RealTime deadline) {
   const std::span room(events_);
   const bool sleep = deadline > real_now();
   if (sleep) set_alarm(deadline);
-  size_t count = take_events(all_, room.first(kBatch), sleep);
-  crowded_ = count == kBatch;
-  if (crowded_) count += take_events(urgent_, room.subspan(kBatch), false);
+  size_t count = main_.take(room.first(kBatch), sleep);
+  bool low_has_turn = false;
+  for (epoll_event& event : room.first(count)) {
+    if (event.data.ptr != &low_) continue;
+    event.data.ptr = nullptr;
+    low_has_turn = true;
+  }
+  if (main_.crowded()) count += urgent_.take(room.subspan(count, kBatch), false);
+  if (low_has_turn) count += low_.take(room.subspan(count, kBatch), false);
   undelivered_ = room.first(count);
 }
 

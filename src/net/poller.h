@@ -4,17 +4,16 @@
 
 #include <sys/epoll.h>
 
+#include <algorithm>
 #include <array>
 #include <span>
 
 #include "base/time.h"
 #include "net/descriptor.h"
+#include "net/priority.h"
+#include "net/ready_queue.h"
 
 namespace tercet::net {
-
-// Under overload thousands of clients' sockets are ready at once. Work that has been accepted
-// finishes only if the links do not have to queue behind them.
-enum class Priority { kOrdinary, kUrgent };
 
 class Poller {
  public:
@@ -38,6 +37,7 @@ class Poller {
     ~Watch();
 
     void want(bool read, bool write);
+    void set_priority(Priority priority);
 
    private:
     friend class Poller;
@@ -45,7 +45,7 @@ class Poller {
     Poller& poller_;
     const int descriptor_;
     Watcher& watcher_;
-    const Priority priority_;
+    Priority priority_;
     uint32_t wanted_ = 0;
   };
 
@@ -61,9 +61,12 @@ class Poller {
 
   // For another thread to sleep on. After set_alarm(), it is readable whenever wait(deadline) would
   // not sleep.
-  int descriptor() const { return all_.get(); }
+  int descriptor() const { return main_.descriptor(); }
   void set_alarm(RealTime deadline);
   bool has_undelivered() const { return !undelivered_.empty(); }
+
+  // Of the sockets that wait longest for their turn.
+  Crowd crowd() const { return std::ranges::max(main_.crowd(), low_.crowd(), {}, &Crowd::wait); }
 
   // Every socket reads into this, so that an idle one has no buffer.
   std::span<char> read_buffer() { return buffer_; }
@@ -73,14 +76,14 @@ class Poller {
 
   void collect(RealTime deadline);
 
-  Descriptor all_;
-  Descriptor urgent_;  // Those are in both sets. This one is asked only when the other has a queue.
+  ReadyQueue main_;
+  ReadyQueue urgent_;  // Those are in the main one too. This is asked only when that is crowded.
+  ReadyQueue low_;     // It has one place in the main one.
   Descriptor bell_;
   Descriptor alarm_;
   RealTime alarm_at_ = RealTime::max();
-  std::array<epoll_event, 2 * kBatch> events_;
+  std::array<epoll_event, 3 * kBatch> events_;
   std::span<epoll_event> undelivered_;
-  bool crowded_ = false;  // More was ready than the last wait took.
   std::array<char, 64 << 10> buffer_;
 };
 

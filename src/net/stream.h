@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "net/priority.h"
 
 namespace tercet::net {
 
@@ -34,6 +35,8 @@ class Stream {
   // Bytes written that the kernel has not yet taken.
   virtual size_t backlog() const = 0;
   virtual void set_reading(bool reading) = 0;
+  // A hint, which a layer may ignore.
+  virtual void set_priority(Priority) {}
   // Tells the peer, after the backlog, that no more will come.
   virtual void finish() = 0;
 };

@@ -62,6 +62,11 @@ class TcpStream final : public Stream, private Poller::Watcher {
     update_watch();
   }
 
+  void set_priority(Priority priority) override {
+    priority_ = priority;
+    if (watch_) watch_->set_priority(priority);
+  }
+
   void finish() override {
     finishing_ = true;
     if (connected_ && backlog() == 0) ::shutdown(socket_.get(), SHUT_WR);
@@ -161,7 +166,7 @@ class TcpStream final : public Stream, private Poller::Watcher {
   }
 
   EventLoop& loop_;
-  const Priority priority_;
+  Priority priority_;
   Descriptor socket_;
   std::optional<Poller::Watch> watch_;
   Reader* reader_ = nullptr;

@@ -8,12 +8,15 @@
 
 #include "base/check.h"
 #include "net/openssl.h"
+#include "net/shared_buffer.h"
 #include "runtime/lifetime.h"
 
 namespace tercet::net {
 namespace {
 
 constexpr size_t kRecordSize = 16 << 10;
+
+thread_local SharedBuffer outgoing;
 
 // OpenSSL's view of the stream below: it reads what has just come, and its writes are gathered.
 struct Ciphertext {
@@ -94,7 +97,10 @@ class TlsStream final : public Stream, private Stream::Reader {
     below_->start(*this);
   }
 
-  void accept() { SSL_set_accept_state(ssl()); }
+  void accept(std::shared_ptr<HandshakeQueue> queue) {
+    queue_ = std::move(queue);
+    SSL_set_accept_state(ssl());
+  }
 
   void connect(const std::string& host, bool check_host) {
     SSL* session = ssl();
@@ -114,6 +120,7 @@ class TlsStream final : public Stream, private Stream::Reader {
       early_.append(head).append(body);
       return;
     }
+    if (session_->ciphertext.out.empty()) outgoing.lend(session_->ciphertext.out);
     // A short head shares a record with the start of the body.
     if (head.size() < kRecordSize && !body.empty()) {
       std::array<char, kRecordSize> joined;
@@ -132,8 +139,10 @@ class TlsStream final : public Stream, private Stream::Reader {
 
   void set_reading(bool reading) override {
     reading_ = reading;
-    below_->set_reading(reading_ && !stepping_);
+    below_->set_reading(reading_ && arrived_.empty());
   }
+
+  void set_priority(Priority priority) override { below_->set_priority(priority); }
 
   void finish() override {
     if (established_ && !failed_ && SSL_shutdown(ssl()) < 0) ERR_clear_error();
@@ -146,27 +155,38 @@ class TlsStream final : public Stream, private Stream::Reader {
 
   void step_handshake() {
     stepping_ = true;
-    set_reading(reading_);
-    session_->unread += std::exchange(arrived_, {});
-    loop_.offload_handshake(
-        [weak = std::weak_ptr(session_)] {
-          if (const auto session = weak.lock()) session->step_handshake();
-        },
-        lifetime_.guard([this] { on_stepped(); }));
+    session_->unread += take_arrived();
+    Task work = [weak = std::weak_ptr(session_)] {
+      if (const auto session = weak.lock()) session->step_handshake();
+    };
+    Task done = lifetime_.guard([this] { on_stepped(); });
+    if (!queue_)
+      return loop_.offload_handshake(Priority::kUrgent, std::move(work), std::move(done));
+    HandshakeQueue::Step step{lifetime_.witness(), std::move(work), std::move(done),
+                              [this] { on_error("too many handshakes are waiting"); }};
+    begun_ ? queue_->resume(std::move(step)) : queue_->begin(std::move(step));
   }
+
+  // The stream below is read during a step only to learn whether the peer has gone.
+  Bytes take_arrived() {
+    if (!closing_) below_->set_reading(reading_);
+    return std::exchange(arrived_, {});
+  }
+
+  // Otherwise what the step finds is reported first: it may be the reason, or the last words.
+  bool can_fail_now() const { return !stepping_ || (queue_ && !begun_); }
 
   void on_stepped() {
     stepping_ = false;
-    if (!closing_) {
-      set_reading(reading_);
-      send_ciphertext();
-    }
+    if (failed_) return;
+    begun_ = begun_ || !session_->ciphertext.out.empty();
+    if (!closing_) send_ciphertext();
     if (!session_->failure.empty()) return on_error(Bytes(session_->failure));
     const auto alive = lifetime_.witness();
     if (SSL_is_init_finished(ssl())) {
       established_ = true;
       if (!closing_) write(std::exchange(early_, {}), {});
-      on_bytes(std::exchange(session_->unread, {}) + std::exchange(arrived_, {}));
+      on_bytes(std::exchange(session_->unread, {}) + take_arrived());
     } else if (!arrived_.empty()) {
       return step_handshake();
     }
@@ -177,12 +197,10 @@ class TlsStream final : public Stream, private Stream::Reader {
     if (failed_ || ended_) return;
     if (!established_) {
       arrived_ += bytes;
-      if (!stepping_) step_handshake();
-      return;
+      return stepping_ ? set_reading(reading_) : step_handshake();
     }
     session_->ciphertext.in = bytes;
-    Bytes plaintext;
-    const int status = decrypt(plaintext);
+    const auto [plaintext, status] = decrypt();
     const std::string failure = session_->describe(status);
     session_->ciphertext.in = {};
     send_ciphertext();
@@ -201,7 +219,7 @@ class TlsStream final : public Stream, private Stream::Reader {
 
   // Many peers close without saying so in TLS. Links and HTTP notice a cut-off message themselves.
   void on_end() override {
-    if (stepping_) {
+    if (!can_fail_now()) {
       closing_ = [this] { on_end(); };
       return;
     }
@@ -210,22 +228,29 @@ class TlsStream final : public Stream, private Stream::Reader {
   }
 
   void on_error(ByteView reason) override {
-    if (stepping_) {
+    if (!can_fail_now()) {
       closing_ = [this, kept = Bytes(reason)] { on_error(kept); };
       return;
     }
     if (!std::exchange(failed_, true)) reader_->on_error(reason);
   }
 
-  // Returns SSL_get_error()'s reason for stopping.
-  int decrypt(Bytes& plaintext) {
-    std::array<char, kRecordSize> record;
-    while (true) {
-      const int size = SSL_read(ssl(), record.data(), record.size());
-      if (size <= 0) return SSL_get_error(ssl(), size);
-      plaintext.append(record.data(), size);
-      if (session_->ciphertext.in.empty() && !SSL_has_pending(ssl())) return SSL_ERROR_WANT_READ;
-    }
+  // Returns the plaintext, which lasts until any stream decrypts again on this thread, and
+  // SSL_get_error()'s reason for stopping.
+  std::pair<ByteView, int> decrypt() {
+    thread_local Bytes room;
+    size_t filled = 0;
+    int status = SSL_ERROR_WANT_READ;
+    do {
+      if (room.size() < filled + kRecordSize) room.resize(filled + kRecordSize);
+      const int size = SSL_read(ssl(), room.data() + filled, kRecordSize);
+      if (size <= 0) {
+        status = SSL_get_error(ssl(), size);
+        break;
+      }
+      filled += size;
+    } while (!session_->ciphertext.in.empty() || SSL_has_pending(ssl()));
+    return {ByteView(room).substr(0, filled), status};
   }
 
   void encrypt(ByteView bytes) {
@@ -238,19 +263,22 @@ class TlsStream final : public Stream, private Stream::Reader {
   }
 
   void send_ciphertext() {
-    if (!session_->ciphertext.out.empty())
-      below_->write(std::exchange(session_->ciphertext.out, {}));
+    Bytes& out = session_->ciphertext.out;
+    if (!out.empty()) below_->write(out);
+    outgoing.take_back(out);
   }
 
   EventLoop& loop_;
   std::unique_ptr<Stream> below_;
   std::shared_ptr<Session> session_;
+  std::shared_ptr<HandshakeQueue> queue_;
   Stream::Reader* reader_ = nullptr;
   Bytes early_;  // Written during the handshake.
   // What the stream below brought while a step of the handshake ran.
   Bytes arrived_;
   Task closing_;
   bool stepping_ = false;
+  bool begun_ = false;  // The peer has been answered, which is most of the work.
   bool reading_ = true;
   bool established_ = false;
   bool ended_ = false;
@@ -261,9 +289,9 @@ class TlsStream final : public Stream, private Stream::Reader {
 }  // namespace
 
 std::unique_ptr<Stream> secure_as_server(EventLoop& loop, std::unique_ptr<Stream> plain,
-                                         const Tls& tls) {
+                                         const Tls& tls, std::shared_ptr<HandshakeQueue> queue) {
   auto stream = std::make_unique<TlsStream>(loop, std::move(plain), tls);
-  stream->accept();
+  stream->accept(std::move(queue));
   return stream;
 }
 

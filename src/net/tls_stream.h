@@ -4,6 +4,7 @@
 #include <string>
 
 #include "net/event_loop.h"
+#include "net/handshake_queue.h"
 #include "net/stream.h"
 #include "net/tls.h"
 
@@ -11,8 +12,9 @@ namespace tercet::net {
 
 // Each gives a stream that is encrypted over `plain`. Writes wait for the handshake, which
 // is computed off the loop: it takes milliseconds, and guests would see the loop stand still.
+// With a `queue`, it takes its turn there.
 std::unique_ptr<Stream> secure_as_server(EventLoop& loop, std::unique_ptr<Stream> plain,
-                                         const Tls& tls);
+                                         const Tls& tls, std::shared_ptr<HandshakeQueue> queue);
 std::unique_ptr<Stream> secure_as_client(EventLoop& loop, std::unique_ptr<Stream> plain,
                                          const Tls& tls, const std::string& host);
 

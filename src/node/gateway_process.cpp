@@ -5,6 +5,7 @@
 #include "front/caller.h"
 #include "front/front.h"
 #include "gateway/gateway.h"
+#include "net/poller.h"
 #include "node/node.h"
 #include "node/recording.h"
 #include "node/views.h"
@@ -45,7 +46,8 @@ class GatewayRole final : public Role, front::Directory {
         options_(options),
         gateway_(node.loop(), node.network(), gateway_options()),
         recording_(node, [this](record::Recorder* to) { gateway_.set_recorder(to); }),
-        front_(*this, std::bind_front(&gateway::Gateway::submit, &gateway_)) {}
+        front_(*this, std::bind_front(&gateway::Gateway::submit, &gateway_),
+               std::bind_front(&GatewayRole::admit, this)) {}
 
   Result<> start() {
     TERCET_TRY(prepare_calls());
@@ -83,18 +85,21 @@ class GatewayRole final : public Role, front::Directory {
     const auto count = [&](const char* what, const char* help, uint64_t value) {
       metrics.counter(fmt::format("tercet_gateway_{}_total", what), help, value);
     };
-    const gateway::GatewayCounters links = gateway_.counters();
-    count("frames_sent", "Frames sent to hosts.", links.frames_sent);
-    count("frames_received", "Frames received from hosts.", links.frames_received);
-    count("proposal_frames", "Frames that carried a proposal.", links.proposal_frames);
-    count("bytes_sent", "Bytes sent to hosts.", links.bytes_sent);
-    count("bytes_received", "Bytes received from hosts.", links.bytes_received);
+    const gateway::GatewayCounters own = gateway_.counters();
+    count("frames_sent", "Frames sent to hosts.", own.frames_sent);
+    count("frames_received", "Frames received from hosts.", own.frames_received);
+    count("proposal_frames", "Frames that carried a proposal.", own.proposal_frames);
+    count("bytes_sent", "Bytes sent to hosts.", own.bytes_sent);
+    count("bytes_received", "Bytes received from hosts.", own.bytes_received);
     const http::ServerCounters clients = server_->counters();
     count("http_requests", "Requests from clients.", clients.requests);
     count("http_malformed", "Requests that were not HTTP.", clients.malformed);
     count("http_evicted", "Connections closed to make room.", clients.evicted);
     count("http_timed_out", "Connections closed for slowness.", clients.timed_out);
+    count("shed", "Requests refused because the gateway was overloaded.", own.shed);
     metrics.gauge("tercet_gateway_http_connections", "Clients connected.", clients.connections);
+    metrics.gauge("tercet_gateway_queue_seconds", "How long requests wait to be read.",
+                  to_seconds(node_.loop().poller().crowd().wait));
     metrics.histogram("tercet_gateway_latency_seconds", "From a request's arrival to its reply.",
                       gateway_.latencies());
 
@@ -110,6 +115,11 @@ class GatewayRole final : public Role, front::Directory {
     if (!route.spec) return agent_->knows_routes() ? Location(Unknown{}) : Unsure{};
     if (route.local) return Here{route.spec};
     return route.owner_url.empty() ? Location(Unsure{}) : Elsewhere{route.owner_url};
+  }
+
+  gateway::Admission admit(GuestId guest, size_t bytes) {
+    const net::Crowd crowd = node_.loop().poller().crowd();
+    return gateway_.admit(guest, bytes, {crowd.wait, crowd.size});
   }
 
   gateway::Gateway::Options gateway_options() {

@@ -1,5 +1,5 @@
-// Tells a standing queue from a passing one, much as CoDel does. A hiccup is ridden out. But hosts
-// that have more work than they can run are kept to a short queue, or every reply would be too late
+// Tells a standing queue from a passing one, much as CoDel does. A hiccup is ridden out. But nodes
+// that have more work than they can do are kept to a short queue, or every reply would be too late
 // to be of use, and clients' repeats would add to the load.
 #pragma once
 
@@ -11,7 +11,8 @@ namespace tercet::protocol {
 
 class Overload {
  public:
-  // `queue` is how much saved log the second-fastest replica has yet to run.
+  static constexpr Duration kShortQueue = 80ms;
+
   void observe(Duration queue, RealTime now) {
     if (queue <= kShortQueue) {
       long_since_.reset();
@@ -21,10 +22,11 @@ class Overload {
     if (now < strict_until_ || now - *long_since_ >= kPatience) strict_until_ = now + kMemory;
   }
 
-  bool should_refuse(RealTime now) const { return long_since_ && now < strict_until_; }
+  // A queue has stood lately, so the next one is not given time to pass.
+  bool is_strict(RealTime now) const { return now < strict_until_; }
+  bool should_refuse(RealTime now) const { return long_since_ && is_strict(now); }
 
  private:
-  static constexpr Duration kShortQueue = 80ms;
   static constexpr Duration kPatience = 500ms;
   static constexpr Duration kMemory = 2s;
 

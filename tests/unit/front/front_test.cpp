@@ -41,14 +41,17 @@ class FrontTest : public test::LoopTest, private Directory {
 
   GuestSpec spec;
   gateway::Answer answer{Verdict::kReplied, {false, {200, {}, "reply"}}};
+  gateway::Admission admission = gateway::Admission::kWelcome;
   std::optional<Submitted> submitted;
 
-  Front front{*this, [this](GuestId, const ClientInput& input, Await await, auto respond) {
+  Front front{*this,
+              [this](GuestId, const ClientInput& input, Await await, auto respond) {
                 const Request& request = input.request;
                 submitted = {Bytes(input.key), Bytes(request.target), Bytes(request.headers),
                              Bytes(request.body), await};
                 respond(answer);
-              }};
+              },
+              [this](GuestId, size_t) { return admission; }};
   std::unique_ptr<http::Server> server =
       *http::Server::listen(loop, test::kAnyPort, {}, std::bind_front(&Front::handle, &front));
   http::Client client{loop};
@@ -69,6 +72,18 @@ TEST_F(FrontTest, OtherGuestsAreRedirectedOrRefused) {
   EXPECT_EQ(http::find_header(redirect.headers, "location"), "http://g2:8080/g/far/a?b");
   EXPECT_EQ(call("/g/moving/a").status, 503);
   for (const char* target : {"/g/shops/a", "/g/", "/shop"}) EXPECT_EQ(call(target).status, 404);
+}
+
+TEST_F(FrontTest, WhatThereIsNoTimeForIsRefusedAndNotSubmitted) {
+  admission = gateway::Admission::kRefused;
+  const http::OwnedResponse refusal = call("/g/shop");
+  EXPECT_EQ(refusal.status, 503);
+  EXPECT_EQ(http::find_header(refusal.headers, "retry-after"), "1");
+  EXPECT_FALSE(submitted);
+  for (const auto taken : {gateway::Admission::kTolerated, gateway::Admission::kWelcome}) {
+    admission = taken;
+    EXPECT_EQ(call("/g/shop").body, "reply");
+  }
 }
 
 TEST_F(FrontTest, AKeyIsTheSameQuotedOrBare) {

@@ -34,6 +34,39 @@ TEST(PollerTest, AnUrgentSocketDoesNotQueueBehindACrowd) {
   EXPECT_GE(urgent, 10);
 }
 
+TEST(PollerTest, AnOrdinarySocketDoesNotQueueBehindThoseOfLowPriority) {
+  Poller poller;
+  std::deque<Busy> sockets;
+  int low = 0, ordinary = 0;
+  while (sockets.size() < 500) {
+    sockets.emplace_back(poller, Priority::kOrdinary, [&] { ++low; });
+    sockets.back().watch.set_priority(Priority::kLow);
+  }
+  sockets.emplace_back(poller, Priority::kOrdinary, [&] { ++ordinary; });
+  while (low < 400) poller.wait(RealTime::max());
+  EXPECT_GE(ordinary, 10);
+}
+
+TEST(PollerTest, ACrowdIsMeasuredForAsLongAsItLasts) {
+  for (const Priority priority : {Priority::kOrdinary, Priority::kLow}) {
+    Poller poller;
+    std::deque<Busy> sockets;
+    int served = 0;
+    while (sockets.size() < 200) {
+      sockets.emplace_back(poller, priority, [&] {
+        ++served;
+        std::this_thread::sleep_for(100us);
+      });
+    }
+    while (served < 500) poller.wait(RealTime::max());
+    EXPECT_GE(poller.crowd().wait, 150 * 100us);
+    EXPECT_NEAR(poller.crowd().size, 200, 50);
+    sockets.clear();
+    for (int turn = 0; turn < 2; ++turn) poller.wait(RealTime{});
+    EXPECT_EQ(poller.crowd().wait, 0ns);
+  }
+}
+
 TEST(PollerTest, SlowSocketsYieldToADeadlineAndEachStillHasItsTurn) {
   Poller poller;
   std::deque<Busy> sockets;
