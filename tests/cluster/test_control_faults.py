@@ -1,6 +1,7 @@
 """Controllers and etcd fail under verified load. Guests serve on, and repairs resume."""
 
 import faults
+from etcd_peers import EtcdPeers
 from harness import ClusterTest, wait_until
 
 
@@ -48,4 +49,20 @@ class ControlFails(ClusterTest):
         for fault, member in ((faults.killed, "e1"), (faults.paused, "e2"), (faults.killed, "e3")):
             with fault(self.cluster, member):
                 self.replace_a_host()
+        self.verify()
+
+    def test_repairs_go_on_while_nodes_still_reach_a_leader_of_etcd_that_its_peers_do_not(self):
+        self.start(hosts=7, gateways=2, controllers=2, etcd_members=3)
+        peers = EtcdPeers(self.cluster)
+        self.addCleanup(peers.close)
+        self.start_load(["h1,h2,h3", "h1,h4,h5"], rate=300)
+        # Each in turn, so as to meet whichever member the nodes are using.
+        for member in peers.places:
+            peers.make_leader(member)
+            with peers.cut_off(member):
+                self.replace_a_host()
+                with faults.killed(self.cluster, self.cluster.guest("load-1")["gateway"]):
+                    self.load.await_replies(set(self.cluster.ids("g")) - self.cluster.ended)
+                peers.leader_among(set(peers.places) - {member})
+                self.assertFalse(peers.leads(member))
         self.verify()

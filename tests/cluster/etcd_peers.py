@@ -1,0 +1,114 @@
+"""Comes between the members of etcd, so that one can be cut off from the others but not from its
+clients. Each member is restarted to listen on another loopback address, behind a relay."""
+
+import contextlib
+import json
+import os
+import pathlib
+import shutil
+import socket
+import ssl
+import threading
+from unittest import mock
+
+from harness import request, wait_until
+
+BEHIND = "127.0.0.2"
+
+
+class EtcdPeers:
+    def __init__(self, cluster):
+        self.cluster = cluster
+        places = json.loads((cluster.folder / "layout.json").read_text())["places"]
+        self.places = {f"e{place['number']}": place for place in places if place["role"] == "etcd"}
+        key = next(cluster.folder.glob("credentials/**/node.key"))
+        self.tls = ssl.create_default_context(cafile=key.with_name("ca.crt"))
+        self.tls.load_cert_chain(key.with_name("node.crt"), key)
+        self.passes = {member: threading.Event() for member in self.places}
+        self.listeners = []
+
+        wrapper = cluster.folder / "bin" / "etcd"
+        wrapper.parent.mkdir()
+        flag = r"--listen-peer-urls=https:\/\/"
+        wrapper.write_text(
+            f'#!/bin/bash\nexec {shutil.which("etcd")} "${{@/{flag}127.0.0.1/{flag}{BEHIND}}}"\n')
+        wrapper.chmod(0o755)
+        cluster.kill(*self.places)
+        for member, place in self.places.items():
+            self.passes[member].set()
+            self.listeners.append(socket.create_server(("127.0.0.1", place["admin_port"])))
+            in_background(self.accept, self.listeners[-1], member)
+        with mock.patch.dict(os.environ, PATH=f"{wrapper.parent}:{os.environ['PATH']}"):
+            cluster.up()
+
+    def close(self):
+        for listener in self.listeners:
+            listener.shutdown(socket.SHUT_RDWR)
+            listener.close()
+
+    @contextlib.contextmanager
+    def cut_off(self, member):
+        """As a dead switch would: nothing passes, and nothing is closed."""
+        self.passes[member].clear()
+        try:
+            yield
+        finally:
+            self.passes[member].set()
+
+    def leads(self, member):
+        status = self.ask(member, "status")
+        return status.get("leader") == status["header"]["member_id"]
+
+    def leader_among(self, members):
+        return wait_until("etcd has a leader", lambda: next(filter(self.leads, members), None))
+
+    def make_leader(self, member):
+        def hand_over():
+            target = self.ask(member, "status")["header"]["member_id"]
+            self.ask(self.leader_among(self.places), "transfer-leadership", targetID=target)
+            return self.leads(member)
+        wait_until(f"{member} leads etcd", hand_over)
+
+    def ask(self, member, question, **body):
+        url = f"https://127.0.0.1:{self.places[member]['port']}/v3/maintenance/{question}"
+        return request("POST", url, body, tls=self.tls).json
+
+    def accept(self, listener, callee):
+        with contextlib.suppress(OSError):
+            while True:
+                connection, (_, port) = listener.accept()
+                in_background(self.relay, connection, port, callee)
+
+    def relay(self, near, caller_port, callee):
+        with near, contextlib.suppress(OSError, StopIteration):
+            ends = (self.owner_of(caller_port), callee)
+            with socket.create_connection((BEHIND, self.places[callee]["admin_port"])) as far:
+                back = in_background(self.carry, far, near, ends)
+                self.carry(near, far, ends)
+                back.join()
+
+    def carry(self, source, sink, ends):
+        with contextlib.suppress(OSError):
+            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while data := source.recv(1 << 16):
+                for member in ends:
+                    self.passes[member].wait()
+                sink.sendall(data)
+        with contextlib.suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)
+
+    def owner_of(self, port):
+        """The member that calls from this port."""
+        rows = map(str.split, pathlib.Path("/proc/net/tcp").read_text().splitlines())
+        sockets = {f"socket:[{row[9]}]" for row in rows if row[1].endswith(f":{port:04X}")}
+
+        def owns(member):
+            files = pathlib.Path(f"/proc/{self.cluster.pid(member)}/fd").iterdir()
+            return any(os.path.basename(os.path.realpath(file)) in sockets for file in files)
+        return next(filter(owns, self.places))
+
+
+def in_background(function, *arguments):
+    thread = threading.Thread(target=function, args=arguments, daemon=True)
+    thread.start()
+    return thread
