@@ -309,6 +309,13 @@ paths:
       summary: Begin a new record for an audit. Needs --record-dir.
       operationId: startRecording
       tags: [gateway, host]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                one_in: {type: integer, default: 1, description: "Only guests whose id is a multiple of this are recorded."}
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Refusal"}
@@ -409,11 +416,11 @@ components:
         "on": {type: array, items: {type: string}, description: "The operator's. Three hosts."}
         gateway: {type: string, description: "The operator's."}
         timing: {enum: [anchored, paper, none], default: anchored, description: "The operator's."}
-        tick_ms: {type: number, description: "The operator's."}
-        delay_ms: {type: number, description: "The operator's."}
+        tick_ms: {type: [number, "null"], description: "The operator's. By default, the cluster's."}
+        delay_ms: {type: [number, "null"], description: "The operator's. By default, the cluster's."}
         quiet_tick_ms: {type: number, description: "The operator's."}
-        grace_ms: {type: number, description: "The operator's."}
-        hold_ms: {type: number, description: "The operator's."}
+        grace_ms: {type: [number, "null"], description: "The operator's. By default, the cluster's."}
+        hold_ms: {type: [number, "null"], description: "The operator's. By default, the cluster's."}
 
     TenantGuest:
       type: object

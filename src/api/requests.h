@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,8 +13,19 @@ namespace tercet::api {
 // A record is downloaded this much at a time. A shorter piece is the last.
 constexpr size_t kRecordPiece = 4 << 20;
 
+// Changes to a Timing. A guest's are to its cluster's, and a cluster's to the defaults.
+struct Pacing {
+  std::optional<double> tick_ms;
+  std::optional<double> delay_ms;
+  std::optional<double> grace_ms;
+  std::optional<double> hold_ms;
+
+  bool changes_anything() const { return tick_ms || delay_ms || grace_ms || hold_ms; }
+  TERCET_FIELDS(tick_ms, delay_ms, grace_ms, hold_ms)
+};
+
 // A GuestSpec as its tenant writes it.
-struct Deployment {
+struct Deployment : Pacing {
   std::string name;
   std::string tenant;  // Only the operator may choose.
   std::vector<std::string> env;
@@ -21,11 +33,7 @@ struct Deployment {
   std::string gateway;                  // Likewise.
   std::string timing = "anchored";      // Or "paper" or "none".
   std::string release = "second-copy";  // Or "scheduled".
-  double tick_ms = to_milliseconds(Timing{}.tick);
   double quiet_tick_ms = to_milliseconds(Timing{}.quiet_tick);
-  double delay_ms = to_milliseconds(Timing{}.delay);
-  double grace_ms = to_milliseconds(Timing{}.grace);
-  double hold_ms = to_milliseconds(Timing{}.hold);
   uint32_t mips = GuestSpec{}.mips;
   uint32_t memory_mib = GuestSpec{}.memory_mib;
   uint32_t rate_limit = GuestSpec{}.rate_limit;
@@ -50,6 +58,13 @@ struct Move {
   std::string gateway;
 
   TERCET_FIELDS(gateway)
+};
+
+// Of the guests that a node is to record: those whose id is a multiple of this.
+struct Sample {
+  uint64_t one_in = 1;
+
+  TERCET_FIELDS(one_in)
 };
 
 struct Token {

@@ -8,6 +8,7 @@ namespace {
 struct Arguments {
   std::vector<std::string> files;
   bool start = false;
+  api::Sample sample;
   bool go_on = false;
   std::string save;
   Duration max_pause{};
@@ -27,7 +28,7 @@ Result<> show(const Result<audit::Report>& report, bool json) {
 
 Result<> run_on(const client::Cluster& cluster, const Arguments& arguments) {
   if (arguments.start) {
-    TERCET_TRY(cluster.set_recording(true));
+    TERCET_TRY(cluster.set_recording(true, arguments.sample));
     fmt::print("{}\n", arguments.json
                            ? R"({"recording": true})"
                            : "Recording. `tercet audit` ends it and checks the records.");
@@ -43,6 +44,10 @@ void add_audit(Command root) {
   Command command = root.subcommand("audit", "Check the nodes' own records against the promises");
   auto& arguments = command.keep<Arguments>();
   command.flag("--start", arguments.start, "Discard the old records and begin recording");
+  command
+      .option("--one-in", &arguments.sample.one_in,
+              "With --start: record only one guest in so many, for a large cluster")
+      .between(1, 1e6);
   command.flag("--go-on", arguments.go_on, "Check without ending the recording");
   command.option("--save", &arguments.save, "Keep the records in this folder").value_name("DIR");
   command.option("FILES", &arguments.files, "Check these saved records, and ask no cluster");

@@ -85,6 +85,10 @@ Option Command::option(const std::string& name, Target target, const std::string
           *kept.count = static_cast<double>(given.count()) / unit;
         });
       },
+      [&](Milliseconds kept) {
+        const auto set = [=](Duration given) { *kept.count = to_milliseconds(given); };
+        return add_duration(0ns, set)->default_str("");
+      },
       [&](std::vector<std::string>* list) {
         return app_->add_option(name, *list, help)->allow_extra_args(!name.starts_with('-'));
       },

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -43,10 +44,14 @@ class Command {
     double* count;
     Duration unit;
   };
+  // One that has no default.
+  struct Milliseconds {
+    std::optional<double>* count;
+  };
   // A duration is written with its unit, as in 250ms, 1.5s, 10m or 24h; a bare number is seconds.
   // A list takes one value each time that its option is given.
   using Target = std::variant<std::string*, int*, uint32_t*, uint64_t*, double*, Duration*, Units,
-                              std::vector<std::string>*>;
+                              Milliseconds, std::vector<std::string>*>;
 
   Command subcommand(const std::string& name, const std::string& description);
 

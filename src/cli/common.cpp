@@ -53,19 +53,23 @@ void add_timing_options(Command command, api::Deployment& guest) {
       .one_of(api::kTimingRules);
   command.option("--release", &guest.release, "When a voted output leaves")
       .one_of(api::kReleaseRules);
+  command.option("--quiet-tick", Command::Units{&guest.quiet_tick_ms, 1ms},
+                 "How often inputs are sealed below 2,000 to 3,000 a second");
   add_pacing_options(command, guest);
 }
 
-void add_pacing_options(Command command, api::Deployment& guest) {
-  const auto add = [&](const char* name, double& milliseconds, const char* help) {
-    command.option(name, Command::Units{&milliseconds, 1ms}, help);
+void add_pacing_options(Command command, api::Pacing& pacing) {
+  const auto add = [&](const char* name, std::optional<double>& milliseconds, Duration usual,
+                       const char* help) {
+    command.option(name, Command::Milliseconds{&milliseconds},
+                   fmt::format("{}: the cluster's, or else {}ms", help, to_milliseconds(usual)));
   };
-  add("--tick", guest.tick_ms, "How often inputs are sealed and outputs sent");
-  add("--quiet-tick", guest.quiet_tick_ms,
-      "How often they are sealed below 2,000 to 3,000 a second");
-  add("--delay", guest.delay_ms, "From a batch's sealing to its anchor");
-  add("--grace", guest.grace_ms, "How far behind a replica may be and still propose the anchor");
-  add("--hold", guest.hold_ms, "How long scheduled release holds an output");
+  const Timing usual;
+  add("--tick", pacing.tick_ms, usual.tick, "How often inputs are sealed and outputs sent");
+  add("--delay", pacing.delay_ms, usual.delay, "From a batch's sealing to its anchor");
+  add("--grace", pacing.grace_ms, usual.grace,
+      "How far behind a replica may still propose the anchor");
+  add("--hold", pacing.hold_ms, usual.hold, "How long scheduled release holds an output");
 }
 
 void add_limit_options(Command command, api::Deployment& guest) {

@@ -28,8 +28,8 @@ void cluster_action(Command command, std::function<Result<>(const client::Cluste
 // Likewise, with --json too. `run` returns a summary for report_done().
 void cluster_order(Command command, std::function<Result<std::string>(const client::Cluster&)> run);
 
-// --tick, --quiet-tick, --delay, --grace and --hold.
-void add_pacing_options(Command command, api::Deployment& guest);
+// --tick, --delay, --grace and --hold.
+void add_pacing_options(Command command, api::Pacing& pacing);
 // Those, with --timing and --release.
 void add_timing_options(Command command, api::Deployment& guest);
 // --mips, --memory-mib, --rate-limit, --key-limit and --key-lifetime.

@@ -1,4 +1,5 @@
 #include "cli/commands.h"
+#include "cli/common.h"
 #include "cli/node_options.h"
 
 namespace tercet::cli {
@@ -9,6 +10,8 @@ void add_controller(Command root) {
   options.listen = "127.0.0.1:7000";
   add_node_options(command, options, "For other nodes; commands use --admin");
   add_tenant_call_option(command, options.tenant_calls);
+  add_pacing_options(command.group("The timing of new guests: the same on every controller"),
+                     options.pacing);
   command.action([&] { return node::run_controller(options); });
 }
 

@@ -100,6 +100,7 @@ void add_up(Command root) {
   once.flag("--no-tls", settings.no_tls, "No TLS between nodes or to etcd");
   once.flag("--insecure", settings.insecure, "Allow unprotected traffic beyond loopback");
   add_tenant_call_option(once, settings.tenant_calls);
+  add_pacing_options(once, settings.pacing);
   command.action([&] { return up(options); });
 }
 

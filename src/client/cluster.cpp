@@ -196,12 +196,13 @@ Result<std::vector<api::NodeCounters>> Cluster::counters() const {
   return all;
 }
 
-Result<> Cluster::set_recording(bool on) const {
+Result<> Cluster::set_recording(bool on, api::Sample sample) const {
   const Result<api::Status> nodes = status();
   TERCET_TRY(nodes);
   const auto tell = [&](const auto& those) -> Result<> {
     std::vector<Question> questions;
     add_questions(questions, those, on ? "PUT" : "DELETE", "/v1/recording");
+    for (Question& question : questions) question.body = on ? json::print(sample) : "";
     for (const Result<Answer>& answer : messenger_.ask_all(questions, kNodeTimeout)) {
       TERCET_TRY(answer.and_then(&Answer::outcome));
     }

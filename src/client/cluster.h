@@ -67,7 +67,7 @@ class Cluster {
 
   // For every host and gateway that is up. Switching on discards their earlier records. A node that
   // restarts goes on recording.
-  Result<> set_recording(bool on) const;
+  Result<> set_recording(bool on, api::Sample sample = {}) const;
   // Copies a host's or gateway's record, as it stands, to the file `into`.
   Result<> download_record(const api::NodeStatus& node, const std::filesystem::path& into) const;
 

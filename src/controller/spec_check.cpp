@@ -11,6 +11,8 @@ constexpr size_t kMaxSpecSize = 24 << 10;
 // Well inside the bound on the gap between replicas.
 constexpr Duration kMaxTiming = 500ms;
 
+}  // namespace
+
 Result<> check_timing(const Timing& timing) {
   const auto is_multiple = [](Duration duration, Duration step) {
     return duration >= 0ns && duration <= kMaxTiming && duration % step == 0ns;
@@ -31,8 +33,6 @@ Result<> check_timing(const Timing& timing) {
   if (!is_multiple(timing.grace, 1ns)) return fail("the grace must be at most {} ms", most);
   return {};
 }
-
-}  // namespace
 
 Result<> check_spec(const GuestSpec& spec) {
   TERCET_TRY(cluster::check_name("guest", spec.name));

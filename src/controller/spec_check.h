@@ -7,5 +7,6 @@ namespace tercet::controller {
 
 // Whether gateways and hosts can work with these settings. They rely on this, and check no more.
 Result<> check_spec(const GuestSpec& spec);
+Result<> check_timing(const Timing& timing);
 
 }  // namespace tercet::controller

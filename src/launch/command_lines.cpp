@@ -17,6 +17,9 @@ struct CommandLine {
   void add(std::string_view flag, const T& value) {
     words.push_back(fmt::format("--{}={}", flag, value));
   }
+  void add_milliseconds(std::string_view flag, std::optional<double> value) {
+    if (value) add(flag, fmt::format("{}ms", *value));
+  }
   void add_if(bool wanted, std::string_view flag) {
     if (wanted) words.push_back(fmt::format("--{}", flag));
   }
@@ -83,6 +86,10 @@ CommandLine for_node(const fs::path& folder, const Layout& layout, const Place& 
 
   if (place.role == "controller") {
     for (const std::string& origin : settings.tenant_calls) line.add("tenant-call", origin);
+    line.add_milliseconds("tick", settings.pacing.tick_ms);
+    line.add_milliseconds("delay", settings.pacing.delay_ms);
+    line.add_milliseconds("grace", settings.pacing.grace_ms);
+    line.add_milliseconds("hold", settings.pacing.hold_ms);
     return line;
   }
   line.add("record-dir", (folder / "records").string());

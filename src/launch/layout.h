@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "api/requests.h"
 #include "base/fields.h"
 #include "base/result.h"
 
@@ -23,9 +24,10 @@ struct Settings {
   bool client_tls = false;
   bool insecure = false;
   std::vector<std::string> tenant_calls;
+  api::Pacing pacing;
 
   TERCET_FIELDS(slots, port, etcd_members, machines, bind, no_tls, client_tls, insecure,
-                tenant_calls)
+                tenant_calls, pacing)
 };
 
 // 0 for as many as there are, or in a new cluster the default.

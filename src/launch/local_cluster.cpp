@@ -13,6 +13,7 @@
 #include "base/json.h"
 #include "client/cluster.h"
 #include "launch/command_lines.h"
+#include "node/admission.h"
 #include "node/node.h"
 
 #include "base/clock.h"
@@ -68,6 +69,7 @@ Result<LocalCluster> LocalCluster::find(const fs::path& folder) {
 
 Result<LocalCluster> LocalCluster::prepare(const fs::path& folder, const Settings& settings,
                                            Size size) {
+  TERCET_TRY(node::paced({}, settings.pacing));
   for (const char* part : {"logs", "run", "hosts", "etcd", "records"}) {
     TERCET_TRY(make_private_folder(folder / part));
   }

@@ -141,6 +141,7 @@ using Event = std::variant<Proposed, Delivered, Produced, Restarted, Truncated, 
 class Recorder {
  public:
   virtual ~Recorder() = default;
+  virtual bool follows(GuestId) const { return true; }
   virtual void record(GuestId guest, const Event& event) = 0;
 };
 

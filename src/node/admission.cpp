@@ -6,8 +6,8 @@
 #include <algorithm>
 
 #include "api/names.h"
-#include "api/requests.h"
 #include "base/json.h"
+#include "controller/spec_check.h"
 #include "net/address.h"
 #include "node/credentials.h"
 #include "replica/replica.h"
@@ -32,10 +32,8 @@ Result<> check_tenant_may(const api::Deployment& asked, const Applicant& applica
       {"deploy for another tenant", !asked.tenant.empty() && asked.tenant != *applicant.tenant},
       {"choose hosts", !asked.on.empty()},
       {"choose a gateway", !asked.gateway.empty()},
-      {"change the timing", asked.timing != usual.timing || asked.tick_ms != usual.tick_ms ||
-                                asked.delay_ms != usual.delay_ms ||
-                                asked.quiet_tick_ms != usual.quiet_tick_ms ||
-                                asked.grace_ms != usual.grace_ms || asked.hold_ms != usual.hold_ms},
+      {"change the timing", asked.timing != usual.timing || asked.changes_anything() ||
+                                asked.quiet_tick_ms != usual.quiet_tick_ms},
       {"raise a limit above its default",
        asked.mips > usual.mips || asked.memory_mib > usual.memory_mib ||
            asked.rate_limit > usual.rate_limit || asked.key_limit > usual.key_limit},
@@ -44,7 +42,7 @@ Result<> check_tenant_may(const api::Deployment& asked, const Applicant& applica
     if (wanted) return fail("only the cluster's operator may {}: ask them to deploy it", what);
   }
   for (const std::string& origin : asked.allowed_calls) {
-    if (std::ranges::count(applicant.tenant_calls, origin) == 0) {
+    if (std::ranges::count(applicant.rules.tenant_calls, origin) == 0) {
       return fail("the operator must first allow calls to {}, with --tenant-call", origin);
     }
   }
@@ -67,10 +65,13 @@ Result<> convert(Duration& duration, const char* name, double milliseconds) {
   return {};
 }
 
-Result<GuestSpec> make_spec(const api::Deployment& asked) {
+Result<GuestSpec> make_spec(const api::Deployment& asked, const Timing& usual) {
+  const Result<Timing> timing = paced(usual, asked);
+  TERCET_TRY(timing);
   GuestSpec spec{.name = asked.name,
                  .tenant = asked.tenant,
                  .env = asked.env,
+                 .timing = *timing,
                  .mips = asked.mips,
                  .memory_mib = asked.memory_mib,
                  .rate_limit = asked.rate_limit,
@@ -78,19 +79,16 @@ Result<GuestSpec> make_spec(const api::Deployment& asked) {
                  .allowed_calls = asked.allowed_calls};
   TERCET_TRY(choose(spec.timing.rule, asked.timing, api::kTimingRules));
   TERCET_TRY(choose(spec.timing.release, asked.release, api::kReleaseRules));
-  TERCET_TRY(convert(spec.timing.tick, "the tick", asked.tick_ms));
   TERCET_TRY(convert(spec.timing.quiet_tick, "the quiet tick", asked.quiet_tick_ms));
-  TERCET_TRY(convert(spec.timing.delay, "the delay", asked.delay_ms));
-  TERCET_TRY(convert(spec.timing.grace, "the grace", asked.grace_ms));
-  TERCET_TRY(convert(spec.timing.hold, "the hold", asked.hold_ms));
   TERCET_TRY(convert(spec.key_lifetime, "the keys' lifetime", asked.key_lifetime_s * 1000));
   for (const std::string& origin : asked.allowed_calls) TERCET_TRY(net::parse_origin(origin));
   if (!asked.caller_token.empty()) spec.caller_token_hash = hash_token(asked.caller_token);
   return spec;
 }
 
-Result<controller::Deployment> prepare(const api::Deployment& asked, const api::Module& module) {
-  Result<GuestSpec> spec = make_spec(asked);
+Result<controller::Deployment> prepare(const api::Deployment& asked, const api::Module& module,
+                                       const Timing& usual) {
+  Result<GuestSpec> spec = make_spec(asked, usual);
   TERCET_TRY(spec);
   controller::Deployment deployment{.spec = std::move(*spec)};
   for (const std::string& host : asked.on) deployment.on.push_back({host});
@@ -104,6 +102,18 @@ Result<controller::Deployment> prepare(const api::Deployment& asked, const api::
 }
 
 }  // namespace
+
+Result<Timing> paced(Timing timing, const api::Pacing& pacing) {
+  if (pacing.tick_ms) TERCET_TRY(convert(timing.tick, "the tick", *pacing.tick_ms));
+  if (pacing.delay_ms) TERCET_TRY(convert(timing.delay, "the delay", *pacing.delay_ms));
+  if (pacing.grace_ms) TERCET_TRY(convert(timing.grace, "the grace", *pacing.grace_ms));
+  if (pacing.hold_ms) TERCET_TRY(convert(timing.hold, "the hold", *pacing.hold_ms));
+  TERCET_TRY(controller::check_timing(timing));
+  // A tenant may choose scheduled release, but not a hold to suit the tick.
+  if (!pacing.hold_ms)
+    timing.hold = round_up(RealTime(timing.hold), timing.tick).time_since_epoch();
+  return timing;
+}
 
 controller::Outcome<controller::Deployment> admit(ByteView body, const Applicant& applicant) {
   using Kind = controller::Refusal::Kind;
@@ -120,7 +130,7 @@ controller::Outcome<controller::Deployment> admit(ByteView body, const Applicant
     }
     asked.tenant = *applicant.tenant;
   }
-  return prepare(asked, module).map_error([](const Error& error) {
+  return prepare(asked, module, applicant.rules.timing).map_error([](const Error& error) {
     return controller::Refusal{Kind::kInvalid, error.message};
   });
 }

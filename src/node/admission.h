@@ -5,14 +5,24 @@
 #include <string>
 #include <vector>
 
+#include "api/requests.h"
 #include "controller/requests.h"
 
 namespace tercet::node {
 
-struct Applicant {
-  std::optional<std::string> tenant;      // Empty for the operator.
+// What the operator has laid down for all deployments.
+struct HouseRules {
   std::vector<std::string> tenant_calls;  // The origins that tenants' guests may be allowed.
+  Timing timing;                          // Unless the operator gives a guest its own.
 };
+
+struct Applicant {
+  std::optional<std::string> tenant;  // Empty for the operator.
+  HouseRules rules;
+};
+
+// Fails unless guests can run with the result.
+Result<Timing> paced(Timing timing, const api::Pacing& pacing);
 
 // Loads the module to check it, so call it off the loop.
 controller::Outcome<controller::Deployment> admit(ByteView body, const Applicant& applicant);

@@ -26,6 +26,8 @@ class ControllerRole final : public Role {
 
   Result<> start() {
     TERCET_TRY(node_.check_link_exposure());
+    const Result<Timing> timing = paced({}, options_.pacing);
+    TERCET_TRY(timing);
     cluster::ControllerRecord self;
     node_.describe(self);
     self.address = options_.listen;
@@ -33,7 +35,7 @@ class ControllerRole final : public Role {
         node_.context(), self, [this](const Address& bound) { return node_.advertised(bound); });
     TERCET_TRY(controller);
     controller_ = std::move(*controller);
-    api_.emplace(node_, *controller_, options_.tenant_calls);
+    api_.emplace(node_, *controller_, HouseRules{options_.tenant_calls, *timing});
     return {};
   }
 

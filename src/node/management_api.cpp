@@ -1,7 +1,6 @@
 #include "node/management_api.h"
 
 #include "http/headers.h"
-#include "node/admission.h"
 #include "node/credentials.h"
 #include "node/page.h"
 #include "node/views.h"
@@ -22,11 +21,10 @@ constexpr Duration kGatewayTimeout = 2s;
 
 }  // namespace
 
-ManagementApi::ManagementApi(Node& node, controller::Controller& controller,
-                             std::vector<std::string> tenant_calls)
+ManagementApi::ManagementApi(Node& node, controller::Controller& controller, HouseRules rules)
     : node_(node),
       controller_(controller),
-      tenant_calls_(std::move(tenant_calls)),
+      rules_(std::move(rules)),
       gateways_(node.loop(), {.tls = node.client_tls(), .connections = 4, .waiting = 256}) {
   node.router().admit_tenants(std::bind_front(&controller::Controller::tenant_of, &controller));
   add_viewer_routes();
@@ -151,7 +149,7 @@ void ManagementApi::deploy(const Exchange& exchange) {
   ++under_way;
   offload(
       node_.loop(), Lane::kBulk,
-      [body = exchange.body, applicant = Applicant{exchange.tenant, tenant_calls_}] {
+      [body = exchange.body, applicant = Applicant{exchange.tenant, rules_}] {
         return admit(body.view(), applicant);
       },
       [this, &under_way,

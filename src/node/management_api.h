@@ -9,14 +9,14 @@
 #include "base/token_bucket.h"
 #include "controller/controller.h"
 #include "http/client.h"
+#include "node/admission.h"
 #include "node/node.h"
 
 namespace tercet::node {
 
 class ManagementApi {
  public:
-  ManagementApi(Node& node, controller::Controller& controller,
-                std::vector<std::string> tenant_calls);
+  ManagementApi(Node& node, controller::Controller& controller, HouseRules rules);
 
  private:
   // The leader also detects failures, so no tenant may keep it busy.
@@ -48,7 +48,7 @@ class ManagementApi {
 
   Node& node_;
   controller::Controller& controller_;
-  const std::vector<std::string> tenant_calls_;
+  const HouseRules rules_;
   http::Client gateways_;
   size_t admissions_ = 0;  // Of the operator's modules, how many are being checked.
   std::map<std::string, Allowance> allowances_;

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "api/requests.h"
 #include "base/ids.h"
 #include "base/result.h"
 
@@ -42,6 +43,7 @@ struct GatewayOptions : NodeOptions {
 
 struct ControllerOptions : NodeOptions {
   std::vector<std::string> tenant_calls;
+  api::Pacing pacing;
 };
 
 Result<> run_host(const HostOptions& options);

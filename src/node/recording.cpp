@@ -5,12 +5,22 @@
 #include <fstream>
 
 #include "base/files.h"
-
+#include "base/json.h"
 #include "runtime/offload.h"
 
 namespace tercet::node {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+Result<api::Sample> parse_sample(ByteView text) {
+  Result<api::Sample> sample = text.empty() ? api::Sample{} : json::parse<api::Sample>(text);
+  if (sample && sample->one_in == 0) return fail("one_in must be at least 1");
+  return sample;
+}
+
+}  // namespace
 
 Recording::Recording(Node& node, Attach attach)
     : node_(node),
@@ -25,8 +35,10 @@ Recording::Recording(Node& node, Attach attach)
     node.router().add(method, pattern, allowed ? std::move(handler) : refuse);
   };
   add("PUT", "/v1/recording", [this](const Exchange& exchange) {
-    stop(/*discard=*/true, [this, exchange] {
-      const Result<> started = start();
+    const Result<api::Sample> sample = parse_sample(exchange.body.view());
+    if (!sample) return exchange.refuse(400, sample.error().message);
+    stop(/*discard=*/true, [this, exchange, sample] {
+      const Result<> started = start(*sample);
       started ? exchange.reply_done() : exchange.refuse(500, started.error().message);
     });
   });
@@ -41,17 +53,20 @@ Recording::Recording(Node& node, Attach attach)
 }
 
 Result<> Recording::resume() {
-  auto opened = record::FileRecorder::open(file_, node_.options().id);
+  const Result<api::Sample> sample = read_file(marker_).and_then(parse_sample);
+  TERCET_TRY(sample);
+  auto opened = record::FileRecorder::open(file_, node_.options().id, {.one_in = sample->one_in});
   TERCET_TRY(opened);
   attach_(opened->get());
   recorder_ = std::move(*opened);
   return {};
 }
 
-Result<> Recording::start() {
+Result<> Recording::start(const api::Sample& sample) {
   if (recorder_) return {};
   TERCET_TRY(make_private_folder(file_.parent_path()));
-  if (!std::ofstream(marker_)) return fail("cannot write {}", marker_.string());
+  if (!(std::ofstream(marker_) << json::print(sample) << std::flush))
+    return fail("cannot write {}", marker_.string());
   return resume();
 }
 

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 
+#include "api/requests.h"
 #include "node/node.h"
 #include "record/file_recorder.h"
 
@@ -21,7 +22,7 @@ class Recording {
 
  private:
   Result<> resume();
-  Result<> start();
+  Result<> start(const api::Sample& sample);
   void stop(bool discard, Task stopped);
   void send_piece(const Exchange& exchange);
 

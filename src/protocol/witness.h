@@ -10,7 +10,9 @@ class Witness {
  public:
   explicit Witness(GuestId guest) : guest_(guest) {}
 
-  void set_recorder(record::Recorder* recorder) { recorder_ = recorder; }
+  void set_recorder(record::Recorder* recorder) {
+    recorder_ = recorder && recorder->follows(guest_) ? recorder : nullptr;
+  }
 
   // Lets a caller skip an event that is costly to make.
   bool listening() const { return recorder_ != nullptr; }

@@ -22,6 +22,7 @@ class FileRecorder final : public Recorder {
   struct Limits {
     size_t buffer = 64 << 20;
     uint64_t file = uint64_t{8} << 30;
+    uint64_t one_in = 1;  // Only guests whose id is a multiple of this are recorded.
   };
 
   // Appends to `path`, so that a restarted node keeps what it recorded before.
@@ -33,6 +34,7 @@ class FileRecorder final : public Recorder {
   }
   ~FileRecorder() override;
 
+  bool follows(GuestId guest) const override { return guest.value % limits_.one_in == 0; }
   void record(GuestId guest, const Event& event) override;
 
  private:

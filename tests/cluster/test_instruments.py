@@ -36,6 +36,21 @@ class Instruments(ClusterTest):
             wait_until("the bench ends", lambda: request("GET", url + "/total") and bench.done())
         self.assertRefused(bench.result(), "no request accounts for seq")
 
+    def test_an_audit_of_a_sample_checks_those_guests_in_full_and_no_others(self):
+        self.cluster.run("audit", "--start", "--one-in=2")
+        self.cluster.run("bench", *LIGHT, "--guests=2", "--duration=1s")
+        report = self.cluster.report("audit")
+        self.assertEqual(report["guests"], 1)
+        self.assertGreater(report["findings"][0]["checked"], 0)
+
+    def test_a_guest_that_keeps_no_schedule_is_never_late(self):
+        url = self.deploy("single", "probe", "--timing=none")
+        for _ in range(20):
+            request("GET", url + "/")
+        wait_until("they are counted", lambda: self.cluster.guest("single")["replies"] == 20)
+        guest = self.cluster.guest("single")
+        self.assertEqual((guest["late_medians"], guest["missed_ticks"]), (0, 0))
+
     def test_an_audit_of_nothing_is_no_pass(self):
         self.cluster.run("audit", "--start")
         self.assertRefused(self.cluster.run("audit", check=False), "nothing was recorded")

@@ -4,7 +4,7 @@ import json
 import signal
 import subprocess
 
-from harness import TERCET, ClusterTest, check_placement, wait_until, wasm
+from harness import TERCET, ClusterTest, check_placement, request, wait_until, wasm
 
 
 class UnderLoad(ClusterTest):
@@ -86,3 +86,15 @@ class Churn(ClusterTest):
             cluster.metrics(host)["tercet_host_replicas"] for host in cluster.ids("h")))
         wait_until("every snapshot is gone",
                    lambda: not list(cluster.folder.glob("hosts/*/snapshot*")))
+
+
+class OnASlowNetwork(ClusterTest):
+    def test_guests_have_the_timing_of_their_cluster_unless_given_their_own(self):
+        cluster = self.start(hosts=6, tick="17ms", delay="34ms")
+        for name, tick_ms, flags in (("usual", 17, ["--release=scheduled"]),
+                                     ("own", 19, ["--tick=19ms", "--delay=19ms"])):
+            url = cluster.deploy(name, "probe", *flags)
+            for _ in range(5):
+                request("GET", url + "/")
+            decisions = cluster.admin("c1", "GET", f"/v1/guests/{name}/decisions").json
+            self.assertEqual({one["anchor_ns"] % (tick_ms * 10**6) for one in decisions}, {0})
