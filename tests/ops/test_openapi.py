@@ -135,7 +135,7 @@ class Description(ClusterTest):
         harmless = {name: {"integer": 0, "number": 0, "boolean": False, "array": []}[member["type"]]
                     for name, member in COMPONENTS["schemas"]["Fault"]["properties"].items()}
         self.call("injectFault", 204, harmless)
-        self.call("startRecording", 204)
+        self.call("startRecording", 204, {"one_in": 1})
         self.call("stopRecording", 204)
         self.call("getRecord", 200, offset=0)
         self.call("drainHost", 204, host="h7")
