@@ -17,7 +17,7 @@ constexpr Duration kDoubtfulSlowConfirmed = 1s;
 constexpr Duration kSlowSwapGap = 1s;
 // The gateway is rebuilding such a seat in place.
 constexpr Duration kCatchUpLimit = 3s;
-// A gateway calls a host down until it has first reached it.
+// A gateway may call a host down until it has first reached it.
 constexpr Duration kFirstContact = 400ms;
 // Doubled after each newcomer that was given up, in case the fault is not the newcomer's.
 constexpr Duration kBuildLimit = 4s;
@@ -204,49 +204,59 @@ bool SeatKeeper::place_newcomer(const Guest& guest, Case& notes, const Patient& 
   return true;
 }
 
-void SeatKeeper::supervise_newcomer(const Guest& guest, Case& notes, const Patient& patient) {
+SeatKeeper::Failings SeatKeeper::judge_newcomer(const Guest& guest, const Case& notes,
+                                                const Patient& served) const {
   const RealTime now = context_.loop.now();
   const placement::Fleet& fleet = ledger_.fleet();
-  Assignment assignment = guest.assignment();
-  const HostId host = assignment.newcomer->member.host;
+  const HostId& host = guest.assignment().newcomer->member.host;
   const placement::Place place = *fleet.find(host);
-  if (std::exchange(notes.newcomer, host) != host) notes.newcomer_since = now;
-
-  Patient served{assignment.newcomer->replaces, need_of(guest, assignment.newcomer->replaces)};
-  const bool retarget = patient.need > served.need && patient.need >= Need::kSlow;
-  if (retarget) served = patient;
-
   const Guest::Spell spell = guest.spell_of(host);
+  const Duration lasted = now - spell.since;
   const Duration age = now - std::max(notes.newcomer_since, guest.epoch_since);
   const Duration patience = patience_after(notes.newcomers_hurried);
   const bool down = spell.state == ReplicaState::kDown;
-  const bool lost =
-      down && (!fleet.host(place).open || now - spell.since > std::max(kFirstContact, patience));
-  const bool late = age > kBuildLimit * (1 << std::min(notes.newcomers_late, 4));
+  const bool ails = down || spell.state == ReplicaState::kSlow;
   const bool pressing = served.need > Need::kSlow || (served.need == Need::kSlow && !is_storm());
-  const bool hurried =
-      pressing && (down || spell.state == ReplicaState::kSlow) && now - spell.since >= patience;
-  const bool misplaced = ledger_.is_draining(host) ||
-                         !spreads_after_swap(fleet, ledger_.replacement(guest, served.seat), place);
+  return {.lost = down && (!fleet.host(place).open || lasted > std::max(kFirstContact, patience)),
+          .late = age > kBuildLimit * (1 << std::min(notes.newcomers_late, 4)),
+          .hurried = pressing && ails && lasted >= patience,
+          .misplaced = ledger_.is_draining(host) ||
+                       !spreads_after_swap(fleet, ledger_.replacement(guest, served.seat), place)};
+}
 
-  if (lost || late || hurried || misplaced) {
-    if (lost || late || hurried) suspects_.accuse_with_machine(place);
-    const bool needed = served.need != Need::kNone;
-    if (needed && place_newcomer(guest, notes, served)) {
-      notes.newcomers_late += late;
-      notes.newcomers_hurried += hurried;
-      return;
-    }
+// False if the newcomer is kept after all.
+bool SeatKeeper::give_up_newcomer(const Guest& guest, Case& notes, const Patient& served,
+                                  const Failings& failings) {
+  const placement::Fleet& fleet = ledger_.fleet();
+  if (failings.are_its_own()) suspects_.accuse_with_machine(*fleet.find(*notes.newcomer));
+  const bool needed = served.need != Need::kNone;
+  if (!needed || !place_newcomer(guest, notes, served)) {
     // A late one is better than none, unless it keeps out a seat whose host is back.
     const auto is_back = [&](const Member& seat) {
       const auto at = fleet.find(seat.host);
       return seat.is_vacated() && at && fleet.host(*at).open;
     };
-    if (!needed || lost || misplaced || std::ranges::any_of(assignment.seats, is_back)) {
-      notes.newcomers_late += late;
-      return drop_newcomer(guest);
-    }
+    const bool of_use = needed && !failings.lost && !failings.misplaced;
+    if (of_use && std::ranges::none_of(guest.assignment().seats, is_back)) return false;
+    drop_newcomer(guest);
   }
+  notes.newcomers_late += failings.late;
+  notes.newcomers_hurried += failings.hurried;
+  return true;
+}
+
+void SeatKeeper::supervise_newcomer(const Guest& guest, Case& notes, const Patient& patient) {
+  Assignment assignment = guest.assignment();
+  const HostId host = assignment.newcomer->member.host;
+  if (std::exchange(notes.newcomer, host) != host) notes.newcomer_since = context_.loop.now();
+
+  Patient served{assignment.newcomer->replaces, need_of(guest, assignment.newcomer->replaces)};
+  const bool retarget = patient.need > served.need && patient.need >= Need::kSlow;
+  if (retarget) served = patient;
+
+  const Failings failings = judge_newcomer(guest, notes, served);
+  const bool unfit = failings.are_its_own() || failings.misplaced;
+  if (unfit && give_up_newcomer(guest, notes, served, failings)) return;
   if (!retarget) return;
   assignment.newcomer->replaces = served.seat;
   ledger_.reassign(guest.id(), std::move(assignment));
@@ -261,8 +271,8 @@ void SeatKeeper::ask_for_room(const Guest& guest, const Patient& patient) {
     if (is_moving(neighbour)) return;
   }
   const placement::Replacement replacement = last_resort(guest, patient);
-  if (choose_newcomer(ledger_.fleet(), replacement))
-    return;  // A suspect, which may soon be cleared.
+  // A host that would do is only a suspect, and may soon be cleared.
+  if (choose_newcomer(ledger_.fleet(), replacement)) return;
   next_room_search_ = now + kRoomSearchGap;
   room_.work_towards(replacement);
 }

@@ -35,6 +35,15 @@ class SeatKeeper {
     HostId seat;
     Need need = Need::kNone;
   };
+  // What speaks against a newcomer.
+  struct Failings {
+    bool lost = false;
+    bool late = false;
+    bool hurried = false;  // It is slow or down, and its guest cannot wait to see.
+    bool misplaced = false;
+
+    bool are_its_own() const { return lost || late || hurried; }
+  };
   // What is remembered of a guest while it is not at rest.
   struct Case {
     std::optional<HostId> newcomer;
@@ -49,6 +58,9 @@ class SeatKeeper {
   void swap(const Guest& guest, Case& notes);
   void add_newcomer(const Guest& guest, Case& notes, const Patient& patient);
   void supervise_newcomer(const Guest& guest, Case& notes, const Patient& patient);
+  Failings judge_newcomer(const Guest& guest, const Case& notes, const Patient& served) const;
+  bool give_up_newcomer(const Guest& guest, Case& notes, const Patient& served,
+                        const Failings& failings);
   bool place_newcomer(const Guest& guest, Case& notes, const Patient& patient);
   bool reinstate(const Guest& guest);
   std::optional<placement::Place> find_host(const placement::Replacement& replacement,
