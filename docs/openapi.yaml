@@ -418,7 +418,6 @@ components:
         timing: {enum: [anchored, paper, none], default: anchored, description: "The operator's."}
         tick_ms: {type: [number, "null"], description: "The operator's. By default, the cluster's."}
         delay_ms: {type: [number, "null"], description: "The operator's. By default, the cluster's."}
-        quiet_tick_ms: {type: number, description: "The operator's."}
         grace_ms: {type: [number, "null"], description: "The operator's. By default, the cluster's."}
         hold_ms: {type: [number, "null"], description: "The operator's. By default, the cluster's."}
 

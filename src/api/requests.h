@@ -33,7 +33,6 @@ struct Deployment : Pacing {
   std::string gateway;                  // Likewise.
   std::string timing = "anchored";      // Or "paper" or "none".
   std::string release = "second-copy";  // Or "scheduled".
-  double quiet_tick_ms = to_milliseconds(Timing{}.quiet_tick);
   uint32_t mips = GuestSpec{}.mips;
   uint32_t memory_mib = GuestSpec{}.memory_mib;
   uint32_t rate_limit = GuestSpec{}.rate_limit;
@@ -42,9 +41,9 @@ struct Deployment : Pacing {
   std::vector<std::string> allowed_calls;
   std::string caller_token;  // Callers must present it as a bearer token. Only its hash is kept.
 
-  TERCET_FIELDS(name, tenant, env, on, gateway, timing, release, tick_ms, quiet_tick_ms, delay_ms,
-                grace_ms, hold_ms, mips, memory_mib, rate_limit, key_limit, key_lifetime_s,
-                allowed_calls, caller_token)
+  TERCET_FIELDS(name, tenant, env, on, gateway, timing, release, tick_ms, delay_ms, grace_ms,
+                hold_ms, mips, memory_mib, rate_limit, key_limit, key_lifetime_s, allowed_calls,
+                caller_token)
 };
 
 // Beside a Deployment's members, in the same object.

@@ -53,8 +53,6 @@ void add_timing_options(Command command, api::Deployment& guest) {
       .one_of(api::kTimingRules);
   command.option("--release", &guest.release, "When a voted output leaves")
       .one_of(api::kReleaseRules);
-  command.option("--quiet-tick", Command::Units{&guest.quiet_tick_ms, 1ms},
-                 "How often inputs are sealed below 2,000 to 3,000 a second");
   add_pacing_options(command, guest);
 }
 

@@ -14,24 +14,16 @@ constexpr Duration kMaxTiming = 500ms;
 }  // namespace
 
 Result<> check_timing(const Timing& timing) {
-  const auto is_multiple = [](Duration duration, Duration step) {
-    return duration >= 0ns && duration <= kMaxTiming && duration % step == 0ns;
+  const auto check = [](const char* name, Duration duration, Duration least) -> Result<> {
+    if (duration >= least && duration <= kMaxTiming) return {};
+    return fail("the {} must be from {} to {} ms", name, to_milliseconds(least),
+                to_milliseconds(kMaxTiming));
   };
-  const double most = to_milliseconds(kMaxTiming);
-  if (timing.tick < 1ms || !is_multiple(timing.tick, 1ms)) {
-    return fail("the tick must be whole milliseconds, from 1 to {}", most);
-  }
-  if (!is_multiple(timing.delay, timing.tick)) {
-    return fail("the delay must be a multiple of the tick, and at most {} ms", most);
-  }
-  if (timing.release == ReleaseRule::kScheduled && !is_multiple(timing.hold, timing.tick)) {
-    return fail("the hold must be a multiple of the tick, and at most {} ms", most);
-  }
-  if (!is_multiple(timing.quiet_tick, 1ms)) {
-    return fail("the quiet tick must be whole milliseconds, and at most {}", most);
-  }
-  if (!is_multiple(timing.grace, 1ns)) return fail("the grace must be at most {} ms", most);
-  return {};
+  TERCET_TRY(check("tick", timing.tick, 1ms));
+  if (timing.tick % 1ms != 0ns) return fail("the tick must be whole milliseconds");
+  TERCET_TRY(check("delay", timing.delay, 0ns));
+  TERCET_TRY(check("hold", timing.hold, 0ns));
+  return check("grace", timing.grace, 0ns);
 }
 
 Result<> check_spec(const GuestSpec& spec) {

@@ -61,22 +61,20 @@ void Desk::submit(const ClientInput& input, Await await, Respond respond) {
   if (const auto why = sequencer_.congestion(now)) return refuse(Verdict::kUnavailable, *why);
   if (!rate_limit_.take(now)) return refuse(Verdict::kRateLimited, "over the guest's rate limit");
 
-  sequencer_.cadence().advance(now);
-  sequencer_.cadence().count_input();
   if (!room_.has_unsealed()) stir_();
   room_.add(input, await, std::move(respond), now);
 }
 
-// What else wakes this desk may depend on a host. So it must not bring an input's turn forward, and
-// an input that its turn had no room for must not wait for it.
-bool Desk::has_inputs_due() const {
-  const RealTime turn = sequencer_.cadence().last_turn();
-  return (room_.has_unsealed_from_before(turn) && !quiescing_) ||
-         (!call_results_.empty() && call_results_since_ < turn);
+// What else wakes this desk may depend on a host. So it must not bring an input's tick forward.
+bool Desk::has_inputs_due(RealTime now) const {
+  const RealTime tick = round_down(now, spec_.timing.tick);
+  return (room_.has_unsealed_from_before(tick) && !quiescing_) ||
+         (!call_results_.empty() && call_results_since_ < tick);
 }
 
 void Desk::seal(RealTime now) {
-  if (!has_inputs_due() || !sequencer_.can_seal() || !sequencer_.tick_is_free()) {
+  if (!has_inputs_due(now) || !sequencer_.can_seal() || !sequencer_.tick_is_free(now) ||
+      !sequencer_.canvass(now)) {
     return sequencer_.seal_if_needed(now);
   }
   Bytes results;
@@ -88,8 +86,7 @@ void Desk::seal(RealTime now) {
   }
   // Those who are already in may be waiting for these results.
   if (quiescing_) room_.hold_back();
-  auto batch = room_.take_batch(results, count);
-  room_.sealed_as(sequencer_.seal(std::move(batch.bytes), batch.count, now), now);
+  room_.sealed_as(sequencer_.seal(room_.take_batch(results, count), now), now);
 }
 
 void Desk::quiesce(Task drained) {
@@ -112,20 +109,19 @@ Duration Desk::hold() const {
   return spec_.timing.release == ReleaseRule::kScheduled ? spec_.timing.hold : 0ns;
 }
 
-VirtualTime Desk::scheduled_time(const Output& output) const {
-  return protocol::output_tick(spec_.timing, output.at) + hold();
+VirtualTime Desk::scheduled_time(VirtualTime made) const {
+  return protocol::output_tick(spec_.timing, made) + hold();
 }
 
 void Desk::tick(RealTime now) {
   const VirtualTime clock = sequencer_.virtual_time(now);
-  sequencer_.cadence().advance(now);
-  while (!held_.empty() && scheduled_time(held_.front().output) <= clock) {
+  while (!held_.empty() && scheduled_time(held_.front().output.at) <= clock) {
     const Held held = std::move(held_.front());
     held_.pop_front();
     release(held.output, held.asker);
   }
   // Acknowledgements leave on the schedule, so that they do not tell which disks were fast.
-  for (auto anchor = room_.next_acknowledgement(); anchor && *anchor + hold() <= clock;
+  for (auto anchor = room_.next_acknowledgement(); anchor && scheduled_time(*anchor) <= clock;
        anchor = room_.next_acknowledgement()) {
     const auto testify = [&](const record::Acknowledged& event) {
       sequencer_.witness().saw(event);
@@ -156,11 +152,10 @@ std::optional<RealTime> Desk::attend(protocol::Sequencer::Now now) {
 std::optional<RealTime> Desk::next_tick(RealTime now) const {
   RealTime next = sequencer_.next_wake(now).value_or(RealTime::max());
   const auto by = [&](RealTime time) { next = std::min(next, time); };
-  if (has_inputs_due()) by(now);
-  if (room_.has_unsealed() || !call_results_.empty())
-    by(sequencer_.cadence().first_turn_from(now + 1ns));
-  if (const auto anchor = room_.next_acknowledgement()) by(sequencer_.real_time(*anchor + hold()));
-  if (!held_.empty()) by(sequencer_.real_time(scheduled_time(held_.front().output)));
+  if (room_.has_unsealed() || !call_results_.empty()) by(now);
+  if (const auto anchor = room_.next_acknowledgement())
+    by(sequencer_.real_time(scheduled_time(*anchor)));
+  if (!held_.empty()) by(sequencer_.real_time(scheduled_time(held_.front().output.at)));
   if (drained_) by(drain_until_);
   if (const auto sealed = room_.oldest_sealed()) by(*sealed + options_.reply_timeout);
   if (next == RealTime::max()) return std::nullopt;

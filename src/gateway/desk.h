@@ -56,12 +56,12 @@ class Desk final : private protocol::Sequencer::Effects {
   void on_voted(Output output) override;
 
   void set_members(std::vector<Member> members);
-  bool has_inputs_due() const;
+  bool has_inputs_due(RealTime now) const;
   void seal(RealTime now);
   void release(const Output& output, const WaitingRoom::Asker& asker);
   void place_call(uint64_t number, const Call& call);
   void keep_in_log(const Output& output);
-  VirtualTime scheduled_time(const Output& output) const;
+  VirtualTime scheduled_time(VirtualTime made) const;
   Duration hold() const;
   std::optional<RealTime> next_tick(RealTime now) const;
 

@@ -25,6 +25,7 @@ void WaitingRoom::add(const ClientInput& input, Await await, Respond respond, Re
   encode_to(batch.inputs, Input(input));
   batch.clients.push_back({std::move(respond), await, now});
   ++batch.waiting;
+  batch.acknowledges |= await == Await::kSaved;
 }
 
 void WaitingRoom::answer_all(Batch batch, const Answer& answer) {
@@ -41,13 +42,14 @@ void WaitingRoom::refuse_unsealed(RealTime arrived_before, ByteView reason) {
   }
 }
 
-WaitingRoom::Inputs WaitingRoom::take_batch(ByteView extra, size_t extra_count) {
+protocol::Sequencer::Inputs WaitingRoom::take_batch(ByteView extra, size_t extra_count) {
   if (unsealed_.empty()) unsealed_.emplace_back();
   Batch& batch = unsealed_.front();
   batch.inputs += extra;
   usual_bytes_ = std::min(kMaxReserve, batch.inputs.size() * 5 / 4);
   usual_clients_ = batch.clients.size() * 5 / 4;
-  return {SharedBytes(std::move(batch.inputs)), batch.clients.size() + extra_count};
+  return {SharedBytes(std::move(batch.inputs)), batch.clients.size() + extra_count,
+          batch.acknowledges};
 }
 
 void WaitingRoom::sealed_as(const protocol::Entry& entry, RealTime now) {
@@ -57,9 +59,7 @@ void WaitingRoom::sealed_as(const protocol::Entry& entry, RealTime now) {
   batch.anchor = entry.anchor;
   batch.since = now;
   last_sealed_ = entry.index;
-  if (std::ranges::count(batch.clients, Await::kSaved, &Client::await) > 0) {
-    unacknowledged_.push_back(entry.index);
-  }
+  if (batch.acknowledges) unacknowledged_.push_back(entry.index);
   drop_answered();
 }
 

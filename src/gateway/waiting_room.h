@@ -7,17 +7,12 @@
 
 #include "gateway/answer.h"
 #include "model/record.h"
-#include "protocol/entry.h"
+#include "protocol/sequencer.h"
 
 namespace tercet::gateway {
 
 class WaitingRoom {
  public:
-  struct Inputs {
-    SharedBytes bytes;
-    size_t count = 0;
-  };
-
   // Whoever awaits a reply.
   struct Asker {
     Respond respond;
@@ -36,7 +31,7 @@ class WaitingRoom {
   // Puts a batch with no clients ahead of those that wait.
   void hold_back() { unsealed_.emplace_front(); }
   // The next batch, with `extra` after the clients' inputs. Followed by sealed_as().
-  Inputs take_batch(ByteView extra, size_t extra_count);
+  protocol::Sequencer::Inputs take_batch(ByteView extra, size_t extra_count);
   void sealed_as(const protocol::Entry& entry, RealTime now);
 
   bool has_sealed() const { return !sealed_.empty(); }
@@ -68,6 +63,7 @@ class WaitingRoom {
     Bytes inputs;  // Until it is sealed.
     std::vector<Client> clients;
     size_t waiting = 0;
+    bool acknowledges = false;  // Some client awaits only its saving.
     record::EntryId id;
     VirtualTime anchor;
   };

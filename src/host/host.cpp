@@ -15,7 +15,7 @@ constexpr unsigned kCloseAfterPatrols = 30;
 
 constexpr Duration kGatherTime = 500us;
 constexpr Duration kGatherRest = 1ms;
-constexpr Duration kBusyLinkSilence = 5ms;
+constexpr Duration kBusyLinkSilence = 25ms;
 
 }  // namespace
 

@@ -22,7 +22,7 @@ struct EntryId {
   TERCET_FIELDS(index, epoch)
 };
 
-// By a host: the batch is on its disk, and it is not proposing for it, as a newcomer does not.
+// By a host: the batch is on its disk.
 struct Logged {
   EntryId batch;
   TERCET_FIELDS(batch)
@@ -33,6 +33,13 @@ struct Proposed {
   EntryId batch;
   VirtualTime time;
   TERCET_FIELDS(batch, time)
+};
+
+// By a host: it proposes the anchor for any batch yet to come whose anchor is in this span.
+struct Offered {
+  VirtualTime from;
+  VirtualTime until;
+  TERCET_FIELDS(from, until)
 };
 
 // By a host: its replica was given the batch. Again whenever the replica replays it.
@@ -89,8 +96,7 @@ struct Sealed {
   VirtualTime anchor;
   uint32_t inputs = 0;
   uint64_t inputs_checksum = 0;
-  Duration extra_delay{};  // Of a quiet guest, beyond Timing::delay.
-  TERCET_FIELDS(batch, anchor, inputs, inputs_checksum, extra_delay)
+  TERCET_FIELDS(batch, anchor, inputs, inputs_checksum)
 };
 
 struct HeardProposal {
@@ -105,7 +111,14 @@ struct Decided {
   VirtualTime anchor;
   VirtualTime time;
   std::vector<HeardProposal> proposals;
-  TERCET_FIELDS(batch, anchor, time, proposals)
+  bool ahead = false;  // At its sealing, from offers.
+  TERCET_FIELDS(batch, anchor, time, proposals, ahead)
+};
+
+// By a gateway: two seats have said that the batch is on their disks.
+struct Saved {
+  EntryId batch;
+  TERCET_FIELDS(batch)
 };
 
 // By a gateway: a client was told that its input is saved.
@@ -134,8 +147,9 @@ struct Diverged {
   TERCET_FIELDS(host)
 };
 
-using Event = std::variant<Proposed, Delivered, Produced, Restarted, Truncated, Seated, Voting,
-                           Sealed, Decided, Acknowledged, CopyArrived, Released, Diverged, Logged>;
+using Event =
+    std::variant<Proposed, Delivered, Produced, Restarted, Truncated, Seated, Voting, Sealed,
+                 Decided, Acknowledged, CopyArrived, Released, Diverged, Logged, Offered, Saved>;
 
 // One node's record. It is called on the loop, and stamps the time itself.
 class Recorder {

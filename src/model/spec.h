@@ -25,14 +25,13 @@ enum class ReleaseRule : uint8_t {
 struct Timing {
   TimingRule rule = TimingRule::kAnchored;
   ReleaseRule release = ReleaseRule::kSecondCopy;
-  Duration tick = 2ms;        // How often inputs are sealed and outputs sent. Whole milliseconds.
-  Duration quiet_tick = 6ms;  // A quiet guest's inputs are sealed only this often, in whole ticks.
-  Duration delay = 4ms;       // From a batch's sealing to its anchor. A multiple of `tick`.
-  Duration grace = 25ms;      // How far behind a replica may be and still propose the anchor.
-  Duration hold = 10ms;       // See ReleaseRule::kScheduled. A multiple of `tick`.
+  Duration tick = 5ms;    // How often inputs are sealed and outputs sent. Whole milliseconds.
+  Duration delay = 0ms;   // From a batch's sealing to its anchor: slack for a slow network.
+  Duration grace = 50ms;  // How far behind a replica may be and still propose the anchor.
+  Duration hold = 10ms;   // See ReleaseRule::kScheduled. It ends on a tick.
 
   size_t seats() const { return rule == TimingRule::kNone ? 1 : 3; }
-  TERCET_FIELDS(rule, release, tick, quiet_tick, delay, grace, hold)
+  TERCET_FIELDS(rule, release, tick, delay, grace, hold)
 };
 
 struct GuestSpec {

@@ -32,8 +32,7 @@ Result<> check_tenant_may(const api::Deployment& asked, const Applicant& applica
       {"deploy for another tenant", !asked.tenant.empty() && asked.tenant != *applicant.tenant},
       {"choose hosts", !asked.on.empty()},
       {"choose a gateway", !asked.gateway.empty()},
-      {"change the timing", asked.timing != usual.timing || asked.changes_anything() ||
-                                asked.quiet_tick_ms != usual.quiet_tick_ms},
+      {"change the timing", asked.timing != usual.timing || asked.changes_anything()},
       {"raise a limit above its default",
        asked.mips > usual.mips || asked.memory_mib > usual.memory_mib ||
            asked.rate_limit > usual.rate_limit || asked.key_limit > usual.key_limit},
@@ -79,7 +78,6 @@ Result<GuestSpec> make_spec(const api::Deployment& asked, const Timing& usual) {
                  .allowed_calls = asked.allowed_calls};
   TERCET_TRY(choose(spec.timing.rule, asked.timing, api::kTimingRules));
   TERCET_TRY(choose(spec.timing.release, asked.release, api::kReleaseRules));
-  TERCET_TRY(convert(spec.timing.quiet_tick, "the quiet tick", asked.quiet_tick_ms));
   TERCET_TRY(convert(spec.key_lifetime, "the keys' lifetime", asked.key_lifetime_s * 1000));
   for (const std::string& origin : asked.allowed_calls) TERCET_TRY(net::parse_origin(origin));
   if (!asked.caller_token.empty()) spec.caller_token_hash = hash_token(asked.caller_token);

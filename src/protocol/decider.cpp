@@ -24,7 +24,7 @@ void Decider::note(const Entry& entry) {
     while (!undecided_.empty() && undecided_.front().id.index <= last_.batch)
       undecided_.pop_front();
   }
-  if (entry.is_batch()) undecided_.push_back({entry.id(), entry.anchor});
+  if (entry.is_batch() && !entry.decides_itself()) undecided_.push_back({entry.id(), entry.anchor});
 }
 
 void Decider::open(Slot slot, const HostId& host) {
@@ -35,6 +35,7 @@ void Decider::open(Slot slot, const HostId& host) {
 }
 
 void Decider::close(Slot slot) {
+  offers_[slot].reset();
   for (Batch& batch : undecided_) batch.proposals[slot].reset();
 }
 
@@ -49,9 +50,21 @@ bool Decider::hear(Slot slot, const Proposal& proposal) {
 }
 
 const Decider::Batch* Decider::decide_next() {
-  if (undecided_.empty()) return nullptr;
-  Batch& batch = undecided_.front();
+  const Batch* decided = undecided_.empty() ? nullptr : decide(undecided_.front());
+  if (decided) undecided_.pop_front();
+  return decided;
+}
 
+const Decider::Batch* Decider::decide_ahead(record::EntryId id, VirtualTime anchor) {
+  if (!undecided_.empty() || anchor < last_.time) return nullptr;
+  Batch batch{.id = id, .anchor = anchor, .ahead = true};
+  for (Slot slot = 0; slot < kSlots; ++slot) {
+    if (offers_[slot] >= anchor) batch.proposals[slot] = anchor;
+  }
+  return decide(batch);
+}
+
+const Decider::Batch* Decider::decide(const Batch& batch) {
   PerSlot<VirtualTime> heard;
   size_t count = 0;
   for (const auto& proposal : batch.proposals) {
@@ -61,13 +74,12 @@ const Decider::Batch* Decider::decide_next() {
   if (!time) return nullptr;
 
   TERCET_CHECK(*time >= last_.time);
-  batch.time = *time;
-  batch.hosts = hosts_;
   last_ = {batch.id.index, *time};
   if (history_.size() == kHistoryLength) history_.pop_front();
-  history_.push_back(batch);
-  undecided_.pop_front();
-  return &history_.back();
+  Batch& decided = history_.emplace_back(batch);
+  decided.time = *time;
+  decided.hosts = hosts_;
+  return &decided;
 }
 
 }  // namespace tercet::protocol

@@ -20,6 +20,7 @@ class Decider {
     // Once decided. Slots change hands, so it remembers whose they were.
     VirtualTime time;
     std::shared_ptr<const PerSlot<HostId>> hosts;
+    bool ahead = false;
   };
 
   explicit Decider(const Timing& timing) : timing_(timing) {}
@@ -34,9 +35,12 @@ class Decider {
   void close(Slot slot);
   // False if no honest seat could have said it.
   [[nodiscard]] bool hear(Slot slot, const Proposal& proposal);
+  void hear_offer(Slot slot, VirtualTime until) { offers_[slot] = until; }
 
   // Decides the oldest undecided batch, if its median is known.
   const Batch* decide_next();
+  // Decides a batch that is about to be sealed, if the offers determine its median.
+  const Batch* decide_ahead(record::EntryId id, VirtualTime anchor);
 
   const Batch* first_undecided() const {
     return undecided_.empty() ? nullptr : &undecided_.front();
@@ -46,12 +50,15 @@ class Decider {
   const std::deque<Batch>& history() const { return history_; }
 
  private:
+  const Batch* decide(const Batch& batch);
+
   Timing timing_;
   std::deque<Batch> undecided_;
   std::deque<Batch> history_;
   std::shared_ptr<const PerSlot<HostId>> hosts_ = std::make_shared<PerSlot<HostId>>();
   Decision last_;
   PerSlot<VirtualTime> floors_{};
+  PerSlot<std::optional<VirtualTime>> offers_;
 };
 
 }  // namespace tercet::protocol

@@ -36,12 +36,13 @@ struct Entry {
   // So even an entry that holds nothing moves the horizon.
   VirtualTime anchor;
   SharedBytes inputs;                // An entry that has any is a batch, and needs a decision.
-  std::vector<Decision> decisions;   // Of earlier batches, in order. One may be repeated.
+  std::vector<Decision> decisions;   // In order, and at most up to its own. One may be repeated.
   bool skips = false;                // The clock jumps to the anchor, and the guest does not run.
   bool checkpoint = false;           // Replicas hash their state at the anchor.
   std::optional<Checkpoint> agreed;  // Two replicas gave an earlier checkpoint this hash.
 
   bool is_batch() const { return !inputs.empty(); }
+  bool decides_itself() const { return !decisions.empty() && decisions.back().batch == index; }
   record::EntryId id() const { return {index, epoch}; }
   // Roughly the memory that it takes.
   size_t weight() const { return sizeof(Entry) + inputs.size(); }

@@ -13,6 +13,10 @@ VirtualTime propose(const Timing& timing, VirtualTime anchor, VirtualTime now, D
   return behind <= timing.grace ? anchor : round_up(anchor + behind, timing.tick);
 }
 
+bool takes_offers(const Timing& timing) {
+  return timing.rule == TimingRule::kAnchored && timing.grace >= 3 * timing.tick;
+}
+
 std::optional<VirtualTime> median(const Timing& timing, std::span<const VirtualTime> heard) {
   if (heard.size() == 3) {
     const auto [low, high] = std::minmax(heard[0], heard[1]);

@@ -12,6 +12,9 @@ namespace tercet::protocol {
 // work has been waiting `run_lag` for it.
 VirtualTime propose(const Timing& timing, VirtualTime anchor, VirtualTime now, Duration run_lag);
 
+// Whether seats propose in advance. A shorter grace would not outlast the offer's own journey.
+bool takes_offers(const Timing& timing);
+
 // The median of all the seats' proposals, if those heard so far determine it.
 std::optional<VirtualTime> median(const Timing& timing, std::span<const VirtualTime> heard);
 

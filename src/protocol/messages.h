@@ -8,6 +8,7 @@
 //   Follow, Append...  ->
 //                      <-       Progress...
 //   Admit              ->       it has caught up, and counts
+//   Poll               ->       after a lull, for a Progress with a new offer
 //
 // Each Fence opens a session, which ends with the link, with Lost, or with the next Fence. Within a
 // session nothing is lost or reordered.
@@ -60,8 +61,9 @@ struct Follow {
 struct Append {
   Entry entry;
   InputId first_awaited = 0;  // Nobody waits for the reply to an earlier input.
+  bool prompt = false;        // A client waits to hear that it is saved, so say so at once.
 
-  TERCET_FIELDS(entry, first_awaited)
+  TERCET_FIELDS(entry, first_awaited, prompt)
 };
 
 // A newcomer is admitted twice: when it has caught up, and again, to propose, when it is seated.
@@ -78,7 +80,14 @@ struct Rewind {
   TERCET_FIELDS()
 };
 
-using ToSeat = std::variant<Fence, Fetch, Rebuild, Follow, Append, Admit, Rewind>;
+// Inputs are waiting. The seat has been sent the whole log.
+struct Poll {
+  VirtualTime anchor;  // Of this tick.
+
+  TERCET_FIELDS(anchor)
+};
+
+using ToSeat = std::variant<Fence, Fetch, Rebuild, Follow, Append, Admit, Rewind, Poll>;
 
 struct Standing {
   std::optional<Checkpoint> stored;   // Empty if the snapshot that its log starts from is lost.
@@ -109,17 +118,20 @@ struct Appetite {
   TERCET_FIELDS(next_activity, glutted, has_run)
 };
 
-// Whatever it carries rests on synced entries alone.
+// Whatever it carries rests on synced entries alone, but for the offer. That need not outlive the
+// session, since a decision that rests on it is logged in one piece with its batch.
 struct Progress {
   Index synced = 0;
   Index executed = 0;  // The replica has reached the horizon that this entry gives.
   Index stored = 0;    // The checkpoint on its disk.
   Appetite appetite;   // As of `executed`.
   std::vector<Proposal> proposals;
+  // Its proposal for any batch yet to come, whose anchor is no later than this, is the anchor.
+  std::optional<VirtualTime> offer;
   std::vector<Output> outputs;
   std::vector<Checkpoint> hashes;
 
-  TERCET_FIELDS(synced, executed, stored, appetite, proposals, outputs, hashes)
+  TERCET_FIELDS(synced, executed, stored, appetite, proposals, offer, outputs, hashes)
 };
 
 struct Lost {

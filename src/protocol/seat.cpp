@@ -63,6 +63,9 @@ void Seat::receive(Session session, ToSeat message, const Arrival& arrival) {
 void Seat::end_session() {
   stage_ = Stage::kAlone;
   proposals_.clear();
+  polled_ = {};
+  offer_.reset();
+  prompt_through_ = 0;
 }
 
 void Seat::give_up_session(Lost::Cause cause) {
@@ -143,7 +146,8 @@ void Seat::handle(Append& append, const Arrival& arrival) {
   log_.append(std::get<Entry>(std::move(record)), {.ticket = ticket, .arrived = arrival.now});
   log_.whole = log_.whole || index >= whole_at_;
   if (!log_.whole) effects_.write(Wholeness{false});
-  if (stage_ == Stage::kProposing && index >= first_to_propose_) offer_proposal(index, arrival.now);
+  if (stage_ == Stage::kProposing && index >= first_to_propose_) propose_for(index, arrival.now);
+  if (append.prompt) prompt_through_ = index;
 
   outbox_.set_first_awaited(append.first_awaited);
   outbox_.trim(admitted());
@@ -165,17 +169,23 @@ void Seat::handle(const Admit& admit, const Arrival& arrival) {
   first_to_propose_ = admit.first_undecided;
   proposal_floor_ = admit.last_decision;
   for (Index index = std::max(first_to_propose_, log_.first()); index <= log_.last(); ++index) {
-    offer_proposal(index, arrival.now);
+    propose_for(index, arrival.now);
   }
 }
 
 void Seat::handle(Rewind, const Arrival&) { on_memory_corrupt(); }
 
+void Seat::handle(const Poll& poll, const Arrival&) {
+  polled_ = poll.anchor;
+  report_by(kAtOnce);
+}
+
 // Proposals and reports.
 
-void Seat::offer_proposal(Index batch, RealTime now) {
+void Seat::propose_for(Index batch, RealTime now) {
   const Entry& entry = log_[batch];
-  if (!entry.is_batch()) return;
+  const bool offered = offer_ >= entry.anchor;
+  if (!entry.is_batch() || (offered && entry.decides_itself())) return;
   SeatNote& note = log_.note(batch);
   const VirtualTime clock = virtual_time(now);
 
@@ -185,6 +195,8 @@ void Seat::offer_proposal(Index batch, RealTime now) {
   if (note.proposal && *note.proposal <= clock + kMaxProposalLead) {
     TERCET_PROBE("seat: repeated a proposal");
     time = *note.proposal;
+  } else if (offered) {
+    time = entry.anchor;
   } else {
     const Duration run_lag =
         log_.contains(executed_ + 1) ? now - log_.note(executed_ + 1).arrived : 0ns;
@@ -193,6 +205,18 @@ void Seat::offer_proposal(Index batch, RealTime now) {
   const Proposal proposal{batch, std::max(time, proposal_floor_)};
   note.proposal = proposal_floor_ = proposal.time;
   proposals_.push_back({proposal, effects_.write(proposal)});
+}
+
+// A replica that has run all that was sealed before some tick is, until `grace` after that tick, at
+// most `grace` behind, whatever happens to its host. So it knows what it will propose.
+std::optional<VirtualTime> Seat::renew_offer() {
+  if (stage_ != Stage::kProposing || !takes_offers(timing_) || log_.empty()) return std::nullopt;
+  const VirtualTime newest = std::max(polled_, log_[log_.last()].anchor);
+  const VirtualTime reached = log_.contains(executed_ + 1) ? log_[executed_ + 1].anchor : newest;
+  const VirtualTime until = reached + timing_.grace;
+  if (proposal_floor_ > newest || offer_ >= until) return std::nullopt;
+  witness_.saw(record::Offered{reached, until});
+  return offer_ = until;
 }
 
 VirtualTime Seat::tick_of(Index index) const { return output_tick(timing_, log_[index].anchor); }
@@ -211,9 +235,7 @@ std::optional<RealTime> Seat::next_report() const {
 
 void Seat::testify_logged() {
   for (Index index = std::max(reported_ + 1, log_.first()); index <= synced_; ++index) {
-    const bool proposes = !proposals_.empty() && index >= proposals_.front().proposal.batch &&
-                          proposals_.back().ticket <= durable_;
-    if (log_[index].is_batch() && !proposes) witness_.saw(record::Logged{log_[index].id()});
+    if (log_[index].is_batch()) witness_.saw(record::Logged{log_[index].id()});
   }
 }
 
@@ -228,6 +250,7 @@ void Seat::report(RealTime now) {
     progress.proposals.push_back(proposal);
     witness_.saw(record::Proposed{log_[proposal.batch].id(), proposal.time});
   }
+  progress.offer = renew_offer();
   if (admitted()) {
     progress.outputs = outbox_.take_due(std::max(kAtOnce, virtual_time(now)));
     progress.hashes.assign(own_hashes_.begin() + hashes_sent_, own_hashes_.end());
@@ -245,7 +268,8 @@ void Seat::on_synced(Ticket ticket) {
   while (synced_ < log_.last() && log_.note(synced_ + 1).ticket <= ticket) ++synced_;
 
   if (!proposals_.empty() && proposals_.front().ticket <= ticket) report_by(kAtOnce);
-  if (synced_ > before) report_by(stage_ == Stage::kProposing ? tick_of(synced_) : kAtOnce);
+  const bool can_wait = stage_ == Stage::kProposing && before >= prompt_through_;
+  if (synced_ > before) report_by(can_wait ? tick_of(synced_) : kAtOnce);
 }
 
 std::optional<Ticket> Seat::oldest_ticket() const {

@@ -106,8 +106,10 @@ class Seat {
   void handle(Append& append, const Arrival& arrival);
   void handle(const Admit& admit, const Arrival& arrival);
   void handle(Rewind, const Arrival&);
+  void handle(const Poll& poll, const Arrival&);
 
-  void offer_proposal(Index batch, RealTime now);
+  void propose_for(Index batch, RealTime now);
+  std::optional<VirtualTime> renew_offer();
   void testify_logged();
   void learn_agreement(const Entry& entry);
   void check_hashes();
@@ -142,12 +144,15 @@ class Seat {
   Index whole_at_ = 0;  // A log that is not whole becomes so with this entry.
   Index synced_ = 0;
   Index reported_ = 0;  // As synced, in this session.
+  Index prompt_through_ = 0;
   Ticket durable_ = 0;
   Ticket rewritten_ = 0;
 
   Index first_to_propose_ = 0;
   VirtualTime proposal_floor_;
   std::deque<UnsentProposal> proposals_;
+  VirtualTime polled_;
+  std::optional<VirtualTime> offer_;
 
   std::optional<Playhead> playhead_;  // Empty while there is no replica.
   Index executed_ = 0;

@@ -12,6 +12,8 @@ namespace {
 // How often replicas are looked at while any of them has something left to do.
 constexpr Duration kWatchPeriod = 20ms;
 constexpr Duration kPrunePeriod = 1s;
+// An output has missed its tick if its second copy arrives this long after it.
+constexpr Duration kMissedBy = 2ms;
 // A guest that was kept from running for longer than this finds that its clock has jumped.
 constexpr Duration kMaxTimeOwed = 250ms;
 
@@ -26,7 +28,7 @@ Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, Durati
       assignment_(assignment),
       effects_(effects),
       witness_(spec.id),
-      cadence_(spec.timing),
+      canvass_(spec.timing),
       decider_(spec.timing),
       checkpointer_(spec.id, checkpoint_age) {
   roster_.apply(assignment);
@@ -43,7 +45,6 @@ void Sequencer::receive(const HostId& from, Session session, ToGateway message, 
 
 void Sequencer::attend(Now now) {
   if (deposed_) return;
-  cadence_.advance(now.real);
   if (epoch_start_ == 0) recover(now);
   for (const Slot slot : roster_.slots()) supervise(slot, now.real);
   if (roster_.prepare_swap(log_.last())) testify_seats();
@@ -77,6 +78,10 @@ std::optional<RealTime> Sequencer::next_wake(RealTime now) const {
 }
 
 // Sealing.
+
+VirtualTime Sequencer::anchor(RealTime now) const {
+  return virtual_time(round_down(now, timing_.tick) + anchor_delay(timing_));
+}
 
 bool Sequencer::can_seal() const {
   return !deposed_ && !assignment_.fresh && roster_.quorum().met_by(roster_.admitted());
@@ -114,11 +119,11 @@ bool Sequencer::time_is_withheld(RealTime now) const {
 
 std::optional<RealTime> Sequencer::next_entry_due(RealTime now) const {
   if (!can_seal()) return std::nullopt;
-  const auto turn_after = [&](Index index) {
-    return cadence_.first_turn_from(log_.note(index).when + 1ns);
+  const auto tick_after = [&](Index index) {
+    return round_up(log_.note(index).when + 1ns, timing_.tick);
   };
-  if (!unannounced_.empty()) return turn_after(unannounced_.front().batch);
-  if (checkpointer_.unannounced()) return turn_after(log_.last());
+  if (!unannounced_.empty()) return tick_after(unannounced_.front().batch);
+  if (checkpointer_.unannounced()) return tick_after(log_.last());
 
   std::optional<VirtualTime> anchor = checkpointer_.due();
   if (next_activity_ && !time_is_withheld(now)) {
@@ -126,18 +131,42 @@ std::optional<RealTime> Sequencer::next_entry_due(RealTime now) const {
         std::min(anchor.value_or(VirtualTime::max()), round_down(*next_activity_, timing_.tick));
   }
   if (!anchor) return std::nullopt;
-  return std::max(turn_after(log_.last()),
-                  cadence_.first_turn_from(real_time(*anchor) - cadence_.delay()));
+  return std::max(tick_after(log_.last()),
+                  round_up(real_time(*anchor) - anchor_delay(timing_), timing_.tick));
 }
 
 void Sequencer::seal_if_needed(RealTime now) {
   const auto due = next_entry_due(now);
-  if (due && *due <= now && tick_is_free()) seal({}, 0, now);
+  if (due && *due <= now && tick_is_free(now)) seal({}, now);
 }
 
-const Entry& Sequencer::seal(SharedBytes inputs, size_t count, RealTime now) {
-  TERCET_CHECK(can_seal() && tick_is_free());
-  Entry entry{.anchor = anchor(), .inputs = std::move(inputs)};
+bool Sequencer::canvass(RealTime now) {
+  if (!canvass_.needs_poll(round_down(now, timing_.tick))) return true;
+  for (const Slot slot : roster_.slots()) {
+    const Peer& peer = roster_[slot];
+    if (peer.admitted() && peer.sent == log_.last()) send(slot, Poll{anchor(now)});
+  }
+  return false;
+}
+
+const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
+  TERCET_CHECK(can_seal() && tick_is_free(now));
+  Entry entry{.index = log_.last() + 1,
+              .epoch = assignment_.epoch,
+              .anchor = anchor(now),
+              .inputs = std::move(inputs.bytes)};
+  decide();
+  if (entry.is_batch()) {
+    ++counters_.batches;
+    if (witness_.listening()) {
+      witness_.saw(record::Sealed{entry.id(), entry.anchor, static_cast<uint32_t>(inputs.count),
+                                  checksum(entry.inputs.view())});
+    }
+    if (roster_.all_seats_vote()) {
+      if (const auto* batch = decider_.decide_ahead(entry.id(), entry.anchor)) announce(*batch);
+    }
+  }
+
   entry.skips = next_activity_ &&
                 entry.anchor - std::max(*next_activity_, log_[log_.last()].anchor) > kMaxTimeOwed;
   entry.decisions = std::exchange(unannounced_, {});
@@ -145,26 +174,14 @@ const Entry& Sequencer::seal(SharedBytes inputs, size_t count, RealTime now) {
   entry.checkpoint = checkpointer_.due() && *checkpointer_.due() <= entry.anchor;
   // The log may come to start here, and whoever adopts it must know the last decision.
   if (entry.checkpoint && entry.decisions.empty()) entry.decisions = {decider_.last_decision()};
-
-  const Entry& sealed = append(std::move(entry), now);
-  if (sealed.is_batch()) {
-    ++counters_.batches;
-    if (witness_.listening()) {
-      witness_.saw(record::Sealed{sealed.id(), sealed.anchor, static_cast<uint32_t>(count),
-                                  checksum(sealed.inputs.view()),
-                                  cadence_.delay() - anchor_delay(timing_)});
-    }
-  }
-  return sealed;
+  return append(std::move(entry), {now, inputs.prompt});
 }
 
-const Entry& Sequencer::append(Entry entry, RealTime now) {
-  entry.index = log_.last() + 1;
-  entry.epoch = assignment_.epoch;
+const Entry& Sequencer::append(Entry entry, Sealing sealing) {
   decider_.note(entry);
   checkpointer_.note(entry);
-  log_.append(std::move(entry), {now});
-  for (const Slot slot : roster_.slots()) feed(slot, now);
+  log_.append(std::move(entry), sealing);
+  for (const Slot slot : roster_.slots()) feed(slot, sealing.when);
   return log_[log_.last()];
 }
 
@@ -197,6 +214,7 @@ void Sequencer::handle(Slot slot, Progress& progress, RealTime now) {
       return convict(slot, now);
     }
   }
+  if (progress.offer && roster_.is_seat(slot)) decider_.hear_offer(slot, *progress.offer);
   for (Output& copy : progress.outputs) count_copy(slot, copy, now);
   for (const Checkpoint& hash : progress.hashes) {
     if (checkpointer_.hear(slot, hash, roster_.quorum())) continue;
@@ -230,7 +248,7 @@ void Sequencer::count_copy(Slot slot, Output& copy, RealTime now) {
   if (tally.disputed) checkpointer_.hurry();
   if (!tally.passed) return;
 
-  if (keeps_schedule() && virtual_time(now) >= output_tick(timing_, copy.at) + timing_.tick) {
+  if (keeps_schedule() && virtual_time(now) >= output_tick(timing_, copy.at) + kMissedBy) {
     ++counters_.missed_ticks;
   }
   effects_.on_voted(std::move(copy));
@@ -242,7 +260,13 @@ void Sequencer::count_copy(Slot slot, Output& copy, RealTime now) {
 }
 
 void Sequencer::count_saved() {
+  const Index before = saved_;
   saved_ = std::max(saved_, roster_.reached(roster_.quorum(), &Peer::synced));
+  if (!witness_.listening()) return;
+  for (Index index = std::max(before + 1, epoch_start_); index <= saved_; ++index) {
+    if (log_.contains(index) && log_[index].is_batch())
+      witness_.saw(record::Saved{log_[index].id()});
+  }
 }
 
 // What waited for a joint quorum may be enough now, and no seat will say it again.
@@ -256,11 +280,13 @@ void Sequencer::recount(RealTime now) {
 
 void Sequencer::decide() {
   if (!roster_.all_seats_vote()) return;
-  while (const Decider::Batch* batch = decider_.decide_next()) {
-    unannounced_.push_back(decider_.last_decision());
-    if (keeps_schedule() && batch->time > batch->anchor) ++counters_.late_medians;
-    if (witness_.listening()) witness_.saw(describe_decision(*batch));
-  }
+  while (const Decider::Batch* batch = decider_.decide_next()) announce(*batch);
+}
+
+void Sequencer::announce(const Decider::Batch& batch) {
+  unannounced_.push_back({batch.id.index, batch.time});
+  if (keeps_schedule() && batch.time > batch.anchor) ++counters_.late_medians;
+  if (witness_.listening()) witness_.saw(describe_decision(batch));
 }
 
 void Sequencer::cut_log(RealTime now) {
@@ -321,7 +347,7 @@ GuestReport Sequencer::report(RealTime now) const {
 }
 
 record::Decided Sequencer::describe_decision(const Decider::Batch& batch) {
-  record::Decided decided{batch.id, batch.anchor, batch.time};
+  record::Decided decided{batch.id, batch.anchor, batch.time, {}, batch.ahead};
   for (Slot slot = 0; slot < kSlots; ++slot) {
     if (const auto& time = batch.proposals[slot]) {
       decided.proposals.push_back({(*batch.hosts)[slot], *time});

@@ -8,7 +8,7 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/cadence.h"
+#include "protocol/canvass.h"
 #include "protocol/checkpointer.h"
 #include "protocol/decider.h"
 #include "protocol/entry_log.h"
@@ -39,6 +39,12 @@ class Sequencer {
     WallTime wall;
   };
 
+  struct Inputs {
+    SharedBytes bytes;
+    size_t count = 0;
+    bool prompt = false;  // See Append.
+  };
+
   Sequencer(const GuestSpec& spec, const Assignment& assignment, Duration checkpoint_age,
             Effects& effects);
 
@@ -56,13 +62,13 @@ class Sequencer {
   bool can_seal() const;
   // Why no new input should be taken just now, if none should.
   std::optional<ByteView> congestion(RealTime now) const;
-  // Inputs are to be sealed on its turns only. The caller advances it, and counts them.
-  Cadence& cadence() { return cadence_; }
-  const Cadence& cadence() const { return cadence_; }
   // Whether this tick has no entry yet.
-  bool tick_is_free() const { return anchor() > log_[log_.last()].anchor; }
+  bool tick_is_free(RealTime now) const { return anchor(now) > log_[log_.last()].anchor; }
+  // Call it once on a tick on which inputs are due, if can_seal(). False if the seats had to be
+  // polled first: the inputs then wait for the next tick.
+  bool canvass(RealTime now);
   // Seals this tick's entry. It must be free, and can_seal().
-  const Entry& seal(SharedBytes inputs, size_t count, RealTime now);
+  const Entry& seal(Inputs inputs, RealTime now);
   // Seals an entry with no inputs if there is something to say, or the guest needs time.
   void seal_if_needed(RealTime now);
 
@@ -88,23 +94,25 @@ class Sequencer {
  private:
   struct Sealing {
     RealTime when;
+    bool prompt = false;
   };
 
   // sequencer.cpp
-  VirtualTime anchor() const { return virtual_time(cadence_.anchor()); }
+  VirtualTime anchor(RealTime now) const;
   // Under the other rules nothing is due on a tick, so nothing can be late.
   bool keeps_schedule() const { return timing_.rule == TimingRule::kAnchored; }
   std::optional<RealTime> next_entry_due(RealTime now) const;
   Duration run_queue() const;
   bool quorum_is_behind(RealTime now) const;
   bool time_is_withheld(RealTime now) const;
-  const Entry& append(Entry entry, RealTime now);
+  const Entry& append(Entry entry, Sealing sealing);
   void handle(Slot slot, Progress& progress, RealTime now);
   void hear_appetite(const Progress& progress);
   void count_copy(Slot slot, Output& copy, RealTime now);
   void count_saved();
   void recount(RealTime now);
   void decide();
+  void announce(const Decider::Batch& batch);
   void cut_log(RealTime now);
   static record::Decided describe_decision(const Decider::Batch& batch);
 
@@ -154,7 +162,7 @@ class Sequencer {
   EntryLog<Sealing> log_;
   Index saved_ = 0;
   Duration clock_offset_{};
-  Cadence cadence_;
+  Canvass canvass_;
   Overload overload_;
 
   Decider decider_;

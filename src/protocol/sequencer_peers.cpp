@@ -167,7 +167,8 @@ bool Sequencer::can_feed(const Peer& peer) const {
 void Sequencer::feed(Slot slot, RealTime now) {
   Peer& peer = roster_[slot];
   for (size_t fed = 0; fed < kFeedBytes && can_feed(peer); fed += log_[peer.sent].weight()) {
-    send(slot, Append{log_[++peer.sent], effects_.first_awaited()});
+    ++peer.sent;
+    send(slot, Append{log_[peer.sent], effects_.first_awaited(), log_.note(peer.sent).prompt});
     peer.fed_at = now;
   }
 }

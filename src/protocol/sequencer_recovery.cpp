@@ -82,14 +82,15 @@ void Sequencer::begin_epoch(Now now) {
       log_.empty() ? VirtualTime{} : log_[log_.last()].anchor + timing_.tick;
   const VirtualTime resume = log_.empty() ? std::clamp(calendar, horizon, horizon + kMaxGap)
                                           : std::max(calendar, horizon - anchor_delay(timing_));
-  // Whole ticks, so that all of a gateway's guests tick together and share their frames.
-  clock_offset_ = round_up(resume, timing_.tick).time_since_epoch() -
-                  round_down(now.real, timing_.tick).time_since_epoch();
+  // Anchors are whole ticks, and all of a gateway's guests are sealed together and share frames.
+  clock_offset_ += round_up(resume + anchor_delay(timing_), timing_.tick) - anchor(now.real);
 
   // A fresh guest may yet be started over, so its first entry is the same in every epoch.
-  Entry first{.anchor = log_.empty() ? VirtualTime{} : anchor()};
+  Entry first{.index = log_.last() + 1,
+              .epoch = assignment_.epoch,
+              .anchor = log_.empty() ? VirtualTime{} : anchor(now.real)};
   first.skips = first.anchor - horizon > kMaxGap;
-  epoch_start_ = append(std::move(first), now.real).index;
+  epoch_start_ = append(std::move(first), {now.real}).index;
 }
 
 }  // namespace tercet::protocol

@@ -54,12 +54,19 @@ void Custody::observe(const Machine& machine, GuestId guest, const record::Event
   if (found == damages_.end()) return;
   Damage& damage = found->second;
   if (damage.mended || machine.lives == damage.life) return;
-  if (const auto* proposed = std::get_if<record::Proposed>(&event)) {
+  const auto note_proposal = [&](record::EntryId batch) {
     const cluster::GuestRecord* record = census_.find(guest);
-    if (record && proposed->batch.epoch == record->assignment.epoch &&
-        sealed_[{guest, proposed->batch}] > damage.when && !damage.first_new_batch) {
-      damage.first_new_batch = proposed->batch.index;
+    if (record && batch.epoch == record->assignment.epoch &&
+        sealed_[{guest, batch}] > damage.when && !damage.first_new_batch) {
+      damage.first_new_batch = batch.index;
     }
+  };
+  if (const auto* proposed = std::get_if<record::Proposed>(&event)) {
+    note_proposal(proposed->batch);
+  } else if (std::holds_alternative<record::Offered>(event)) {
+    damage.has_offered = true;
+  } else if (const auto* logged = std::get_if<record::Logged>(&event)) {
+    if (damage.has_offered) note_proposal(logged->batch);
   } else if (const auto* produced = std::get_if<record::Produced>(&event)) {
     if (produced->kind == OutputKind::kReply && damage.first_new_batch &&
         batch_of(produced->id) >= *damage.first_new_batch) {

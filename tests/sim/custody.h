@@ -30,6 +30,7 @@ class Custody {
     uint64_t life = 0;
     bool rotten = false;
     std::optional<Index> first_new_batch;  // That a later process has logged.
+    bool has_offered = false;              // Only a seat that has caught up does.
     std::optional<Instant> mended;
   };
   using Seat = std::pair<GuestId, std::string>;

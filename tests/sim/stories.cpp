@@ -28,7 +28,7 @@ Simulation::Setup draw_setup(uint64_t seed) {
 
   Timing& timing = setup.spec.timing;
   timing.tick = random.percent(50) ? 2ms : 5ms;
-  timing.delay = 2 * timing.tick;
+  timing.delay = random.percent(60) ? 0ms : random.percent(50) ? 1ms : 2 * timing.tick;
   timing.release = random.percent(80) ? ReleaseRule::kSecondCopy : ReleaseRule::kScheduled;
   setup.spec.mips = random.percent(50) ? 200 : 2;
   setup.spec.memory_mib = 1;

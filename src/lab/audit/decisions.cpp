@@ -38,6 +38,7 @@ class DecisionChecker {
                      },
                      [&](const Voting& voting) { voting_[voting.host] = voting.voting; },
                      [&](const Acknowledged& acknowledged) { check_saved(acknowledged.batch); },
+                     [&](const Saved& saved) { check_saved(saved.batch); },
                      [&](const Decided& decided) {
                        check_median(decided);
                        check_pause(decided.batch);
@@ -71,9 +72,19 @@ class DecisionChecker {
     });
   }
 
-  bool observed_since_sealing(const HostId& host, EntryId batch) const {
+  // Whether `host` had by now offered to take a batch at this anchor.
+  bool offered(const HostId& host, VirtualTime anchor) const {
+    const auto past = history_.hosts.find(host);
+    if (past == history_.hosts.end()) return false;
+    const auto& offers = past->second.offers;
+    return std::any_of(offers.lower_bound(anchor), offers.end(), [&](const auto& offer) {
+      return offer.second.from <= anchor && !timeline_.surely_before(now_, offer.second.when);
+    });
+  }
+
+  bool observed_since_sealing(const HostId& host, EntryId batch, Duration earlier = 0ns) const {
     const auto sealed = history_.sealed_when(batch);
-    return sealed && timeline_.observed(host, *sealed, now_);
+    return sealed && timeline_.observed(host, {sealed->time - earlier, sealed->clock}, now_);
   }
 
   std::set<HostId> seats_since(std::optional<Moment> since) const {
@@ -130,11 +141,16 @@ class DecisionChecker {
       return tally_.violated(kPromise, "{} {}", name_of(decided.batch), *fault);
     }
     bool confirmed = true;
-    for (const HeardProposal& heard : decided.proposals) {
-      if (logged(heard.host, decided.batch, heard.time)) continue;
-      if (observed_since_sealing(heard.host, decided.batch)) {
-        return tally_.violated(kPromise, "{} counts a proposal of {} ms that {} had not logged",
-                               name_of(decided.batch), milliseconds(heard.time), heard.host);
+    const Duration offers_last = decided.ahead ? seated.timing.grace + seated.timing.tick : 0ns;
+    for (const auto& [host, time] : decided.proposals) {
+      if (decided.ahead ? time == decided.anchor && offered(host, time)
+                        : logged(host, decided.batch, time)) {
+        continue;
+      }
+      if (observed_since_sealing(host, decided.batch, offers_last)) {
+        return tally_.violated(kPromise, "{} counts a proposal of {} ms that {} had not {}",
+                               name_of(decided.batch), milliseconds(time), host,
+                               decided.ahead ? "offered" : "logged");
       }
       confirmed = false;
     }

@@ -12,7 +12,8 @@ class DeliveryChecker {
  public:
   DeliveryChecker(const History& history, Tally& tally) : history_(history), tally_(tally) {
     for (const auto& [batch, known] : history.batches) {
-      if (known.saved()) claim_place(batch);
+      if (!known.saved) continue;
+      claim_place(batch);
       for (const Batch::Decision& decision : known.decisions) last_decided_[decision.reign] = batch;
     }
     for (const auto& [host, past] : history.hosts) {
@@ -72,8 +73,9 @@ class DeliveryChecker {
 
   // A gateway's last decisions may die with it, and the next may then decide otherwise.
   bool surely_stood(const Batch::Decision& decision, const Delivered& delivery) const {
-    return delivery.batch.epoch == history_.last_epoch ||
-           last_decided_.at(decision.reign).index >= delivery.decided_in.index;
+    const auto last = last_decided_.find(decision.reign);
+    return delivery.batch.epoch == history_.last_epoch || delivery.decided_in == delivery.batch ||
+           (last != last_decided_.end() && last->second.index >= delivery.decided_in.index);
   }
 
   void check_against_gateway(const Delivered& delivery) {
@@ -119,7 +121,7 @@ class DeliveryChecker {
   const History& history_;
   Tally& tally_;
   std::map<Index, EntryId> places_;         // Every batch known to be saved.
-  std::map<size_t, EntryId> last_decided_;  // By reign.
+  std::map<size_t, EntryId> last_decided_;  // By reign, of those that were saved.
   std::map<Index, std::vector<Copy>> deliveries_;
 };
 

@@ -31,6 +31,9 @@ class Clerk {
   void file_one(Moment when, const Logged& logged) {
     host().logged.try_emplace(logged.batch, when);
   }
+  void file_one(Moment when, const Offered& offered) {
+    host().offers.insert({offered.until, {offered.from, when}});
+  }
   void file_one(Moment, const Delivered& delivered) {
     saw(delivered.decided_in.epoch);
     run().deliveries.push_back({delivered, run().outputs.size()});
@@ -65,10 +68,12 @@ class Clerk {
           history_.batches[sealed.batch].sealed_when = when;
         },
         [&](const Decided& decided) {
-          history_.batches[decided.batch].decisions.push_back(
-              {decided.time, history_.reigns.size() - 1});
+          Batch& batch = history_.batches[decided.batch];
+          batch.decisions.push_back({decided.time, history_.reigns.size() - 1});
+          batch.saved = batch.saved || !decided.ahead;
         },
-        [&](const Acknowledged& ack) { history_.batches[ack.batch].acknowledged = true; },
+        [&](const Acknowledged& ack) { history_.batches[ack.batch].saved = true; },
+        [&](const Saved& saved) { history_.batches[saved.batch].saved = true; },
         [](const auto&) {},
     }(event);
   }

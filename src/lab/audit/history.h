@@ -38,10 +38,16 @@ struct Run {
 };
 
 struct HostHistory {
+  struct Offer {
+    VirtualTime from;
+    Moment when;
+  };
+
   std::vector<Run> runs;
   // When each was first recorded. Void ones stay, for the gateway may have heard them.
   std::map<record::EntryId, std::map<VirtualTime, Moment>> proposals;
-  std::map<record::EntryId, Moment> logged;  // Without a proposal.
+  std::map<record::EntryId, Moment> logged;
+  std::multimap<VirtualTime, Offer> offers;  // By their ends.
   absl::flat_hash_map<OutputCopy, Moment> produced;
 };
 
@@ -62,10 +68,8 @@ struct Batch {
 
   std::optional<record::Sealed> sealed;
   Moment sealed_when;
-  bool acknowledged = false;
+  bool saved = false;
   std::vector<Decision> decisions;
-
-  bool saved() const { return acknowledged || !decisions.empty(); }
 };
 
 struct History {

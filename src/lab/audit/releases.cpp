@@ -43,7 +43,7 @@ class ReleaseChecker {
     if (!first_anchor_) first_anchor_ = sealed.anchor;
     if (sealed.batch.epoch != epoch_) virtual_zero_ = WallTime::max();
     epoch_ = sealed.batch.epoch;
-    const VirtualTime tick = sealed.anchor - history_.timing->delay - sealed.extra_delay;
+    const VirtualTime tick = sealed.anchor - history_.timing->delay;
     virtual_zero_ = std::min(virtual_zero_, now_.time - tick.time_since_epoch());
     sealed_when_[sealed.batch.index] = now_;
     ++seals_;

@@ -141,10 +141,8 @@ Result<TrialResult> run_trial(const client::Cluster& cluster, const Settings& se
   if (status->hosts.size() < (settings.background_rate > 0 ? 6 : 3)) {
     return fail("the attack needs 6 hosts, or 3 with --load 0. With 9 its replicas can move");
   }
-  const api::Deployment& pacing = settings.deployment;
-  const Duration tick(static_cast<int64_t>(
-      std::max(pacing.tick_ms.value_or(to_milliseconds(Timing{}.tick)), pacing.quiet_tick_ms) *
-      1e6));
+  const Duration tick =
+      from_milliseconds(settings.deployment.tick_ms.value_or(to_milliseconds(Timing{}.tick)));
   auto receiver = Receiver::open({settings.rate, settings.address, tick, cluster.tls()});
   TERCET_TRY(receiver);
   const Result<api::GuestStatus> probe =
