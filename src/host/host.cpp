@@ -13,7 +13,8 @@ constexpr Duration kPatrolPeriod = 1s;
 // A gateway that needs a link says something on it every few seconds.
 constexpr unsigned kCloseAfterPatrols = 30;
 
-constexpr Duration kGatherTime = 500us;
+// The more gateways there are, the later the last of their frames.
+constexpr Duration kGatherPerLink = 300us;
 constexpr Duration kGatherRest = 1ms;
 constexpr Duration kBusyLinkSilence = 25ms;
 
@@ -79,7 +80,9 @@ Result<> Host::read_disk() {
 void Host::set_tenancies(const std::vector<Tenancy>& tenancies) {
   if (stopped_) return;
   std::set<GuestId> wanted;
+  shortest_tick_ = Timing{}.tick;
   for (const auto& [spec, epoch] : tenancies) {
+    shortest_tick_ = std::min(shortest_tick_, spec.timing.tick);
     wanted.insert(spec.id);
     if (Tenant* tenant = tenant_of(spec.id)) {
       tenant->seat().promise(epoch);
@@ -235,8 +238,9 @@ void Host::expect_frames(RealTime now) {
   const auto is_busy = [&](const Connection& connection) {
     return connection.uplink && now - connection.heard_at < kBusyLinkSilence;
   };
-  if (std::ranges::count_if(connections_, is_busy) < 2) return;
-  gather_until_ = now + kGatherTime;
+  const auto busy_links = std::ranges::count_if(connections_, is_busy);
+  if (busy_links < 2) return;
+  gather_until_ = now + std::min(busy_links * kGatherPerLink, shortest_tick_ * 3 / 10);
   loop_.doze_until(gather_until_);
 }
 

@@ -110,6 +110,7 @@ class Host {
   Address address_;
   Connections connections_;
 
+  Duration shortest_tick_{};
   RealTime gather_until_;
   bool stirred_ = false;
   bool stopped_ = false;

@@ -26,7 +26,7 @@ namespace {
 
 constexpr unsigned kMaxGuestThreads = 8;
 // A small part of a tick, and several times what a guest needs for a batch of payments.
-constexpr Duration kGuestPatience = 250us;
+constexpr Duration kGuestPatience = 1ms;
 
 unsigned guest_threads(const EventLoop::Options& options) {
   if (options.guest_threads > 0) return options.guest_threads;

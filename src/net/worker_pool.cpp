@@ -9,7 +9,7 @@
 namespace tercet::net {
 namespace {
 
-constexpr Duration kLongestLoan = 1ms;
+constexpr Duration kLongestLoan = 2500us;
 constexpr Duration kPenalty = 20ms;
 
 }  // namespace
