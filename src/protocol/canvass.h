@@ -16,8 +16,8 @@ class Canvass {
   // For each tick on which inputs are due. If true, they wait for the next.
   bool needs_poll(RealTime tick) {
     const bool lapsed = takes_offers(timing_) && tick > renewed_until_;
-    // An offer takes a tick to be made and part of another to arrive.
-    renewed_until_ = tick + timing_.grace - 2 * timing_.tick;
+    // The offers last two ticks longer, since their renewal takes over one to arrive.
+    renewed_until_ = tick + timing_.grace - timing_.tick;
     return lapsed;
   }
 

@@ -14,7 +14,7 @@ VirtualTime propose(const Timing& timing, VirtualTime anchor, VirtualTime now, D
 }
 
 bool takes_offers(const Timing& timing) {
-  return timing.rule == TimingRule::kAnchored && timing.grace >= 3 * timing.tick;
+  return timing.rule == TimingRule::kAnchored && timing.grace >= 2 * timing.tick;
 }
 
 std::optional<VirtualTime> median(const Timing& timing, std::span<const VirtualTime> heard) {

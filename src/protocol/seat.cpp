@@ -211,10 +211,10 @@ void Seat::propose_for(Index batch, RealTime now) {
 // most `grace` behind, whatever happens to its host. So it knows what it will propose.
 std::optional<VirtualTime> Seat::renew_offer() {
   if (stage_ != Stage::kProposing || !takes_offers(timing_) || log_.empty()) return std::nullopt;
-  const VirtualTime newest = std::max(polled_, log_[log_.last()].anchor);
-  const VirtualTime reached = log_.contains(executed_ + 1) ? log_[executed_ + 1].anchor : newest;
+  const VirtualTime next = std::max(polled_, log_[log_.last()].anchor) + timing_.tick;
+  const VirtualTime reached = log_.contains(executed_ + 1) ? log_[executed_ + 1].anchor : next;
   const VirtualTime until = reached + timing_.grace;
-  if (proposal_floor_ > newest || offer_ >= until) return std::nullopt;
+  if (proposal_floor_ > next || offer_ >= until) return std::nullopt;
   witness_.saw(record::Offered{reached, until});
   return offer_ = until;
 }

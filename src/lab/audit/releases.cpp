@@ -140,19 +140,21 @@ class ReleaseChecker {
     constexpr Promise kPromise = Promise::kReleaseTime;
     if (!first_anchor_) return tally_.unchecked(kPromise, "the gateway's clock is not known yet");
     const Timing& timing = *history_.timing;
+    const Duration tolerance = std::min<Duration>(timing.tick, 2ms);
     if (timing.release == ReleaseRule::kScheduled) {
       // Sealing is stamped a little after its tick, which makes `due` a little late.
       if (seals_ < kSealsToLearnClock) return tally_.unchecked(kPromise, "too few batches yet");
-      const VirtualTime sent =
-          timing.rule == TimingRule::kAnchored ? round_up(output.at, timing.tick) : output.at;
+      const VirtualTime sent = timing.rule == TimingRule::kAnchored
+                                   ? round_down(output.at, timing.tick) + timing.tick
+                                   : output.at;
       const WallTime due = virtual_zero_ + sent.time_since_epoch() + timing.hold;
-      if (now_.time + timing.tick >= due) return tally_.held(kPromise);
+      if (now_.time + tolerance >= due) return tally_.held(kPromise);
       return tally_.violated(kPromise, "{} left {:.1f} ms before its schedule", name_of(output),
                              to_milliseconds(due - now_.time));
     }
     // A gateway may lose the CPU at any point, so a wait shows only if it ticked on meanwhile.
     const Duration waited = now_.time - *ballot.carried;
-    if (seals_ == ballot.seals_by_then || waited < timing.tick) return tally_.held(kPromise);
+    if (seals_ == ballot.seals_by_then || waited < tolerance) return tally_.held(kPromise);
     tally_.violated(kPromise, "{} was kept {:.1f} ms after its second copy", name_of(output),
                     to_milliseconds(waited));
   }

@@ -83,6 +83,22 @@ TEST(Audit, CatchesAProposalThatItsHostNeverMade) {
   expect_broken(story, Promise::kMedian);
 }
 
+TEST(Audit, CatchesAnOfferThatWasNotMadeOrHadLapsed) {
+  const auto with_offer_of_b = [](Duration when, VirtualTime until) {
+    Story story;
+    story.doctor<Decided>("g", kBatch, [](auto& event, auto&) { event.ahead = true; });
+    story.add("a", kStart - 4ms, Offered{kAnchor, kAnchor + 25ms});
+    story.add("b", when, Offered{until - 25ms, until});
+    return story;
+  };
+  Story honest = with_offer_of_b(kStart - 20ms, kAnchor);
+  expect_clean(honest);
+  Story lapsed = with_offer_of_b(kStart - 20ms, kAnchor - 5ms);
+  expect_broken(lapsed, Promise::kMedian);
+  Story too_late = with_offer_of_b(kStart + 3ms, kAnchor);
+  expect_broken(too_late, Promise::kMedian);
+}
+
 TEST(Audit, CatchesReplicasThatAllIgnoreTheDecision) {
   Story story;
   story.doctor<Delivered>("abc", kBatch, [](auto& event, auto&) { event.time += 2ms; });

@@ -38,11 +38,42 @@ TEST_F(Promises, DeliveryIsAtTheMiddleOfThreeDifferentProposals) {
   EXPECT_LT(seen, decided.proposals[2].time);
 }
 
+TEST_F(Promises, ABatchTakesOneSyncAndCarriesItsOwnDecision) {
+  call();
+  const uint64_t syncs = machines[0].host->counters().syncs;
+  for (int i = 0; i < 20; ++i) call();
+  EXPECT_EQ(machines[0].host->counters().syncs, syncs + 20);
+  for (const auto& decided : gateway->decisions_of(spec.id)) EXPECT_TRUE(decided.ahead);
+}
+
+TEST_F(Promises, EveryBatchIsDecidedAheadWhateverTheLullBeforeIt) {
+  machines[2].process->loop.pause_for(1800ms);
+  for (Duration lull = 0ms; lull < 2 * spec.timing.grace; lull += 2ms) {
+    send();
+    world.scheduler.run_for(spec.timing.tick);
+    send();
+    world.scheduler.run_for(lull);
+  }
+  call();
+  for (const auto& decided : gateway->decisions_of(spec.id)) EXPECT_TRUE(decided.ahead);
+  EXPECT_EQ(report().counters.missed_ticks, 0u);
+}
+
+TEST_F(Promises, OffersLapseSoThatTwoPausedHostsMoveTheMedian) {
+  call();
+  for (const size_t host : {0, 1}) machines[host].process->loop.pause_for(100ms);
+  world.scheduler.run_for(spec.timing.grace + spec.timing.tick);
+  call();
+  const record::Decided decided = gateway->decisions_of(spec.id).back();
+  EXPECT_FALSE(decided.ahead);
+  EXPECT_GT(decided.time, decided.anchor + 50ms);
+}
+
 TEST_F(Promises, OnePausedHostDelaysNothing) {
   machines[1].process->loop.pause_for(1s);
   for (int i = 0; i < 50; ++i) {
     const sim::Instant sent = world.scheduler.now();
-    EXPECT_LT(call().when - sent, 3 * spec.timing.quiet_tick + spec.timing.tick);
+    EXPECT_LT(call().when - sent, 4 * spec.timing.tick);
   }
   EXPECT_EQ(report().counters.late_medians, 0u);
 }
@@ -148,7 +179,7 @@ TEST_F(Promises, AHostsDiskUseIsBounded) {
 }
 
 // Or it would go on whichever tick a host's news happened to wake the desk.
-TEST_F(Promises, WhatOverflowsAQuietGuestsBatchIsSealedOnTheNextTick) {
+TEST_F(Promises, WhatOverflowsABatchIsSealedOnTheNextTick) {
   for (size_t i = 0; i < kMaxBatchInputs / 2; ++i) send();
   call();
   const auto batches = gateway->decisions_of(spec.id);
