@@ -35,7 +35,7 @@ struct Proposed {
   TERCET_FIELDS(batch, time)
 };
 
-// By a host: it proposes the anchor for any batch yet to come whose anchor is in this span.
+// By a host: it proposes the anchor in advance, for any batch whose anchor is in this span.
 struct Offered {
   VirtualTime from;
   VirtualTime until;

@@ -59,7 +59,7 @@ const Decider::Batch* Decider::decide_ahead(record::EntryId id, VirtualTime anch
   if (!undecided_.empty() || anchor < last_.time) return nullptr;
   Batch batch{.id = id, .anchor = anchor, .ahead = true};
   for (Slot slot = 0; slot < kSlots; ++slot) {
-    if (offers_[slot] >= anchor) batch.proposals[slot] = anchor;
+    if (offers_[slot] >= anchor && floors_[slot] <= anchor) batch.proposals[slot] = anchor;
   }
   return decide(batch);
 }

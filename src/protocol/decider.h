@@ -36,6 +36,7 @@ class Decider {
   // False if no honest seat could have said it.
   [[nodiscard]] bool hear(Slot slot, const Proposal& proposal);
   void hear_offer(Slot slot, VirtualTime until) { offers_[slot] = until; }
+  void forget_offers() { offers_ = {}; }
 
   // Decides the oldest undecided batch, if its median is known.
   const Batch* decide_next();

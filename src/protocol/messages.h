@@ -126,7 +126,7 @@ struct Progress {
   Index stored = 0;    // The checkpoint on its disk.
   Appetite appetite;   // As of `executed`.
   std::vector<Proposal> proposals;
-  // Its proposal for any batch yet to come, whose anchor is no later than this, is the anchor.
+  // It proposes the anchor for any batch that is decided at its sealing, with an anchor up to this.
   std::optional<VirtualTime> offer;
   std::vector<Output> outputs;
   std::vector<Checkpoint> hashes;

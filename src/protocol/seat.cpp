@@ -184,8 +184,7 @@ void Seat::handle(const Poll& poll, const Arrival&) {
 
 void Seat::propose_for(Index batch, RealTime now) {
   const Entry& entry = log_[batch];
-  const bool offered = offer_ >= entry.anchor;
-  if (!entry.is_batch() || (offered && entry.decides_itself())) return;
+  if (!entry.is_batch() || (entry.decides_itself() && offer_ >= entry.anchor)) return;
   SeatNote& note = log_.note(batch);
   const VirtualTime clock = virtual_time(now);
 
@@ -195,8 +194,6 @@ void Seat::propose_for(Index batch, RealTime now) {
   if (note.proposal && *note.proposal <= clock + kMaxProposalLead) {
     TERCET_PROBE("seat: repeated a proposal");
     time = *note.proposal;
-  } else if (offered) {
-    time = entry.anchor;
   } else {
     const Duration run_lag =
         log_.contains(executed_ + 1) ? now - log_.note(executed_ + 1).arrived : 0ns;
@@ -209,12 +206,12 @@ void Seat::propose_for(Index batch, RealTime now) {
 
 // A replica that has run all that was sealed before some tick is, until `grace` after that tick, at
 // most `grace` behind, whatever happens to its host. So it knows what it will propose.
-std::optional<VirtualTime> Seat::renew_offer() {
+std::optional<VirtualTime> Seat::renew_offer(RealTime now) {
   if (stage_ != Stage::kProposing || !takes_offers(timing_) || log_.empty()) return std::nullopt;
   const VirtualTime next = std::max(polled_, log_[log_.last()].anchor) + timing_.tick;
   const VirtualTime reached = log_.contains(executed_ + 1) ? log_[executed_ + 1].anchor : next;
   const VirtualTime until = reached + timing_.grace;
-  if (proposal_floor_ > next || offer_ >= until) return std::nullopt;
+  if (proposal_floor_ > next || offer_ >= until || until < virtual_time(now)) return std::nullopt;
   witness_.saw(record::Offered{reached, until});
   return offer_ = until;
 }
@@ -250,7 +247,7 @@ void Seat::report(RealTime now) {
     progress.proposals.push_back(proposal);
     witness_.saw(record::Proposed{log_[proposal.batch].id(), proposal.time});
   }
-  progress.offer = renew_offer();
+  progress.offer = renew_offer(now);
   if (admitted()) {
     progress.outputs = outbox_.take_due(std::max(kAtOnce, virtual_time(now)));
     progress.hashes.assign(own_hashes_.begin() + hashes_sent_, own_hashes_.end());

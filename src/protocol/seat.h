@@ -109,7 +109,7 @@ class Seat {
   void handle(const Poll& poll, const Arrival&);
 
   void propose_for(Index batch, RealTime now);
-  std::optional<VirtualTime> renew_offer();
+  std::optional<VirtualTime> renew_offer(RealTime now);
   void testify_logged();
   void learn_agreement(const Entry& entry);
   void check_hashes();

@@ -142,6 +142,7 @@ void Sequencer::seal_if_needed(RealTime now) {
 
 bool Sequencer::canvass(RealTime now) {
   if (!canvass_.needs_poll(round_down(now, timing_.tick))) return true;
+  decider_.forget_offers();
   for (const Slot slot : roster_.slots()) {
     const Peer& peer = roster_[slot];
     if (peer.admitted() && peer.sent == log_.last()) send(slot, Poll{anchor(now)});

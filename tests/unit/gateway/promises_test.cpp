@@ -69,6 +69,17 @@ TEST_F(Promises, OffersLapseSoThatTwoPausedHostsMoveTheMedian) {
   EXPECT_GT(decided.time, decided.anchor + 50ms);
 }
 
+TEST_F(Promises, TwoHostsBehindASlowNetworkMoveTheMedianOfASteadyGuest) {
+  for (const char* host : {"h0", "h1"}) world.fabric.slow_down(host, {40ms, 0ms});
+  for (int i = 0; i < 100; ++i) {
+    send();
+    world.scheduler.run_for(spec.timing.tick);
+  }
+  call();
+  const record::Decided decided = gateway->decisions_of(spec.id).back();
+  EXPECT_GE(decided.time, decided.anchor + 40ms);
+}
+
 TEST_F(Promises, OnePausedHostDelaysNothing) {
   machines[1].process->loop.pause_for(1s);
   for (int i = 0; i < 50; ++i) {
