@@ -43,10 +43,17 @@ bool equal_in_any_case(ByteView left, ByteView right) {
          absl::EqualsIgnoreCase({left.data(), left.size()}, {right.data(), right.size()});
 }
 
+// It does not stop early, so that the compiler can take many letters at once.
 bool is_field_value(ByteView value) {
-  return std::ranges::none_of(value, [](unsigned char letter) {
-    return (letter < ' ' && letter != '\t') || letter == 0x7f;
-  });
+  unsigned char bad = 0;
+  for (const unsigned char letter : value) {
+    bad |= ((letter < ' ') & (letter != '\t')) | (letter == 0x7f);
+  }
+  return !bad;
+}
+
+bool is_hop_by_hop(const Header& header) {
+  return std::ranges::any_of(kHopByHop, [&](ByteView name) { return header.is(name); });
 }
 
 }  // namespace
@@ -97,12 +104,17 @@ void append_end_to_end(Bytes& out, ByteView headers, bool (*also_drop)(const Hea
   // Connection may name more headers for this hop. No honest list is long, and a long one would
   // make the work here quadratic.
   constexpr size_t kLongestList = 128;
-  const ByteView named = find_header(headers, "connection").value_or("").substr(0, kLongestList);
-  while (const auto header = take_header(headers)) {
+  const size_t start = out.size();
+  std::optional<ByteView> named;
+  for (ByteView rest = headers; const auto header = take_header(rest);) {
+    if (!named && header->is("connection")) {
+      named = header->value.substr(0, kLongestList);
+      out.resize(start);  // It may name those before it, so begin again.
+      rest = headers;
+    }
     const bool drop =
-        !is_token(header->name) || !is_field_value(header->value) ||
-        std::ranges::any_of(kHopByHop, [&](ByteView name) { return header->is(name); }) ||
-        lists_token(named, header->name) || (also_drop && also_drop(*header));
+        is_hop_by_hop(*header) || !is_token(header->name) || !is_field_value(header->value) ||
+        (named && lists_token(*named, header->name)) || (also_drop && also_drop(*header));
     if (!drop) append_header(out, header->name, header->value);
   }
 }

@@ -23,8 +23,9 @@ class Pace {
   }
 
   Duration lag(Index executed, RealTime now) const {
+    if (executed >= passed()) return 0ns;
     const auto mark = std::ranges::upper_bound(marks_, executed, {}, &Mark::index);
-    return mark == marks_.end() ? 0ns : now - mark->when;
+    return now - mark->when;
   }
 
  private:

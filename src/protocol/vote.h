@@ -1,7 +1,7 @@
 // The vote on outputs: one passes when its second identical copy arrives.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include <utility>
 #include <vector>
@@ -57,7 +57,8 @@ class OutputVote {
 
  private:
   using Key = std::pair<OutputKind, uint64_t>;
-  absl::flat_hash_map<Key, Ballot<Output>> ballots_;
+  // Ballots are large and brief. In a flat map each would fall on memory that has gone cold.
+  absl::node_hash_map<Key, Ballot<Output>> ballots_;
 };
 
 }  // namespace tercet::protocol
