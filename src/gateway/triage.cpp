@@ -15,9 +15,10 @@ constexpr double kLoadKept = 0.95;
 constexpr double kForgottenLoad = 0.01;
 // This many bytes cost about as much as a request does by itself.
 constexpr double kBytesPerRequest = 4096;
-// A queue is worth having. A connection's turn costs system calls, however little it brings, so
-// the more connections there are, the less often each should have one.
+// A queue is worth having: the longer it is, the more requests share each read, write and frame.
+// So it is held only to what clients will bear, and to more if there are many connections.
 constexpr Duration kWaitPerConnection = 130us;
+constexpr Duration kShortestTarget = 300ms;
 constexpr Duration kLongestTarget = 600ms;
 // The part refused, for a queue that is twice its target: at once, and more for each second.
 constexpr double kPromptPart = 0.3;
@@ -63,8 +64,8 @@ Admission Triage::admit(GuestId guest, size_t bytes, Queue queue, RealTime now) 
 }
 
 double Triage::part_to_refuse(Queue queue) {
-  const Duration target = std::clamp<Duration>(queue.connections * kWaitPerConnection,
-                                               protocol::Overload::kShortQueue, kLongestTarget);
+  const Duration target =
+      std::clamp<Duration>(queue.connections * kWaitPerConnection, kShortestTarget, kLongestTarget);
   const double error = std::min(1.0, to_seconds(queue.wait) / to_seconds(target) - 1);
   steady_part_ += error * kPartPerSecond * to_seconds(kReviewPeriod);
   steady_part_ = std::clamp(steady_part_, 0.0, kMostRefused);

@@ -11,8 +11,6 @@ namespace tercet::protocol {
 
 class Overload {
  public:
-  static constexpr Duration kShortQueue = 80ms;
-
   void observe(Duration queue, RealTime now) {
     if (queue <= kShortQueue) {
       long_since_.reset();
@@ -27,6 +25,7 @@ class Overload {
   bool should_refuse(RealTime now) const { return long_since_ && is_strict(now); }
 
  private:
+  static constexpr Duration kShortQueue = 80ms;
   static constexpr Duration kPatience = 500ms;
   static constexpr Duration kMemory = 2s;
 

@@ -8,7 +8,7 @@ namespace tercet::gateway {
 namespace {
 
 constexpr GuestId kLoud{1}, kQuiet{2};
-constexpr Triage::Queue kLongQueue{500ms, 100};
+constexpr Triage::Queue kLongQueue{1s, 100};
 
 class TriageTest : public testing::Test {
  protected:
@@ -50,10 +50,10 @@ TEST_F(TriageTest, LargeRequestsCountForMore) {
 }
 
 TEST_F(TriageTest, ManyConnectionsMayQueueForLongerBeforeAnyIsRefused) {
-  offer(3s, {300ms, 10'000});
+  offer(3s, {500ms, 10'000});
   EXPECT_EQ(loud[Admission::kRefused], 0);
   EXPECT_GT(loud[Admission::kTolerated], 0);
-  offer(1s, {300ms, 100});
+  offer(1s, {500ms, 100});
   EXPECT_GT(loud[Admission::kRefused], 0);
 }
 
