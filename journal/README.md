@@ -45,6 +45,7 @@ before any code.
 - [Refusing early](refusing-early.md): for a standing queue, and not for a slow network.
 - [epoll against io_uring](epoll-against-io-uring.md): three were built, and the plainest won.
 - [Jobs on the loop's thread](jobs-on-the-loops-thread.md): waking a thread costs more than the job.
+- [A gateway that is out of CPU](a-gateway-out-of-cpu.md): a storm of handshakes, and why a short queue costs throughput.
 - [What HTTP costs](what-http-costs.md): over half of a gateway's time is the kernel's.
 - [A fleet on one machine](a-fleet-on-one-machine.md): what went wrong with 600 hosts.
 - [Across machines](across-machines.md): what one machine could not show.

@@ -24,7 +24,6 @@ Option 2, in `protocol/overload.h`. It follows the second-fastest replica, so on
 Throughput rises with the load, since batches grow. The p99 is far over the queue's 80 ms. In a run that we watched, a starved third replica fell past the 2 s bound, which pauses
 delivery. One run at up to 120,000/s, on a machine that others were loading, still ended with requests unanswered after 8 s.
 
-## Not solved
+## When the gateway is the limit
 
-A gateway that is itself out of CPU does not refuse. A refusal costs it 11 us and a reply 27, so refusing half of twice its capacity would leave a third of its
-throughput. It reads more slowly instead, and the clients queue.
+This does nothing for a gateway that is itself out of CPU. That came later: see [a-gateway-out-of-cpu.md](a-gateway-out-of-cpu.md).
