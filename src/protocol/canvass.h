@@ -15,15 +15,17 @@ class Canvass {
 
   // For each tick on which inputs are due. If true, they wait for the next.
   bool needs_poll(RealTime tick) {
-    const bool lapsed = takes_offers(timing_) && tick > renewed_until_;
+    // Never twice running, or a gateway that is late for every tick would seal nothing.
+    polled_ = !polled_ && takes_offers(timing_) && tick > renewed_until_;
     // The offers last two ticks longer, since their renewal takes over one to arrive.
     renewed_until_ = tick + timing_.grace - timing_.tick;
-    return lapsed;
+    return polled_;
   }
 
  private:
   Timing timing_;
   RealTime renewed_until_ = RealTime::min();
+  bool polled_ = false;
 };
 
 }  // namespace tercet::protocol

@@ -166,6 +166,7 @@ void Seat::handle(const Admit& admit, const Arrival& arrival) {
   stage_ = admit.proposes ? Stage::kProposing : Stage::kAdmitted;
   if (!admit.proposes) return;
 
+  report_by(kAtOnce);  // With its first offer.
   first_to_propose_ = admit.first_undecided;
   proposal_floor_ = admit.last_decision;
   for (Index index = std::max(first_to_propose_, log_.first()); index <= log_.last(); ++index) {
@@ -177,6 +178,7 @@ void Seat::handle(Rewind, const Arrival&) { on_memory_corrupt(); }
 
 void Seat::handle(const Poll& poll, const Arrival&) {
   polled_ = poll.anchor;
+  repeats_offer_ = true;
   report_by(kAtOnce);
 }
 
@@ -211,7 +213,8 @@ std::optional<VirtualTime> Seat::renew_offer(RealTime now) {
   const VirtualTime next = std::max(polled_, log_[log_.last()].anchor) + timing_.tick;
   const VirtualTime reached = log_.contains(executed_ + 1) ? log_[executed_ + 1].anchor : next;
   const VirtualTime until = reached + timing_.grace;
-  if (proposal_floor_ > next || offer_ >= until || until < virtual_time(now)) return std::nullopt;
+  const bool is_news = std::exchange(repeats_offer_, false) || offer_ < until;
+  if (!is_news || proposal_floor_ > next || until < virtual_time(now)) return std::nullopt;
   witness_.saw(record::Offered{reached, until});
   return offer_ = until;
 }

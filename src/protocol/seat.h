@@ -153,6 +153,7 @@ class Seat {
   std::deque<UnsentProposal> proposals_;
   VirtualTime polled_;
   std::optional<VirtualTime> offer_;
+  bool repeats_offer_ = false;  // A gateway that polls has forgotten the last one.
 
   std::optional<Playhead> playhead_;  // Empty while there is no replica.
   Index executed_ = 0;

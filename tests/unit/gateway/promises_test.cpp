@@ -80,11 +80,41 @@ TEST_F(Promises, TwoHostsBehindASlowNetworkMoveTheMedianOfASteadyGuest) {
   EXPECT_GE(decided.time, decided.anchor + 40ms);
 }
 
+TEST_F(Promises, TwoHostsThatTakeBatchesButDoNotRunThemMoveTheMedian) {
+  machines[0].process->loop.pace.guest = machines[1].process->loop.pace.guest = 2s;
+  for (int i = 0; i < 20; ++i) {
+    send();
+    world.scheduler.run_for(spec.timing.tick);
+  }
+  const record::Decided decided = gateway->decisions_of(spec.id).back();
+  EXPECT_GT(decided.time, decided.anchor + spec.timing.grace);
+}
+
+TEST_F(Promises, AGatewayThatIsLateForEveryTickStillSeals) {
+  const Heard& heard = send();
+  for (int i = 0; i < 10 && !heard.verdict; ++i) {
+    gateway_process->loop.pause_for(2 * spec.timing.grace);
+    world.scheduler.run_for(2 * spec.timing.grace + 10us);
+  }
+  EXPECT_EQ(heard.verdict, Verdict::kReplied);
+}
+
+TEST_F(Promises, ANewcomerOffersAsSoonAsItIsSeated) {
+  change([](Assignment& next) { next.newcomer = {member(3), member(0).host}; });
+  ASSERT_TRUE(comes_to([](const GuestReport& now) { return now.wants_swap; }));
+  machines[1].process->loop.pause_for(1s);
+  call();
+  change([](Assignment& next) { next.seats[0] = std::exchange(next.newcomer, {})->member; });
+  call();
+  EXPECT_TRUE(gateway->decisions_of(spec.id).back().ahead);
+}
+
 TEST_F(Promises, OnePausedHostDelaysNothing) {
   machines[1].process->loop.pause_for(1s);
+  call();  // Only the first waits for a poll.
   for (int i = 0; i < 50; ++i) {
     const sim::Instant sent = world.scheduler.now();
-    EXPECT_LT(call().when - sent, 4 * spec.timing.tick);
+    EXPECT_LT(call().when - sent, 2 * spec.timing.tick + 1ms);
   }
   EXPECT_EQ(report().counters.late_medians, 0u);
 }
