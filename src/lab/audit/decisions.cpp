@@ -72,13 +72,14 @@ class DecisionChecker {
     });
   }
 
-  // Whether `host` had by now offered to take a batch at this anchor.
-  bool offered(const HostId& host, VirtualTime anchor) const {
+  // Whether `host` had by now offered to take a batch at this anchor. No offer outlasts `grace`.
+  bool offered(const HostId& host, VirtualTime anchor, Duration grace) const {
     const auto past = history_.hosts.find(host);
     if (past == history_.hosts.end()) return false;
     const auto& offers = past->second.offers;
     return std::any_of(offers.lower_bound(anchor), offers.end(), [&](const auto& offer) {
-      return offer.second.from <= anchor && !timeline_.surely_before(now_, offer.second.when);
+      const auto& [from, when] = offer.second;
+      return from <= anchor && anchor <= from + grace && !timeline_.surely_before(now_, when);
     });
   }
 
@@ -143,7 +144,7 @@ class DecisionChecker {
     bool confirmed = true;
     const Duration offers_last = decided.ahead ? seated.timing.grace + seated.timing.tick : 0ns;
     for (const auto& [host, time] : decided.proposals) {
-      if (decided.ahead ? time == decided.anchor && offered(host, time)
+      if (decided.ahead ? time == decided.anchor && offered(host, time, seated.timing.grace)
                         : logged(host, decided.batch, time)) {
         continue;
       }

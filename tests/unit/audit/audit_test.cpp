@@ -99,6 +99,20 @@ TEST(Audit, CatchesAnOfferThatWasNotMadeOrHadLapsed) {
   expect_broken(too_late, Promise::kMedian);
 }
 
+TEST(Audit, CatchesAnOfferThatOutlastsTheGrace) {
+  Story story;
+  story.doctor<Decided>("g", kBatch, [](auto& event, auto&) { event.ahead = true; });
+  for (const char* host : {"a", "b"}) story.add(host, kStart - 1s, Offered{kAnchor - 1s, kAnchor});
+  expect_broken(story, Promise::kMedian);
+}
+
+TEST(Audit, CatchesABatchThatCountsAsSavedOnOneLog) {
+  Story story;
+  story.add("a", kStart + 100us, Logged{kId});
+  story.add("g", kStart + 200us, Saved{kId});
+  expect_broken(story, Promise::kSavedBeforeAcknowledged);
+}
+
 TEST(Audit, CatchesReplicasThatAllIgnoreTheDecision) {
   Story story;
   story.doctor<Delivered>("abc", kBatch, [](auto& event, auto&) { event.time += 2ms; });
