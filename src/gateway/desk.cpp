@@ -65,16 +65,18 @@ void Desk::submit(const ClientInput& input, Await await, Respond respond) {
   room_.add(input, await, std::move(respond), now);
 }
 
-// What else wakes this desk may depend on a host. So it must not bring an input's tick forward.
-bool Desk::has_inputs_due(RealTime now) const {
-  const RealTime tick = round_down(now, spec_.timing.tick);
-  return (room_.has_unsealed_from_before(tick) && !quiescing_) ||
-         (!call_results_.empty() && call_results_since_ < tick);
+protocol::Cadence::Waiting Desk::waiting() const {
+  auto waiting = quiescing_ ? protocol::Cadence::Waiting{} : room_.next_batch();
+  if (!call_results_.empty()) waiting.since = std::min(waiting.since, call_results_since_);
+  waiting.inputs += call_results_.size();
+  return waiting;
 }
 
 void Desk::seal(RealTime now) {
-  if (!has_inputs_due(now) || !sequencer_.can_seal() || !sequencer_.tick_is_free(now) ||
-      !sequencer_.canvass(now)) {
+  // What else wakes this desk may depend on a host. So it must not bring an input's tick forward.
+  const bool due = waiting().since < round_down(now, spec_.timing.tick);
+  if (!due || !sequencer_.can_seal() || !sequencer_.tick_is_free(now) ||
+      !sequencer_.takes_inputs(waiting(), now)) {
     return sequencer_.seal_if_needed(now);
   }
   Bytes results;

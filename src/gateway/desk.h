@@ -56,7 +56,7 @@ class Desk final : private protocol::Sequencer::Effects {
   void on_voted(Output output) override;
 
   void set_members(std::vector<Member> members);
-  bool has_inputs_due(RealTime now) const;
+  protocol::Cadence::Waiting waiting() const;
   void seal(RealTime now);
   void release(const Output& output, const WaitingRoom::Asker& asker);
   void place_call(uint64_t number, const Call& call);

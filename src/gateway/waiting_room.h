@@ -22,8 +22,9 @@ class WaitingRoom {
   // Inputs that no host has seen. They can still be refused as not saved.
   void add(const ClientInput& input, Await await, Respond respond, RealTime now);
   bool has_unsealed() const { return !unsealed_.empty(); }
-  bool has_unsealed_from_before(RealTime time) const {
-    return has_unsealed() && unsealed_.front().since < time;
+  protocol::Cadence::Waiting next_batch() const {
+    if (unsealed_.empty()) return {};
+    return {unsealed_.front().clients.size(), unsealed_.front().since};
   }
   bool full() const { return unsealed_.size() > kMaxUnsealedBatches; }
   void refuse_unsealed(RealTime arrived_before, ByteView reason);

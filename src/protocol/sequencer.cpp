@@ -28,7 +28,7 @@ Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, Durati
       assignment_(assignment),
       effects_(effects),
       witness_(spec.id),
-      canvass_(spec.timing),
+      cadence_(spec.timing),
       decider_(spec.timing),
       checkpointer_(spec.id, checkpoint_age) {
   roster_.apply(assignment);
@@ -140,8 +140,9 @@ void Sequencer::seal_if_needed(RealTime now) {
   if (due && *due <= now && tick_is_free(now)) seal({}, now);
 }
 
-bool Sequencer::canvass(RealTime now) {
-  if (!canvass_.needs_poll(round_down(now, timing_.tick))) return true;
+bool Sequencer::takes_inputs(const Cadence::Waiting& waiting, RealTime now) {
+  const Cadence::Step step = cadence_.step(round_down(now, timing_.tick), waiting);
+  if (step != Cadence::Step::kPoll) return step == Cadence::Step::kSeal;
   decider_.forget_offers();
   for (const Slot slot : roster_.slots()) {
     const Peer& peer = roster_[slot];

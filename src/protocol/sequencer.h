@@ -8,7 +8,7 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/canvass.h"
+#include "protocol/cadence.h"
 #include "protocol/checkpointer.h"
 #include "protocol/decider.h"
 #include "protocol/entry_log.h"
@@ -64,9 +64,9 @@ class Sequencer {
   std::optional<ByteView> congestion(RealTime now) const;
   // Whether this tick has no entry yet.
   bool tick_is_free(RealTime now) const { return anchor(now) > log_[log_.last()].anchor; }
-  // Call it once on a tick on which inputs are due, if can_seal(). False if the seats had to be
-  // polled first: the inputs then wait for the next tick.
-  bool canvass(RealTime now);
+  // Call it once on a tick on which inputs are due, if can_seal(). If false, they wait for the
+  // next, and the seats are polled meanwhile if need be.
+  bool takes_inputs(const Cadence::Waiting& waiting, RealTime now);
   // Seals this tick's entry. It must be free, and can_seal().
   const Entry& seal(Inputs inputs, RealTime now);
   // Seals an entry with no inputs if there is something to say, or the guest needs time.
@@ -162,7 +162,7 @@ class Sequencer {
   EntryLog<Sealing> log_;
   Index saved_ = 0;
   Duration clock_offset_{};
-  Canvass canvass_;
+  Cadence cadence_;
   Overload overload_;
 
   Decider decider_;
