@@ -110,11 +110,24 @@ TEST_F(Promises, ANewcomerOffersAsSoonAsItIsSeated) {
 }
 
 TEST_F(Promises, OnePausedHostDelaysNothing) {
+  const auto time_calls = [&] {
+    const sim::Instant end = world.scheduler.now() + 1s;
+    std::vector<Duration> waits;
+    for (int i = 0; i < 52; ++i) {
+      const sim::Instant sent = world.scheduler.now();
+      waits.push_back(call().when - sent);
+    }
+    world.scheduler.run_for(end - world.scheduler.now());
+    return waits;
+  };
+  const std::vector<Duration> usual = time_calls();
   machines[1].process->loop.pause_for(1s);
-  call();  // Only the first waits for a poll.
-  for (int i = 0; i < 50; ++i) {
-    const sim::Instant sent = world.scheduler.now();
-    EXPECT_LT(call().when - sent, 2 * spec.timing.tick + 1ms);
+  const std::vector<Duration> paused = time_calls();
+
+  for (size_t i = 0; i < paused.size(); ++i) {
+    EXPECT_LT(abs(paused[i] - usual[i]), 1ms);
+    // The first waits for a poll, and the second may wait for an even tick.
+    EXPECT_LT(paused[i], (i < 2 ? 3 : 2) * spec.timing.tick + 1ms);
   }
   EXPECT_EQ(report().counters.late_medians, 0u);
 }
