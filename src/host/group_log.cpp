@@ -54,17 +54,25 @@ void GroupLog::commit(Ticket oldest_needed) {
 
   offload(
       loop_, Lane::kLog,
-      [log = log_, block = committed_, first_needed, aged]() -> Result<storage::Segment> {
+      [log = log_, block = committed_, aged] {
         if (aged) log->end_segment();
-        auto segment = log->commit(*block);
-        if (segment && first_needed) TERCET_TRY(log->discard_before(*first_needed));
-        return segment;
+        return log->commit(*block);
       },
-      lifetime_.guard([this, ticket = ticket_++](Result<storage::Segment> segment) {
+      lifetime_.guard([this, first_needed, ticket = ticket_++](Result<storage::Segment> segment) {
         if (!segment) return handler_.on_failure(segment.error());
         committing_ = false;
         note_segment(*segment, ticket);
         handler_.on_synced(ticket);
+        if (first_needed) discard_before(*first_needed);
+      }));
+}
+
+// Apart from the commit, whose outputs would otherwise wait for it.
+void GroupLog::discard_before(storage::Segment first_needed) {
+  offload(
+      loop_, Lane::kLog, [log = log_, first_needed] { return log->discard_before(first_needed); },
+      lifetime_.guard([this](Result<> discarded) {
+        if (!discarded) handler_.on_failure(discarded.error());
       }));
 }
 

@@ -45,6 +45,7 @@ class GroupLog {
     Ticket first;
   };
 
+  void discard_before(storage::Segment first_needed);
   void note_segment(storage::Segment segment, Ticket ticket);
 
   Loop& loop_;

@@ -25,10 +25,10 @@ enum class ReleaseRule : uint8_t {
 struct Timing {
   TimingRule rule = TimingRule::kAnchored;
   ReleaseRule release = ReleaseRule::kSecondCopy;
-  Duration tick = 5ms;    // How often inputs are sealed and outputs sent. Whole milliseconds.
-  Duration delay = 750us;   // From a batch's sealing to its anchor: slack for a slow network.
-  Duration grace = 25ms;  // How far behind a replica may be and still propose the anchor.
-  Duration hold = 10ms;   // See ReleaseRule::kScheduled. It ends on a tick.
+  Duration tick = 5ms;     // How often inputs are sealed and outputs sent. Whole milliseconds.
+  Duration delay = 750us;  // From a batch's sealing to its anchor: slack for a slow network.
+  Duration grace = 25ms;   // How far behind a replica may be and still propose the anchor.
+  Duration hold = 10ms;    // See ReleaseRule::kScheduled. It ends on a tick.
 
   size_t seats() const { return rule == TimingRule::kNone ? 1 : 3; }
   TERCET_FIELDS(rule, release, tick, delay, grace, hold)

@@ -55,6 +55,17 @@ class FolderFile final : public File {
     return {};
   }
 
+  Result<> trickle(uint64_t offset, ByteView bytes) override {
+    constexpr size_t kSlice = 128 << 10;
+    for (; bytes.size() > kSlice; bytes.remove_prefix(kSlice), offset += kSlice) {
+      TERCET_TRY(write(offset, bytes.substr(0, kSlice)));
+      const int flags = SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+      // Its errors must not be dropped, for the next sync would not report them again.
+      TERCET_TRY(check(::sync_file_range(file_.get(), offset, kSlice, flags) == 0, "write", path_));
+    }
+    return write(offset, bytes);
+  }
+
   Result<> truncate(uint64_t size) override {
     return check(::ftruncate(file_.get(), size) == 0, "truncate", path_);
   }

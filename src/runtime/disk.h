@@ -23,6 +23,8 @@ class File {
   virtual Result<> read(uint64_t offset, std::span<char> into) = 0;
   // A crash may lose or tear whatever was written since the last sync().
   virtual Result<> write(uint64_t offset, ByteView bytes) = 0;
+  // The same, for much that can wait: it does not crowd the disk's queue at the next sync().
+  virtual Result<> trickle(uint64_t offset, ByteView bytes) { return write(offset, bytes); }
   virtual Result<> truncate(uint64_t size) = 0;
   virtual Result<> sync() = 0;
 };

@@ -9,8 +9,9 @@ namespace {
 
 constexpr Format kFormat{"TercetLg", 1};
 constexpr std::string_view kPrefix = "log";
-// A busy log frees segments in bursts, so it may keep as many spares as it has segments in use.
+// A busy log frees segments in bursts, and removing one can stall the whole disk for milliseconds.
 constexpr Segment kLeastSpares = 2;
+constexpr Segment kSparesPerSegmentInUse = 3;
 
 // A sync is cheap only if the file's size and extents stay as they are. So a commit that must grow
 // the file writes zeros after its block: as many as the file holds already, within these bounds.
@@ -146,7 +147,8 @@ Result<> Log::discard_before(Segment first_needed) {
 // Each is durable before the next begins: a gap among the names would end the replay.
 Result<> Log::discard_oldest() {
   const std::string name = name_of(oldest_++);
-  const bool spare = spares_ < std::max(kLeastSpares, current_ + 1 - oldest_);
+  const bool spare =
+      spares_ < std::max(kLeastSpares, kSparesPerSegmentInUse * (current_ - oldest_));
   TERCET_TRY(spare ? disk_.rename(name, name_of(current_ + ++spares_)) : disk_.remove(name));
   return disk_.sync_names();
 }

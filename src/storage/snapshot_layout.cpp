@@ -49,7 +49,7 @@ Result<> write_record(SnapshotLayout& layout, const Record& record) {
 
 Result<> write_piece(SnapshotLayout& layout, const Piece& piece, ByteView content) {
   TERCET_TRY(write_record(layout, piece));
-  TERCET_TRY(layout.file->write(layout.end, content));
+  TERCET_TRY(layout.file->trickle(layout.end, content));
   take_in(layout, piece);
   return {};
 }
