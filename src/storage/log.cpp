@@ -10,8 +10,8 @@ namespace {
 constexpr Format kFormat{"TercetLg", 1};
 constexpr std::string_view kPrefix = "log";
 // A busy log frees segments in bursts, and removing one can stall the whole disk for milliseconds.
-constexpr Segment kLeastSpares = 2;
-constexpr Segment kSparesPerSegmentInUse = 3;
+constexpr Segment kSparesWhenBusy = 12;
+constexpr Segment kSparesWhenQuiet = 2;
 
 // A sync is cheap only if the file's size and extents stay as they are. So a commit that must grow
 // the file writes zeros after its block: as many as the file holds already, within these bounds.
@@ -104,6 +104,7 @@ Result<Segment> Log::commit(ByteView block) {
 Result<> Log::append(ByteView block) {
   buffer_.clear();
   if (!file_ || end_ + kBlockHeaderSize + block.size() > options_.segment_size) {
+    busy_ = file_ != nullptr;
     TERCET_TRY(begin_segment());
   }
   chain_ = append_block(buffer_, chain_, block);
@@ -147,8 +148,7 @@ Result<> Log::discard_before(Segment first_needed) {
 // Each is durable before the next begins: a gap among the names would end the replay.
 Result<> Log::discard_oldest() {
   const std::string name = name_of(oldest_++);
-  const bool spare =
-      spares_ < std::max(kLeastSpares, kSparesPerSegmentInUse * (current_ - oldest_));
+  const bool spare = spares_ < (busy_ ? kSparesWhenBusy : kSparesWhenQuiet);
   TERCET_TRY(spare ? disk_.rename(name, name_of(current_ + ++spares_)) : disk_.remove(name));
   return disk_.sync_names();
 }

@@ -52,6 +52,7 @@ class Log {
   Segment oldest_ = 1;
   Segment current_ = 0;
   Segment spares_ = 0;  // Discarded files, already named as the segments after the current one.
+  bool busy_ = false;   // The segment before the current one was filled.
 
   std::unique_ptr<File> file_;  // Of the current segment. Null if the next commit begins one.
   uint64_t end_ = 0;            // Where its next block goes.
