@@ -28,7 +28,7 @@ struct Timing {
   Duration tick = 5ms;     // How often inputs are sealed and outputs sent. Whole milliseconds.
   Duration delay = 750us;  // From a batch's sealing to its anchor: slack for a slow network.
   Duration grace = 25ms;   // How far behind a replica may be and still propose the anchor.
-  Duration hold = 10ms;    // See ReleaseRule::kScheduled. It ends on a tick.
+  Duration hold = 9ms;     // See ReleaseRule::kScheduled. It ends on a tick.
 
   size_t seats() const { return rule == TimingRule::kNone ? 1 : 3; }
   TERCET_FIELDS(rule, release, tick, delay, grace, hold)

@@ -29,7 +29,7 @@ class Receiver {
   struct Options {
     double rate = 2000;                 // Of inputs for (a) and (d), and again for (c).
     std::string address = "127.0.0.1";  // Of this machine, as the gateways can reach it.
-    Duration tick = 2ms;                // The longest that the probe may have.
+    Duration tick{};                    // The probe's.
     std::shared_ptr<net::Tls> tls;
   };
 
