@@ -94,7 +94,7 @@ void Poller::set_alarm(RealTime deadline) {
   if (has_undelivered() || deadline <= real_now()) return wake();
   if (std::exchange(alarm_at_, deadline) == deadline) return;
   const itimerspec setting{.it_value =
-                               to_timespec(deadline == RealTime::max() ? RealTime{} : deadline)};
+                               deadline == RealTime::max() ? timespec{} : to_timespec(deadline)};
   TERCET_CHECK(timerfd_settime(alarm_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
 }
 

@@ -32,7 +32,7 @@ bool asked_to_wind_up() { return winding_up; }
 Result<> wait_until(RealTime time) {
   while (!interrupted) {
     if (real_now() >= time) return {};
-    std::this_thread::sleep_until(std::min<RealTime>(time, real_now() + 100ms));
+    std::this_thread::sleep_for(std::min<Duration>(time - real_now(), 100ms));
   }
   return fail("interrupted");
 }
