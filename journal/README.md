@@ -11,6 +11,7 @@ before any code.
 
 - [One log for each guest](one-log-per-guest.md): one kind of entry and one rule of durability, in place of four.
 - [Proposals through the gateway](proposals-through-the-gateway.md): seat to seat answers quiet guests 6 ms sooner, for half as much CPU again.
+- [Proposing in advance](proposing-in-advance.md): a round trip and a sync less for every batch, which was the largest gain of all.
 - [A joint quorum for swaps](joint-quorum-for-swaps.md): the first plan for changing a seat could lose a saved input.
 - [Following the gateway's clock](following-the-gateways-clock.md): by bounds, since a neighbour could move an average.
 - [The log on disk](log-on-disk.md): zeroed, reused segments and plain `fdatasync`; `O_DIRECT` did not pay.
@@ -42,6 +43,9 @@ before any code.
 
 - [Where the CPU goes](where-the-cpu-goes.md): v0.1.0's figures; wake-ups and our own checkpoints, not the interpreter.
 - [A cadence for each guest](a-cadence-for-each-guest.md): a third more replies for the CPU, at 7 ms for quiet guests.
+- [Even ticks for quiet guests](even-ticks-for-quiet-guests.md): the cadence again, without a rate or a second delay.
+- [What stalls the log](what-stalls-the-log.md): not its bytes, but the snapshots and deletions beside it.
+- [Small gains, not kept](small-gains-not-kept.md): link-time optimisation, allocators and prefetching, measured side by side.
 - [Refusing early](refusing-early.md): for a standing queue, and not for a slow network.
 - [epoll against io_uring](epoll-against-io-uring.md): three were built, and the plainest won.
 - [Jobs on the loop's thread](jobs-on-the-loops-thread.md): waking a thread costs more than the job.

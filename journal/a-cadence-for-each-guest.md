@@ -1,5 +1,7 @@
 # A fixed tick, or one for each guest
 
+Since replaced: see [even ticks for quiet guests](even-ticks-for-quiet-guests.md).
+
 ## The problem
 
 A batch costs twelve messages and six syncs, however little it holds. A guest at 500 requests/s has about one request in each 2 ms tick. Across

@@ -70,7 +70,7 @@ void HostLinks::on_frame(Channel& channel, const SharedBytes& frame) {
   const bool well_formed = protocol::read_messages<protocol::ToGateway>(
       opened->second, [&](protocol::Addressed<protocol::ToGateway> addressed) {
         const auto* progress = std::get_if<protocol::Progress>(&addressed.message);
-        proposes = proposes || (progress && !progress->proposals.empty());
+        proposes = proposes || (progress && (progress->offer || !progress->proposals.empty()));
         handler_.on_message(channel.member.host, std::move(addressed), now);
       });
   ++counters_.frames_received;

@@ -207,7 +207,7 @@ void Seat::propose_for(Index batch, RealTime now) {
 }
 
 // A replica that has run all that was sealed before some tick is, until `grace` after that tick, at
-// most `grace` behind, whatever happens to its host. So it knows what it will propose.
+// most `grace` behind, whatever happens to its host. So it can propose for what is sealed by then.
 std::optional<VirtualTime> Seat::renew_offer(RealTime now) {
   if (stage_ != Stage::kProposing || !takes_offers(timing_) || log_.empty()) return std::nullopt;
   const VirtualTime next = std::max(polled_, log_[log_.last()].anchor) + timing_.tick;

@@ -8,7 +8,7 @@ import { Rates } from "./rates.js";
 import { showSummary } from "./summary.js";
 import { inOrderOfConcern, showTable } from "./table.js";
 
-// A gateway remembers 128 decisions of each guest, which is 256 ms of a busy one.
+// A gateway remembers 128 decisions of each guest, which is 640 ms of a busy one.
 const DECISIONS_PERIOD_MS = 100;
 const STATUS_PERIOD_MS = 1000;
 const PATIENCE_MS = 5000;
