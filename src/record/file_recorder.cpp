@@ -20,12 +20,15 @@ std::string first_line(const char* path) {
   return line;
 }
 
+// Each process has a lead of its own, but all those of a machine share what is beneath it.
+RealTime machine_now() { return real_now() - real_time_lead(); }
+
 Witness witness_of(std::string node) {
   // Machines cloned from one running image can share a boot id.
   return {.node = std::move(node),
           .clock = first_line("/proc/sys/kernel/hostname") + "/" +
                    first_line("/proc/sys/kernel/random/boot_id"),
-          .wall_zero = wall_now() - real_now().time_since_epoch()};
+          .wall_zero = wall_now() - machine_now().time_since_epoch()};
 }
 
 }  // namespace
@@ -44,7 +47,7 @@ FileRecorder::FileRecorder(std::ofstream file, uint64_t size, std::string node, 
       limits_(limits),
       file_(std::move(file)),
       size_(size),
-      from_(real_now()),
+      from_(machine_now()),
       writer_([this] { write_until_closed(); }) {}
 
 FileRecorder::~FileRecorder() {
@@ -59,9 +62,9 @@ FileRecorder::~FileRecorder() {
 void FileRecorder::record(GuestId guest, const Event& event) {
   const std::lock_guard lock(mutex_);
   if (events_.size() < limits_.buffer) {
-    encode_to(events_, real_now() - from_, guest, event);
+    encode_to(events_, machine_now() - from_, guest, event);
   } else if (!overflowed_) {
-    overflowed_ = real_now();
+    overflowed_ = machine_now();
   }
 }
 
@@ -72,7 +75,7 @@ void FileRecorder::write_until_closed() {
     {
       std::unique_lock lock(mutex_);
       last = on_closed_.wait_for(lock, kWritePeriod, [this] { return closed_; });
-      block.from = std::exchange(from_, real_now());
+      block.from = std::exchange(from_, machine_now());
       block.until = std::exchange(overflowed_, std::nullopt).value_or(from_);
       events.clear();
       events.swap(events_);
