@@ -21,6 +21,8 @@ constexpr Duration kCatchUpLimit = 3s;
 constexpr Duration kFirstContact = 400ms;
 // Doubled after each newcomer that was given up, in case the fault is not the newcomer's.
 constexpr Duration kBuildLimit = 4s;
+// How many more newcomers than the average one machine is given at a time, if others have room.
+constexpr size_t kBuildsOverShare = 2;
 
 // Replacements that can wait: ten a second, after a burst of one host's worth and a few more.
 constexpr Duration kCostOfReplacement = 100ms;
@@ -136,15 +138,39 @@ std::optional<placement::Place> SeatKeeper::find_host(const placement::Replaceme
     const auto& leaver = fleet.host(*replacement.leaving).capacity;
     return leaver && leaver->machine == fleet.host(place).capacity->machine;
   };
+  const placement::Avoid is_swamped = swamped_machines();
   return suspects_.avoiding(desperate, [&](const placement::Avoid& suspect) {
     const auto unfit = [&](placement::Place place) {
       return guest.has_forgotten(fleet.host(place).id) || (suspect && suspect(place));
     };
-    const auto elsewhere = choose_newcomer(fleet, replacement, [&](placement::Place place) {
+    const auto poor = [&](placement::Place place) {
       return unfit(place) || is_beside_leaver(place);
+    };
+    auto found = choose_newcomer(fleet, replacement, [&](placement::Place place) {
+      return poor(place) || is_swamped(place);
     });
-    return elsewhere ? elsewhere : choose_newcomer(fleet, replacement, unfit);
+    if (!found) found = choose_newcomer(fleet, replacement, poor);
+    return found ? found : choose_newcomer(fleet, replacement, unfit);
   });
+}
+
+// The emptiest hosts are often all on one machine, which has just come back. It would be sent the
+// snapshots of every guest of the next machine to fail, and they would all wait for its network.
+placement::Avoid SeatKeeper::swamped_machines() const {
+  const placement::Fleet& fleet = ledger_.fleet();
+  std::map<std::string_view, size_t> builds_on;
+  size_t builds = 0;
+  for (const auto& [id, notes] : cases_) {
+    const auto place = notes.newcomer ? fleet.find(*notes.newcomer) : std::nullopt;
+    if (!place || !fleet.host(*place).capacity) continue;
+    ++builds_on[fleet.host(*place).capacity->machine];
+    ++builds;
+  }
+  return [&fleet, builds, builds_on = std::move(builds_on)](placement::Place place) {
+    const auto found = builds_on.find(fleet.host(place).capacity->machine);
+    return found != builds_on.end() &&
+           found->second >= builds / fleet.machines() + kBuildsOverShare;
+  };
 }
 
 placement::Replacement SeatKeeper::last_resort(const Guest& guest, const Patient& patient) const {

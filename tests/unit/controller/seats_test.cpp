@@ -82,6 +82,26 @@ TEST_F(Seats, ANewcomerKeepsOffTheSlowHostsMachineIfItCan) {
   EXPECT_EQ(newcomer()->member.host.value, "h13");
 }
 
+TEST_F(Seats, ALostHostsNewcomersAreNotAllSentToTheEmptiestMachine) {
+  for (int n = 22; n <= 31; ++n) machine_of[fmt::format("h{}", n)] = "empty";
+  crowd_first_host(10, 10);
+  for (int n = 32; n <= 41; ++n) start_host(fmt::format("h{}", n), /*slots=*/2);
+  wait(1s);
+  for (int n = 32; n <= 38; n += 3) {
+    const auto host = [&](int next) { return HostId{fmt::format("h{}", n + next)}; };
+    ASSERT_TRUE(deploy(fmt::format("ballast-{}", n), {host(0), host(1), host(2)}));
+  }
+  swaps_held = true;
+  kill("h1");
+  ASSERT_TRUE(eventually([&] { return newcomers_added == 10; }, 30ms));
+  int on_empty = 0;
+  for (int n = 0; n < 10; ++n) {
+    const HostId host = record(std::to_string(n)).assignment.newcomer.value().member.host;
+    on_empty += machine_of[host.value] == "empty";
+  }
+  EXPECT_EQ(on_empty, 2);
+}
+
 TEST_F(Seats, AfterANewcomerThatCannotBeReachedTheNextKeepsOffItsMachine) {
   for (int n = 4; n <= 12; ++n) machine_of[fmt::format("h{}", n)] = "far";
   crowd_first_host(1, 12);
