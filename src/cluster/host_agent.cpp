@@ -6,12 +6,12 @@
 
 namespace tercet::cluster {
 
-HostAgent::HostAgent(Context context, HostRecord self, SetTenancies set_tenancies)
+HostAgent::HostAgent(Context context, HostRecord self, SetResidencies set_residencies)
     : store_(context.loop, context.store, context.max_backoff),
       context_{context.loop, context.network, store_, std::move(context.log)},
-      set_tenancies_(std::move(set_tenancies)),
+      set_residencies_(std::move(set_residencies)),
       deed_key_(keys::deed({self.id})),
-      mirror_(context_, keys::tenancies({self.id}),
+      mirror_(context_, keys::residencies({self.id}),
               [this](const std::vector<Store::Item>& changes) { follow(changes); }),
       modules_(context_, [this](const std::string& module) { return needs(module); }),
       uplink_(context_, Uplink::identify(context_.loop, Role::kHost, keys::kHosts, self), mirror_,
@@ -27,22 +27,22 @@ void HostAgent::follow(const std::vector<Store::Item>& changes) {
   for (const Store::Item& item : changes) {
     if (item.key == deed_key_) continue;
     if (item.value) {
-      tenancies_[item.key] = context_.read<TenancyRecord>(item);
+      residencies_[item.key] = context_.read<Residency>(item);
     } else {
-      tenancies_.erase(item.key);
+      residencies_.erase(item.key);
     }
   }
-  std::vector<TenancyRecord> all;
-  for (const auto& [key, tenancy] : tenancies_) {
+  std::vector<Residency> all;
+  for (const auto& [key, residency] : residencies_) {
     // The host deletes what is left out, so a list with a hole in it is worse than none.
-    if (!tenancy) return;
-    all.push_back(*tenancy);
+    if (!residency) return;
+    all.push_back(*residency);
   }
-  set_tenancies_(all);
+  set_residencies_(all);
 }
 
 bool HostAgent::needs(const std::string& module) const {
-  return std::ranges::any_of(tenancies_, [&](const auto& entry) {
+  return std::ranges::any_of(residencies_, [&](const auto& entry) {
     return entry.second && entry.second->spec.module == module;
   });
 }

@@ -18,17 +18,17 @@ namespace tercet::cluster {
 class HostAgent {
  public:
   // All of them, each time. The first call comes from a linearizable read.
-  using SetTenancies = std::function<void(const std::vector<TenancyRecord>&)>;
+  using SetResidencies = std::function<void(const std::vector<Residency>&)>;
 
   // Destroy the agent if the host's disk fails: the controller then knows at once that it is gone.
-  HostAgent(Context context, HostRecord self, SetTenancies set_tenancies);
+  HostAgent(Context context, HostRecord self, SetResidencies set_residencies);
 
   // Tries for as long as a guest here needs the module. Calls `done` with verified bytes only.
   void fetch_module(const std::string& hash, std::function<void(Bytes wasm)> done);
 
-  // It has its tenancies, and the leading controller can place guests on it.
+  // It has its residencies, and the leading controller can place guests on it.
   bool ready() const;
-  // As of the newest call to `set_tenancies`, which is also made when only this has changed.
+  // As of the newest call to `set_residencies`, which is also made when only this has changed.
   Store::Item deed() const { return mirror_.get(deed_key_); }
 
  private:
@@ -37,9 +37,9 @@ class HostAgent {
 
   GentleStore store_;
   const Context context_;
-  const SetTenancies set_tenancies_;
+  const SetResidencies set_residencies_;
   const std::string deed_key_;
-  std::map<std::string, std::optional<TenancyRecord>> tenancies_;  // By key. Empty if unreadable.
+  std::map<std::string, std::optional<Residency>> residencies_;  // By key. Empty if unreadable.
   Mirror mirror_;
   ModuleFetcher modules_;
   Uplink uplink_;

@@ -32,18 +32,18 @@ inline const std::string kGuests = kRoutes + "guests/";
 inline const std::pair<Role, std::string> kRegisters[] = {
     {Role::kHost, kHosts}, {Role::kGateway, kGateways}, {Role::kController, kControllers}};
 
-// Each host follows its own.
-inline const std::string kTenancies = "/tercet/tenancies/";
-inline std::string tenancies(const HostId& host) { return kTenancies + host.value + "/"; }
-inline std::optional<HostId> host_of_tenancy(const std::string& key) {
-  if (!key.starts_with(kTenancies)) return std::nullopt;
-  return HostId{key.substr(kTenancies.size(), key.rfind('/') - kTenancies.size())};
+// Each host follows its own. The prefix has nothing to do with tenants.
+inline const std::string kResidencies = "/tercet/tenancies/";
+inline std::string residencies(const HostId& host) { return kResidencies + host.value + "/"; }
+inline std::optional<HostId> host_of_residency(const std::string& key) {
+  if (!key.starts_with(kResidencies)) return std::nullopt;
+  return HostId{key.substr(kResidencies.size(), key.rfind('/') - kResidencies.size())};
 }
-inline std::string tenancy(const HostId& host, GuestId guest) {
-  return fmt::format("{}{}", tenancies(host), guest);
+inline std::string residency(const HostId& host, GuestId guest) {
+  return fmt::format("{}{}", residencies(host), guest);
 }
 // Written by the host itself: see node/deed.h.
-inline std::string deed(const HostId& host) { return tenancies(host) + "deed"; }
+inline std::string deed(const HostId& host) { return residencies(host) + "deed"; }
 
 // Nobody follows these: they are read when needed.
 inline std::string chunk(const std::string& module, size_t number) {

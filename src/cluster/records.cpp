@@ -49,7 +49,7 @@ TERCET_RECORD(GatewayRecord)
 TERCET_RECORD(ControllerRecord)
 TERCET_RECORD(PulseRecord)
 TERCET_RECORD(GuestRecord)
-TERCET_RECORD(TenancyRecord)
+TERCET_RECORD(Residency)
 TERCET_RECORD(ModuleRecord)
 TERCET_RECORD(TenantRecord)
 #undef TERCET_RECORD

@@ -65,14 +65,6 @@ struct GuestRecord {
   TERCET_FIELDS(spec, assignment, rebuilds, rebuilds_before_epoch)
 };
 
-// A host's part in one guest, as a seat or a newcomer alike.
-struct TenancyRecord {
-  GuestSpec spec;
-  Epoch epoch;
-
-  TERCET_FIELDS(spec, epoch)
-};
-
 // Written before the module's chunks, so that no chunk is ever unaccounted for.
 struct ModuleRecord {
   uint64_t size = 0;
@@ -87,7 +79,8 @@ struct TenantRecord {
   TERCET_FIELDS(token_hash)
 };
 
-// Both exist for each record above. Parsing refuses a format that this program does not know.
+// Both exist for each record above, and for a Residency. Parsing refuses a format that this program
+// does not know.
 template <class Record>
 Bytes print_record(const Record& record);
 template <class Record>

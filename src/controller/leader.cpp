@@ -128,7 +128,7 @@ void Leader::expect_followers(const std::vector<Store::Write>& writes, Store::Re
   bool routes_changed = false;
   for (const Store::Write& write : writes) {
     routes_changed |= write.key.starts_with(keys::kRoutes);
-    if (const auto host = keys::host_of_tenancy(write.key)) {
+    if (const auto host = keys::host_of_residency(write.key)) {
       roster_.expect(Role::kHost, host->value, revision);
     }
   }

@@ -195,12 +195,12 @@ void Ledger::write(const GuestRecord* before, const GuestRecord* after) {
   std::vector<Store::Write> writes{
       {keys::kGuests + spec.name, after ? std::optional(print_record(*after)) : std::nullopt}};
   for (const HostId& host : old_hosts) {
-    if (!new_hosts.contains(host)) writes.push_back({keys::tenancy(host, spec.id), std::nullopt});
+    if (!new_hosts.contains(host)) writes.push_back({keys::residency(host, spec.id), std::nullopt});
   }
   for (const HostId& host : new_hosts) {
     const Epoch epoch = after->assignment.epoch;
     if (old_hosts.contains(host) && before->assignment.epoch == epoch) continue;
-    writes.push_back({keys::tenancy(host, spec.id), print_record(TenancyRecord{spec, epoch})});
+    writes.push_back({keys::residency(host, spec.id), print_record(Residency{spec, epoch})});
   }
   chain_.append(std::move(writes));
 }

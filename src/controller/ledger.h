@@ -1,6 +1,6 @@
 // The leader's picture of the cluster: what etcd holds, plus what is on its way there.
 //
-// Every change to a guest goes through here, so that its record, its hosts' tenancies and the
+// Every change to a guest goes through here, so that its record, its hosts' residencies and the
 // placement's books change together.
 #pragma once
 
@@ -68,7 +68,7 @@ class Ledger {
   bool is_draining(const HostId& host) const { return draining_.contains(host); }
   void set_draining(const HostId& host, bool draining, bool up);
   void forget_host(const HostId& host);
-  // Gives a forgotten seat its tenancy again.
+  // Gives a forgotten seat its residency again.
   void reinstate(GuestId id, const HostId& seat);
 
   // Its guests' requests a second, and a little for each guest.

@@ -27,7 +27,7 @@ Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
       log_(loop, options_.segment_size,
            {.on_synced =
                 [this](protocol::Ticket ticket) {
-                  for (auto& [id, tenant] : tenants_) tenant->seat().on_synced(ticket);
+                  for (auto& [id, resident] : residents_) resident->seat().on_synced(ticket);
                   stir();
                 },
             .on_failure = [this](const Error& error) { stop(error); }}),
@@ -75,22 +75,22 @@ Result<> Host::read_disk() {
   return {};
 }
 
-// Tenants.
+// Residents.
 
-void Host::set_tenancies(const std::vector<Tenancy>& tenancies) {
+void Host::set_residencies(const std::vector<Residency>& residencies) {
   if (stopped_) return;
   std::set<GuestId> wanted;
   shortest_tick_ = Timing{}.tick;
-  for (const auto& [spec, epoch] : tenancies) {
+  for (const auto& [spec, epoch] : residencies) {
     shortest_tick_ = std::min(shortest_tick_, spec.timing.tick);
     wanted.insert(spec.id);
-    if (Tenant* tenant = tenant_of(spec.id)) {
-      tenant->seat().promise(epoch);
+    if (Resident* resident = resident_of(spec.id)) {
+      resident->seat().promise(epoch);
       continue;
     }
-    auto& tenant = tenants_[spec.id] = std::make_unique<Tenant>(
+    auto& resident = residents_[spec.id] = std::make_unique<Resident>(
         premises_, spec, epoch, std::move(found_logs_[spec.id]), vault_of(spec.id));
-    tenant->seat().witness().set_recorder(recorder_);
+    resident->seat().witness().set_recorder(recorder_);
   }
 
   const auto evict = [&](const auto& item) {
@@ -98,7 +98,7 @@ void Host::set_tenancies(const std::vector<Tenancy>& tenancies) {
     erase_snapshot(item.first);
     return true;
   };
-  std::erase_if(tenants_, evict);
+  std::erase_if(residents_, evict);
   std::erase_if(found_vaults_, evict);
   found_vaults_.clear();
   found_logs_.clear();
@@ -118,9 +118,9 @@ void Host::erase_snapshot(GuestId guest) {
   }));
 }
 
-Tenant* Host::tenant_of(GuestId guest) const {
-  const auto found = tenants_.find(guest);
-  return found == tenants_.end() ? nullptr : found->second.get();
+Resident* Host::resident_of(GuestId guest) const {
+  const auto found = residents_.find(guest);
+  return found == residents_.end() ? nullptr : found->second.get();
 }
 
 // Links.
@@ -155,15 +155,15 @@ bool Host::greet(Connections::iterator connection, const SharedBytes& message) {
   }
 
   const auto [guest, at_least] = *hello->snapshot;
-  Tenant* tenant = tenant_of(guest);
-  if (!tenant || !tenant->vault().reader() || tenant->vault().checkpoint().index < at_least) {
+  Resident* resident = resident_of(guest);
+  if (!resident || !resident->vault().reader() || resident->vault().checkpoint().index < at_least) {
     return false;
   }
-  connection->upload.emplace(loop_, *connection->link, *tenant->vault().reader(),
+  connection->upload.emplace(loop_, *connection->link, *resident->vault().reader(),
                              counters_.snapshot_bytes_supplied,
                              [this, connection, id = guest](const Error& error) {
                                TERCET_PROBE("host: its snapshot was unreadable when asked for");
-                               if (Tenant* owner = tenant_of(id)) owner->lose_snapshot(error);
+                               if (Resident* owner = resident_of(id)) owner->lose_snapshot(error);
                                close(connection);
                              });
   return true;
@@ -184,8 +184,8 @@ bool Host::on_frame(Uplink& uplink, const SharedBytes& frame) {
   stir();
   const protocol::Seat::Arrival arrival{now, loop_.wall_time(), uplink.clock().lead()};
   return protocol::read_messages<protocol::ToSeat>(messages, [&](auto addressed) {
-    if (Tenant* tenant = tenant_of(addressed.guest)) {
-      tenant->receive(uplink, addressed.session, std::move(addressed.message), arrival);
+    if (Resident* resident = resident_of(addressed.guest)) {
+      resident->receive(uplink, addressed.session, std::move(addressed.message), arrival);
     } else {
       uplink.send(addressed.guest, addressed.session, protocol::Lost{});
     }
@@ -194,7 +194,7 @@ bool Host::on_frame(Uplink& uplink, const SharedBytes& frame) {
 
 void Host::close(Connections::iterator connection) {
   if (connection->uplink) {
-    for (auto& [id, tenant] : tenants_) tenant->on_uplink_closed(*connection->uplink);
+    for (auto& [id, resident] : residents_) resident->on_uplink_closed(*connection->uplink);
   }
   connections_.erase(connection);
 }
@@ -220,7 +220,8 @@ void Host::attend() {
     commit();
   }
 
-  for (auto& [id, tenant] : tenants_) next = std::min(next, tenant->attend(now).value_or(next));
+  for (auto& [id, resident] : residents_)
+    next = std::min(next, resident->attend(now).value_or(next));
   for (Connection& connection : connections_) {
     if (connection.uplink) connection.uplink->flush();
   }
@@ -246,12 +247,12 @@ void Host::expect_frames(RealTime now) {
 
 void Host::commit() {
   size_t live_bytes = 0;
-  for (auto& [id, tenant] : tenants_) live_bytes += tenant->seat().log_weight();
+  for (auto& [id, resident] : residents_) live_bytes += resident->seat().log_weight();
   const protocol::Ticket overdue = log_.overdue_before(live_bytes);
 
   auto oldest_needed = std::numeric_limits<protocol::Ticket>::max();
-  for (auto& [id, tenant] : tenants_) {
-    protocol::Seat& seat = tenant->seat();
+  for (auto& [id, resident] : residents_) {
+    protocol::Seat& seat = resident->seat();
     if (seat.oldest_ticket().value_or(overdue) < overdue) {
       TERCET_PROBE("host: rewrote a quiet guest's log");
       seat.rewrite_log();
@@ -263,7 +264,7 @@ void Host::commit() {
 
 void Host::patrol() {
   const RealTime now = loop_.now();
-  for (auto& [id, tenant] : tenants_) tenant->patrol(now);
+  for (auto& [id, resident] : residents_) resident->patrol(now);
   for (auto next = connections_.begin(); next != connections_.end();) {
     const auto connection = next++;
     if (++connection->silent_patrols > kCloseAfterPatrols) close(connection);
@@ -279,7 +280,7 @@ void Host::stop(const Error& error) {
   loop_.defer(lifetime_.guard([this, error] {
     listener_.reset();
     connections_.clear();
-    tenants_.clear();
+    residents_.clear();
     if (options_.on_failure) options_.on_failure(error);
   }));
 }
@@ -290,21 +291,21 @@ void Host::warn(const std::string& message) const {
 
 void Host::set_recorder(record::Recorder* recorder) {
   recorder_ = recorder;
-  for (auto& [id, tenant] : tenants_) tenant->seat().witness().set_recorder(recorder);
+  for (auto& [id, resident] : residents_) resident->seat().witness().set_recorder(recorder);
 }
 
 HostCounters Host::counters() const {
   HostCounters counters = counters_;
-  counters.replicas = tenants_.size();
+  counters.replicas = residents_.size();
   counters.syncs = log_.syncs();
   counters.log_bytes = log_.bytes_written();
   return counters;
 }
 
 bool Host::corrupt(GuestId guest) {
-  Tenant* tenant = tenant_of(guest);
+  Resident* resident = resident_of(guest);
   stir();
-  return tenant && tenant->corrupt(checksum(loop_.random_bytes(sizeof(uint64_t))));
+  return resident && resident->corrupt(checksum(loop_.random_bytes(sizeof(uint64_t))));
 }
 
 }  // namespace tercet::host

@@ -8,18 +8,13 @@
 #include <string>
 #include <vector>
 
-#include "host/tenant.h"
+#include "host/resident.h"
+#include "model/assignment.h"
 #include "model/record.h"
 #include "model/spec.h"
 #include "runtime/disk.h"
 
 namespace tercet::host {
-
-// A host's part in one guest, as a seat or a newcomer alike.
-struct Tenancy {
-  GuestSpec spec;
-  Epoch epoch;
-};
 
 struct HostCounters {
   uint64_t replicas = 0;
@@ -44,7 +39,7 @@ class Host {
     std::function<void(const std::string&)> on_warning;
   };
 
-  // Reads the disk, and listens. It serves no guest until set_tenancies().
+  // Reads the disk, and listens. It serves no guest until set_residencies().
   static Result<std::unique_ptr<Host>> open(Loop& loop, Network& network, Disk& disk,
                                             Options options);
 
@@ -52,7 +47,7 @@ class Host {
 
   // All of them; whatever else the disk holds is deleted. The first call must come from a
   // linearizable read made after this process started, for that is what fences old gateways.
-  void set_tenancies(const std::vector<Tenancy>& tenancies);
+  void set_residencies(const std::vector<Residency>& residencies);
 
   // Null to stop recording.
   void set_recorder(record::Recorder* recorder);
@@ -76,7 +71,7 @@ class Host {
   Result<> read_disk();
   std::shared_ptr<Vault> vault_of(GuestId guest);
   void erase_snapshot(GuestId guest);
-  Tenant* tenant_of(GuestId guest) const;
+  Resident* resident_of(GuestId guest) const;
 
   void accept(std::unique_ptr<Link> link);
   void on_message(Connections::iterator connection, const SharedBytes& message);
@@ -102,9 +97,9 @@ class Host {
   // What the disk held, until etcd has said whose it is.
   std::map<GuestId, protocol::SeatLog> found_logs_;
   std::map<GuestId, std::shared_ptr<Vault>> found_vaults_;
-  // A vault outlives its tenant until its jobs are done, and the guest may be back before that.
+  // A vault outlives its resident until its jobs are done, and the guest may be back before that.
   std::map<GuestId, std::weak_ptr<Vault>> vaults_;
-  std::map<GuestId, std::unique_ptr<Tenant>> tenants_;
+  std::map<GuestId, std::unique_ptr<Resident>> residents_;
 
   std::unique_ptr<Listener> listener_;
   Address address_;

@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "model/latency.h"
+#include "model/spec.h"
 
 namespace tercet {
 
@@ -51,7 +52,7 @@ struct Assignment {
   bool fresh = true;
   // An operator allowed this epoch to recover from whichever seats answer. Data may be lost.
   bool forced = false;
-  // Seats on hosts that an operator has declared gone for good. They hold no tenancy, and a
+  // Seats on hosts that an operator has declared gone for good. They hold no residency, and a
   // recovery takes them for empty disks.
   std::vector<HostId> forgotten;
 
@@ -65,6 +66,14 @@ struct Assignment {
   bool operator==(const Assignment&) const = default;
   TERCET_FIELDS(version, epoch, gateway, gateway_incarnation, seats, newcomer, fresh, forced,
                 forgotten)
+};
+
+// All that a host is told of one of its guests, whether it has a seat or a newcomer.
+struct Residency {
+  GuestSpec spec;
+  Epoch epoch;
+
+  TERCET_FIELDS(spec, epoch)
 };
 
 enum class ReplicaState : uint8_t {

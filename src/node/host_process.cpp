@@ -37,7 +37,7 @@ class HostRole final : public Role {
     cluster::Context context = node_.context();
     context.max_backoff = options_.etcd_backoff;
     deed_.emplace(context, options_.data_dir);
-    agent_.emplace(context, self(), [this](const auto& records) { adopt(records); });
+    agent_.emplace(context, self(), std::bind_front(&HostRole::adopt, this));
     return {};
   }
 
@@ -78,14 +78,12 @@ class HostRole final : public Role {
     return record;
   }
 
-  void adopt(const std::vector<cluster::TenancyRecord>& records) {
+  void adopt(const std::vector<Residency>& residencies) {
     const Result<bool> ours = deed_->matches(agent_->deed());
     if (!ours) return node_.give_up(ours.error());
     if (!*ours) return;
     adopted_ = true;
-    std::vector<host::Tenancy> tenancies;
-    for (const auto& record : records) tenancies.push_back({record.spec, record.epoch});
-    host_->set_tenancies(tenancies);
+    host_->set_residencies(residencies);
   }
 
   Node& node_;

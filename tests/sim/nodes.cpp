@@ -22,11 +22,7 @@ Result<> HostNode::open(Disk& disk, cluster::HostRecord self, host::Host::Option
   host_ = std::move(*host);
   host_->set_recorder(&recorder);
   agent_ = std::make_unique<cluster::HostAgent>(
-      context_, std::move(self), [this](const std::vector<cluster::TenancyRecord>& records) {
-        std::vector<host::Tenancy> tenancies;
-        for (const auto& record : records) tenancies.push_back({record.spec, record.epoch});
-        host_->set_tenancies(tenancies);
-      });
+      context_, std::move(self), std::bind_front(&host::Host::set_residencies, host_.get()));
   return {};
 }
 

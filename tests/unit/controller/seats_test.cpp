@@ -150,7 +150,7 @@ TEST_F(Seats, OnlyANodeThatIsDownCanBeForgotten) {
   EXPECT_EQ(leader().status()->hosts.size(), 3u);
   start_host("h1");
   wait(1s);
-  EXPECT_TRUE(hosts.at("h1").tenancies.empty());
+  EXPECT_TRUE(hosts.at("h1").residencies.empty());
 }
 
 TEST_F(Seats, AForgottenHostThatComesBackAfterAllTakesItsSeatAgain) {
@@ -275,7 +275,7 @@ TEST_F(Seats, AReturningHostIsToldThatItsReplicasAreStale) {
   ASSERT_TRUE(all_leave_first_host());
   start_host("h1");
   ASSERT_TRUE(eventually([&] { return hosts.at("h1").updates > 0; }));
-  EXPECT_TRUE(hosts.at("h1").tenancies.empty());
+  EXPECT_TRUE(hosts.at("h1").residencies.empty());
 }
 
 TEST_F(Seats, AHostThatReturnsAtAnotherAddressIsFoundThere) {

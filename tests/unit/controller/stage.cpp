@@ -10,7 +10,7 @@ namespace tercet::controller {
 using namespace cluster;
 
 bool Stage::Host::hosts(GuestId guest) const {
-  return std::ranges::any_of(tenancies, [&](const auto& one) { return one.spec.id == guest; });
+  return std::ranges::any_of(residencies, [&](const auto& one) { return one.spec.id == guest; });
 }
 
 Stage::Stage() { world.etcd.on_revision = std::bind_front(&Stage::check_revision, this); }
@@ -30,8 +30,8 @@ void Stage::start_host(const std::string& id, uint32_t slots, const std::string&
   HostRecord self{{.id = id, .machine = machine}, id + ":" + port};
   self.slots = slots;
   referee_.add_host(id, machine, slots);
-  host.agent.emplace(host.context(), self, [&host](const std::vector<TenancyRecord>& tenancies) {
-    host.tenancies = tenancies;
+  host.agent.emplace(host.context(), self, [&host](const std::vector<Residency>& residencies) {
+    host.residencies = residencies;
     ++host.updates;
   });
 }

@@ -27,7 +27,7 @@ class Stage : public testing::Test {
     using Node::Node;
     bool hosts(GuestId guest) const;
 
-    std::vector<cluster::TenancyRecord> tenancies;
+    std::vector<Residency> residencies;
     size_t updates = 0;
     bool slow = false;
     std::optional<cluster::HostAgent> agent;

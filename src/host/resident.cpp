@@ -1,4 +1,4 @@
-#include "host/tenant.h"
+#include "host/resident.h"
 
 #include <algorithm>
 #include <numeric>
@@ -14,8 +14,8 @@ constexpr double kMaxScrubFraction = 0.25;
 
 }  // namespace
 
-Tenant::Tenant(const Premises& premises, const GuestSpec& spec, Epoch epoch, protocol::SeatLog log,
-               std::shared_ptr<Vault> vault)
+Resident::Resident(const Premises& premises, const GuestSpec& spec, Epoch epoch,
+                   protocol::SeatLog log, std::shared_ptr<Vault> vault)
     : premises_(premises),
       spec_(spec),
       vault_(std::move(vault)),
@@ -23,28 +23,28 @@ Tenant::Tenant(const Premises& premises, const GuestSpec& spec, Epoch epoch, pro
 
 // The gateway.
 
-void Tenant::receive(Uplink& from, protocol::Session session, protocol::ToSeat message,
-                     const protocol::Seat::Arrival& arrival) {
+void Resident::receive(Uplink& from, protocol::Session session, protocol::ToSeat message,
+                       const protocol::Seat::Arrival& arrival) {
   if (const auto lost = seat_.refusal(session, message)) return from.send(spec_.id, session, *lost);
   uplink_ = &from;
   seat_.receive(session, std::move(message), arrival);
 }
 
-void Tenant::on_uplink_closed(const Uplink& uplink) {
+void Resident::on_uplink_closed(const Uplink& uplink) {
   if (uplink_ != &uplink) return;
   uplink_ = nullptr;
   seat_.end_session();
 }
 
-void Tenant::send(protocol::Session session, const protocol::ToGateway& message) {
+void Resident::send(protocol::Session session, const protocol::ToGateway& message) {
   uplink_->send(spec_.id, session, message);
 }
 
-protocol::Ticket Tenant::write(const protocol::LogRecord& record) {
+protocol::Ticket Resident::write(const protocol::LogRecord& record) {
   return premises_.log.write(spec_.id, record);
 }
 
-std::optional<RealTime> Tenant::attend(RealTime now) {
+std::optional<RealTime> Resident::attend(RealTime now) {
   start_slice(now);
   std::optional<RealTime> due = seat_.next_report();
   for (; due && *due <= now; due = seat_.next_report()) seat_.report(now);
@@ -55,12 +55,12 @@ std::optional<RealTime> Tenant::attend(RealTime now) {
 
 // A guest can change its memory faster than a disk takes it. Its replica then waits, and is slow
 // like any other, for otherwise its snapshots would fill the host's memory.
-bool Tenant::outruns_its_disk() const {
+bool Resident::outruns_its_disk() const {
   return storing_.size() > 1 &&
          std::reduce(storing_.begin(), storing_.end()) > size_t{spec_.memory_mib} << 20;
 }
 
-void Tenant::start_slice(RealTime now) {
+void Resident::start_slice(RealTime now) {
   if (!executor_ || running_) return;
   if (!unfinished_ && !outruns_its_disk()) order_.passage = seat_.next_passage();
   if (!unfinished_ && !order_.passage && !order_.repeat_standing_outputs &&
@@ -77,7 +77,7 @@ void Tenant::start_slice(RealTime now) {
       replica_lifetime_.guard([this](Executor::Slice slice) { on_slice(std::move(slice)); }));
 }
 
-void Tenant::on_slice(Executor::Slice slice) {
+void Resident::on_slice(Executor::Slice slice) {
   running_ = false;
   unfinished_ = slice.unfinished;
   premises_.stir();
@@ -91,22 +91,22 @@ void Tenant::on_slice(Executor::Slice slice) {
   seat_.on_outcome(std::move(slice.outcome));
 }
 
-void Tenant::schedule_scrub(RealTime now, Duration at_least_every) {
+void Resident::schedule_scrub(RealTime now, Duration at_least_every) {
   if (now - scrubbed_at_ < at_least_every) return;
   const double owed = to_seconds(now - std::exchange(scrubbed_at_, now)) / to_seconds(kScrubCycle);
   order_.scrub_fraction = std::min(kMaxScrubFraction, order_.scrub_fraction + owed);
 }
 
-void Tenant::patrol(RealTime now) { schedule_scrub(now, kIdleScrubStep); }
+void Resident::patrol(RealTime now) { schedule_scrub(now, kIdleScrubStep); }
 
-bool Tenant::corrupt(uint64_t entropy) {
+bool Resident::corrupt(uint64_t entropy) {
   if (executor_) order_.corrupt_with = entropy;
   return executor_ != nullptr;
 }
 
 // Making and unmaking it.
 
-void Tenant::discard_replica() {
+void Resident::discard_replica() {
   replica_lifetime_.renew();
   if (executor_ && !running_) {
     premises_.loop.offload(
@@ -118,7 +118,7 @@ void Tenant::discard_replica() {
   deltas_.clear();
 }
 
-void Tenant::when_loaded(Task task) {
+void Resident::when_loaded(Task task) {
   if (program_) return task();
   premises_.programs.get(spec_.module, lifetime_.guard([this, task](Result<SharedProgram> program) {
     if (!program) {
@@ -130,7 +130,7 @@ void Tenant::when_loaded(Task task) {
   }));
 }
 
-void Tenant::restore_replica() {
+void Resident::restore_replica() {
   when_loaded(replica_lifetime_.guard([this] {
     vault_->restore(program_, spec_, replica_lifetime_.guard([this](Vault::Restored replica) {
       if (!replica) return lose_snapshot(replica.error());
@@ -139,7 +139,7 @@ void Tenant::restore_replica() {
   }));
 }
 
-void Tenant::adopt(std::unique_ptr<replica::Replica> replica) {
+void Resident::adopt(std::unique_ptr<replica::Replica> replica) {
   executor_ = std::make_shared<Executor>(std::move(replica));
   scrubbed_at_ = premises_.loop.now();
   seat_.on_replica_ready();
@@ -148,7 +148,7 @@ void Tenant::adopt(std::unique_ptr<replica::Replica> replica) {
 
 // Its snapshot.
 
-void Tenant::store(const Checkpoint& checkpoint) {
+void Resident::store(const Checkpoint& checkpoint) {
   std::vector<Delta> deltas;
   size_t& size = storing_.emplace_back();
   for (; !deltas_.empty() && deltas_.front().first <= checkpoint.index; deltas_.pop_front()) {
@@ -163,13 +163,13 @@ void Tenant::store(const Checkpoint& checkpoint) {
   }));
 }
 
-void Tenant::lose_snapshot(const Error& error) {
+void Resident::lose_snapshot(const Error& error) {
   premises_.warn(fmt::format("lost the snapshot of guest {}: {}", spec_.name, error.message));
   seat_.on_snapshot_lost();
   premises_.stir();
 }
 
-void Tenant::install_snapshot(const protocol::Rebuild& order) {
+void Resident::install_snapshot(const protocol::Rebuild& order) {
   if (installing_ || (order.suppliers.empty() && order.at_least > Checkpoint{}.index)) return;
   installing_ = true;
   if (!order.suppliers.empty()) return when_loaded([this, order] { download(order); });
@@ -183,7 +183,7 @@ void Tenant::install_snapshot(const protocol::Rebuild& order) {
   }));
 }
 
-void Tenant::download(const protocol::Rebuild& order) {
+void Resident::download(const protocol::Rebuild& order) {
   const auto end = [this] {
     installing_ = false;
     download_.reset();

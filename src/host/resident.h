@@ -15,22 +15,22 @@
 
 namespace tercet::host {
 
-// What a host's tenants share.
+// What a host's residents share.
 struct Premises {
   Loop& loop;
   Network& network;
   GroupLog& log;
   Programs& programs;
-  // Asks for a call of Tenant::attend() soon.
+  // Asks for a call of Resident::attend() soon.
   Task stir;
   std::function<void(const Error&)> on_disk_failure;
   std::function<void(const std::string&)> warn;
 };
 
-class Tenant final : private protocol::Seat::Effects {
+class Resident final : private protocol::Seat::Effects {
  public:
-  Tenant(const Premises& premises, const GuestSpec& spec, Epoch epoch, protocol::SeatLog log,
-         std::shared_ptr<Vault> vault);
+  Resident(const Premises& premises, const GuestSpec& spec, Epoch epoch, protocol::SeatLog log,
+           std::shared_ptr<Vault> vault);
 
   protocol::Seat& seat() { return seat_; }
   Vault& vault() { return *vault_; }
