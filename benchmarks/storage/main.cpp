@@ -5,12 +5,10 @@
 #include <thread>
 
 #include "base/check.h"
-#include "base/time.h"
+#include "base/clock.h"
 #include "net/folder_disk.h"
 #include "storage/log.h"
 #include "storage/snapshot_file.h"
-
-#include "base/clock.h"
 
 namespace tercet {
 namespace {
@@ -18,6 +16,7 @@ namespace {
 using Path = std::filesystem::path;
 
 constexpr int kCommits = 2000;
+constexpr Duration kCommitPeriod = 2ms;
 constexpr size_t kStatePages = (128 << 20) / kPageSize;
 
 // Sizes are uneven, with `mean_size` as their mean.
@@ -29,9 +28,10 @@ void run_host(const Path& folder, size_t mean_size, std::span<Duration> waits) {
   Bytes noise(16 * mean_size, '\0');
   std::ranges::generate(noise, std::ref(random));
 
-  RealTime tick = real_now() + 1us * (random() % 2000);
+  RealTime due = real_now() + Duration(random() % kCommitPeriod.count());
   for (Duration& wait : waits) {
-    std::this_thread::sleep_until(tick += 2ms);
+    due += kCommitPeriod;
+    std::this_thread::sleep_for(due - real_now());
     const RealTime start = real_now();
     const storage::Segment segment = log->commit(ByteView(noise).substr(0, size(random))).value();
     TERCET_CHECK(log->discard_before(segment));

@@ -19,7 +19,9 @@ inline Duration real_time_lead() {
   return lead;
 }
 
-inline RealTime real_now() { return std::chrono::steady_clock::now() + real_time_lead(); }
+inline RealTime real_now() {
+  return RealTime(std::chrono::steady_clock::now().time_since_epoch() + real_time_lead());
+}
 
 // For system calls that take a time of CLOCK_MONOTONIC.
 inline timespec to_timespec(RealTime time) {

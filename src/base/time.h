@@ -15,8 +15,14 @@ struct VirtualClock {
 
 // A guest's clock, which starts at zero when the guest is deployed.
 using VirtualTime = std::chrono::time_point<VirtualClock, Duration>;
-// One machine's monotonic clock. It means nothing on another machine.
-using RealTime = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+// Not steady_clock, whose zero is another (see clock.h), so that nothing can sleep by the wrong
+// one.
+struct RealClock {
+  using duration = Duration;
+};
+
+// One process's monotonic clock. It means nothing in another process.
+using RealTime = std::chrono::time_point<RealClock, Duration>;
 // The calendar. It can be stepped, so nothing is paced by it.
 using WallTime = std::chrono::time_point<std::chrono::system_clock, Duration>;
 
