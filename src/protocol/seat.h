@@ -4,6 +4,9 @@
 // The replica is given synced entries only, so two copies of anything that it makes prove that the
 // entries behind it are saved. If entries that it has run turn out never to have been saved, then
 // nothing that came of them has left, and it starts over from its checkpoint.
+//
+// seat.cpp follows the gateway and keeps the log; seat_reports.cpp proposes and reports;
+// seat_replica.cpp runs the replica and its checkpoints.
 #pragma once
 
 #include <deque>
@@ -93,6 +96,8 @@ class Seat {
 
  private:
   enum class Stage { kAlone, kFenced, kFollowing, kAdmitted, kProposing };
+
+  static constexpr VirtualTime kAtOnce{};  // For report_by().
 
   struct UnsentProposal {
     Proposal proposal;

@@ -2,7 +2,7 @@
 // entries, decides their medians, and votes the outputs. It does no I/O and reads no clock.
 //
 // sequencer.cpp is a request's way; sequencer_peers.cpp brings replicas in and puts them out;
-// sequencer_recovery.cpp begins the epoch.
+// sequencer_recovery.cpp begins the epoch; sequencer_reports.cpp says how the guest stands.
 #pragma once
 
 #include <optional>
@@ -114,7 +114,6 @@ class Sequencer {
   void decide();
   void announce(const Decider::Batch& batch);
   void cut_log(RealTime now);
-  static record::Decided describe_decision(const Decider::Batch& batch);
 
   // sequencer_peers.cpp
   void send(Slot slot, const ToSeat& message);
@@ -140,6 +139,9 @@ class Sequencer {
   void recover(Now now);
   void handle(Slot slot, Fetched& fetched, RealTime now);
   void begin_epoch(Now now);
+
+  // sequencer_reports.cpp
+  static record::Decided describe_decision(const Decider::Batch& batch);
 
   const GuestId guest_;
   const Timing timing_;

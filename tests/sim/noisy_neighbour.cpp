@@ -1,0 +1,100 @@
+#include "sim/noisy_neighbour.h"
+
+#include <algorithm>
+#include <array>
+
+#include "sim/scenes.h"
+
+namespace tercet::sim {
+namespace {
+
+struct Observed {
+  std::vector<Bytes> histories;  // By the guests.
+  std::vector<Instant> answers;  // By their clients: when each request was first answered.
+};
+
+// With the short tick, healthy hosts miss one now and then, and a third may be what hides that.
+bool has_time_to_spare(const Timing& timing) { return timing.tick >= 5ms; }
+
+// The arrivals are the same whatever the noise.
+Observed observe_beside(size_t noisy_hosts, uint64_t seed, bool tracing, uint64_t& fingerprint) {
+  // With no host to move to, a replica that falls past the bound rightly pauses delivery.
+  Simulation::Setup setup = draw_setup(seed);
+  const bool has_spare = setup.guests > 1 || Random(seed).percent(60);
+  if (!has_spare) setup.fleet.hosts = 3;
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  run.clients.makes_calls = run.clients.repeats = false;
+  const GuestId guest = run.census.guests().begin()->first;
+  std::vector<Machine*> seats = seats_of(run, guest);
+  Random noise = run.random.fork();
+  // A batch that waits for logged proposals has its replies a little later.
+  if (noisy_hosts < 2 && has_time_to_spare(run.timing()) &&
+      run.timing().delay < run.timing().tick) {
+    run.on_event = [&](Machine&, GuestId, const record::Event& event) {
+      const auto* decided = std::get_if<record::Decided>(&event);
+      if (!decided || decided->ahead) return;
+      run.narration.violation("two healthy seats did not offer for batch {}", decided->batch.index);
+    };
+  }
+
+  constexpr std::array kNoises = {&Nemesis::pause, &Nemesis::slow_cpu, &Nemesis::slow_disk,
+                                  &Nemesis::slow_network};
+  for (int round = 0; round < 4; ++round) {
+    send_burst(run, 6, 30ms);
+    Machine& host = *seats[0];
+    if (noisy_hosts == 1)
+      (nemesis.*noise.pick(kNoises))(host, noise.spread(10ms, has_spare ? 3s : 400ms));
+    if (noisy_hosts == 2) {
+      nemesis.pause(host, 80ms);
+      nemesis.pause(*seats[1], 90ms);
+    }
+    const Duration calm = run.random.spread(100ms, 1s);
+    run.send_traffic(calm);
+    run.pass(calm);
+  }
+  std::vector<const Errand*> lasts;
+  for (const auto& [id, record] : run.census.guests()) {
+    lasts.push_back(&run.clients.send(id, kTallyHistory, 0, {}));
+  }
+  run.pass(500ms);
+  Observed observed;
+  for (const Errand* last : lasts) {
+    if (!last->answered) run.narration.violation("{} noisy hosts hold up a reply", noisy_hosts);
+    observed.histories.push_back(last->reply);
+  }
+  for (const Errand& errand : run.clients.history_of(guest).errands()) {
+    if (has_time_to_spare(run.timing()))
+      observed.answers.push_back(errand.acknowledged.value_or(Instant{}));
+  }
+  run.audit();
+  fingerprint += run.narration.fingerprint();
+  return observed;
+}
+
+}  // namespace
+
+uint64_t noisy_neighbour(uint64_t seed, bool tracing) {
+  const Scheduler timeless;
+  const Narration narration(timeless, seed, tracing);
+  uint64_t fingerprint = 0;
+  const auto beside = [&](size_t noisy_hosts) {
+    narration.say("WITH {} NOISY HOSTS", noisy_hosts);
+    return observe_beside(noisy_hosts, seed, tracing, fingerprint);
+  };
+  const Observed quiet = beside(0);
+  const Observed noisy = beside(1);
+  if (noisy.histories != quiet.histories) {
+    narration.violation("one noisy host changed what a guest observed");
+  }
+  // The second copy's arrival carries the network's jitter, which is well under a tick.
+  const auto on_one_tick = [](Instant one, Instant other) { return abs(one - other) < 2ms; };
+  if (!std::ranges::equal(noisy.answers, quiet.answers, on_one_tick)) {
+    narration.violation("one noisy host moved an answer to another tick");
+  }
+  if (beside(2).histories == quiet.histories)
+    narration.violation("two slow hosts did not move the median");
+  return fingerprint;
+}
+
+}  // namespace tercet::sim

@@ -1,0 +1,11 @@
+// The story that is told three times, with the same arrivals. One noisy host must change nothing
+// that a guest sees, and two must.
+#pragma once
+
+#include <cstdint>
+
+namespace tercet::sim {
+
+uint64_t noisy_neighbour(uint64_t seed, bool tracing);
+
+}  // namespace tercet::sim

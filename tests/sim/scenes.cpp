@@ -1,0 +1,85 @@
+#include "sim/scenes.h"
+
+#include <algorithm>
+
+namespace tercet::sim {
+
+Simulation::Setup draw_setup(uint64_t seed) {
+  Random random(~seed);
+  Simulation::Setup setup;
+  setup.guests = random.percent(75) ? 1 : 2;
+  setup.fleet.hosts = setup.guests == 1 ? random.between(4, 5) : 7;
+  setup.fleet.labels = setup.fleet.hosts;
+  setup.fleet.controllers = random.between(1, 2);
+  setup.fleet.pace = {.log = random.spread(100us, 1ms), .bulk = random.spread(500us, 30ms)};
+  setup.fleet.host.segment_size = 512 << random.below(8);
+  setup.fleet.gateway.reply_timeout = random.percent(30) ? 1s : 10s;
+  setup.fleet.gateway.checkpoint_age = random.spread(20ms, 3s);
+  setup.latency = {random.spread(20us, 400us), random.spread(20us, 400us)};
+
+  Timing& timing = setup.spec.timing;
+  timing.tick = random.percent(50) ? 2ms : 5ms;
+  timing.delay = random.percent(60) ? 0ms : random.percent(50) ? 1ms : 2 * timing.tick;
+  timing.release = random.percent(80) ? ReleaseRule::kSecondCopy : ReleaseRule::kScheduled;
+  setup.spec.mips = random.percent(50) ? 200 : 2;
+  setup.spec.memory_mib = 1;
+  setup.spec.key_limit = 10'000;
+  setup.spec.allowed_calls = {"http://outside"};
+  return setup;
+}
+
+Simulation::Setup draw_setup_of_one_guest(uint64_t seed) {
+  Simulation::Setup setup = draw_setup(seed);
+  setup.guests = 1;
+  return setup;
+}
+
+void send_burst(Simulation& run, int count, Duration span) {
+  for (const auto& [guest, record] : run.census.guests())
+    run.clients.send_burst(guest, count, span);
+}
+
+std::vector<Machine*> seats_of(Simulation& run, GuestId guest) {
+  std::vector<Machine*> seats;
+  for (const Member& seat : run.census.find(guest)->assignment.seats) {
+    seats.push_back(&run.fleet.named(seat.host.value));
+    std::swap(seats.back(), run.random.pick(seats));
+  }
+  return seats;
+}
+
+void warm_up(Simulation& run) {
+  const Duration span = run.random.spread(50ms, 3s);
+  run.send_traffic(span);
+  run.pass(span);
+  send_burst(run, 10, 30ms);
+  run.pass(run.random.between(0ms, 30ms));
+}
+
+void expect_replies(Simulation& run, const char* what, Duration patience) {
+  std::vector<const Errand*> errands;
+  for (const auto& [guest, record] : run.census.guests()) {
+    errands.push_back(&run.clients.send(guest, kTallyCount, 0, {.keyed = false}));
+  }
+  run.await(what, patience, [&] {
+    return std::ranges::all_of(errands, [](const Errand* errand) { return !!errand->answered; });
+  });
+}
+
+void take_away(Simulation& run, Nemesis& nemesis, Machine& machine) {
+  const uint64_t how = run.random.below(4);
+  run.narration.say("FAULT: {} is taken away, in manner {}", machine.name, how);
+  if (how == 0) nemesis.kill(machine, kForGood);
+  if (how == 1) nemesis.cut_power(machine, kForGood);
+  if (how == 2) nemesis.pause(machine, 3s);
+  if (how == 3) nemesis.isolate(machine, kForGood);
+}
+
+uint64_t conclude(Simulation& run, Nemesis& nemesis, std::optional<Duration> max_pause) {
+  nemesis.heal();
+  run.demand_progress();
+  run.audit(max_pause);
+  return run.narration.fingerprint();
+}
+
+}  // namespace tercet::sim
