@@ -1,3 +1,4 @@
+// The words by which the management API and the commands name a guest's rules.
 #pragma once
 
 #include <string>

@@ -1,3 +1,4 @@
+// Raw bytes: owned, viewed, or shared.
 #pragma once
 
 #include <memory>

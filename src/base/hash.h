@@ -1,3 +1,4 @@
+// A fast checksum against accidents, and SHA-256 against people.
 #pragma once
 
 #include <compare>

@@ -15,8 +15,8 @@ struct VirtualClock {
 
 // A guest's clock, which starts at zero when the guest is deployed.
 using VirtualTime = std::chrono::time_point<VirtualClock, Duration>;
-// Not steady_clock, whose zero is another (see clock.h), so that nothing can sleep by the wrong
-// one.
+
+// Its zero is not steady_clock's (see clock.h), so std::this_thread::sleep_until must refuse it.
 struct RealClock {
   using duration = Duration;
 };

@@ -1,3 +1,4 @@
+// The options of the commands that run a node.
 #pragma once
 
 #include "cli/command.h"

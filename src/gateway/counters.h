@@ -1,3 +1,4 @@
+// What a gateway has done since it started, for its metrics and for `tercet bench`.
 #pragma once
 
 #include <cstdint>
@@ -7,7 +8,7 @@ namespace tercet::gateway {
 struct GatewayCounters {
   uint64_t frames_sent = 0;
   uint64_t frames_received = 0;
-  uint64_t proposal_frames = 0;  // Received frames that carried a proposal.
+  uint64_t proposal_frames = 0;  // Received frames that carried a proposal or an offer.
   uint64_t bytes_sent = 0;
   uint64_t bytes_received = 0;
   uint64_t shed = 0;  // Requests that the gateway had no time for.

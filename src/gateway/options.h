@@ -1,3 +1,4 @@
+// What a gateway is given by the process that runs it.
 #pragma once
 
 #include <functional>

@@ -1,3 +1,4 @@
+// Keys that all of a guest's replicas share, and that its tenant never sees.
 #pragma once
 
 #include <array>

@@ -1,3 +1,4 @@
+// From a host's name to its addresses, without blocking the loop.
 #pragma once
 
 #include <sys/socket.h>

@@ -1,3 +1,4 @@
+// The lowest layer of a Stream: a TCP socket on the loop.
 #pragma once
 
 #include <memory>

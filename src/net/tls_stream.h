@@ -1,3 +1,4 @@
+// TLS, as a layer over any Stream.
 #pragma once
 
 #include <memory>

@@ -88,7 +88,7 @@ class GatewayRole final : public Role, front::Directory {
     const gateway::GatewayCounters own = gateway_.counters();
     count("frames_sent", "Frames sent to hosts.", own.frames_sent);
     count("frames_received", "Frames received from hosts.", own.frames_received);
-    count("proposal_frames", "Frames that carried a proposal.", own.proposal_frames);
+    count("proposal_frames", "Frames that carried a proposal or an offer.", own.proposal_frames);
     count("bytes_sent", "Bytes sent to hosts.", own.bytes_sent);
     count("bytes_received", "Bytes received from hosts.", own.bytes_received);
     const http::ServerCounters clients = server_->counters();

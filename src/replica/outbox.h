@@ -27,7 +27,7 @@ class Outbox {
   }
 
  private:
-  static constexpr size_t kFirstCapacity = 1000;  // A busy guest's replies in one tick.
+  static constexpr size_t kFirstCapacity = 1000;  // About ten short replies.
 
   struct Entry {
     OutputKind kind;

@@ -49,8 +49,8 @@ class Caller {
     http::Client::Options http = {.connections = 256, .pipeline = 32, .idle = 100s};
     Duration try_timeout = 2s;
     Duration patience = 30s;  // For all tries together.
-    bool accept_refusal =
-        false;  // Give up at a 429 or 503, unless an earlier try may have counted.
+    // Give up at a 429 or 503, unless an earlier try may have counted.
+    bool accept_refusal = false;
   };
   // The response is empty unless the request was answered. This must not destroy the caller.
   using Done = std::function<void(Ending, const Response&)>;
