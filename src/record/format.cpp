@@ -9,7 +9,8 @@
 namespace tercet::record {
 namespace {
 
-constexpr ByteView kMagic = "tercet record 1\n";
+// Raise the number whenever an Event's fields change.
+constexpr ByteView kMagic = "tercet record 2\n";
 
 // On success `file` is moved past the block.
 std::optional<Block> take_block(ByteView& file) {

@@ -54,6 +54,15 @@ TEST_F(RecordFile, ATornTailDoesNotHideWhatARestartedNodeAppends) {
   EXPECT_EQ(reading.testimonies.back().events_of(kGuest).size(), 3);
 }
 
+// Its Sealed and Decided had other fields.
+TEST_F(RecordFile, OfTheFirstVersionIsSkippedAndNotMisread) {
+  Bytes block = frame(Block{.witness = {.node = "h1"}});
+  block.replace(0, block.find('\n'), "tercet record 1");
+  std::ofstream(path_) << block;
+  EXPECT_EQ(read().damaged_bytes, block.size());
+  EXPECT_TRUE(read().testimonies.empty());
+}
+
 TEST_F(RecordFile, NoTestimonySpansDroppedEvents) {
   write(1'000'000, {.buffer = 100});
   size_t kept = 0;
