@@ -64,6 +64,7 @@ void Uplink::follow_leader() {
   const auto leader = context_.read<ControllerRecord>(leader_mirror_.get(keys::kLeader));
   if (!leader || (leader_ && leader_->incarnation == leader->incarnation)) return;
   leader_ = leader;
+  unanswered_ = 0;  // The old leader's silence is not held against the new one.
   disconnect();
   beat();
 }

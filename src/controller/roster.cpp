@@ -13,6 +13,8 @@ using namespace cluster;
 constexpr Duration kOwnPause = 250ms;
 // A live gateway whose link broke has made another by then.
 constexpr Duration kReconnectGrace = 80ms;
+// For each node. They all dial a new leader at once, and each handshake waits for those before it.
+constexpr Duration kGreetingTime = 6ms;
 constexpr Duration kBehindAfter = 500ms;
 constexpr Duration kNudgeGap = 3s;
 constexpr Duration kLostTrackAfter = 2s;
@@ -51,8 +53,9 @@ void Roster::enrol(Role role, const std::string& id, uint64_t incarnation) {
 
 void Roster::begin_term(Store::Revision term, Handler handler) {
   ticked_at_ = context_.loop.now();
+  all_greeted_at_ = ticked_at_ + std::ssize(members_) * kGreetingTime;
   for (auto& [name, member] : members_) {
-    member.excused_until = ticked_at_ + silence_limit(name.first);
+    member.excused_until = all_greeted_at_ + silence_limit(name.first);
     member.owed = member.newest = 0;
     member.liveness = Liveness::kUnknown;
     judge(name, member);
@@ -178,7 +181,7 @@ void Roster::close(uint64_t number) {
   Member* member = member_on(connection);
   if (!member || member->connection != &connection) return;
   member->connection = nullptr;
-  member->excused_until = context_.loop.now() + kReconnectGrace;
+  member->excused_until = std::max(context_.loop.now(), all_greeted_at_) + kReconnectGrace;
   member->hung_up = true;
   judge({connection.hello->role, connection.hello->id}, *member);
 }

@@ -98,6 +98,7 @@ class Roster {
   Handler handler_;
   RealTime ticked_at_;
   RealTime woke_at_;
+  RealTime all_greeted_at_;  // Until then, a node that dials joins a long queue.
 };
 
 }  // namespace tercet::controller

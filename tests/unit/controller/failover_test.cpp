@@ -150,6 +150,20 @@ TEST_F(Failover, AStartWaitsOutAHiccupOfEtcd) {
   EXPECT_TRUE(deploy("next"));
 }
 
+TEST_F(Failover, ALargeFleetIsGivenLongerToDialANewLeader) {
+  for (int n = 100; n < 300; ++n) start_host(fmt::format("h{}", n));
+  wait(5s);
+  const std::string old = leader_id();
+  const std::string next = old == "c1" ? "c2" : "c1";
+  world.fabric.cut("g1", next);
+  kill(old);
+  ASSERT_TRUE(eventually([&] { return controllers.at(next).controller->leads(); }));
+  wait(800ms);
+  world.fabric.mend("g1", next);
+  wait(5s);
+  EXPECT_EQ(epoch(), 1u);
+}
+
 TEST_F(Failover, ALeaderThatHearsNobodyMakesWay) {
   const std::string id = leader_id();
   for (const char* gateway : {"g1", "g2"}) world.fabric.cut(gateway, id);
