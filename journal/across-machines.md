@@ -44,9 +44,35 @@ were at 95% of a core, and we blamed them. But the stalls were spread over all t
 generator's machine. All four generators' machines were dropping packets, at 100,000 requests/s each. Later runs gave each at most half of that to start with.
 
 **The same symptom, and this time it was the gateways.** At 2,000,000 requests/s on 600 hosts, requests again went unanswered. Now they
-belonged to five generators' machines and two gateways. We have not fixed that: a gateway that is out of CPU should refuse, and should not let
-handshakes crowd out the clients that it has.
+belonged to five generators' machines and two gateways. A gateway that is out of CPU should refuse, and should not let
+handshakes crowd out the clients that it has. That was [fixed later](a-gateway-out-of-cpu.md).
 
 **Latency was traded twice.** Sealing quiet guests on every third tick halved the frames, and took most of the 25 ms that we allow at p99. With 60 hosts
 we tried a quiet tick of 4 ms instead of 6 (481fe46). p50 fell from 18.6 to 15.7 ms, but the median guest's p99 only from 26.6 to 26.1, and missed ticks doubled to 52%.
 So the full run kept the defaults, and missed its p99.
+
+## The second fleet
+
+By c55cac7 a batch took one round trip, and gateways [ticked together](ticking-together.md). Messages for each reply fell from 2.11 to 0.97, and the median guest's p99 from 46.5 to 31.5 ms.
+
+**The machines were most of the noise.** The same 60-host load gave 9,032 replies per CPU-second and a p99 of 24 ms on one set of machines, and 6,761 and 39 ms on another.
+The hypervisor was taking three times as much from the second. We now report stolen time beside each figure, and compare only within a set.
+
+**The emptiest machine is the worst place for everything at once.** Eight guests paused for over 2 s, and all eight had their newcomer on the machine that had been cut off earlier. We first
+suspected that its paths had stayed down, as one had in the first fleet. But the controller's log showed other builds finishing there throughout. It had come back empty, so it was given 40 of the next
+failure's 60 newcomers, and the busiest guests finished last. A machine is now given at most two more builds at a time than the average, if others have room (c6cd923).
+Our repeat at full size went wrong, and ran at a seventh of the load. It shows the spreading, at most nine to a machine, but not the pauses.
+
+**That mistake found a worse bug.** To try the fix we restarted the controllers, and nearly all 2,000 guests moved to three gateways. No test had changed the leader of a large fleet.
+A new leader gave each gateway 700 ms to call, but 700 handshakes take it a second or more. It took the rest for dead, and handed their guests to the first few through the queue.
+We reproduced it with 700 nodes on ten machines, killing the leader three times:
+
+| | guests moved, at each election | longest stall |
+| --- | --- | --- |
+| c55cac7 | 1,981, 2,001, 2,001 | 18.8 s |
+| 4 ms more for each node, until it has first been heard (1,539 guests, half of the load) | 0, 156, 817 | 0.5 s |
+| 613011a | 0, 0, 0 | 0.1 s |
+
+We thought the first fix complete. But links still closed, the first of them 2 s after the kill. A node hangs up after 2 s without an answer, and it counted the old leader's silence against the new one.
+So it gave up a handshake that had just been done, and had 80 ms to get through the queue again. Now the count starts again with each leader, and a link that closes while the queue may last, 6 ms for each node, is not yet a death.
+Having every node keep a link to each standby would avoid the queue altogether. We did not try that.
