@@ -110,26 +110,39 @@ TEST_F(Promises, ANewcomerOffersAsSoonAsItIsSeated) {
 }
 
 TEST_F(Promises, OnePausedHostDelaysNothing) {
+  struct Call {
+    Duration wait;
+    Duration taken_at;  // By the guest's clock.
+  };
+  // Every round starts at the same phase of the ticks, with every host caught up.
+  static constexpr Duration kRound = 2s;
   const auto time_calls = [&] {
-    const sim::Instant end = world.scheduler.now() + 1s;
-    std::vector<Duration> waits;
+    const sim::Instant end = world.scheduler.now() + kRound;
+    std::vector<Call> calls;
     for (int i = 0; i < 52; ++i) {
       const sim::Instant sent = world.scheduler.now();
-      waits.push_back(call().when - sent);
+      const Heard& heard = call();
+      calls.push_back({heard.when - sent, Duration(heard.field("now_ns"))});
     }
     world.scheduler.run_for(end - world.scheduler.now());
-    return waits;
+    return calls;
   };
-  const std::vector<Duration> usual = time_calls();
-  machines[1].process->loop.pause_for(1s);
-  const std::vector<Duration> paused = time_calls();
+  time_calls();  // The guest's very first request costs it a few more instructions.
+  const std::vector<Call> usual = time_calls();
 
-  for (size_t i = 0; i < paused.size(); ++i) {
-    EXPECT_LT(abs(paused[i] - usual[i]), 1ms);
-    // The first waits for a poll, and the second may wait for an even tick.
-    EXPECT_LT(paused[i], (i < 2 ? 3 : 2) * spec.timing.tick + 1ms);
+  for (const int host : {0, 1, 2}) {
+    machines[host].process->loop.pause_for(1s);
+    const std::vector<Call> paused = time_calls();
+    for (size_t i = 0; i < paused.size(); ++i) {
+      SCOPED_TRACE(fmt::format("host {}, call {}", host, i));
+      EXPECT_EQ(paused[i].taken_at, usual[i].taken_at + (host + 1) * kRound);
+      EXPECT_LT(abs(paused[i].wait - usual[i].wait), 1ms);
+      // The first waits for a poll, and the second may wait for an even tick.
+      EXPECT_LT(paused[i].wait, (i < 2 ? 3 : 2) * spec.timing.tick + 1ms);
+    }
   }
   EXPECT_EQ(report().counters.late_medians, 0u);
+  EXPECT_EQ(report().counters.missed_ticks, 0u);
 }
 
 TEST_F(Promises, NoInputIsAcknowledgedOnOneLog) {
