@@ -11,6 +11,7 @@ from record import Request
 from wire import Wire
 
 PASSING = {429, 503, 504}
+LONG_PATIENCE = 30
 QUIET_SECONDS = 0.1  # After this long with no reply, the owner is no longer preferred.
 
 
@@ -39,11 +40,11 @@ class Client:
         if not gateway:
             trusted = monotonic() - self._heard < QUIET_SECONDS and self.random.random() < 0.95
             gateway = self._owner if trusted else self.random.choice(self._gateways)
-        message = self._message(request, respond_async)
+        message = {request.id: self._message(request, respond_async)}
         patience = self.random.choice((0.3, 1, 1, 3, 8))
         for _ in self._gateways:
-            exchange, redirect = await self._wire.exchange(gateway, request.id, respond_async,
-                                                           message, patience)
+            [exchange], redirect = await self._wire.exchange(gateway, message, respond_async,
+                                                             patience)
             self._writer.write_fields("exchange", exchange)
             if not redirect:
                 break
@@ -51,6 +52,14 @@ class Client:
         if exchange.is_reply:
             self._owner, self._heard = gateway, exchange.ended
         return exchange
+
+    async def pipeline(self, requests, gateway, respond_async=False):
+        """One try for each, all at once on one connection, with no redirect followed."""
+        messages = {request.id: self._message(request, respond_async) for request in requests}
+        exchanges, _ = await self._wire.exchange(gateway, messages, respond_async, LONG_PATIENCE)
+        for exchange in exchanges:
+            self._writer.write_fields("exchange", exchange)
+        return exchanges
 
     async def insist(self, request, respond_async=False, gateway=None):
         """Tries until the answer is final, and returns that exchange."""
@@ -64,6 +73,10 @@ class Client:
     async def race(self, request):
         """Sends it to every gateway at once."""
         await asyncio.gather(*(self.insist(request, gateway=each) for each in self._gateways))
+
+    def close(self):
+        self._wire.close()
+        self._writer.close()
 
     def _message(self, request, respond_async):
         body = request.body + " " * request.padding

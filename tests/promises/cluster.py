@@ -9,6 +9,7 @@ import subprocess
 import time
 from pathlib import Path
 from urllib.parse import urlsplit
+from urllib.request import Request, urlopen
 
 HOSTS = [f"h{number}" for number in range(1, 16)]
 GATEWAYS = ["g1", "g2", "g3"]
@@ -18,13 +19,13 @@ NODES = HOSTS + GATEWAYS + CONTROLLERS + ETCD
 MACHINES = 5
 
 
-def wait_for(condition, seconds):
+def wait_for(condition, seconds, every=0.05):
     """The condition's first true value, or None if the time runs out."""
     deadline = time.monotonic() + seconds
     while time.monotonic() < deadline:
         if value := condition():
             return value
-        time.sleep(0.05)
+        time.sleep(every)
     return None
 
 
@@ -70,6 +71,8 @@ class Cluster:
                    "--release", guest.release, *more]
         for name, value in guest.env.items():
             options += ["--env", f"{name}={value}"]
+        if guest.grace:
+            options += ["--grace", guest.grace]
         if guest.caller_token:
             options += ["--caller-token", guest.caller_token]
         return json.loads(self.tercet("deploy", guest.name, self.module(guest.module), "--json",
@@ -97,9 +100,19 @@ class Cluster:
                 pass
         return pids
 
+    def _access(self):
+        return json.loads((self.folder / "cluster.json").read_text())
+
+    def put_fault(self, admin_url, fault):
+        """As `tercet inject`, but with no need of a controller."""
+        headers = {"Authorization": f"Bearer {self._access()['token']}",
+                   "Content-Type": "application/json"}
+        urlopen(Request(admin_url + "/v1/fault", json.dumps(fault).encode(), headers, method="PUT"),
+                timeout=30).close()
+
     def manage(self, route):
         """The leading controller's answer to a GET, or None if there is none just now."""
-        access = json.loads((self.folder / "cluster.json").read_text())
+        access = self._access()
         for url in access["controllers"]:
             connection = http.client.HTTPConnection(urlsplit(url).netloc, timeout=1)
             try:

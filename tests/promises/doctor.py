@@ -2,17 +2,19 @@
 
 import json
 import pickle
+from copy import deepcopy
 from dataclasses import replace
 
 import checks
-from record import Exchange, Record
+from record import Exchange, Record, Request
 
-FORGERIES = {}
+FORGERIES = []
 
 
-def forges(rule):
+def forges(rule, of=None):
+    """`of` names an episode's own guest, whose record the forgery is then given instead."""
     def register(forgery):
-        FORGERIES[rule] = forgery
+        FORGERIES.append((rule, of, forgery))
         return forgery
     return register
 
@@ -39,13 +41,13 @@ def _refusal(exchange, status):
 
 
 def _unanswered_marker(record, status, times):
-    """Rewrites the story of an input that had no reply: its answer, and how often it was taken."""
+    """Invents an input that had no reply: its answer, and how often it was taken."""
     guest = record.guests["guarded"]
-    request = next(each for each in guest.requests if each.marker and not each.reply)
-    request.exchanges = [Exchange(request.id, 0, True, 1, 2, status, status != 202, True)]
-    taken = times + sum(each.marker == request.marker for each in guest.requests if each.reply)
-    reading = next(each for each in guest.requests if each.path == f"/balance/{request.marker}")
-    _rewrite(reading.reply, "balance", lambda _: guest.env["BALANCE"] - taken)
+    answer = Exchange(-1, 0, True, 1, 2, status, status != 202, True)
+    guest.requests.insert(0, Request(-1, 1, "invented", "POST", "/transfer", "", marker=0,
+                                     persistent=False, exchanges=[answer]))
+    *_, reading = (each for each in guest.requests if each.path == "/balance/0")
+    _rewrite(reading.reply, "balance", lambda _: guest.env["BALANCE"] - times)
 
 
 def _window(record, claim, around):
@@ -269,33 +271,115 @@ def a_flipped_bit_is_found_late(record):
     window.update(rebuilt=True, end=window["start"] + 10.1)
 
 
+@forges("newcomer-given-up")
+def a_dead_newcomer_is_waited_for(record):
+    window = _window(record, "gives_up", _payment(record))
+    window["end"] = window["start"] + 4.1
+
+
+@forges("stops-at-once")
+def offers_decide_after_a_kill(record):
+    _window(record, "stops_at_once", _payment(record))
+
+
+@forges("synced-first")
+def a_reply_outruns_the_second_sync(record):
+    request = _payment(record)
+    window = _window(record, "waits_for_syncs", request)
+    window["sync_seconds"] = request.reply.ended - request.made + 0.001
+
+
+@forges("not-before-anchor")
+def a_batch_is_delivered_early(record):
+    batch = _batch(record)["batches"][0]
+    batch["anchor_ns"] = batch["time_ns"] + 1
+
+
+@forges("sheds")
+def a_flood_only_queues(record):
+    request = _payment(record)
+    _window(record, "shed", request).update(start=request.made, end=request.made)
+
+
+@forges("spares-the-quiet")
+def a_quiet_guest_pays_for_a_flood(record):
+    request = _payment(record)
+    _window(record, "spared", request)
+    request.exchanges.insert(0, _refusal(request.reply, 503))
+
+
+@forges("no-stray-delivery", of="flooded")
+def a_shed_request_is_delivered(guest):
+    """One more than the requests whose fate nobody knows, which are seldom any."""
+    unknown = sum(bool(each.offered_at) and not each.confirmed_at for each in guest.requests)
+    for request in _plain(guest)[:unknown + 1]:
+        request.exchanges = [_refusal(request.reply, 503)]
+
+
+@forges("same-reply", of="sealed")
+def a_crash_moves_a_delivery_by_a_tick(guest):
+    repeated = next(request for request in guest.requests
+                    if sum(each.is_reply for each in request.exchanges) > 1)
+    _rewrite(repeated.exchanges[-1], "now_ns", lambda now: now + 5_000_000)
+
+
+@forges("repeat-is-replayed", of="sealed")
+def a_crash_loses_what_was_just_confirmed(guest):
+    repeated = next(request for request in guest.requests
+                    if sum(each.confirms for each in request.exchanges) > 1)
+    repeated.exchanges[-1].replayed = False
+
+
+@forges("late-medians-count")
+def late_medians_go_uncounted(record):
+    _window(record, "counted", _payment(record))["counted"] = False
+
+
 @forges("unshifted")
-def a_slow_host_moves_deliveries_by_a_tick(record):
-    """Repeats the probe's first replies later on, with its clock one tick further ahead."""
+def a_slow_host_moves_deliveries_by_two_milliseconds(record):
+    _shift(record, "unshifted", 100, 2_000_000)
+
+
+@forges("two-move-the-median")
+def two_slow_hosts_stay_within_their_offers(record):
+    _shift(record, "shifted", 1, 24_000_000)
+
+
+def _shift(record, claim, count, nanoseconds):
+    """Repeats the probe's first replies later on, with its clock further ahead."""
     guest = record.guests["clock"]
-    guest.requests = _plain(guest)[:100]
+    guest.requests = _plain(guest)[:count]
     start, later = guest.requests[0].made, 1000
     for request in list(guest.requests):
         reply = replace(request.reply, sent=request.reply.sent + later)
-        _rewrite(reply, "now_ns", lambda now: now + later * 10**9 + 2_000_000)
+        _rewrite(reply, "now_ns", lambda now: now + later * 10**9 + nanoseconds)
         guest.requests.append(replace(request, made=request.made + later, exchanges=[reply]))
     record.events["window"].append({
-        "claim": "unshifted", "episode": "forged", "guests": ["clock"], "load": 0,
+        "claim": claim, "episode": "forged", "guests": ["clock"], "load": 0,
         "start": start, "slowed": start + later, "end": start + 2 * later})
 
 
-def missed(record):
-    """The forgeries that add no finding under their rule. Uses the small guests, to be quick."""
+def _findings(record):
+    return {finding for check in checks.ALL for finding in check(record)}
+
+
+def outcomes(record):
+    """(name, whether it adds a finding under its rule) for each forgery that the record allows."""
+    # Only the small guests are used, to be quick.
     small = Record({name: record.guests[name] for name in ("guarded", "clock", "till")},
                    record.events | {kind: record.events[kind][:20]
                                     for kind in ("status", "decisions")})
     clock = small.guests["clock"]
     small.guests["clock"] = replace(clock, requests=clock.requests[:1000])
     original = pickle.dumps(small)
-    honest = {finding for check in checks.ALL for finding in check(small)}
-    for rule, forgery in FORGERIES.items():
+    honest = _findings(small)
+    for rule, of, forgery in FORGERIES:
         forged = pickle.loads(original)
-        forgery(forged)
-        findings = (finding for check in checks.ALL for finding in check(forged))
-        if not any(finding[0] == rule and finding not in honest for finding in findings):
-            yield forgery.__name__
+        if not of:
+            forgery(forged)
+        elif name := next((name for name in record.guests if name.startswith(of)), None):
+            forged.guests[name] = deepcopy(record.guests[name])
+            forgery(forged.guests[name])
+        else:
+            continue
+        yield forgery.__name__, any(found == rule for found, _ in _findings(forged) - honest)

@@ -10,6 +10,7 @@ from functools import partial
 from time import monotonic
 from urllib.request import urlopen
 
+import aimed
 from cluster import CONTROLLERS, ETCD, GATEWAYS, HOSTS, NODES, wait_for
 from faults import seats
 from record import Guest
@@ -82,6 +83,45 @@ def one_slow_host(how, faults):
         faults.linger(2)
 
 
+def two_slow_hosts(how, faults):
+    """If this moved nothing, the delivery time would not be the hosts' median at all."""
+    with faults.claim("shifted", ["clock"]) as window:
+        faults.linger(1)
+        wait_for(faults.look, 60)
+        guest = faults.guests["clock"]
+        hosts = faults.random.sample(seats(guest), 2)
+        faults.pause(*CONTROLLERS)
+        window["slowed"] = monotonic()
+        if how == "network":
+            faults.inject_directly(*hosts, delay_ms=80)
+            faults.linger(2)
+        else:
+            for _ in range(4):
+                faults.pause(*hosts)
+                faults.linger(0.4)
+                faults.resume(*hosts)
+                faults.linger(0.05)
+        faults.resume(*CONTROLLERS)
+
+    def is_counted():
+        now = faults.cluster.manage("/v1/guests/clock")
+        return now and (now["epoch"] != guest["epoch"]  # Then the count began again.
+                        or now["late_medians"] > guest["late_medians"])
+
+    with faults.claim("counted", ["clock"]) as window:
+        window["counted"] = bool(wait_for(is_counted, 30))
+
+
+def slow_syncs(faults):
+    """Two seats' syncs take long. A confirmation that comes sooner did not wait for two."""
+    hosts = faults.random.sample(seats(faults.victim()), 2)
+    faults.pause(*CONTROLLERS)
+    faults.inject_directly(*hosts, disk_delay_ms=200)
+    with faults.claim("waits_for_syncs", faults.seated_on(hosts, 2)) as window:
+        window["sync_seconds"] = 0.2
+        faults.linger(2)
+
+
 def bad_disk(how, faults):
     """The host is back at once, so that it may well keep its seats."""
     host = faults.seat()
@@ -120,12 +160,25 @@ def flipped_bit_and_failures(faults):
     faults.linger(10)  # Until then the seat may still be spoiled.
 
 
+def _strand(faults, host):
+    """Kills a host for good. The offers that it made outlive it, and must decide nothing."""
+    faults.pause(*CONTROLLERS)
+    faults.kill(host)
+    with faults.claim("stops_at_once", faults.seated_on([host], 1)):
+        faults.linger(0.5)
+
+
+def right_after_a_kill(faults):
+    """The busiest guests are the surest to get requests while the offers last."""
+    for name in ("busy", "large", "clock"):
+        _strand(faults, faults.seat(faults.guests[name]))
+        faults.heal()
+
+
 def stranded(faults):
     """With no controller nothing is replaced, so what two seats and one seat do can be seen."""
     first, second, _ = faults.random.sample(seats(faults.victim()), 3)
-    faults.pause(*CONTROLLERS)
-    faults.kill(first)
-    faults.linger(0.5)
+    _strand(faults, first)
     with faults.claim("delivers_nothing", faults.seated_on([first], 1)), \
             faults.claim("serves", faults.seated_on([first, second], 0)):
         with faults.claim("saves", faults.seated_on([first], 1)), \
@@ -220,6 +273,20 @@ def failure_during_replacement(faults):
     faults.linger(2)
 
 
+def lost_newcomer(how, faults):
+    """The largest guest's newcomer fails while it is being built, and is needed to end a pause."""
+    def newcomer():
+        now = faults.cluster.manage("/v1/guests/large") or {"replicas": []}
+        return next((each["host"] for each in now["replicas"] if each["newcomer"]), None)
+
+    faults.kill(faults.seat(faults.guests["large"]))
+    if host := wait_for(newcomer, 5, every=0.002):
+        _strike(faults, host, how)
+        with faults.claim("gives_up", ["large"]):
+            wait_for(lambda: newcomer() != host, 10)
+        faults.linger(1)
+
+
 def planned_handover(faults):
     """The checkout guest always has requests in flight, which wait for the results of its calls."""
     with _short_pause(faults):
@@ -282,6 +349,9 @@ ALL = {
     **_each(one_gateway, "kill", "pause", "terminate", *CUTS),
     **_each(one_machine, "kill", "pause"),
     **_each(one_slow_host, *SLOWDOWNS),
+    **_each(two_slow_hosts, "network", "pause"),
+    **_each(aimed.after_sealing, *aimed.VICTIMS),
+    **_each(lost_newcomer, "kill", "pause"),
     **_each(bad_disk, *DISKS),
     **_each(flipped_bit, "idle", "busy"),
     **_each(amnesia, *DISKS),
@@ -290,8 +360,9 @@ ALL = {
     **{episode.__name__: episode for episode in (
         flipped_bit_and_failures, stranded, reply_under_way, two_paused_seats, two_gateways,
         blackout_during_recovery, failure_during_replacement, every_seat_in_turn, maintenance,
-        planned_handover, storm)},
+        planned_handover, slow_syncs, right_after_a_kill, aimed.overload, storm)},
 }
 SHORT = ["one_slow_host:cpu", "one_host:kill", "one_gateway:pause", "flipped_bit:idle",
-         "stranded", "amnesia:old", "blackout:wiped"]
+         "stranded", "amnesia:old", "blackout:wiped", "two_slow_hosts:network", "slow_syncs",
+         "after_sealing:two-seats", "overload"]
 LONG = [*ALL, "storm", "storm", "failure_during_replacement", "two_gateways"]

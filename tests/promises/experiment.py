@@ -21,8 +21,8 @@ def _guests(rate, issuer_url):
         Guest("large", "payments", rate * 0.2, ledger | {"STATE_MIB": 32 if rate > 500 else 4}),
         Guest("guarded", "payments", 50, ledger, rate_limit=80, caller_token="sesame",
               release="scheduled"),
-        Guest("clock", "probe", max(50, rate * 0.1)),
-        Guest("forgetful", "probe", 50, key_limit=100),
+        Guest("clock", "probe", max(50, rate * 0.2)),
+        Guest("forgetful", "probe", 50, key_limit=100, grace="9ms"),  # So its seats make no offers.
         Guest("till", "checkout", 30, {"ISSUER_URL": issuer_url}),
         Guest("sleeper", "payments", 0, ledger),
     ]

@@ -21,6 +21,11 @@ def seats(guest):
     return [replica["host"] for replica in guest["replicas"] if not replica["newcomer"]]
 
 
+def is_whole(guest):
+    return guest["state"] == "serving" and \
+        [replica["state"] for replica in guest["replicas"]] == ["voting"] * 3
+
+
 def _has_exited(pid):
     try:
         return [task.name for task in Path(f"/proc/{pid}/task").iterdir()] == [str(pid)] and \
@@ -37,15 +42,16 @@ class Faults:
         self.random = random
         self.episode = "start"
         self.guests = {}  # Their status when last seen whole.
+        self.nodes = {}  # Likewise, of hosts and gateways.
         self.has_spares = True
         self.is_healed = False
-        self._writer = writer
+        self.writer = writer
         self._injected = set()
         self._restarts = []
 
     def note(self, *words):
         self.is_healed = False
-        self._writer.write("fault", {"time": monotonic(), "episode": self.episode,
+        self.writer.write("fault", {"time": monotonic(), "episode": self.episode,
                                      "what": " ".join(map(str, words))})
 
     @contextmanager
@@ -56,7 +62,7 @@ class Faults:
         try:
             yield window
         finally:
-            self._writer.write("window", window | {"end": monotonic(), "load": os.getloadavg()[0]})
+            self.writer.write("window", window | {"end": monotonic(), "load": os.getloadavg()[0]})
 
     def linger(self, least, most=None):
         time.sleep(self.random.uniform(least, most or least))
@@ -94,6 +100,13 @@ class Faults:
     def inject(self, node, *options):
         self._injected.add(node)
         return self.operate("inject", node, *options)
+
+    def inject_directly(self, *nodes, **fault):
+        """Works while the controllers are paused. The fault is as in docs/openapi.yaml."""
+        self.note("inject", *nodes, fault)
+        self._injected.update(nodes)
+        for node in nodes:
+            self.cluster.put_fault(self.nodes[node]["admin_url"], fault)
 
     def restart(self):
         self.note("restart")
@@ -141,19 +154,18 @@ class Faults:
             return False
         guests = {each["name"]: each for each in status["guests"]
                   if each["name"] in self._all_names}
-        whole = len(guests) == len(self._all_names) and all(
-            guest["state"] == "serving"
-            and [replica["state"] for replica in guest["replicas"]] == ["voting"] * 3
-            for guest in guests.values())
-        if not whole or any(node["state"] != "up" for node in status["hosts"] + status["gateways"]):
+        whole = len(guests) == len(self._all_names) and all(map(is_whole, guests.values()))
+        nodes = {node["id"]: node for node in status["hosts"] + status["gateways"]}
+        if not whole or any(node["state"] != "up" for node in nodes.values()):
             return False
+        self.nodes = nodes
         self.guests, self.has_spares = guests, status["guests_without_spare"] == 0
         return True
 
     def _end(self, nodes, how):
         self.note(how.name, *nodes)
         pids = self.cluster.signal(nodes, how)
-        wait_for(lambda: all(map(_has_exited, pids)), 30)
+        wait_for(lambda: all(map(_has_exited, pids)), 30, every=0.0005)
 
     def _mend(self):
         if not all(map(self.cluster.pid, NODES)):

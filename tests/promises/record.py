@@ -95,6 +95,7 @@ class Guest:
     rate_limit: int = 10_000
     caller_token: str = ""
     release: str = "second-copy"
+    grace: str = ""
     requests: list = field(default_factory=list)
 
     def deliveries(self):

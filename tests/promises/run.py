@@ -72,8 +72,9 @@ def judge(record, timed):
             print("   ", each[:1500])
     if broken - checks.TIMED_RULES:
         return False
-    missed = list(doctor.missed(record))
-    print(f"caught {len(doctor.FORGERIES) - len(missed)} of {len(doctor.FORGERIES)} forgeries",
+    outcomes = dict(doctor.outcomes(record))
+    missed = [name for name, is_caught in outcomes.items() if not is_caught]
+    print(f"caught {len(outcomes) - len(missed)} of {len(outcomes)} forgeries",
           *missed, sep="\n    missed: ")
     return not broken and not missed
 

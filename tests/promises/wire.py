@@ -15,16 +15,22 @@ class Wire:
         self._address = address
         self._idle = defaultdict(list)
 
-    async def exchange(self, port, request_id, respond_async, message, patience):
-        """Sends the message once. Returns the exchange, and the port of a redirect if it is one."""
-        exchange = Exchange(request_id, port, respond_async, monotonic(), 0, UNSENT)
+    async def exchange(self, port, messages, respond_async, patience):
+        """Sends the messages, given by request id, once and on one connection.
+
+        Returns their exchanges, and the port of a redirect if there was one.
+        """
+        exchanges = [Exchange(each, port, respond_async, monotonic(), 0, UNSENT)
+                     for each in messages]
         writer, headers = None, {}
         try:
             async with asyncio.timeout(patience):
                 reader, writer = await self._connect(port)
-                exchange.status, exchange.sent = SILENCE, monotonic()
-                writer.write(message)
-                exchange.status, headers, exchange.body = await _read_response(reader)
+                for exchange in exchanges:
+                    exchange.status, exchange.sent = SILENCE, monotonic()
+                writer.write(b"".join(messages.values()))
+                for exchange in exchanges:
+                    headers = await _read_response(reader, exchange)
             if headers.get("connection") != "close" and len(self._idle[port]) < IDLE_CONNECTIONS:
                 self._idle[port].append((reader, writer))
                 writer = None
@@ -33,11 +39,15 @@ class Wire:
         finally:
             if writer:
                 writer.transport.abort()
-        exchange.ended = monotonic()
-        exchange.problem = headers.get("content-type") == "application/problem+json"
-        exchange.retry_after = "retry-after" in headers
-        exchange.replayed = headers.get("idempotent-replayed") == "true"
-        return exchange, urlsplit(headers["location"]).port if exchange.status == 307 else None
+        for exchange in exchanges:
+            exchange.ended = exchange.ended or monotonic()
+        is_redirect = exchanges[-1].status == 307
+        return exchanges, urlsplit(headers["location"]).port if is_redirect else None
+
+    def close(self):
+        for connections in self._idle.values():
+            while connections:
+                connections.pop()[1].transport.abort()
 
     async def _connect(self, port):
         while self._idle[port]:
@@ -48,9 +58,15 @@ class Wire:
         return await asyncio.open_connection(self._address, port)
 
 
-async def _read_response(reader):
+async def _read_response(reader, exchange):
+    """Fills in the exchange, and returns the headers."""
     first, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().rstrip().split("\r\n")
     fields = (line.partition(":") for line in lines)
     headers = {name.lower(): value.strip() for name, _, value in fields}
     body = await reader.readexactly(int(headers["content-length"]))
-    return int(first.split()[1]), headers, body.decode("latin-1")
+    exchange.status, exchange.ended = int(first.split()[1]), monotonic()
+    exchange.body = body.decode("latin-1")
+    exchange.problem = headers.get("content-type") == "application/problem+json"
+    exchange.retry_after = "retry-after" in headers
+    exchange.replayed = headers.get("idempotent-replayed") == "true"
+    return headers

@@ -5,4 +5,5 @@ from . import answers, deliveries, operator, windows
 ALL = [*answers.CHECKS, *deliveries.CHECKS, *operator.CHECKS, *windows.CHECKS]
 
 # A machine too busy to run the cluster breaks these, so they count only when asked for.
-TIMED_RULES = {"short-pause", "rebuilt-in-time", "unshifted"}
+TIMED_RULES = {"short-pause", "rebuilt-in-time", "unshifted", "stops-at-once", "sheds",
+               "spares-the-quiet", "newcomer-given-up"}

@@ -33,6 +33,8 @@ def decisions(record):
         for batch in sample["batches"]:
             if not _is_median(batch):
                 yield "median", f"{name}: {batch}"
+            if batch["time_ns"] < batch["anchor_ns"]:
+                yield "not-before-anchor", f"{name}: {batch}"
             first = decided.setdefault((name, batch["batch"]), batch)
             if first["time_ns"] != batch["time_ns"]:
                 yield "decided-once", f"{name}: {first}, and later {batch}"

@@ -2,11 +2,13 @@
 
 import json
 from bisect import bisect_left, bisect_right
-from statistics import quantiles
+from statistics import median, quantiles
 
 LONGEST_PAUSE = 2.0
 LONGEST_REBUILD = 10.0
-TICK_MS = 2  # The finest step by which a delivery can move.
+LONGEST_NEWCOMER = 4.0
+LARGEST_SHIFT_MS = 1  # A fifth of a tick, which is the finest step by which a delivery can move.
+GRACE_MS = 25
 
 
 def _label(window):
@@ -29,9 +31,10 @@ def _answered_within(window, requests, is_wanted):
 
 
 def replicas_down(record):
-    for window, guest, requests in _claims(record, "delivers_nothing"):
-        if replies := _answered_within(window, requests, lambda each: each.is_reply):
-            yield "never-from-two", f"{guest.name}, {_label(window)}: {replies[0]}"
+    for claim, rule in (("delivers_nothing", "never-from-two"), ("stops_at_once", "stops-at-once")):
+        for window, guest, requests in _claims(record, claim):
+            if replies := _answered_within(window, requests, lambda each: each.is_reply):
+                yield rule, f"{guest.name}, {_label(window)}: {replies[0]}"
     for window, guest, requests in _claims(record, "saves_nothing"):
         if confirmed := _answered_within(window, requests, lambda each: each.confirms):
             yield "never-on-one", f"{guest.name}, {_label(window)}: {confirmed[0]}"
@@ -45,6 +48,22 @@ def replicas_down(record):
         late = [request for request in requests if request.made > window["start"] + 1]
         if not _answered_within(window, late, lambda each: each.is_reply):
             yield "keeps-serving", f"{guest.name}, {_label(window)}: no reply"
+
+
+def confirmations_wait_for_syncs(record):
+    for window, guest, requests in _claims(record, "waits_for_syncs"):
+        for request in requests:
+            soonest = min(request.made + window["sync_seconds"], window["end"])
+            if request.confirmed_at and request.confirmed_at < soonest:
+                yield "synced-first", f"{guest.name}, {_label(window)}: {request}"
+
+
+def overload_is_shed(record):
+    for claim, rule, is_refused in (("shed", "sheds", True), ("spared", "spares-the-quiet", False)):
+        for window, guest, requests in _claims(record, claim):
+            refused = sum(bool(request.got(503)) for request in requests)
+            if bool(refused) != is_refused:
+                yield rule, f"{guest.name}, {_label(window)}: {refused} of {len(requests)} got 503"
 
 
 def pauses(record):
@@ -76,17 +95,25 @@ def cluster_mends(record):
             yield "rebuilt", f"{window['guests']}, {_label(window)}"
         elif (seconds := window["end"] - window["start"]) > LONGEST_REBUILD:
             yield "rebuilt-in-time", f"{seconds:.1f} s: {window['guests']}, {_label(window)}"
+    for window in record.windows("gives_up"):
+        if (seconds := window["end"] - window["start"]) > LONGEST_NEWCOMER:
+            yield "newcomer-given-up", f"{seconds:.1f} s: {window['guests']}, {_label(window)}"
 
 
-def shifts(record):
-    """(ms, where): how far the quartiles of a probe's clock, less the time of sending, moved."""
-    for window, guest, requests in _claims(record, "unshifted"):
+def _offsets(record, claim):
+    """A probe's clock less the time of sending, in ms, before and after hosts were slowed."""
+    for window, guest, requests in _claims(record, claim):
         quiet, slowed = [], []
         for request in requests:
             if request.reply and not request.reply.replayed:
                 offset = json.loads(request.reply.body)["now_ns"] / 1e6 - request.reply.sent * 1e3
                 (quiet if request.reply.sent < window["slowed"] else slowed).append(offset)
-        where = f"{guest.name}, {_label(window)}"
+        yield quiet, slowed, f"{guest.name}, {_label(window)}"
+
+
+def shifts(record):
+    """(ms, where): how far the offsets' quartiles moved."""
+    for quiet, slowed, where in _offsets(record, "unshifted"):
         if min(len(quiet), len(slowed)) < 20:
             yield float("inf"), where
         else:
@@ -95,8 +122,19 @@ def shifts(record):
 
 def one_slow_host_shifts_nothing(record):
     for milliseconds, where in shifts(record):
-        if milliseconds > TICK_MS / 2:
+        if milliseconds > LARGEST_SHIFT_MS:
             yield "unshifted", f"by {milliseconds:.2f} ms: {where}"
 
 
-CHECKS = [replicas_down, pauses_are_short, cluster_mends, one_slow_host_shifts_nothing]
+def two_slow_hosts_move_the_median(record):
+    """Against the least offset before, since a busy machine can only add to an offset."""
+    for quiet, slowed, where in _offsets(record, "shifted"):
+        if quiet and slowed and (moved := median(slowed) - min(quiet)) < GRACE_MS:
+            yield "two-move-the-median", f"by only {moved:.2f} ms: {where}"
+    for window in record.windows("counted"):
+        if not window["counted"]:
+            yield "late-medians-count", _label(window)
+
+
+CHECKS = [replicas_down, confirmations_wait_for_syncs, overload_is_shed, pauses_are_short,
+          cluster_mends, one_slow_host_shifts_nothing, two_slow_hosts_move_the_median]

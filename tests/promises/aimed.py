@@ -1,0 +1,138 @@
+"""Episodes that bring a probe of their own and are its only client, so as to time each request.
+
+What they send goes into the record like the rest, and all the rules apply to it.
+"""
+
+import asyncio
+import itertools
+from contextlib import asynccontextmanager
+from dataclasses import asdict
+from time import monotonic
+from urllib.parse import urlsplit
+
+from client import Client
+from cluster import GATEWAYS, wait_for
+from faults import RECOVERY_SECONDS, Stuck, is_whole, seats
+from record import Guest, Writer
+
+# Whether the gateway dies, and how many seats.
+VICTIMS = {"gateway": (True, 0), "two-seats": (False, 2), "gateway-and-two-seats": (True, 2),
+           "gateway-and-wiped-seat": (True, 1)}
+TICK_SECONDS = 0.005
+FULL_BATCH = 20  # Enough inputs to be sealed on any tick, and not only on an even one.
+FLOOD_CONNECTIONS = 64
+FLOOD_DEPTH = 128  # As many unanswered requests as a connection may have.
+FLOOD_SECONDS = 4
+
+_numbers = itertools.count(1)
+
+
+@asynccontextmanager
+async def _own_probe(faults, kind, *options):
+    """Yields its client. A last request shows how many inputs the probe has taken in all."""
+    guest = Guest(f"{kind}-{next(_numbers)}", "probe", 0)
+    faults.cluster.deploy(guest, *options)
+    client = Client(guest, [faults.nodes[each]["url"] for each in GATEWAYS],
+                    Writer(faults.cluster.folder.parent / f"{guest.name}.jsonl"), faults.random)
+    faults.writer.write("guest", asdict(guest))
+    try:
+        async with asyncio.timeout(4 * RECOVERY_SECONDS):
+            yield client
+            await client.insist(*_make(client, 1))
+    except TimeoutError:
+        raise Stuck(faults.episode) from None  # The record shows what went unanswered.
+    finally:
+        client.close()
+    wait_for(lambda: faults.operate("stop", guest.name), 60)
+
+
+def _make(client, count, **more):
+    return [client.make(client.uuid7(), "GET", "/", **more) for _ in range(count)]
+
+
+def _once_whole(faults, client):
+    """The probe's status, and its gateway's port."""
+    def whole():
+        guest = faults.cluster.manage(f"/v1/guests/{client.guest.name}")
+        return guest and is_whole(guest) and guest
+
+    with faults.claim("recovers", [client.guest.name]) as window:
+        guest = wait_for(whole, RECOVERY_SECONDS)
+        window["recovered"] = bool(guest)
+    if not guest:
+        raise Stuck(faults.episode)
+    return guest, urlsplit(guest["url"]).port
+
+
+async def _lone(client, port):
+    """One request after a lull. Returns once it is confirmed, or somewhere on its way there."""
+    await asyncio.sleep(client.random.uniform(0.05, 0.06))
+    requests = _make(client, 1)
+    sending = asyncio.create_task(client.pipeline(requests, port, client.random.random() < 0.3))
+    await asyncio.wait([sending], timeout=client.random.uniform(1, 4) * TICK_SECONDS)
+    return requests, [sending]
+
+
+async def _steady(client, port):
+    """A full batch for every tick. Returns with the last few at each stage of their way."""
+    requests, sending = [], []
+    for _ in range(12):
+        batch = _make(client, FULL_BATCH)
+        requests += batch
+        sending.append(asyncio.create_task(
+            client.pipeline(batch, port, client.random.random() < 0.3)))
+        await asyncio.sleep(client.random.uniform(0.5, 1) * TICK_SECONDS)
+    return requests, sending
+
+
+def after_sealing(how, faults):
+    """Nodes die within milliseconds of a batch's sealing, when it may be decided but not synced.
+
+    Every request is then repeated. One that had a reply must get the same, with the same time.
+    """
+    async def play():
+        with_gateway, seat_count = VICTIMS[how]
+        async with _own_probe(faults, "sealed") as client:
+            for pace in (_lone, _steady):
+                guest, port = _once_whole(faults, client)
+                hosts = faults.random.sample(seats(guest), seat_count)
+                [earlier] = _make(client, 1)
+                await client.insist(earlier, gateway=port)
+                requests, sending = await pace(client, port)
+                faults.kill(*[guest["gateway"]] * with_gateway, *hosts)
+                if "wiped" in how:
+                    faults.spoil_disk(*hosts, "wiped")
+                await asyncio.gather(asyncio.to_thread(faults.heal), *sending,
+                                     *map(client.insist, [earlier, *requests]))
+
+    asyncio.run(play())
+
+
+def overload(faults):
+    """A gateway that is short of CPU is flooded, beside a quiet guest that it also serves.
+
+    Few of the refused requests are repeated, so the probe's count shows if any was delivered.
+    """
+    async def flood(client, port, until):
+        refused = []
+        while monotonic() < until:
+            requests = _make(client, FLOOD_DEPTH, persistent=False)
+            exchanges = await client.pipeline(requests, port, client.random.random() < 0.1)
+            refused += [each for each, exchange in zip(requests, exchanges) if exchange.denies]
+        return refused[:2]
+
+    async def play():
+        gateway = faults.guests["till"]["gateway"]
+        async with _own_probe(faults, "flooded", "--gateway", gateway) as client:
+            _, port = _once_whole(faults, client)
+            faults.inject(gateway, "--cpu", 95)
+            with faults.claim("shed", [client.guest.name]), faults.claim("spared", ["till"]):
+                until = monotonic() + FLOOD_SECONDS
+                refused = await asyncio.gather(*(flood(client, port, until)
+                                                 for _ in range(FLOOD_CONNECTIONS)))
+            faults.heal()
+            with faults.claim("spared", [client.guest.name]):
+                await client.pipeline(_make(client, FLOOD_DEPTH, persistent=False), port)
+            await asyncio.gather(*map(client.insist, itertools.chain(*refused)))
+
+    asyncio.run(play())
