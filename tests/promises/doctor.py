@@ -201,33 +201,6 @@ def a_batch_is_decided_anew(record):
     batches.append(batches[0] | {"time_ns": batches[0]["time_ns"] + 1})
 
 
-def _replace_batch(record, time_ns, late_ns=0, new_epochs=1):
-    """The probe's only batch is shown, and then a later one with its number."""
-    record.events["decisions"], status = [], record.events["status"][0]
-    record.events["status"] = []
-    for step in (0, 1):
-        time = time_ns + step * 10**9
-        record.events["decisions"].append({"guest": "clock", "time": step, "batches": [
-            {"batch": 1, "anchor_ns": time - late_ns, "time_ns": time, "proposals": []}]})
-        record.events["status"].append(status | {"time": step, "guests": [
-            guest | {"epoch": step * new_epochs} for guest in status["guests"]]})
-
-
-@forges("decided-once")
-def a_batch_is_lost_though_its_gateway_lives(record):
-    _replace_batch(record, 10**15, new_epochs=0)
-
-
-@forges("decided-once")
-def a_batch_is_lost_though_seats_logged_their_proposals(record):
-    _replace_batch(record, 10**15, late_ns=5_000_000)
-
-
-@forges("decided-once")
-def a_batch_is_lost_though_it_was_delivered(record):
-    _replace_batch(record, json.loads(_plain(record.guests["clock"])[0].reply.body)["now_ns"])
-
-
 @forges("medians-go-forward")
 def a_median_goes_back(record):
     _batch(record)["batches"][-1]["time_ns"] = -1

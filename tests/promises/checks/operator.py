@@ -1,8 +1,7 @@
 """What an operator is shown: placement in every status, decisions, and guests that come and go."""
 
-import json
-from collections import Counter, defaultdict
-from itertools import combinations
+from collections import Counter
+from itertools import combinations, pairwise
 
 from faults import seats
 
@@ -28,7 +27,7 @@ def placement(record):
 
 
 def decisions(record):
-    shown = defaultdict(dict)
+    decided = {}
     for sample in record.events["decisions"]:
         name = sample["guest"]
         for batch in sample["batches"]:
@@ -36,36 +35,12 @@ def decisions(record):
                 yield "median", f"{name}: {batch}"
             if batch["time_ns"] < batch["anchor_ns"]:
                 yield "not-before-anchor", f"{name}: {batch}"
-            first = shown[name].setdefault((batch["anchor_ns"], batch["batch"]),
-                                           batch | {"seen": sample["time"]})
+            first = decided.setdefault((name, batch["batch"]), batch)
             if first["time_ns"] != batch["time_ns"]:
                 yield "decided-once", f"{name}: {first}, and later {batch}"
-    for name, batches in shown.items():
-        log = []
-        for _, batch in sorted(batches.items()):
-            while log and log[-1]["batch"] >= batch["batch"]:
-                if not _may_be_lost(record, name, dropped := log.pop(), batch):
-                    yield "decided-once", f"{name}: {dropped}, and in its place {batch}"
-            if log and batch["time_ns"] < log[-1]["time_ns"]:
-                yield "medians-go-forward", f"{name}: {log[-1]}, then {batch}"
-            log.append(batch)
-
-
-def _may_be_lost(record, name, batch, successor):
-    """A batch that offers decide is shown before it is saved, so it can be lost with its gateway.
-
-    Its time is then its anchor, a new epoch has begun, and no client has seen a delivery of it.
-    """
-    def epochs(is_wanted):
-        return [guest["epoch"] for status in record.events["status"] if is_wanted(status["time"])
-                for guest in status["guests"] if guest["name"] == name]
-
-    before = epochs(lambda time: time <= batch["seen"])[-1:]
-    after = epochs(lambda time: time >= successor["seen"])[:1]
-    times = [json.loads(reply.body)["now_ns"] for guest in record.running("probe")
-             if guest.name == name for _, _, reply in guest.deliveries()]
-    return (batch["time_ns"] == batch["anchor_ns"] and before < after
-            and not any(batch["time_ns"] <= time < successor["anchor_ns"] for time in times))
+    for (earlier_place, earlier), (later_place, later) in pairwise(sorted(decided.items())):
+        if earlier_place[0] == later_place[0] and later["time_ns"] < earlier["time_ns"]:
+            yield "medians-go-forward", f"{later_place[0]}: {earlier}, then {later}"
 
 
 def _is_median(batch):
