@@ -61,7 +61,8 @@ The hypervisor was taking three times as much from the second. We now report sto
 **The emptiest machine is the worst place for everything at once.** Eight guests paused for over 2 s, and all eight had their newcomer on the machine that had been cut off earlier. We first
 suspected that its paths had stayed down, as one had in the first fleet. But the controller's log showed other builds finishing there throughout. It had come back empty, so it was given 40 of the next
 failure's 60 newcomers, and the busiest guests finished last. A machine is now given at most two more builds at a time than the average, if others have room (c6cd923).
-Our repeat at full size went wrong, and ran at a seventh of the load. It shows the spreading, at most nine to a machine, but not the pauses.
+Our repeat at full size went wrong, and ran at a seventh of the load. On 30 machines at the full load for each host, the most on one machine fell from 40 to 9, and the longest pause
+from 1.5 to 1.2 s. So the crowding came back at that size but the long pauses did not, and it may not have been their only cause.
 
 **That mistake found a worse bug.** To try the fix we restarted the controllers, and nearly all 2,000 guests moved to three gateways. No test had changed the leader of a large fleet.
 A new leader gave each gateway 700 ms to call, but 700 handshakes take it a second or more. It took the rest for dead, and handed their guests to the first few through the queue.
