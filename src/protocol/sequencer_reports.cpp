@@ -58,7 +58,8 @@ record::Decided Sequencer::describe_decision(const Decider::Batch& batch) {
 std::vector<record::Decided> Sequencer::recent_decisions() const {
   std::vector<record::Decided> decisions;
   for (const Decider::Batch& batch : decider_.history()) {
-    decisions.push_back(describe_decision(batch));
+    // One that was decided ahead may yet be lost with this gateway.
+    if (batch.id.index <= saved_) decisions.push_back(describe_decision(batch));
   }
   return decisions;
 }
