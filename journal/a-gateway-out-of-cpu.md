@@ -78,3 +78,13 @@ quarters of the load is refused. Refusals come in runs of 32, so that what was r
 - For the same reason, clients that do not pipeline are seldom refused. They are only made to queue apart. We did not measure them.
 - Handshakes are not shared out by guest, which is not known until they end, nor by address. In a flood of them, a quiet guest's new connection takes its chance with the rest.
 - None of this has been run at the fleet.
+
+## A quiet guest was refused after all
+
+The independent check flooded a gateway that had 5% of a core, beside a guest of 30 requests/s. That guest got 38 refusals. Loads were those of what had been *read*, and while
+the flood sat in its own queue, or just after it, a quiet guest's clients and their repeats could be the busiest.
+
+Every guest now has an allowance of 200 requests/s that is never refused. With 500 at once it still was, since repeats that have queued are read together, so it is 2,000. Eight floods then refused it nothing.
+
+It is still not *served* well there: about five of six of its tries timed out, and its replies took 2 to 4 s. We tried reading fewer of the flood's connections in a turn. The quiet guest got more answers in some runs,
+but the flood lasted two or three times as long, and once the gateway lost its guests. Not kept.

@@ -4,6 +4,7 @@
 #include <limits>
 #include <numeric>
 #include <span>
+#include <utility>
 #include <vector>
 
 namespace tercet::gateway {
@@ -29,6 +30,10 @@ constexpr double kMostRefused = 0.75;
 constexpr double kRun = 32;
 // Guests are heavy if they would be cut to shed this much.
 constexpr double kHeavyPart = 0.5;
+// Loads are of what has been read. While a flood waits in its own queue, or just after it, the
+// busiest by that measure may be a quiet guest. So this much is never held against any.
+constexpr double kAllowancePerSecond = 200;
+constexpr double kAllowanceAtOnce = 2000;  // Its clients' repeats may all be read together.
 
 // The load to which the busiest must be cut for `part` of the whole to go. `loads` is sorted.
 double level_to_shed(double part, std::span<const double> loads) {
@@ -56,11 +61,19 @@ Admission Triage::admit(GuestId guest, size_t bytes, Queue queue, RealTime now) 
   Account& account = accounts_[guest.value];
   const double cost = 1 + bytes / kBytesPerRequest;
   account.load += cost;
+  if (is_within_allowance(account, cost, now)) return Admission::kWelcome;
   account.debt += account.excess * cost;
   account.refusing = account.excess > 0 && account.debt >= (account.refusing ? 0 : kRun);
   if (!account.refusing) return account.heavy ? Admission::kTolerated : Admission::kWelcome;
   account.debt -= cost;
   return Admission::kRefused;
+}
+
+bool Triage::is_within_allowance(Account& account, double cost, RealTime now) {
+  const double drained =
+      to_seconds(now - std::exchange(account.used_at, now)) * kAllowancePerSecond;
+  account.use = std::min(std::max(0.0, account.use - drained) + cost, 2 * kAllowanceAtOnce);
+  return account.use <= kAllowanceAtOnce;
 }
 
 double Triage::part_to_refuse(Queue queue) {

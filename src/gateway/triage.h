@@ -3,7 +3,7 @@
 // The sign is a standing queue of clients whose requests have not been read. First the busiest
 // guests' clients are made to queue apart. Then as much is refused as it takes to keep the queue
 // short. That is taken off the top: the busiest are cut down to one level, and a guest below it
-// loses nothing. No host has a say in any of this.
+// is not refused. No host has a say in any of this.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -30,10 +30,13 @@ class Triage {
     double load = 0;    // Lately, refused or not.
     double excess = 0;  // The part of it that is to be refused.
     double debt = 0;    // Refusals that are called for and not yet made.
+    double use = 0;     // Of the allowance that every guest has. It drains with time.
+    RealTime used_at;
     bool refusing = false;
     bool heavy = false;
   };
 
+  static bool is_within_allowance(Account& account, double cost, RealTime now);
   void review(Queue queue);
   double part_to_refuse(Queue queue);
 

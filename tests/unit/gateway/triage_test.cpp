@@ -43,6 +43,13 @@ TEST_F(TriageTest, AStandingQueueCostsOnlyTheGuestThatCausesIt) {
   EXPECT_GT(loud[Admission::kTolerated], 10'000) << "however long the queue, some are served";
 }
 
+TEST_F(TriageTest, AQuietGuestIsNotRefusedForBeingAllThatIsRead) {
+  offer(1s, kLongQueue);
+  for (int i = 0; i < 1000; ++i, now += 10ms) {
+    ASSERT_EQ(triage.admit(GuestId{3}, 500, kLongQueue, now), Admission::kWelcome);
+  }
+}
+
 TEST_F(TriageTest, LargeRequestsCountForMore) {
   offer(3s, kLongQueue, 1, 1 << 20);
   EXPECT_GT(loud[Admission::kRefused], 1000);
