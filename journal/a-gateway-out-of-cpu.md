@@ -88,3 +88,5 @@ Every guest now has an allowance of 200 requests/s that is never refused. With 5
 
 It is still not *served* well there: about five of six of its tries timed out, and its replies took 2 to 4 s. We tried reading fewer of the flood's connections in a turn. The quiet guest got more answers in some runs,
 but the flood lasted two or three times as long, and once the gateway lost its guests. Not kept.
+
+The next run of the check failed in another way: the controller took the starved gateway's guests, since it "did not follow etcd". Its connections to etcd had queued among its clients'. They now go first, like the links.

@@ -22,7 +22,8 @@ Members::Members(net::EventLoop& loop, const Options& options)
                      .waiting = 10'000,
                      .body = 512 << 20,
                      .faults = options.faults,
-                     .peer = std::string(net::Faults::kEtcd)}) {}
+                     .peer = std::string(net::Faults::kEtcd),
+                     .priority = net::Priority::kUrgent}) {}
 
 void Members::note_failure(Member member) {
   if (member == current_) current_ = (current_ + 1) % count();

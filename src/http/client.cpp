@@ -62,11 +62,12 @@ struct Client::Parts {
     if (origin && origin->secure && !options.tls) {
       options.tls = net::Tls::for_client({}).value_or(nullptr);
     }
-    ConnectionPool::Dial dial = [&loop = loop, origin, tls = options.tls] {
+    ConnectionPool::Dial dial = [&loop = loop, origin, tls = options.tls,
+                                 priority = options.priority] {
       if (!origin) return net::failed_stream(loop, origin.error());
-      if (!origin->secure) return net::dial(loop, origin->server);
+      if (!origin->secure) return net::dial(loop, origin->server, priority);
       if (!tls) return net::failed_stream(loop, {"cannot set up TLS"});
-      return net::secure_as_client(loop, net::dial(loop, origin->server), *tls,
+      return net::secure_as_client(loop, net::dial(loop, origin->server, priority), *tls,
                                    origin->server.host);
     };
     if (!options.faults) return dial;

@@ -10,6 +10,7 @@
 #include "model/exchange.h"
 #include "net/event_loop.h"
 #include "net/faults.h"
+#include "net/priority.h"
 #include "net/tls.h"
 
 namespace tercet::http {
@@ -31,6 +32,7 @@ class Client {
 
     net::Faults* faults = nullptr;
     std::string peer;  // What `faults` knows the servers as.
+    net::Priority priority = net::Priority::kOrdinary;
   };
 
   // The response's views last only for the call. After an error the outcome is unknown.

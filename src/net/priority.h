@@ -6,7 +6,7 @@ namespace tercet::net {
 enum class Priority {
   kLow,  // Those that cause it. They queue apart, so that the rest do not wait behind them.
   kOrdinary,
-  kUrgent,  // Links, without which no work that has been accepted can finish.
+  kUrgent,  // Links and etcd, without which no work that has been accepted can finish.
 };
 
 }  // namespace tercet::net
