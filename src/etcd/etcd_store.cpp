@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
-#include "etcd/members.h"
+#include "etcd/hedged_call.h"
 #include "etcd/messages.h"
 #include "etcd/watches.h"
 #include "net/address.h"
@@ -11,20 +11,30 @@
 namespace tercet::etcd {
 namespace {
 
+// A larger request is given as long again for each of these, before it is hedged.
+constexpr size_t kQuickRequest = 64 << 10;
+
 class EtcdStore final : public Store {
  public:
   EtcdStore(net::EventLoop& loop, const Options& options)
-      : page_size_(options.page_size), members_(loop, options), watches_(loop, members_, options) {}
+      : loop_(loop),
+        options_(options),
+        members_(loop, options),
+        watches_(loop, members_, options) {}
 
   void list(const std::string& prefix, std::function<void(Result<Listing>)> done) override {
     fetch_page(std::make_shared<Reading>(Reading{prefix, std::move(done), members_.count()}));
   }
 
+  // A commit that a member passed on to a dead leader is lost without a word, so it is hedged until
+  // its time is up. If its conditions then fail, that may be the work of one of its own copies.
   void commit(Transaction transaction, std::function<void(Result<Outcome>)> done) override {
-    members_.post(members_.current(), "/v3/kv/txn", transaction_request(transaction),
-                  [done = std::move(done)](const Result<ByteView>& body) {
-                    done(body.and_then(parse_transaction));
-                  });
+    call("/v3/kv/txn", transaction_request(transaction), SIZE_MAX,
+         [done = std::move(done)](const Result<ByteView>& body, bool has_rivals) {
+           const Result<Outcome> outcome = body.and_then(parse_transaction);
+           const bool doubtful = has_rivals && outcome && !outcome->committed;
+           done(doubtful ? fail("etcd was slow, and the outcome is not known") : outcome);
+         });
   }
 
   std::unique_ptr<Watch> watch(const std::string& prefix, Revision after,
@@ -40,14 +50,23 @@ class EtcdStore final : public Store {
     Listing listing;  // The first page fixes its revision, and the others are read as of that.
   };
 
+  // A node that has never been answered does not hedge: when a whole fleet starts, etcd is slow
+  // because of the handshakes, and copies would only add to them.
+  void call(ByteView path, Bytes body, size_t max_copies, HedgedCall::Done done) {
+    if (members_.count() == 1 || !members_.has_succeeded()) max_copies = 1;
+    const Duration spacing = options_.hedge_after * (1 + body.size() / kQuickRequest);
+    HedgedCall::start(loop_, members_,
+                      {path, std::move(body), max_copies, spacing, options_.timeout},
+                      std::move(done));
+  }
+
   void fetch_page(const std::shared_ptr<Reading>& reading) {
     const auto& [items, revision] = reading->listing;
     const std::string first_key = items.empty() ? reading->prefix : items.back().key + '\0';
-    members_.post(members_.current(), "/v3/kv/range",
-                  range_request(reading->prefix, first_key, revision, page_size_),
-                  [this, reading](const Result<ByteView>& body) {
-                    take_page(reading, body.and_then(parse_range));
-                  });
+    call("/v3/kv/range", range_request(reading->prefix, first_key, revision, options_.page_size), 2,
+         [this, reading](const Result<ByteView>& body, bool) {
+           take_page(reading, body.and_then(parse_range));
+         });
   }
 
   void take_page(const std::shared_ptr<Reading>& reading, Result<Page> page) {
@@ -62,7 +81,8 @@ class EtcdStore final : public Store {
     page->more ? fetch_page(reading) : reading->done(std::move(listing));
   }
 
-  const size_t page_size_;
+  Loop& loop_;
+  const Options options_;
   Members members_;
   Watches watches_;
 };

@@ -17,12 +17,14 @@ struct Options {
   std::shared_ptr<net::Tls> tls;       // From Tls::for_client().
   net::Faults* faults = nullptr;
 
-  // For one request to one member. After a failure the next member is used: a read is tried on
-  // each in turn, and a commit, which may have taken effect, is not repeated.
+  // For one call. After a failure the next member is used: a read is tried on each in turn, and a
+  // commit, which may have taken effect, is left to its caller.
   Duration timeout = 2s;
   // How often a member that serves watches is asked whether it is alive and has a leader.
   Duration probe_interval = 2s;
   size_t page_size = 1000;  // Items of a listing fetched at a time.
+  // A call that is unanswered for this long is also made of the next member: see hedged_call.h.
+  Duration hedge_after = 150ms;
 };
 
 // Makes no connection until it is used. Destroying the store drops its callbacks; destroy its

@@ -14,7 +14,6 @@ constexpr ByteView kHeaders =
 
 Members::Members(net::EventLoop& loop, const Options& options)
     : endpoints_(options.endpoints),
-      timeout_(options.timeout),
       // A fleet's nodes spread themselves over the members.
       current_(static_cast<uint8_t>(loop.random_bytes(1)[0]) % endpoints_.size()),
       client_(loop, {.tls = options.tls,
@@ -29,9 +28,14 @@ void Members::note_failure(Member member) {
   if (member == current_) current_ = (current_ + 1) % count();
 }
 
-void Members::post(Member member, ByteView path, ByteView body, Done done) {
+void Members::note_success(Member member) {
+  current_ = member;
+  has_succeeded_ = true;
+}
+
+void Members::post(Member member, ByteView path, ByteView body, Duration timeout, Done done) {
   const std::string url = endpoints_[member] + std::string(path);
-  client_.send({"POST", url, kHeaders, body}, timeout_,
+  client_.send({"POST", url, kHeaders, body}, timeout,
                [this, member, done = std::move(done)](const Result<Response>& response) {
                  if (response && response->status == 200) return done(response->body);
                  if (!response || response->status != 400) note_failure(member);

@@ -19,19 +19,21 @@ class Members {
   Members(net::EventLoop& loop, const Options& options);
 
   size_t count() const { return endpoints_.size(); }
-  // The same one until it fails.
+  // The same one until it fails, or another answers sooner.
   Member current() const { return current_; }
   void note_failure(Member member);
+  void note_success(Member member);
+  bool has_succeeded() const { return has_succeeded_; }
 
   // Notes a failure itself, unless the request was at fault.
-  void post(Member member, ByteView path, ByteView body, Done done);
+  void post(Member member, ByteView path, ByteView body, Duration timeout, Done done);
   std::unique_ptr<http::Client::Download> stream(Member member, ByteView path, ByteView body,
                                                  http::Client::DownloadHandler handler);
 
  private:
   std::vector<std::string> endpoints_;
-  Duration timeout_;
   Member current_;
+  bool has_succeeded_ = false;
   http::Client client_;
 };
 

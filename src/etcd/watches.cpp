@@ -87,7 +87,7 @@ void Watches::probe() {
     if (watch->is_open()) in_use.insert(watch->member);
   }
   for (const Members::Member member : in_use) {
-    members_.post(member, "/v3/maintenance/status", "{}",
+    members_.post(member, "/v3/maintenance/status", "{}", timeout_,
                   [=, this](const Result<ByteView>& status) {
                     if (!status || !status_names_leader(*status)) break_those_on(member, now);
                   });

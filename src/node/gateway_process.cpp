@@ -211,7 +211,8 @@ class GatewayRole final : public Role, front::Directory {
 }  // namespace
 
 Result<> run_gateway(const GatewayOptions& options) {
-  return Node::run<GatewayRole>(options, {.role = "gateway"});
+  // A gateway lists every guest, which takes etcd a while, and no failover waits for that.
+  return Node::run<GatewayRole>(options, {.role = "gateway", .etcd_hedge_after = 500ms});
 }
 
 }  // namespace tercet::node

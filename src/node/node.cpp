@@ -58,12 +58,12 @@ Result<std::unique_ptr<Node>> Node::open(NodeOptions options, const Settings& se
   }
 
   std::unique_ptr<Node> node(new Node(std::move(options), settings));
-  TERCET_TRY(node->join_network(settings.etcd_probe_interval));
+  TERCET_TRY(node->join_network(settings));
   TERCET_TRY(node->open_admin_port(settings.largest_request));
   return node;
 }
 
-Result<> Node::join_network(Duration etcd_probe_interval) {
+Result<> Node::join_network(const Settings& settings) {
   std::shared_ptr<net::Tls> link_tls;
   if (uses_tls()) {
     const net::TlsFiles files = Credentials{options_.credentials}.tls_files();
@@ -87,7 +87,8 @@ Result<> Node::join_network(Duration etcd_probe_interval) {
   auto store = etcd::open_store(loop_, {.endpoints = options_.etcd,
                                         .tls = client_tls_,
                                         .faults = faults(),
-                                        .probe_interval = etcd_probe_interval});
+                                        .probe_interval = settings.etcd_probe_interval,
+                                        .hedge_after = settings.etcd_hedge_after});
   TERCET_TRY(store);
   store_ = std::move(*store);
   return {};

@@ -44,6 +44,7 @@ class Node {
     std::string role;
     unsigned guest_threads = 0;
     Duration etcd_probe_interval = 2s;
+    Duration etcd_hedge_after = 150ms;
     size_t largest_request = 64 << 10;  // On the admin port.
   };
 
@@ -84,7 +85,7 @@ class Node {
  private:
   Node(NodeOptions options, const Settings& settings);
 
-  Result<> join_network(Duration etcd_probe_interval);
+  Result<> join_network(const Settings& settings);
   Result<> open_admin_port(size_t largest_request);
   bool uses_tls() const { return !options_.credentials.empty() && !options_.no_tls; }
 

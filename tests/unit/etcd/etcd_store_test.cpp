@@ -181,5 +181,23 @@ TEST_F(EtcdStoreTest, TwoMembersOfThreeServeAndALoneOneAnswersNothing) {
   for (int member = 0; member < 3; ++member) EXPECT_FALSE(commit({.conditions = {{"k", 0}}}));
 }
 
+// The store's timeout is longer than the test's patience, so only a hedged call can be answered.
+TEST_F(EtcdStoreTest, ACallDoesNotWaitForAMemberThatHasFrozen) {
+  start(3);
+  store = open(cluster->endpoints, 1h);
+  Store::Revision revision = put("k", "v");
+  for (size_t member = 0; member < 3; ++member) {
+    cluster->signal(member, SIGSTOP);
+    ASSERT_TRUE(eventually([&] {
+      std::ignore = commit({{{"k", revision}}, {{"k", "v"}}});
+      const auto listing = list("k");
+      if (!listing) return false;
+      const Store::Revision before = std::exchange(revision, listing->items.at(0).modified);
+      return revision != before;
+    }));
+    cluster->signal(member, SIGCONT);
+  }
+}
+
 }  // namespace
 }  // namespace tercet::etcd
