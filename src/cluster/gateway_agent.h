@@ -42,7 +42,6 @@ class GatewayAgent {
   bool knows_routes() const { return mirror_.revision() != 0; }
   // It knows the routes, and the leading controller can give it guests.
   bool ready() const { return knows_routes() && uplink_.accepted(); }
-  const std::optional<ControllerRecord>& leader() const { return uplink_.leader(); }
 
   // For a clean shutdown: finishes what is in flight and hands the guests to other gateways.
   // Calls `done` when no client waits any more, or after a few seconds at most.

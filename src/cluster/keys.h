@@ -17,12 +17,12 @@ namespace tercet::cluster::keys {
 inline const std::string kState = "/tercet/state/";
 inline const std::string kPulse = kState + "pulse";
 inline const std::string kHosts = kState + "hosts/";
-inline const std::string kControllers = kState + "controllers/";
+inline const std::string kControllers = kState + "controllers/";  // Every node follows this.
 inline const std::string kDrains = kState + "drains/";
 inline const std::string kModules = kState + "modules/";
 inline const std::string kTenants = kState + "tenants/";
 
-// Gateways follow this part of it, and hosts only the leader.
+// Gateways follow this part of it.
 inline const std::string kRoutes = kState + "routes/";
 inline const std::string kLeader = kRoutes + "leader";
 inline const std::string kGateways = kRoutes + "gateways/";

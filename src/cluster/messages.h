@@ -1,5 +1,5 @@
-// What a node and the leading controller say to each other. Every message states facts, not
-// events, and is repeated: any may be lost with its link.
+// What a node and a controller say to each other. One that does not lead only takes heartbeats and
+// answers them. Every message states facts, not events: any may be lost with its link.
 #pragma once
 
 #include <cstdint>
@@ -12,12 +12,12 @@
 
 namespace tercet::cluster {
 
-constexpr uint32_t kLinkFormat = 1;
+constexpr uint32_t kLinkFormat = 2;
 
 enum class Role : uint8_t { kHost, kGateway, kController };
 
-// Only a gateway's silence sets off a failover, so only gateways need to be quick.
-constexpr Duration heartbeat_period(Role role) { return role == Role::kGateway ? 100ms : 500ms; }
+// A host's silence sets off no failover, so the many hosts need not be quick.
+constexpr Duration heartbeat_period(Role role) { return role == Role::kHost ? 500ms : 100ms; }
 constexpr Duration silence_limit(Role role) { return role == Role::kGateway ? 700ms : 1500ms; }
 
 // The first message on a link.
@@ -53,16 +53,25 @@ struct Quiesce {
   TERCET_FIELDS(guest, epoch)
 };
 
-// The leader's answer to a heartbeat.
+// The answer to a heartbeat. A new leader also sends one unasked.
 struct Echo {
-  Store::Revision term = 0;  // Of its election. A new term begins with no reports.
-  bool registered = false;   // The leader has seen this very process's record.
+  Store::Revision term = 0;  // Of its election, or zero. A new term begins with no reports.
+  bool registered = false;   // The controller has seen this very process's record.
   bool behind = false;       // The node should have seen a change in etcd by now.
 
   TERCET_FIELDS(term, registered, behind)
 };
 
-using ToLeader = std::variant<Hello, Heartbeat, Reports, Quiesce>;
-using FromLeader = std::variant<Echo, Quiesce>;
+// Records that the leader has just committed, of those that the node follows. The node's own watch
+// will bring them too, but not soon if its member of etcd was on the machine that failed.
+struct News {
+  Store::Revision revision = 0;
+  std::vector<Store::Item> records;  // Never deletions.
+
+  TERCET_FIELDS(revision, records)
+};
+
+using ToController = std::variant<Hello, Heartbeat, Reports, Quiesce>;
+using FromController = std::variant<Echo, Quiesce, News>;
 
 }  // namespace tercet::cluster

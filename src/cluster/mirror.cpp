@@ -26,6 +26,12 @@ void Mirror::refresh() {
   }));
 }
 
+void Mirror::foresee(std::vector<Store::Item> records) {
+  if (revision_ == 0) return;
+  std::erase_if(records, [&](const Store::Item& item) { return item.modified <= revision_; });
+  apply(std::move(records));
+}
+
 Store::Item Mirror::get(const std::string& key) const {
   const auto found = items_.find(key);
   return found == items_.end() ? Store::Item{key} : found->second;
@@ -50,16 +56,10 @@ void Mirror::adopt(const Store::Listing& listing) {
   if (watch_ && missed.empty()) return;
   watch_ = context_.store.watch(
       prefix_, revision_,
-      {.on_changes =
-           [this](std::vector<Store::Item> changes) {
-             std::erase_if(changes, [&](const auto& item) { return item.modified <= revision_; });
-             apply(changes);
-           },
-       .on_broken =
-           [this] {
-             retry_->set(context_.loop.now() + kRetry / 5);
-             watch_.reset();
-           }});
+      {.on_changes = std::bind_front(&Mirror::follow, this), .on_broken = [this] {
+         retry_->set(context_.loop.now() + kRetry / 5);
+         watch_.reset();
+       }});
   if (!overtaken) apply(missed);
 }
 
@@ -71,14 +71,23 @@ std::vector<Store::Item> Mirror::differences(const Store::Listing& listing) cons
     }
   }
   for (const Store::Item& item : listing.items) {
-    if (get(item.key).modified != item.modified) changes.push_back(item);
+    if (item.modified > revision_) changes.push_back(item);
   }
   return changes;
 }
 
-void Mirror::apply(const std::vector<Store::Item>& changes) {
+void Mirror::follow(std::vector<Store::Item> changes) {
+  std::erase_if(changes, [&](const Store::Item& item) { return item.modified <= revision_; });
+  if (!changes.empty()) revision_ = changes.back().modified;
+  apply(std::move(changes));
+}
+
+void Mirror::apply(std::vector<Store::Item> changes) {
+  std::erase_if(changes, [&](const Store::Item& item) {
+    const auto held = items_.find(item.key);
+    return held != items_.end() && held->second.modified >= item.modified;
+  });
   for (const Store::Item& item : changes) {
-    revision_ = std::max(revision_, item.modified);
     if (item.value) {
       items_[item.key] = item;
     } else {

@@ -12,15 +12,19 @@ namespace tercet::cluster {
 
 class Mirror {
  public:
-  // Whole revisions. The first call, which may be empty, comes from a linearizable read.
+  // Whole revisions, unless foreseen. No key ever goes back. The first call, which may be empty,
+  // comes from a linearizable read.
   using OnChanges = std::function<void(const std::vector<Store::Item>&)>;
 
   Mirror(const Context& context, std::string prefix, OnChanges on_changes);
 
   // Lists again. A watch can stall without breaking, so whoever doubts the copy calls this.
   void refresh();
+  // Takes records that are known to have been committed, ahead of the watch. Not deletions, which
+  // would leave nothing to tell the watch's older changes by.
+  void foresee(std::vector<Store::Item> records);
 
-  // The copy has every change up to here. Zero until the first listing.
+  // The copy has every change up to here, and what it has foreseen. Zero until the first listing.
   Store::Revision revision() const { return revision_; }
   // With `modified` zero if there is no such key.
   Store::Item get(const std::string& key) const;
@@ -30,7 +34,8 @@ class Mirror {
  private:
   void adopt(const Store::Listing& listing);
   std::vector<Store::Item> differences(const Store::Listing& listing) const;
-  void apply(const std::vector<Store::Item>& changes);
+  void follow(std::vector<Store::Item> changes);
+  void apply(std::vector<Store::Item> changes);
 
   const Context& context_;
   const std::string prefix_;

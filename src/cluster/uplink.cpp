@@ -1,6 +1,5 @@
 #include "cluster/uplink.h"
 
-#include "base/codec.h"
 #include "base/hash.h"
 #include "base/overloaded.h"
 #include "cluster/keys.h"
@@ -8,11 +7,8 @@
 namespace tercet::cluster {
 namespace {
 
-// After this long without an answer, the link or the news of who leads is presumed stale.
-constexpr Duration kPatience = 2s;
-constexpr int kDeafAfterBeats = 5;
+// Soon, or a controller will take a link that broke for a node that died.
 constexpr Duration kReconnect = 20ms;
-constexpr size_t kMaxBacklog = 4 << 20;
 
 }  // namespace
 
@@ -23,17 +19,27 @@ Uplink::Uplink(const Context& context, Identity self, Mirror& followed, Handler 
       self_(std::move(self)),
       followed_(followed),
       handler_(std::move(handler)),
-      leader_mirror_(context, keys::kLeader, [this](const auto&) { follow_leader(); }),
+      controllers_(context, keys::kControllers, [this](const auto&) { follow_controllers(); }),
       timer_(context.loop.make_timer([this] { beat(); })) {
   register_self();
   timer_->set(context.loop.now() + heartbeat_period(self_.hello.role));
 }
 
-// A node that hears nothing falls silent. Else a gateway that can send but not receive would look
-// well to the leader, and keep guests that it cannot serve.
-void Uplink::send(const ToLeader& message) {
-  const bool deaf = beats_unheard_ > kDeafAfterBeats;
-  if (link_ && !deaf && link_->backlog() < kMaxBacklog) link_->send(encode(message));
+// One that has been deposed may not know it yet.
+ControllerLink* Uplink::leader() const {
+  ControllerLink* latest = nullptr;
+  for (const auto& [incarnation, link] : links_) {
+    if (link->term() > (latest ? latest->term() : 0)) latest = link.get();
+  }
+  return latest;
+}
+
+bool Uplink::accepted() const { return leader() && leader()->term() == accepted_in_; }
+
+bool Uplink::hears_leader() const { return leader() && !leader()->is_silent(); }
+
+void Uplink::send(const ToController& message) {
+  if (ControllerLink* link = leader()) link->send(message);
 }
 
 void Uplink::announce_leaving() {
@@ -60,55 +66,43 @@ void Uplink::register_self() {
   context_.store.list(self_.key, lifetime_.guard(write));
 }
 
-void Uplink::follow_leader() {
-  const auto leader = context_.read<ControllerRecord>(leader_mirror_.get(keys::kLeader));
-  if (!leader || (leader_ && leader_->incarnation == leader->incarnation)) return;
-  leader_ = leader;
-  unanswered_ = 0;  // The old leader's silence is not held against the new one.
-  disconnect();
-  beat();
-}
-
-void Uplink::connect() {
-  link_ = context_.network.connect(leader_->address);
-  link_->start({.on_message = [this](SharedBytes message) { receive(message); },
-                .on_close =
-                    [this] {
-                      // Hurry, or the leader will take a link that broke for a node that died.
-                      if (accepted()) timer_->set(context_.loop.now() + kReconnect);
-                      disconnect();
-                    }});
-  send(self_.hello);
-}
-
-void Uplink::disconnect() {
-  link_.reset();
-  beats_unheard_ = 0;
-  accepted_in_ = 0;
+void Uplink::follow_controllers() {
+  auto old_links = std::exchange(links_, {});
+  for (const Store::Item& item : controllers_.under(keys::kControllers)) {
+    const auto controller = context_.read<ControllerRecord>(item);
+    if (!controller) continue;
+    const uint64_t incarnation = controller->incarnation;
+    if (links_.insert(old_links.extract(incarnation)).inserted) continue;
+    links_[incarnation] = std::make_unique<ControllerLink>(
+        context_.network, controller->address, self_.hello,
+        ControllerLink::Handler{
+            .on_message = std::bind_front(&Uplink::receive, this, incarnation),
+            .on_break = [this] { timer_->set(context_.loop.now() + kReconnect); }});
+    links_[incarnation]->beat({followed_.revision(), leaving_});
+  }
 }
 
 void Uplink::beat() {
   const Duration period = heartbeat_period(self_.hello.role);
   timer_->set(context_.loop.now() + period);
   if (!registered_) register_self();
-  if (++unanswered_ > kPatience / period) {
-    unanswered_ = 0;
-    disconnect();
-    leader_mirror_.refresh();
+  if (++beats_without_leader_ > ControllerLink::kPatience / period) {
+    beats_without_leader_ = 0;
+    controllers_.refresh();
   }
-  if (!link_ && leader_) connect();
-  send(Heartbeat{followed_.revision(), leaving_});
-  beats_unheard_ += link_ != nullptr;
+  for (const auto& [incarnation, link] : links_) link->beat({followed_.revision(), leaving_});
+  if (!accepted()) accepted_in_ = 0;
 }
 
-void Uplink::receive(const SharedBytes& message) {
-  const auto decoded = decode<FromLeader>(message);
-  if (!decoded) return disconnect();
-  std::visit(Overloaded{[this](const Echo& echo) { hear(echo); }, handler_.on_quiesce}, *decoded);
+void Uplink::receive(uint64_t from, const FromController& message) {
+  if (links_.at(from).get() != leader()) return;
+  std::visit(Overloaded{[this](const Echo& echo) { hear(echo); }, handler_.on_quiesce,
+                        [this](const News& news) { followed_.foresee(news.records); }},
+             message);
 }
 
 void Uplink::hear(const Echo& echo) {
-  unanswered_ = beats_unheard_ = 0;
+  beats_without_leader_ = 0;
   if (echo.behind) {
     handler_.on_behind();
     followed_.refresh();

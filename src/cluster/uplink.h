@@ -1,12 +1,14 @@
-// How any node makes itself known: its record in etcd, and a link to the leading controller with
+// How any node makes itself known: its record in etcd, and a link to each controller with
 // heartbeats on it. etcd's leases are too slow to say who is alive; a closed link says it at once.
+// And a controller that is elected has been listening all along, so it can act at once.
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
 
 #include "cluster/context.h"
-#include "cluster/messages.h"
+#include "cluster/controller_link.h"
 #include "cluster/mirror.h"
 #include "runtime/lifetime.h"
 
@@ -43,22 +45,21 @@ class Uplink {
   Uplink(const Context& context, Identity self, Mirror& followed, Handler handler);
 
   // Dropped if no leader is taking messages.
-  void send(const ToLeader& message);
+  void send(const ToController& message);
   void announce_leaving();
 
   // The leader knows of this process, and answers it.
-  bool accepted() const { return accepted_in_ != 0; }
+  bool accepted() const;
+  // It has done so in the last few heartbeats.
+  bool hears_leader() const;
   uint64_t incarnation() const { return self_.hello.incarnation; }
-  // As last heard from etcd. Empty before the first election.
-  const std::optional<ControllerRecord>& leader() const { return leader_; }
 
  private:
   void register_self();
-  void follow_leader();
-  void connect();
-  void disconnect();
+  void follow_controllers();
   void beat();
-  void receive(const SharedBytes& message);
+  ControllerLink* leader() const;
+  void receive(uint64_t from, const FromController& message);
   void hear(const Echo& echo);
 
   const Context& context_;
@@ -69,11 +70,9 @@ class Uplink {
   bool registered_ = false;
   Store::Revision accepted_in_ = 0;  // The leader's term.
   bool leaving_ = false;
-  std::optional<ControllerRecord> leader_;
-  Mirror leader_mirror_;
-  std::unique_ptr<Link> link_;
-  int unanswered_ = 0;     // Heartbeats. Counting them, not time, discounts this node's own pauses.
-  int beats_unheard_ = 0;  // On this link.
+  int beats_without_leader_ = 0;
+  std::map<uint64_t, std::unique_ptr<ControllerLink>> links_;  // By the controller's incarnation.
+  Mirror controllers_;
   std::unique_ptr<Timer> timer_;
   Lifetime lifetime_;
 };

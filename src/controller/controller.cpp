@@ -71,7 +71,7 @@ void Controller::tick() {
   const RealTime now = context_.loop.now();
   timer_->set(now + kTick);
   roster_.tick();
-  if (!leader_) return election_.consider();
+  if (!leader_) return election_.consider(uplink_->hears_leader());
   leader_->tick();
   if (leader_->is_deposed()) return step_down();
   if (leader_->is_out_of_touch() && now >= next_resignation_) {

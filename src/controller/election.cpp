@@ -1,6 +1,7 @@
 #include "controller/election.h"
 
 #include "cluster/keys.h"
+#include "controller/commit_chain.h"
 
 namespace tercet::controller {
 namespace {
@@ -8,7 +9,10 @@ namespace {
 using namespace cluster;
 
 constexpr Duration kSilence = 1s;
-constexpr Duration kRetry = 250ms;
+constexpr Duration kSilenceOfTheUnheard = 2 * CommitChain::kPulsePeriod + 100ms;
+constexpr Duration kRetryIfBeaten = 250ms;
+// etcd may be electing a leader of its own, and guests may be waiting for both.
+constexpr Duration kRetryIfUnanswered = 50ms;
 
 }  // namespace
 
@@ -18,7 +22,7 @@ Election::Election(const Context& context, Mirror& mirror, const ControllerRecor
 
 void Election::stand_back() { not_before_ = context_.loop.now() + 2 * kSilence; }
 
-void Election::consider() {
+void Election::consider(bool leader_answers) {
   const RealTime now = context_.loop.now();
   const Store::Item item = mirror_.get(keys::kPulse);
   if (std::exchange(seen_, item.modified) != item.modified) seen_at_ = now;
@@ -30,7 +34,7 @@ void Election::consider() {
   const auto leader = context_.read<ControllerRecord>(mirror_.get(keys::kLeader));
   const bool own_name = leader && leader->id == self_.id &&
                         mirror_.get(keys::kControllers + self_.id).value == print_record(self_);
-  if (!own_name && now - seen_at_ < kSilence) return;
+  if (!own_name && now - seen_at_ < (leader_answers ? kSilence : kSilenceOfTheUnheard)) return;
   if (const auto pulse = context_.read<PulseRecord>(item)) return stand(item, *pulse);
   stand_back();
 }
@@ -41,8 +45,8 @@ void Election::stand(const Store::Item& seen, PulseRecord pulse) {
   const auto count = [this, pulse](const Result<Store::Outcome>& outcome) {
     standing_ = false;
     if (outcome && outcome->committed) return on_elected_(pulse, outcome->revision);
-    not_before_ = context_.loop.now() + kRetry;
-    mirror_.refresh();
+    not_before_ = context_.loop.now() + (outcome ? kRetryIfBeaten : kRetryIfUnanswered);
+    if (outcome) mirror_.refresh();
   };
   context_.store.commit(
       {{{keys::kPulse, seen.modified}},

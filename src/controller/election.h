@@ -1,6 +1,6 @@
 // A controller takes the lead by rewriting the pulse key, on condition that it is still as this
-// controller last saw it. It tries when the pulse has stood still for a second. No clock matters
-// for safety: see commit_chain.h.
+// controller last saw it. It tries when the pulse has stood still for a while. No clock matters for
+// safety: see commit_chain.h.
 #pragma once
 
 #include <functional>
@@ -18,8 +18,8 @@ class Election {
   Election(const cluster::Context& context, cluster::Mirror& mirror,
            const cluster::ControllerRecord& self, OnElected on_elected);
 
-  // Call it often while this controller does not lead.
-  void consider();
+  // Call it often while this controller does not lead. A leader that still answers is given longer.
+  void consider(bool leader_answers);
   // Gives the others the first chance.
   void stand_back();
 

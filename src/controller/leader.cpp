@@ -9,7 +9,7 @@ namespace {
 
 using namespace cluster;
 
-// Nodes learn of an election from a watch, and call within milliseconds.
+// Gateways report within a round trip, unless they have failed too.
 constexpr Duration kRollCall = 300ms;
 constexpr Duration kOutOfTouchLimit = 3s;
 constexpr Duration kServeLimit = 30s;
@@ -26,12 +26,12 @@ Leader::Leader(const Context& context, const Mirror& mirror, Roster& roster, Pul
       elected_at_(context.loop.now()),
       in_touch_at_(elected_at_),
       chain_(context, pulse, term,
-             {.on_commit = std::bind_front(&Leader::expect_followers, this),
+             {.on_commit = std::bind_front(&Leader::tell_followers, this),
               .on_deposed = [this] { deposed_ = true; }}),
       ledger_(context, mirror, chain_),
       suspects_(context.loop, ledger_.fleet()),
       room_(context, ledger_),
-      seats_(context, ledger_, suspects_, room_),
+      seats_(context, roster, ledger_, suspects_, room_),
       gateways_(context, ledger_, roster),
       shelf_(context, mirror, chain_, ledger_, term),
       starter_(context, roster, ledger_, shelf_, gateways_, suspects_, room_) {
@@ -70,8 +70,9 @@ void Leader::tick() {
   const bool cut_off =
       roster_.is_cut_off_from(Role::kGateway) || roster_.is_cut_off_from(Role::kHost);
   if (!cut_off || ledger_.guests().empty()) in_touch_at_ = now;
-  ready_ = ready_ || now - elected_at_ >= kRollCall ||
-           (!roster_.awaits(Role::kGateway) && !roster_.awaits(Role::kHost));
+  ready_ =
+      ready_ || now - elected_at_ >= kRollCall ||
+      !(roster_.awaits(Role::kGateway) || roster_.awaits(Role::kHost) || roster_.awaits_reports());
 
   if (decides()) {
     gateways_.tick();
@@ -110,7 +111,7 @@ void Leader::take_reports(const Hello& from, const Reports& reports) {
   for (const GuestReport& report : reports.guests) {
     if (find_owned(from, report.guest) && ledger_.take(report)) reported.push_back(report.guest);
   }
-  if (!decides()) return;
+  if (!decides()) return seats_.review_later(reported);
   for (const GuestId id : reported) {
     gateways_.review(*ledger_.find(id));
     seats_.review(id);
@@ -124,17 +125,23 @@ void Leader::take_quiesced(const Hello& from, const Quiesce& quiesced) {
   if (guest && guest->assignment().epoch == quiesced.epoch) gateways_.take_quiesced(*guest);
 }
 
-void Leader::expect_followers(const std::vector<Store::Write>& writes, Store::Revision revision) {
-  bool routes_changed = false;
-  for (const Store::Write& write : writes) {
-    routes_changed |= write.key.starts_with(keys::kRoutes);
-    if (const auto host = keys::host_of_residency(write.key)) {
-      roster_.expect(Role::kHost, host->value, revision);
+// Hosts first: a gateway that is told of a newcomer calls it at once.
+void Leader::tell_followers(const std::vector<Store::Write>& writes, Store::Revision revision) {
+  std::map<HostId, News> for_hosts;
+  std::optional<News> for_gateways;
+  for (const auto& [key, value] : writes) {
+    News* news = nullptr;
+    if (const auto host = keys::host_of_residency(key)) {
+      news = &for_hosts.try_emplace(*host, News{revision}).first->second;
+    } else if (key.starts_with(keys::kRoutes)) {
+      news = for_gateways ? &*for_gateways : &for_gateways.emplace(News{revision});
     }
+    if (news && value) news->records.push_back({key, value, revision});
   }
-  if (!routes_changed) return;
+  for (const auto& [id, news] : for_hosts) roster_.tell(Role::kHost, id.value, news);
+  if (!for_gateways) return;
   for (const auto& [id, record] : gateways_.gateways()) {
-    roster_.expect(Role::kGateway, id.value, revision);
+    roster_.tell(Role::kGateway, id.value, *for_gateways);
   }
 }
 

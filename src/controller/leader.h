@@ -54,7 +54,7 @@ class Leader {
   void take_reports(const cluster::Hello& from, const cluster::Reports& reports);
   void take_quiesced(const cluster::Hello& from, const cluster::Quiesce& quiesced);
   const Guest* find_owned(const cluster::Hello& by, GuestId id) const;
-  void expect_followers(const std::vector<Store::Write>& writes, Store::Revision revision);
+  void tell_followers(const std::vector<Store::Write>& writes, Store::Revision revision);
   bool decides() const;
   void await_serving(GuestId guest, Epoch epoch, Done<GuestStatus> done);
   void answer_waiters();

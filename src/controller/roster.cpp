@@ -13,7 +13,8 @@ using namespace cluster;
 constexpr Duration kOwnPause = 250ms;
 // A live gateway whose link broke has made another by then.
 constexpr Duration kReconnectGrace = 80ms;
-// For each node. They all dial a new leader at once, and each handshake waits for those before it.
+// For each node. They all dial a new controller at once, and each handshake waits for those before
+// it.
 constexpr Duration kGreetingTime = 6ms;
 constexpr Duration kBehindAfter = 500ms;
 constexpr Duration kNudgeGap = 3s;
@@ -21,7 +22,7 @@ constexpr Duration kLostTrackAfter = 2s;
 constexpr Duration kAbandonedAfter = 10s;
 constexpr size_t kMaxBacklog = 1 << 20;
 
-void send_on(Link& link, const FromLeader& message) {
+void send_on(Link& link, const FromController& message) {
   if (link.backlog() < kMaxBacklog) link.send(encode(message));
 }
 
@@ -51,21 +52,37 @@ void Roster::enrol(Role role, const std::string& id, uint64_t incarnation) {
   judge(name, member, true);
 }
 
+// What it found as a standby holds, if it was in touch with most of the cluster. Other nodes may
+// only now be dialling.
 void Roster::begin_term(Store::Revision term, Handler handler) {
-  ticked_at_ = context_.loop.now();
-  all_greeted_at_ = ticked_at_ + std::ssize(members_) * kGreetingTime;
+  tick();
+  const auto absent = std::ranges::count_if(
+      members_, [](const auto& entry) { return entry.second.liveness != Liveness::kUp; });
+  const bool in_touch = absent * 2 < std::ssize(members_);
+  all_greeted_at_ = ticked_at_;
+  std::vector<Name> excused;
   for (auto& [name, member] : members_) {
+    member.reported = false;
+    const bool known =
+        member.liveness == Liveness::kUp || (in_touch && member.heard_at != RealTime());
+    if (known) continue;
+    all_greeted_at_ += kGreetingTime;
+    excused.push_back(name);
+  }
+  for (const Name& name : excused) {
+    Member& member = members_.at(name);
     member.excused_until = all_greeted_at_ + silence_limit(name.first);
-    member.owed = member.newest = 0;
     member.liveness = Liveness::kUnknown;
-    judge(name, member);
   }
   term_ = term;
   handler_ = std::move(handler);
   for (auto& [number, connection] : connections_) echo(connection);
 }
 
-void Roster::end_term() { term_ = 0; }
+void Roster::end_term() {
+  term_ = 0;
+  for (auto& [name, member] : members_) member.owed = member.newest = 0;
+}
 
 void Roster::wake() {
   woke_at_ = ticked_at_ = context_.loop.now();
@@ -121,7 +138,7 @@ Roster::Member* Roster::member_on(const Connection& connection) {
 
 void Roster::receive(uint64_t number, const SharedBytes& message) {
   Connection& connection = connections_.at(number);
-  const auto decoded = decode<ToLeader>(message);
+  const auto decoded = decode<ToController>(message);
   if (!decoded || std::holds_alternative<Hello>(*decoded) == connection.hello.has_value()) {
     return close(number);
   }
@@ -146,7 +163,10 @@ void Roster::receive(uint64_t number, const SharedBytes& message) {
     return echo(connection);
   }
   if (!member || term_ == 0 || from.role != Role::kGateway) return;
-  if (const auto* reports = std::get_if<Reports>(&*decoded)) handler_.on_reports(from, *reports);
+  if (const auto* reports = std::get_if<Reports>(&*decoded)) {
+    member->reported = true;
+    handler_.on_reports(from, *reports);
+  }
   if (const auto* quiesce = std::get_if<Quiesce>(&*decoded)) handler_.on_quiesced(from, *quiesce);
 }
 
@@ -170,7 +190,6 @@ void Roster::hear(Member& member, const Heartbeat& heartbeat) {
 }
 
 void Roster::echo(Connection& connection) {
-  if (term_ == 0) return;
   const Member* member = member_on(connection);
   send_on(*connection.link, Echo{term_, member != nullptr, member && member->behind});
 }
@@ -186,17 +205,18 @@ void Roster::close(uint64_t number) {
   judge({connection.hello->role, connection.hello->id}, *member);
 }
 
-void Roster::expect(Role role, const std::string& id, Store::Revision revision) {
+void Roster::tell(Role role, const std::string& id, const News& news) {
   const auto found = members_.find({role, id});
   if (found == members_.end()) return;
   Member& member = found->second;
-  member.newest = revision;
+  if (member.connection && !news.records.empty()) send_on(*member.connection->link, news);
+  member.newest = news.revision;
   if (member.owed != 0) return;
-  member.owed = revision;
+  member.owed = news.revision;
   member.owed_since = context_.loop.now();
 }
 
-void Roster::send(Role role, const std::string& id, const FromLeader& message) {
+void Roster::send(Role role, const std::string& id, const FromController& message) {
   const auto found = members_.find({role, id});
   if (found == members_.end() || !found->second.connection) return;
   send_on(*found->second.connection->link, message);
@@ -211,9 +231,22 @@ bool Roster::is_up(Role role, const std::string& id) const {
   return node(role, id).liveness == Liveness::kUp;
 }
 
+bool Roster::is_overdue(Role role, const std::string& id) const {
+  const RealTime heard_at = node(role, id).heard_at;
+  return heard_at != RealTime() &&
+         ticked_at_ - std::max(heard_at, woke_at_) > heartbeat_period(role) * 3 / 2;
+}
+
 bool Roster::awaits(Role role) const {
   return std::ranges::any_of(members_, [&](const auto& entry) {
     return entry.first.first == role && entry.second.liveness == Liveness::kUnknown;
+  });
+}
+
+bool Roster::awaits_reports() const {
+  return std::ranges::any_of(members_, [](const auto& entry) {
+    const auto& [name, member] = entry;
+    return name.first == Role::kGateway && member.liveness == Liveness::kUp && !member.reported;
   });
 }
 

@@ -1,4 +1,5 @@
-// Which nodes are alive, as far as this controller can tell from their links to it.
+// Which nodes are alive, as far as this controller can tell from their links to it. It is kept
+// whether or not the controller leads.
 #pragma once
 
 #include <functional>
@@ -43,20 +44,23 @@ class Roster {
   // What etcd says of a node. Zero if it has no record.
   void enrol(Role role, const std::string& id, uint64_t incarnation);
 
-  // Nodes are answered only during a term.
   void begin_term(Store::Revision term, Handler handler);
   void end_term();
   void tick();
 
-  // The node should soon have followed etcd this far.
-  void expect(Role role, const std::string& id, Store::Revision revision);
-  void send(Role role, const std::string& id, const cluster::FromLeader& message);
+  // And expects that the node will soon have followed etcd that far by itself.
+  void tell(Role role, const std::string& id, const cluster::News& news);
+  void send(Role role, const std::string& id, const cluster::FromController& message);
 
   // A node that has no record is down.
   Node node(Role role, const std::string& id) const;
   bool is_up(Role role, const std::string& id) const;
+  // It was heard once, and its heartbeat is late. Alone that is too little to call it down.
+  bool is_overdue(Role role, const std::string& id) const;
   // Some node of that role has not yet had its chance.
   bool awaits(Role role) const;
+  // Some gateway is up, but has not reported in this term.
+  bool awaits_reports() const;
   // None of that role is heard, and not all were seen to go: the fault may be on this side.
   bool is_cut_off_from(Role role) const;
 
@@ -76,6 +80,7 @@ class Roster {
     Store::Revision newest = 0;
     RealTime owed_since;
     RealTime next_nudge;
+    bool reported = false;
     bool hung_up = false;
     bool behind = false;
     bool lost_track = false;

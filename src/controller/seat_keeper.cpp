@@ -31,9 +31,10 @@ Duration patience_after(int hurried) {
 
 }  // namespace
 
-SeatKeeper::SeatKeeper(const cluster::Context& context, Ledger& ledger, Suspects& suspects,
-                       RoomMaker& room)
+SeatKeeper::SeatKeeper(const cluster::Context& context, const Roster& roster, Ledger& ledger,
+                       Suspects& suspects, RoomMaker& room)
     : context_(context),
+      roster_(roster),
       ledger_(ledger),
       suspects_(suspects),
       room_(room),
@@ -44,6 +45,10 @@ void SeatKeeper::review_troubled() {
   freed_room_ = false;
   complaints_.expire();
   for (auto next = cases_.begin(); next != cases_.end();) review(next++->first);
+}
+
+void SeatKeeper::review_later(const std::vector<GuestId>& guests) {
+  for (const GuestId id : guests) cases_.try_emplace(id);
 }
 
 void SeatKeeper::review(GuestId id) {
@@ -208,8 +213,8 @@ bool SeatKeeper::place_newcomer(const Guest& guest, Case& notes, const Patient& 
   const bool vacates = !place && patient.need == Need::kDown;
   if (vacates) place = find_host(last_resort(guest, patient), true);
   if (!place) return false;
-  static constexpr std::array kReasons{"is to be left", "is to be left", "is slow",
-                                       "does not catch up", "is down"};
+  static constexpr std::array kReasons{"is to be left",     "is to be left", "is slow",
+                                       "does not catch up", "is silent",     "is down"};
   Assignment assignment = guest.assignment();
   assignment.newcomer = {ledger_.member_at(*place), patient.seat};
   if (vacates) {

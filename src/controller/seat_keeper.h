@@ -10,16 +10,20 @@
 #include "controller/complaints.h"
 #include "controller/ledger.h"
 #include "controller/room_maker.h"
+#include "controller/roster.h"
 #include "controller/suspects.h"
 
 namespace tercet::controller {
 
 class SeatKeeper {
  public:
-  SeatKeeper(const cluster::Context& context, Ledger& ledger, Suspects& suspects, RoomMaker& room);
+  SeatKeeper(const cluster::Context& context, const Roster& roster, Ledger& ledger,
+             Suspects& suspects, RoomMaker& room);
 
   // Acts on the guest's latest report.
   void review(GuestId id);
+  // For reports that came while nothing could be decided: review_troubled() will act on them.
+  void review_later(const std::vector<GuestId>& guests);
   // Looks again at every guest that is not at rest. Call it often, and after a swap.
   void review_troubled();
   // Whether a seat has changed hands since the last review_troubled().
@@ -30,7 +34,7 @@ class SeatKeeper {
 
  private:
   // How badly a seat needs replacing, least first.
-  enum class Need { kNone, kPlanned, kSlow, kStuck, kDown };
+  enum class Need { kNone, kPlanned, kSlow, kStuck, kSilent, kDown };
   struct Patient {
     HostId seat;
     Need need = Need::kNone;
@@ -80,6 +84,7 @@ class SeatKeeper {
   bool has_allowance();
 
   const cluster::Context& context_;
+  const Roster& roster_;
   Ledger& ledger_;
   Suspects& suspects_;
   RoomMaker& room_;

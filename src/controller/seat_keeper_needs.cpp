@@ -44,6 +44,11 @@ SeatKeeper::Need SeatKeeper::need_of(const Guest& guest, const HostId& seat) con
   const bool vacated =
       std::ranges::find(guest.assignment().seats, seat, &Member::host)->is_vacated();
   if (spell.state == ReplicaState::kDown || vacated || !leaving) return Need::kDown;
+  // Two witnesses. A machine that vanishes closes no link, and its seats would all be down at once.
+  if (spell.state != ReplicaState::kVoting && lasted >= kSlowConfirmed &&
+      roster_.is_overdue(Role::kHost, seat.value) && !is_storm()) {
+    return Need::kSilent;
+  }
   if (spell.state == ReplicaState::kCatchingUp && lasted > kCatchUpLimit) return Need::kStuck;
   if (spell.state == ReplicaState::kSlow && lasted >= slowness_to_bear(guest, seat)) {
     return Need::kSlow;
@@ -74,7 +79,7 @@ bool SeatKeeper::is_at_rest(const Guest& guest, const Case& notes) const {
 
 // When many hosts are slow at once the cause is not theirs, and moving replicas only adds load.
 bool SeatKeeper::is_storm() const {
-  return suspects_.count_within(500ms) > 2 + ledger_.hosts().size() / 16;
+  return suspects_.count_scattered(500ms) > 2 + ledger_.hosts().size() / 16;
 }
 
 }  // namespace tercet::controller

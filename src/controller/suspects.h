@@ -28,9 +28,19 @@ class Suspects {
   // For a host that has restarted, or is gone.
   void clear(const HostId& host) { accused_at_.erase(host); }
 
-  size_t count_within(Duration age) const {
-    return std::ranges::count_if(
-        accused_at_, [&](const auto& entry) { return loop_.now() - entry.second < age; });
+  // Of the hosts accused within `age`. If the cluster can spare a machine, those of the one that
+  // has most count as one: that is a single fault.
+  size_t count_scattered(Duration age) const {
+    std::map<std::string_view, size_t> on_machine;
+    size_t all = 0, most = 1;
+    for (const auto& [id, accused_at] : accused_at_) {
+      if (loop_.now() - accused_at >= age) continue;
+      ++all;
+      const auto place = fleet_.find(id);
+      if (!place || !fleet_.host(*place).capacity || fleet_.machines() <= 3) continue;
+      most = std::max(most, ++on_machine[fleet_.host(*place).capacity->machine]);
+    }
+    return all - (most - 1);
   }
 
   // Calls `choose` with ever fewer hosts to avoid, until it finds some. Unless `desperate`, hosts

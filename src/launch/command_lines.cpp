@@ -51,6 +51,9 @@ CommandLine for_etcd(const fs::path& folder, const Layout& layout, const Place& 
   line.add("auto-compaction-mode", "periodic");
   line.add("auto-compaction-retention", "30s");
   line.add("snapshot-count", 1000);
+  // A guest whose replica was lost with etcd's leader waits for the election.
+  line.add("heartbeat-interval", 50);
+  line.add("election-timeout", 400);
   line.add("pre-vote", true);
   line.add("logger", "zap");
   line.add("log-outputs", "stderr");

@@ -1,5 +1,6 @@
 // The part of etcd that we use. Callbacks come on the loop, exactly once per call. A call that
-// fails or times out may still have taken effect.
+// fails or times out may still have taken effect, and a commit may take effect more than once if
+// its conditions let it.
 #pragma once
 
 #include <cstdint>
@@ -10,6 +11,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/fields.h"
 #include "base/result.h"
 
 namespace tercet {
@@ -22,6 +24,8 @@ class Store {
     std::string key;
     std::optional<Bytes> value;  // Empty for a deletion.
     Revision modified = 0;
+
+    TERCET_FIELDS(key, value, modified)
   };
   struct Listing {
     std::vector<Item> items;  // In key order.

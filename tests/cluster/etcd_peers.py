@@ -1,5 +1,4 @@
-"""Comes between the members of etcd, so that one can be cut off from the others but not from its
-clients. Each member is restarted to listen on another loopback address, behind a relay."""
+"""A test's hold on the members of etcd: which of them leads, and what passes between them."""
 
 import contextlib
 import json
@@ -16,7 +15,7 @@ from harness import request, wait_until
 BEHIND = "127.0.0.2"
 
 
-class EtcdPeers:
+class EtcdMembers:
     def __init__(self, cluster):
         self.cluster = cluster
         places = json.loads((cluster.folder / "layout.json").read_text())["places"]
@@ -24,6 +23,32 @@ class EtcdPeers:
         key = next(cluster.folder.glob("credentials/**/node.key"))
         self.tls = ssl.create_default_context(cafile=key.with_name("ca.crt"))
         self.tls.load_cert_chain(key.with_name("node.crt"), key)
+
+    def leads(self, member):
+        status = self.ask(member, "status")
+        return status.get("leader") == status["header"]["member_id"]
+
+    def leader_among(self, members):
+        return wait_until("etcd has a leader", lambda: next(filter(self.leads, members), None))
+
+    def make_leader(self, member):
+        def hand_over():
+            target = self.ask(member, "status")["header"]["member_id"]
+            self.ask(self.leader_among(self.places), "transfer-leadership", targetID=target)
+            return self.leads(member)
+        wait_until(f"{member} leads etcd", hand_over)
+
+    def ask(self, member, question, **body):
+        url = f"https://127.0.0.1:{self.places[member]['port']}/v3/maintenance/{question}"
+        return request("POST", url, body, tls=self.tls).json
+
+
+class EtcdPeers(EtcdMembers):
+    """Comes between the members, so that one can be cut off from the others but not from its
+    clients. Each member is restarted to listen on another loopback address, behind a relay."""
+
+    def __init__(self, cluster):
+        super().__init__(cluster)
         self.passes = {member: threading.Event() for member in self.places}
         self.listeners = []
 
@@ -54,24 +79,6 @@ class EtcdPeers:
             yield
         finally:
             self.passes[member].set()
-
-    def leads(self, member):
-        status = self.ask(member, "status")
-        return status.get("leader") == status["header"]["member_id"]
-
-    def leader_among(self, members):
-        return wait_until("etcd has a leader", lambda: next(filter(self.leads, members), None))
-
-    def make_leader(self, member):
-        def hand_over():
-            target = self.ask(member, "status")["header"]["member_id"]
-            self.ask(self.leader_among(self.places), "transfer-leadership", targetID=target)
-            return self.leads(member)
-        wait_until(f"{member} leads etcd", hand_over)
-
-    def ask(self, member, question, **body):
-        url = f"https://127.0.0.1:{self.places[member]['port']}/v3/maintenance/{question}"
-        return request("POST", url, body, tls=self.tls).json
 
     def accept(self, listener, callee):
         with contextlib.suppress(OSError):

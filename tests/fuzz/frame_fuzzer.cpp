@@ -25,7 +25,7 @@ void read_as_any_of(const SharedBytes& bytes) {
 
 void fuzz(const SharedBytes& bytes) {
   if (const Result<Hello> hello = decode_hello(bytes.view())) check_round_trip(*hello);
-  read_as_any_of<Delta, LogRecord, cluster::ToLeader, cluster::FromLeader>(bytes);
+  read_as_any_of<Delta, LogRecord, cluster::ToController, cluster::FromController>(bytes);
   if (const auto frame = open_frame(bytes)) {
     std::ignore = read_messages<ToSeat>(frame->second, check_round_trip<Addressed<ToSeat>>);
     std::ignore = read_messages<ToGateway>(frame->second, check_round_trip<Addressed<ToGateway>>);

@@ -150,15 +150,54 @@ TEST_F(Failover, AStartWaitsOutAHiccupOfEtcd) {
   EXPECT_TRUE(deploy("next"));
 }
 
-TEST_F(Failover, ALargeFleetIsGivenLongerToDialANewLeader) {
+TEST_F(Failover, ALargeFleetIsGivenLongerToDialALeaderThatHasJustStarted) {
   for (int n = 100; n < 300; ++n) start_host(fmt::format("h{}", n));
   wait(5s);
   const std::string old = leader_id();
   const std::string next = old == "c1" ? "c2" : "c1";
+  kill(next);
+  for (const auto& [id, host] : hosts) world.fabric.cut(id, next);
   world.fabric.cut("g1", next);
   kill(old);
+  start_controller(next);
   ASSERT_TRUE(eventually([&] { return controllers.at(next).controller->leads(); }));
   wait(800ms);
+  world.fabric.mend("g1", next);
+  wait(5s);
+  EXPECT_EQ(epoch(), 1u);
+}
+
+TEST_F(Failover, EvenInALargeFleetAGatewayThatDiesWithTheLeaderIsReplacedAtOnce) {
+  for (int n = 100; n < 300; ++n) start_host(fmt::format("h{}", n));
+  wait(5s);
+  kill("g1");
+  kill("h1");
+  kill(leader_id());
+  EXPECT_TRUE(eventually([&] { return epoch() == 2 && !sits_on("shop", "h1"); }, 900ms));
+}
+
+TEST_F(Failover, AHostThatDiesWithTheLeaderIsReplacedAtOnceByTheNext) {
+  kill("h1");
+  kill(leader_id());
+  EXPECT_TRUE(eventually([&] { return !sits_on("shop", "h1"); }, 900ms));
+}
+
+TEST_F(Failover, NodesWhoseWatchesHaveStalledAreToldByTheLeader) {
+  cut_from_etcd("g2");
+  kill("g1");
+  EXPECT_TRUE(reaches("g2", 150ms));
+}
+
+TEST_F(Failover, AControllerThatWasOutOfTouchDoesNotTrustWhatItFoundMeanwhile) {
+  const std::string old = leader_id();
+  const std::string next = old == "c1" ? "c2" : "c1";
+  for (const auto& [id, host] : hosts) world.fabric.cut(id, next);
+  world.fabric.cut("g1", next);
+  wait(1s);
+  world.fabric.reset_links(next);
+  wait(3s);
+  kill(old);
+  ASSERT_TRUE(eventually([&] { return controllers.at(next).controller->leads(); }));
   world.fabric.mend("g1", next);
   wait(5s);
   EXPECT_EQ(epoch(), 1u);

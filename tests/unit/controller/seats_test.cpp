@@ -218,6 +218,21 @@ TEST_F(Seats, AHiccupOfManyHostsSetsOffNoStorm) {
   EXPECT_EQ(newcomers_added, 0u);
 }
 
+// Forty seats: at the rate for slow ones, the last would not even be begun when it was down.
+TEST_F(Seats, AllSeatsOfAMachineThatVanishesAreReplacedWellBeforeTheyAreDown) {
+  const auto host = [](int number) { return HostId{fmt::format("h{}", number)}; };
+  for (int n = 1; n <= 8; ++n) machine_of[host(n).value] = "lost";
+  start_cluster(60);
+  for (int n = 0; n < 40; ++n) {
+    ASSERT_TRUE(deploy(std::to_string(n), {host(1 + n % 8), host(9 + n), host(10 + n)}));
+  }
+  for (int n = 1; n <= 8; ++n) {
+    hosts.at(host(n).value).slow = true;
+    hosts.at(host(n).value).process.loop.pause_for(1min);
+  }
+  EXPECT_TRUE(eventually([&] { return newcomers_added == 40; }, 850ms));
+}
+
 // Too few hosts for a storm, and each guest has two good seats.
 class OneGatewaysComplaints : public Seats {
  protected:
