@@ -143,11 +143,17 @@ void Clients::finish(Client& client) {
 // Each attempt at a call gets another response, so a guest that took two would show it.
 void Clients::serve_call(Machine& gateway, const GuestSpec& spec, uint64_t number, const Call& call,
                          std::function<void(const Response&)> done) {
-  history_of(spec.id).note_call(number, call.request.body);
-  gateway.node->process.loop.after(reactions_.spread(1ms, 300ms),
-                                   [done = std::move(done), body = reactions_.bytes(8)] {
-                                     done({200, "", body});
-                                   });
+  History& history = history_of(spec.id);
+  history.note_call(number, call.request.body);
+  const auto answer = [&](Duration delay, Bytes body) {
+    gateway.node->process.loop.after(delay, [done, body] { done({200, "", body}); });
+  };
+  if (call_ends_at) {
+    const Instant end = call_ends_at(history.errand_behind(call.request.body));
+    return answer(std::max(0ns, end - scheduler_.now()), Bytes(call.request.body));
+  }
+  Bytes body = reactions_.bytes(8);
+  answer(reactions_.spread(1ms, 300ms), std::move(body));
 }
 
 }  // namespace tercet::sim

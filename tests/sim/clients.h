@@ -35,8 +35,10 @@ class Clients {
 
   // A client has heard for the first time that its request is saved.
   std::function<void(GuestId, const Errand&)> on_acknowledged;
-  // Outbound calls end at instants of the outside's choosing, which a closed loop feeds back.
   bool makes_calls = true;
+  // When the outside answers the call that an errand led to. If set, it says the same each time.
+  // If not, both are drawn anew for each attempt.
+  std::function<Instant(const Errand&)> call_ends_at;
   // Whether a client asks again, when it has waited too long or to get a saved request's reply.
   bool repeats = true;
 

@@ -1,5 +1,6 @@
 #include "sim/history.h"
 
+#include <algorithm>
 #include <cstring>
 #include <set>
 
@@ -51,6 +52,14 @@ void History::note_call(uint64_t number, ByteView body) {
   if (calls_.try_emplace(number, body).first->second != body) {
     narration_.violation("guest {} made two different calls as number {}", guest_, number);
   }
+}
+
+const Errand& History::errand_behind(ByteView call) const {
+  const uint64_t token = parse(call).front().token;
+  const auto found =
+      std::ranges::find(errands_, token, [](const Errand& errand) { return errand.order.token; });
+  if (found == errands_.end()) narration_.violation("call {:x} has no request behind it", token);
+  return *found;
 }
 
 void History::check_against(const Errand& last) {

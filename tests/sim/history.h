@@ -30,6 +30,7 @@ class History {
   Errand& add(const TallyOrder& order, Instant now);
   void note_reply(Errand& errand, ByteView body, Instant now);
   void note_call(uint64_t number, ByteView body);
+  const Errand& errand_behind(ByteView call) const;
 
   // `last` asked for the guest's history, and was answered.
   void check_against(const Errand& last);

@@ -16,15 +16,31 @@ struct Observed {
 // With the short tick, healthy hosts miss one now and then, and a third may be what hides that.
 bool has_time_to_spare(const Timing& timing) { return timing.tick >= 5ms; }
 
+enum class Calls { kNone, kMany };
+
+// The moment at which a second copy arrives is known to leak, so that server goes by when the
+// client asked. Scheduled release must hold even against one that echoes when it was called.
+void serve_calls(Simulation& run) {
+  run.clients.call_ends_at = [&run](const Errand& errand) {
+    const Duration thought = Random(errand.order.token).spread(100us, 100ms);
+    return run.timing().release == ReleaseRule::kScheduled ? run.world.scheduler.now() + thought
+                                                           : errand.first_sent + 50ms + thought;
+  };
+}
+
 // The arrivals are the same whatever the noise.
-Observed observe_beside(size_t noisy_hosts, uint64_t seed, bool tracing, uint64_t& fingerprint) {
+Observed observe_beside(size_t noisy_hosts, Calls calls, uint64_t seed, bool tracing,
+                        uint64_t& fingerprint) {
   // With no host to move to, a replica that falls past the bound rightly pauses delivery.
   Simulation::Setup setup = draw_setup(seed);
   const bool has_spare = setup.guests > 1 || Random(seed).percent(60);
   if (!has_spare) setup.fleet.hosts = 3;
+  if (calls == Calls::kMany && seed % 2 == 0) setup.spec.timing.release = ReleaseRule::kScheduled;
   Simulation run(seed, tracing, setup);
   Nemesis nemesis(run);
-  run.clients.makes_calls = run.clients.repeats = false;
+  run.clients.makes_calls = calls == Calls::kMany;
+  run.clients.repeats = false;
+  serve_calls(run);
   const GuestId guest = run.census.guests().begin()->first;
   std::vector<Machine*> seats = seats_of(run, guest);
   Random noise = run.random.fork();
@@ -42,6 +58,7 @@ Observed observe_beside(size_t noisy_hosts, uint64_t seed, bool tracing, uint64_
                                   &Nemesis::slow_network};
   for (int round = 0; round < 4; ++round) {
     send_burst(run, 6, 30ms);
+    if (calls == Calls::kMany) run.clients.send(guest, kTallyCall, 0, {});
     Machine& host = *seats[0];
     if (noisy_hosts == 1)
       (nemesis.*noise.pick(kNoises))(host, noise.spread(10ms, has_spare ? 3s : 400ms));
@@ -72,15 +89,13 @@ Observed observe_beside(size_t noisy_hosts, uint64_t seed, bool tracing, uint64_
   return observed;
 }
 
-}  // namespace
-
-uint64_t noisy_neighbour(uint64_t seed, bool tracing) {
+uint64_t compare_neighbours(Calls calls, uint64_t seed, bool tracing) {
   const Scheduler timeless;
   const Narration narration(timeless, seed, tracing);
   uint64_t fingerprint = 0;
   const auto beside = [&](size_t noisy_hosts) {
     narration.say("WITH {} NOISY HOSTS", noisy_hosts);
-    return observe_beside(noisy_hosts, seed, tracing, fingerprint);
+    return observe_beside(noisy_hosts, calls, seed, tracing, fingerprint);
   };
   const Observed quiet = beside(0);
   const Observed noisy = beside(1);
@@ -95,6 +110,16 @@ uint64_t noisy_neighbour(uint64_t seed, bool tracing) {
   if (beside(2).histories == quiet.histories)
     narration.violation("two slow hosts did not move the median");
   return fingerprint;
+}
+
+}  // namespace
+
+uint64_t noisy_neighbour(uint64_t seed, bool tracing) {
+  return compare_neighbours(Calls::kNone, seed, tracing);
+}
+
+uint64_t noisy_neighbour_with_calls(uint64_t seed, bool tracing) {
+  return compare_neighbours(Calls::kMany, seed, tracing);
 }
 
 }  // namespace tercet::sim

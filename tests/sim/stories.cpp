@@ -281,6 +281,7 @@ constexpr std::array kStories = {
     Story{"flipped-bit", 40, flipped_bit},
     Story{"two-disks-lost", 80, two_disks_lost},
     Story{"noisy-neighbour", 100, noisy_neighbour},
+    Story{"noisy-neighbour-calls", 0, noisy_neighbour_with_calls},
     Story{"newcomer-stalls", 0, newcomer_stalls},
     Story{"newcomers-unreachable", 0, newcomers_unreachable},
 };
