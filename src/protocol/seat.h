@@ -113,6 +113,7 @@ class Seat {
   void handle(Rewind, const Arrival&);
   void handle(const Poll& poll, const Arrival&);
 
+  std::optional<Index> first_unfinished() const;
   void propose_for(Index batch, RealTime now);
   std::optional<VirtualTime> renew_offer(RealTime now);
   void testify_logged();

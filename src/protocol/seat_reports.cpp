@@ -8,6 +8,12 @@
 
 namespace tercet::protocol {
 
+// The log can be cut at a checkpoint that the replica has passed in the middle of a passage.
+std::optional<Index> Seat::first_unfinished() const {
+  const Index index = std::max(executed_ + 1, log_.first());
+  return log_.contains(index) ? std::optional(index) : std::nullopt;
+}
+
 void Seat::propose_for(Index batch, RealTime now) {
   const Entry& entry = log_[batch];
   if (!entry.is_batch() || (entry.decides_itself() && offer_ >= entry.anchor)) return;
@@ -21,8 +27,8 @@ void Seat::propose_for(Index batch, RealTime now) {
     TERCET_PROBE("seat: repeated a proposal");
     time = *note.proposal;
   } else {
-    const Duration run_lag =
-        log_.contains(executed_ + 1) ? now - log_.note(executed_ + 1).arrived : 0ns;
+    const std::optional<Index> unfinished = first_unfinished();
+    const Duration run_lag = unfinished ? now - log_.note(*unfinished).arrived : 0ns;
     time = propose(timing_, entry.anchor, clock, run_lag);
   }
   const Proposal proposal{batch, std::max(time, proposal_floor_)};
@@ -35,7 +41,8 @@ void Seat::propose_for(Index batch, RealTime now) {
 std::optional<VirtualTime> Seat::renew_offer(RealTime now) {
   if (stage_ != Stage::kProposing || !takes_offers(timing_) || log_.empty()) return std::nullopt;
   const VirtualTime next = std::max(polled_, log_[log_.last()].anchor) + timing_.tick;
-  const VirtualTime reached = log_.contains(executed_ + 1) ? log_[executed_ + 1].anchor : next;
+  const std::optional<Index> unfinished = first_unfinished();
+  const VirtualTime reached = unfinished ? log_[*unfinished].anchor : next;
   const VirtualTime until = reached + timing_.grace;
   const bool is_news = std::exchange(repeats_offer_, false) || offer_ < until;
   if (!is_news || proposal_floor_ > next || until < virtual_time(now)) return std::nullopt;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "times.h"
+
 namespace tercet::protocol {
 namespace {
 
@@ -44,6 +46,49 @@ TEST_F(FencedSeat, DoesNotFollowOnceItHasGivenUpItsSnapshot) {
   seat.receive(kSession, Rebuild{}, {});
   seat.receive(kSession, Follow{.keep = 0}, {});
   EXPECT_TRUE(has_given_up());
+}
+
+// Its replica is stuck in a passage, just past a checkpoint that the others have agreed on. So the
+// log has been cut beyond the last entry that the replica finished.
+class SeatStuckPastACheckpoint : public FencedSeat {
+ protected:
+  static constexpr Checkpoint kAgreed{.index = 3, .epoch = kSession.epoch};
+  static constexpr Duration kLater = 100ms;
+
+  SeatStuckPastACheckpoint() {
+    seat.on_replica_ready();
+    seat.receive(kSession, Follow{}, {});
+    append({.index = 1});
+    seat.on_outcome({.executed = seat.next_passage().value().through});
+    seat.receive(kSession, Admit{.proposes = true, .first_undecided = 2}, {});
+    append({.index = 2, .anchor = at(5ms)});
+    append({.index = 3, .anchor = at(10ms), .checkpoint = true});
+    append({.index = 4, .anchor = at(15ms), .agreed = kAgreed});
+    EXPECT_TRUE(seat.next_passage());
+    seat.on_outcome({.hashes = {kAgreed}});
+    seat.on_stored(kAgreed);
+  }
+
+  void append(Entry entry) {
+    entry.epoch = kSession.epoch;
+    seat.receive(kSession, Append{entry}, {.now = RealTime(entry.anchor.time_since_epoch())});
+    seat.on_synced(1);
+  }
+
+  Progress report_later() {
+    seat.report(RealTime(kLater));
+    return std::get<Progress>(sent.back());
+  }
+};
+
+TEST_F(SeatStuckPastACheckpoint, MakesNoOffer) {
+  seat.receive(kSession, Poll{at(kLater)}, {});
+  EXPECT_EQ(report_later().offer, std::nullopt);
+}
+
+TEST_F(SeatStuckPastACheckpoint, ProposesLaterThanTheAnchor) {
+  append({.index = 5, .anchor = at(kLater), .inputs = SharedBytes(Bytes("input"))});
+  EXPECT_GT(report_later().proposals.at(0).time, at(kLater));
 }
 
 }  // namespace
