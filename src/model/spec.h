@@ -19,7 +19,7 @@ enum class TimingRule : uint8_t {
 
 enum class ReleaseRule : uint8_t {
   kSecondCopy,  // An output leaves when its second identical copy arrives.
-  kScheduled,   // And not before `hold` after its tick.
+  kScheduled,   // And not before the gateway's first tick that is `hold` after its own.
 };
 
 struct Timing {
@@ -28,7 +28,7 @@ struct Timing {
   Duration tick = 5ms;     // How often inputs are sealed and outputs sent. Whole milliseconds.
   Duration delay = 750us;  // From a batch's sealing to its anchor: slack for a slow network.
   Duration grace = 25ms;   // How far behind a replica may be and still propose the anchor.
-  Duration hold = 9ms;     // See ReleaseRule::kScheduled. It ends on a tick.
+  Duration hold = 10ms;    // See ReleaseRule::kScheduled.
 
   size_t seats() const { return rule == TimingRule::kNone ? 1 : 3; }
   TERCET_FIELDS(rule, release, tick, delay, grace, hold)

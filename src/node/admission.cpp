@@ -107,9 +107,6 @@ Result<Timing> paced(Timing timing, const api::Pacing& pacing) {
   if (pacing.grace_ms) TERCET_TRY(convert(timing.grace, "the grace", *pacing.grace_ms));
   if (pacing.hold_ms) TERCET_TRY(convert(timing.hold, "the hold", *pacing.hold_ms));
   TERCET_TRY(controller::check_timing(timing));
-  // A tenant may choose scheduled release, but not a hold to suit the tick.
-  if (!pacing.hold_ms)
-    timing.hold = round_up(RealTime(timing.hold), timing.tick).time_since_epoch();
   return timing;
 }
 
