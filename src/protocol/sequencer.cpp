@@ -153,10 +153,8 @@ bool Sequencer::takes_inputs(const Cadence::Waiting& waiting, RealTime now) {
 
 const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
   TERCET_CHECK(can_seal() && tick_is_free(now));
-  Entry entry{.index = log_.last() + 1,
-              .epoch = assignment_.epoch,
-              .anchor = anchor(now),
-              .inputs = std::move(inputs.bytes)};
+  Entry entry = next_entry(anchor(now));
+  entry.inputs = std::move(inputs.bytes);
   decide();
   if (entry.is_batch()) {
     ++counters_.batches;
@@ -177,6 +175,10 @@ const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
   // The log may come to start here, and whoever adopts it must know the last decision.
   if (entry.checkpoint && entry.decisions.empty()) entry.decisions = {decider_.last_decision()};
   return append(std::move(entry), {now, inputs.prompt});
+}
+
+Entry Sequencer::next_entry(VirtualTime anchor) const {
+  return {.index = log_.last() + 1, .epoch = assignment_.epoch, .anchor = anchor};
 }
 
 const Entry& Sequencer::append(Entry entry, Sealing sealing) {

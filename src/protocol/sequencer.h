@@ -105,6 +105,7 @@ class Sequencer {
   Duration run_queue() const;
   bool quorum_is_behind(RealTime now) const;
   bool time_is_withheld(RealTime now) const;
+  Entry next_entry(VirtualTime anchor) const;
   const Entry& append(Entry entry, Sealing sealing);
   void handle(Slot slot, Progress& progress, RealTime now);
   void hear_appetite(const Progress& progress);

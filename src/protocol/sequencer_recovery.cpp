@@ -86,9 +86,7 @@ void Sequencer::begin_epoch(Now now) {
   clock_offset_ += round_up(resume + anchor_delay(timing_), timing_.tick) - anchor(now.real);
 
   // A fresh guest may yet be started over, so its first entry is the same in every epoch.
-  Entry first{.index = log_.last() + 1,
-              .epoch = assignment_.epoch,
-              .anchor = log_.empty() ? VirtualTime{} : anchor(now.real)};
+  Entry first = next_entry(log_.empty() ? VirtualTime{} : anchor(now.real));
   first.skips = first.anchor - horizon > kMaxGap;
   epoch_start_ = append(std::move(first), {now.real}).index;
 }
