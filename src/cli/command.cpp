@@ -35,6 +35,17 @@ std::string print_duration(Duration duration) {
   return fmt::format("{}s", to_seconds(duration));
 }
 
+// Left to itself, CLI11 answers a misspelt command with "A subcommand is required".
+std::string describe_misuse(const CLI::App* app, const CLI::Error& error) {
+  if (!app->get_subcommands().empty()) {
+    return fmt::format("tercet {0}: {1}\nSee `tercet {0} --help`.\n",
+                       app->get_subcommands().front()->get_name(), error.what());
+  }
+  const std::vector<std::string> words = app->remaining();
+  if (words.empty()) return app->help();
+  return fmt::format("tercet: there is no command {}: see `tercet --help`\n", words.front());
+}
+
 }  // namespace
 
 Option Option::required() { return Option(option_->required()->default_str("")); }
@@ -119,6 +130,7 @@ int Command::main(int argc, char** argv, const std::string& description, const s
   app.get_formatter()->column_width(36);
   app.require_subcommand(1);
   declare(Command(&app, &kept));
+  app.failure_message(describe_misuse);
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

@@ -17,6 +17,10 @@ void add_json_flag(Command command, bool& json) {
   command.flag("--json", json, "Report in JSON, for programs");
 }
 
+std::string counted(size_t count, std::string_view one, std::string_view many) {
+  return fmt::format("{} {}", count, count == 1 ? one : many);
+}
+
 void report_done(bool json, const std::string& summary) {
   json ? print_json(Done{summary}) : fmt::print("{}\n", summary);
 }

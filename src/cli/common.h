@@ -16,6 +16,9 @@ void print_json(const T& report) {
   fmt::print("{}\n", json::print_indented(report));
 }
 
+// "1 host", or "2 hosts".
+std::string counted(size_t count, std::string_view one, std::string_view many);
+
 // For a command with nothing to report but that it succeeded.
 void report_done(bool json, const std::string& summary);
 

@@ -15,7 +15,7 @@ void add_down(Command root) {
     const Result<size_t> stopped =
         launch::LocalCluster::find(folder).and_then([](const auto& found) { return found.stop(); });
     TERCET_TRY(stopped);
-    report_done(json, fmt::format("Stopped {} processes.", *stopped));
+    report_done(json, fmt::format("Stopped {}.", counted(*stopped, "process", "processes")));
     return {};
   });
 }

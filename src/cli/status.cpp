@@ -48,7 +48,8 @@ void print_nodes(const api::Status& status) {
     add(node, "controller", node.leader ? "leader" : "standby");
   }
   for (const auto& node : status.gateways) {
-    add(node, "gateway", fmt::format("{} guests at {}", node.guests, node.url));
+    add(node, "gateway",
+        fmt::format("{} at {}", counted(node.guests, "guest", "guests"), node.url));
   }
   for (const auto& node : status.hosts) {
     add(node, "host", fmt::format("{} of {} slots", node.replicas, node.slots));
@@ -77,8 +78,8 @@ void print_guests(const api::Status& status) {
   }
   if (status.guests.empty()) fmt::print("No guests. `tercet deploy NAME FILE.wasm` starts one.\n");
   if (status.guests_without_spare > 0) {
-    fmt::print("{} guests would pause if the wrong host failed: add hosts to make spare room.\n",
-               status.guests_without_spare);
+    fmt::print("{} would pause if the wrong host failed: add hosts to make spare room.\n",
+               counted(status.guests_without_spare, "guest", "guests"));
   }
 }
 

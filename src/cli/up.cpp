@@ -22,7 +22,7 @@ struct Options {
 void announce(const Options& options, const launch::LocalCluster& cluster,
               const api::Status& status) {
   if (options.json) return print_json(status);
-  fmt::print("The cluster is up, with {} hosts.\n", status.hosts.size());
+  fmt::print("The cluster is up, with {}.\n", counted(status.hosts.size(), "host", "hosts"));
   for (const api::GatewayStatus& gateway : status.gateways) {
     fmt::print("Gateway {} is at {}\n", gateway.id, gateway.url);
   }

@@ -29,6 +29,10 @@ class WithoutACluster(ClusterTest):
             self.assertRegex(overview, rf"\n  {command} ")
             self.assertIn(f"Usage: tercet {command}", tercet(command, "--help").stdout)
 
+    def test_a_misspelt_command_or_option_is_named(self):
+        self.assertRefused(tercet("statsu", check=False), "statsu", "tercet --help")
+        self.assertRefused(tercet("status", "--jsno", check=False), "--jsno", "tercet status --help")
+
     def test_a_command_with_no_cluster_says_how_to_get_one(self):
         self.assertRefused(tercet("status", check=False, env={}), "--cluster", "tercet up")
         self.assertRefused(tercet("status", "--cluster=/no/such", check=False), "tercet up")
