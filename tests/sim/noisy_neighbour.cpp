@@ -28,6 +28,34 @@ void serve_calls(Simulation& run) {
   };
 }
 
+// A batch that waits for logged proposals has its replies a little later.
+void demand_offers(Simulation& run) {
+  if (!has_time_to_spare(run.timing()) || run.timing().delay >= run.timing().tick) return;
+  run.on_event = [&run](Machine&, GuestId, const record::Event& event) {
+    const auto* decided = std::get_if<record::Decided>(&event);
+    if (!decided || decided->ahead) return;
+    run.narration.violation("two healthy seats did not offer for batch {}", decided->batch.index);
+  };
+}
+
+Observed collect(Simulation& run, GuestId guest, size_t noisy_hosts) {
+  std::vector<const Errand*> lasts;
+  for (const auto& [id, record] : run.census.guests()) {
+    lasts.push_back(&run.clients.send(id, kTallyHistory, 0, {}));
+  }
+  run.pass(500ms);
+  Observed observed;
+  for (const Errand* last : lasts) {
+    if (!last->answered) run.narration.violation("{} noisy hosts hold up a reply", noisy_hosts);
+    observed.histories.push_back(last->reply);
+  }
+  for (const Errand& errand : run.clients.history_of(guest).errands()) {
+    if (has_time_to_spare(run.timing()))
+      observed.answers.push_back(errand.acknowledged.value_or(Instant{}));
+  }
+  return observed;
+}
+
 // The arrivals are the same whatever the noise.
 Observed observe_beside(size_t noisy_hosts, Calls calls, uint64_t seed, bool tracing,
                         uint64_t& fingerprint) {
@@ -44,15 +72,7 @@ Observed observe_beside(size_t noisy_hosts, Calls calls, uint64_t seed, bool tra
   const GuestId guest = run.census.guests().begin()->first;
   std::vector<Machine*> seats = seats_of(run, guest);
   Random noise = run.random.fork();
-  // A batch that waits for logged proposals has its replies a little later.
-  if (noisy_hosts < 2 && has_time_to_spare(run.timing()) &&
-      run.timing().delay < run.timing().tick) {
-    run.on_event = [&](Machine&, GuestId, const record::Event& event) {
-      const auto* decided = std::get_if<record::Decided>(&event);
-      if (!decided || decided->ahead) return;
-      run.narration.violation("two healthy seats did not offer for batch {}", decided->batch.index);
-    };
-  }
+  if (noisy_hosts < 2) demand_offers(run);
 
   constexpr std::array kNoises = {&Nemesis::pause, &Nemesis::slow_cpu, &Nemesis::slow_disk,
                                   &Nemesis::slow_network};
@@ -70,20 +90,7 @@ Observed observe_beside(size_t noisy_hosts, Calls calls, uint64_t seed, bool tra
     run.send_traffic(calm);
     run.pass(calm);
   }
-  std::vector<const Errand*> lasts;
-  for (const auto& [id, record] : run.census.guests()) {
-    lasts.push_back(&run.clients.send(id, kTallyHistory, 0, {}));
-  }
-  run.pass(500ms);
-  Observed observed;
-  for (const Errand* last : lasts) {
-    if (!last->answered) run.narration.violation("{} noisy hosts hold up a reply", noisy_hosts);
-    observed.histories.push_back(last->reply);
-  }
-  for (const Errand& errand : run.clients.history_of(guest).errands()) {
-    if (has_time_to_spare(run.timing()))
-      observed.answers.push_back(errand.acknowledged.value_or(Instant{}));
-  }
+  const Observed observed = collect(run, guest, noisy_hosts);
   run.audit();
   fingerprint += run.narration.fingerprint();
   return observed;
