@@ -25,7 +25,7 @@ Roster::Change Roster::apply(const Assignment& assignment) {
   }
 
   order_.clear();
-  quorum_ = {};
+  const Slots seats_before = std::exchange(quorum_, {}).seats;
   for (const Member& member : members) {
     std::optional<Slot> slot = find(member.host);
     const bool stays = slot.has_value();
@@ -36,6 +36,7 @@ Roster::Change Roster::apply(const Assignment& assignment) {
     change.moved[*slot] = std::exchange(peers_[*slot]->member, member) != member;
     quorum_.seats[*slot] = order_.size() < assignment.seats.size();
     change.seated[*slot] = stays && slot == newcomer_ && is_seat(*slot);
+    change.unseated[*slot] = stays && seats_before[*slot] && !is_seat(*slot);
     order_.push_back(*slot);
   }
 

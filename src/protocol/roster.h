@@ -52,9 +52,10 @@ struct Peer {
 class Roster {
  public:
   struct Change {
-    Slots left;    // These peers are gone. Their slots may have been given to others.
-    Slots moved;   // These have a new address.
-    Slots seated;  // These were newcomers.
+    Slots left;      // These peers are gone. Their slots may have been given to others.
+    Slots moved;     // These have a new address.
+    Slots seated;    // These were newcomers.
+    Slots unseated;  // These had seats, and are newcomers now.
   };
   // A peer that stays keeps its slot.
   Change apply(const Assignment& assignment);

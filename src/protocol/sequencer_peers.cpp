@@ -32,7 +32,8 @@ void Sequencer::reassign(const Assignment& assignment, RealTime now) {
     forget_votes(slot);
   }
   for (const Slot slot : roster_.slots()) {
-    if (change.moved[slot]) dismiss(slot, now);
+    // Only a new session stops a seat from proposing.
+    if (change.moved[slot] || change.unseated[slot]) dismiss(slot, now);
     if (!change.seated[slot]) continue;
     TERCET_PROBE("sequencer: seated a newcomer");
     ++counters_.rebuilds;

@@ -29,6 +29,23 @@ class Newcomers : public Stage {
   const Bytes body_ = Bytes(600, 'x');
 };
 
+// A gateway need not see every version of an assignment.
+TEST_F(Newcomers, ThatWereSeatsAMomentAgoAreNotConvictedOfProposing) {
+  change([](Assignment& next) { next.newcomer = {member(3), member(0).host}; });
+  time_to_build();
+  call();
+  change([](Assignment& next) {
+    next.seats[0] = member(3);
+    next.newcomer = {member(0), member(3).host};
+  });
+  // It is too far behind to offer, so it would propose for each batch.
+  world.fabric.slow_down("h0", {40ms, 0ms});
+  be_busy_for(500ms);
+  world.scheduler.run_for(1s);
+  EXPECT_EQ(report().counters.divergences, 0);
+  EXPECT_TRUE(report().wants_swap);
+}
+
 class FarNewcomers : public Newcomers {
  protected:
   void SetUp() override {
