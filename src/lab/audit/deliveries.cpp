@@ -34,7 +34,7 @@ class DeliveryChecker {
     for (const auto& [host, past] : history_.hosts) {
       for (const Run& run : past.runs) check_sequence(host, run);
     }
-    tally_.unchecked(Promise::kSameDelivery, "one replica's last, before a change of gateway",
+    tally_.unchecked(Promise::kSameDelivery, "a minority's last, before a change of gateway",
                      history_.doubtful_deliveries);
     tally_.unchecked(Promise::kExactlyOnce, "no replica was recording when it was delivered",
                      places_.size() - deliveries_.size());

@@ -1,6 +1,7 @@
 #include "lab/audit/history.h"
 
 #include <algorithm>
+#include <span>
 
 #include "base/overloaded.h"
 
@@ -62,10 +63,14 @@ class Clerk {
         [&](const Seated& seated) {
           saw(seated.epoch);
           history_.timing = seated.timing;
+          history_.seatings[seated.epoch].push_back(seated);
         },
         [&](const Sealed& sealed) {
-          history_.batches[sealed.batch].sealed = sealed;
-          history_.batches[sealed.batch].sealed_when = when;
+          Batch& batch = history_.batches[sealed.batch];
+          batch.sealed = sealed;
+          batch.sealed_when = when;
+          batch.seatings_before =
+              std::max<size_t>(history_.seatings[sealed.batch.epoch].size(), 1) - 1;
         },
         [&](const Decided& decided) {
           Batch& batch = history_.batches[decided.batch];
@@ -92,7 +97,28 @@ class Clerk {
   bool reigning_ = false;
 };
 
-// A replica may act on a decision that reached no other log before its gateway died. If it never
+// Whether a decision that these hosts have logged must survive. Any two will do, unless the record
+// shows that they were never a quorum from the batch's sealing on: one may have been a newcomer.
+bool are_a_quorum(const std::set<HostId>& hosts, const Delivered& delivery,
+                  const History& history) {
+  if (hosts.size() < 2) return false;
+  const auto known = history.seatings.find(delivery.decided_in.epoch);
+  if (known == history.seatings.end() || known->second.empty()) return true;
+  std::span<const Seated> seatings = known->second;
+  if (const auto batch = history.batches.find(delivery.batch);
+      batch != history.batches.end() && delivery.batch.epoch == delivery.decided_in.epoch) {
+    seatings = seatings.subspan(batch->second.seatings_before);
+  }
+  const auto has_two_of = [&](const std::vector<HostId>& seats) {
+    return std::ranges::count_if(seats, [&](const HostId& seat) { return hosts.contains(seat); }) >=
+           2;
+  };
+  return std::ranges::any_of(seatings, [&](const Seated& seated) {
+    return has_two_of(seated.seats) && (seated.next_seats.empty() || has_two_of(seated.next_seats));
+  });
+}
+
+// A replica may act on a decision that reached too few logs before its gateway died. If it never
 // hears from the next gateway, it never records that this was void.
 void set_aside_doubtful_tails(History& history) {
   if (history.quorum() == 1) return;
@@ -111,7 +137,7 @@ void set_aside_doubtful_tails(History& history) {
   }
   const auto doubtful = [&](const Delivered& delivery) {
     return delivery.decided_in.epoch < history.last_epoch &&
-           deliverers[decision_of(delivery)].size() < 2;
+           !are_a_quorum(deliverers[decision_of(delivery)], delivery, history);
   };
   for (auto& [host, past] : history.hosts) {
     for (Run& run : past.runs) {

@@ -68,6 +68,7 @@ struct Batch {
 
   std::optional<record::Sealed> sealed;
   Moment sealed_when;
+  size_t seatings_before = 0;  // How many of its epoch's had ended when it was sealed.
   bool saved = false;
   std::vector<Decision> decisions;
 };
@@ -79,7 +80,8 @@ struct History {
   std::map<HostId, HostHistory> hosts;
   std::vector<Reign> reigns;
   std::map<record::EntryId, Batch> batches;  // As the gateways tell of them.
-  // Set aside, because only a deposed gateway and one host ever knew of their decisions.
+  std::map<Epoch, std::vector<record::Seated>> seatings;
+  // Set aside, because only a deposed gateway and less than a quorum ever knew of their decisions.
   uint64_t doubtful_deliveries = 0;
 
   // How many logs, proposals or copies make a majority.

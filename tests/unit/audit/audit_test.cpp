@@ -219,6 +219,33 @@ TEST(Audit, ExcusesADeliveryOnlyIfItsDecisionWasNeverSaved) {
   expect_clean(deposed);
 }
 
+// "d" is to take the seat of "a". A batch that only `hosts` delivered is lost with its gateway.
+Story lost_beside_a_newcomer(std::string_view hosts, Duration joint_from) {
+  constexpr EntryId kLost{Story::kBatches + 1, Story::kEpoch};
+  constexpr EntryId kStood{kLost.index, Epoch{2}};
+  const std::vector<HostId> seats = {{"a"}, {"b"}, {"c"}};
+  Story story;
+  story.add("g", 45s, Seated{Story::kEpoch, {}, seats, HostId{"d"}});
+  story.add("g", joint_from, Seated{Story::kEpoch, {}, seats, HostId{"d"}, {{"d"}, {"b"}, {"c"}}});
+  story.add("g", 50s, Sealed{kLost, Story::anchor(50), 1, 0});
+  for (const char host : hosts)
+    story.add({host}, 51s, Delivered{kLost, Story::anchor(50), 0, kLost});
+  story.add("c", 60s, Delivered{kStood, Story::anchor(60), 0, kStood});
+  return story;
+}
+
+TEST(Audit, ExcusesALostBatchOnlyIfThoseWhoHadItWereNeverAQuorum) {
+  constexpr Duration kBeforeSealing = 49s, kAfterSealing = 52s;
+  for (const char* hosts : {"ad", "bd", "ab"}) {
+    Story too_few = lost_beside_a_newcomer(hosts, kBeforeSealing);
+    expect_clean(too_few);
+  }
+  Story both_majorities = lost_beside_a_newcomer("abd", kBeforeSealing);
+  expect_broken(both_majorities, Promise::kSameDelivery);
+  Story old_majority = lost_beside_a_newcomer("ab", kAfterSealing);
+  expect_broken(old_majority, Promise::kSameDelivery);
+}
+
 TEST(Audit, CountsANewcomerOnlyOnceItHasASeat) {
   Story story;
   story.add("d", kStart + 1ms, Proposed{kId, kAnchor});
