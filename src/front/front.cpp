@@ -10,7 +10,6 @@
 namespace tercet::front {
 namespace {
 
-using gateway::Admission;
 using gateway::Verdict;
 
 constexpr ByteView kPrefix = "/g/";
@@ -84,44 +83,44 @@ void send_answer(const http::Responder& responder, const gateway::Answer& answer
 }  // namespace
 
 void Front::handle(const Request& request, http::Responder responder) {
-  if (!request.target.starts_with(kPrefix)) {
-    return responder.send_problem(404, "Guests are called at /g/NAME/PATH");
-  }
-  ByteView rest = request.target.substr(kPrefix.size());
+  const bool for_guest = request.target.starts_with(kPrefix);
+  ByteView rest = request.target.substr(for_guest ? kPrefix.size() : 0);
   const ByteView name = rest.substr(0, rest.find_first_of("/?#"));
   rest.remove_prefix(name.size());
+  const Directory::Location location = for_guest ? directory_.locate(name) : Directory::Unknown{};
 
+  // Only those who may call a guest can use up its share of the gateway.
+  const auto* here = std::get_if<Directory::Here>(&location);
+  if (here && is_allowed(*here->spec, request.headers)) {
+    responder.join(net::party_of(here->spec->id));
+    if (!rest.starts_with('/')) rest = target_.assign("/").append(rest);
+    return submit(*here->spec, {request.method, rest, request.headers, request.body},
+                  std::move(responder));
+  }
+  responder.join(net::Party::kStrays);
   std::visit(Overloaded{
-                 [&](Directory::Here here) {
-                   if (!rest.starts_with('/')) rest = target_.assign("/").append(rest);
-                   submit(*here.spec, {request.method, rest, request.headers, request.body},
-                          std::move(responder));
+                 [&](Directory::Here) {
+                   responder.send_problem(401, "This guest needs its callers' bearer token",
+                                          "WWW-Authenticate: Bearer\r\n");
                  },
                  [&](Directory::Elsewhere owner) {
                    headers_.assign("Location: ").append(owner.gateway_url).append(request.target);
                    responder.send({307, headers_.append("\r\n")});
                  },
                  [&](Directory::Unknown) {
-                   responder.send_problem(404, "There is no guest of that name");
+                   responder.send_problem(404, for_guest ? "There is no guest of that name"
+                                                         : "Guests are called at /g/NAME/PATH");
                  },
                  [&](Directory::Unsure) {
                    responder.send_problem(503, "The guest's gateway is not known just now",
                                           kRetrySoon);
                  },
              },
-             directory_.locate(name));
+             location);
 }
 
 void Front::submit(const GuestSpec& spec, const Request& request, http::Responder responder) {
-  if (!is_allowed(spec, request.headers)) {
-    return responder.send_problem(401, "This guest needs its callers' bearer token",
-                                  "WWW-Authenticate: Bearer\r\n");
-  }
-  // Not before the token is checked, or strangers could use up the guest's share.
-  const Admission admission =
-      admit_ ? admit_(spec.id, request.headers.size() + request.body.size()) : Admission::kWelcome;
-  if (admission != Admission::kWelcome) responder.demote();
-  if (admission == Admission::kRefused) {
+  if (admit_ && !admit_(spec.id)) {
     return responder.send_problem(503, "The gateway is overloaded", kRetrySoon);
   }
   const Result<Wishes> wishes = read_wishes(request.headers, key_);

@@ -34,8 +34,8 @@ class Front {
   // Gateway::submit, or whatever stands in for a gateway.
   using Submit = std::function<void(GuestId, const ClientInput&, gateway::Await, gateway::Respond)>;
 
-  // Whether there is time for a request of this many bytes. If null, there always is.
-  using Admit = std::function<gateway::Admission(GuestId, size_t bytes)>;
+  // Whether there is time for one more request to this guest. If null, there always is.
+  using Admit = std::function<bool(GuestId)>;
 
   Front(const Directory& directory, Submit submit, Admit admit = nullptr)
       : directory_(directory), submit_(std::move(submit)), admit_(std::move(admit)) {}

@@ -9,13 +9,6 @@ namespace tercet::gateway {
 
 enum class Await { kReply, kSaved };
 
-// What a gateway has time for.
-enum class Admission {
-  kWelcome,
-  kTolerated,  // It is taken, but its guest is one of those that overload the gateway.
-  kRefused,
-};
-
 enum class Verdict {
   kReplied,      // The voted reply is attached.
   kSaved,        // Logged on two hosts, which is all that was asked.

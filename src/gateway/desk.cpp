@@ -74,9 +74,10 @@ protocol::Cadence::Waiting Desk::waiting() const {
 
 void Desk::seal(RealTime now) {
   // What else wakes this desk may depend on a host. So it must not bring an input's tick forward.
-  const bool due = waiting().since < round_down(now, spec_.timing.tick);
+  const protocol::Cadence::Waiting inputs = waiting();
+  const bool due = inputs.since < round_down(now, spec_.timing.tick);
   if (!due || !sequencer_.can_seal() || !sequencer_.tick_is_free(now) ||
-      !sequencer_.takes_inputs(waiting(), now)) {
+      !sequencer_.takes_inputs(inputs, now)) {
     return sequencer_.seal_if_needed(now);
   }
   Bytes results;

@@ -65,12 +65,12 @@ void Gateway::release(GuestId guest) {
   node.mapped().desk->close("the guest has stopped or moved");
 }
 
-Admission Gateway::admit(GuestId guest, size_t bytes, Triage::Queue queue) {
-  const Admission admission = triage_.admit(guest, bytes, queue, loop_.now());
-  if (admission != Admission::kRefused) return admission;
+bool Gateway::admits(GuestId guest, Triage::Queue queue, RealTime now) {
+  const auto found = guests_.find(guest);
+  if (found == guests_.end() || found->second.triage.admits(queue, now)) return true;
   ++shed_;
-  if (Desk* desk = desk_of(guest)) desk->count_refusal();
-  return admission;
+  found->second.desk->count_refusal();
+  return false;
 }
 
 void Gateway::submit(GuestId guest, const ClientInput& input, Await await, Respond respond) {

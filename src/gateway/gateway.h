@@ -33,7 +33,7 @@ class Gateway {
   void release(GuestId guest);
 
   // Asked first, so that a refusal costs little.
-  Admission admit(GuestId guest, size_t bytes, Triage::Queue queue);
+  bool admits(GuestId guest, Triage::Queue queue, RealTime now);
   // Copies `input`. Calls `respond` exactly once, perhaps before returning.
   void submit(GuestId guest, const ClientInput& input, Await await, Respond respond);
 
@@ -57,6 +57,7 @@ class Gateway {
  private:
   struct Guest {
     std::unique_ptr<Desk> desk;
+    Triage triage;
     std::optional<RealTime> next_tick;
     bool stirred = false;
   };
@@ -76,7 +77,6 @@ class Gateway {
   Latencies released_latencies_;
   record::Recorder* recorder_ = nullptr;
 
-  Triage triage_;
   uint64_t shed_ = 0;
   RealTime last_input_at_;
   std::vector<GuestId> stirred_;

@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "model/exchange.h"
 #include "net/event_loop.h"
+#include "net/priority.h"
 #include "net/tls.h"
 
 namespace tercet::http {
@@ -28,8 +29,8 @@ class Responder {
   void send(const Response& response) const;
   // As application/problem+json (RFC 9457).
   void send_problem(uint16_t status, ByteView detail, ByteView headers = {}) const;
-  // From the handler: this client's next requests may wait behind everybody else's.
-  void demote() const;
+  // From the handler: whose share of a busy loop this client's next requests are read in.
+  void join(net::Party party) const;
 
  private:
   std::weak_ptr<ServerConnection> connection_;

@@ -71,8 +71,8 @@ void Responder::send_problem(uint16_t status, ByteView detail, ByteView headers)
   send({status, all_headers, body});
 }
 
-void Responder::demote() const {
-  if (const auto connection = connection_.lock()) connection->demote();
+void Responder::join(net::Party party) const {
+  if (const auto connection = connection_.lock()) connection->join(party);
 }
 
 ServerConnection::ServerConnection(Loop& loop, ConnectionOwner& owner, const Limits& limits,
@@ -85,6 +85,10 @@ ServerConnection::ServerConnection(Loop& loop, ConnectionOwner& owner, const Lim
       waiting_since_(loop.now()),
       stalled_since_(waiting_since_) {
   stream_->start(*this);
+}
+
+void ServerConnection::join(net::Party party) {
+  if (stream_) stream_->join(party);
 }
 
 void ServerConnection::on_bytes(ByteView bytes) {
@@ -106,8 +110,6 @@ void ServerConnection::on_error(ByteView) { close(); }
 
 void ServerConnection::take_requests(ByteView& input) {
   parsing_ = true;
-  const uint64_t taken_before = requests_taken();
-  const net::Priority priority_before = std::exchange(priority_, net::Priority::kOrdinary);
   for (bool more = !input.empty(); more && phase_ == Phase::kOpen;) {
     const bool between_requests = !parser_.is_inside_message();
     if (between_requests && !has_room()) break;
@@ -122,8 +124,6 @@ void ServerConnection::take_requests(ByteView& input) {
     }
     more = !input.empty() || step == Parser::Step::kHead;
   }
-  if (requests_taken() == taken_before) priority_ = priority_before;
-  if (priority_ != priority_before && stream_) stream_->set_priority(priority_);
   if (phase_ != Phase::kOpen) input = {};
   parsing_ = false;
 }

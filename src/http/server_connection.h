@@ -33,8 +33,7 @@ class ServerConnection final : public std::enable_shared_from_this<ServerConnect
                    std::unique_ptr<net::Stream> stream);
 
   void respond(uint64_t number, const Response& response);
-  // It lasts until the client has sent requests of which none was demoted.
-  void demote() { priority_ = net::Priority::kLow; }
+  void join(net::Party party);
 
   // Takes no new request, and closes once those that it has are answered.
   void wind_down();
@@ -90,7 +89,6 @@ class ServerConnection final : public std::enable_shared_from_this<ServerConnect
   std::unique_ptr<net::Stream> stream_;
   Parser parser_;
   Phase phase_ = Phase::kOpen;
-  net::Priority priority_ = net::Priority::kOrdinary;
 
   SmallQueue<Exchange> exchanges_;
   uint64_t first_number_ = 0;  // Of `exchanges_`.

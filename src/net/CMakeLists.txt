@@ -1,1 +1,1 @@
-tercet_library(net tercet::runtime OpenSSL::SSL Threads::Threads absl::strings spdlog::spdlog)
+tercet_library(net tercet::runtime OpenSSL::SSL Threads::Threads absl::node_hash_map absl::strings spdlog::spdlog)

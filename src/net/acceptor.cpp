@@ -12,9 +12,6 @@ namespace {
 
 constexpr int kAcceptsPerTurn = 16;
 constexpr Duration kRestWhenExhausted = 50ms;
-// While clients queue for this long, newcomers are let in at a pace that leaves them the loop.
-constexpr Duration kLongQueue = 20ms;
-constexpr Duration kRestWhenCrowded = 10ms;
 
 uint16_t local_port(const Descriptor& socket) {
   sockaddr_in6 bound{};  // The port is at the same place in both families.
@@ -55,11 +52,17 @@ Acceptor::Acceptor(EventLoop& loop, Descriptor socket, Address address, Options 
       address_(std::move(address)),
       options_(std::move(options)),
       on_accept_(std::move(on_accept)),
-      watch_(loop.poller(), socket_.get(), *this, Priority::kUrgent),
+      watch_(loop.poller(), socket_.get(), *this),
       resume_(loop.make_timer([this] { watch_.want(true, false); })) {
+  watch_.join(party());
   if (options_.priority == Priority::kOrdinary)
     handshakes_ = std::make_shared<HandshakeQueue>(loop);
   watch_.want(true, false);
+}
+
+// It queues with those whom it has let in, so it lets in no more than can be served.
+Party Acceptor::party() const {
+  return options_.priority == Priority::kUrgent ? Party::kUrgent : Party::kNewcomers;
 }
 
 void Acceptor::rest(Duration length) {
@@ -68,9 +71,7 @@ void Acceptor::rest(Duration length) {
 }
 
 void Acceptor::on_ready(bool, bool) {
-  if (options_.priority == Priority::kOrdinary && loop_.poller().crowd().wait > kLongQueue) {
-    rest(kRestWhenCrowded);
-  }
+  watch_.rearm();
   const auto alive = lifetime_.witness();
   for (int taken = 0; taken < kAcceptsPerTurn && !alive.expired(); ++taken) {
     Descriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
@@ -79,6 +80,7 @@ void Acceptor::on_ready(bool, bool) {
       return;
     }
     std::unique_ptr<Stream> stream = adopt_socket(loop_, std::move(socket), options_.priority);
+    stream->join(party());
     if (options_.tls)
       stream = secure_as_server(loop_, std::move(stream), *options_.tls, handshakes_);
     on_accept_(std::move(stream));

@@ -38,6 +38,7 @@ class Acceptor final : private Poller::Watcher {
 
  private:
   void on_ready(bool readable, bool writable) override;
+  Party party() const;
   void rest(Duration length);
 
   EventLoop& loop_;

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "base/check.h"
-
 #include "base/clock.h"
 
 namespace tercet::net {
@@ -15,79 +14,85 @@ namespace {
 
 // Sockets get at least this long at a time, however overdue the timers are.
 constexpr Duration kShortestSpell = 250us;
+// After this long we look for newly ready sockets, which may be due before the rest.
+constexpr Duration kLongestSpell = 1ms;
+constexpr size_t kCrowd = 32;
 
 }  // namespace
 
-Poller::Watch::~Watch() {
-  want(false, false);
-  for (epoll_event& event : poller_.undelivered_) {
-    if (event.data.ptr == this) event.data.ptr = nullptr;
-  }
-}
-
-// One that wants nothing leaves the set, or an error would be reported all the same, for ever.
+// One that wants nothing leaves the set, or an error would be reported all the same.
 void Poller::Watch::want(bool read, bool write) {
-  const uint32_t wanted = (read ? uint32_t{EPOLLIN} : 0) | (write ? uint32_t{EPOLLOUT} : 0);
+  const uint32_t wanted = (read ? EPOLLIN | EPOLLRDHUP : 0u) | (write ? uint32_t{EPOLLOUT} : 0);
   if (wanted == wanted_) return;
   const int how = wanted_ == 0 ? EPOLL_CTL_ADD : wanted == 0 ? EPOLL_CTL_DEL : EPOLL_CTL_MOD;
-  ReadyQueue& queue = priority_ == Priority::kLow ? poller_.low_ : poller_.main_;
-  queue.change(how, descriptor_, wanted, this);
-  if (priority_ == Priority::kUrgent) poller_.urgent_.change(how, descriptor_, wanted, this);
+  poller_.change(how, descriptor_, wanted, this);
   wanted_ = wanted;
 }
 
-void Poller::Watch::set_priority(Priority priority) {
-  if (priority == priority_) return;
-  const uint32_t wanted = wanted_;
-  want(false, false);
-  priority_ = priority;
-  want(wanted & EPOLLIN, wanted & EPOLLOUT);
+void Poller::Watch::rearm() {
+  if (wanted_ != 0) poller_.change(EPOLL_CTL_MOD, descriptor_, wanted_, this);
+}
+
+void Poller::Watch::note(uint32_t events, RealTime now) {
+  // One that waits for long would be reported for every packet.
+  if (reported_ != 0 && !std::exchange(muted_, true))
+    poller_.change(EPOLL_CTL_MOD, descriptor_, 0, this);
+  reported_ |= events;
+  line_up(now);
+}
+
+void Poller::Watch::deliver() {
+  const uint32_t reported = std::exchange(reported_, 0);
+  // An end may lie behind the last bytes, and it makes no second edge.
+  if (std::exchange(muted_, false) || (reported & (EPOLLERR | EPOLLHUP | EPOLLRDHUP))) rearm();
+  const uint32_t ready = wanted_ & ((reported & (EPOLLERR | EPOLLHUP)) ? ~0u : reported);
+  if (ready) watcher_.on_ready(ready & EPOLLIN, ready & EPOLLOUT);
 }
 
 Poller::Poller()
-    : bell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+    : set_(epoll_create1(EPOLL_CLOEXEC)),
+      bell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       alarm_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)) {
-  // Edge-triggered, so that they never have to be read.
-  main_.change(EPOLL_CTL_ADD, alarm_.get(), EPOLLIN | EPOLLET, nullptr);
-  main_.change(EPOLL_CTL_ADD, bell_.get(), EPOLLIN | EPOLLET, nullptr);
-  main_.change(EPOLL_CTL_ADD, low_.descriptor(), EPOLLIN, &low_);
+  // Each ring is an edge, so they never have to be read.
+  change(EPOLL_CTL_ADD, alarm_.get(), EPOLLIN, nullptr);
+  change(EPOLL_CTL_ADD, bell_.get(), EPOLLIN, nullptr);
+}
+
+void Poller::change(int how, int descriptor, uint32_t events, Watch* watch) {
+  epoll_event event{.events = events | EPOLLET, .data = {.ptr = watch}};
+  TERCET_CHECK(epoll_ctl(set_.get(), how, descriptor, &event) == 0);
 }
 
 void Poller::wait(RealTime deadline) {
-  if (undelivered_.empty()) collect(deadline);
-  const RealTime latest = std::max(deadline, real_now() + kShortestSpell);
-  while (!undelivered_.empty()) {
-    const epoll_event event = undelivered_.front();
-    undelivered_ = undelivered_.subspan(1);
-    const auto* watch = static_cast<const Watch*>(event.data.ptr);
-    if (!watch) continue;
-    const uint32_t ready =
-        watch->wanted_ & ((event.events & (EPOLLERR | EPOLLHUP)) ? ~0u : event.events);
-    if (ready) watch->watcher_.on_ready(ready & EPOLLIN, ready & EPOLLOUT);
-    if (real_now() >= latest) return;
+  RealTime now = collect(deadline);
+  const RealTime latest = std::clamp(deadline, now + kShortestSpell, now + kLongestSpell);
+  while (has_undelivered() && now < latest) {
+    static_cast<Watch&>(queue_.take()).deliver();
+    const RealTime began = std::exchange(now, real_now());
+    queue_.charge(now - began);
   }
 }
 
 void Poller::doze(RealTime until) const {
-  if (has_undelivered() || main_.crowded() || low_.crowded() || until <= real_now()) return;
+  if (has_undelivered() || crowded_ || until <= real_now()) return;
   const timespec at = to_timespec(until);
   clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &at, nullptr);
 }
 
-void Poller::collect(RealTime deadline) {
-  const std::span room(events_);
-  const bool sleep = deadline > real_now();
+RealTime Poller::collect(RealTime deadline) {
+  bool sleep = !has_undelivered() && deadline > real_now();
   if (sleep) set_alarm(deadline);
-  size_t count = main_.take(room.first(kBatch), sleep);
-  bool low_has_turn = false;
-  for (epoll_event& event : room.first(count)) {
-    if (event.data.ptr != &low_) continue;
-    event.data.ptr = nullptr;
-    low_has_turn = true;
+  for (;; sleep = false) {
+    const int outcome = epoll_wait(set_.get(), events_.data(), events_.size(), sleep ? -1 : 0);
+    TERCET_CHECK(outcome >= 0 || errno == EINTR);
+    const size_t count = std::max(outcome, 0);
+    const RealTime now = real_now();
+    for (const epoll_event& event : std::span(events_).first(count)) {
+      if (event.data.ptr) static_cast<Watch*>(event.data.ptr)->note(event.events, now);
+    }
+    crowded_ = queue_.size() >= kCrowd;
+    if (count < events_.size()) return now;
   }
-  if (main_.crowded()) count += urgent_.take(room.subspan(count, kBatch), false);
-  if (low_has_turn) count += low_.take(room.subspan(count, kBatch), false);
-  undelivered_ = room.first(count);
 }
 
 void Poller::set_alarm(RealTime deadline) {

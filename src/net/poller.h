@@ -1,17 +1,18 @@
-// The one place where a loop sleeps: level-triggered epoll. A wait is one system call, and neither
-// a socket whose wants do not change nor a deadline that stays costs another.
+// The one place where a loop sleeps. A wait is one system call, and neither a socket whose wants do
+// not change nor a deadline that stays costs another.
+//
+// epoll is edge-triggered, so that what is ready waits in our queue and not in the kernel's. There
+// it can be served fairly, and its wait can be seen.
 #pragma once
 
 #include <sys/epoll.h>
 
-#include <algorithm>
 #include <array>
 #include <span>
 
 #include "base/time.h"
 #include "net/descriptor.h"
-#include "net/priority.h"
-#include "net/ready_queue.h"
+#include "net/fair_queue.h"
 
 namespace tercet::net {
 
@@ -19,8 +20,8 @@ class Poller {
  public:
   class Watcher {
    public:
-    // Called again and again for as long as it holds, and now and then when it no longer does. An
-    // error counts as ready.
+    // Called when it comes to hold, and now and then when it no longer does. Use up what is ready,
+    // or call rearm(). An end or an error counts as ready, again and again.
     virtual void on_ready(bool readable, bool writable) = 0;
 
    protected:
@@ -28,62 +29,68 @@ class Poller {
   };
 
   // Destroy it before closing the descriptor. That is allowed inside any callback.
-  class Watch {
+  class Watch : private FairQueue::Member {
    public:
     // At first it wants nothing.
-    Watch(Poller& poller, int descriptor, Watcher& watcher, Priority priority = Priority::kOrdinary)
-        : poller_(poller), descriptor_(descriptor), watcher_(watcher), priority_(priority) {}
-    Watch(const Watch&) = delete;
-    ~Watch();
+    Watch(Poller& poller, int descriptor, Watcher& watcher, Party party = Party::kOrdinary)
+        : Member(poller.queue_, party),
+          poller_(poller),
+          descriptor_(descriptor),
+          watcher_(watcher) {}
+    ~Watch() { want(false, false); }
 
     void want(bool read, bool write);
-    void set_priority(Priority priority);
+    // Asks for another call, if what it wants is still ready.
+    void rearm();
+    using Member::join;
 
    private:
     friend class Poller;
 
+    void note(uint32_t events, RealTime now);
+    void deliver();
+
     Poller& poller_;
     const int descriptor_;
     Watcher& watcher_;
-    Priority priority_;
     uint32_t wanted_ = 0;
+    uint32_t reported_ = 0;  // And not yet delivered.
+    bool muted_ = false;
   };
 
   Poller();
 
   // Sleeps until something is ready, wake() is called or `deadline` comes, and calls the watchers.
-  // If they run past the deadline, the rest are left for the next call.
+  // If they run for long or past the deadline, the rest are left for the next call.
   void wait(RealTime deadline);
-  // Sleeps whatever becomes ready, unless the last wait left something undelivered.
+  // Sleeps whatever becomes ready, unless the last wait found a crowd or left something
+  // undelivered.
   void doze(RealTime until) const;
   // Ends the current wait, or else the next. Any thread may call.
   void wake();
 
   // For another thread to sleep on. After set_alarm(), it is readable whenever wait(deadline) would
   // not sleep.
-  int descriptor() const { return main_.descriptor(); }
+  int descriptor() const { return set_.get(); }
   void set_alarm(RealTime deadline);
-  bool has_undelivered() const { return !undelivered_.empty(); }
-
-  // Of the sockets that wait longest for their turn.
-  Crowd crowd() const { return std::ranges::max(main_.crowd(), low_.crowd(), {}, &Crowd::wait); }
+  bool has_undelivered() const { return queue_.size() > 0; }
+  FairQueue& queue() { return queue_; }
 
   // Every socket reads into this, so that an idle one has no buffer.
   std::span<char> read_buffer() { return buffer_; }
 
  private:
-  static constexpr size_t kBatch = 32;
+  void change(int how, int descriptor, uint32_t events, Watch* watch);
+  // Lines up all that is ready, and returns the time.
+  RealTime collect(RealTime deadline);
 
-  void collect(RealTime deadline);
-
-  ReadyQueue main_;
-  ReadyQueue urgent_;  // Those are in the main one too. This is asked only when that is crowded.
-  ReadyQueue low_;     // It has one place in the main one.
+  Descriptor set_;
   Descriptor bell_;
   Descriptor alarm_;
   RealTime alarm_at_ = RealTime::max();
-  std::array<epoll_event, 3 * kBatch> events_;
-  std::span<epoll_event> undelivered_;
+  FairQueue queue_;
+  bool crowded_ = false;
+  std::array<epoll_event, 256> events_;
   std::array<char, 64 << 10> buffer_;
 };
 

@@ -43,6 +43,7 @@ void SignalWatch::on(int signal, Task task) {
 void SignalWatch::on_ready(bool, bool) {
   char number;
   if (::read(read_end_.get(), &number, 1) != 1) return;
+  watch_->rearm();
   if (const auto found = tasks_.find(number); found != tasks_.end()) Task(found->second)();
 }
 

@@ -36,7 +36,7 @@ class Stream {
   virtual size_t backlog() const = 0;
   virtual void set_reading(bool reading) = 0;
   // A hint, which a layer may ignore.
-  virtual void set_priority(Priority) {}
+  virtual void join(Party) {}
   // Tells the peer, after the backlog, that no more will come.
   virtual void finish() = 0;
 };

@@ -1,5 +1,6 @@
 // A message usually costs one system call at each end: it is written straight from the caller's
-// memory, and read once each time that the poller reports the socket, never until EAGAIN.
+// memory, and read once each time that the poller reports the socket, never until EAGAIN: a
+// short read has taken all there was.
 #include "net/tcp_stream.h"
 
 #include <netinet/in.h>
@@ -16,16 +17,19 @@
 namespace tercet::net {
 namespace {
 
+// Mostly enough to learn whose client it is, so that the rest is read in that party's time.
+constexpr size_t kNewcomersFirstRead = 1024;
+
 bool must_wait(int error) { return error == EAGAIN || error == EINTR; }
 
 class TcpStream final : public Stream, private Poller::Watcher {
  public:
-  TcpStream(EventLoop& loop, Priority priority) : loop_(loop), priority_(priority) {}
+  TcpStream(EventLoop& loop, Priority priority) : loop_(loop), party_(party_of(priority)) {}
 
   void adopt(Descriptor socket, bool connected) {
     watch_.reset();
     socket_ = std::move(socket);
-    watch_.emplace(loop_.poller(), socket_.get(), static_cast<Watcher&>(*this), priority_);
+    watch_.emplace(loop_.poller(), socket_.get(), static_cast<Watcher&>(*this), party_);
     connected_ = connected;
     update_watch();
   }
@@ -62,9 +66,9 @@ class TcpStream final : public Stream, private Poller::Watcher {
     update_watch();
   }
 
-  void set_priority(Priority priority) override {
-    priority_ = priority;
-    if (watch_) watch_->set_priority(priority);
+  void join(Party party) override {
+    party_ = party;
+    if (watch_) watch_->join(party);
   }
 
   void finish() override {
@@ -141,8 +145,13 @@ class TcpStream final : public Stream, private Poller::Watcher {
   }
 
   void receive() {
-    const std::span<char> buffer = loop_.poller().read_buffer();
+    std::span<char> buffer = loop_.poller().read_buffer();
+    if (party_ == Party::kNewcomers) buffer = buffer.first(newcomers_read_);
     const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
+    const bool filled = size == std::ssize(buffer);
+    if (filled)
+      newcomers_read_ = std::min(2 * newcomers_read_, loop_.poller().read_buffer().size());
+    if (filled || write_error_) watch_->rearm();
     if (size > 0) return reader_->on_bytes({buffer.data(), static_cast<size_t>(size)});
     if (write_error_) return fail_now(error_text(write_error_));
     if (size == 0) {
@@ -166,7 +175,7 @@ class TcpStream final : public Stream, private Poller::Watcher {
   }
 
   EventLoop& loop_;
-  Priority priority_;
+  Party party_;
   Descriptor socket_;
   std::optional<Poller::Watch> watch_;
   Reader* reader_ = nullptr;
@@ -174,6 +183,7 @@ class TcpStream final : public Stream, private Poller::Watcher {
   Address server_;
   std::vector<Endpoint> untried_;
 
+  size_t newcomers_read_ = kNewcomersFirstRead;
   Bytes unsent_;
   size_t sent_ = 0;  // Of `unsent_`.
   int write_error_ = 0;

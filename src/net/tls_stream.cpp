@@ -142,7 +142,7 @@ class TlsStream final : public Stream, private Stream::Reader {
     below_->set_reading(reading_ && arrived_.empty());
   }
 
-  void set_priority(Priority priority) override { below_->set_priority(priority); }
+  void join(Party party) override { below_->join(party); }
 
   void finish() override {
     if (established_ && !failed_ && SSL_shutdown(ssl()) < 0) ERR_clear_error();

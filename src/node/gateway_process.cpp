@@ -15,6 +15,10 @@ namespace {
 
 // How long clients get to take their last replies when the gateway stops.
 constexpr Duration kLastReplies = 2s;
+// About what a request costs after it has been read. Uncounted, it would seem cheaper than a
+// refusal, and a guest that was refused would fall further behind. It is not measured, since that
+// would bring in the hosts.
+constexpr Duration kCostOfReply = 5us;
 
 void measure_guest(Metrics& metrics, const std::string& name, const GuestReport& report) {
   const auto count = [&](const char* what, const char* help, uint64_t value) {
@@ -47,7 +51,7 @@ class GatewayRole final : public Role, front::Directory {
         gateway_(node.loop(), node.network(), gateway_options()),
         recording_(node, [this](record::Recorder* to) { gateway_.set_recorder(to); }),
         front_(*this, std::bind_front(&gateway::Gateway::submit, &gateway_),
-               std::bind_front(&GatewayRole::admit, this)) {}
+               std::bind_front(&GatewayRole::admits, this)) {}
 
   Result<> start() {
     TERCET_TRY(prepare_calls());
@@ -98,8 +102,9 @@ class GatewayRole final : public Role, front::Directory {
     count("http_timed_out", "Connections closed for slowness.", clients.timed_out);
     count("shed", "Requests refused because the gateway was overloaded.", own.shed);
     metrics.gauge("tercet_gateway_http_connections", "Clients connected.", clients.connections);
-    metrics.gauge("tercet_gateway_queue_seconds", "How long requests wait to be read.",
-                  to_seconds(node_.loop().poller().crowd().wait));
+    metrics.gauge("tercet_gateway_queue_seconds",
+                  "The longest that a request now waits to be read.",
+                  to_seconds(node_.loop().poller().queue().longest_wait(node_.loop().now())));
     metrics.histogram("tercet_gateway_latency_seconds", "From a request's arrival to its reply.",
                       gateway_.latencies());
 
@@ -117,9 +122,13 @@ class GatewayRole final : public Role, front::Directory {
     return route.owner_url.empty() ? Location(Unsure{}) : Elsewhere{route.owner_url};
   }
 
-  gateway::Admission admit(GuestId guest, size_t bytes) {
-    const net::Crowd crowd = node_.loop().poller().crowd();
-    return gateway_.admit(guest, bytes, {crowd.wait, crowd.size});
+  bool admits(GuestId guest) {
+    net::FairQueue& queue = node_.loop().poller().queue();
+    const net::Party party = net::party_of(guest);
+    const RealTime now = node_.loop().now();
+    if (!gateway_.admits(guest, {queue.wait_of(party, now), queue.size()}, now)) return false;
+    queue.surcharge(party, kCostOfReply);
+    return true;
   }
 
   gateway::Gateway::Options gateway_options() {

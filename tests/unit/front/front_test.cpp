@@ -41,7 +41,7 @@ class FrontTest : public test::LoopTest, private Directory {
 
   GuestSpec spec;
   gateway::Answer answer{Verdict::kReplied, {false, {200, {}, "reply"}}};
-  gateway::Admission admission = gateway::Admission::kWelcome;
+  bool has_time = true;
   std::optional<Submitted> submitted;
 
   Front front{*this,
@@ -51,7 +51,7 @@ class FrontTest : public test::LoopTest, private Directory {
                              Bytes(request.body), await};
                 respond(answer);
               },
-              [this](GuestId, size_t) { return admission; }};
+              [this](GuestId) { return has_time; }};
   std::unique_ptr<http::Server> server =
       *http::Server::listen(loop, test::kAnyPort, {}, std::bind_front(&Front::handle, &front));
   http::Client client{loop};
@@ -75,15 +75,13 @@ TEST_F(FrontTest, OtherGuestsAreRedirectedOrRefused) {
 }
 
 TEST_F(FrontTest, WhatThereIsNoTimeForIsRefusedAndNotSubmitted) {
-  admission = gateway::Admission::kRefused;
+  has_time = false;
   const http::OwnedResponse refusal = call("/g/shop");
   EXPECT_EQ(refusal.status, 503);
   EXPECT_EQ(http::find_header(refusal.headers, "retry-after"), "1");
   EXPECT_FALSE(submitted);
-  for (const auto taken : {gateway::Admission::kTolerated, gateway::Admission::kWelcome}) {
-    admission = taken;
-    EXPECT_EQ(call("/g/shop").body, "reply");
-  }
+  has_time = true;
+  EXPECT_EQ(call("/g/shop").body, "reply");
 }
 
 TEST_F(FrontTest, AKeyIsTheSameQuotedOrBare) {

@@ -12,59 +12,58 @@ namespace {
 
 // A descriptor that is readable for ever.
 struct Busy final : Poller::Watcher {
-  Busy(Poller& poller, Priority priority, std::function<void()> work)
-      : work(std::move(work)), watch(poller, descriptor.get(), *this, priority) {
+  Busy(Poller& poller, Party party, std::function<void()> work)
+      : work(std::move(work)), watch(poller, descriptor.get(), *this, party) {
     watch.want(true, false);
   }
-  void on_ready(bool, bool) override { work(); }
+  void on_ready(bool, bool) override {
+    watch.rearm();
+    work();
+  }
 
   std::function<void()> work;
   Descriptor descriptor{eventfd(1, 0)};
   Poller::Watch watch;
 };
 
-TEST(PollerTest, AnUrgentSocketDoesNotQueueBehindACrowd) {
-  Poller poller;
-  std::deque<Busy> sockets;
-  int ordinary = 0, urgent = 0;
-  while (sockets.size() < 500)
-    sockets.emplace_back(poller, Priority::kOrdinary, [&] { ++ordinary; });
-  sockets.emplace_back(poller, Priority::kUrgent, [&] { ++urgent; });
-  while (ordinary < 400) poller.wait(RealTime::max());
-  EXPECT_GE(urgent, 10);
-}
-
-TEST(PollerTest, AnOrdinarySocketDoesNotQueueBehindThoseOfLowPriority) {
-  Poller poller;
-  std::deque<Busy> sockets;
-  int low = 0, ordinary = 0;
-  while (sockets.size() < 500) {
-    sockets.emplace_back(poller, Priority::kOrdinary, [&] { ++low; });
-    sockets.back().watch.set_priority(Priority::kLow);
-  }
-  sockets.emplace_back(poller, Priority::kOrdinary, [&] { ++ordinary; });
-  while (low < 400) poller.wait(RealTime::max());
-  EXPECT_GE(ordinary, 10);
-}
-
-TEST(PollerTest, ACrowdIsMeasuredForAsLongAsItLasts) {
-  for (const Priority priority : {Priority::kOrdinary, Priority::kLow}) {
+TEST(PollerTest, ASocketDoesNotQueueBehindAnotherPartysCrowd) {
+  for (const Party party : {Party::kUrgent, Party::kNewcomers, party_of(GuestId{2})}) {
     Poller poller;
     std::deque<Busy> sockets;
-    int served = 0;
-    while (sockets.size() < 200) {
-      sockets.emplace_back(poller, priority, [&] {
-        ++served;
+    int crowd = 0, alone = 0;
+    while (sockets.size() < 500) {
+      sockets.emplace_back(poller, party_of(GuestId{1}), [&] {
+        ++crowd;
         std::this_thread::sleep_for(100us);
       });
     }
-    while (served < 500) poller.wait(RealTime::max());
-    EXPECT_GE(poller.crowd().wait, 150 * 100us);
-    EXPECT_NEAR(poller.crowd().size, 200, 50);
-    sockets.clear();
-    for (int turn = 0; turn < 2; ++turn) poller.wait(RealTime{});
-    EXPECT_EQ(poller.crowd().wait, 0ns);
+    sockets.emplace_back(poller, party, [&] { ++alone; });
+    while (crowd < 400) poller.wait(RealTime::max());
+    EXPECT_GE(alone, 30);
   }
+}
+
+TEST(PollerTest, WhatComesWhileASocketWaitsOrAfterItsTurnIsReported) {
+  Poller poller;
+  std::deque<Busy> sockets;
+  while (sockets.size() < 20)
+    sockets.emplace_back(poller, Party::kOrdinary, [] { std::this_thread::sleep_for(1ms); });
+
+  struct Counter final : Poller::Watcher {
+    void on_ready(bool, bool) override {
+      if (eventfd_t count; eventfd_read(descriptor.get(), &count) == 0) heard += count;
+    }
+    Descriptor descriptor{eventfd(0, EFD_NONBLOCK)};
+    uint64_t heard = 0;
+  } counter;
+  Poller::Watch watch(poller, counter.descriptor.get(), counter);
+  watch.want(true, false);
+  for (int rung = 0; rung < 50; ++rung) {
+    eventfd_write(counter.descriptor.get(), 1);
+    poller.wait(RealTime{});
+  }
+  for (int turn = 0; turn < 50; ++turn) poller.wait(RealTime{});
+  EXPECT_EQ(counter.heard, 50);
 }
 
 TEST(PollerTest, SlowSocketsYieldToADeadlineAndEachStillHasItsTurn) {
@@ -72,7 +71,7 @@ TEST(PollerTest, SlowSocketsYieldToADeadlineAndEachStillHasItsTurn) {
   std::deque<Busy> sockets;
   std::vector<size_t> served;
   while (sockets.size() < 3) {
-    sockets.emplace_back(poller, Priority::kOrdinary, [&, number = sockets.size()] {
+    sockets.emplace_back(poller, Party::kOrdinary, [&, number = sockets.size()] {
       served.push_back(number);
       std::this_thread::sleep_for(1ms);
     });
