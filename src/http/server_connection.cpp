@@ -45,14 +45,6 @@ void append_head(Bytes& out, const Response& response, bool keep_alive, bool ver
   out.append("\r\n");
 }
 
-void append_json_string(Bytes& out, ByteView text) {
-  // Refusals must be cheap, and nearly every one is plain text.
-  const bool plain = std::ranges::all_of(text, [](char letter) {
-    return letter >= ' ' && letter <= '~' && letter != '"' && letter != '\\';
-  });
-  plain ? out.append("\"").append(text).append("\"") : out.append(json::print(std::string(text)));
-}
-
 }  // namespace
 
 void Responder::send(const Response& response) const {
@@ -60,15 +52,20 @@ void Responder::send(const Response& response) const {
 }
 
 void Responder::send_problem(uint16_t status, ByteView detail, ByteView headers) const {
-  thread_local Bytes all_headers;
-  thread_local Bytes body;
-  all_headers.assign("Content-Type: application/problem+json\r\n").append(headers);
-  body.clear();
-  append_all(body, R"({"title":")", reason_phrase(status), R"(","status":)", Digits(status),
-             R"(,"detail":)");
-  append_json_string(body, detail);
-  body.append("}\n");
-  send({status, all_headers, body});
+  // Refusals must be cheap, and in a flood nearly every one is the same as the last.
+  thread_local struct {
+    uint16_t status = 0;
+    Bytes detail, headers, body;
+  } last;
+  if (status != last.status || detail != last.detail) {
+    last.status = status;
+    last.detail = detail;
+    last.body = fmt::format(R"({{"title":"{}","status":{},"detail":{}}})"
+                            "\n",
+                            reason_phrase(status), status, json::print(last.detail));
+  }
+  last.headers.assign("Content-Type: application/problem+json\r\n").append(headers);
+  send({status, last.headers, last.body});
 }
 
 void Responder::join(net::Party party) const {

@@ -18,12 +18,19 @@ class Digits {
   fmt::format_int digits_;
 };
 
+// A literal is measured by the compiler.
+template <size_t kSize>
+ByteView view_of(const char (&literal)[kSize]) {
+  return {literal, kSize - 1};
+}
+inline ByteView view_of(ByteView text) { return text; }
+
 template <class... Parts>
 void append_all(Bytes& out, const Parts&... parts) {
   const size_t start = out.size();
-  out.resize(start + (ByteView(parts).size() + ...));
+  out.resize(start + (view_of(parts).size() + ...));
   char* next = out.data() + start;
-  ((next = std::ranges::copy(ByteView(parts), next).out), ...);
+  ((next = std::ranges::copy(view_of(parts), next).out), ...);
 }
 
 }  // namespace tercet::http
