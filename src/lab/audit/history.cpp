@@ -63,18 +63,17 @@ class Clerk {
         [&](const Seated& seated) {
           saw(seated.epoch);
           history_.timing = seated.timing;
-          history_.seatings[seated.epoch].push_back(seated);
+          epoch_ = seated.epoch;
+          seating_ = history_.seatings[epoch_].size();
+          history_.seatings[epoch_].push_back(seated);
         },
         [&](const Sealed& sealed) {
-          Batch& batch = history_.batches[sealed.batch];
-          batch.sealed = sealed;
-          batch.sealed_when = when;
-          batch.seatings_before =
-              std::max<size_t>(history_.seatings[sealed.batch.epoch].size(), 1) - 1;
+          history_.batches[sealed.batch].sealed = sealed;
+          history_.batches[sealed.batch].sealed_when = when;
         },
         [&](const Decided& decided) {
           Batch& batch = history_.batches[decided.batch];
-          batch.decisions.push_back({decided.time, history_.reigns.size() - 1});
+          batch.decisions.push_back({decided.time, history_.reigns.size() - 1, epoch_, seating_});
           batch.saved = batch.saved || !decided.ahead;
         },
         [&](const Acknowledged& ack) { history_.batches[ack.batch].saved = true; },
@@ -95,20 +94,26 @@ class Clerk {
   HostHistory* host_ = nullptr;
   bool running_ = false;
   bool reigning_ = false;
+  Epoch epoch_;
+  size_t seating_ = 0;
 };
 
-// Whether a decision that these hosts have logged must survive. Any two will do, unless the record
-// shows that they were never a quorum from the batch's sealing on: one may have been a newcomer.
-bool are_a_quorum(const std::set<HostId>& hosts, const Delivered& delivery,
-                  const History& history) {
-  if (hosts.size() < 2) return false;
-  const auto known = history.seatings.find(delivery.decided_in.epoch);
-  if (known == history.seatings.end() || known->second.empty()) return true;
-  std::span<const Seated> seatings = known->second;
-  if (const auto batch = history.batches.find(delivery.batch);
-      batch != history.batches.end() && delivery.batch.epoch == delivery.decided_in.epoch) {
-    seatings = seatings.subspan(batch->second.seatings_before);
-  }
+// Those that may have counted the entry with a delivery's decision: all from that decision on.
+std::span<const Seated> seatings_for(const Delivered& delivery, const History& history) {
+  const Epoch epoch = delivery.decided_in.epoch;
+  const auto known = history.seatings.find(epoch);
+  if (known == history.seatings.end()) return {};
+  const auto batch = history.batches.find(delivery.batch);
+  if (batch == history.batches.end()) return known->second;
+  const std::vector<Batch::Decision>& decisions = batch->second.decisions;
+  const auto made = std::ranges::find(decisions, epoch, &Batch::Decision::epoch);
+  return std::span(known->second).subspan(made == decisions.end() ? 0 : made->seating);
+}
+
+// Whether what these hosts have logged must survive. Any two will do, unless the record shows that
+// they were never a quorum: one was a newcomer, or was about to lose its seat.
+bool are_a_quorum(const std::set<HostId>& hosts, std::span<const Seated> seatings) {
+  if (seatings.empty()) return hosts.size() >= 2;
   const auto has_two_of = [&](const std::vector<HostId>& seats) {
     return std::ranges::count_if(seats, [&](const HostId& seat) { return hosts.contains(seat); }) >=
            2;
@@ -137,7 +142,7 @@ void set_aside_doubtful_tails(History& history) {
   }
   const auto doubtful = [&](const Delivered& delivery) {
     return delivery.decided_in.epoch < history.last_epoch &&
-           !are_a_quorum(deliverers[decision_of(delivery)], delivery, history);
+           !are_a_quorum(deliverers[decision_of(delivery)], seatings_for(delivery, history));
   };
   for (auto& [host, past] : history.hosts) {
     for (Run& run : past.runs) {

@@ -64,11 +64,12 @@ struct Batch {
   struct Decision {
     VirtualTime time;
     size_t reign = 0;
+    Epoch epoch;
+    size_t seating = 0;  // Which of that epoch's was in force.
   };
 
   std::optional<record::Sealed> sealed;
   Moment sealed_when;
-  size_t seatings_before = 0;  // How many of its epoch's had ended when it was sealed.
   bool saved = false;
   std::vector<Decision> decisions;
 };

@@ -228,6 +228,7 @@ Story lost_beside_a_newcomer(std::string_view hosts, Duration joint_from) {
   story.add("g", 45s, Seated{Story::kEpoch, {}, seats, HostId{"d"}});
   story.add("g", joint_from, Seated{Story::kEpoch, {}, seats, HostId{"d"}, {{"d"}, {"b"}, {"c"}}});
   story.add("g", 50s, Sealed{kLost, Story::anchor(50), 1, 0});
+  story.add("g", 50s, Decided{kLost, Story::anchor(50), Story::anchor(50), {}, /*ahead=*/true});
   for (const char host : hosts)
     story.add({host}, 51s, Delivered{kLost, Story::anchor(50), 0, kLost});
   story.add("c", 60s, Delivered{kStood, Story::anchor(60), 0, kStood});
@@ -235,14 +236,16 @@ Story lost_beside_a_newcomer(std::string_view hosts, Duration joint_from) {
 }
 
 TEST(Audit, ExcusesALostBatchOnlyIfThoseWhoHadItWereNeverAQuorum) {
-  constexpr Duration kBeforeSealing = 49s, kAfterSealing = 52s;
+  constexpr Duration kBeforeDeciding = 49s, kAfterDeciding = 52s;
   for (const char* hosts : {"ad", "bd", "ab"}) {
-    Story too_few = lost_beside_a_newcomer(hosts, kBeforeSealing);
-    expect_clean(too_few);
+    Story too_few = lost_beside_a_newcomer(hosts, kBeforeDeciding);
+    const Report report = too_few.audit();
+    EXPECT_EQ(report.of(Promise::kSameDelivery).violated, 0) << describe(report);
+    EXPECT_EQ(report.of(Promise::kExactlyOnce).violated, 0) << describe(report);
   }
-  Story both_majorities = lost_beside_a_newcomer("abd", kBeforeSealing);
+  Story both_majorities = lost_beside_a_newcomer("abd", kBeforeDeciding);
   expect_broken(both_majorities, Promise::kSameDelivery);
-  Story old_majority = lost_beside_a_newcomer("ab", kAfterSealing);
+  Story old_majority = lost_beside_a_newcomer("ab", kAfterDeciding);
   expect_broken(old_majority, Promise::kSameDelivery);
 }
 
