@@ -118,7 +118,11 @@ void Sequencer::handle(Slot slot, const Lost& lost, RealTime now) {
       fence(slot, now);
       break;
     default:
-      dismiss(slot, now);
+      // A leaver may hear of the swap before its gateway does. It then counts as a slow seat,
+      // which holds up nobody, and if there was no swap it falls past the bound.
+      if (!roster_.is_leaving(slot) || !roster_[slot].admitted() || !roster_.swap_is_safe()) {
+        dismiss(slot, now);
+      }
   }
 }
 

@@ -46,6 +46,26 @@ TEST_F(Newcomers, ThatWereSeatsAMomentAgoAreNotConvictedOfProposing) {
   EXPECT_TRUE(report().wants_swap);
 }
 
+// The swap also ends the leaver's residency, and its host may hear of that first.
+TEST_F(Newcomers, TakeOverWithNoPauseFromALeaverThatHasAlreadyGone) {
+  change([](Assignment& next) { next.newcomer = {member(3), member(0).host}; });
+  time_to_build();
+  machines[0].host->set_residencies({});
+  call();
+  call();
+  EXPECT_EQ(report().state, GuestState::kServing);
+}
+
+TEST_F(Newcomers, ThatAreGivenUpLeaveALeaverThatHasGoneToBeFoundOut) {
+  change([](Assignment& next) { next.newcomer = {member(3), member(0).host}; });
+  time_to_build();
+  machines[0].host->set_residencies({});
+  call();
+  change([](Assignment& next) { next.newcomer.reset(); });
+  send();
+  EXPECT_TRUE(reaches(GuestState::kPaused));
+}
+
 class FarNewcomers : public Newcomers {
  protected:
   void SetUp() override {
