@@ -89,10 +89,13 @@ struct GuestStatus : TenantGuestStatus {
 struct Status {
   std::vector<HostStatus> hosts;
   std::vector<GatewayStatus> gateways;
-  std::vector<ControllerStatus> controllers;
+  std::vector<ControllerStatus> controllers;  // The leader is always among them.
   std::vector<GuestStatus> guests;
   uint32_t guests_without_spare = 0;      // With a seat that no other host could take over now.
   std::vector<double> latency_bounds_ms;  // The last bucket has no bound.
+
+  // It was read from a TenantStatus.
+  bool is_for_tenant() const { return controllers.empty(); }
 
   TERCET_FIELDS(hosts, gateways, controllers, guests, guests_without_spare, latency_bounds_ms)
 };

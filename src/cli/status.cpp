@@ -68,7 +68,7 @@ void print_guests(const api::Status& status) {
                      guest.url});
     for_tenant.push_back({guest.name, guest.state, guest.url});
   }
-  print_table(status.controllers.empty() ? for_tenant : table);
+  print_table(status.is_for_tenant() ? for_tenant : table);
 
   for (const api::GuestStatus& guest : status.guests) {
     if (!guest.reason.empty()) fmt::print("{} is {}: {}\n", guest.name, guest.state, guest.reason);
@@ -96,7 +96,7 @@ void add_status(Command root) {
     if (!json) {
       print_nodes(*status);
       print_guests(*status);
-    } else if (status->controllers.empty()) {
+    } else if (status->is_for_tenant()) {
       print_json(api::TenantStatus{{status->guests.begin(), status->guests.end()}});
     } else {
       print_json(*status);

@@ -117,7 +117,7 @@ bool Controller::takes_command(const Done<T>& done) const {
 }
 
 Outcome<Status> Controller::status() const {
-  return check_leads().map([this] { return leader_->status(); });
+  return check_leads().map([this] { return leader_->status(self_); });
 }
 
 Outcome<GuestStatus> Controller::guest_status(const std::string& name) const {

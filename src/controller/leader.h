@@ -30,7 +30,7 @@ class Leader {
   void tick();
 
   // See Controller. The commands are in leader_commands.cpp, and status in leader_status.cpp.
-  Status status() const;
+  Status status(const cluster::ControllerRecord& self) const;
   Outcome<GuestStatus> guest_status(const std::string& name) const;
   Outcome<> check_writable() const;
   void deploy(Deployment deployment, Done<GuestStatus> done);

@@ -44,7 +44,7 @@ Outcome<GuestStatus> Leader::guest_status(const std::string& name) const {
   return find_guest(name).map([this](const Guest* guest) { return describe(*guest); });
 }
 
-Status Leader::status() const {
+Status Leader::status(const ControllerRecord& self) const {
   Status status;
   std::map<GatewayId, uint32_t> owned;
   for (const auto& [id, guest] : ledger_.guests()) {
@@ -62,11 +62,12 @@ Status Leader::status() const {
   for (const auto& [id, record] : gateways_.gateways()) {
     status.gateways.push_back({record, roster_.is_up(Role::kGateway, id.value), owned[id]});
   }
+  // Not from etcd: a controller can be elected before it has registered.
+  status.controllers.push_back({self, true, true});
   for (const Store::Item& item : mirror_.under(keys::kControllers)) {
-    if (const auto record = context_.read<ControllerRecord>(item)) {
-      const bool leads = record->incarnation == incarnation_;
-      status.controllers.push_back(
-          {*record, leads || roster_.is_up(Role::kController, record->id), leads});
+    if (const auto record = context_.read<ControllerRecord>(item);
+        record && record->id != self.id) {
+      status.controllers.push_back({*record, roster_.is_up(Role::kController, record->id), false});
     }
   }
   return status;

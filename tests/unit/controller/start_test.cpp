@@ -7,6 +7,15 @@ namespace {
 using testing::HasSubstr;
 using Starting = Stage;
 
+// After a cold start, a controller's own record is one of hundreds that wait for etcd.
+TEST_F(Starting, ALeaderListsItselfThoughEtcdHasNoRecordOfIt) {
+  start_cluster(3, 1, 1);
+  const Store::Item record = world.etcd.list(cluster::keys::kControllers).items.at(0);
+  world.etcd.commit({{}, {{record.key, std::nullopt}}});
+  EXPECT_FALSE(eventually([&] { return leader().status()->controllers.empty(); }, 2s));
+  EXPECT_TRUE(leader().status()->controllers.at(0).leader);
+}
+
 TEST_F(Starting, AHostHearsOnlyOfItsOwnGuests) {
   start_cluster(4);
   const GuestStatus guest = deploy("shop", {{"h1"}, {"h2"}, {"h3"}}).value();
