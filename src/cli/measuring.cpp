@@ -2,7 +2,10 @@
 
 #include <unistd.h>
 
+#include <set>
+
 #include "base/files.h"
+#include "lab/load/side_by_side.h"
 #include "record/format.h"
 
 namespace tercet::cli {
@@ -11,16 +14,54 @@ namespace fs = std::filesystem;
 
 namespace {
 
+constexpr size_t kDownloadsAtOnce = 8;
+
+// A machine that is gone refuses nothing, so each of its nodes costs a timeout. They share one.
+std::set<std::string> find_silent(const client::Cluster& cluster,
+                                  const std::vector<api::NodeStatus>& nodes) {
+  std::vector<std::string> doubtful;
+  for (const api::NodeStatus& node : nodes) {
+    if (node.state == "down") doubtful.push_back(node.admin_url);
+  }
+  const std::vector<client::Health> health = cluster.health(doubtful);
+  std::set<std::string> silent;
+  for (size_t at = 0; at < doubtful.size(); ++at) {
+    if (health[at] == client::Health::kSilent) silent.insert(doubtful[at]);
+  }
+  return silent;
+}
+
 // The record of a dead node can still be read, if it ran on this machine.
-Result<> copy_record(const client::Cluster& cluster, const api::NodeStatus& node,
-                     const fs::path& into) {
-  const Result<> downloaded = cluster.download_record(node, into);
+bool copy_local_record(const client::Cluster& cluster, const fs::path& into) {
   const fs::path local = cluster.file().record_dir;
-  if (downloaded || local.empty()) return downloaded;
   std::error_code ignored;
-  const bool copied = fs::copy_file(local / (node.id + ".record"), into,
-                                    fs::copy_options::overwrite_existing, ignored);
-  return copied ? Result<>{} : downloaded;
+  return !local.empty() && fs::copy_file(local / into.filename(), into,
+                                         fs::copy_options::overwrite_existing, ignored);
+}
+
+// Returns the files that it made.
+Result<std::vector<std::string>> gather_records(const client::Cluster& cluster,
+                                                const api::Status& status, const fs::path& folder) {
+  std::vector<api::NodeStatus> nodes(status.gateways.begin(), status.gateways.end());
+  nodes.insert(nodes.end(), status.hosts.begin(), status.hosts.end());
+  const std::set<std::string> silent = find_silent(cluster, nodes);
+
+  std::vector<std::string> files(nodes.size());
+  const auto gather = [&](size_t at) -> Result<> {
+    const api::NodeStatus& node = nodes[at];
+    const fs::path file = folder / (node.id + ".record");
+    Result<> downloaded = fail("it is down, and does not answer");
+    if (!silent.contains(node.admin_url)) downloaded = cluster.download_record(node, file);
+    if (downloaded || copy_local_record(cluster, file)) {
+      files[at] = file;
+    } else {
+      show_progress(fmt::format("No record from {}: {}", node.id, downloaded.error().message));
+    }
+    return {};
+  };
+  TERCET_TRY(load::side_by_side(nodes.size(), kDownloadsAtOnce, gather));
+  std::erase(files, "");
+  return files;
 }
 
 }  // namespace
@@ -54,17 +95,10 @@ Result<audit::Report> audit_cluster(const client::Cluster& cluster, const audit:
   }
   TERCET_TRY(make_private_folder(place));
 
-  std::vector<std::string> files;
-  const auto gather = [&](const api::NodeStatus& node) {
-    const fs::path file = fs::path(place) / (node.id + ".record");
-    const Result<> copied = copy_record(cluster, node, file);
-    if (copied) return files.push_back(file);
-    show_progress(fmt::format("No record from {}: {}", node.id, copied.error().message));
-  };
-  for (const api::GatewayStatus& gateway : status->gateways) gather(gateway);
-  for (const api::HostStatus& host : status->hosts) gather(host);
-
-  Result<audit::Report> report = audit_files(files, options);
+  Result<audit::Report> report =
+      gather_records(cluster, *status, place).and_then([&](const auto& files) {
+        return audit_files(files, options);
+      });
   std::error_code ignored;
   if (folder.empty()) fs::remove_all(place, ignored);
   return report;

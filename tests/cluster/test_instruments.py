@@ -1,7 +1,10 @@
 """The measuring commands themselves: a check that cannot fail is worth nothing."""
 
 import json
+import select
+import socket
 import time
+import urllib.parse
 import xml.etree.ElementTree
 from concurrent.futures import ThreadPoolExecutor
 
@@ -73,3 +76,31 @@ class Instruments(ClusterTest):
 class SmallestCluster(ClusterTest):
     def test_the_bench_deploys_no_more_guests_than_three_hosts_can_take(self):
         self.assertTrue(self.start(hosts=3).report("bench", *LIGHT, "--duration=1s")["correct"])
+
+
+class DestroyedNodes(ClusterTest):
+    def silent_port_of(self, node):
+        """It takes connections and never answers, so that only a timeout ends them."""
+        url = urllib.parse.urlsplit(self.cluster.nodes[node]["admin_url"])
+        return self.enterContext(socket.create_server((url.hostname, url.port)))
+
+    def test_the_audit_asks_them_all_before_it_gives_up_on_any(self):
+        cluster = self.start(hosts=15)
+        self.start_load(["h1,h2,h3"])
+        destroyed = [f"h{number}" for number in range(4, 16)]
+        cluster.kill(*destroyed)
+        wait_until("they are down", lambda: len(destroyed) == sum(
+            host["state"] == "down" for host in cluster.status()["hosts"]))
+        ports = [self.silent_port_of(host) for host in destroyed]
+        with ThreadPoolExecutor() as pool:
+            audit = pool.submit(self.load.finish)
+            try:
+                wait_until("all are asked", lambda: len(select.select(ports, [], [], 0)[0]) == len(ports))
+                hangups = select.poll()
+                for port in ports:
+                    hangups.register(self.enterContext(port.accept()[0]), select.POLLRDHUP)
+                self.assertEqual(hangups.poll(0), [])
+            finally:
+                for port in ports:
+                    port.close()
+        self.assertEqual(audit.result()[1]["guests"], 1)
