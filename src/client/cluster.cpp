@@ -14,6 +14,7 @@ namespace tercet::client {
 namespace {
 
 constexpr Duration kElectionTimeout = 10s;
+constexpr Duration kCrowdTimeout = 60s;
 constexpr Duration kLeaderTimeout = 120s;  // A deployment waits for the guest to start.
 constexpr Duration kNodeTimeout = 5s;
 
@@ -61,22 +62,28 @@ Result<Cluster> Cluster::open(ClusterFile file) {
   return Cluster(std::move(file), std::move(*messenger));
 }
 
-Result<std::string> Cluster::find_leader(RealTime deadline) const {
+// A port that is closed says so at once. A leader that is silent may only have a crowd at its door,
+// where the newest are let in first, so it is tried again for as long as `for_silence`.
+Result<std::string> Cluster::find_leader(Conversation& conversation, Duration for_silence) const {
   std::vector<Question> questions;
   for (const std::string& url : file_.controllers) questions.push_back({"GET", url + "/v1/leader"});
+  const RealTime began = real_now();
   while (true) {
-    const auto answers = messenger_.ask_all(questions, kNodeTimeout, /*first_success=*/true);
+    const RealTime asked_at = real_now();
+    const auto answers = conversation.ask_all(questions, kNodeTimeout, /*first_success=*/true);
     const Answer* refusal = nullptr;
     for (size_t at = 0; at < answers.size(); ++at) {
       if (!answers[at]) continue;
       if (answers[at]->succeeded()) return file_.controllers[at];
       if (!refusal || answers[at]->try_again) refusal = &*answers[at];
     }
-    if (!refusal) {
+    const bool silence = real_now() - asked_at >= kNodeTimeout;
+    const bool hopeful = refusal ? refusal->try_again : silence;
+    if (!hopeful || real_now() - began >= (silence ? for_silence : kElectionTimeout)) {
+      if (refusal) return refusal->outcome();
       return fail("{}. Is the cluster running? `tercet up --dir D` starts a local one again",
                   answers.front().error().message);
     }
-    if (!refusal->try_again || real_now() >= deadline) return refusal->outcome();
     std::this_thread::sleep_for(50ms);
   }
 }
@@ -85,13 +92,15 @@ Result<std::string> Cluster::find_leader(RealTime deadline) const {
 // first, with a request that can be, makes that rare.
 Result<Bytes> Cluster::ask_leader(const std::string& method, const std::string& path,
                                   const Bytes& body) const {
+  const bool reading = method == "GET";
   const RealTime deadline = real_now() + kElectionTimeout;
+  Conversation conversation = messenger_.converse();
   while (true) {
-    const Result<std::string> leader = find_leader(deadline);
+    const Result<std::string> leader =
+        find_leader(conversation, reading ? kElectionTimeout : kCrowdTimeout);
     TERCET_TRY(leader);
-    const bool reading = method == "GET";
     const Result<Answer> answer =
-        messenger_.ask({method, *leader + path, body}, reading ? kNodeTimeout : kLeaderTimeout);
+        conversation.ask({method, *leader + path, body}, reading ? kNodeTimeout : kLeaderTimeout);
     const bool again = answer ? answer->try_again : reading;
     if (again && real_now() < deadline) {
       std::this_thread::sleep_for(50ms);
@@ -130,7 +139,8 @@ Result<std::vector<api::LogEntry>> Cluster::logs(const std::string& name) const 
 
 Result<std::string> Cluster::leader_for_operator() const {
   TERCET_TRY(ask_leader("GET", "/v1/targets"));
-  return find_leader(real_now() + kElectionTimeout);
+  Conversation conversation = messenger_.converse();
+  return find_leader(conversation, kElectionTimeout);
 }
 
 Result<api::GuestStatus> Cluster::move(const std::string& name, const std::string& gateway) const {
@@ -165,7 +175,7 @@ std::vector<Health> Cluster::health(const std::vector<std::string>& admin_urls) 
   std::vector<Question> questions;
   for (const std::string& url : admin_urls) questions.push_back({"GET", url + "/health"});
   std::vector<Health> health;
-  for (const Result<Answer>& answer : messenger_.ask_all(questions, kNodeTimeout)) {
+  for (const Result<Answer>& answer : messenger_.converse().ask_all(questions, kNodeTimeout)) {
     health.push_back(!answer               ? Health::kSilent
                      : answer->succeeded() ? Health::kReady
                                            : Health::kAlive);
@@ -174,7 +184,8 @@ std::vector<Health> Cluster::health(const std::vector<std::string>& admin_urls) 
 }
 
 Result<> Cluster::inject(const api::NodeStatus& node, const api::Fault& fault) const {
-  return messenger_.ask({"PUT", node.admin_url + "/v1/fault", json::print(fault)}, kNodeTimeout)
+  return messenger_.converse()
+      .ask({"PUT", node.admin_url + "/v1/fault", json::print(fault)}, kNodeTimeout)
       .and_then(&Answer::outcome)
       .and_then(discard);
 }
@@ -189,7 +200,7 @@ Result<std::vector<api::NodeCounters>> Cluster::counters() const {
   add_questions(questions, nodes->hosts, "GET", "/v1/counters");
   add_questions(questions, nodes->gateways, "GET", "/v1/counters");
   add_questions(questions, nodes->controllers, "GET", "/v1/counters");
-  for (const Result<Answer>& answer : messenger_.ask_all(questions, kNodeTimeout)) {
+  for (const Result<Answer>& answer : messenger_.converse().ask_all(questions, kNodeTimeout)) {
     auto one = answer.and_then(&Answer::outcome).and_then(json::parse<api::NodeCounters>);
     if (one) all->push_back(std::move(*one));
   }
@@ -203,7 +214,7 @@ Result<> Cluster::set_recording(bool on, api::Sample sample) const {
     std::vector<Question> questions;
     add_questions(questions, those, on ? "PUT" : "DELETE", "/v1/recording");
     for (Question& question : questions) question.body = on ? json::print(sample) : "";
-    for (const Result<Answer>& answer : messenger_.ask_all(questions, kNodeTimeout)) {
+    for (const Result<Answer>& answer : messenger_.converse().ask_all(questions, kNodeTimeout)) {
       TERCET_TRY(answer.and_then(&Answer::outcome));
     }
     return {};
@@ -216,10 +227,11 @@ Result<> Cluster::set_recording(bool on, api::Sample sample) const {
 Result<> Cluster::download_record(const api::NodeStatus& node,
                                   const std::filesystem::path& into) const {
   std::ofstream file(into, std::ios::binary);
+  Conversation conversation = messenger_.converse();
   for (uint64_t offset = 0; file;) {
     const std::string url = fmt::format("{}/v1/record/{}", node.admin_url, offset);
     const Result<Bytes> piece =
-        messenger_.ask({"GET", url}, 4 * kNodeTimeout).and_then(&Answer::outcome);
+        conversation.ask({"GET", url}, 4 * kNodeTimeout).and_then(&Answer::outcome);
     TERCET_TRY(piece);
     file.write(piece->data(), std::ssize(*piece)).flush();
     offset += piece->size();

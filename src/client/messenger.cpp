@@ -6,6 +6,7 @@
 #include "base/json.h"
 #include "http/client.h"
 #include "http/headers.h"
+#include "runtime/lifetime.h"
 
 namespace tercet::client {
 namespace {
@@ -50,18 +51,25 @@ Result<Messenger> Messenger::create(const std::string& token, const std::string&
   return messenger;
 }
 
-Result<Answer> Messenger::ask(const Question& question, Duration timeout) const {
+Conversation::Conversation(std::shared_ptr<net::Tls> tls, Bytes headers)
+    : headers_(std::move(headers)),
+      loop_(std::make_unique<net::EventLoop>()),
+      client_(
+          std::make_unique<http::Client>(*loop_, http::Client::Options{.tls = std::move(tls)})) {}
+
+Conversation::~Conversation() = default;
+
+Result<Answer> Conversation::ask(const Question& question, Duration timeout) {
   return std::move(ask_all({question}, timeout).front());
 }
 
-std::vector<Result<Answer>> Messenger::ask_all(const std::vector<Question>& questions,
-                                               Duration timeout, bool first_success) const {
+std::vector<Result<Answer>> Conversation::ask_all(const std::vector<Question>& questions,
+                                                  Duration timeout, bool first_success) {
   std::vector<Result<Answer>> answers(questions.size(), fail("another answered first"));
   size_t unanswered = questions.size();
   if (unanswered == 0) return answers;
 
-  net::EventLoop loop;
-  http::Client client(loop, {.tls = tls_});
+  Lifetime waiting;  // Answers that were not waited for may come during a later question.
   for (size_t at = 0; at < questions.size(); ++at) {
     const Question& question = questions[at];
     const auto keep = [&, at](const Result<Response>& response) {
@@ -75,11 +83,12 @@ std::vector<Result<Answer>> Messenger::ask_all(const std::vector<Question>& ques
         answers[at] = fail("no answer from {}: {}", questions[at].url, response.error().message);
       }
       const bool enough = first_success && answers[at] && answers[at]->succeeded();
-      if (--unanswered == 0 || enough) loop.stop();
+      if (--unanswered == 0 || enough) loop_->stop();
     };
-    client.send({question.method, question.url, headers_, question.body}, timeout, keep);
+    client_->send({question.method, question.url, headers_, question.body}, timeout,
+                  waiting.guard(keep));
   }
-  loop.run();
+  loop_->run();
   return answers;
 }
 

@@ -11,7 +11,12 @@
 #include "base/time.h"
 
 namespace tercet::net {
+class EventLoop;
 class Tls;
+}  // namespace tercet::net
+
+namespace tercet::http {
+class Client;
 }
 
 namespace tercet::client {
@@ -32,6 +37,25 @@ struct Answer {
   Result<Bytes> outcome() const;
 };
 
+// For one thread. Its connections stay open from one question to the next, which spares the node a
+// TLS handshake for each.
+class Conversation {
+ public:
+  Conversation(std::shared_ptr<net::Tls> tls, Bytes headers);
+  ~Conversation();
+
+  Result<Answer> ask(const Question& question, Duration timeout);
+
+  // Asks side by side. With `first_success`, stops waiting for the others after one succeeds.
+  std::vector<Result<Answer>> ask_all(const std::vector<Question>& questions, Duration timeout,
+                                      bool first_success = false);
+
+ private:
+  const Bytes headers_;
+  const std::unique_ptr<net::EventLoop> loop_;
+  const std::unique_ptr<http::Client> client_;
+};
+
 class Messenger {
  public:
   // `authority` is a PEM certificate, or empty to trust those that the system does.
@@ -39,11 +63,7 @@ class Messenger {
 
   std::shared_ptr<net::Tls> tls() const { return tls_; }
 
-  Result<Answer> ask(const Question& question, Duration timeout) const;
-
-  // Asks side by side. With `first_success`, stops waiting for the others after one succeeds.
-  std::vector<Result<Answer>> ask_all(const std::vector<Question>& questions, Duration timeout,
-                                      bool first_success = false) const;
+  Conversation converse() const { return {tls_, headers_}; }
 
  private:
   Bytes headers_;

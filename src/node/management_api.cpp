@@ -13,7 +13,11 @@ namespace {
 using controller::Outcome;
 using Kind = controller::Refusal::Kind;
 
-constexpr size_t kMaxAdmissions = 32;
+// Fewer than the bulk lane has threads, so that status does not queue behind a crowd's modules.
+constexpr size_t kMaxAdmissions = 3;
+// Fewer than the admin port has connections.
+constexpr size_t kMaxWaitingDeployments = 768;
+constexpr size_t kMaxWaitingBytes = 256 << 20;
 constexpr size_t kMaxTenantAdmissions = 2;
 constexpr uint32_t kTenantRequestsPerSecond = 50;
 constexpr size_t kMaxStatusCallers = 256;
@@ -141,11 +145,27 @@ void ManagementApi::print_status() {
       });
 }
 
+// The operator's wait their turn. Refused, each would come back at once with its whole module.
 void ManagementApi::deploy(const Exchange& exchange) {
-  size_t& under_way = exchange.tenant ? allowance_of(*exchange.tenant).admissions : admissions_;
-  if (under_way == (exchange.tenant ? kMaxTenantAdmissions : kMaxAdmissions)) {
-    return exchange.refuse_for_now("too many deployments at once");
-  }
+  const bool too_many = exchange.tenant
+                            ? allowance_of(*exchange.tenant).admissions == kMaxTenantAdmissions
+                            : waiting_deployments_.size() == kMaxWaitingDeployments ||
+                                  waiting_bytes_ + exchange.body.size() > kMaxWaitingBytes;
+  if (too_many) return exchange.refuse_for_now("too many deployments at once: try again");
+  if (exchange.tenant) return check_and_deploy(exchange, allowance_of(*exchange.tenant).admissions);
+  waiting_deployments_.push_back(exchange);
+  waiting_bytes_ += exchange.body.size();
+  deploy_next();
+}
+
+void ManagementApi::deploy_next() {
+  if (waiting_deployments_.empty() || admissions_ == kMaxAdmissions) return;
+  waiting_bytes_ -= waiting_deployments_.front().body.size();
+  check_and_deploy(waiting_deployments_.front(), admissions_);
+  waiting_deployments_.pop_front();
+}
+
+void ManagementApi::check_and_deploy(const Exchange& exchange, size_t& under_way) {
   ++under_way;
   offload(
       node_.loop(), Lane::kBulk,
@@ -156,6 +176,7 @@ void ManagementApi::deploy(const Exchange& exchange) {
        exchange = Exchange{exchange.path, {}, exchange.tenant, {}, exchange.responder}](
           Outcome<controller::Deployment> admitted) {
         --under_way;
+        deploy_next();
         if (!admitted) return refuse(exchange, admitted.error());
         controller_.deploy(std::move(*admitted), when_serving(exchange));
       });

@@ -2,6 +2,7 @@
 // controllers redirect to it.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <string>
 #include <vector>
@@ -35,6 +36,8 @@ class ManagementApi {
   void status(const Exchange& exchange);
   void print_status();
   void deploy(const Exchange& exchange);
+  void deploy_next();
+  void check_and_deploy(const Exchange& exchange, size_t& under_way);
   void issue_token(const Exchange& exchange);
   // Passes on what the guest's gateway knows of it.
   void relay(const Exchange& exchange, const char* topic);
@@ -51,6 +54,8 @@ class ManagementApi {
   const HouseRules rules_;
   http::Client gateways_;
   size_t admissions_ = 0;  // Of the operator's modules, how many are being checked.
+  std::deque<Exchange> waiting_deployments_;
+  size_t waiting_bytes_ = 0;
   std::map<std::string, Allowance> allowances_;
   std::vector<Exchange> status_callers_;
   bool printing_status_ = false;
