@@ -14,7 +14,7 @@ namespace tercet::client {
 namespace {
 
 constexpr Duration kElectionTimeout = 10s;
-constexpr Duration kCrowdTimeout = 60s;
+constexpr Duration kCrowdTimeout = 30s;
 constexpr Duration kLeaderTimeout = 120s;  // A deployment waits for the guest to start.
 constexpr Duration kNodeTimeout = 5s;
 
@@ -62,9 +62,10 @@ Result<Cluster> Cluster::open(ClusterFile file) {
   return Cluster(std::move(file), std::move(*messenger));
 }
 
-// A port that is closed says so at once. A leader that is silent may only have a crowd at its door,
-// where the newest are let in first, so it is tried again for as long as `for_silence`.
-Result<std::string> Cluster::find_leader(Conversation& conversation, Duration for_silence) const {
+// A port that is closed says so at once. A leader that is silent may only be busy, and is tried
+// again. For longer if it speaks TLS: a crowd's handshakes are served newest first.
+Result<std::string> Cluster::find_leader(Conversation& conversation) const {
+  const bool uses_tls = file_.controllers.front().starts_with("https:");
   std::vector<Question> questions;
   for (const std::string& url : file_.controllers) questions.push_back({"GET", url + "/v1/leader"});
   const RealTime began = real_now();
@@ -79,7 +80,8 @@ Result<std::string> Cluster::find_leader(Conversation& conversation, Duration fo
     }
     const bool silence = real_now() - asked_at >= kNodeTimeout;
     const bool hopeful = refusal ? refusal->try_again : silence;
-    if (!hopeful || real_now() - began >= (silence ? for_silence : kElectionTimeout)) {
+    if (!hopeful ||
+        real_now() - began >= (silence && uses_tls ? kCrowdTimeout : kElectionTimeout)) {
       if (refusal) return refusal->outcome();
       return fail("{}. Is the cluster running? `tercet up --dir D` starts a local one again",
                   answers.front().error().message);
@@ -96,8 +98,7 @@ Result<Bytes> Cluster::ask_leader(const std::string& method, const std::string& 
   const RealTime deadline = real_now() + kElectionTimeout;
   Conversation conversation = messenger_.converse();
   while (true) {
-    const Result<std::string> leader =
-        find_leader(conversation, reading ? kElectionTimeout : kCrowdTimeout);
+    const Result<std::string> leader = find_leader(conversation);
     TERCET_TRY(leader);
     const Result<Answer> answer =
         conversation.ask({method, *leader + path, body}, reading ? kNodeTimeout : kLeaderTimeout);
@@ -140,7 +141,7 @@ Result<std::vector<api::LogEntry>> Cluster::logs(const std::string& name) const 
 Result<std::string> Cluster::leader_for_operator() const {
   TERCET_TRY(ask_leader("GET", "/v1/targets"));
   Conversation conversation = messenger_.converse();
-  return find_leader(conversation, kElectionTimeout);
+  return find_leader(conversation);
 }
 
 Result<api::GuestStatus> Cluster::move(const std::string& name, const std::string& gateway) const {

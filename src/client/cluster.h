@@ -75,7 +75,7 @@ class Cluster {
   Cluster(ClusterFile file, Messenger messenger)
       : file_(std::move(file)), messenger_(std::move(messenger)) {}
 
-  Result<std::string> find_leader(Conversation& conversation, Duration for_silence) const;
+  Result<std::string> find_leader(Conversation& conversation) const;
   Result<Bytes> ask_leader(const std::string& method, const std::string& path,
                            const Bytes& body = {}) const;
 
