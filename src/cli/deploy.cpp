@@ -49,7 +49,7 @@ void add_deploy(Command root) {
   privileged.option("--on", &guest.on, "Its hosts, if the placement rule allows them")
       .comma_separated()
       .value_name("HOST,HOST,HOST");
-  privileged.option("--gateway", &guest.gateway, "Its first gateway");
+  privileged.option("--gateway", &guest.gateway, "Its gateway, whenever that one is up");
   add_timing_options(command.group("Timing (tenants may choose only --release)"), guest);
   cluster_action(command, [&](const client::Cluster& cluster) { return deploy(cluster, options); });
 }

@@ -8,7 +8,8 @@ void add_move(Command root) {
   auto& name = command.keep<std::string>();
   auto& gateway = command.keep<std::string>();
   command.option("NAME", &name, "The guest").required();
-  command.option("GATEWAY", &gateway, "Its new gateway").required();
+  command.option("GATEWAY", &gateway, "Its gateway from now on, whenever that one is up")
+      .required();
 
   cluster_order(command, [&](const client::Cluster& cluster) {
     return cluster.move(name, gateway).map([](const api::GuestStatus& guest) {

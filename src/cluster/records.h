@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -61,8 +62,10 @@ struct GuestRecord {
   Assignment assignment;
   uint64_t rebuilds = 0;
   uint64_t rebuilds_before_epoch = 0;
+  // By the operator. The guest is elsewhere only while that one cannot serve it.
+  std::optional<GatewayId> chosen_gateway;
 
-  TERCET_FIELDS(spec, assignment, rebuilds, rebuilds_before_epoch)
+  TERCET_FIELDS(spec, assignment, rebuilds, rebuilds_before_epoch, chosen_gateway)
 };
 
 // Written before the module's chunks, so that no chunk is ever unaccounted for.

@@ -11,6 +11,11 @@ constexpr Duration kNewEpochGap = 3s;
 // A heartbeat that came this much later than the gateway's complaint was not already on its way.
 constexpr Duration kOutlivedBy = 300ms;
 
+// When all gateways come back together, the first must not be given everybody's guests. So for this
+// long none is given more than twice its share, or than a number that can hardly be a pile.
+constexpr Duration kMuster = 5s;
+constexpr size_t kFewGuests = 32;
+
 // A move refuses a guest's requests for a moment, so it is made only off a gateway that has been
 // busy, and much busier than another, for several rounds on end.
 constexpr Duration kBalanceRound = 1s;
@@ -21,12 +26,13 @@ constexpr uint64_t kBusyGateway = 30'000;
 }  // namespace
 
 GatewayKeeper::GatewayKeeper(const cluster::Context& context, Ledger& ledger, Roster& roster)
-    : context_(context), ledger_(ledger), roster_(roster) {}
+    : context_(context), ledger_(ledger), roster_(roster), shares_(context.loop, ledger) {}
 
 void GatewayKeeper::set_gateway(const GatewayId& id, std::optional<cluster::GatewayRecord> record) {
   gateways_.erase(id);
   if (record) gateways_.emplace(id, std::move(*record));
-  may_have_orphans_ = true;
+  place_orphans_at_ = context_.loop.now();
+  shares_.set_gateway(id, takes_guests(id));
 }
 
 bool GatewayKeeper::takes_guests(const GatewayId& id) const {
@@ -40,14 +46,26 @@ bool GatewayKeeper::is_orphan(const Guest& guest) const {
   return node.liveness == Liveness::kDown || node.incarnation != assignment.gateway_incarnation;
 }
 
+std::vector<GatewayId> GatewayKeeper::takers() const {
+  std::vector<GatewayId> ids;
+  for (const auto& [id, record] : gateways_) {
+    if (takes_guests(id)) ids.push_back(id);
+  }
+  return ids;
+}
+
 std::optional<GatewayId> GatewayKeeper::choose(const std::vector<Member>& seats,
                                                const std::optional<GatewayId>& except) const {
-  std::optional<GatewayId> best;
-  for (const auto& [id, record] : gateways_) {
-    if (id == except || !takes_guests(id)) continue;
-    if (!best || ledger_.load_of(id) < ledger_.load_of(*best)) best = id;
-  }
-  if (!best) return best;
+  std::vector<GatewayId> gateways = takers();
+  std::erase(gateways, except);
+  return choose_among(gateways, seats);
+}
+
+std::optional<GatewayId> GatewayKeeper::choose_among(const std::vector<GatewayId>& gateways,
+                                                     const std::vector<Member>& seats) const {
+  if (gateways.empty()) return std::nullopt;
+  GatewayId best =
+      std::ranges::min(gateways, {}, [&](const GatewayId& id) { return ledger_.load_of(id); });
 
   // Among the gateways that are nearly as idle, take the one with most of its neighbours: guests
   // that share a host and a gateway share their frames.
@@ -57,10 +75,9 @@ std::optional<GatewayId> GatewayKeeper::choose(const std::vector<Member>& seats,
       ++neighbours[ledger_.find(guest)->assignment().gateway];
     }
   }
-  const uint64_t nearly_as_idle = ledger_.load_of(*best) * 11 / 10 + Ledger::load_of(Guest{});
-  for (const auto& [id, record] : gateways_) {
-    if (id == except || !takes_guests(id) || ledger_.load_of(id) > nearly_as_idle) continue;
-    if (neighbours[id] > neighbours[*best]) best = id;
+  const uint64_t nearly_as_idle = ledger_.load_of(best) * 11 / 10 + Ledger::load_of(Guest{});
+  for (const GatewayId& id : gateways) {
+    if (ledger_.load_of(id) <= nearly_as_idle && neighbours[id] > neighbours[best]) best = id;
   }
   return best;
 }
@@ -122,19 +139,42 @@ bool GatewayKeeper::is_cut_off(const Guest& guest) const {
   return missed > 0 && dead <= seats.size() / 2 && missed + dead > seats.size() / 2;
 }
 
-void GatewayKeeper::tick() {
-  const RealTime now = context_.loop.now();
-  if (std::exchange(may_have_orphans_, false)) {
-    std::vector<const Guest*> orphans;
-    for (const auto& [id, guest] : ledger_.guests()) {
-      if (is_orphan(guest)) orphans.push_back(&guest);
-    }
-    // The busiest first: they are missed most, and the rest can then even out the load.
-    std::ranges::stable_sort(orphans, std::greater(), &Guest::requests_per_second);
-    for (const Guest* guest : orphans) {
-      hand_over(*guest, choose(guest->assignment().seats), "since that process is gone");
+void GatewayKeeper::place_orphans() {
+  place_orphans_at_ = RealTime::max();
+  std::vector<GatewayId> open = takers();
+  if (open.empty()) return;
+  const auto up_since = [&](const GatewayId& id) {
+    return roster_.node(Role::kGateway, id.value).up_since;
+  };
+  const RealTime mustered_at = up_since(std::ranges::min(open, {}, up_since)) + kMuster;
+  const bool mustering = context_.loop.now() < mustered_at;
+  if (mustering) place_orphans_at_ = mustered_at;
+  const size_t share = (ledger_.guests().size() + gateways_.size() - 1) / gateways_.size();
+  const size_t most = mustering ? std::max(2 * share, kFewGuests) : SIZE_MAX;
+
+  std::vector<const Guest*> orphans;
+  for (const auto& [id, guest] : ledger_.guests()) {
+    if (is_orphan(guest)) orphans.push_back(&guest);
+  }
+  // The busiest first: they are missed most, and the rest can then even out the load.
+  std::ranges::stable_sort(orphans, std::greater(), &Guest::requests_per_second);
+  for (const Guest* guest : orphans) {
+    const GatewayId own = guest->assignment().gateway;
+    if (takes_guests(own)) {
+      hand_over(*guest, own, "since that process has a successor");
+    } else if (!mustering ||
+               roster_.node(Role::kGateway, own.value).liveness != Liveness::kUnknown) {
+      std::erase_if(open, [&](const GatewayId& id) { return ledger_.count_on(id) >= most; });
+      hand_over(*guest, choose_among(open, guest->assignment().seats),
+                "since that process is gone");
     }
   }
+}
+
+void GatewayKeeper::tick() {
+  const RealTime now = context_.loop.now();
+  if (now >= place_orphans_at_) place_orphans();
+  if (const auto due = shares_.take_due()) move(*ledger_.find(due->guest), due->to);
   for (auto next = moves_.begin(); next != moves_.end();) {
     const auto [id, move] = *next++;
     const Guest* guest = ledger_.find(id);
@@ -152,9 +192,7 @@ void GatewayKeeper::tick() {
 
 void GatewayKeeper::balance() {
   std::vector<std::pair<uint64_t, GatewayId>> loads;
-  for (const auto& [id, record] : gateways_) {
-    if (takes_guests(id)) loads.emplace_back(ledger_.load_of(id), id);
-  }
+  for (const GatewayId& id : takers()) loads.emplace_back(ledger_.load_of(id), id);
   if (loads.size() < 2) return;
   const auto [idlest, busiest] = std::ranges::minmax(loads);
   const bool uneven = busiest.first > kBusyGateway && busiest.first > idlest.first * 3 / 2;
@@ -163,7 +201,8 @@ void GatewayKeeper::balance() {
 
   std::vector<const Guest*> movable;
   for (const auto& [id, guest] : ledger_.guests()) {
-    if (guest.assignment().gateway == busiest.second && guest.is(GuestState::kServing)) {
+    if (guest.assignment().gateway == busiest.second && guest.is(GuestState::kServing) &&
+        !guest.record.chosen_gateway) {
       movable.push_back(&guest);
     }
   }

@@ -3,10 +3,11 @@
 
 #include <map>
 #include <optional>
-#include <set>
+#include <vector>
 
 #include "controller/ledger.h"
 #include "controller/roster.h"
+#include "controller/shares.h"
 
 namespace tercet::controller {
 
@@ -40,6 +41,10 @@ class GatewayKeeper {
     RealTime deadline;
   };
 
+  std::vector<GatewayId> takers() const;
+  std::optional<GatewayId> choose_among(const std::vector<GatewayId>& gateways,
+                                        const std::vector<Member>& seats) const;
+  void place_orphans();
   void hand_over(const Guest& guest, const std::optional<GatewayId>& to, std::string_view why);
   bool is_cut_off(const Guest& guest) const;
   void balance();
@@ -48,7 +53,8 @@ class GatewayKeeper {
   Ledger& ledger_;
   Roster& roster_;
   std::map<GatewayId, cluster::GatewayRecord> gateways_;
-  bool may_have_orphans_ = true;
+  RealTime place_orphans_at_;
+  Shares shares_;
   std::map<GuestId, Move> moves_;
   RealTime next_balance_;
   int uneven_rounds_ = 0;

@@ -41,6 +41,7 @@ void Leader::move(const std::string& name, const GatewayId& gateway, Done<GuestS
   if (!gateways_.takes_guests(gateway)) {
     return done(refuse(Kind::kNotFound, "no gateway {} is up: see `tercet status`", gateway));
   }
+  ledger_.choose_gateway(guest.id(), gateway);
   if (guest.assignment().gateway == gateway) return await_serving(guest.id(), {}, std::move(done));
   gateways_.move(guest, gateway);
   await_serving(guest.id(), {guest.assignment().epoch.value + 1}, std::move(done));

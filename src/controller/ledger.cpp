@@ -80,12 +80,20 @@ Guest& Ledger::admit(GuestRecord record) {
   return guest;
 }
 
-const Guest& Ledger::add(GuestSpec spec, Assignment assignment) {
+const Guest& Ledger::add(GuestSpec spec, Assignment assignment,
+                         std::optional<GatewayId> chosen_gateway) {
   spec.id = chain_.take_guest_id();
   assignment.version = 1;
-  const Guest& guest = admit({std::move(spec), std::move(assignment)});
+  const Guest& guest = admit({.spec = std::move(spec),
+                              .assignment = std::move(assignment),
+                              .chosen_gateway = std::move(chosen_gateway)});
   write(nullptr, &guest.record);
   return guest;
+}
+
+void Ledger::choose_gateway(GuestId id, const GatewayId& gateway) {
+  GuestRecord& record = guests_.at(id).record;
+  if (std::exchange(record.chosen_gateway, gateway) != gateway) write(&record, &record);
 }
 
 void Ledger::reassign(GuestId id, Assignment assignment) {
@@ -165,13 +173,16 @@ void Ledger::enter(const Guest& guest) {
   }
   if (assignment.newcomer) footprint.newcomer = fleet_.place_of(assignment.newcomer->member.host);
   fleet_.put(guest.id(), std::move(footprint));
-  gateway_loads_[assignment.gateway] += load_of(guest);
+  Burden& burden = burdens_[assignment.gateway];
+  ++burden.guests;
+  burden.load += load_of(guest);
 }
 
 void Ledger::withdraw(const Guest& guest) {
   fleet_.erase(guest.id());
-  const GatewayId& gateway = guest.assignment().gateway;
-  if ((gateway_loads_[gateway] -= load_of(guest)) == 0) gateway_loads_.erase(gateway);
+  const auto burden = burdens_.find(guest.assignment().gateway);
+  burden->second.load -= load_of(guest);
+  if (--burden->second.guests == 0) burdens_.erase(burden);
 }
 
 void Ledger::rewrite(Guest& guest, GuestRecord record) {
@@ -267,9 +278,14 @@ void Ledger::reinstate(GuestId id, const HostId& seat) {
   rewrite(guest, std::move(record));
 }
 
+size_t Ledger::count_on(const GatewayId& gateway) const {
+  const auto found = burdens_.find(gateway);
+  return found == burdens_.end() ? 0 : found->second.guests;
+}
+
 uint64_t Ledger::load_of(const GatewayId& gateway) const {
-  const auto found = gateway_loads_.find(gateway);
-  return found == gateway_loads_.end() ? 0 : found->second;
+  const auto found = burdens_.find(gateway);
+  return found == burdens_.end() ? 0 : found->second.load;
 }
 
 uint64_t Ledger::load_of(const Guest& guest) {

@@ -53,7 +53,8 @@ class Ledger {
   std::vector<GuestId> guests_on(const HostId& host) const;
   bool uses_module(const std::string& hash) const { return module_users_.contains(hash); }
 
-  const Guest& add(GuestSpec spec, Assignment assignment);
+  const Guest& add(GuestSpec spec, Assignment assignment, std::optional<GatewayId> chosen_gateway);
+  void choose_gateway(GuestId id, const GatewayId& gateway);
   // Gives `assignment` the next version.
   void reassign(GuestId id, Assignment assignment);
   void remove(GuestId id);
@@ -71,6 +72,7 @@ class Ledger {
   // Gives a forgotten seat its residency again.
   void reinstate(GuestId id, const HostId& seat);
 
+  size_t count_on(const GatewayId& gateway) const;
   // Its guests' requests a second, and a little for each guest.
   uint64_t load_of(const GatewayId& gateway) const;
   static uint64_t load_of(const Guest& guest);
@@ -81,6 +83,11 @@ class Ledger {
   placement::Replacement replacement(const Guest& guest, const HostId& seat) const;
 
  private:
+  struct Burden {
+    size_t guests = 0;
+    uint64_t load = 0;
+  };
+
   Guest& admit(cluster::GuestRecord record);
   void enter(const Guest& guest);
   void withdraw(const Guest& guest);
@@ -94,7 +101,7 @@ class Ledger {
   std::map<std::string, GuestId> names_;
   std::map<HostId, cluster::HostRecord> hosts_;
   std::set<HostId> draining_;
-  std::map<GatewayId, uint64_t> gateway_loads_;
+  std::map<GatewayId, Burden> burdens_;
   std::map<std::string, size_t> module_users_;
   placement::Fleet fleet_;
 };

@@ -120,7 +120,8 @@ void Starter::place(const std::string& name) {
   GuestSpec spec = deployment.spec;
   spec.born = context_.loop.wall_time();
   if (spec.seed.empty()) spec.seed = to_hex(context_.loop.random_bytes(32));
-  finish(name, ledger_.add(std::move(spec), gateways_.handed_to(*gateway, assignment)).id());
+  assignment = gateways_.handed_to(*gateway, std::move(assignment));
+  finish(name, ledger_.add(std::move(spec), std::move(assignment), deployment.gateway).id());
 }
 
 void Starter::finish(const std::string& name, Outcome<GuestId> outcome) {
