@@ -137,7 +137,6 @@ std::optional<placement::Place> SeatKeeper::find_host(const placement::Replaceme
     const auto& leaver = fleet.host(*replacement.leaving).capacity;
     return leaver && leaver->machine == fleet.host(place).capacity->machine;
   };
-  const placement::Avoid is_swamped = swamped_machines();
   return suspects_.avoiding(desperate, [&](const placement::Avoid& suspect) {
     const auto unfit = [&](placement::Place place) {
       return guest.has_forgotten(fleet.host(place).id) || (suspect && suspect(place));
@@ -155,21 +154,10 @@ std::optional<placement::Place> SeatKeeper::find_host(const placement::Replaceme
 
 // The emptiest hosts are often all on one machine, which has just come back. It would be sent the
 // snapshots of every guest of the next machine to fail, and they would all wait for its network.
-placement::Avoid SeatKeeper::swamped_machines() const {
+bool SeatKeeper::is_swamped(placement::Place place) const {
   const placement::Fleet& fleet = ledger_.fleet();
-  std::map<std::string_view, size_t> builds_on;
-  size_t builds = 0;
-  for (const auto& [id, notes] : cases_) {
-    const auto place = notes.newcomer ? fleet.find(*notes.newcomer) : std::nullopt;
-    if (!place || !fleet.host(*place).capacity) continue;
-    ++builds_on[fleet.host(*place).capacity->machine];
-    ++builds;
-  }
-  return [&fleet, builds, builds_on = std::move(builds_on)](placement::Place place) {
-    const auto found = builds_on.find(fleet.host(place).capacity->machine);
-    return found != builds_on.end() &&
-           found->second >= builds / fleet.machines() + kBuildsOverShare;
-  };
+  return fleet.newcomers_on(fleet.host(place).capacity->machine) >=
+         fleet.newcomers() / fleet.machines() + kBuildsOverShare;
 }
 
 placement::Replacement SeatKeeper::last_resort(const Guest& guest, const Patient& patient) const {

@@ -69,7 +69,7 @@ class SeatKeeper {
   bool reinstate(const Guest& guest);
   std::optional<placement::Place> find_host(const placement::Replacement& replacement,
                                             bool desperate) const;
-  placement::Avoid swamped_machines() const;
+  bool is_swamped(placement::Place place) const;
   void restore_vacated_seat(const Guest& guest);
   void drop_newcomer(const Guest& guest);
   void ask_for_room(const Guest& guest, const Patient& patient);

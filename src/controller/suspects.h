@@ -21,6 +21,8 @@ class Suspects {
   void accuse_with_machine(placement::Place place) {
     const auto& host = fleet_.host(place);
     accuse(host.id);
+    std::erase_if(machine_accused_at_,
+                  [&](const auto& entry) { return loop_.now() - entry.second >= kMemory; });
     if (host.capacity && fleet_.machines() > 3) {
       machine_accused_at_[host.capacity->machine] = loop_.now();
     }
@@ -47,13 +49,15 @@ class Suspects {
   // that are in trouble right now stay out.
   template <class Choose>
   auto avoiding(bool desperate, Choose choose) const {
-    auto chosen = choose(accused_within(60s));
+    auto chosen = choose(accused_within(kMemory));
     if (!chosen) chosen = choose(accused_within(3s));
     if (!chosen && desperate) chosen = choose(placement::Avoid());
     return chosen;
   }
 
  private:
+  static constexpr Duration kMemory = 60s;
+
   placement::Avoid accused_within(Duration age) const {
     return [this, age](placement::Place place) {
       const auto is_in = [&](const auto& accused, const auto& name) {

@@ -60,7 +60,16 @@ template <class Change>
 void Fleet::change_host(Place place, Change change) {
   Host& host = hosts_[place];
   if (host.has_slot()) vacancies_.erase(rank(place));
+  if (host.capacity && host.newcomers > 0) {
+    newcomers_ -= host.newcomers;
+    const auto tally = newcomers_by_machine_.find(host.capacity->machine);
+    if ((tally->second -= host.newcomers) == 0) newcomers_by_machine_.erase(tally);
+  }
   change(host);
+  if (host.capacity && host.newcomers > 0) {
+    newcomers_ += host.newcomers;
+    newcomers_by_machine_[host.capacity->machine] += host.newcomers;
+  }
   if (host.has_slot()) vacancies_.insert(rank(place));
 }
 
@@ -87,6 +96,7 @@ void Fleet::put(GuestId guest, Footprint footprint) {
     change_host(place, [&](Host& host) {
       host.guests.push_back(guest);
       std::ranges::remove_copy(places, std::back_inserter(host.partners), place);
+      host.newcomers += place == footprint.newcomer;
       host.memory_mib += footprint.demand.memory_mib;
       host.mips += footprint.demand.mips;
       host.requests_per_second += footprint.requests_per_second;
@@ -106,11 +116,17 @@ void Fleet::erase(GuestId guest) {
       for (const Place other : places) {
         if (other != place) host.partners.erase(std::ranges::find(host.partners, other));
       }
+      host.newcomers -= place == footprint.newcomer;
       host.memory_mib -= footprint.demand.memory_mib;
       host.mips -= footprint.demand.mips;
       host.requests_per_second -= footprint.requests_per_second;
     });
   }
+}
+
+size_t Fleet::newcomers_on(const std::string& machine) const {
+  const auto found = newcomers_by_machine_.find(machine);
+  return found == newcomers_by_machine_.end() ? 0 : found->second;
 }
 
 bool Fleet::are_partners(Place one, Place other) const {

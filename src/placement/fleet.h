@@ -52,6 +52,7 @@ class Fleet {
     bool open = false;                 // It may be given replicas.
     std::vector<GuestId> guests;
     std::vector<Place> partners;
+    size_t newcomers = 0;
     uint64_t memory_mib = 0;
     uint64_t mips = 0;
     uint64_t requests_per_second = 0;
@@ -85,6 +86,8 @@ class Fleet {
   // Of the cluster's members, up or not.
   size_t members() const { return members_; }
   size_t machines() const { return hosts_by_machine_.size(); }
+  size_t newcomers() const { return newcomers_; }
+  size_t newcomers_on(const std::string& machine) const;
 
   bool are_partners(Place one, Place other) const;
   bool share_machine(Place one, Place other) const;
@@ -99,7 +102,9 @@ class Fleet {
   std::unordered_map<GuestId, Footprint> guests_;
   std::set<Rank> vacancies_;
   std::map<std::string, size_t> hosts_by_machine_;
+  std::map<std::string, size_t> newcomers_by_machine_;
   size_t members_ = 0;
+  size_t newcomers_ = 0;
 };
 
 }  // namespace tercet::placement

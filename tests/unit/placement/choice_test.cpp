@@ -39,6 +39,19 @@ TEST(Steiner, UsesEveryPairOnceWhereThatIsPossibleAndNoneTwiceElsewhere) {
   }
 }
 
+TEST(Fleet, CountsNewcomersOnTheMachinesThatTheirHostsAreOnNow) {
+  Fleet fleet = make_fleet(8, 4);
+  fleet.put({1}, {.seats = {0, 1, 2}, .newcomer = 3});
+  fleet.put({2}, {.seats = {4, 5, 6}, .newcomer = 7});
+  EXPECT_EQ(fleet.newcomers_on("3"), 2u);
+  fleet.set_host(7, Capacity{"elsewhere", 12}, true);
+  fleet.put({1}, {.seats = {0, 1, 3}});
+  EXPECT_EQ(fleet.newcomers_on("3"), 0u);
+  EXPECT_EQ(fleet.newcomers_on("elsewhere"), 1u);
+  fleet.set_host(7, std::nullopt, false);
+  EXPECT_EQ(fleet.newcomers(), 0u);
+}
+
 TEST(Choice, ANewcomerCountsInTheRule) {
   Fleet fleet = make_fleet(6, 1);
   fleet.put({1}, {.seats = {0, 1, 2}, .newcomer = 3});
