@@ -40,6 +40,16 @@ class UnderLoad(ClusterTest):
         self.verify()
 
 
+class Growing(ClusterTest):
+    def test_a_gateway_that_is_added_comes_to_carry_its_share(self):
+        self.start(hosts=7)
+        self.start_load(["h1,h2,h3", "h1,h4,h5", "h1,h6,h7", "h2,h4,h6"], rate=400)
+        self.cluster.up(gateways=2)
+        wait_until("each has two guests", lambda: all(
+            gateway["guests"] == 2 for gateway in self.cluster.status()["gateways"]))
+        self.verify()
+
+
 class Issuer(http.server.ThreadingHTTPServer):
     """Approves every charge, but only once `answering` is set."""
 
