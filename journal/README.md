@@ -36,6 +36,7 @@ before any code.
 - [Small clusters](placement-in-small-clusters.md): filled after a Steiner system, looking one failure ahead.
 - [Vacating a dead seat](vacating-a-dead-seat.md): it is cut off, not deleted, when the rule leaves no other way.
 - [Neighbours on one gateway](neighbours-on-one-gateway.md): together or apart, both measured.
+- [Sharing guests among gateways](sharing-guests-among-gateways.md): the first to come back got them all; moves that no host can cause.
 - [One key for leadership](one-key-for-leadership.md): the leader's heartbeat, fence and check in one.
 - [Losing the worst machine](losing-the-worst-machine.md): one fault that took both leaders cost up to 8 s, in five waits one after another.
 - [An empty etcd](an-empty-etcd-must-not-empty-the-disks.md): it must not empty the disks.
@@ -54,6 +55,7 @@ before any code.
 - [What HTTP costs](what-http-costs.md): over half of a gateway's time is the kernel's.
 - [A fleet on one machine](a-fleet-on-one-machine.md): what went wrong with 600 hosts.
 - [Across machines](across-machines.md): what one machine could not show.
+- [A crowd of deployments](a-crowd-of-deployments.md): each refusal cost two more handshakes.
 - [Ticking together](ticking-together.md): a common phase for gateways on different machines, and what it costs.
 - [When to give up a newcomer](giving-up-a-newcomer.md): it earns its time by what it receives and replays.
 
