@@ -26,6 +26,7 @@ using State = Process::State;
 
 // Since the last process became ready, so that a large cluster on few cores has the time it needs.
 constexpr Duration kStartPatience = 30s;
+constexpr Duration kRecoveryPatience = 5s;  // Some guests never recover without the operator.
 constexpr Duration kStopPatience = 10s;
 constexpr Duration kPollPeriod = 25ms;
 
@@ -147,6 +148,15 @@ Result<api::Status> LocalCluster::start() const {
   return status;
 }
 
+// A gateway is ready a moment before it has been given its guests, and refuses their requests.
+bool LocalCluster::awaits_guests(const std::vector<Member>& members, const api::Status& status) {
+  return std::ranges::any_of(status.guests, [&](const api::GuestStatus& guest) {
+    return guest.state == "recovering" && std::ranges::any_of(members, [&](const Member& member) {
+             return member.started_now && member.place.id() == guest.gateway;
+           });
+  });
+}
+
 // Looks for the dead in every round: one that was killed a moment ago may have seemed alive.
 Result<api::Status> LocalCluster::await_ready(std::vector<Member>& members) const {
   const Result<client::Cluster> cluster = client::Cluster::open(cluster_file());
@@ -183,6 +193,8 @@ Result<api::Status> LocalCluster::await_ready(std::vector<Member>& members) cons
         const bool is_node = member.place.role != "etcd";
         if (member.started_now && is_node && !known.contains(member.process.pid)) awaited = &member;
       }
+      const bool early = status && awaits_guests(members, *status);
+      if (!awaited && early && real_now() - progress < kRecoveryPatience) continue;
       if (!awaited && (status || real_now() - progress > kStartPatience)) return status;
     }
     if (awaited && real_now() - progress > kStartPatience) {

@@ -25,7 +25,7 @@ class LocalCluster {
   std::filesystem::path cluster_file() const { return folder_ / "cluster.json"; }
 
   // Starts whatever is not running, and waits until that is ready. If that fails and nothing was
-  // running before, it leaves nothing running.
+  // running before, it leaves nothing running. It waits a little for a new gateway's guests too.
   Result<api::Status> start() const;
   // Returns how many processes were running.
   Result<size_t> stop() const;
@@ -44,6 +44,7 @@ class LocalCluster {
   Result<> write_cluster_file() const;
   std::vector<Member> members() const;
   Result<> revive(Member& member) const;
+  static bool awaits_guests(const std::vector<Member>& members, const api::Status& status);
   Result<api::Status> await_ready(std::vector<Member>& members) const;
   std::filesystem::path log_of(const Place& place) const;
   std::filesystem::path run_file_of(const Place& place) const;

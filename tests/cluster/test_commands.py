@@ -160,6 +160,13 @@ class UpAndDown(ClusterTest):
         cluster.up()
         self.assertEqual(request("POST", url + "/transfer", TRANSFER, key).body, first.body)
 
+    def test_up_returns_only_once_the_guests_of_a_cluster_that_was_down_are_recovered(self):
+        cluster = self.start(hosts=3)
+        cluster.deploy("shop")
+        cluster.down()
+        status = json.loads(tercet("up", "--dir", cluster.folder, "--detach", "--json").stdout)
+        self.assertNotEqual(status["guests"][0]["state"], "recovering")
+
     def make_folder(self):
         folder = pathlib.Path(tempfile.mkdtemp(prefix="tercet-test-"))
         self.addCleanup(shutil.rmtree, folder)
