@@ -5,6 +5,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/resource.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -21,6 +22,15 @@ namespace {
 constexpr size_t kNewcomersFirstRead = 1024;
 
 bool must_wait(int error) { return error == EAGAIN || error == EINTR; }
+
+// Dialling leaves the last descriptors for files and event loops, which cannot do without them.
+// The kernel gives out the lowest that is free.
+bool is_of_reserve(const Descriptor& descriptor) {
+  constexpr rlim_t kReserve = 64;
+  rlimit files{};
+  return getrlimit(RLIMIT_NOFILE, &files) == 0 && files.rlim_cur > 4 * kReserve &&
+         static_cast<rlim_t>(descriptor.get()) >= files.rlim_cur - kReserve;
+}
 
 class TcpStream final : public Stream, private Poller::Watcher {
  public:
@@ -216,6 +226,10 @@ std::unique_ptr<Stream> adopt_socket(EventLoop& loop, Descriptor socket, Priorit
 
 Descriptor open_socket(int family) {
   Descriptor socket(::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (socket && is_of_reserve(socket)) {
+    socket = Descriptor();
+    errno = EMFILE;
+  }
   if (!socket) return socket;
   const auto set = [&](int level, int option, int value) {
     ::setsockopt(socket.get(), level, option, &value, sizeof value);

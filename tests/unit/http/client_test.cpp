@@ -1,10 +1,14 @@
 #include "http/client.h"
 
+#include <sys/resource.h>
+#include <sys/socket.h>
+
 #include <deque>
 
 #include "http/server.h"
 #include "net/acceptor.h"
 #include "net/credentials.h"
+#include "net/tcp_stream.h"
 #include "support/loop_test.h"
 #include "support/temporary_folder.h"
 
@@ -148,6 +152,18 @@ TEST_F(ClientTest, TlsChecksTheAuthorityTheHostAndTheClient) {
   const net::TlsFiles other = *net::issue_certificate(folder.path(), "other", {"127.0.0.2"});
   EXPECT_THAT(ask(known, {"GET", echo_server(*net::Tls::for_server(other))}),
               HasSubstr("mismatch"));
+}
+
+TEST(Fetch, FailsCleanlyWhenOtherSocketsHaveTakenAllThatTheyMay) {
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit few{512, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &few);
+  std::vector<net::Descriptor> sockets;
+  while (sockets.emplace_back(net::open_socket(AF_INET))) continue;
+  // A loop raises the limit again, but only once it has its own descriptors.
+  EXPECT_FALSE(fetch({"GET", "http://127.0.0.1:1"}, 10s));
+  setrlimit(RLIMIT_NOFILE, &usual);
 }
 
 }  // namespace
