@@ -48,10 +48,12 @@ void Election::stand(const Store::Item& seen, PulseRecord pulse) {
     not_before_ = context_.loop.now() + (outcome ? kRetryIfBeaten : kRetryIfUnanswered);
     if (outcome) mirror_.refresh();
   };
-  context_.store.commit(
-      {{{keys::kPulse, seen.modified}},
-       {{keys::kPulse, print_record(pulse)}, {keys::kLeader, print_record(self_)}}},
-      lifetime_.guard(count));
+  // Nodes dial by its own record, whose first writing may still wait among hundreds of theirs.
+  context_.store.commit({{{keys::kPulse, seen.modified}},
+                         {{keys::kPulse, print_record(pulse)},
+                          {keys::kLeader, print_record(self_)},
+                          {keys::kControllers + self_.id, print_record(self_)}}},
+                        lifetime_.guard(count));
 }
 
 }  // namespace tercet::controller
