@@ -61,9 +61,19 @@ std::optional<GatewayId> GatewayKeeper::choose(const std::vector<Member>& seats,
   return choose_among(gateways, seats);
 }
 
-std::optional<GatewayId> GatewayKeeper::choose_among(const std::vector<GatewayId>& gateways,
+std::optional<GatewayId> GatewayKeeper::choose_among(std::vector<GatewayId> gateways,
                                                      const std::vector<Member>& seats) const {
   if (gateways.empty()) return std::nullopt;
+  // A neighbour that slows a seat's machine would slow a gateway there too, which nothing hides.
+  // And if the machine failed, the guest would wait for a gateway and then for a replica.
+  const auto is_beside_a_seat = [&](const GatewayId& id) {
+    return std::ranges::any_of(seats, [&](const Member& seat) {
+      return ledger_.machine_of(seat.host) == gateways_.at(id).machine;
+    });
+  };
+  if (2 * std::ranges::count_if(gateways, is_beside_a_seat) <= std::ssize(gateways)) {
+    std::erase_if(gateways, is_beside_a_seat);
+  }
   GatewayId best =
       std::ranges::min(gateways, {}, [&](const GatewayId& id) { return ledger_.load_of(id); });
 

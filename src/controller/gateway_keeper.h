@@ -44,7 +44,7 @@ class GatewayKeeper {
   };
 
   std::vector<GatewayId> takers() const;
-  std::optional<GatewayId> choose_among(const std::vector<GatewayId>& gateways,
+  std::optional<GatewayId> choose_among(std::vector<GatewayId> gateways,
                                         const std::vector<Member>& seats) const;
   void place_orphans();
   void hand_over(const Guest& guest, const std::optional<GatewayId>& to, std::string_view why);

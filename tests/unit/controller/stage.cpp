@@ -56,7 +56,11 @@ void Stage::start_gateway(const std::string& id) {
     for (const auto& [guest, report] : gateway.reports) reports.push_back(report);
     return reports;
   };
-  gateway.agent.emplace(gateway.context(), GatewayRecord{{.id = id}, "http://" + id}, handler);
+  gateway.agent.emplace(
+      gateway.context(),
+      GatewayRecord{{.id = id, .machine = machine_of.try_emplace(id, id).first->second},
+                    "http://" + id},
+      handler);
   gateway.timer = gateway.process.loop.make_timer([this, &gateway] { play_gateway(gateway); });
   play_gateway(gateway);
 }

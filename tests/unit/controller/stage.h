@@ -88,7 +88,7 @@ class Stage : public testing::Test {
   std::map<std::string, Host> hosts;
   std::map<std::string, Gateway> gateways;
   std::map<std::string, Chief> controllers;
-  std::map<std::string, std::string> machine_of;  // A host that is not here has its own.
+  std::map<std::string, std::string> machine_of;  // A node that is not here has its own.
   bool swaps_held = false;                        // Newcomers never become ready.
   bool recoveries_held = false;                   // No later epoch gets the log.
   size_t newcomers_added = 0;

@@ -32,6 +32,14 @@ TEST_F(Starting, EveryGatewayKnowsTheOwner) {
   EXPECT_EQ(gateways.at("g2").agent->find("other").spec, nullptr);
 }
 
+TEST_F(Starting, AGuestsGatewayKeepsOffTheMachinesOfItsSeats) {
+  machine_of["g1"] = "h1";
+  start_cluster(9);
+  EXPECT_EQ(deploy("a", {{"h1"}, {"h2"}, {"h3"}})->assignment.gateway.value, "g2");
+  EXPECT_EQ(deploy("b", {{"h1"}, {"h4"}, {"h5"}})->assignment.gateway.value, "g2");
+  EXPECT_EQ(deploy("c", {{"h2"}, {"h4"}, {"h6"}})->assignment.gateway.value, "g1");
+}
+
 TEST_F(Starting, ConcurrentStartsFillTheClusterAndTheRestAreRefused) {
   start_cluster(9);
   std::vector<Outcome<GuestStatus>> outcomes;
