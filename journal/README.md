@@ -71,6 +71,7 @@ before any code.
 - [What the simulator found](what-the-simulator-found.md): bugs in the system, and bugs in the checks.
 - [Testing real processes](testing-real-processes.md): the tests passed at once, so we tested the tests.
 - [A second reading](a-second-reading.md): three bugs that the simulator could not see.
+- [A third reading](a-third-reading.md): four bugs around offers and swaps, and one in the audit.
 - [Checking replies as they come](checking-replies-as-they-come.md): the guest names the order, and a model replays it.
 - [Auditing incomplete records](auditing-incomplete-records.md): a missing event counts only while the node was recording.
 - [Denying the CPU](denying-the-cpu.md): slowing one host of many, and no other.
