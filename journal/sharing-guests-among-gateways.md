@@ -27,7 +27,8 @@ and after 5 s whatever happens. A failure among gateways that were already up is
 A gateway that comes with less than half of its share is filled up, once it has stayed for 5 s. Guests are drawn by lot from the fullest gateways, 20 a second.
 The half is there because every gateway has just come, to a new leader, and an election should move nobody.
 
-The lot ignores rates, so the load is even only on average. Guests that start later mend that. A guest that does not serve when its turn comes is put off, because a new gateway needs more seats to recover than the old one.
+The lot ignores rates, so the load is even only on average. Guests that start later mend that. It also ignores seats, so it may give a guest a gateway on the machine of one.
+A guest that does not serve when its turn comes is put off, because a new gateway needs more seats to recover than the old one.
 Only that guest can notice, and it has already seen its pause. No other takes its turn.
 
 `deploy --gateway` is our advice for tenants who must not hear each other, and any balancing would have undone it. So the operator's choice is now recorded. Such a guest is never drawn,

@@ -22,7 +22,7 @@ void Shares::set_gateway(const GatewayId& id, bool takes_guests) {
   std::erase_if(plans_, [&](const auto& entry) { return entry.second.to == id; });
   if (!takes_guests) return;
   gateways_.insert(id);
-  arrivals_[id] = {loop_.now() + kSteadyAfter, ledger_.count_on(id)};
+  arrivals_[id] = {loop_.now() + kSteadyAfter, ledger_.count_on(id), ledger_.guests().size()};
 }
 
 // One gateway at a time, since each looks at every guest.
@@ -35,7 +35,7 @@ void Shares::make_plans() {
   arrivals_.erase(steady);
   recall_guests_of(id);
   // To a new leader every gateway has just come, and busy guests may well have made them uneven.
-  if (2 * arrival.guests < share()) fill(id);
+  if (2 * arrival.its_guests < arrival.all_guests / gateways_.size()) fill(id);
 }
 
 std::optional<Shares::Move> Shares::take_due() {

@@ -29,7 +29,9 @@ class Shares {
  private:
   struct Arrival {
     RealTime steady_at;
-    size_t guests = 0;  // That it had when it came.
+    // When it came:
+    size_t its_guests = 0;
+    size_t all_guests = 0;
   };
   struct Plan {
     GatewayId to;

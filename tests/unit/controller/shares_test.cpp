@@ -16,6 +16,13 @@ class Sharing : public Stage {
     wait(6s);
   }
   static std::string name_of(int guest) { return fmt::format("guest{}", guest); }
+  void stop_on(const std::string& gateway, int guests) {
+    for (int n = 0; guests > 0; ++n) {
+      if (record(name_of(n)).assignment.gateway.value != gateway) continue;
+      ASSERT_TRUE(stop(name_of(n)));
+      --guests;
+    }
+  }
 
   // Of the gateways that run.
   std::vector<size_t> counts() const {
@@ -104,13 +111,19 @@ TEST_F(Sharing, AGatewayThatKeepsFailingIsGivenNobody) {
 
 TEST_F(Sharing, ANewLeaderLeavesGatewaysThatAreSomewhatUneven) {
   start_with(2, 20);
-  for (int n = 0, stopped = 0; stopped < 5; ++n) {
-    if (record(name_of(n)).assignment.gateway.value == "g2")
-      stopped += stop(name_of(n)).has_value();
-  }
+  stop_on("g2", 4);
+  ASSERT_GT(counts().front(), counts().back() + 1);
   kill(leader_id());
   wait(20s);
-  EXPECT_THAT(counts(), ElementsAre(10u, 5u));
+  EXPECT_EQ(moves(), 0u);
+}
+
+TEST_F(Sharing, GatewaysThatCameBeforeAnyGuestAreOwedNone) {
+  start_cluster(60);
+  for (int n = 0; n < 12; ++n) ASSERT_TRUE(deploy(name_of(n)));
+  stop_on("g2", 4);
+  wait(20s);
+  EXPECT_EQ(moves(), 0u);
 }
 
 TEST_F(Sharing, AGuestThatIsPausedMovesOnceItServesAndNoOtherInItsPlace) {
