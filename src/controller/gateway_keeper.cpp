@@ -92,16 +92,6 @@ std::optional<GatewayId> GatewayKeeper::choose_among(std::vector<GatewayId> gate
   return best;
 }
 
-placement::Gateway GatewayKeeper::describe(const GatewayId& id) const {
-  placement::Gateway gateway{.machine = gateways_.at(id).machine};
-  for (const auto& [guest_id, guest] : ledger_.guests()) {
-    if (guest.assignment().gateway != id) continue;
-    const std::vector<placement::Place>& seats = ledger_.fleet().footprint(guest_id).seats;
-    gateway.linked.insert(seats.begin(), seats.end());
-  }
-  return gateway;
-}
-
 Assignment GatewayKeeper::handed_to(const GatewayId& gateway, Assignment assignment) const {
   ++assignment.epoch.value;
   assignment.gateway = gateway;

@@ -24,8 +24,6 @@ class GatewayKeeper {
 
   std::optional<GatewayId> choose(const std::vector<Member>& seats,
                                   const std::optional<GatewayId>& except = {}) const;
-  // For choosing a new guest's seats, if it is to have that gateway.
-  placement::Gateway describe(const GatewayId& id) const;
   // `assignment` in its next epoch, on that gateway.
   Assignment handed_to(const GatewayId& gateway, Assignment assignment) const;
 

@@ -75,11 +75,9 @@ void Starter::start(Deployment deployment, Done<GuestId> done) {
 
 Outcome<std::vector<placement::Place>> Starter::find_seats(const Deployment& deployment) {
   const placement::Fleet& fleet = ledger_.fleet();
-  placement::Start start = start_of(deployment.spec);
+  const placement::Start start = start_of(deployment.spec);
   const std::string& name = deployment.spec.name;
   if (deployment.on.empty()) {
-    const auto gateway = deployment.gateway ? deployment.gateway : gateways_.choose({});
-    if (gateway && gateways_.takes_guests(*gateway)) start.gateway = gateways_.describe(*gateway);
     const auto seats = suspects_.avoiding(
         true, [&](const placement::Avoid& avoid) { return choose_seats(fleet, start, avoid); });
     if (seats) return *seats;

@@ -12,9 +12,6 @@ namespace {
 // In a large fleet, three compatible hosts are nearly always among the few emptiest.
 constexpr size_t kShortList = 24;
 constexpr size_t kAll = std::numeric_limits<size_t>::max();
-// A host that the gateway favours counts as this much emptier, and one that it shuns as this much
-// fuller. A factor, so that no guests are put together while there are empty hosts.
-constexpr double kSway = 1.25;
 
 // With two machines the rule asks nothing, but it is still better to use both.
 std::vector<size_t> machine_counts_to_try(const Fleet& fleet) {
@@ -85,29 +82,11 @@ std::optional<Triple> first_triple(const Fleet& fleet, const Demand& demand, con
   return std::nullopt;
 }
 
-std::optional<Triple> best_large_triple(const Fleet& fleet, const Start& start, const Avoid& avoid,
-                                        size_t machines) {
-  const Gateway& gateway = start.gateway;
-  std::vector<Place> places = list_fitting(fleet, start.demand, avoid, kShortList);
-  for (const Place place : gateway.linked) {
-    const bool fits = fleet.host(place).fits(start.demand) && !(avoid && avoid(place));
-    if (fits && std::ranges::count(places, place) == 0) places.push_back(place);
-  }
-  std::ranges::stable_sort(places, {}, [&](Place place) {
-    const Fleet::Host& host = fleet.host(place);
-    const bool shunned = fleet.machines() > 3 && host.capacity->machine == gateway.machine;
-    const double weight = shunned ? kSway : gateway.linked.contains(place) ? 1 / kSway : 1;
-    return std::pair(host.pressure() * weight, weight);
-  });
-  const std::vector<Triple> found = list_triples(fleet, places, machines, 1);
-  return found.empty() ? first_triple(fleet, start.demand, avoid, machines) : found.front();
-}
-
-std::optional<Triple> best_small_triple(const Fleet& fleet, const Start& start, const Avoid& avoid,
-                                        size_t machines) {
+std::optional<Triple> best_small_triple(const Fleet& fleet, const Demand& demand,
+                                        const Avoid& avoid, size_t machines) {
   constexpr size_t kCompared = 256;
   const SmallCluster cluster(fleet);
-  const std::vector<Place> places = list_fitting(fleet, start.demand, avoid, kAll);
+  const std::vector<Place> places = list_fitting(fleet, demand, avoid, kAll);
   std::vector<Triple> triples = cluster.free_triples_of_blueprint(places);
   std::erase_if(triples, [&](const Triple& one) { return count_machines(fleet, one) < machines; });
   if (triples.empty()) triples = list_triples(fleet, places, machines, kCompared);
@@ -174,9 +153,9 @@ std::optional<std::vector<Place>> choose_seats(const Fleet& fleet, const Start& 
     std::vector<Place> emptiest = list_fitting(fleet, start.demand, avoid, 1);
     return emptiest.empty() ? std::nullopt : std::optional(std::move(emptiest));
   }
-  const auto choose = SmallCluster::is_one(fleet) ? best_small_triple : best_large_triple;
+  const auto choose = fleet.members() <= SmallCluster::kMaxHosts ? best_small_triple : first_triple;
   for (const size_t machines : machine_counts_to_try(fleet)) {
-    if (const auto triple = choose(fleet, start, avoid, machines)) {
+    if (const auto triple = choose(fleet, start.demand, avoid, machines)) {
       return std::vector(triple->begin(), triple->end());
     }
   }

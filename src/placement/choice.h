@@ -6,7 +6,6 @@
 
 #include <functional>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -18,19 +17,9 @@ namespace tercet::placement {
 // Holds of hosts that must not be chosen. May be empty.
 using Avoid = std::function<bool(Place)>;
 
-// What is known of the gateway that a new guest will have. It sways the choice among hosts that are
-// about equally full, and never decides whether there is one.
-struct Gateway {
-  // Guests that share a host and a gateway share their frames, so these hosts come first.
-  std::set<Place> linked;
-  // Its hosts come last: what slows or fails one of them would reach the gateway too.
-  std::string machine;
-};
-
 struct Start {
   Demand demand;
   size_t seats = 3;  // Or 1.
-  Gateway gateway;
 };
 
 // `leaving` is empty if the seat to be filled is on no host any more.

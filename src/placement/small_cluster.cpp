@@ -1,7 +1,6 @@
 #include "placement/small_cluster.h"
 
 #include <algorithm>
-#include <limits>
 #include <tuple>
 
 namespace tercet::placement {
@@ -11,15 +10,6 @@ SmallCluster::Set SmallCluster::set_of(const Places& places) const {
   Set set = 0;
   for (const Place place : places) set |= bits_[place];
   return set;
-}
-
-// A full host has two partners for each slot. Pairs are scarce if that is half of the cluster.
-bool SmallCluster::is_one(const Fleet& fleet) {
-  const auto is_short_of_strangers = [&](const Fleet::Host& host) {
-    return host.capacity && 4 * host.capacity->slots >= fleet.members();
-  };
-  return fleet.members() < std::numeric_limits<Set>::digits &&
-         std::ranges::any_of(fleet.hosts(), is_short_of_strangers);
 }
 
 SmallCluster::SmallCluster(const Fleet& fleet) : fleet_(fleet), bits_(fleet.hosts().size()) {

@@ -14,9 +14,9 @@ namespace tercet::placement {
 
 class SmallCluster {
  public:
-  static bool is_one(const Fleet& fleet);
+  static constexpr size_t kMaxHosts = 63;
 
-  // `fleet` is one, and must not change while this lives.
+  // `fleet` has at most kMaxHosts members, and must not change while this lives.
   explicit SmallCluster(const Fleet& fleet);
 
   // The triples of a Steiner system that lie within `places` and have no pair in use.
