@@ -62,6 +62,14 @@ TEST_F(Sharing, TheFirstGatewayToReturnGetsNoMoreThanTwiceItsShareAndThenAllAreE
 
 TEST_F(Sharing, AGatewayThatHasRegisteredButNotYetCalledKeepsItsGuests) {
   start_with(4, 40);
+  const auto owners = [&] {
+    std::vector<GatewayId> all;
+    for (int n = 0; n < 40; ++n) all.push_back(record(name_of(n)).assignment.gateway);
+    return all;
+  };
+  const std::vector<GatewayId> owners_before = owners();
+  const std::vector<size_t> counts_before = counts();
+  ASSERT_GT(counts_before.back(), 0u);
   cut_power();
   world.fabric.cut("g4", "c1");
   for (const char* id : {"g1", "g2", "g3", "g4"}) start_gateway(id);
@@ -71,7 +79,8 @@ TEST_F(Sharing, AGatewayThatHasRegisteredButNotYetCalledKeepsItsGuests) {
   wait(100ms);
   world.fabric.mend("g4", "c1");
   wait(1s);
-  EXPECT_THAT(counts(), Each(10u));
+  EXPECT_EQ(counts(), counts_before);
+  EXPECT_EQ(owners(), owners_before);
 }
 
 TEST_F(Sharing, NoGuestWaitsForLongForGatewaysThatDoNotReturn) {
