@@ -16,6 +16,8 @@ constexpr Duration kReconnectGrace = 80ms;
 // For each node. They all dial a new controller at once, and each handshake waits for those before
 // it.
 constexpr Duration kGreetingTime = 6ms;
+// If they are really gone, this still leaves time to move their guests within the bound on a pause.
+constexpr Duration kDoubtedSilence = 1400ms;
 constexpr Duration kBehindAfter = 500ms;
 constexpr Duration kNudgeGap = 3s;
 constexpr Duration kLostTrackAfter = 2s;
@@ -235,6 +237,17 @@ bool Roster::is_overdue(Role role, const std::string& id) const {
   const RealTime heard_at = node(role, id).heard_at;
   return heard_at != RealTime() &&
          ticked_at_ - std::max(heard_at, woke_at_) > heartbeat_period(role) * 3 / 2;
+}
+
+bool Roster::doubts_its_hearing(Role role) const {
+  size_t all = 0, silent = 0;
+  for (const auto& [name, member] : members_) {
+    if (name.first != role) continue;
+    ++all;
+    silent += !member.hung_up && is_overdue(role, name.second) &&
+              ticked_at_ - member.heard_at < kDoubtedSilence;
+  }
+  return 2 * silent > all;
 }
 
 bool Roster::awaits(Role role) const {

@@ -28,6 +28,16 @@ TEST_F(Failover, APausedGatewayLosesItsGuestsAndLetsGoWhenItWakes) {
   EXPECT_TRUE(eventually([&] { return gateways.at("g1").guests.empty(); }));
 }
 
+TEST_F(Failover, WhenMostGatewaysFallSilentTogetherTheyAreGivenLongerButNotForEver) {
+  start_gateway("g3");
+  wait(1s);
+  for (const char* id : {"g1", "g2"}) gateways.at(id).process.loop.pause_for(1200ms);
+  wait(3s);
+  EXPECT_EQ(epoch(), 1u);
+  for (const char* id : {"g1", "g2"}) gateways.at(id).process.loop.pause_for(1min);
+  EXPECT_TRUE(reaches("g3", 1500ms));
+}
+
 TEST_F(Failover, ARestartedGatewayGetsItsGuestsInANewEpoch) {
   kill("g2");
   kill("g1");
