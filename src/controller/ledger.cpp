@@ -100,6 +100,9 @@ void Ledger::reassign(GuestId id, Assignment assignment) {
   Guest& guest = guests_.at(id);
   GuestRecord record = guest.record;
   assignment.version = record.assignment.version + 1;
+  if (assignment.newcomer && assignment.newcomer->named_in == 0) {
+    assignment.newcomer->named_in = assignment.version;
+  }
   if (assignment.epoch != record.assignment.epoch) {
     record.rebuilds_before_epoch = record.rebuilds;
     guest.epoch_since = context_.loop.now();
@@ -211,7 +214,8 @@ void Ledger::write(const GuestRecord* before, const GuestRecord* after) {
   for (const HostId& host : new_hosts) {
     const Epoch epoch = after->assignment.epoch;
     if (old_hosts.contains(host) && before->assignment.epoch == epoch) continue;
-    writes.push_back({keys::residency(host, spec.id), print_record(Residency{spec, epoch})});
+    writes.push_back({keys::residency(host, spec.id),
+                      print_record(Residency{spec, epoch, after->assignment.version})});
   }
   chain_.append(std::move(writes));
 }

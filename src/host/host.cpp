@@ -81,16 +81,17 @@ void Host::set_residencies(const std::vector<Residency>& residencies) {
   if (stopped_) return;
   std::set<GuestId> wanted;
   shortest_tick_ = Timing{}.tick;
-  for (const auto& [spec, epoch] : residencies) {
+  for (const auto& [spec, epoch, version] : residencies) {
     shortest_tick_ = std::min(shortest_tick_, spec.timing.tick);
     wanted.insert(spec.id);
-    if (Resident* resident = resident_of(spec.id)) {
-      resident->seat().promise(epoch);
-      continue;
+    std::unique_ptr<Resident>& resident = residents_[spec.id];
+    if (!resident) {
+      resident = std::make_unique<Resident>(premises_, spec, epoch, std::move(found_logs_[spec.id]),
+                                            vault_of(spec.id));
+      resident->seat().witness().set_recorder(recorder_);
     }
-    auto& resident = residents_[spec.id] = std::make_unique<Resident>(
-        premises_, spec, epoch, std::move(found_logs_[spec.id]), vault_of(spec.id));
-    resident->seat().witness().set_recorder(recorder_);
+    resident->seat().promise(epoch);
+    resident->seat().note_residency(version);
   }
 
   const auto evict = [&](const auto& item) {

@@ -28,9 +28,12 @@ struct Member {
 struct Newcomer {
   Member member;
   HostId replaces;
+  // The assignment's version that named it. Its host may have had the guest before, and not yet
+  // have heard that it lost it. That replica must not be built on, for the host will yet delete it.
+  uint64_t named_in = 0;
 
   bool operator==(const Newcomer&) const = default;
-  TERCET_FIELDS(member, replaces)
+  TERCET_FIELDS(member, replaces, named_in)
 };
 
 struct Assignment {
@@ -72,8 +75,9 @@ struct Assignment {
 struct Residency {
   GuestSpec spec;
   Epoch epoch;
+  uint64_t version = 0;  // The assignment's, when this was written.
 
-  TERCET_FIELDS(spec, epoch)
+  TERCET_FIELDS(spec, epoch, version)
 };
 
 enum class ReplicaState : uint8_t {

@@ -33,7 +33,9 @@ struct Session {
 };
 
 struct Fence {
-  TERCET_FIELDS()
+  uint64_t named_in = 0;  // Of a newcomer. An older residency must not answer.
+
+  TERCET_FIELDS(named_in)
 };
 
 struct Fetch {

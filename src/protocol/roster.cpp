@@ -43,6 +43,9 @@ Roster::Change Roster::apply(const Assignment& assignment) {
   newcomer_.reset();
   if (assignment.newcomer) {
     newcomer_ = order_.back();
+    const uint64_t named_in = assignment.newcomer->named_in;
+    const uint64_t known = std::exchange(peers_[*newcomer_]->named_in, named_in);
+    if (known != 0 && known != named_in) change.moved.set(*newcomer_);
     leaver_ = find(assignment.newcomer->replaces).value();
   }
   return change;

@@ -22,6 +22,7 @@ struct Peer {
   };
 
   Member member;
+  uint64_t named_in = 0;  // If this gateway has known it as a newcomer.
   Stage stage = Stage::kWaiting;
   RealTime since;  // When it entered this stage.
   RealTime retry_at;
@@ -53,7 +54,7 @@ class Roster {
  public:
   struct Change {
     Slots left;      // These peers are gone. Their slots may have been given to others.
-    Slots moved;     // These have a new address.
+    Slots moved;     // These have a new address, or were given up and named again.
     Slots seated;    // These were newcomers.
     Slots unseated;  // These had seats, and are newcomers now.
   };

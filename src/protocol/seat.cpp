@@ -42,9 +42,9 @@ std::optional<Lost> Seat::refusal(Session session, const ToSeat& message) const 
     TERCET_PROBE("seat: refused an old epoch");
     return Lost{Lost::Cause::kDeposed};
   }
-  const bool in_order = std::holds_alternative<Fence>(message)
-                            ? session > session_
-                            : session == session_ && stage_ != Stage::kAlone;
+  const Fence* fence = std::get_if<Fence>(&message);
+  const bool in_order = fence ? session > session_ && fence->named_in <= residency_version_
+                              : session == session_ && stage_ != Stage::kAlone;
   if (!in_order) return Lost{Lost::Cause::kUnknown};
   return std::nullopt;
 }

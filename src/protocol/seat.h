@@ -62,6 +62,7 @@ class Seat {
 
   // From the gateway.
   void promise(Epoch epoch);
+  void note_residency(uint64_t version) { residency_version_ = version; }
   // Why a message of this session is refused, if it is.
   std::optional<Lost> refusal(Session session, const ToSeat& message) const;
   void receive(Session session, ToSeat message, const Arrival& arrival);
@@ -138,6 +139,7 @@ class Seat {
   Witness witness_;
 
   Session session_;  // Its epoch is the one promised.
+  uint64_t residency_version_ = 0;
   Stage stage_ = Stage::kAlone;
   bool intact_ = false;
   Duration gateway_lead_{};

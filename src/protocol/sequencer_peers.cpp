@@ -91,7 +91,7 @@ void Sequencer::fence(Slot slot, RealTime now) {
   Peer& peer = roster_[slot];
   peer.session = ++sessions_;
   peer.enter(Stage::kFencing, now);
-  send(slot, Fence{});
+  send(slot, Fence{peer.named_in});
 }
 
 void Sequencer::handle(Slot slot, Standing& standing, RealTime now) {

@@ -46,6 +46,16 @@ TEST_F(Seats, ALostHostsReplicasAreRebuiltInParallel) {
   EXPECT_EQ(record("0").assignment.epoch.value, 1u);
 }
 
+TEST_F(Seats, ANewcomerAndItsResidencyTellOfTheVersionThatNamedIt) {
+  crowd_first_host(1, 1);
+  swaps_held = true;
+  kill("h1");
+  ASSERT_TRUE(gets_newcomer());
+  wait(100ms);
+  EXPECT_EQ(newcomer()->named_in, record("0").assignment.version);
+  EXPECT_EQ(hosts.at("h4").residencies.at(0).version, newcomer()->named_in);
+}
+
 TEST_F(Seats, OneSpareHostTakesThemOneAfterTheOther) {
   crowd_first_host(4, 1);
   kill("h1");

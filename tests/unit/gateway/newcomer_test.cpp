@@ -46,6 +46,23 @@ TEST_F(Newcomers, ThatWereSeatsAMomentAgoAreNotConvictedOfProposing) {
   EXPECT_TRUE(report().wants_swap);
 }
 
+// Given up and named again, of which its host has heard nothing yet.
+TEST_F(Newcomers, AreNotBuiltOnAReplicaThatItsHostIsYetToDelete) {
+  const auto name = [&](uint64_t version) {
+    change([&](Assignment& next) { next.newcomer = {member(3), member(0).host, version}; });
+  };
+  machines[3].host->set_residencies({{spec, assignment.epoch, 5}});
+  name(5);
+  time_to_build();
+  name(7);
+  world.scheduler.run_for(300ms);
+  EXPECT_FALSE(report().wants_swap);
+
+  machines[3].host->set_residencies({});
+  machines[3].host->set_residencies({{spec, assignment.epoch, 7}});
+  EXPECT_TRUE(comes_to([](const GuestReport& now) { return now.wants_swap; }));
+}
+
 // The swap also ends the leaver's residency, and its host may hear of that first.
 TEST_F(Newcomers, TakeOverWithNoPauseFromALeaverThatHasAlreadyGone) {
   change([](Assignment& next) { next.newcomer = {member(3), member(0).host}; });
