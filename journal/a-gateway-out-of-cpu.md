@@ -30,7 +30,7 @@ The rates after include the backlog of the first seconds. At 50,000, 1,789 reque
 ## Seeing the queue
 
 Requests that wait to be read are in the kernel. But epoll reports sockets in the order in which they became ready. So when there is a crowd we ring an
-eventfd, and time it through the queue (`net/ready_queue.h`). No host has a part in that signal.
+eventfd, and time it through the queue. No host has a part in that signal.
 
 Once the queue has stood over 80 ms for half a second, the connections of the busiest guests move to a second epoll set, which has one place in the first. That
 refuses nothing, and did more for the quiet guest than refusing did. At 160,000 offered in plain HTTP, its median was 486 ms at first, 228 ms with
@@ -54,7 +54,7 @@ A fixed scale has a second fault. A client has only so many requests under way, 
 time out. So the part refused now grows for as long as the queue is over a target. With a target of 80 ms for few connections (`d608d15`), 120,000 offered over HTTPS gave 82,020 replies/s,
 where the build that never refused gave 119,287. The target is now 300 ms, and up to 600 ms for many connections.
 
-Refusals are taken off the top: the busiest guests are cut to one level, and those below it lose nothing (`gateway/triage.h`). Large bodies count for more. At most three
+Refusals are taken off the top: the busiest guests are cut to one level, and those below it lose nothing. Large bodies count for more. At most three
 quarters of the load is refused. Refusals come in runs of 32, so that what was read together is answered together. Two runs did not settle whether that helps.
 
 ## The result
@@ -90,3 +90,5 @@ It is still not *served* well there: about five of six of its tries timed out, a
 but the flood lasted two or three times as long, and once the gateway lost its guests. Not kept.
 
 The next run of the check failed in another way: the controller took the starved gateway's guests, since it "did not follow etcd". Its connections to etcd had queued among its clients'. They now go first, like the links.
+
+The marker, the second set and the levels have since given way to [fair shares](fair-shares-of-a-gateway.md).

@@ -48,6 +48,8 @@ From that last figure we expected io_uring to win. It did not carry over to the 
 epoll. It won all five runs, in a third of io_uring's code, and it works where containers forbid io_uring. Asio was 1
 to 6% behind, and by then did nothing for us but wait. Commit `ba11278` removed both.
 
+It later became edge-triggered, for the sake of [fair shares](fair-shares-of-a-gateway.md).
+
 If one gateway ever takes 60,000 requests/s or more, measure io_uring again, for gateways only.
 
 One trap: in C++, liburing 2.3's `io_uring_buf_ring` has its flexible array at the wrong offset, so the code fills

@@ -1,0 +1,87 @@
+# Fair shares of a gateway
+
+## The problem
+
+[The first answer to overload](a-gateway-out-of-cpu.md) spared a quiet guest the refusals, but did not serve it. In the promise check's `overload` episode a gateway has 5% of a core, and one
+of its guests is flooded. The quiet guest beside it, at 30 requests/s, waited 2 to 3 s at the median.
+
+There were two causes. A round of the poller took 32 of the flood's connections, each with 128 requests, and that could take a second. And triage judged guests by what it had *read* of them,
+which under a flood says little about what they offer. Loads, levels, debts, a controller and an allowance had grown up to make up for that.
+
+## The choice
+
+Give each guest a line of its own, and serve the line that has had least of the loop's time (`net/fair_queue.h`). That is start-time fair queueing. It is always on, so there is no mode to enter.
+
+Then nobody needs to work out who is to blame. A guest whose own line stands is asking for more than its share, and is refused while that line is too long, much as in FQ-CoDel.
+`triage.cpp` went from 103 lines to 28. It keeps one token bucket, for the promise that 200 requests/s are never refused.
+
+The lines must be ours and not the kernel's, so epoll is now edge-triggered. That removed two of three epoll sets, the marker that timed them, and the acceptor's pacing. We considered an epoll
+set for each guest instead, and did not build it: it costs a system call more in each turn, so it would have to be switched on and off.
+
+No host has a say. A guest is charged the time that its requests take to read, and a fixed 5 us for each that is admitted. What its replies really cost is not measured.
+
+## What went wrong on the way
+
+Each step is three or four runs of the episode, on a shared machine. Which other guests share the gateway differs from run to run, so only large differences count.
+
+| build | the quiet guest's median, s | what we learned |
+| --- | --- | --- |
+| before | 2.4 to 2.5 | |
+| a line for each guest | 0.26 to 1.15 | The flood's first reads were made among the new connections, before we knew whose they were. |
+| a new connection's first read is 1 KiB | 0.34 to 1.10 | A trace showed that whoever was being served when the process was stopped paid for all 19 ms. |
+| a turn is charged 500 us at most | 0.25 to 1.31 | Busy guests' clients time out and connect again, so the quiet guest's new connections wait. |
+| new connections may have half | 0.26 to 0.38 | |
+
+We tried a short queue again, at 150 ms, and were wrong again: 73,857 replies/s of 120,000, where the old code served all. We suspected two things and changed both. A socket that waits was
+reported for every packet, which was about 5% of the profile, so it is now muted until its turn. And a refusal is answered in the guest's own turn while a reply is not, so being refused looked
+*dearer*, hence the 5 us. The next run was no better, and part of it had a rival for its core. So neither change is shown to help. The target went back to 300 ms.
+
+## The result
+
+`tests/promises/run.py --timed --rate 2500 --episodes overload`, seeds 11 to 20, five at a time. These are the quiet guest's requests during the flood.
+
+| | passed | median, s | tries that timed out |
+| --- | --- | --- | --- |
+| before (8e54b5c) | 10 of 10 | 2.0 to 3.1 | 43 to 66% |
+| after, eight runs | 8 of 8 | 0.31 to 0.71 | 8 to 25% |
+| after, the two runs with the busiest guest and a probe on that gateway too | 2 of 2 | **3.0 and 6.1** | **57 and 71%** |
+
+Seeds 1 to 10, on nearly the same build, all passed too, with medians of 0.26 to 0.66 s. In none of these 30 runs did the gateway lose its guests.
+The quiet guest makes an outbound call for each request, and one try in five waits only 0.3 s.
+
+With a whole core, in `gateway-overload`, the quiet guest's p99 at 160,000 and 240,000 offered fell from 279 and 250 ms to between 20 and 30. Beside 300 connections that pipelined
+requests for a guest that does not exist, it fell from 605 ms to 22 (one run).
+
+Normal load is the same. Two half-size clusters ran at once, twice:
+
+| | replies per CPU-second, before | after | p99 ms, before | after |
+| --- | --- | --- | --- | --- |
+| busy | 17,147; 18,014 | 17,125; 18,022 | 15.9; 14.1 | 16.2; 14.2 |
+| uneven | 10,834; 12,092 | 10,822; 11,994 | 17.5; 17.3 | 17.7; 17.3 |
+
+## Keeping 90% is still missed
+
+`benchmarks/cluster/run gateway-overload --seconds 10`, in replies/s. The machine's own speed drifts by half within minutes, so this does not show that the new code is faster.
+
+| offered | 120,000 | 160,000 | 240,000 | kept at 240,000 |
+| --- | --- | --- | --- | --- |
+| before | 119,919 | 157,478 | 107,824 | 68% |
+| after | 119,816 | 159,596 | 162,879 | 100%, but of only 1.5 times its best |
+| after | 120,242 | 112,995 | 112,854 | 94% |
+| after | 116,018 | 138,943 | 104,044 | **75%** |
+
+At 240,000 few are refused. The rest wait at the clients, for 11 to 20 s at p99. With the 150 ms target the whole excess *was* refused: p99 was 548 ms, and 62,344/s were served.
+A refusal costs about 3 us and a reply about 8. The profile of a refusal is flat: the kernel, TLS, the parser, copying. We now make its body only once, a saving too small to see here. To refuse half the load and keep 90%,
+it would have to cost under 1 us, which is less than the kernel and TLS take. **The only refusal that is cheap enough is not to read.**
+
+So we tried refusing at most one in four, on gateways with a fifth of a core, side by side. At 30,000 offered it served 22,923/s against 18,344. At 40,000 its run failed, with requests
+unanswered after 30 s, where three in four served 10,966/s and the old code 12,905. At 70,000 those two failed in the same way. Not kept. Giving handshakes less of the core (niceness 15) gained 3 to 9% in single runs, at the cost of
+quiet guests' new connections. Not kept either.
+
+## Not solved
+
+- **A storm of new connections.** In the two bad runs, over 2,000 requests/s without pipelining met 5% of a core. Their clients timed out and came back, and a new connection belongs to nobody until it has been read.
+  The flood's last requests also wait longer now, so those episodes lasted 17 and 21 s, against 5 before. We tried closing, unread, connections whose clients had gone while they waited to be accepted. Two such runs, at twice the rate,
+  gave medians of 1.8 and 2.7 s. That proved too little to be worth dropping clients that only close their own side.
+- A tenant with many guests on one gateway has many shares.
+- None of this has been run at the fleet.
