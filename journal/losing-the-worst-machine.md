@@ -44,3 +44,16 @@ been begun when they fell 2 s behind, so their guests paused for the whole of a 
 
 Now a seat is replaced at once if the controller misses its host's heartbeat too, and the hosts of one machine count as one towards a storm.
 The builds then have over a second before the pause even starts.
+
+## On real machines
+
+With 60 hosts on ten machines and 101,000 requests/s, we cut off, switched off and destroyed the machine that held both leaders. Each time the next controller
+had moved that machine's guests and begun all of its 65 or so replicas within about 0.2 s of its election. The longest pause was 0.56 s.
+
+The log of the leader that was cut off showed one more thing. It found the gateways silent one after another, and handed each one's guests to those that it had not yet given up.
+It could commit none of that, but a leader that still reached etcd would have. So when most gateways fall silent together they now get 1.4 s, not 0.7.
+
+## A replica that its host was yet to delete
+
+Reading this code, we saw an older race. A host that is made a newcomer, given up and named again could hear of the second step after the gateway had built on its replica, and
+would then delete it. That is only a wiped disk, but one that no fault had caused. No seed had shown it. A fence now names the version that made the host a newcomer, and an older residency does not answer.
