@@ -66,9 +66,15 @@ Normal load is the same. Two half-size clusters ran at once, twice:
 | offered | 120,000 | 160,000 | 240,000 | kept at 240,000 |
 | --- | --- | --- | --- | --- |
 | before | 119,919 | 157,478 | 107,824 | 68% |
-| after | 119,816 | 159,596 | 162,879 | 100%, but of only 1.5 times its best |
+| after | 119,816 | 159,596 | 162,879 | 100% |
 | after | 120,242 | 112,995 | 112,854 | 94% |
 | after | 116,018 | 138,943 | 104,044 | **75%** |
+| after, on a quiet machine | 109,050 | 143,032 | 128,085 | **89.5%** |
+| the same | 120,210 | 122,815 | 127,372 | 100% |
+| the same | 119,820 | 157,691 | 133,744 | **85%** |
+
+Load generators left over from a failed run were spinning on seven cores during the first four rows, and during seeds 11 to 20 above, before and after alike. The last three rows are at d6218b1,
+without them. There 240,000 is 1.5 to 1.9 times the best, and the quiet guest's p99 was 18 to 28 ms at every load.
 
 At 240,000 few are refused. The rest wait at the clients, for 11 to 20 s at p99. With the 150 ms target the whole excess *was* refused: p99 was 548 ms, and 62,344/s were served.
 A refusal costs about 3 us and a reply about 8. The profile of a refusal is flat: the kernel, TLS, the parser, copying. We now make its body only once, a saving too small to see here. To refuse half the load and keep 90%,
