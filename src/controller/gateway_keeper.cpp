@@ -183,7 +183,7 @@ void GatewayKeeper::place_orphans() {
 
 void GatewayKeeper::tick() {
   const RealTime now = context_.loop.now();
-  if (now >= place_orphans_at_ && !roster_.doubts_its_hearing(Role::kGateway)) place_orphans();
+  if (now >= place_orphans_at_) place_orphans();
   if (const auto due = shares_.take_due()) move(*ledger_.find(due->guest), due->to);
   for (auto next = moves_.begin(); next != moves_.end();) {
     const auto [id, move] = *next++;

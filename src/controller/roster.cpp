@@ -17,7 +17,7 @@ constexpr Duration kReconnectGrace = 80ms;
 // it.
 constexpr Duration kGreetingTime = 6ms;
 // If they are really gone, this still leaves time to move their guests within the bound on a pause.
-constexpr Duration kDoubtedSilence = 1400ms;
+constexpr Duration kCommonSilenceLimit = 1400ms;
 constexpr Duration kBehindAfter = 500ms;
 constexpr Duration kNudgeGap = 3s;
 constexpr Duration kLostTrackAfter = 2s;
@@ -100,7 +100,24 @@ void Roster::tick() {
     if (now - connection.heard_at > kAbandonedAfter) abandoned.push_back(number);
   }
   for (const uint64_t number : abandoned) close(number);
+  excuse_common_silence();
   for (auto& [name, member] : members_) judge(name, member);
+}
+
+// When most gateways fall silent together, the fault may well be on this side.
+void Roster::excuse_common_silence() {
+  size_t gateways = 0;
+  std::vector<Member*> silent;
+  for (auto& [name, member] : members_) {
+    if (name.first != Role::kGateway) continue;
+    ++gateways;
+    const bool lately = ticked_at_ - member.heard_at < kCommonSilenceLimit;
+    if (lately && !member.hung_up && is_overdue(name.first, name.second)) silent.push_back(&member);
+  }
+  if (2 * silent.size() <= gateways) return;
+  for (Member* member : silent) {
+    member->excused_until = std::max(member->excused_until, member->heard_at + kCommonSilenceLimit);
+  }
 }
 
 // An excuse keeps a node from being found down. It does not bring back one that was.
@@ -237,17 +254,6 @@ bool Roster::is_overdue(Role role, const std::string& id) const {
   const RealTime heard_at = node(role, id).heard_at;
   return heard_at != RealTime() &&
          ticked_at_ - std::max(heard_at, woke_at_) > heartbeat_period(role) * 3 / 2;
-}
-
-bool Roster::doubts_its_hearing(Role role) const {
-  size_t all = 0, silent = 0;
-  for (const auto& [name, member] : members_) {
-    if (name.first != role) continue;
-    ++all;
-    silent += !member.hung_up && is_overdue(role, name.second) &&
-              ticked_at_ - member.heard_at < kDoubtedSilence;
-  }
-  return 2 * silent > all;
 }
 
 bool Roster::awaits(Role role) const {

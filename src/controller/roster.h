@@ -57,8 +57,6 @@ class Roster {
   bool is_up(Role role, const std::string& id) const;
   // It was heard once, and its heartbeat is late. Alone that is too little to call it down.
   bool is_overdue(Role role, const std::string& id) const;
-  // Most of that role have only just fallen silent, so the fault may well be on this side.
-  bool doubts_its_hearing(Role role) const;
   // Some node of that role has not yet had its chance.
   bool awaits(Role role) const;
   // Some gateway is up, but has not reported in this term.
@@ -94,6 +92,7 @@ class Roster {
   void echo(Connection& connection);
   void close(uint64_t number);
   void wake();
+  void excuse_common_silence();
   void judge(const Name& name, Member& member, bool changed = false);
   Member* member_on(const Connection& connection);
 

@@ -177,6 +177,22 @@ TEST_F(Failover, ALargeFleetIsGivenLongerToDialALeaderThatHasJustStarted) {
   EXPECT_EQ(epoch(), 1u);
 }
 
+
+TEST_F(Failover, InALargeFleetNoGuestMovesIfMostGatewaysGoUnheardThroughAChangeOfLeader) {
+  for (int n = 100; n < 300; ++n) start_host(fmt::format("h{}", n));
+  start_gateway("g3");
+  wait(5s);
+  const std::string old = leader_id();
+  const std::string next = old == "c1" ? "c2" : "c1";
+  for (const char* id : {"g1", "g2"}) world.fabric.cut(id, next);
+  kill(old);
+  wait(1100ms);
+  ASSERT_TRUE(controllers.at(next).controller->leads());
+  for (const char* id : {"g1", "g2"}) world.fabric.mend(id, next);
+  wait(5s);
+  EXPECT_EQ(epoch(), 1u);
+}
+
 TEST_F(Failover, EvenInALargeFleetAGatewayThatDiesWithTheLeaderIsReplacedAtOnce) {
   for (int n = 100; n < 300; ++n) start_host(fmt::format("h{}", n));
   wait(5s);
