@@ -17,5 +17,8 @@ So we ran two half-size clusters **at the same time**, one of each build. Both t
 
 ## Not built
 
+About 40% of a busy host's page faults come from the fresh buffer that each snapshot gets: about 20,000 a second under the busy load. Keeping those buffers would save under 2%,
+even at 12 us a fault, and idle hosts have no memory to spare.
+
 The payments guest spends most of its instructions checking JSON. A host function for that would save perhaps 5 us of 55 to 75. But it would move the benchmark's own work out of
 the guest, and have hosts parse hostile bytes in native code. A faster Tercet should be faster for any guest.
