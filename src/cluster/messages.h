@@ -16,7 +16,7 @@ constexpr uint32_t kLinkFormat = 2;
 
 enum class Role : uint8_t { kHost, kGateway, kController };
 
-// A host's silence sets off no failover, so the many hosts need not be quick.
+// A host's silence alone sets off nothing, so the many hosts need not be quick.
 constexpr Duration heartbeat_period(Role role) { return role == Role::kHost ? 500ms : 100ms; }
 constexpr Duration silence_limit(Role role) { return role == Role::kGateway ? 700ms : 1500ms; }
 

@@ -65,14 +65,17 @@ void Leader::end() {
 
 bool Leader::decides() const { return ready_ && !deposed_ && !chain_.stalled(); }
 
+bool Leader::has_heard_everybody() const {
+  return !roster_.awaits(Role::kGateway) && !roster_.awaits(Role::kHost) &&
+         !roster_.awaits_reports();
+}
+
 void Leader::tick() {
   const RealTime now = context_.loop.now();
   const bool cut_off =
       roster_.is_cut_off_from(Role::kGateway) || roster_.is_cut_off_from(Role::kHost);
   if (!cut_off || ledger_.guests().empty()) in_touch_at_ = now;
-  ready_ =
-      ready_ || now - elected_at_ >= kRollCall ||
-      !(roster_.awaits(Role::kGateway) || roster_.awaits(Role::kHost) || roster_.awaits_reports());
+  ready_ = ready_ || now - elected_at_ >= kRollCall || has_heard_everybody();
 
   if (decides()) {
     gateways_.tick();

@@ -55,6 +55,7 @@ class Leader {
   void take_quiesced(const cluster::Hello& from, const cluster::Quiesce& quiesced);
   const Guest* find_owned(const cluster::Hello& by, GuestId id) const;
   void tell_followers(const std::vector<Store::Write>& writes, Store::Revision revision);
+  bool has_heard_everybody() const;
   bool decides() const;
   void await_serving(GuestId guest, Epoch epoch, Done<GuestStatus> done);
   void answer_waiters();

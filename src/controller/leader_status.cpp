@@ -62,7 +62,7 @@ Status Leader::status(const ControllerRecord& self) const {
   for (const auto& [id, record] : gateways_.gateways()) {
     status.gateways.push_back({record, roster_.is_up(Role::kGateway, id.value), owned[id]});
   }
-  // Not from etcd: a controller can be elected before it has registered.
+  // Not from the mirror, which may not yet show the record that its election wrote.
   status.controllers.push_back({self, true, true});
   for (const Store::Item& item : mirror_.under(keys::kControllers)) {
     if (const auto record = context_.read<ControllerRecord>(item);

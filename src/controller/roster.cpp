@@ -13,8 +13,7 @@ using namespace cluster;
 constexpr Duration kOwnPause = 250ms;
 // A live gateway whose link broke has made another by then.
 constexpr Duration kReconnectGrace = 80ms;
-// For each node. They all dial a new controller at once, and each handshake waits for those before
-// it.
+// For each node. All dial a new controller at once, and each handshake waits for the earlier ones.
 constexpr Duration kGreetingTime = 6ms;
 // If they are really gone, this still leaves time to move their guests within the bound on a pause.
 constexpr Duration kCommonSilenceLimit = 1400ms;
@@ -54,31 +53,29 @@ void Roster::enrol(Role role, const std::string& id, uint64_t incarnation) {
   judge(name, member, true);
 }
 
-// What it found as a standby holds, if it was in touch with most of the cluster. Other nodes may
-// only now be dialling.
 void Roster::begin_term(Store::Revision term, Handler handler) {
   tick();
-  const auto absent = std::ranges::count_if(
-      members_, [](const auto& entry) { return entry.second.liveness != Liveness::kUp; });
-  const bool in_touch = absent * 2 < std::ssize(members_);
-  all_greeted_at_ = ticked_at_;
-  std::vector<Name> excused;
-  for (auto& [name, member] : members_) {
-    member.reported = false;
-    const bool known =
-        member.liveness == Liveness::kUp || (in_touch && member.heard_at != RealTime());
-    if (known) continue;
-    all_greeted_at_ += kGreetingTime;
-    excused.push_back(name);
-  }
-  for (const Name& name : excused) {
-    Member& member = members_.at(name);
-    member.excused_until = all_greeted_at_ + silence_limit(name.first);
-    member.liveness = Liveness::kUnknown;
-  }
+  excuse_the_unheard();
+  for (auto& [name, member] : members_) member.reported = false;
   term_ = term;
   handler_ = std::move(handler);
   for (auto& [number, connection] : connections_) echo(connection);
+}
+
+// What it found as a standby holds, if it was in touch with most of the cluster. Other nodes may
+// only now be dialling.
+void Roster::excuse_the_unheard() {
+  const auto is_up = [](const auto& entry) { return entry.second.liveness == Liveness::kUp; };
+  const bool in_touch = 2 * std::ranges::count_if(members_, is_up) > std::ssize(members_);
+  const auto is_unheard = [&](const auto& entry) {
+    return !is_up(entry) && (!in_touch || entry.second.heard_at == RealTime());
+  };
+  all_greeted_at_ = ticked_at_ + std::ranges::count_if(members_, is_unheard) * kGreetingTime;
+  for (auto& entry : members_) {
+    if (!is_unheard(entry)) continue;
+    entry.second.excused_until = all_greeted_at_ + silence_limit(entry.first.first);
+    entry.second.liveness = Liveness::kUnknown;
+  }
 }
 
 void Roster::end_term() {

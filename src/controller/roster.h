@@ -92,6 +92,7 @@ class Roster {
   void echo(Connection& connection);
   void close(uint64_t number);
   void wake();
+  void excuse_the_unheard();
   void excuse_common_silence();
   void judge(const Name& name, Member& member, bool changed = false);
   Member* member_on(const Connection& connection);

@@ -177,7 +177,6 @@ TEST_F(Failover, ALargeFleetIsGivenLongerToDialALeaderThatHasJustStarted) {
   EXPECT_EQ(epoch(), 1u);
 }
 
-
 TEST_F(Failover, InALargeFleetNoGuestMovesIfMostGatewaysGoUnheardThroughAChangeOfLeader) {
   for (int n = 100; n < 300; ++n) start_host(fmt::format("h{}", n));
   start_gateway("g3");
