@@ -11,7 +11,7 @@ from time import monotonic
 from urllib.parse import urlsplit
 
 from client import Client
-from cluster import GATEWAYS, wait_for
+from cluster import wait_for
 from faults import RECOVERY_SECONDS, Stuck, is_whole, seats
 from record import Guest, Writer
 
@@ -28,11 +28,11 @@ _numbers = itertools.count(1)
 
 
 @asynccontextmanager
-async def _own_probe(faults, kind, *options):
+async def own_probe(faults, kind, *options):
     """Yields its client. A last request shows how many inputs the probe has taken in all."""
     guest = Guest(f"{kind}-{next(_numbers)}", "probe", 0)
     faults.cluster.deploy(guest, *options)
-    client = Client(guest, [faults.nodes[each]["url"] for each in GATEWAYS],
+    client = Client(guest, [faults.nodes[each]["url"] for each in faults.cluster.gateways],
                     Writer(faults.cluster.folder.parent / f"{guest.name}.jsonl"), faults.random)
     faults.writer.write("guest", asdict(guest))
     try:
@@ -50,7 +50,7 @@ def _make(client, count, **more):
     return [client.make(client.uuid7(), "GET", "/", **more) for _ in range(count)]
 
 
-def _once_whole(faults, client):
+def once_whole(faults, client):
     """The probe's status, and its gateway's port."""
     def whole():
         guest = faults.cluster.manage(f"/v1/guests/{client.guest.name}")
@@ -92,9 +92,9 @@ def after_sealing(how, faults):
     """
     async def play():
         with_gateway, seat_count = VICTIMS[how]
-        async with _own_probe(faults, "sealed") as client:
+        async with own_probe(faults, "sealed") as client:
             for pace in (_lone, _steady):
-                guest, port = _once_whole(faults, client)
+                guest, port = once_whole(faults, client)
                 hosts = faults.random.sample(seats(guest), seat_count)
                 [earlier] = _make(client, 1)
                 await client.insist(earlier, gateway=port)
@@ -108,31 +108,36 @@ def after_sealing(how, faults):
     asyncio.run(play())
 
 
+async def flood(client, port, connections=FLOOD_CONNECTIONS, depth=FLOOD_DEPTH):
+    """Returns a few of the requests that were refused."""
+    async def on_one_connection():
+        refused = []
+        while monotonic() < until:
+            requests = _make(client, depth, persistent=False)
+            exchanges = await client.pipeline(requests, port, client.random.random() < 0.1)
+            refused += [each for each, exchange in zip(requests, exchanges) if exchange.denies]
+        return refused[:2]
+
+    until = monotonic() + FLOOD_SECONDS
+    refused = await asyncio.gather(*(on_one_connection() for _ in range(connections)))
+    return list(itertools.chain(*refused))
+
+
 def overload(faults):
     """A gateway that is short of CPU is flooded, beside a quiet guest that it also serves.
 
     Few of the refused requests are repeated, so the probe's count shows if any was delivered.
     """
-    async def flood(client, port, until):
-        refused = []
-        while monotonic() < until:
-            requests = _make(client, FLOOD_DEPTH, persistent=False)
-            exchanges = await client.pipeline(requests, port, client.random.random() < 0.1)
-            refused += [each for each, exchange in zip(requests, exchanges) if exchange.denies]
-        return refused[:2]
-
     async def play():
         gateway = faults.guests["till"]["gateway"]
-        async with _own_probe(faults, "flooded", "--gateway", gateway) as client:
-            _, port = _once_whole(faults, client)
+        async with own_probe(faults, "flooded", "--gateway", gateway) as client:
+            _, port = once_whole(faults, client)
             faults.inject(gateway, "--cpu", 95)
             with faults.claim("shed", [client.guest.name]), faults.claim("spared", ["till"]):
-                until = monotonic() + FLOOD_SECONDS
-                refused = await asyncio.gather(*(flood(client, port, until)
-                                                 for _ in range(FLOOD_CONNECTIONS)))
+                refused = await flood(client, port)
             faults.heal()
             with faults.claim("spared", [client.guest.name]):
                 await client.pipeline(_make(client, FLOOD_DEPTH, persistent=False), port)
-            await asyncio.gather(*map(client.insist, itertools.chain(*refused)))
+            await asyncio.gather(*map(client.insist, refused))
 
     asyncio.run(play())

@@ -5,6 +5,7 @@ import json
 import os
 import random
 import signal
+import ssl
 import subprocess
 import time
 from pathlib import Path
@@ -12,10 +13,7 @@ from urllib.parse import urlsplit
 from urllib.request import Request, urlopen
 
 HOSTS = [f"h{number}" for number in range(1, 16)]
-GATEWAYS = ["g1", "g2", "g3"]
-CONTROLLERS = ["c1", "c2"]
 ETCD = ["e1", "e2", "e3"]
-NODES = HOSTS + GATEWAYS + CONTROLLERS + ETCD
 MACHINES = 5
 
 
@@ -35,6 +33,12 @@ class Cluster:
         self.folder = folder
         # A loopback address of its own, or another cluster could take a dead node's port.
         self.address = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
+        self.gateways = ["g1", "g2", "g3"]
+        self.controllers = ["c1", "c2"]
+
+    @property
+    def nodes(self):
+        return HOSTS + self.gateways + self.controllers + ETCD
 
     def command(self, *arguments):
         return [str(self.build / "tercet"), *map(str, arguments)]
@@ -49,9 +53,16 @@ class Cluster:
 
     def create(self):
         self.tercet("up", "--dir", self.folder, "--detach", "--port", 0, "--hosts", len(HOSTS),
-                    "--gateways", len(GATEWAYS), "--controllers", len(CONTROLLERS),
+                    "--gateways", len(self.gateways), "--controllers", len(self.controllers),
                     "--etcd-members", len(ETCD), "--machines", MACHINES,
                     "--bind", self.address, check=True)
+
+    def grow(self, gateways, controllers):
+        """Adds nodes until there are at least so many."""
+        self.gateways += [f"g{each + 1}" for each in range(len(self.gateways), gateways)]
+        self.controllers += [f"c{each + 1}" for each in range(len(self.controllers), controllers)]
+        self.tercet("up", "--dir", self.folder, "--detach", "--gateways", len(self.gateways),
+                    "--controllers", len(self.controllers), check=True)
 
     def restart(self):
         """Begins to start whatever is not running. The process ends when all nodes are ready."""
@@ -60,7 +71,7 @@ class Cluster:
                                     stdout=log, stderr=log)
 
     def destroy(self):
-        self.signal(NODES, signal.SIGCONT)
+        self.signal(self.nodes, signal.SIGCONT)
         self.tercet("down", "--dir", self.folder)
 
     def module(self, name):
@@ -129,3 +140,22 @@ class Cluster:
 
     def status(self):
         return self.manage("/v1/status")
+
+    def etcd_leader(self):
+        """By etcd's own account. None unless every member answers, and names the same."""
+        keys = self.folder / "credentials" / "machines" / "local"
+        context = ssl.create_default_context(cafile=keys / "ca.crt")
+        context.load_cert_chain(keys / "node.crt", keys / "node.key")
+        members, leaders = {}, set()
+        for place in json.loads((self.folder / "layout.json").read_text())["places"]:
+            if place["role"] != "etcd":
+                continue
+            try:
+                with urlopen(f"https://127.0.0.1:{place['port']}/v3/maintenance/status", b"{}",
+                             timeout=2, context=context) as response:
+                    status = json.load(response)
+            except OSError:
+                return None
+            members[status["header"]["member_id"]] = f"e{place['number']}"
+            leaders.add(status.get("leader"))
+        return members.get(leaders.pop()) if len(leaders) == 1 else None

@@ -253,6 +253,7 @@ def _silence(record, claim, seconds):
         if window["start"] <= request.made <= window["end"]:
             for exchange in request.exchanges:
                 exchange.ended = max(exchange.ended, window["end"])
+    return window
 
 
 @forges("recovers")
@@ -306,6 +307,39 @@ def a_quiet_guest_pays_for_a_flood(record):
     request = _payment(record)
     _window(record, "spared", request)
     request.exchanges.insert(0, _refusal(request.reply, 503))
+
+
+@forges("quiet-hardly-waits")
+def a_quiet_guest_queues_behind_a_flood(record):
+    _silence(record, "hardly_waits", 0.8)["port"] = _payment(record).reply.gateway
+
+
+@forges("repair-not-delayed")
+def a_repair_waits_for_a_frozen_member(record):
+    _window(record, "repairs", _payment(record)).update(frozen=None, end=0)
+    _silence(record, "repairs", 0.7)["frozen"] = "e1"
+
+
+@forges("pinned-stays")
+def a_pinned_guest_is_moved_for_a_moment(record):
+    request = _payment(record)
+    _window(record, "stays", request)["port"] = request.reply.gateway
+    request.reply.gateway += 2
+
+
+@forges("pinned-returns")
+def a_pinned_guest_stays_away(record):
+    request = _payment(record)
+    _window(record, "is_back", request)["port"] = request.reply.gateway + 1
+
+
+@forges("filled-up")
+def a_new_gateway_gets_a_single_guest(record):
+    request, status = _payment(record), _status(record)
+    status["time"] = request.made
+    for guest in status["guests"]:
+        guest["gateway"] = "g2" if guest["name"] == "busy" else "g1"
+    _window(record, "fills", request).update(gateway="g2", start=request.made, end=request.made)
 
 
 @forges("no-stray-delivery", of="flooded")

@@ -5,13 +5,14 @@ seats at a time.
 """
 
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext
 from functools import partial
 from time import monotonic
 from urllib.request import urlopen
 
 import aimed
-from cluster import CONTROLLERS, ETCD, GATEWAYS, HOSTS, NODES, wait_for
+import control
+import sharing
+from cluster import ETCD, HOSTS, wait_for
 from faults import seats
 from record import Guest
 
@@ -31,19 +32,15 @@ def _strike(faults, node, how):
         faults.inject(node, *how.split())
 
 
-def _short_pause(faults):
-    return faults.claim("short_pause") if faults.has_spares else nullcontext()
-
-
 def one_host(how, faults):
-    with _short_pause(faults):
+    with faults.short_pause():
         _strike(faults, faults.seat(), how)
         faults.linger(3, 4)
         faults.heal()
 
 
 def one_gateway(how, faults):
-    with _short_pause(faults):
+    with faults.short_pause():
         _strike(faults, faults.victim()["gateway"], how)
         faults.linger(3, 4)
         faults.heal()
@@ -52,7 +49,7 @@ def one_gateway(how, faults):
 def one_machine(how, faults):
     hosts = wait_for(faults.cluster.status, 30)["hosts"]
     machine = faults.random.choice(hosts)["machine"]
-    with _short_pause(faults):
+    with faults.short_pause():
         getattr(faults, how)(*(host["id"] for host in hosts if host["machine"] == machine))
         faults.linger(3, 4)
         faults.heal()
@@ -75,7 +72,7 @@ def every_seat_in_turn(faults):
 
 def one_slow_host(how, faults):
     """Slows a seat of the probe's, after a quiet time to compare with."""
-    with faults.claim("unshifted", ["clock"]) as window, _short_pause(faults):
+    with faults.claim("unshifted", ["clock"]) as window, faults.short_pause():
         faults.linger(2)
         faults.look()
         window["slowed"] = monotonic()
@@ -90,7 +87,7 @@ def two_slow_hosts(how, faults):
         wait_for(faults.look, 60)
         guest = faults.guests["clock"]
         hosts = faults.random.sample(seats(guest), 2)
-        faults.pause(*CONTROLLERS)
+        faults.pause(*faults.cluster.controllers)
         window["slowed"] = monotonic()
         if how == "network":
             faults.inject_directly(*hosts, delay_ms=80)
@@ -101,7 +98,7 @@ def two_slow_hosts(how, faults):
                 faults.linger(0.4)
                 faults.resume(*hosts)
                 faults.linger(0.05)
-        faults.resume(*CONTROLLERS)
+        faults.resume(*faults.cluster.controllers)
 
     def is_counted():
         now = faults.cluster.manage("/v1/guests/clock")
@@ -115,7 +112,7 @@ def two_slow_hosts(how, faults):
 def slow_syncs(faults):
     """Two seats' syncs take long. A confirmation that comes sooner did not wait for two."""
     hosts = faults.random.sample(seats(faults.victim()), 2)
-    faults.pause(*CONTROLLERS)
+    faults.pause(*faults.cluster.controllers)
     faults.inject_directly(*hosts, disk_delay_ms=200)
     with faults.claim("waits_for_syncs", faults.seated_on(hosts, 2)) as window:
         window["sync_seconds"] = 0.2
@@ -127,7 +124,7 @@ def bad_disk(how, faults):
     host = faults.seat()
     faults.keep_disk(host)
     faults.linger(0.5, 4)
-    with _short_pause(faults):
+    with faults.short_pause():
         faults.kill(host)
         faults.spoil_disk(host, how)
         faults.heal()
@@ -144,7 +141,7 @@ def flipped_bit(where, faults):
             now[count] > guest[count] for count in ("divergences", "rebuilds")))
 
     if faults.inject(host, "--corrupt", guest["name"]):
-        with faults.claim("rebuilt", [guest["name"]]) as window, _short_pause(faults):
+        with faults.claim("rebuilt", [guest["name"]]) as window, faults.short_pause():
             window["rebuilt"] = bool(wait_for(is_rebuilt, 60))
 
 
@@ -162,7 +159,7 @@ def flipped_bit_and_failures(faults):
 
 def _strand(faults, host):
     """Kills a host for good. The offers that it made outlive it, and must decide nothing."""
-    faults.pause(*CONTROLLERS)
+    faults.pause(*faults.cluster.controllers)
     faults.kill(host)
     with faults.claim("stops_at_once", faults.seated_on([host], 1)):
         faults.linger(0.5)
@@ -197,7 +194,7 @@ def reply_under_way(faults):
     with ThreadPoolExecutor() as pool, faults.claim("replies", ["thinker"]) as window:
         reply = pool.submit(urlopen, guest["url"] + "/", timeout=20)
         wait_for(lambda: cluster.manage("/v1/guests/thinker/decisions"), 20)
-        faults.pause(*CONTROLLERS)
+        faults.pause(*faults.cluster.controllers)
         faults.kill(faults.seat(guest))
         window["replied"] = not reply.exception()
     faults.heal()
@@ -206,7 +203,7 @@ def reply_under_way(faults):
 
 def two_paused_seats(faults):
     hosts = faults.random.sample(seats(faults.victim()), 2)
-    faults.pause(*CONTROLLERS, *hosts)
+    faults.pause(*faults.cluster.controllers, *hosts)
     faults.linger(0.2)
     with faults.claim("saves_nothing", faults.seated_on(hosts, 2)):
         faults.linger(3)
@@ -214,7 +211,7 @@ def two_paused_seats(faults):
 
 def no_control_plane(how, faults):
     with faults.claim("serves"):
-        getattr(faults, how)(*CONTROLLERS, *ETCD)
+        getattr(faults, how)(*faults.cluster.controllers, *ETCD)
         faults.linger(5)
         faults.heal()
 
@@ -224,12 +221,12 @@ def amnesia(how, faults):
     guest = faults.victim()
     behind, forgetful, witness = faults.random.sample(seats(guest), 3)
     faults.keep_disk(forgetful)
-    faults.pause(*CONTROLLERS, behind)
+    faults.pause(*faults.cluster.controllers, behind)
     faults.linger(0.5, 1.5)
     faults.pause(witness)
     faults.kill(guest["gateway"], forgetful, *faults.random.choice(([], [behind])))
     faults.spoil_disk(forgetful, how)
-    faults.resume(*CONTROLLERS, behind)
+    faults.resume(*faults.cluster.controllers, behind)
     faults.restart()
     faults.linger(4, 6)
 
@@ -238,14 +235,14 @@ def blackout(how, faults):
     host = faults.seat()
     faults.keep_disk(host)
     faults.linger(0.5, 2)
-    faults.kill(*NODES)
+    faults.kill(*faults.cluster.nodes)
     if how != "intact":
         faults.spoil_disk(host, how)
 
 
 def blackout_during_recovery(faults):
     for _ in range(3):
-        faults.kill(*NODES)
+        faults.kill(*faults.cluster.nodes)
         faults.restart()
         faults.await_restarts()
         faults.linger(0, 1)
@@ -267,7 +264,7 @@ def failure_during_replacement(faults):
     first, second, _ = faults.random.sample(seats(guest), 3)
     faults.pause(first)
     faults.linger(0.15, 0.5)
-    faults.kill(*faults.random.sample([guest["gateway"], second, *CONTROLLERS], 2))
+    faults.kill(*faults.random.sample([guest["gateway"], second, *faults.cluster.controllers], 2))
     faults.linger(0, 1)
     faults.resume(first)
     faults.linger(2)
@@ -289,9 +286,10 @@ def lost_newcomer(how, faults):
 
 def planned_handover(faults):
     """The checkout guest always has requests in flight, which wait for the results of its calls."""
-    with _short_pause(faults):
+    with faults.short_pause():
         owner = faults.guests["till"]["gateway"]
-        faults.operate("move", "till", faults.random.choice([g for g in GATEWAYS if g != owner]))
+        others = [each for each in faults.cluster.gateways if each != owner]
+        faults.operate("move", "till", faults.random.choice(others))
         faults.linger(3)
         faults.look()
         faults.terminate(faults.guests["till"]["gateway"])
@@ -300,10 +298,11 @@ def planned_handover(faults):
 
 def maintenance(faults):
     host = faults.seat()
-    with _short_pause(faults):
+    with faults.short_pause():
         faults.operate("drain", host, "--wait", "0s")
         for _ in range(4):
-            faults.operate("move", faults.victim()["name"], faults.random.choice(GATEWAYS))
+            faults.operate("move", faults.victim()["name"],
+                           faults.random.choice(faults.cluster.gateways))
             faults.linger(0, 0.5)
         faults.linger(2)
     wait_for(lambda: faults.operate("drain", host, "--undo"), 60)
@@ -313,6 +312,7 @@ def storm(faults):
     """Overlapping faults of every kind of node, mostly around one guest."""
     random, guest = faults.random, faults.victim()
     near = [*seats(guest), guest["gateway"]]
+    groups = (near, near, HOSTS, faults.cluster.gateways, faults.cluster.controllers, ETCD)
     spoiled, spoil_at = faults.seat(guest), random.randrange(14)
     faults.keep_disk(spoiled)
     for step in range(14):
@@ -320,7 +320,7 @@ def storm(faults):
             faults.await_restarts()
             faults.kill(spoiled)
             faults.spoil_disk(spoiled, random.choice(DISKS))
-        node = random.choice(random.choice((near, near, HOSTS, GATEWAYS, CONTROLLERS, ETCD)))
+        node = random.choice(random.choice(groups))
         draw = random.random()
         if draw < 0.3:
             faults.kill(node)
@@ -344,7 +344,7 @@ def _each(episode, *ways):
 
 
 CUTS = ("--cut in", "--cut out", "--cut both", "--cut both --cut-etcd", "--cut-etcd")
-ALL = {
+AS_STARTED = {
     **_each(one_host, "kill", "pause", "--disk-fail", "--disk-full", *CUTS),
     **_each(one_gateway, "kill", "pause", "terminate", *CUTS),
     **_each(one_machine, "kill", "pause"),
@@ -362,7 +362,17 @@ ALL = {
         blackout_during_recovery, failure_during_replacement, every_seat_in_turn, maintenance,
         planned_handover, slow_syncs, right_after_a_kill, aimed.overload, storm)},
 }
+# These come last in a long run, for some add nodes, which then stay.
+GROWING = {
+    **_each(control.worst_machine, "kill", "pause"),
+    **_each(control.frozen_member, "host", "gateway"),
+    **_each(sharing.gateway_comes, "new", "kill", "pause", "terminate"),
+    **_each(sharing.pinned_guests, "kill", "pause"),
+    **_each(sharing.quiet_beside_flood, *sharing.FLOODS),
+}
+ALL = AS_STARTED | GROWING
 SHORT = ["one_slow_host:cpu", "one_host:kill", "one_gateway:pause", "flipped_bit:idle",
          "stranded", "amnesia:old", "blackout:wiped", "two_slow_hosts:network", "slow_syncs",
          "after_sealing:two-seats", "overload"]
-LONG = [*ALL, "storm", "storm", "failure_during_replacement", "two_gateways"]
+LONG = [*AS_STARTED, "storm", "storm", "failure_during_replacement", "two_gateways"]
+FINALE = [*GROWING, *["worst_machine:kill", "worst_machine:pause"] * 2]

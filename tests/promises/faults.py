@@ -4,11 +4,12 @@ import os
 import shutil
 import signal
 import time
-from contextlib import contextmanager
+from collections import Counter
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 from time import monotonic
 
-from cluster import NODES, wait_for
+from cluster import wait_for
 
 RECOVERY_SECONDS = 90
 
@@ -24,6 +25,14 @@ def seats(guest):
 def is_whole(guest):
     return guest["state"] == "serving" and \
         [replica["state"] for replica in guest["replicas"]] == ["voting"] * 3
+
+
+def is_filled(status, gateway, movable):
+    """It has its share, or else none of the movable guests is on a much fuller gateway."""
+    held = Counter(guest["gateway"] for guest in status["guests"])
+    return held[gateway] >= len(status["guests"]) // len(status["gateways"]) or all(
+        held[guest["gateway"]] <= held[gateway] + 1
+        for guest in status["guests"] if guest["name"] in movable)
 
 
 def _has_exited(pid):
@@ -63,6 +72,9 @@ class Faults:
             yield window
         finally:
             self.writer.write("window", window | {"end": monotonic(), "load": os.getloadavg()[0]})
+
+    def short_pause(self):
+        return self.claim("short_pause") if self.has_spares else nullcontext()
 
     def linger(self, least, most=None):
         time.sleep(self.random.uniform(least, most or least))
@@ -108,6 +120,10 @@ class Faults:
         for node in nodes:
             self.cluster.put_fault(self.nodes[node]["admin_url"], fault)
 
+    def grow(self, gateways=0, controllers=0):
+        self.note("grow", gateways, controllers)
+        self.cluster.grow(gateways, controllers)
+
     def restart(self):
         self.note("restart")
         self._restarts.append(self.cluster.restart())
@@ -140,7 +156,7 @@ class Faults:
         """Ends every fault, and waits until each guest has three voting seats again."""
         with self.claim("recovers") as window:
             self.note("heal")
-            self.cluster.signal(NODES, signal.SIGCONT)
+            self.cluster.signal(self.cluster.nodes, signal.SIGCONT)
             self.await_restarts()
             window["recovered"] = bool(wait_for(self._mend, RECOVERY_SECONDS))
         if not window["recovered"]:
@@ -168,7 +184,7 @@ class Faults:
         wait_for(lambda: all(map(_has_exited, pids)), 30, every=0.0005)
 
     def _mend(self):
-        if not all(map(self.cluster.pid, NODES)):
+        if not all(map(self.cluster.pid, self.cluster.nodes)):
             self.cluster.restart().wait()
         self._injected = {node for node in self._injected
                           if not self.operate("inject", node, "--clear")}

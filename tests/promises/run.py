@@ -34,10 +34,17 @@ def parse_arguments():
     return parser.parse_args()
 
 
+def draw_episodes(arguments):
+    names = []
+    for part in (episodes.LONG, episodes.FINALE) if arguments.long else (episodes.SHORT,):
+        shuffled = list(part)
+        random.Random(arguments.seed).shuffle(shuffled)
+        names += shuffled
+    return names
+
+
 def make_record(arguments, folder):
-    names = arguments.episodes or list(episodes.LONG if arguments.long else episodes.SHORT)
-    if not arguments.episodes:
-        random.Random(arguments.seed).shuffle(names)
+    names = arguments.episodes or draw_episodes(arguments)
     print(f"seed {arguments.seed}, record in {folder}", flush=True)
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
@@ -57,6 +64,10 @@ def summarize(record):
         print(f"longest pause {seconds:.2f} s: {where}")
     for milliseconds, where in sorted(checks.windows.shifts(record))[-1:]:
         print(f"largest shift {milliseconds:.2f} ms: {where}")
+    for seconds, where in sorted(checks.windows.repair_delays(record))[-1:]:
+        print(f"longest delay of a repair {seconds:.2f} s: {where}")
+    for seconds, where in sorted(checks.sharing.quiet_waits(record))[-1:]:
+        print(f"longest p90 beside a flood {seconds:.2f} s: {where}")
 
 
 def judge(record, timed):

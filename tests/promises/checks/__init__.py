@@ -1,9 +1,10 @@
 """Each check reads a record, and yields (rule, evidence) for whatever breaks a promise."""
 
-from . import answers, deliveries, operator, windows
+from . import answers, deliveries, operator, sharing, windows
 
-ALL = [*answers.CHECKS, *deliveries.CHECKS, *operator.CHECKS, *windows.CHECKS]
+ALL = [*answers.CHECKS, *deliveries.CHECKS, *operator.CHECKS, *sharing.CHECKS, *windows.CHECKS]
 
 # A machine too busy to run the cluster breaks these, so they count only when asked for.
 TIMED_RULES = {"short-pause", "rebuilt-in-time", "unshifted", "stops-at-once", "sheds",
-               "spares-the-quiet", "newcomer-given-up"}
+               "spares-the-quiet", "newcomer-given-up", "repair-not-delayed", "pinned-stays",
+               "quiet-hardly-waits"}

@@ -7,15 +7,16 @@ from statistics import median, quantiles
 LONGEST_PAUSE = 2.0
 LONGEST_REBUILD = 10.0
 LONGEST_NEWCOMER = 4.0
+LONGEST_REPAIR_DELAY = 0.6  # Four calls, each made of the next member after 150 ms.
 LARGEST_SHIFT_MS = 1  # A fifth of a tick, which is the finest step by which a delivery can move.
 GRACE_MS = 25
 
 
-def _label(window):
+def label(window):
     return f"{window['episode']} at {window['start']:.3f}, load average {window['load']:.0f}"
 
 
-def _claims(record, claim):
+def claims(record, claim):
     """Each window and guest, with the requests that were made in the window."""
     for window in record.windows(claim):
         for guest in (record.guests[name] for name in window["guests"] if name in record.guests):
@@ -32,52 +33,57 @@ def _answered_within(window, requests, is_wanted):
 
 def replicas_down(record):
     for claim, rule in (("delivers_nothing", "never-from-two"), ("stops_at_once", "stops-at-once")):
-        for window, guest, requests in _claims(record, claim):
+        for window, guest, requests in claims(record, claim):
             if replies := _answered_within(window, requests, lambda each: each.is_reply):
-                yield rule, f"{guest.name}, {_label(window)}: {replies[0]}"
-    for window, guest, requests in _claims(record, "saves_nothing"):
+                yield rule, f"{guest.name}, {label(window)}: {replies[0]}"
+    for window, guest, requests in claims(record, "saves_nothing"):
         if confirmed := _answered_within(window, requests, lambda each: each.confirms):
-            yield "never-on-one", f"{guest.name}, {_label(window)}: {confirmed[0]}"
-    for window, guest, requests in _claims(record, "saves"):
+            yield "never-on-one", f"{guest.name}, {label(window)}: {confirmed[0]}"
+    for window, guest, requests in claims(record, "saves"):
         if not _answered_within(window, requests, lambda each: each.status == 202):
-            yield "saves-on-two", f"{guest.name}, {_label(window)}: no 202"
+            yield "saves-on-two", f"{guest.name}, {label(window)}: no 202"
     for window in record.windows("replies"):
         if not window["replied"]:
-            yield "outputs-continue", _label(window)
-    for window, guest, requests in _claims(record, "serves"):
+            yield "outputs-continue", label(window)
+    for window, guest, requests in claims(record, "serves"):
         late = [request for request in requests if request.made > window["start"] + 1]
         if not _answered_within(window, late, lambda each: each.is_reply):
-            yield "keeps-serving", f"{guest.name}, {_label(window)}: no reply"
+            yield "keeps-serving", f"{guest.name}, {label(window)}: no reply"
 
 
 def confirmations_wait_for_syncs(record):
-    for window, guest, requests in _claims(record, "waits_for_syncs"):
+    for window, guest, requests in claims(record, "waits_for_syncs"):
         for request in requests:
             soonest = min(request.made + window["sync_seconds"], window["end"])
             if request.confirmed_at and request.confirmed_at < soonest:
-                yield "synced-first", f"{guest.name}, {_label(window)}: {request}"
+                yield "synced-first", f"{guest.name}, {label(window)}: {request}"
 
 
 def overload_is_shed(record):
     for claim, rule, is_refused in (("shed", "sheds", True), ("spared", "spares-the-quiet", False)):
-        for window, guest, requests in _claims(record, claim):
+        for window, guest, requests in claims(record, claim):
             refused = sum(bool(request.got(503)) for request in requests)
             if bool(refused) != is_refused:
-                yield rule, f"{guest.name}, {_label(window)}: {refused} of {len(requests)} got 503"
+                yield rule, f"{guest.name}, {label(window)}: {refused} of {len(requests)} got 503"
+
+
+def _longest_pause(window, requests):
+    """For how long the guest answered nothing, though it was asked."""
+    asked = [request.made for request in requests]
+    replies = sorted(request.reply.ended for request in requests if request.reply)
+    longest, previous = 0, window["start"]
+    for reply in [*(each for each in replies if each < window["end"]), window["end"]]:
+        if (waiting := bisect_left(asked, previous)) < len(asked):
+            longest = max(longest, reply - asked[waiting])
+        previous = reply
+    return longest
 
 
 def pauses(record):
-    """(seconds, where): the longest that each guest answered nothing, though it was asked."""
+    """(seconds, where): each guest's longest, wherever it must be short."""
     for claim in ("short_pause", "serves"):
-        for window, guest, requests in _claims(record, claim):
-            asked = [request.made for request in requests]
-            replies = sorted(request.reply.ended for request in requests if request.reply)
-            longest, previous = 0, window["start"]
-            for reply in [*(each for each in replies if each < window["end"]), window["end"]]:
-                if (waiting := bisect_left(asked, previous)) < len(asked):
-                    longest = max(longest, reply - asked[waiting])
-                previous = reply
-            yield longest, f"{guest.name}, {_label(window)}"
+        for window, guest, requests in claims(record, claim):
+            yield _longest_pause(window, requests), f"{guest.name}, {label(window)}"
 
 
 def pauses_are_short(record):
@@ -86,29 +92,46 @@ def pauses_are_short(record):
             yield "short-pause", f"{seconds:.2f} s: {where}"
 
 
+def repair_delays(record):
+    """(seconds, where): a pause while a follower in etcd is frozen, less the last one without."""
+    usual = 0
+    for window, guest, requests in claims(record, "repairs"):
+        pause = _longest_pause(window, requests)
+        if window["frozen"]:
+            yield pause - usual, f"{guest.name}, {window['frozen']} frozen, {label(window)}"
+        else:
+            usual = pause
+
+
+def frozen_members_delay_no_repair(record):
+    for seconds, where in repair_delays(record):
+        if seconds > LONGEST_REPAIR_DELAY:
+            yield "repair-not-delayed", f"by {seconds:.2f} s: {where}"
+
+
 def cluster_mends(record):
     for window in record.windows("recovers"):
         if not window.get("recovered"):
-            yield "recovers", _label(window)
+            yield "recovers", label(window)
     for window in record.windows("rebuilt"):
         if not window["rebuilt"]:
-            yield "rebuilt", f"{window['guests']}, {_label(window)}"
+            yield "rebuilt", f"{window['guests']}, {label(window)}"
         elif (seconds := window["end"] - window["start"]) > LONGEST_REBUILD:
-            yield "rebuilt-in-time", f"{seconds:.1f} s: {window['guests']}, {_label(window)}"
+            yield "rebuilt-in-time", f"{seconds:.1f} s: {window['guests']}, {label(window)}"
     for window in record.windows("gives_up"):
         if (seconds := window["end"] - window["start"]) > LONGEST_NEWCOMER:
-            yield "newcomer-given-up", f"{seconds:.1f} s: {window['guests']}, {_label(window)}"
+            yield "newcomer-given-up", f"{seconds:.1f} s: {window['guests']}, {label(window)}"
 
 
 def _offsets(record, claim):
     """A probe's clock less the time of sending, in ms, before and after hosts were slowed."""
-    for window, guest, requests in _claims(record, claim):
+    for window, guest, requests in claims(record, claim):
         quiet, slowed = [], []
         for request in requests:
             if request.reply and not request.reply.replayed:
                 offset = json.loads(request.reply.body)["now_ns"] / 1e6 - request.reply.sent * 1e3
                 (quiet if request.reply.sent < window["slowed"] else slowed).append(offset)
-        yield quiet, slowed, f"{guest.name}, {_label(window)}"
+        yield quiet, slowed, f"{guest.name}, {label(window)}"
 
 
 def shifts(record):
@@ -133,8 +156,9 @@ def two_slow_hosts_move_the_median(record):
             yield "two-move-the-median", f"by only {moved:.2f} ms: {where}"
     for window in record.windows("counted"):
         if not window["counted"]:
-            yield "late-medians-count", _label(window)
+            yield "late-medians-count", label(window)
 
 
 CHECKS = [replicas_down, confirmations_wait_for_syncs, overload_is_shed, pauses_are_short,
-          cluster_mends, one_slow_host_shifts_nothing, two_slow_hosts_move_the_median]
+          frozen_members_delay_no_repair, cluster_mends, one_slow_host_shifts_nothing,
+          two_slow_hosts_move_the_median]

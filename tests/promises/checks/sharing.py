@@ -1,0 +1,49 @@
+"""Which gateway serves a guest, and how well, beside the others there."""
+
+from math import inf
+
+from faults import is_filled
+
+from .windows import claims, label
+
+LONGEST_QUIET_WAIT = 0.3  # A queue that is longer counts as a flood's (network.md).
+
+
+def _exchanges(window, requests):
+    return [exchange for request in requests for exchange in request.exchanges
+            if exchange.sent < window["end"]]
+
+
+def pinned_guests_keep_their_gateway(record):
+    """Only a guest's own gateway gives its replies. The others redirect."""
+    for claim, rule in (("stays", "pinned-stays"), ("is_back", "pinned-returns")):
+        for window, guest, requests in claims(record, claim):
+            ports = {each.gateway for each in _exchanges(window, requests) if each.is_reply}
+            if ports != {window["port"]}:
+                yield rule, f"{guest.name}, {label(window)}: from {ports}, not {window['port']}"
+
+
+def gateways_are_filled(record):
+    for window in record.windows("fills"):
+        if not any(is_filled(status, window["gateway"], window["guests"])
+                   for status in record.events["status"]
+                   if window["start"] <= status["time"] <= window["end"]):
+            yield "filled-up", f"{window['gateway']}, {label(window)}"
+
+
+def quiet_waits(record):
+    """(seconds, where): within which nine in ten tries at the flooded gateway were served."""
+    for window, guest, requests in claims(record, "hardly_waits"):
+        wanted = [request for request in requests if not request.must_get]
+        waits = sorted(each.ended - each.sent if each.confirms or each.status == 422 else inf
+                       for each in _exchanges(window, wanted) if each.gateway == window["port"])
+        yield waits[len(waits) * 9 // 10] if waits else inf, f"{guest.name}, {label(window)}"
+
+
+def quiet_guests_hardly_wait(record):
+    for seconds, where in quiet_waits(record):
+        if seconds > LONGEST_QUIET_WAIT:
+            yield "quiet-hardly-waits", f"{seconds:.2f} s: {where}"
+
+
+CHECKS = [pinned_guests_keep_their_gateway, gateways_are_filled, quiet_guests_hardly_wait]
