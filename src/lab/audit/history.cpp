@@ -110,17 +110,41 @@ std::span<const Seated> seatings_for(const Delivered& delivery, const History& h
   return std::span(known->second).subspan(made == decisions.end() ? 0 : made->seating);
 }
 
+bool has_two_of(const std::set<HostId>& hosts, const std::vector<HostId>& seats) {
+  return std::ranges::count_if(seats, [&](const HostId& seat) { return hosts.contains(seat); }) >=
+         2;
+}
+
 // Whether what these hosts have logged must survive. Any two will do, unless the record shows that
 // they were never a quorum: one was a newcomer, or was about to lose its seat.
 bool are_a_quorum(const std::set<HostId>& hosts, std::span<const Seated> seatings) {
   if (seatings.empty()) return hosts.size() >= 2;
-  const auto has_two_of = [&](const std::vector<HostId>& seats) {
-    return std::ranges::count_if(seats, [&](const HostId& seat) { return hosts.contains(seat); }) >=
-           2;
-  };
   return std::ranges::any_of(seatings, [&](const Seated& seated) {
-    return has_two_of(seated.seats) && (seated.next_seats.empty() || has_two_of(seated.next_seats));
+    return has_two_of(hosts, seated.seats) &&
+           (seated.next_seats.empty() || has_two_of(hosts, seated.next_seats));
   });
+}
+
+// A recovery reads two seats' logs, so it cannot miss what two of them have.
+bool were_read_at_recovery(const std::set<HostId>& hosts, Epoch epoch, const History& history) {
+  const auto next = history.seatings.find(Epoch{epoch.value + 1});
+  return next != history.seatings.end() && has_two_of(hosts, next->second.front().seats);
+}
+
+// As far as the gateway's record tells.
+bool is_as_decided(const Delivered& delivery, const History& history) {
+  const auto found = history.batches.find(delivery.batch);
+  if (found == history.batches.end()) return true;
+  const Batch& batch = found->second;
+  const auto made =
+      std::ranges::find(batch.decisions, delivery.decided_in.epoch, &Batch::Decision::epoch);
+  return (!batch.sealed || batch.sealed->inputs_checksum == delivery.inputs_checksum) &&
+         (made == batch.decisions.end() || made->time == delivery.time);
+}
+
+bool ends_in_order(const Run& run) {
+  const auto& all = run.deliveries;
+  return all.size() < 2 || all[all.size() - 2].batch.index < all.back().batch.index;
 }
 
 // A replica may act on a decision that reached too few logs before its gateway died. If it never
@@ -140,13 +164,19 @@ void set_aside_doubtful_tails(History& history) {
       }
     }
   }
-  const auto doubtful = [&](const Delivered& delivery) {
-    return delivery.decided_in.epoch < history.last_epoch &&
-           !are_a_quorum(deliverers[decision_of(delivery)], seatings_for(delivery, history));
+  const auto ends_in_doubt = [&](const Run& run) {
+    const Delivered& last = run.deliveries.back();
+    if (last.decided_in.epoch >= history.last_epoch) return false;
+    const std::set<HostId>& hosts = deliverers[decision_of(last)];
+    if (hosts.size() < 2) return true;
+    // To be lost excuses no other fault.
+    return !are_a_quorum(hosts, seatings_for(last, history)) &&
+           !were_read_at_recovery(hosts, last.decided_in.epoch, history) &&
+           is_as_decided(last, history) && ends_in_order(run);
   };
   for (auto& [host, past] : history.hosts) {
     for (Run& run : past.runs) {
-      while (!run.deliveries.empty() && doubtful(run.deliveries.back())) {
+      while (!run.deliveries.empty() && ends_in_doubt(run)) {
         drop_last_delivery(run);
         ++history.doubtful_deliveries;
       }

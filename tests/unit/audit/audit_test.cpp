@@ -228,25 +228,77 @@ Story lost_beside_a_newcomer(std::string_view hosts, Duration joint_from) {
   story.add("g", 45s, Seated{Story::kEpoch, {}, seats, HostId{"d"}});
   story.add("g", joint_from, Seated{Story::kEpoch, {}, seats, HostId{"d"}, {{"d"}, {"b"}, {"c"}}});
   story.add("g", 50s, Sealed{kLost, Story::anchor(50), 1, 0});
-  story.add("g", 50s, Decided{kLost, Story::anchor(50), Story::anchor(50), {}, /*ahead=*/true});
-  for (const char host : hosts)
+  Decided decided{kLost, Story::anchor(50), Story::anchor(50), {}, /*ahead=*/true};
+  for (const char* host : {"b", "c"}) {
+    story.add(host, 50s - 4ms, Offered{Story::anchor(50), Story::anchor(50) + 20ms});
+    decided.proposals.push_back({{host}, Story::anchor(50)});
+  }
+  story.add("g", 50s + 1ms, decided);
+  for (const char host : hosts) {
     story.add({host}, 51s, Delivered{kLost, Story::anchor(50), 0, kLost});
+  }
   story.add("c", 60s, Delivered{kStood, Story::anchor(60), 0, kStood});
   return story;
 }
 
+constexpr Duration kBeforeDeciding = 49s, kAfterDeciding = 52s;
+
 TEST(Audit, ExcusesALostBatchOnlyIfThoseWhoHadItWereNeverAQuorum) {
-  constexpr Duration kBeforeDeciding = 49s, kAfterDeciding = 52s;
   for (const char* hosts : {"ad", "bd", "ab"}) {
     Story too_few = lost_beside_a_newcomer(hosts, kBeforeDeciding);
-    const Report report = too_few.audit();
-    EXPECT_EQ(report.of(Promise::kSameDelivery).violated, 0) << describe(report);
-    EXPECT_EQ(report.of(Promise::kExactlyOnce).violated, 0) << describe(report);
+    expect_clean(too_few);
   }
   Story both_majorities = lost_beside_a_newcomer("abd", kBeforeDeciding);
   expect_broken(both_majorities, Promise::kSameDelivery);
   Story old_majority = lost_beside_a_newcomer("ab", kAfterDeciding);
   expect_broken(old_majority, Promise::kSameDelivery);
+  Story the_two_that_stay = lost_beside_a_newcomer("bc", kBeforeDeciding);
+  expect_broken(the_two_that_stay, Promise::kSameDelivery);
+}
+
+TEST(Audit, ExcusesALostBatchOnlyIfTheNextGatewayCouldHaveMissedIt) {
+  const auto recovered_from = [](std::vector<HostId> seats, std::string_view hosts) {
+    Story story = lost_beside_a_newcomer(hosts, kBeforeDeciding);
+    story.add("g", 55s, Seated{Epoch{2}, {}, std::move(seats)});
+    return story;
+  };
+  Story not_swapped = recovered_from({{"a"}, {"b"}, {"c"}}, "ab");
+  expect_broken(not_swapped, Promise::kSameDelivery);
+  Story swapped = recovered_from({{"d"}, {"b"}, {"c"}}, "bd");
+  expect_broken(swapped, Promise::kSameDelivery);
+  Story left_with_the_leaver = recovered_from({{"d"}, {"b"}, {"c"}}, "ab");
+  expect_clean(left_with_the_leaver);
+}
+
+TEST(Audit, ExcusesALostBatchOnlyIfItWasNeverAcknowledged) {
+  Story story = lost_beside_a_newcomer("bd", kBeforeDeciding);
+  story.add("g", 52s, Acknowledged{{Story::kBatches + 1, Story::kEpoch}});
+  expect_broken(story, Promise::kExactlyOnce);
+}
+
+TEST(Audit, ExcusesALostBatchOnlyIfItWasDeliveredOnceAndAsDecided) {
+  // Nothing takes its place, so only what is doctored can be wrong.
+  const auto lost = [] {
+    Story story = lost_beside_a_newcomer("bd", kBeforeDeciding);
+    story.erase<Delivered>("c", 60);
+    story.add("g", 55s, Seated{Epoch{2}, {}, {{"a"}, {"b"}, {"c"}}});
+    return story;
+  };
+  Story faithful = lost();
+  expect_clean(faithful);
+  Story other_inputs = lost();
+  other_inputs.doctor<Delivered>("d", 51, [](auto& event, auto&) { ++event.inputs_checksum; });
+  expect_broken(other_inputs, Promise::kExactlyOnce);
+  Story not_as_sealed = lost();
+  not_as_sealed.doctor<Delivered>("bd", 51, [](auto& event, auto&) { ++event.inputs_checksum; });
+  expect_broken(not_as_sealed, Promise::kExactlyOnce);
+  Story not_as_decided = lost();
+  not_as_decided.doctor<Delivered>("bd", 51, [](auto& event, auto&) { event.time += 5ms; });
+  expect_broken(not_as_decided, Promise::kMedian);
+  Story twice = lost();
+  constexpr EntryId kLost{Story::kBatches + 1, Story::kEpoch};
+  twice.add("d", 52s, Delivered{kLost, Story::anchor(50), 0, kLost});
+  expect_broken(twice, Promise::kExactlyOnce);
 }
 
 TEST(Audit, CountsANewcomerOnlyOnceItHasASeat) {
