@@ -192,6 +192,21 @@ TEST_F(Failover, InALargeFleetNoGuestMovesIfMostGatewaysGoUnheardThroughAChangeO
   EXPECT_EQ(epoch(), 1u);
 }
 
+TEST_F(Failover, AGatewayThatIsTheLastToDialALeaderThatHasJustStartedKeepsItsGuests) {
+  const std::string old = leader_id();
+  const std::string next = old == "c1" ? "c2" : "c1";
+  kill(next);
+  world.fabric.cut("g1", next);
+  start_controller(next);
+  wait(500ms);
+  kill(old);
+  ASSERT_TRUE(eventually([&] { return controllers.at(next).controller->leads(); }));
+  wait(300ms);
+  world.fabric.mend("g1", next);
+  wait(5s);
+  EXPECT_EQ(epoch(), 1u);
+}
+
 TEST_F(Failover, EvenInALargeFleetAGatewayThatDiesWithTheLeaderIsReplacedAtOnce) {
   for (int n = 100; n < 300; ++n) start_host(fmt::format("h{}", n));
   wait(5s);

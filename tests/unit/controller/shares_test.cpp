@@ -5,8 +5,11 @@
 namespace tercet::controller {
 namespace {
 
+using testing::AllOf;
 using testing::Each;
 using testing::ElementsAre;
+using testing::Ge;
+using testing::Le;
 
 class Sharing : public Stage {
  protected:
@@ -28,6 +31,11 @@ class Sharing : public Stage {
   std::vector<size_t> counts() const {
     std::vector<size_t> all;
     for (const auto& [id, gateway] : gateways) all.push_back(gateway.guests.size());
+    return all;
+  }
+  std::vector<GatewayId> owners(int guests) {
+    std::vector<GatewayId> all;
+    for (int n = 0; n < guests; ++n) all.push_back(record(name_of(n)).assignment.gateway);
     return all;
   }
   size_t moves() const {
@@ -62,14 +70,9 @@ TEST_F(Sharing, TheFirstGatewayToReturnGetsNoMoreThanTwiceItsShareAndThenAllAreE
 
 TEST_F(Sharing, AGatewayThatHasRegisteredButNotYetCalledKeepsItsGuests) {
   start_with(4, 40);
-  const auto owners = [&] {
-    std::vector<GatewayId> all;
-    for (int n = 0; n < 40; ++n) all.push_back(record(name_of(n)).assignment.gateway);
-    return all;
-  };
-  const std::vector<GatewayId> owners_before = owners();
+  const std::vector<GatewayId> owners_before = owners(40);
   const std::vector<size_t> counts_before = counts();
-  ASSERT_GT(counts_before.back(), 0u);
+  ASSERT_THAT(counts_before, Each(AllOf(Ge(9u), Le(11u))));  // "Within a tenth."
   cut_power();
   world.fabric.cut("g4", "c1");
   for (const char* id : {"g1", "g2", "g3", "g4"}) start_gateway(id);
@@ -80,7 +83,18 @@ TEST_F(Sharing, AGatewayThatHasRegisteredButNotYetCalledKeepsItsGuests) {
   world.fabric.mend("g4", "c1");
   wait(1s);
   EXPECT_EQ(counts(), counts_before);
-  EXPECT_EQ(owners(), owners_before);
+  EXPECT_EQ(owners(40), owners_before);
+}
+
+TEST_F(Sharing, GatewaysThatReturnTogetherGetTheirOwnGuestsHoweverUneven) {
+  start_with(1, 10);
+  cut_power();
+  for (const char* id : {"g1", "g2"}) start_gateway(id);
+  wait(100ms);
+  start_controller("c1");
+  leader();
+  wait(1s);
+  EXPECT_THAT(counts(), ElementsAre(10u, 0u));
 }
 
 TEST_F(Sharing, NoGuestWaitsForLongForGatewaysThatDoNotReturn) {
