@@ -369,6 +369,7 @@ GROWING = {
     **_each(sharing.gateway_comes, "new", "kill", "pause", "terminate"),
     **_each(sharing.pinned_guests, "kill", "pause"),
     **_each(sharing.quiet_beside_flood, *sharing.FLOODS),
+    "most_gateways_silent": sharing.most_gateways_silent,
 }
 ALL = AS_STARTED | GROWING
 SHORT = ["one_slow_host:cpu", "one_host:kill", "one_gateway:pause", "flipped_bit:idle",

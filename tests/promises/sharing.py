@@ -130,6 +130,20 @@ def pinned_guests(how, faults):
         await_return(faults, pinned, gateway)
 
 
+def most_gateways_silent(faults):
+    """For longer than one gateway may be, but under the 1.4 s of many. They wake one by one."""
+    gateways = faults.cluster.gateways
+    silent = faults.random.sample(gateways, len(gateways) // 2 + 1)
+    with _pinned(faults, silent[-1]) as pinned, faults.short_pause(), \
+            _served_by(faults, "stays", pinned, silent[-1]):
+        faults.pause(*silent)
+        faults.linger(0.85)
+        for gateway in silent:
+            faults.resume(gateway)
+            faults.linger(0.08)
+        faults.linger(2)
+
+
 def quiet_beside_flood(shape, faults):
     """As `overload`, but the quiet guest's waits are timed, by a process that is not flooding."""
     async def play(gateway, quiet):
