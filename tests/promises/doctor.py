@@ -311,7 +311,20 @@ def a_quiet_guest_pays_for_a_flood(record):
 
 @forges("quiet-hardly-waits")
 def a_quiet_guest_queues_behind_a_flood(record):
-    _silence(record, "hardly_waits", 0.8)["port"] = _payment(record).reply.gateway
+    _queue(record, is_storm=True, dialled=False)
+
+
+@forges("quiet-hardly-waits")
+def new_connections_queue_behind_a_flood_of_few(record):
+    _queue(record, is_storm=False, dialled=True)
+
+
+def _queue(record, is_storm, dialled):
+    port = _payment(record).reply.gateway
+    _silence(record, "hardly_waits", 0.8).update(port=port, is_storm=is_storm)
+    for request in record.guests["guarded"].requests:
+        for exchange in request.exchanges:
+            exchange.dialled = dialled
 
 
 @forges("repair-not-delayed")

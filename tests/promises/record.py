@@ -29,6 +29,7 @@ class Exchange:
     retry_after: bool = False
     replayed: bool = False
     body: str = ""
+    dialled: bool = False  # It opened its connection.
 
     @property
     def is_reply(self):

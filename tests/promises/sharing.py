@@ -67,7 +67,7 @@ def _pinned(faults, gateway):
 def _served_by(faults, claim, names, gateway):
     with faults.claim(claim, names) as window:
         window["port"] = _port(faults, gateway)
-        yield
+        yield window
 
 
 def _await_gateway(faults, names, gateway):
@@ -152,7 +152,8 @@ def quiet_beside_flood(shape, faults):
             faults.linger(1)
             faults.inject(gateway, "--cpu", 95)
             with faults.claim("shed", [client.guest.name]), faults.claim("spared", quiet), \
-                    _served_by(faults, "hardly_waits", quiet, gateway):
+                    _served_by(faults, "hardly_waits", quiet, gateway) as window:
+                window["is_storm"] = shape == "wide"
                 refused = await aimed.flood(client, port, *FLOODS[shape])
             faults.heal()
             await asyncio.gather(*map(client.insist, refused))

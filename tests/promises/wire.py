@@ -25,7 +25,9 @@ class Wire:
         writer, headers = None, {}
         try:
             async with asyncio.timeout(patience):
-                reader, writer = await self._connect(port)
+                kept = self._take_idle(port)
+                exchanges[0].dialled = not kept
+                reader, writer = kept or await asyncio.open_connection(self._address, port)
                 for exchange in exchanges:
                     exchange.status, exchange.sent = SILENCE, monotonic()
                 writer.write(b"".join(messages.values()))
@@ -49,13 +51,13 @@ class Wire:
             while connections:
                 connections.pop()[1].transport.abort()
 
-    async def _connect(self, port):
+    def _take_idle(self, port):
         while self._idle[port]:
             reader, writer = self._idle[port].pop()
             if not reader.at_eof() and not writer.is_closing():
                 return reader, writer
             writer.close()
-        return await asyncio.open_connection(self._address, port)
+        return None
 
 
 async def _read_response(reader, exchange):

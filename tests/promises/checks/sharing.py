@@ -32,11 +32,15 @@ def gateways_are_filled(record):
 
 
 def quiet_waits(record):
-    """(seconds, where): within which nine in ten tries at the flooded gateway were served."""
+    """(seconds, where): within which nine in ten tries at the flooded gateway were served.
+
+    In a storm of connections, a new one waits in line with the flood's, which G8 leaves out.
+    """
     for window, guest, requests in claims(record, "hardly_waits"):
         wanted = [request for request in requests if not request.must_get]
         waits = sorted(each.ended - each.sent if each.confirms or each.status == 422 else inf
-                       for each in _exchanges(window, wanted) if each.gateway == window["port"])
+                       for each in _exchanges(window, wanted) if each.gateway == window["port"]
+                       and not (window["is_storm"] and each.dialled))
         yield waits[len(waits) * 9 // 10] if waits else inf, f"{guest.name}, {label(window)}"
 
 
