@@ -319,6 +319,13 @@ def new_connections_queue_behind_a_flood_of_few(record):
     _queue(record, is_storm=False, dialled=True)
 
 
+@forges("quiet-hardly-waits")
+def a_storm_leaves_a_quiet_guest_one_quick_connection(record):
+    _queue(record, is_storm=True, dialled=True)
+    quick = _payment(record).reply
+    quick.dialled, quick.ended = False, quick.sent + 0.01
+
+
 def _queue(record, is_storm, dialled):
     port = _payment(record).reply.gateway
     _silence(record, "hardly_waits", 0.8).update(port=port, is_storm=is_storm)

@@ -7,6 +7,7 @@ from faults import is_filled
 from .windows import claims, label
 
 LONGEST_QUIET_WAIT = 0.3  # A queue that is longer counts as a flood's (network.md).
+LEAST_JUDGED = 0.5  # Of the tries. In a storm, 78 to 95% were seen to find a connection open.
 
 
 def _exchanges(window, requests):
@@ -35,12 +36,16 @@ def quiet_waits(record):
     """(seconds, where): within which nine in ten tries at the flooded gateway were served.
 
     In a storm of connections, a new one waits in line with the flood's, which G8 leaves out.
+    But a gateway must not pass by making the guest dial, or on the strength of a few tries.
     """
     for window, guest, requests in claims(record, "hardly_waits"):
         wanted = [request for request in requests if not request.must_get]
+        tries = [each for each in _exchanges(window, wanted) if each.gateway == window["port"]]
+        kept = [each for each in tries if not each.dialled]
+        if window["is_storm"] and len(kept) >= LEAST_JUDGED * len(tries):
+            tries = kept
         waits = sorted(each.ended - each.sent if each.confirms or each.status == 422 else inf
-                       for each in _exchanges(window, wanted) if each.gateway == window["port"]
-                       and not (window["is_storm"] and each.dialled))
+                       for each in tries)
         yield waits[len(waits) * 9 // 10] if waits else inf, f"{guest.name}, {label(window)}"
 
 
