@@ -309,6 +309,13 @@ def a_quiet_guest_pays_for_a_flood(record):
     request.exchanges.insert(0, _refusal(request.reply, 503))
 
 
+@forges("spares-the-quiet")
+def a_quiet_guest_is_refused_just_after_a_flood(record):
+    request = _payment(record)
+    _window(record, "spared", request)["end"] = request.made
+    request.exchanges.insert(0, _refusal(request.reply, 503))
+
+
 @forges("quiet-hardly-waits")
 def a_quiet_guest_queues_behind_a_flood(record):
     _queue(record, is_storm=True, dialled=False)

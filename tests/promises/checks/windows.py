@@ -2,6 +2,7 @@
 
 import json
 from bisect import bisect_left, bisect_right
+from math import inf
 from statistics import median, quantiles
 
 LONGEST_PAUSE = 2.0
@@ -59,10 +60,17 @@ def confirmations_wait_for_syncs(record):
                 yield "synced-first", f"{guest.name}, {label(window)}: {request}"
 
 
+def _was_shed(window, request):
+    """Clients also repeat what was answered long ago, and such a repeat may meet a later fault."""
+    until = max(window["end"], request.reply.ended) if request.reply else inf
+    return any(each.problem and each.status == 503 and each.sent <= until
+               for each in request.exchanges)
+
+
 def overload_is_shed(record):
     for claim, rule, is_refused in (("shed", "sheds", True), ("spared", "spares-the-quiet", False)):
         for window, guest, requests in claims(record, claim):
-            refused = sum(bool(request.got(503)) for request in requests)
+            refused = sum(_was_shed(window, request) for request in requests)
             if bool(refused) != is_refused:
                 yield rule, f"{guest.name}, {label(window)}: {refused} of {len(requests)} got 503"
 
@@ -138,7 +146,7 @@ def shifts(record):
     """(ms, where): how far the offsets' quartiles moved."""
     for quiet, slowed, where in _offsets(record, "unshifted"):
         if min(len(quiet), len(slowed)) < 20:
-            yield float("inf"), where
+            yield inf, where
         else:
             yield max(abs(a - b) for a, b in zip(quantiles(quiet), quantiles(slowed))), where
 
