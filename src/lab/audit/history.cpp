@@ -168,7 +168,6 @@ void set_aside_doubtful_tails(History& history) {
     const Delivered& last = run.deliveries.back();
     if (last.decided_in.epoch >= history.last_epoch) return false;
     const std::set<HostId>& hosts = deliverers[decision_of(last)];
-    if (hosts.size() < 2) return true;
     // To be lost excuses no other fault.
     return !are_a_quorum(hosts, seatings_for(last, history)) &&
            !were_read_at_recovery(hosts, last.decided_in.epoch, history) &&

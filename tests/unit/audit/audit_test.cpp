@@ -301,6 +301,14 @@ TEST(Audit, ExcusesALostBatchOnlyIfItWasDeliveredOnceAndAsDecided) {
   expect_broken(twice, Promise::kExactlyOnce);
 }
 
+// One replica goes wrong in its last delivery, and the gateway changes much later.
+TEST(Audit, ExcusesALoneDeliveryOnlyIfItWasAsDecided) {
+  Story story;
+  story.doctor<Delivered>("c", Story::kBatches, [](auto& event, auto&) { event.time += 2ms; });
+  story.add("g", 55s, Seated{Epoch{2}, {}, {{"a"}, {"b"}, {"c"}}});
+  expect_broken(story, Promise::kSameDelivery);
+}
+
 TEST(Audit, CountsANewcomerOnlyOnceItHasASeat) {
   Story story;
   story.add("d", kStart + 1ms, Proposed{kId, kAnchor});
