@@ -161,6 +161,32 @@ TEST_F(Promises, NoOutputLeavesOnOneCopy) {
   EXPECT_EQ(heard.verdict, Verdict::kReplied);
 }
 
+class PromisesOfCalls : public Stage {
+ protected:
+  PromisesOfCalls() { spec.env = {"CALL_URL=http://outside/"}; }
+};
+
+TEST_F(PromisesOfCalls, NoneLeavesOnOneCopy) {
+  machines[0].process->loop.pace.guest = machines[1].process->loop.pace.guest = 2s;
+  send();
+  const auto has_left = [&] { return calls_placed > 0; };
+  EXPECT_FALSE(world.scheduler.run_until(has_left, 490ms));
+  EXPECT_TRUE(world.scheduler.run_until(has_left, 8s));
+}
+
+class PromisesOfLogLines : public Stage {
+ protected:
+  PromisesOfLogLines() { spec.name = "hello"; }
+};
+
+TEST_F(PromisesOfLogLines, NoneLeavesOnOneCopy) {
+  machines[0].process->loop.pace.guest = machines[1].process->loop.pace.guest = 2s;
+  send();
+  const auto has_left = [&] { return !gateway->log_of(spec.id).empty(); };
+  EXPECT_FALSE(world.scheduler.run_until(has_left, 490ms));
+  EXPECT_TRUE(world.scheduler.run_until(has_left, 8s));
+}
+
 TEST_F(Promises, WhileAReplicaIsDownInputsAreSavedButNotDelivered) {
   kill_host(2);
   ASSERT_TRUE(reaches(GuestState::kPaused));

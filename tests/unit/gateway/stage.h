@@ -70,7 +70,8 @@ class Stage : public testing::Test {
     if (gateway_process) gateway_process->loop.stop();
     gateway.reset();
     gateway_process = std::make_unique<sim::Process>(world, "g");
-    gateway = std::make_unique<Gateway>(gateway_process->loop, gateway_process->network, Options{});
+    const Options options{.place_call = [this](auto&&...) { ++calls_placed; }};
+    gateway = std::make_unique<Gateway>(gateway_process->loop, gateway_process->network, options);
     if (!assignment.version) spec.born = gateway_process->loop.wall_time();
     change([](Assignment& next) { ++next.epoch.value; });
   }
@@ -115,6 +116,7 @@ class Stage : public testing::Test {
   std::unique_ptr<sim::Process> gateway_process;
   std::unique_ptr<Gateway> gateway;
   std::deque<Heard> answers;
+  size_t calls_placed = 0;  // Nobody answers them.
 };
 
 }  // namespace tercet::gateway
