@@ -4,6 +4,7 @@ import contextlib
 import pathlib
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import wait_until
 
@@ -45,6 +46,22 @@ def cut_off(cluster, *nodes):
 
 def etcd_cut_off(cluster):
     return injected(cluster, list(cluster.nodes), cut_etcd=True)
+
+
+@contextlib.contextmanager
+def restarted_without_etcd(cluster, node):
+    def is_listening():
+        with contextlib.suppress(ConnectionError):
+            return cluster.admin(node, "GET", "/health")
+
+    # `up` starts the node at once, but does not return until it is ready.
+    with ThreadPoolExecutor() as background:
+        with paused(cluster, "e1"):
+            cluster.kill(node)
+            up = background.submit(cluster.up)
+            wait_until(f"{node} has started", is_listening)
+            yield
+        up.result()
 
 
 @contextlib.contextmanager

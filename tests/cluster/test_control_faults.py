@@ -2,7 +2,7 @@
 
 import faults
 from etcd_peers import EtcdPeers
-from harness import ClusterTest, wait_until
+from harness import ClusterTest, request, wait_until
 
 
 class ControlFails(ClusterTest):
@@ -42,6 +42,27 @@ class ControlFails(ClusterTest):
             wait_until("delivery pauses", lambda: self.cluster.metrics("g1").get(
                 'tercet_guest_state{guest="load-1",state="paused"}'))
         self.load.await_replies()
+        self.verify()
+
+    def test_a_host_or_gateway_that_restarts_serves_nothing_until_etcd_is_back(self):
+        cluster = self.start(hosts=3)  # None is spare, so the guest needs the one that restarts.
+        self.start_load(["h1,h2,h3"], rate=300)
+
+        def metrics_once_asked(node, counter, times):
+            wait_until(f"{node} has been asked", lambda: cluster.metrics(node)[counter] >= times)
+            return cluster.metrics(node)
+
+        with faults.restarted_without_etcd(cluster, "h1"):
+            host = metrics_once_asked("h1", "tercet_host_frames_received_total", 5)
+            self.assertEqual((host["tercet_ready"], host["tercet_host_replicas"]), (0, 0))
+            self.assertIn('tercet_guest_state{guest="load-1",state="paused"}', cluster.metrics("g1"))
+        self.load.await_replies()
+
+        with faults.restarted_without_etcd(cluster, "g1"):
+            gateway = metrics_once_asked("g1", "tercet_gateway_http_requests_total", 300)
+            self.assertEqual((gateway["tercet_ready"], gateway["tercet_gateway_frames_sent_total"]),
+                             (0, 0))
+            self.assertProblem(request("GET", cluster.nodes["g1"]["url"] + "/g/load-1/total"), 503)
         self.verify()
 
     def test_repairs_go_on_without_any_one_member_of_etcd(self):
