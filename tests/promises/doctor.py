@@ -316,6 +316,14 @@ def a_quiet_guest_is_refused_just_after_a_flood(record):
     request.exchanges.insert(0, _refusal(request.reply, 503))
 
 
+@forges("spares-the-quiet")
+def a_quiet_guests_repeat_is_refused_during_a_flood(record):
+    request = _payment(record)
+    later = request.reply.ended + 0.0005
+    _window(record, "spared", request)
+    request.exchanges.append(replace(_refusal(request.reply, 503), sent=later, ended=later))
+
+
 @forges("quiet-hardly-waits")
 def a_quiet_guest_queues_behind_a_flood(record):
     _queue(record, is_storm=True, dialled=False)
@@ -331,6 +339,17 @@ def a_storm_leaves_a_quiet_guest_one_quick_connection(record):
     _queue(record, is_storm=True, dialled=True)
     quick = _payment(record).reply
     quick.dialled, quick.ended = False, quick.sent + 0.01
+
+
+@forges("quiet-hardly-waits")
+def quick_new_connections_hide_a_slow_kept_one(record):
+    slow = _payment(record).reply
+    _window(record, "hardly_waits", _payment(record)).update(
+        end=slow.sent + 3, port=slow.gateway, is_storm=True)
+    for request in record.guests["guarded"].requests:
+        for exchange in request.exchanges:
+            exchange.dialled, exchange.ended = True, exchange.sent + 0.01
+    slow.dialled, slow.ended = False, slow.sent + 2
 
 
 def _queue(record, is_storm, dialled):

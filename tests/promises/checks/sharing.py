@@ -32,6 +32,12 @@ def gateways_are_filled(record):
             yield "filled-up", f"{window['gateway']}, {label(window)}"
 
 
+def _nine_in_ten_within(tries):
+    waits = sorted(each.ended - each.sent if each.confirms or each.status == 422 else inf
+                   for each in tries)
+    return waits[len(waits) * 9 // 10] if waits else inf
+
+
 def quiet_waits(record):
     """(seconds, where): within which nine in ten tries at the flooded gateway were served.
 
@@ -42,11 +48,10 @@ def quiet_waits(record):
         wanted = [request for request in requests if not request.must_get]
         tries = [each for each in _exchanges(window, wanted) if each.gateway == window["port"]]
         kept = [each for each in tries if not each.dialled]
-        if window["is_storm"] and len(kept) >= LEAST_JUDGED * len(tries):
-            tries = kept
-        waits = sorted(each.ended - each.sent if each.confirms or each.status == 422 else inf
-                       for each in tries)
-        yield waits[len(waits) * 9 // 10] if waits else inf, f"{guest.name}, {label(window)}"
+        judged = [tries]
+        if window["is_storm"] and kept:
+            judged = [kept] if len(kept) >= LEAST_JUDGED * len(tries) else [kept, tries]
+        yield max(map(_nine_in_ten_within, judged)), f"{guest.name}, {label(window)}"
 
 
 def quiet_guests_hardly_wait(record):
