@@ -9,6 +9,12 @@ class Failover : public Stage {
     start_cluster(9);
     ASSERT_EQ(deploy("shop", {{"h1"}, {"h2"}, {"h3"}})->assignment.gateway.value, "g1");
   }
+  void add_many_hosts() {
+    for (int n = 100; n < 300; ++n) start_host(fmt::format("h{}", n));
+  }
+  static std::string other_than(const std::string& controller) {
+    return controller == "c1" ? "c2" : "c1";
+  }
   uint64_t epoch() { return record("shop").assignment.epoch.value; }
   bool reaches(const std::string& gateway, Duration patience) {
     return eventually([&] { return gateways.at(gateway).agent->find("shop").local; }, patience);
@@ -113,7 +119,7 @@ TEST_F(Failover, AnotherControllerTakesOverAndMovesNothing) {
 
 TEST_F(Failover, AControllerDoesNotTakeItsOwnPauseForEverybodysDeath) {
   const std::string id = leader_id();
-  kill(id == "c1" ? "c2" : "c1");
+  kill(other_than(id));
   for (const Duration pause : {300ms, 900ms, 2500ms, 15000ms}) {
     controllers.at(id).process.loop.pause_for(pause);
     wait(pause + 5s);
@@ -130,7 +136,7 @@ TEST_F(Failover, ADeposedControllerCommitsNothing) {
   controllers.at(old_id).process.loop.pause_for(3s);
   wait(2s);
 
-  Controller& new_leader = *controllers.at(old_id == "c1" ? "c2" : "c1").controller;
+  Controller& new_leader = *controllers.at(other_than(old_id)).controller;
   ASSERT_TRUE(ask<GuestStatus>([&](auto done) {
     new_leader.deploy({{.name = "rival"}, "module", {{"h4"}, {"h5"}, {"h7"}}}, done);
   }));
@@ -153,7 +159,7 @@ TEST_F(Failover, WithEtcdAwayNothingMovesAndAfterwardsRepairsGoOn) {
 }
 
 TEST_F(Failover, AStartWaitsOutAHiccupOfEtcd) {
-  kill(leader_id() == "c1" ? "c2" : "c1");
+  kill(other_than(leader_id()));
   world.etcd.available = false;
   world.scheduler.after(3s, [&] { world.etcd.available = true; });
   wait(2s);
@@ -161,10 +167,10 @@ TEST_F(Failover, AStartWaitsOutAHiccupOfEtcd) {
 }
 
 TEST_F(Failover, ALargeFleetIsGivenLongerToDialALeaderThatHasJustStarted) {
-  for (int n = 100; n < 300; ++n) start_host(fmt::format("h{}", n));
+  add_many_hosts();
   wait(5s);
   const std::string old = leader_id();
-  const std::string next = old == "c1" ? "c2" : "c1";
+  const std::string next = other_than(old);
   kill(next);
   for (const auto& [id, host] : hosts) world.fabric.cut(id, next);
   world.fabric.cut("g1", next);
@@ -178,11 +184,11 @@ TEST_F(Failover, ALargeFleetIsGivenLongerToDialALeaderThatHasJustStarted) {
 }
 
 TEST_F(Failover, InALargeFleetNoGuestMovesIfMostGatewaysGoUnheardThroughAChangeOfLeader) {
-  for (int n = 100; n < 300; ++n) start_host(fmt::format("h{}", n));
+  add_many_hosts();
   start_gateway("g3");
   wait(5s);
   const std::string old = leader_id();
-  const std::string next = old == "c1" ? "c2" : "c1";
+  const std::string next = other_than(old);
   for (const char* id : {"g1", "g2"}) world.fabric.cut(id, next);
   kill(old);
   wait(1100ms);
@@ -194,7 +200,7 @@ TEST_F(Failover, InALargeFleetNoGuestMovesIfMostGatewaysGoUnheardThroughAChangeO
 
 TEST_F(Failover, AGatewayThatIsTheLastToDialALeaderThatHasJustStartedKeepsItsGuests) {
   const std::string old = leader_id();
-  const std::string next = old == "c1" ? "c2" : "c1";
+  const std::string next = other_than(old);
   kill(next);
   world.fabric.cut("g1", next);
   start_controller(next);
@@ -208,7 +214,7 @@ TEST_F(Failover, AGatewayThatIsTheLastToDialALeaderThatHasJustStartedKeepsItsGue
 }
 
 TEST_F(Failover, EvenInALargeFleetAGatewayThatDiesWithTheLeaderIsReplacedAtOnce) {
-  for (int n = 100; n < 300; ++n) start_host(fmt::format("h{}", n));
+  add_many_hosts();
   wait(5s);
   kill("g1");
   kill("h1");
@@ -230,7 +236,7 @@ TEST_F(Failover, NodesWhoseWatchesHaveStalledAreToldByTheLeader) {
 
 TEST_F(Failover, AControllerThatWasOutOfTouchDoesNotTrustWhatItFoundMeanwhile) {
   const std::string old = leader_id();
-  const std::string next = old == "c1" ? "c2" : "c1";
+  const std::string next = other_than(old);
   for (const auto& [id, host] : hosts) world.fabric.cut(id, next);
   world.fabric.cut("g1", next);
   wait(1s);
