@@ -1,6 +1,7 @@
 #include "cli/commands.h"
 #include "cli/common.h"
 #include "cli/node_options.h"
+#include "node/controller_process.h"
 
 namespace tercet::cli {
 

@@ -1,5 +1,6 @@
 #include "cli/commands.h"
 #include "cli/node_options.h"
+#include "node/gateway_process.h"
 
 namespace tercet::cli {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "node/processes.h"
+#include "node/options.h"
 
 namespace tercet::cli {
 

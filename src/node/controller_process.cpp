@@ -1,4 +1,6 @@
 // `tercet controller`: a Controller, with the management API on its admin port.
+#include "node/controller_process.h"
+
 #include <algorithm>
 
 #include "cluster/module_fetcher.h"

@@ -1,6 +1,9 @@
 // `tercet gateway`: a Gateway behind its HTTP front, given its guests by a GatewayAgent.
+#include "node/gateway_process.h"
+
 #include <absl/strings/numbers.h>
 
+#include "api/views.h"
 #include "cluster/gateway_agent.h"
 #include "front/caller.h"
 #include "front/front.h"
@@ -8,7 +11,6 @@
 #include "net/poller.h"
 #include "node/node.h"
 #include "node/recording.h"
-#include "node/views.h"
 
 namespace tercet::node {
 namespace {
@@ -36,7 +38,7 @@ void measure_guest(Metrics& metrics, const std::string& name, const GuestReport&
   metrics.gauge("tercet_guest_longest_pause_seconds", "The longest inbound pause of this epoch.",
                 to_seconds(counters.longest_pause), {{"guest", name}});
   metrics.gauge("tercet_guest_state", "1 for the state that the guest is in.", 1,
-                {{"guest", name}, {"state", name_of(report.state)}});
+                {{"guest", name}, {"state", api::name_of(report.state)}});
   for (const ReplicaReport& replica : report.replicas) {
     metrics.gauge("tercet_replica_lag_seconds", "How far the replica is behind.",
                   to_seconds(replica.lag), {{"guest", name}, {"host", replica.host.value}});
@@ -58,10 +60,10 @@ class GatewayRole final : public Role, front::Directory {
     TERCET_TRY(listen_for_clients());
     agent_.emplace(node_.context(), self(), agent_handler());
     add_guest_route("/v1/hosted/*/logs", [this](GuestId guest, const Exchange& exchange) {
-      exchange.reply(view_all(gateway_.log_of(guest)));
+      exchange.reply(api::view_all(gateway_.log_of(guest)));
     });
     add_guest_route("/v1/hosted/*/decisions", [this](GuestId guest, const Exchange& exchange) {
-      exchange.reply(view_all(gateway_.decisions_of(guest)));
+      exchange.reply(api::view_all(gateway_.decisions_of(guest)));
     });
     return {};
   }

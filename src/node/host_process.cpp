@@ -1,4 +1,6 @@
 // `tercet host`: a Host on a real disk, told of its guests by a HostAgent.
+#include "node/host_process.h"
+
 #include "cluster/host_agent.h"
 #include "host/host.h"
 #include "net/folder_disk.h"

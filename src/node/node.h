@@ -15,7 +15,7 @@
 #include "net/tcp_network.h"
 #include "node/log.h"
 #include "node/metrics.h"
-#include "node/processes.h"
+#include "node/options.h"
 #include "node/router.h"
 
 namespace tercet::node {

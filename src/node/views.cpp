@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "api/names.h"
+#include "api/views.h"
 
 namespace tercet::node {
 namespace {
@@ -27,6 +28,13 @@ api::NodeStatus view_node(const cluster::NodeRecord& record, bool up) {
   return {record.id, record.machine, record.pid, up ? "up" : "down", record.admin};
 }
 
+template <class T>
+auto view_all(const std::vector<T>& items) {
+  std::vector<decltype(view(items.front()))> views;
+  for (const T& item : items) views.push_back(view(item));
+  return views;
+}
+
 // So that h2 comes before h10.
 template <class Node>
 std::vector<Node> in_natural_order(std::vector<Node> nodes) {
@@ -36,26 +44,7 @@ std::vector<Node> in_natural_order(std::vector<Node> nodes) {
   return nodes;
 }
 
-int64_t nanoseconds(VirtualTime time) { return time.time_since_epoch().count(); }
-
 }  // namespace
-
-std::string name_of(GuestState state) {
-  switch (state) {
-    case GuestState::kStarted:
-      return "starting";
-    case GuestState::kServing:
-      return "serving";
-    case GuestState::kPaused:
-      return "paused";
-    case GuestState::kHalted:
-      return "halted";
-    case GuestState::kRecovering:
-    case GuestState::kDeposed:
-      break;
-  }
-  return "recovering";
-}
 
 api::HostStatus view(const controller::HostStatus& host) {
   api::HostStatus status{view_node(host.record, host.up), host.record.address, host.record.data_dir,
@@ -77,7 +66,7 @@ api::TenantGuestStatus tenant_view(const controller::GuestStatus& guest) {
   return {.name = spec.name,
           .tenant = spec.tenant,
           .url = fmt::format("{}/g/{}", guest.gateway_url, spec.name),
-          .state = name_of(guest.state),
+          .state = api::name_of(guest.state),
           .reason = guest.halt_reason,
           .timing = std::string(api::kTimingRules[static_cast<size_t>(spec.timing.rule)]),
           .release = std::string(api::kReleaseRules[static_cast<size_t>(spec.timing.release)])};
@@ -144,19 +133,6 @@ api::TenantStatus tenant_view(const controller::Status& status, const std::strin
     if (guest.spec.tenant == tenant) visible.guests.push_back(tenant_view(guest));
   }
   return visible;
-}
-
-api::LogEntry view(const Output& log) {
-  return {log.id, nanoseconds(log.at), std::string(log.payload.view())};
-}
-
-api::Decision view(const record::Decided& decided) {
-  api::Decision decision{decided.batch.index, nanoseconds(decided.anchor),
-                         nanoseconds(decided.time)};
-  for (const record::HeardProposal& proposal : decided.proposals) {
-    decision.proposals.push_back({proposal.host.value, nanoseconds(proposal.time)});
-  }
-  return decision;
 }
 
 }  // namespace tercet::node
