@@ -2,7 +2,8 @@ cmake_minimum_required(VERSION 3.25)
 project(tercet VERSION 0.1.0 LANGUAGES C CXX)
 
 option(BUILD_TESTING "Add the tests and benchmarks (needs tests/packages.txt)" ON)
-option(TERCET_SANITIZE "Build with the address and undefined-behaviour sanitizers" OFF)
+option(TERCET_WERROR "Make warnings errors. Turn it off if a newer compiler finds more" ON)
+set(TERCET_SANITIZE "" CACHE STRING "What -fsanitize= gets: address,undefined or thread")
 option(TERCET_FUZZ "Build the libFuzzer targets (needs clang)" OFF)
 
 include(cmake/Toolchain.cmake)

@@ -4,10 +4,17 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_C_FLAGS_RELEASE "-O2 -g1")
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 
-add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wcast-qual -Wformat=2
+                    -Wimplicit-fallthrough -Wundef -Wvla)
+add_compile_options("$<$<COMPILE_LANGUAGE:CXX>:-Wextra-semi;-Wnon-virtual-dtor>"
+                    "$<$<COMPILE_LANGUAGE:CXX>:-Woverloaded-virtual;-Wsuggest-override>")
 if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+  add_compile_options(-Wduplicated-branches -Wduplicated-cond -Wlogical-op -Wshadow=local)
   # GCC 12 reports these falsely inside std::string and std::optional.
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
+endif()
+if(TERCET_WERROR)
+  add_compile_options(-Werror)
 endif()
 
 find_program(CCACHE ccache)
@@ -16,9 +23,17 @@ if(CCACHE)
 endif()
 
 if(TERCET_SANITIZE)
-  add_compile_options(-fsanitize=address,undefined -fno-sanitize-recover=all
+  add_compile_options(-fsanitize=${TERCET_SANITIZE} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
-  add_link_options(-fsanitize=address,undefined)
+  add_link_options(-fsanitize=${TERCET_SANITIZE})
+endif()
+if(TERCET_SANITIZE MATCHES address)
+  # An empty optional, or an index past a vector's size but within its capacity, is valid memory.
+  add_compile_definitions(_GLIBCXX_ASSERTIONS)
+  if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+    # As shared libraries the two runtimes clash, and only one of them obeys its `log_path`.
+    add_link_options(-static-libasan -static-libubsan)
+  endif()
 endif()
 if(TERCET_FUZZ)
   add_compile_options(-fsanitize=fuzzer-no-link)

@@ -14,7 +14,8 @@ function(tercet_guest name)
   # With a plain -O2, clang would also run wasm-opt wherever that happens to be installed.
   add_custom_command(
     OUTPUT ${module}
-    COMMAND ${TERCET_WASM_CLANG} ${language} --target=wasm32-wasi -Xclang -O2 -flto -Wall -Wextra
+    COMMAND ${TERCET_WASM_CLANG} ${language} --target=wasm32-wasi -Xclang -O2 -flto
+            -Wall -Wextra $<IF:$<BOOL:${TERCET_WERROR}>,-Werror,-Wno-error>
             -mbulk-memory -msign-ext -funsigned-char -Wl,--strip-all
             -I${PROJECT_SOURCE_DIR}/sdk -I${PROJECT_SOURCE_DIR}/guests ${sources} -o ${module}
     DEPENDS ${sources} ${headers}
