@@ -43,7 +43,7 @@ paths:
         "404": {$ref: "#/components/responses/Problem", description: There is no such guest.}
         "410": {$ref: "#/components/responses/Problem", description: The key is a UUIDv7 older than those remembered.}
         "413": {$ref: "#/components/responses/Problem", description: The body is too long.}
-        "422": {$ref: "#/components/responses/Problem", description: The key was used with another request.}
+        "422": {$ref: "#/components/responses/Problem", description: The key was used with another request or with other credentials.}
         "429": {$ref: "#/components/responses/Problem", description: Over the rate limit. Not saved. See `Retry-After`.}
         "502": {$ref: "#/components/responses/Problem", description: The guest gave no reply that HTTP allows.}
         "503": {$ref: "#/components/responses/Problem", description: Not saved. See `Retry-After`.}
@@ -406,6 +406,8 @@ components:
         env: {type: array, items: {type: string}, description: "Each is KEY=VALUE."}
         allowed_calls: {type: array, items: {type: string}, description: "The origins that the guest may call."}
         caller_token: {type: string, description: "Callers must then present it."}
+        credential_headers: {type: array, items: {type: string}, description: "Further headers that a repeated key must bring unchanged."}
+        ignored_headers: {type: array, items: {type: string}, description: "Headers that look like credentials, but may change on a retry."}
         release: {enum: [second-copy, scheduled], default: second-copy}
         mips: {type: integer, default: 200, description: "Million instructions per virtual second."}
         memory_mib: {type: integer, default: 128}

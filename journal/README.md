@@ -29,6 +29,7 @@ before any code.
 - [Paged memory](paged-memory.md): state is hashed and saved by dirty page.
 - [A replica's steps](replica-steps.md): why no horizon, budget or restore leaves a trace.
 - [The key table](key-table.md): 300,000 idempotency keys inside the replicated state.
+- [Whose key is it?](credentials-of-a-repeat.md): a repeat with other credentials is refused, since a space of keys for each caller could charge twice.
 - [The payments parser](payments-parser.md): a guest pays by the instruction, so it reads eight bytes at a time.
 
 ## Placement and control

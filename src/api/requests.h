@@ -40,10 +40,12 @@ struct Deployment : Pacing {
   double key_lifetime_s = to_seconds(GuestSpec{}.key_lifetime);
   std::vector<std::string> allowed_calls;
   std::string caller_token;  // Callers must present it as a bearer token. Only its hash is kept.
+  std::vector<std::string> credential_headers;
+  std::vector<std::string> ignored_headers;
 
   TERCET_FIELDS(name, tenant, env, on, gateway, timing, release, tick_ms, delay_ms, grace_ms,
                 hold_ms, mips, memory_mib, rate_limit, key_limit, key_lifetime_s, allowed_calls,
-                caller_token)
+                caller_token, credential_headers, ignored_headers)
 };
 
 // Beside a Deployment's members, in the same object.

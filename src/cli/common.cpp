@@ -74,6 +74,18 @@ void add_pacing_options(Command command, api::Pacing& pacing) {
   add("--hold", pacing.hold_ms, usual.hold, "How long scheduled release holds an output");
 }
 
+void add_credential_options(Command command, std::vector<std::string>& credential_headers,
+                            std::vector<std::string>& ignored_headers) {
+  command
+      .option("--credential-header", &credential_headers,
+              "A further header that a repeated key must bring unchanged")
+      .value_name("NAME");
+  command
+      .option("--ignore-header", &ignored_headers,
+              "A header that looks like a credential, but may change on a retry")
+      .value_name("NAME");
+}
+
 void add_limit_options(Command command, api::Deployment& guest) {
   command.option("--mips", &guest.mips, "Million instructions per virtual second");
   command.option("--memory-mib", &guest.memory_mib, "The most memory that a guest may have");

@@ -42,6 +42,7 @@ void add_deploy(Command root) {
       .value_name("ORIGIN");
   command.option("--caller-token", &guest.caller_token, "A bearer token that callers must show")
       .from_environment("TERCET_CALLER_TOKEN");
+  add_credential_options(command, guest.credential_headers, guest.ignored_headers);
   add_json_flag(command, options.json);
 
   Command privileged = command.group("For the operator");

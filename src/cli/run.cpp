@@ -3,6 +3,7 @@
 
 #include "base/files.h"
 #include "cli/commands.h"
+#include "cli/common.h"
 #include "solo/solo_guest.h"
 
 namespace tercet::cli {
@@ -71,6 +72,7 @@ void add_run(Command root) {
   command.option("--memory-mib", &spec.memory_mib, "The most memory that it may have");
   command.option("--key-limit", &spec.key_limit, "How many idempotency keys are remembered");
   command.option("--key-lifetime", &spec.key_lifetime, "And for how long");
+  add_credential_options(command, spec.credential_headers, spec.ignored_headers);
   command.option("--allow-call", &spec.allowed_calls, "Where it may send requests")
       .value_name("ORIGIN");
   command.option("--seed", &spec.seed, "Makes its randomness the same in every run");

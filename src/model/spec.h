@@ -51,9 +51,13 @@ struct GuestSpec {
   Duration key_lifetime = 24h;             // and for how long.
   std::vector<std::string> allowed_calls;  // Origins that it may call, as "https://host:port".
   std::string caller_token_hash;           // SHA-256 in hex. Empty if anyone may call it.
+  // A repeated key must come with the same credentials. Beside the usual headers,
+  std::vector<std::string> credential_headers;  // these hold credentials,
+  std::vector<std::string> ignored_headers;     // and these do not.
 
   TERCET_FIELDS(id, name, tenant, module, module_size, env, seed, born, timing, mips, memory_mib,
-                rate_limit, key_limit, key_lifetime, allowed_calls, caller_token_hash)
+                rate_limit, key_limit, key_lifetime, allowed_calls, caller_token_hash,
+                credential_headers, ignored_headers)
 };
 
 }  // namespace tercet

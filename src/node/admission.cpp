@@ -75,7 +75,9 @@ Result<GuestSpec> make_spec(const api::Deployment& asked, const Timing& usual) {
                  .memory_mib = asked.memory_mib,
                  .rate_limit = asked.rate_limit,
                  .key_limit = asked.key_limit,
-                 .allowed_calls = asked.allowed_calls};
+                 .allowed_calls = asked.allowed_calls,
+                 .credential_headers = asked.credential_headers,
+                 .ignored_headers = asked.ignored_headers};
   TERCET_TRY(choose(spec.timing.rule, asked.timing, api::kTimingRules));
   TERCET_TRY(choose(spec.timing.release, asked.release, api::kReleaseRules));
   TERCET_TRY(convert(spec.key_lifetime, "the keys' lifetime", asked.key_lifetime_s * 1000));

@@ -50,7 +50,7 @@ Result<std::unique_ptr<Engine>> Engine::open(const guest::Executable& executable
 
 Engine::Engine(const GuestSpec& spec, Memories& memories, Core core)
     : hasher_(memories.hasher),
-      key_hasher_(spec.seed),
+      key_hasher_(spec),
       inbox_(core.inbox),
       requests_(core.requests),
       keys_(spec, *memories.keys, std::move(core.keys)),
@@ -147,20 +147,20 @@ void Engine::take_request(InputId id, const ClientInput& input, SharedBytes enco
 
 // False if the key is new, so that the request is the guest's to answer.
 bool Engine::settle_by_key(InputId id, const Key& key, VirtualTime now) {
-  if (const OpenRequests::Open* first = requests_.find(key)) {
-    if (first->key->fingerprint != key.fingerprint) {
-      send(id, problem::kOtherRequest, now);
-    } else if (!requests_.add_repeat(first->number, id)) {
-      send(id, problem::kTooManyRepeats, now);
-    }
-    return true;
-  }
+  const OpenRequests::Open* unanswered = requests_.find(key);
   Bytes response;
-  switch (keys_.find(key, now, response)) {
+  switch (unanswered ? KeyTable::compare(*unanswered->key, key) : keys_.find(key, now, response)) {
     case KeyTable::Finding::kNew:
       return false;
     case KeyTable::Finding::kRepeat:
-      replay(id, response, now);
+      if (!unanswered) {
+        replay(id, response, now);
+      } else if (!requests_.add_repeat(unanswered->number, id)) {
+        send(id, problem::kTooManyRepeats, now);
+      }
+      break;
+    case KeyTable::Finding::kOtherCaller:
+      send(id, problem::kOtherCaller, now);
       break;
     case KeyTable::Finding::kOtherRequest:
       send(id, problem::kOtherRequest, now);

@@ -32,11 +32,23 @@ Key KeyHasher::operator()(const ClientInput& input) const {
   const Request& request = input.request;
   const uint64_t parts[] = {hash(request.method), hash(request.target), hash(request.body)};
   Key key{.fingerprint = hash({reinterpret_cast<const char*>(parts), sizeof parts}),
+          .credentials = hash_credentials(request.headers),
           .stamp = stamp_of(input.key)};
   static_assert(sizeof key.name == crypto_shorthash_siphashx24_BYTES);
   crypto_shorthash_siphashx24(reinterpret_cast<unsigned char*>(&key.name), bytes_of(input.key),
                               input.key.size(), secret_.data() + crypto_shorthash_KEYBYTES);
   return key;
+}
+
+// A sum, so that the order of the headers does not matter.
+uint64_t KeyHasher::hash_credentials(ByteView headers) const {
+  uint64_t sum = 0;
+  for (const auto& [header, value] : credential_headers_.find_in(headers)) {
+    const uint64_t parts[] = {hash(absl::AsciiStrToLower({header.data(), header.size()})),
+                              hash(value)};
+    sum += hash({reinterpret_cast<const char*>(parts), sizeof parts});
+  }
+  return sum;
 }
 
 uint64_t KeyHasher::hash(ByteView bytes) const {

@@ -6,6 +6,8 @@
 #include "base/hash.h"
 #include "guest/secret.h"
 #include "model/exchange.h"
+#include "model/spec.h"
+#include "replica/credential_headers.h"
 
 namespace tercet::replica {
 
@@ -19,23 +21,27 @@ Stamp stamp_of(ByteView key);
 struct Key {
   Digest name;
   uint64_t fingerprint = 0;  // Of the method, target and body.
+  uint64_t credentials = 0;  // See CredentialHeaders.
   Stamp stamp = kNoStamp;
 
-  TERCET_FIELDS(name, fingerprint, stamp)
+  TERCET_FIELDS(name, fingerprint, credentials, stamp)
 };
 
 // Clients choose these bytes, so they are hashed with SipHash under the guest's secret: nobody can
 // make two keys or two requests collide, or crowd one corner of an index.
 class KeyHasher {
  public:
-  explicit KeyHasher(ByteView seed) : secret_(guest::derive_secret(seed, "idempotency keys")) {}
+  explicit KeyHasher(const GuestSpec& spec)
+      : secret_(guest::derive_secret(spec.seed, "idempotency keys")), credential_headers_(spec) {}
 
   Key operator()(const ClientInput& input) const;
 
  private:
   uint64_t hash(ByteView bytes) const;
+  uint64_t hash_credentials(ByteView headers) const;
 
   guest::Secret secret_;
+  CredentialHeaders credential_headers_;
 };
 
 // For tables whose keys are names, which are as good as random already.

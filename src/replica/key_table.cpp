@@ -36,7 +36,8 @@ KeyTable::Finding KeyTable::find(const Key& key, VirtualTime now, Bytes& respons
   if (const auto found = part.find(key.name); found != part.end()) {
     const Record record = record_at(found->second);
     if (has_expired(record, now)) return key.stamp == kNoStamp ? Finding::kNew : Finding::kTooOld;
-    if (record.key.fingerprint != key.fingerprint) return Finding::kOtherRequest;
+    if (const Finding finding = compare(record.key, key); finding != Finding::kRepeat)
+      return finding;
     response.resize(record.response_size);
     records_.read(found->second + sizeof record, response.data(), response.size());
     return Finding::kRepeat;

@@ -29,7 +29,14 @@ class KeyTable {
     TERCET_FIELDS(records, count, forgotten)
   };
 
-  enum class Finding : uint8_t { kNew, kRepeat, kOtherRequest, kTooOld, kTooNew };
+  enum class Finding : uint8_t { kNew, kRepeat, kOtherCaller, kOtherRequest, kTooOld, kTooNew };
+
+  // What `later` is to the request that first had its key. A stranger is told nothing of that one,
+  // not even whether its body was the same.
+  static Finding compare(const Key& first, const Key& later) {
+    if (later.credentials != first.credentials) return Finding::kOtherCaller;
+    return later.fingerprint == first.fingerprint ? Finding::kRepeat : Finding::kOtherRequest;
+  }
 
   // The capacity that its memory needs.
   static size_t memory_for(const GuestSpec& spec);

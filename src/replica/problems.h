@@ -23,6 +23,11 @@ constexpr Response kKeyTooOld = TERCET_PROBLEM(
 constexpr Response kOtherRequest = TERCET_PROBLEM(
     422, "Unprocessable Content",
     "The Idempotency-Key was used with another method, path or body. Use a new key.");
+constexpr Response kOtherCaller = TERCET_PROBLEM(
+    422, "Unprocessable Content",
+    "The Idempotency-Key was used with other credentials, so this request was not carried out now. "
+    "If that use was yours, repeat it with the credentials that it had, or look up its outcome: a "
+    "new key could carry it out twice. If it was not yours, use a new key.");
 constexpr Response kAbandoned =
     TERCET_PROBLEM(502, "Bad Gateway", "The guest took the request, but left too many unanswered.");
 constexpr Response kHaltedOnIt = TERCET_PROBLEM(

@@ -10,7 +10,7 @@
 namespace tercet::storage {
 namespace {
 
-constexpr Format kFormat{"TercetSn", 1};
+constexpr Format kFormat{"TercetSn", 2};
 constexpr uint64_t kMaxRecordSize = 16 << 10;
 
 struct PageEntry {

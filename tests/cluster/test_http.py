@@ -69,6 +69,24 @@ class Calling(ClusterTest):
         self.assertProblem(self.transfer(key, amount=1), 422)
         self.assertEqual(self.taken(), 1)
 
+    def test_a_key_with_other_credentials_gets_422_and_is_not_charged_again(self):
+        key = fresh_key()
+        alice, mallory = key | {"Authorization": "Bearer a"}, key | {"Authorization": "Bearer m"}
+        first = self.transfer(alice)
+        self.assertEqual(self.transfer(mallory | {"Prefer": "respond-async"}).status, 202)
+        for stranger in (mallory, key):
+            self.assertProblem(self.transfer(stranger), 422)
+        self.assertEqual(self.transfer(alice | {"X-Request-Id": "2"}).body, first.body)
+        self.assertEqual(self.taken(), 1)
+
+    def test_a_deployment_says_which_headers_are_credentials(self):
+        url = self.deploy("own", "payments", "--credential-header=X-Merchant",
+                          "--ignore-header=Authorization")
+        first = fresh_key() | {"X-Merchant": "a", "Authorization": "Signature 1"}
+        self.transfer(first, url)
+        self.assertEqual(self.transfer(first | {"Authorization": "Signature 2"}, url).json["seq"], 1)
+        self.assertProblem(self.transfer(first | {"X-Merchant": "m"}, url), 422)
+
     def test_a_request_without_a_key_is_new_each_time(self):
         self.assertEqual([self.transfer().json["seq"] for _ in range(2)], [1, 2])
 

@@ -24,10 +24,11 @@ class Issuer(http.server.BaseHTTPRequestHandler):
         self.end_headers()
 
 
-def ask(url, body=None):
+def ask(url, body=None, headers={}):
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     try:
-        response = direct.open(url, body and json.dumps(body).encode(), timeout=60)
+        response = direct.open(
+            urllib.request.Request(url, body and json.dumps(body).encode(), headers), timeout=60)
     except urllib.error.HTTPError as refusal:
         response = refusal
     with response:
@@ -51,6 +52,12 @@ class Run(unittest.TestCase):
                          (200, {"seq": 1, "from_balance": 30, "to_balance": 70}))
         self.assertEqual(ask(url.removesuffix("/g/payments") + "/balance/2"),
                          (200, {"seq": 2, "balance": 70, "held": 0}))
+
+    def test_refuses_a_known_key_with_other_credentials(self):
+        _, url = self.serve("probe", "--credential-header", "X-Merchant")
+        statuses = [ask(url + "/", headers={"Idempotency-Key": "k", "X-Merchant": merchant})[0]
+                    for merchant in ("a", "m", "a")]
+        self.assertEqual(statuses, [200, 422, 200])
 
     def test_a_waiting_guests_clock_follows_the_real_one(self):
         _, url = self.serve("probe")

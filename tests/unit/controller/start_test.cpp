@@ -148,8 +148,8 @@ TEST_F(Starting, ATokenWorksOnEveryControllerUntilItIsRevoked) {
 }
 
 TEST(Records, AnotherFormatIsAClearError) {
-  const auto record = cluster::parse_record<cluster::PulseRecord>(R"({"format": 2})");
-  EXPECT_THAT(record.error().message, HasSubstr("format 2"));
+  const auto record = cluster::parse_record<cluster::PulseRecord>(R"({"format": 99})");
+  EXPECT_THAT(record.error().message, HasSubstr("format 99"));
 }
 
 }  // namespace

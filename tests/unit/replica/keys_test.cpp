@@ -57,6 +57,62 @@ TEST(Keys, AnotherRequestWithTheSameKeyIsRefused) {
   EXPECT_EQ(driver.ask({"/count", "x", "a"}).body, "1");
 }
 
+Received count_as(Driver& driver, const std::string& headers) {
+  return driver.ask({.target = "/count", .key = "a", .headers = headers});
+}
+
+TEST(Credentials, AKnownKeyWithOthersIsRefusedAndIsNoNewInput) {
+  for (const std::string name :
+       {"Authorization", "Cookie", "X-API-Key", "apikey", "X-Auth-Token"}) {
+    Driver driver("puppet");
+    count_as(driver, name + ": alice\r\n");
+    driver.restore();
+    for (const std::string& other :
+         {name + ": mallory\r\n", name + ": Alice\r\n", std::string(),
+          name + ": alice\r\n" + name + ": mallory\r\n", std::string("X-Other-Key: alice\r\n")}) {
+      EXPECT_EQ(count_as(driver, other).status, 422) << other;
+    }
+    EXPECT_TRUE(count_as(driver, name + ": alice\r\n").replayed);
+    EXPECT_EQ(count(driver, "").body, "2");
+  }
+}
+
+TEST(Credentials, AStrangerCannotTellWhetherItGuessedTheBody) {
+  Driver driver("puppet");
+  driver.ask({"/count", "x", "a", "POST", "Authorization: alice\r\n"});
+  EXPECT_EQ(driver.ask({"/count", "x", "a"}).body, driver.ask({"/count", "y", "a"}).body);
+}
+
+TEST(Credentials, AStrangerDoesNotWaitForAnUnansweredRequest) {
+  Driver driver("puppet");
+  driver.send({"/hold", "", "a", "POST", "Authorization: alice\r\n"});
+  driver.run_for(1ms);
+  driver.restore();
+  EXPECT_EQ(driver.ask({"/hold", "", "a", "POST", "Authorization: mallory\r\n"}).status, 422);
+  EXPECT_EQ(driver.ask({"/release"}).number(), 1);
+}
+
+TEST(Credentials, AnHonestRetryMayChangeAllElse) {
+  Driver driver("puppet");
+  count_as(driver,
+           "Authorization: alice\r\nCookie: a=1; b=2\r\nIdempotency-Key: a\r\n"
+           "Traceparent: 1\r\nX-Auth-Signature: 1\r\n");
+  EXPECT_TRUE(count_as(driver,
+                       "X-Auth-Signature: 2\r\ncookie: b=2\r\ncookie: a=1\r\nX-Request-Id: 2\r\n"
+                       "Idempotency-Key: \"a\"\r\nAUTHORIZATION: alice\r\n")
+                  .replayed);
+}
+
+TEST(Credentials, ADeploymentMayAddAndIgnoreHeaders) {
+  GuestSpec spec = usual_spec();
+  spec.credential_headers = {"x-merchant"};
+  spec.ignored_headers = {"authorization"};
+  Driver driver("puppet", spec);
+  count_as(driver, "X-Merchant: alice\r\nAuthorization: signature 1\r\n");
+  EXPECT_TRUE(count_as(driver, "X-Merchant: alice\r\nAuthorization: signature 2\r\n").replayed);
+  EXPECT_EQ(count_as(driver, "X-Merchant: mallory\r\nAuthorization: signature 1\r\n").status, 422);
+}
+
 TEST(Keys, ExactlyTheLastSoManyAreRemembered) {
   Driver driver("puppet", remembering(3));
   for (const char* key : {"a", "b", "c", "d"}) count(driver, key);
@@ -132,7 +188,7 @@ TEST(Uuids, AreNeverNewTwiceWhateverTheClientsClocks) {
   const GuestSpec spec = remembering(50, 2s);
   const Memories memories = Memories::reserve(spec).value();
   KeyTable table(spec, *memories.keys, {});
-  const KeyHasher hasher(spec.seed);
+  const KeyHasher hasher(spec);
   std::mt19937 random(testing::UnitTest::GetInstance()->random_seed());
   std::vector<Key> used;
   VirtualTime now;
