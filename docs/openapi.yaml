@@ -466,7 +466,7 @@ components:
       type: object
       properties:
         host: {type: string}
-        state: {enum: [voting, slow, catching-up, down]}
+        state: {enum: [voting, slow, catching-up, stalled, down]}
         lag_ms: {type: number}
         newcomer: {type: boolean}
 

@@ -42,7 +42,7 @@ struct ControllerStatus : NodeStatus {
 
 struct ReplicaStatus {
   std::string host;
-  std::string state;  // "voting", "slow", "catching-up" or "down".
+  std::string state;  // "voting", "slow", "catching-up", "stalled" or "down".
   double lag_ms = 0;
   bool newcomer = false;  // Under construction beside the seats, which are listed first.
 

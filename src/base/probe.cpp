@@ -14,4 +14,6 @@ std::atomic<uint64_t>& detail::register_probe(const char* name) { return probes(
 
 std::map<std::string, uint64_t> probe_counts() { return {probes().begin(), probes().end()}; }
 
+uint64_t probe_count(const std::string& name) { return probes().at(name); }
+
 }  // namespace tercet

@@ -1,4 +1,5 @@
-// Probes mark rare paths, so that the simulator can show which of them it has reached.
+// Probes mark rare paths, so that the simulator can show which of them it has reached, and costly
+// ones, so that it can charge for them.
 #pragma once
 
 #include <atomic>
@@ -10,6 +11,8 @@ namespace tercet {
 
 // Every probe in the program, reached or not, with the number of times that it was.
 std::map<std::string, uint64_t> probe_counts();
+// Of one probe, which must be in the program.
+uint64_t probe_count(const std::string& name);
 
 namespace detail {
 

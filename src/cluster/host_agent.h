@@ -25,6 +25,7 @@ class HostAgent {
 
   // Tries for as long as a guest here needs the module. Calls `done` with verified bytes only.
   void fetch_module(const std::string& hash, std::function<void(Bytes wasm)> done);
+  size_t bytes_fetched(const std::string& hash) const { return modules_.bytes_fetched(hash); }
 
   // It has its residencies, and the leading controller can place guests on it.
   bool ready() const;

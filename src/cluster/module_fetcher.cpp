@@ -23,6 +23,11 @@ void ModuleFetcher::fetch(const std::string& hash, Done done) {
   read_next(hash);
 }
 
+size_t ModuleFetcher::bytes_fetched(const std::string& hash) const {
+  const auto found = fetches_.find(hash);
+  return found == fetches_.end() ? 0 : found->second.so_far.size();
+}
+
 void ModuleFetcher::read_next(const std::string& hash) {
   const size_t number = fetches_.at(hash).so_far.size() / kChunkSize;
   const auto append = [this, hash](const Result<Store::Listing>& listing) {

@@ -29,6 +29,8 @@ class ModuleFetcher {
   ModuleFetcher(const Context& context, Needed needed);
 
   void fetch(const std::string& hash, Done done);
+  // Of a fetch that is under way.
+  size_t bytes_fetched(const std::string& hash) const;
 
  private:
   struct Fetch {

@@ -13,8 +13,6 @@ namespace {
 constexpr Duration kSlowSwapGap = 1s;
 // A gateway may call a host down until it has first reached it.
 constexpr Duration kFirstContact = 400ms;
-// Doubled after each newcomer that was given up, in case the fault is not the newcomer's.
-constexpr Duration kBuildLimit = 4s;
 // How many more newcomers than the average one machine is given at a time, if others have room.
 constexpr size_t kBuildsOverShare = 2;
 
@@ -22,12 +20,6 @@ constexpr size_t kBuildsOverShare = 2;
 constexpr Duration kCostOfReplacement = 100ms;
 constexpr Duration kMaxAllowance = 16 * kCostOfReplacement;
 constexpr Duration kRoomSearchGap = 200ms;
-
-// How long a newcomer may be slow or down while its guest needs it. Not at all, at first. But when
-// one after another fails, they may only need more time.
-Duration patience_after(int hurried) {
-  return hurried < 2 ? 0ns : kFirstContact * (1 << std::min(hurried - 2, 3));
-}
 
 }  // namespace
 
@@ -63,15 +55,14 @@ void SeatKeeper::review(GuestId id) {
   notes.unplaced.reset();
   if (reinstate(*guest)) return;
   if (guest->assignment().fresh) return start(*guest);
-  if (report->wants_swap && guest->assignment().newcomer) return swap(*guest, notes);
+  if (report->wants_swap && guest->assignment().newcomer) return swap(*guest);
   // Without the log there is nothing to build a newcomer from.
   if (guest->is(GuestState::kRecovering)) return restore_vacated_seat(*guest);
   if (guest->is(GuestState::kDeposed)) return;
 
   hear_complaints(*guest);
   const Patient patient = worst_seat(*guest);
-  if (guest->assignment().newcomer) return supervise_newcomer(*guest, notes, patient);
-  notes.newcomer.reset();
+  if (guest->assignment().newcomer) return supervise_newcomer(*guest, patient);
   if (patient.need != Need::kNone) add_newcomer(*guest, notes, patient);
 }
 
@@ -84,12 +75,9 @@ void SeatKeeper::start(const Guest& guest) {
   }
   for (Member& seat : assignment.seats) {
     const Guest::Spell spell = guest.spell_of(seat.host);
-    const Duration limit = spell.state == ReplicaState::kDown ? kFirstContact : kBuildLimit;
-    const bool others_wait = std::ranges::any_of(guest.spells, [](const auto& entry) {
-      return entry.second.state == ReplicaState::kVoting;
-    });
-    if (spell.state == ReplicaState::kVoting || context_.loop.now() - spell.since < limit) continue;
-    if (spell.state != ReplicaState::kDown && !others_wait) continue;
+    const bool unreachable =
+        spell.state == ReplicaState::kDown && context_.loop.now() - spell.since >= kFirstContact;
+    if (!unreachable && spell.state != ReplicaState::kStalled) continue;
 
     suspects_.accuse(seat.host);
     const auto place = find_host(ledger_.replacement(guest, seat.host), false);
@@ -102,15 +90,13 @@ void SeatKeeper::start(const Guest& guest) {
   }
 }
 
-void SeatKeeper::swap(const Guest& guest, Case& notes) {
+void SeatKeeper::swap(const Guest& guest) {
   Assignment assignment = guest.assignment();
   const Newcomer newcomer = *std::exchange(assignment.newcomer, std::nullopt);
   *std::ranges::find(assignment.seats, newcomer.replaces, &Member::host) = newcomer.member;
   context_.log(fmt::format("{}: {} takes the seat of {}", guest.name(), newcomer.member.host,
                            newcomer.replaces));
   ledger_.reassign(guest.id(), std::move(assignment));
-  notes.newcomer.reset();
-  notes.newcomers_late = notes.newcomers_hurried = 0;
   freed_room_ = true;
 }
 
@@ -119,7 +105,7 @@ void SeatKeeper::add_newcomer(const Guest& guest, Case& notes, const Patient& pa
   const bool urgent = patient.need >= Need::kStuck;
   if (patient.need == Need::kSlow && (now < notes.no_slow_swap_until || is_storm())) return;
   if (!urgent && !has_allowance()) return;
-  if (!place_newcomer(guest, notes, patient)) {
+  if (!place_newcomer(guest, patient)) {
     notes.unplaced = patient;
     return ask_for_room(guest, patient);
   }
@@ -196,7 +182,7 @@ bool SeatKeeper::reinstate(const Guest& guest) {
   return false;
 }
 
-bool SeatKeeper::place_newcomer(const Guest& guest, Case& notes, const Patient& patient) {
+bool SeatKeeper::place_newcomer(const Guest& guest, const Patient& patient) {
   auto place = find_host(ledger_.replacement(guest, patient.seat), patient.need >= Need::kStuck);
   const bool vacates = !place && patient.need == Need::kDown;
   if (vacates) place = find_host(last_resort(guest, patient), true);
@@ -209,42 +195,36 @@ bool SeatKeeper::place_newcomer(const Guest& guest, Case& notes, const Patient& 
     TERCET_PROBE("controller: vacated a seat");
     std::ranges::find(assignment.seats, patient.seat, &Member::host)->address.clear();
   }
-  notes.newcomer = assignment.newcomer->member.host;
-  notes.newcomer_since = context_.loop.now();
   context_.log(fmt::format("{}: {} {}, building a replica on {}", guest.name(), patient.seat,
-                           kReasons.at(static_cast<size_t>(patient.need)), *notes.newcomer));
+                           kReasons.at(static_cast<size_t>(patient.need)),
+                           assignment.newcomer->member.host));
   ledger_.reassign(guest.id(), std::move(assignment));
   return true;
 }
 
-SeatKeeper::Failings SeatKeeper::judge_newcomer(const Guest& guest, const Case& notes,
-                                                const Patient& served) const {
-  const RealTime now = context_.loop.now();
+SeatKeeper::Failings SeatKeeper::judge_newcomer(const Guest& guest, const Patient& served) const {
   const placement::Fleet& fleet = ledger_.fleet();
   const HostId& host = guest.assignment().newcomer->member.host;
   const placement::Place place = *fleet.find(host);
   const Guest::Spell spell = guest.spell_of(host);
-  const Duration lasted = now - spell.since;
-  const Duration age = now - std::max(notes.newcomer_since, guest.epoch_since);
-  const Duration patience = patience_after(notes.newcomers_hurried);
-  const bool down = spell.state == ReplicaState::kDown;
-  const bool ails = down || spell.state == ReplicaState::kSlow;
   const bool pressing = served.need > Need::kSlow || (served.need == Need::kSlow && !is_storm());
-  return {.lost = down && (!fleet.host(place).open || lasted > std::max(kFirstContact, patience)),
-          .late = age > kBuildLimit * (1 << std::min(notes.newcomers_late, 4)),
-          .hurried = pressing && ails && lasted >= patience,
+  const bool surely_down =
+      !fleet.host(place).open || context_.loop.now() - spell.since > kFirstContact;
+  return {.lost = spell.state == ReplicaState::kDown && (pressing || surely_down),
+          .stalled = spell.state == ReplicaState::kStalled && (pressing || !is_storm()),
           .misplaced = ledger_.is_draining(host) ||
                        !spreads_after_swap(fleet, ledger_.replacement(guest, served.seat), place)};
 }
 
 // False if the newcomer is kept after all.
-bool SeatKeeper::give_up_newcomer(const Guest& guest, Case& notes, const Patient& served,
+bool SeatKeeper::give_up_newcomer(const Guest& guest, const Patient& served,
                                   const Failings& failings) {
   const placement::Fleet& fleet = ledger_.fleet();
-  if (failings.are_its_own()) suspects_.accuse_with_machine(*fleet.find(*notes.newcomer));
+  const HostId& host = guest.assignment().newcomer->member.host;
+  if (failings.are_its_own()) suspects_.accuse_with_machine(*fleet.find(host));
   const bool needed = served.need != Need::kNone;
-  if (!needed || !place_newcomer(guest, notes, served)) {
-    // A late one is better than none, unless it keeps out a seat whose host is back.
+  if (!needed || !place_newcomer(guest, served)) {
+    // A stalled one is better than none, unless it keeps out a seat whose host is back.
     const auto is_back = [&](const Member& seat) {
       const auto at = fleet.find(seat.host);
       return seat.is_vacated() && at && fleet.host(*at).open;
@@ -253,23 +233,18 @@ bool SeatKeeper::give_up_newcomer(const Guest& guest, Case& notes, const Patient
     if (of_use && std::ranges::none_of(guest.assignment().seats, is_back)) return false;
     drop_newcomer(guest);
   }
-  notes.newcomers_late += failings.late;
-  notes.newcomers_hurried += failings.hurried;
   return true;
 }
 
-void SeatKeeper::supervise_newcomer(const Guest& guest, Case& notes, const Patient& patient) {
+void SeatKeeper::supervise_newcomer(const Guest& guest, const Patient& patient) {
   Assignment assignment = guest.assignment();
-  const HostId host = assignment.newcomer->member.host;
-  if (std::exchange(notes.newcomer, host) != host) notes.newcomer_since = context_.loop.now();
-
   Patient served{assignment.newcomer->replaces, need_of(guest, assignment.newcomer->replaces)};
   const bool retarget = patient.need > served.need && patient.need >= Need::kSlow;
   if (retarget) served = patient;
 
-  const Failings failings = judge_newcomer(guest, notes, served);
+  const Failings failings = judge_newcomer(guest, served);
   const bool unfit = failings.are_its_own() || failings.misplaced;
-  if (unfit && give_up_newcomer(guest, notes, served, failings)) return;
+  if (unfit && give_up_newcomer(guest, served, failings)) return;
   if (!retarget) return;
   assignment.newcomer->replaces = served.seat;
   ledger_.reassign(guest.id(), std::move(assignment));

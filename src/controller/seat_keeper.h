@@ -42,30 +42,24 @@ class SeatKeeper {
   // What speaks against a newcomer.
   struct Failings {
     bool lost = false;
-    bool late = false;
-    bool hurried = false;  // It is slow or down, and its guest cannot wait to see.
+    bool stalled = false;
     bool misplaced = false;
 
-    bool are_its_own() const { return lost || late || hurried; }
+    bool are_its_own() const { return lost || stalled; }
   };
   // What is remembered of a guest while it is not at rest.
   struct Case {
-    std::optional<HostId> newcomer;
-    RealTime newcomer_since;
-    int newcomers_late = 0;     // Given up since the last swap, at the limit on a build,
-    int newcomers_hurried = 0;  // or before it.
     RealTime no_slow_swap_until;
     std::optional<Patient> unplaced;  // No host was found for it.
   };
 
   void start(const Guest& guest);
-  void swap(const Guest& guest, Case& notes);
+  void swap(const Guest& guest);
   void add_newcomer(const Guest& guest, Case& notes, const Patient& patient);
-  void supervise_newcomer(const Guest& guest, Case& notes, const Patient& patient);
-  Failings judge_newcomer(const Guest& guest, const Case& notes, const Patient& served) const;
-  bool give_up_newcomer(const Guest& guest, Case& notes, const Patient& served,
-                        const Failings& failings);
-  bool place_newcomer(const Guest& guest, Case& notes, const Patient& patient);
+  void supervise_newcomer(const Guest& guest, const Patient& patient);
+  Failings judge_newcomer(const Guest& guest, const Patient& served) const;
+  bool give_up_newcomer(const Guest& guest, const Patient& served, const Failings& failings);
+  bool place_newcomer(const Guest& guest, const Patient& patient);
   bool reinstate(const Guest& guest);
   std::optional<placement::Place> find_host(const placement::Replacement& replacement,
                                             bool desperate) const;

@@ -10,8 +10,6 @@ namespace {
 constexpr Duration kSlowConfirmed = 50ms;
 // When the fault may well not be the host's. It still leaves time to build before the seat is down.
 constexpr Duration kDoubtfulSlowConfirmed = 1s;
-// The gateway is rebuilding such a seat in place.
-constexpr Duration kCatchUpLimit = 3s;
 
 }  // namespace
 
@@ -49,7 +47,7 @@ SeatKeeper::Need SeatKeeper::need_of(const Guest& guest, const HostId& seat) con
       roster_.is_overdue(Role::kHost, seat.value) && !is_storm()) {
     return Need::kSilent;
   }
-  if (spell.state == ReplicaState::kCatchingUp && lasted > kCatchUpLimit) return Need::kStuck;
+  if (spell.state == ReplicaState::kStalled) return Need::kStuck;
   if (spell.state == ReplicaState::kSlow && lasted >= slowness_to_bear(guest, seat)) {
     return Need::kSlow;
   }

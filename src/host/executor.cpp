@@ -1,5 +1,6 @@
 #include "host/executor.h"
 
+#include "base/probe.h"
 #include "protocol/limits.h"
 
 namespace tercet::host {
@@ -24,6 +25,7 @@ Executor::Slice Executor::run(Order order) {
     passage_.reset();
   }
   slice.unfinished = passage_.has_value();
+  if (slice.unfinished) TERCET_PROBE("host: a guest used up its slice");
   slice.memory_corrupt = order.scrub_fraction > 0 && !replica_->scrub(order.scrub_fraction);
   return slice;
 }

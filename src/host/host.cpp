@@ -31,7 +31,7 @@ Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
                   stir();
                 },
             .on_failure = [this](const Error& error) { stop(error); }}),
-      programs_(loop, options_.fetch_module),
+      programs_(loop, options_.fetch_module, options_.bytes_fetched),
       premises_{.loop = loop,
                 .network = network,
                 .log = log_,

@@ -33,6 +33,8 @@ class Host {
     size_t segment_size = 8 << 20;
     // Finds a module by its hash, however long that takes.
     Programs::Fetch fetch_module;
+    // How far that has come. Optional.
+    Programs::BytesFetched bytes_fetched;
     // The disk failed. The host has closed its links and will do nothing more.
     std::function<void(const Error&)> on_failure;
     // Something that the operator should know of, though the host goes on.

@@ -1,5 +1,6 @@
 #include "host/programs.h"
 
+#include "base/probe.h"
 #include "runtime/offload.h"
 
 namespace tercet::host {
@@ -14,11 +15,25 @@ void Programs::get(const std::string& hash, Ready ready) {
   fetch_(hash, lifetime_.guard([this, hash](Bytes wasm) { translate(hash, std::move(wasm)); }));
 }
 
+protocol::Work Programs::work_on(const std::string& hash) const {
+  const auto found = waiting_.find(hash);
+  if (found == waiting_.end()) return {};
+  const Waiting& waiting = found->second;
+  if (waiting.translation) return {waiting.size, waiting.translation->used()};
+  return {.bytes_fetched = bytes_fetched_ ? bytes_fetched_(hash) : 0};
+}
+
 void Programs::translate(const std::string& hash, Bytes wasm) {
   const auto wanted = waiting_.find(hash);
-  if (wanted == waiting_.end() || std::exchange(wanted->second.translating, true)) return;
+  if (wanted == waiting_.end() || wanted->second.translation) return;
+  wanted->second.size = wasm.size();
+  wanted->second.translation = loop_.make_cpu_meter();
   offload(
-      loop_, Lane::kBulk, [wasm = std::move(wasm)] { return replica::load_program(wasm); },
+      *wanted->second.translation, Lane::kBulk,
+      [wasm = std::move(wasm)] {
+        TERCET_PROBE("host: loaded a module");
+        return replica::load_program(wasm);
+      },
       lifetime_.guard([this, hash](Result<SharedProgram> program) {
         if (program) loaded_[hash] = *program;
         const auto waiting = waiting_.extract(hash);

@@ -7,7 +7,9 @@
 #include <string>
 #include <vector>
 
+#include "protocol/messages.h"
 #include "replica/replica.h"
+#include "runtime/cpu_meter.h"
 #include "runtime/lifetime.h"
 #include "runtime/loop.h"
 
@@ -18,23 +20,29 @@ using SharedProgram = std::shared_ptr<const replica::Program>;
 class Programs {
  public:
   using Fetch = std::function<void(const std::string& hash, std::function<void(Bytes wasm)>)>;
+  using BytesFetched = std::function<size_t(const std::string& hash)>;
   using Ready = std::function<void(Result<SharedProgram>)>;
 
-  Programs(Loop& loop, Fetch fetch) : loop_(loop), fetch_(std::move(fetch)) {}
+  Programs(Loop& loop, Fetch fetch, BytesFetched bytes_fetched = {})
+      : loop_(loop), fetch_(std::move(fetch)), bytes_fetched_(std::move(bytes_fetched)) {}
 
   // Calls `ready` later.
   void get(const std::string& hash, Ready ready);
+  // What has been done so far for a module that is awaited.
+  protocol::Work work_on(const std::string& hash) const;
 
  private:
   struct Waiting {
     std::vector<Ready> ready;
-    bool translating = false;
+    size_t size = 0;
+    std::unique_ptr<CpuMeter> translation;  // Both are set once it has been fetched.
   };
 
   void translate(const std::string& hash, Bytes wasm);
 
   Loop& loop_;
   const Fetch fetch_;
+  const BytesFetched bytes_fetched_;
   std::map<std::string, std::weak_ptr<const replica::Program>> loaded_;
   std::map<std::string, Waiting> waiting_;
   Lifetime lifetime_;

@@ -48,7 +48,16 @@ std::optional<RealTime> Resident::attend(RealTime now) {
   start_slice(now);
   std::optional<RealTime> due = seat_.next_report();
   for (; due && *due <= now; due = seat_.next_report()) seat_.report(now);
-  return due;
+  const std::optional<RealTime> work_due = work_reporter_.poll(seat_, now);
+  return due && work_due ? std::min(due, work_due) : due ? due : work_due;
+}
+
+protocol::Work Resident::measure_work() {
+  const protocol::Work module = premises_.programs.work_on(spec_.module);
+  loading_ = {std::max(loading_.bytes_fetched, module.bytes_fetched),
+              std::max(loading_.cpu_time, module.cpu_time)};
+  return {.bytes_fetched = loading_.bytes_fetched + downloaded_,
+          .cpu_time = loading_.cpu_time + vault_->cpu_time() + replay_cpu_->used()};
 }
 
 // Running the replica.
@@ -69,12 +78,15 @@ void Resident::start_slice(RealTime now) {
   }
   schedule_scrub(now, kScrubStep);
   running_ = true;
-  offload(
-      premises_.loop, Lane::kGuest,
+  // Metering costs system calls. Rereading memory is no progress.
+  const bool replays = !seat_.admitted() && (unfinished_ || order_.passage);
+  auto [work, done] = make_job(
       [executor = executor_, order = std::exchange(order_, {})]() mutable {
         return executor->run(std::move(order));
       },
       replica_lifetime_.guard([this](Executor::Slice slice) { on_slice(std::move(slice)); }));
+  if (replays) return replay_cpu_->offload(Lane::kGuest, std::move(work), std::move(done));
+  premises_.loop.offload(Lane::kGuest, std::move(work), std::move(done));
 }
 
 void Resident::on_slice(Executor::Slice slice) {
@@ -189,7 +201,7 @@ void Resident::download(const protocol::Rebuild& order) {
     download_.reset();
   };
   Download::Handler handler{.on_no_supplier = end, .on_disk_failure = premises_.on_disk_failure};
-  handler.on_headway = [this](size_t bytes) { seat_.on_downloaded(bytes); };
+  handler.on_received = [this](size_t bytes) { downloaded_ += bytes; };
   handler.on_done = [this, end](const Checkpoint& checkpoint, auto replica) {
     end();
     seat_.on_installed(checkpoint);

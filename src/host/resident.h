@@ -11,6 +11,7 @@
 #include "host/transfer.h"
 #include "host/uplink.h"
 #include "host/vault.h"
+#include "host/work_reporter.h"
 #include "protocol/seat.h"
 
 namespace tercet::host {
@@ -56,6 +57,7 @@ class Resident final : private protocol::Seat::Effects {
   void store(const Checkpoint& checkpoint) override;
   void repeat_standing_outputs() override { order_.repeat_standing_outputs = true; }
 
+  protocol::Work measure_work();
   void when_loaded(Task task);
   void download(const protocol::Rebuild& order);
   void adopt(std::unique_ptr<replica::Replica> replica);
@@ -80,6 +82,11 @@ class Resident final : private protocol::Seat::Effects {
   RealTime scrubbed_at_;
   std::deque<std::pair<Index, Delta>> deltas_;  // Of checkpoints that are not yet agreed.
   std::deque<size_t> storing_;  // The sizes of those that are on their way to the disk.
+
+  protocol::Work loading_;  // The furthest that its module was seen to have come.
+  uint64_t downloaded_ = 0;
+  const std::unique_ptr<CpuMeter> replay_cpu_ = premises_.loop.make_cpu_meter();
+  WorkReporter work_reporter_{[this] { return measure_work(); }};
 
   Lifetime lifetime_;
   Lifetime replica_lifetime_;

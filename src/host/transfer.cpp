@@ -96,12 +96,12 @@ void Download::on_message(SharedBytes message) {
     const auto header = decode<Header>(message);
     if (!header || header->checkpoint.index < order_.at_least) return try_next_supplier();
     checkpoint_ = header->checkpoint;
-    handler_.on_headway(header->core_size);
+    handler_.on_received(header->core_size);
     return expect_message(header->core_size * kPatiencePerCoreByte);
   }
   if (!message.empty()) {
     ++parts_queued_;
-    handler_.on_headway(message.size());
+    handler_.on_received(message.size());
     vault_.import_part(import_, std::move(message), attempt_.guard([this](Vault::Imported<> added) {
       if (!added) return on_error(added.error());
       --parts_queued_;

@@ -45,7 +45,7 @@ class Download {
  public:
   struct Handler {
     std::function<void(const Checkpoint&, std::unique_ptr<replica::Replica>)> on_done;
-    std::function<void(size_t bytes)> on_headway;  // This one may not.
+    std::function<void(size_t bytes)> on_received;  // This one may not.
     Task on_no_supplier;
     std::function<void(const Error&)> on_disk_failure;
   };

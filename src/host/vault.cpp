@@ -63,7 +63,7 @@ class Vault::Import {
 };
 
 Vault::Vault(Loop& loop, Disk& disk, GuestId guest, std::unique_ptr<storage::SnapshotFile> file)
-    : loop_(loop),
+    : cpu_(loop.make_cpu_meter()),
       reader_(reader_of(file.get())),
       disk_(disk),
       guest_(guest),
@@ -76,7 +76,7 @@ void Vault::enqueue(Work work, Done done) {
 }
 
 void Vault::start_next() {
-  loop_.offload(Lane::kBulk, std::move(jobs_.front().work), [self = shared_from_this()] {
+  cpu_->offload(Lane::kBulk, std::move(jobs_.front().work), [self = shared_from_this()] {
     if (self->erasures_ == 0) self->reader_ = reader_of(self->file_.get());
     const Task done = std::move(self->jobs_.front().done);
     self->jobs_.pop_front();

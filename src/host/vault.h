@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "host/programs.h"
+#include "runtime/cpu_meter.h"
 #include "runtime/offload.h"
 #include "storage/snapshot_file.h"
 
@@ -33,6 +34,8 @@ class Vault : public std::enable_shared_from_this<Vault> {
   Checkpoint checkpoint() const { return reader_ ? reader_->checkpoint() : Checkpoint{}; }
   // Reads checkpoint(). Empty for genesis.
   const std::optional<storage::SnapshotReader>& reader() const { return reader_; }
+  // Of all its jobs so far.
+  Duration cpu_time() const { return cpu_->used(); }
 
   void store(const Checkpoint& checkpoint, std::vector<Delta> deltas,
              std::function<void(Result<>)> done);
@@ -52,7 +55,7 @@ class Vault : public std::enable_shared_from_this<Vault> {
   void enqueue(Work work, Done done);
   void start_next();
 
-  Loop& loop_;
+  const std::unique_ptr<CpuMeter> cpu_;
   std::optional<storage::SnapshotReader> reader_;
   size_t erasures_ = 0;   // Queued. For the loop, the file is gone already.
   std::deque<Job> jobs_;  // The first is running.

@@ -82,8 +82,9 @@ struct Residency {
 
 enum class ReplicaState : uint8_t {
   kVoting,
-  kSlow,        // To be replaced: a seat that votes but lags, or a newcomer making no headway.
-  kCatchingUp,  // Reachable, and being brought up to date.
+  kSlow,        // It votes, but lags.
+  kCatchingUp,  // It is being brought up to date. However long that takes, leave it be.
+  kStalled,     // It should be catching up, but gets nowhere. Another host would do better.
   kDown,        // Unreachable, or past the bound on the gap.
 };
 

@@ -16,6 +16,7 @@
 #include "net/poller.h"
 #include "net/resolver.h"
 #include "net/signal_watch.h"
+#include "net/thread_cpu_meter.h"
 #include "net/timer_queue.h"
 #include "net/worker_pool.h"
 
@@ -182,6 +183,10 @@ void EventLoop::doze_until(RealTime when) { parts_->doze_until = when; }
 
 void EventLoop::offload(Lane lane, Task work, Task done) {
   parts_->pools()[static_cast<size_t>(lane)]->submit(std::move(work), std::move(done));
+}
+
+std::unique_ptr<CpuMeter> EventLoop::make_cpu_meter() {
+  return std::make_unique<ThreadCpuMeter>(*this);
 }
 
 void EventLoop::offload_handshake(Priority priority, Task work, Task done) {

@@ -26,6 +26,7 @@ class HostRole final : public Role {
     options.fetch_module = [this](const std::string& hash, std::function<void(Bytes)> done) {
       agent_->fetch_module(hash, std::move(done));
     };
+    options.bytes_fetched = [this](const std::string& hash) { return agent_->bytes_fetched(hash); };
     options.on_warning = [this](const std::string& warning) { node_.log().warning(warning); };
     // Exiting tells the gateways and the controller at once, and they move the replicas.
     options.on_failure = [this](const Error& error) {

@@ -18,6 +18,8 @@ std::string name_of(ReplicaState state) {
       return "slow";
     case ReplicaState::kCatchingUp:
       return "catching-up";
+    case ReplicaState::kStalled:
+      return "stalled";
     case ReplicaState::kDown:
       break;
   }

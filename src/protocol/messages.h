@@ -7,6 +7,7 @@
 //   Rebuild            ->       gets a snapshot from another host, then says Lost
 //   Follow, Append...  ->
 //                      <-       Progress...
+//                      <-       Work...       until it is admitted
 //   Admit              ->       it has caught up, and counts
 //   Poll               ->       after a lull, for a Progress with a new offer
 //
@@ -99,10 +100,9 @@ struct Standing {
   bool intact = false;
   bool whole = false;  // See SeatLog::whole. An old copy of a disk says so too.
   WallTime wall_time;
-  uint64_t downloaded = 0;  // Bytes of snapshots so far. It rises while a Rebuild gets anywhere.
 
   bool blank() const { return runs.empty(); }
-  TERCET_FIELDS(stored, runs, last, intact, whole, wall_time, downloaded)
+  TERCET_FIELDS(stored, runs, last, intact, whole, wall_time)
 };
 
 struct Fetched {
@@ -136,6 +136,14 @@ struct Progress {
   TERCET_FIELDS(synced, executed, stored, appetite, proposals, offer, outputs, hashes)
 };
 
+// What a host has done towards a replica since that was last admitted. See CatchUpMonitor.
+struct Work {
+  uint64_t bytes_fetched = 0;  // Of its module and of snapshots.
+  Duration cpu_time{};         // Given to loading, restoring and running it.
+
+  TERCET_FIELDS(bytes_fetched, cpu_time)
+};
+
 struct Lost {
   enum class Cause : uint8_t {
     kUnknown,   // The host knows of no such guest, or no such session.
@@ -148,6 +156,6 @@ struct Lost {
   TERCET_FIELDS(cause)
 };
 
-using ToGateway = std::variant<Standing, Fetched, Progress, Lost>;
+using ToGateway = std::variant<Standing, Fetched, Progress, Work, Lost>;
 
 }  // namespace tercet::protocol

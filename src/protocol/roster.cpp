@@ -10,6 +10,8 @@ namespace {
 
 // A replica that has just been admitted may still be working off what it missed.
 constexpr Duration kProbation = 1s;
+// No client waits for a guest's first start, so it skips the strictest tries.
+constexpr unsigned kTriesSkippedAtStart = 2;
 
 }  // namespace
 
@@ -18,6 +20,7 @@ Roster::Change Roster::apply(const Assignment& assignment) {
   TERCET_CHECK(members.size() <= kSlots);
 
   Change change;
+  const std::optional<Slot> last_newcomer = newcomer_;
   for (const Slot slot : order_) {
     if (std::ranges::count(members, peers_[slot]->member.host, &Member::host) > 0) continue;
     peers_[slot].reset();
@@ -32,6 +35,10 @@ Roster::Change Roster::apply(const Assignment& assignment) {
     if (!stays) {
       slot = std::ranges::find(peers_, false, &std::optional<Peer>::has_value) - peers_.begin();
       peers_[*slot] = Peer{member};
+      // Each try at a first start is an epoch.
+      if (assignment.fresh) {
+        peers_[*slot]->catch_up = CatchUpMonitor(kTriesSkippedAtStart + assignment.epoch.value);
+      }
     }
     change.moved[*slot] = std::exchange(peers_[*slot]->member, member) != member;
     quorum_.seats[*slot] = order_.size() < assignment.seats.size();
@@ -41,11 +48,14 @@ Roster::Change Roster::apply(const Assignment& assignment) {
   }
 
   newcomer_.reset();
+  if (change.seated.any()) newcomers_given_up_ = 0;
+  if (last_newcomer && change.left[*last_newcomer]) ++newcomers_given_up_;
   if (assignment.newcomer) {
     newcomer_ = order_.back();
     const uint64_t named_in = assignment.newcomer->named_in;
     const uint64_t known = std::exchange(peers_[*newcomer_]->named_in, named_in);
     if (known != 0 && known != named_in) change.moved.set(*newcomer_);
+    if (known != named_in) peers_[*newcomer_]->catch_up = CatchUpMonitor(newcomers_given_up_);
     leaver_ = find(assignment.newcomer->replaces).value();
   }
   return change;
@@ -77,6 +87,15 @@ bool Roster::caught_up(Slot slot, RealTime now) const {
   return peer.executed >= peer.target && lag(slot, now) <= allowed_lag;
 }
 
+void Roster::monitor_catch_ups(RealTime now) {
+  if (!newcomer_ && all_seats_vote()) newcomers_given_up_ = 0;
+  // While no replica is ready, nothing says that another host would do better.
+  if (admitted().none()) return;
+  for (const Slot slot : order_) {
+    if (!peers_[slot]->admitted()) peers_[slot]->catch_up.begin(now);
+  }
+}
+
 bool Roster::prepare_swap(Index last) {
   if (!newcomer_ || quorum_.next_seats || !peers_[*newcomer_]->admitted()) return false;
   TERCET_PROBE("roster: joint quorum");
@@ -97,9 +116,11 @@ void Roster::measure_pace(RealTime now) {
 ReplicaState Roster::state(Slot slot, RealTime now) const {
   const Peer& peer = *peers_[slot];
   if (!peer.admitted()) {
-    if (peer.down) return ReplicaState::kDown;
-    const bool stalled = slot == newcomer_ && peer.headway.is_lacking(now);
-    return stalled ? ReplicaState::kSlow : ReplicaState::kCatchingUp;
+    if (peer.catch_up.has_stalled(now))
+      return peer.down ? ReplicaState::kDown : ReplicaState::kStalled;
+    // When one newcomer after another seems down, they may only be slow to answer.
+    const bool excused = peer.at_work || (slot == newcomer_ && peer.catch_up.is_lenient());
+    return peer.down && !excused ? ReplicaState::kDown : ReplicaState::kCatchingUp;
   }
   const bool slow = lag(slot, now) > kSlowLag && now - peer.since > kProbation;
   return slow ? ReplicaState::kSlow : ReplicaState::kVoting;

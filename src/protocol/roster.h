@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "model/assignment.h"
-#include "protocol/headway.h"
+#include "protocol/catch_up_monitor.h"
 #include "protocol/messages.h"
 #include "protocol/pace.h"
 #include "protocol/quorum.h"
@@ -27,10 +27,11 @@ struct Peer {
   RealTime since;  // When it entered this stage.
   RealTime retry_at;
   RealTime heard_at;
-  RealTime fed_at;        // When it was last sent an entry.
-  Headway headway;        // Until it is admitted.
-  unsigned failures = 0;  // Sessions in a row that came to nothing.
-  bool down = false;      // From a failure until it is admitted again.
+  RealTime fed_at;          // When it was last sent an entry.
+  CatchUpMonitor catch_up;  // Until it is admitted.
+  unsigned failures = 0;    // Sessions in a row that came to nothing.
+  bool down = false;        // From a failure until it is admitted again.
+  bool at_work = false;     // Its host has reported work on it since that failure.
   bool rebuilding = false;
 
   uint64_t session = 0;
@@ -44,6 +45,10 @@ struct Peer {
 
   bool following() const { return stage >= Stage::kFollowing; }
   bool admitted() const { return stage == Stage::kAdmitted; }
+  void fail() {
+    down = true;
+    at_work = false;
+  }
   void enter(Stage next, RealTime now) {
     stage = next;
     since = now;
@@ -78,6 +83,8 @@ class Roster {
 
   // Whether a following peer is near enough to the others to be admitted.
   bool caught_up(Slot slot, RealTime now) const;
+  // Starts the clocks of those that are not admitted. Call it whenever that may have changed.
+  void monitor_catch_ups(RealTime now);
 
   // Once the newcomer is admitted, requires both the old and the new majority until the assignment
   // next changes. `last` is the end of the log. True if that begins now.
@@ -97,6 +104,7 @@ class Roster {
   std::optional<Slot> newcomer_;
   Slot leaver_ = 0;
   Index swap_target_ = 0;
+  unsigned newcomers_given_up_ = 0;  // In a row.
   Pace pace_;
 };
 

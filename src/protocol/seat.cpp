@@ -75,8 +75,7 @@ void Seat::handle(Fence, const Arrival& arrival) {
                     .last = log_.last(),
                     .intact = intact_,
                     .whole = log_.whole,
-                    .wall_time = arrival.wall_time,
-                    .downloaded = downloaded_};
+                    .wall_time = arrival.wall_time};
   for (Index index = log_.first(); index <= log_.last(); ++index) {
     if (standing.blank() || standing.runs.back().epoch != log_[index].epoch) {
       standing.runs.push_back(log_[index].id());

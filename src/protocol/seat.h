@@ -67,10 +67,13 @@ class Seat {
   std::optional<Lost> refusal(Session session, const ToSeat& message) const;
   void receive(Session session, ToSeat message, const Arrival& arrival);
   void end_session();
+  bool has_session() const { return stage_ != Stage::kAlone; }
+  bool admitted() const { return stage_ >= Stage::kAdmitted; }
 
   // To the gateway: when there is next something to tell it, and the telling.
   std::optional<RealTime> next_report() const;
   void report(RealTime now);
+  void report_work(const Work& work) { effects_.send(session_, work); }
 
   // The host's log.
   void on_synced(Ticket ticket);
@@ -89,7 +92,6 @@ class Seat {
 
   // The snapshot.
   void on_stored(const Checkpoint& checkpoint);
-  void on_downloaded(size_t bytes) { downloaded_ += bytes; }
   void on_installed(const Checkpoint& checkpoint);
   void on_snapshot_lost();
 
@@ -128,7 +130,6 @@ class Seat {
   VirtualTime tick_of(Index index) const;
   void report_by(VirtualTime time);
 
-  bool admitted() const { return stage_ >= Stage::kAdmitted; }
   Duration clock_lead() const { return gateway_lead_ + clock_offset_; }
   VirtualTime virtual_time(RealTime now) const {
     return VirtualTime(now.time_since_epoch() + clock_lead());
@@ -148,7 +149,6 @@ class Seat {
 
   SeatLog log_;  // Starts at `stored_`, when there is one.
   std::optional<Checkpoint> stored_;
-  uint64_t downloaded_ = 0;
   Index whole_at_ = 0;  // A log that is not whole becomes so with this entry.
   Index synced_ = 0;
   Index reported_ = 0;  // As synced, in this session.

@@ -24,7 +24,6 @@ Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, Durati
     : guest_(spec.id),
       timing_(spec.timing),
       born_(spec.born),
-      module_size_(spec.module_size),
       assignment_(assignment),
       effects_(effects),
       witness_(spec.id),
@@ -47,6 +46,7 @@ void Sequencer::attend(Now now) {
   if (deposed_) return;
   if (epoch_start_ == 0) recover(now);
   for (const Slot slot : roster_.slots()) supervise(slot, now.real);
+  roster_.monitor_catch_ups(now.real);
   if (roster_.prepare_swap(log_.last())) testify_seats();
   decide();
 
@@ -195,7 +195,7 @@ void Sequencer::handle(Slot slot, Progress& progress, RealTime now) {
   Peer& peer = roster_[slot];
   if (!peer.following()) return;
   if (progress.synced > peer.sent || progress.executed > peer.sent) return convict(slot, now);
-  if (!peer.admitted()) credit_headway(peer, progress, now);
+  if (!peer.admitted()) peer.catch_up.on_replay(measure_replay(peer, progress), now);
   peer.synced = progress.synced;
   peer.executed = progress.executed;
   peer.stored = progress.stored;

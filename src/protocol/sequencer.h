@@ -121,12 +121,13 @@ class Sequencer {
   void supervise(Slot slot, RealTime now);
   void fence(Slot slot, RealTime now);
   void handle(Slot slot, Standing& standing, RealTime now);
+  void handle(Slot slot, const Work& work, RealTime now);
   void handle(Slot slot, const Lost& lost, RealTime now);
   void take_on(Slot slot, RealTime now);
   Rebuild rebuild_order(Slot slot, RealTime now) const;
   bool can_feed(const Peer& peer) const;
   void feed(Slot slot, RealTime now);
-  void credit_headway(Peer& peer, const Progress& progress, RealTime now) const;
+  CatchUpMonitor::Replay measure_replay(const Peer& peer, const Progress& progress) const;
   void admit(Slot slot, RealTime now);
   void dismiss(Slot slot, RealTime now);
   void mark_down(Slot slot, RealTime now);
@@ -147,7 +148,6 @@ class Sequencer {
   const GuestId guest_;
   const Timing timing_;
   const WallTime born_;
-  const size_t module_size_;
   Assignment assignment_;
   Effects& effects_;
   Witness witness_;

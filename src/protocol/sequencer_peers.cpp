@@ -16,7 +16,8 @@ constexpr Duration kFirstRetry = 4ms;
 constexpr Duration kLongestRetry = 250ms;
 // A host answers a fence at once, whatever its guests and its disk are doing.
 constexpr Duration kFencePatience = 400ms;
-constexpr Duration kCatchUpPatience = 10s;
+// From then on it reports its work ten times a second, likewise.
+constexpr Duration kLongestSilence = 1s;
 
 }  // namespace
 
@@ -57,14 +58,13 @@ void Sequencer::send(Slot slot, const ToSeat& message) {
 
 void Sequencer::supervise(Slot slot, RealTime now) {
   Peer& peer = roster_[slot];
-  if (epoch_start_ != 0 && !peer.admitted()) peer.headway.begin(module_size_, now);
   if (now >= peer.fed_at + kFeedPeriod) feed(slot, now);
   switch (peer.stage) {
     case Stage::kWaiting:
       if (now >= peer.retry_at) fence(slot, now);
       break;
     case Stage::kFencing:
-      if (now - peer.since > kFencePatience) peer.down = true;
+      if (now - peer.since > kFencePatience) peer.fail();
       break;
     case Stage::kFenced:
       if (epoch_start_ != 0) take_on(slot, now);
@@ -74,8 +74,8 @@ void Sequencer::supervise(Slot slot, RealTime now) {
         admit(slot, now);
       } else if (peer.sent + 1 < log_.first()) {
         dismiss(slot, now);
-      } else if (now - peer.heard_at > kMaxGap / 2 || now - peer.since > kCatchUpPatience) {
-        peer.down = true;
+      } else if (now - peer.heard_at > kLongestSilence) {
+        peer.fail();
       }
       break;
     case Stage::kAdmitted:
@@ -98,11 +98,15 @@ void Sequencer::handle(Slot slot, Standing& standing, RealTime now) {
   Peer& peer = roster_[slot];
   if (peer.stage != Stage::kFencing) return;
   peer.stored = standing.stored ? standing.stored->index : 0;
-  if (standing.downloaded > peer.standing.downloaded) {
-    peer.headway.on_received(standing.downloaded - peer.standing.downloaded, now);
-  }
   peer.standing = std::move(standing);
   peer.enter(Stage::kFenced, now);
+}
+
+void Sequencer::handle(Slot slot, const Work& work, RealTime now) {
+  Peer& peer = roster_[slot];
+  if (peer.admitted()) return;
+  peer.catch_up.on_work(work, !roster_.all_seats_vote(), now);
+  peer.at_work = true;
 }
 
 void Sequencer::handle(Slot slot, const Lost& lost, RealTime now) {
@@ -115,6 +119,7 @@ void Sequencer::handle(Slot slot, const Lost& lost, RealTime now) {
       convict(slot, now);
       break;
     case Lost::Cause::kRebuilt:
+      roster_[slot].catch_up.on_snapshot_installed();
       fence(slot, now);
       break;
     default:
@@ -140,6 +145,7 @@ void Sequencer::take_on(Slot slot, RealTime now) {
   }
   // The target covers whatever the seat said it had before it restarted.
   peer.target = log_.last();
+  peer.catch_up.on_following(peer.target);
   peer.sent = *keep;
   peer.enter(Stage::kFollowing, now);
   peer.heard_at = now;
@@ -178,15 +184,17 @@ void Sequencer::feed(Slot slot, RealTime now) {
   }
 }
 
-void Sequencer::credit_headway(Peer& peer, const Progress& progress, RealTime now) const {
-  if (progress.synced > peer.synced) {
-    peer.headway.on_received(log_.weight_after(peer.synced) - log_.weight_after(progress.synced),
-                             now);
-  }
-  const Index from = std::max(peer.executed, log_.first());
-  if (progress.executed > from) {
-    peer.headway.on_replayed(log_[progress.executed].anchor - log_[from].anchor, now);
-  }
+CatchUpMonitor::Replay Sequencer::measure_replay(const Peer& peer, const Progress& progress) const {
+  const auto anchor_of = [&](Index index) {
+    return log_[std::clamp(index, log_.first(), log_.last())].anchor;
+  };
+  const Decider::Batch* undecided = decider_.first_undecided();
+  const VirtualTime horizon = undecided ? undecided->anchor : anchor_of(log_.last());
+  const Index synced = std::max(peer.synced, progress.synced);
+  return {.executed = progress.executed,
+          .bytes_logged = log_.weight_after(peer.synced) - log_.weight_after(synced),
+          .time_run = std::max(0ns, anchor_of(progress.executed) - anchor_of(peer.executed)),
+          .backlog = std::max(0ns, horizon - anchor_of(progress.executed + 1))};
 }
 
 void Sequencer::admit(Slot slot, RealTime now) {
@@ -194,7 +202,7 @@ void Sequencer::admit(Slot slot, RealTime now) {
   peer.enter(Stage::kAdmitted, now);
   peer.down = false;
   peer.failures = 0;
-  peer.headway = {};
+  peer.catch_up = CatchUpMonitor();
   if (std::exchange(peer.rebuilding, false)) ++counters_.rebuilds;
 
   const Decider::Batch* undecided = decider_.first_undecided();
@@ -221,7 +229,7 @@ void Sequencer::dismiss(Slot slot, RealTime now) {
 
 void Sequencer::mark_down(Slot slot, RealTime now) {
   dismiss(slot, now);
-  roster_[slot].down = true;
+  roster_[slot].fail();
 }
 
 void Sequencer::convict(Slot slot, RealTime now) {

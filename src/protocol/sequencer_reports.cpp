@@ -16,7 +16,7 @@ uint64_t Sequencer::report_signature(RealTime now) const {
   uint64_t signature = assignment_.version << 4 | static_cast<uint64_t>(state()) << 1;
   signature |= roster_.swap_is_safe();
   for (const Slot slot : roster_.slots()) {
-    signature = signature << 2 | static_cast<uint64_t>(roster_.state(slot, now));
+    signature = signature << 3 | static_cast<uint64_t>(roster_.state(slot, now));
   }
   return signature;
 }

@@ -31,6 +31,8 @@ enum class Lane {
   kBulk,   // A pool: snapshots, modules, and whatever else may take long.
 };
 
+class CpuMeter;
+
 class Loop {
  public:
   virtual ~Loop() = default;
@@ -50,6 +52,7 @@ class Loop {
   // Runs `work` on a thread of `lane`, then `done` on the loop. When the loop is torn down, work
   // that has begun is waited for and the rest is dropped.
   virtual void offload(Lane lane, Task work, Task done) = 0;
+  virtual std::unique_ptr<CpuMeter> make_cpu_meter() = 0;
 };
 
 }  // namespace tercet

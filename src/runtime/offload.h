@@ -22,10 +22,11 @@ Job make_job(Work work, Done done) {
           [done = std::move(done), result]() mutable { done(std::move(**result)); }};
 }
 
-template <class Work, class Done>
-void offload(Loop& loop, Lane lane, Work work, Done done) {
+// `runner` is a Loop or a CpuMeter.
+template <class Runner, class Work, class Done>
+void offload(Runner& runner, Lane lane, Work work, Done done) {
   Job job = make_job(std::move(work), std::move(done));
-  loop.offload(lane, std::move(job.work), std::move(job.done));
+  runner.offload(lane, std::move(job.work), std::move(job.done));
 }
 
 }  // namespace tercet

@@ -155,7 +155,11 @@ void Nemesis::slow(Machine& machine, FakeLoop::Pace pace, Duration lasts) {
 
 void Nemesis::slow_cpu(Machine& machine, Duration lasts) {
   const Duration wait = random_.spread(2ms, 100ms);
-  slow(machine, {.reaction = wait, .log = wait, .guest = wait, .bulk = 4 * wait}, lasts);
+  FakeLoop::Pace pace = fleet_.plan().pace;
+  pace.reaction = pace.log = pace.guest = wait;
+  pace.bulk = 4 * wait;
+  pace.cpu_percent = 5;
+  slow(machine, pace, lasts);
 }
 
 void Nemesis::upset_clock(Machine& machine, Duration) {

@@ -17,6 +17,7 @@ Result<> HostNode::open(Disk& disk, cluster::HostRecord self, host::Host::Option
   options.fetch_module = [this](const std::string& hash, std::function<void(Bytes)> done) {
     agent_->fetch_module(hash, std::move(done));
   };
+  options.bytes_fetched = [this](const std::string& hash) { return agent_->bytes_fetched(hash); };
   auto host = host::Host::open(process.loop, process.network, disk, std::move(options));
   TERCET_TRY(host);
   host_ = std::move(*host);

@@ -40,7 +40,9 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
            });
   });
   for (size_t guest = 1; guest <= setup.guests; ++guest) deploy(fmt::format("tally{}", guest));
-  await("the guests to start", 5s,
+  Duration patience = 5s;
+  for (const auto& [probe, cost] : setup.fleet.pace.cpu_costs) patience += cost;
+  await("the guests to start", patience,
         [&] { return census.guests().size() == setup.guests && all_healthy(); });
 }
 

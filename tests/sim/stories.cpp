@@ -7,6 +7,7 @@
 #include "base/probe.h"
 #include "sim/noisy_neighbour.h"
 #include "sim/scenes.h"
+#include "sim/slow_guests.h"
 
 namespace tercet::sim {
 namespace {
@@ -17,6 +18,7 @@ struct Weather {
   Duration longest_calm;
   Duration longest_fault;
   int large_requests = 0;  // With each fault. Enough of them fill the protocol's windows.
+  bool slow_guests = false;
 };
 
 uint64_t endure(const Weather& weather, uint64_t seed, bool tracing) {
@@ -32,6 +34,10 @@ uint64_t endure(const Weather& weather, uint64_t seed, bool tracing) {
     setup.spec.memory_mib = 8;
     setup.spec.mips = 200;  // At 2, each would take the guest more than a second of its own time.
   }
+  if (weather.slow_guests) {
+    const Duration to_load = random.spread(10ms, 3s);
+    make_guests_slow(setup, to_load, random.spread(20ms, 400ms));
+  }
 
   Simulation run(seed, tracing, setup);
   Nemesis nemesis(run, weather.longest_fault);
@@ -39,6 +45,9 @@ uint64_t endure(const Weather& weather, uint64_t seed, bool tracing) {
   for (uint64_t faults = random.between(2, weather.most_faults); faults > 0; --faults) {
     for (int sent = 0; sent < weather.large_requests; ++sent) {
       run.clients.send(run.census.guests().begin()->first, kTallyCount, 0, {.padding = 1'000'000});
+    }
+    if (weather.slow_guests && random.percent(50)) {
+      send_slow_request(run, run.census.guests().begin()->first, random.between(1, 4));
     }
     send_burst(run, random.below(6), 20ms);
     run.pass(random.between(0ms, 15ms));
@@ -55,6 +64,9 @@ uint64_t chaos(uint64_t seed, bool tracing) { return endure({14, 1500ms, 3s}, se
 uint64_t melee(uint64_t seed, bool tracing) { return endure({40, 150ms, 500ms}, seed, tracing); }
 uint64_t siege(uint64_t seed, bool tracing) { return endure({8, 20s, 60s}, seed, tracing); }
 uint64_t flood(uint64_t seed, bool tracing) { return endure({5, 1s, 3s, 5}, seed, tracing); }
+uint64_t slow_chaos(uint64_t seed, bool tracing) {
+  return endure({8, 3s, 6s, 0, /*slow_guests=*/true}, seed, tracing);
+}
 
 uint64_t host_lost(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_setup(seed));
@@ -272,6 +284,9 @@ constexpr std::array kStories = {
     Story{"melee", 720, melee},
     Story{"siege", 56, siege},
     Story{"flood", 4, flood},
+    Story{"slow-chaos", 60, slow_chaos},
+    Story{"slow-request", 40, slow_request},
+    Story{"newcomer-starves", 10, newcomer_starves},
     Story{"host-lost", 80, host_lost},
     Story{"no-spare-host", 20, no_spare_host},
     Story{"forced-recovery", 20, forced_recovery},
@@ -292,7 +307,9 @@ std::span<const Story> stories() { return kStories; }
 
 // The stride shuffles the stories, so that a few seeds already tell most of them.
 const Story& story_of(uint64_t seed) {
-  uint64_t place = seed * 773 % 2000;
+  uint64_t shares = 0;
+  for (const Story& each : kStories) shares += each.share;
+  uint64_t place = seed * 773 % shares;
   const Story* story = kStories.data();
   for (; place >= story->share; ++story) place -= story->share;
   return *story;

@@ -10,7 +10,7 @@ namespace tercet::sim {
 
 struct Story {
   std::string_view name;
-  uint64_t share;  // Of every 2,000 seeds. With none, it is told only when asked for by name.
+  uint64_t share;  // Of the seeds, by weight. With none, it is told only when asked for by name.
   // Returns the run's fingerprint. A violation ends the process.
   uint64_t (*tell)(uint64_t seed, bool tracing);
 };

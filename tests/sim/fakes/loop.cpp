@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "base/probe.h"
+
 namespace tercet::sim {
 namespace {
 
 constexpr WallTime kBeginning{1'800'000'000s};
 constexpr int64_t kMillion = 1'000'000;
+constexpr Duration kComputeStep = 25ms;
 
 }  // namespace
 
@@ -34,6 +37,20 @@ class FakeLoop::FakeTimer final : public Timer {
   std::shared_ptr<Task> on_fire_;
   RealTime when_;
   Scheduler::Handle handle_;
+};
+
+class FakeLoop::FakeCpuMeter final : public CpuMeter {
+ public:
+  explicit FakeCpuMeter(FakeLoop& loop) : loop_(loop) {}
+
+  void offload(Lane lane, Task work, Task done) override {
+    loop_.submit(lane, {std::move(work), std::move(done), account_});
+  }
+  Duration used() const override { return *account_; }
+
+ private:
+  FakeLoop& loop_;
+  const CpuAccount account_ = std::make_shared<Duration>();
 };
 
 FakeLoop::FakeLoop(Scheduler& scheduler, Random random)
@@ -72,8 +89,16 @@ Scheduler::Handle FakeLoop::after(Duration delay, Task task) {
 }
 
 void FakeLoop::offload(Lane lane, Task work, Task done) {
+  submit(lane, {std::move(work), std::move(done)});
+}
+
+std::unique_ptr<CpuMeter> FakeLoop::make_cpu_meter() {
+  return std::make_unique<FakeCpuMeter>(*this);
+}
+
+void FakeLoop::submit(Lane lane, Job job) {
   if (stopped_) return;
-  pools_[static_cast<size_t>(lane)].waiting.push_back({std::move(work), std::move(done)});
+  pools_[static_cast<size_t>(lane)].waiting.push_back(std::move(job));
   dispatch(lane);
 }
 
@@ -90,12 +115,37 @@ void FakeLoop::dispatch(Lane lane) {
       draw(lane == Lane::kLog ? pace.log : (lane == Lane::kGuest ? pace.guest : pace.bulk));
   const Duration before = random_.percent(50) ? 0ns : takes;
   after(before, [this, lane, job = std::move(job), rest = takes - before]() mutable {
-    job.work();
-    after(rest, [this, lane, done = std::move(job.done)] {
-      ++pools_[static_cast<size_t>(lane)].idle_threads;
-      dispatch(lane);
-      if (done) done();
+    const Duration cost = run(job.work);
+    compute(cost, job.account, [this, lane, rest, done = std::move(job.done)]() mutable {
+      after(rest, [this, lane, done = std::move(done)] {
+        ++pools_[static_cast<size_t>(lane)].idle_threads;
+        dispatch(lane);
+        if (done) done();
+      });
     });
+  });
+}
+
+Duration FakeLoop::run(const Task& work) const {
+  const auto cost_so_far = [&] {
+    Duration sum{};
+    for (const auto& [probe, cost] : pace.cpu_costs) {
+      sum += static_cast<int64_t>(probe_count(probe)) * cost;
+    }
+    return sum;
+  };
+  const Duration before = cost_so_far();
+  work();
+  return cost_so_far() - before;
+}
+
+// In steps, so that a pause or a change of pace takes effect in the middle of a job.
+void FakeLoop::compute(Duration cost, CpuAccount account, Task then) {
+  if (cost == 0ns) return then();
+  const Duration step = std::min(cost, kComputeStep * pace.cpu_percent / 100);
+  after(step * 100 / pace.cpu_percent, [=, this, then = std::move(then)]() mutable {
+    if (account) *account += step;
+    compute(cost - step, account, std::move(then));
   });
 }
 

@@ -3,7 +3,10 @@
 
 #include <array>
 #include <deque>
+#include <map>
+#include <string>
 
+#include "runtime/cpu_meter.h"
 #include "runtime/loop.h"
 #include "sim/fakes/random.h"
 #include "sim/fakes/scheduler.h"
@@ -18,6 +21,9 @@ class FakeLoop final : public Loop {
     Duration log = 200us;
     Duration guest = 100us;
     Duration bulk = 2ms;
+    // Those are waits. A job that reaches one of these probes also needs this much processor time,
+    std::map<std::string, Duration> cpu_costs;
+    int cpu_percent = 100;  // and gets this much of a core.
   };
 
   // Its monotonic clock starts anywhere.
@@ -30,6 +36,7 @@ class FakeLoop final : public Loop {
   std::unique_ptr<Timer> make_timer(Task on_fire) override;
   void defer(Task task) override { after(0ns, std::move(task)); }
   void offload(Lane lane, Task work, Task done) override;
+  std::unique_ptr<CpuMeter> make_cpu_meter() override;
 
   // Runs `task` as an event of this process: late if it is paused, never if it is stopped.
   Scheduler::Handle after(Duration delay, Task task);
@@ -51,9 +58,12 @@ class FakeLoop final : public Loop {
 
  private:
   class FakeTimer;
+  class FakeCpuMeter;
+  using CpuAccount = std::shared_ptr<Duration>;
   struct Job {
     Task work;
     Task done;
+    CpuAccount account;  // Null if it is not metered.
   };
   struct Pool {
     int idle_threads;
@@ -62,7 +72,11 @@ class FakeLoop final : public Loop {
 
   Duration draw(Duration most) { return random_.between(most / 4, most); }
   Duration true_time_until(RealTime when) const;
+  void submit(Lane lane, Job job);
   void dispatch(Lane lane);
+  // Returns the processor time that `work` stands for.
+  Duration run(const Task& work) const;
+  void compute(Duration cost, CpuAccount account, Task then);
 
   Scheduler& scheduler_;
   Random random_;

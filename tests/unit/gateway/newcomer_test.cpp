@@ -15,15 +15,17 @@ class Newcomers : public Stage {
     kill_host(0);
     change([](Assignment& next) { next.newcomer = {member(3), member(0).host}; });
   }
-  // The newcomer must never seem slow meanwhile.
+  // The newcomer must never seem stalled meanwhile.
   Duration time_to_build() {
     const sim::Instant began = world.scheduler.now();
-    const auto ends = [&] { return report().wants_swap || newcomer_is_slow(); };
+    const auto ends = [&] { return report().wants_swap || newcomer_is_stalled(); };
     world.scheduler.run_until(ends, 10s);
     EXPECT_TRUE(report().wants_swap);
     return world.scheduler.now() - began;
   }
-  bool newcomer_is_slow() const { return report().replicas.at(3).state == ReplicaState::kSlow; }
+  bool newcomer_is_stalled() const {
+    return report().replicas.at(3).state == ReplicaState::kStalled;
+  }
 
  private:
   const Bytes body_ = Bytes(600, 'x');
@@ -120,18 +122,18 @@ class NewcomersOfALargeGuest : public Newcomers {
   }
 };
 
-TEST_F(NewcomersOfALargeGuest, AreNotSlowWhileTheSnapshotComes) {
+TEST_F(NewcomersOfALargeGuest, AreNotStalledWhileTheSnapshotComes) {
   machines[3].process->loop.pace.bulk = 8ms;
   replace_first_host();
   EXPECT_GT(time_to_build(), 2s);
 }
 
-TEST_F(NewcomersOfALargeGuest, AreSlowSoonAfterItStopsComing) {
+TEST_F(NewcomersOfALargeGuest, AreStalledSoonAfterItStopsComing) {
   machines[3].process->loop.pace.bulk = 8ms;
   replace_first_host();
   world.scheduler.run_for(1s);
   machines[3].process->loop.pace.bulk = 1h;
-  EXPECT_TRUE(world.scheduler.run_until([&] { return newcomer_is_slow(); }, 1500ms));
+  EXPECT_TRUE(world.scheduler.run_until([&] { return newcomer_is_stalled(); }, 1500ms));
 }
 
 }  // namespace

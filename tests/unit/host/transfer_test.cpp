@@ -65,7 +65,7 @@ TEST(Download, TakesTheNextSupplierWhenASnapshotLacksTheAgreedHash) {
   const Download download(process.loop, process.network, *vault, program, spec,
                           {agreed.index, {wrong.member, right.member}},
                           {.on_done = [&](const Checkpoint&, auto) { done = true; },
-                           .on_headway = [](size_t) {},
+                           .on_received = [](size_t) {},
                            .on_no_supplier = [] { ADD_FAILURE(); },
                            .on_disk_failure = [](const Error&) { ADD_FAILURE(); }});
   ASSERT_TRUE(world.scheduler.run_until([&] { return done; }));

@@ -1,0 +1,87 @@
+#include "sim/slow_guests.h"
+
+#include <set>
+
+#include "sim/scenes.h"
+
+namespace tercet::sim {
+namespace {
+
+constexpr uint32_t kRoundsPerSlice = 25'000;
+
+const Assignment& assignment_of(Simulation& run) {
+  return run.census.guests().begin()->second.assignment;
+}
+
+}  // namespace
+
+void make_guests_slow(Simulation::Setup& setup, Duration to_load, Duration per_slice) {
+  setup.spec.mips = 2000;  // So that one entry holds many slices.
+  setup.fleet.pace.cpu_costs = {{"host: loaded a module", to_load},
+                                {"host: a guest used up its slice", per_slice}};
+}
+
+const Errand& send_slow_request(Simulation& run, GuestId guest, uint32_t slices) {
+  return run.clients.send(guest, kTallyCompute, slices * kRoundsPerSlice, {});
+}
+
+uint64_t slow_request(uint64_t seed, bool tracing) {
+  constexpr uint32_t kSlices = 16;
+  Random random(seed * 37);
+  const Duration to_load = random.spread(10ms, 8s);
+  const Duration to_run = random.spread(1s, 30s);
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  setup.fleet.hosts = setup.fleet.labels = 7;
+  make_guests_slow(setup, to_load, to_run / kSlices);
+
+  Simulation run(seed, tracing, setup);
+  if (assignment_of(run).epoch.value != 1) run.narration.violation("a good start was given up");
+  Nemesis nemesis(run);
+  warm_up(run);
+  const GuestId guest = run.census.guests().begin()->first;
+  const Errand& slow = send_slow_request(run, guest, kSlices);
+  run.pass(random.between(0ns, to_run));
+
+  enum Loss { kNothing, kGateway, kPower, kHost };
+  const auto loss = static_cast<Loss>(std::min<uint64_t>(random.below(6), kHost));
+  run.narration.say("FAULT: loss of kind {}", static_cast<int>(loss));
+  if (loss == kHost) take_away(run, nemesis, nemesis.some_host());
+  if (loss == kGateway) take_away(run, nemesis, nemesis.some_gateway());
+  if (loss == kPower) {
+    for (Machine& machine : run.fleet.machines()) nemesis.cut_power(machine, 100ms);
+  }
+
+  const Errand& next = run.clients.send(guest, kTallyCount, 0, {});
+  std::set<uint64_t> newcomers;
+  // The work is done twice at most: by the seats, and by one newcomer from the start.
+  run.await("the guest to get over a slow request", 15s + to_load + 2 * to_run, [&] {
+    if (const auto& newcomer = assignment_of(run).newcomer) newcomers.insert(newcomer->named_in);
+    return slow.answered && next.answered && run.healthy(guest);
+  });
+  if (newcomers.size() > (loss == kHost || loss == kPower ? 1 : 0)) {
+    run.narration.violation("{} newcomers were tried on good hosts", newcomers.size());
+  }
+  nemesis.heal();
+  run.pass(to_load + to_run);
+  return conclude(run, nemesis);
+}
+
+uint64_t newcomer_starves(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  setup.fleet.hosts = setup.fleet.labels = 7;
+  make_guests_slow(setup, /*to_load=*/Random(seed).between(150ms, 600ms), /*per_slice=*/1ms);
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  warm_up(run);
+  send_burst(run, 100, 4s);
+  nemesis.kill(nemesis.some_host(), kForGood);
+  const auto newcomer = [&] { return assignment_of(run).newcomer; };
+  if (!run.world.scheduler.run_until([&] { return newcomer().has_value(); }, 1s)) {
+    run.narration.violation("no newcomer");
+  }
+  nemesis.slow_cpu(run.fleet.named(newcomer()->member.host.value), kForGood);
+  run.pass(5s);
+  return conclude(run, nemesis, 2s);
+}
+
+}  // namespace tercet::sim
