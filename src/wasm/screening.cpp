@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "wasm/extensions.h"
 #include "wasm/limits.h"
 
 namespace tercet::wasm {
@@ -13,6 +14,22 @@ namespace {
 
 using wabt::Index;
 using wabt::Type;
+
+bool is_constant(wabt::Opcode opcode) {
+  switch (opcode) {
+    case wabt::Opcode::I32Const:
+    case wabt::Opcode::I64Const:
+    case wabt::Opcode::F32Const:
+    case wabt::Opcode::F64Const:
+    case wabt::Opcode::GlobalGet:
+    case wabt::Opcode::RefNull:
+    case wabt::Opcode::RefFunc:
+    case wabt::Opcode::End:
+      return true;
+    default:
+      return false;
+  }
+}
 
 class Screener final : public wabt::BinaryReaderNop {
  public:
@@ -24,10 +41,9 @@ class Screener final : public wabt::BinaryReaderNop {
   const std::string& complaint() const { return complaint_; }
 
   bool OnError(const wabt::Error& error) override {
-    if (complaint_.empty() && !in_custom_payload_) {
-      complaint_ =
-          fmt::format("the module is malformed at byte {}: {}", error.loc.offset, error.message);
-    }
+    if (!complaint_.empty() || in_custom_payload_) return true;
+    const auto extension = extension_behind(error.message, binary_.substr(0, error.loc.offset));
+    extension ? refuse(*extension) : malformed(error.message);
     return true;
   }
 
@@ -65,8 +81,24 @@ class Screener final : public wabt::BinaryReaderNop {
   Verdict OnImportFunc(Index, std::string_view, std::string_view, Index, Index type) override {
     return add_function(type);
   }
+  Verdict OnImportMemory(Index, std::string_view, std::string_view, Index memory,
+                         const wabt::Limits* size) override {
+    return OnMemory(memory, size);
+  }
+  Verdict OnMemory(Index memory, const wabt::Limits*) override {
+    if (memory > 0) return refuse(Extension::kMultipleMemories);
+    return Verdict::Ok;
+  }
   Verdict OnFunction(Index, Index type) override { return add_function(type); }
   Verdict OnElemSegmentElemExprCount(Index, Index count) override { return grow_code(count); }
+
+  Verdict BeginGlobalInitExpr(Index) override { return begin_constant(); }
+  Verdict BeginElemSegmentInitExpr(Index) override { return begin_constant(); }
+  Verdict BeginDataSegmentInitExpr(Index) override { return begin_constant(); }
+  Verdict EndGlobalInitExpr(Index) override { return end_expression(); }
+  Verdict EndElemSegmentInitExpr(Index) override { return end_expression(); }
+  Verdict EndDataSegmentInitExpr(Index) override { return end_expression(); }
+  Verdict EndFunctionBody(Index) override { return end_expression(); }
 
   Verdict BeginFunctionBody(Index function, wabt::Offset) override {
     locals_ = 0;
@@ -76,7 +108,15 @@ class Screener final : public wabt::BinaryReaderNop {
   Verdict OnLocalDecl(Index, Index count, Type) override {
     return within(locals_ += count, limits::kLocals, "locals in one function") | grow_code(1);
   }
-  Verdict OnOpcode(wabt::Opcode) override { return grow_code(1); }
+  Verdict OnOpcode(wabt::Opcode opcode) override {
+    if (label_weights_.empty()) return malformed("an instruction follows the function's end");
+    const auto extension = in_constant_ ? extension_of_constant(opcode) : extension_of(opcode);
+    if (extension) return refuse(*extension);
+    if (in_constant_ && !is_constant(opcode)) {
+      return malformed("a constant expression has an instruction that is not constant");
+    }
+    return grow_code(1);
+  }
   Verdict OnBrExpr(Index depth) override { return grow_code(label_weight(depth)); }
   Verdict OnBrIfExpr(Index depth) override { return grow_code(label_weight(depth)); }
   Verdict OnBrTableExpr(Index count, Index* depths, Index otherwise) override {
@@ -95,7 +135,7 @@ class Screener final : public wabt::BinaryReaderNop {
   Verdict OnLoopExpr(Type type) override { return nest(type); }
   Verdict OnIfExpr(Type type) override { return nest(type); }
   Verdict OnEndExpr() override {
-    if (!label_weights_.empty()) label_weights_.pop_back();
+    label_weights_.pop_back();
     return Verdict::Ok;
   }
 
@@ -114,6 +154,16 @@ class Screener final : public wabt::BinaryReaderNop {
     return weight_at(label_weights_, label_weights_.size() - 1 - depth);
   }
 
+  Verdict begin_constant() {
+    in_constant_ = true;
+    label_weights_ = {0};
+    return Verdict::Ok;
+  }
+  Verdict end_expression() {
+    in_constant_ = false;
+    if (!label_weights_.empty()) return malformed("an expression lacks its end");
+    return Verdict::Ok;
+  }
   Verdict add_function(Index type) {
     function_weights_.push_back(weight_at(type_weights_, type));
     return grow_code(kSignatureWeight + function_weights_.back());
@@ -132,7 +182,15 @@ class Screener final : public wabt::BinaryReaderNop {
   }
   Verdict within(size_t count, size_t limit, std::string_view what) {
     if (count <= limit) return Verdict::Ok;
-    complaint_ = fmt::format("the module has more than the limit of {} {}", limit, what);
+    return complain(fmt::format("the module has more than the limit of {} {}", limit, what));
+  }
+
+  Verdict refuse(Extension extension) { return complain(refusal_of(extension)); }
+  Verdict malformed(std::string_view how) {
+    return complain(fmt::format("the module is malformed at byte {}: {}", state->offset, how));
+  }
+  Verdict complain(std::string complaint) {
+    complaint_ = std::move(complaint);
     return Verdict::Error;
   }
 
@@ -143,6 +201,7 @@ class Screener final : public wabt::BinaryReaderNop {
   std::vector<size_t> function_weights_;
   std::vector<size_t> label_weights_;  // Of the enclosing blocks, outermost first.
   bool in_custom_payload_ = false;
+  bool in_constant_ = false;
   size_t code_size_ = 0;
   size_t locals_ = 0;
 };
