@@ -87,6 +87,7 @@ paths:
         "200":
           description: The guest.
           content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/Guest"}, {$ref: "#/components/schemas/TenantGuest"}]}}}
+        "400": {$ref: "#/components/responses/Problem", description: The module or a setting is refused.}
         "409": {$ref: "#/components/responses/Problem", description: The name is taken.}
         "507": {$ref: "#/components/responses/Problem", description: No three hosts may take it.}
         default: {$ref: "#/components/responses/Refusal"}

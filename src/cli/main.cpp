@@ -1,6 +1,8 @@
 #include <csignal>
+#include <string_view>
 
 #include "cli/commands.h"
+#include "node/module_check.h"
 
 namespace tercet::cli {
 namespace {
@@ -42,6 +44,9 @@ void add_commands(Command root) {
 }  // namespace tercet::cli
 
 int main(int argc, char** argv) {
+  if (argc == 2 && argv[1] == std::string_view(tercet::node::kModuleCheckCommand)) {
+    tercet::node::run_module_check();
+  }
   std::signal(SIGPIPE, SIG_IGN);
   return tercet::cli::Command::main(
       argc, argv, "Runs each guest as three replicas that agree on when everything happens.",

@@ -4,6 +4,7 @@
 #include "base/files.h"
 #include "cli/commands.h"
 #include "cli/common.h"
+#include "node/module_check.h"
 #include "solo/solo_guest.h"
 
 namespace tercet::cli {
@@ -17,9 +18,13 @@ struct Options {
 
 Result<std::unique_ptr<replica::Replica>> start_replica(const std::string& file,
                                                         const GuestSpec& spec) {
-  return read_file(file).and_then(replica::load_program).and_then([&](const auto& program) {
-    return replica::Replica::start(program, spec);
-  });
+  const Result<Bytes> wasm = read_file(file);
+  TERCET_TRY(wasm);
+  if (const auto checked = node::check_module(*wasm, spec); !checked) {
+    return fail("{}", checked.error().message);
+  }
+  return replica::load_program(*wasm).and_then(
+      [&](const auto& program) { return replica::Replica::start(program, spec); });
 }
 
 void print_now(ByteView text) {

@@ -3,7 +3,6 @@
 #include <openssl/rand.h>
 #include <sched.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <array>
@@ -14,6 +13,7 @@
 #include "net/deputy.h"
 #include "net/mailbox.h"
 #include "net/poller.h"
+#include "net/process_limits.h"
 #include "net/resolver.h"
 #include "net/signal_watch.h"
 #include "net/thread_cpu_meter.h"
@@ -34,13 +34,6 @@ unsigned guest_threads(const EventLoop::Options& options) {
   cpu_set_t cores;
   if (sched_getaffinity(0, sizeof cores, &cores) != 0) return kMaxGuestThreads;
   return std::min<unsigned>(CPU_COUNT(&cores), kMaxGuestThreads);
-}
-
-void raise_open_file_limit() {
-  rlimit files;
-  if (getrlimit(RLIMIT_NOFILE, &files) != 0) return;
-  files.rlim_cur = files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &files);
 }
 
 }  // namespace
@@ -120,6 +113,7 @@ struct EventLoop::Parts {
 
 EventLoop::EventLoop(Options options) : parts_(std::make_unique<Parts>(options)) {
   raise_open_file_limit();
+  raise_stack_limits();
 }
 
 EventLoop::~EventLoop() { abandon_work(); }

@@ -14,7 +14,7 @@ class Poller;
 class Resolver;
 
 // Whatever was made with a loop must be destroyed before it, and only one thread may run it.
-// Making one also raises the process's limit on open files as far as it may go.
+// Making one also raises the process's limits on open files and on stacks.
 class EventLoop final : public Loop {
  public:
   struct Options {

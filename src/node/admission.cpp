@@ -10,7 +10,7 @@
 #include "controller/spec_check.h"
 #include "net/address.h"
 #include "node/credentials.h"
-#include "replica/replica.h"
+#include "node/module_check.h"
 
 namespace tercet::node {
 namespace {
@@ -95,9 +95,6 @@ Result<controller::Deployment> prepare(const api::Deployment& asked, const api::
   if (!asked.gateway.empty()) deployment.gateway = GatewayId{asked.gateway};
 
   if (!absl::Base64Unescape(module.wasm, &deployment.wasm)) return fail("wasm: expected base64");
-  const auto program = replica::load_program(deployment.wasm);
-  if (!program) return fail("the module is refused: {}", program.error().message);
-  TERCET_TRY(replica::check_fits(**program, deployment.spec));
   return deployment;
 }
 
@@ -127,9 +124,10 @@ controller::Outcome<controller::Deployment> admit(ByteView body, const Applicant
     }
     asked.tenant = *applicant.tenant;
   }
-  return prepare(asked, module, applicant.rules.timing).map_error([](const Error& error) {
-    return controller::Refusal{Kind::kInvalid, error.message};
-  });
+  Result<controller::Deployment> deployment = prepare(asked, module, applicant.rules.timing);
+  if (!deployment) return controller::refuse(Kind::kInvalid, "{}", deployment.error().message);
+  TERCET_TRY(check_module(deployment->wasm, deployment->spec));
+  return std::move(*deployment);
 }
 
 }  // namespace tercet::node

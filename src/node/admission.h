@@ -24,7 +24,7 @@ struct Applicant {
 // Fails unless guests can run with the result.
 Result<Timing> paced(Timing timing, const api::Pacing& pacing);
 
-// Loads the module to check it, so call it off the loop.
+// Waits for a child process to try the module, so call it off the loop.
 controller::Outcome<controller::Deployment> admit(ByteView body, const Applicant& applicant);
 
 }  // namespace tercet::node

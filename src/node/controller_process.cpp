@@ -76,8 +76,11 @@ class ControllerRole final : public Role {
 Result<> run_controller(const ControllerOptions& options) {
   // Room for the largest module in base64.
   const size_t largest_request = cluster::kMaxModuleSize * 3 / 2;
-  return Node::run<ControllerRole>(options,
-                                   {.role = "controller", .largest_request = largest_request});
+  // Each check of a module holds a thread, and status must not queue behind those.
+  const unsigned bulk_threads = AdmissionQueue::kMaxRunning + 2;
+  return Node::run<ControllerRole>(
+      options,
+      {.role = "controller", .bulk_threads = bulk_threads, .largest_request = largest_request});
 }
 
 }  // namespace tercet::node

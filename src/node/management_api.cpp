@@ -13,12 +13,6 @@ namespace {
 using controller::Outcome;
 using Kind = controller::Refusal::Kind;
 
-// Fewer than the bulk lane has threads, so that status does not queue behind a crowd's modules.
-constexpr size_t kMaxAdmissions = 3;
-// Fewer than the admin port has connections.
-constexpr size_t kMaxWaitingDeployments = 768;
-constexpr size_t kMaxWaitingBytes = 256 << 20;
-constexpr size_t kMaxTenantAdmissions = 2;
 constexpr uint32_t kTenantRequestsPerSecond = 50;
 constexpr size_t kMaxStatusCallers = 256;
 constexpr Duration kGatewayTimeout = 2s;
@@ -94,7 +88,7 @@ void ManagementApi::add_operator_routes() {
 void ManagementApi::add(const char* method, const char* pattern, Audience audience,
                         Router::Handler handler) {
   const auto if_leading = [this, handler = std::move(handler)](const Exchange& exchange) {
-    if (exchange.tenant && !allowance_of(*exchange.tenant).requests.take(node_.loop().now())) {
+    if (exchange.tenant && !allowance_of(*exchange.tenant).take(node_.loop().now())) {
       return exchange.responder.send_problem(429, "too many requests: slow down",
                                              "Retry-After: 1\r\n");
     }
@@ -103,9 +97,8 @@ void ManagementApi::add(const char* method, const char* pattern, Audience audien
   node_.router().add(method, pattern, if_leading, audience);
 }
 
-ManagementApi::Allowance& ManagementApi::allowance_of(const std::string& tenant) {
-  return allowances_.try_emplace(tenant, Allowance{TokenBucket(kTenantRequestsPerSecond)})
-      .first->second;
+TokenBucket& ManagementApi::allowance_of(const std::string& tenant) {
+  return allowances_.try_emplace(tenant, kTenantRequestsPerSecond).first->second;
 }
 
 void ManagementApi::status(const Exchange& exchange) {
@@ -145,38 +138,23 @@ void ManagementApi::print_status() {
       });
 }
 
-// The operator's wait their turn. Refused, each would come back at once with its whole module.
 void ManagementApi::deploy(const Exchange& exchange) {
-  const bool too_many = exchange.tenant
-                            ? allowance_of(*exchange.tenant).admissions == kMaxTenantAdmissions
-                            : waiting_deployments_.size() == kMaxWaitingDeployments ||
-                                  waiting_bytes_ + exchange.body.size() > kMaxWaitingBytes;
-  if (too_many) return exchange.refuse_for_now("too many deployments at once: try again");
-  if (exchange.tenant) return check_and_deploy(exchange, allowance_of(*exchange.tenant).admissions);
-  waiting_deployments_.push_back(exchange);
-  waiting_bytes_ += exchange.body.size();
-  deploy_next();
+  if (!admissions_.has_room(exchange.tenant, exchange.body.size())) {
+    return exchange.refuse_for_now("too many deployments at once: try again");
+  }
+  admissions_.add(exchange.tenant, exchange.body.size(),
+                  [this, exchange] { check_and_deploy(exchange); });
 }
 
-void ManagementApi::deploy_next() {
-  if (waiting_deployments_.empty() || admissions_ == kMaxAdmissions) return;
-  waiting_bytes_ -= waiting_deployments_.front().body.size();
-  check_and_deploy(waiting_deployments_.front(), admissions_);
-  waiting_deployments_.pop_front();
-}
-
-void ManagementApi::check_and_deploy(const Exchange& exchange, size_t& under_way) {
-  ++under_way;
+void ManagementApi::check_and_deploy(const Exchange& exchange) {
   offload(
       node_.loop(), Lane::kBulk,
       [body = exchange.body, applicant = Applicant{exchange.tenant, rules_}] {
         return admit(body.view(), applicant);
       },
-      [this, &under_way,
-       exchange = Exchange{exchange.path, {}, exchange.tenant, {}, exchange.responder}](
+      [this, exchange = Exchange{exchange.path, {}, exchange.tenant, {}, exchange.responder}](
           Outcome<controller::Deployment> admitted) {
-        --under_way;
-        deploy_next();
+        admissions_.finish(exchange.tenant);
         if (!admitted) return refuse(exchange, admitted.error());
         controller_.deploy(std::move(*admitted), when_serving(exchange));
       });

@@ -2,7 +2,6 @@
 // controllers redirect to it.
 #pragma once
 
-#include <deque>
 #include <map>
 #include <string>
 #include <vector>
@@ -11,6 +10,7 @@
 #include "controller/controller.h"
 #include "http/client.h"
 #include "node/admission.h"
+#include "node/admission_queue.h"
 #include "node/node.h"
 
 namespace tercet::node {
@@ -21,12 +21,7 @@ class ManagementApi {
 
  private:
   // The leader also detects failures, so no tenant may keep it busy.
-  struct Allowance {
-    TokenBucket requests;
-    size_t admissions = 0;
-  };
-
-  Allowance& allowance_of(const std::string& tenant);
+  TokenBucket& allowance_of(const std::string& tenant);
 
   void add_viewer_routes();
   void add_guest_routes();
@@ -36,8 +31,7 @@ class ManagementApi {
   void status(const Exchange& exchange);
   void print_status();
   void deploy(const Exchange& exchange);
-  void deploy_next();
-  void check_and_deploy(const Exchange& exchange, size_t& under_way);
+  void check_and_deploy(const Exchange& exchange);
   void issue_token(const Exchange& exchange);
   // Passes on what the guest's gateway knows of it.
   void relay(const Exchange& exchange, const char* topic);
@@ -53,10 +47,8 @@ class ManagementApi {
   controller::Controller& controller_;
   const HouseRules rules_;
   http::Client gateways_;
-  size_t admissions_ = 0;  // Of the operator's modules, how many are being checked.
-  std::deque<Exchange> waiting_deployments_;
-  size_t waiting_bytes_ = 0;
-  std::map<std::string, Allowance> allowances_;
+  AdmissionQueue admissions_;
+  std::map<std::string, TokenBucket> allowances_;
   std::vector<Exchange> status_callers_;
   bool printing_status_ = false;
 };

@@ -44,7 +44,7 @@ Node::Node(NodeOptions options, const Settings& settings)
     : options_(std::move(options)),
       role_name_(settings.role),
       log_(settings.role, options_.id),
-      loop_({.guest_threads = settings.guest_threads}),
+      loop_({.guest_threads = settings.guest_threads, .bulk_threads = settings.bulk_threads}),
       incarnation_(cluster::draw_incarnation(loop_)) {}
 
 Result<std::unique_ptr<Node>> Node::open(NodeOptions options, const Settings& settings) {

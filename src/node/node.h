@@ -43,6 +43,7 @@ class Node {
   struct Settings {
     std::string role;
     unsigned guest_threads = 0;
+    unsigned bulk_threads = net::EventLoop::Options{}.bulk_threads;
     Duration etcd_probe_interval = 2s;
     Duration etcd_hedge_after = 150ms;
     size_t largest_request = 64 << 10;  // On the admin port.

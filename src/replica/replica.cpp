@@ -24,6 +24,7 @@ constexpr uint32_t kMaxKeyLimit = 4'000'000;
 constexpr Duration kMaxKeyLifetime = 24h * 3650;
 constexpr size_t kMaxHeaderNames = 16;
 constexpr size_t kMaxEnvironment = 64 << 10;
+constexpr int64_t kTrialInstructions = 100'000;
 
 Result<> check_range(std::string_view name, uint64_t value, uint64_t most) {
   if (value >= 1 && value <= most) return {};
@@ -74,9 +75,21 @@ Result<std::shared_ptr<const Program>> load_program(ByteView wasm) {
 }
 
 Result<> check_fits(const Program& program, const GuestSpec& spec) {
-  // Only a trial finds a segment that is out of bounds. It runs none of the guest's code.
-  TERCET_TRY(Replica::start({std::shared_ptr<void>(), &program}, spec));
+  const std::shared_ptr<const Program> borrowed(std::shared_ptr<void>(), &program);
+  const auto snapshot = Replica::start(borrowed, spec).map([&](std::unique_ptr<Replica> replica) {
+    std::vector<Output> ignored;
+    replica->run(VirtualTime(Duration(1us) * kTrialInstructions / spec.mips), UINT64_MAX, ignored);
+    return replica->snapshot();
+  });
+  TERCET_TRY(snapshot);
+  Restorer restorer(borrowed, spec);
+  TERCET_TRY(restorer.apply(snapshot->delta));
+  TERCET_TRY(restorer.finish(snapshot->hash));
   return {};
+}
+
+size_t address_space_for(const GuestSpec& spec) {
+  return (size_t{spec.memory_mib} << 20) + KeyTable::memory_for(spec);
 }
 
 Result<std::unique_ptr<Replica::Parts>> Replica::Parts::reserve(
