@@ -1,9 +1,11 @@
 // Any bytes as a module. One that loads is run, sliced and migrated, and then restored from damaged
-// copies of its saved state and run again.
+// copies of its saved state and run again. One that is fit to be a guest is also tried as one.
 #include <random>
 
 #include "base/check.h"
 #include "base/hash.h"
+#include "fuzz/module_mutator.h"
+#include "replica/replica.h"
 #include "wasm_kit/sandbox.h"
 
 namespace tercet::wasm {
@@ -36,6 +38,9 @@ void run_damaged(const Module& module, const kit::Invocation& invocation, uint64
 void fuzz(ByteView bytes) {
   const Result<Module> module = Module::load(bytes);
   if (!module) return;
+  if (const auto program = replica::load_program(bytes)) {
+    (void)replica::check_fits(**program, {.memory_mib = 4, .key_limit = 10});
+  }
   const uint64_t seed = checksum(bytes);
   const std::vector<kit::Invocation> plan = kit::invoke_all(*module, seed);
   if (plan.empty() || !kit::Sandbox::start(*module, plan)) return;
@@ -45,6 +50,15 @@ void fuzz(ByteView bytes) {
 
 }  // namespace
 }  // namespace tercet::wasm
+
+extern "C" size_t LLVMFuzzerMutate(char* data, size_t size, size_t max_size);
+
+// libFuzzer's own mutations nearly always break the size of a section, so they get only a share.
+extern "C" size_t LLVMFuzzerCustomMutator(char* data, size_t size, size_t max_size, unsigned seed) {
+  if (seed % 4 == 0) return LLVMFuzzerMutate(data, size, max_size);
+  std::mt19937_64 random(seed);
+  return tercet::fuzz::mutate_module({data, size}, random).copy(data, max_size);
+}
 
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   tercet::wasm::fuzz({data, size});
