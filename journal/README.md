@@ -67,6 +67,7 @@ before any code.
 - [What a tenant may ask](what-a-tenant-may-ask.md): anything that tells of hosts is the timing channel again.
 - [Screening modules](screening-modules.md): a hostile module could keep wabt busy for over 20 s.
 - [Reading as an attacker](reading-as-an-attacker.md): four holes, found and closed.
+- [Whose word counts](whose-word-counts.md): one tenant's slow guests kept another's on a paused host.
 - [The live page](live-page.md): showing the operator what no tenant may see.
 
 ## Knowing that it works

@@ -29,12 +29,12 @@ Leader::Leader(const Context& context, const Mirror& mirror, Roster& roster, Pul
              {.on_commit = std::bind_front(&Leader::tell_followers, this),
               .on_deposed = [this] { deposed_ = true; }}),
       ledger_(context, mirror, chain_),
-      suspects_(context.loop, ledger_.fleet()),
-      room_(context, ledger_),
-      seats_(context, roster, ledger_, suspects_, room_),
+      health_(roster, ledger_.fleet()),
+      room_(context, ledger_, health_),
+      seats_(context, ledger_, health_, room_),
       gateways_(context, ledger_, roster),
       shelf_(context, mirror, chain_, ledger_, term),
-      starter_(context, roster, ledger_, shelf_, gateways_, suspects_, room_) {
+      starter_(context, roster, ledger_, shelf_, gateways_, health_, room_) {
   roster.begin_term(term, {.on_change = std::bind_front(&Leader::follow_node, this),
                            .on_reports = std::bind_front(&Leader::take_reports, this),
                            .on_quiesced = std::bind_front(&Leader::take_quiesced, this)});
@@ -98,7 +98,7 @@ void Leader::follow_node(Role role, const std::string& id) {
     const auto known = ledger_.hosts().find({id});
     if (!record || known == ledger_.hosts().end() ||
         known->second.incarnation != record->incarnation) {
-      suspects_.clear({id});
+      health_.clear({id});
     }
     ledger_.set_host({id}, record, roster_.is_up(role, id));
   }

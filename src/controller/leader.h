@@ -74,7 +74,7 @@ class Leader {
 
   CommitChain chain_;
   Ledger ledger_;
-  Suspects suspects_;
+  Health health_;
   RoomMaker room_;
   SeatKeeper seats_;
   GatewayKeeper gateways_;

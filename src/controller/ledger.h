@@ -34,6 +34,7 @@ struct Guest {
 
   GuestId id() const { return record.spec.id; }
   const std::string& name() const { return record.spec.name; }
+  const std::string& tenant() const { return record.spec.tenant; }
   const Assignment& assignment() const { return record.assignment; }
   // Null unless the gateway has spoken of the assignment as it now is. Act on nothing else.
   const GuestReport* current_report() const;

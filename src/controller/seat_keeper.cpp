@@ -16,26 +16,26 @@ constexpr Duration kFirstContact = 400ms;
 // How many more newcomers than the average one machine is given at a time, if others have room.
 constexpr size_t kBuildsOverShare = 2;
 
-// Replacements that can wait: ten a second, after a burst of one host's worth and a few more.
-constexpr Duration kCostOfReplacement = 100ms;
-constexpr Duration kMaxAllowance = 16 * kCostOfReplacement;
-constexpr Duration kRoomSearchGap = 200ms;
+// A guest that is starting, recovering or deposed calls hosts down for other reasons.
+bool speaks_of_its_seats(const Guest& guest) {
+  return guest.current_report() && !guest.assignment().fresh &&
+         !guest.is(GuestState::kRecovering) && !guest.is(GuestState::kDeposed);
+}
 
 }  // namespace
 
-SeatKeeper::SeatKeeper(const cluster::Context& context, const Roster& roster, Ledger& ledger,
-                       Suspects& suspects, RoomMaker& room)
-    : context_(context),
-      roster_(roster),
-      ledger_(ledger),
-      suspects_(suspects),
-      room_(room),
-      complaints_(context.loop),
-      allowance_from_(context.loop.now() - kMaxAllowance) {}
+SeatKeeper::SeatKeeper(const cluster::Context& context, Ledger& ledger, Health& health,
+                       RoomMaker& room)
+    : context_(context), ledger_(ledger), health_(health), room_(room) {}
 
 void SeatKeeper::review_troubled() {
   freed_room_ = false;
-  complaints_.expire();
+  holders_.reset();
+  for (const auto& [id, notes] : cases_) {
+    const Guest* guest = ledger_.find(id);
+    if (guest && speaks_of_its_seats(*guest)) health_.hear(*guest, context_.loop.now());
+  }
+  health_.assess(context_.loop.now());
   for (auto next = cases_.begin(); next != cases_.end();) review(next++->first);
 }
 
@@ -60,7 +60,7 @@ void SeatKeeper::review(GuestId id) {
   if (guest->is(GuestState::kRecovering)) return restore_vacated_seat(*guest);
   if (guest->is(GuestState::kDeposed)) return;
 
-  hear_complaints(*guest);
+  health_.hear(*guest, context_.loop.now());
   const Patient patient = worst_seat(*guest);
   if (guest->assignment().newcomer) return supervise_newcomer(*guest, patient);
   if (patient.need != Need::kNone) add_newcomer(*guest, notes, patient);
@@ -79,7 +79,7 @@ void SeatKeeper::start(const Guest& guest) {
         spell.state == ReplicaState::kDown && context_.loop.now() - spell.since >= kFirstContact;
     if (!unreachable && spell.state != ReplicaState::kStalled) continue;
 
-    suspects_.accuse(seat.host);
+    health_.accuse(guest, seat.host, context_.loop.now());
     const auto place = find_host(ledger_.replacement(guest, seat.host), false);
     if (!place) continue;
     context_.log(fmt::format("{}: {} did not start it, so {} will", guest.name(), seat.host,
@@ -97,19 +97,23 @@ void SeatKeeper::swap(const Guest& guest) {
   context_.log(fmt::format("{}: {} takes the seat of {}", guest.name(), newcomer.member.host,
                            newcomer.replaces));
   ledger_.reassign(guest.id(), std::move(assignment));
+  cases_.at(guest.id()).build_failed = false;
   freed_room_ = true;
 }
 
 void SeatKeeper::add_newcomer(const Guest& guest, Case& notes, const Patient& patient) {
   const RealTime now = context_.loop.now();
   const bool urgent = patient.need >= Need::kStuck;
-  if (patient.need == Need::kSlow && (now < notes.no_slow_swap_until || is_storm())) return;
-  if (!urgent && !has_allowance()) return;
-  if (!place_newcomer(guest, patient)) {
+  const bool held_back = now < notes.no_slow_swap_until || health_.is_storm(guest.tenant());
+  if (patient.need == Need::kSlow && held_back) return;
+  const Allowance::Account account = account_for(guest, patient);
+  if (!urgent && !allowance_.covers(account, now)) return;
+  if (!place_newcomer(guest, patient) &&
+      !(preempt_for(guest, notes, patient) && place_newcomer(guest, patient))) {
     notes.unplaced = patient;
     return ask_for_room(guest, patient);
   }
-  if (!urgent) allowance_from_ += kCostOfReplacement;
+  if (!urgent) allowance_.charge(account, now);
   if (patient.need == Need::kSlow) notes.no_slow_swap_until = now + kSlowSwapGap;
 }
 
@@ -119,23 +123,24 @@ std::optional<placement::Place> SeatKeeper::find_host(const placement::Replaceme
   const Guest& guest = *ledger_.find(replacement.guest);
   // What ails a host often ails its whole machine, whose other hosts may not have been accused yet.
   const auto is_beside_leaver = [&](placement::Place place) {
-    if (!replacement.leaving || fleet.machines() <= 3) return false;
+    if (!replacement.leaving || !fleet.can_spare_a_machine()) return false;
     const auto& leaver = fleet.host(*replacement.leaving).capacity;
     return leaver && leaver->machine == fleet.host(place).capacity->machine;
   };
-  return suspects_.avoiding(desperate, [&](const placement::Avoid& suspect) {
-    const auto unfit = [&](placement::Place place) {
-      return guest.has_forgotten(fleet.host(place).id) || (suspect && suspect(place));
-    };
-    const auto poor = [&](placement::Place place) {
-      return unfit(place) || is_beside_leaver(place);
-    };
-    auto found = choose_newcomer(fleet, replacement, [&](placement::Place place) {
-      return poor(place) || is_swamped(place);
-    });
-    if (!found) found = choose_newcomer(fleet, replacement, poor);
-    return found ? found : choose_newcomer(fleet, replacement, unfit);
-  });
+  return health_.avoiding(
+      guest.tenant(), desperate, context_.loop.now(), [&](const placement::Avoid& suspect) {
+        const auto unfit = [&](placement::Place place) {
+          return guest.has_forgotten(fleet.host(place).id) || (suspect && suspect(place));
+        };
+        const auto poor = [&](placement::Place place) {
+          return unfit(place) || is_beside_leaver(place);
+        };
+        auto found = choose_newcomer(fleet, replacement, [&](placement::Place place) {
+          return poor(place) || is_swamped(place);
+        });
+        if (!found) found = choose_newcomer(fleet, replacement, poor);
+        return found ? found : choose_newcomer(fleet, replacement, unfit);
+      });
 }
 
 // The emptiest hosts are often all on one machine, which has just come back. It would be sent the
@@ -207,11 +212,12 @@ SeatKeeper::Failings SeatKeeper::judge_newcomer(const Guest& guest, const Patien
   const HostId& host = guest.assignment().newcomer->member.host;
   const placement::Place place = *fleet.find(host);
   const Guest::Spell spell = guest.spell_of(host);
-  const bool pressing = served.need > Need::kSlow || (served.need == Need::kSlow && !is_storm());
+  const bool storm = health_.is_storm(guest.tenant());
+  const bool pressing = served.need > Need::kSlow || (served.need == Need::kSlow && !storm);
   const bool surely_down =
       !fleet.host(place).open || context_.loop.now() - spell.since > kFirstContact;
   return {.lost = spell.state == ReplicaState::kDown && (pressing || surely_down),
-          .stalled = spell.state == ReplicaState::kStalled && (pressing || !is_storm()),
+          .stalled = spell.state == ReplicaState::kStalled && (pressing || !storm),
           .misplaced = ledger_.is_draining(host) ||
                        !spreads_after_swap(fleet, ledger_.replacement(guest, served.seat), place)};
 }
@@ -221,7 +227,10 @@ bool SeatKeeper::give_up_newcomer(const Guest& guest, const Patient& served,
                                   const Failings& failings) {
   const placement::Fleet& fleet = ledger_.fleet();
   const HostId& host = guest.assignment().newcomer->member.host;
-  if (failings.are_its_own()) suspects_.accuse_with_machine(*fleet.find(host));
+  if (failings.are_its_own()) {
+    health_.accuse_with_machine(guest, host, context_.loop.now());
+    cases_.at(guest.id()).build_failed = true;
+  }
   const bool needed = served.need != Need::kNone;
   if (!needed || !place_newcomer(guest, served)) {
     // A stalled one is better than none, unless it keeps out a seat whose host is back.
@@ -250,25 +259,84 @@ void SeatKeeper::supervise_newcomer(const Guest& guest, const Patient& patient) 
   ledger_.reassign(guest.id(), std::move(assignment));
 }
 
-// While a neighbour is leaving the same host, wait: that alone often makes room.
+// While a neighbour is leaving the same host, wait: that alone often makes room. But another
+// tenant's guest may be on the move for ever.
 void SeatKeeper::ask_for_room(const Guest& guest, const Patient& patient) {
-  const auto is_moving = [&](GuestId id) { return ledger_.find(id)->assignment().newcomer; };
-  const RealTime now = context_.loop.now();
-  if (now < next_room_search_) return;
-  for (const GuestId neighbour : ledger_.guests_on(patient.seat)) {
-    if (is_moving(neighbour)) return;
+  for (const GuestId id : ledger_.guests_on(patient.seat)) {
+    const Guest& neighbour = *ledger_.find(id);
+    if (neighbour.assignment().newcomer && neighbour.tenant() == guest.tenant()) return;
   }
   const placement::Replacement replacement = last_resort(guest, patient);
   // A host that would do is only a suspect, and may soon be cleared.
-  if (choose_newcomer(ledger_.fleet(), replacement)) return;
-  next_room_search_ = now + kRoomSearchGap;
-  room_.work_towards(replacement);
+  if (!choose_newcomer(ledger_.fleet(), replacement)) room_.ask(guest.tenant(), replacement);
 }
 
-bool SeatKeeper::has_allowance() {
-  const RealTime now = context_.loop.now();
-  allowance_from_ = std::max(allowance_from_, now - kMaxAllowance);
-  return now - allowance_from_ >= kCostOfReplacement;
+Allowance::Account SeatKeeper::account_for(const Guest& guest, const Patient& patient) const {
+  if (patient.need == Need::kPlanned) return Allowance::Shared::kPlannedMoves;
+  if (!health_.is_restless(guest) && health_.is_confirmed_bad(patient.seat, context_.loop.now())) {
+    return Allowance::Shared::kConfirmedFaults;
+  }
+  return guest.tenant();
+}
+
+SeatKeeper::Claim SeatKeeper::claim_of(const Guest& guest, const Case& notes,
+                                       const HostId& seat) const {
+  const auto& newcomer = guest.assignment().newcomer;
+  if (newcomer && guest.spell_of(newcomer->member.host).state == ReplicaState::kStalled) {
+    return Claim::kStalled;
+  }
+  const bool confirmed = !notes.build_failed && health_.is_confirmed_bad(seat, context_.loop.now());
+  return confirmed ? Claim::kConfirmed : Claim::kOwnWord;
+}
+
+// The weakest claim first, and among equals the tenant that holds most.
+std::vector<SeatKeeper::Holder> SeatKeeper::list_holders() const {
+  std::vector<Holder> holders;
+  std::map<Tenant, size_t> held;
+  for (const auto& [id, notes] : cases_) {
+    const Guest* guest = ledger_.find(id);
+    if (!guest || !guest->assignment().newcomer) continue;
+    ++held[guest->tenant()];
+    holders.push_back({id, claim_of(*guest, notes, guest->assignment().newcomer->replaces)});
+  }
+  for (Holder& holder : holders) {
+    holder.tenants_newcomers = held[ledger_.find(holder.guest)->tenant()];
+  }
+  std::ranges::stable_sort(holders, [](const Holder& one, const Holder& other) {
+    return std::tie(one.claim, other.tenants_newcomers) <
+           std::tie(other.claim, one.tenants_newcomers);
+  });
+  return holders;
+}
+
+// Drops another tenant's newcomer that is in the way, if its claim is weaker, or is as weak and its
+// tenant has more than its share. True if it did.
+bool SeatKeeper::preempt_for(const Guest& guest, const Case& notes, const Patient& patient) {
+  if (patient.need < Need::kSlow) return false;
+  if (!holders_) holders_ = list_holders();
+  const Claim claim = claim_of(guest, notes, patient.seat);
+  const size_t own = std::ranges::count_if(*holders_, [&](const Holder& holder) {
+    const Guest* other = ledger_.find(holder.guest);
+    return other && other->tenant() == guest.tenant();
+  });
+  const auto will_do = [&](placement::Place place) {
+    return patient.need >= Need::kStuck ||
+           health_.suspicion(place, guest.tenant(), context_.loop.now()) !=
+               Health::Suspicion::kPresent;
+  };
+  for (const Holder& holder : *holders_) {
+    if (holder.claim == Claim::kConfirmed) break;
+    if (holder.claim == claim && holder.tenants_newcomers < own + 2) continue;
+    const Guest* other = ledger_.find(holder.guest);
+    if (!other || !other->assignment().newcomer || other->tenant() == guest.tenant()) continue;
+    const auto freed = freed_by(ledger_.fleet(), last_resort(guest, patient), other->id());
+    if (std::ranges::none_of(freed, will_do)) continue;
+    TERCET_PROBE("controller: preempted a newcomer");
+    drop_newcomer(*other);
+    holders_.reset();
+    return true;
+  }
+  return false;
 }
 
 std::string SeatKeeper::obstacle(const Guest& guest) const {

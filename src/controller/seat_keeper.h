@@ -7,18 +7,16 @@
 #include <set>
 #include <string>
 
-#include "controller/complaints.h"
+#include "controller/allowance.h"
+#include "controller/health.h"
 #include "controller/ledger.h"
 #include "controller/room_maker.h"
-#include "controller/roster.h"
-#include "controller/suspects.h"
 
 namespace tercet::controller {
 
 class SeatKeeper {
  public:
-  SeatKeeper(const cluster::Context& context, const Roster& roster, Ledger& ledger,
-             Suspects& suspects, RoomMaker& room);
+  SeatKeeper(const cluster::Context& context, Ledger& ledger, Health& health, RoomMaker& room);
 
   // Acts on the guest's latest report.
   void review(GuestId id);
@@ -47,8 +45,17 @@ class SeatKeeper {
 
     bool are_its_own() const { return lost || stalled; }
   };
+  // How good a guest's right to a spare slot is, least first.
+  enum class Claim { kStalled, kOwnWord, kConfirmed };
+  // A guest whose newcomer may have to make way.
+  struct Holder {
+    GuestId guest;
+    Claim claim = Claim::kStalled;
+    size_t tenants_newcomers = 0;
+  };
   // What is remembered of a guest while it is not at rest.
   struct Case {
+    bool build_failed = false;  // Since the last swap.
     RealTime no_slow_swap_until;
     std::optional<Patient> unplaced;  // No host was found for it.
   };
@@ -69,25 +76,23 @@ class SeatKeeper {
   void ask_for_room(const Guest& guest, const Patient& patient);
   placement::Replacement last_resort(const Guest& guest, const Patient& patient) const;
 
-  void hear_complaints(const Guest& guest);
   Duration slowness_to_bear(const Guest& guest, const HostId& seat) const;
   Need need_of(const Guest& guest, const HostId& seat) const;
   Patient worst_seat(const Guest& guest) const;
   bool is_at_rest(const Guest& guest, const Case& notes) const;
-  bool is_storm() const;
-  bool has_allowance();
+  Allowance::Account account_for(const Guest& guest, const Patient& patient) const;
+  Claim claim_of(const Guest& guest, const Case& notes, const HostId& seat) const;
+  std::vector<Holder> list_holders() const;
+  bool preempt_for(const Guest& guest, const Case& notes, const Patient& patient);
 
   const cluster::Context& context_;
-  const Roster& roster_;
   Ledger& ledger_;
-  Suspects& suspects_;
+  Health& health_;
   RoomMaker& room_;
-  Complaints complaints_;
+  Allowance allowance_;
   std::map<GuestId, Case> cases_;
   bool freed_room_ = false;
-  // Replacements that can wait are paid for with time, which runs from here.
-  RealTime allowance_from_;
-  RealTime next_room_search_;
+  std::optional<std::vector<Holder>> holders_;  // Listed at most once in a round.
 };
 
 }  // namespace tercet::controller

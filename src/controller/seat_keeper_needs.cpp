@@ -13,16 +13,6 @@ constexpr Duration kDoubtfulSlowConfirmed = 1s;
 
 }  // namespace
 
-void SeatKeeper::hear_complaints(const Guest& guest) {
-  for (const Member& seat : guest.assignment().seats) {
-    const ReplicaState state = guest.spell_of(seat.host).state;
-    if (state == ReplicaState::kSlow || state == ReplicaState::kDown) suspects_.accuse(seat.host);
-    if (state == ReplicaState::kSlow) {
-      complaints_.note(guest.assignment().gateway, ledger_.machine_of(seat.host));
-    }
-  }
-}
-
 Duration SeatKeeper::slowness_to_bear(const Guest& guest, const HostId& seat) const {
   const Assignment& assignment = guest.assignment();
   const size_t slow = std::ranges::count_if(assignment.seats, [&](const Member& other) {
@@ -30,8 +20,7 @@ Duration SeatKeeper::slowness_to_bear(const Guest& guest, const HostId& seat) co
   });
   // If all are slow it is the guest or its gateway, and other hosts would be no better.
   if (slow == assignment.seats.size()) return Duration::max();
-  const bool doubtful =
-      slow > 1 || complaints_.point_at(assignment.gateway, ledger_.machine_of(seat));
+  const bool doubtful = slow > 1 || health_.is_gateways_fault(guest, seat);
   return doubtful ? kDoubtfulSlowConfirmed : kSlowConfirmed;
 }
 
@@ -43,8 +32,7 @@ SeatKeeper::Need SeatKeeper::need_of(const Guest& guest, const HostId& seat) con
       std::ranges::find(guest.assignment().seats, seat, &Member::host)->is_vacated();
   if (spell.state == ReplicaState::kDown || vacated || !leaving) return Need::kDown;
   // Two witnesses. A machine that vanishes closes no link, and its seats would all be down at once.
-  if (spell.state != ReplicaState::kVoting && lasted >= kSlowConfirmed &&
-      roster_.is_overdue(Role::kHost, seat.value) && !is_storm()) {
+  if (spell.state != ReplicaState::kVoting && lasted >= kSlowConfirmed && health_.is_silent(seat)) {
     return Need::kSilent;
   }
   if (spell.state == ReplicaState::kStalled) return Need::kStuck;
@@ -73,11 +61,6 @@ bool SeatKeeper::is_at_rest(const Guest& guest, const Case& notes) const {
   return !assignment.fresh && !assignment.newcomer &&
          std::ranges::all_of(assignment.seats, votes) && worst_seat(guest).need == Need::kNone &&
          context_.loop.now() >= notes.no_slow_swap_until;
-}
-
-// When many hosts are slow at once the cause is not theirs, and moving replicas only adds load.
-bool SeatKeeper::is_storm() const {
-  return suspects_.count_scattered(500ms) > 2 + ledger_.hosts().size() / 16;
 }
 
 }  // namespace tercet::controller

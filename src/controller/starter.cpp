@@ -18,13 +18,13 @@ constexpr Duration kWaitForRoom = 10s;
 }  // namespace
 
 Starter::Starter(const cluster::Context& context, const Roster& roster, Ledger& ledger,
-                 ModuleShelf& shelf, GatewayKeeper& gateways, Suspects& suspects, RoomMaker& room)
+                 ModuleShelf& shelf, GatewayKeeper& gateways, Health& health, RoomMaker& room)
     : context_(context),
       roster_(roster),
       ledger_(ledger),
       shelf_(shelf),
       gateways_(gateways),
-      suspects_(suspects),
+      health_(health),
       room_(room) {}
 
 Outcome<> Starter::check(const Deployment& deployment) const {
@@ -78,8 +78,9 @@ Outcome<std::vector<placement::Place>> Starter::find_seats(const Deployment& dep
   const placement::Start start = start_of(deployment.spec);
   const std::string& name = deployment.spec.name;
   if (deployment.on.empty()) {
-    const auto seats = suspects_.avoiding(
-        true, [&](const placement::Avoid& avoid) { return choose_seats(fleet, start, avoid); });
+    const auto seats = health_.avoiding(
+        deployment.spec.tenant, true, context_.loop.now(),
+        [&](const placement::Avoid& avoid) { return choose_seats(fleet, start, avoid); });
     if (seats) return *seats;
     return refuse(Kind::kNoRoom, "cannot place {}: {}", name, explain(fleet, start));
   }
@@ -105,7 +106,10 @@ void Starter::place(const std::string& name) {
   const auto seats = find_seats(deployment);
   if (!seats) {
     if (may_wait && roster_.awaits(Role::kHost)) return;
-    if (may_wait && deployment.on.empty() && room_.work_towards(start_of(deployment.spec))) return;
+    if (may_wait && deployment.on.empty() &&
+        room_.work_towards(deployment.spec.tenant, start_of(deployment.spec))) {
+      return;
+    }
     return finish(name, tl::unexpected(seats.error()));
   }
   Assignment assignment;

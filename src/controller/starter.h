@@ -6,9 +6,9 @@
 #include <string>
 
 #include "controller/gateway_keeper.h"
+#include "controller/health.h"
 #include "controller/module_shelf.h"
 #include "controller/room_maker.h"
-#include "controller/suspects.h"
 #include "runtime/lifetime.h"
 
 namespace tercet::controller {
@@ -16,7 +16,7 @@ namespace tercet::controller {
 class Starter {
  public:
   Starter(const cluster::Context& context, const Roster& roster, Ledger& ledger, ModuleShelf& shelf,
-          GatewayKeeper& gateways, Suspects& suspects, RoomMaker& room);
+          GatewayKeeper& gateways, Health& health, RoomMaker& room);
 
   // Done once the guest is in the ledger.
   void start(Deployment deployment, Done<GuestId> done);
@@ -44,7 +44,7 @@ class Starter {
   Ledger& ledger_;
   ModuleShelf& shelf_;
   GatewayKeeper& gateways_;
-  Suspects& suspects_;
+  Health& health_;
   RoomMaker& room_;
   std::map<std::string, Pending> pending_;
 };

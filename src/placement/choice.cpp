@@ -102,12 +102,18 @@ size_t machines_after_swap(const Fleet& fleet, const Replacement& replacement, P
   return std::ranges::all_of(seats, beside) ? 1 : 2;
 }
 
-bool is_stranger(const Fleet& fleet, const Replacement& replacement, Place place) {
+// `are_partners` says which pairs of hosts are taken.
+bool is_stranger(const Fleet& fleet, const Replacement& replacement, Place place,
+                 const auto& are_partners) {
   const Footprint& footprint = fleet.footprint(replacement.guest);
   return place != footprint.newcomer && std::ranges::none_of(footprint.seats, [&](Place seat) {
            const bool counts = !replacement.vacates || seat != replacement.leaving;
-           return seat == place || (counts && fleet.are_partners(seat, place));
+           return seat == place || (counts && are_partners(seat, place));
          });
+}
+
+bool is_stranger(const Fleet& fleet, const Replacement& replacement, Place place) {
+  return is_stranger(fleet, replacement, place, std::bind_front(&Fleet::are_partners, &fleet));
 }
 
 // Empty if `wanted` hosts have room.
@@ -199,6 +205,25 @@ bool spreads_after_swap(const Fleet& fleet, const Replacement& replacement, Plac
 bool can_be_newcomer(const Fleet& fleet, const Replacement& replacement, Place place) {
   return fleet.host(place).fits(fleet.footprint(replacement.guest).demand) &&
          is_stranger(fleet, replacement, place) && spreads_after_swap(fleet, replacement, place);
+}
+
+std::vector<Place> freed_by(const Fleet& fleet, const Replacement& replacement, GuestId other) {
+  const Footprint& leaving = fleet.footprint(other);
+  const auto stay_partners = [&](Place one, Place two) {
+    if (two == leaving.newcomer) std::swap(one, two);
+    const bool by_it = one == leaving.newcomer && std::ranges::count(leaving.seats, two) != 0;
+    return std::ranges::count(fleet.host(one).partners, two) > (by_it ? 1 : 0);
+  };
+  const Demand& demand = fleet.footprint(replacement.guest).demand;
+  std::vector<Place> places = leaving.places();
+  std::erase_if(places, [&](Place place) {
+    const Fleet::Host& host = fleet.host(place);
+    const bool fits =
+        place == leaving.newcomer ? host.fits_instead(demand, leaving.demand) : host.fits(demand);
+    return !fits || !is_stranger(fleet, replacement, place, stay_partners) ||
+           !spreads_after_swap(fleet, replacement, place);
+  });
+  return places;
 }
 
 std::optional<Place> choose_newcomer(const Fleet& fleet, const Replacement& replacement,

@@ -42,6 +42,8 @@ Result<> check_seats(const Fleet& fleet, const Start& start, const std::vector<P
 std::optional<Place> choose_newcomer(const Fleet& fleet, const Replacement& replacement,
                                      const Avoid& avoid = {});
 bool can_be_newcomer(const Fleet& fleet, const Replacement& replacement, Place place);
+// The hosts that could take the newcomer if `other` gave up its own, of those that this affects.
+std::vector<Place> freed_by(const Fleet& fleet, const Replacement& replacement, GuestId other);
 // Whether the seats would be on enough machines after the swap.
 bool spreads_after_swap(const Fleet& fleet, const Replacement& replacement, Place newcomer);
 

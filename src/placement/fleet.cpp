@@ -33,6 +33,12 @@ bool Fleet::Host::fits(const Demand& demand) const {
   return has_slot() && has_memory(demand) && has_mips(demand);
 }
 
+bool Fleet::Host::fits_instead(const Demand& demand, const Demand& leaving) const {
+  return open && capacity && guests.size() <= capacity->slots &&
+         within(memory_mib - leaving.memory_mib + demand.memory_mib, capacity->memory_mib) &&
+         within(mips - leaving.mips + demand.mips, capacity->mips);
+}
+
 double Fleet::Host::pressure() const {
   if (!capacity) return 0;
   return std::max({share(guests.size(), capacity->slots), share(memory_mib, capacity->memory_mib),

@@ -61,6 +61,8 @@ class Fleet {
     bool has_memory(const Demand& demand) const;
     bool has_mips(const Demand& demand) const;
     bool fits(const Demand& demand) const;
+    // If a replica that takes `leaving` were gone.
+    bool fits_instead(const Demand& demand, const Demand& leaving) const;
     // The fullest of its budgets plus its measured load, each from 0 to about 1.
     double pressure() const;
   };
@@ -86,6 +88,8 @@ class Fleet {
   // Of the cluster's members, up or not.
   size_t members() const { return members_; }
   size_t machines() const { return hosts_by_machine_.size(); }
+  // With three machines, each guest needs them all.
+  bool can_spare_a_machine() const { return machines() > 3; }
   size_t newcomers() const { return newcomers_; }
   size_t newcomers_on(const std::string& machine) const;
 

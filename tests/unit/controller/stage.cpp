@@ -113,6 +113,12 @@ ReplicaState Stage::state_of(const Gateway& gateway, GuestId guest, const Member
   if (host == hosts.end() || member.is_vacated() || gateway.unreachable.contains(host->first))
     return ReplicaState::kDown;
   if (!host->second.hosts(guest)) return ReplicaState::kCatchingUp;
+  if (const auto ailment = ailments.find(guest); ailment != ailments.end()) {
+    const Assignment& assignment = gateway.guests.at(guest);
+    if (member == assignment.seats.front()) return ailment->second.first_seat;
+    if (assignment.newcomer && member == assignment.newcomer->member)
+      return ailment->second.learner;
+  }
   const bool slow = host->second.slow || gateway.lagging.contains(host->first);
   return slow ? ReplicaState::kSlow : ReplicaState::kVoting;
 }

@@ -43,6 +43,11 @@ class Stage : public testing::Test {
     std::unique_ptr<Timer> timer;
     std::optional<cluster::GatewayAgent> agent;
   };
+  // What a guest does to its own replicas, on whichever hosts they are.
+  struct Ailment {
+    ReplicaState first_seat = ReplicaState::kSlow;
+    ReplicaState learner = ReplicaState::kVoting;
+  };
   struct Chief : Node {
     using Node::Node;
     std::unique_ptr<Controller> controller;
@@ -88,6 +93,7 @@ class Stage : public testing::Test {
   std::map<std::string, Host> hosts;
   std::map<std::string, Gateway> gateways;
   std::map<std::string, Chief> controllers;
+  std::map<GuestId, Ailment> ailments;
   std::map<std::string, std::string> machine_of;  // A node that is not here has its own.
   bool swaps_held = false;                        // Newcomers never become ready.
   bool recoveries_held = false;                   // No later epoch gets the log.
