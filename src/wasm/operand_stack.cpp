@@ -62,6 +62,11 @@ void OperandStack::copy(const Operand& operand, Slot target) {
   last_ = target;
 }
 
+void OperandStack::bind(Label& label) {
+  assembler_.bind(label, height());
+  last_ = std::nullopt;
+}
+
 Source OperandStack::source_of(const Operand& operand) const {
   if (operand.constant) return Source::kImmediate;
   return last_ == operand.slot ? Source::kLast : Source::kSlot;

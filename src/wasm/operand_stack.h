@@ -43,9 +43,15 @@ class OperandStack {
   // Sends a popped constant home, for a step that cannot take it as an immediate.
   void materialize(Operand& operand);
   void copy(const Operand& operand, Slot target);
+  // Places a label here. Whatever jumps to it leaves nothing in the `last` register.
+  void bind(Label& label);
 
   // How the very next step can read the operand.
   Source source_of(const Operand& operand) const;
+  // Of a step's two forms, the one that goes with that. The operand must not be a constant.
+  Handler choose(const Operand& operand, Handler from_slot, Handler from_last) const {
+    return source_of(operand) == Source::kLast ? from_last : from_slot;
+  }
   // Which slot the `last` register now repeats, if any.
   void set_last(std::optional<Slot> slot) { last_ = slot; }
 

@@ -38,27 +38,29 @@ Translator::Translator(const Definition& definition, std::span<const uint32_t> s
       assembler_(assembler),
       function_(function),
       source_(source),
-      stack_(assembler, source.GetNumParamsAndLocals()) {}
+      stack_(assembler, source.GetNumParamsAndLocals()),
+      data_(assembler, stack_, blocks_),
+      control_(definition, assembler, stack_, blocks_, data_) {}
 
 Result<> Translator::translate() {
   const Slot parameters = source_.GetNumParams();
   assembler_.begin_function(parameters, stack_.height(),
                             definition_.function_signatures[function_]);
-  open_block(source_.exprs, 0, source_.GetNumResults());
+  control_.open_block(source_.exprs, 0, source_.GetNumResults());
 
   // An import gets a body that calls it, so that it can be exported and put in tables.
   if (function_ < definition_.imported_functions) {
     for (Slot slot = 0; slot < parameters; ++slot) stack_.push(Operand::in(slot));
     assembler_.count(parameters + 1);
-    call(function_);
+    control_.call(function_);
   }
 
-  while (!blocks_.empty()) {
-    if (peek()) {
-      ensure_safe_point();
-      translate(*blocks_.back().next++);
+  while (blocks_.size() > 0) {
+    if (blocks_.peek()) {
+      control_.ensure_safe_point();
+      translate(blocks_.take());
     } else {
-      close_block();
+      control_.close_block();
     }
     if (stack_.frame_size() > limits::kFrameSlots) {
       return fail("function {} needs more than the limit of {} locals and operands", function_,
@@ -67,13 +69,6 @@ Result<> Translator::translate() {
   }
   assembler_.end_function(stack_.frame_size());
   return {};
-}
-
-const wabt::Expr* Translator::peek(size_t ahead) const {
-  const Block& block = blocks_.back();
-  Cursor cursor = block.next;
-  for (; ahead > 0 && cursor != block.end; --ahead) ++cursor;
-  return cursor == block.end ? nullptr : &*cursor;
 }
 
 void Translator::translate(const wabt::Expr& it) {
@@ -90,58 +85,60 @@ void Translator::translate(const wabt::Expr& it) {
     case Kind::RefNull:
       return stack_.push(Operand::of(0));
     case Kind::RefIsNull:
-      return compare_with_zero(wabt::Opcode::I32Eq);
+      return data_.compare_with_zero(wabt::Opcode::I32Eq);
     case Kind::Unary:
-      return unary(as<wabt::UnaryExpr>(it).opcode);
+      return data_.unary(as<wabt::UnaryExpr>(it).opcode);
     case Kind::Convert:
-      return unary(as<wabt::ConvertExpr>(it).opcode);
+      return data_.unary(as<wabt::ConvertExpr>(it).opcode);
     case Kind::Binary:
-      return binary(as<wabt::BinaryExpr>(it).opcode);
+      return data_.binary(as<wabt::BinaryExpr>(it).opcode);
     case Kind::Compare:
-      return binary(as<wabt::CompareExpr>(it).opcode);
+      return data_.binary(as<wabt::CompareExpr>(it).opcode);
     case Kind::Select:
-      return select();
+      return data_.select();
     case Kind::Load:
-      return load(as<wabt::LoadExpr>(it).opcode, as<wabt::LoadExpr>(it).offset);
+      return data_.load(as<wabt::LoadExpr>(it).opcode, as<wabt::LoadExpr>(it).offset);
     case Kind::Store:
-      return store(as<wabt::StoreExpr>(it).opcode, as<wabt::StoreExpr>(it).offset);
+      return data_.store(as<wabt::StoreExpr>(it).opcode, as<wabt::StoreExpr>(it).offset);
 
     case Kind::LocalGet:
       return stack_.push(Operand::in(index<wabt::LocalGetExpr>(it)));
     case Kind::LocalSet:
-      return set_local(index<wabt::LocalSetExpr>(it));
+      return data_.set_local(index<wabt::LocalSetExpr>(it));
     case Kind::LocalTee:
-      set_local(index<wabt::LocalTeeExpr>(it));
+      data_.set_local(index<wabt::LocalTeeExpr>(it));
       return stack_.push(Operand::in(index<wabt::LocalTeeExpr>(it)));
     case Kind::GlobalGet:
-      return produce(
-          {handler<steps::GetGlobal>, choose_target(), 0, index<wabt::GlobalGetExpr>(it)});
+      return data_.get_global(index<wabt::GlobalGetExpr>(it));
     case Kind::GlobalSet:
-      return set_global(index<wabt::GlobalSetExpr>(it));
+      return data_.set_global(index<wabt::GlobalSetExpr>(it));
 
     case Kind::Block: {
       const wabt::Block& block = as<wabt::BlockExpr>(it).block;
-      return void(open_block(block.exprs, block.decl.GetNumParams(), block.decl.GetNumResults()));
+      return void(
+          control_.open_block(block.exprs, block.decl.GetNumParams(), block.decl.GetNumResults()));
     }
     case Kind::Loop:
-      return open_loop(as<wabt::LoopExpr>(it).block);
+      return control_.open_loop(as<wabt::LoopExpr>(it).block);
     case Kind::If:
-      return open_if(as<wabt::IfExpr>(it));
+      return control_.open_if(as<wabt::IfExpr>(it));
     case Kind::Br:
-      return branch(index<wabt::BrExpr>(it));
+      return control_.branch(index<wabt::BrExpr>(it));
     case Kind::BrIf:
-      return branch_if(index<wabt::BrIfExpr>(it));
+      return control_.branch_if(index<wabt::BrIfExpr>(it));
     case Kind::BrTable:
-      return branch_table(as<wabt::BrTableExpr>(it));
+      return control_.branch_table(as<wabt::BrTableExpr>(it));
     case Kind::Return:
-      return return_from_function();
+      return control_.return_from_function();
     case Kind::Call:
-      return call(index<wabt::CallExpr>(it));
-    case Kind::CallIndirect:
-      return call_indirect(as<wabt::CallIndirectExpr>(it));
+      return control_.call(index<wabt::CallExpr>(it));
+    case Kind::CallIndirect: {
+      const auto& indirect = as<wabt::CallIndirectExpr>(it);
+      return control_.call_indirect(indirect.table.index(),
+                                    signature_of_type_[indirect.decl.type_var.index()]);
+    }
     case Kind::Unreachable:
-      assembler_.add_step({handler<steps::Unreachable>});
-      return skip_rest_of_block();
+      return control_.unreachable();
 
     default:
       return translate_bulk(it);
@@ -154,39 +151,40 @@ void Translator::translate_bulk(const wabt::Expr& it) {
 
   switch (it.type()) {
     case Kind::MemorySize:
-      return bulk(handler<Bulk<memory_size>>, 0, 1);
+      return data_.bulk(handler<Bulk<memory_size>>, 0, 1);
     case Kind::MemoryGrow:
-      return bulk(handler<Bulk<memory_grow>>, 1, 1);
+      return data_.bulk(handler<Bulk<memory_grow>>, 1, 1);
     case Kind::MemoryFill:
-      return bulk(handler<Bulk<memory_fill>>, 3, 0);
+      return data_.bulk(handler<Bulk<memory_fill>>, 3, 0);
     case Kind::MemoryCopy:
-      return bulk(handler<Bulk<memory_copy>>, 3, 0);
+      return data_.bulk(handler<Bulk<memory_copy>>, 3, 0);
     case Kind::MemoryInit:
-      return bulk(handler<Bulk<memory_init>>, 3, 0, index<wabt::MemoryInitExpr>(it));
+      return data_.bulk(handler<Bulk<memory_init>>, 3, 0, index<wabt::MemoryInitExpr>(it));
     case Kind::DataDrop:
-      return bulk(handler<Bulk<data_drop>>, 0, 0, index<wabt::DataDropExpr>(it));
+      return data_.bulk(handler<Bulk<data_drop>>, 0, 0, index<wabt::DataDropExpr>(it));
     case Kind::ElemDrop:
-      return bulk(handler<Bulk<element_drop>>, 0, 0, index<wabt::ElemDropExpr>(it));
+      return data_.bulk(handler<Bulk<element_drop>>, 0, 0, index<wabt::ElemDropExpr>(it));
     case Kind::RefFunc:
-      return bulk(handler<Bulk<function_reference>>, 0, 1, index<wabt::RefFuncExpr>(it));
+      return data_.bulk(handler<Bulk<function_reference>>, 0, 1, index<wabt::RefFuncExpr>(it));
     case Kind::TableGet:
-      return bulk(handler<Bulk<table_get>>, 1, 1, 0, index<wabt::TableGetExpr>(it));
+      return data_.bulk(handler<Bulk<table_get>>, 1, 1, 0, index<wabt::TableGetExpr>(it));
     case Kind::TableSet:
-      return bulk(handler<Bulk<table_set>>, 2, 0, 0, index<wabt::TableSetExpr>(it));
+      return data_.bulk(handler<Bulk<table_set>>, 2, 0, 0, index<wabt::TableSetExpr>(it));
     case Kind::TableSize:
-      return bulk(handler<Bulk<table_size>>, 0, 1, 0, index<wabt::TableSizeExpr>(it));
+      return data_.bulk(handler<Bulk<table_size>>, 0, 1, 0, index<wabt::TableSizeExpr>(it));
     case Kind::TableGrow:
-      return bulk(handler<Bulk<table_grow>>, 2, 1, 0, index<wabt::TableGrowExpr>(it));
+      return data_.bulk(handler<Bulk<table_grow>>, 2, 1, 0, index<wabt::TableGrowExpr>(it));
     case Kind::TableFill:
-      return bulk(handler<Bulk<table_fill>>, 3, 0, 0, index<wabt::TableFillExpr>(it));
+      return data_.bulk(handler<Bulk<table_fill>>, 3, 0, 0, index<wabt::TableFillExpr>(it));
     case Kind::TableCopy: {
       const auto& copy = as<wabt::TableCopyExpr>(it);
-      return bulk(handler<Bulk<table_copy>>, 3, 0, copy.src_table.index(), copy.dst_table.index());
+      return data_.bulk(handler<Bulk<table_copy>>, 3, 0, copy.src_table.index(),
+                        copy.dst_table.index());
     }
     case Kind::TableInit: {
       const auto& init = as<wabt::TableInitExpr>(it);
-      return bulk(handler<Bulk<table_init>>, 3, 0, init.segment_index.index(),
-                  init.table_index.index());
+      return data_.bulk(handler<Bulk<table_init>>, 3, 0, init.segment_index.index(),
+                        init.table_index.index());
     }
     default:
       check_failed("validation admits only known instructions", __FILE__, __LINE__);

@@ -1,39 +1,40 @@
 // Entering a block settles the stack, so whatever lies below a label is at home on every way to it.
+#include "wasm/control_translator.h"
+
 #include <map>
 #include <utility>
 
 #include "wasm/call_steps.h"
 #include "wasm/costs.h"
 #include "wasm/steps.h"
-#include "wasm/translator.h"
 
 namespace tercet::wasm {
 
 using steps::handler;
 
-Translator::Block& Translator::open_block(const wabt::ExprList& body, size_t parameters,
-                                          size_t results) {
+BlockStack::Block& ControlTranslator::open_block(const wabt::ExprList& body, size_t parameters,
+                                                 size_t results) {
   stack_.settle();
   const Slot height = stack_.height() - parameters;
-  return blocks_.emplace_back(Block{body.begin(), body.end(), height, parameters, results});
+  return blocks_.push({body.begin(), body.end(), height, parameters, results});
 }
 
-void Translator::open_loop(const wabt::Block& loop) {
+void ControlTranslator::open_loop(const wabt::Block& loop) {
   Block& block = open_block(loop.exprs, loop.decl.GetNumParams(), loop.decl.GetNumResults());
   block.is_loop = true;
   bind(block.label);
 }
 
-void Translator::open_if(const wabt::IfExpr& instruction) {
-  const Operation condition = pop_condition();
+void ControlTranslator::open_if(const wabt::IfExpr& instruction) {
+  const Operation condition = data_.pop_condition();
   const wabt::BlockDeclaration& type = instruction.true_.decl;
   Block& block = open_block(instruction.true_.exprs, type.GetNumParams(), type.GetNumResults());
   if (!instruction.false_.empty()) block.alternative = &instruction.false_;
   jump_unless(condition, block.alternative ? block.else_label : block.label);
 }
 
-void Translator::close_block() {
-  Block& block = blocks_.back();
+void ControlTranslator::close_block() {
+  Block& block = blocks_.innermost();
   const bool is_body = blocks_.size() == 1;
   if (reachable_ && is_body) return_from_function();
   if (reachable_) stack_.settle();
@@ -49,21 +50,21 @@ void Translator::close_block() {
   stack_.reset(block.height, block.results);
   if (!block.label.waiting.empty()) bind(block.label);
   if (reachable_ && is_body) return_from_function();
-  blocks_.pop_back();
+  blocks_.pop();
   if (!reachable_ && !is_body) skip_rest_of_block();
 }
 
-void Translator::branch(uint32_t depth) {
+void ControlTranslator::branch(uint32_t depth) {
   if (depth + 1 == blocks_.size()) return return_from_function();
-  Block& block = enclosing(depth);
+  Block& block = blocks_.enclosing(depth);
   if (block.branch_arity() > 0) stack_.settle();
   jump_with_values(block);
   skip_rest_of_block();
 }
 
-void Translator::branch_if(uint32_t depth) {
-  const Operation condition = pop_condition();
-  Block& block = enclosing(depth);
+void ControlTranslator::branch_if(uint32_t depth) {
+  const Operation condition = data_.pop_condition();
+  Block& block = blocks_.enclosing(depth);
   const size_t arity = block.branch_arity();
   if (arity > 0) stack_.settle();
   if (arity == 0 || block.height + arity == stack_.height()) return jump_if(condition, block.label);
@@ -74,30 +75,31 @@ void Translator::branch_if(uint32_t depth) {
   bind(stay);
 }
 
-void Translator::branch_table(const wabt::BrTableExpr& instruction) {
+void ControlTranslator::branch_table(const wabt::BrTableExpr& instruction) {
   Operand choice = stack_.pop();
-  const bool has_values = enclosing(instruction.default_target.index()).branch_arity() > 0;
+  const bool has_values = blocks_.enclosing(instruction.default_target.index()).branch_arity() > 0;
   if (has_values) stack_.settle();
   stack_.materialize(choice);
-  assembler_.add_step({choose(choice, handler<steps::BranchTable<Source::kSlot>>,
-                              handler<steps::BranchTable<Source::kLast>>),
+  assembler_.add_step({stack_.choose(choice, handler<steps::BranchTable<Source::kSlot>>,
+                                     handler<steps::BranchTable<Source::kLast>>),
                        0, choice.slot, static_cast<uint32_t>(instruction.targets.size())});
 
   // Values are moved on a detour, one for each destination.
   std::map<uint32_t, Label> detours;
   const auto add_edge = [&](const wabt::Var& depth) {
-    assembler_.add_edge(has_values ? detours[depth.index()] : enclosing(depth.index()).label);
+    assembler_.add_edge(has_values ? detours[depth.index()]
+                                   : blocks_.enclosing(depth.index()).label);
   };
   for (const wabt::Var& depth : instruction.targets) add_edge(depth);
   add_edge(instruction.default_target);
   for (auto& [depth, detour] : detours) {
     bind(detour);
-    jump_with_values(enclosing(depth));
+    jump_with_values(blocks_.enclosing(depth));
   }
   skip_rest_of_block();
 }
 
-void Translator::call(uint32_t function) {
+void ControlTranslator::call(uint32_t function) {
   const Signature& signature = definition_.signature_of(function);
   if (function < definition_.imported_functions) {
     finish_call(signature, {handler<steps::CallHost>, 0, 0, function}, std::nullopt);
@@ -106,18 +108,17 @@ void Translator::call(uint32_t function) {
   }
 }
 
-void Translator::call_indirect(const wabt::CallIndirectExpr& instruction) {
-  const uint32_t signature = signature_of_type_[instruction.decl.type_var.index()];
+void ControlTranslator::call_indirect(uint32_t table, uint32_t signature) {
   Operand index = stack_.pop();
   stack_.materialize(index);
-  finish_call(definition_.signatures[signature],
-              {handler<steps::CallIndirect>, index.slot, 0,
-               steps::CallIndirect::pack(instruction.table.index(), signature)},
-              std::nullopt);
+  finish_call(
+      definition_.signatures[signature],
+      {handler<steps::CallIndirect>, index.slot, 0, steps::CallIndirect::pack(table, signature)},
+      std::nullopt);
 }
 
-void Translator::finish_call(const Signature& signature, Step step,
-                             std::optional<uint32_t> callee) {
+void ControlTranslator::finish_call(const Signature& signature, Step step,
+                                    std::optional<uint32_t> callee) {
   stack_.settle();
   step.left = stack_.height() - signature.parameters.size();
   assembler_.add_step(step);
@@ -126,8 +127,8 @@ void Translator::finish_call(const Signature& signature, Step step,
   stack_.set_last(signature.results.size() == 1 ? std::optional(step.left) : std::nullopt);
 }
 
-void Translator::return_from_function() {
-  const size_t results = blocks_.front().results;
+void ControlTranslator::return_from_function() {
+  const size_t results = blocks_.body().results;
   if (results == 1) {
     stack_.copy(stack_.pop(), 0);
   } else if (results > 1) {
@@ -138,10 +139,15 @@ void Translator::return_from_function() {
   skip_rest_of_block();
 }
 
+void ControlTranslator::unreachable() {
+  assembler_.add_step({handler<steps::Unreachable>});
+  skip_rest_of_block();
+}
+
 // Every taken branch is a safe point, so only straight code can lack one.
-void Translator::ensure_safe_point() {
+void ControlTranslator::ensure_safe_point() {
   const int32_t unsafe = assembler_.position() - last_safe_position_;
-  if (unsafe < costs::kInstructionsBetweenSafePoints || condition_) return;
+  if (unsafe < costs::kInstructionsBetweenSafePoints || data_.holds_condition()) return;
   last_safe_position_ = assembler_.position();
   stack_.settle();
   Label next;
@@ -149,33 +155,28 @@ void Translator::ensure_safe_point() {
   bind(next);
 }
 
-Translator::Operation Translator::pop_condition() {
-  if (condition_) return *std::exchange(condition_, std::nullopt);
-  return {wabt::Opcode::I32Ne, stack_.pop(), Operand::of(0)};
-}
-
-void Translator::jump(Label& label) {
+void ControlTranslator::jump(Label& label) {
   assembler_.add_step({handler<steps::Jump>});
   assembler_.add_edge(label);
 }
 
-void Translator::jump_if(const Operation& condition, Label& label) {
-  add_operation(condition, catalog::branch);
+void ControlTranslator::jump_if(const Operation& condition, Label& label) {
+  data_.add_branch(condition);
   assembler_.add_edge(label);
 }
 
-void Translator::jump_unless(Operation condition, Label& label) {
+void ControlTranslator::jump_unless(Operation condition, Label& label) {
   condition.opcode = *catalog::negated(condition.opcode);
   jump_if(condition, label);
 }
 
 // The values must be settled.
-void Translator::jump_with_values(Block& block) {
+void ControlTranslator::jump_with_values(Block& block) {
   move_down(block.height, block.branch_arity());
   jump(block.label);
 }
 
-void Translator::move_down(Slot target, size_t count) {
+void ControlTranslator::move_down(Slot target, size_t count) {
   const Slot first = stack_.height() - count;
   if (count == 0 || first == target) return;
   if (count == 1) return stack_.copy(Operand::in(first), target);
@@ -183,14 +184,13 @@ void Translator::move_down(Slot target, size_t count) {
   stack_.set_last(std::nullopt);
 }
 
-void Translator::bind(Label& label) {
-  assembler_.bind(label, stack_.height());
-  stack_.set_last(std::nullopt);
+void ControlTranslator::bind(Label& label) {
+  stack_.bind(label);
   reachable_ = true;
 }
 
-void Translator::skip_rest_of_block() {
-  blocks_.back().next = blocks_.back().end;
+void ControlTranslator::skip_rest_of_block() {
+  blocks_.innermost().next = blocks_.innermost().end;
   reachable_ = false;
 }
 

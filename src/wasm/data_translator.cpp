@@ -1,10 +1,11 @@
+#include "wasm/data_translator.h"
+
 #include <wabt/cast.h>
 
 #include <limits>
 #include <utility>
 
 #include "wasm/steps.h"
-#include "wasm/translator.h"
 
 namespace tercet::wasm {
 namespace {
@@ -44,7 +45,7 @@ bool fold_address(Operand& address, uint32_t& offset) {
 
 }  // namespace
 
-void Translator::unary(Opcode opcode) {
+void DataTranslator::unary(Opcode opcode) {
   if (opcode == Opcode::I32Eqz) return compare_with_zero(Opcode::I32Eq);
   if (opcode == Opcode::I64Eqz) return compare_with_zero(Opcode::I64Eq);
   const std::optional<catalog::OneOperand> forms = catalog::unary(opcode);
@@ -56,11 +57,11 @@ void Translator::unary(Opcode opcode) {
   produce({(*forms)[stack_.source_of(operand)], target, operand.slot});
 }
 
-void Translator::binary(Opcode opcode) {
+void DataTranslator::binary(Opcode opcode) {
   const Operand right = stack_.pop();
   const Operation operation{opcode, stack_.pop(), right};
-  const bool feeds_branch =
-      tests_condition(peek()) || (negates_condition(peek()) && tests_condition(peek(1)));
+  const bool feeds_branch = tests_condition(blocks_.peek()) ||
+                            (negates_condition(blocks_.peek()) && tests_condition(blocks_.peek(1)));
   if (feeds_branch && catalog::negated(opcode)) {
     condition_ = operation;
     return;
@@ -70,7 +71,7 @@ void Translator::binary(Opcode opcode) {
   push_result(target);
 }
 
-void Translator::compare_with_zero(Opcode equality) {
+void DataTranslator::compare_with_zero(Opcode equality) {
   if (condition_) {
     condition_->opcode = *catalog::negated(condition_->opcode);
     return;
@@ -79,39 +80,43 @@ void Translator::compare_with_zero(Opcode equality) {
   binary(equality);
 }
 
-void Translator::select() {
+void DataTranslator::select() {
   Operand condition = stack_.pop();
   Operand otherwise = stack_.pop();
   Operand chosen = stack_.pop();
   const Slot target = choose_target();
   for (Operand* operand : {&chosen, &otherwise, &condition}) stack_.materialize(*operand);
-  produce({choose(condition, handler<steps::Select<kSlot>>, handler<steps::Select<kLast>>), target,
-           condition.slot, uint32_t{otherwise.slot} << 16 | chosen.slot});
+  produce({stack_.choose(condition, handler<steps::Select<kSlot>>, handler<steps::Select<kLast>>),
+           target, condition.slot, uint32_t{otherwise.slot} << 16 | chosen.slot});
 }
 
-void Translator::set_local(Slot local) {
+void DataTranslator::set_local(Slot local) {
   const Operand value = stack_.pop();
   if (value.is_in(local)) return;
   stack_.detach_from(local);
   stack_.copy(value, local);
 }
 
-void Translator::set_global(uint32_t global) {
+void DataTranslator::get_global(uint32_t global) {
+  produce({handler<steps::GetGlobal>, choose_target(), 0, global});
+}
+
+void DataTranslator::set_global(uint32_t global) {
   Operand value = stack_.pop();
   stack_.materialize(value);
   assembler_.add_step(
-      {choose(value, handler<steps::SetGlobal<kSlot>>, handler<steps::SetGlobal<kLast>>), 0,
+      {stack_.choose(value, handler<steps::SetGlobal<kSlot>>, handler<steps::SetGlobal<kLast>>), 0,
        value.slot, global});
 }
 
-void Translator::load(Opcode opcode, uint32_t offset) {
+void DataTranslator::load(Opcode opcode, uint32_t offset) {
   Operand address = stack_.pop();
   const Slot target = choose_target();
   if (!fold_address(address, offset)) stack_.materialize(address);
   produce({catalog::load(opcode)[stack_.source_of(address)], target, address.slot, offset});
 }
 
-void Translator::store(Opcode opcode, uint32_t offset) {
+void DataTranslator::store(Opcode opcode, uint32_t offset) {
   Operand value = stack_.pop();
   Operand address = stack_.pop();
   if (!fold_address(address, offset)) stack_.materialize(address);
@@ -121,37 +126,43 @@ void Translator::store(Opcode opcode, uint32_t offset) {
                        offset});
 }
 
-void Translator::bulk(Handler handler, size_t operands, size_t results, uint32_t item, Slot table) {
+void DataTranslator::bulk(Handler handler, size_t operands, size_t results, uint32_t item,
+                          Slot table) {
   stack_.settle();
   const Slot first = stack_.height() - operands;
   Label again;
-  bind(again);
+  stack_.bind(again);
   assembler_.add_step({handler, table, first, item});
   assembler_.add_edge(again);
   stack_.reset(first, results);
 }
 
+DataTranslator::Operation DataTranslator::pop_condition() {
+  if (condition_) return *std::exchange(condition_, std::nullopt);
+  return {Opcode::I32Ne, stack_.pop(), Operand::of(0)};
+}
+
 // A result goes straight to the local that the next instruction would put it in. This may add
 // steps, so it comes after the operands are popped and before their sources are read.
-Slot Translator::choose_target() {
-  const std::optional<Slot> local = local_set_by(peek());
+Slot DataTranslator::choose_target() {
+  const std::optional<Slot> local = local_set_by(blocks_.peek());
   if (!local) return stack_.height();
   stack_.detach_from(*local);
   return *local;
 }
 
-void Translator::produce(const Step& step) {
+void DataTranslator::produce(const Step& step) {
   assembler_.add_step(step);
   push_result(step.target);
 }
 
-void Translator::push_result(Slot target) {
+void DataTranslator::push_result(Slot target) {
   stack_.set_last(target);
   stack_.push(Operand::in(target));
 }
 
-void Translator::add_operation(Operation operation, catalog::TwoOperands (*forms)(Opcode),
-                               Slot target) {
+void DataTranslator::add_operation(Operation operation, catalog::TwoOperands (*forms)(Opcode),
+                                   Slot target) {
   normalize(operation);
   const auto& [opcode, left, right] = operation;
   const Source left_source = stack_.source_of(left);
@@ -163,7 +174,7 @@ void Translator::add_operation(Operation operation, catalog::TwoOperands (*forms
 }
 
 // The fewer forms are in use, the fewer fused handlers it takes to cover them.
-void Translator::normalize(Operation& operation) {
+void DataTranslator::normalize(Operation& operation) {
   auto& [opcode, left, right] = operation;
   const std::optional<Opcode> mirror = catalog::mirrored(opcode);
   if (mirror && !right.constant && (left.constant || stack_.source_of(right) == kLast)) {
@@ -174,10 +185,6 @@ void Translator::normalize(Operation& operation) {
     opcode = opcode == Opcode::I32Sub ? Opcode::I32Add : Opcode::I64Add;
     right.constant = -*right.constant;
   }
-}
-
-Handler Translator::choose(const Operand& operand, Handler from_slot, Handler from_last) const {
-  return stack_.source_of(operand) == kLast ? from_last : from_slot;
 }
 
 }  // namespace tercet::wasm
