@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/codec.h"
 #include "base/hash.h"
 #include "http/headers.h"
 #include "net/address.h"
@@ -67,23 +68,20 @@ http::Client& Caller::client_of(const std::string& tenant) {
 
 void Caller::place(const GuestSpec& spec, uint64_t number, const Call& call,
                    std::function<void(const Response&)> done) {
-  Result<std::string> url = allowed_url(spec, call.request);
-  if (url && under_way_[spec.id] >= kCallsPerGuest) {
-    url = fail("this guest already has {} calls under way", kCallsPerGuest);
-  }
+  const Result<std::string> url = allowed_url(spec, call.request);
   if (!url) {
     return loop_.defer(lifetime_.guard(
         [error = url.error(), done = std::move(done)] { report(tl::unexpected(error), done); }));
   }
 
-  ++under_way_[spec.id];
+  const CallId id{spec.id, number, checksum(encode(call))};
+  if (!under_way_.insert_or_assign(id, std::move(done)).second) return;
   const Request& request = call.request;
   client_of(spec.tenant)
       .send({request.method, *url, outbound_headers(spec, number, request.headers), request.body},
             std::clamp<Duration>(call.timeout, 0ns, kLongestTimeout),
-            [this, guest = spec.id, done = std::move(done)](const Result<Response>& response) {
-              if (--under_way_[guest] == 0) under_way_.erase(guest);
-              report(response, done);
+            [this, id](const Result<Response>& response) {
+              report(response, under_way_.extract(id).mapped());
             });
 }
 

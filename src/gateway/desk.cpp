@@ -12,9 +12,6 @@ constexpr Duration kUnsealedPatience = 2s;
 // A guest may put its replies off for long, and its new inputs wait meanwhile.
 constexpr Duration kDrainPatience = 500ms;
 constexpr size_t kMaxLogBytes = 256 << 10;
-constexpr size_t kRememberedCalls = 4096;
-constexpr size_t kMaxResultsPerBatch = 256;
-constexpr size_t kMaxResultBytesPerBatch = 1 << 20;
 
 }  // namespace
 
@@ -27,7 +24,8 @@ Desk::Desk(const GuestSpec& spec, const Assignment& assignment, const Options& o
       links_(links),
       stir_(std::move(stir)),
       sequencer_(spec, assignment, options.checkpoint_age, *this),
-      rate_limit_(spec.rate_limit) {
+      rate_limit_(spec.rate_limit),
+      calls_(spec_, options, loop, stir_) {
   set_members(assignment.members());
 }
 
@@ -66,10 +64,9 @@ void Desk::submit(const ClientInput& input, Await await, Respond respond) {
 }
 
 protocol::Cadence::Waiting Desk::waiting() const {
-  auto waiting = quiescing_ ? protocol::Cadence::Waiting{} : room_.next_batch();
-  if (!call_results_.empty()) waiting.since = std::min(waiting.since, call_results_since_);
-  waiting.inputs += call_results_.size();
-  return waiting;
+  const auto requests = quiescing_ ? protocol::Cadence::Waiting{} : room_.next_batch();
+  const auto results = calls_.waiting();
+  return {requests.inputs + results.inputs, std::min(requests.since, results.since)};
 }
 
 void Desk::seal(RealTime now) {
@@ -80,16 +77,10 @@ void Desk::seal(RealTime now) {
       !sequencer_.takes_inputs(inputs, now)) {
     return sequencer_.seal_if_needed(now);
   }
-  Bytes results;
-  size_t count = 0;
-  for (; !call_results_.empty() && count < kMaxResultsPerBatch &&
-         results.size() < kMaxResultBytesPerBatch;
-       ++count, call_results_.pop_front()) {
-    results += call_results_.front();
-  }
+  const OutboundCalls::Results results = calls_.take_results();
   // Those who are already in may be waiting for these results.
   if (quiescing_) room_.hold_back();
-  room_.sealed_as(sequencer_.seal(room_.take_batch(results, count), now), now);
+  room_.sealed_as(sequencer_.seal(room_.take_batch(results.inputs, results.count), now), now);
 }
 
 void Desk::quiesce(Task drained) {
@@ -155,7 +146,7 @@ std::optional<RealTime> Desk::attend(protocol::Sequencer::Now now) {
 std::optional<RealTime> Desk::next_tick(RealTime now) const {
   RealTime next = sequencer_.next_wake(now).value_or(RealTime::max());
   const auto by = [&](RealTime time) { next = std::min(next, time); };
-  if (room_.has_unsealed() || !call_results_.empty()) by(now);
+  if (room_.has_unsealed() || calls_.waiting().inputs > 0) by(now);
   if (const auto anchor = room_.next_acknowledgement())
     by(sequencer_.real_time(scheduled_time(*anchor)));
   if (!held_.empty()) by(sequencer_.real_time(scheduled_time(held_.front().output.at)));
@@ -172,8 +163,7 @@ bool Desk::awaits(OutputKind kind, uint64_t id) const {
     case OutputKind::kReply:
       return room_.awaits_reply(id);
     case OutputKind::kCall:
-      return !placed_calls_.contains(id) &&
-             (placed_calls_.size() < kRememberedCalls || id > *placed_calls_.begin());
+      return calls_.awaits(id);
     case OutputKind::kLog:
       return !last_log_line_ || id > *last_log_line_;
     case OutputKind::kHalt:
@@ -189,8 +179,7 @@ void Desk::on_voted(Output output) {
       asker = room_.take(output.id);
       break;
     case OutputKind::kCall:
-      placed_calls_.insert(output.id);
-      if (placed_calls_.size() > kRememberedCalls) placed_calls_.erase(placed_calls_.begin());
+      calls_.note_voted(output.id);
       break;
     case OutputKind::kLog:
       last_log_line_ = output.id;
@@ -218,20 +207,10 @@ void Desk::release(const Output& output, const WaitingRoom::Asker& asker) {
     latencies_.add(loop_.now() - asker.arrived);
     respond({.verdict = Verdict::kReplied, .reply = *reply});
   } else if (output.kind == OutputKind::kCall) {
-    if (const auto call = decode<Call>(output.payload.view())) place_call(output.id, *call);
+    calls_.place(output.id, output.payload.view());
   } else if (output.kind == OutputKind::kLog) {
     keep_in_log(output);
   }
-}
-
-void Desk::place_call(uint64_t number, const Call& call) {
-  auto done = lifetime_.guard([this, number](const Response& response) {
-    if (call_results_.empty()) call_results_since_ = loop_.now();
-    call_results_.push_back(encode(Input(CallResult{number, response})));
-    stir_();
-  });
-  if (!options_.place_call) return done(Response{.body = "this gateway makes no outbound calls"});
-  options_.place_call(spec_, number, call, std::move(done));
 }
 
 void Desk::keep_in_log(const Output& output) {

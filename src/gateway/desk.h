@@ -4,15 +4,14 @@
 
 #include <deque>
 #include <memory>
-#include <set>
 #include <string>
 
 #include "base/token_bucket.h"
 #include "gateway/host_links.h"
 #include "gateway/options.h"
+#include "gateway/outbound_calls.h"
 #include "gateway/waiting_room.h"
 #include "protocol/sequencer.h"
-#include "runtime/lifetime.h"
 
 namespace tercet::gateway {
 
@@ -54,12 +53,12 @@ class Desk final : private protocol::Sequencer::Effects {
   bool awaits(OutputKind kind, uint64_t id) const override;
   InputId first_awaited() const override { return room_.first_awaited(); }
   void on_voted(Output output) override;
+  void on_adopted(ByteView inputs) override { calls_.note_logged(inputs); }
 
   void set_members(std::vector<Member> members);
   protocol::Cadence::Waiting waiting() const;
   void seal(RealTime now);
   void release(const Output& output, const WaitingRoom::Asker& asker);
-  void place_call(uint64_t number, const Call& call);
   void keep_in_log(const Output& output);
   VirtualTime scheduled_time(VirtualTime made) const;
   Duration hold() const;
@@ -76,16 +75,12 @@ class Desk final : private protocol::Sequencer::Effects {
   protocol::Sequencer sequencer_;
   TokenBucket rate_limit_;
   WaitingRoom room_;
+  OutboundCalls calls_;
   std::deque<Held> held_;
 
   bool quiescing_ = false;
   Task drained_;
   RealTime drain_until_;
-
-  std::set<uint64_t> placed_calls_;  // The newest of them.
-  std::deque<Bytes> call_results_;   // Encoded inputs, not yet sealed.
-  RealTime call_results_since_;
-  Lifetime lifetime_;
 
   std::deque<Output> log_;
   size_t log_bytes_ = 0;

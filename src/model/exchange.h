@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <variant>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/ids.h"
@@ -50,6 +51,8 @@ struct CallResult {
 
 // A batch is encoded Inputs, back to back.
 using Input = std::variant<ClientInput, CallResult>;
+// The numbers of the calls whose results a batch holds.
+std::vector<uint64_t> calls_answered_in(ByteView batch);
 
 // An input's batch and its place in that batch, as one number that sorts in delivery order.
 using InputId = uint64_t;

@@ -38,6 +38,12 @@ std::vector<Output> Outbox::take_due(VirtualTime now) {
   return due;
 }
 
+void Outbox::rewind() {
+  std::erase_if(outputs_, [](const Output& output) { return output.kind == OutputKind::kCall; });
+  sent_ = weight_ = 0;
+  for (const Output& output : outputs_) weight_ += weight_of(output);
+}
+
 void Outbox::clear() {
   outputs_.clear();
   sent_ = weight_ = 0;

@@ -23,8 +23,9 @@ class Outbox {
   // What is due, or as much of it as one message should carry.
   std::vector<Output> take_due(VirtualTime now);
 
-  // Whatever is still kept is to be sent again.
-  void rewind() { sent_ = 0; }
+  // Whatever is still kept is to be sent again, but for calls. Those may have been replayed and
+  // have ended long ago, so the replica must be asked for the ones that are open.
+  void rewind();
   void clear();
   // Drops what is of no use, and the oldest beyond a bound. Unless `sending`, even unsent outputs.
   void trim(bool sending);

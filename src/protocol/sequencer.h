@@ -29,6 +29,8 @@ class Sequencer {
     virtual bool awaits(OutputKind kind, uint64_t id) const = 0;
     virtual InputId first_awaited() const = 0;
     virtual void on_voted(Output output) = 0;
+    // The inputs of each entry in the log that this epoch adopts, before any output is voted.
+    virtual void on_adopted(ByteView inputs) = 0;
 
    protected:
     ~Effects() = default;

@@ -73,6 +73,7 @@ void Sequencer::begin_epoch(Now now) {
   for (Index index = log_.first(); index <= log_.last(); ++index) {
     decider_.note(log_[index]);
     checkpointer_.note(log_[index]);
+    effects_.on_adopted(log_[index].inputs.view());
   }
   if (decider_.first_undecided()) TERCET_PROBE("recovery: adopted an undecided batch");
 

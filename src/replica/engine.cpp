@@ -80,6 +80,12 @@ bool Engine::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outp
 
 std::vector<Output> Engine::standing_outputs() const {
   std::vector<Output> outputs = plain_.calls.outputs();
+  // A busy guest may leave a result untaken until the log that held it has been cut.
+  for (const Inbox::Batch& batch : inbox_.state()) {
+    for (const uint64_t call : calls_answered_in(batch.rest.view())) {
+      std::erase_if(outputs, [&](const Output& output) { return output.id == call; });
+    }
+  }
   if (plain_.halt) outputs.push_back(*plain_.halt);
   return outputs;
 }

@@ -54,7 +54,8 @@ class Replica {
   // When the first of those was delivered. Empty if there is none.
   std::optional<VirtualTime> oldest_waiting() const;
 
-  // The outputs that a new gateway must still hear of: unanswered calls, and the halt.
+  // The outputs that a new gateway must still hear of: the halt, and calls whose results have not
+  // been delivered.
   std::vector<Output> standing_outputs() const;
 
   // The hash covers the whole state, and every delivery, instruction count and output so far. The

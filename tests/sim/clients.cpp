@@ -143,11 +143,17 @@ void Clients::finish(Client& client) {
 // Each attempt at a call gets another response, so a guest that took two would show it.
 void Clients::serve_call(Machine& gateway, const GuestSpec& spec, uint64_t number, const Call& call,
                          std::function<void(const Response&)> done) {
+  const uint16_t status = call_attempts_.note_attempt(gateway.name, spec.id, number);
+  const auto answer = [&](Duration delay, Bytes body) {
+    gateway.node->process.loop.after(delay, [done, status, body] { done({status, "", body}); });
+  };
+  const ByteView url = call.request.target;
+  if (url == TALLY_REPORT_URL) call_attempts_.check_report(spec.id, call.request.body);
+  if (url == TALLY_SLOW_URL) return answer(reactions_.between(1s, 8s), "");
+  if (url != TALLY_URL) return answer(reactions_.spread(100us, 5ms), "");
+
   History& history = history_of(spec.id);
   history.note_call(number, call.request.body);
-  const auto answer = [&](Duration delay, Bytes body) {
-    gateway.node->process.loop.after(delay, [done, body] { done({200, "", body}); });
-  };
   if (call_ends_at) {
     const Instant end = call_ends_at(history.errand_behind(call.request.body));
     return answer(std::max(0ns, end - scheduler_.now()), Bytes(call.request.body));

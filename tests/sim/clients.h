@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 
+#include "sim/call_attempts.h"
 #include "sim/census.h"
 #include "sim/fleet.h"
 #include "sim/history.h"
@@ -32,6 +33,7 @@ class Clients {
   // No client of a running guest waits any more.
   bool idle() const;
   History& history_of(GuestId guest);
+  CallAttempts& call_attempts() { return call_attempts_; }
 
   // A client has heard for the first time that its request is saved.
   std::function<void(GuestId, const Errand&)> on_acknowledged;
@@ -68,6 +70,7 @@ class Clients {
   std::deque<Client> clients_;
   std::map<GuestId, int> unfinished_;
   std::map<GuestId, History> histories_;
+  CallAttempts call_attempts_{narration_};
 };
 
 }  // namespace tercet::sim

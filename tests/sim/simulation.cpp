@@ -49,6 +49,7 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
 void Simulation::observe(Machine& machine, GuestId guest, const record::Event& event) {
   custody.observe(machine, guest, event);
   admissions_.observe(machine, guest, event);
+  clients.call_attempts().observe(machine.name, guest, event);
   if (const auto* produced = std::get_if<record::Produced>(&event)) {
     if (produced->kind == OutputKind::kReply) {
       replies_[{guest, machine.name}][produced->id] = produced->payload_checksum;
@@ -143,6 +144,10 @@ void Simulation::demand_progress() {
   std::vector<GuestId> guests;
   for (const auto& [guest, record] : census.guests()) guests.push_back(guest);
   for (const GuestId guest : guests) {
+    clients.send(guest, kTallyReport, 0, {});
+    await("every call to get its result", kTimeToRecover,
+          [&] { return clients.call_attempts().has_reported(guest) || !census.find(guest); });
+
     const Errand* last = nullptr;
     // A replica that is rebuilt from a later snapshot never gives this reply, so ask again.
     for (int asked = 0; !last || (census.find(guest) && !replicas_agree(guest)); ++asked) {

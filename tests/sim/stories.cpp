@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/probe.h"
+#include "sim/calls_story.h"
 #include "sim/noisy_neighbour.h"
 #include "sim/scenes.h"
 #include "sim/slow_guests.h"
@@ -297,6 +298,7 @@ constexpr std::array kStories = {
     Story{"two-disks-lost", 80, two_disks_lost},
     Story{"noisy-neighbour", 100, noisy_neighbour},
     Story{"noisy-neighbour-calls", 0, noisy_neighbour_with_calls},
+    Story{"calls", 0, calls_across_restarts},
     Story{"newcomer-stalls", 0, newcomer_stalls},
     Story{"newcomers-unreachable", 0, newcomers_unreachable},
 };

@@ -6,7 +6,7 @@
 #include <unistd.h>
 
 enum { kMaxEntries = 4096, kMaxWaiting = 64, kTicks = 4, kScratchPages = 8, kPage = 4096 };
-enum { kGrowth = 65536 };
+enum { kGrowth = 65536, kMaxCalls = 8192, kMaxOpenInBulk = 160 };
 
 typedef struct {
   uint64_t request;  // Still to be answered, unless 0.
@@ -23,6 +23,10 @@ static uint64_t hash;
 static Waiting waiting[kMaxWaiting];
 static int waiters;
 static volatile uint64_t scratch[kScratchPages][kPage / 8];
+
+static TallyCallOutcome outcomes[kMaxCalls];
+static uint32_t calls_made, calls_open, fast_calls_owed;
+static bool report_owed;
 
 static void mix(uint64_t word) {
   hash = (hash ^ word) * 0x9e3779b97f4a7c15;
@@ -49,6 +53,23 @@ static TallyEntry observe(enum TallyCause cause, uint64_t token) {
 static void reply(uint64_t request, const TallyEntry* first, size_t count) {
   tercet_reply(request, 200, TERCET_TEXT(""),
                tercet_text_of((const char*)first, count * sizeof *first));
+}
+
+static int64_t call(tercet_text url, const void* body, size_t size) {
+  const int64_t id = tercet_call(TERCET_TEXT("POST"), url, TERCET_TEXT(""),
+                                 tercet_text_of(body, size), 20000000000);
+  if (id != ++calls_made || id > kMaxCalls) abort();
+  ++calls_open;
+  return id;
+}
+
+static void make_owed_calls(void) {
+  for (; fast_calls_owed > 0 && calls_open < kMaxOpenInBulk; --fast_calls_owed) {
+    call(TERCET_TEXT(TALLY_FAST_URL), "", 0);
+  }
+  if (!report_owed || calls_open > 0) return;
+  report_owed = false;
+  call(TERCET_TEXT(TALLY_REPORT_URL), outcomes, calls_made * sizeof *outcomes);
 }
 
 static void finish(Waiting* waiter) {
@@ -82,12 +103,16 @@ static void take_request(const tercet_event* event) {
     waiting[waiters++] = (Waiting){event->id, entry, 0, entry.now + period, period, 1};
     return;
   } else if (order.action == kTallyCall && has_room) {
-    const int64_t call =
-        tercet_call(TERCET_TEXT("POST"), TERCET_TEXT("http://outside/"), TERCET_TEXT(""),
-                    tercet_text_of((const char*)&entry, sizeof entry), 5000000000);
-    if (call < 0) abort();
-    waiting[waiters++] = (Waiting){.request = event->id, .entry = entry, .call = call};
+    const int64_t id = call(TERCET_TEXT(TALLY_URL), &entry, sizeof entry);
+    outcomes[id - 1].awaited = true;
+    waiting[waiters++] = (Waiting){.request = event->id, .entry = entry, .call = id};
     return;
+  } else if (order.action == kTallyCallFast) {
+    fast_calls_owed += order.amount;
+  } else if (order.action == kTallyCallSlow) {
+    call(TERCET_TEXT(TALLY_SLOW_URL), "", 0);
+  } else if (order.action == kTallyReport) {
+    report_owed = true;
   }
   reply(event->id, &entry, 1);
 }
@@ -95,6 +120,10 @@ static void take_request(const tercet_event* event) {
 // A result that nobody waits for is written down under token 0, which the clients refuse.
 static void take_call_result(const tercet_event* event) {
   mix_text(event->body);
+  TallyCallOutcome* const outcome = &outcomes[event->id - 1];
+  outcome->status = event->status;
+  if (outcome->results++ == 0) --calls_open;
+  if (!outcome->awaited) return;
   for (Waiting* waiter = waiting; waiter < waiting + waiters; ++waiter) {
     if (waiter->call != (int64_t)event->id) continue;
     observe(kTallyCallResult, waiter->entry.token);
@@ -123,6 +152,7 @@ static bool next_event(tercet_event* event, int64_t timeout) {
 
 int main(void) {
   for (;;) {
+    make_owed_calls();
     Waiting* const sleeper = first_due();
     const int64_t timeout = sleeper ? sleeper->due - tercet_now() : TERCET_FOREVER;
     tercet_event event;

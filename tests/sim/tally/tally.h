@@ -13,6 +13,9 @@ enum TallyAction {
   kTallyScribble,  // Dirties `amount` pages, and replies.
   kTallyPrint,     // Writes to its log, and replies.
   kTallyHistory,   // Replies with every entry so far.
+  kTallyCallFast,  // Replies, and makes `amount` calls to TALLY_FAST_URL, many at a time.
+  kTallyCallSlow,  // Replies, and calls TALLY_SLOW_URL.
+  kTallyReport,    // Replies, and when no call is open, sends TALLY_REPORT_URL every call's outcome.
 };
 
 // The start of a request's body. The rest is padding, and is hashed too.
@@ -32,5 +35,17 @@ typedef struct {
   uint32_t place;
   uint32_t cause;
 } TallyEntry;
+
+#define TALLY_URL "http://outside/"
+#define TALLY_FAST_URL TALLY_URL "fast"
+#define TALLY_SLOW_URL TALLY_URL "slow"
+#define TALLY_REPORT_URL TALLY_URL "report"
+
+// What the guest heard of one call. A report has one for each call, in order.
+typedef struct {
+  uint16_t status;  // Of the last result.
+  uint8_t results;
+  uint8_t awaited;  // A request waits for it.
+} TallyCallOutcome;
 
 #endif  // TALLY_H

@@ -27,6 +27,14 @@ class CallerTest : public test::LoopTest {
     return outcome.value();
   }
 
+  // As many as a replica lets a guest have open.
+  void place_stuck_calls() {
+    for (size_t number = 0; number < 256; ++number) {
+      caller.place(spec, number, {60s, {"GET", url + "/never"}},
+                   [](const Response&) { ADD_FAILURE(); });
+    }
+  }
+
   ByteView key_of(size_t call) {
     return http::find_header(heard.at(call), "idempotency-key").value();
   }
@@ -101,13 +109,21 @@ TEST_F(CallerTest, ALateOrOversizedResponseEndsTheCallWithTheReason) {
 }
 
 TEST_F(CallerTest, OneGuestsStuckCallsLeaveRoomForAnothers) {
-  for (size_t number = 0; number < Caller::kCallsPerGuest; ++number) {
-    caller.place(spec, number, {60s, {"GET", url + "/never"}},
-                 [](const Response&) { ADD_FAILURE(); });
-  }
-  EXPECT_THAT(place({"GET", url}).body, HasSubstr("under way"));
+  place_stuck_calls();
   spec.id = {43};
   EXPECT_EQ(place({"GET", url}).status, 201);
+}
+
+TEST_F(CallerTest, CallsThatAnEarlierEpochLeftUnderWayFailNoNewOne) {
+  place_stuck_calls();
+  EXPECT_EQ(place({"GET", url}, 1000).status, 201);
+}
+
+TEST_F(CallerTest, ANewEpochTakesOverACallThatIsUnderWay) {
+  caller.place(spec, 1, {30s, {"POST", url}}, [](const Response&) {});
+  EXPECT_EQ(place({"POST", url}, 1).status, 201);
+  place({"POST", url}, 2);
+  EXPECT_EQ(heard.size(), 2);
 }
 
 }  // namespace
