@@ -48,6 +48,7 @@ int main(int argc, char** argv) {
     tercet::node::run_module_check();
   }
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);  // So that a limit on the size of files is reported as an error.
   return tercet::cli::Command::main(
       argc, argv, "Runs each guest as three replicas that agree on when everything happens.",
       TERCET_VERSION, tercet::cli::add_commands);

@@ -169,7 +169,7 @@ void Resident::store(const Checkpoint& checkpoint) {
   }
   vault_->store(checkpoint, std::move(deltas), lifetime_.guard([this, checkpoint](Result<> stored) {
     storing_.pop_front();
-    if (!stored) return lose_snapshot(stored.error());
+    if (!stored) return premises_.on_disk_failure(stored.error());
     seat_.on_stored(checkpoint);
     premises_.stir();
   }));

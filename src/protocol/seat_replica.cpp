@@ -108,7 +108,9 @@ void Seat::check_hashes() {
     } else {
       TERCET_PROBE("seat: its hash was not the agreed one");
       // If a replay goes wrong too, the fault is in what it replays from.
-      return std::exchange(disagreed_before_, true) ? on_snapshot_lost() : on_memory_corrupt();
+      if (!std::exchange(disagreed_before_, true)) return on_memory_corrupt();
+      give_up_session(Lost::Cause::kDiverged);
+      return on_snapshot_lost();
     }
   }
 }
@@ -150,7 +152,7 @@ void Seat::on_snapshot_lost() {
   TERCET_PROBE("seat: lost its snapshot");
   stored_.reset();
   forget_replica();
-  give_up_session(Lost::Cause::kDiverged);
+  give_up_session(Lost::Cause::kSnapshotLost);
 }
 
 }  // namespace tercet::protocol

@@ -118,6 +118,9 @@ void Sequencer::handle(Slot slot, const Lost& lost, RealTime now) {
     case Lost::Cause::kDiverged:
       convict(slot, now);
       break;
+    case Lost::Cause::kSnapshotLost:
+      dismiss(slot, now);
+      break;
     case Lost::Cause::kRebuilt:
       roster_[slot].catch_up.on_snapshot_installed();
       fence(slot, now);

@@ -277,7 +277,6 @@ void Nemesis::break_disk(Machine& host, Duration lasts) {
   if (!broken_disks_.insert(&host).second) return;
   host.disk.fail_after(random_.below(20), [this, &host, lasts] {
     TERCET_PROBE("fault: a write or sync fails");
-    gave_cause_to_diverge_ = true;
     if (random_.percent(50)) return;
     simulation_.world.scheduler.after(0ns, [this, &host, lasts] {
       if (!healed_) crash(host, lasts);
@@ -313,7 +312,6 @@ void Nemesis::restore_old_disk(Machine& host, Duration lasts) {
 void Nemesis::rot(Machine& host, Duration lasts) {
   if (!simulation_.custody.may_damage(host) || !host.disk.rot()) return;
   TERCET_PROBE("fault: a bit rots on a disk");
-  gave_cause_to_diverge_ = true;
   simulation_.custody.note_damage(host, Custody::Toll::kAtNextStart);
   if (random_.percent(70)) crash(host, lasts);
 }
