@@ -94,6 +94,10 @@ pub fn next_within(timeout: Duration) -> Option<Event> {
 /// Starts an HTTP request to an origin that was allowed at deploy, with a timeout of at most one
 /// minute. Exactly one [`Event::CallResult`] follows. The server may get the request more than
 /// once, always with the same Idempotency-Key.
+///
+/// That key is new for each call, unless the headers have one, which is then sent as written. After
+/// a result with status 0 the server may or may not have acted. To retry safely, give every attempt
+/// the same random key of your own.
 pub fn call(
     method: &str,
     url: &str,

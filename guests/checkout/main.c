@@ -1,4 +1,7 @@
-// Asks an issuer before approving a charge: an outbound call, and a reply that is given later.
+// Asks an issuer before approving a charge: an outbound call, a safe retry, and a reply that is
+// given later.
+#include <unistd.h>
+
 #include "common/json_reader.h"
 #include "common/json_writer.h"
 #include "common/setting.h"
@@ -9,11 +12,16 @@ typedef struct Charge {
   uint64_t card;
   uint64_t amount;
   uint64_t call;
+  uint64_t attempts;
   struct Charge* next;
+  char headers[96];
+  size_t body_size;
+  char body[];
 } Charge;
 
 static const char* issuer_url;
 static int64_t timeout_ns;
+static uint64_t max_attempts;
 static Charge* awaiting;
 static uint64_t approved;
 
@@ -27,23 +35,49 @@ static void refuse(uint64_t request, int status, const char* error) {
   reply_json(request, status, reply, PUT(stpcpy(PUT(reply, "{\"error\":\""), error), "\""));
 }
 
-static void ask_issuer(const tercet_event* request) {
-  Charge charge = {request->id, JSON_NOT_INTEGER, JSON_NOT_INTEGER, .next = awaiting};
-  if (!json_read_object(request->body, find_field, &charge) || charge.card == JSON_NOT_INTEGER ||
-      charge.amount == JSON_NOT_INTEGER) {
+// Tercet gives each call a key of its own, so the issuer would take a retry for a second charge.
+// One key for all attempts tells it otherwise. It is random, so no other guest can have it.
+static void write_headers(Charge* charge) {
+  char* end = stpcpy(charge->headers, "Content-Type: application/json\r\n");
+  if (max_attempts == 1) return;
+  unsigned char entropy[16];
+  if (getentropy(entropy, sizeof entropy) != 0) abort();
+  end = stpcpy(end, "Idempotency-Key: \"");
+  for (size_t digit = 0; digit < 2 * sizeof entropy; ++digit) {
+    *end++ = "0123456789abcdef"[entropy[digit / 2] >> digit % 2 * 4 & 15];
+  }
+  stpcpy(end, "\"\r\n");
+}
+
+static bool ask_issuer(Charge* charge) {
+  const int64_t call =
+      tercet_call(TERCET_TEXT("POST"), tercet_string(issuer_url), tercet_string(charge->headers),
+                  tercet_text_of(charge->body, charge->body_size), timeout_ns);
+  if (call < 0) return false;
+  charge->call = call;
+  ++charge->attempts;
+  charge->next = awaiting;
+  awaiting = charge;
+  return true;
+}
+
+static void take_charge(const tercet_event* request) {
+  Charge fields = {request->id, JSON_NOT_INTEGER, JSON_NOT_INTEGER,
+                   .body_size = request->body.size};
+  if (!json_read_object(request->body, find_field, &fields) || fields.card == JSON_NOT_INTEGER ||
+      fields.amount == JSON_NOT_INTEGER) {
     refuse(request->id, 400, "malformed_body");
     return;
   }
-  const int64_t call =
-      tercet_call(TERCET_TEXT("POST"), tercet_string(issuer_url),
-                  TERCET_TEXT("Content-Type: application/json\r\n"), request->body, timeout_ns);
-  if (call < 0) {
-    refuse(request->id, 502, "cannot_call_issuer");
-    return;
+  Charge* const charge = malloc(sizeof fields + fields.body_size);
+  if (charge) {
+    *charge = fields;
+    memcpy(charge->body, request->body.data, fields.body_size);
+    write_headers(charge);
+    if (ask_issuer(charge)) return;
   }
-  charge.call = call;
-  awaiting = malloc(sizeof charge);
-  *awaiting = charge;
+  refuse(request->id, 502, "cannot_call_issuer");
+  free(charge);
 }
 
 static void hear_issuer(const tercet_event* result) {
@@ -52,7 +86,14 @@ static void hear_issuer(const tercet_event* result) {
   Charge* const charge = *link;
   *link = charge->next;
 
-  const int status = result->status == 200 ? 200 : result->status / 100 == 4 ? 402 : 502;
+  // An issuer answers 409 while it is still working on an earlier attempt.
+  const bool unsettled = result->status == 0 || result->status >= 500 ||
+                         (result->status == 409 && charge->attempts > 1);
+  if (unsettled && charge->attempts < max_attempts && ask_issuer(charge)) return;
+
+  const int status = result->status == 200                     ? 200
+                     : !unsettled && result->status / 100 == 4 ? 402
+                                                               : 502;
   if (status == 200) approved += charge->amount;
   char reply[96];
   char* end = PUT(reply, "{\"outcome\":\"");
@@ -66,13 +107,14 @@ int main(void) {
   issuer_url = getenv("ISSUER_URL");
   if (!issuer_url) give_up("ISSUER_URL", " is not set: deploy with --env ISSUER_URL=...\n");
   timeout_ns = setting("TIMEOUT_MS", 2000, 1, 60000) * 1000000;
+  max_attempts = setting("ATTEMPTS", 1, 1, 10);
 
   tercet_event event;
   while (tercet_next(&event, TERCET_FOREVER)) {
     if (event.kind == TERCET_CALL_RESULT) {
       hear_issuer(&event);
     } else if (tercet_equals(event.method, "POST") && tercet_equals(event.target, "/charge")) {
-      ask_issuer(&event);
+      take_charge(&event);
     } else if (tercet_equals(event.method, "GET") && tercet_equals(event.target, "/approved")) {
       char reply[64];
       reply_json(event.id, 200, reply, put_number(PUT(reply, "{\"approved\":"), approved));

@@ -36,15 +36,15 @@ std::string key_of_call(const GuestSpec& spec, uint64_t number) {
 }
 
 // A guest's own Host could reach another site behind an allowed address.
-bool is_ours_to_say(const http::Header& header) {
-  return header.is("host") || header.is("idempotency-key");
-}
+bool is_ours_to_say(const http::Header& header) { return header.is("host"); }
 
 Bytes outbound_headers(const GuestSpec& spec, uint64_t number, ByteView given) {
   Bytes headers;
   http::append_end_to_end(headers, given, is_ours_to_say);
   // A gateway that takes over repeats the call with the same key.
-  http::append_header(headers, "Idempotency-Key", key_of_call(spec, number));
+  if (!http::find_header(headers, "idempotency-key")) {
+    http::append_header(headers, "Idempotency-Key", key_of_call(spec, number));
+  }
   return headers;
 }
 

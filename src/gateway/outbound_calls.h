@@ -1,5 +1,5 @@
-// One guest's calls to the outside, in one epoch: which are still to be placed, and the results that
-// wait to be sealed.
+// One guest's calls to the outside, in one epoch: which are still to be placed, and the results
+// that wait to be sealed.
 //
 // A call is placed once in each epoch that finds it open, and never once its result is in the log.
 // The seats offer only calls whose result their replicas have not been given. That leaves the

@@ -4,6 +4,7 @@
 #include <strings.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace tercet::guest {
 namespace {
@@ -12,10 +13,10 @@ constexpr size_t kMaxMethod = 32;
 constexpr size_t kMaxUrl = 8 << 10;
 constexpr Duration kLongestCall = 60s;
 
-constexpr ByteView kReservedHeaders[] = {"connection", "content-length",    "expect",
-                                         "host",       "idempotency-key",   "idempotent-replayed",
-                                         "keep-alive", "proxy-connection",  "te",
-                                         "trailer",    "transfer-encoding", "upgrade"};
+constexpr ByteView kReservedHeaders[] = {
+    "connection", "content-length",   "expect", "host",    "idempotent-replayed",
+    "keep-alive", "proxy-connection", "te",     "trailer", "transfer-encoding",
+    "upgrade"};
 
 bool same_name(ByteView left, ByteView right) {
   return left.size() == right.size() && strncasecmp(left.data(), right.data(), left.size()) == 0;
@@ -37,11 +38,22 @@ bool is_allowed_line(ByteView line) {
                               [](char c) { return absl::ascii_iscntrl(c) && c != '\t'; });
 }
 
-Verdict check_headers_and_body(ByteView headers, ByteView body) {
+bool is_key_line(ByteView line) {
+  return same_name(line.substr(0, line.find(':')), "idempotency-key");
+}
+
+bool has_value(ByteView line) {
+  return line.find_first_not_of(" \t", line.find(':') + 1) != ByteView::npos;
+}
+
+// A server may take an empty key, or two of them, for none.
+Verdict check_headers_and_body(ByteView headers, ByteView body, bool may_have_key) {
   if (!fits(headers, body)) return Verdict::kTooLarge;
   while (!headers.empty()) {
     const size_t end = headers.find("\r\n");
-    if (end == ByteView::npos || !is_allowed_line(headers.substr(0, end))) {
+    const ByteView line = headers.substr(0, end);
+    if (end == ByteView::npos || !is_allowed_line(line)) return Verdict::kBadHeaders;
+    if (is_key_line(line) && !(std::exchange(may_have_key, false) && has_value(line))) {
       return Verdict::kBadHeaders;
     }
     headers.remove_prefix(end + 2);
@@ -59,7 +71,7 @@ bool is_url(ByteView url) {
 Verdict check_reply(uint32_t status, ByteView headers, ByteView body) {
   const bool bodiless = status == 204 || status == 304;
   if (status < 200 || status > 599 || (bodiless && !body.empty())) return Verdict::kBadStatus;
-  return check_headers_and_body(headers, body);
+  return check_headers_and_body(headers, body, /*may_have_key=*/false);
 }
 
 Verdict check_call(const Call& call) {
@@ -69,7 +81,7 @@ Verdict check_call(const Call& call) {
       call.timeout > kLongestCall) {
     return Verdict::kBadCall;
   }
-  return check_headers_and_body(request.headers, request.body);
+  return check_headers_and_body(request.headers, request.body, /*may_have_key=*/true);
 }
 
 }  // namespace tercet::guest

@@ -146,10 +146,10 @@ struct Work {
 
 struct Lost {
   enum class Cause : uint8_t {
-    kUnknown,   // The host knows of no such guest, or no such session.
-    kDeposed,   // It has seen a newer epoch.
-    kDiverged,  // Its replica proved to be wrong.
-    kRebuilt,   // It has the snapshot that it was told to get.
+    kUnknown,       // The host knows of no such guest, or no such session.
+    kDeposed,       // It has seen a newer epoch.
+    kDiverged,      // Its replica proved to be wrong.
+    kRebuilt,       // It has the snapshot that it was told to get.
     kSnapshotLost,  // It cannot read its snapshot. What its replica has said stands.
   };
   Cause cause = Cause::kUnknown;

@@ -15,7 +15,7 @@ enum TallyAction {
   kTallyHistory,   // Replies with every entry so far.
   kTallyCallFast,  // Replies, and makes `amount` calls to TALLY_FAST_URL, many at a time.
   kTallyCallSlow,  // Replies, and calls TALLY_SLOW_URL.
-  kTallyReport,    // Replies, and when no call is open, sends TALLY_REPORT_URL every call's outcome.
+  kTallyReport,  // Replies, and when no call is open, sends TALLY_REPORT_URL every call's outcome.
 };
 
 // The start of a request's body. The rest is padding, and is hashed too.

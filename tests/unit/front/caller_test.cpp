@@ -61,6 +61,12 @@ TEST_F(CallerTest, ARepeatedCallHasTheSameKeyAndNoOtherHas) {
   EXPECT_NE(key_of(0), key_of(3));
 }
 
+TEST_F(CallerTest, AGuestsOwnKeyIsSentAsWrittenInPlaceOfOurs) {
+  place({"POST", url, "idempotency-key: Order 17\r\n"}, 1);
+  EXPECT_EQ(key_of(0), "Order 17");
+  EXPECT_THAT(heard[0], testing::Not(HasSubstr("tercet-")));
+}
+
 TEST_F(CallerTest, AGuestWithTheSameIdInAnotherClusterHasOtherKeys) {
   place({"POST", url}, 1);
   spec.seed = "another";

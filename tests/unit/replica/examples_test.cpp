@@ -47,6 +47,25 @@ TEST(Checkout, ApprovesWhatTheIssuerDoes) {
   EXPECT_EQ(driver.reply_to(charges[2]).value().status, 502);
 }
 
+TEST(Checkout, RetriesAChargeWithTheSameKeyAndGivesTheNextAnother) {
+  Driver driver("checkout", usual_spec({"ISSUER_URL=http://issuer.test/ask", "ATTEMPTS=2"}));
+  const InputId first = driver.send({"/charge", R"({"card":1,"amount":5})"});
+  driver.deliver(CallResult{1, {0, "", "timed out"}});
+  driver.deliver(CallResult{2, {200}});
+  const InputId second = driver.send({"/charge", R"({"card":1,"amount":5})"});
+  driver.deliver(CallResult{3, {0, "", "timed out"}});
+  driver.deliver(CallResult{4, {409}});
+  driver.run_for(1s);
+  EXPECT_EQ(driver.reply_to(first).value().status, 200);
+  EXPECT_EQ(driver.reply_to(second).value().status, 502);
+
+  const std::vector<Output> calls = driver.outputs_of(OutputKind::kCall);
+  ASSERT_THAT(calls, SizeIs(4));
+  EXPECT_THAT(calls[0].payload.view(), testing::HasSubstr("Idempotency-Key"));
+  EXPECT_EQ(calls[0].payload, calls[1].payload);
+  EXPECT_NE(calls[1].payload, calls[2].payload);
+}
+
 TEST(HelloInC, ReadsAHeaderAndLogs) {
   Driver driver("hello");
   EXPECT_EQ(driver.ask({.target = "/a", .headers = "X-Names: no\r\nx-name:  Ada\r\n"}).body,

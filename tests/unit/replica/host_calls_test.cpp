@@ -105,6 +105,29 @@ TEST(Calls, AreCheckedAndLimited) {
   EXPECT_THAT(driver.outputs_of(OutputKind::kCall), SizeIs(256));
 }
 
+TEST(Calls, MayHaveOneKeyOfTheGuestsChoosing) {
+  Driver driver("puppet");
+  const auto call_with = [&](const char* headers) {
+    return verdict_of(driver, {.target = "/call", .body = "http://a/", .headers = headers});
+  };
+  EXPECT_EQ(call_with("Idempotency-Key: a\r\nidempotency-KEY: a\r\n"), Verdict::kBadHeaders);
+  EXPECT_EQ(call_with("Idempotency-Key: \t\r\n"), Verdict::kBadHeaders);
+  call_with("Idempotency-Key: order-17\r\n");
+  EXPECT_THAT(driver.outputs_of(OutputKind::kCall), SizeIs(1));
+  EXPECT_EQ(guest::check_reply(200, "Idempotency-Key: a\r\n", ""), Verdict::kBadHeaders);
+}
+
+TEST(Calls, DoNotStandOnceTheirResultsWaitForABusyGuest) {
+  Driver driver("puppet");
+  driver.ask({"/call/2", "http://a/"});
+  driver.send({"/sleep/900000000"});
+  driver.deliver(CallResult{1, {200}});
+  driver.run_for(1ms);
+  driver.restore();
+  ASSERT_THAT(driver.replica().standing_outputs(), SizeIs(1));
+  EXPECT_EQ(driver.replica().standing_outputs()[0].id, 2u);
+}
+
 TEST(Log, DropsAFloodAndSaysSo) {
   Driver driver("puppet");
   const VirtualTime end = driver.ask({"/print/1000", std::string(999, 'x')}).at;
