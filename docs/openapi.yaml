@@ -28,7 +28,7 @@ paths:
       - name: Prefer
         in: header
         schema: {type: string, examples: [respond-async]}
-        description: With a key, `respond-async` gets 202 once the input is saved. Repeat without it for the reply.
+        description: With a key, `respond-async` gets 202 once the input is saved. Repeat without it for the reply. A halted guest ignores it.
     post:
       summary: Call a guest. Every other method works in the same way.
       operationId: callGuest
@@ -79,6 +79,10 @@ paths:
   /v1/guests:
     post:
       summary: Start a guest, and wait until it serves.
+      description: >-
+        It also waits, for 3 s at most, until the guest first waits for an event. A guest that traps or exits meanwhile
+        is returned with the state `halted` and the reason. Its tenant's next deployment of that name replaces a guest
+        that halted before it ever waited.
       operationId: deployGuest
       tags: [controller]
       security: [operator: [], tenant: []]

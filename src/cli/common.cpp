@@ -1,5 +1,7 @@
 #include "cli/common.h"
 
+#include <algorithm>
+
 #include "api/names.h"
 
 namespace tercet::cli {
@@ -92,6 +94,13 @@ void add_limit_options(Command command, api::Deployment& guest) {
   command.option("--rate-limit", &guest.rate_limit, "Requests per second; more get 429");
   command.option("--key-limit", &guest.key_limit, "How many idempotency keys are remembered");
   command.option("--key-lifetime", Command::Units{&guest.key_lifetime_s, 1s}, "And for how long");
+}
+
+std::string harmless(std::string text) {
+  std::ranges::replace_if(
+      text, [](unsigned char byte) { return std::iscntrl(byte) && byte != '\n' && byte != '\t'; },
+      '?');
+  return text;
 }
 
 }  // namespace tercet::cli

@@ -41,4 +41,7 @@ void add_credential_options(Command command, std::vector<std::string>& credentia
 // --mips, --memory-mib, --rate-limit, --key-limit and --key-lifetime.
 void add_limit_options(Command command, api::Deployment& guest);
 
+// A tenant's bytes must not drive the operator's terminal.
+std::string harmless(std::string text);
+
 }  // namespace tercet::cli

@@ -11,14 +11,25 @@ struct Options {
   bool json = false;
 };
 
+std::string end_of_log(const client::Cluster& cluster, const std::string& name) {
+  constexpr size_t kShown = 2000;
+  std::string log;
+  for (const api::LogEntry& entry : cluster.logs(name).value_or(std::vector<api::LogEntry>{})) {
+    log += entry.text;
+  }
+  if (log.ends_with('\n')) log.pop_back();
+  if (log.empty()) return "";
+  return ". Its log ends:\n" + harmless(log.substr(log.size() - std::min(log.size(), kShown)));
+}
+
 Result<> deploy(const client::Cluster& cluster, const Options& options) {
   const Result<Bytes> wasm = read_file(options.file);
   TERCET_TRY(wasm);
   const Result<api::GuestStatus> guest = cluster.deploy(options.deployment, *wasm);
   TERCET_TRY(guest);
   if (guest->state == "halted") {
-    return fail("{0} halted at once: {1}. See `tercet logs {0}`, then `tercet stop {0}`",
-                guest->name, guest->reason);
+    return fail("{0} did not start: it {1}. Mend it and deploy again, or `tercet stop {0}`{2}",
+                guest->name, guest->reason, end_of_log(cluster, guest->name));
   }
   if (options.json) {
     print_json(*guest);

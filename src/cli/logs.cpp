@@ -1,4 +1,3 @@
-#include <algorithm>
 #include <thread>
 
 #include "cli/commands.h"
@@ -12,14 +11,6 @@ struct Options {
   bool follow = false;
   bool json = false;
 };
-
-// A tenant's bytes must not drive the operator's terminal.
-std::string harmless(std::string text) {
-  std::ranges::replace_if(
-      text, [](unsigned char byte) { return std::iscntrl(byte) && byte != '\n' && byte != '\t'; },
-      '?');
-  return text;
-}
 
 Result<> print_logs(const client::Cluster& cluster, const Options& options) {
   for (uint64_t next = 0;; std::this_thread::sleep_for(250ms)) {

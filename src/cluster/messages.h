@@ -12,7 +12,7 @@
 
 namespace tercet::cluster {
 
-constexpr uint32_t kLinkFormat = 2;
+constexpr uint32_t kLinkFormat = 3;
 
 enum class Role : uint8_t { kHost, kGateway, kController };
 

@@ -148,16 +148,23 @@ void Leader::tell_followers(const std::vector<Store::Write>& writes, Store::Revi
   }
 }
 
-void Leader::await_serving(GuestId guest, Epoch epoch, Done<GuestStatus> done) {
-  waiters_.push_back({guest, epoch, context_.loop.now() + kServeLimit, std::move(done)});
+void Leader::await_serving(GuestId guest, Epoch epoch, Done<GuestStatus> done,
+                           Duration start_up_patience) {
+  waiters_.push_back(
+      {guest, epoch, context_.loop.now() + kServeLimit, std::move(done), start_up_patience});
 }
 
 void Leader::answer_waiters() {
-  const auto outcome_for = [&](const Waiter& waiter) -> std::optional<Outcome<GuestStatus>> {
+  const auto outcome_for = [&](Waiter& waiter) -> std::optional<Outcome<GuestStatus>> {
     const Guest* guest = ledger_.find(waiter.guest);
     if (!guest) return refuse(Refusal::Kind::kConflict, "it was stopped before it served");
     const bool runs = guest->is(GuestState::kServing) || guest->is(GuestState::kHalted);
     if (runs && !guest->assignment().fresh && guest->assignment().epoch >= waiter.epoch) {
+      const RealTime now = context_.loop.now();
+      waiter.serving_since = waiter.serving_since.value_or(now);
+      const bool settled =
+          guest->is(GuestState::kHalted) || guest->report->lifecycle == Lifecycle::kReady;
+      if (!settled && now - *waiter.serving_since < waiter.start_up_patience) return std::nullopt;
       return describe(*guest);
     }
     if (context_.loop.now() < waiter.deadline) return std::nullopt;

@@ -48,6 +48,8 @@ class Leader {
     Epoch epoch;
     RealTime deadline;
     Done<GuestStatus> done;
+    Duration start_up_patience;
+    std::optional<RealTime> serving_since;
   };
 
   void follow_node(Role role, const std::string& id);
@@ -57,7 +59,8 @@ class Leader {
   void tell_followers(const std::vector<Store::Write>& writes, Store::Revision revision);
   bool has_heard_everybody() const;
   bool decides() const;
-  void await_serving(GuestId guest, Epoch epoch, Done<GuestStatus> done);
+  void await_serving(GuestId guest, Epoch epoch, Done<GuestStatus> done,
+                     Duration start_up_patience = 0s);
   void answer_waiters();
   Outcome<const Guest*> find_guest(const std::string& name) const;
   GuestStatus describe(const Guest& guest) const;

@@ -7,6 +7,9 @@ namespace tercet::controller {
 using namespace cluster;
 using Kind = Refusal::Kind;
 
+// A deployment waits for the guest to be ready or to halt, but some guests compute for ever.
+constexpr Duration kStartUpPatience = 3s;
+
 Outcome<> Leader::check_writable() const {
   if (!chain_.stuck()) return {};
   return refuse(Kind::kUnavailable,
@@ -19,8 +22,14 @@ Outcome<const Guest*> Leader::find_guest(const std::string& name) const {
 }
 
 void Leader::deploy(Deployment deployment, Done<GuestStatus> done) {
+  // A guest that failed to start has no state to lose, and was kept only for its log.
+  const Guest* namesake = ledger_.find(deployment.spec.name);
+  if (namesake && namesake->record.spec.tenant == deployment.spec.tenant && namesake->report &&
+      namesake->report->lifecycle == Lifecycle::kFailedToStart) {
+    ledger_.remove(namesake->id());
+  }
   starter_.start(std::move(deployment), [this, done](const Outcome<GuestId>& guest) {
-    guest ? await_serving(*guest, {}, done) : done(tl::unexpected(guest.error()));
+    guest ? await_serving(*guest, {}, done, kStartUpPatience) : done(tl::unexpected(guest.error()));
   });
 }
 

@@ -114,6 +114,7 @@ void Desk::tick(RealTime now) {
     held_.pop_front();
     release(held.output, held.asker);
   }
+  notice_halt();
   // Acknowledgements leave on the schedule, so that they do not tell which disks were fast.
   for (auto anchor = room_.next_acknowledgement(); anchor && scheduled_time(*anchor) <= clock;
        anchor = room_.next_acknowledgement()) {
@@ -172,12 +173,21 @@ bool Desk::awaits(OutputKind kind, uint64_t id) const {
   return false;
 }
 
+// Either can come first. In a new epoch the replicas repeat the halt only after their admission.
+void Desk::notice_halt() {
+  if (halt_reason_ || has_halted(sequencer_.lifecycle())) room_.stop_acknowledging();
+}
+
 void Desk::on_voted(Output output) {
   WaitingRoom::Asker asker;
   switch (output.kind) {
     case OutputKind::kReply:
-      asker = room_.take(output.id);
-      break;
+      notice_halt();
+      if (auto taken = room_.take(output.id)) {
+        asker = std::move(*taken);
+        break;
+      }
+      return;
     case OutputKind::kCall:
       calls_.note_voted(output.id);
       break;

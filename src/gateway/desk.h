@@ -58,6 +58,7 @@ class Desk final : private protocol::Sequencer::Effects {
   void set_members(std::vector<Member> members);
   protocol::Cadence::Waiting waiting() const;
   void seal(RealTime now);
+  void notice_halt();
   void release(const Output& output, const WaitingRoom::Asker& asker);
   void keep_in_log(const Output& output);
   VirtualTime scheduled_time(VirtualTime made) const;

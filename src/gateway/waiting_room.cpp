@@ -21,6 +21,7 @@ void WaitingRoom::add(const ClientInput& input, Await await, Respond respond, Re
     unsealed_.back().inputs.reserve(usual_bytes_);
     unsealed_.back().clients.reserve(usual_clients_);
   }
+  if (!acknowledging_) await = Await::kReply;
   Batch& batch = unsealed_.back();
   encode_to(batch.inputs, Input(input));
   batch.clients.push_back({std::move(respond), await, now});
@@ -73,16 +74,18 @@ bool WaitingRoom::awaits_reply(InputId input) const {
   const Batch* batch = find(batch_of(input));
   if (!batch || place_of(input) >= batch->clients.size()) return false;
   const Client& client = batch->clients[place_of(input)];
-  return client.respond && client.await == Await::kReply;
+  return client.respond && !client.has_reply;
 }
 
 InputId WaitingRoom::first_awaited() const {
   return input_id(sealed_.empty() ? last_sealed_ + 1 : sealed_.front().id.index, 0);
 }
 
-WaitingRoom::Asker WaitingRoom::take(InputId input) {
+std::optional<WaitingRoom::Asker> WaitingRoom::take(InputId input) {
   Batch& batch = *find(batch_of(input));
   Client& client = batch.clients[place_of(input)];
+  client.has_reply = true;
+  if (client.await == Await::kSaved) return std::nullopt;
   Asker asker{std::exchange(client.respond, nullptr), client.arrived};
   --batch.waiting;
   drop_answered();
@@ -108,6 +111,19 @@ bool WaitingRoom::acknowledge_next(
   }
   drop_answered();
   return true;
+}
+
+void WaitingRoom::stop_acknowledging() {
+  if (!std::exchange(acknowledging_, false)) return;
+  const auto await_replies = [](Batch& batch) {
+    for (Client& client : batch.clients) {
+      if (!client.has_reply) client.await = Await::kReply;
+    }
+    batch.acknowledges = std::ranges::count(batch.clients, Await::kSaved, &Client::await) > 0;
+  };
+  for (Batch& batch : unsealed_) await_replies(batch);
+  for (const Index index : unacknowledged_) await_replies(*find(index));
+  std::erase_if(unacknowledged_, [&](Index index) { return !find(index)->acknowledges; });
 }
 
 std::optional<RealTime> WaitingRoom::oldest_sealed() const {

@@ -38,13 +38,18 @@ class WaitingRoom {
   bool has_sealed() const { return !sealed_.empty(); }
   bool awaits_reply(InputId input) const;
   InputId first_awaited() const;
-  Asker take(InputId input);
+  // Empty if the client is only to hear that its input is saved.
+  std::optional<Asker> take(InputId input);
 
   // The anchor of the oldest batch whose clients want to hear that it is saved.
   std::optional<VirtualTime> next_acknowledgement() const;
   // Tells them, if that batch is saved, calling `testify` first for each.
   bool acknowledge_next(Index saved,
                         const std::function<void(const record::Acknowledged&)>& testify);
+
+  // The guest has halted, so that an input is saved no longer means that it will be delivered.
+  // From now on clients get the replica's reply instead, unless that has gone by already.
+  void stop_acknowledging();
 
   // When the client that has waited longest was sealed.
   std::optional<RealTime> oldest_sealed() const;
@@ -58,6 +63,7 @@ class WaitingRoom {
     Respond respond;  // Null once answered.
     Await await;
     RealTime arrived;
+    bool has_reply = false;  // It was voted, though the client does not await it.
   };
   struct Batch {
     RealTime since;
@@ -77,6 +83,7 @@ class WaitingRoom {
   std::deque<Batch> unsealed_;
   std::deque<Batch> sealed_;
   std::deque<Index> unacknowledged_;
+  bool acknowledging_ = true;
   Index last_sealed_ = 0;
   size_t usual_bytes_ = 0;
   size_t usual_clients_ = 0;

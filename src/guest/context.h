@@ -34,14 +34,16 @@ struct Event {
 struct ProcessState {
   Clock clock;
   Phase phase = Phase::kRunning;
-  bool in_main = false;  // The module's start section is behind it.
+  bool in_main = false;     // The module's start section is behind it.
+  bool has_waited = false;  // For an event, ever.
   VirtualTime deadline;
   std::optional<Event> unread;
   uint64_t random_draws = 0;
   LogLimiter log_limiter;
   std::string halt_reason;
 
-  TERCET_FIELDS(clock, phase, in_main, deadline, unread, random_draws, log_limiter, halt_reason)
+  TERCET_FIELDS(clock, phase, in_main, has_waited, deadline, unread, random_draws, log_limiter,
+                halt_reason)
 };
 
 // Thrown at a bad pointer, and ends the guest. So it happens once at most.

@@ -72,6 +72,12 @@ void Process::time_out() {
   context_.state.phase = Phase::kRunning;
 }
 
+Lifecycle Process::lifecycle() const {
+  const bool has_waited = context_.state.has_waited;
+  if (phase() == Phase::kHalted) return has_waited ? Lifecycle::kHalted : Lifecycle::kFailedToStart;
+  return has_waited ? Lifecycle::kReady : Lifecycle::kStartingUp;
+}
+
 Bytes Process::save() const {
   const Bytes machine = context_.instance.save();
   return encode(Saved{machine, context_.state});

@@ -5,6 +5,7 @@
 
 #include "guest/context.h"
 #include "guest/executable.h"
+#include "model/lifecycle.h"
 #include "model/spec.h"
 
 namespace tercet::guest {
@@ -22,6 +23,7 @@ class Process {
   uint64_t instructions() const { return context_.instance.instructions(); }
   // When a process that is not running will wake by itself, or kNever.
   VirtualTime deadline() const { return context_.state.deadline; }
+  Lifecycle lifecycle() const;
   const std::string& halt_reason() const { return context_.state.halt_reason; }
 
   // When the guest made the call that it is in, or halted. It is before the horizon given to

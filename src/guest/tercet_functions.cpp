@@ -49,6 +49,7 @@ Value as_i64(Verdict verdict) { return static_cast<int64_t>(verdict); }
 
 Value wait(Context& context, Arguments arguments) {
   context.state.unread.reset();
+  context.state.has_waited = true;
   context.block(Phase::kWaiting, deadline_after(context.now(), arguments[0]));
   return 0;
 }

@@ -69,7 +69,8 @@ protocol::Appetite Executor::appetite(VirtualTime horizon) const {
   return {.next_activity = replica_->next_activity(),
           .glutted = replica_->backlog() > protocol::kMaxUntakenBytes ||
                      (oldest && horizon - *oldest > protocol::kMaxInputAge),
-          .has_run = has_run_};
+          .has_run = has_run_,
+          .lifecycle = replica_->lifecycle()};
 }
 
 }  // namespace tercet::host

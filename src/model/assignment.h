@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "model/latency.h"
+#include "model/lifecycle.h"
 #include "model/spec.h"
 
 namespace tercet {
@@ -129,6 +130,7 @@ struct GuestReport {
   GuestId guest;
   uint64_t version = 0;  // Of the assignment that this speaks of.
   GuestState state = GuestState::kRecovering;
+  Lifecycle lifecycle = Lifecycle::kReady;
   std::string reason;                   // For a person: why it is not serving.
   std::vector<ReplicaReport> replicas;  // The seats in order, then any newcomer.
   // Everything saved is on two of the seats that the swap would leave, and will be from now on.
@@ -136,7 +138,7 @@ struct GuestReport {
   bool wants_swap = false;
   GuestCounters counters;
 
-  TERCET_FIELDS(guest, version, state, reason, replicas, wants_swap, counters)
+  TERCET_FIELDS(guest, version, state, lifecycle, reason, replicas, wants_swap, counters)
 };
 
 }  // namespace tercet

@@ -116,8 +116,9 @@ struct Appetite {
   std::optional<VirtualTime> next_activity;  // When it needs its horizon moved.
   bool glutted = false;                      // It is not taking the inputs that it has.
   bool has_run = false;                      // Since its last checkpoint.
+  Lifecycle lifecycle = Lifecycle::kStartingUp;
 
-  TERCET_FIELDS(next_activity, glutted, has_run)
+  TERCET_FIELDS(next_activity, glutted, has_run, lifecycle)
 };
 
 // Whatever it carries rests on synced entries alone, but for the offer. That need not outlive the

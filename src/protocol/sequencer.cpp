@@ -234,6 +234,12 @@ void Sequencer::handle(Slot slot, Progress& progress, RealTime now) {
 // the same entry corrects it.
 void Sequencer::hear_appetite(const Progress& progress) {
   if (progress.appetite.has_run) checkpointer_.note_run(progress.executed);
+  if (const Lifecycle said = progress.appetite.lifecycle; said > lifecycle_) {
+    const Slots agreeing = slots_where([&](Slot slot) {
+      return roster_.admitted()[slot] && roster_[slot].appetite.lifecycle == said;
+    });
+    if (Quorum{roster_.quorum().seats}.met_by(agreeing)) lifecycle_ = said;
+  }
   const auto& wanted = progress.appetite.next_activity;
   if (progress.executed > appetite_as_of_) {
     appetite_as_of_ = progress.executed;

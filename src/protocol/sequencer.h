@@ -85,6 +85,8 @@ class Sequencer {
   }
 
   GuestState state() const;
+  // The furthest that two replicas have said. No input counts as saved before they have said it.
+  Lifecycle lifecycle() const { return lifecycle_; }
   // Changes whenever report() changes in more than its lags and counters.
   uint64_t report_signature(RealTime now) const;
   GuestReport report(RealTime now) const;
@@ -178,6 +180,7 @@ class Sequencer {
 
   Index appetite_as_of_ = 0;
   std::optional<VirtualTime> next_activity_;
+  Lifecycle lifecycle_ = Lifecycle::kStartingUp;
 
   std::optional<RealTime> paused_since_;
   GuestCounters counters_;

@@ -15,6 +15,7 @@ GuestState Sequencer::state() const {
 uint64_t Sequencer::report_signature(RealTime now) const {
   uint64_t signature = assignment_.version << 4 | static_cast<uint64_t>(state()) << 1;
   signature |= roster_.swap_is_safe();
+  signature = signature << 2 | static_cast<uint64_t>(lifecycle_);
   for (const Slot slot : roster_.slots()) {
     signature = signature << 3 | static_cast<uint64_t>(roster_.state(slot, now));
   }
@@ -25,6 +26,7 @@ GuestReport Sequencer::report(RealTime now) const {
   GuestReport report{.guest = guest_,
                      .version = assignment_.version,
                      .state = state(),
+                     .lifecycle = lifecycle_,
                      .wants_swap = !deposed_ && roster_.swap_is_safe(),
                      .counters = counters_};
   for (const Slot slot : roster_.slots()) {

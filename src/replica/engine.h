@@ -32,6 +32,7 @@ class Engine final : private guest::Outside {
   bool run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outputs);
   void skip_to(VirtualTime time) { process_->jump_to(time); }
   std::vector<Output> standing_outputs() const;
+  Lifecycle lifecycle() const { return process_->lifecycle(); }
 
   const Inbox& inbox() const { return inbox_; }
   // guest::kNever if there is none, given no more deliveries.

@@ -128,6 +128,8 @@ bool Replica::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& out
 
 void Replica::skip_to(VirtualTime time) { parts_->engine->skip_to(time); }
 
+Lifecycle Replica::lifecycle() const { return parts_->engine->lifecycle(); }
+
 std::optional<VirtualTime> Replica::next_activity() const {
   const VirtualTime next = parts_->engine->next_step();
   return next == guest::kNever ? std::nullopt : std::optional(next);

@@ -13,6 +13,7 @@
 
 #include "base/result.h"
 #include "model/exchange.h"
+#include "model/lifecycle.h"
 #include "model/snapshot.h"
 #include "model/spec.h"
 
@@ -46,6 +47,7 @@ class Replica {
   // Moves the clock forward without running, as after a suspension. Only at a reached horizon.
   void skip_to(VirtualTime time);
 
+  Lifecycle lifecycle() const;
   // When it next has something to do, given no more deliveries. Empty if never.
   std::optional<VirtualTime> next_activity() const;
 

@@ -43,7 +43,9 @@ void SoloGuest::submit(const ClientInput& input, gateway::Await await, gateway::
     return respond({Verdict::kUnavailable, {}, "The guest is not taking its requests."});
   }
   const InputId id = deliver(input);
-  if (await == gateway::Await::kSaved) return respond({Verdict::kSaved});
+  if (await == gateway::Await::kSaved && !has_halted(replica_->lifecycle())) {
+    return respond({Verdict::kSaved});
+  }
   clients_.emplace(id, Client{loop_.now() + kReplyTimeout, std::move(respond)});
 }
 

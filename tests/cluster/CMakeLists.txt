@@ -1,6 +1,8 @@
 # Real processes, seen from outside. Each test_*.py is one CTest test; see harness.py.
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
+add_subdirectory(guests)
+
 file(GLOB suites CONFIGURE_DEPENDS test_*.py)
 foreach(suite ${suites})
   cmake_path(GET suite STEM module)

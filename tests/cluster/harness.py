@@ -29,7 +29,9 @@ PATIENCE = 60
 
 
 def wasm(guest):
-    return BUILD / "guests" / f"{guest}.wasm"
+    """One of the examples, or of this folder's own guests."""
+    example = BUILD / "guests" / f"{guest}.wasm"
+    return example if example.exists() else BUILD / "tests/cluster/guests" / example.name
 
 
 def wait_until(what, condition, patience=PATIENCE):

@@ -4,6 +4,7 @@ There are only three hosts, so the one that returns cannot be replaced: it must 
 """
 
 import random
+import resource
 import shutil
 
 import faults
@@ -113,6 +114,20 @@ class OneRequestAtATime(ClusterTest):
         aside.rename(etcd)
         self.cluster.up()
         self.assertEqual(self.balance(), 1_000_007)
+
+
+class FullDisk(ClusterTest):
+    def test_a_host_with_no_room_for_a_snapshot_exits_and_nothing_has_diverged(self):
+        cluster = self.start(hosts=4)
+        # The log's segments fit, and the snapshot does not.
+        resource.prlimit(cluster.pid("h1"), resource.RLIMIT_FSIZE, (12 << 20, 12 << 20))
+        cluster.deploy("shop", "payments", "--env=STATE_MIB=16", "--on=h1,h2,h3")
+        wait_until("it has failed", lambda: "h4" in cluster.seats("shop")
+                   or cluster.guest("shop")["divergences"])
+        self.assertEqual(cluster.guest("shop")["divergences"], 0)
+        cluster.await_exit("h1")
+        self.assertIn("the disk failed", (cluster.folder / "logs/h1.log").read_text())
+        self.assertEqual(cluster.insist("shop", "POST", "/transfer", TRANSFER).status, 200)
 
 
 class LargeCore(ClusterTest):

@@ -14,6 +14,17 @@ tests:
         eval_time: 2m
         exp_samples: [{labels: '{guest="stuck"}', value: 1}]
 
+  - name: a halted guest raises an alert until it is stopped
+    interval: 5s
+    input_series:
+      - {series: 'tercet_guest_state{guest="dead", state="halted"}', values: 1x12 stale}
+      - {series: 'tercet_guest_state{guest="fine", state="serving"}', values: 1x24}
+    promql_expr_test:
+      - expr: sum by (alertname, guest) (ALERTS{alertstate="firing", guest!=""})
+        eval_time: 10s
+        exp_samples: [{labels: '{alertname="TercetGuestHalted", guest="dead"}', value: 1}]
+      - {expr: 'ALERTS{alertname="TercetGuestHalted"}', eval_time: 2m}
+
   - name: a pause of over 2 s is reported for ten minutes
     interval: 1m
     input_series:

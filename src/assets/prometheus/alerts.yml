@@ -10,6 +10,13 @@ groups:
         annotations:
           summary: "{{ $labels.guest }} is {{ $labels.state }}, and takes no inputs. `tercet status` says why."
 
+      # Not critical, since any tenant can cause it, and only the tenant can mend it.
+      - alert: TercetGuestHalted
+        expr: tercet_guest_state{state="halted"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.guest }} has trapped or exited, and serves no new request. `tercet status` says why."
+
       # It was over before a scrape could see it, but it broke the promise of 2 s.
       - alert: TercetLongPause
         expr: >

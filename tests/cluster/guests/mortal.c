@@ -1,0 +1,18 @@
+// Computes for WORK instructions, and then traps or exits if DEATH says so. Otherwise it counts
+// requests, until one asks for /trap.
+#include "common/burn.h"
+#include "common/setting.h"
+#include "tercet.h"
+
+int main(void) {
+  burn(setting("WORK", 0, 0, UINT32_MAX));
+  const char* death = getenv("DEATH");
+  if (death && strcmp(death, "trap") == 0) __builtin_trap();
+  if (death) give_up(death, " are my last words\n");
+
+  tercet_event event;
+  for (char count = '1'; tercet_next(&event, TERCET_FOREVER); ++count) {
+    if (tercet_equals(event.target, "/trap")) __builtin_trap();
+    tercet_reply(event.id, 200, TERCET_TEXT(""), tercet_text_of(&count, 1));
+  }
+}

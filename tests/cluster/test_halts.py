@@ -1,0 +1,45 @@
+"""Guests that trap or exit: while they start, and later."""
+
+from harness import ClusterTest, fresh_key, request, wait_until, wasm
+
+ASYNC = {"Prefer": "respond-async"}
+WORK = "--env=WORK=20000000"  # A tenth of a second.
+
+
+class Halts(ClusterTest):
+    SHARED = {"hosts": 3, "gateways": 2}
+
+    def try_deploy(self, *flags):
+        self.addCleanup(self.cluster.run, "stop", "mortal", check=False)
+        return self.cluster.run("deploy", "mortal", wasm("mortal"), *flags, check=False)
+
+    def test_deploy_fails_with_the_reason_if_the_guest_dies_while_it_starts(self):
+        self.assertRefused(self.try_deploy(WORK, "--env=DEATH=trap"), "trapped: unreachable")
+        self.assertRefused(self.try_deploy(WORK, "--env=DEATH=these"),
+                           "exited with status 1", "these are my last words")
+        self.assertEqual(self.cluster.guest("mortal")["state"], "halted")
+
+    def test_a_failed_start_gives_way_to_its_own_tenants_next_deployment(self):
+        self.try_deploy("--env=DEATH=trap")
+        self.assertRefused(self.try_deploy("--tenant=another"), "already exists")
+        self.assertIn("is serving", self.try_deploy(WORK).stdout)
+
+    def test_a_guest_that_halts_after_it_has_served_gives_way_to_none(self):
+        request("POST", self.deploy("mortal", "mortal") + "/trap")
+        wait_until("it has halted", lambda: self.cluster.guest("mortal")["state"] == "halted")
+        self.assertRefused(self.try_deploy(), "already exists")
+
+    def test_a_guest_that_never_waits_is_deployed(self):
+        self.deploy("busy", "spinner", "--mips=1")
+
+    def test_a_halted_guest_acknowledges_nothing_and_still_repeats_its_replies(self):
+        url, old = self.deploy("mortal", "mortal", "--gateway=g1"), fresh_key()
+        self.assertEqual(request("POST", url, headers=old).body, b"1")
+        self.assertProblem(request("POST", url + "/trap"), 502)
+        for gateway in ("g1", "g2"):
+            self.cluster.run("move", "mortal", gateway)
+            url = self.cluster.guest("mortal")["url"]
+            self.assertProblem(request("POST", url, headers=fresh_key() | ASYNC), 503)
+            self.assertEqual(request("POST", url, headers=old | ASYNC).body, b"1")
+            wait_until("the alert has its metric", lambda: self.cluster.metrics(gateway).get(
+                'tercet_guest_state{guest="mortal",state="halted"}'))
