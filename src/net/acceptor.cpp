@@ -62,7 +62,7 @@ Acceptor::Acceptor(EventLoop& loop, Descriptor socket, Address address, Options 
 
 // It queues with those whom it has let in, so it lets in no more than can be served.
 Party Acceptor::party() const {
-  return options_.priority == Priority::kUrgent ? Party::kUrgent : Party::kNewcomers;
+  return options_.priority == Priority::kUrgent ? Party::kUrgent : Party::kUnidentified;
 }
 
 void Acceptor::rest(Duration length) {

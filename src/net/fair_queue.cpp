@@ -9,9 +9,9 @@ namespace {
 // A turn that seems longer has most likely lost the CPU meanwhile, which is not the party's doing.
 constexpr Duration kMostCharged = 500us;
 
-// How many shares a party has, when so many are busy. Newcomers may be anybody's clients.
+// How many shares a party has, when so many are busy. The unidentified may be anybody's.
 int weight_of(Party party, int busy) {
-  return party == Party::kUrgent ? 4 * busy : party == Party::kNewcomers ? busy : 1;
+  return party == Party::kUrgent ? 4 * busy : party == Party::kUnidentified ? busy : 1;
 }
 
 }  // namespace

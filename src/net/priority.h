@@ -16,9 +16,9 @@ enum class Priority {
 enum class Party : uint64_t {
   kUrgent,
   kOrdinary,
-  kNewcomers,  // Clients that have asked for nothing yet.
-  kStrays,     // Those that last asked for what is not here, or not for them.
-  kGuests,     // And on from here: see party_of().
+  kUnidentified,  // Clients that have asked for nothing yet.
+  kStrays,        // Those that last asked for what is not here, or not for them.
+  kGuests,        // And on from here: see party_of().
 };
 
 constexpr Party party_of(Priority priority) {

@@ -19,7 +19,7 @@ namespace tercet::net {
 namespace {
 
 // Mostly enough to learn whose client it is, so that the rest is read in that party's time.
-constexpr size_t kNewcomersFirstRead = 1024;
+constexpr size_t kUnidentifiedFirstRead = 1024;
 
 bool must_wait(int error) { return error == EAGAIN || error == EINTR; }
 
@@ -156,11 +156,11 @@ class TcpStream final : public Stream, private Poller::Watcher {
 
   void receive() {
     std::span<char> buffer = loop_.poller().read_buffer();
-    if (party_ == Party::kNewcomers) buffer = buffer.first(newcomers_read_);
+    if (party_ == Party::kUnidentified) buffer = buffer.first(unidentified_read_);
     const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
     const bool filled = size == std::ssize(buffer);
     if (filled)
-      newcomers_read_ = std::min(2 * newcomers_read_, loop_.poller().read_buffer().size());
+      unidentified_read_ = std::min(2 * unidentified_read_, loop_.poller().read_buffer().size());
     if (filled || write_error_) watch_->rearm();
     if (size > 0) return reader_->on_bytes({buffer.data(), static_cast<size_t>(size)});
     if (write_error_) return fail_now(error_text(write_error_));
@@ -193,7 +193,7 @@ class TcpStream final : public Stream, private Poller::Watcher {
   Address server_;
   std::vector<Endpoint> untried_;
 
-  size_t newcomers_read_ = kNewcomersFirstRead;
+  size_t unidentified_read_ = kUnidentifiedFirstRead;
   Bytes unsent_;
   size_t sent_ = 0;  // Of `unsent_`.
   int write_error_ = 0;

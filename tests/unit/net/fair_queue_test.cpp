@@ -57,8 +57,8 @@ TEST_F(FairQueueTest, APartyThatWasIdleGoesFirstButHasSavedNothingUp) {
   EXPECT_NEAR(serve(100ms)[kQuiet], 0.5, 0.01);
 }
 
-TEST_F(FairQueueTest, TheUrgentAndNewcomersKeepTheirPartHoweverManyGuestsAreBusy) {
-  for (const auto& [party, part] : {std::pair{Party::kUrgent, 0.8}, {Party::kNewcomers, 0.5}}) {
+TEST_F(FairQueueTest, TheUrgentAndTheUnidentifiedKeepTheirPartHoweverManyGuestsAreBusy) {
+  for (const auto& [party, part] : {std::pair{Party::kUrgent, 0.8}, {Party::kUnidentified, 0.5}}) {
     clients.clear();
     for (uint64_t guest = 1; guest <= 50; ++guest) add(party_of(GuestId{guest}), 10);
     add(party, 10);
@@ -94,7 +94,7 @@ TEST_F(FairQueueTest, OnlyThePartyWithTheCrowdWaitsForLong) {
 
 TEST_F(FairQueueTest, AMemberMayChangePartyOrGoAtAnyTime) {
   std::optional<FairQueue::Member> waiting(std::in_place, queue, kLoud);
-  std::optional<FairQueue::Member> served(std::in_place, queue, Party::kNewcomers);
+  std::optional<FairQueue::Member> served(std::in_place, queue, Party::kUnidentified);
   served->line_up(now);
   waiting->line_up(now);
   waiting->join(kQuiet);

@@ -27,7 +27,7 @@ struct Busy final : Poller::Watcher {
 };
 
 TEST(PollerTest, ASocketDoesNotQueueBehindAnotherPartysCrowd) {
-  for (const Party party : {Party::kUrgent, Party::kNewcomers, party_of(GuestId{2})}) {
+  for (const Party party : {Party::kUrgent, Party::kUnidentified, party_of(GuestId{2})}) {
     Poller poller;
     std::deque<Busy> sockets;
     int crowd = 0, alone = 0;
