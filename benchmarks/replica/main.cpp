@@ -57,7 +57,7 @@ void measure_payments(int per_batch, bool with_keys) {
   Shop::Usage usage;
   for (int i = 0; i < kRepeats; ++i) {
     usage = shop.serve(kRequests, per_batch, with_keys);
-    nanoseconds.push_back(usage.cpu.count() / kRequests);
+    nanoseconds.push_back(static_cast<double>(usage.cpu.count()) / kRequests);
   }
   fmt::print(
       "payment of {} bytes, {} to a batch, {}: {} ns of CPU, {} ns virtual; longest batch of the "

@@ -41,7 +41,7 @@ constexpr Time round_up(Time time, Duration step) {
 
 constexpr double to_milliseconds(Duration duration) { return duration.count() / 1e6; }
 constexpr Duration from_milliseconds(double count) {
-  return Duration(static_cast<int64_t>(count * 1e6 + 0.5));
+  return std::chrono::round<Duration>(std::chrono::duration<double, std::milli>(count));
 }
 constexpr double to_seconds(Duration duration) { return duration.count() / 1e9; }
 

@@ -15,8 +15,10 @@ Result<ByteView> unquote(ByteView value, Bytes& scratch) {
       if (at + 1 == value.size() || value[at + 1] == ';') return ByteView(scratch);
       break;
     }
-    if (value[at] == '\\' && (++at == value.size() || (value[at] != '"' && value[at] != '\\')))
-      break;
+    if (value[at] == '\\') {
+      ++at;
+      if (at == value.size() || (value[at] != '"' && value[at] != '\\')) break;
+    }
     scratch.push_back(value[at]);
   }
   return fail("The Idempotency-Key is badly quoted");
@@ -25,7 +27,7 @@ Result<ByteView> unquote(ByteView value, Bytes& scratch) {
 }  // namespace
 
 Result<ByteView> parse_idempotency_key(ByteView value, Bytes& scratch) {
-  const Result<ByteView> key = value.starts_with('"') ? unquote(value, scratch) : value;
+  Result<ByteView> key = value.starts_with('"') ? unquote(value, scratch) : value;
   TERCET_TRY(key);
   if (key->empty() || key->size() > kMaxKey) {
     return fail("An Idempotency-Key must have from 1 to {} bytes", kMaxKey);

@@ -35,6 +35,7 @@ bool claim(uint16_t first_port, const fs::path& owner) {
 
 bool is_free(uint16_t port) {
   const int socket = ::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  if (socket < 0) return false;
   const int on = 1;
   ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
   const sockaddr_in any{.sin_family = AF_INET, .sin_port = htons(port)};

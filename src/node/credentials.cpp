@@ -48,7 +48,7 @@ Credentials machine_credentials(const fs::path& cluster_folder, const std::strin
 Result<Credentials> issue_credentials(const fs::path& cluster_folder, const std::string& machine,
                                       std::vector<std::string> addresses) {
   TERCET_TRY(cluster::check_name("machine", machine));
-  const Credentials credentials = machine_credentials(cluster_folder, machine);
+  Credentials credentials = machine_credentials(cluster_folder, machine);
   TERCET_TRY(make_private_folder(cluster_folder));
   TERCET_TRY(make_private_folder(credentials.folder));
   if (!fs::exists(cluster_folder / kTokenFile)) {

@@ -69,7 +69,8 @@ void Fleet::change_host(Place place, Change change) {
   if (host.capacity && host.newcomers > 0) {
     newcomers_ -= host.newcomers;
     const auto tally = newcomers_by_machine_.find(host.capacity->machine);
-    if ((tally->second -= host.newcomers) == 0) newcomers_by_machine_.erase(tally);
+    tally->second -= host.newcomers;
+    if (tally->second == 0) newcomers_by_machine_.erase(tally);
   }
   change(host);
   if (host.capacity && host.newcomers > 0) {

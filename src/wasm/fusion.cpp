@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/check.h"
 #include "wasm/fusion_table.h"
 
 namespace tercet::wasm {
@@ -21,6 +22,7 @@ void FusionTable::add(std::span<const Handler> handlers) {
     const Run fresh{.id = static_cast<uint32_t>(runs_.size() + 1)};
     run = &runs_.try_emplace({run ? run->id : 0, step}, fresh).first->second;
   }
+  TERCET_CHECK(run != nullptr);
   run->fused = handlers.front();
 }
 

@@ -133,7 +133,7 @@ template <class To, class From>
 bool fits(From a) {
   // Both bounds are powers of two or zero, so they are exact as floats.
   constexpr From kLowest = std::numeric_limits<To>::min();
-  constexpr From kBeyond = From{2} * (std::numeric_limits<To>::max() / 2 + 1);
+  constexpr From kBeyond = From{2} * (To{1} << (std::numeric_limits<To>::digits - 1));
   return a < kBeyond && (a >= kLowest || a > kLowest - 1);
 }
 

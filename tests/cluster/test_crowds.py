@@ -57,7 +57,10 @@ class BusyLeader(http.server.ThreadingHTTPServer):
 
         def do_DELETE(self):
             self.server.commands += 1
-            self.answer(503, Retry_After=1) if self.server.commands == 1 else self.answer(204)
+            if self.server.commands == 1:
+                self.answer(503, Retry_After=1)
+            else:
+                self.answer(204)
 
         def log_message(self, *_):
             pass

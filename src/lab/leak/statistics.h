@@ -4,6 +4,7 @@
 // drawn by symbol, the bootstrap resamples whole symbols, and the decoder is scored by symbol.
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -55,7 +56,7 @@ double bits_per_symbol(double accuracy);
 
 // `sorted` must not be empty.
 inline float quantile(std::span<const float> sorted, double fraction) {
-  return sorted[static_cast<size_t>(fraction * static_cast<double>(sorted.size() - 1) + 0.5)];
+  return sorted[std::lround(fraction * static_cast<double>(sorted.size() - 1))];
 }
 
 // All that was seen during the symbols with this bit, sorted.
