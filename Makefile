@@ -5,7 +5,8 @@ BUILD := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 # Cluster tests start a dozen processes each, so tests get a quarter of the cores.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: all demo test planted-bugs configure-tests package format check-format clean
+.PHONY: all demo test lint asan tsan sanitized fuzz planted-bugs configure-tests
+.PHONY: package format check-format clean
 
 all:
 	@tools/install-packages packages.txt
@@ -18,6 +19,27 @@ demo: all
 test: configure-tests
 	cmake --build $(BUILD) --target all tests
 	ctest --test-dir $(BUILD) --output-on-failure --parallel $(TEST_JOBS)
+
+lint: configure-tests
+	@tools/install-packages <(echo clang-tidy-19 git pylint shellcheck)
+	tools/lint --build $(BUILD) $(LINT_FLAGS)
+
+# The unit tests and tests/sanitized, under the preset of that name.
+asan tsan:
+	$(MAKE) sanitized PRESET=$@
+
+# The thread sanitizer takes the helper process of net/cpu_denial.h for a fork, and breaks.
+tsan: export GTEST_FILTER = -FaultsTest.DeniedCpu*:FaultsTest.APause*
+
+sanitized: configure-tests
+	cmake --build $(BUILD) --target all tests
+	tools/fail-on-reports ctest --test-dir $(BUILD) --output-on-failure --parallel $(TEST_JOBS) \
+	  --tests-regex '^(unit|sanitized)\.|^(spec|differential)$$'
+
+fuzz:
+	$(MAKE) configure-tests PRESET=fuzz
+	cmake --build build-fuzz --target fuzzers
+	tests/fuzz/run build-fuzz $(FUZZ_FLAGS)
 
 # Each of a list of deliberate bugs must make the simulator fail. It takes some minutes.
 planted-bugs: configure-tests

@@ -12,6 +12,9 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   add_compile_options(-Wduplicated-branches -Wduplicated-cond -Wlogical-op -Wshadow=local)
   # GCC 12 reports these falsely inside std::string and std::optional.
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
+else()
+  # Clang reports this inside OpenSSL's macros.
+  add_compile_options(-Wno-cast-qual)
 endif()
 if(TERCET_WERROR)
   add_compile_options(-Werror)

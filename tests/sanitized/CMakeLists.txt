@@ -1,0 +1,34 @@
+# What `make asan` and `make tsan` run beside the unit tests.
+if(NOT TERCET_SANITIZE)
+  return()
+endif()
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
+
+# The simulator has one thread, so the thread sanitizer has little to learn from it.
+if(TERCET_SANITIZE MATCHES thread)
+  add_test(NAME sanitized.seeds COMMAND simulate --seeds 20 --jobs 2)
+else()
+  add_test(NAME sanitized.seeds COMMAND simulate --seeds 200 --jobs 4)
+endif()
+
+# Tests of tests/cluster, as they are. A sanitized node is several times slower, so none of these
+# bounds a pause or has to act within a window. Nor does any inject --cpu or --pause: the thread
+# sanitizer takes the helper process of those, which shares the node's memory, for a fork.
+foreach(test
+    access.Access.test_every_route_refuses_a_missing_or_wrong_token
+    commands.Commands.test_a_bad_deployment_is_refused_by_name
+    commands.Commands.test_a_guest_that_exits_says_why_in_status_and_logs
+    commands.Commands.test_a_module_of_several_mebibytes_works
+    disks.UnderLoad.test_each_host_in_turn_comes_back_wiped
+    disks.UnderLoad.test_every_process_is_killed_at_once_and_one_disk_is_old
+    gateway_faults.OutboundCalls.test_a_call_is_repeated_with_its_key_after_a_failover_and_counts_once
+    gateway_faults.UnderLoad.test_a_gateway_that_reaches_its_hosts_but_does_not_know_it_is_deposed_is_fenced
+    http.Calling.test_garbage_on_any_port_disturbs_nobody
+    operations.UnderLoad.test_a_rolling_restart_of_every_node_loses_no_request
+    operations.UnderLoad.test_new_hosts_and_gateways_take_over_from_old_ones)
+  string(REGEX REPLACE "\\..*\\.test_" "." name ${test})
+  add_test(NAME sanitized.${name} COMMAND Python3::Interpreter -m unittest --verbose test_${test}
+           WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}/tests/cluster)
+  set_tests_properties(sanitized.${name} PROPERTIES TIMEOUT 900
+                       ENVIRONMENT TERCET_BUILD=${PROJECT_BINARY_DIR})
+endforeach()
