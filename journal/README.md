@@ -14,6 +14,7 @@ before any code.
 - [Proposing in advance](proposing-in-advance.md): a round trip and a sync less for every batch, which was the largest gain of all.
 - [A joint quorum for swaps](joint-quorum-for-swaps.md): the first plan for changing a seat could lose a saved input.
 - [Following the gateway's clock](following-the-gateways-clock.md): by bounds, since a neighbour could move an average.
+- [No calendar may age a key](three-clocks.md): one machine with two votes charged a payment twice, so a guest now has three times.
 - [The log on disk](log-on-disk.md): zeroed, reused segments and plain `fdatasync`; `O_DIRECT` did not pay.
 
 ## Timing

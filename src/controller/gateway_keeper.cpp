@@ -96,6 +96,7 @@ Assignment GatewayKeeper::handed_to(const GatewayId& gateway, Assignment assignm
   ++assignment.epoch.value;
   assignment.gateway = gateway;
   assignment.gateway_incarnation = gateways_.at(gateway).incarnation;
+  assignment.gateway_machine = gateways_.at(gateway).machine;
   assignment.forced = false;
   return assignment;
 }

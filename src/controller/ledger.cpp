@@ -27,6 +27,8 @@ std::set<HostId> landlords_of(const GuestRecord* record) {
   return hosts;
 }
 
+Member member_of(const HostRecord& host) { return {HostId{host.id}, host.address, host.machine}; }
+
 }  // namespace
 
 placement::Start start_of(const GuestSpec& spec) {
@@ -193,7 +195,7 @@ void Ledger::rewrite(Guest& guest, GuestRecord record) {
   for (Member& seat : record.assignment.seats) {
     const bool stays_vacated = newcomer && newcomer->replaces == seat.host;
     if (seat.is_vacated() && !stays_vacated && hosts_.contains(seat.host)) {
-      seat.address = hosts_.at(seat.host).address;
+      seat = member_of(hosts_.at(seat.host));
     }
   }
   write(&guest.record, &record);
@@ -238,7 +240,7 @@ void Ledger::set_host(const HostId& host, std::optional<HostRecord> record, bool
   for (const GuestId id : guests_on(host)) {
     Assignment assignment = guests_.at(id).assignment();
     const auto correct = [&](Member& member) {
-      if (member.host == host && !member.is_vacated()) member.address = record->address;
+      if (member.host == host && !member.is_vacated()) member = member_of(*record);
     };
     std::ranges::for_each(assignment.seats, correct);
     if (assignment.newcomer) correct(assignment.newcomer->member);
@@ -297,8 +299,7 @@ uint64_t Ledger::load_of(const Guest& guest) {
 }
 
 Member Ledger::member_at(placement::Place place) const {
-  const HostId& host = fleet_.host(place).id;
-  return {host, hosts_.at(host).address};
+  return member_of(hosts_.at(fleet_.host(place).id));
 }
 
 placement::Replacement Ledger::replacement(const Guest& guest, const HostId& seat) const {

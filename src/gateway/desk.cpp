@@ -45,6 +45,15 @@ void Desk::send(const Member& to, protocol::Session session, const protocol::ToS
   links_.send(to, spec_.id, session, message);
 }
 
+protocol::CalendarVote Desk::calendar_vote(const Assignment& assignment) const {
+  protocol::CalendarVote vote{
+      .gateway = {assignment.gateway_machine, loop_.wall_time() - loop_.now().time_since_epoch()}};
+  for (const Member& seat : assignment.seats) {
+    vote.seats.push_back({seat.machine, links_.calendar_of(seat)});
+  }
+  return vote;
+}
+
 // Inbound.
 
 void Desk::submit(const ClientInput& input, Await await, Respond respond) {

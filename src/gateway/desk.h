@@ -54,6 +54,7 @@ class Desk final : private protocol::Sequencer::Effects {
   InputId first_awaited() const override { return room_.first_awaited(); }
   void on_voted(Output output) override;
   void on_adopted(ByteView inputs) override { calls_.note_logged(inputs); }
+  protocol::CalendarVote calendar_vote(const Assignment& assignment) const override;
 
   void set_members(std::vector<Member> members);
   protocol::Cadence::Waiting waiting() const;

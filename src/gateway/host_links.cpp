@@ -52,6 +52,11 @@ void HostLinks::flush() {
   unflushed_.clear();
 }
 
+std::optional<WallTime> HostLinks::calendar_of(const Member& member) const {
+  const auto found = channels_.find(member);
+  return found == channels_.end() ? std::nullopt : found->second.calendar;
+}
+
 void HostLinks::send_frame(Channel& channel) {
   Bytes frame = channel.frame.finish({loop_.now().time_since_epoch(), channel.echo});
   ++counters_.frames_sent;
@@ -64,6 +69,7 @@ void HostLinks::on_frame(Channel& channel, const SharedBytes& frame) {
   if (!opened) return close(channel);
   const RealTime now = loop_.now();
   channel.echo = now.time_since_epoch() - opened->first.sent_at;
+  channel.calendar = opened->first.calendar;
   channel.silent_sweeps = 0;
 
   bool proposes = false;

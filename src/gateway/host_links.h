@@ -33,6 +33,9 @@ class HostLinks {
   // Sends the frames that have gathered.
   void flush();
 
+  // As of its last frame: see FrameHeader. Empty if it has sent none on this link.
+  std::optional<WallTime> calendar_of(const Member& member) const;
+
   const GatewayCounters& counters() const { return counters_; }
 
  private:
@@ -41,6 +44,7 @@ class HostLinks {
     std::unique_ptr<Link> link;
     protocol::FrameWriter frame;
     std::optional<Duration> echo;
+    std::optional<WallTime> calendar;
     unsigned silent_sweeps = 0;
   };
 

@@ -33,6 +33,7 @@ struct Event {
 // The part of a process that changes, beside the machine and its memory.
 struct ProcessState {
   Clock clock;
+  WallTime calendar_origin;  // The calendar time of virtual time zero.
   Phase phase = Phase::kRunning;
   bool in_main = false;     // The module's start section is behind it.
   bool has_waited = false;  // For an event, ever.
@@ -42,8 +43,8 @@ struct ProcessState {
   LogLimiter log_limiter;
   std::string halt_reason;
 
-  TERCET_FIELDS(clock, phase, in_main, has_waited, deadline, unread, random_draws, log_limiter,
-                halt_reason)
+  TERCET_FIELDS(clock, calendar_origin, phase, in_main, has_waited, deadline, unread, random_draws,
+                log_limiter, halt_reason)
 };
 
 // Thrown at a bad pointer, and ends the guest. So it happens once at most.
@@ -55,7 +56,6 @@ struct Context {
   Outside& outside;
   std::vector<std::string> arguments;
   std::vector<std::string> environment;
-  WallTime born;
   Secret random_key;
   ProcessState state;
 

@@ -18,7 +18,8 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
                                                state::PagedMemory& memory, Outside& outside,
                                                ByteView saved) {
   const bool fresh = saved.empty();
-  auto past = fresh ? Saved{.state = {.clock = Clock(spec.mips)}} : decode<Saved>(saved);
+  auto past = fresh ? Saved{.state = {.clock = Clock(spec.mips), .calendar_origin = spec.born}}
+                    : decode<Saved>(saved);
   if (!past) return fail("the guest's saved state is malformed");
   auto instance = fresh ? wasm::Instance::create(executable.module, memory)
                         : wasm::Instance::restore(executable.module, memory, past->machine);
@@ -30,7 +31,6 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
                                       .outside = outside,
                                       .arguments = {spec.name},
                                       .environment = spec.env,
-                                      .born = spec.born,
                                       .random_key = derive_secret(spec.seed, "random"),
                                       .state = std::move(past->state)}));
   if (!fresh) return process;

@@ -49,7 +49,8 @@ Value get_strings(Context& context, Arguments arguments) {
 }
 
 uint64_t read_clock(const Context& context, uint32_t clock) {
-  const Duration origin = clock == kRealtime ? context.born.time_since_epoch() : 0ns;
+  const Duration origin =
+      clock == kRealtime ? context.state.calendar_origin.time_since_epoch() : 0ns;
   return static_cast<uint64_t>(origin.count()) + context.now().time_since_epoch().count();
 }
 

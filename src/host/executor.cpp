@@ -45,6 +45,12 @@ bool Executor::take(const protocol::Skip& skip, Slice& slice) {
   return true;
 }
 
+bool Executor::take(const protocol::SetClocks& order, Slice& slice) {
+  if (!run_to(order.time, slice)) return false;
+  replica_->set_clocks(order.setting);
+  return true;
+}
+
 bool Executor::take(const protocol::Mark& mark, Slice& slice) {
   if (!run_to(mark.time, slice)) return false;
   auto [hash, delta] = replica_->snapshot();

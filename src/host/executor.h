@@ -37,6 +37,7 @@ class Executor {
   // Each is false if the slice ran out first.
   bool play(Slice& slice);
   bool take(const protocol::Skip& skip, Slice& slice);
+  bool take(const protocol::SetClocks& order, Slice& slice);
   bool take(const protocol::Mark& mark, Slice& slice);
   bool take(protocol::Delivery& delivery, Slice& slice);
   bool run_to(VirtualTime time, Slice& slice);

@@ -183,7 +183,7 @@ bool Host::on_frame(Uplink& uplink, const SharedBytes& frame) {
   }
 
   stir();
-  const protocol::Seat::Arrival arrival{now, loop_.wall_time(), uplink.clock().lead()};
+  const protocol::Seat::Arrival arrival{now, uplink.clock().lead()};
   return protocol::read_messages<protocol::ToSeat>(messages, [&](auto addressed) {
     if (Resident* resident = resident_of(addressed.guest)) {
       resident->receive(uplink, addressed.session, std::move(addressed.message), arrival);

@@ -25,7 +25,9 @@ class Uplink {
   // Even an empty one, which answers a ping.
   void send_frame() {
     ++frames_sent_;
-    link_.send(frame_.finish({loop_.now().time_since_epoch()}));
+    const Duration now = loop_.now().time_since_epoch();
+    link_.send(
+        frame_.finish({.sent_at = now, .calendar = loop_.wall_time() - (now + clock_.lead())}));
   }
 
  private:

@@ -17,12 +17,13 @@ namespace tercet {
 struct Member {
   HostId host;
   Address address;  // Of its link listener.
+  std::string machine;
 
   // A seat that is down may be cut off until its newcomer has taken over or been given up. It
   // keeps its disk, but is sent nothing, and so does not count in the placement rule.
   bool is_vacated() const { return address.empty(); }
   auto operator<=>(const Member&) const = default;
-  TERCET_FIELDS(host, address)
+  TERCET_FIELDS(host, address, machine)
 };
 
 // A replica under construction beside the three seats.
@@ -44,6 +45,7 @@ struct Assignment {
   Epoch epoch;
   GatewayId gateway;
   uint64_t gateway_incarnation = 0;  // A restarted gateway remembers nothing, so it is another.
+  std::string gateway_machine;
 
   // While `fresh`, the controller may change these at will, with a new epoch. Afterwards a seat
   // changes only by a swap that the gateway has asked for: see GuestReport::wants_swap.
@@ -68,8 +70,8 @@ struct Assignment {
   }
 
   bool operator==(const Assignment&) const = default;
-  TERCET_FIELDS(version, epoch, gateway, gateway_incarnation, seats, newcomer, fresh, forced,
-                forgotten)
+  TERCET_FIELDS(version, epoch, gateway, gateway_incarnation, gateway_machine, seats, newcomer,
+                fresh, forced, forgotten)
 };
 
 // All that a host is told of one of its guests, whether it has a seat or a newcomer.

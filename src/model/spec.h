@@ -42,7 +42,7 @@ struct GuestSpec {
   uint32_t module_size = 0;
   std::vector<std::string> env;  // "KEY=value".
   std::string seed;              // Secret, in hex: keys the guest's randomness and hashes.
-  WallTime born;                 // The calendar time of virtual time zero.
+  WallTime born;                 // By the controller's calendar: see ClockSetting.
   Timing timing;
   uint32_t mips = 200;  // Million instructions per virtual second.
   uint32_t memory_mib = 128;

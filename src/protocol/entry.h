@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/time.h"
+#include "model/clock_setting.h"
 #include "model/record.h"
 #include "model/snapshot.h"
 
@@ -35,11 +36,12 @@ struct Entry {
   // No proposal for this entry is earlier, and the next entry's anchor is at least a tick later.
   // So even an entry that holds nothing moves the horizon.
   VirtualTime anchor;
-  SharedBytes inputs;                // An entry that has any is a batch, and needs a decision.
-  std::vector<Decision> decisions;   // In order, and at most up to its own. One may be repeated.
-  bool skips = false;                // The clock jumps to the anchor, and the guest does not run.
-  bool checkpoint = false;           // Replicas hash their state at the anchor.
-  std::optional<Checkpoint> agreed;  // Two replicas gave an earlier checkpoint this hash.
+  SharedBytes inputs;                  // An entry that has any is a batch, and needs a decision.
+  std::vector<Decision> decisions;     // In order, and at most up to its own. One may be repeated.
+  bool skips = false;                  // The clock jumps to the anchor, and the guest does not run.
+  bool checkpoint = false;             // Replicas hash their state at the anchor.
+  std::optional<Checkpoint> agreed;    // Two replicas gave an earlier checkpoint this hash.
+  std::optional<ClockSetting> clocks;  // It holds from the anchor on.
 
   bool is_batch() const { return !inputs.empty(); }
   bool decides_itself() const { return !decisions.empty() && decisions.back().batch == index; }
@@ -47,7 +49,7 @@ struct Entry {
   // Roughly the memory that it takes.
   size_t weight() const { return sizeof(Entry) + inputs.size(); }
 
-  TERCET_FIELDS(index, epoch, anchor, inputs, decisions, skips, checkpoint, agreed)
+  TERCET_FIELDS(index, epoch, anchor, inputs, decisions, skips, checkpoint, agreed, clocks)
 };
 
 }  // namespace tercet::protocol

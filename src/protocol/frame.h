@@ -35,8 +35,11 @@ struct FrameHeader {
   Duration sent_at{};  // By the sender's clock.
   // From a gateway: when the host's last frame arrived, less that frame's `sent_at`.
   std::optional<Duration> echo;
+  // From a host: what its calendar showed when the gateway's clock was at zero. Unlike the time of
+  // day, that stays true however long the frame takes.
+  std::optional<WallTime> calendar;
 
-  TERCET_FIELDS(sent_at, echo)
+  TERCET_FIELDS(sent_at, echo, calendar)
 };
 
 template <class Message>

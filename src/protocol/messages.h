@@ -92,17 +92,25 @@ struct Poll {
 
 using ToSeat = std::variant<Fence, Fetch, Rebuild, Follow, Append, Admit, Rewind, Poll>;
 
+// A guest's virtual time, as a host's monotonic clock has carried it on from one epoch's gateway.
+struct ClockReading {
+  Epoch epoch;
+  VirtualTime time;
+
+  TERCET_FIELDS(epoch, time)
+};
+
 struct Standing {
   std::optional<Checkpoint> stored;   // Empty if the snapshot that its log starts from is lost.
   std::vector<record::EntryId> runs;  // The first entry of each epoch in its log.
   Index last = 0;
   // It has not restarted since it caught up, so it still has all that it ever said it had synced.
   bool intact = false;
-  bool whole = false;  // See SeatLog::whole. An old copy of a disk says so too.
-  WallTime wall_time;
+  bool whole = false;                 // See SeatLog::whole. An old copy of a disk says so too.
+  std::optional<ClockReading> clock;  // Empty if it has followed no gateway since it restarted.
 
   bool blank() const { return runs.empty(); }
-  TERCET_FIELDS(stored, runs, last, intact, whole, wall_time)
+  TERCET_FIELDS(stored, runs, last, intact, whole, clock)
 };
 
 struct Fetched {

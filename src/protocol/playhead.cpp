@@ -14,6 +14,7 @@ bool Playhead::play(const Entry& entry, Passage& passage) {
   if (begun_ < entry.index) {
     begun_ = entry.index;
     if (entry.skips) passage.steps.push_back(Skip{horizon_, entry.anchor});
+    if (entry.clocks) passage.steps.push_back(SetClocks{entry.anchor, *entry.clocks});
     if (entry.checkpoint) passage.steps.push_back(Mark{entry.id(), entry.anchor});
   }
   horizon_ = entry.anchor;

@@ -15,6 +15,12 @@ struct Skip {
   VirtualTime to;
 };
 
+// Run to `time`, then set the clocks.
+struct SetClocks {
+  VirtualTime time;
+  ClockSetting setting;
+};
+
 // Run to `time`, then take a snapshot.
 struct Mark {
   record::EntryId entry;
@@ -28,7 +34,7 @@ struct Delivery {
   record::EntryId decided_in;
 };
 
-using Step = std::variant<Skip, Mark, Delivery>;
+using Step = std::variant<Skip, SetClocks, Mark, Delivery>;
 
 // Take the steps in order, then run to the horizon.
 struct Passage {
@@ -69,7 +75,7 @@ class Playhead {
   Duration tick_;
   Index read_;
   Index next_;     // The first entry that is not wholly played.
-  Index begun_;    // The last entry whose skip and checkpoint are played.
+  Index begun_;    // The last entry whose skip, clocks and checkpoint are played.
   Index decided_;  // The last batch whose decision was read.
   std::deque<Decided> decisions_;
   VirtualTime horizon_;

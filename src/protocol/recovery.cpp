@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <ranges>
-#include <vector>
 
 namespace tercet::protocol {
 
@@ -19,13 +18,6 @@ bool less_advanced(const Standing& left, const Standing& right) {
                             : std::pair(standing.runs.back().epoch, standing.last);
   };
   return position(left) < position(right);
-}
-
-WallTime cautious_wall_time(WallTime own, std::span<const Standing> standings) {
-  std::vector<WallTime> times{own};
-  for (const Standing& standing : standings) times.push_back(standing.wall_time);
-  std::ranges::sort(times, std::greater{});
-  return times[std::min<size_t>(1, times.size() - 1)];
 }
 
 std::optional<Epoch> epoch_at(const Standing& standing, Index index) {

@@ -17,9 +17,6 @@ bool covers_all_saved(std::span<const Standing> standings, size_t seats);
 // whole log that it adopted, so a log shows an epoch only once it has all of that.
 bool less_advanced(const Standing& left, const Standing& right);
 
-// The calendar time, such that no one clock can push it forward.
-WallTime cautious_wall_time(WallTime own, std::span<const Standing> standings);
-
 std::optional<Epoch> epoch_at(const Standing& standing, Index index);
 
 // How much of a seat's log is right. Empty if the seat cannot go on without a snapshot.

@@ -53,6 +53,7 @@ void Seat::receive(Session session, ToSeat message, const Arrival& arrival) {
   session_ = session;
   gateway_lead_ = arrival.gateway_lead;
   std::visit([&](auto& chosen) { handle(chosen, arrival); }, message);
+  if (stage_ >= Stage::kFollowing) followed_ = {session.epoch, clock_lead()};
 }
 
 void Seat::end_session() {
@@ -71,11 +72,11 @@ void Seat::give_up_session(Lost::Cause cause) {
 void Seat::handle(Fence, const Arrival& arrival) {
   end_session();
   stage_ = Stage::kFenced;
-  Standing standing{.stored = stored_,
-                    .last = log_.last(),
-                    .intact = intact_,
-                    .whole = log_.whole,
-                    .wall_time = arrival.wall_time};
+  Standing standing{.stored = stored_, .last = log_.last(), .intact = intact_, .whole = log_.whole};
+  if (followed_) {
+    const auto [epoch, lead] = *followed_;
+    standing.clock = {epoch, VirtualTime(arrival.now.time_since_epoch() + lead)};
+  }
   for (Index index = log_.first(); index <= log_.last(); ++index) {
     if (standing.blank() || standing.runs.back().epoch != log_[index].epoch) {
       standing.runs.push_back(log_[index].id());

@@ -44,7 +44,6 @@ class Seat {
 
   struct Arrival {
     RealTime now;
-    WallTime wall_time;
     Duration gateway_lead{};  // See LinkClock.
   };
 
@@ -145,6 +144,8 @@ class Seat {
   bool intact_ = false;
   Duration gateway_lead_{};
   Duration clock_offset_{};
+  // The epoch that it last followed, and clock_lead() as it last was in that epoch.
+  std::optional<std::pair<Epoch, Duration>> followed_;
   std::optional<VirtualTime> report_due_;
 
   SeatLog log_;  // Starts at `stored_`, when there is one.

@@ -23,10 +23,10 @@ Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, Durati
                      Effects& effects)
     : guest_(spec.id),
       timing_(spec.timing),
-      born_(spec.born),
       assignment_(assignment),
       effects_(effects),
       witness_(spec.id),
+      timekeeper_(spec.born),
       cadence_(spec.timing),
       decider_(spec.timing),
       checkpointer_(spec.id, checkpoint_age) {
@@ -174,6 +174,7 @@ const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
   entry.checkpoint = checkpointer_.due() && *checkpointer_.due() <= entry.anchor;
   // The log may come to start here, and whoever adopts it must know the last decision.
   if (entry.checkpoint && entry.decisions.empty()) entry.decisions = {decider_.last_decision()};
+  timekeeper_.set_clocks(entry, effects_.calendar_vote(assignment_), clock_offset_);
   return append(std::move(entry), {now, inputs.prompt});
 }
 

@@ -14,6 +14,7 @@
 #include "protocol/entry_log.h"
 #include "protocol/overload.h"
 #include "protocol/roster.h"
+#include "protocol/timekeeper.h"
 #include "protocol/vote.h"
 #include "protocol/witness.h"
 
@@ -31,6 +32,7 @@ class Sequencer {
     virtual void on_voted(Output output) = 0;
     // The inputs of each entry in the log that this epoch adopts, before any output is voted.
     virtual void on_adopted(ByteView inputs) = 0;
+    virtual CalendarVote calendar_vote(const Assignment& assignment) const = 0;
 
    protected:
     ~Effects() = default;
@@ -142,6 +144,7 @@ class Sequencer {
 
   // sequencer_recovery.cpp
   std::vector<Standing> standings() const;
+  std::vector<VirtualTime> clock_readings(RealTime now) const;
   void recover(Now now);
   void handle(Slot slot, Fetched& fetched, RealTime now);
   void begin_epoch(Now now);
@@ -151,7 +154,6 @@ class Sequencer {
 
   const GuestId guest_;
   const Timing timing_;
-  const WallTime born_;
   Assignment assignment_;
   Effects& effects_;
   Witness witness_;
@@ -169,6 +171,7 @@ class Sequencer {
   EntryLog<Sealing> log_;
   Index saved_ = 0;
   Duration clock_offset_{};
+  Timekeeper timekeeper_;
   Cadence cadence_;
   Overload overload_;
 

@@ -30,6 +30,19 @@ std::vector<Standing> Sequencer::standings() const {
   return standings;
 }
 
+// The clock of any other epoch than the adopted log's last may have been set differently.
+std::vector<VirtualTime> Sequencer::clock_readings(RealTime now) const {
+  std::vector<VirtualTime> readings;
+  for (const Slot slot : roster_.slots()) {
+    const Peer& peer = roster_[slot];
+    const auto& clock = peer.standing.clock;
+    if (peer.stage == Peer::Stage::kFenced && clock && clock->epoch == log_[log_.last()].epoch) {
+      readings.push_back(clock->time + (now - peer.since));
+    }
+  }
+  return readings;
+}
+
 void Sequencer::recover(Now now) {
   if (assignment_.fresh || (source_ && fetched_)) return begin_epoch(now);
   if (source_) return;
@@ -74,21 +87,24 @@ void Sequencer::begin_epoch(Now now) {
     decider_.note(log_[index]);
     checkpointer_.note(log_[index]);
     effects_.on_adopted(log_[index].inputs.view());
+    timekeeper_.note(log_[index]);
   }
   if (decider_.first_undecided()) TERCET_PROBE("recovery: adopted an undecided batch");
 
-  // The guest's clock keeps to the calendar, but resumes no earlier than the horizon.
-  const VirtualTime calendar(cautious_wall_time(now.wall, standings()) - born_);
+  const CalendarVote vote = effects_.calendar_vote(assignment_);
   const VirtualTime horizon =
       log_.empty() ? VirtualTime{} : log_[log_.last()].anchor + timing_.tick;
-  const VirtualTime resume = log_.empty() ? std::clamp(calendar, horizon, horizon + kMaxGap)
-                                          : std::max(calendar, horizon - anchor_delay(timing_));
+  const VirtualTime resume = log_.empty()
+                                 ? timekeeper_.start(now.wall)
+                                 : timekeeper_.resume(horizon - anchor_delay(timing_),
+                                                      clock_readings(now.real), vote, now.real);
   // Anchors are whole ticks, and all of a gateway's guests are sealed together and share frames.
   clock_offset_ += round_up(resume + anchor_delay(timing_), timing_.tick) - anchor(now.real);
 
   // A fresh guest may yet be started over, so its first entry is the same in every epoch.
   Entry first = next_entry(log_.empty() ? VirtualTime{} : anchor(now.real));
   first.skips = first.anchor - horizon > kMaxGap;
+  if (!log_.empty()) timekeeper_.set_clocks(first, vote, clock_offset_);
   epoch_start_ = append(std::move(first), {now.real}).index;
 }
 

@@ -78,6 +78,11 @@ bool Engine::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outp
   return next >= horizon;
 }
 
+void Engine::set_clocks(const ClockSetting& clocks) {
+  process_->set_calendar_origin(clocks.calendar_origin);
+  keys_.set_clocks(clocks);
+}
+
 std::vector<Output> Engine::standing_outputs() const {
   std::vector<Output> outputs = plain_.calls.outputs();
   // A busy guest may leave a result untaken until the log that held it has been cut.

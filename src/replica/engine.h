@@ -31,6 +31,7 @@ class Engine final : private guest::Outside {
   void deliver(Index batch, VirtualTime time, SharedBytes inputs);
   bool run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outputs);
   void skip_to(VirtualTime time) { process_->jump_to(time); }
+  void set_clocks(const ClockSetting& clocks);
   std::vector<Output> standing_outputs() const;
   Lifecycle lifecycle() const { return process_->lifecycle(); }
 

@@ -1,14 +1,15 @@
 // Recognises, in bounded space, every UUIDv7 that the key table has dropped. It may also claim an
 // old key that was never used; it never misses one that was.
 //
-// Mostly that is one number, the newest timestamp dropped. But one key from a fast clock would push
-// that past everybody's fresh keys, so those are listed apart until time has caught up with them.
+// Mostly that takes only the dropped keys' timestamps. But one key from a fast clock would push
+// those past everybody's fresh keys, so it is listed apart until time has caught up with it.
 #pragma once
 
 #include <set>
 #include <vector>
 
 #include "replica/key.h"
+#include "replica/stamp_spans.h"
 
 namespace tercet::replica {
 
@@ -24,36 +25,36 @@ class ForgottenKeys {
     TERCET_FIELDS(stamp, name)
   };
   struct State {
-    Stamp watermark = kNoStamp;
+    StampSpans stamps;
     std::vector<Listed> listed;
 
-    TERCET_FIELDS(watermark, listed)
+    TERCET_FIELDS(stamps, listed)
   };
 
   explicit ForgottenKeys(const State& state)
-      : watermark_(state.watermark), listed_(state.listed.begin(), state.listed.end()) {}
-  State state() const { return {watermark_, {listed_.begin(), listed_.end()}}; }
+      : stamps_(state.stamps), listed_(state.listed.begin(), state.listed.end()) {}
+  State state() const { return {stamps_, {listed_.begin(), listed_.end()}}; }
 
-  bool contains(const Key& key) const {
-    return key.stamp <= watermark_ || listed_.contains({key.stamp, key.name});
+  bool contains(const Key& key, Stamp now) const {
+    return stamps_.covers(key.stamp, now) || listed_.contains({key.stamp, key.name});
   }
 
   // Refusing every stamp up to `harmless` would refuse no fresh key.
   void add(const Key& key, Stamp harmless) {
     if (key.stamp <= harmless) {
-      watermark_ = std::max(watermark_, key.stamp);
+      stamps_.add(key.stamp);
     } else {
       listed_.insert({key.stamp, key.name});
     }
     while (!listed_.empty() &&
            (listed_.begin()->stamp <= harmless || listed_.size() > kMaxListed)) {
-      watermark_ = std::max(watermark_, listed_.begin()->stamp);
+      stamps_.add(listed_.begin()->stamp);
       listed_.erase(listed_.begin());
     }
   }
 
  private:
-  Stamp watermark_;
+  StampSpans stamps_;
   std::set<Listed> listed_;
 };
 

@@ -16,7 +16,7 @@ size_t KeyTable::memory_for(const GuestSpec& spec) {
 }
 
 KeyTable::KeyTable(const GuestSpec& spec, state::PagedMemory& memory, State state)
-    : born_(spec.born),
+    : clocks_(state.clocks.value_or(ClockSetting{spec.born})),
       lifetime_(spec.key_lifetime),
       count_limit_(spec.key_limit),
       byte_limit_(byte_limit(spec)),
@@ -43,12 +43,13 @@ KeyTable::Finding KeyTable::find(const Key& key, VirtualTime now, Bytes& respons
     return Finding::kRepeat;
   }
   if (key.stamp == kNoStamp) return Finding::kNew;
-  if (forgotten_.contains(key) || key.stamp < stamp_at(now - lifetime_)) return Finding::kTooOld;
+  if (forgotten_.contains(key, stamp_at(now)) || key.stamp < stamp_at(now - lifetime_))
+    return Finding::kTooOld;
   return key.stamp > stamp_at(now + kMaxClockLead) ? Finding::kTooNew : Finding::kNew;
 }
 
 void KeyTable::remember(const Key& key, VirtualTime now, ByteView response) {
-  const Record record{key, now, response.size()};
+  const Record record{key, clocks_.measured(now), response.size()};
   while (count_ >= count_limit_ ||
          records_.size() + sizeof record + response.size() > byte_limit_) {
     forget_oldest(now);
@@ -70,12 +71,16 @@ KeyTable::Record KeyTable::record_at(uint64_t position) const {
   return record;
 }
 
+Duration KeyTable::age_of(const Record& record, VirtualTime now) const {
+  return clocks_.measured(now) - record.answered;
+}
+
 bool KeyTable::has_expired(const Record& record, VirtualTime now) const {
-  return now - record.answered >= lifetime_;
+  return age_of(record, now) >= lifetime_;
 }
 
 Stamp KeyTable::stamp_at(VirtualTime time) const {
-  return (born_ + time.time_since_epoch()).time_since_epoch() / 1ms;
+  return clocks_.calendar(time).time_since_epoch() / 1ms;
 }
 
 void KeyTable::forget_oldest(VirtualTime now) {
@@ -85,7 +90,7 @@ void KeyTable::forget_oldest(VirtualTime now) {
   const auto found = part.find(record.key.name);
   if (found != part.end() && found->second == records_.begin()) part.erase(found);
   if (record.key.stamp != kNoStamp) {
-    forgotten_.add(record.key, stamp_at(record.answered + (now - record.answered) / 2));
+    forgotten_.add(record.key, stamp_at(now - age_of(record, now) / 2));
   }
   records_.drop(sizeof record + record.response_size);
   --count_;

@@ -7,7 +7,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <optional>
 
+#include "model/clock_setting.h"
 #include "model/spec.h"
 #include "replica/byte_queue.h"
 #include "replica/forgotten_keys.h"
@@ -25,8 +27,9 @@ class KeyTable {
     ByteQueue::State records;
     uint64_t count = 0;
     ForgottenKeys::State forgotten;
+    std::optional<ClockSetting> clocks;  // Empty for a new guest.
 
-    TERCET_FIELDS(records, count, forgotten)
+    TERCET_FIELDS(records, count, forgotten, clocks)
   };
 
   enum class Finding : uint8_t { kNew, kRepeat, kOtherCaller, kOtherRequest, kTooOld, kTooNew };
@@ -43,7 +46,9 @@ class KeyTable {
 
   // `memory` must outlive the table, and hold the pages that go with `state`.
   KeyTable(const GuestSpec& spec, state::PagedMemory& memory, State state);
-  State state() const { return {records_.state(), count_, forgotten_.state()}; }
+  State state() const { return {records_.state(), count_, forgotten_.state(), clocks_}; }
+
+  void set_clocks(const ClockSetting& clocks) { clocks_ = clocks; }
 
   // For kRepeat, `response` becomes what was remembered.
   Finding find(const Key& key, VirtualTime now, Bytes& response) const;
@@ -54,7 +59,7 @@ class KeyTable {
   // In paged memory, followed by the response.
   struct Record {
     Key key;
-    VirtualTime answered;
+    Duration answered;  // See ClockSetting::measured().
     uint64_t response_size;
   };
   using Index = absl::flat_hash_map<Digest, uint64_t, NameHash>;
@@ -64,11 +69,12 @@ class KeyTable {
 
   static size_t part_of(const Key& key) { return key.name.high % kIndexParts; }
   Record record_at(uint64_t position) const;
+  Duration age_of(const Record& record, VirtualTime now) const;
   bool has_expired(const Record& record, VirtualTime now) const;
   Stamp stamp_at(VirtualTime time) const;
   void forget_oldest(VirtualTime now);
 
-  WallTime born_;
+  ClockSetting clocks_;
   Duration lifetime_;
   size_t count_limit_;
   size_t byte_limit_;

@@ -130,6 +130,8 @@ void Replica::skip_to(VirtualTime time) { parts_->engine->skip_to(time); }
 
 Lifecycle Replica::lifecycle() const { return parts_->engine->lifecycle(); }
 
+void Replica::set_clocks(const ClockSetting& clocks) { parts_->engine->set_clocks(clocks); }
+
 std::optional<VirtualTime> Replica::next_activity() const {
   const VirtualTime next = parts_->engine->next_step();
   return next == guest::kNever ? std::nullopt : std::optional(next);

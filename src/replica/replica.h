@@ -1,9 +1,9 @@
 // Everything that is replicated for one guest: the guest itself, the inputs that it has yet to
 // take, and the idempotency keys with their replies.
 //
-// Its outputs and its state at any horizon are a function of the module, the spec, the deliveries
-// and the skips alone: never of how the running was sliced, or of where it was restored.
-// One thread at a time may use it.
+// Its outputs and its state at any horizon are a function of the module, the spec, the deliveries,
+// the skips and the clock settings alone: never of how the running was sliced, or of where it was
+// restored. One thread at a time may use it.
 #pragma once
 
 #include <cstdint>
@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "model/clock_setting.h"
 #include "model/exchange.h"
 #include "model/lifecycle.h"
 #include "model/snapshot.h"
@@ -46,6 +47,8 @@ class Replica {
 
   // Moves the clock forward without running, as after a suspension. Only at a reached horizon.
   void skip_to(VirtualTime time);
+  // Corrects its calendar and the age of its keys. Only at a reached horizon.
+  void set_clocks(const ClockSetting& clocks);
 
   Lifecycle lifecycle() const;
   // When it next has something to do, given no more deliveries. Empty if never.

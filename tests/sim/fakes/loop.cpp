@@ -7,7 +7,6 @@
 namespace tercet::sim {
 namespace {
 
-constexpr WallTime kBeginning{1'800'000'000s};
 constexpr int64_t kMillion = 1'000'000;
 constexpr Duration kComputeStep = 25ms;
 

@@ -26,6 +26,9 @@ class FakeLoop final : public Loop {
     int cpu_percent = 100;  // and gets this much of a core.
   };
 
+  // The true calendar time at which every run begins.
+  static constexpr WallTime kBeginning{1'800'000'000s};
+
   // Its monotonic clock starts anywhere.
   FakeLoop(Scheduler& scheduler, Random random);
   ~FakeLoop() override { stop(); }

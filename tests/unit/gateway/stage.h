@@ -72,7 +72,6 @@ class Stage : public testing::Test {
     gateway_process = std::make_unique<sim::Process>(world, "g");
     const Options options{.place_call = [this](auto&&...) { ++calls_placed; }};
     gateway = std::make_unique<Gateway>(gateway_process->loop, gateway_process->network, options);
-    if (!assignment.version) spec.born = gateway_process->loop.wall_time();
     change([](Assignment& next) { ++next.epoch.value; });
   }
   void change(const std::function<void(Assignment&)>& edit) {
@@ -110,7 +109,11 @@ class Stage : public testing::Test {
   void pass_a_checkpoint() { world.scheduler.run_for(protocol::kCheckpointAge + 500ms); }
 
   sim::World world;
-  GuestSpec spec{.id = {1}, .name = "probe", .seed = std::string(64, 'a'), .memory_mib = 1};
+  GuestSpec spec{.id = {1},
+                 .name = "probe",
+                 .seed = std::string(64, 'a'),
+                 .born = sim::FakeLoop::kBeginning,
+                 .memory_mib = 1};
   Assignment assignment{.seats = {member(0), member(1), member(2)}};
   std::array<Machine, 4> machines;
   std::unique_ptr<sim::Process> gateway_process;

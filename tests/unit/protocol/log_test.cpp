@@ -64,12 +64,6 @@ TEST(Recovery, ASeatFromBeforeTheLogNeedsASnapshot) {
   EXPECT_FALSE(common_prefix(standing({{1, Epoch{1}}}, 3), log_of(8, {1, 1})));
 }
 
-TEST(Recovery, OneCalendarCannotPushTheGuestsClockForward) {
-  const std::array seats{Standing{.wall_time = WallTime(10s)},
-                         Standing{.wall_time = WallTime(11s)}};
-  EXPECT_EQ(cautious_wall_time(WallTime(9000h), seats), WallTime(11s));
-}
-
 TEST(Replay, AnEntryVoidsThoseThatItReplacesWithTheirProposals) {
   SeatLog log = log_of(1, {1, 1, 1});
   ASSERT_TRUE(replay(log, Proposal{2, at(5ms)}, 1));

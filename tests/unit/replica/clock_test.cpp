@@ -42,6 +42,17 @@ TEST(Clock, CalendarIsBirthPlusVirtualTime) {
               a_little_after(usual_spec().born.time_since_epoch() + 3s));
 }
 
+TEST(Clock, ACorrectionMovesTheCalendarAlone) {
+  Driver driver("puppet");
+  driver.run_for(3s);
+  const WallTime origin = usual_spec().born - 48h;
+  driver.replica().set_clocks({origin});
+  driver.restore();
+  EXPECT_THAT(driver.ask({"/calendar"}).number(), a_little_after(origin.time_since_epoch() + 3s));
+  const Duration now = driver.now().time_since_epoch();
+  EXPECT_THAT(driver.ask({"/now"}).number(), a_little_after(now));
+}
+
 TEST(Clock, SleepIsVirtualAndHoldsInputsBack) {
   Driver driver("puppet");
   const InputId sleep = driver.send({"/sleep/900000000"});

@@ -184,6 +184,52 @@ TEST(Uuids, FromAFastClockNeitherLockOthersOutNorCountTwice) {
   }
 }
 
+TEST(Uuids, ForgottenUnderAWrongCalendarNeitherLockOthersOutNorCountTwice) {
+  Driver driver("puppet", remembering(2));
+  const WallTime born = usual_spec().born;
+  const std::string early = uuid_at(driver.now());
+  EXPECT_EQ(count(driver, early).status, 200);
+
+  driver.replica().set_clocks({born + 48h});
+  std::vector<std::string> ahead;
+  for (size_t i = 0; i < 2 * StampSpans::kMaxSpans; ++i) {
+    EXPECT_EQ(count(driver, ahead.emplace_back(uuid_at(driver.now() + 48h))).status, 200);
+    driver.run_for(2s);
+  }
+
+  driver.replica().set_clocks({born});
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(count(driver, uuid_at(driver.now())).status, 200);
+  EXPECT_EQ(count(driver, early).status, 410);
+  driver.restore();
+  driver.run_for(48h - 1min);
+  for (const std::string& key : ahead) EXPECT_EQ(count(driver, key).status, 410);
+}
+
+TEST(Uuids, AreNeverNewTwiceWhateverTheCalendarDoes) {
+  const GuestSpec spec = remembering(50, 2s);
+  const Memories memories = Memories::reserve(spec).value();
+  KeyTable table(spec, *memories.keys, {});
+  const KeyHasher hasher(spec);
+  std::mt19937 random(testing::UnitTest::GetInstance()->random_seed());
+  std::vector<Key> used;
+  VirtualTime now;
+  Duration error{};
+  Bytes response;
+  for (uint32_t i = 0; i < 20'000; ++i) {
+    now += 1us * (random() % 2000);
+    if (random() % 50 == 0) {
+      error = 1s * (random() % 2000) - 1000s;
+      table.set_clocks({spec.born + error});
+    }
+    const Key key = hasher({.key = uuid_at(now + error, i)});
+    if (table.find(key, now, response) == KeyTable::Finding::kNew) {
+      table.remember(key, now, "done");
+      used.push_back(key);
+    }
+    ASSERT_NE(table.find(used[random() % used.size()], now, response), KeyTable::Finding::kNew);
+  }
+}
+
 TEST(Uuids, AreNeverNewTwiceWhateverTheClientsClocks) {
   const GuestSpec spec = remembering(50, 2s);
   const Memories memories = Memories::reserve(spec).value();
