@@ -12,7 +12,8 @@ add_dependencies(simulate tally_wasm)
 add_dependencies(tests simulate)
 
 add_test(NAME sim.seeds COMMAND simulate --seeds 2000 --probes)
-foreach(story calls noisy-neighbour-calls newcomer-stalls newcomers-unreachable)
+foreach(story calls noisy-neighbour-calls newcomer-stalls newcomers-unreachable
+              wrong-calendar all-calendars-wrong)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
 endforeach()
 add_test(NAME sim.planted-bugs-apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/planted/run --check)

@@ -39,6 +39,7 @@ void Clients::send_any(GuestId guest, Random& random) {
   Manner manner{.keyed = random.percent(80)};
   manner.asks_saved = manner.keyed && random.percent(25);
   manner.stutters = manner.keyed && random.percent(5);
+  manner.stamps_key = manner.keyed && !manner.asks_saved && random.percent(40);
   manner.padding = random.below(random.percent(97) ? 64 : 20'000);
 
   const uint64_t kind = random.below(100);
@@ -66,6 +67,25 @@ void Clients::send_burst(GuestId guest, int count, Duration span) {
       send_any(guest, arrivals_);
     });
   }
+}
+
+void Clients::repeat_old_requests(GuestId guest) {
+  int left = 4;
+  for (Client& client : clients_) {
+    if (client.guest != guest || !client.manner.keyed || client.waiting) continue;
+    client.waiting = true;
+    ++unfinished_[guest];
+    attempt(client);
+    if (--left == 0) return;
+  }
+}
+
+std::string Clients::key_of(const Client& client) {
+  const uint64_t token = client.errand.order.token;
+  if (!client.manner.keyed) return "";
+  if (!client.manner.stamps_key) return fmt::format("{:x}", token);
+  const int64_t stamp = (FakeLoop::kBeginning + client.errand.first_sent).time_since_epoch() / 1ms;
+  return fmt::format("{:08x}-{:04x}-7000-8000-{:012x}", stamp >> 16, stamp & 0xffff, token >> 16);
 }
 
 void Clients::attempt_after(Duration delay, Client& client) {
@@ -99,7 +119,7 @@ void Clients::submit(Client& client, GatewayNode& gateway) {
   const TallyOrder& order = client.errand.order;
   Bytes body(reinterpret_cast<const char*>(&order), sizeof order);
   body.append(client.manner.padding, static_cast<char>(order.token));
-  const std::string key = client.manner.keyed ? fmt::format("{:x}", order.token) : "";
+  const std::string key = key_of(client);
   const bool asks_saved = client.manner.asks_saved && !client.errand.acknowledged;
   narration_.say("client sends {:x} to guest {}, action {}", order.token, client.guest,
                  order.action);
@@ -118,6 +138,8 @@ void Clients::hear(Client& client, const gateway::Answer& answer) {
   narration_.say("client hears of {:x}: verdict {} {}", errand.order.token,
                  static_cast<int>(answer.verdict), answer.reason);
   narration_.fold(answer.reply.response.body);
+  const uint16_t status = answer.reply.response.status;
+  if (status == 400 || status == 410) return hear_key_refused(client, status);
   const bool saved = answer.verdict == Verdict::kReplied || answer.verdict == Verdict::kSaved;
   if (saved && !errand.acknowledged) {
     errand.acknowledged = scheduler_.now();
@@ -133,6 +155,16 @@ void Clients::hear(Client& client, const gateway::Answer& answer) {
   }
   if (!saved && answer.verdict != Verdict::kUnknown) --errand.attempts_not_refused;
   if (client.waiting) attempt_after(reactions_.spread(saved ? 1ms : 50ms, 800ms), client);
+}
+
+// No run is long enough for a key to be forgotten.
+void Clients::hear_key_refused(Client& client, uint16_t status) {
+  const cluster::GuestRecord* record = census_.find(client.guest);
+  if (record && !calendar_may_be_wrong(record->spec)) {
+    narration_.violation("the fresh key of {:x} got {}", client.errand.order.token, status);
+  }
+  --client.errand.attempts_not_refused;
+  if (client.waiting) attempt_after(reactions_.spread(50ms, 800ms), client);
 }
 
 void Clients::finish(Client& client) {

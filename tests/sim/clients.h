@@ -20,6 +20,8 @@ class Clients {
     bool asks_saved = false;  // First for the acknowledgement alone, then for the reply.
     bool stutters = false;    // Sends a duplicate at once, and another after the reply.
     size_t padding = 0;
+    // Its key is a UUIDv7. A 202 would not tell whether that was refused, so it asks for none.
+    bool stamps_key = false;
   };
 
   Clients(World& world, Narration& narration, Fleet& fleet, const Census& census);
@@ -29,6 +31,9 @@ class Clients {
   void send_any(GuestId guest, Random& random);
   // `count` of them at uneven times within `span`.
   void send_burst(GuestId guest, int count, Duration span);
+
+  // The first few clients that were answered under a key ask once more.
+  void repeat_old_requests(GuestId guest);
 
   // No client of a running guest waits any more.
   bool idle() const;
@@ -43,6 +48,8 @@ class Clients {
   std::function<Instant(const Errand&)> call_ends_at;
   // Whether a client asks again, when it has waited too long or to get a saved request's reply.
   bool repeats = true;
+  // While this holds, a fresh UUIDv7 may be refused, and its client tries again.
+  std::function<bool(const GuestSpec&)> calendar_may_be_wrong = [](auto&) { return false; };
 
  private:
   struct Client {
@@ -53,10 +60,12 @@ class Clients {
     Scheduler::Handle patience;
   };
 
+  static std::string key_of(const Client& client);
   void attempt(Client& client);
   void attempt_after(Duration delay, Client& client);
   void submit(Client& client, GatewayNode& gateway);
   void hear(Client& client, const gateway::Answer& answer);
+  void hear_key_refused(Client& client, uint16_t status);
   void finish(Client& client);
   void serve_call(Machine& gateway, const GuestSpec& spec, uint64_t number, const Call& call,
                   std::function<void(const Response&)> done);

@@ -21,6 +21,7 @@ template <class Kind>
 Kind& install(Machine& machine, World& world, const Narration& narration, FakeLoop::Pace pace) {
   machine.node = std::make_unique<Kind>(world, narration, machine.name);
   machine.node->process.loop.pace = pace;
+  machine.node->process.loop.step_wall_clock(machine.calendar_error);
   return static_cast<Kind&>(*machine.node);
 }
 
@@ -141,6 +142,15 @@ void Fleet::leap(Machine& machine, Duration forward, ReleaseRule release) {
   machine.node->process.loop.leap(forward);
   if (machine.role != Role::kGateway || release != ReleaseRule::kScheduled) return;
   machine.gateway()->gateway().set_recorder(&swear_in(machine));
+}
+
+void Fleet::set_calendar_error(const std::string& label, Duration error) {
+  narration_.say("the calendar of {} is off by {} s", label, to_seconds(error));
+  for (Machine& machine : machines_) {
+    if (machine.label != label) continue;
+    const Duration step = error - std::exchange(machine.calendar_error, error);
+    if (machine.node) machine.node->process.loop.step_wall_clock(step);
+  }
 }
 
 Fleet::Witness& Fleet::swear_in(Machine& machine) {

@@ -20,6 +20,7 @@ struct Machine {
   std::unique_ptr<Node> node;  // Null while it is down.
   uint64_t lives = 0;          // Processes started so far,
   Instant started{};           // and when the last was.
+  Duration calendar_error{};
 
   HostNode* host() const { return dynamic_cast<HostNode*>(node.get()); }
   GatewayNode* gateway() const { return dynamic_cast<GatewayNode*>(node.get()); }
@@ -49,6 +50,9 @@ class Fleet {
   // Its monotonic clock leaps. Events are stamped by the true clock, from which the audit infers a
   // gateway's schedule. So a gateway that releases on a schedule begins a new record.
   void leap(Machine& machine, Duration forward, ReleaseRule release);
+
+  // Of every process on that machine, now and after any restart.
+  void set_calendar_error(const std::string& label, Duration error);
 
   std::deque<Machine>& machines() { return machines_; }
   std::vector<Machine*> with_role(Role role);

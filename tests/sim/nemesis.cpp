@@ -23,6 +23,7 @@ const std::vector<Nemesis::Fault> Nemesis::kFaults = {
     {"slow disk", &Nemesis::slow_disk, Aim::kHost},
     {"slow network", &Nemesis::slow_network, Aim::kAny},
     {"bad clock", &Nemesis::upset_clock, Aim::kAny},
+    {"wrong calendar", &Nemesis::upset_calendar, Aim::kAny},
     {"etcd outage", &Nemesis::stop_etcd, Aim::kAny},
     {"etcd trouble", &Nemesis::upset_etcd, Aim::kAny},
     {"disk failure", &Nemesis::break_disk, Aim::kHost},
@@ -171,6 +172,23 @@ void Nemesis::upset_clock(Machine& machine, Duration) {
   if (random_.percent(50)) return;
   gave_cause_to_diverge_ = true;  // It may propose far in the future.
   fleet_.leap(machine, random_.spread(1ms, 10s), simulation_.timing().release);
+}
+
+Duration draw_calendar_error(Random& random) {
+  const Duration error = random.spread(25h, 30 * 24h);
+  return random.percent(50) ? error : -error;
+}
+
+// Two wrong machines can outvote the others, and so can one that has set the guest's calendar at
+// its deployment, while a third is silent. Even then no key may count as new twice.
+void Nemesis::upset_calendar(Machine& machine, Duration lasts) {
+  fleet_.set_calendar_error(machine.label, draw_calendar_error(random_));
+  mend_after(lasts, [this, &machine] { fleet_.set_calendar_error(machine.label, 0ns); });
+  upset_calendars_.insert(machine.label);
+  simulation_.clients.calendar_may_be_wrong = [several = upset_calendars_.size() >
+                                                         1](const GuestSpec& spec) {
+    return several || abs(spec.born - FakeLoop::kBeginning) > 24h;
+  };
 }
 
 // The network.

@@ -11,6 +11,9 @@
 
 namespace tercet::sim {
 
+// From one day to a month, either way.
+Duration draw_calendar_error(Random& random);
+
 class Nemesis {
  public:
   // No fault that it chooses lasts longer than `longest`.
@@ -65,6 +68,7 @@ class Nemesis {
   void split(Machine&, Duration lasts);
   void reset_links(Machine& machine, Duration);
   void upset_clock(Machine& machine, Duration);
+  void upset_calendar(Machine& machine, Duration lasts);
   void upset_etcd(Machine&, Duration lasts);
   void break_disk(Machine& host, Duration lasts);
   void wipe(Machine& host, Duration lasts);
@@ -87,6 +91,7 @@ class Nemesis {
   Instant last_waking_{};
   bool healed_ = false;
   bool gave_cause_to_diverge_ = false;
+  std::set<std::string> upset_calendars_;  // The labels of those that were ever wrong.
   std::set<const Machine*> broken_disks_;
   std::map<const Machine*, FakeDisk::Image> backups_;
 };

@@ -33,6 +33,7 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
       spec_(setup.spec) {
   world.fabric.latency = setup.latency;
   fleet.on_event = std::bind_front(&Simulation::observe, this);
+  for (const auto& [label, error] : setup.calendar_errors) fleet.set_calendar_error(label, error);
   for (Machine& machine : fleet.machines()) fleet.start(machine);
   await("the cluster to start", 10s, [&] {
     return fleet.leader() && std::ranges::all_of(fleet.machines(), [](const Machine& machine) {
@@ -139,6 +140,8 @@ bool Simulation::replicas_agree(GuestId guest) {
 void Simulation::demand_progress() {
   narration.say("all is healed");
   await("every client to be answered", kTimeToRecover, [&] { return clients.idle(); });
+  for (const auto& [guest, record] : census.guests()) clients.repeat_old_requests(guest);
+  await("old requests to be answered again", kTimeToRecover, [&] { return clients.idle(); });
   await("every replica to vote", kTimeToRecover, [&] { return all_healthy(); });
 
   std::vector<GuestId> guests;
@@ -153,7 +156,7 @@ void Simulation::demand_progress() {
     for (int asked = 0; !last || (census.find(guest) && !replicas_agree(guest)); ++asked) {
       if (asked == 20) narration.violation("the replicas of guest {} never agree", guest);
       if (asked > 1) pass(1s);
-      last = &clients.send(guest, kTallyHistory, 0, {});
+      last = &clients.send(guest, kTallyHistory, 0, {.stamps_key = true});
       await("a last reply", kTimeToRecover, [&] { return last->answered || !census.find(guest); });
       pass(2 * kPoll);
     }

@@ -16,6 +16,7 @@ class Simulation {
     Fabric::Latency latency;
     size_t guests = 1;
     GuestSpec spec;
+    std::map<std::string, Duration> calendar_errors;  // By label, from before the deployments.
   };
 
   // Returns when every guest serves.

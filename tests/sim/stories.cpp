@@ -9,6 +9,7 @@
 #include "sim/noisy_neighbour.h"
 #include "sim/scenes.h"
 #include "sim/slow_guests.h"
+#include "sim/wrong_calendars.h"
 
 namespace tercet::sim {
 namespace {
@@ -299,6 +300,8 @@ constexpr std::array kStories = {
     Story{"noisy-neighbour", 100, noisy_neighbour},
     Story{"noisy-neighbour-calls", 0, noisy_neighbour_with_calls},
     Story{"calls", 0, calls_across_restarts},
+    Story{"wrong-calendar", 0, one_wrong_calendar},
+    Story{"all-calendars-wrong", 0, all_calendars_wrong},
     Story{"newcomer-stalls", 0, newcomer_stalls},
     Story{"newcomers-unreachable", 0, newcomers_unreachable},
 };
