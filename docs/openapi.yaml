@@ -196,6 +196,18 @@ paths:
         "409": {$ref: "#/components/responses/Problem", description: It is still up.}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/kept/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: integer}}]
+    delete:
+      summary: Have hosts delete the replicas of this guest that they keep although etcd does not list them.
+      operationId: discardKept
+      tags: [controller]
+      responses:
+        "204": {description: The hosts will.}
+        "404": {$ref: "#/components/responses/Problem", description: No host keeps one.}
+        "409": {$ref: "#/components/responses/Problem", description: They may be the newest replicas of a guest that waits.}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/tenants/{tenant}/token:
     parameters: [{name: tenant, in: path, required: true, schema: {type: string}}]
     post:
@@ -487,6 +499,14 @@ components:
         data_dir: {type: string}
         slots: {type: integer}
         replicas: {type: integer}
+        kept:
+          description: Replicas on its disk that it does not serve, because etcd does not list them or is older than they are.
+          type: array
+          items:
+            type: object
+            properties:
+              id: {type: integer}
+              name: {type: string}
 
     Gateway:
       type: object

@@ -22,4 +22,4 @@ A missing or damaged deed file counts as a new disk, and is written again from e
 flipped bit would keep a host out until an operator came.
 
 What remains: etcd restored from an old backup has the right deeds, and hosts will delete the guests
-that were deployed or moved since.
+that were deployed or moved since. That was [mended later](an-old-etcd.md).

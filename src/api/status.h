@@ -18,13 +18,22 @@ struct NodeStatus {
   std::string admin_url;
 };
 
+// On a host's disk, and served to nobody, because etcd does not list it or is older than it.
+struct KeptReplicaStatus {
+  uint64_t id = 0;   // The guest's.
+  std::string name;  // Empty if the disk does not say.
+
+  TERCET_FIELDS(id, name)
+};
+
 struct HostStatus : NodeStatus {
   std::string address;  // Of its link listener.
   std::string data_dir;
   uint32_t slots = 0;
   uint32_t replicas = 0;
+  std::vector<KeptReplicaStatus> kept;
 
-  TERCET_FIELDS(id, machine, pid, state, admin_url, address, data_dir, slots, replicas)
+  TERCET_FIELDS(id, machine, pid, state, admin_url, address, data_dir, slots, replicas, kept)
 };
 
 struct GatewayStatus : NodeStatus {
@@ -64,7 +73,7 @@ struct TenantGuestStatus {
 
 // The counts, but for `rebuilds`, start again with each epoch. See GuestCounters.
 struct GuestStatus : TenantGuestStatus {
-  uint64_t id = 0;  // It counts the cluster's deployments, so it is not for tenants.
+  uint64_t id = 0;  // It tells of the cluster's other deployments, so it is not for tenants.
   std::string gateway;
   uint64_t epoch = 0;
   std::vector<ReplicaStatus> replicas;

@@ -20,7 +20,7 @@ struct Id {
   TERCET_FIELDS(value)
 };
 
-// One deployment. Never reused, so a new guest of an old name inherits nothing.
+// One deployment. Never reused, even by an old copy of etcd, so a new guest inherits nothing.
 using GuestId = Id<struct GuestTag, uint64_t>;
 // One gateway's reign over one guest. Taken in etcd; hosts refuse older ones.
 using Epoch = Id<struct EpochTag, uint64_t>;

@@ -6,7 +6,7 @@ namespace tercet::cli {
 void add_forget(Command root) {
   Command command = root.subcommand("forget", "Remove a node that is gone for good");
   auto& node = command.keep<std::string>();
-  command.option("NODE", &node, "It must be down. A host that comes back is emptied").required();
+  command.option("NODE", &node, "It must be down. A host loses its replicas").required();
 
   cluster_order(command, [&](const client::Cluster& cluster) {
     return cluster.forget(node).map([&] { return fmt::format("Forgot {}.", node); });

@@ -28,6 +28,7 @@ void add_commands(Command root) {
   add_move(root);
   add_recover(root);
   add_forget(root);
+  add_discard(root);
   add_token(root);
 
   // Without a cluster.

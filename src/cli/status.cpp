@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "cli/commands.h"
 #include "cli/common.h"
@@ -83,6 +84,26 @@ void print_guests(const api::Status& status) {
   }
 }
 
+void print_kept_replicas(const api::Status& status) {
+  std::map<uint64_t, std::vector<std::string>> rows;
+  for (const api::HostStatus& host : status.hosts) {
+    for (const auto& [id, name] : host.kept) {
+      std::vector<std::string>& row = rows[id];
+      if (row.empty()) row = {"?", std::to_string(id), ""};
+      if (!name.empty()) row.front() = name;
+      row.back() += (row.back().empty() ? "" : " ") + host.id;
+    }
+  }
+  if (rows.empty()) return;
+  Table table = {{"KEPT, NOT SERVED", "ID", "HOSTS"}};
+  for (const auto& [id, row] : rows) table.push_back(row);
+  fmt::print("\n");
+  print_table(table);
+  fmt::print(
+      "etcd does not list these replicas, or is older than they are. If etcd was restored from a "
+      "copy, put back the newest one. `tercet discard ID` deletes them.\n");
+}
+
 }  // namespace
 
 void add_status(Command root) {
@@ -96,6 +117,7 @@ void add_status(Command root) {
     if (!json) {
       print_nodes(*status);
       print_guests(*status);
+      print_kept_replicas(*status);
     } else if (status->is_for_tenant()) {
       print_json(api::TenantStatus{{status->guests.begin(), status->guests.end()}});
     } else {

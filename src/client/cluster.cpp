@@ -162,6 +162,10 @@ Result<> Cluster::forget(const std::string& node) const {
   return ask_leader("DELETE", path_of("nodes", node)).and_then(discard);
 }
 
+Result<> Cluster::discard_kept(const std::string& guest_id) const {
+  return ask_leader("DELETE", path_of("kept", guest_id)).and_then(discard);
+}
+
 Result<std::string> Cluster::issue_token(const std::string& tenant) const {
   return ask_leader("POST", path_of("tenants", tenant, "/token"))
       .and_then(json::parse<api::Token>)

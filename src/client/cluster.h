@@ -53,6 +53,7 @@ class Cluster {
   Result<> force_recovery(const std::string& name) const;
   Result<> set_draining(const std::string& host, bool draining) const;
   Result<> forget(const std::string& node) const;
+  Result<> discard_kept(const std::string& guest_id) const;
   // Any earlier token of that tenant stops working.
   Result<std::string> issue_token(const std::string& tenant) const;
   Result<> revoke_token(const std::string& tenant) const;

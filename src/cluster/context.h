@@ -21,6 +21,9 @@ struct Context {
   std::function<void(const std::string&)> log = [](const std::string&) {};
   // How long a host may leave etcd alone after timeouts, and so take to come back after an outage.
   Duration max_backoff = 3s;
+  // etcd has gone back in time: it was restored from a copy, or emptied. Nothing that this process
+  // has learnt from it can be trusted, so it must start again.
+  Task on_rollback = [] {};
 
   // Empty for a deletion, and for a record that cannot be read, which is logged.
   template <class Record>

@@ -8,11 +8,13 @@ namespace tercet::cluster {
 
 HostAgent::HostAgent(Context context, HostRecord self, SetResidencies set_residencies)
     : store_(context.loop, context.store, context.max_backoff),
-      context_{context.loop, context.network, store_, std::move(context.log)},
+      context_{context.loop,           context.network,     store_,
+               std::move(context.log), context.max_backoff, std::move(context.on_rollback)},
       set_residencies_(std::move(set_residencies)),
       deed_key_(keys::deed({self.id})),
       mirror_(context_, keys::residencies({self.id}),
               [this](const std::vector<Store::Item>& changes) { follow(changes); }),
+      publisher_(context_, {self.id}, mirror_),
       modules_(context_, [this](const std::string& module) { return needs(module); }),
       uplink_(context_, Uplink::identify(context_.loop, Role::kHost, keys::kHosts, self), mirror_,
               {.on_accept = [this] { store_.relax(); }, .on_behind = [this] { store_.relax(); }}) {}
@@ -25,25 +27,23 @@ bool HostAgent::ready() const { return mirror_.revision() != 0 && uplink_.accept
 
 void HostAgent::follow(const std::vector<Store::Item>& changes) {
   for (const Store::Item& item : changes) {
-    if (item.key == deed_key_) continue;
-    if (item.value) {
-      residencies_[item.key] = context_.read<Residency>(item);
-    } else {
-      residencies_.erase(item.key);
-    }
+    if (!keys::is_residency(item.key)) continue;
+    placements_.erase(item.key);
+    if (auto record = context_.read<PlacementRecord>(item)) placements_[item.key] = *record;
   }
-  std::vector<Residency> all;
-  for (const auto& [key, residency] : residencies_) {
-    // The host deletes what is left out, so a list with a hole in it is worse than none.
-    if (!residency) return;
-    all.push_back(*residency);
+  std::vector<Residency> residencies;
+  std::vector<Tombstone> tombstones;
+  for (const auto& [key, placement] : placements_) {
+    if (placement.residency) residencies.push_back(*placement.residency);
+    if (placement.tombstone) tombstones.push_back(*placement.tombstone);
   }
-  set_residencies_(all);
+  set_residencies_(std::move(residencies), std::move(tombstones));
+  publisher_.reconcile();
 }
 
 bool HostAgent::needs(const std::string& module) const {
-  return std::ranges::any_of(residencies_, [&](const auto& entry) {
-    return entry.second && entry.second->spec.module == module;
+  return std::ranges::any_of(placements_, [&](const auto& entry) {
+    return entry.second.residency && entry.second.residency->spec.module == module;
   });
 }
 

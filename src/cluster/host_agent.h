@@ -9,6 +9,7 @@
 
 #include "cluster/context.h"
 #include "cluster/gentle_store.h"
+#include "cluster/inventory_publisher.h"
 #include "cluster/mirror.h"
 #include "cluster/module_fetcher.h"
 #include "cluster/uplink.h"
@@ -18,7 +19,7 @@ namespace tercet::cluster {
 class HostAgent {
  public:
   // All of them, each time. The first call comes from a linearizable read.
-  using SetResidencies = std::function<void(const std::vector<Residency>&)>;
+  using SetResidencies = std::function<void(std::vector<Residency>, std::vector<Tombstone>)>;
 
   // Destroy the agent if the host's disk fails: the controller then knows at once that it is gone.
   HostAgent(Context context, HostRecord self, SetResidencies set_residencies);
@@ -26,6 +27,9 @@ class HostAgent {
   // Tries for as long as a guest here needs the module. Calls `done` with verified bytes only.
   void fetch_module(const std::string& hash, std::function<void(Bytes wasm)> done);
   size_t bytes_fetched(const std::string& hash) const { return modules_.bytes_fetched(hash); }
+
+  // For Host::Options::on_inventory.
+  void publish(InventoryReport report) { publisher_.publish(std::move(report)); }
 
   // It has its residencies, and the leading controller can place guests on it.
   bool ready() const;
@@ -40,8 +44,9 @@ class HostAgent {
   const Context context_;
   const SetResidencies set_residencies_;
   const std::string deed_key_;
-  std::map<std::string, std::optional<Residency>> residencies_;  // By key. Empty if unreadable.
+  std::map<std::string, PlacementRecord> placements_;  // By key.
   Mirror mirror_;
+  InventoryPublisher publisher_;
   ModuleFetcher modules_;
   Uplink uplink_;
 };

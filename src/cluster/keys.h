@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include <cctype>
 #include <optional>
 #include <string>
 #include <utility>
@@ -20,6 +21,7 @@ inline const std::string kHosts = kState + "hosts/";
 inline const std::string kControllers = kState + "controllers/";  // Every node follows this.
 inline const std::string kDrains = kState + "drains/";
 inline const std::string kModules = kState + "modules/";
+inline const std::string kKept = kState + "kept/";  // Each host writes its own.
 inline const std::string kTenants = kState + "tenants/";
 
 // Gateways follow this part of it.
@@ -42,6 +44,9 @@ inline std::optional<HostId> host_of_residency(const std::string& key) {
 inline std::string residency(const HostId& host, GuestId guest) {
   return fmt::format("{}{}", residencies(host), guest);
 }
+inline bool is_residency(const std::string& key) { return std::isdigit(key.back()) != 0; }
+// The host's copy of its record under kKept, which it does not follow.
+inline std::string own_kept(const HostId& host) { return residencies(host) + "kept"; }
 // Written by the host itself: see node/deed.h.
 inline std::string deed(const HostId& host) { return residencies(host) + "deed"; }
 

@@ -19,16 +19,41 @@ Mirror::Mirror(const Context& context, std::string prefix, OnChanges on_changes)
 
 void Mirror::refresh() {
   if (std::exchange(listing_, true)) return;
-  context_.store.list(prefix_, lifetime_.guard([this](const Result<Store::Listing>& listing) {
-    listing_ = false;
-    if (listing) return adopt(*listing);
-    retry_->set(context_.loop.now() + kRetry);
-  }));
+  const auto listed =
+      [this, seen = std::max(revision_, foreseen_)](const Result<Store::Listing>& listing) {
+        listing_ = false;
+        if (!listing) return retry_->set(context_.loop.now() + kRetry);
+        if (!contradicts(*listing, seen)) return adopt(*listing);
+        watch_.reset();
+        context_.on_rollback();
+      };
+  context_.store.list(prefix_, lifetime_.guard(listed));
+}
+
+// A linearizable read holds all that was seen before it was asked for. But a restored etcd may have
+// made as many revisions again by now, and then it is what they wrote that differs.
+bool Mirror::contradicts(const Store::Listing& listing, Store::Revision seen_before) const {
+  if (listing.revision < seen_before) return true;
+  if (listing.revision < revision_) return false;
+  const auto is_rewritten = [&](const Store::Item& item) {
+    const Store::Item held = get(item.key);
+    if (item.modified > revision_ || held.modified > listing.revision) return false;
+    return held.modified != item.modified || held.value != item.value;
+  };
+  // With no revision in which it can have been deleted.
+  const auto has_vanished = [&](const auto& entry) {
+    const auto& [key, held] = entry;
+    return std::max(held.modified, revision_) == listing.revision &&
+           !std::ranges::binary_search(listing.items, key, {}, &Store::Item::key);
+  };
+  return std::ranges::any_of(listing.items, is_rewritten) ||
+         std::ranges::any_of(items_, has_vanished);
 }
 
 void Mirror::foresee(std::vector<Store::Item> records) {
   if (revision_ == 0) return;
   std::erase_if(records, [&](const Store::Item& item) { return item.modified <= revision_; });
+  for (const Store::Item& item : records) foreseen_ = std::max(foreseen_, item.modified);
   apply(std::move(records));
 }
 

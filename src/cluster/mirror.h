@@ -1,4 +1,5 @@
-// A local copy of one prefix of etcd, kept by listing it and then watching it.
+// A local copy of one prefix of etcd, kept by listing it and then watching it. If a listing
+// shows that etcd has gone back in time, the copy is left as it is, and the context is told.
 #pragma once
 
 #include <map>
@@ -32,6 +33,7 @@ class Mirror {
   std::vector<Store::Item> under(const std::string& prefix) const;
 
  private:
+  bool contradicts(const Store::Listing& listing, Store::Revision seen_before) const;
   void adopt(const Store::Listing& listing);
   std::vector<Store::Item> differences(const Store::Listing& listing) const;
   void follow(std::vector<Store::Item> changes);
@@ -42,6 +44,7 @@ class Mirror {
   const OnChanges on_changes_;
   std::map<std::string, Store::Item> items_;
   Store::Revision revision_ = 0;
+  Store::Revision foreseen_ = 0;
   bool listing_ = false;
   std::unique_ptr<Store::Watch> watch_;
   std::unique_ptr<Timer> retry_;

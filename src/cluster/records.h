@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "model/assignment.h"
+#include "model/residency.h"
 #include "model/spec.h"
 
 namespace tercet::cluster {
@@ -19,8 +20,9 @@ struct NodeRecord {
   int64_t pid = 0;
   std::string admin;         // Its admin URL. A controller's also serves the management API.
   uint64_t incarnation = 0;  // Drawn by the node's agent: leave it zero.
+  WallTime started;          // Likewise.
 
-  TERCET_FIELDS(id, machine, pid, admin, incarnation)
+  TERCET_FIELDS(id, machine, pid, admin, incarnation, started)
 };
 
 struct HostRecord : NodeRecord {
@@ -31,20 +33,28 @@ struct HostRecord : NodeRecord {
   uint32_t memory_mib = 0;
   uint32_t mips = 0;
 
-  TERCET_FIELDS(id, machine, pid, admin, incarnation, address, data_dir, slots, memory_mib, mips)
+  TERCET_FIELDS(id, machine, pid, admin, incarnation, started, address, data_dir, slots, memory_mib,
+                mips)
 };
 
 struct GatewayRecord : NodeRecord {
   std::string url;  // Where clients reach it, as "http://host:port".
 
-  TERCET_FIELDS(id, machine, pid, admin, incarnation, url)
+  TERCET_FIELDS(id, machine, pid, admin, incarnation, started, url)
 };
 
 // The leader's is also kept under keys::kLeader.
 struct ControllerRecord : NodeRecord {
   Address address;  // Of its link listener.
 
-  TERCET_FIELDS(id, machine, pid, admin, incarnation, address)
+  TERCET_FIELDS(id, machine, pid, admin, incarnation, started, address)
+};
+
+// Written by a host while it keeps replicas that it does not serve.
+struct KeptRecord {
+  std::vector<KeptReplica> replicas;
+
+  TERCET_FIELDS(replicas)
 };
 
 // The rest is written by the leading controller alone.
@@ -64,8 +74,21 @@ struct GuestRecord {
   uint64_t rebuilds_before_epoch = 0;
   // By the operator. The guest is elsewhere only while that one cannot serve it.
   std::optional<GatewayId> chosen_gateway;
+  // See Residency for these.
+  uint64_t epoch_nonce = 0;
+  Lineage lineage;
+  bool suspended = false;
 
-  TERCET_FIELDS(spec, assignment, rebuilds, rebuilds_before_epoch, chosen_gateway)
+  TERCET_FIELDS(spec, assignment, rebuilds, rebuilds_before_epoch, chosen_gateway, epoch_nonce,
+                lineage, suspended)
+};
+
+// Of one guest on one host: one or the other. They share a key, so each replaces the other.
+struct PlacementRecord {
+  std::optional<Residency> residency;
+  std::optional<Tombstone> tombstone;
+
+  TERCET_FIELDS(residency, tombstone)
 };
 
 // Written before the module's chunks, so that no chunk is ever unaccounted for.
@@ -82,7 +105,7 @@ struct TenantRecord {
   TERCET_FIELDS(token_hash)
 };
 
-// Both exist for each record above, and for a Residency. Parsing refuses a format that this program
+// Both exist for each record above. Parsing refuses a format that this program
 // does not know.
 template <class Record>
 Bytes print_record(const Record& record);

@@ -53,17 +53,27 @@ void Uplink::register_self() {
   if (std::exchange(registering_, true)) return;
   const auto finish = [this](const Result<Store::Outcome>& outcome) {
     registering_ = false;
-    if (outcome && outcome->committed) registered_ = true;
+    if (outcome && outcome->committed) registered_at_ = outcome->revision;
   };
   const auto write = [this, finish](const Result<Store::Listing>& listing) {
     if (!listing) return finish(Store::Outcome{});
     const bool exists = !listing->items.empty() && listing->items.front().key == self_.key;
-    if (exists && registered_) return finish(Store::Outcome{});
+    if (exists && registered_at_ != 0) {
+      if (is_predecessor(listing->items.front())) return context_.on_rollback();
+      return finish(Store::Outcome{});
+    }
     context_.store.commit(
         {{{self_.key, exists ? listing->items.front().modified : 0}}, {{self_.key, self_.record}}},
         lifetime_.guard(finish));
   };
   context_.store.list(self_.key, lifetime_.guard(write));
+}
+
+// Only a restored etcd can bring back the record that this process has replaced.
+bool Uplink::is_predecessor(const Store::Item& record) const {
+  if (record.value == self_.record) return false;
+  const auto other = context_.read<NodeRecord>(record);
+  return record.modified <= registered_at_ || (other && other->started < self_.started);
 }
 
 void Uplink::follow_controllers() {
@@ -85,7 +95,7 @@ void Uplink::follow_controllers() {
 void Uplink::beat() {
   const Duration period = heartbeat_period(self_.hello.role);
   timer_->set(context_.loop.now() + period);
-  if (!registered_) register_self();
+  if (registered_at_ == 0) register_self();
   if (++beats_without_leader_ > ControllerLink::kPatience / period) {
     beats_without_leader_ = 0;
     controllers_.refresh();

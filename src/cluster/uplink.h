@@ -23,6 +23,7 @@ class Uplink {
     Hello hello;
     std::string key;
     Bytes record;
+    WallTime started;
   };
   struct Handler {
     // A leader listens that may have missed whatever was sent before.
@@ -36,9 +37,11 @@ class Uplink {
   template <class Record>
   static Identity identify(Loop& loop, Role role, const std::string& prefix, Record& record) {
     record.incarnation = draw_incarnation(loop);
+    record.started = loop.wall_time();
     return {{.role = role, .id = record.id, .incarnation = record.incarnation},
             prefix + record.id,
-            print_record(record)};
+            print_record(record),
+            record.started};
   }
 
   // `followed` is the node's view of its own work, which is refreshed if it falls behind.
@@ -56,6 +59,7 @@ class Uplink {
 
  private:
   void register_self();
+  bool is_predecessor(const Store::Item& record) const;
   void follow_controllers();
   void beat();
   ControllerLink* leader() const;
@@ -67,7 +71,7 @@ class Uplink {
   Mirror& followed_;
   const Handler handler_;
   bool registering_ = false;
-  bool registered_ = false;
+  Store::Revision registered_at_ = 0;
   Store::Revision accepted_in_ = 0;  // The leader's term.
   bool leaving_ = false;
   int beats_without_leader_ = 0;

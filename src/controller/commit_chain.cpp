@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/hash.h"
 #include "cluster/keys.h"
 
 namespace tercet::controller {
@@ -59,6 +60,16 @@ void CommitChain::disappoint() {
 void CommitChain::tick() {
   if (!in_flight_ && context_.loop.now() - sent_at_ >= kPulsePeriod) send_next();
   if (stuck()) disappoint();
+}
+
+// An etcd that was restored from a copy has forgotten the ids that were taken since, and hosts may
+// still keep those guests' replicas. It always gets a new leader, so each leader begins with a
+// random leap. JavaScript can hold the ids of the first few million leaders that start a guest.
+GuestId CommitChain::take_guest_id() {
+  if (!std::exchange(has_taken_guest_id_, true)) {
+    pulse_.last_guest.value += checksum(context_.loop.random_bytes(8)) >> 32;
+  }
+  return {++pulse_.last_guest.value};
 }
 
 bool CommitChain::stalled() const {

@@ -38,7 +38,7 @@ class CommitChain {
   void disappoint();
   void tick();
 
-  GuestId take_guest_id() { return {++pulse_.last_guest.value}; }
+  GuestId take_guest_id();
   // etcd is away. Decide nothing more: it would be out of date by the time it took effect.
   bool stalled() const;
   // And for so long that callers should wait no more.
@@ -57,6 +57,7 @@ class CommitChain {
 
   const cluster::Context& context_;
   cluster::PulseRecord pulse_;
+  bool has_taken_guest_id_ = false;
   Store::Revision revision_;
   const Handler handler_;
   std::deque<Step> steps_;

@@ -149,6 +149,10 @@ void Controller::forget(const std::string& node, Done<> done) {
   if (takes_command(done)) leader_->forget(node, std::move(done));
 }
 
+void Controller::discard(GuestId guest, Done<> done) {
+  if (takes_command(done)) leader_->discard(guest, std::move(done));
+}
+
 // A token that has just been issued works here at once, before the mirror shows it.
 void Controller::set_token(const std::string& tenant, const std::string& token_hash, Done<> done) {
   if (!takes_command(done)) return;

@@ -53,6 +53,8 @@ class Controller {
   void drain(const HostId& host, bool draining, Done<> done);
   // Declares a node that is down gone for good. If a host comes back, it comes back empty.
   void forget(const std::string& node, Done<> done);
+  // Has hosts delete what they keep of a guest that etcd does not place on them.
+  void discard(GuestId guest, Done<> done);
 
   // An empty hash revokes the tenant's token.
   void set_token(const std::string& tenant, const std::string& token_hash, Done<> done);

@@ -34,7 +34,9 @@ Leader::Leader(const Context& context, const Mirror& mirror, Roster& roster, Pul
       seats_(context, ledger_, health_, room_),
       gateways_(context, ledger_, roster),
       shelf_(context, mirror, chain_, ledger_, term),
-      starter_(context, roster, ledger_, shelf_, gateways_, health_, room_) {
+      starter_(context, roster, ledger_, shelf_, gateways_, health_, room_),
+      kept_(context, mirror, ledger_),
+      sweeper_(context, ledger_) {
   roster.begin_term(term, {.on_change = std::bind_front(&Leader::follow_node, this),
                            .on_reports = std::bind_front(&Leader::take_reports, this),
                            .on_quiesced = std::bind_front(&Leader::take_quiesced, this)});
@@ -78,11 +80,13 @@ void Leader::tick() {
   ready_ = ready_ || now - elected_at_ >= kRollCall || has_heard_everybody();
 
   if (decides()) {
+    kept_.tick();
     gateways_.tick();
     seats_.review_troubled();
     starter_.tick();
     room_.tick();
     shelf_.tick();
+    sweeper_.tick();
   } else if (chain_.stuck()) {
     starter_.cancel_all(check_writable().error());
   }

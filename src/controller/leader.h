@@ -7,8 +7,10 @@
 #include <string>
 
 #include "controller/gateway_keeper.h"
+#include "controller/kept_replicas.h"
 #include "controller/seat_keeper.h"
 #include "controller/starter.h"
+#include "controller/tombstone_sweeper.h"
 
 namespace tercet::controller {
 
@@ -39,6 +41,7 @@ class Leader {
   void force_recovery(const std::string& name, Done<> done);
   void drain(const HostId& host, bool draining, Done<> done);
   void forget(const std::string& node, Done<> done);
+  void discard(GuestId guest, Done<> done);
   void set_token(const std::string& tenant, const std::string& token_hash, Done<> done);
 
  private:
@@ -83,6 +86,8 @@ class Leader {
   GatewayKeeper gateways_;
   ModuleShelf shelf_;
   Starter starter_;
+  KeptReplicas kept_;
+  TombstoneSweeper sweeper_;
   std::list<Waiter> waiters_;
 };
 

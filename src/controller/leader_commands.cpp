@@ -101,6 +101,12 @@ void Leader::forget(const std::string& node, Done<> done) {
   done(refuse(Kind::kNotFound, "there is no node {}: see `tercet status`", node));
 }
 
+void Leader::discard(GuestId guest, Done<> done) {
+  if (const Outcome<> ordered = kept_.discard(guest); !ordered) return done(ordered);
+  context_.log(fmt::format("an operator discards what hosts keep of guest {}", guest));
+  chain_.when_committed(std::move(done));
+}
+
 void Leader::set_token(const std::string& tenant, const std::string& token_hash, Done<> done) {
   if (const Result<> named = check_name("tenant", tenant); !named) {
     return done(refuse(Kind::kInvalid, "{}", named.error().message));

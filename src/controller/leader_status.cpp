@@ -29,6 +29,7 @@ GuestStatus Leader::describe(const Guest& guest) const {
   if (const std::string obstacle = seats_.obstacle(guest); !obstacle.empty()) {
     status.reason += (status.reason.empty() ? "" : "; ") + obstacle;
   }
+  if (guest.record.suspended) status.reason = kept_.explain_suspension(guest);
   status.counters = report.counters;
   status.counters.rebuilds = guest.record.rebuilds;
   for (const Member& member : assignment.members()) {
@@ -57,7 +58,7 @@ Status Leader::status(const ControllerRecord& self) const {
 
   for (const auto& [id, record] : ledger_.hosts()) {
     status.hosts.push_back({record, roster_.is_up(Role::kHost, id.value), ledger_.is_draining(id),
-                            static_cast<uint32_t>(ledger_.guests_on(id).size())});
+                            static_cast<uint32_t>(ledger_.guests_on(id).size()), kept_.on(id)});
   }
   for (const auto& [id, record] : gateways_.gateways()) {
     status.gateways.push_back({record, roster_.is_up(Role::kGateway, id.value), owned[id]});

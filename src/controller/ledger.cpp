@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/hash.h"
 #include "cluster/keys.h"
 
 namespace tercet::controller {
@@ -28,6 +29,27 @@ std::set<HostId> landlords_of(const GuestRecord* record) {
 }
 
 Member member_of(const HostRecord& host) { return {HostId{host.id}, host.address, host.machine}; }
+
+std::vector<HostId> seats_of(const Assignment& assignment) {
+  std::vector<HostId> seats;
+  for (const Member& seat : assignment.seats) seats.push_back(seat.host);
+  return seats;
+}
+
+Lineage lineage_after(const GuestRecord& record, const Assignment& next) {
+  const Assignment& last = record.assignment;
+  Lineage lineage = record.lineage;
+  if (last.fresh && !next.fresh) lineage.first_seats = seats_of(next);
+  if (!last.fresh && seats_of(last) != seats_of(next)) ++lineage.swaps;
+  if (next.forced && next.epoch != last.epoch) ++lineage.forced_recoveries;
+  return lineage;
+}
+
+Residency residency_of(const GuestRecord& record) {
+  const Assignment& assignment = record.assignment;
+  return {record.spec,    assignment.epoch,     assignment.version, record.epoch_nonce,
+          record.lineage, seats_of(assignment), record.suspended};
+}
 
 }  // namespace
 
@@ -88,7 +110,8 @@ const Guest& Ledger::add(GuestSpec spec, Assignment assignment,
   assignment.version = 1;
   const Guest& guest = admit({.spec = std::move(spec),
                               .assignment = std::move(assignment),
-                              .chosen_gateway = std::move(chosen_gateway)});
+                              .chosen_gateway = std::move(chosen_gateway),
+                              .epoch_nonce = draw_nonce()});
   write(nullptr, &guest.record);
   return guest;
 }
@@ -100,12 +123,29 @@ void Ledger::choose_gateway(GuestId id, const GatewayId& gateway) {
 
 void Ledger::reassign(GuestId id, Assignment assignment) {
   Guest& guest = guests_.at(id);
+  advance(guest, guest.record, std::move(assignment));
+}
+
+void Ledger::set_suspended(GuestId id, bool suspended) {
+  Guest& guest = guests_.at(id);
   GuestRecord record = guest.record;
+  record.suspended = suspended;
+  Assignment assignment = record.assignment;
+  ++assignment.epoch.value;
+  assignment.forced = assignment.forced && !suspended;
+  advance(guest, std::move(record), std::move(assignment));
+}
+
+uint64_t Ledger::draw_nonce() const { return checksum(context_.loop.random_bytes(8)); }
+
+void Ledger::advance(Guest& guest, GuestRecord record, Assignment assignment) {
+  record.lineage = lineage_after(record, assignment);
   assignment.version = record.assignment.version + 1;
   if (assignment.newcomer && assignment.newcomer->named_in == 0) {
     assignment.newcomer->named_in = assignment.version;
   }
   if (assignment.epoch != record.assignment.epoch) {
+    record.epoch_nonce = draw_nonce();
     record.rebuilds_before_epoch = record.rebuilds;
     guest.epoch_since = context_.loop.now();
     guest.epoch_version = assignment.version;
@@ -210,16 +250,26 @@ void Ledger::write(const GuestRecord* before, const GuestRecord* after) {
   const std::set<HostId> new_hosts = landlords_of(after);
   std::vector<Store::Write> writes{
       {keys::kGuests + spec.name, after ? std::optional(print_record(*after)) : std::nullopt}};
+  const auto place = [&](const HostId& host, const PlacementRecord& record) {
+    writes.push_back({keys::residency(host, spec.id), print_record(record)});
+  };
+  const Tombstone tombstone =
+      after ? Tombstone{spec.id, false, after->assignment.version, after->lineage}
+            : Tombstone{.guest = spec.id, .stopped = true};
   for (const HostId& host : old_hosts) {
-    if (!new_hosts.contains(host)) writes.push_back({keys::residency(host, spec.id), std::nullopt});
+    if (!new_hosts.contains(host)) place(host, {.tombstone = tombstone});
   }
   for (const HostId& host : new_hosts) {
-    const Epoch epoch = after->assignment.epoch;
-    if (old_hosts.contains(host) && before->assignment.epoch == epoch) continue;
-    writes.push_back({keys::residency(host, spec.id),
-                      print_record(Residency{spec, epoch, after->assignment.version})});
+    const bool knows = old_hosts.contains(host) && before->lineage == after->lineage &&
+                       before->assignment.epoch == after->assignment.epoch;
+    if (!knows) place(host, {.residency = residency_of(*after)});
   }
   chain_.append(std::move(writes));
+}
+
+void Ledger::write_tombstone(const HostId& host, const Tombstone& tombstone) {
+  chain_.append({{keys::residency(host, tombstone.guest),
+                  print_record(PlacementRecord{.tombstone = tombstone})}});
 }
 
 std::string Ledger::machine_of(const HostId& host) const {
@@ -271,7 +321,9 @@ void Ledger::forget_host(const HostId& host) {
   }
   set_draining(host, false, false);
   set_host(host, std::nullopt, false);
-  chain_.append({{keys::kHosts + host.value, std::nullopt}});
+  chain_.append({{keys::kHosts + host.value, std::nullopt},
+                 {keys::kKept + host.value, std::nullopt},
+                 {keys::own_kept(host), std::nullopt}});
 }
 
 void Ledger::reinstate(GuestId id, const HostId& seat) {

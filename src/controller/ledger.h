@@ -58,7 +58,11 @@ class Ledger {
   void choose_gateway(GuestId id, const GatewayId& gateway);
   // Gives `assignment` the next version.
   void reassign(GuestId id, Assignment assignment);
+  // Either way the guest begins a new epoch.
+  void set_suspended(GuestId id, bool suspended);
   void remove(GuestId id);
+  // For a host on which the guest is not placed.
+  void write_tombstone(const HostId& host, const Tombstone& tombstone);
   // False if the report is out of date.
   bool take(const GuestReport& report);
 
@@ -90,6 +94,8 @@ class Ledger {
   };
 
   Guest& admit(cluster::GuestRecord record);
+  void advance(Guest& guest, cluster::GuestRecord record, Assignment assignment);
+  uint64_t draw_nonce() const;
   void enter(const Guest& guest);
   void withdraw(const Guest& guest);
   void rewrite(Guest& guest, cluster::GuestRecord record);

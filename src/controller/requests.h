@@ -46,6 +46,7 @@ struct HostStatus {
   bool up = false;
   bool draining = false;  // It is drained once it has no replicas.
   uint32_t replicas = 0;
+  std::vector<KeptReplica> kept;
 };
 
 struct GatewayStatus {

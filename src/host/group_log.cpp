@@ -11,30 +11,65 @@ constexpr size_t kMaxKeptBuffer = 1 << 20;
 // Only whole segments are discarded, and a quiet host would take hours to fill one.
 constexpr Duration kMaxSegmentAge = 20s;
 
+// Each record is its guest, one of these, and what that says.
+enum class Kind : uint8_t { kOfSeat, kResidency, kErasure };
+
+bool replay(std::map<GuestId, GroupLog::Records>& guests, Decoder& decoder,
+            protocol::Ticket ticket) {
+  const auto guest = decoder.take<GuestId>();
+  switch (decoder.take<Kind>()) {
+    case Kind::kOfSeat: {
+      auto record = decoder.take<protocol::LogRecord>();
+      return decoder.ok() && protocol::replay(guests[guest].log, std::move(record), ticket);
+    }
+    case Kind::kResidency:
+      guests[guest].residency = decoder.take<Residency>();
+      return decoder.ok();
+    case Kind::kErasure:
+      guests.erase(guest);
+      return decoder.ok();
+  }
+  return false;
+}
+
 }  // namespace
 
-Result<std::map<GuestId, protocol::SeatLog>> GroupLog::open(Disk& disk) {
-  std::map<GuestId, protocol::SeatLog> logs;
+Result<std::map<GuestId, GroupLog::Records>> GroupLog::open(Disk& disk) {
+  std::map<GuestId, Records> guests;
   bool understood = true;
-  auto log = storage::Log::open(
-      disk, {.segment_size = segment_size_}, [&](storage::Segment segment, SharedBytes block) {
-        note_segment(segment, ticket_);
-        for (Decoder decoder(block); understood && !decoder.at_end();) {
-          const auto guest = decoder.take<GuestId>();
-          auto record = decoder.take<protocol::LogRecord>();
-          understood = decoder.ok() && protocol::replay(logs[guest], std::move(record), ticket_);
-        }
-        ++ticket_;
-      });
+  auto log = storage::Log::open(disk, {.segment_size = segment_size_},
+                                [&](storage::Segment segment, SharedBytes block) {
+                                  note_segment(segment, ticket_);
+                                  for (Decoder decoder(block); understood && !decoder.at_end();) {
+                                    understood = replay(guests, decoder, ticket_);
+                                  }
+                                  ++ticket_;
+                                });
   TERCET_TRY(log);
   if (!understood) return fail("the log was written by another release: run that one, or wipe it");
   log_ = std::move(*log);
-  return logs;
+  return guests;
 }
 
 GroupLog::Ticket GroupLog::write(GuestId guest, const protocol::LogRecord& record) {
-  encode_to(block_, guest, record);
+  encode_to(block_, guest, Kind::kOfSeat, record);
   return ticket_;
+}
+
+GroupLog::Ticket GroupLog::write_residency(const Residency& residency) {
+  encode_to(block_, residency.spec.id, Kind::kResidency, residency);
+  return ticket_;
+}
+
+GroupLog::Ticket GroupLog::write_erasure(GuestId guest) {
+  encode_to(block_, guest, Kind::kErasure);
+  return ticket_;
+}
+
+GroupLog::Ticket GroupLog::first_retained(Ticket oldest_needed) const {
+  size_t at = 0;
+  while (at + 1 < segments_.size() && segments_[at + 1].first <= oldest_needed) ++at;
+  return segments_.empty() ? 0 : segments_[at].first;
 }
 
 void GroupLog::commit(Ticket oldest_needed) {

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 
+#include "model/residency.h"
 #include "protocol/seat_log.h"
 #include "runtime/lifetime.h"
 #include "runtime/loop.h"
@@ -22,16 +23,31 @@ class GroupLog {
     std::function<void(const Error&)> on_failure;
   };
 
+  // What the log holds of one guest.
+  struct Records {
+    std::optional<Residency> residency;  // The last that was written.
+    protocol::SeatLog log;
+  };
+
   GroupLog(Loop& loop, size_t segment_size, Handler handler)
       : loop_(loop), segment_size_(segment_size), handler_(std::move(handler)) {}
 
-  // Blocks. Returns what the disk holds of each guest.
-  Result<std::map<GuestId, protocol::SeatLog>> open(Disk& disk);
+  // Blocks.
+  Result<std::map<GuestId, Records>> open(Disk& disk);
 
   Ticket write(GuestId guest, const protocol::LogRecord& record);
+  Ticket write_residency(const Residency& residency);
+  // Voids all that was written of this guest.
+  Ticket write_erasure(GuestId guest);
+  // Of the last write so far.
+  Ticket latest_ticket() const { return block_.empty() ? ticket_ - 1 : ticket_; }
+  bool is_durable(Ticket ticket) const { return ticket < ticket_ - committing_; }
+
   bool can_commit() const { return !committing_ && !block_.empty(); }
   // Starts a sync, after which everything older than `oldest_needed` may go.
   void commit(Ticket oldest_needed);
+  // The oldest write that such a commit would leave on the disk.
+  Ticket first_retained(Ticket oldest_needed) const;
 
   // Writes older than this pin far more of the disk than the `live_bytes` that the seats need.
   Ticket overdue_before(size_t live_bytes) const;

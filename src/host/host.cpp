@@ -1,7 +1,6 @@
 #include "host/host.h"
 
 #include <algorithm>
-#include <limits>
 #include <set>
 
 #include "base/probe.h"
@@ -22,12 +21,12 @@ constexpr Duration kBusyLinkSilence = 25ms;
 
 Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
     : loop_(loop),
-      disk_(disk),
       options_(std::move(options)),
       log_(loop, options_.segment_size,
            {.on_synced =
                 [this](protocol::Ticket ticket) {
                   for (auto& [id, resident] : residents_) resident->seat().on_synced(ticket);
+                  if (inventory_.has_tombstones()) report_inventory();
                   stir();
                 },
             .on_failure = [this](const Error& error) { stop(error); }}),
@@ -39,6 +38,9 @@ Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
                 .stir = [this] { stir(); },
                 .on_disk_failure = [this](const Error& error) { stop(error); },
                 .warn = [this](const std::string& message) { warn(message); }},
+      inventory_(loop, disk, log_,
+                 {.on_snapshot_erased = [this] { report_inventory(); },
+                  .on_disk_failure = premises_.on_disk_failure}),
       report_timer_(loop.make_timer([this] {
         report_timer_set_for_.reset();
         expect_frames(loop_.now());
@@ -49,7 +51,7 @@ Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
 Result<std::unique_ptr<Host>> Host::open(Loop& loop, Network& network, Disk& disk,
                                          Options options) {
   std::unique_ptr<Host> host(new Host(loop, network, disk, std::move(options)));
-  TERCET_TRY(host->read_disk());
+  TERCET_TRY(host->inventory_.read_disk());
   auto listener = network.listen(host->options_.listen,
                                  [self = host.get()](auto link) { self->accept(std::move(link)); });
   TERCET_TRY(listener);
@@ -59,64 +61,62 @@ Result<std::unique_ptr<Host>> Host::open(Loop& loop, Network& network, Disk& dis
   return host;
 }
 
-Result<> Host::read_disk() {
-  auto logs = log_.open(disk_);
-  TERCET_TRY(logs);
-  found_logs_ = std::move(*logs);
-
-  const auto guests = storage::SnapshotFile::list(disk_);
-  TERCET_TRY(guests);
-  for (const GuestId guest : *guests) {
-    auto file = storage::SnapshotFile::open(disk_, guest);
-    TERCET_TRY(file);
-    vaults_[guest] = found_vaults_[guest] =
-        std::make_shared<Vault>(loop_, disk_, guest, std::move(*file));
-  }
-  return {};
-}
-
 // Residents.
 
-void Host::set_residencies(const std::vector<Residency>& residencies) {
+void Host::set_residencies(std::vector<Residency> residencies, std::vector<Tombstone> tombstones) {
   if (stopped_) return;
-  std::set<GuestId> wanted;
-  shortest_tick_ = Timing{}.tick;
-  for (const auto& [spec, epoch, version] : residencies) {
-    shortest_tick_ = std::min(shortest_tick_, spec.timing.tick);
-    wanted.insert(spec.id);
-    std::unique_ptr<Resident>& resident = residents_[spec.id];
-    if (!resident) {
-      resident = std::make_unique<Resident>(premises_, spec, epoch, std::move(found_logs_[spec.id]),
-                                            vault_of(spec.id));
-      resident->seat().witness().set_recorder(recorder_);
-    }
-    resident->seat().promise(epoch);
-    resident->seat().note_residency(version);
-  }
+  for (const GuestId erased : inventory_.obey(tombstones)) residents_.erase(erased);
+  residencies_ = std::move(residencies);
+  reconcile();
+}
 
-  const auto evict = [&](const auto& item) {
-    if (wanted.contains(item.first)) return false;
-    erase_snapshot(item.first);
-    return true;
-  };
-  std::erase_if(residents_, evict);
-  std::erase_if(found_vaults_, evict);
-  found_vaults_.clear();
-  found_logs_.clear();
-  std::erase_if(vaults_, [](const auto& item) { return item.second.expired(); });
+void Host::reconcile() {
+  std::set<GuestId> accepted;
+  shortest_tick_ = Timing{}.tick;
+  awaits_files_ = false;
+  for (const Residency& residency : residencies_) {
+    if (!inventory_.accept(residency)) continue;
+    accepted.insert(residency.spec.id);
+    serve(residency);
+  }
+  for (const GuestId guest : inventory_.guests()) {
+    if (accepted.contains(guest)) continue;
+    const auto resident = residents_.extract(guest);
+    inventory_.keep(guest,
+                    resident ? std::optional(resident.mapped()->seat().log()) : std::nullopt);
+  }
+  report_inventory();
   stir();
 }
 
-std::shared_ptr<Vault> Host::vault_of(GuestId guest) {
-  std::shared_ptr<Vault> vault = vaults_[guest].lock();
-  if (!vault) vaults_[guest] = vault = std::make_shared<Vault>(loop_, disk_, guest, nullptr);
-  return vault;
+void Host::serve(const Residency& residency) {
+  const GuestSpec& spec = residency.spec;
+  if (!residents_.contains(spec.id)) {
+    std::optional<Inventory::Files> files = inventory_.take(spec.id);
+    awaits_files_ |= !files;
+    if (!files) return;
+    residents_[spec.id] = std::make_unique<Resident>(
+        premises_, spec, residency.epoch, std::move(files->log), std::move(files->vault));
+    resident_of(spec.id)->seat().witness().set_recorder(recorder_);
+  }
+  shortest_tick_ = std::min(shortest_tick_, spec.timing.tick);
+  protocol::Seat& seat = resident_of(spec.id)->seat();
+  seat.promise(residency.epoch);
+  seat.note_residency(residency.version);
 }
 
-void Host::erase_snapshot(GuestId guest) {
-  vault_of(guest)->erase(lifetime_.guard([this](Result<> erased) {
-    if (!erased) stop(erased.error());
-  }));
+void Host::report_inventory() {
+  const InventoryReport report = inventory_.report();
+  const std::optional<InventoryReport> before = std::exchange(reported_, report);
+  if (stopped_ || before == report) return;
+  for (const KeptReplica& replica : report.kept) {
+    if (before && std::ranges::count(before->kept, replica) > 0) continue;
+    warn(fmt::format(
+        "keeping the replica of guest {} (id {}) without serving it: etcd does not list it, or is "
+        "older than it. See `tercet status`",
+        replica.name.empty() ? "?" : replica.name, replica.guest));
+  }
+  if (options_.on_inventory) options_.on_inventory(report);
 }
 
 Resident* Host::resident_of(GuestId guest) const {
@@ -247,11 +247,11 @@ void Host::expect_frames(RealTime now) {
 }
 
 void Host::commit() {
-  size_t live_bytes = 0;
+  size_t live_bytes = inventory_.log_weight();
   for (auto& [id, resident] : residents_) live_bytes += resident->seat().log_weight();
   const protocol::Ticket overdue = log_.overdue_before(live_bytes);
 
-  auto oldest_needed = std::numeric_limits<protocol::Ticket>::max();
+  protocol::Ticket oldest_needed = inventory_.rewrite_logs(overdue);
   for (auto& [id, resident] : residents_) {
     protocol::Seat& seat = resident->seat();
     if (seat.oldest_ticket().value_or(overdue) < overdue) {
@@ -260,11 +260,13 @@ void Host::commit() {
     }
     oldest_needed = std::min(oldest_needed, seat.oldest_ticket().value_or(oldest_needed));
   }
+  inventory_.rewrite_residencies(log_.first_retained(oldest_needed));
   log_.commit(oldest_needed);
 }
 
 void Host::patrol() {
   const RealTime now = loop_.now();
+  if (awaits_files_ && !stopped_) reconcile();
   for (auto& [id, resident] : residents_) resident->patrol(now);
   for (auto next = connections_.begin(); next != connections_.end();) {
     const auto connection = next++;
@@ -298,6 +300,7 @@ void Host::set_recorder(record::Recorder* recorder) {
 HostCounters Host::counters() const {
   HostCounters counters = counters_;
   counters.replicas = residents_.size();
+  counters.kept_replicas = reported_ ? reported_->kept.size() : 0;
   counters.syncs = log_.syncs();
   counters.log_bytes = log_.bytes_written();
   return counters;

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "host/inventory.h"
 #include "host/resident.h"
 #include "model/assignment.h"
 #include "model/record.h"
@@ -18,6 +19,7 @@ namespace tercet::host {
 
 struct HostCounters {
   uint64_t replicas = 0;
+  uint64_t kept_replicas = 0;  // On the disk, and served to nobody.
   uint64_t frames_sent = 0;
   uint64_t frames_received = 0;
   uint64_t syncs = 0;
@@ -39,6 +41,8 @@ class Host {
     std::function<void(const Error&)> on_failure;
     // Something that the operator should know of, though the host goes on.
     std::function<void(const std::string&)> on_warning;
+    // After the first set_residencies(), and whenever the report has changed.
+    std::function<void(const InventoryReport&)> on_inventory;
   };
 
   // Reads the disk, and listens. It serves no guest until set_residencies().
@@ -47,9 +51,10 @@ class Host {
 
   Address address() const { return address_; }
 
-  // All of them; whatever else the disk holds is deleted. The first call must come from a
-  // linearizable read made after this process started, for that is what fences old gateways.
-  void set_residencies(const std::vector<Residency>& residencies);
+  // All of both that etcd holds. Whatever else the disk holds is kept, and served to nobody. The
+  // first call must come from a linearizable read made after this process started, for that is what
+  // fences old gateways.
+  void set_residencies(std::vector<Residency> residencies, std::vector<Tombstone> tombstones = {});
 
   // Null to stop recording.
   void set_recorder(record::Recorder* recorder);
@@ -70,9 +75,9 @@ class Host {
   using Connections = std::list<Connection>;
 
   Host(Loop& loop, Network& network, Disk& disk, Options options);
-  Result<> read_disk();
-  std::shared_ptr<Vault> vault_of(GuestId guest);
-  void erase_snapshot(GuestId guest);
+  void reconcile();
+  void serve(const Residency& residency);
+  void report_inventory();
   Resident* resident_of(GuestId guest) const;
 
   void accept(std::unique_ptr<Link> link);
@@ -90,17 +95,15 @@ class Host {
   void warn(const std::string& message) const;
 
   Loop& loop_;
-  Disk& disk_;
   const Options options_;
   GroupLog log_;
   Programs programs_;
   const Premises premises_;
 
-  // What the disk held, until etcd has said whose it is.
-  std::map<GuestId, protocol::SeatLog> found_logs_;
-  std::map<GuestId, std::shared_ptr<Vault>> found_vaults_;
-  // A vault outlives its resident until its jobs are done, and the guest may be back before that.
-  std::map<GuestId, std::weak_ptr<Vault>> vaults_;
+  Inventory inventory_;
+  std::vector<Residency> residencies_;
+  std::optional<InventoryReport> reported_;  // Empty until etcd has spoken.
+  bool awaits_files_ = false;                // Some guest may serve, and does not yet.
   std::map<GuestId, std::unique_ptr<Resident>> residents_;
 
   std::unique_ptr<Listener> listener_;

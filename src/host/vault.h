@@ -37,6 +37,8 @@ class Vault : public std::enable_shared_from_this<Vault> {
   // Of all its jobs so far.
   Duration cpu_time() const { return cpu_->used(); }
 
+  bool is_busy() const { return !jobs_.empty(); }
+
   void store(const Checkpoint& checkpoint, std::vector<Delta> deltas,
              std::function<void(Result<>)> done);
   void restore(SharedProgram program, const GuestSpec& spec, std::function<void(Restored)> done);

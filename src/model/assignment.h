@@ -74,15 +74,6 @@ struct Assignment {
                 fresh, forced, forgotten)
 };
 
-// All that a host is told of one of its guests, whether it has a seat or a newcomer.
-struct Residency {
-  GuestSpec spec;
-  Epoch epoch;
-  uint64_t version = 0;  // The assignment's, when this was written.
-
-  TERCET_FIELDS(spec, epoch, version)
-};
-
 enum class ReplicaState : uint8_t {
   kVoting,
   kSlow,        // It votes, but lags.

@@ -27,7 +27,9 @@ Result<bool> Deed::matches(const Store::Item& recorded) {
     if (recorded.value == held_) return true;
     return fail(
         "{} belongs to another host or cluster, or etcd has lost its data. Check --id and --etcd, "
-        "or restore etcd. To give up the replicas in that folder, empty it",
+        "or put back the newest copy of etcd's data that you have. With an older copy, hosts keep "
+        "the guests that were deployed or moved since, but cannot serve them. To give up the "
+        "replicas in that folder, empty it",
         file_.parent_path().string());
   }
   if (!recorded.value) {

@@ -1,7 +1,7 @@
 // Ties a host's disk to its name in one etcd, by a random number that both hold.
 //
-// A host deletes every replica that etcd does not list for it. So a wrong --etcd or --id, or an
-// etcd that has lost its data, would otherwise empty the disks of the whole cluster.
+// With a wrong --etcd or --id, or an etcd that has lost its data, a host would otherwise join as if
+// it were empty, and act on what is meant for another.
 #pragma once
 
 #include <filesystem>

@@ -28,6 +28,7 @@ class HostRole final : public Role {
     };
     options.bytes_fetched = [this](const std::string& hash) { return agent_->bytes_fetched(hash); };
     options.on_warning = [this](const std::string& warning) { node_.log().warning(warning); };
+    options.on_inventory = [this](const InventoryReport& report) { agent_->publish(report); };
     // Exiting tells the gateways and the controller at once, and they move the replicas.
     options.on_failure = [this](const Error& error) {
       node_.give_up({fmt::format("the disk failed: {}. Mend it, then restart", error.message)});
@@ -60,6 +61,8 @@ class HostRole final : public Role {
   void measure(Metrics& metrics) const override {
     const host::HostCounters counters = host_->counters();
     metrics.gauge("tercet_host_replicas", "Replicas here, newcomers included.", counters.replicas);
+    metrics.gauge("tercet_host_kept_replicas", "Replicas on the disk that etcd does not let serve.",
+                  counters.kept_replicas);
     metrics.counter("tercet_host_frames_sent_total", "Frames sent.", counters.frames_sent);
     metrics.counter("tercet_host_frames_received_total", "Frames received.",
                     counters.frames_received);
@@ -81,12 +84,12 @@ class HostRole final : public Role {
     return record;
   }
 
-  void adopt(const std::vector<Residency>& residencies) {
+  void adopt(std::vector<Residency> residencies, std::vector<Tombstone> tombstones) {
     const Result<bool> ours = deed_->matches(agent_->deed());
     if (!ours) return node_.give_up(ours.error());
     if (!*ours) return;
     adopted_ = true;
-    host_->set_residencies(residencies);
+    host_->set_residencies(std::move(residencies), std::move(tombstones));
   }
 
   Node& node_;

@@ -1,5 +1,7 @@
 #include "node/management_api.h"
 
+#include <absl/strings/numbers.h>
+
 #include "http/headers.h"
 #include "node/credentials.h"
 #include "node/page.h"
@@ -78,6 +80,13 @@ void ManagementApi::add_operator_routes() {
   });
   route("DELETE", "/v1/nodes/*", [this](const Exchange& exchange) {
     controller_.forget(exchange.name, when_done(exchange));
+  });
+  route("DELETE", "/v1/kept/*", [this](const Exchange& exchange) {
+    GuestId guest;
+    if (!absl::SimpleAtoi(exchange.name, &guest.value)) {
+      return exchange.refuse(400, "give the guest's id, a number: see `tercet status`");
+    }
+    controller_.discard(guest, when_done(exchange));
   });
   route("POST", "/v1/tenants/*/token", [this](const Exchange& exchange) { issue_token(exchange); });
   route("DELETE", "/v1/tenants/*/token", [this](const Exchange& exchange) {

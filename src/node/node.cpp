@@ -11,6 +11,7 @@
 #include "net/address.h"
 #include "node/credentials.h"
 #include "node/injection.h"
+#include "node/restart.h"
 
 namespace tercet::node {
 namespace {
@@ -146,7 +147,13 @@ void Node::describe(cluster::NodeRecord& record) const {
 }
 
 cluster::Context Node::context() {
-  return {loop_, *network_, *store_, [this](const std::string& line) { log_.info(line); }};
+  cluster::Context context{loop_, *network_, *store_};
+  context.log = [this](const std::string& line) { log_.info(line); };
+  context.on_rollback = [this] {
+    log_.warning("etcd has gone back in time, as after a restore: starting again");
+    give_up(restart_process());
+  };
+  return context;
 }
 
 Result<> Node::serve(Role& role) {

@@ -51,6 +51,7 @@ std::vector<Node> in_natural_order(std::vector<Node> nodes) {
 api::HostStatus view(const controller::HostStatus& host) {
   api::HostStatus status{view_node(host.record, host.up), host.record.address, host.record.data_dir,
                          host.record.slots, host.replicas};
+  for (const KeptReplica& kept : host.kept) status.kept.push_back({kept.guest.value, kept.name});
   if (host.up && host.draining) status.state = host.replicas == 0 ? "drained" : "draining";
   return status;
 }

@@ -195,12 +195,8 @@ std::optional<Ticket> Seat::oldest_ticket() const {
 }
 
 void Seat::rewrite_log() {
-  rewritten_ = effects_.write(Reset{});
-  for (Index index = log_.first(); index <= log_.last(); ++index) {
-    effects_.write(log_[index]);
-    if (const auto& time = log_.note(index).proposal) effects_.write(Proposal{index, *time});
-  }
-  effects_.write(Wholeness{log_.whole});
+  rewritten_ =
+      write_whole(log_, [this](const LogRecord& record) { return effects_.write(record); });
 }
 
 }  // namespace tercet::protocol

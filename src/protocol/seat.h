@@ -78,6 +78,7 @@ class Seat {
   void on_synced(Ticket ticket);
   // The oldest write that is still needed.
   std::optional<Ticket> oldest_ticket() const;
+  const SeatLog& log() const { return log_; }
   size_t log_weight() const { return log_.weight(); }
   // Writes all that is needed again, so that older writes are not.
   void rewrite_log();

@@ -22,4 +22,13 @@ bool replay(SeatLog& log, LogRecord record, Ticket ticket) {
   return true;
 }
 
+Ticket write_whole(const SeatLog& log, const std::function<Ticket(const LogRecord&)>& write) {
+  write(Reset{});
+  for (Index index = log.first(); index <= log.last(); ++index) {
+    write(log[index]);
+    if (const auto& time = log.note(index).proposal) write(Proposal{index, *time});
+  }
+  return write(Wholeness{log.whole});
+}
+
 }  // namespace tercet::protocol

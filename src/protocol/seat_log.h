@@ -1,6 +1,7 @@
 // A seat's log and its own proposals, as they are written to the host's disk and read back.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <variant>
 
@@ -42,5 +43,8 @@ struct SeatLog : EntryLog<SeatNote> {
 // Applies one record that was read back. The disk's oldest records may be gone. False if no seat
 // can have written it.
 [[nodiscard]] bool replay(SeatLog& log, LogRecord record, Ticket ticket);
+
+// Writes the records that replay to `log`, whatever came before them. Returns their ticket.
+Ticket write_whole(const SeatLog& log, const std::function<Ticket(const LogRecord&)>& write);
 
 }  // namespace tercet::protocol

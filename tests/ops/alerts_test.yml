@@ -88,6 +88,7 @@ tests:
       - {series: 'tercet_gateways{job="tercet", state="up"}', values: 2x20 0x20}
       - {series: 'up{job="tercet", node="h1"}', values: 1x20 0x20}
       - {series: 'tercet_ready{job="tercet", node="h2"}', values: 1x20 0x20}
+      - {series: 'tercet_host_kept_replicas{node="h3"}', values: 0x20 1x20}
       - {series: 'tercet_gateway_latency_seconds_bucket{le="0.025"}', values: 0+100x20 2090+90x20}
       - {series: 'tercet_gateway_latency_seconds_bucket{le="0.05"}', values: 0+100x41}
       - {series: 'tercet_gateway_latency_seconds_bucket{le="+Inf"}', values: 0+100x41}
@@ -99,4 +100,5 @@ tests:
           - {labels: '{alertname="TercetNoLeader"}', value: 1}
           - {labels: '{alertname="TercetNoGateway"}', value: 1}
           - {labels: '{alertname="TercetNodeDown"}', value: 2}
+          - {labels: '{alertname="TercetKeptReplicas"}', value: 1}
           - {labels: '{alertname="TercetSlowReplies"}', value: 1}

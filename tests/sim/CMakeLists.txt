@@ -13,7 +13,7 @@ add_dependencies(tests simulate)
 
 add_test(NAME sim.seeds COMMAND simulate --seeds 2000 --probes)
 foreach(story calls noisy-neighbour-calls newcomer-stalls newcomers-unreachable
-              wrong-calendar all-calendars-wrong)
+              wrong-calendar all-calendars-wrong etcd-restored)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
 endforeach()
 add_test(NAME sim.planted-bugs-apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/planted/run --check)

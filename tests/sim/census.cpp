@@ -38,6 +38,7 @@ void Census::follow(const std::vector<Store::Item>& changes) {
     if (const auto old = ids_.extract(item.key);
         old && (!record || record->spec.id != old.mapped())) {
       narration_.say("etcd: guest {} is stopped", old.mapped());
+      on_members(old.mapped(), members_of(guests_.at(old.mapped()).assignment), {});
       guests_.erase(old.mapped());
       stopped_.insert(old.mapped());
     }
@@ -46,12 +47,27 @@ void Census::follow(const std::vector<Store::Item>& changes) {
     if (narration_.tracing()) {
       narration_.say("etcd: guest {} {}", guest, describe(record->assignment));
     }
-    if (stopped_.contains(guest)) narration_.violation("guest id {} is used again", guest);
+    const std::string& seed = seeds_.try_emplace(guest, record->spec.seed).first->second;
+    if (stopped_.contains(guest) || seed != record->spec.seed) {
+      narration_.violation("guest id {} is used again", guest);
+    }
     const auto before = guests_.extract(guest);
     guests_[guest] = *record;
+    on_members(guest, before ? members_of(before.mapped().assignment) : Hosts(),
+               members_of(record->assignment));
     if (before) check_change(before.mapped(), *record);
   }
   if (changed) check_placement();
+}
+
+void Census::recount() {
+  ids_.clear();
+  guests_.clear();
+  stopped_.clear();
+  for (const Store::Item& item : etcd_.list(cluster::keys::kGuests).items) {
+    const GuestRecord record = cluster::parse_record<GuestRecord>(*item.value).value();
+    guests_[ids_[item.key] = record.spec.id] = record;
+  }
 }
 
 void Census::count_machines() {

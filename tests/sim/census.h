@@ -24,6 +24,12 @@ class Census {
 
   // A guest that has accepted inputs got a new seat.
   std::function<void(const cluster::GuestRecord&)> on_swap;
+  // With each revision of a guest's record, the last included.
+  using Hosts = std::vector<HostId>;
+  std::function<void(GuestId, const Hosts& before, const Hosts& after)> on_members;
+
+  // etcd has been restored from a copy: takes it as it now is.
+  void recount();
 
  private:
   void follow(const std::vector<Store::Item>& changes);
@@ -38,6 +44,7 @@ class Census {
   std::map<std::string, GuestId> ids_;  // By key.
   std::map<GuestId, cluster::GuestRecord> guests_;
   std::set<GuestId> stopped_;
+  std::map<GuestId, std::string> seeds_;  // Of every guest that any copy of etcd has had.
   size_t machines_ = 0;
   // Placed while the cluster had under three machines, and not spread out again since.
   std::set<GuestId> crowded_;

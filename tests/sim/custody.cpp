@@ -39,6 +39,7 @@ bool Custody::may_damage(const Machine& host) const {
 }
 
 void Custody::note_damage(const Machine& host, Toll toll) {
+  ever_damaged_.insert(host.name);
   for (const auto& [guest, record] : census_.guests()) {
     damages_[{guest, host.name}] = {scheduler_.now(), host.lives, toll == Toll::kAtNextStart};
   }

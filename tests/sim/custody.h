@@ -17,6 +17,7 @@ class Custody {
   Custody(World& world, const Narration& narration, Fleet& fleet, Census& census, Clients& clients);
 
   bool may_damage(const Machine& host) const;
+  bool has_damaged(const Machine& host) const { return ever_damaged_.contains(host.name); }
   // Rot takes its toll only when the disk is next read.
   enum class Toll { kAtOnce, kAtNextStart };
   // Its current process, if any, proves nothing: only a later one reads the disk again.
@@ -46,6 +47,7 @@ class Custody {
   const Census& census_;
   Clients& clients_;
   std::map<Seat, Damage> damages_;
+  std::set<std::string> ever_damaged_;
   std::map<std::pair<GuestId, record::EntryId>, Instant> sealed_;
 };
 

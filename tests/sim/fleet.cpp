@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/probe.h"
 #include "sim/describe.h"
 
 namespace tercet::sim {
@@ -18,10 +19,19 @@ Record record_of(const Machine& machine) {
 }
 
 template <class Kind>
-Kind& install(Machine& machine, World& world, const Narration& narration, FakeLoop::Pace pace) {
+Kind& install(Fleet& fleet, Machine& machine, World& world, const Narration& narration) {
   machine.node = std::make_unique<Kind>(world, narration, machine.name);
-  machine.node->process.loop.pace = pace;
   machine.node->process.loop.step_wall_clock(machine.calendar_error);
+  machine.node->process.loop.pace = fleet.plan().pace;
+  machine.node->on_rollback = [&] {
+    TERCET_PROBE("node: found that etcd went back");
+    if (!world.etcd.was_restored())
+      narration.violation("{} thinks that etcd went back", machine.name);
+    machine.node->process.loop.after(0ns, [&] {
+      fleet.kill(machine);
+      world.scheduler.after(20ms, [&] { fleet.start(machine); });
+    });
+  };
   return static_cast<Kind&>(*machine.node);
 }
 
@@ -91,7 +101,7 @@ void Fleet::start(Machine& machine) {
   machine.started = world_.scheduler.now();
   world_.fabric.power_on(machine.name);
   if (machine.role == Role::kController) {
-    return install<ControllerNode>(machine, world_, narration_, plan_.pace)
+    return install<ControllerNode>(*this, machine, world_, narration_)
         .open(record_of<cluster::ControllerRecord>(machine));
   }
   Witness& witness = swear_in(machine);
@@ -110,7 +120,7 @@ void Fleet::start_host(Machine& machine, Witness& witness) {
   };
   host::Host::Options options = plan_.host;
   options.on_failure = give_up;
-  const Result<> opened = install<HostNode>(machine, world_, narration_, plan_.pace)
+  const Result<> opened = install<HostNode>(*this, machine, world_, narration_)
                               .open(machine.disk, self, options, witness);
   if (opened) return;
   give_up(opened.error());
@@ -120,7 +130,7 @@ void Fleet::start_host(Machine& machine, Witness& witness) {
 void Fleet::start_gateway(Machine& machine, Witness& witness) {
   gateway::Gateway::Options options = plan_.gateway;
   options.place_call = std::bind_front(std::ref(on_call), std::ref(machine));
-  install<GatewayNode>(machine, world_, narration_, plan_.pace)
+  install<GatewayNode>(*this, machine, world_, narration_)
       .open(record_of<cluster::GatewayRecord>(machine), options, witness);
 }
 

@@ -7,7 +7,9 @@ Node::Node(World& world, const Narration& narration, const std::string& name)
       context_{process.loop, process.network, process.store,
                [&narration, name](const std::string& line) {
                  narration.say("{} logs: {}", name, line);
-               }} {}
+               }} {
+  context_.on_rollback = [this] { on_rollback(); };
+}
 
 Result<> HostNode::open(Disk& disk, cluster::HostRecord self, host::Host::Options options,
                         record::Recorder& recorder) {
@@ -18,6 +20,7 @@ Result<> HostNode::open(Disk& disk, cluster::HostRecord self, host::Host::Option
     agent_->fetch_module(hash, std::move(done));
   };
   options.bytes_fetched = [this](const std::string& hash) { return agent_->bytes_fetched(hash); };
+  options.on_inventory = [this](const InventoryReport& report) { agent_->publish(report); };
   auto host = host::Host::open(process.loop, process.network, disk, std::move(options));
   TERCET_TRY(host);
   host_ = std::move(*host);

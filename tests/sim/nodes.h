@@ -25,6 +25,8 @@ class Node {
   virtual bool ready() const = 0;
 
   Process process;
+  // It has found that etcd went back in time.
+  Task on_rollback;
 
  protected:
   cluster::Context context_;

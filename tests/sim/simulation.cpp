@@ -30,6 +30,7 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
       census(world, narration, fleet),
       clients(world, narration, fleet, census),
       custody(world, narration, fleet, census, clients),
+      retention(world, narration, fleet, census),
       spec_(setup.spec) {
   world.fabric.latency = setup.latency;
   fleet.on_event = std::bind_front(&Simulation::observe, this);
@@ -165,7 +166,14 @@ void Simulation::demand_progress() {
   await("the disks to drop what is not theirs", 5s, [&] { return disks_are_tidy(); });
 }
 
+// An old or damaged disk can bring back a replica whose tombstone its host had already carried out.
+// That alone needs an operator.
 bool Simulation::disks_are_tidy() {
+  const auto is_expected = [&](const Machine& host) {
+    return may_keep_replicas || custody.has_damaged(host);
+  };
+  for (const GuestId guest : retention.kept(is_expected)) retention.discard(guest);
+  if (!retention.is_settled()) return false;
   for (Machine* host : fleet.with_role(Role::kHost)) {
     const std::vector<GuestId> guests = storage::SnapshotFile::list(host->disk).value();
     for (const GuestId guest : guests) {

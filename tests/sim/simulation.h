@@ -6,6 +6,7 @@
 
 #include "sim/admissions.h"
 #include "sim/custody.h"
+#include "sim/retention.h"
 
 namespace tercet::sim {
 
@@ -54,6 +55,9 @@ class Simulation {
   Census census;
   Clients clients;
   Custody custody;
+  Retention retention;
+  // Hosts may be left with replicas that etcd does not list, even if their disks were not damaged.
+  bool may_keep_replicas = false;
   // Lets a story strike at the worst moment.
   std::function<void(Machine&, GuestId, const record::Event&)> on_event;
 

@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "sim/calls_story.h"
+#include "sim/etcd_restored.h"
 #include "sim/noisy_neighbour.h"
 #include "sim/scenes.h"
 #include "sim/slow_guests.h"
@@ -302,6 +303,7 @@ constexpr std::array kStories = {
     Story{"calls", 0, calls_across_restarts},
     Story{"wrong-calendar", 0, one_wrong_calendar},
     Story{"all-calendars-wrong", 0, all_calendars_wrong},
+    Story{"etcd-restored", 0, etcd_restored},
     Story{"newcomer-stalls", 0, newcomer_stalls},
     Story{"newcomers-unreachable", 0, newcomers_unreachable},
 };

@@ -71,6 +71,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} on {{ $labels.machine }} does not answer, or is not ready."
 
+      - alert: TercetKeptReplicas
+        expr: tercet_host_kept_replicas > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} keeps replicas that etcd does not let it serve. Was etcd restored from an old copy?"
+
       - alert: TercetSlowReplies
         expr: histogram_quantile(0.99, rate(tercet_gateway_latency_seconds_bucket[1m])) > 0.025
         for: 5m

@@ -75,7 +75,10 @@ Result<> FakeDisk::rename(const std::string& from, const std::string& to) {
   return change_name({from, to, visible_.at(from)});
 }
 
-Result<> FakeDisk::remove(const std::string& name) { return rename(name, ""); }
+Result<> FakeDisk::remove(const std::string& name) {
+  if (on_remove && visible_.contains(name)) on_remove(name);
+  return rename(name, "");
+}
 
 Result<> FakeDisk::sync_names() {
   TERCET_TRY(admit_change());

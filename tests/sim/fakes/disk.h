@@ -43,6 +43,9 @@ class FakeDisk final : public Disk {
 
   uint64_t bytes_used() const;
 
+  // Called when a process removes a file that exists.
+  std::function<void(const std::string& name)> on_remove;
+
  private:
   class FakeFile;
   struct Change {

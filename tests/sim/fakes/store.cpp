@@ -110,6 +110,13 @@ void Etcd::break_watches() {
   for (FakeWatch* watch : watches_) watch->break_off();
 }
 
+void Etcd::restore(const Copy& copy) {
+  was_restored_ = true;
+  items_ = copy.items;
+  history_ = copy.history;
+  break_watches();
+}
+
 // A request that has left is served whatever becomes of its sender.
 template <class Reply>
 void FakeStore::call(std::function<Reply()> serve, std::function<void(Result<Reply>)> done) {

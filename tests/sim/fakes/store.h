@@ -25,6 +25,15 @@ class Etcd {
 
   void break_watches();
 
+  struct Copy {
+    std::map<std::string, Store::Item> items;
+    std::vector<std::vector<Store::Item>> history;
+  };
+  Copy copy() const { return {items_, history_}; }
+  // Its revision goes back too. `on_revision` is not called.
+  void restore(const Copy& copy);
+  bool was_restored() const { return was_restored_; }
+
   // While false, calls time out and watches are silent. A commit may still happen late.
   bool available = true;
   // Calls that time out although they take effect.
@@ -46,6 +55,7 @@ class Etcd {
   std::map<std::string, Store::Item> items_;
   std::vector<std::vector<Store::Item>> history_;  // From revision 2 on.
   std::vector<FakeWatch*> watches_;
+  bool was_restored_ = false;
 };
 
 // One process's client.

@@ -30,10 +30,12 @@ void Stage::start_host(const std::string& id, uint32_t slots, const std::string&
   HostRecord self{{.id = id, .machine = machine}, id + ":" + port};
   self.slots = slots;
   referee_.add_host(id, machine, slots);
-  host.agent.emplace(host.context(), self, [&host](const std::vector<Residency>& residencies) {
-    host.residencies = residencies;
-    ++host.updates;
-  });
+  host.agent.emplace(host.context(), self,
+                     [&host](const auto& residencies, const auto& tombstones) {
+                       host.residencies = residencies;
+                       ++host.updates;
+                       host.agent->publish({.settled = tombstones});
+                     });
 }
 
 void Stage::start_gateway(const std::string& id) {

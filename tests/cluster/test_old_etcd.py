@@ -1,0 +1,114 @@
+"""etcd is restored from an old copy of its data, and later from its newest."""
+
+import contextlib
+import shutil
+
+import faults
+from harness import ClusterTest, request, wait_until
+
+TRANSFER = {"from": 0, "to": 1, "amount": 7}
+
+
+class OldEtcd(ClusterTest):
+    def setUp(self):
+        self.start(hosts=7, gateways=1)
+        self.cluster.deploy("older", "payments", "--on", "h1,h2,h3")
+        self.paid = {}
+        self.pay("older")
+        self.copy_etcd("old")
+
+    @contextlib.contextmanager
+    def etcd_stopped(self, alone):
+        self.cluster.kill("e1") if alone else self.cluster.down()
+        yield self.cluster.folder / "etcd"
+        self.cluster.up()
+
+    def copy_etcd(self, name):
+        with self.etcd_stopped(alone=True) as data:
+            shutil.copytree(data, self.cluster.folder / name)
+
+    def restore_etcd(self, name, alone=False):
+        with self.etcd_stopped(alone) as data:
+            shutil.rmtree(self.cluster.folder / "replaced", ignore_errors=True)
+            data.rename(self.cluster.folder / "replaced")
+            (self.cluster.folder / name).rename(data)
+            (self.cluster.folder / "replaced").rename(self.cluster.folder / f"before-{name}")
+
+    def pay(self, guest):
+        self.paid[guest] = self.paid.get(guest, 0) + TRANSFER["amount"]
+        reply = self.cluster.insist(guest, "POST", "/transfer", TRANSFER)
+        self.assertEqual(reply.status, 200, reply.body)
+        self.assertEqual(reply.json["to_balance"], 1_000_000 + self.paid[guest])
+
+    def deploy_newer(self):
+        """Part of its ledger is in its snapshots, and part only in the logs."""
+        self.cluster.deploy("newer", "payments", "--on", "h1,h4,h5")
+        self.pay("newer")
+        faults.await_checkpoint(self.cluster, "h4")
+        self.pay("newer")
+        return self.cluster.guest("newer")["id"]
+
+    def keepers(self, name):
+        return {host["id"] for host in self.cluster.status()["hosts"]
+                if any(kept["name"] == name for kept in host["kept"])}
+
+    def snapshots(self, guest_id):
+        return list(self.cluster.folder.glob(f"**/snapshot-{guest_id:016x}"))
+
+    def outlive_an_old_copy(self, alone):
+        newer = self.deploy_newer()
+        self.restore_etcd("old", alone)
+        wait_until("the old copy is in force", lambda: not self.cluster.guest("newer"))
+        self.pay("older")
+        self.assertEqual(len(self.snapshots(newer)), 3)
+        wait_until("status shows them", lambda: self.keepers("newer") == {"h1", "h4", "h5"})
+        self.assertEqual(self.cluster.metrics("h4")["tercet_host_kept_replicas"], 1)
+        self.assertIn("tercet discard", self.cluster.run("status").stdout)
+
+        self.cluster.deploy("meanwhile", "payments", "--on", "h2,h4,h6")
+        self.assertNotEqual(self.cluster.guest("meanwhile")["id"], newer)
+        self.pay("meanwhile")
+
+        self.restore_etcd("before-old", alone)
+        wait_until("the newest copy is in force", lambda: self.cluster.guest("newer"))
+        self.cluster.await_whole()
+        self.pay("newer")
+        self.pay("older")
+
+    def test_a_newer_guest_is_kept_and_serves_again_under_the_newest_copy(self):
+        self.outlive_an_old_copy(alone=False)
+
+    def test_the_same_holds_when_etcd_is_restored_under_running_nodes(self):
+        self.outlive_an_old_copy(alone=True)
+
+    def test_only_an_operator_deletes_what_etcd_does_not_list(self):
+        newer = self.deploy_newer()
+        self.restore_etcd("old")
+        wait_until("status shows them", lambda: len(self.keepers("newer")) == 3)
+        self.assertRefused(self.cluster.run("discard", newer, check=False), "--force")
+        self.assertEqual(len(self.snapshots(newer)), 3)
+        self.cluster.run("discard", newer, "--force")
+        wait_until("they are gone", lambda: not self.keepers("newer") and not self.snapshots(newer))
+        self.pay("older")
+
+    def test_a_guest_whose_seats_have_moved_waits_and_says_why(self):
+        # These two miss the word to delete, so together they hold a whole, stale ledger.
+        for host in ("h1", "h2"):
+            self.cluster.kill(host)
+            wait_until("it is replaced", lambda: host not in self.cluster.seats("older"))
+            self.pay("older")
+        self.restore_etcd("old")
+        guest = wait_until("it says why", lambda: "etcd is older" in (
+            guest := self.cluster.guest("older"))["reason"] and guest)
+        self.assertProblem(request("GET", guest["url"] + "/balance/1"), 503)
+        self.restore_etcd("before-old")
+        self.pay("older")
+
+    def test_the_word_to_delete_waits_for_a_host_that_is_away(self):
+        guest = self.cluster.guest("older")["id"]
+        wait_until("it has snapshots", lambda: len(self.snapshots(guest)) == 3)
+        self.cluster.kill("h1")
+        self.cluster.run("stop", "older")
+        self.cluster.down()
+        self.cluster.up()
+        wait_until("all are gone", lambda: not self.snapshots(guest))
