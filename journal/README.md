@@ -15,6 +15,7 @@ before any code.
 - [A joint quorum for swaps](joint-quorum-for-swaps.md): the first plan for changing a seat could lose a saved input.
 - [Following the gateway's clock](following-the-gateways-clock.md): by bounds, since a neighbour could move an average.
 - [No calendar may age a key](three-clocks.md): one machine with two votes charged a payment twice, so a guest now has three times.
+- [Calls across restarts](calls-across-restarts.md): a result can be in four places, and each needs its rule.
 - [The log on disk](log-on-disk.md): zeroed, reused segments and plain `fdatasync`; `O_DIRECT` did not pay.
 
 ## Timing
@@ -70,6 +71,7 @@ before any code.
 - [Screening modules](screening-modules.md): a hostile module could keep wabt busy for over 20 s.
 - [Reading as an attacker](reading-as-an-attacker.md): four holes, found and closed.
 - [Whose word counts](whose-word-counts.md): one tenant's slow guests kept another's on a paused host.
+- [Telling of a dead guest](telling-of-a-dead-guest.md): when a guest has started, and why a halted one gives no 202.
 - [The live page](live-page.md): showing the operator what no tenant may see.
 
 ## Knowing that it works

@@ -177,14 +177,14 @@ bool Desk::awaits(OutputKind kind, uint64_t id) const {
     case OutputKind::kLog:
       return !last_log_line_ || id > *last_log_line_;
     case OutputKind::kHalt:
-      return !halt_reason_;
+      return !halt_voted_;
   }
   return false;
 }
 
 // Either can come first. In a new epoch the replicas repeat the halt only after their admission.
 void Desk::notice_halt() {
-  if (halt_reason_ || has_halted(sequencer_.lifecycle())) room_.stop_acknowledging();
+  if (halt_voted_ || has_halted(sequencer_.lifecycle())) room_.stop_acknowledging();
 }
 
 void Desk::on_voted(Output output) {
@@ -204,7 +204,7 @@ void Desk::on_voted(Output output) {
       last_log_line_ = output.id;
       break;
     case OutputKind::kHalt:
-      halt_reason_ = output.payload.view();
+      halt_voted_ = true;
       break;
   }
   if (spec_.timing.release == ReleaseRule::kScheduled) {
@@ -229,6 +229,8 @@ void Desk::release(const Output& output, const WaitingRoom::Asker& asker) {
     calls_.place(output.id, output.payload.view());
   } else if (output.kind == OutputKind::kLog) {
     keep_in_log(output);
+  } else {
+    halt_reason_ = output.payload.view();
   }
 }
 

@@ -87,7 +87,8 @@ class Desk final : private protocol::Sequencer::Effects {
   std::deque<Output> log_;
   size_t log_bytes_ = 0;
   std::optional<uint64_t> last_log_line_;
-  std::optional<std::string> halt_reason_;
+  bool halt_voted_ = false;
+  std::optional<std::string> halt_reason_;  // Once released, and so after its last log lines.
 
   std::optional<uint64_t> reported_;
   uint64_t requests_ = 0;

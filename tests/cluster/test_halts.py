@@ -15,7 +15,7 @@ class Halts(ClusterTest):
 
     def test_deploy_fails_with_the_reason_if_the_guest_dies_while_it_starts(self):
         self.assertRefused(self.try_deploy(WORK, "--env=DEATH=trap"), "trapped: unreachable")
-        self.assertRefused(self.try_deploy(WORK, "--env=DEATH=these"),
+        self.assertRefused(self.try_deploy(WORK, "--env=DEATH=these", "--release=scheduled"),
                            "exited with status 1", "these are my last words")
         self.assertEqual(self.cluster.guest("mortal")["state"], "halted")
 

@@ -300,7 +300,7 @@ constexpr std::array kStories = {
     Story{"two-disks-lost", 80, two_disks_lost},
     Story{"noisy-neighbour", 100, noisy_neighbour},
     Story{"noisy-neighbour-calls", 0, noisy_neighbour_with_calls},
-    Story{"calls", 0, calls_across_restarts},
+    Story{"calls", 100, calls_across_restarts},
     Story{"wrong-calendar", 0, one_wrong_calendar},
     Story{"all-calendars-wrong", 0, all_calendars_wrong},
     Story{"etcd-restored", 0, etcd_restored},
