@@ -69,6 +69,7 @@ before any code.
 
 - [What a tenant may ask](what-a-tenant-may-ask.md): anything that tells of hosts is the timing channel again.
 - [Screening modules](screening-modules.md): a hostile module could keep wabt busy for over 20 s.
+- [Checking modules in a child](checking-modules-in-a-child.md): 48 bytes killed a controller.
 - [Reading as an attacker](reading-as-an-attacker.md): four holes, found and closed.
 - [Whose word counts](whose-word-counts.md): one tenant's slow guests kept another's on a paused host.
 - [Telling of a dead guest](telling-of-a-dead-guest.md): when a guest has started, and why a halted one gives no 202.

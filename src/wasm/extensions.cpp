@@ -84,6 +84,8 @@ std::optional<Extension> extension_of(wabt::Opcode opcode) {
       return kThreads;
     case kMiscellaneousPrefix:
       return between(code, 0x13, 0x16) ? std::optional(kWideArithmetic) : std::nullopt;
+    default:
+      break;
   }
   if (between(code, 0x06, 0x0a) || between(code, 0x18, 0x19) || code == 0x1f) return kExceptions;
   if (between(code, 0x12, 0x13)) return kTailCalls;

@@ -78,7 +78,7 @@ class HostileModules(AdmissionTest):
         self.assertRefusal(tenant.deploy(modules.LOOP_IN_GLOBAL), "not constant")
 
     def test_one_that_takes_too_much_memory_is_refused(self):
-        if b"libasan" in harness.TERCET.read_bytes():
+        if re.search(b"__[at]san_init", harness.TERCET.read_bytes()):
             self.skipTest("a sanitizer's heap is reserved before the limit is set")
         self.assertRefusal(Tenant(self.cluster, "mal").deploy(modules.GREEDY), "MiB of memory")
 
