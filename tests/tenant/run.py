@@ -24,11 +24,12 @@ class Issuer(http.server.BaseHTTPRequestHandler):
         self.end_headers()
 
 
-def ask(url, body=None, headers={}):
+def ask(url, body=None, headers=None):
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     try:
         response = direct.open(
-            urllib.request.Request(url, body and json.dumps(body).encode(), headers), timeout=60)
+            urllib.request.Request(url, body and json.dumps(body).encode(), headers or {}),
+            timeout=60)
     except urllib.error.HTTPError as refusal:
         response = refusal
     with response:
