@@ -64,6 +64,7 @@ before any code.
 - [A crowd of deployments](a-crowd-of-deployments.md): each refusal cost two more handshakes.
 - [Ticking together](ticking-together.md): a common phase for gateways on different machines, and what it costs.
 - [When to give up a newcomer](giving-up-a-newcomer.md): it earns its time by what it receives and replays.
+- [Slow or stalled](slow-or-stalled.md): hosts report processor time, and one judge replaced five limits. Where a Go module's second goes.
 
 ## Tenants and operators
 

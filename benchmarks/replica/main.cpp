@@ -76,12 +76,12 @@ void measure_restore(Shop& shop, storage::SnapshotFile& file, std::string_view l
     shop.replica.reset();
     bytes = 0;
     const RealTime start = real_now();
-    replica::Restorer restorer(shop.program, shop.spec);
+    replica::Restorer restorer(shop.spec);
     for (const auto reader = file.read(); const auto piece = reader->next().value();) {
       TERCET_CHECK(restorer.apply(*piece));
       bytes += piece->data.size();
     }
-    shop.replica = restorer.finish(hash).value();
+    shop.replica = restorer.finish(shop.program, hash).value();
     milliseconds.push_back(to_milliseconds(real_now() - start));
   }
   fmt::print("restore of {} MiB, {}: {} ms\n", bytes >> 20, label, spread(milliseconds));

@@ -184,7 +184,7 @@ void Resident::lose_snapshot(const Error& error) {
 void Resident::install_snapshot(const protocol::Rebuild& order) {
   if (installing_ || (order.suppliers.empty() && order.at_least > Checkpoint{}.index)) return;
   installing_ = true;
-  if (!order.suppliers.empty()) return when_loaded([this, order] { download(order); });
+  if (!order.suppliers.empty()) return download(order);
 
   vault_->erase(lifetime_.guard([this](Result<> erased) {
     if (!erased) return premises_.on_disk_failure(erased.error());
@@ -207,7 +207,11 @@ void Resident::download(const protocol::Rebuild& order) {
     seat_.on_installed(checkpoint);
     adopt(std::move(replica));
   };
-  download_ = std::make_unique<Download>(premises_.loop, premises_.network, *vault_, program_,
+  const auto await_program = [this](const std::function<void(SharedProgram)>& take) {
+    when_loaded([this, take] { take(program_); });
+  };
+  when_loaded([] {});  // So that it loads meanwhile.
+  download_ = std::make_unique<Download>(premises_.loop, premises_.network, *vault_, await_program,
                                          spec_, order, std::move(handler));
 }
 

@@ -52,12 +52,12 @@ void Upload::read_next() {
       }));
 }
 
-Download::Download(Loop& loop, Network& network, Vault& vault, SharedProgram program,
+Download::Download(Loop& loop, Network& network, Vault& vault, AwaitProgram await_program,
                    const GuestSpec& spec, protocol::Rebuild order, Handler handler)
     : loop_(loop),
       network_(network),
       vault_(vault),
-      program_(std::move(program)),
+      await_program_(std::move(await_program)),
       spec_(spec),
       order_(std::move(order)),
       handler_(std::move(handler)),
@@ -74,7 +74,7 @@ void Download::try_next_supplier() {
   attempt_.renew();
   checkpoint_.reset();
   parts_queued_ = 0;
-  import_ = vault_.begin_import(program_, spec_);
+  import_ = vault_.begin_import(spec_);
   link_ = network_.connect(supplier.address);
   link_->start({[this](SharedBytes message) { on_message(std::move(message)); },
                 [this] { try_next_supplier(); }});
@@ -110,13 +110,18 @@ void Download::on_message(SharedBytes message) {
     }));
   } else {
     link_.reset();
-    vault_.finish_import(import_, *checkpoint_, attempt_.guard([this](auto replica) {
-      if (!replica) return on_error(replica.error());
-      const auto on_done = handler_.on_done;
-      on_done(Checkpoint(*checkpoint_), std::move(*replica));
-    }));
+    await_program_(attempt_.guard([this](SharedProgram program) { finish(std::move(program)); }));
   }
   expect_message();
+}
+
+void Download::finish(SharedProgram program) {
+  vault_.finish_import(import_, std::move(program), *checkpoint_,
+                       attempt_.guard([this](auto replica) {
+                         if (!replica) return on_error(replica.error());
+                         const auto on_done = handler_.on_done;
+                         on_done(Checkpoint(*checkpoint_), std::move(*replica));
+                       }));
 }
 
 void Download::on_error(const Vault::ImportError& error) {

@@ -50,19 +50,23 @@ class Download {
     std::function<void(const Error&)> on_disk_failure;
   };
 
-  Download(Loop& loop, Network& network, Vault& vault, SharedProgram program, const GuestSpec& spec,
-           protocol::Rebuild order, Handler handler);
+  // Calls back once the guest's module is loaded, which goes on while the snapshot comes.
+  using AwaitProgram = std::function<void(std::function<void(SharedProgram)>)>;
+
+  Download(Loop& loop, Network& network, Vault& vault, AwaitProgram await_program,
+           const GuestSpec& spec, protocol::Rebuild order, Handler handler);
 
  private:
   void try_next_supplier();
   void on_message(SharedBytes message);
+  void finish(SharedProgram program);
   void on_error(const Vault::ImportError& error);
   void expect_message(Duration extra_patience = 0ns);
 
   Loop& loop_;
   Network& network_;
   Vault& vault_;
-  const SharedProgram program_;
+  const AwaitProgram await_program_;
   const GuestSpec& spec_;
   const protocol::Rebuild order_;
   const Handler handler_;

@@ -15,8 +15,7 @@ std::optional<storage::SnapshotReader> reader_of(const storage::SnapshotFile* fi
 
 class Vault::Import {
  public:
-  Import(SharedProgram program, GuestSpec spec)
-      : program_(std::move(program)), spec_(std::move(spec)) {}
+  explicit Import(GuestSpec spec) : spec_(std::move(spec)) {}
 
   Imported<> add(Disk& disk, const SharedBytes& part) {
     if (error_) return tl::unexpected(*error_);
@@ -26,7 +25,7 @@ class Vault::Import {
       auto writer = storage::SnapshotWriter::create(disk, spec_.id);
       if (!writer) return abort(ImportFault::kDisk, writer.error());
       writer_ = std::move(*writer);
-      restorer_.emplace(program_, spec_);
+      restorer_.emplace(spec_);
     }
     const auto delta = decode<Delta>(*piece);
     if (!delta) return abort(ImportFault::kBadSnapshot, {"a piece is malformed"});
@@ -36,11 +35,12 @@ class Vault::Import {
     return {};
   }
 
-  Imported<std::unique_ptr<replica::Replica>> finish(const Checkpoint& checkpoint,
+  Imported<std::unique_ptr<replica::Replica>> finish(const SharedProgram& program,
+                                                     const Checkpoint& checkpoint,
                                                      std::unique_ptr<storage::SnapshotFile>& file) {
     if (error_) return tl::unexpected(*error_);
     if (!writer_) return abort(ImportFault::kBadSnapshot, {"it is empty"});
-    auto replica = restorer_->finish(checkpoint.hash);
+    auto replica = restorer_->finish(program, checkpoint.hash);
     if (!replica) return abort(ImportFault::kBadSnapshot, replica.error());
     auto written = writer_->finish(checkpoint);
     if (!written) return abort(ImportFault::kDisk, written.error());
@@ -54,7 +54,6 @@ class Vault::Import {
     return tl::unexpected(*error_);
   }
 
-  SharedProgram program_;
   GuestSpec spec_;
   PartJoiner joiner_;
   std::unique_ptr<storage::SnapshotWriter> writer_;
@@ -111,11 +110,11 @@ void Vault::restore(SharedProgram program, const GuestSpec& spec,
       [this, program, spec]() -> Restored {
         auto reader = reader_of(file_.get());
         if (!reader) return replica::Replica::start(program, spec);
-        replica::Restorer restorer(program, spec);
+        replica::Restorer restorer(spec);
         for (;;) {
           const auto piece = reader->next();
           TERCET_TRY(piece);
-          if (!*piece) return restorer.finish(reader->checkpoint().hash);
+          if (!*piece) return restorer.finish(program, reader->checkpoint().hash);
           TERCET_TRY(restorer.apply(**piece));
         }
       },
@@ -137,8 +136,8 @@ void Vault::erase(std::function<void(Result<>)> done) {
       });
 }
 
-std::shared_ptr<Vault::Import> Vault::begin_import(SharedProgram program, const GuestSpec& spec) {
-  return std::make_shared<Import>(std::move(program), spec);
+std::shared_ptr<Vault::Import> Vault::begin_import(const GuestSpec& spec) {
+  return std::make_shared<Import>(spec);
 }
 
 void Vault::import_part(std::shared_ptr<Import> import, SharedBytes part,
@@ -146,11 +145,12 @@ void Vault::import_part(std::shared_ptr<Import> import, SharedBytes part,
   enqueue([this, import, part] { return import->add(disk_, part); }, std::move(done));
 }
 
-void Vault::finish_import(std::shared_ptr<Import> import, const Checkpoint& checkpoint,
+void Vault::finish_import(std::shared_ptr<Import> import, SharedProgram program,
+                          const Checkpoint& checkpoint,
                           std::function<void(Imported<std::unique_ptr<replica::Replica>>)> done) {
   enqueue(
-      [this, import, checkpoint] {
-        auto replica = import->finish(checkpoint, file_);
+      [this, import, program = std::move(program), checkpoint] {
+        auto replica = import->finish(program, checkpoint, file_);
         if (replica) broken_.reset();
         return replica;
       },

@@ -46,10 +46,11 @@ class Vault : public std::enable_shared_from_this<Vault> {
 
   // The snapshot is written and restored as it comes, and replaces the old one only if it hashes
   // to its checkpoint.
-  std::shared_ptr<Import> begin_import(SharedProgram program, const GuestSpec& spec);
+  std::shared_ptr<Import> begin_import(const GuestSpec& spec);
   void import_part(std::shared_ptr<Import> import, SharedBytes part,
                    std::function<void(Imported<>)> done);
-  void finish_import(std::shared_ptr<Import> import, const Checkpoint& checkpoint,
+  void finish_import(std::shared_ptr<Import> import, SharedProgram program,
+                     const Checkpoint& checkpoint,
                      std::function<void(Imported<std::unique_ptr<replica::Replica>>)> done);
 
  private:

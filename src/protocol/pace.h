@@ -15,24 +15,35 @@ class Pace {
   // The last entry that the second-fastest replica has executed.
   Index passed() const { return marks_.empty() ? 0 : marks_.back().index; }
 
-  void advance(Index index, RealTime now) {
+  // `took` is how long ago that entry was sealed.
+  void advance(Index index, Duration took, RealTime now) {
     if (index <= passed()) return;
-    marks_.push_back({index, now});
+    marks_.push_back({index, now, took});
     // Lags beyond the bound need not be told apart.
     while (marks_.size() > 1 && now - marks_[1].when > kMaxGap) marks_.pop_front();
   }
 
   Duration lag(Index executed, RealTime now) const {
-    if (executed >= passed()) return 0ns;
-    const auto mark = std::ranges::upper_bound(marks_, executed, {}, &Mark::index);
-    return now - mark->when;
+    return executed >= passed() ? 0ns : now - first_after(executed).when;
+  }
+
+  // No two hosts are quite alike, so work that takes them all seconds spreads them out too.
+  bool is_slow(Index executed, RealTime now) const {
+    return executed < passed() &&
+           lag(executed, now) > std::max(kSlowLag, first_after(executed).took / 4);
   }
 
  private:
   struct Mark {
     Index index;
     RealTime when;
+    Duration took;
   };
+
+  const Mark& first_after(Index executed) const {
+    return *std::ranges::upper_bound(marks_, executed, {}, &Mark::index);
+  }
+
   std::deque<Mark> marks_;
 };
 

@@ -109,8 +109,8 @@ bool Roster::swap_is_safe() const {
          reached(Quorum{*quorum_.next_seats}, &Peer::synced) >= swap_target_;
 }
 
-void Roster::measure_pace(RealTime now) {
-  pace_.advance(reached(Quorum{quorum_.seats}, &Peer::executed), now);
+void Roster::measure_pace(RealTime sealed, RealTime now) {
+  pace_.advance(executed_by_two(), now - sealed, now);
 }
 
 ReplicaState Roster::state(Slot slot, RealTime now) const {
@@ -122,7 +122,7 @@ ReplicaState Roster::state(Slot slot, RealTime now) const {
     const bool excused = peer.at_work || (slot == newcomer_ && peer.catch_up.is_lenient());
     return peer.down && !excused ? ReplicaState::kDown : ReplicaState::kCatchingUp;
   }
-  const bool slow = lag(slot, now) > kSlowLag && now - peer.since > kProbation;
+  const bool slow = pace_.is_slow(peer.executed, now) && now - peer.since > kProbation;
   return slow ? ReplicaState::kSlow : ReplicaState::kVoting;
 }
 

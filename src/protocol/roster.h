@@ -92,7 +92,10 @@ class Roster {
   // Whether all that was saved before prepare_swap() is on a majority of the new seats too.
   bool swap_is_safe() const;
 
-  void measure_pace(RealTime now);
+  // The last entry that two seats have executed.
+  Index executed_by_two() const { return reached(Quorum{quorum_.seats}, &Peer::executed); }
+  // `sealed` is when that entry was.
+  void measure_pace(RealTime sealed, RealTime now);
   const Pace& pace() const { return pace_; }
   Duration lag(Slot slot, RealTime now) const { return pace_.lag(peers_[slot]->executed, now); }
   ReplicaState state(Slot slot, RealTime now) const;

@@ -205,7 +205,8 @@ void Sequencer::handle(Slot slot, Progress& progress, RealTime now) {
   if (!peer.admitted()) return;
 
   count_saved();
-  roster_.measure_pace(now);
+  const Index passed = roster_.executed_by_two();
+  roster_.measure_pace(log_.contains(passed) ? log_.note(passed).when : now, now);
   overload_.observe(run_queue(), now);
   hear_appetite(progress);
   cut_log(now);

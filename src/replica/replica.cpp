@@ -10,8 +10,7 @@ class Program {
 };
 
 struct Replica::Parts {
-  static Result<std::unique_ptr<Parts>> reserve(std::shared_ptr<const Program> program,
-                                                const GuestSpec& spec);
+  static Result<std::unique_ptr<Parts>> reserve(const GuestSpec& spec);
 
   std::shared_ptr<const Program> program;
   Memories memories;
@@ -43,7 +42,7 @@ Result<> check_header_names(std::string_view option, const std::vector<std::stri
   return {};
 }
 
-Result<> check_limits(const wasm::Module& module, const GuestSpec& spec) {
+Result<> check_limits(const GuestSpec& spec) {
   TERCET_TRY(check_range("mips", spec.mips, guest::Clock::kMaxMips));
   TERCET_TRY(check_range("memory-mib", spec.memory_mib, Memories::kMaxGuestMebibytes));
   TERCET_TRY(check_range("key-limit", spec.key_limit, kMaxKeyLimit));
@@ -57,6 +56,10 @@ Result<> check_limits(const wasm::Module& module, const GuestSpec& spec) {
   if (environment > kMaxEnvironment) {
     return fail("the environment is {} bytes, but may be {} at most", environment, kMaxEnvironment);
   }
+  return {};
+}
+
+Result<> check_memory(const wasm::Module& module, const GuestSpec& spec) {
   const uint64_t needed = module.memory() ? module.memory()->initial * wasm::kWasmPageSize : 0;
   if (needed > uint64_t{spec.memory_mib} << 20) {
     return fail(
@@ -82,9 +85,9 @@ Result<> check_fits(const Program& program, const GuestSpec& spec) {
     return replica->snapshot();
   });
   TERCET_TRY(snapshot);
-  Restorer restorer(borrowed, spec);
+  Restorer restorer(spec);
   TERCET_TRY(restorer.apply(snapshot->delta));
-  TERCET_TRY(restorer.finish(snapshot->hash));
+  TERCET_TRY(restorer.finish(borrowed, snapshot->hash));
   return {};
 }
 
@@ -92,23 +95,25 @@ size_t address_space_for(const GuestSpec& spec) {
   return (size_t{spec.memory_mib} << 20) + KeyTable::memory_for(spec);
 }
 
-Result<std::unique_ptr<Replica::Parts>> Replica::Parts::reserve(
-    std::shared_ptr<const Program> program, const GuestSpec& spec) {
-  TERCET_TRY(check_limits(program->executable.module, spec));
+Result<std::unique_ptr<Replica::Parts>> Replica::Parts::reserve(const GuestSpec& spec) {
+  TERCET_TRY(check_limits(spec));
   auto memories = Memories::reserve(spec);
   TERCET_TRY(memories);
-  return std::make_unique<Parts>(Parts{std::move(program), std::move(*memories)});
+  return std::make_unique<Parts>(Parts{.memories = std::move(*memories)});
 }
 
 Result<std::unique_ptr<Replica>> Replica::start(std::shared_ptr<const Program> program,
                                                 const GuestSpec& spec) {
-  auto parts = Parts::reserve(std::move(program), spec);
+  auto parts = Parts::reserve(spec);
   TERCET_TRY(parts);
-  return open(std::move(*parts), spec, {});
+  return open(std::move(*parts), std::move(program), spec, {});
 }
 
-Result<std::unique_ptr<Replica>> Replica::open(std::unique_ptr<Parts> parts, const GuestSpec& spec,
-                                               ByteView core) {
+Result<std::unique_ptr<Replica>> Replica::open(std::unique_ptr<Parts> parts,
+                                               std::shared_ptr<const Program> program,
+                                               const GuestSpec& spec, ByteView core) {
+  TERCET_TRY(check_memory(program->executable.module, spec));
+  parts->program = std::move(program);
   auto engine = Engine::open(parts->program->executable, spec, parts->memories, core);
   TERCET_TRY(engine);
   parts->engine = std::move(*engine);
@@ -158,8 +163,7 @@ bool Replica::scrub(double fraction) {
 
 void Replica::corrupt(uint64_t entropy) { parts_->memories.guest->corrupt(entropy); }
 
-Restorer::Restorer(std::shared_ptr<const Program> program, const GuestSpec& spec)
-    : spec_(spec), parts_(Replica::Parts::reserve(std::move(program), spec)) {}
+Restorer::Restorer(const GuestSpec& spec) : spec_(spec), parts_(Replica::Parts::reserve(spec)) {}
 Restorer::Restorer(Restorer&&) noexcept = default;
 Restorer& Restorer::operator=(Restorer&&) noexcept = default;
 Restorer::~Restorer() = default;
@@ -170,14 +174,15 @@ Result<> Restorer::apply(const Delta& delta) {
   return (*parts_)->memories.apply(delta);
 }
 
-Result<std::unique_ptr<Replica>> Restorer::finish(const Digest& expected) {
+Result<std::unique_ptr<Replica>> Restorer::finish(std::shared_ptr<const Program> program,
+                                                  const Digest& expected) {
   auto parts = std::exchange(parts_, fail("the replica has been restored already"));
   TERCET_TRY(parts);
   // The hash comes first, so that nothing below need doubt what it decodes.
   if (core_.empty() || (*parts)->memories.hash(core_) != expected) {
     return fail("the snapshot does not have the agreed hash");
   }
-  return Replica::open(std::move(*parts), spec_, core_);
+  return Replica::open(std::move(*parts), std::move(program), spec_, core_);
 }
 
 }  // namespace tercet::replica

@@ -82,24 +82,27 @@ class Replica {
   friend class Restorer;
   struct Parts;
 
-  static Result<std::unique_ptr<Replica>> open(std::unique_ptr<Parts> parts, const GuestSpec& spec,
-                                               ByteView core);
+  static Result<std::unique_ptr<Replica>> open(std::unique_ptr<Parts> parts,
+                                               std::shared_ptr<const Program> program,
+                                               const GuestSpec& spec, ByteView core);
   explicit Replica(std::unique_ptr<Parts> parts);
 
   std::unique_ptr<Parts> parts_;
 };
 
-// Builds a replica from deltas that may come from a damaged disk.
+// Builds a replica from deltas that may come from a damaged disk. It needs the program only at
+// the end, so that can be loaded meanwhile.
 class Restorer {
  public:
-  Restorer(std::shared_ptr<const Program> program, const GuestSpec& spec);
+  explicit Restorer(const GuestSpec& spec);
   Restorer(Restorer&&) noexcept;
   Restorer& operator=(Restorer&&) noexcept;
   ~Restorer();
 
   Result<> apply(const Delta& delta);
   // Fails unless the state hashes to `expected`.
-  Result<std::unique_ptr<Replica>> finish(const Digest& expected);
+  Result<std::unique_ptr<Replica>> finish(std::shared_ptr<const Program> program,
+                                          const Digest& expected);
 
  private:
   GuestSpec spec_;

@@ -39,6 +39,9 @@ uint64_t slow_request(uint64_t seed, bool tracing) {
   Nemesis nemesis(run);
   warm_up(run);
   const GuestId guest = run.census.guests().begin()->first;
+  // No two hosts are quite alike.
+  for (Machine* seat : seats_of(run, guest))
+    seat->node->process.loop.pace.cpu_percent = random.between(96, 100);
   const Errand& slow = send_slow_request(run, guest, kSlices);
   run.pass(random.between(0ns, to_run));
 
@@ -53,12 +56,19 @@ uint64_t slow_request(uint64_t seed, bool tracing) {
 
   const Errand& next = run.clients.send(guest, kTallyCount, 0, {});
   std::set<uint64_t> newcomers;
+  bool one_is_due = loss == kHost || loss == kPower;
   // The work is done twice at most: by the seats, and by one newcomer from the start.
   run.await("the guest to get over a slow request", 15s + to_load + 2 * to_run, [&] {
-    if (const auto& newcomer = assignment_of(run).newcomer) newcomers.insert(newcomer->named_in);
+    const Assignment& assignment = assignment_of(run);
+    if (assignment.newcomer) {
+      // A gateway that is cut off hears no more from a seat that was just behind, and finds it
+      // slow.
+      if (loss == kGateway && assignment.epoch.value == 1) one_is_due = true;
+      newcomers.insert(assignment.newcomer->named_in);
+    }
     return slow.answered && next.answered && run.healthy(guest);
   });
-  if (newcomers.size() > (loss == kHost || loss == kPower ? 1 : 0)) {
+  if (newcomers.size() > (one_is_due ? 1 : 0)) {
     run.narration.violation("{} newcomers were tried on good hosts", newcomers.size());
   }
   nemesis.heal();

@@ -128,6 +128,20 @@ TEST_F(NewcomersOfALargeGuest, AreNotStalledWhileTheSnapshotComes) {
   EXPECT_GT(time_to_build(), 2s);
 }
 
+TEST_F(NewcomersOfALargeGuest, GetTheSnapshotWhileTheModuleLoads) {
+  kill_host(3);
+  start_host(3);
+  machines[3].process->loop.pace.cpu_costs = {{"host: loaded a module", 1h}};
+  replace_first_host();
+  const auto has_come = [&] {
+    return machines[1].host->counters().snapshot_bytes_supplied +
+               machines[2].host->counters().snapshot_bytes_supplied >
+           64 << 20;
+  };
+  EXPECT_TRUE(world.scheduler.run_until(has_come, 10s));
+  EXPECT_FALSE(newcomer_is_stalled());
+}
+
 TEST_F(NewcomersOfALargeGuest, AreStalledSoonAfterItStopsComing) {
   machines[3].process->loop.pace.bulk = 8ms;
   replace_first_host();

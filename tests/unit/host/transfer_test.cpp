@@ -62,7 +62,8 @@ TEST(Download, TakesTheNextSupplierWhenASnapshotLacksTheAgreedHash) {
   const auto vault = std::make_shared<Vault>(process.loop, disk, spec.id, nullptr);
 
   bool done = false;
-  const Download download(process.loop, process.network, *vault, program, spec,
+  const Download download(process.loop, process.network, *vault,
+                          [&](const auto& take) { take(program); }, spec,
                           {agreed.index, {wrong.member, right.member}},
                           {.on_done = [&](const Checkpoint&, auto) { done = true; },
                            .on_received = [](size_t) {},

@@ -100,9 +100,9 @@ Digest Driver::restore() {
 
 Result<std::unique_ptr<Replica>> Driver::rebuild(const std::vector<Delta>& deltas,
                                                  const Digest& hash) const {
-  Restorer restorer(program_, spec_);
+  Restorer restorer(spec_);
   for (const Delta& delta : deltas) TERCET_TRY(restorer.apply(delta));
-  return restorer.finish(hash);
+  return restorer.finish(program_, hash);
 }
 
 }  // namespace tercet::replica
