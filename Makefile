@@ -28,7 +28,7 @@ lint: configure-tests
 asan tsan:
 	$(MAKE) sanitized PRESET=$@
 
-# The thread sanitizer takes the helper process of net/cpu_denial.h for a fork, and breaks.
+# The thread sanitizer takes the helper process of platform/net/cpu_denial.h for a fork, and breaks.
 tsan: export GTEST_FILTER = -FaultsTest.DeniedCpu*:FaultsTest.APause*
 
 sanitized: configure-tests

@@ -1,19 +1,26 @@
-# Adds every folder under `parent` that has a CMakeLists.txt.
+# Adds every folder under `parent` that has a CMakeLists.txt, and looks inside those that have none.
 function(tercet_add_folders parent)
-  file(GLOB lists CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
-  foreach(list ${lists})
-    cmake_path(GET list PARENT_PATH folder)
-    add_subdirectory(${folder})
+  file(GLOB children CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}
+       ${CMAKE_CURRENT_SOURCE_DIR}/${parent}/*)
+  foreach(child ${children})
+    if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${child}/CMakeLists.txt)
+      add_subdirectory(${child})
+    elseif(IS_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}/${child} AND NOT child MATCHES "__pycache__")
+      tercet_add_folders(${child})
+    endif()
   endforeach()
 endfunction()
 
-# tercet_library(NAME DEPENDENCY...) makes the current folder the library tercet::NAME.
+# tercet_library(DEPENDENCY...) makes the current folder, src/A/B, the library tercet::A::B.
 # Optimise all of it: the linker may pick any one file's copy of std::string for the whole program.
-function(tercet_library name)
+function(tercet_library)
+  file(RELATIVE_PATH folder ${PROJECT_SOURCE_DIR}/src ${CMAKE_CURRENT_SOURCE_DIR})
+  string(REPLACE / _ name ${folder})
+  string(REPLACE / :: alias ${folder})
   file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
   add_library(tercet_${name} STATIC ${sources})
-  add_library(tercet::${name} ALIAS tercet_${name})
+  add_library(tercet::${alias} ALIAS tercet_${name})
   set_target_properties(tercet_${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(tercet_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(tercet_${name} PUBLIC ${ARGN})

@@ -1,2 +1,1 @@
 tercet_add_folders(.)
-tercet_add_folders(unit)

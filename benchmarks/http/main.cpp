@@ -6,10 +6,10 @@
 #include <random>
 #include <thread>
 
-#include "base/check.h"
-#include "front/front.h"
-#include "http/client.h"
-#include "net/credentials.h"
+#include "common/base/check.h"
+#include "gateway/front/front.h"
+#include "platform/http/client.h"
+#include "platform/net/credentials.h"
 
 namespace tercet {
 namespace {

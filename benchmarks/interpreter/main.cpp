@@ -7,9 +7,9 @@
 #include <cstdio>
 #include <vector>
 
-#include "base/check.h"
-#include "base/files.h"
-#include "wasm/instance.h"
+#include "common/base/check.h"
+#include "common/base/files.h"
+#include "guest/wasm/instance.h"
 
 namespace tercet::wasm {
 namespace {

@@ -7,13 +7,13 @@
 #include <filesystem>
 #include <fstream>
 
-#include "base/check.h"
-#include "base/codec.h"
-#include "net/folder_disk.h"
+#include "common/base/check.h"
+#include "common/base/codec.h"
+#include "host/storage/snapshot_file.h"
+#include "platform/net/folder_disk.h"
 #include "shop.h"
-#include "storage/snapshot_file.h"
 
-#include "base/clock.h"
+#include "common/base/clock.h"
 
 namespace tercet::benchmark {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <ctime>
 
-#include "base/check.h"
-#include "base/codec.h"
-#include "base/files.h"
+#include "common/base/check.h"
+#include "common/base/codec.h"
+#include "common/base/files.h"
 
 namespace tercet::benchmark {
 namespace {

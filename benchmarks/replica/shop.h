@@ -6,7 +6,7 @@
 #include <random>
 #include <vector>
 
-#include "replica/replica.h"
+#include "guest/replica/replica.h"
 
 namespace tercet::benchmark {
 

@@ -4,11 +4,11 @@
 #include <random>
 #include <thread>
 
-#include "base/check.h"
-#include "base/clock.h"
-#include "net/folder_disk.h"
-#include "storage/log.h"
-#include "storage/snapshot_file.h"
+#include "common/base/check.h"
+#include "common/base/clock.h"
+#include "host/storage/log.h"
+#include "host/storage/snapshot_file.h"
+#include "platform/net/folder_disk.h"
 
 namespace tercet {
 namespace {

@@ -7,7 +7,7 @@
 
 #include <bit>
 
-#include "base/check.h"
+#include "common/base/check.h"
 #include "wasm_kit/text.h"
 
 namespace tercet::wasm::differential {

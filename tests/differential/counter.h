@@ -1,7 +1,7 @@
 // A second opinion on the instruction count: the module is rewritten to count for itself.
 #pragma once
 
-#include "base/bytes.h"
+#include "common/base/bytes.h"
 
 namespace tercet::wasm::differential {
 

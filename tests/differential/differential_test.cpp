@@ -8,7 +8,7 @@
 #include <limits>
 #include <random>
 
-#include "base/files.h"
+#include "common/base/files.h"
 #include "counter.h"
 #include "oracle.h"
 #include "wasm_kit/sandbox.h"

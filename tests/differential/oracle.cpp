@@ -5,7 +5,7 @@
 #include <wabt/interp/binary-reader-interp.h>
 #include <wabt/interp/interp.h>
 
-#include "base/check.h"
+#include "common/base/check.h"
 
 namespace tercet::wasm::differential {
 namespace {

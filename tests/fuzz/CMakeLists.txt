@@ -23,15 +23,15 @@ endfunction()
 
 add_library(module_mutator STATIC EXCLUDE_FROM_ALL module_mutator.cpp module_seeds.cpp
             random_instruction.cpp)
-target_link_libraries(module_mutator PUBLIC wasm_kit tercet::guest)
+target_link_libraries(module_mutator PUBLIC wasm_kit tercet::guest::process)
 
 # For tests/cluster/fuzz_admission.py.
 add_executable(mutate_modules EXCLUDE_FROM_ALL mutate_modules.cpp)
 target_link_libraries(mutate_modules PRIVATE module_mutator)
 add_dependencies(tests mutate_modules)
 
-tercet_fuzzer(wasm module_mutator tercet::replica)
-tercet_fuzzer(http tercet::front)
-tercet_fuzzer(log tercet::storage tercet::fakes)
-tercet_fuzzer(snapshot tercet::storage tercet::fakes)
-tercet_fuzzer(frame tercet::protocol)
+tercet_fuzzer(wasm module_mutator tercet::guest::replica)
+tercet_fuzzer(http tercet::gateway::front)
+tercet_fuzzer(log tercet::host::storage tercet::fakes)
+tercet_fuzzer(snapshot tercet::host::storage tercet::fakes)
+tercet_fuzzer(frame tercet::protocol::follower)

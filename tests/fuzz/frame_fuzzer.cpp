@@ -1,9 +1,9 @@
 // Reads any bytes as all that can arrive on a link between nodes. What decodes must encode to
 // something that decodes to the same.
-#include "base/check.h"
-#include "cluster/messages.h"
-#include "protocol/frame.h"
-#include "protocol/seat_log.h"
+#include "cluster/membership/messages.h"
+#include "common/base/check.h"
+#include "protocol/core/frame.h"
+#include "protocol/follower/seat_log.h"
 
 namespace tercet::protocol {
 namespace {

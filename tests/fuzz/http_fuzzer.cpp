@@ -3,11 +3,11 @@
 // must reach the guest, and each request must get exactly one well-formed response.
 #include <random>
 
-#include "base/check.h"
-#include "base/codec.h"
-#include "front/front.h"
-#include "http/headers.h"
-#include "http/server_connection.h"
+#include "common/base/check.h"
+#include "common/base/codec.h"
+#include "gateway/front/front.h"
+#include "platform/http/headers.h"
+#include "platform/http/server_connection.h"
 
 namespace tercet {
 namespace {

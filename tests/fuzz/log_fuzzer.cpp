@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "base/check.h"
+#include "common/base/check.h"
+#include "host/storage/log.h"
 #include "sim/fakes/disk.h"
-#include "storage/log.h"
 
 namespace tercet::storage {
 namespace {

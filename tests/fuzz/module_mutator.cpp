@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "base/codec.h"
+#include "common/base/codec.h"
 #include "fuzz/module_seeds.h"
 
 namespace tercet::fuzz {

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "guest/host_functions.h"
+#include "guest/process/host_functions.h"
 #include "wasm_kit/text.h"
 
 namespace tercet::fuzz {

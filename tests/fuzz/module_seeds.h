@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "base/bytes.h"
+#include "common/base/bytes.h"
 
 namespace tercet::fuzz {
 

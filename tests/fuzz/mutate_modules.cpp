@@ -4,7 +4,7 @@
 #include <cstdio>
 #include <cstdlib>
 
-#include "base/files.h"
+#include "common/base/files.h"
 #include "fuzz/module_mutator.h"
 
 int main(int argc, char** argv) {

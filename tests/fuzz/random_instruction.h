@@ -4,7 +4,7 @@
 #include <iterator>
 #include <random>
 
-#include "base/bytes.h"
+#include "common/base/bytes.h"
 
 namespace tercet::fuzz {
 

@@ -4,12 +4,12 @@
 
 #include <set>
 
-#include "base/check.h"
-#include "base/codec.h"
-#include "base/hash.h"
+#include "common/base/check.h"
+#include "common/base/codec.h"
+#include "common/base/hash.h"
+#include "host/storage/file_name.h"
+#include "host/storage/snapshot_file.h"
 #include "sim/fakes/disk.h"
-#include "storage/file_name.h"
-#include "storage/snapshot_file.h"
 
 namespace tercet::storage {
 namespace {

@@ -2,10 +2,10 @@
 // copies of its saved state and run again. One that is fit to be a guest is also tried as one.
 #include <random>
 
-#include "base/check.h"
-#include "base/hash.h"
+#include "common/base/check.h"
+#include "common/base/hash.h"
 #include "fuzz/module_mutator.h"
-#include "replica/replica.h"
+#include "guest/replica/replica.h"
 #include "wasm_kit/sandbox.h"
 
 namespace tercet::wasm {

@@ -17,12 +17,12 @@ def drawn():
 
 def declared():
     """Each library's folder, with those that it links."""
-    folders, links = {}, {}
+    links = {}
     for path in SOURCE.rglob("CMakeLists.txt"):
-        if call := re.search(r"tercet_library\((\w+)([^)]*)", path.read_text()):
-            folders[call[1]] = str(path.parent.relative_to(SOURCE))
-            links[call[1]] = re.findall(r"tercet::(\w+)", call[2])
-    return {folders[name]: {folders[link] for link in links[name]} for name in folders}
+        call = re.search(r"tercet_library\(([^)]*)", path.read_text())
+        names = re.findall(r"tercet::([\w:]+)", call[1])
+        links[str(path.parent.relative_to(SOURCE))] = {name.replace("::", "/") for name in names}
+    return links
 
 
 class Layout(unittest.TestCase):

@@ -1,5 +1,5 @@
 # For `promtool test rules`. Each alert has a series that must raise it, and one that must not.
-rule_files: [../../src/assets/prometheus/alerts.yml]
+rule_files: [../../src/node/assets/prometheus/alerts.yml]
 evaluation_interval: 5s
 
 tests:

@@ -13,7 +13,7 @@ from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common import utils
 
-ASSETS = pathlib.Path(__file__).parents[2] / "src/assets"
+ASSETS = pathlib.Path(__file__).parents[2] / "src/node/assets"
 MARKUP = "<img src=x id=planted>"
 
 

@@ -4,8 +4,8 @@ tercet_guest(tally tally/tally.c)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(simulate EXCLUDE_FROM_ALL ${sources})
-target_link_libraries(simulate PRIVATE tercet::fakes tercet::audit tercet::controller
-                                       tercet::gateway tercet::host CLI11::CLI11)
+target_link_libraries(simulate PRIVATE tercet::fakes tercet::tools::lab::audit tercet::controller::core
+                                       tercet::gateway::core tercet::host::core CLI11::CLI11)
 set_property(SOURCE simulation.cpp PROPERTY COMPILE_DEFINITIONS
              TERCET_TALLY_WASM="${CMAKE_CURRENT_BINARY_DIR}/tally.wasm")
 add_dependencies(simulate tally_wasm)

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/overloaded.h"
+#include "common/base/overloaded.h"
 
 namespace tercet::sim {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/probe.h"
+#include "common/base/probe.h"
 #include "sim/tally/tally.h"
 
 namespace tercet::sim {

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "model/record.h"
+#include "common/model/record.h"
 #include "sim/narration.h"
 
 namespace tercet::sim {

@@ -1,12 +1,12 @@
 // Who runs where, read from etcd at every revision and checked against the placement rule. It
-// shares no code with src/placement.
+// shares no code with src/controller/placement.
 #pragma once
 
 #include <functional>
 #include <map>
 #include <set>
 
-#include "cluster/records.h"
+#include "cluster/membership/records.h"
 #include "sim/fleet.h"
 
 namespace tercet::sim {

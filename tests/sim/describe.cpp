@@ -6,8 +6,8 @@
 #include <memory>
 #include <typeinfo>
 
-#include "base/codec.h"
-#include "protocol/frame.h"
+#include "common/base/codec.h"
+#include "protocol/core/frame.h"
 
 namespace tercet::sim {
 namespace {
@@ -19,7 +19,7 @@ std::string short_name(const std::type_info& type) {
   return std::string(full.substr(full.rfind(':') + 1));
 }
 
-// Whatever base/codec.h can encode.
+// Whatever common/base/codec.h can encode.
 template <class T>
 std::string show(const T& value) {
   if constexpr (

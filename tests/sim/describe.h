@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "model/assignment.h"
-#include "model/record.h"
+#include "common/model/assignment.h"
+#include "common/model/record.h"
 
 namespace tercet::sim {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/probe.h"
+#include "common/base/probe.h"
 #include "sim/scenes.h"
 
 namespace tercet::sim {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "base/codec.h"
-#include "base/probe.h"
+#include "common/base/codec.h"
+#include "common/base/probe.h"
 #include "sim/describe.h"
 
 namespace tercet::sim {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "record/testimony.h"
+#include "platform/trace/testimony.h"
 #include "sim/nodes.h"
 
 namespace tercet::sim {

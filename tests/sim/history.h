@@ -7,7 +7,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/ids.h"
+#include "common/base/ids.h"
 #include "sim/narration.h"
 #include "sim/tally/tally.h"
 

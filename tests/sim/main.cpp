@@ -12,8 +12,8 @@
 #include <cstdio>
 #include <thread>
 
-#include "base/check.h"
-#include "base/probe.h"
+#include "common/base/check.h"
+#include "common/base/probe.h"
 #include "sim/narration.h"
 #include "sim/stories.h"
 

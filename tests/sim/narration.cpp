@@ -3,7 +3,7 @@
 #include <cstdio>
 #include <cstdlib>
 
-#include "base/hash.h"
+#include "common/base/hash.h"
 
 namespace tercet::sim {
 

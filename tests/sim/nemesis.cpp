@@ -1,6 +1,6 @@
 #include "sim/nemesis.h"
 
-#include "base/probe.h"
+#include "common/base/probe.h"
 
 namespace tercet::sim {
 

@@ -1,15 +1,16 @@
-// The three kinds of process: the real objects, joined as src/node joins them, on a fake runtime.
+// The three kinds of process: the real objects, joined as src/node/core joins them, on a fake
+// runtime.
 #pragma once
 
 #include <functional>
 #include <memory>
 #include <string>
 
-#include "cluster/gateway_agent.h"
-#include "cluster/host_agent.h"
-#include "controller/controller.h"
-#include "gateway/gateway.h"
-#include "host/host.h"
+#include "cluster/membership/gateway_agent.h"
+#include "cluster/membership/host_agent.h"
+#include "controller/core/controller.h"
+#include "gateway/core/gateway.h"
+#include "host/core/host.h"
 #include "sim/fakes/world.h"
 #include "sim/narration.h"
 

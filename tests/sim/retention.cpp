@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/keys.h"
+#include "cluster/membership/keys.h"
 
 namespace tercet::sim {
 

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "base/files.h"
-#include "lab/audit/audit.h"
+#include "common/base/files.h"
+#include "host/storage/snapshot_file.h"
 #include "sim/describe.h"
-#include "storage/snapshot_file.h"
+#include "tools/lab/audit/audit.h"
 
 namespace tercet::sim {
 namespace {

@@ -4,7 +4,7 @@
 #include <array>
 #include <set>
 
-#include "base/probe.h"
+#include "common/base/probe.h"
 #include "sim/calls_story.h"
 #include "sim/etcd_restored.h"
 #include "sim/noisy_neighbour.h"

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "base/files.h"
-#include "base/json.h"
+#include "common/base/files.h"
+#include "common/base/json.h"
 #include "world.h"
 
 namespace tercet::wasm::spec {

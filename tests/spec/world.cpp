@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "wasm/limits.h"
+#include "guest/wasm/limits.h"
 
 namespace tercet::wasm::spec {
 namespace {

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "wasm/linkage.h"
+#include "guest/wasm/linkage.h"
 
 namespace tercet::wasm::spec {
 

@@ -3,8 +3,8 @@
 
 #include <gmock/gmock.h>
 
-#include "net/event_loop.h"
-#include "net/tcp_stream.h"
+#include "platform/net/event_loop.h"
+#include "platform/net/tcp_stream.h"
 
 namespace tercet::test {
 

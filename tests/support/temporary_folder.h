@@ -3,7 +3,7 @@
 #include <cstdlib>
 #include <filesystem>
 
-#include "base/check.h"
+#include "common/base/check.h"
 
 namespace tercet::test {
 

@@ -4,7 +4,7 @@
 #include <bit>
 #include <random>
 
-#include "base/codec.h"
+#include "common/base/codec.h"
 
 namespace tercet::wasm::kit {
 namespace {

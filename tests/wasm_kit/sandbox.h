@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "wasm/instance.h"
+#include "guest/wasm/instance.h"
 
 namespace tercet::wasm::kit {
 

@@ -5,7 +5,7 @@
 #include <wabt/stream.h>
 #include <wabt/wast-parser.h>
 
-#include "base/check.h"
+#include "common/base/check.h"
 
 namespace tercet::wasm::kit {
 

@@ -3,7 +3,7 @@
 
 #include <string_view>
 
-#include "base/bytes.h"
+#include "common/base/bytes.h"
 
 namespace wabt {
 struct Module;

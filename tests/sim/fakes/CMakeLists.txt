@@ -1,3 +1,6 @@
-tercet_library(fakes tercet::runtime)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_library(tercet_fakes STATIC ${sources})
+add_library(tercet::fakes ALIAS tercet_fakes)
+target_link_libraries(tercet_fakes PUBLIC tercet::common::runtime)
 target_include_directories(tercet_fakes PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 set_target_properties(tercet_fakes PROPERTIES EXCLUDE_FROM_ALL ON)

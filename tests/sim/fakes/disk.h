@@ -4,8 +4,8 @@
 #include <map>
 #include <optional>
 
-#include "runtime/disk.h"
-#include "runtime/loop.h"
+#include "common/runtime/disk.h"
+#include "common/runtime/loop.h"
 #include "sim/fakes/random.h"
 
 namespace tercet::sim {

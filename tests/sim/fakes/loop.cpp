@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/probe.h"
+#include "common/base/probe.h"
 
 namespace tercet::sim {
 namespace {

@@ -6,8 +6,8 @@
 #include <map>
 #include <string>
 
-#include "runtime/cpu_meter.h"
-#include "runtime/loop.h"
+#include "common/runtime/cpu_meter.h"
+#include "common/runtime/loop.h"
 #include "sim/fakes/random.h"
 #include "sim/fakes/scheduler.h"
 

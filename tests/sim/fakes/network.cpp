@@ -4,7 +4,7 @@
 #include <deque>
 #include <utility>
 
-#include "base/check.h"
+#include "common/base/check.h"
 
 namespace tercet::sim {
 namespace {

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/network.h"
+#include "common/runtime/network.h"
 #include "sim/fakes/loop.h"
 
 namespace tercet::sim {

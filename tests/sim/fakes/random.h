@@ -5,8 +5,8 @@
 #include <cstdint>
 #include <iterator>
 
-#include "base/bytes.h"
-#include "base/time.h"
+#include "common/base/bytes.h"
+#include "common/base/time.h"
 
 namespace tercet::sim {
 

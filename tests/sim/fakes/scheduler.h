@@ -6,7 +6,7 @@
 #include <queue>
 #include <vector>
 
-#include "runtime/loop.h"
+#include "common/runtime/loop.h"
 
 namespace tercet::sim {
 

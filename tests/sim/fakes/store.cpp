@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/check.h"
+#include "common/base/check.h"
 
 namespace tercet::sim {
 namespace {

@@ -5,7 +5,7 @@
 #include <map>
 #include <vector>
 
-#include "runtime/store.h"
+#include "common/runtime/store.h"
 #include "sim/fakes/network.h"
 
 namespace tercet::sim {

@@ -1,4 +1,4 @@
-// All of src/runtime, simulated on one thread. One seed gives one run.
+// All of src/common/runtime, simulated on one thread. One seed gives one run.
 //
 //   sim::World world(seed);
 //   sim::Process process(world, "h1");

@@ -1,1 +1,1 @@
-tercet_unit_test(protocol tercet::protocol)
+tercet_unit_test(protocol tercet::protocol::sequencer tercet::protocol::follower)

@@ -1,4 +1,4 @@
-#include "protocol/cadence.h"
+#include "protocol/sequencer/cadence.h"
 
 #include <gtest/gtest.h>
 

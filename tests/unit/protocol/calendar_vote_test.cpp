@@ -1,4 +1,4 @@
-#include "protocol/calendar_vote.h"
+#include "protocol/sequencer/calendar_vote.h"
 
 #include <gtest/gtest.h>
 

@@ -2,9 +2,9 @@
 
 #include <array>
 
-#include "protocol/playhead.h"
-#include "protocol/recovery.h"
-#include "protocol/seat_log.h"
+#include "protocol/follower/playhead.h"
+#include "protocol/follower/seat_log.h"
+#include "protocol/sequencer/recovery.h"
 #include "times.h"
 
 namespace tercet::protocol {

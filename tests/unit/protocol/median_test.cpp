@@ -1,12 +1,12 @@
-#include "protocol/median.h"
+#include "protocol/core/median.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <array>
 
-#include "protocol/decider.h"
-#include "protocol/link_clock.h"
+#include "protocol/follower/link_clock.h"
+#include "protocol/sequencer/decider.h"
 #include "times.h"
 
 namespace tercet::protocol {

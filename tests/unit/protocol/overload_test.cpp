@@ -1,4 +1,4 @@
-#include "protocol/overload.h"
+#include "protocol/sequencer/overload.h"
 
 #include <gtest/gtest.h>
 

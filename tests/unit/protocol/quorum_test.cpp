@@ -1,8 +1,8 @@
-#include "protocol/quorum.h"
+#include "protocol/core/quorum.h"
 
 #include <gtest/gtest.h>
 
-#include "protocol/vote.h"
+#include "protocol/sequencer/vote.h"
 #include "times.h"
 
 namespace tercet::protocol {

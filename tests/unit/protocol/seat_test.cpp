@@ -1,4 +1,4 @@
-#include "protocol/seat.h"
+#include "protocol/follower/seat.h"
 
 #include <gtest/gtest.h>
 

@@ -2,7 +2,7 @@
 
 #include <ostream>
 
-#include "base/time.h"
+#include "common/base/time.h"
 
 namespace tercet {
 

@@ -1,1 +1,0 @@
-tercet_library(client absl::strings tercet::api tercet::http)

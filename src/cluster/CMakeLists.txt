@@ -1,1 +1,0 @@
-tercet_library(cluster tercet::model tercet::runtime)

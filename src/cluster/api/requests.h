@@ -1,0 +1,99 @@
+// What can be asked of the management API and of a node's admin port, as JSON objects.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/model/spec.h"
+
+namespace tercet::api {
+
+// A record is downloaded this much at a time. A shorter piece is the last.
+constexpr size_t kRecordPiece = 4 << 20;
+
+// Changes to a Timing. A guest's are to its cluster's, and a cluster's to the defaults.
+struct Pacing {
+  std::optional<double> tick_ms;
+  std::optional<double> delay_ms;
+  std::optional<double> grace_ms;
+  std::optional<double> hold_ms;
+
+  bool changes_anything() const { return tick_ms || delay_ms || grace_ms || hold_ms; }
+  TERCET_FIELDS(tick_ms, delay_ms, grace_ms, hold_ms)
+};
+
+// A GuestSpec as its tenant writes it.
+struct Deployment : Pacing {
+  std::string name;
+  std::string tenant;  // Only the operator may choose.
+  std::vector<std::string> env;
+  std::vector<std::string> on;          // Hosts. Only the operator may choose.
+  std::string gateway;                  // Likewise.
+  std::string timing = "anchored";      // Or "paper" or "none".
+  std::string release = "second-copy";  // Or "scheduled".
+  uint32_t mips = GuestSpec{}.mips;
+  uint32_t memory_mib = GuestSpec{}.memory_mib;
+  uint32_t rate_limit = GuestSpec{}.rate_limit;
+  uint32_t key_limit = GuestSpec{}.key_limit;
+  double key_lifetime_s = to_seconds(GuestSpec{}.key_lifetime);
+  std::vector<std::string> allowed_calls;
+  std::string caller_token;  // Callers must present it as a bearer token. Only its hash is kept.
+  std::vector<std::string> credential_headers;
+  std::vector<std::string> ignored_headers;
+
+  TERCET_FIELDS(name, tenant, env, on, gateway, timing, release, tick_ms, delay_ms, grace_ms,
+                hold_ms, mips, memory_mib, rate_limit, key_limit, key_lifetime_s, allowed_calls,
+                caller_token, credential_headers, ignored_headers)
+};
+
+// Beside a Deployment's members, in the same object.
+struct Module {
+  std::string wasm;  // In base64.
+
+  TERCET_FIELDS(wasm)
+};
+
+struct Move {
+  std::string gateway;
+
+  TERCET_FIELDS(gateway)
+};
+
+// Of the guests that a node is to record: those whose id is a multiple of this.
+struct Sample {
+  uint64_t one_in = 1;
+
+  TERCET_FIELDS(one_in)
+};
+
+struct Token {
+  std::string token;
+
+  TERCET_FIELDS(token)
+};
+
+// Replaces whatever was injected into the node before, so the default heals it.
+struct Fault {
+  double cpu = 0;       // The share of time, below 1, for which its threads are denied the CPU.
+  double pause_ms = 0;  // Stops the whole process once, for this long.
+  double delay_ms = 0;  // Added to each message on its links, each way.
+  double jitter_ms = 0;
+  bool cut_in = false;   // Its links receive nothing.
+  bool cut_out = false;  // Its links send nothing.
+  bool cut_etcd = false;
+  // Confines delays and cuts to these nodes. Give each one's id, and for a host its address too.
+  std::vector<std::string> peers;
+  double disk_delay_ms = 0;  // Added to each sync.
+  bool disk_fail = false;    // Syncs fail.
+  bool disk_full = false;    // Writes fail.
+  uint64_t corrupt = 0;      // The id of a guest whose replica is to be corrupted, once.
+  double for_ms = 0;         // Heals by itself after this long. 0 for never.
+
+  bool operator==(const Fault&) const = default;
+  TERCET_FIELDS(cpu, pause_ms, delay_ms, jitter_ms, cut_in, cut_out, cut_etcd, peers, disk_delay_ms,
+                disk_fail, disk_full, corrupt, for_ms)
+};
+
+}  // namespace tercet::api

@@ -1,0 +1,182 @@
+// What the management API says of a cluster. Each struct is the JSON object of the same fields.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/base/fields.h"
+
+namespace tercet::api {
+
+// What every kind of node has.
+struct NodeStatus {
+  std::string id;
+  std::string machine;
+  int64_t pid = 0;
+  std::string state;  // "up" or "down"; a host may also be "draining" or "drained".
+  std::string admin_url;
+};
+
+// On a host's disk, and served to nobody, because etcd does not list it or is older than it.
+struct KeptReplicaStatus {
+  uint64_t id = 0;   // The guest's.
+  std::string name;  // Empty if the disk does not say.
+
+  TERCET_FIELDS(id, name)
+};
+
+struct HostStatus : NodeStatus {
+  std::string address;  // Of its link listener.
+  std::string data_dir;
+  uint32_t slots = 0;
+  uint32_t replicas = 0;
+  std::vector<KeptReplicaStatus> kept;
+
+  TERCET_FIELDS(id, machine, pid, state, admin_url, address, data_dir, slots, replicas, kept)
+};
+
+struct GatewayStatus : NodeStatus {
+  std::string url;
+  uint32_t guests = 0;
+
+  TERCET_FIELDS(id, machine, pid, state, admin_url, url, guests)
+};
+
+struct ControllerStatus : NodeStatus {
+  bool leader = false;
+
+  TERCET_FIELDS(id, machine, pid, state, admin_url, leader)
+};
+
+struct ReplicaStatus {
+  std::string host;
+  std::string state;  // "voting", "slow", "catching-up", "stalled" or "down".
+  double lag_ms = 0;
+  bool newcomer = false;  // Under construction beside the seats, which are listed first.
+
+  TERCET_FIELDS(host, state, lag_ms, newcomer)
+};
+
+// All that a tenant may know: nothing here depends on a host, a neighbour or their load.
+struct TenantGuestStatus {
+  std::string name;
+  std::string tenant;
+  std::string url;
+  std::string state;  // "starting", "recovering", "serving", "paused" or "halted".
+  std::string reason;
+  std::string timing;
+  std::string release;
+
+  TERCET_FIELDS(name, tenant, url, state, reason, timing, release)
+};
+
+// The counts, but for `rebuilds`, start again with each epoch. See GuestCounters.
+struct GuestStatus : TenantGuestStatus {
+  uint64_t id = 0;  // It tells of the cluster's other deployments, so it is not for tenants.
+  std::string gateway;
+  uint64_t epoch = 0;
+  std::vector<ReplicaStatus> replicas;
+  uint64_t requests = 0;
+  uint64_t replies = 0;
+  uint64_t refused = 0;
+  uint64_t batches = 0;
+  uint64_t late_medians = 0;
+  uint64_t missed_ticks = 0;
+  uint64_t divergences = 0;
+  std::string last_diverged;  // The host.
+  uint64_t rebuilds = 0;
+  double longest_pause_ms = 0;
+  std::vector<uint64_t> latencies;  // Replies in each bucket of Status::latency_bounds_ms.
+  double counted_for_ms = 0;
+
+  TERCET_FIELDS(name, id, tenant, url, state, reason, timing, release, gateway, epoch, replicas,
+                requests, replies, refused, batches, late_medians, missed_ticks, divergences,
+                last_diverged, rebuilds, longest_pause_ms, latencies, counted_for_ms)
+};
+
+struct Status {
+  std::vector<HostStatus> hosts;
+  std::vector<GatewayStatus> gateways;
+  std::vector<ControllerStatus> controllers;  // The leader is always among them.
+  std::vector<GuestStatus> guests;
+  uint32_t guests_without_spare = 0;      // With a seat that no other host could take over now.
+  std::vector<double> latency_bounds_ms;  // The last bucket has no bound.
+
+  // It was read from a TenantStatus.
+  bool is_for_tenant() const { return controllers.empty(); }
+
+  TERCET_FIELDS(hosts, gateways, controllers, guests, guests_without_spare, latency_bounds_ms)
+};
+
+struct TenantStatus {
+  std::vector<TenantGuestStatus> guests;
+
+  TERCET_FIELDS(guests)
+};
+
+// A node, in the form of Prometheus's HTTP service discovery.
+struct ScrapeTarget {
+  struct Labels {
+    std::string scheme;
+    std::string role;
+    std::string node;
+    std::string machine;
+
+    TERCET_FIELDS(scheme, role, node, machine)
+  };
+  std::vector<std::string> targets;
+  Labels labels;
+
+  TERCET_FIELDS(targets, labels)
+};
+
+// One voted write to stdout or stderr.
+struct LogEntry {
+  uint64_t number = 0;
+  int64_t at_ns = 0;  // Virtual time.
+  std::string text;
+
+  TERCET_FIELDS(number, at_ns, text)
+};
+
+struct Proposal {
+  std::string host;
+  int64_t time_ns = 0;
+
+  TERCET_FIELDS(host, time_ns)
+};
+
+// A batch's delivery time, and the proposals of which it is the median. All times are virtual.
+struct Decision {
+  uint64_t batch = 0;
+  int64_t anchor_ns = 0;
+  int64_t time_ns = 0;
+  std::vector<Proposal> proposals;
+
+  TERCET_FIELDS(batch, anchor_ns, time_ns, proposals)
+};
+
+// One process's totals since it started. What does not apply to its role is zero.
+struct NodeCounters {
+  std::string id;
+  std::string role;          // "host", "gateway", "controller" or "etcd".
+  uint64_t incarnation = 0;  // Differs after a restart, when the totals begin again.
+  double cpu_seconds = 0;    // User and system, all threads.
+  uint64_t resident_bytes = 0;
+  uint64_t frames_sent = 0;
+  uint64_t frames_received = 0;
+  uint64_t proposal_frames = 0;
+  uint64_t bytes_sent = 0;
+  uint64_t bytes_received = 0;
+  uint64_t replicas = 0;
+  uint64_t syncs = 0;
+  uint64_t log_bytes = 0;
+  uint64_t snapshot_bytes_supplied = 0;
+
+  TERCET_FIELDS(id, role, incarnation, cpu_seconds, resident_bytes, frames_sent, frames_received,
+                proposal_frames, bytes_sent, bytes_received, replicas, syncs, log_bytes,
+                snapshot_bytes_supplied)
+};
+
+}  // namespace tercet::api

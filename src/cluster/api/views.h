@@ -1,0 +1,25 @@
+// What gateways know of their guests, as the management API shows it.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/api/status.h"
+#include "common/model/assignment.h"
+#include "common/model/record.h"
+
+namespace tercet::api {
+
+std::string name_of(GuestState state);
+
+LogEntry view(const Output& log);
+Decision view(const record::Decided& decided);
+
+template <class T>
+auto view_all(const std::vector<T>& items) {
+  std::vector<decltype(view(items.front()))> views;
+  for (const T& item : items) views.push_back(view(item));
+  return views;
+}
+
+}  // namespace tercet::api

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "cluster/membership/records.h"
+#include "common/runtime/loop.h"
+#include "common/runtime/network.h"
+#include "common/runtime/store.h"
+
+namespace tercet::cluster {
+
+// All that agents and controllers know of the world. It must outlive them.
+struct Context {
+  Loop& loop;
+  Network& network;
+  Store& store;
+  // Takes one line for the operator's log.
+  std::function<void(const std::string&)> log = [](const std::string&) {};
+  // How long a host may leave etcd alone after timeouts, and so take to come back after an outage.
+  Duration max_backoff = 3s;
+  // etcd has gone back in time: it was restored from a copy, or emptied. Nothing that this process
+  // has learnt from it can be trusted, so it must start again.
+  Task on_rollback = [] {};
+
+  // Empty for a deletion, and for a record that cannot be read, which is logged.
+  template <class Record>
+  std::optional<Record> read(const Store::Item& item) const {
+    if (!item.value) return std::nullopt;
+    Result<Record> record = parse_record<Record>(*item.value);
+    if (record) return std::move(*record);
+    log(fmt::format("cannot read {} in etcd: {}", item.key, record.error().message));
+    return std::nullopt;
+  }
+};
+
+}  // namespace tercet::cluster

@@ -1,0 +1,51 @@
+// A node's link to one controller, which may or may not lead. It is made again when it breaks, or
+// when heartbeats go unanswered for long.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "cluster/membership/context.h"
+#include "cluster/membership/messages.h"
+
+namespace tercet::cluster {
+
+class ControllerLink {
+ public:
+  // After this long without an answer, a link or the news of who may lead is presumed stale.
+  static constexpr Duration kPatience = 2s;
+
+  struct Handler {
+    std::function<void(const FromController&)> on_message;
+    // It had been answered, and has broken.
+    Task on_break;
+  };
+
+  ControllerLink(Network& network, Address address, const Hello& hello, Handler handler);
+
+  // Call it once in each of the role's heartbeat periods.
+  void beat(const Heartbeat& heartbeat);
+  // Dropped if the controller is not taking messages.
+  void send(const ToController& message);
+
+  // What the controller last said on the present connection. Zero if it does not lead.
+  Store::Revision term() const { return term_; }
+  // It has not answered for several heartbeats.
+  bool is_silent() const;
+
+ private:
+  void connect();
+  void disconnect();
+  void receive(const SharedBytes& message);
+
+  Network& network_;
+  const Address address_;
+  const Hello& hello_;
+  const Handler handler_;
+  std::unique_ptr<Link> link_;
+  bool answered_ = false;
+  Store::Revision term_ = 0;
+  int unanswered_ = 0;  // Heartbeats. Counting them, not time, discounts this node's own pauses.
+};
+
+}  // namespace tercet::cluster

@@ -1,0 +1,119 @@
+#include "cluster/membership/gateway_agent.h"
+
+#include <algorithm>
+
+#include "cluster/membership/keys.h"
+
+namespace tercet::cluster {
+namespace {
+
+constexpr Duration kReportPeriod = 1s;
+constexpr Duration kLeaveLimit = 3s;
+
+}  // namespace
+
+GatewayAgent::GatewayAgent(Context context, GatewayRecord self, Handler handler)
+    : context_(std::move(context)),
+      id_{self.id},
+      handler_(std::move(handler)),
+      mirror_(context_, keys::kRoutes,
+              [this](const std::vector<Store::Item>& changes) { follow(changes); }),
+      uplink_(context_, Uplink::identify(context_.loop, Role::kGateway, keys::kGateways, self),
+              mirror_,
+              {.on_accept = [this] { report_all(); },
+               .on_quiesce = [this](const Quiesce& order) { quiesce(order); }}),
+      report_timer_(context_.loop.make_timer([this] { report_all(); })),
+      leave_timer_(context_.loop.make_timer([this] {
+        if (on_left_) std::exchange(on_left_, {})();
+      })) {}
+
+// A host's death changes many reports at once. In one message they make one transaction.
+void GatewayAgent::report(const GuestReport& report) {
+  unsent_.guests.push_back(report);
+  if (unsent_.guests.size() > 1) return;
+  context_.loop.defer(lifetime_.guard([this] { uplink_.send(std::exchange(unsent_, {})); }));
+}
+
+void GatewayAgent::report_all() {
+  report_timer_->set(context_.loop.now() + kReportPeriod);
+  unsent_ = {};
+  uplink_.send(Reports{handler_.reports()});
+  for (const auto& [guest, owned] : owned_) {
+    if (owned.phase == Phase::kDrained) uplink_.send(Quiesce{guest, owned.assignment.epoch});
+  }
+}
+
+GatewayAgent::Route GatewayAgent::find(std::string_view name) const {
+  const auto found = guests_.find(name);
+  if (found == guests_.end()) return {};
+  const GuestRecord& guest = found->second;
+  if (guest.assignment.gateway == id_) return {&guest.spec, owned_.contains(guest.spec.id)};
+  const auto url = urls_.find(guest.assignment.gateway);
+  return {&guest.spec, false, url == urls_.end() ? std::string_view() : url->second};
+}
+
+void GatewayAgent::follow(const std::vector<Store::Item>& changes) {
+  for (const Store::Item& item : changes) {
+    if (item.key.starts_with(keys::kGuests)) {
+      follow_guest(item.key.substr(keys::kGuests.size()), context_.read<GuestRecord>(item));
+    } else if (item.key.starts_with(keys::kGateways)) {
+      const auto gateway = context_.read<GatewayRecord>(item);
+      const GatewayId id{item.key.substr(keys::kGateways.size())};
+      urls_.erase(id);
+      if (gateway) urls_.emplace(id, gateway->url);
+    }
+  }
+  finish_leaving();
+}
+
+void GatewayAgent::follow_guest(const std::string& name, std::optional<GuestRecord> record) {
+  const bool ours = record && record->assignment.gateway == id_ &&
+                    record->assignment.gateway_incarnation == uplink_.incarnation();
+  if (const auto old = guests_.extract(name)) {
+    const GuestId guest = old.mapped().spec.id;
+    if (!(ours && record->spec.id == guest) && owned_.erase(guest)) handler_.release(guest);
+  }
+  if (!record) return;
+  const GuestRecord& guest = guests_[name] = std::move(*record);
+  if (!ours) return;
+
+  Owned& owned = owned_[guest.spec.id];
+  if (owned.assignment == guest.assignment) return;
+  if (owned.assignment.epoch != guest.assignment.epoch) owned.phase = Phase::kServing;
+  owned.assignment = guest.assignment;
+  handler_.assign(guest.spec, guest.assignment);
+  if (on_left_) quiesce({guest.spec.id, guest.assignment.epoch});
+}
+
+void GatewayAgent::quiesce(const Quiesce& order) {
+  const auto advance = [this, order](Phase from, Phase to) {
+    const auto found = owned_.find(order.guest);
+    if (found == owned_.end()) return false;
+    Owned& owned = found->second;
+    if (owned.assignment.epoch != order.epoch || owned.phase != from) return false;
+    owned.phase = to;
+    return true;
+  };
+  if (!advance(Phase::kServing, Phase::kDraining)) return;
+  handler_.quiesce(order.guest, lifetime_.guard([this, order, advance] {
+    if (!advance(Phase::kDraining, Phase::kDrained)) return;
+    uplink_.send(order);
+    finish_leaving();
+  }));
+}
+
+void GatewayAgent::leave(Task done) {
+  on_left_ = std::move(done);
+  leave_timer_->set(context_.loop.now() + kLeaveLimit);
+  uplink_.announce_leaving();
+  for (const auto& [guest, owned] : owned_) quiesce({guest, owned.assignment.epoch});
+  finish_leaving();
+}
+
+// Once all are drained nothing is lost by going: the closed link tells the controller the rest.
+void GatewayAgent::finish_leaving() {
+  const auto drained = [](const auto& entry) { return entry.second.phase == Phase::kDrained; };
+  if (on_left_ && std::ranges::all_of(owned_, drained)) leave_timer_->set(context_.loop.now());
+}
+
+}  // namespace tercet::cluster

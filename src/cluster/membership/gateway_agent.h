@@ -1,0 +1,78 @@
+// A gateway's membership of the cluster: it registers the gateway, hands it its guests, knows
+// where all the others are, and keeps the leading controller informed.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/membership/context.h"
+#include "cluster/membership/mirror.h"
+#include "cluster/membership/uplink.h"
+#include "common/runtime/lifetime.h"
+
+namespace tercet::cluster {
+
+class GatewayAgent {
+ public:
+  // The members of gateway::Gateway that have these names.
+  struct Handler {
+    std::function<void(const GuestSpec&, const Assignment&)> assign;
+    std::function<void(GuestId)> release;
+    std::function<void(GuestId, Task drained)> quiesce;
+    std::function<std::vector<GuestReport>()> reports;
+  };
+
+  // Valid until control returns to the loop.
+  struct Route {
+    const GuestSpec* spec = nullptr;  // Null if there is no such guest.
+    bool local = false;               // This process owns it.
+    std::string_view owner_url;       // Else its gateway's. Empty while it is between gateways.
+  };
+
+  GatewayAgent(Context context, GatewayRecord self, Handler handler);
+
+  // For Gateway::Options::on_report.
+  void report(const GuestReport& report);
+
+  // Until knows_routes(), an unknown guest may yet exist.
+  Route find(std::string_view name) const;
+  bool knows_routes() const { return mirror_.revision() != 0; }
+  // It knows the routes, and the leading controller can give it guests.
+  bool ready() const { return knows_routes() && uplink_.accepted(); }
+
+  // For a clean shutdown: finishes what is in flight and hands the guests to other gateways.
+  // Calls `done` when no client waits any more, or after a few seconds at most.
+  void leave(Task done);
+
+ private:
+  enum class Phase { kServing, kDraining, kDrained };
+  struct Owned {
+    Assignment assignment;
+    Phase phase = Phase::kServing;
+  };
+
+  void follow(const std::vector<Store::Item>& changes);
+  void follow_guest(const std::string& name, std::optional<GuestRecord> record);
+  void quiesce(const Quiesce& order);
+  void report_all();
+  void finish_leaving();
+
+  const Context context_;
+  const GatewayId id_;
+  const Handler handler_;
+  std::map<std::string, GuestRecord, std::less<>> guests_;
+  std::map<GatewayId, std::string> urls_;
+  std::map<GuestId, Owned> owned_;
+  Reports unsent_;
+  Mirror mirror_;
+  Uplink uplink_;
+  std::unique_ptr<Timer> report_timer_;
+  Task on_left_;
+  std::unique_ptr<Timer> leave_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tercet::cluster

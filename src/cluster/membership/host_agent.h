@@ -1,0 +1,54 @@
+// A host's membership of the cluster: it registers the host, tells it of its own guests and of no
+// others, and fetches their modules.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/membership/context.h"
+#include "cluster/membership/gentle_store.h"
+#include "cluster/membership/inventory_publisher.h"
+#include "cluster/membership/mirror.h"
+#include "cluster/membership/module_fetcher.h"
+#include "cluster/membership/uplink.h"
+
+namespace tercet::cluster {
+
+class HostAgent {
+ public:
+  // All of them, each time. The first call comes from a linearizable read.
+  using SetResidencies = std::function<void(std::vector<Residency>, std::vector<Tombstone>)>;
+
+  // Destroy the agent if the host's disk fails: the controller then knows at once that it is gone.
+  HostAgent(Context context, HostRecord self, SetResidencies set_residencies);
+
+  // Tries for as long as a guest here needs the module. Calls `done` with verified bytes only.
+  void fetch_module(const std::string& hash, std::function<void(Bytes wasm)> done);
+  size_t bytes_fetched(const std::string& hash) const { return modules_.bytes_fetched(hash); }
+
+  // For Host::Options::on_inventory.
+  void publish(InventoryReport report) { publisher_.publish(std::move(report)); }
+
+  // It has its residencies, and the leading controller can place guests on it.
+  bool ready() const;
+  // As of the newest call to `set_residencies`, which is also made when only this has changed.
+  Store::Item deed() const { return mirror_.get(deed_key_); }
+
+ private:
+  void follow(const std::vector<Store::Item>& changes);
+  bool needs(const std::string& module) const;
+
+  GentleStore store_;
+  const Context context_;
+  const SetResidencies set_residencies_;
+  const std::string deed_key_;
+  std::map<std::string, PlacementRecord> placements_;  // By key.
+  Mirror mirror_;
+  InventoryPublisher publisher_;
+  ModuleFetcher modules_;
+  Uplink uplink_;
+};
+
+}  // namespace tercet::cluster

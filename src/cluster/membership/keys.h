@@ -1,0 +1,58 @@
+// Where everything lives in etcd. The prefixes nest, so that each kind of node follows exactly
+// what concerns it with one watch. docs/placement.md has the table.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <cctype>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "cluster/membership/messages.h"
+#include "common/base/ids.h"
+
+namespace tercet::cluster::keys {
+
+// Controllers follow all of this.
+inline const std::string kState = "/tercet/state/";
+inline const std::string kPulse = kState + "pulse";
+inline const std::string kHosts = kState + "hosts/";
+inline const std::string kControllers = kState + "controllers/";  // Every node follows this.
+inline const std::string kDrains = kState + "drains/";
+inline const std::string kModules = kState + "modules/";
+inline const std::string kKept = kState + "kept/";  // Each host writes its own.
+inline const std::string kTenants = kState + "tenants/";
+
+// Gateways follow this part of it.
+inline const std::string kRoutes = kState + "routes/";
+inline const std::string kLeader = kRoutes + "leader";
+inline const std::string kGateways = kRoutes + "gateways/";
+inline const std::string kGuests = kRoutes + "guests/";
+
+// Where each kind of node registers.
+inline const std::pair<Role, std::string> kRegisters[] = {
+    {Role::kHost, kHosts}, {Role::kGateway, kGateways}, {Role::kController, kControllers}};
+
+// Each host follows its own. The prefix has nothing to do with tenants.
+inline const std::string kResidencies = "/tercet/tenancies/";
+inline std::string residencies(const HostId& host) { return kResidencies + host.value + "/"; }
+inline std::optional<HostId> host_of_residency(const std::string& key) {
+  if (!key.starts_with(kResidencies)) return std::nullopt;
+  return HostId{key.substr(kResidencies.size(), key.rfind('/') - kResidencies.size())};
+}
+inline std::string residency(const HostId& host, GuestId guest) {
+  return fmt::format("{}{}", residencies(host), guest);
+}
+inline bool is_residency(const std::string& key) { return std::isdigit(key.back()) != 0; }
+// The host's copy of its record under kKept, which it does not follow.
+inline std::string own_kept(const HostId& host) { return residencies(host) + "kept"; }
+// Written by the host itself: see host/main/deed.h.
+inline std::string deed(const HostId& host) { return residencies(host) + "deed"; }
+
+// Nobody follows these: they are read when needed.
+inline std::string chunk(const std::string& module, size_t number) {
+  return fmt::format("/tercet/chunks/{}/{:04}", module, number);
+}
+
+}  // namespace tercet::cluster::keys

@@ -1,0 +1,77 @@
+// What a node and a controller say to each other. One that does not lead only takes heartbeats and
+// answers them. Every message states facts, not events: any may be lost with its link.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "common/model/assignment.h"
+#include "common/runtime/store.h"
+
+namespace tercet::cluster {
+
+constexpr uint32_t kLinkFormat = 3;
+
+enum class Role : uint8_t { kHost, kGateway, kController };
+
+// A host's silence alone sets off nothing, so the many hosts need not be quick.
+constexpr Duration heartbeat_period(Role role) { return role == Role::kHost ? 500ms : 100ms; }
+constexpr Duration silence_limit(Role role) { return role == Role::kGateway ? 700ms : 1500ms; }
+
+// The first message on a link.
+struct Hello {
+  uint32_t format = kLinkFormat;
+  Role role = Role::kHost;
+  std::string id;
+  uint64_t incarnation = 0;
+
+  TERCET_FIELDS(format, role, id, incarnation)
+};
+
+struct Heartbeat {
+  Store::Revision revision = 0;  // How far the node has followed etcd.
+  bool leaving = false;          // It is shutting down, and wants no more guests.
+
+  TERCET_FIELDS(revision, leaving)
+};
+
+// From a gateway.
+struct Reports {
+  std::vector<GuestReport> guests;
+
+  TERCET_FIELDS(guests)
+};
+
+// To a gateway: refuse this guest's new inputs, and finish the others.
+// From a gateway: that is done, and the guest will serve again only in a new epoch.
+struct Quiesce {
+  GuestId guest;
+  Epoch epoch;
+
+  TERCET_FIELDS(guest, epoch)
+};
+
+// The answer to a heartbeat. A new leader also sends one unasked.
+struct Echo {
+  Store::Revision term = 0;  // Of its election, or zero. A new term begins with no reports.
+  bool registered = false;   // The controller has seen this very process's record.
+  bool behind = false;       // The node should have seen a change in etcd by now.
+
+  TERCET_FIELDS(term, registered, behind)
+};
+
+// Records that the leader has just committed, of those that the node follows. The node's own watch
+// will bring them too, but not soon if its member of etcd was on the machine that failed.
+struct News {
+  Store::Revision revision = 0;
+  std::vector<Store::Item> records;  // Never deletions.
+
+  TERCET_FIELDS(revision, records)
+};
+
+using ToController = std::variant<Hello, Heartbeat, Reports, Quiesce>;
+using FromController = std::variant<Echo, Quiesce, News>;
+
+}  // namespace tercet::cluster

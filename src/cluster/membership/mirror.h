@@ -1,0 +1,54 @@
+// A local copy of one prefix of etcd, kept by listing it and then watching it. If a listing
+// shows that etcd has gone back in time, the copy is left as it is, and the context is told.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/membership/context.h"
+#include "common/runtime/lifetime.h"
+
+namespace tercet::cluster {
+
+class Mirror {
+ public:
+  // Whole revisions, unless foreseen. No key ever goes back. The first call, which may be empty,
+  // comes from a linearizable read.
+  using OnChanges = std::function<void(const std::vector<Store::Item>&)>;
+
+  Mirror(const Context& context, std::string prefix, OnChanges on_changes);
+
+  // Lists again. A watch can stall without breaking, so whoever doubts the copy calls this.
+  void refresh();
+  // Takes records that are known to have been committed, ahead of the watch. Not deletions, which
+  // would leave nothing to tell the watch's older changes by.
+  void foresee(std::vector<Store::Item> records);
+
+  // The copy has every change up to here, and what it has foreseen. Zero until the first listing.
+  Store::Revision revision() const { return revision_; }
+  // With `modified` zero if there is no such key.
+  Store::Item get(const std::string& key) const;
+  // In key order.
+  std::vector<Store::Item> under(const std::string& prefix) const;
+
+ private:
+  bool contradicts(const Store::Listing& listing, Store::Revision seen_before) const;
+  void adopt(const Store::Listing& listing);
+  std::vector<Store::Item> differences(const Store::Listing& listing) const;
+  void follow(std::vector<Store::Item> changes);
+  void apply(std::vector<Store::Item> changes);
+
+  const Context& context_;
+  const std::string prefix_;
+  const OnChanges on_changes_;
+  std::map<std::string, Store::Item> items_;
+  Store::Revision revision_ = 0;
+  Store::Revision foreseen_ = 0;
+  bool listing_ = false;
+  std::unique_ptr<Store::Watch> watch_;
+  std::unique_ptr<Timer> retry_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tercet::cluster

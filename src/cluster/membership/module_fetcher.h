@@ -1,0 +1,52 @@
+// Modules live in etcd under their SHA-256, cut into chunks that each fit a transaction. So they
+// survive whatever etcd survives, and a host can check what it reads.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/membership/context.h"
+#include "common/runtime/lifetime.h"
+
+namespace tercet::cluster {
+
+// Small enough that a chunk's commit does not hold up a failover's.
+constexpr size_t kChunkSize = 256 << 10;
+// All chunks of a module are deleted in one transaction.
+constexpr size_t kMaxModuleSize = 96 * kChunkSize;
+
+// The last is always short, if need be empty: that is how a reader knows it.
+constexpr size_t count_chunks(size_t module_size) { return module_size / kChunkSize + 1; }
+
+class ModuleFetcher {
+ public:
+  using Done = std::function<void(Bytes wasm)>;
+  // A fetch that fails is tried again while this holds of its module, and else dropped.
+  using Needed = std::function<bool(const std::string& hash)>;
+
+  ModuleFetcher(const Context& context, Needed needed);
+
+  void fetch(const std::string& hash, Done done);
+  // Of a fetch that is under way.
+  size_t bytes_fetched(const std::string& hash) const;
+
+ private:
+  struct Fetch {
+    std::vector<Done> waiting;
+    Bytes so_far;
+    std::unique_ptr<Timer> retry;
+  };
+
+  void read_next(const std::string& hash);
+  void verify(const std::string& hash);
+  void start_over(const std::string& hash);
+
+  const Context& context_;
+  const Needed needed_;
+  std::map<std::string, Fetch> fetches_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tercet::cluster

@@ -1,0 +1,73 @@
+#include "cluster/membership/records.h"
+
+#include <algorithm>
+#include <cctype>
+
+#include "common/base/json.h"
+
+namespace tercet::cluster {
+namespace {
+
+constexpr uint32_t kFormat = 2;
+constexpr size_t kMaxName = 63;
+
+struct Stamp {
+  uint32_t format = 0;
+  TERCET_FIELDS(format)
+};
+
+}  // namespace
+
+template <class Record>
+Bytes print_record(const Record& record) {
+  json::Value value = json::to_value(record);
+  std::get<json::Object>(value.held).emplace_back("format", json::to_value(kFormat));
+  return json::print_value(value, false);
+}
+
+template <class Record>
+Result<Record> parse_record(ByteView value) {
+  const Result<json::Value> tree = json::parse_value(value);
+  TERCET_TRY(tree);
+  Stamp stamp;
+  TERCET_TRY(json::from_value(*tree, stamp));
+  if (stamp.format != kFormat) {
+    return fail("it has format {} and this program reads format {}: run the release that wrote it",
+                stamp.format, kFormat);
+  }
+  Record record;
+  TERCET_TRY(json::from_value(*tree, record));
+  return record;
+}
+
+#define TERCET_RECORD(Record)                 \
+  template Bytes print_record(const Record&); \
+  template Result<Record> parse_record(ByteView);
+TERCET_RECORD(NodeRecord)
+TERCET_RECORD(HostRecord)
+TERCET_RECORD(GatewayRecord)
+TERCET_RECORD(ControllerRecord)
+TERCET_RECORD(PulseRecord)
+TERCET_RECORD(GuestRecord)
+TERCET_RECORD(PlacementRecord)
+TERCET_RECORD(KeptRecord)
+TERCET_RECORD(ModuleRecord)
+TERCET_RECORD(TenantRecord)
+#undef TERCET_RECORD
+
+Result<> check_name(std::string_view what, std::string_view name) {
+  const auto plain = [](unsigned char letter) { return std::isalnum(letter) != 0; };
+  const auto allowed = [&](char letter) {
+    return plain(letter) || letter == '.' || letter == '_' || letter == '-';
+  };
+  if (name.empty() || name.size() > kMaxName || !plain(name[0]) ||
+      !std::ranges::all_of(name, allowed)) {
+    return fail(
+        "a {}'s name must be 1 to {} letters, digits, '.', '_' or '-', and begin with a letter or "
+        "digit",
+        what, kMaxName);
+  }
+  return {};
+}
+
+}  // namespace tercet::cluster

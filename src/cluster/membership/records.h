@@ -1,0 +1,118 @@
+// What the keys of keys.h hold: JSON objects, each with the version of its format.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/base/result.h"
+#include "common/model/assignment.h"
+#include "common/model/residency.h"
+#include "common/model/spec.h"
+
+namespace tercet::cluster {
+
+// Each node writes its own record when it starts.
+struct NodeRecord {
+  std::string id;
+  std::string machine;
+  int64_t pid = 0;
+  std::string admin;         // Its admin URL. A controller's also serves the management API.
+  uint64_t incarnation = 0;  // Drawn by the node's agent: leave it zero.
+  WallTime started;          // Likewise.
+
+  TERCET_FIELDS(id, machine, pid, admin, incarnation, started)
+};
+
+struct HostRecord : NodeRecord {
+  Address address;  // Of its link listener.
+  std::string data_dir;
+  uint32_t slots = 12;
+  // Budgets for the sums of its guests' limits. Zero for no budget.
+  uint32_t memory_mib = 0;
+  uint32_t mips = 0;
+
+  TERCET_FIELDS(id, machine, pid, admin, incarnation, started, address, data_dir, slots, memory_mib,
+                mips)
+};
+
+struct GatewayRecord : NodeRecord {
+  std::string url;  // Where clients reach it, as "http://host:port".
+
+  TERCET_FIELDS(id, machine, pid, admin, incarnation, started, url)
+};
+
+// The leader's is also kept under keys::kLeader.
+struct ControllerRecord : NodeRecord {
+  Address address;  // Of its link listener.
+
+  TERCET_FIELDS(id, machine, pid, admin, incarnation, started, address)
+};
+
+// Written by a host while it keeps replicas that it does not serve.
+struct KeptRecord {
+  std::vector<KeptReplica> replicas;
+
+  TERCET_FIELDS(replicas)
+};
+
+// The rest is written by the leading controller alone.
+
+// Every transaction of the leader is conditional on this key, and rewrites it.
+struct PulseRecord {
+  uint64_t leader = 0;  // Its incarnation.
+  GuestId last_guest;
+
+  TERCET_FIELDS(leader, last_guest)
+};
+
+struct GuestRecord {
+  GuestSpec spec;
+  Assignment assignment;
+  uint64_t rebuilds = 0;
+  uint64_t rebuilds_before_epoch = 0;
+  // By the operator. The guest is elsewhere only while that one cannot serve it.
+  std::optional<GatewayId> chosen_gateway;
+  // See Residency for these.
+  uint64_t epoch_nonce = 0;
+  Lineage lineage;
+  bool suspended = false;
+
+  TERCET_FIELDS(spec, assignment, rebuilds, rebuilds_before_epoch, chosen_gateway, epoch_nonce,
+                lineage, suspended)
+};
+
+// Of one guest on one host: one or the other. They share a key, so each replaces the other.
+struct PlacementRecord {
+  std::optional<Residency> residency;
+  std::optional<Tombstone> tombstone;
+
+  TERCET_FIELDS(residency, tombstone)
+};
+
+// Written before the module's chunks, so that no chunk is ever unaccounted for.
+struct ModuleRecord {
+  uint64_t size = 0;
+  bool complete = false;
+
+  TERCET_FIELDS(size, complete)
+};
+
+struct TenantRecord {
+  std::string token_hash;
+
+  TERCET_FIELDS(token_hash)
+};
+
+// Both exist for each record above. Parsing refuses a format that this program
+// does not know.
+template <class Record>
+Bytes print_record(const Record& record);
+template <class Record>
+Result<Record> parse_record(ByteView value);
+
+// Names go into keys and URLs: 1 to 63 letters, digits, '.', '_' and '-', the first no mark.
+Result<> check_name(std::string_view what, std::string_view name);
+
+}  // namespace tercet::cluster

@@ -1,0 +1,128 @@
+#include "cluster/membership/uplink.h"
+
+#include "cluster/membership/keys.h"
+#include "common/base/hash.h"
+#include "common/base/overloaded.h"
+
+namespace tercet::cluster {
+namespace {
+
+// Soon, or a controller will take a link that broke for a node that died.
+constexpr Duration kReconnect = 20ms;
+
+}  // namespace
+
+uint64_t draw_incarnation(Loop& loop) { return (checksum(loop.random_bytes(16)) >> 12) + 1; }
+
+Uplink::Uplink(const Context& context, Identity self, Mirror& followed, Handler handler)
+    : context_(context),
+      self_(std::move(self)),
+      followed_(followed),
+      handler_(std::move(handler)),
+      controllers_(context, keys::kControllers, [this](const auto&) { follow_controllers(); }),
+      timer_(context.loop.make_timer([this] { beat(); })) {
+  register_self();
+  timer_->set(context.loop.now() + heartbeat_period(self_.hello.role));
+}
+
+// One that has been deposed may not know it yet.
+ControllerLink* Uplink::leader() const {
+  ControllerLink* latest = nullptr;
+  for (const auto& [incarnation, link] : links_) {
+    if (link->term() > (latest ? latest->term() : 0)) latest = link.get();
+  }
+  return latest;
+}
+
+bool Uplink::accepted() const { return leader() && leader()->term() == accepted_in_; }
+
+bool Uplink::hears_leader() const { return leader() && !leader()->is_silent(); }
+
+void Uplink::send(const ToController& message) {
+  if (ControllerLink* link = leader()) link->send(message);
+}
+
+void Uplink::announce_leaving() {
+  leaving_ = true;
+  beat();
+}
+
+// The write is conditional, so that a dead predecessor's delayed one cannot land on top of it.
+// A process that has registered once never takes the record back from a successor.
+void Uplink::register_self() {
+  if (std::exchange(registering_, true)) return;
+  const auto finish = [this](const Result<Store::Outcome>& outcome) {
+    registering_ = false;
+    if (outcome && outcome->committed) registered_at_ = outcome->revision;
+  };
+  const auto write = [this, finish](const Result<Store::Listing>& listing) {
+    if (!listing) return finish(Store::Outcome{});
+    const bool exists = !listing->items.empty() && listing->items.front().key == self_.key;
+    if (exists && registered_at_ != 0) {
+      if (is_predecessor(listing->items.front())) return context_.on_rollback();
+      return finish(Store::Outcome{});
+    }
+    context_.store.commit(
+        {{{self_.key, exists ? listing->items.front().modified : 0}}, {{self_.key, self_.record}}},
+        lifetime_.guard(finish));
+  };
+  context_.store.list(self_.key, lifetime_.guard(write));
+}
+
+// Only a restored etcd can bring back the record that this process has replaced.
+bool Uplink::is_predecessor(const Store::Item& record) const {
+  if (record.value == self_.record) return false;
+  const auto other = context_.read<NodeRecord>(record);
+  return record.modified <= registered_at_ || (other && other->started < self_.started);
+}
+
+void Uplink::follow_controllers() {
+  auto old_links = std::exchange(links_, {});
+  for (const Store::Item& item : controllers_.under(keys::kControllers)) {
+    const auto controller = context_.read<ControllerRecord>(item);
+    if (!controller) continue;
+    const uint64_t incarnation = controller->incarnation;
+    if (links_.insert(old_links.extract(incarnation)).inserted) continue;
+    links_[incarnation] = std::make_unique<ControllerLink>(
+        context_.network, controller->address, self_.hello,
+        ControllerLink::Handler{
+            .on_message = std::bind_front(&Uplink::receive, this, incarnation),
+            .on_break = [this] { timer_->set(context_.loop.now() + kReconnect); }});
+    links_[incarnation]->beat({followed_.revision(), leaving_});
+  }
+}
+
+void Uplink::beat() {
+  const Duration period = heartbeat_period(self_.hello.role);
+  timer_->set(context_.loop.now() + period);
+  if (registered_at_ == 0) register_self();
+  if (++beats_without_leader_ > ControllerLink::kPatience / period) {
+    beats_without_leader_ = 0;
+    controllers_.refresh();
+  }
+  for (const auto& [incarnation, link] : links_) link->beat({followed_.revision(), leaving_});
+  if (!accepted()) accepted_in_ = 0;
+}
+
+void Uplink::receive(uint64_t from, const FromController& message) {
+  if (links_.at(from).get() != leader()) return;
+  std::visit(Overloaded{[this](const Echo& echo) { hear(echo); }, handler_.on_quiesce,
+                        [this](const News& news) { followed_.foresee(news.records); }},
+             message);
+}
+
+void Uplink::hear(const Echo& echo) {
+  beats_without_leader_ = 0;
+  if (echo.behind) {
+    handler_.on_behind();
+    followed_.refresh();
+  }
+  if (!echo.registered) {
+    accepted_in_ = 0;
+    register_self();
+  } else if (std::exchange(accepted_in_, echo.term) != echo.term) {
+    handler_.on_accept();
+  }
+}
+
+}  // namespace tercet::cluster

@@ -1,0 +1,84 @@
+// How any node makes itself known: its record in etcd, and a link to each controller with
+// heartbeats on it. etcd's leases are too slow to say who is alive; a closed link says it at once.
+// And a controller that is elected has been listening all along, so it can act at once.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "cluster/membership/context.h"
+#include "cluster/membership/controller_link.h"
+#include "cluster/membership/mirror.h"
+#include "common/runtime/lifetime.h"
+
+namespace tercet::cluster {
+
+// Names one process. It is never zero, and JavaScript can hold it.
+uint64_t draw_incarnation(Loop& loop);
+
+class Uplink {
+ public:
+  struct Identity {
+    Hello hello;
+    std::string key;
+    Bytes record;
+    WallTime started;
+  };
+  struct Handler {
+    // A leader listens that may have missed whatever was sent before.
+    std::function<void()> on_accept = [] {};
+    // The leader has written something that this node has not seen.
+    std::function<void()> on_behind = [] {};
+    std::function<void(const Quiesce&)> on_quiesce = [](const Quiesce&) {};
+  };
+
+  // Gives `record` its incarnation.
+  template <class Record>
+  static Identity identify(Loop& loop, Role role, const std::string& prefix, Record& record) {
+    record.incarnation = draw_incarnation(loop);
+    record.started = loop.wall_time();
+    return {{.role = role, .id = record.id, .incarnation = record.incarnation},
+            prefix + record.id,
+            print_record(record),
+            record.started};
+  }
+
+  // `followed` is the node's view of its own work, which is refreshed if it falls behind.
+  Uplink(const Context& context, Identity self, Mirror& followed, Handler handler);
+
+  // Dropped if no leader is taking messages.
+  void send(const ToController& message);
+  void announce_leaving();
+
+  // The leader knows of this process, and answers it.
+  bool accepted() const;
+  // It has done so in the last few heartbeats.
+  bool hears_leader() const;
+  uint64_t incarnation() const { return self_.hello.incarnation; }
+
+ private:
+  void register_self();
+  bool is_predecessor(const Store::Item& record) const;
+  void follow_controllers();
+  void beat();
+  ControllerLink* leader() const;
+  void receive(uint64_t from, const FromController& message);
+  void hear(const Echo& echo);
+
+  const Context& context_;
+  const Identity self_;
+  Mirror& followed_;
+  const Handler handler_;
+  bool registering_ = false;
+  Store::Revision registered_at_ = 0;
+  Store::Revision accepted_in_ = 0;  // The leader's term.
+  bool leaving_ = false;
+  int beats_without_leader_ = 0;
+  std::map<uint64_t, std::unique_ptr<ControllerLink>> links_;  // By the controller's incarnation.
+  Mirror controllers_;
+  std::unique_ptr<Timer> timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tercet::cluster

@@ -1,0 +1,1 @@
+tercet_library(fmt::fmt nlohmann_json::nlohmann_json OpenSSL::Crypto PkgConfig::xxhash tl::expected)

@@ -1,0 +1,210 @@
+// The one binary encoding, for the wire and the disk.
+//
+// Integers are LEB128 (signed ones zigzagged). Bytes and vectors follow their length, a variant
+// follows the number of its alternative, an optional follows a flag, and a struct is its
+// TERCET_FIELDS in order. Decoding never trusts its input and never copies into a ByteView.
+#pragma once
+
+#include <chrono>
+#include <concepts>
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <type_traits>
+#include <variant>
+#include <vector>
+
+#include "common/base/bytes.h"
+#include "common/base/fields.h"
+
+namespace tercet {
+
+template <class T>
+concept HasFields = requires(T value) {
+  value.fields();
+};
+
+template <class T>
+concept Enumeration = std::is_enum_v<T>;
+
+class Encoder {
+ public:
+  explicit Encoder(Bytes& out) : out_(out) {}
+
+  template <std::unsigned_integral T>
+  void put(T number) {
+    uint64_t rest = number;
+    for (; rest >= 0x80; rest >>= 7) out_.push_back(static_cast<char>(rest | 0x80));
+    out_.push_back(static_cast<char>(rest));
+  }
+  template <std::signed_integral T>
+  void put(T number) {
+    put((static_cast<uint64_t>(number) << 1) ^ static_cast<uint64_t>(int64_t{number} >> 63));
+  }
+  template <Enumeration T>
+  void put(T value) {
+    put(static_cast<std::underlying_type_t<T>>(value));
+  }
+  void put(std::chrono::nanoseconds duration) { put(duration.count()); }
+  template <class Clock>
+  void put(std::chrono::time_point<Clock, std::chrono::nanoseconds> time) {
+    put(time.time_since_epoch());
+  }
+
+  void put(ByteView bytes) {
+    put(bytes.size());
+    out_.append(bytes);
+  }
+  void put(const SharedBytes& bytes) { put(bytes.view()); }
+
+  template <class T>
+  void put(const std::vector<T>& items) {
+    put(items.size());
+    for (const T& item : items) put(item);
+  }
+  template <class T>
+  void put(const std::optional<T>& maybe) {
+    put(maybe.has_value());
+    if (maybe) put(*maybe);
+  }
+  template <class... Ts>
+  void put(const std::variant<Ts...>& choice) {
+    put(choice.index());
+    std::visit([this](const auto& chosen) { this->put(chosen); }, choice);
+  }
+  template <HasFields T>
+  void put(const T& record) {
+    std::apply([&](const auto&... field) { (put(field), ...); }, record.fields());
+  }
+
+ private:
+  Bytes& out_;
+};
+
+// After the first error, ok() stays false and whatever is read is meaningless but harmless.
+class Decoder {
+ public:
+  explicit Decoder(ByteView in) : in_(in) {}
+  // SharedBytes fields become slices of `in`, not copies. `in` must outlive the decoder.
+  explicit Decoder(const SharedBytes& in) : in_(in.view()), owner_(&in) {}
+
+  bool ok() const { return ok_; }
+  bool at_end() const { return in_.empty(); }
+  ByteView rest() const { return in_; }
+
+  template <std::unsigned_integral T>
+  void get(T& number) {
+    const uint64_t wide = varint();
+    if (wide > std::numeric_limits<T>::max()) reject();
+    number = static_cast<T>(wide);
+  }
+  template <std::signed_integral T>
+  void get(T& number) {
+    std::make_unsigned_t<T> zigzag;
+    get(zigzag);
+    number = static_cast<T>((zigzag >> 1) ^ -(zigzag & 1));
+  }
+  template <Enumeration T>
+  void get(T& value) {
+    value = static_cast<T>(take<std::underlying_type_t<T>>());
+  }
+  void get(std::chrono::nanoseconds& duration) {
+    duration = std::chrono::nanoseconds(take<int64_t>());
+  }
+  template <class Clock>
+  void get(std::chrono::time_point<Clock, std::chrono::nanoseconds>& time) {
+    time = std::remove_reference_t<decltype(time)>(take<std::chrono::nanoseconds>());
+  }
+
+  void get(ByteView& bytes) {
+    const size_t size = length();
+    bytes = in_.substr(0, size);
+    in_.remove_prefix(size);
+  }
+  void get(Bytes& bytes) { bytes = take<ByteView>(); }
+  void get(SharedBytes& bytes) {
+    const auto part = take<ByteView>();
+    if (part.empty()) {
+      bytes = {};
+    } else {
+      bytes = owner_ ? owner_->slice(part) : SharedBytes(Bytes(part));
+    }
+  }
+
+  template <class T>
+  void get(std::vector<T>& items) {
+    items.clear();
+    for (size_t left = length(); left > 0 && ok_; --left) get(items.emplace_back());
+  }
+  template <class T>
+  void get(std::optional<T>& maybe) {
+    maybe.reset();
+    if (take<bool>()) maybe = take<T>();
+  }
+  template <class... Ts>
+  void get(std::variant<Ts...>& choice) {
+    const uint64_t wanted = varint();
+    uint64_t at = 0;
+    if (!((at++ == wanted && (get(choice.template emplace<Ts>()), true)) || ...)) reject();
+  }
+  template <HasFields T>
+  void get(T& record) {
+    std::apply([&](auto&... field) { (get(field), ...); }, record.fields());
+  }
+
+  template <class T>
+  T take() {
+    T value{};
+    get(value);
+    return value;
+  }
+
+ private:
+  uint64_t varint() {
+    uint64_t number = 0;
+    for (int shift = 0; shift < 64 && !in_.empty(); shift += 7) {
+      const auto byte = static_cast<uint8_t>(in_.front());
+      in_.remove_prefix(1);
+      number |= uint64_t{byte & 0x7fu} << shift;
+      if (byte < 0x80) return number;
+    }
+    return reject();
+  }
+  size_t length() {
+    const uint64_t count = varint();
+    return count <= in_.size() ? count : reject();
+  }
+  uint64_t reject() {
+    ok_ = false;
+    in_ = {};
+    return 0;
+  }
+
+  ByteView in_;
+  const SharedBytes* owner_ = nullptr;
+  bool ok_ = true;
+};
+
+template <class... Ts>
+void encode_to(Bytes& out, const Ts&... values) {
+  Encoder encoder(out);
+  (encoder.put(values), ...);
+}
+
+template <class... Ts>
+Bytes encode(const Ts&... values) {
+  Bytes out;
+  encode_to(out, values...);
+  return out;
+}
+
+// Empty unless `in` (a ByteView, Bytes or SharedBytes) is exactly one T.
+template <class T, class Source>
+std::optional<T> decode(const Source& in) {
+  Decoder decoder(in);
+  T value = decoder.take<T>();
+  if (!decoder.ok() || !decoder.at_end()) return std::nullopt;
+  return value;
+}
+
+}  // namespace tercet

@@ -1,0 +1,57 @@
+#include "common/base/files.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdio>
+#include <cstring>
+#include <memory>
+
+namespace tercet {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Close {
+  void operator()(std::FILE* file) const { std::fclose(file); }
+};
+using OpenFile = std::unique_ptr<std::FILE, Close>;
+
+}  // namespace
+
+Result<Bytes> read_file(const fs::path& path) {
+  const OpenFile file(std::fopen(path.c_str(), "rbe"));
+  Bytes contents;
+  char piece[16 << 10];
+  while (file && !std::feof(file.get()) && !std::ferror(file.get())) {
+    contents.append(piece, std::fread(piece, 1, sizeof piece, file.get()));
+  }
+  if (!file || std::ferror(file.get())) {
+    return fail("cannot read {}: {}", path.string(), std::strerror(errno));
+  }
+  return contents;
+}
+
+Result<> write_private_file(const fs::path& path, ByteView contents) {
+  std::string draft = path.string() + ".XXXXXX";
+  const int descriptor = ::mkostemp(draft.data(), O_CLOEXEC);
+  const OpenFile file(descriptor < 0 ? nullptr : ::fdopen(descriptor, "wb"));
+  if (!file || std::fwrite(contents.data(), 1, contents.size(), file.get()) != contents.size() ||
+      std::fflush(file.get()) != 0 || ::fsync(descriptor) != 0 ||
+      std::rename(draft.c_str(), path.c_str()) != 0) {
+    const int error = errno;
+    if (descriptor >= 0) ::unlink(draft.c_str());
+    return fail("cannot write {}: {}", path.string(), std::strerror(error));
+  }
+  return {};
+}
+
+Result<> make_private_folder(const fs::path& path) {
+  std::error_code error;
+  if (fs::create_directories(path, error)) fs::permissions(path, fs::perms::owner_all, error);
+  if (error) return fail("cannot make the folder {}: {}", path.string(), error.message());
+  return {};
+}
+
+}  // namespace tercet

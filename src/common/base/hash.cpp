@@ -1,0 +1,19 @@
+#include "common/base/hash.h"
+
+#include <openssl/sha.h>
+#include <xxhash.h>
+
+namespace tercet {
+
+uint64_t checksum(ByteView bytes, uint64_t seed) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+Bytes sha256(ByteView bytes) {
+  Bytes digest(SHA256_DIGEST_LENGTH, '\0');
+  SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(),
+         reinterpret_cast<unsigned char*>(digest.data()));
+  return digest;
+}
+
+}  // namespace tercet

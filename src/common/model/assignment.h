@@ -1,0 +1,137 @@
+// Who runs a guest. The controller writes it in etcd; gateways report what should change.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/base/ids.h"
+#include "common/base/time.h"
+#include "common/model/latency.h"
+#include "common/model/lifecycle.h"
+#include "common/model/spec.h"
+
+namespace tercet {
+
+struct Member {
+  HostId host;
+  Address address;  // Of its link listener.
+  std::string machine;
+
+  // A seat that is down may be cut off until its newcomer has taken over or been given up. It
+  // keeps its disk, but is sent nothing, and so does not count in the placement rule.
+  bool is_vacated() const { return address.empty(); }
+  auto operator<=>(const Member&) const = default;
+  TERCET_FIELDS(host, address, machine)
+};
+
+// A replica under construction beside the three seats.
+struct Newcomer {
+  Member member;
+  HostId replaces;
+  // The assignment's version that named it. Its host may have had the guest before, and not yet
+  // have heard that it lost it. That replica must not be built on, for the host will yet delete it.
+  uint64_t named_in = 0;
+
+  bool operator==(const Newcomer&) const = default;
+  TERCET_FIELDS(member, replaces, named_in)
+};
+
+struct Assignment {
+  // Rises with every change to this record.
+  uint64_t version = 0;
+  // Rises whenever the guest is given to a gateway process, even the one that has it.
+  Epoch epoch;
+  GatewayId gateway;
+  uint64_t gateway_incarnation = 0;  // A restarted gateway remembers nothing, so it is another.
+  std::string gateway_machine;
+
+  // While `fresh`, the controller may change these at will, with a new epoch. Afterwards a seat
+  // changes only by a swap that the gateway has asked for: see GuestReport::wants_swap.
+  std::vector<Member> seats;
+  // The controller may set, change or clear this at any time.
+  std::optional<Newcomer> newcomer;
+
+  // No input was ever accepted, so empty disks are no loss. The gateway accepts none until it
+  // sees this cleared, which the controller does when the gateway reports kStarted.
+  bool fresh = true;
+  // An operator allowed this epoch to recover from whichever seats answer. Data may be lost.
+  bool forced = false;
+  // Seats on hosts that an operator has declared gone for good. They hold no residency, and a
+  // recovery takes them for empty disks.
+  std::vector<HostId> forgotten;
+
+  // The seats in order, then any newcomer.
+  std::vector<Member> members() const {
+    std::vector<Member> all = seats;
+    if (newcomer) all.push_back(newcomer->member);
+    return all;
+  }
+
+  bool operator==(const Assignment&) const = default;
+  TERCET_FIELDS(version, epoch, gateway, gateway_incarnation, gateway_machine, seats, newcomer,
+                fresh, forced, forgotten)
+};
+
+enum class ReplicaState : uint8_t {
+  kVoting,
+  kSlow,        // It votes, but lags.
+  kCatchingUp,  // It is being brought up to date. However long that takes, leave it be.
+  kStalled,     // It should be catching up, but gets nowhere. Another host would do better.
+  kDown,        // Unreachable, or past the bound on the gap.
+};
+
+struct ReplicaReport {
+  HostId host;
+  ReplicaState state = ReplicaState::kCatchingUp;
+  Duration lag{};
+
+  TERCET_FIELDS(host, state, lag)
+};
+
+enum class GuestState : uint8_t {
+  kRecovering,  // The gateway does not yet have the log.
+  kStarted,     // Fresh, and every seat votes.
+  kServing,
+  kPaused,   // No input is delivered until three seats vote, or saved until two do.
+  kHalted,   // The guest trapped or exited.
+  kDeposed,  // A host has seen a newer epoch.
+};
+
+// Counted since the epoch began.
+struct GuestCounters {
+  uint64_t requests = 0;
+  uint64_t replies = 0;
+  uint64_t refused = 0;
+  uint64_t batches = 0;
+  uint64_t late_medians = 0;  // Decisions later than their anchor.
+  uint64_t missed_ticks = 0;  // Outputs whose second copy came after the tick that it was due in.
+  uint64_t divergences = 0;
+  HostId last_diverged;
+  uint64_t rebuilds = 0;  // Replicas rebuilt in place or swapped.
+  Duration longest_pause{};
+  Latencies latencies;
+  Duration counted_for{};  // With this, two reports give a rate however late they were read.
+
+  TERCET_FIELDS(requests, replies, refused, batches, late_medians, missed_ticks, divergences,
+                last_diverged, rebuilds, longest_pause, latencies, counted_for)
+};
+
+// A gateway's view of one of its guests. It states facts, not events, so any may be lost.
+struct GuestReport {
+  GuestId guest;
+  uint64_t version = 0;  // Of the assignment that this speaks of.
+  GuestState state = GuestState::kRecovering;
+  Lifecycle lifecycle = Lifecycle::kReady;
+  std::string reason;                   // For a person: why it is not serving.
+  std::vector<ReplicaReport> replicas;  // The seats in order, then any newcomer.
+  // Everything saved is on two of the seats that the swap would leave, and will be from now on.
+  // The controller may give the newcomer its seat if the assignment still has this version.
+  bool wants_swap = false;
+  GuestCounters counters;
+
+  TERCET_FIELDS(guest, version, state, lifecycle, reason, replicas, wants_swap, counters)
+};
+
+}  // namespace tercet

@@ -1,0 +1,99 @@
+// What goes into a guest and what comes out. Gateways and replicas share these encodings; to the
+// protocol in between they are opaque bytes.
+#pragma once
+
+#include <cstdint>
+#include <variant>
+#include <vector>
+
+#include "common/base/bytes.h"
+#include "common/base/ids.h"
+#include "common/base/time.h"
+
+namespace tercet {
+
+constexpr size_t kMaxBody = 1 << 20;
+constexpr size_t kMaxHeaders = 16 << 10;
+constexpr size_t kMaxKey = 255;
+
+// `headers` is zero or more lines of "Name: value\r\n".
+struct Request {
+  ByteView method;
+  ByteView target;  // Path and query below the guest's URL; for an outbound call, a whole URL.
+  ByteView headers;
+  ByteView body;
+
+  TERCET_FIELDS(method, target, headers, body)
+};
+
+struct Response {
+  uint16_t status = 0;
+  ByteView headers;
+  ByteView body;
+
+  TERCET_FIELDS(status, headers, body)
+};
+
+struct ClientInput {
+  ByteView key;  // The idempotency key, or empty.
+  Request request;
+
+  TERCET_FIELDS(key, request)
+};
+
+// How an outbound call ended. A replica gives the guest the first for each call, and no other.
+struct CallResult {
+  uint64_t call = 0;
+  Response response;  // Status 0 if there was none: `body` then says why.
+
+  TERCET_FIELDS(call, response)
+};
+
+// A batch is encoded Inputs, back to back.
+using Input = std::variant<ClientInput, CallResult>;
+// The numbers of the calls whose results a batch holds.
+std::vector<uint64_t> calls_answered_in(ByteView batch);
+
+// An input's batch and its place in that batch, as one number that sorts in delivery order.
+using InputId = uint64_t;
+constexpr size_t kMaxBatchInputs = 1 << 12;
+constexpr InputId input_id(Index batch, size_t place) { return batch * kMaxBatchInputs + place; }
+constexpr Index batch_of(InputId input) { return input / kMaxBatchInputs; }
+constexpr size_t place_of(InputId input) { return input % kMaxBatchInputs; }
+
+struct Reply {
+  bool replayed = false;  // Taken from the key table: the guest did not see this input.
+  Response response;
+
+  TERCET_FIELDS(replayed, response)
+};
+
+struct Call {
+  Duration timeout{};
+  Request request;
+
+  TERCET_FIELDS(timeout, request)
+};
+
+enum class OutputKind : uint8_t {
+  kReply,  // `id` is the InputId answered; `payload` is a Reply.
+  kCall,   // `id` counts the guest's calls; `payload` is a Call.
+  kLog,    // `id` counts the guest's writes to stdout and stderr; `payload` is the text.
+  kHalt,   // The guest trapped or exited. `id` is 0; `payload` is the reason.
+};
+
+// The reason of a halt that is no failure.
+constexpr ByteView kCleanExit = "exited with status 0";
+
+// Two copies of an output are identical if all four fields are.
+struct Output {
+  OutputKind kind = OutputKind::kReply;
+  uint64_t id = 0;
+  VirtualTime at;
+  SharedBytes payload;
+
+  bool operator==(const Output&) const = default;
+  TERCET_FIELDS(kind, id, at, payload)
+};
+
+}  // namespace tercet

@@ -1,0 +1,95 @@
+// What etcd tells a host about one guest, and how the host judges that against its disk.
+//
+// etcd may have been restored from an old copy. It then lacks the newer guests, names former seats,
+// and hands out epochs and versions for a second time. So a host deletes a replica only for a
+// Tombstone, and serves it only under a Residency that follows on from the last that it served
+// under. That one is on its disk. docs/guarantees.md says what this promises.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "common/base/ids.h"
+#include "common/model/spec.h"
+
+namespace tercet {
+
+// How a guest's saved inputs came to be on its present seats. Unlike a version, this moves on only
+// with the seats' own help, so an old copy of etcd cannot catch up with it by running for a while.
+struct Lineage {
+  // By an operator, who thereby gives up whatever other hosts may have.
+  uint64_t forced_recoveries = 0;
+  std::vector<HostId> first_seats;  // Empty while the guest is fresh.
+  uint64_t swaps = 0;
+
+  bool is_fresh() const { return first_seats.empty(); }
+  // Whether this is `other`, or what has become of it.
+  bool continues(const Lineage& other) const {
+    if (forced_recoveries != other.forced_recoveries) {
+      return forced_recoveries > other.forced_recoveries;
+    }
+    return other.is_fresh() || (first_seats == other.first_seats && swaps >= other.swaps);
+  }
+
+  bool operator==(const Lineage&) const = default;
+  TERCET_FIELDS(forced_recoveries, first_seats, swaps)
+};
+
+// All that a host is told of one of its guests, whether it has a seat or a newcomer.
+struct Residency {
+  GuestSpec spec;
+  Epoch epoch;
+  uint64_t version = 0;      // The assignment's, when this was written.
+  uint64_t epoch_nonce = 0;  // Drawn with the epoch, to tell it from another of the same number.
+  Lineage lineage;
+  std::vector<HostId> seats;  // So that the disks alone say where a guest lives.
+  bool suspended = false;     // Some host has a later replica than etcd knows of: serve nothing.
+
+  // Whether a replica that has served under `earlier` may serve under this.
+  bool follows(const Residency& earlier) const {
+    const bool same_epoch = epoch == earlier.epoch && epoch_nonce == earlier.epoch_nonce;
+    return lineage.continues(earlier.lineage) &&
+           (epoch > earlier.epoch || (same_epoch && version >= earlier.version));
+  }
+
+  TERCET_FIELDS(spec, epoch, version, epoch_nonce, lineage, seats, suspended)
+};
+
+// The word to delete a replica. It takes the residency's place in etcd until the host has acted.
+struct Tombstone {
+  GuestId guest;
+  bool stopped = false;  // The guest is gone for good. Otherwise it goes on without this host,
+  uint64_t version = 0;  // as of this version of its assignment,
+  Lineage lineage;       // and this lineage.
+
+  // Whether it speaks of the replica that has served under `residency`, and not of an earlier one.
+  bool ends(const Residency& residency) const {
+    return stopped || (lineage.continues(residency.lineage) &&
+                       (lineage != residency.lineage || version > residency.version));
+  }
+
+  bool operator==(const Tombstone&) const = default;
+  TERCET_FIELDS(guest, stopped, version, lineage)
+};
+
+// A replica that its host may neither serve nor delete, and what it last served under.
+struct KeptReplica {
+  GuestId guest;
+  std::string name;  // Empty if the disk has lost its residency, and so is the rest.
+  Epoch epoch;
+  uint64_t version = 0;
+  Lineage lineage;
+
+  bool operator==(const KeptReplica&) const = default;
+  TERCET_FIELDS(guest, name, epoch, version, lineage)
+};
+
+// A host's answer to what etcd has told it.
+struct InventoryReport {
+  std::vector<KeptReplica> kept;
+  std::vector<Tombstone> settled;  // Carried out durably, or found to be out of date.
+
+  bool operator==(const InventoryReport&) const = default;
+};
+
+}  // namespace tercet

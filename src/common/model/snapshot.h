@@ -1,0 +1,40 @@
+// A replica's state as it travels between memory, disk and other hosts.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "common/base/bytes.h"
+#include "common/base/hash.h"
+#include "common/base/ids.h"
+
+namespace tercet {
+
+constexpr size_t kPageSize = 4096;
+
+// Names one page of one of the replica's memories. Only the replica knows which.
+using PageId = uint32_t;
+
+// Some pages of a state, and perhaps its core. Applying deltas in order, each page and core
+// replacing any earlier one, gives the whole state; a page that none names is all zeros.
+struct Delta {
+  Bytes core;  // All that is not paged: stack, clock, queues. Empty if this delta has none.
+  std::vector<PageId> pages;
+  Bytes data;  // kPageSize bytes for each of `pages`.
+
+  TERCET_FIELDS(core, pages, data)
+};
+
+// The state that every replica has just before entry `index` of the log, at that entry's anchor.
+// The default is the state of a guest that has not started, which needs no snapshot.
+struct Checkpoint {
+  Index index = 1;
+  Epoch epoch;  // Of that entry.
+  Digest hash;
+
+  bool is_genesis() const { return index == 1; }
+  bool operator==(const Checkpoint&) const = default;
+  TERCET_FIELDS(index, epoch, hash)
+};
+
+}  // namespace tercet

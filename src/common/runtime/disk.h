@@ -1,0 +1,45 @@
+// One node's data folder: a flat set of files. Every call may block, so once a node serves it
+// makes them only off the loop. Any thread may call.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/base/bytes.h"
+#include "common/base/result.h"
+
+namespace tercet {
+
+// An open file stays readable after it is removed or renamed over.
+class File {
+ public:
+  virtual ~File() = default;
+
+  virtual Result<uint64_t> size() = 0;
+  // Fills all of `into`, or fails.
+  virtual Result<> read(uint64_t offset, std::span<char> into) = 0;
+  // A crash may lose or tear whatever was written since the last sync().
+  virtual Result<> write(uint64_t offset, ByteView bytes) = 0;
+  // The same, for much that can wait: it does not crowd the disk's queue at the next sync().
+  virtual Result<> trickle(uint64_t offset, ByteView bytes) { return write(offset, bytes); }
+  virtual Result<> truncate(uint64_t size) = 0;
+  virtual Result<> sync() = 0;
+};
+
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  virtual Result<std::vector<std::string>> list() = 0;
+  // Creates the file if it is missing.
+  virtual Result<std::unique_ptr<File>> open(const std::string& name) = 0;
+  virtual Result<> rename(const std::string& from, const std::string& to) = 0;
+  virtual Result<> remove(const std::string& name) = 0;
+  // Makes earlier creations, renames and removals durable.
+  virtual Result<> sync_names() = 0;
+};
+
+}  // namespace tercet

@@ -1,0 +1,58 @@
+// A node's view of time and threads. Gateways, hosts and controllers touch the world only through
+// the interfaces of this folder, so the simulator can run them unchanged.
+//
+// Everything here is called, and calls back, on the loop, one thing at a time. No callback is ever
+// made from inside the call that asked for it.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "common/base/bytes.h"
+#include "common/base/time.h"
+
+namespace tercet {
+
+using Task = std::function<void()>;
+
+// Destroying a timer cancels it, also from inside its own callback.
+class Timer {
+ public:
+  virtual ~Timer() = default;
+  // Fires once, at or after `when`. Replaces any earlier setting.
+  virtual void set(RealTime when) = 0;
+  virtual void cancel() = 0;
+};
+
+// Where blocking or long work runs. No lane ever waits for another.
+enum class Lane {
+  kLog,    // One at a time, in order: the log's writes and syncs.
+  kGuest,  // A pool, first come first served: short slices of guest code.
+  kBulk,   // A pool: snapshots, modules, and whatever else may take long.
+};
+
+class CpuMeter;
+
+class Loop {
+ public:
+  virtual ~Loop() = default;
+
+  virtual RealTime now() const = 0;
+  virtual WallTime wall_time() const = 0;
+  virtual Bytes random_bytes(size_t count) = 0;
+
+  virtual std::unique_ptr<Timer> make_timer(Task on_fire) = 0;
+
+  // Runs `task` after the events that are ready now: the place to batch their effects.
+  virtual void defer(Task task) = 0;
+
+  // A hint: until then, let messages gather instead of waking for each. Timers still fire.
+  virtual void doze_until(RealTime) {}
+
+  // Runs `work` on a thread of `lane`, then `done` on the loop. When the loop is torn down, work
+  // that has begun is waited for and the rest is dropped.
+  virtual void offload(Lane lane, Task work, Task done) = 0;
+  virtual std::unique_ptr<CpuMeter> make_cpu_meter() = 0;
+};
+
+}  // namespace tercet

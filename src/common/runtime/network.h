@@ -1,0 +1,52 @@
+// Links between nodes: whole messages, in order, each at most once, until the link closes.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "common/base/bytes.h"
+#include "common/base/ids.h"
+#include "common/base/result.h"
+
+namespace tercet {
+
+// Destroying a link closes it, and no callback follows. That is allowed inside its own callbacks.
+// A link has no timeout: a silent peer looks like a slow one.
+class Link {
+ public:
+  static constexpr size_t kMaxMessage = 64 << 20;
+
+  struct Handler {
+    std::function<void(SharedBytes message)> on_message;
+    // The peer closed, refused or reset the link, or failed to prove who it is.
+    std::function<void()> on_close;
+  };
+
+  virtual ~Link() = default;
+
+  // Must be called once, before control returns to the loop.
+  virtual void start(Handler handler) = 0;
+  // Never blocks and never refuses, even while connecting: the sender watches backlog().
+  virtual void send(Bytes message) = 0;
+  // Bytes given to send() that the kernel has not yet taken.
+  virtual size_t backlog() const = 0;
+};
+
+// Destroying a listener stops it.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  // With the real port, if port 0 was asked for.
+  virtual Address address() const = 0;
+};
+
+class Network {
+ public:
+  using OnAccept = std::function<void(std::unique_ptr<Link>)>;
+
+  virtual ~Network() = default;
+  virtual Result<std::unique_ptr<Listener>> listen(const Address& address, OnAccept on_accept) = 0;
+  virtual std::unique_ptr<Link> connect(const Address& address) = 0;
+};
+
+}  // namespace tercet

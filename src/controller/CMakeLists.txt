@@ -1,1 +1,0 @@
-tercet_library(controller tercet::cluster tercet::placement)

@@ -1,0 +1,71 @@
+// The leader's only way of writing its decisions to etcd.
+//
+// Each transaction holds only if the pulse key is as the one before left it, and rewrites that
+// key; so does an election. The pulse's revision thus stands for the whole state that a decision
+// was checked against: the check and the commit are one transaction, and a leader that has been
+// deposed can commit nothing. One transaction is in flight, and the next takes all that waits.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "cluster/membership/context.h"
+#include "common/runtime/lifetime.h"
+#include "controller/core/requests.h"
+
+namespace tercet::controller {
+
+class CommitChain {
+ public:
+  static constexpr Duration kPulsePeriod = 250ms;
+
+  struct Handler {
+    // With every key that the transaction wrote.
+    std::function<void(const std::vector<Store::Write>&, Store::Revision)> on_commit;
+    Task on_deposed;
+  };
+
+  // `pulse` was written at `revision`.
+  CommitChain(const cluster::Context& context, cluster::PulseRecord pulse, Store::Revision revision,
+              Handler handler);
+
+  // Commits `writes` together, and after everything appended before.
+  void append(std::vector<Store::Write> writes);
+  // Calls `done` once all that has been appended is committed, or when that has taken too long.
+  void when_committed(Done<> done);
+  // Tells everybody who waits that the outcome is unknown.
+  void disappoint();
+  void tick();
+
+  GuestId take_guest_id();
+  // etcd is away. Decide nothing more: it would be out of date by the time it took effect.
+  bool stalled() const;
+  // And for so long that callers should wait no more.
+  bool stuck() const;
+
+ private:
+  struct Step {
+    std::vector<Store::Write> writes;
+    Done<> done;
+  };
+
+  void send_next();
+  void send();
+  void inquire();
+  void finish(Store::Revision revision);
+
+  const cluster::Context& context_;
+  cluster::PulseRecord pulse_;
+  bool has_taken_guest_id_ = false;
+  Store::Revision revision_;
+  const Handler handler_;
+  std::deque<Step> steps_;
+  std::optional<Store::Transaction> in_flight_;
+  size_t steps_in_flight_ = 0;
+  RealTime sent_at_;
+  std::unique_ptr<Timer> retry_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tercet::controller

@@ -1,0 +1,89 @@
+// A controller: who runs where, in which epoch. Several run, one leads, and all that it must
+// remember is in etcd. It is never on a request's path: guests serve on while it is away.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "cluster/membership/mirror.h"
+#include "cluster/membership/uplink.h"
+#include "controller/core/election.h"
+#include "controller/core/requests.h"
+#include "controller/core/roster.h"
+
+namespace tercet::controller {
+
+class Leader;
+
+class Controller {
+ public:
+  // Turns the address that was bound into the one at which other nodes reach it.
+  using Advertise = std::function<Address(const Address& bound)>;
+
+  // Listens at `self.address`, where port 0 picks a free port, and stands for election.
+  static Result<std::unique_ptr<Controller>> open(cluster::Context context,
+                                                  cluster::ControllerRecord self,
+                                                  const Advertise& advertise = std::identity());
+  ~Controller();
+
+  bool leads() const;
+  // As last heard from etcd. Empty if that names this controller, and it does not lead.
+  std::optional<cluster::ControllerRecord> leader() const;
+  // Any controller can answer this.
+  std::optional<std::string> tenant_of(const std::string& token_hash) const;
+
+  // Only the leader answers the rest.
+
+  Outcome<Status> status() const;
+  Outcome<GuestStatus> guest_status(const std::string& name) const;
+
+  // Done once the guest serves, or has halted.
+  void deploy(Deployment deployment, Done<GuestStatus> done);
+  // With a `tenant`, another's guest is not found.
+  void stop(const std::string& name, const std::optional<std::string>& tenant, Done<> done);
+  // Done once it serves there.
+  void move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done);
+  // Lets a guest that cannot recover go on from whichever seats answer. Saved inputs may be lost.
+  void force_recovery(const std::string& name, Done<> done);
+
+  // Done once it is recorded. Status shows the host's replicas leave.
+  void drain(const HostId& host, bool draining, Done<> done);
+  // Declares a node that is down gone for good. If a host comes back, it comes back empty.
+  void forget(const std::string& node, Done<> done);
+  // Has hosts delete what they keep of a guest that etcd does not place on them.
+  void discard(GuestId guest, Done<> done);
+
+  // An empty hash revokes the tenant's token.
+  void set_token(const std::string& tenant, const std::string& token_hash, Done<> done);
+
+ private:
+  Controller(cluster::Context context, cluster::ControllerRecord self);
+
+  Result<> join(const Advertise& advertise);
+  void follow(const std::vector<Store::Item>& changes);
+  void note_token(const std::string& tenant, const std::string& token_hash);
+  void tick();
+  void step_down();
+  Outcome<> check_leads() const;
+  // If not, it has told `done` why.
+  template <class T>
+  bool takes_command(const Done<T>& done) const;
+
+  const cluster::Context context_;
+  cluster::ControllerRecord self_;
+  Roster roster_;
+  cluster::Mirror mirror_;
+  RealTime pulse_seen_at_;
+  std::map<std::string, std::string> tenants_;  // By the hash of their token.
+  Election election_;
+  RealTime next_resignation_;
+  std::unique_ptr<Leader> leader_;
+  std::unique_ptr<Listener> listener_;
+  std::optional<cluster::Uplink> uplink_;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace tercet::controller

@@ -1,0 +1,40 @@
+// A controller takes the lead by rewriting the pulse key, on condition that it is still as this
+// controller last saw it. It tries when the pulse has stood still for a while. No clock matters for
+// safety: see commit_chain.h.
+#pragma once
+
+#include <functional>
+
+#include "cluster/membership/mirror.h"
+#include "common/runtime/lifetime.h"
+
+namespace tercet::controller {
+
+class Election {
+ public:
+  // The mirror then holds all that earlier leaders wrote, since it held their last pulse.
+  using OnElected = std::function<void(cluster::PulseRecord pulse, Store::Revision term)>;
+
+  Election(const cluster::Context& context, cluster::Mirror& mirror,
+           const cluster::ControllerRecord& self, OnElected on_elected);
+
+  // Call it often while this controller does not lead. A leader that still answers is given longer.
+  void consider(bool leader_answers);
+  // Gives the others the first chance.
+  void stand_back();
+
+ private:
+  void stand(const Store::Item& seen, cluster::PulseRecord pulse);
+
+  const cluster::Context& context_;
+  cluster::Mirror& mirror_;
+  const cluster::ControllerRecord& self_;
+  const OnElected on_elected_;
+  Store::Revision seen_ = 0;
+  RealTime seen_at_;
+  RealTime not_before_;
+  bool standing_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace tercet::controller

@@ -1,0 +1,127 @@
+#include "controller/core/kept_replicas.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "cluster/membership/keys.h"
+#include "common/base/probe.h"
+
+namespace tercet::controller {
+namespace {
+
+using namespace cluster;
+
+bool is_placed_on(const Guest* guest, const HostId& host) {
+  return guest && !guest->has_forgotten(host) &&
+         std::ranges::count(guest->assignment().members(), host, &Member::host) > 0;
+}
+
+bool is_ahead(const KeptReplica& replica, const Guest& guest) {
+  return !guest.record.lineage.continues(replica.lineage);
+}
+
+}  // namespace
+
+KeptReplicas::KeptReplicas(const Context& context, const Mirror& mirror, Ledger& ledger)
+    : context_(context), mirror_(mirror), ledger_(ledger) {
+  read_reports();
+  // So that each is looked at once, even if no host keeps it any more.
+  for (const auto& [id, guest] : ledger.guests()) {
+    if (guest.record.suspended) kept_.try_emplace(id);
+  }
+}
+
+void KeptReplicas::tick() {
+  read_reports();
+  for (const auto& [id, kept] : kept_) {
+    if (const Guest* guest = ledger_.find(id)) review(*guest, kept);
+  }
+  std::erase_if(kept_, [](const auto& item) { return item.second.empty(); });
+}
+
+void KeptReplicas::read_reports() {
+  const std::vector<Store::Item> items = mirror_.under(keys::kKept);
+  std::map<std::string, Store::Revision> current;
+  for (const Store::Item& item : items) current[item.key] = item.modified;
+  if (std::exchange(read_, current) == current) return;
+
+  for (auto& [id, kept] : kept_) kept.clear();
+  for (const Store::Item& item : items) {
+    const HostId host{item.key.substr(keys::kKept.size())};
+    const KeptRecord record = context_.read<KeptRecord>(item).value_or(KeptRecord{});
+    for (const KeptReplica& replica : record.replicas) kept_[replica.guest][host] = replica;
+  }
+}
+
+void KeptReplicas::review(const Guest& guest, const ByHost& kept) {
+  const auto has_started = [](const auto& item) { return !item.second.lineage.is_fresh(); };
+  Assignment assignment = guest.assignment();
+  bool needs_epoch = false;
+  if (assignment.fresh && std::ranges::any_of(kept, has_started)) {
+    TERCET_PROBE("controller: a fresh guest had started");
+    assignment.fresh = false;
+    needs_epoch = true;
+  }
+  Epoch highest = assignment.epoch;
+  for (const auto& [host, replica] : kept) {
+    highest = std::max(highest, replica.epoch);
+    needs_epoch |= replica.epoch >= assignment.epoch && is_placed_on(&guest, host);
+  }
+  if (needs_epoch || highest > assignment.epoch) {
+    context_.log(fmt::format("{}: its hosts have seen more of it than etcd has", guest.name()));
+    assignment.epoch = {highest.value + 1};
+    assignment.forced = false;
+    ledger_.reassign(guest.id(), std::move(assignment));
+  }
+
+  const bool ahead =
+      std::ranges::any_of(kept, [&](const auto& item) { return is_ahead(item.second, guest); });
+  if (ahead == guest.record.suspended) return;
+  ledger_.set_suspended(guest.id(), ahead);
+  if (!ahead) return;
+  TERCET_PROBE("controller: suspended a guest");
+  context_.log(fmt::format("{}: {}", guest.name(), explain_suspension(guest)));
+}
+
+std::vector<KeptReplica> KeptReplicas::on(const HostId& host) const {
+  return context_.read<KeptRecord>(mirror_.get(keys::kKept + host.value))
+      .value_or(KeptRecord{})
+      .replicas;
+}
+
+std::string KeptReplicas::explain_suspension(const Guest& guest) const {
+  std::vector<std::string> hosts;
+  if (const auto kept = kept_.find(guest.id()); kept != kept_.end()) {
+    for (const auto& [host, replica] : kept->second) {
+      if (is_ahead(replica, guest)) hosts.push_back(host.value);
+    }
+  }
+  return fmt::format(
+      "etcd is older than its replicas on {}, and its seats have moved since. Put back the newest "
+      "copy of etcd. If that is lost, `tercet recover` goes on from the former seats, which may "
+      "lack acknowledged inputs",
+      fmt::join(hosts, ", "));
+}
+
+Outcome<> KeptReplicas::discard(GuestId id) {
+  read_reports();
+  const Guest* guest = ledger_.find(id);
+  if (guest && guest->record.suspended) {
+    return refuse(Refusal::Kind::kConflict,
+                  "these may be the newest replicas of {}: recover or stop it first",
+                  guest->name());
+  }
+  bool any = false;
+  for (const auto& [host, replica] : kept_[id]) {
+    if (is_placed_on(guest, host)) continue;
+    any = true;
+    ledger_.write_tombstone(
+        host, {.guest = id, .version = replica.version + 1, .lineage = replica.lineage});
+  }
+  if (any) return {};
+  return refuse(Refusal::Kind::kNotFound,
+                "no host keeps a spare replica with the id {}: see `tercet status`", id);
+}
+
+}  // namespace tercet::controller

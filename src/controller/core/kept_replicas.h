@@ -1,0 +1,41 @@
+// What the leader does about the replicas that hosts keep without serving them. They are the sign
+// that etcd has been restored from an old copy: see common/model/residency.h.
+//
+// If only a guest's epoch is out of date, it gets a higher one and serves on. If its seats have
+// moved since, it is suspended, for those that etcd names may lack acknowledged inputs.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "controller/core/ledger.h"
+
+namespace tercet::controller {
+
+class KeptReplicas {
+ public:
+  KeptReplicas(const cluster::Context& context, const cluster::Mirror& mirror, Ledger& ledger);
+
+  void tick();
+
+  std::vector<KeptReplica> on(const HostId& host) const;
+  // For the operator: why a suspended guest does not serve, and what to do.
+  std::string explain_suspension(const Guest& guest) const;
+  // Has it deleted wherever it is kept and etcd does not place it.
+  Outcome<> discard(GuestId guest);
+
+ private:
+  using ByHost = std::map<HostId, KeptReplica>;
+
+  void read_reports();
+  void review(const Guest& guest, const ByHost& kept);
+
+  const cluster::Context& context_;
+  const cluster::Mirror& mirror_;
+  Ledger& ledger_;
+  std::map<std::string, Store::Revision> read_;  // The reports that `kept_` was made from.
+  std::map<GuestId, ByHost> kept_;
+};
+
+}  // namespace tercet::controller

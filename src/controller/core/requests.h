@@ -1,0 +1,97 @@
+// What a controller is asked, and what it answers.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/membership/records.h"
+
+namespace tercet::controller {
+
+struct Refusal {
+  enum class Kind {
+    kInvalid,
+    kForbidden,
+    kNotFound,
+    kConflict,     // The name is taken, or the node is in the wrong state.
+    kNoRoom,       // The message says which limit was hit, and what would help.
+    kNotLeader,    // Nothing was done: ask Controller::leader(), or wait for one.
+    kNotYet,       // Nothing was done: ask again shortly.
+    kUnavailable,  // It may or may not have been done.
+  };
+
+  Kind kind = Kind::kInvalid;
+  std::string message;
+};
+
+template <class T = void>
+using Outcome = tl::expected<T, Refusal>;
+
+// Called exactly once, perhaps before the request returns, unless the controller is destroyed.
+template <class T = void>
+using Done = std::function<void(Outcome<T>)>;
+
+struct Deployment {
+  GuestSpec spec;  // The controller fills in `id`, `born`, the module and, if empty, `seed`.
+  Bytes wasm;      // The caller has checked that it loads.
+  std::vector<HostId> on;            // Empty to let the controller choose,
+  std::optional<GatewayId> gateway;  // and likewise.
+};
+
+struct HostStatus {
+  cluster::HostRecord record;
+  bool up = false;
+  bool draining = false;  // It is drained once it has no replicas.
+  uint32_t replicas = 0;
+  std::vector<KeptReplica> kept;
+};
+
+struct GatewayStatus {
+  cluster::GatewayRecord record;
+  bool up = false;
+  uint32_t guests = 0;
+};
+
+struct ControllerStatus {
+  cluster::ControllerRecord record;
+  bool up = false;
+  bool leader = false;
+};
+
+struct GuestStatus {
+  GuestSpec spec;  // Its seed is secret: show it to nobody.
+  Assignment assignment;
+  std::string gateway_url;
+  Address gateway_admin;
+  GuestState state = GuestState::kRecovering;
+  std::string reason;                   // It may name hosts, so it is not for tenants,
+  std::string halt_reason;              // but this is: why the guest trapped or exited.
+  std::vector<ReplicaReport> replicas;  // The seats that count, in order, then any newcomer.
+  GuestCounters counters;               // `rebuilds` counts from the deployment, not the epoch.
+};
+
+struct Status {
+  std::vector<HostStatus> hosts;
+  std::vector<GatewayStatus> gateways;
+  std::vector<ControllerStatus> controllers;
+  std::vector<GuestStatus> guests;  // By name.
+  // Guests with a seat that no host could take over now. Above zero, the cluster lacks spare room.
+  uint32_t guests_without_spare = 0;
+};
+
+template <class... Arguments>
+[[nodiscard]] tl::unexpected<Refusal> refuse(Refusal::Kind kind,
+                                             fmt::format_string<Arguments...> format,
+                                             Arguments&&... arguments) {
+  return tl::unexpected(Refusal{kind, fmt::format(format, std::forward<Arguments>(arguments)...)});
+}
+
+// Also for another tenant's guest, which must not be told from one that does not exist.
+[[nodiscard]] inline tl::unexpected<Refusal> no_such_guest(const std::string& name) {
+  return refuse(Refusal::Kind::kNotFound, "there is no guest named {}: see `tercet status`", name);
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,77 @@
+#include "controller/core/room_maker.h"
+
+#include <algorithm>
+
+namespace tercet::controller {
+namespace {
+
+constexpr Duration kPlanLimit = 10s;
+constexpr Duration kRoomSearchGap = 200ms;
+
+}  // namespace
+
+bool RoomMaker::work_towards(const Tenant& tenant, const placement::Goal& goal) {
+  if (plans_.contains(tenant)) return true;
+  const std::vector<placement::Move> moves = placement::make_room(
+      ledger_.fleet(), goal, [this](GuestId id) { return is_movable(id); }, ++searches_);
+  Plan plan{{moves.begin(), moves.end()}, context_.loop.now() + kPlanLimit};
+  if (!advance(plan)) return false;
+  plans_.emplace(tenant, std::move(plan));
+  return true;
+}
+
+void RoomMaker::ask(const Tenant& tenant, const placement::Replacement& replacement) {
+  if (!plans_.contains(tenant)) asked_.try_emplace(tenant, replacement);
+}
+
+void RoomMaker::tick() {
+  for (auto plan = plans_.begin(); plan != plans_.end();) {
+    plan = advance(plan->second) ? std::next(plan) : plans_.erase(plan);
+  }
+  if (!asked_.empty() && context_.loop.now() >= next_turn_at_) serve_next_in_turn();
+  asked_.clear();
+}
+
+void RoomMaker::serve_next_in_turn() {
+  auto next = asked_.upper_bound(last_served_);
+  if (next == asked_.end()) next = asked_.begin();
+  const auto& [tenant, replacement] = *next;
+  last_served_ = tenant;
+  next_turn_at_ = context_.loop.now() + kRoomSearchGap;
+  const Guest* guest = ledger_.find(replacement.guest);
+  if (guest && !guest->assignment().newcomer) work_towards(tenant, replacement);
+}
+
+bool RoomMaker::is_movable(GuestId id) const {
+  const Guest& guest = *ledger_.find(id);
+  const auto votes = [](const auto& entry) { return entry.second.state == ReplicaState::kVoting; };
+  return guest.is(GuestState::kServing) && !guest.assignment().newcomer &&
+         guest.record.assignment.forgotten.empty() && std::ranges::all_of(guest.spells, votes) &&
+         !health_.is_restless(guest);
+}
+
+// Only starts each move. Once a newcomer is there, the seat keeper sees the swap through.
+bool RoomMaker::advance(Plan& plan) {
+  const placement::Fleet& fleet = ledger_.fleet();
+  for (; !plan.moves.empty(); plan.moves.pop_front()) {
+    const placement::Move move = plan.moves.front();
+    const Guest* guest = ledger_.find(move.guest);
+    if (!guest || context_.loop.now() > plan.deadline) return false;
+    const placement::Footprint& footprint = fleet.footprint(move.guest);
+    const HostId& to = fleet.host(move.to).id;
+    // It may be a guest that no new replica can catch up with.
+    if (footprint.newcomer == move.to) return guest->spell_of(to).state != ReplicaState::kStalled;
+    if (std::ranges::count(footprint.seats, move.from) == 0) continue;
+    if (!is_movable(move.guest) || !can_be_newcomer(fleet, {move.guest, move.from}, move.to)) break;
+
+    Assignment assignment = guest->assignment();
+    assignment.newcomer = {ledger_.member_at(move.to), fleet.host(move.from).id};
+    context_.log(fmt::format("{}: moving a replica from {} to {}, to make room", guest->name(),
+                             fleet.host(move.from).id, to));
+    ledger_.reassign(move.guest, std::move(assignment));
+    return true;
+  }
+  return false;
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,48 @@
+#include "controller/core/spec_check.h"
+
+#include "cluster/membership/records.h"
+#include "common/base/codec.h"
+
+namespace tercet::controller {
+namespace {
+
+// A spec is written five times in one transaction, and JSON may take six bytes for one.
+constexpr size_t kMaxSpecSize = 24 << 10;
+// Well inside the bound on the gap between replicas.
+constexpr Duration kMaxTiming = 500ms;
+
+}  // namespace
+
+Result<> check_timing(const Timing& timing) {
+  const auto check = [](const char* name, Duration duration, Duration least) -> Result<> {
+    if (duration >= least && duration <= kMaxTiming) return {};
+    return fail("the {} must be from {} to {} ms", name, to_milliseconds(least),
+                to_milliseconds(kMaxTiming));
+  };
+  TERCET_TRY(check("tick", timing.tick, 1ms));
+  if (timing.tick % 1ms != 0ns) return fail("the tick must be whole milliseconds");
+  TERCET_TRY(check("delay", timing.delay, 0ns));
+  TERCET_TRY(check("hold", timing.hold, 0ns));
+  return check("grace", timing.grace, 0ns);
+}
+
+Result<> check_spec(const GuestSpec& spec) {
+  TERCET_TRY(cluster::check_name("guest", spec.name));
+  if (!spec.tenant.empty()) TERCET_TRY(cluster::check_name("tenant", spec.tenant));
+  TERCET_TRY(check_timing(spec.timing));
+  for (const std::string& setting : spec.env) {
+    const size_t equals = setting.find('=');
+    if (equals == 0 || equals == std::string::npos || setting.find('\0') != std::string::npos) {
+      return fail("--env takes KEY=VALUE, and \"{:.40}\" is not of that form", setting);
+    }
+  }
+  if (spec.mips == 0 || spec.memory_mib == 0 || spec.rate_limit == 0) {
+    return fail("--mips, --memory-mib and --rate-limit must each be at least 1");
+  }
+  if (encode(spec).size() > kMaxSpecSize) {
+    return fail("its settings take more than {} KiB: shorten --env", kMaxSpecSize >> 10);
+  }
+  return {};
+}
+
+}  // namespace tercet::controller

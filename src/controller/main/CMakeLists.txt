@@ -1,0 +1,6 @@
+tercet_library(
+  tercet::controller::core
+  tercet::guest::replica
+  tercet::node::assets
+  tercet::node::core
+)

@@ -1,0 +1,30 @@
+// From the body of a request to deploy, which may be hostile, to what the controller is asked.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/api/requests.h"
+#include "controller/core/requests.h"
+
+namespace tercet::node {
+
+// What the operator has laid down for all deployments.
+struct HouseRules {
+  std::vector<std::string> tenant_calls;  // The origins that tenants' guests may be allowed.
+  Timing timing;                          // Unless the operator gives a guest its own.
+};
+
+struct Applicant {
+  std::optional<std::string> tenant;  // Empty for the operator.
+  HouseRules rules;
+};
+
+// Fails unless guests can run with the result.
+Result<Timing> paced(Timing timing, const api::Pacing& pacing);
+
+// Waits for a child process to try the module, so call it off the loop.
+controller::Outcome<controller::Deployment> admit(ByteView body, const Applicant& applicant);
+
+}  // namespace tercet::node

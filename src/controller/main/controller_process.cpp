@@ -1,0 +1,86 @@
+// `tercet controller`: a Controller, with the management API on its admin port.
+#include "controller/main/controller_process.h"
+
+#include <algorithm>
+
+#include "cluster/membership/module_fetcher.h"
+#include "controller/core/controller.h"
+#include "controller/main/etcd_usage.h"
+#include "controller/main/management_api.h"
+#include "controller/main/views.h"
+#include "node/core/node.h"
+
+namespace tercet::node {
+namespace {
+
+template <class Item>
+void measure_states(Metrics& metrics, const char* name, const char* help,
+                    const std::vector<Item>& items, std::initializer_list<const char*> states) {
+  for (const char* state : states) {
+    metrics.gauge(name, help, std::ranges::count(items, state, &Item::state), {{"state", state}});
+  }
+}
+
+class ControllerRole final : public Role {
+ public:
+  ControllerRole(Node& node, const ControllerOptions& options)
+      : node_(node), options_(options), etcd_usage_(node) {}
+
+  Result<> start() {
+    TERCET_TRY(node_.check_link_exposure());
+    const Result<Timing> timing = paced({}, options_.pacing);
+    TERCET_TRY(timing);
+    cluster::ControllerRecord self;
+    node_.describe(self);
+    self.address = options_.listen;
+    auto controller = controller::Controller::open(
+        node_.context(), self, [this](const Address& bound) { return node_.advertised(bound); });
+    TERCET_TRY(controller);
+    controller_ = std::move(*controller);
+    api_.emplace(node_, *controller_, HouseRules{options_.tenant_calls, *timing});
+    return {};
+  }
+
+  bool ready() const override { return controller_->leader().has_value(); }
+
+  void measure(Metrics& metrics) const override {
+    const auto status = controller_->status().map([](const auto& full) { return view(full); });
+    metrics.gauge("tercet_controller_leader", "Whether this controller leads.", status.has_value());
+    if (!status) return;
+
+    measure_states(metrics, "tercet_hosts", "Hosts in each state.", status->hosts,
+                   {"up", "down", "draining", "drained"});
+    measure_states(metrics, "tercet_gateways", "Gateways in each state.", status->gateways,
+                   {"up", "down"});
+    measure_states(metrics, "tercet_guests", "Guests in each state.", status->guests,
+                   {"starting", "recovering", "serving", "paused", "halted"});
+    uint64_t free_slots = 0;
+    for (const api::HostStatus& host : status->hosts) {
+      if (host.state == "up") free_slots += host.slots - std::min(host.slots, host.replicas);
+    }
+    metrics.gauge("tercet_free_slots", "Empty slots on hosts that are up.", free_slots);
+    metrics.gauge("tercet_guests_without_spare", "Guests with a seat that no host could take over.",
+                  status->guests_without_spare);
+  }
+
+ private:
+  Node& node_;
+  const ControllerOptions& options_;
+  EtcdUsage etcd_usage_;
+  std::unique_ptr<controller::Controller> controller_;
+  std::optional<ManagementApi> api_;
+};
+
+}  // namespace
+
+Result<> run_controller(const ControllerOptions& options) {
+  // Room for the largest module in base64.
+  const size_t largest_request = cluster::kMaxModuleSize * 3 / 2;
+  // Each check of a module holds a thread, and status must not queue behind those.
+  const unsigned bulk_threads = AdmissionQueue::kMaxRunning + 2;
+  return Node::run<ControllerRole>(
+      options,
+      {.role = "controller", .bulk_threads = bulk_threads, .largest_request = largest_request});
+}
+
+}  // namespace tercet::node

@@ -1,0 +1,21 @@
+// A controller as a process, with real sockets, clocks and threads.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/api/requests.h"
+#include "common/base/result.h"
+#include "node/core/options.h"
+
+namespace tercet::node {
+
+struct ControllerOptions : NodeOptions {
+  std::vector<std::string> tenant_calls;
+  api::Pacing pacing;
+};
+
+// Runs until SIGTERM or SIGINT, or until it cannot go on.
+Result<> run_controller(const ControllerOptions& options);
+
+}  // namespace tercet::node

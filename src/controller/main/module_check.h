@@ -1,0 +1,23 @@
+// Tries a tenant's module in a child process, before any node parses it.
+//
+// The child does all that a host will do with the module, with far less stack than a host has and
+// with limits on memory and time. So a module that would crash or exhaust a host ends only the
+// child.
+#pragma once
+
+#include "common/base/bytes.h"
+#include "common/model/spec.h"
+#include "controller/core/requests.h"
+
+namespace tercet::node {
+
+// The program's main() must pass this command on to run_module_check().
+constexpr const char* kModuleCheckCommand = "check-module";
+
+// Blocks until the child has ended. Refuses with kNotYet if the module was not to blame.
+controller::Outcome<> check_module(ByteView wasm, const GuestSpec& spec);
+
+// The child's side.
+[[noreturn]] void run_module_check();
+
+}  // namespace tercet::node

@@ -1,0 +1,11 @@
+// Serves the live page, whose files are in src/node/assets/page.
+#pragma once
+
+#include "node/core/router.h"
+
+namespace tercet::node {
+
+// Answers with the file that `exchange.name` names.
+void send_page_file(const Exchange& exchange);
+
+}  // namespace tercet::node

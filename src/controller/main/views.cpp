@@ -1,0 +1,141 @@
+#include "controller/main/views.h"
+
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "cluster/api/names.h"
+#include "cluster/api/views.h"
+
+namespace tercet::node {
+namespace {
+
+std::string name_of(ReplicaState state) {
+  switch (state) {
+    case ReplicaState::kVoting:
+      return "voting";
+    case ReplicaState::kSlow:
+      return "slow";
+    case ReplicaState::kCatchingUp:
+      return "catching-up";
+    case ReplicaState::kStalled:
+      return "stalled";
+    case ReplicaState::kDown:
+      break;
+  }
+  return "down";
+}
+
+api::NodeStatus view_node(const cluster::NodeRecord& record, bool up) {
+  return {record.id, record.machine, record.pid, up ? "up" : "down", record.admin};
+}
+
+template <class T>
+auto view_all(const std::vector<T>& items) {
+  std::vector<decltype(view(items.front()))> views;
+  for (const T& item : items) views.push_back(view(item));
+  return views;
+}
+
+// So that h2 comes before h10.
+template <class Node>
+std::vector<Node> in_natural_order(std::vector<Node> nodes) {
+  std::ranges::sort(nodes, {}, [](const Node& node) {
+    return std::pair(node.id.size(), std::string_view(node.id));
+  });
+  return nodes;
+}
+
+}  // namespace
+
+api::HostStatus view(const controller::HostStatus& host) {
+  api::HostStatus status{view_node(host.record, host.up), host.record.address, host.record.data_dir,
+                         host.record.slots, host.replicas};
+  for (const KeptReplica& kept : host.kept) status.kept.push_back({kept.guest.value, kept.name});
+  if (host.up && host.draining) status.state = host.replicas == 0 ? "drained" : "draining";
+  return status;
+}
+
+api::GatewayStatus view(const controller::GatewayStatus& gateway) {
+  return {view_node(gateway.record, gateway.up), gateway.record.url, gateway.guests};
+}
+
+api::ControllerStatus view(const controller::ControllerStatus& controller) {
+  return {view_node(controller.record, controller.up), controller.leader};
+}
+
+api::TenantGuestStatus tenant_view(const controller::GuestStatus& guest) {
+  const GuestSpec& spec = guest.spec;
+  return {.name = spec.name,
+          .tenant = spec.tenant,
+          .url = fmt::format("{}/g/{}", guest.gateway_url, spec.name),
+          .state = api::name_of(guest.state),
+          .reason = guest.halt_reason,
+          .timing = std::string(api::kTimingRules[static_cast<size_t>(spec.timing.rule)]),
+          .release = std::string(api::kReleaseRules[static_cast<size_t>(spec.timing.release)])};
+}
+
+api::GuestStatus view(const controller::GuestStatus& guest) {
+  api::GuestStatus status{tenant_view(guest)};
+  if (status.reason.empty()) status.reason = guest.reason;
+  status.id = guest.spec.id.value;
+  status.gateway = guest.assignment.gateway.value;
+  status.epoch = guest.assignment.epoch.value;
+  for (const ReplicaReport& replica : guest.replicas) {
+    const bool newcomer =
+        guest.assignment.newcomer && guest.assignment.newcomer->member.host == replica.host;
+    status.replicas.push_back(
+        {replica.host.value, name_of(replica.state), to_milliseconds(replica.lag), newcomer});
+  }
+  const GuestCounters& counters = guest.counters;
+  status.requests = counters.requests;
+  status.replies = counters.replies;
+  status.refused = counters.refused;
+  status.batches = counters.batches;
+  status.late_medians = counters.late_medians;
+  status.missed_ticks = counters.missed_ticks;
+  status.divergences = counters.divergences;
+  status.last_diverged = counters.last_diverged.value;
+  status.rebuilds = counters.rebuilds;
+  status.longest_pause_ms = to_milliseconds(counters.longest_pause);
+  status.latencies = counters.latencies.counts;
+  status.counted_for_ms = to_milliseconds(counters.counted_for);
+  return status;
+}
+
+api::Status view(const controller::Status& status) {
+  std::vector<double> bounds;
+  for (const Duration bound : kLatencyBounds) bounds.push_back(to_milliseconds(bound));
+  return {in_natural_order(view_all(status.hosts)),
+          in_natural_order(view_all(status.gateways)),
+          in_natural_order(view_all(status.controllers)),
+          view_all(status.guests),
+          status.guests_without_spare,
+          bounds};
+}
+
+// Nodes that are down are listed too, so that Prometheus misses them.
+std::vector<api::ScrapeTarget> scrape_targets(const controller::Status& status) {
+  std::vector<api::ScrapeTarget> targets;
+  const auto add = [&](const char* role, const auto& nodes) {
+    for (const auto& node : nodes) {
+      const cluster::NodeRecord& record = node.record;
+      const std::pair<std::string, std::string> url = absl::StrSplit(record.admin, "://");
+      targets.push_back({{url.second}, {url.first, role, record.id, record.machine}});
+    }
+  };
+  add("controller", status.controllers);
+  add("gateway", status.gateways);
+  add("host", status.hosts);
+  return targets;
+}
+
+api::TenantStatus tenant_view(const controller::Status& status, const std::string& tenant) {
+  api::TenantStatus visible;
+  for (const controller::GuestStatus& guest : status.guests) {
+    if (guest.spec.tenant == tenant) visible.guests.push_back(tenant_view(guest));
+  }
+  return visible;
+}
+
+}  // namespace tercet::node

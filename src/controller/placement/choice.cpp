@@ -1,0 +1,279 @@
+#include "controller/placement/choice.h"
+
+#include <algorithm>
+#include <limits>
+#include <span>
+
+#include "controller/placement/small_cluster.h"
+
+namespace tercet::placement {
+namespace {
+
+// In a large fleet, three compatible hosts are nearly always among the few emptiest.
+constexpr size_t kShortList = 24;
+constexpr size_t kAll = std::numeric_limits<size_t>::max();
+
+// With two machines the rule asks nothing, but it is still better to use both.
+std::vector<size_t> machine_counts_to_try(const Fleet& fleet) {
+  if (fleet.machines() >= 3) return {3};
+  if (fleet.machines() == 2) return {2, 1};
+  return {1};
+}
+
+// Counts no further than three.
+size_t count_machines(const Fleet& fleet, std::span<const Place> places) {
+  std::vector<Place> distinct;
+  for (const Place place : places) {
+    const auto beside = [&](Place other) { return fleet.share_machine(place, other); };
+    if (std::ranges::none_of(distinct, beside)) distinct.push_back(place);
+    if (distinct.size() == 3) break;
+  }
+  return distinct.size();
+}
+
+// Emptiest first.
+std::vector<Place> list_fitting(const Fleet& fleet, const Demand& demand, const Avoid& avoid,
+                                size_t limit) {
+  std::vector<Place> places;
+  for (const auto& [pressure, scrambled, place] : fleet.vacancies()) {
+    if (!fleet.host(place).fits(demand) || (avoid && avoid(place))) continue;
+    places.push_back(place);
+    if (places.size() == limit) break;
+  }
+  return places;
+}
+
+// The first `limit` triples of `places`, in their order, that obey the rule.
+std::vector<Triple> list_triples(const Fleet& fleet, const std::vector<Place>& places,
+                                 size_t machines, size_t limit) {
+  std::vector<Triple> found;
+  if (count_machines(fleet, places) < machines) return found;
+  const auto narrow = [&](auto chosen, auto end) {
+    std::vector<Place> rest;
+    std::copy_if(chosen + 1, end, std::back_inserter(rest), [&](Place other) {
+      return !fleet.are_partners(*chosen, other) &&
+             (machines < 3 || !fleet.share_machine(*chosen, other));
+    });
+    return rest;
+  };
+  for (auto first = places.begin(); first != places.end(); ++first) {
+    const std::vector<Place> seconds = narrow(first, places.end());
+    if (count_machines(fleet, seconds) + 1 < machines) continue;
+    for (auto second = seconds.begin(); second != seconds.end(); ++second) {
+      for (const Place third : narrow(second, seconds.end())) {
+        const Triple triple{*first, *second, third};
+        if (count_machines(fleet, triple) < machines) continue;
+        found.push_back(triple);
+        if (found.size() == limit) return found;
+      }
+    }
+  }
+  return found;
+}
+
+std::optional<Triple> first_triple(const Fleet& fleet, const Demand& demand, const Avoid& avoid,
+                                   size_t machines) {
+  for (const size_t limit : {kShortList, kAll}) {
+    const std::vector<Place> places = list_fitting(fleet, demand, avoid, limit);
+    const std::vector<Triple> found = list_triples(fleet, places, machines, 1);
+    if (!found.empty()) return found.front();
+    if (places.size() < limit) break;
+  }
+  return std::nullopt;
+}
+
+std::optional<Triple> best_small_triple(const Fleet& fleet, const Demand& demand,
+                                        const Avoid& avoid, size_t machines) {
+  constexpr size_t kCompared = 256;
+  const SmallCluster cluster(fleet);
+  const std::vector<Place> places = list_fitting(fleet, demand, avoid, kAll);
+  std::vector<Triple> triples = cluster.free_triples_of_blueprint(places);
+  std::erase_if(triples, [&](const Triple& one) { return count_machines(fleet, one) < machines; });
+  if (triples.empty()) triples = list_triples(fleet, places, machines, kCompared);
+  return cluster.safest(triples);
+}
+
+size_t machines_after_swap(const Fleet& fleet, const Replacement& replacement, Place newcomer) {
+  std::vector<Place> seats = fleet.footprint(replacement.guest).seats;
+  std::erase(seats, replacement.leaving);
+  const auto beside = [&](Place seat) { return fleet.share_machine(seat, newcomer); };
+  // Two staying seats on one machine are no fault of this newcomer's: they move next.
+  if (std::ranges::none_of(seats, beside)) return 3;
+  return std::ranges::all_of(seats, beside) ? 1 : 2;
+}
+
+// `are_partners` says which pairs of hosts are taken.
+bool is_stranger(const Fleet& fleet, const Replacement& replacement, Place place,
+                 const auto& are_partners) {
+  const Footprint& footprint = fleet.footprint(replacement.guest);
+  return place != footprint.newcomer && std::ranges::none_of(footprint.seats, [&](Place seat) {
+           const bool counts = !replacement.vacates || seat != replacement.leaving;
+           return seat == place || (counts && are_partners(seat, place));
+         });
+}
+
+bool is_stranger(const Fleet& fleet, const Replacement& replacement, Place place) {
+  return is_stranger(fleet, replacement, place, std::bind_front(&Fleet::are_partners, &fleet));
+}
+
+// Empty if `wanted` hosts have room.
+std::optional<std::string> explain_budgets(const Fleet& fleet, const Demand& demand, size_t wanted,
+                                           const Avoid& avoid) {
+  size_t open = 0, with_slot = 0, with_memory = 0, with_mips = 0;
+  for (Place place = 0; place < fleet.hosts().size(); ++place) {
+    const Fleet::Host& host = fleet.host(place);
+    if (!host.open || (avoid && avoid(place))) continue;
+    ++open;
+    with_slot += host.has_slot();
+    with_memory += host.has_slot() && host.has_memory(demand);
+    with_mips += host.fits(demand);
+  }
+  const auto shortage = [&](size_t have, const std::string& what, std::string_view help) {
+    return fmt::format("it needs {} host{} {}, and has {}: {}", wanted, wanted == 1 ? "" : "s",
+                       what, have, help);
+  };
+  if (open < wanted) return shortage(open, "up and not draining", "start or undrain hosts");
+  if (with_slot < wanted) {
+    return shortage(with_slot, "with a free slot", "add hosts or slots, or stop a guest");
+  }
+  if (with_memory < wanted) {
+    return shortage(with_memory, fmt::format("with {} MiB of memory free", demand.memory_mib),
+                    "add hosts, stop a guest, or ask for less --memory-mib");
+  }
+  if (with_mips < wanted) {
+    return shortage(with_mips, fmt::format("with {} mips of its budget free", demand.mips),
+                    "add hosts, stop a guest, or ask for fewer --mips");
+  }
+  return std::nullopt;
+}
+
+constexpr std::string_view kTooFewMachines =
+    "the placement rule wants its three seats on different machines, and too few machines have a "
+    "host with room: add hosts on another machine, or `tercet forget` those of one that is gone";
+
+}  // namespace
+
+std::optional<std::vector<Place>> choose_seats(const Fleet& fleet, const Start& start,
+                                               const Avoid& avoid) {
+  if (start.seats == 1) {
+    std::vector<Place> emptiest = list_fitting(fleet, start.demand, avoid, 1);
+    return emptiest.empty() ? std::nullopt : std::optional(std::move(emptiest));
+  }
+  const auto choose = fleet.members() <= SmallCluster::kMaxHosts ? best_small_triple : first_triple;
+  for (const size_t machines : machine_counts_to_try(fleet)) {
+    if (const auto triple = choose(fleet, start.demand, avoid, machines)) {
+      return std::vector(triple->begin(), triple->end());
+    }
+  }
+  return std::nullopt;
+}
+
+bool can_start(const Fleet& fleet, const Start& start) {
+  if (start.seats == 1) return choose_seats(fleet, start).has_value();
+  return first_triple(fleet, start.demand, {}, machine_counts_to_try(fleet).back()).has_value();
+}
+
+Result<> check_seats(const Fleet& fleet, const Start& start, const std::vector<Place>& seats) {
+  if (seats.size() != start.seats) return fail("name exactly {} of the hosts", start.seats);
+  for (auto seat = seats.begin(); seat != seats.end(); ++seat) {
+    const HostId& id = fleet.host(*seat).id;
+    const auto others = [&](Place place) { return place != *seat; };
+    if (const auto shortage = explain_budgets(fleet, start.demand, 1, others)) {
+      return fail("{} cannot take it: {}", id, *shortage);
+    }
+    for (const Place earlier : std::span(seats.begin(), seat)) {
+      const HostId& other = fleet.host(earlier).id;
+      if (earlier == *seat) return fail("{} is named twice: name different hosts", id);
+      if (fleet.are_partners(earlier, *seat)) {
+        return fail(
+            "{} and {} already share a guest, and by the placement rule two guests may share at "
+            "most one host: choose other hosts, or leave out --on",
+            other, id);
+      }
+      if (fleet.machines() >= 3 && fleet.share_machine(earlier, *seat)) {
+        return fail("{} and {} are on one machine: the placement rule wants three", other, id);
+      }
+    }
+  }
+  return {};
+}
+
+bool spreads_after_swap(const Fleet& fleet, const Replacement& replacement, Place newcomer) {
+  return fleet.machines() < 3 || machines_after_swap(fleet, replacement, newcomer) == 3;
+}
+
+bool can_be_newcomer(const Fleet& fleet, const Replacement& replacement, Place place) {
+  return fleet.host(place).fits(fleet.footprint(replacement.guest).demand) &&
+         is_stranger(fleet, replacement, place) && spreads_after_swap(fleet, replacement, place);
+}
+
+std::vector<Place> freed_by(const Fleet& fleet, const Replacement& replacement, GuestId other) {
+  const Footprint& leaving = fleet.footprint(other);
+  const auto stay_partners = [&](Place one, Place two) {
+    if (two == leaving.newcomer) std::swap(one, two);
+    const bool by_it = one == leaving.newcomer && std::ranges::count(leaving.seats, two) != 0;
+    return std::ranges::count(fleet.host(one).partners, two) > (by_it ? 1 : 0);
+  };
+  const Demand& demand = fleet.footprint(replacement.guest).demand;
+  std::vector<Place> places = leaving.places();
+  std::erase_if(places, [&](Place place) {
+    const Fleet::Host& host = fleet.host(place);
+    const bool fits =
+        place == leaving.newcomer ? host.fits_instead(demand, leaving.demand) : host.fits(demand);
+    return !fits || !is_stranger(fleet, replacement, place, stay_partners) ||
+           !spreads_after_swap(fleet, replacement, place);
+  });
+  return places;
+}
+
+std::optional<Place> choose_newcomer(const Fleet& fleet, const Replacement& replacement,
+                                     const Avoid& avoid) {
+  for (const size_t machines : machine_counts_to_try(fleet)) {
+    for (const auto& [pressure, scrambled, place] : fleet.vacancies()) {
+      if (can_be_newcomer(fleet, replacement, place) && !(avoid && avoid(place)) &&
+          machines_after_swap(fleet, replacement, place) >= machines) {
+        return place;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Place> find_crowded_seat(const Fleet& fleet, GuestId guest) {
+  if (fleet.machines() < 3) return std::nullopt;
+  const std::vector<Place>& seats = fleet.footprint(guest).seats;
+  for (size_t count = 2; count <= seats.size(); ++count) {
+    if (count_machines(fleet, std::span(seats).first(count)) < count) return seats[count - 1];
+  }
+  return std::nullopt;
+}
+
+bool has_spare(const Fleet& fleet, GuestId guest) {
+  const Footprint& footprint = fleet.footprint(guest);
+  return footprint.newcomer || std::ranges::all_of(footprint.seats, [&](Place seat) {
+           return choose_newcomer(fleet, {guest, seat, true}).has_value();
+         });
+}
+
+std::string explain(const Fleet& fleet, const Start& start) {
+  if (const auto shortage = explain_budgets(fleet, start.demand, start.seats, {})) return *shortage;
+  if (first_triple(fleet, start.demand, {}, 1)) return std::string(kTooFewMachines);
+  return "by the placement rule two guests may share at most one host, and among any three hosts "
+         "with room two already share a guest: add hosts, or stop a guest";
+}
+
+std::string explain(const Fleet& fleet, const Replacement& replacement) {
+  const Footprint& footprint = fleet.footprint(replacement.guest);
+  const auto own = [&](Place place) { return std::ranges::count(footprint.seats, place) != 0; };
+  if (const auto shortage = explain_budgets(fleet, footprint.demand, 1, own)) {
+    return "beside its own " + *shortage;
+  }
+  const auto acquainted = [&](Place place) { return !is_stranger(fleet, replacement, place); };
+  if (!list_fitting(fleet, footprint.demand, acquainted, 1).empty()) {
+    return std::string(kTooFewMachines);
+  }
+  return "by the placement rule two guests may share at most one host, and every host with room "
+         "already shares a guest with one of its own: add a host, or stop a guest";
+}
+
+}  // namespace tercet::placement

@@ -1,0 +1,59 @@
+// Choosing hosts under the rule: any two guests share at most one host, newcomers included, and a
+// guest's seats are on different machines wherever the cluster has three.
+//
+// Every search here is complete: it finds hosts whenever the rule and the budgets allow any.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/base/result.h"
+#include "controller/placement/fleet.h"
+
+namespace tercet::placement {
+
+// Holds of hosts that must not be chosen. May be empty.
+using Avoid = std::function<bool(Place)>;
+
+struct Start {
+  Demand demand;
+  size_t seats = 3;  // Or 1.
+};
+
+// `leaving` is empty if the seat to be filled is on no host any more.
+struct Replacement {
+  GuestId guest;
+  std::optional<Place> leaving;
+  // The seat is down, and will be cut off while the newcomer is there. So the newcomer may share
+  // another guest with it. Its pairs with the staying seats stay taken, in case it is needed back.
+  bool vacates = false;
+};
+
+std::optional<std::vector<Place>> choose_seats(const Fleet& fleet, const Start& start,
+                                               const Avoid& avoid = {});
+// Quicker than choosing well.
+bool can_start(const Fleet& fleet, const Start& start);
+// For seats that an operator chose.
+Result<> check_seats(const Fleet& fleet, const Start& start, const std::vector<Place>& seats);
+
+// Never the guest's present newcomer, which the one chosen is to supersede.
+std::optional<Place> choose_newcomer(const Fleet& fleet, const Replacement& replacement,
+                                     const Avoid& avoid = {});
+bool can_be_newcomer(const Fleet& fleet, const Replacement& replacement, Place place);
+// The hosts that could take the newcomer if `other` gave up its own, of those that this affects.
+std::vector<Place> freed_by(const Fleet& fleet, const Replacement& replacement, GuestId other);
+// Whether the seats would be on enough machines after the swap.
+bool spreads_after_swap(const Fleet& fleet, const Replacement& replacement, Place newcomer);
+
+// A seat that must move because the cluster has grown to three machines.
+std::optional<Place> find_crowded_seat(const Fleet& fleet, GuestId guest);
+// Each of its seats could be replaced, if it went down now.
+bool has_spare(const Fleet& fleet, GuestId guest);
+
+// After a search that failed: which limit was hit, and what would help.
+std::string explain(const Fleet& fleet, const Start& start);
+std::string explain(const Fleet& fleet, const Replacement& replacement);
+
+}  // namespace tercet::placement

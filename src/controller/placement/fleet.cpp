@@ -1,0 +1,149 @@
+#include "controller/placement/fleet.h"
+
+#include <algorithm>
+
+#include "common/base/hash.h"
+
+namespace tercet::placement {
+namespace {
+
+// A host whose every slot takes this many requests a second has a load of 1.
+constexpr double kBusyGuest = 5000;
+
+bool within(uint64_t sum, uint32_t budget) { return budget == 0 || sum <= budget; }
+double share(double sum, double budget) { return budget == 0 ? 0 : sum / budget; }
+
+}  // namespace
+
+std::vector<Place> Footprint::places() const {
+  std::vector<Place> all = seats;
+  if (newcomer) all.push_back(*newcomer);
+  return all;
+}
+
+bool Fleet::Host::has_memory(const Demand& demand) const {
+  return within(memory_mib + demand.memory_mib, capacity->memory_mib);
+}
+
+bool Fleet::Host::has_mips(const Demand& demand) const {
+  return within(mips + demand.mips, capacity->mips);
+}
+
+bool Fleet::Host::fits(const Demand& demand) const {
+  return has_slot() && has_memory(demand) && has_mips(demand);
+}
+
+bool Fleet::Host::fits_instead(const Demand& demand, const Demand& leaving) const {
+  return open && capacity && guests.size() <= capacity->slots &&
+         within(memory_mib - leaving.memory_mib + demand.memory_mib, capacity->memory_mib) &&
+         within(mips - leaving.mips + demand.mips, capacity->mips);
+}
+
+double Fleet::Host::pressure() const {
+  if (!capacity) return 0;
+  return std::max({share(guests.size(), capacity->slots), share(memory_mib, capacity->memory_mib),
+                   share(mips, capacity->mips)}) +
+         share(requests_per_second, capacity->slots * kBusyGuest);
+}
+
+Place Fleet::place_of(const HostId& host) {
+  const auto [at, is_new] = places_.try_emplace(host, hosts_.size());
+  if (is_new) hosts_.push_back({.id = host});
+  return at->second;
+}
+
+std::optional<Place> Fleet::find(const HostId& host) const {
+  const auto found = places_.find(host);
+  return found == places_.end() ? std::nullopt : std::optional(found->second);
+}
+
+Fleet::Rank Fleet::rank(Place place) const {
+  const Host& host = hosts_[place];
+  return {host.pressure(), checksum(host.id.value, host.guests.size()), place};
+}
+
+template <class Change>
+void Fleet::change_host(Place place, Change change) {
+  Host& host = hosts_[place];
+  if (host.has_slot()) vacancies_.erase(rank(place));
+  if (host.capacity && host.newcomers > 0) {
+    newcomers_ -= host.newcomers;
+    const auto tally = newcomers_by_machine_.find(host.capacity->machine);
+    tally->second -= host.newcomers;
+    if (tally->second == 0) newcomers_by_machine_.erase(tally);
+  }
+  change(host);
+  if (host.capacity && host.newcomers > 0) {
+    newcomers_ += host.newcomers;
+    newcomers_by_machine_[host.capacity->machine] += host.newcomers;
+  }
+  if (host.has_slot()) vacancies_.insert(rank(place));
+}
+
+void Fleet::set_host(Place place, std::optional<Capacity> capacity, bool open) {
+  change_host(place, [&](Host& host) {
+    if (host.capacity) {
+      --members_;
+      const std::string& machine = host.capacity->machine;
+      if (--hosts_by_machine_[machine] == 0) hosts_by_machine_.erase(machine);
+    }
+    host.capacity = std::move(capacity);
+    host.open = open;
+    if (host.capacity) {
+      ++members_;
+      ++hosts_by_machine_[host.capacity->machine];
+    }
+  });
+}
+
+void Fleet::put(GuestId guest, Footprint footprint) {
+  erase(guest);
+  const std::vector<Place> places = footprint.places();
+  for (const Place place : places) {
+    change_host(place, [&](Host& host) {
+      host.guests.push_back(guest);
+      std::ranges::remove_copy(places, std::back_inserter(host.partners), place);
+      host.newcomers += place == footprint.newcomer;
+      host.memory_mib += footprint.demand.memory_mib;
+      host.mips += footprint.demand.mips;
+      host.requests_per_second += footprint.requests_per_second;
+    });
+  }
+  guests_.emplace(guest, std::move(footprint));
+}
+
+void Fleet::erase(GuestId guest) {
+  const auto entry = guests_.extract(guest);
+  if (!entry) return;
+  const Footprint& footprint = entry.mapped();
+  const std::vector<Place> places = footprint.places();
+  for (const Place place : places) {
+    change_host(place, [&](Host& host) {
+      std::erase(host.guests, guest);
+      for (const Place other : places) {
+        if (other != place) host.partners.erase(std::ranges::find(host.partners, other));
+      }
+      host.newcomers -= place == footprint.newcomer;
+      host.memory_mib -= footprint.demand.memory_mib;
+      host.mips -= footprint.demand.mips;
+      host.requests_per_second -= footprint.requests_per_second;
+    });
+  }
+}
+
+size_t Fleet::newcomers_on(const std::string& machine) const {
+  const auto found = newcomers_by_machine_.find(machine);
+  return found == newcomers_by_machine_.end() ? 0 : found->second;
+}
+
+bool Fleet::are_partners(Place one, Place other) const {
+  return std::ranges::find(hosts_[one].partners, other) != hosts_[one].partners.end();
+}
+
+bool Fleet::share_machine(Place one, Place other) const {
+  const auto& first = hosts_[one].capacity;
+  const auto& second = hosts_[other].capacity;
+  return first && second && first->machine == second->machine;
+}
+
+}  // namespace tercet::placement

@@ -1,0 +1,114 @@
+// Which replicas sit on which hosts, kept in the shape that choosing needs.
+//
+// "Any two guests share at most one host" is the same as "any two hosts share at most one guest".
+// So each host lists its partners, the hosts with which it already shares a guest, and a set of
+// hosts can take a guest only if no two of them are partners.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <tuple>
+#include <unordered_map>
+#include <vector>
+
+#include "common/base/ids.h"
+
+namespace tercet::placement {
+
+// A host's number in one Fleet.
+using Place = uint32_t;
+
+struct Capacity {
+  std::string machine;
+  uint32_t slots = 0;
+  // Zero for no budget.
+  uint32_t memory_mib = 0;
+  uint32_t mips = 0;
+};
+
+// What each of a guest's replicas takes, beside a slot.
+struct Demand {
+  uint32_t memory_mib = 0;
+  uint32_t mips = 0;
+};
+
+struct Footprint {
+  Demand demand;
+  std::vector<Place> seats;
+  std::optional<Place> newcomer;  // It counts like a seat, for the rule and for capacity.
+  uint32_t requests_per_second = 0;
+
+  std::vector<Place> places() const;
+};
+
+class Fleet {
+ public:
+  struct Host {
+    HostId id;
+    std::optional<Capacity> capacity;  // Empty unless it is a member of the cluster.
+    bool open = false;                 // It may be given replicas.
+    std::vector<GuestId> guests;
+    std::vector<Place> partners;
+    size_t newcomers = 0;
+    uint64_t memory_mib = 0;
+    uint64_t mips = 0;
+    uint64_t requests_per_second = 0;
+
+    bool has_slot() const { return open && capacity && guests.size() < capacity->slots; }
+    bool has_memory(const Demand& demand) const;
+    bool has_mips(const Demand& demand) const;
+    bool fits(const Demand& demand) const;
+    // If a replica that takes `leaving` were gone.
+    bool fits_instead(const Demand& demand, const Demand& leaving) const;
+    // The fullest of its budgets plus its measured load, each from 0 to about 1.
+    double pressure() const;
+  };
+
+  // Pressure, then a scrambled number so that equal hosts are not always taken side by side.
+  using Rank = std::tuple<double, uint64_t, Place>;
+
+  // Numbers a host when it is first named.
+  Place place_of(const HostId& host);
+  std::optional<Place> find(const HostId& host) const;
+  void set_host(Place place, std::optional<Capacity> capacity, bool open);
+
+  // Records facts, and checks nothing: see choice.h.
+  void put(GuestId guest, Footprint footprint);
+  void erase(GuestId guest);
+
+  const std::vector<Host>& hosts() const { return hosts_; }
+  const Host& host(Place place) const { return hosts_[place]; }
+  const Footprint& footprint(GuestId guest) const { return guests_.at(guest); }
+  const std::unordered_map<GuestId, Footprint>& guests() const { return guests_; }
+  // The open hosts that have a free slot, emptiest first.
+  const std::set<Rank>& vacancies() const { return vacancies_; }
+  // Of the cluster's members, up or not.
+  size_t members() const { return members_; }
+  size_t machines() const { return hosts_by_machine_.size(); }
+  // With three machines, each guest needs them all.
+  bool can_spare_a_machine() const { return machines() > 3; }
+  size_t newcomers() const { return newcomers_; }
+  size_t newcomers_on(const std::string& machine) const;
+
+  bool are_partners(Place one, Place other) const;
+  bool share_machine(Place one, Place other) const;
+
+ private:
+  Rank rank(Place place) const;
+  template <class Change>
+  void change_host(Place place, Change change);
+
+  std::vector<Host> hosts_;
+  std::unordered_map<HostId, Place> places_;
+  std::unordered_map<GuestId, Footprint> guests_;
+  std::set<Rank> vacancies_;
+  std::map<std::string, size_t> hosts_by_machine_;
+  std::map<std::string, size_t> newcomers_by_machine_;
+  size_t members_ = 0;
+  size_t newcomers_ = 0;
+};
+
+}  // namespace tercet::placement

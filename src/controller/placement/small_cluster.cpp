@@ -1,0 +1,79 @@
+#include "controller/placement/small_cluster.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace tercet::placement {
+
+template <class Places>
+SmallCluster::Set SmallCluster::set_of(const Places& places) const {
+  Set set = 0;
+  for (const Place place : places) set |= bits_[place];
+  return set;
+}
+
+SmallCluster::SmallCluster(const Fleet& fleet) : fleet_(fleet), bits_(fleet.hosts().size()) {
+  for (Place place = 0; place < fleet.hosts().size(); ++place) {
+    if (fleet.host(place).capacity) members_.push_back(place);
+  }
+  std::ranges::sort(members_, {}, [&](Place place) { return fleet.host(place).id; });
+  for (size_t bit = 0; bit < members_.size(); ++bit) bits_[members_[bit]] = Set{1} << bit;
+  for (const Fleet::Host& host : fleet.hosts()) partners_.push_back(set_of(host.partners));
+}
+
+// The hosts that could not step in for a guest on `places`.
+SmallCluster::Set SmallCluster::reach_of(const std::vector<Place>& places) const {
+  Set reach = set_of(places);
+  for (const Place place : places) reach |= partners_[place];
+  return reach;
+}
+
+std::vector<Triple> SmallCluster::free_triples_of_blueprint(
+    const std::vector<Place>& places) const {
+  const Set allowed = set_of(places);
+  std::vector<Triple> triples;
+  for (const auto& [first, second, third] : steiner_triples(members_.size())) {
+    const Triple triple{members_[first], members_[second], members_[third]};
+    const Set hosts = set_of(triple);
+    const Set partners = partners_[triple[0]] | partners_[triple[1]];
+    if ((hosts & ~allowed) == 0 && (hosts & partners) == 0) triples.push_back(triple);
+  }
+  return triples;
+}
+
+std::optional<Triple> SmallCluster::safest(const std::vector<Triple>& triples) const {
+  Set vacant = 0, last_slot = 0, empty = 0;
+  for (const auto& [pressure, scrambled, place] : fleet_.vacancies()) {
+    const Fleet::Host& host = fleet_.host(place);
+    vacant |= bits_[place];
+    if (host.guests.size() + 1 == host.capacity->slots) last_slot |= bits_[place];
+    if (host.guests.empty()) empty |= bits_[place];
+  }
+  struct Guest {
+    Set hosts, spares;
+  };
+  std::vector<Guest> guests;
+  for (const auto& [id, footprint] : fleet_.guests()) {
+    guests.push_back({set_of(footprint.seats), vacant & ~reach_of(footprint.seats)});
+  }
+
+  const auto risk = [&](const Triple& triple) {
+    const Set taken = set_of(triple);
+    size_t stranded = (vacant & ~reach_of({triple.begin(), triple.end()})) == 0;
+    for (const Guest& guest : guests) {
+      const Set lost = (guest.hosts & taken) != 0 ? taken : taken & last_slot;
+      stranded += (guest.spares & ~lost) == 0;
+    }
+    double pressure = 0;
+    for (const Place place : triple) {
+      pressure += fleet_.host(place).pressure() * fleet_.host(place).pressure();
+    }
+    return std::tuple(stranded, (empty & ~taken) == 0, pressure, triple);
+  };
+  std::vector<decltype(risk({}))> risks;
+  std::ranges::transform(triples, std::back_inserter(risks), risk);
+  if (risks.empty()) return std::nullopt;
+  return std::get<Triple>(std::ranges::min(risks));
+}
+
+}  // namespace tercet::placement

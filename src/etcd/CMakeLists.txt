@@ -1,1 +1,0 @@
-tercet_library(etcd tercet::http)

@@ -1,1 +1,0 @@
-tercet_library(front tercet::gateway tercet::http)

@@ -1,1 +1,0 @@
-tercet_library(gateway tercet::protocol tercet::runtime)

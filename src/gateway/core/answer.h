@@ -1,0 +1,29 @@
+// What a client may ask for, and what it is told.
+#pragma once
+
+#include <functional>
+
+#include "common/model/exchange.h"
+
+namespace tercet::gateway {
+
+enum class Await { kReply, kSaved };
+
+enum class Verdict {
+  kReplied,      // The voted reply is attached.
+  kSaved,        // Logged on two hosts, which is all that was asked.
+  kRateLimited,  // Not saved (429).
+  kUnavailable,  // Not saved (503).
+  kUnknown,      // It may yet be delivered (504).
+};
+
+// Its views last only for the call that passes it.
+struct Answer {
+  Verdict verdict = Verdict::kUnknown;
+  Reply reply;
+  ByteView reason;  // For a person, when there is no reply.
+};
+
+using Respond = std::function<void(const Answer&)>;
+
+}  // namespace tercet::gateway

@@ -1,0 +1,88 @@
+// A gateway without its HTTP: the guests that it owns, its links to their hosts, and the tick.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "common/model/record.h"
+#include "common/runtime/loop.h"
+#include "common/runtime/network.h"
+#include "gateway/core/answer.h"
+#include "gateway/core/counters.h"
+#include "gateway/core/options.h"
+#include "gateway/core/triage.h"
+
+namespace tercet::gateway {
+
+class Desk;
+class HostLinks;
+
+class Gateway {
+ public:
+  using Respond = gateway::Respond;
+  using Options = gateway::Options;
+
+  Gateway(Loop& loop, Network& network, Options options);
+  ~Gateway();
+
+  // Takes a guest that etcd gives to this very process, or a change to its assignment.
+  void assign(const GuestSpec& spec, const Assignment& assignment);
+  // The guest was stopped or given to another. Whoever still waits for it is told so.
+  void release(GuestId guest);
+
+  // Asked first, so that a refusal costs little.
+  bool admits(GuestId guest, Triage::Queue queue, RealTime now);
+  // Copies `input`. Calls `respond` exactly once, perhaps before returning.
+  void submit(GuestId guest, const ClientInput& input, Await await, Respond respond);
+
+  // Holds a guest's new inputs back, to be refused as not saved, and calls `drained` when no
+  // client waits on a sealed one: then it can move, or the gateway stop, with no outcome unknown.
+  // It waits half a second at most. Inputs are held back until the guest's next epoch.
+  void quiesce(GuestId guest, Task drained);
+
+  std::vector<GuestReport> reports() const;
+  // The guest's newest voted log output, oldest first.
+  std::vector<Output> log_of(GuestId guest) const;
+  // The guest's newest decisions, oldest first, each with every proposal heard so far.
+  std::vector<record::Decided> decisions_of(GuestId guest) const;
+
+  // Null to stop recording.
+  void set_recorder(record::Recorder* recorder);
+  GatewayCounters counters() const;
+  // Of every guest that it has or has had.
+  Latencies latencies() const;
+
+ private:
+  struct Guest {
+    std::unique_ptr<Desk> desk;
+    Triage triage;
+    std::optional<RealTime> next_tick;
+    bool stirred = false;
+  };
+
+  Desk* desk_of(GuestId guest) const;
+  void stir(GuestId guest);
+  void attend_stirred();
+  void on_tick();
+  void schedule(GuestId id, Guest& guest, std::optional<RealTime> when);
+
+  Loop& loop_;
+  const Options options_;
+  std::unique_ptr<HostLinks> links_;
+  std::map<GuestId, Guest> guests_;
+  // A sequencer's memory is part of its epoch, so one that is gone must not be made again.
+  std::map<GuestId, Epoch> released_;
+  Latencies released_latencies_;
+  record::Recorder* recorder_ = nullptr;
+
+  uint64_t shed_ = 0;
+  RealTime last_input_at_;
+  std::vector<GuestId> stirred_;
+  std::set<std::pair<RealTime, GuestId>> ticks_;
+  std::unique_ptr<Timer> timer_;
+  std::optional<RealTime> timer_set_for_;
+};
+
+}  // namespace tercet::gateway

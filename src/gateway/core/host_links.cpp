@@ -1,0 +1,111 @@
+#include "gateway/core/host_links.h"
+
+#include <vector>
+
+#include "common/base/probe.h"
+
+namespace tercet::gateway {
+namespace {
+
+// Silence is counted in sweeps, not in time, so that a gateway that was paused blames nobody.
+constexpr Duration kSweepPeriod = 500ms;
+constexpr unsigned kPingAfterSweeps = 2;
+constexpr unsigned kCloseAfterSweeps = 6;
+
+}  // namespace
+
+HostLinks::HostLinks(Loop& loop, Network& network, Handler handler)
+    : loop_(loop),
+      network_(network),
+      handler_(std::move(handler)),
+      sweeper_(loop.make_timer([this] { sweep(); })) {
+  sweeper_->set(loop_.now() + kSweepPeriod);
+}
+
+void HostLinks::let_go(const Member& member) {
+  if (--users_[member] == 0) users_.erase(member);
+}
+
+HostLinks::Channel& HostLinks::channel_to(const Member& member) {
+  Channel& channel = channels_[member];
+  if (channel.link) return channel;
+  channel.member = member;
+  channel.link = network_.connect(member.address);
+  channel.link->start({[this, &channel](SharedBytes frame) { on_frame(channel, frame); },
+                       [this, &channel] { close(channel); }});
+  channel.link->send(protocol::encode_hello({.to = member.host}));
+  return channel;
+}
+
+void HostLinks::send(const Member& to, GuestId guest, protocol::Session session,
+                     const protocol::ToSeat& message) {
+  Channel& channel = channel_to(to);
+  if (channel.frame.empty()) unflushed_.push_back(&channel);
+  channel.frame.add(guest, session, message);
+  if (channel.frame.full()) send_frame(channel);
+}
+
+void HostLinks::flush() {
+  for (Channel* channel : unflushed_) {
+    if (!channel->frame.empty()) send_frame(*channel);
+  }
+  unflushed_.clear();
+}
+
+std::optional<WallTime> HostLinks::calendar_of(const Member& member) const {
+  const auto found = channels_.find(member);
+  return found == channels_.end() ? std::nullopt : found->second.calendar;
+}
+
+void HostLinks::send_frame(Channel& channel) {
+  Bytes frame = channel.frame.finish({loop_.now().time_since_epoch(), channel.echo});
+  ++counters_.frames_sent;
+  counters_.bytes_sent += frame.size();
+  channel.link->send(std::move(frame));
+}
+
+void HostLinks::on_frame(Channel& channel, const SharedBytes& frame) {
+  const auto opened = protocol::open_frame(frame);
+  if (!opened) return close(channel);
+  const RealTime now = loop_.now();
+  channel.echo = now.time_since_epoch() - opened->first.sent_at;
+  channel.calendar = opened->first.calendar;
+  channel.silent_sweeps = 0;
+
+  bool proposes = false;
+  const bool well_formed = protocol::read_messages<protocol::ToGateway>(
+      opened->second, [&](protocol::Addressed<protocol::ToGateway> addressed) {
+        const auto* progress = std::get_if<protocol::Progress>(&addressed.message);
+        proposes = proposes || (progress && (progress->offer || !progress->proposals.empty()));
+        handler_.on_message(channel.member.host, std::move(addressed), now);
+      });
+  ++counters_.frames_received;
+  counters_.proposal_frames += proposes;
+  counters_.bytes_received += frame.size();
+  if (!well_formed) close(channel);
+}
+
+void HostLinks::close(Channel& channel) {
+  const Member member = channel.member;
+  std::erase(unflushed_, &channel);
+  channels_.erase(member);
+  handler_.on_lost(member);
+}
+
+void HostLinks::sweep() {
+  std::vector<Channel*> finished;
+  for (auto& [member, channel] : channels_) {
+    if (++channel.silent_sweeps > kCloseAfterSweeps) {
+      TERCET_PROBE("gateway: closed a silent link");
+      finished.push_back(&channel);
+    } else if (!users_.contains(member)) {
+      finished.push_back(&channel);
+    } else if (channel.silent_sweeps > kPingAfterSweeps) {
+      send_frame(channel);
+    }
+  }
+  for (Channel* channel : finished) close(*channel);
+  sweeper_->set(loop_.now() + kSweepPeriod);
+}
+
+}  // namespace tercet::gateway

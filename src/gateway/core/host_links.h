@@ -1,0 +1,67 @@
+// A gateway's links to hosts. Each is opened when first needed, carries one frame for all that was
+// said since the last, and is closed when its host is silent or it is no longer needed.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "common/runtime/loop.h"
+#include "common/runtime/network.h"
+#include "gateway/core/counters.h"
+#include "protocol/core/frame.h"
+
+namespace tercet::gateway {
+
+class HostLinks {
+ public:
+  struct Handler {
+    std::function<void(const HostId&, protocol::Addressed<protocol::ToGateway>, RealTime now)>
+        on_message;
+    // Every session on that link is over.
+    std::function<void(const Member&)> on_lost;
+  };
+
+  HostLinks(Loop& loop, Network& network, Handler handler);
+
+  // Counts the guests that need the link to each host.
+  void retain(const Member& member) { ++users_[member]; }
+  void let_go(const Member& member);
+
+  void send(const Member& to, GuestId guest, protocol::Session session,
+            const protocol::ToSeat& message);
+  // Sends the frames that have gathered.
+  void flush();
+
+  // As of its last frame: see FrameHeader. Empty if it has sent none on this link.
+  std::optional<WallTime> calendar_of(const Member& member) const;
+
+  const GatewayCounters& counters() const { return counters_; }
+
+ private:
+  struct Channel {
+    Member member;
+    std::unique_ptr<Link> link;
+    protocol::FrameWriter frame;
+    std::optional<Duration> echo;
+    std::optional<WallTime> calendar;
+    unsigned silent_sweeps = 0;
+  };
+
+  Channel& channel_to(const Member& member);
+  void send_frame(Channel& channel);
+  void on_frame(Channel& channel, const SharedBytes& frame);
+  void close(Channel& channel);
+  void sweep();
+
+  Loop& loop_;
+  Network& network_;
+  Handler handler_;
+  std::map<Member, Channel> channels_;
+  std::map<Member, size_t> users_;
+  std::vector<Channel*> unflushed_;
+  std::unique_ptr<Timer> sweeper_;
+  GatewayCounters counters_;
+};
+
+}  // namespace tercet::gateway

@@ -1,0 +1,25 @@
+// What a gateway is given by the process that runs it.
+#pragma once
+
+#include <functional>
+
+#include "common/model/assignment.h"
+#include "common/model/exchange.h"
+#include "common/model/spec.h"
+#include "protocol/core/limits.h"
+
+namespace tercet::gateway {
+
+struct Options {
+  Duration reply_timeout = 10s;
+  Duration checkpoint_age = protocol::kCheckpointAge;
+  // A guest's report changed in more than its lags and counters.
+  std::function<void(const GuestReport&)> on_report;
+  // Makes a voted outbound call, and reports once how it ended. The call's views last only
+  // until this returns. Every gateway that makes it is given the same `number`.
+  std::function<void(const GuestSpec&, uint64_t number, const Call&,
+                     std::function<void(const Response&)> done)>
+      place_call;
+};
+
+}  // namespace tercet::gateway

@@ -1,0 +1,53 @@
+#include "gateway/core/outbound_calls.h"
+
+#include "common/base/codec.h"
+
+namespace tercet::gateway {
+namespace {
+
+constexpr size_t kMaxResultsPerBatch = 256;
+constexpr size_t kMaxResultBytesPerBatch = 1 << 20;
+
+}  // namespace
+
+OutboundCalls::OutboundCalls(const GuestSpec& spec, const Options& options, Loop& loop,
+                             Task on_result)
+    : spec_(spec), options_(options), loop_(loop), on_result_(std::move(on_result)) {}
+
+void OutboundCalls::note_logged(ByteView inputs) {
+  for (const uint64_t number : calls_answered_in(inputs)) settled_.insert(number);
+}
+
+void OutboundCalls::place(uint64_t number, ByteView encoded_call) {
+  const auto call = decode<Call>(encoded_call);
+  if (!call) return add_result(number, {.body = "the call is malformed"});
+  if (!options_.place_call) {
+    return add_result(number, {.body = "this gateway makes no outbound calls"});
+  }
+  options_.place_call(spec_, number, *call,
+                      lifetime_.guard(std::bind_front(&OutboundCalls::add_result, this, number)));
+}
+
+void OutboundCalls::add_result(uint64_t number, const Response& response) {
+  if (results_.empty()) results_since_ = loop_.now();
+  results_.push_back(encode(Input(CallResult{number, response})));
+  on_result_();
+}
+
+protocol::Cadence::Waiting OutboundCalls::waiting() const {
+  if (results_.empty()) return {};
+  return {results_.size(), results_since_};
+}
+
+OutboundCalls::Results OutboundCalls::take_results() {
+  Results taken;
+  while (!results_.empty() && taken.count < kMaxResultsPerBatch &&
+         taken.inputs.size() < kMaxResultBytesPerBatch) {
+    taken.inputs += results_.front();
+    ++taken.count;
+    results_.pop_front();
+  }
+  return taken;
+}
+
+}  // namespace tercet::gateway

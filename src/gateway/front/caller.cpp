@@ -1,0 +1,88 @@
+#include "gateway/front/caller.h"
+
+#include <algorithm>
+
+#include "common/base/codec.h"
+#include "common/base/hash.h"
+#include "platform/http/headers.h"
+#include "platform/net/address.h"
+
+namespace tercet::front {
+namespace {
+
+// With its origin spelt as at deployment. Each spelling would get connections of its own, so a
+// guest could use up the gateway's descriptors.
+Result<std::string> allowed_url(const GuestSpec& spec, const Request& request) {
+  const bool printable = std::ranges::all_of(
+      request.target, [](char letter) { return letter > ' ' && letter <= '~'; });
+  if (!printable || !http::is_token(request.method) || request.method == "CONNECT") {
+    return fail("the call's method or URL is malformed");
+  }
+  const net::UrlParts url = net::split_url(request.target);
+  const Result<net::Origin> origin = net::parse_origin(url.origin);
+  TERCET_TRY(origin);
+  for (const std::string& allowed : spec.allowed_calls) {
+    const ByteView spelling = net::split_url(allowed).origin;
+    const Result<net::Origin> each = net::parse_origin(spelling);
+    if (each && *each == *origin) return std::string(spelling).append(url.target);
+  }
+  return fail("this guest was not deployed with leave to call {}", origin->server.address());
+}
+
+// From the guest's secret: ids can be guessed, and a new cluster gives out the same ones again.
+std::string key_of_call(const GuestSpec& spec, uint64_t number) {
+  const Bytes hash = sha256(fmt::format("call {} of {} {}", number, spec.id.value, spec.seed));
+  return fmt::format("\"tercet-{}\"", to_hex(hash.substr(0, 16)));
+}
+
+// A guest's own Host could reach another site behind an allowed address.
+bool is_ours_to_say(const http::Header& header) { return header.is("host"); }
+
+Bytes outbound_headers(const GuestSpec& spec, uint64_t number, ByteView given) {
+  Bytes headers;
+  http::append_end_to_end(headers, given, is_ours_to_say);
+  // A gateway that takes over repeats the call with the same key.
+  if (!http::find_header(headers, "idempotency-key")) {
+    http::append_header(headers, "Idempotency-Key", key_of_call(spec, number));
+  }
+  return headers;
+}
+
+void report(const Result<Response>& response, const std::function<void(const Response&)>& done) {
+  if (!response) return done({.body = response.error().message});
+  Bytes headers;
+  http::append_end_to_end(headers, response->headers);
+  if (headers.size() > kMaxHeaders) return done({.body = "the response's headers are too long"});
+  done({response->status, headers, response->body});
+}
+
+}  // namespace
+
+Caller::Caller(net::EventLoop& loop, std::shared_ptr<net::Tls> tls)
+    : loop_(loop), tls_(tls ? std::move(tls) : net::Tls::for_client({}).value_or(nullptr)) {}
+
+http::Client& Caller::client_of(const std::string& tenant) {
+  const http::Client::Options options{.tls = tls_, .body = kMaxBody, .idle = kIdle};
+  return clients_.try_emplace(tenant, loop_, options).first->second;
+}
+
+void Caller::place(const GuestSpec& spec, uint64_t number, const Call& call,
+                   std::function<void(const Response&)> done) {
+  const Result<std::string> url = allowed_url(spec, call.request);
+  if (!url) {
+    return loop_.defer(lifetime_.guard(
+        [error = url.error(), done = std::move(done)] { report(tl::unexpected(error), done); }));
+  }
+
+  const CallId id{spec.id, number, checksum(encode(call))};
+  if (!under_way_.insert_or_assign(id, std::move(done)).second) return;
+  const Request& request = call.request;
+  client_of(spec.tenant)
+      .send({request.method, *url, outbound_headers(spec, number, request.headers), request.body},
+            std::clamp<Duration>(call.timeout, 0ns, kLongestTimeout),
+            [this, id](const Result<Response>& response) {
+              report(response, under_way_.extract(id).mapped());
+            });
+}
+
+}  // namespace tercet::front

@@ -1,0 +1,51 @@
+// Makes guests' voted calls to the outside.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <unordered_map>
+
+#include "common/model/spec.h"
+#include "common/runtime/lifetime.h"
+#include "platform/http/client.h"
+
+namespace tercet::front {
+
+class Caller {
+ public:
+  static constexpr Duration kLongestTimeout = 60s;
+
+  // `tls` is from Tls::for_client(), or null to trust the authorities that the system does.
+  explicit Caller(net::EventLoop& loop, std::shared_ptr<net::Tls> tls = nullptr);
+
+  // Gateway::Options::place_call. A call that is refused, fails or times out ends with status 0.
+  // If the same call is under way for an earlier epoch, it is not sent again: this `done` takes the
+  // other's place. A guest's replica limits how many calls it has open, so there is no limit here.
+  void place(const GuestSpec& spec, uint64_t number, const Call& call,
+             std::function<void(const Response&)> done);
+
+ private:
+  // Shorter than the 5 s after which many servers close a connection, perhaps just as it is reused.
+  static constexpr Duration kIdle = 2s;
+
+  // After a forced recovery, a guest may give a number to another call.
+  struct CallId {
+    GuestId guest;
+    uint64_t number;
+    uint64_t checksum;
+
+    auto operator<=>(const CallId&) const = default;
+  };
+
+  http::Client& client_of(const std::string& tenant);
+
+  net::EventLoop& loop_;
+  const std::shared_ptr<net::Tls> tls_;
+  std::map<CallId, std::function<void(const Response&)>> under_way_;
+  // Tenants share no connection, or one could confuse a server into giving it another's response.
+  std::unordered_map<std::string, http::Client> clients_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tercet::front

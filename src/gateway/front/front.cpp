@@ -1,0 +1,141 @@
+#include "gateway/front/front.h"
+
+#include <openssl/crypto.h>
+
+#include "common/base/hash.h"
+#include "common/base/overloaded.h"
+#include "gateway/front/idempotency_key.h"
+#include "platform/http/headers.h"
+
+namespace tercet::front {
+namespace {
+
+using gateway::Verdict;
+
+constexpr ByteView kPrefix = "/g/";
+constexpr ByteView kRetrySoon = "Retry-After: 1\r\n";
+
+// What a request's headers ask of the gateway.
+struct Wishes {
+  ByteView key;
+  bool respond_async = false;
+};
+
+Result<Wishes> read_wishes(ByteView headers, Bytes& scratch) {
+  Wishes wishes;
+  while (const auto header = http::take_header(headers)) {
+    if (header->is("prefer")) {
+      wishes.respond_async |= http::lists_token(header->value, "respond-async");
+    } else if (header->is("idempotency-key")) {
+      if (!wishes.key.empty()) return fail("Send only one Idempotency-Key");
+      const Result<ByteView> key = parse_idempotency_key(header->value, scratch);
+      TERCET_TRY(key);
+      wishes.key = *key;
+    }
+  }
+  return wishes;
+}
+
+bool is_allowed(const GuestSpec& spec, ByteView headers) {
+  if (spec.caller_token_hash.empty()) return true;
+  const std::optional<ByteView> token = http::bearer_token(headers);
+  if (!token) return false;
+  const std::string hash = to_hex(sha256(*token));
+  return hash.size() == spec.caller_token_hash.size() &&
+         CRYPTO_memcmp(hash.data(), spec.caller_token_hash.data(), hash.size()) == 0;
+}
+
+// The token was for the gateway. Passed on, it would be written to three hosts' logs.
+bool is_callers_token(const http::Header& header) { return header.is("authorization"); }
+
+// A guest must not be able to speak for the gateway.
+bool is_gateways_to_say(const http::Header& header) {
+  return header.is("idempotent-replayed") || header.is("date");
+}
+
+void send_reply(const http::Responder& responder, const Reply& reply) {
+  const Response& response = reply.response;
+  if (response.status < 200 || response.status > 599) {
+    return responder.send_problem(502, "The guest replied with a status that HTTP does not allow");
+  }
+  thread_local Bytes headers;
+  headers.clear();
+  http::append_end_to_end(headers, response.headers, is_gateways_to_say);
+  if (reply.replayed) headers.append("Idempotent-Replayed: true\r\n");
+  responder.send({response.status, headers, response.body});
+}
+
+void send_answer(const http::Responder& responder, const gateway::Answer& answer) {
+  switch (answer.verdict) {
+    case Verdict::kReplied:
+      return send_reply(responder, answer.reply);
+    case Verdict::kSaved:
+      return responder.send({202, "Preference-Applied: respond-async\r\n"});
+    case Verdict::kRateLimited:
+      return responder.send_problem(429, answer.reason, kRetrySoon);
+    case Verdict::kUnavailable:
+      return responder.send_problem(503, answer.reason, kRetrySoon);
+    case Verdict::kUnknown:
+      return responder.send_problem(504, answer.reason);
+  }
+}
+
+}  // namespace
+
+void Front::handle(const Request& request, http::Responder responder) {
+  const bool for_guest = request.target.starts_with(kPrefix);
+  ByteView rest = request.target.substr(for_guest ? kPrefix.size() : 0);
+  const ByteView name = rest.substr(0, rest.find_first_of("/?#"));
+  rest.remove_prefix(name.size());
+  const Directory::Location location = for_guest ? directory_.locate(name) : Directory::Unknown{};
+
+  // Only those who may call a guest can use up its share of the gateway.
+  const auto* here = std::get_if<Directory::Here>(&location);
+  if (here && is_allowed(*here->spec, request.headers)) {
+    responder.join(net::party_of(here->spec->id));
+    if (!rest.starts_with('/')) rest = target_.assign("/").append(rest);
+    return submit(*here->spec, {request.method, rest, request.headers, request.body},
+                  std::move(responder));
+  }
+  responder.join(net::Party::kStrays);
+  std::visit(Overloaded{
+                 [&](Directory::Here) {
+                   responder.send_problem(401, "This guest needs its callers' bearer token",
+                                          "WWW-Authenticate: Bearer\r\n");
+                 },
+                 [&](Directory::Elsewhere owner) {
+                   headers_.assign("Location: ").append(owner.gateway_url).append(request.target);
+                   responder.send({307, headers_.append("\r\n")});
+                 },
+                 [&](Directory::Unknown) {
+                   responder.send_problem(404, for_guest ? "There is no guest of that name"
+                                                         : "Guests are called at /g/NAME/PATH");
+                 },
+                 [&](Directory::Unsure) {
+                   responder.send_problem(503, "The guest's gateway is not known just now",
+                                          kRetrySoon);
+                 },
+             },
+             location);
+}
+
+void Front::submit(const GuestSpec& spec, const Request& request, http::Responder responder) {
+  if (admit_ && !admit_(spec.id)) {
+    return responder.send_problem(503, "The gateway is overloaded", kRetrySoon);
+  }
+  const Result<Wishes> wishes = read_wishes(request.headers, key_);
+  if (!wishes) return responder.send_problem(400, wishes.error().message);
+
+  headers_.clear();
+  http::append_end_to_end(headers_, request.headers,
+                          spec.caller_token_hash.empty() ? nullptr : is_callers_token);
+  // Without a key the reply could never be fetched, so the preference is not applied.
+  const bool early = wishes->respond_async && !wishes->key.empty();
+  submit_(spec.id, {wishes->key, {request.method, request.target, headers_, request.body}},
+          early ? gateway::Await::kSaved : gateway::Await::kReply,
+          [responder = std::move(responder)](const gateway::Answer& answer) {
+            send_answer(responder, answer);
+          });
+}
+
+}  // namespace tercet::front

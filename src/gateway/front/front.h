@@ -1,0 +1,59 @@
+// A gateway's HTTP face: turns calls to /g/NAME/PATH into inputs, and answers into responses.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <variant>
+
+#include "common/model/spec.h"
+#include "gateway/core/answer.h"
+#include "platform/http/server.h"
+
+namespace tercet::front {
+
+// Where the guests are. It is asked for every request, and answers from memory.
+class Directory {
+ public:
+  struct Here {
+    const GuestSpec* spec;
+  };
+  struct Elsewhere {
+    ByteView gateway_url;  // "http://host:port".
+  };
+  struct Unknown {};  // There is no such guest (404).
+  struct Unsure {};   // It has no gateway just now, or etcd has not been read yet (503).
+  using Location = std::variant<Here, Elsewhere, Unknown, Unsure>;
+
+  virtual ~Directory() = default;
+  // What it points to need last only until the request has been submitted.
+  virtual Location locate(ByteView name) const = 0;
+};
+
+class Front {
+ public:
+  // Gateway::submit, or whatever stands in for a gateway.
+  using Submit = std::function<void(GuestId, const ClientInput&, gateway::Await, gateway::Respond)>;
+
+  // Whether there is time for one more request to this guest. If null, there always is.
+  using Admit = std::function<bool(GuestId)>;
+
+  Front(const Directory& directory, Submit submit, Admit admit = nullptr)
+      : directory_(directory), submit_(std::move(submit)), admit_(std::move(admit)) {}
+
+  // An http::Server::Handler. Whatever is not under /g/ gets 404.
+  void handle(const Request& request, http::Responder responder);
+
+ private:
+  // `request.target` is now below the guest's URL.
+  void submit(const GuestSpec& spec, const Request& request, http::Responder responder);
+
+  const Directory& directory_;
+  Submit submit_;
+  Admit admit_;
+  // Scratch space, to spare each request some allocations.
+  Bytes key_;
+  Bytes target_;
+  Bytes headers_;
+};
+
+}  // namespace tercet::front

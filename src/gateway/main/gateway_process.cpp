@@ -1,0 +1,229 @@
+// `tercet gateway`: a Gateway behind its HTTP front, given its guests by a GatewayAgent.
+#include "gateway/main/gateway_process.h"
+
+#include <absl/strings/numbers.h>
+
+#include "cluster/api/views.h"
+#include "cluster/membership/gateway_agent.h"
+#include "gateway/core/gateway.h"
+#include "gateway/front/caller.h"
+#include "gateway/front/front.h"
+#include "node/core/node.h"
+#include "node/core/recording.h"
+#include "platform/net/poller.h"
+
+namespace tercet::node {
+namespace {
+
+// How long clients get to take their last replies when the gateway stops.
+constexpr Duration kLastReplies = 2s;
+// About what a request costs after it has been read. Uncounted, it would seem cheaper than a
+// refusal, and a guest that was refused would fall further behind. It is not measured, since that
+// would bring in the hosts.
+constexpr Duration kCostOfReply = 5us;
+
+void measure_guest(Metrics& metrics, const std::string& name, const GuestReport& report) {
+  const auto count = [&](const char* what, const char* help, uint64_t value) {
+    metrics.counter(fmt::format("tercet_guest_{}_total", what), help, value, {{"guest", name}});
+  };
+  const GuestCounters& counters = report.counters;
+  count("requests", "Requests taken.", counters.requests);
+  count("replies", "Voted replies released.", counters.replies);
+  count("refused", "Requests refused before they were saved.", counters.refused);
+  count("batches", "Batches sealed.", counters.batches);
+  count("late_medians", "Decisions later than their anchor.", counters.late_medians);
+  count("missed_ticks", "Outputs whose second copy missed its tick.", counters.missed_ticks);
+  count("divergences", "Replicas that disagreed with the others.", counters.divergences);
+  count("rebuilds", "Replicas rebuilt or replaced.", counters.rebuilds);
+  metrics.gauge("tercet_guest_longest_pause_seconds", "The longest inbound pause of this epoch.",
+                to_seconds(counters.longest_pause), {{"guest", name}});
+  metrics.gauge("tercet_guest_state", "1 for the state that the guest is in.", 1,
+                {{"guest", name}, {"state", api::name_of(report.state)}});
+  for (const ReplicaReport& replica : report.replicas) {
+    metrics.gauge("tercet_replica_lag_seconds", "How far the replica is behind.",
+                  to_seconds(replica.lag), {{"guest", name}, {"host", replica.host.value}});
+  }
+}
+
+class GatewayRole final : public Role, front::Directory {
+ public:
+  GatewayRole(Node& node, const GatewayOptions& options)
+      : node_(node),
+        options_(options),
+        gateway_(node.loop(), node.network(), gateway_options()),
+        recording_(node, [this](record::Recorder* to) { gateway_.set_recorder(to); }),
+        front_(*this, std::bind_front(&gateway::Gateway::submit, &gateway_),
+               std::bind_front(&GatewayRole::admits, this)) {}
+
+  Result<> start() {
+    TERCET_TRY(prepare_calls());
+    TERCET_TRY(listen_for_clients());
+    agent_.emplace(node_.context(), self(), agent_handler());
+    add_guest_route("/v1/hosted/*/logs", [this](GuestId guest, const Exchange& exchange) {
+      exchange.reply(api::view_all(gateway_.log_of(guest)));
+    });
+    add_guest_route("/v1/hosted/*/decisions", [this](GuestId guest, const Exchange& exchange) {
+      exchange.reply(api::view_all(gateway_.decisions_of(guest)));
+    });
+    return {};
+  }
+
+  bool ready() const override { return agent_->ready(); }
+
+  void leave(Task done) override {
+    agent_->leave([this, done] {
+      last_replies_ = node_.loop().make_timer(done);
+      last_replies_->set(node_.loop().now() + kLastReplies);
+      server_->drain(done);
+    });
+  }
+
+  void count(api::NodeCounters& into) const override {
+    const gateway::GatewayCounters counters = gateway_.counters();
+    into.frames_sent = counters.frames_sent;
+    into.frames_received = counters.frames_received;
+    into.proposal_frames = counters.proposal_frames;
+    into.bytes_sent = counters.bytes_sent;
+    into.bytes_received = counters.bytes_received;
+  }
+
+  void measure(Metrics& metrics) const override {
+    const auto count = [&](const char* what, const char* help, uint64_t value) {
+      metrics.counter(fmt::format("tercet_gateway_{}_total", what), help, value);
+    };
+    const gateway::GatewayCounters own = gateway_.counters();
+    count("frames_sent", "Frames sent to hosts.", own.frames_sent);
+    count("frames_received", "Frames received from hosts.", own.frames_received);
+    count("proposal_frames", "Frames that carried a proposal or an offer.", own.proposal_frames);
+    count("bytes_sent", "Bytes sent to hosts.", own.bytes_sent);
+    count("bytes_received", "Bytes received from hosts.", own.bytes_received);
+    const http::ServerCounters clients = server_->counters();
+    count("http_requests", "Requests from clients.", clients.requests);
+    count("http_malformed", "Requests that were not HTTP.", clients.malformed);
+    count("http_evicted", "Connections closed to make room.", clients.evicted);
+    count("http_timed_out", "Connections closed for slowness.", clients.timed_out);
+    count("shed", "Requests refused because the gateway was overloaded.", own.shed);
+    metrics.gauge("tercet_gateway_http_connections", "Clients connected.", clients.connections);
+    metrics.gauge("tercet_gateway_queue_seconds",
+                  "The longest that a request now waits to be read.",
+                  to_seconds(node_.loop().poller().queue().longest_wait(node_.loop().now())));
+    metrics.histogram("tercet_gateway_latency_seconds", "From a request's arrival to its reply.",
+                      gateway_.latencies());
+
+    for (const GuestReport& report : gateway_.reports()) {
+      const auto name = names_.find(report.guest);
+      if (name != names_.end()) measure_guest(metrics, name->second, report);
+    }
+  }
+
+ private:
+  Location locate(ByteView name) const override {
+    const cluster::GatewayAgent::Route route = agent_->find(name);
+    if (!route.spec) return agent_->knows_routes() ? Location(Unknown{}) : Unsure{};
+    if (route.local) return Here{route.spec};
+    return route.owner_url.empty() ? Location(Unsure{}) : Elsewhere{route.owner_url};
+  }
+
+  bool admits(GuestId guest) {
+    net::FairQueue& queue = node_.loop().poller().queue();
+    const net::Party party = net::party_of(guest);
+    const RealTime now = node_.loop().now();
+    if (!gateway_.admits(guest, {queue.wait_of(party, now), queue.size()}, now)) return false;
+    queue.surcharge(party, kCostOfReply);
+    return true;
+  }
+
+  gateway::Gateway::Options gateway_options() {
+    gateway::Gateway::Options options;
+    options.on_report = [this](const GuestReport& report) { agent_->report(report); };
+    options.place_call = [this](const GuestSpec& spec, uint64_t number, const Call& call,
+                                std::function<void(const Response&)> done) {
+      caller_->place(spec, number, call, std::move(done));
+    };
+    return options;
+  }
+
+  cluster::GatewayAgent::Handler agent_handler() {
+    return {.assign =
+                [this](const GuestSpec& spec, const Assignment& assignment) {
+                  names_[spec.id] = spec.name;
+                  gateway_.assign(spec, assignment);
+                },
+            .release =
+                [this](GuestId guest) {
+                  names_.erase(guest);
+                  gateway_.release(guest);
+                },
+            .quiesce = std::bind_front(&gateway::Gateway::quiesce, &gateway_),
+            .reports = std::bind_front(&gateway::Gateway::reports, &gateway_)};
+  }
+
+  Result<> prepare_calls() {
+    Result<std::shared_ptr<net::Tls>> tls;
+    if (!options_.call_authority.empty()) {
+      tls = net::Tls::for_client({.authority = options_.call_authority});
+    }
+    TERCET_TRY(tls);
+    caller_.emplace(node_.loop(), *tls);
+    return {};
+  }
+
+  bool serves_tls() const { return !options_.tls_certificate.empty(); }
+
+  Result<> listen_for_clients() {
+    TERCET_TRY(node_.check_exposure(options_.listen, serves_tls(), "--tls-cert and --tls-key"));
+    if (serves_tls() == options_.tls_key.empty()) return fail("give both --tls-cert and --tls-key");
+    Result<std::shared_ptr<net::Tls>> tls;
+    if (serves_tls()) {
+      tls =
+          net::Tls::for_server({.certificate = options_.tls_certificate, .key = options_.tls_key});
+    }
+    TERCET_TRY(tls);
+    auto server = http::Server::listen(node_.loop(), options_.listen, {.tls = *tls},
+                                       std::bind_front(&front::Front::handle, &front_));
+    TERCET_TRY(server);
+    server_ = std::move(*server);
+    return {};
+  }
+
+  cluster::GatewayRecord self() const {
+    cluster::GatewayRecord record;
+    node_.describe(record);
+    record.url = options_.url;
+    if (record.url.empty()) {
+      record.url = (serves_tls() ? "https://" : "http://") + node_.advertised(server_->address());
+    }
+    return record;
+  }
+
+  // By id, not by name, so that no answer can come from a later guest of another tenant.
+  void add_guest_route(const char* pattern, std::function<void(GuestId, const Exchange&)> answer) {
+    node_.router().add("GET", pattern, [this, answer](const Exchange& exchange) {
+      GuestId guest;
+      if (!absl::SimpleAtoi(exchange.name, &guest.value) || !names_.contains(guest)) {
+        return exchange.refuse(404, "this gateway has no guest with that id");
+      }
+      answer(guest, exchange);
+    });
+  }
+
+  Node& node_;
+  const GatewayOptions& options_;
+  std::unordered_map<GuestId, std::string> names_;
+  gateway::Gateway gateway_;
+  Recording recording_;
+  front::Front front_;
+  std::optional<front::Caller> caller_;
+  std::unique_ptr<http::Server> server_;
+  std::optional<cluster::GatewayAgent> agent_;
+  std::unique_ptr<Timer> last_replies_;
+};
+
+}  // namespace
+
+Result<> run_gateway(const GatewayOptions& options) {
+  // A gateway lists every guest, which takes etcd a while, and no failover waits for that.
+  return Node::run<GatewayRole>(options, {.role = "gateway", .etcd_hedge_after = 500ms});
+}
+
+}  // namespace tercet::node

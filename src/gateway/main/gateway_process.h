@@ -1,0 +1,21 @@
+// A gateway as a process, with real sockets, clocks and threads.
+#pragma once
+
+#include <string>
+
+#include "common/base/result.h"
+#include "node/core/options.h"
+
+namespace tercet::node {
+
+struct GatewayOptions : NodeOptions {
+  std::string url;  // Empty to derive it.
+  std::string tls_certificate;
+  std::string tls_key;
+  std::string call_authority;
+};
+
+// Runs until SIGTERM or SIGINT, or until it cannot go on.
+Result<> run_gateway(const GatewayOptions& options);
+
+}  // namespace tercet::node

@@ -1,0 +1,163 @@
+#include "guest/memory/paged_memory.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <cmath>
+#include <cstring>
+#include <limits>
+
+namespace tercet::state {
+namespace {
+
+size_t whole_pages(size_t bytes) { return (bytes + kPageSize - 1) / kPageSize * kPageSize; }
+
+size_t mapping_size(size_t capacity) {
+  return capacity + whole_pages(capacity / kPageSize * (sizeof(Digest) + 1) + 1);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<PagedMemory>> PagedMemory::reserve(size_t capacity, PageId first_page,
+                                                          const PageHasher& hasher) {
+  capacity = whole_pages(capacity);
+  TERCET_CHECK(capacity / kPageSize <= std::numeric_limits<PageId>::max() - first_page);
+  void* mapping = mmap(nullptr, mapping_size(capacity), PROT_READ | PROT_WRITE,
+                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (mapping == MAP_FAILED) {
+    return fail("cannot reserve {} MiB of address space: {}", capacity >> 20, std::strerror(errno));
+  }
+  // Where huge pages are the default, one written byte would cost 2 MiB.
+  madvise(mapping, mapping_size(capacity), MADV_NOHUGEPAGE);
+  return std::unique_ptr<PagedMemory>(
+      new PagedMemory(static_cast<char*>(mapping), capacity, first_page, hasher));
+}
+
+PagedMemory::PagedMemory(char* mapping, size_t capacity, PageId first_page,
+                         const PageHasher& hasher)
+    : data_(mapping),
+      digests_(reinterpret_cast<Digest*>(mapping + capacity)),
+      dirty_(reinterpret_cast<uint8_t*>(digests_ + capacity / kPageSize)),
+      capacity_(capacity),
+      first_page_(first_page),
+      hasher_(hasher) {}
+
+PagedMemory::~PagedMemory() { munmap(data_, mapping_size(capacity_)); }
+
+void PagedMemory::grow_to(size_t size) {
+  TERCET_CHECK(size <= capacity_);
+  size_ = std::max(size_, size);
+}
+
+char* PagedMemory::write(size_t offset, size_t length) {
+  TERCET_CHECK(contains(offset, length));
+  if (length > 0) {
+    std::fill(dirty_ + offset / kPageSize, dirty_ + (offset + length - 1) / kPageSize + 1, 1);
+  }
+  return data_ + offset;
+}
+
+void PagedMemory::write(size_t offset, ByteView bytes) {
+  char* place = write(offset, bytes.size());
+  if (!bytes.empty()) std::memmove(place, bytes.data(), bytes.size());
+}
+
+Digest PagedMemory::commit(Delta& delta) {
+  if (injected_bit_ && dirty_[*injected_bit_ / 8 / kPageSize]) {
+    flip(*injected_bit_ ^ 1);
+    injected_bit_.reset();
+  }
+  uint8_t* const end = dirty_ + page_count();
+  const size_t dirty_pages = std::count(dirty_, end, 1);
+  delta.data.reserve(delta.data.size() + dirty_pages * kPageSize);
+  for (uint8_t* mark = dirty_; (mark = static_cast<uint8_t*>(std::memchr(mark, 1, end - mark)));) {
+    *mark = 0;
+    const size_t page = mark - dirty_;
+    const char* content = data_ + page * kPageSize;
+    const Digest digest = digest_of(page, content);
+    if (digest == digests_[page]) continue;
+    record(page, digest);
+    delta.pages.push_back(first_page_ + page);
+    delta.data.append(content, kPageSize);
+  }
+  return hash_;
+}
+
+Result<size_t> PagedMemory::apply(const Delta& delta) {
+  if (delta.data.size() != delta.pages.size() * kPageSize) {
+    return fail("a delta names {} pages but holds {} bytes", delta.pages.size(), delta.data.size());
+  }
+  populate(delta.pages);
+  size_t taken = 0;
+  for (size_t i = 0; i < delta.pages.size(); ++i) {
+    if (!owns(delta.pages[i])) continue;
+    const size_t page = delta.pages[i] - first_page_;
+    const char* content = delta.data.data() + i * kPageSize;
+    grow_to((page + 1) * kPageSize);
+    std::memcpy(data_ + page * kPageSize, content, kPageSize);
+    record(page, digest_of(page, content));
+    ++taken;
+  }
+  return taken;
+}
+
+// Most of a restore's time is page faults, and one call for a run of pages is cheaper than theirs.
+// It is only advice: where the kernel refuses it, the pages are faulted in as they are written.
+void PagedMemory::populate(std::span<const PageId> pages) {
+  constexpr size_t kShortestRun = 8;
+  while (!pages.empty()) {
+    size_t run = 1;
+    while (run < pages.size() && pages[run] == pages[0] + run && owns(pages[run])) ++run;
+    if (run >= kShortestRun && owns(pages[0])) {
+      madvise(data_ + (pages[0] - first_page_) * kPageSize, run * kPageSize, MADV_POPULATE_WRITE);
+    }
+    pages = pages.subspan(run);
+  }
+}
+
+bool PagedMemory::scrub(double fraction) {
+  const size_t pages = page_count();
+  size_t left = static_cast<size_t>(std::ceil(std::clamp(fraction, 0.0, 1.0) * pages));
+  while (left > 0) {
+    const size_t count = std::min(left, pages - scrub_cursor_);
+    if (!scrub_pages(scrub_cursor_, count)) return false;
+    scrub_cursor_ = (scrub_cursor_ + count) % pages;
+    left -= count;
+  }
+  return true;
+}
+
+bool PagedMemory::scrub_pages(size_t first, size_t count) const {
+  std::array<unsigned char, 1024> resident;
+  for (size_t start = first; start < first + count; start += resident.size()) {
+    const size_t length = std::min(resident.size(), first + count - start);
+    // A page that was never touched has no bits to flip, and reading it would cost a fault.
+    if (mincore(data_ + start * kPageSize, length * kPageSize, resident.data()) != 0) {
+      resident.fill(1);
+    }
+    for (size_t page = start; page < start + length; ++page) {
+      const bool untouched = !(resident[page - start] & 1) && digests_[page] == Digest{};
+      if (untouched || dirty_[page]) continue;
+      if (digest_of(page, data_ + page * kPageSize) != digests_[page]) return false;
+    }
+  }
+  return true;
+}
+
+void PagedMemory::corrupt(uint64_t entropy) {
+  if (size_ > 0) flip(injected_bit_.emplace(entropy % (8 * size_)));
+}
+
+Digest PagedMemory::digest_of(size_t page, const void* content) const {
+  return hasher_.page(first_page_ + page, content);
+}
+
+void PagedMemory::record(size_t page, const Digest& digest) {
+  hash_.low += digest.low - digests_[page].low;
+  hash_.high += digest.high - digests_[page].high;
+  digests_[page] = digest;
+}
+
+}  // namespace tercet::state

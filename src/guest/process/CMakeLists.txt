@@ -1,0 +1,7 @@
+tercet_library(
+  absl::strings
+  PkgConfig::sodium
+  tercet::common::model
+  tercet::guest::memory
+  tercet::guest::wasm
+)

@@ -1,0 +1,57 @@
+// A guest's only sense of time: instructions at a fixed rate, and jumps where it waited.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "common/base/fields.h"
+#include "common/base/time.h"
+
+namespace tercet::guest {
+
+class Clock {
+ public:
+  static constexpr uint32_t kMaxMips = 10'000;
+
+  Clock() = default;
+  explicit Clock(uint32_t mips) : mips_(mips) {}
+
+  // The time at this instruction count, which is no earlier than that of the last jump.
+  VirtualTime at(uint64_t count) const {
+    const uint64_t since = count - base_count_;
+    return base_time_ + Duration(since / mips_ * 1000 + since % mips_ * 1000 / mips_);
+  }
+
+  // The first count at which it is `time` or later. For a time that is days away, an earlier count.
+  uint64_t count_at(VirtualTime time) const { return base_count_ + worth(time - base_time_); }
+
+  // The fewest instructions that take `span`, or a day if that is less.
+  uint64_t worth(Duration span) const {
+    return (std::clamp<Duration>(span, 0ns, 24h).count() * uint64_t{mips_} + 999) / 1000;
+  }
+
+  // Does nothing if it is already `time` or later.
+  void jump(uint64_t count, VirtualTime time) {
+    if (time <= at(count)) return;
+    base_count_ = count;
+    base_time_ = time;
+  }
+
+  TERCET_FIELDS(mips_, base_count_, base_time_)
+
+ private:
+  uint32_t mips_ = 1;
+  uint64_t base_count_ = 0;
+  VirtualTime base_time_;
+};
+
+// The deadline that never comes.
+constexpr VirtualTime kNever = VirtualTime::max();
+
+// For spans that a guest chose, which may be too long to add.
+constexpr VirtualTime deadline_after(VirtualTime now, uint64_t nanoseconds) {
+  return nanoseconds < static_cast<uint64_t>((kNever - now).count()) ? now + Duration(nanoseconds)
+                                                                     : kNever;
+}
+
+}  // namespace tercet::guest

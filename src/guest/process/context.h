@@ -1,0 +1,99 @@
+// All that a host function can reach. Nothing in it comes from the host machine.
+#pragma once
+
+#include <cstring>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "guest/memory/paged_memory.h"
+#include "guest/process/clock.h"
+#include "guest/process/costs.h"
+#include "guest/process/log_limiter.h"
+#include "guest/process/outside.h"
+#include "guest/process/secret.h"
+#include "guest/wasm/instance.h"
+
+namespace tercet::guest {
+
+enum class Phase : uint8_t {
+  kRunning,
+  kWaiting,   // For an event or the deadline, inside its call to `wait`.
+  kSleeping,  // For the deadline alone.
+  kHalted,
+};
+
+struct Event {
+  uint64_t id = 0;    // The number by which the guest knows the request or the call.
+  SharedBytes input;  // One encoded Input.
+
+  TERCET_FIELDS(id, input)
+};
+
+// The part of a process that changes, beside the machine and its memory.
+struct ProcessState {
+  Clock clock;
+  WallTime calendar_origin;  // The calendar time of virtual time zero.
+  Phase phase = Phase::kRunning;
+  bool in_main = false;     // The module's start section is behind it.
+  bool has_waited = false;  // For an event, ever.
+  VirtualTime deadline;
+  std::optional<Event> unread;
+  uint64_t random_draws = 0;
+  LogLimiter log_limiter;
+  std::string halt_reason;
+
+  TERCET_FIELDS(clock, calendar_origin, phase, in_main, has_waited, deadline, unread, random_draws,
+                log_limiter, halt_reason)
+};
+
+// Thrown at a bad pointer, and ends the guest. So it happens once at most.
+struct MemoryFault {};
+
+struct Context {
+  wasm::Instance instance;
+  state::PagedMemory& memory;
+  Outside& outside;
+  std::vector<std::string> arguments;
+  std::vector<std::string> environment;
+  Secret random_key;
+  ProcessState state;
+
+  VirtualTime now() const { return state.clock.at(instance.instructions()); }
+
+  void block(Phase phase, VirtualTime deadline) {
+    state.phase = phase;
+    state.deadline = deadline;
+  }
+  void halt(std::string reason) {
+    block(Phase::kHalted, kNever);
+    state.halt_reason = std::move(reason);
+  }
+
+  // Free of charge: the caller has yet to decide how much of it to look at.
+  ByteView view(uint64_t address, uint64_t size) const {
+    if (!memory.contains(address, size)) throw MemoryFault{};
+    return memory.read(address, size);
+  }
+  char* writable(uint64_t address, uint64_t size) {
+    if (!memory.contains(address, size)) throw MemoryFault{};
+    instance.charge(cost::of_bytes(size));
+    return memory.write(address, size);
+  }
+
+  // T must have no padding, which would carry the host's bytes into the guest.
+  template <class T>
+  void store(uint64_t address, const T& value) {
+    static_assert(std::has_unique_object_representations_v<T>);
+    std::memcpy(writable(address, sizeof value), &value, sizeof value);
+  }
+  template <class T>
+  T load(uint64_t address) {
+    instance.charge(cost::of_bytes(sizeof(T)));
+    T value;
+    std::memcpy(&value, view(address, sizeof value).data(), sizeof value);
+    return value;
+  }
+};
+
+}  // namespace tercet::guest

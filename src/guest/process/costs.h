@@ -1,0 +1,22 @@
+// What the host's work costs a guest. These are part of every replica's state: changing one makes
+// old and new replicas disagree. docs/guest-interface.md lists them for tenants.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "common/base/time.h"
+
+namespace tercet::guest::cost {
+
+// In instructions, so that a budget of instructions bounds the host's real time.
+constexpr uint64_t kHostCall = 50;
+constexpr uint64_t kInput = 500;
+constexpr uint64_t kRandomCall = 200;
+constexpr uint64_t of_bytes(size_t size) { return size / 4; }
+
+// In time, so that no `mips` lets a guest send faster than a link and a gateway can bear.
+constexpr Duration of_output(size_t size) { return 1us + 16ns * size; }
+constexpr Duration kCall = 100us;
+
+}  // namespace tercet::guest::cost

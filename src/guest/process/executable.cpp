@@ -1,0 +1,62 @@
+#include "guest/process/executable.h"
+
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+
+namespace tercet::guest {
+namespace {
+
+std::vector<wasm::ValueType> types_of(std::string_view letters) {
+  std::vector<wasm::ValueType> types;
+  for (const char letter : letters) {
+    types.push_back(letter == 'I' ? wasm::ValueType::kI64 : wasm::ValueType::kI32);
+  }
+  return types;
+}
+
+std::span<const HostFunction> functions_of(std::string_view module) {
+  if (module == "tercet") return tercet_functions();
+  if (module == "wasi_snapshot_preview1") return wasi_functions();
+  return {};
+}
+
+Result<const HostFunction*> bind(const wasm::Module& module, const wasm::Import& import) {
+  // The name is the tenant's, and is bound for an operator's terminal.
+  const std::string name = absl::CHexEscape((import.module + "." + import.name).substr(0, 200));
+  const auto functions = functions_of(import.module);
+  const auto found = std::ranges::find(functions, import.name, &HostFunction::name);
+  if (import.kind != wasm::ExternalKind::kFunction || found == functions.end()) {
+    return fail(
+        "the module imports {}, which Tercet does not have: a guest may import only the functions "
+        "of sdk/tercet.h and of WASI preview 1",
+        name);
+  }
+  const wasm::Signature wanted{types_of(found->parameters), types_of(found->results)};
+  if (module.signature(import.index) != wanted) {
+    return fail("the module imports {} as {}, but it is {}", name,
+                to_string(module.signature(import.index)), to_string(wanted));
+  }
+  return &*found;
+}
+
+}  // namespace
+
+Result<Executable> Executable::load(ByteView binary) {
+  auto module = wasm::Module::load(binary);
+  TERCET_TRY(module);
+  Executable executable{*module};
+  for (const wasm::Import& import : module->imports()) {
+    const auto function = bind(*module, import);
+    TERCET_TRY(function);
+    executable.imports.push_back(*function);
+  }
+  const auto main = module->find_export("_start", wasm::ExternalKind::kFunction);
+  if (!main || module->signature(*main) != wasm::Signature{}) {
+    return fail("the module exports no _start(): build it for wasm32-wasi, with a main function");
+  }
+  executable.main = *main;
+  return executable;
+}
+
+}  // namespace tercet::guest

@@ -1,0 +1,32 @@
+// The functions that a guest may import.
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "guest/wasm/types.h"
+
+namespace tercet::guest {
+
+struct Context;
+struct Event;
+
+using Arguments = std::span<const wasm::Value>;
+
+struct HostFunction {
+  std::string_view name;
+  // One letter for each value: 'i' is i32 and 'I' is i64.
+  std::string_view parameters;
+  std::string_view results;
+  wasm::Value (*call)(Context&, Arguments);
+};
+
+// Of the module "tercet": see sdk/tercet.h.
+std::span<const HostFunction> tercet_functions();
+// What `wait` returns for this event: the size of the buffer that `read` needs.
+uint32_t buffer_size_for(const Event& event);
+
+// Of the module "wasi_snapshot_preview1": all of it, for a machine with no files or sockets.
+std::span<const HostFunction> wasi_functions();
+
+}  // namespace tercet::guest

@@ -1,0 +1,87 @@
+#include "guest/process/message_rules.h"
+
+#include <absl/strings/ascii.h>
+#include <strings.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace tercet::guest {
+namespace {
+
+constexpr size_t kMaxMethod = 32;
+constexpr size_t kMaxUrl = 8 << 10;
+constexpr Duration kLongestCall = 60s;
+
+constexpr ByteView kReservedHeaders[] = {
+    "connection", "content-length",   "expect", "host",    "idempotent-replayed",
+    "keep-alive", "proxy-connection", "te",     "trailer", "transfer-encoding",
+    "upgrade"};
+
+bool same_name(ByteView left, ByteView right) {
+  return left.size() == right.size() && strncasecmp(left.data(), right.data(), left.size()) == 0;
+}
+
+bool is_token(ByteView text) {
+  return !text.empty() && std::ranges::all_of(text, [](char c) {
+    return absl::ascii_isalnum(c) || ByteView("-!#$%&'*+.^_`|~").find(c) != ByteView::npos;
+  });
+}
+
+bool is_allowed_line(ByteView line) {
+  const size_t colon = line.find(':');
+  const ByteView name = line.substr(0, colon);
+  return colon != ByteView::npos && is_token(name) &&
+         std::ranges::none_of(kReservedHeaders,
+                              [&](ByteView reserved) { return same_name(name, reserved); }) &&
+         std::ranges::none_of(line.substr(colon),
+                              [](char c) { return absl::ascii_iscntrl(c) && c != '\t'; });
+}
+
+bool is_key_line(ByteView line) {
+  return same_name(line.substr(0, line.find(':')), "idempotency-key");
+}
+
+bool has_value(ByteView line) {
+  return line.find_first_not_of(" \t", line.find(':') + 1) != ByteView::npos;
+}
+
+// A server may take an empty key, or two of them, for none.
+Verdict check_headers_and_body(ByteView headers, ByteView body, bool may_have_key) {
+  if (!fits(headers, body)) return Verdict::kTooLarge;
+  while (!headers.empty()) {
+    const size_t end = headers.find("\r\n");
+    const ByteView line = headers.substr(0, end);
+    if (end == ByteView::npos || !is_allowed_line(line)) return Verdict::kBadHeaders;
+    if (is_key_line(line) && !(std::exchange(may_have_key, false) && has_value(line))) {
+      return Verdict::kBadHeaders;
+    }
+    headers.remove_prefix(end + 2);
+  }
+  return Verdict::kAccepted;
+}
+
+bool is_url(ByteView url) {
+  return url.size() <= kMaxUrl && (url.starts_with("http://") || url.starts_with("https://")) &&
+         std::ranges::all_of(url, [](char c) { return absl::ascii_isgraph(c); });
+}
+
+}  // namespace
+
+Verdict check_reply(uint32_t status, ByteView headers, ByteView body) {
+  const bool bodiless = status == 204 || status == 304;
+  if (status < 200 || status > 599 || (bodiless && !body.empty())) return Verdict::kBadStatus;
+  return check_headers_and_body(headers, body, /*may_have_key=*/false);
+}
+
+Verdict check_call(const Call& call) {
+  const Request& request = call.request;
+  if (request.method.size() > kMaxMethod || !is_token(request.method) ||
+      same_name(request.method, "connect") || !is_url(request.target) || call.timeout <= 0ns ||
+      call.timeout > kLongestCall) {
+    return Verdict::kBadCall;
+  }
+  return check_headers_and_body(request.headers, request.body, /*may_have_key=*/true);
+}
+
+}  // namespace tercet::guest

@@ -1,0 +1,34 @@
+// What a guest may put in an HTTP message. Its bytes go out on connections that others share, so
+// nothing that it writes may end a line early or change how the message is framed.
+//
+// These verdicts are replicated state, so they share no code with src/platform/http, which may
+// change.
+#pragma once
+
+#include <cstdint>
+
+#include "common/model/exchange.h"
+
+namespace tercet::guest {
+
+// The numbers are those of sdk/tercet.h.
+enum class Verdict : int32_t {
+  kAccepted = 0,
+  kUnknownRequest = -1,
+  kBadStatus = -2,
+  kBadHeaders = -3,
+  kTooLarge = -4,
+  kBadCall = -5,
+  kTooManyCalls = -6,
+  kNoEvent = -7,
+};
+
+// Whether a message is small enough to be looked at, and so to be charged for.
+constexpr bool fits(ByteView headers, ByteView body) {
+  return headers.size() <= kMaxHeaders && body.size() <= kMaxBody;
+}
+
+Verdict check_reply(uint32_t status, ByteView headers, ByteView body);
+Verdict check_call(const Call& call);
+
+}  // namespace tercet::guest

@@ -1,0 +1,103 @@
+#include "guest/process/process.h"
+
+#include "common/base/codec.h"
+
+namespace tercet::guest {
+namespace {
+
+struct Saved {
+  ByteView machine;
+  ProcessState state;
+
+  TERCET_FIELDS(machine, state)
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Process>> Process::open(const Executable& executable, const GuestSpec& spec,
+                                               state::PagedMemory& memory, Outside& outside,
+                                               ByteView saved) {
+  const bool fresh = saved.empty();
+  auto past = fresh ? Saved{.state = {.clock = Clock(spec.mips), .calendar_origin = spec.born}}
+                    : decode<Saved>(saved);
+  if (!past) return fail("the guest's saved state is malformed");
+  auto instance = fresh ? wasm::Instance::create(executable.module, memory)
+                        : wasm::Instance::restore(executable.module, memory, past->machine);
+  TERCET_TRY(instance);
+
+  std::unique_ptr<Process> process(
+      new Process(executable, Context{.instance = std::move(*instance),
+                                      .memory = memory,
+                                      .outside = outside,
+                                      .arguments = {spec.name},
+                                      .environment = spec.env,
+                                      .random_key = derive_secret(spec.seed, "random"),
+                                      .state = std::move(past->state)}));
+  if (!fresh) return process;
+  if (const auto start = executable.module.start_function()) {
+    process->context_.instance.begin_call(*start);
+  } else {
+    process->enter_main();
+  }
+  return process;
+}
+
+void Process::run(VirtualTime horizon, uint64_t limit) {
+  TERCET_CHECK(phase() == Phase::kRunning);
+  const wasm::Stop stop =
+      context_.instance.run(std::min(limit, context_.state.clock.count_at(horizon)));
+  stopped_at_ = now();
+  switch (stop) {
+    case wasm::Stop::kLimit:
+      return;
+    case wasm::Stop::kHostCall:
+      return serve_host_call();
+    case wasm::Stop::kReturned:
+      return context_.state.in_main ? context_.halt(Bytes(kCleanExit)) : enter_main();
+    case wasm::Stop::kTrapped:
+      return context_.halt(fmt::format("trapped: {}", to_string(context_.instance.trap())));
+  }
+}
+
+void Process::wake(Event event) {
+  TERCET_CHECK(phase() == Phase::kWaiting);
+  context_.instance.finish_host_call(buffer_size_for(event));
+  context_.state.unread = std::move(event);
+  context_.state.phase = Phase::kRunning;
+}
+
+void Process::time_out() {
+  TERCET_CHECK(phase() == Phase::kWaiting || phase() == Phase::kSleeping);
+  context_.instance.finish_host_call(0);
+  context_.state.phase = Phase::kRunning;
+}
+
+Lifecycle Process::lifecycle() const {
+  const bool has_waited = context_.state.has_waited;
+  if (phase() == Phase::kHalted) return has_waited ? Lifecycle::kHalted : Lifecycle::kFailedToStart;
+  return has_waited ? Lifecycle::kReady : Lifecycle::kStartingUp;
+}
+
+Bytes Process::save() const {
+  const Bytes machine = context_.instance.save();
+  return encode(Saved{machine, context_.state});
+}
+
+void Process::serve_host_call() {
+  const wasm::HostCall call = context_.instance.host_call();
+  const HostFunction& function = *executable_.imports[call.function];
+  try {
+    const wasm::Value result = function.call(context_, call.arguments);
+    if (phase() == Phase::kRunning) context_.instance.finish_host_call(result);
+  } catch (const MemoryFault&) {
+    context_.halt(fmt::format("trapped: gave {} a pointer outside its memory", function.name));
+  }
+  charge(cost::kHostCall);
+}
+
+void Process::enter_main() {
+  context_.state.in_main = true;
+  context_.instance.begin_call(executable_.main);
+}
+
+}  // namespace tercet::guest

@@ -1,0 +1,64 @@
+// One running guest: a machine, its clock and its calls to the host. It knows nothing of replicas.
+#pragma once
+
+#include <memory>
+
+#include "common/model/lifecycle.h"
+#include "common/model/spec.h"
+#include "guest/process/context.h"
+#include "guest/process/executable.h"
+
+namespace tercet::guest {
+
+class Process {
+ public:
+  // The executable, `memory` and `outside` must outlive the process. `saved` is empty for a new
+  // guest; otherwise it comes from save(), and `memory` already holds the pages.
+  static Result<std::unique_ptr<Process>> open(const Executable& executable, const GuestSpec& spec,
+                                               state::PagedMemory& memory, Outside& outside,
+                                               ByteView saved);
+
+  Phase phase() const { return context_.state.phase; }
+  VirtualTime now() const { return context_.now(); }
+  uint64_t instructions() const { return context_.instance.instructions(); }
+  // When a process that is not running will wake by itself, or kNever.
+  VirtualTime deadline() const { return context_.state.deadline; }
+  Lifecycle lifecycle() const;
+  const std::string& halt_reason() const { return context_.state.halt_reason; }
+
+  // When the guest made the call that it is in, or halted. It is before the horizon given to
+  // run(), which now() no longer need be once the call has been charged for.
+  VirtualTime stopped_at() const { return stopped_at_; }
+
+  // While running: carries on through one call to the host at most. It stops short of whatever
+  // would happen at or after `horizon`, or at or after `limit` instructions.
+  void run(VirtualTime horizon, uint64_t limit);
+
+  // While waiting: hands over the event.
+  void wake(Event event);
+  // While waiting or sleeping: the deadline has come.
+  void time_out();
+
+  // Does nothing if it is already that late.
+  void jump_to(VirtualTime time) { context_.state.clock.jump(instructions(), time); }
+  void set_calendar_origin(WallTime origin) { context_.state.calendar_origin = origin; }
+  // For work that is done on the guest's behalf.
+  void charge(uint64_t instructions) { context_.instance.charge(instructions); }
+  void charge(Duration time) { charge(context_.state.clock.worth(time)); }
+
+  // All of its state but the memory's pages.
+  Bytes save() const;
+
+ private:
+  Process(const Executable& executable, Context context)
+      : executable_(executable), context_(std::move(context)) {}
+
+  void serve_host_call();
+  void enter_main();
+
+  const Executable& executable_;
+  Context context_;
+  VirtualTime stopped_at_;
+};
+
+}  // namespace tercet::guest

@@ -1,0 +1,126 @@
+// The host's side of sdk/tercet.h.
+#include <algorithm>
+#include <array>
+
+#include "common/base/codec.h"
+#include "common/base/overloaded.h"
+#include "guest/process/context.h"
+#include "guest/process/host_functions.h"
+#include "guest/process/message_rules.h"
+
+namespace tercet::guest {
+namespace {
+
+using wasm::Value;
+
+// tercet_event, as it lies in the guest's memory.
+struct EventLayout {
+  struct Text {
+    uint32_t address;
+    uint32_t size;
+  };
+  uint64_t id;
+  uint32_t kind;
+  uint32_t status;
+  std::array<Text, 4> texts;
+};
+
+struct EventContent {
+  enum Kind : uint32_t { kRequest = 1, kCallResult = 2 } kind;
+  uint16_t status;
+  std::array<ByteView, 4> texts;
+};
+
+EventContent content_of(const Event& event) {
+  return std::visit(
+      Overloaded{[](const ClientInput& input) {
+                   const auto& [method, target, headers, body] = input.request;
+                   return EventContent{EventContent::kRequest, 0, {method, target, headers, body}};
+                 },
+                 [](const CallResult& result) {
+                   const auto& [status, headers, body] = result.response;
+                   return EventContent{EventContent::kCallResult, status, {"", "", headers, body}};
+                 }},
+      Decoder(event.input.view()).take<Input>());
+}
+
+Value as_i32(Verdict verdict) { return static_cast<uint32_t>(verdict); }
+Value as_i64(Verdict verdict) { return static_cast<int64_t>(verdict); }
+
+Value wait(Context& context, Arguments arguments) {
+  context.state.unread.reset();
+  context.state.has_waited = true;
+  context.block(Phase::kWaiting, deadline_after(context.now(), arguments[0]));
+  return 0;
+}
+
+Value read(Context& context, Arguments arguments) {
+  if (!context.state.unread) return as_i32(Verdict::kNoEvent);
+  const Event& event = *context.state.unread;
+  const uint32_t size = buffer_size_for(event);
+  if (arguments[2] < size) return as_i32(Verdict::kTooLarge);
+
+  const EventContent content = content_of(event);
+  EventLayout layout{event.id, content.kind, content.status};
+  char* const buffer = context.writable(arguments[1], size);
+  char* end = buffer;
+  for (size_t i = 0; i < content.texts.size(); ++i) {
+    layout.texts[i] = {static_cast<uint32_t>(arguments[1] + (end - buffer)),
+                       static_cast<uint32_t>(content.texts[i].size())};
+    end = std::copy(content.texts[i].begin(), content.texts[i].end(), end);
+    *end++ = '\0';
+  }
+  std::fill(end, buffer + size, '\0');
+  context.store(arguments[0], layout);
+  context.state.unread.reset();
+  return as_i32(Verdict::kAccepted);
+}
+
+// Refused messages are charged for too, as they were read all the same.
+void charge_for_checking(Context& context, size_t size) {
+  context.instance.charge(std::min(size, 2 * kMaxHeaders));
+}
+
+Value reply(Context& context, Arguments arguments) {
+  const ByteView headers = context.view(arguments[2], arguments[3]);
+  const ByteView body = context.view(arguments[4], arguments[5]);
+  Verdict verdict = check_reply(arguments[1], headers, body);
+  if (verdict == Verdict::kAccepted &&
+      !context.outside.reply(arguments[0], {static_cast<uint16_t>(arguments[1]), headers, body})) {
+    verdict = Verdict::kUnknownRequest;
+  }
+  charge_for_checking(context, headers.size());
+  return as_i32(verdict);
+}
+
+Value call(Context& context, Arguments arguments) {
+  const auto text = [&](size_t first) {
+    return context.view(arguments[first], arguments[first + 1]);
+  };
+  const Call call{Duration(arguments[8]), {text(0), text(2), text(4), text(6)}};
+  Value result = as_i64(check_call(call));
+  if (result == as_i64(Verdict::kAccepted)) {
+    result = context.outside.call(call).value_or(as_i64(Verdict::kTooManyCalls));
+  }
+  charge_for_checking(context, call.request.target.size() + call.request.headers.size());
+  return result;
+}
+
+Value now(Context& context, Arguments) { return context.now().time_since_epoch().count(); }
+
+constexpr HostFunction kFunctions[] = {
+    {"wait", "I", "i", wait},         {"read", "iii", "i", read}, {"reply", "Iiiiii", "i", reply},
+    {"call", "iiiiiiiiI", "I", call}, {"now", "", "I", now},
+};
+
+}  // namespace
+
+std::span<const HostFunction> tercet_functions() { return kFunctions; }
+
+uint32_t buffer_size_for(const Event& event) {
+  // The encoding is longer than the texts in it. One zero follows each of the first three, and
+  // eight follow the last.
+  return event.input.size() + 3 + 8;
+}
+
+}  // namespace tercet::guest

@@ -1,0 +1,56 @@
+#include "guest/replica/byte_queue.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace tercet::replica {
+
+ByteQueue::ByteQueue(state::PagedMemory& memory, State state)
+    : memory_(memory), state_(std::move(state)) {
+  cover_blocks();
+}
+
+void ByteQueue::append(const void* bytes, size_t size) {
+  for (ByteView rest(static_cast<const char*>(bytes), size); !rest.empty();) {
+    if (block_index(end()) == state_.blocks.size()) add_block();
+    const ByteView piece = rest.substr(0, kBlockSize - end() % kBlockSize);
+    memory_.write(offset_of(end()), piece);
+    state_.end += piece.size();
+    rest.remove_prefix(piece.size());
+  }
+}
+
+void ByteQueue::read(uint64_t position, void* out, size_t size) const {
+  TERCET_CHECK(position >= begin() && position + size <= end());
+  for (size_t done = 0; done < size;) {
+    const uint64_t from = position + done;
+    const size_t length = std::min(size - done, kBlockSize - from % kBlockSize);
+    std::memcpy(static_cast<char*>(out) + done, memory_.read(offset_of(from), length).data(),
+                length);
+    done += length;
+  }
+}
+
+void ByteQueue::drop(size_t size) {
+  TERCET_CHECK(size <= this->size());
+  const auto first_kept = state_.blocks.begin() + block_index(begin() + size);
+  state_.spare_blocks.insert(state_.spare_blocks.end(), state_.blocks.begin(), first_kept);
+  state_.blocks.erase(state_.blocks.begin(), first_kept);
+  state_.begin += size;
+}
+
+void ByteQueue::add_block() {
+  if (state_.spare_blocks.empty()) {
+    state_.blocks.push_back(state_.blocks.size());
+    cover_blocks();
+  } else {
+    state_.blocks.push_back(state_.spare_blocks.back());
+    state_.spare_blocks.pop_back();
+  }
+}
+
+void ByteQueue::cover_blocks() {
+  memory_.grow_to((state_.blocks.size() + state_.spare_blocks.size()) * kBlockSize);
+}
+
+}  // namespace tercet::replica

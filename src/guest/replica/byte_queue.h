@@ -1,0 +1,55 @@
+// A first-in, first-out run of bytes in paged memory. Only its newest end is ever written, so a
+// snapshot's delta is as small as what was appended. It is a chain of blocks that are reused, not
+// one ring, so it takes memory for what it holds rather than for its capacity.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "guest/memory/paged_memory.h"
+
+namespace tercet::replica {
+
+class ByteQueue {
+ public:
+  struct State {
+    // Positions count every byte ever appended.
+    uint64_t begin = 0;
+    uint64_t end = 0;
+    std::vector<uint32_t> blocks;  // Those that hold [begin, end), in order.
+    std::vector<uint32_t> spare_blocks;
+
+    TERCET_FIELDS(begin, end, blocks, spare_blocks)
+  };
+
+  // The capacity that a memory needs for a queue of `size` bytes.
+  static constexpr size_t memory_for(size_t size) { return size + 2 * kBlockSize; }
+
+  ByteQueue(state::PagedMemory& memory, State state);
+
+  uint64_t begin() const { return state_.begin; }
+  uint64_t end() const { return state_.end; }
+  size_t size() const { return end() - begin(); }
+  const State& state() const { return state_; }
+
+  void append(const void* bytes, size_t size);
+  void read(uint64_t position, void* out, size_t size) const;
+  void drop(size_t size);
+
+ private:
+  static constexpr size_t kBlockSize = 64 << 10;
+
+  void add_block();
+  void cover_blocks();
+  size_t block_index(uint64_t position) const {
+    return position / kBlockSize - begin() / kBlockSize;
+  }
+  size_t offset_of(uint64_t position) const {
+    return state_.blocks[block_index(position)] * kBlockSize + position % kBlockSize;
+  }
+
+  state::PagedMemory& memory_;
+  State state_;
+};
+
+}  // namespace tercet::replica

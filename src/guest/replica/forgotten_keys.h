@@ -1,0 +1,61 @@
+// Recognises, in bounded space, every UUIDv7 that the key table has dropped. It may also claim an
+// old key that was never used; it never misses one that was.
+//
+// Mostly that takes only the dropped keys' timestamps. But one key from a fast clock would push
+// those past everybody's fresh keys, so it is listed apart until time has caught up with it.
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "guest/replica/key.h"
+#include "guest/replica/stamp_spans.h"
+
+namespace tercet::replica {
+
+class ForgottenKeys {
+ public:
+  static constexpr size_t kMaxListed = 4096;
+
+  struct Listed {
+    Stamp stamp = kNoStamp;
+    Digest name;
+
+    auto operator<=>(const Listed&) const = default;
+    TERCET_FIELDS(stamp, name)
+  };
+  struct State {
+    StampSpans stamps;
+    std::vector<Listed> listed;
+
+    TERCET_FIELDS(stamps, listed)
+  };
+
+  explicit ForgottenKeys(const State& state)
+      : stamps_(state.stamps), listed_(state.listed.begin(), state.listed.end()) {}
+  State state() const { return {stamps_, {listed_.begin(), listed_.end()}}; }
+
+  bool contains(const Key& key, Stamp now) const {
+    return stamps_.covers(key.stamp, now) || listed_.contains({key.stamp, key.name});
+  }
+
+  // Refusing every stamp up to `harmless` would refuse no fresh key.
+  void add(const Key& key, Stamp harmless) {
+    if (key.stamp <= harmless) {
+      stamps_.add(key.stamp);
+    } else {
+      listed_.insert({key.stamp, key.name});
+    }
+    while (!listed_.empty() &&
+           (listed_.begin()->stamp <= harmless || listed_.size() > kMaxListed)) {
+      stamps_.add(listed_.begin()->stamp);
+      listed_.erase(listed_.begin());
+    }
+  }
+
+ private:
+  StampSpans stamps_;
+  std::set<Listed> listed_;
+};
+
+}  // namespace tercet::replica

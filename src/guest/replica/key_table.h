@@ -1,0 +1,88 @@
+// The answered idempotency keys and their responses, oldest first.
+//
+// The records are replicated state. The index over them is not: it is written all over, which would
+// make every delta as large as the table, so it is rebuilt after a restore instead.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <optional>
+
+#include "common/model/clock_setting.h"
+#include "common/model/spec.h"
+#include "guest/replica/byte_queue.h"
+#include "guest/replica/forgotten_keys.h"
+#include "guest/replica/key.h"
+
+namespace tercet::replica {
+
+class KeyTable {
+ public:
+  // A UUIDv7 from further ahead is refused. That bounds how long a flood of them can keep fresh
+  // keys out: see ForgottenKeys.
+  static constexpr Duration kMaxClockLead = 5min;
+
+  struct State {
+    ByteQueue::State records;
+    uint64_t count = 0;
+    ForgottenKeys::State forgotten;
+    std::optional<ClockSetting> clocks;  // Empty for a new guest.
+
+    TERCET_FIELDS(records, count, forgotten, clocks)
+  };
+
+  enum class Finding : uint8_t { kNew, kRepeat, kOtherCaller, kOtherRequest, kTooOld, kTooNew };
+
+  // What `later` is to the request that first had its key. A stranger is told nothing of that one,
+  // not even whether its body was the same.
+  static Finding compare(const Key& first, const Key& later) {
+    if (later.credentials != first.credentials) return Finding::kOtherCaller;
+    return later.fingerprint == first.fingerprint ? Finding::kRepeat : Finding::kOtherRequest;
+  }
+
+  // The capacity that its memory needs.
+  static size_t memory_for(const GuestSpec& spec);
+
+  // `memory` must outlive the table, and hold the pages that go with `state`.
+  KeyTable(const GuestSpec& spec, state::PagedMemory& memory, State state);
+  State state() const { return {records_.state(), count_, forgotten_.state(), clocks_}; }
+
+  void set_clocks(const ClockSetting& clocks) { clocks_ = clocks; }
+
+  // For kRepeat, `response` becomes what was remembered.
+  Finding find(const Key& key, VirtualTime now, Bytes& response) const;
+  // Forgets the oldest keys as the limits demand.
+  void remember(const Key& key, VirtualTime now, ByteView response);
+
+ private:
+  // In paged memory, followed by the response.
+  struct Record {
+    Key key;
+    Duration answered;  // See ClockSetting::measured().
+    uint64_t response_size;
+  };
+  using Index = absl::flat_hash_map<Digest, uint64_t, NameHash>;
+
+  // Each part of the index grows by itself, so that no request waits for all of it to be rehashed.
+  static constexpr size_t kIndexParts = 64;
+
+  static size_t part_of(const Key& key) { return key.name.high % kIndexParts; }
+  Record record_at(uint64_t position) const;
+  Duration age_of(const Record& record, VirtualTime now) const;
+  bool has_expired(const Record& record, VirtualTime now) const;
+  Stamp stamp_at(VirtualTime time) const;
+  void forget_oldest(VirtualTime now);
+
+  ClockSetting clocks_;
+  Duration lifetime_;
+  size_t count_limit_;
+  size_t byte_limit_;
+
+  ByteQueue records_;
+  uint64_t count_;
+  ForgottenKeys forgotten_;
+  std::array<Index, kIndexParts> index_;
+};
+
+}  // namespace tercet::replica

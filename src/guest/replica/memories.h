@@ -1,0 +1,28 @@
+// A replica's paged state: the guest's own memory, and the key table's, which it cannot reach.
+#pragma once
+
+#include <memory>
+
+#include "common/base/result.h"
+#include "common/model/spec.h"
+#include "guest/memory/paged_memory.h"
+
+namespace tercet::replica {
+
+struct Memories {
+  static constexpr uint32_t kMaxGuestMebibytes = 4096;
+
+  static Result<Memories> reserve(const GuestSpec& spec);
+
+  Result<> apply(const Delta& delta);
+  // Adds the changed pages to `delta`.
+  void commit(Delta& delta);
+  // Of the whole state: `core`, and the pages as of the last apply() or commit().
+  Digest hash(ByteView core) const;
+
+  state::PageHasher hasher;
+  std::unique_ptr<state::PagedMemory> guest;
+  std::unique_ptr<state::PagedMemory> keys;
+};
+
+}  // namespace tercet::replica

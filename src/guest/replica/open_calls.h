@@ -1,0 +1,42 @@
+// The outbound calls that have no result yet. They are kept whole: a new gateway must place them.
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "common/model/exchange.h"
+
+namespace tercet::replica {
+
+class OpenCalls {
+ public:
+  static constexpr size_t kMaxCalls = 256;
+  static constexpr size_t kMaxBytes = 4 << 20;
+
+  const std::vector<Output>& outputs() const { return calls_; }
+  bool is_full() const { return calls_.size() >= kMaxCalls || bytes_ >= kMaxBytes; }
+
+  const Output& open(VirtualTime at, Bytes call) {
+    bytes_ += call.size();
+    calls_.push_back({OutputKind::kCall, ++last_number_, at, SharedBytes(std::move(call))});
+    return calls_.back();
+  }
+
+  // False if it is not open: each gateway that placed it brings a result.
+  bool close(uint64_t number) {
+    const auto found = std::ranges::find(calls_, number, &Output::id);
+    if (found == calls_.end()) return false;
+    bytes_ -= found->payload.size();
+    calls_.erase(found);
+    return true;
+  }
+
+  TERCET_FIELDS(last_number_, bytes_, calls_)
+
+ private:
+  uint64_t last_number_ = 0;
+  uint64_t bytes_ = 0;
+  std::vector<Output> calls_;
+};
+
+}  // namespace tercet::replica

@@ -1,0 +1,41 @@
+// The answers that a replica gives in the guest's stead, as RFC 9457 problems.
+#pragma once
+
+#include "common/model/exchange.h"
+
+namespace tercet::replica::problem {
+
+#define TERCET_PROBLEM(status, title, detail)                                          \
+  {                                                                                    \
+    status, "Content-Type: application/problem+json\r\n",                              \
+        R"({"title":")" title R"(","status":)" #status R"(,"detail":")" detail "\"}\n" \
+  }
+
+constexpr Response kKeyTooNew = TERCET_PROBLEM(
+    400, "Bad Request",
+    "The Idempotency-Key is a UUIDv7 from over five minutes in the future. Check your clock.");
+constexpr Response kTooManyRepeats = TERCET_PROBLEM(
+    409, "Conflict", "The first request with this key is still unanswered. Repeat it later.");
+constexpr Response kKeyTooOld = TERCET_PROBLEM(
+    410, "Gone",
+    "The Idempotency-Key is older than the keys that are remembered, so this request was not "
+    "carried out now. It may have been before.");
+constexpr Response kOtherRequest = TERCET_PROBLEM(
+    422, "Unprocessable Content",
+    "The Idempotency-Key was used with another method, path or body. Use a new key.");
+constexpr Response kOtherCaller = TERCET_PROBLEM(
+    422, "Unprocessable Content",
+    "The Idempotency-Key was used with other credentials, so this request was not carried out now. "
+    "If that use was yours, repeat it with the credentials that it had, or look up its outcome: a "
+    "new key could carry it out twice. If it was not yours, use a new key.");
+constexpr Response kAbandoned =
+    TERCET_PROBLEM(502, "Bad Gateway", "The guest took the request, but left too many unanswered.");
+constexpr Response kHaltedOnIt = TERCET_PROBLEM(
+    502, "Bad Gateway", "The guest took the request, but trapped or exited before it answered.");
+constexpr Response kHalted = TERCET_PROBLEM(
+    503, "Service Unavailable",
+    "The guest has trapped or exited, and did not see the request. It must be deployed again.");
+
+#undef TERCET_PROBLEM
+
+}  // namespace tercet::replica::problem

@@ -1,0 +1,188 @@
+#include "guest/replica/replica.h"
+
+#include "guest/replica/engine.h"
+
+namespace tercet::replica {
+
+class Program {
+ public:
+  guest::Executable executable;
+};
+
+struct Replica::Parts {
+  static Result<std::unique_ptr<Parts>> reserve(const GuestSpec& spec);
+
+  std::shared_ptr<const Program> program;
+  Memories memories;
+  std::unique_ptr<Engine> engine;
+};
+
+namespace {
+
+constexpr uint32_t kMaxKeyLimit = 4'000'000;
+constexpr Duration kMaxKeyLifetime = 24h * 3650;
+constexpr size_t kMaxHeaderNames = 16;
+constexpr size_t kMaxEnvironment = 64 << 10;
+constexpr int64_t kTrialInstructions = 100'000;
+
+Result<> check_range(std::string_view name, uint64_t value, uint64_t most) {
+  if (value >= 1 && value <= most) return {};
+  return fail("{} is {}, but must be from 1 to {}", name, value, most);
+}
+
+Result<> check_header_names(std::string_view option, const std::vector<std::string>& names) {
+  if (names.size() > kMaxHeaderNames) {
+    return fail("{} may be given {} times at most", option, kMaxHeaderNames);
+  }
+  for (const std::string& name : names) {
+    if (name.empty() || name.find_first_of(":, \t\r\n") != std::string::npos) {
+      return fail("{} takes the name of one header, and \"{:.40}\" is not one", option, name);
+    }
+  }
+  return {};
+}
+
+Result<> check_limits(const GuestSpec& spec) {
+  TERCET_TRY(check_range("mips", spec.mips, guest::Clock::kMaxMips));
+  TERCET_TRY(check_range("memory-mib", spec.memory_mib, Memories::kMaxGuestMebibytes));
+  TERCET_TRY(check_range("key-limit", spec.key_limit, kMaxKeyLimit));
+  if (spec.key_lifetime <= 0ns || spec.key_lifetime > kMaxKeyLifetime) {
+    return fail("key-lifetime must be above zero, and ten years at most");
+  }
+  TERCET_TRY(check_header_names("credential-header", spec.credential_headers));
+  TERCET_TRY(check_header_names("ignore-header", spec.ignored_headers));
+  size_t environment = 0;
+  for (const std::string& variable : spec.env) environment += variable.size() + 1;
+  if (environment > kMaxEnvironment) {
+    return fail("the environment is {} bytes, but may be {} at most", environment, kMaxEnvironment);
+  }
+  return {};
+}
+
+Result<> check_memory(const wasm::Module& module, const GuestSpec& spec) {
+  const uint64_t needed = module.memory() ? module.memory()->initial * wasm::kWasmPageSize : 0;
+  if (needed > uint64_t{spec.memory_mib} << 20) {
+    return fail(
+        "the module starts with {} KiB of memory, over its limit of {} MiB: raise --memory-mib",
+        needed >> 10, spec.memory_mib);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::shared_ptr<const Program>> load_program(ByteView wasm) {
+  auto executable = guest::Executable::load(wasm);
+  TERCET_TRY(executable);
+  return std::make_shared<const Program>(Program{std::move(*executable)});
+}
+
+Result<> check_fits(const Program& program, const GuestSpec& spec) {
+  const std::shared_ptr<const Program> borrowed(std::shared_ptr<void>(), &program);
+  const auto snapshot = Replica::start(borrowed, spec).map([&](std::unique_ptr<Replica> replica) {
+    std::vector<Output> ignored;
+    replica->run(VirtualTime(Duration(1us) * kTrialInstructions / spec.mips), UINT64_MAX, ignored);
+    return replica->snapshot();
+  });
+  TERCET_TRY(snapshot);
+  Restorer restorer(spec);
+  TERCET_TRY(restorer.apply(snapshot->delta));
+  TERCET_TRY(restorer.finish(borrowed, snapshot->hash));
+  return {};
+}
+
+size_t address_space_for(const GuestSpec& spec) {
+  return (size_t{spec.memory_mib} << 20) + KeyTable::memory_for(spec);
+}
+
+Result<std::unique_ptr<Replica::Parts>> Replica::Parts::reserve(const GuestSpec& spec) {
+  TERCET_TRY(check_limits(spec));
+  auto memories = Memories::reserve(spec);
+  TERCET_TRY(memories);
+  return std::make_unique<Parts>(Parts{.memories = std::move(*memories)});
+}
+
+Result<std::unique_ptr<Replica>> Replica::start(std::shared_ptr<const Program> program,
+                                                const GuestSpec& spec) {
+  auto parts = Parts::reserve(spec);
+  TERCET_TRY(parts);
+  return open(std::move(*parts), std::move(program), spec, {});
+}
+
+Result<std::unique_ptr<Replica>> Replica::open(std::unique_ptr<Parts> parts,
+                                               std::shared_ptr<const Program> program,
+                                               const GuestSpec& spec, ByteView core) {
+  TERCET_TRY(check_memory(program->executable.module, spec));
+  parts->program = std::move(program);
+  auto engine = Engine::open(parts->program->executable, spec, parts->memories, core);
+  TERCET_TRY(engine);
+  parts->engine = std::move(*engine);
+  return std::unique_ptr<Replica>(new Replica(std::move(parts)));
+}
+
+Replica::Replica(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+Replica::~Replica() = default;
+
+void Replica::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
+  parts_->engine->deliver(batch, time, std::move(inputs));
+}
+
+bool Replica::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outputs) {
+  return parts_->engine->run(horizon, budget, outputs);
+}
+
+void Replica::skip_to(VirtualTime time) { parts_->engine->skip_to(time); }
+
+Lifecycle Replica::lifecycle() const { return parts_->engine->lifecycle(); }
+
+void Replica::set_clocks(const ClockSetting& clocks) { parts_->engine->set_clocks(clocks); }
+
+std::optional<VirtualTime> Replica::next_activity() const {
+  const VirtualTime next = parts_->engine->next_step();
+  return next == guest::kNever ? std::nullopt : std::optional(next);
+}
+
+size_t Replica::backlog() const { return parts_->engine->inbox().bytes(); }
+
+std::optional<VirtualTime> Replica::oldest_waiting() const {
+  const Inbox& inbox = parts_->engine->inbox();
+  return inbox.empty() ? std::nullopt : std::optional(inbox.next_time());
+}
+
+std::vector<Output> Replica::standing_outputs() const { return parts_->engine->standing_outputs(); }
+
+Replica::Snapshot Replica::snapshot() {
+  Delta delta{.core = parts_->engine->save()};
+  parts_->memories.commit(delta);
+  return {parts_->memories.hash(delta.core), std::move(delta)};
+}
+
+bool Replica::scrub(double fraction) {
+  return parts_->memories.guest->scrub(fraction) && parts_->memories.keys->scrub(fraction);
+}
+
+void Replica::corrupt(uint64_t entropy) { parts_->memories.guest->corrupt(entropy); }
+
+Restorer::Restorer(const GuestSpec& spec) : spec_(spec), parts_(Replica::Parts::reserve(spec)) {}
+Restorer::Restorer(Restorer&&) noexcept = default;
+Restorer& Restorer::operator=(Restorer&&) noexcept = default;
+Restorer::~Restorer() = default;
+
+Result<> Restorer::apply(const Delta& delta) {
+  TERCET_TRY(parts_);
+  if (!delta.core.empty()) core_ = delta.core;
+  return (*parts_)->memories.apply(delta);
+}
+
+Result<std::unique_ptr<Replica>> Restorer::finish(std::shared_ptr<const Program> program,
+                                                  const Digest& expected) {
+  auto parts = std::exchange(parts_, fail("the replica has been restored already"));
+  TERCET_TRY(parts);
+  // The hash comes first, so that nothing below need doubt what it decodes.
+  if (core_.empty() || (*parts)->memories.hash(core_) != expected) {
+    return fail("the snapshot does not have the agreed hash");
+  }
+  return Replica::open(std::move(*parts), std::move(program), spec_, core_);
+}
+
+}  // namespace tercet::replica

@@ -1,0 +1,113 @@
+// Everything that is replicated for one guest: the guest itself, the inputs that it has yet to
+// take, and the idempotency keys with their replies.
+//
+// Its outputs and its state at any horizon are a function of the module, the spec, the deliveries,
+// the skips and the clock settings alone: never of how the running was sliced, or of where it was
+// restored. One thread at a time may use it.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "common/base/result.h"
+#include "common/model/clock_setting.h"
+#include "common/model/exchange.h"
+#include "common/model/lifecycle.h"
+#include "common/model/snapshot.h"
+#include "common/model/spec.h"
+
+namespace tercet::replica {
+
+// A module that is validated, translated and fit to be a guest. Immutable, so replicas share it.
+class Program;
+Result<std::shared_ptr<const Program>> load_program(ByteView wasm);
+// Whether a guest of this spec could start. It does once whatever a host does: it starts a replica,
+// runs its first instructions, takes a snapshot and restores that. The guest itself may halt.
+Result<> check_fits(const Program& program, const GuestSpec& spec);
+// About how much a replica reserves. It touches only what it uses.
+size_t address_space_for(const GuestSpec& spec);
+
+class Replica {
+ public:
+  // At virtual time zero, before its first instruction.
+  static Result<std::unique_ptr<Replica>> start(std::shared_ptr<const Program> program,
+                                                const GuestSpec& spec);
+  ~Replica();
+
+  // Queues a batch, which the guest can take from `time` on. Batches come in order, their times
+  // never decrease, and none is earlier than a horizon that was already given to run().
+  void deliver(Index batch, VirtualTime time, SharedBytes inputs);
+
+  // Runs for about `budget` instructions at most, appending to `outputs` in order of time. The
+  // guest sees nothing of what happens at or after `horizon`. True once it has reached `horizon`,
+  // that is, when it can do nothing more before it.
+  bool run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outputs);
+
+  // Moves the clock forward without running, as after a suspension. Only at a reached horizon.
+  void skip_to(VirtualTime time);
+  // Corrects its calendar and the age of its keys. Only at a reached horizon.
+  void set_clocks(const ClockSetting& clocks);
+
+  Lifecycle lifecycle() const;
+  // When it next has something to do, given no more deliveries. Empty if never.
+  std::optional<VirtualTime> next_activity() const;
+
+  // Bytes of delivered inputs that the guest has not taken.
+  size_t backlog() const;
+  // When the first of those was delivered. Empty if there is none.
+  std::optional<VirtualTime> oldest_waiting() const;
+
+  // The outputs that a new gateway must still hear of: the halt, and calls whose results have not
+  // been delivered.
+  std::vector<Output> standing_outputs() const;
+
+  // The hash covers the whole state, and every delivery, instruction count and output so far. The
+  // delta is what changed since the last snapshot or restore. Only at a reached horizon.
+  struct Snapshot {
+    Digest hash;
+    Delta delta;
+  };
+  Snapshot snapshot();
+
+  // Rereads the next `fraction` of the pages that have not been written since the last snapshot.
+  // False if one has changed all the same.
+  bool scrub(double fraction);
+
+  // Fault injection: flips one bit, chosen by `entropy`, of the guest's memory behind its back.
+  void corrupt(uint64_t entropy);
+
+ private:
+  friend class Restorer;
+  struct Parts;
+
+  static Result<std::unique_ptr<Replica>> open(std::unique_ptr<Parts> parts,
+                                               std::shared_ptr<const Program> program,
+                                               const GuestSpec& spec, ByteView core);
+  explicit Replica(std::unique_ptr<Parts> parts);
+
+  std::unique_ptr<Parts> parts_;
+};
+
+// Builds a replica from deltas that may come from a damaged disk. It needs the program only at
+// the end, so that can be loaded meanwhile.
+class Restorer {
+ public:
+  explicit Restorer(const GuestSpec& spec);
+  Restorer(Restorer&&) noexcept;
+  Restorer& operator=(Restorer&&) noexcept;
+  ~Restorer();
+
+  Result<> apply(const Delta& delta);
+  // Fails unless the state hashes to `expected`.
+  Result<std::unique_ptr<Replica>> finish(std::shared_ptr<const Program> program,
+                                          const Digest& expected);
+
+ private:
+  GuestSpec spec_;
+  Result<std::unique_ptr<Replica::Parts>> parts_;
+  Bytes core_;
+};
+
+}  // namespace tercet::replica

@@ -1,0 +1,38 @@
+#include "guest/replica/stamp_spans.h"
+
+#include <algorithm>
+
+namespace tercet::replica {
+namespace {
+
+// A stamp this soon after a span lengthens it, which spares a busy guest the search for a gap.
+constexpr Stamp kAdjacent = 1000;
+
+}  // namespace
+
+bool StampSpans::covers(Stamp stamp, Stamp now) const {
+  const auto span = std::ranges::lower_bound(spans_, stamp, {}, &Span::last);
+  return span != spans_.end() && span->first <= std::max(stamp, now);
+}
+
+void StampSpans::add(Stamp stamp) {
+  const auto next = std::ranges::upper_bound(spans_, stamp, {}, &Span::first);
+  if (next != spans_.begin() && stamp <= next[-1].last + kAdjacent) {
+    next[-1].last = std::max(next[-1].last, stamp);
+    return;
+  }
+  spans_.insert(next, {stamp, stamp});
+  if (spans_.size() > kMaxSpans) close_narrowest_gap();
+}
+
+void StampSpans::close_narrowest_gap() {
+  const auto gap_before = [](auto span) { return span->first - span[-1].last; };
+  auto narrowest = spans_.begin() + 1;
+  for (auto span = narrowest; span != spans_.end(); ++span) {
+    if (gap_before(span) < gap_before(narrowest)) narrowest = span;
+  }
+  narrowest[-1].last = narrowest->last;
+  spans_.erase(narrowest);
+}
+
+}  // namespace tercet::replica

@@ -1,0 +1,87 @@
+#include "guest/wasm/assembler.h"
+
+#include "guest/wasm/costs.h"
+#include "guest/wasm/fusion.h"
+
+namespace tercet::wasm {
+namespace {
+
+int32_t distance(uint32_t from, uint32_t to) {
+  return (int64_t{to} - from) * int64_t{sizeof(Cell)};
+}
+
+}  // namespace
+
+void Assembler::begin_function(Slot parameters, Slot locals, uint32_t signature) {
+  position_ = 0;
+  steps_.clear();
+  const uint32_t prologue = add_cell({.prologue = {parameters, locals, 0, signature, 0}});
+  code_.prologues.push_back(prologue);
+  code_.cells[prologue].prologue.safe_point = add_safe_point(locals, false);
+  count((locals - parameters) / costs::kLocalsPerInstruction);
+}
+
+void Assembler::end_function(uint32_t frame_size) {
+  code_.cells[code_.prologues.back()].prologue.frame_size = frame_size;
+  fuse(code_.cells, steps_);
+}
+
+Code Assembler::finish() && {
+  for (const auto [step, callee] : direct_calls_) {
+    code_.cells[step + 1].edge.distance = distance(step, code_.prologues[callee]);
+  }
+  code_.cells.shrink_to_fit();
+  code_.positions.shrink_to_fit();
+  code_.safe_points.shrink_to_fit();
+  return std::move(code_);
+}
+
+void Assembler::add_step(const Step& step) { steps_.push_back(add_cell({.step = step})); }
+
+void Assembler::add_constant(Value constant) { add_cell({.constant = constant}); }
+
+void Assembler::add_edge(Label& label) {
+  const uint32_t edge = add_cell({});
+  if (label.safe_point) {
+    resolve(steps_.back(), edge, *label.safe_point);
+  } else {
+    label.waiting.emplace_back(steps_.back(), edge);
+  }
+}
+
+void Assembler::add_call_edge(Slot height, std::optional<uint32_t> callee) {
+  const uint32_t edge = add_cell({});
+  resolve(steps_.back(), edge, add_safe_point(height, true));
+  if (callee) direct_calls_.push_back({steps_.back(), *callee});
+}
+
+void Assembler::bind(Label& label, Slot height) {
+  label.safe_point = add_safe_point(height, false);
+  for (const auto& [step, edge] : label.waiting) resolve(step, edge, *label.safe_point);
+  label.waiting.clear();
+}
+
+uint32_t Assembler::add_cell(const Cell& cell) {
+  code_.cells.push_back(cell);
+  code_.positions.push_back(position_);
+  return code_.cells.size() - 1;
+}
+
+uint32_t Assembler::add_safe_point(Slot height, bool follows_call) {
+  code_.safe_points.push_back({.function = static_cast<uint32_t>(code_.prologues.size() - 1),
+                               .cell = static_cast<uint32_t>(code_.cells.size()),
+                               .position = position_,
+                               .height = height,
+                               .follows_call = follows_call});
+  return code_.safe_points.size() - 1;
+}
+
+void Assembler::resolve(uint32_t step, uint32_t edge, uint32_t safe_point) {
+  const SafePoint& destination = code_.safe_points[safe_point];
+  code_.cells[edge].edge = {.distance = distance(step, destination.cell),
+                            .cost = code_.positions[edge] - destination.position,
+                            .position = destination.position,
+                            .safe_point = safe_point};
+}
+
+}  // namespace tercet::wasm

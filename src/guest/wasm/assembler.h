@@ -1,0 +1,53 @@
+// Lays out a module's Code: keeps the position, makes safe points and resolves edges.
+#pragma once
+
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "guest/wasm/code.h"
+
+namespace tercet::wasm {
+
+struct Label {
+  std::optional<uint32_t> safe_point;                  // Once it is bound.
+  std::vector<std::pair<uint32_t, uint32_t>> waiting;  // The cells of steps and their edges.
+};
+
+class Assembler {
+ public:
+  void begin_function(Slot parameters, Slot locals, uint32_t signature);
+  void end_function(uint32_t frame_size);
+  Code finish() &&;
+
+  int32_t position() const { return position_; }
+  void count(int32_t instructions) { position_ += instructions; }
+
+  void add_step(const Step& step);
+
+  // These belong to the step before them.
+  void add_constant(Value constant);
+  void add_edge(Label& label);
+  // `height` is the frame's once the results are in. Only a direct call names its callee.
+  void add_call_edge(Slot height, std::optional<uint32_t> callee);
+
+  // Places the label, and a safe point, before the next step.
+  void bind(Label& label, Slot height);
+
+ private:
+  struct DirectCall {
+    uint32_t step;
+    uint32_t callee;
+  };
+
+  uint32_t add_cell(const Cell& cell);
+  uint32_t add_safe_point(Slot height, bool follows_call);
+  void resolve(uint32_t step, uint32_t edge, uint32_t safe_point);
+
+  Code code_;
+  int32_t position_ = 0;
+  std::vector<uint32_t> steps_;  // Of the current function.
+  std::vector<DirectCall> direct_calls_;
+};
+
+}  // namespace tercet::wasm

@@ -1,0 +1,176 @@
+#include "guest/wasm/decoder.h"
+
+#include <wabt/binary-reader-ir.h>
+#include <wabt/cast.h>
+#include <wabt/ir.h>
+#include <wabt/validator.h>
+
+#include <map>
+
+#include "guest/wasm/limits.h"
+#include "guest/wasm/screening.h"
+#include "guest/wasm/translator.h"
+
+namespace tercet::wasm {
+namespace {
+
+Extent extent_of(const wabt::Limits& limits) {
+  return {static_cast<uint32_t>(limits.initial),
+          limits.has_max ? std::optional<uint32_t>(limits.max) : std::nullopt};
+}
+
+// Copies a validated module into our own terms. wabt's validator lets a few things through, such as
+// an empty offset expression, so the first such fault is kept as the result.
+class Converter {
+ public:
+  explicit Converter(const wabt::Module& source) : source_(source) {}
+
+  Result<Definition> convert() && {
+    convert_functions();
+    convert_storage();
+    convert_imports_and_exports();
+    convert_segments();
+    TERCET_TRY(verdict_);
+
+    Assembler assembler;
+    for (uint32_t i = 0; i < source_.funcs.size(); ++i) {
+      TERCET_TRY(
+          Translator(result_, signature_of_type_, assembler, i, *source_.funcs[i]).translate());
+    }
+    result_.code = std::move(assembler).finish();
+    return std::move(result_);
+  }
+
+ private:
+  void convert_functions() {
+    std::map<Signature, uint32_t> known;
+    for (const wabt::TypeEntry* entry : source_.types) {
+      const wabt::FuncSignature& type = wabt::cast<wabt::FuncType>(entry)->sig;
+      const Signature signature{convert(type.param_types), convert(type.result_types)};
+      const auto [place, is_new] = known.emplace(signature, known.size());
+      if (is_new) result_.signatures.push_back(signature);
+      signature_of_type_.push_back(place->second);
+    }
+    for (const wabt::Func* function : source_.funcs) {
+      result_.function_signatures.push_back(signature_of_type_[function->decl.type_var.index()]);
+    }
+    result_.imported_functions = source_.num_func_imports;
+    if (!source_.starts.empty()) result_.start_function = source_.starts.front()->index();
+  }
+
+  void convert_storage() {
+    uint64_t entries = 0;
+    for (const wabt::Table* table : source_.tables) {
+      result_.tables.push_back({convert(table->elem_type), extent_of(table->elem_limits)});
+      entries += table->elem_limits.initial;
+    }
+    if (result_.tables.size() > limits::kTables || entries > limits::kTableEntries) {
+      verdict_ = fail("the module has more than the limit of {} tables or {} table entries",
+                      limits::kTables, limits::kTableEntries);
+    }
+    if (!source_.memories.empty()) result_.memory = extent_of(source_.memories[0]->page_limits);
+    for (const wabt::Global* global : source_.globals) {
+      const bool is_imported = result_.globals.size() < source_.num_global_imports;
+      result_.globals.push_back({{convert(global->type), global->mutable_}});
+      if (!is_imported) result_.globals.back().initial = convert(global->init_expr);
+    }
+  }
+
+  void convert_imports_and_exports() {
+    static_assert(static_cast<int>(wabt::ExternalKind::Global) ==
+                  static_cast<int>(ExternalKind::kGlobal));
+    std::map<ExternalKind, uint32_t> counts;
+    for (const wabt::Import* import : source_.imports) {
+      const auto kind = static_cast<ExternalKind>(import->kind());
+      result_.imports.push_back({import->module_name, import->field_name, kind, counts[kind]++});
+    }
+    for (const wabt::Export* item : source_.exports) {
+      result_.exports.push_back(
+          {item->name, static_cast<ExternalKind>(item->kind), item->var.index()});
+    }
+  }
+
+  void convert_segments() {
+    for (const wabt::ElemSegment* source : source_.elem_segments) {
+      ElementSegment& segment = result_.element_segments.emplace_back();
+      segment.is_passive = source->kind == wabt::SegmentKind::Passive;
+      if (source->kind == wabt::SegmentKind::Active) {
+        segment.table = source->table_var.index();
+        segment.offset = convert(source->offset);
+      }
+      for (const wabt::ExprList& element : source->elem_exprs) {
+        segment.elements.push_back(convert(element));
+      }
+    }
+    for (const wabt::DataSegment* source : source_.data_segments) {
+      DataSegment& segment = result_.data_segments.emplace_back();
+      if (source->kind == wabt::SegmentKind::Active) segment.offset = convert(source->offset);
+      segment.bytes.assign(source->data.begin(), source->data.end());
+    }
+  }
+
+  ConstantExpression convert(const wabt::ExprList& expression) {
+    using enum ConstantExpression::Kind;
+    if (expression.size() == 1) {
+      const wabt::Expr* only = &expression.front();
+      if (wabt::isa<wabt::RefNullExpr>(only)) return {kValue, 0};
+      if (auto* it = wabt::dyn_cast<wabt::ConstExpr>(only)) return {kValue, value_of(it->const_)};
+      if (auto* it = wabt::dyn_cast<wabt::RefFuncExpr>(only)) return {kFunction, it->var.index()};
+      if (auto* it = wabt::dyn_cast<wabt::GlobalGetExpr>(only)) return {kGlobal, it->var.index()};
+    }
+    verdict_ = fail("the module is invalid: a constant expression must be a single constant");
+    return {};
+  }
+
+  ValueType convert(wabt::Type type) {
+    switch (type) {
+      case wabt::Type::I32:
+        return ValueType::kI32;
+      case wabt::Type::I64:
+        return ValueType::kI64;
+      case wabt::Type::F32:
+        return ValueType::kF32;
+      case wabt::Type::F64:
+        return ValueType::kF64;
+      case wabt::Type::FuncRef:
+        return ValueType::kFuncRef;
+      case wabt::Type::ExternRef:
+        return ValueType::kExternRef;
+      default:
+        verdict_ = fail("the module uses the type {}, which is not supported", type.GetName());
+        return {};
+    }
+  }
+
+  std::vector<ValueType> convert(const wabt::TypeVector& types) {
+    std::vector<ValueType> converted;
+    for (const wabt::Type type : types) converted.push_back(convert(type));
+    return converted;
+  }
+
+  const wabt::Module& source_;
+  Definition result_;
+  std::vector<uint32_t> signature_of_type_;
+  Result<> verdict_;
+};
+
+}  // namespace
+
+Result<Definition> decode_module(ByteView binary) {
+  const Result<Bytes> essence = screen(binary);
+  TERCET_TRY(essence);
+
+  const wabt::ReadBinaryOptions options = reading_options();
+  wabt::Module module;
+  wabt::Errors errors;
+  if (wabt::Failed(
+          wabt::ReadBinaryIr("", essence->data(), essence->size(), options, &errors, &module)) ||
+      wabt::Failed(
+          wabt::ValidateModule(&module, &errors, wabt::ValidateOptions(options.features)))) {
+    return fail("the module is invalid: {:.300}",
+                errors.empty() ? "no reason given" : errors.front().message);
+  }
+  return Converter(module).convert();
+}
+
+}  // namespace tercet::wasm

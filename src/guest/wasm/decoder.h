@@ -1,0 +1,12 @@
+// From a tenant's bytes to a Definition, by way of wabt's reader and validator.
+#pragma once
+
+#include "common/base/bytes.h"
+#include "common/base/result.h"
+#include "guest/wasm/definition.h"
+
+namespace tercet::wasm {
+
+Result<Definition> decode_module(ByteView binary);
+
+}  // namespace tercet::wasm

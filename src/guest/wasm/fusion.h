@@ -1,0 +1,17 @@
+// Superinstructions. Jumping from one handler to the next costs more than most steps do, so common
+// runs of steps have a handler that does them all.
+//
+// Only the first cell's handler is replaced. The others stay as they are, so a branch may still
+// land among them, and fusion can change neither counts nor safe points nor saved state.
+#pragma once
+
+#include <span>
+
+#include "guest/wasm/code.h"
+
+namespace tercet::wasm {
+
+// `steps` are the indices of one function's steps among `cells`, in order.
+void fuse(std::span<Cell> cells, std::span<const uint32_t> steps);
+
+}  // namespace tercet::wasm

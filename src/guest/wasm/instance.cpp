@@ -1,0 +1,116 @@
+#include "guest/wasm/instance.h"
+
+#include <algorithm>
+
+#include "common/base/check.h"
+#include "guest/wasm/core.h"
+#include "guest/wasm/machine.h"
+
+namespace tercet::wasm {
+namespace {
+
+// Steps pass control by tail calls, which C++ does not promise to compile as jumps. Unwinding this
+// often bounds the native stack even where one is not.
+constexpr uint64_t kLongestBurst = 16'384;
+
+void write_values(std::span<const Value> values, std::span<const ValueType> types, Value* slots) {
+  TERCET_CHECK(values.size() == types.size());
+  for (size_t i = 0; i < values.size(); ++i) {
+    const bool is_wide = types[i] == ValueType::kI64 || types[i] == ValueType::kF64;
+    slots[i] = is_wide ? values[i] : static_cast<uint32_t>(values[i]);
+  }
+}
+
+Result<Instance> instantiate_alone(const Module& module, state::PagedMemory& memory) {
+  for (const Import& import : module.imports()) {
+    if (import.kind != ExternalKind::kFunction) {
+      return fail("the module imports {}.{}, but only functions can be imported", import.module,
+                  import.name);
+    }
+  }
+  return Linkage{}.instantiate(module, memory);
+}
+
+}  // namespace
+
+Result<Instance> Instance::create(const Module& module, state::PagedMemory& memory) {
+  TERCET_CHECK(memory.size() == 0);
+  Result<Instance> instance = instantiate_alone(module, memory);
+  if (instance) TERCET_TRY(Linkage::initialize(*instance));
+  return instance;
+}
+
+Result<Instance> Instance::restore(const Module& module, state::PagedMemory& memory,
+                                   ByteView core) {
+  Result<Instance> instance = instantiate_alone(module, memory);
+  if (instance) {
+    TERCET_TRY(instance->machine_->initialize_tables());
+    TERCET_TRY(restore_core(*instance->machine_, core));
+  }
+  return instance;
+}
+
+Instance::Instance(std::unique_ptr<Machine> machine) : machine_(std::move(machine)) {}
+Instance::Instance(Instance&&) noexcept = default;
+Instance& Instance::operator=(Instance&&) noexcept = default;
+Instance::~Instance() = default;
+
+void Instance::begin_call(uint32_t function, std::span<const Value> arguments) {
+  Machine& machine = *machine_;
+  const Signature& signature = machine.definition.signature_of(function);
+  const Prologue& callee = machine.cells[machine.definition.code.prologues[function]].prologue;
+
+  machine.caller_top = machine.callers.data();
+  TERCET_CHECK(machine.reserve_stack(callee.frame_size, 0));
+  std::fill_n(machine.stack.begin(), callee.locals, 0);
+  write_values(arguments, signature.parameters, machine.stack.data());
+  machine.frame = 0;
+  machine.safe_point = callee.safe_point;
+  machine.result_count = signature.results.size();
+  machine.status = Stop::kLimit;
+}
+
+Stop Instance::run(uint64_t limit) {
+  Machine& machine = *machine_;
+  while (machine.instructions < limit) {
+    if (machine.status != Stop::kLimit) return machine.status;
+    machine.resume(std::min(limit - machine.instructions, kLongestBurst));
+  }
+  return Stop::kLimit;
+}
+
+uint64_t Instance::instructions() const { return machine_->instructions; }
+
+void Instance::charge(uint64_t instructions) { machine_->instructions += instructions; }
+
+HostCall Instance::host_call() const {
+  const Machine& machine = *machine_;
+  TERCET_CHECK(machine.status == Stop::kHostCall);
+  const Value* stack = machine.stack.data();
+  return {machine.host_function, {stack + machine.host_call_slot(), stack + machine.live_slots()}};
+}
+
+void Instance::finish_host_call(Value result) {
+  const bool has_result = !Linkage::expected_signature(*this).results.empty();
+  finish_host_call(std::span<const Value>(&result, has_result));
+}
+
+void Instance::finish_host_call(std::span<const Value> results) {
+  const Signature& signature = Linkage::expected_signature(*this);
+  write_values(results, signature.results, machine_->stack.data() + machine_->host_call_slot());
+  machine_->status = Stop::kLimit;
+}
+
+std::span<const Value> Instance::results() const {
+  TERCET_CHECK(machine_->status == Stop::kReturned);
+  return {machine_->stack.data(), machine_->result_count};
+}
+
+Trap Instance::trap() const {
+  TERCET_CHECK(machine_->status == Stop::kTrapped);
+  return machine_->trap;
+}
+
+Bytes Instance::save() const { return save_core(*machine_); }
+
+}  // namespace tercet::wasm

@@ -1,0 +1,80 @@
+// The state behind an Instance, which the steps read and write.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "guest/memory/paged_memory.h"
+#include "guest/wasm/definition.h"
+#include "guest/wasm/linkage.h"
+#include "guest/wasm/module.h"
+
+namespace tercet::wasm {
+
+struct Machine {
+  // Locals are cleared four at a time, so this many slots above a frame may be written.
+  static constexpr size_t kStackSlack = 4;
+
+  Machine(const Module& module, state::PagedMemory& memory, const Linkage& linkage);
+
+  // The active segments.
+  Result<> initialize_tables();
+  Result<> initialize_memory();
+
+  Value evaluate(const ConstantExpression& expression) const;
+  Reference reference_to(uint32_t function) const;
+  uint64_t memory_limit() const;
+  size_t table_entries() const;
+
+  // Makes room for that many slots and calls in progress, which may move `stack`.
+  // False if that is beyond the limits.
+  bool reserve_stack(size_t slots, size_t depth);
+  size_t call_depth() const { return caller_top - callers.data(); }
+
+  // Runs from the safe point until `fuel` is spent or something else stops it.
+  void resume(int64_t fuel);
+  // The ways out of the steps. Each takes `fuel` as the steps keep it: see code.h.
+  void stop_at(uint32_t point, const Value* top_frame, int64_t fuel);
+  void stop_with_trap(Trap reason, const Cell* cell, int64_t fuel);
+  void stop_with_results(int64_t fuel);
+
+  const SafePoint& place() const { return definition.code.safe_points[safe_point]; }
+  // The call that returns to `point`.
+  const Cell* call_before(const SafePoint& point) const { return cells + point.cell - kCallCells; }
+  // Of a waiting host call: its arguments, and then its results.
+  size_t host_call_slot() const { return frame + call_before(place())->step.left; }
+  // The slots of the stack that hold anything, when stopped.
+  size_t live_slots() const;
+
+  // What the steps use most comes first, within a byte's offset.
+  uint64_t memory_size = 0;
+  uint8_t* dirty_map;
+  const Value* stack_end = nullptr;
+  const Cell** caller_top = nullptr;
+  std::vector<const Cell*> callers;  // Up to caller_top: the calls in progress.
+  std::vector<Value*> globals;
+  const Cell* cells;
+  Reference first_reference;
+  std::vector<std::shared_ptr<Table>> tables;
+
+  Module module;
+  const Definition& definition;
+  state::PagedMemory& memory;
+  std::vector<Reference> imported_references;
+  std::vector<Value> own_globals;
+  std::vector<bool> dropped_elements;
+  std::vector<bool> dropped_data;
+  std::vector<Value> stack;
+
+  Stop status = Stop::kReturned;  // kLimit stands for "ready to go on".
+  uint64_t instructions = 0;      // While running, what it will be when the fuel is spent.
+  uint32_t safe_point = 0;
+  size_t frame = 0;
+  size_t result_count = 0;  // Of the outermost call.
+  uint32_t host_function = 0;
+  uint32_t host_signature = 0;
+  Trap trap = Trap::kUnreachable;
+};
+
+}  // namespace tercet::wasm

@@ -1,0 +1,44 @@
+// A WebAssembly file, validated and translated for the interpreter.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "common/base/bytes.h"
+#include "common/base/result.h"
+#include "guest/wasm/types.h"
+
+namespace tercet::wasm {
+
+struct Definition;
+
+// Immutable, cheap to copy, and safe to share between threads.
+class Module {
+ public:
+  // The error says what is malformed, or which limit of guest/wasm/limits.h is exceeded.
+  static Result<Module> load(ByteView binary);
+
+  std::span<const Import> imports() const;
+  std::span<const Export> exports() const;
+  // The index of what is exported under `name`, if it is of that kind.
+  std::optional<uint32_t> find_export(std::string_view name, ExternalKind kind) const;
+
+  const Signature& signature(uint32_t function) const;
+  const TableType& table(uint32_t index) const;
+  const GlobalType& global(uint32_t index) const;
+  // Empty if it has no memory.
+  const std::optional<Extent>& memory() const;
+  // The function of the start section. The embedder calls it before any other.
+  std::optional<uint32_t> start_function() const;
+
+  const Definition& definition() const { return *definition_; }
+
+ private:
+  explicit Module(std::shared_ptr<const Definition> definition)
+      : definition_(std::move(definition)) {}
+
+  std::shared_ptr<const Definition> definition_;
+};
+
+}  // namespace tercet::wasm

@@ -1,0 +1,188 @@
+// The steps that compute, move data and branch. Calls are in call_steps.h.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+#include "common/model/snapshot.h"
+#include "guest/wasm/dispatch.h"
+
+namespace tercet::wasm::steps {
+
+static_assert(std::endian::native == std::endian::little);
+
+using numeric::u32;
+
+template <class Result, class Operand, class... Others>
+Operand first_operand(Result (*)(Operand, Others...));
+
+template <auto kFunction>
+using OperandOf = decltype(first_operand(kFunction));
+
+// target = right.
+template <Source kRight>
+struct Copy {
+  template <class Next>
+  TERCET_INLINE static void run(Registers r) {
+    return produce<Next>(r, read<Value, kRight>(r, r.cell->step.right));
+  }
+};
+
+// target = the next cell.
+struct WideConstant {
+  template <class Next>
+  TERCET_INLINE static void run(Registers r) {
+    return produce<Next, 2>(r, r.cell[1].constant);
+  }
+};
+
+// Moves `right` slots from `left` down to `target`.
+struct Move {
+  template <class Next>
+  TERCET_INLINE static void run(Registers r) {
+    const Step& step = r.cell++->step;
+    std::memmove(r.frame + step.target, r.frame + step.left, step.right * sizeof(Value));
+    return Next::run(r);
+  }
+};
+
+template <auto kFunction, Source kLeft>
+struct Unary {
+  template <class Next>
+  TERCET_INLINE static void run(Registers r) {
+    return produce<Next>(r, kFunction(read<OperandOf<kFunction>, kLeft>(r, r.cell->step.left)));
+  }
+};
+
+// target = left op right. An immediate of 64 bits is in the next cell.
+template <auto kFunction, Source kLeft, Source kRight>
+struct Binary {
+  using T = OperandOf<kFunction>;
+  static constexpr bool kIsWide = kRight == Source::kImmediate && sizeof(T) == 8;
+  static constexpr size_t kCells = kIsWide ? 2 : 1;
+
+  TERCET_INLINE static auto evaluate(Registers r) {
+    const T right = kIsWide ? numeric::from_value<T>(r.cell[1].constant)
+                            : read<T, kRight>(r, r.cell->step.right);
+    return kFunction(read<T, kLeft>(r, r.cell->step.left), right);
+  }
+
+  template <class Next>
+  TERCET_INLINE static void run(Registers r) {
+    return produce<Next, kCells>(r, evaluate(r));
+  }
+};
+
+// target = left ? the slot in right's low half : the slot in its high half.
+template <Source kLeft>
+struct Select {
+  template <class Next>
+  TERCET_INLINE static void run(Registers r) {
+    const Step& step = r.cell->step;
+    // By a mask, since a compiler might otherwise branch where the guest's took care not to.
+    const Value mask = -Value{read<u32, kLeft>(r, step.left) != 0};
+    const Value otherwise = r.frame[step.right >> 16];
+    return produce<Next>(r, otherwise ^ ((r.frame[step.right & 0xffff] ^ otherwise) & mask));
+  }
+};
+
+// target = global number `right`.
+struct GetGlobal {
+  template <class Next>
+  TERCET_INLINE static void run(Registers r) {
+    return produce<Next>(r, *r.machine->globals[r.cell->step.right]);
+  }
+};
+
+// Global number `right` = left.
+template <Source kLeft>
+struct SetGlobal {
+  template <class Next>
+  TERCET_INLINE static void run(Registers r) {
+    const Step& step = r.cell++->step;
+    *r.machine->globals[step.right] = read<Value, kLeft>(r, step.left);
+    return Next::run(r);
+  }
+};
+
+template <Source kLeft>
+TERCET_INLINE uint64_t address(Registers r) {
+  return uint64_t{read<u32, kLeft>(r, r.cell->step.left)} + r.cell->step.right;
+}
+
+// target = memory[left + right].
+template <class Stored, class Extended, Source kLeft>
+struct Load {
+  using Unaligned [[gnu::aligned(1), gnu::may_alias]] = Stored;
+
+  template <class Next>
+  TERCET_INLINE static void run(Registers r) {
+    const uint64_t last_byte = address<kLeft>(r) + (sizeof(Stored) - 1);
+    if (last_byte >= r.machine->memory_size) [[unlikely]]
+      return raise(r, Trap::kMemoryOutOfBounds);
+    const char* place = r.memory + last_byte - (sizeof(Stored) - 1);
+    return produce<Next>(r, static_cast<Extended>(*reinterpret_cast<const Unaligned*>(place)));
+  }
+};
+
+// memory[left + right] = target.
+template <class Stored, Source kLeft, Source kValue>
+struct Store {
+  using Unaligned [[gnu::aligned(1), gnu::may_alias]] = Stored;
+
+  template <class Next>
+  TERCET_INLINE static void run(Registers r) {
+    const uint64_t first_byte = address<kLeft>(r);
+    const uint64_t last_byte = first_byte + (sizeof(Stored) - 1);
+    if (last_byte >= r.machine->memory_size) [[unlikely]]
+      return raise(r, Trap::kMemoryOutOfBounds);
+    *reinterpret_cast<Unaligned*>(r.memory + first_byte) =
+        static_cast<Stored>(read<Value, kValue>(r, r.cell->step.target));
+    uint8_t* dirty_map = r.machine->dirty_map;
+    dirty_map[first_byte / kPageSize] = 1;
+    dirty_map[last_byte / kPageSize] = 1;
+    ++r.cell;
+    return Next::run(r);
+  }
+};
+
+// Follows the edge in the next cell.
+struct Jump {
+  template <class>
+  TERCET_INLINE static void run(Registers r) {
+    return follow(r, r.cell[1].edge);
+  }
+};
+
+// A comparison, laid out as a Binary, and then an edge that is followed if it holds.
+template <auto kComparison, Source kLeft, Source kRight>
+struct Branch {
+  template <class Next>
+  TERCET_INLINE static void run(Registers r) {
+    using Test = Binary<kComparison, kLeft, kRight>;
+    if (Test::evaluate(r)) return follow(r, r.cell[Test::kCells].edge);
+    r.cell += Test::kCells + 1;
+    return Next::run(r);
+  }
+};
+
+// Follows edge number `left` of those after it, or the last, which is number `right`.
+template <Source kLeft>
+struct BranchTable {
+  template <class>
+  TERCET_INLINE static void run(Registers r) {
+    const u32 choice = read<u32, kLeft>(r, r.cell->step.left);
+    const u32 last = r.cell->step.right;
+    return follow(r, r.cell[1 + (choice < last ? choice : last)].edge);
+  }
+};
+
+struct Unreachable {
+  template <class>
+  TERCET_INLINE static void run(Registers r) {
+    return raise(r, Trap::kUnreachable);
+  }
+};
+
+}  // namespace tercet::wasm::steps

@@ -1,0 +1,8 @@
+tercet_library(
+  tercet::common::runtime
+  tercet::guest::replica
+  tercet::host::storage
+  tercet::protocol::follower
+)
+# GCC 12 reports this falsely inside tl::expected.
+set_source_files_properties(vault.cpp PROPERTIES COMPILE_OPTIONS -Wno-free-nonheap-object)

@@ -1,0 +1,53 @@
+// Runs one replica through passages of its log, a slice at a time, off the loop. Slices are short
+// and queue behind each other, which is how replicas share the cores.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "guest/replica/replica.h"
+#include "protocol/follower/seat.h"
+
+namespace tercet::host {
+
+class Executor {
+ public:
+  struct Order {
+    std::optional<protocol::Passage> passage;  // Only once the last one is finished.
+    bool repeat_standing_outputs = false;
+    double scrub_fraction = 0;
+    std::optional<uint64_t> corrupt_with;
+  };
+
+  struct Slice {
+    protocol::Seat::Outcome outcome;
+    std::vector<Delta> deltas;  // One for each of the outcome's hashes.
+    bool unfinished = false;
+    bool memory_corrupt = false;
+  };
+
+  explicit Executor(std::unique_ptr<replica::Replica> replica) : replica_(std::move(replica)) {}
+
+  Slice run(Order order);
+  // Frees the replica's memory, which can take long.
+  void dispose() { replica_.reset(); }
+
+ private:
+  // Each is false if the slice ran out first.
+  bool play(Slice& slice);
+  bool take(const protocol::Skip& skip, Slice& slice);
+  bool take(const protocol::SetClocks& order, Slice& slice);
+  bool take(const protocol::Mark& mark, Slice& slice);
+  bool take(protocol::Delivery& delivery, Slice& slice);
+  bool run_to(VirtualTime time, Slice& slice);
+
+  protocol::Appetite appetite(VirtualTime horizon) const;
+
+  std::unique_ptr<replica::Replica> replica_;
+  std::optional<protocol::Passage> passage_;
+  size_t next_step_ = 0;
+  bool has_run_ = false;  // Since the last snapshot.
+};
+
+}  // namespace tercet::host

@@ -1,0 +1,125 @@
+#include "host/core/group_log.h"
+
+#include "common/base/codec.h"
+#include "common/runtime/offload.h"
+
+namespace tercet::host {
+namespace {
+
+// A rare large block should not keep its memory for ever.
+constexpr size_t kMaxKeptBuffer = 1 << 20;
+// Only whole segments are discarded, and a quiet host would take hours to fill one.
+constexpr Duration kMaxSegmentAge = 20s;
+
+// Each record is its guest, one of these, and what that says.
+enum class Kind : uint8_t { kOfSeat, kResidency, kErasure };
+
+bool replay(std::map<GuestId, GroupLog::Records>& guests, Decoder& decoder,
+            protocol::Ticket ticket) {
+  const auto guest = decoder.take<GuestId>();
+  switch (decoder.take<Kind>()) {
+    case Kind::kOfSeat: {
+      auto record = decoder.take<protocol::LogRecord>();
+      return decoder.ok() && protocol::replay(guests[guest].log, std::move(record), ticket);
+    }
+    case Kind::kResidency:
+      guests[guest].residency = decoder.take<Residency>();
+      return decoder.ok();
+    case Kind::kErasure:
+      guests.erase(guest);
+      return decoder.ok();
+  }
+  return false;
+}
+
+}  // namespace
+
+Result<std::map<GuestId, GroupLog::Records>> GroupLog::open(Disk& disk) {
+  std::map<GuestId, Records> guests;
+  bool understood = true;
+  auto log = storage::Log::open(disk, {.segment_size = segment_size_},
+                                [&](storage::Segment segment, SharedBytes block) {
+                                  note_segment(segment, ticket_);
+                                  for (Decoder decoder(block); understood && !decoder.at_end();) {
+                                    understood = replay(guests, decoder, ticket_);
+                                  }
+                                  ++ticket_;
+                                });
+  TERCET_TRY(log);
+  if (!understood) return fail("the log was written by another release: run that one, or wipe it");
+  log_ = std::move(*log);
+  return guests;
+}
+
+GroupLog::Ticket GroupLog::write(GuestId guest, const protocol::LogRecord& record) {
+  encode_to(block_, guest, Kind::kOfSeat, record);
+  return ticket_;
+}
+
+GroupLog::Ticket GroupLog::write_residency(const Residency& residency) {
+  encode_to(block_, residency.spec.id, Kind::kResidency, residency);
+  return ticket_;
+}
+
+GroupLog::Ticket GroupLog::write_erasure(GuestId guest) {
+  encode_to(block_, guest, Kind::kErasure);
+  return ticket_;
+}
+
+GroupLog::Ticket GroupLog::first_retained(Ticket oldest_needed) const {
+  size_t at = 0;
+  while (at + 1 < segments_.size() && segments_[at + 1].first <= oldest_needed) ++at;
+  return segments_.empty() ? 0 : segments_[at].first;
+}
+
+void GroupLog::commit(Ticket oldest_needed) {
+  std::optional<storage::Segment> first_needed;
+  while (segments_.size() > 1 && segments_[1].first <= oldest_needed) {
+    segments_.pop_front();
+    first_needed = segments_.front().segment;
+  }
+
+  const bool aged = loop_.now() - segment_since_ > kMaxSegmentAge;
+  committing_ = true;
+  ++syncs_;
+  bytes_written_ += block_.size();
+  block_.swap(*committed_);
+  block_.clear();
+  if (block_.capacity() > kMaxKeptBuffer) block_.shrink_to_fit();
+
+  offload(
+      loop_, Lane::kLog,
+      [log = log_, block = committed_, aged] {
+        if (aged) log->end_segment();
+        return log->commit(*block);
+      },
+      lifetime_.guard([this, first_needed, ticket = ticket_++](Result<storage::Segment> segment) {
+        if (!segment) return handler_.on_failure(segment.error());
+        committing_ = false;
+        note_segment(*segment, ticket);
+        handler_.on_synced(ticket);
+        if (first_needed) discard_before(*first_needed);
+      }));
+}
+
+// Apart from the commit, whose outputs would otherwise wait for it.
+void GroupLog::discard_before(storage::Segment first_needed) {
+  offload(
+      loop_, Lane::kLog, [log = log_, first_needed] { return log->discard_before(first_needed); },
+      lifetime_.guard([this](Result<> discarded) {
+        if (!discarded) handler_.on_failure(discarded.error());
+      }));
+}
+
+void GroupLog::note_segment(storage::Segment segment, Ticket ticket) {
+  if (!segments_.empty() && segments_.back().segment == segment) return;
+  segments_.push_back({segment, ticket});
+  segment_since_ = loop_.now();
+}
+
+GroupLog::Ticket GroupLog::overdue_before(size_t live_bytes) const {
+  const size_t allowed = 2 + 4 * live_bytes / segment_size_;
+  return segments_.size() > allowed ? segments_[segments_.size() - allowed].first : 0;
+}
+
+}  // namespace tercet::host

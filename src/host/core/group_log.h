@@ -1,0 +1,84 @@
+// The log that all of a host's seats share: one sync for whatever is waiting.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "common/model/residency.h"
+#include "common/runtime/lifetime.h"
+#include "common/runtime/loop.h"
+#include "host/storage/log.h"
+#include "protocol/follower/seat_log.h"
+
+namespace tercet::host {
+
+class GroupLog {
+ public:
+  using Ticket = protocol::Ticket;
+
+  struct Handler {
+    std::function<void(Ticket)> on_synced;
+    std::function<void(const Error&)> on_failure;
+  };
+
+  // What the log holds of one guest.
+  struct Records {
+    std::optional<Residency> residency;  // The last that was written.
+    protocol::SeatLog log;
+  };
+
+  GroupLog(Loop& loop, size_t segment_size, Handler handler)
+      : loop_(loop), segment_size_(segment_size), handler_(std::move(handler)) {}
+
+  // Blocks.
+  Result<std::map<GuestId, Records>> open(Disk& disk);
+
+  Ticket write(GuestId guest, const protocol::LogRecord& record);
+  Ticket write_residency(const Residency& residency);
+  // Voids all that was written of this guest.
+  Ticket write_erasure(GuestId guest);
+  // Of the last write so far.
+  Ticket latest_ticket() const { return block_.empty() ? ticket_ - 1 : ticket_; }
+  bool is_durable(Ticket ticket) const { return ticket < ticket_ - committing_; }
+
+  bool can_commit() const { return !committing_ && !block_.empty(); }
+  // Starts a sync, after which everything older than `oldest_needed` may go.
+  void commit(Ticket oldest_needed);
+  // The oldest write that such a commit would leave on the disk.
+  Ticket first_retained(Ticket oldest_needed) const;
+
+  // Writes older than this pin far more of the disk than the `live_bytes` that the seats need.
+  Ticket overdue_before(size_t live_bytes) const;
+
+  uint64_t syncs() const { return syncs_; }
+  uint64_t bytes_written() const { return bytes_written_; }
+
+ private:
+  struct SegmentStart {
+    storage::Segment segment;
+    Ticket first;
+  };
+
+  void discard_before(storage::Segment first_needed);
+  void note_segment(storage::Segment segment, Ticket ticket);
+
+  Loop& loop_;
+  const size_t segment_size_;
+  const Handler handler_;
+  std::shared_ptr<storage::Log> log_;
+  std::deque<SegmentStart> segments_;
+  RealTime segment_since_;
+
+  Bytes block_;
+  std::shared_ptr<Bytes> committed_ = std::make_shared<Bytes>();
+  Ticket ticket_ = 1;  // Of `block_`.
+  bool committing_ = false;
+
+  uint64_t syncs_ = 0;
+  uint64_t bytes_written_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace tercet::host

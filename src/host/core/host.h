@@ -1,0 +1,125 @@
+// A host: the replicas that sit here, their one log, and the links that gateways open to it.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/model/assignment.h"
+#include "common/model/record.h"
+#include "common/model/spec.h"
+#include "common/runtime/disk.h"
+#include "host/core/inventory.h"
+#include "host/core/resident.h"
+
+namespace tercet::host {
+
+struct HostCounters {
+  uint64_t replicas = 0;
+  uint64_t kept_replicas = 0;  // On the disk, and served to nobody.
+  uint64_t frames_sent = 0;
+  uint64_t frames_received = 0;
+  uint64_t syncs = 0;
+  uint64_t log_bytes = 0;
+  uint64_t snapshot_bytes_supplied = 0;
+};
+
+class Host {
+ public:
+  struct Options {
+    HostId id;
+    Address listen;
+    size_t segment_size = 8 << 20;
+    // Finds a module by its hash, however long that takes.
+    Programs::Fetch fetch_module;
+    // How far that has come. Optional.
+    Programs::BytesFetched bytes_fetched;
+    // The disk failed. The host has closed its links and will do nothing more.
+    std::function<void(const Error&)> on_failure;
+    // Something that the operator should know of, though the host goes on.
+    std::function<void(const std::string&)> on_warning;
+    // After the first set_residencies(), and whenever the report has changed.
+    std::function<void(const InventoryReport&)> on_inventory;
+  };
+
+  // Reads the disk, and listens. It serves no guest until set_residencies().
+  static Result<std::unique_ptr<Host>> open(Loop& loop, Network& network, Disk& disk,
+                                            Options options);
+
+  Address address() const { return address_; }
+
+  // All of both that etcd holds. Whatever else the disk holds is kept, and served to nobody. The
+  // first call must come from a linearizable read made after this process started, for that is what
+  // fences old gateways.
+  void set_residencies(std::vector<Residency> residencies, std::vector<Tombstone> tombstones = {});
+
+  // Null to stop recording.
+  void set_recorder(record::Recorder* recorder);
+  HostCounters counters() const;
+
+  // Fault injection: flips a bit in the memory of this guest's replica. False if there is none.
+  bool corrupt(GuestId guest);
+
+ private:
+  // After its Hello it is an uplink or an upload.
+  struct Connection {
+    std::unique_ptr<Link> link;
+    std::optional<Uplink> uplink;
+    std::optional<Upload> upload;
+    RealTime heard_at;
+    unsigned silent_patrols = 0;
+  };
+  using Connections = std::list<Connection>;
+
+  Host(Loop& loop, Network& network, Disk& disk, Options options);
+  void reconcile();
+  void serve(const Residency& residency);
+  void report_inventory();
+  Resident* resident_of(GuestId guest) const;
+
+  void accept(std::unique_ptr<Link> link);
+  void on_message(Connections::iterator connection, const SharedBytes& message);
+  bool greet(Connections::iterator connection, const SharedBytes& message);
+  bool on_frame(Uplink& uplink, const SharedBytes& frame);
+  void close(Connections::iterator connection);
+
+  void stir();
+  void attend();
+  void expect_frames(RealTime now);
+  void commit();
+  void patrol();
+  void stop(const Error& error);
+  void warn(const std::string& message) const;
+
+  Loop& loop_;
+  const Options options_;
+  GroupLog log_;
+  Programs programs_;
+  const Premises premises_;
+
+  Inventory inventory_;
+  std::vector<Residency> residencies_;
+  std::optional<InventoryReport> reported_;  // Empty until etcd has spoken.
+  bool awaits_files_ = false;                // Some guest may serve, and does not yet.
+  std::map<GuestId, std::unique_ptr<Resident>> residents_;
+
+  std::unique_ptr<Listener> listener_;
+  Address address_;
+  Connections connections_;
+
+  Duration shortest_tick_{};
+  RealTime gather_until_;
+  bool stirred_ = false;
+  bool stopped_ = false;
+  std::unique_ptr<Timer> report_timer_;
+  std::optional<RealTime> report_timer_set_for_;
+  std::unique_ptr<Timer> patrol_timer_;
+  record::Recorder* recorder_ = nullptr;
+  HostCounters counters_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tercet::host

@@ -1,0 +1,169 @@
+#include "host/core/inventory.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "common/base/codec.h"
+#include "common/base/probe.h"
+
+namespace tercet::host {
+
+Result<> Inventory::read_disk() {
+  auto found = log_.open(disk_);
+  TERCET_TRY(found);
+  const auto guests = storage::SnapshotFile::list(disk_);
+  TERCET_TRY(guests);
+  for (const GuestId guest : *guests) {
+    auto file = storage::SnapshotFile::open(disk_, guest);
+    TERCET_TRY(file);
+    const auto vault = std::make_shared<Vault>(loop_, disk_, guest, std::move(*file));
+    vaults_[guest] = vault;
+    find_or_add(guest);
+  }
+  for (auto& [guest, records] : *found) {
+    Replica& replica = find_or_add(guest);
+    replica.residency = std::move(records.residency);
+    replica.log = std::move(records.log);
+  }
+  return {};
+}
+
+Inventory::Replica& Inventory::find_or_add(GuestId guest) {
+  const auto [at, is_new] = replicas_.try_emplace(guest);
+  Replica& replica = at->second;
+  if (!is_new) return replica;
+  std::erase_if(vaults_, [](const auto& item) { return item.second.expired(); });
+  replica.log.emplace();
+  replica.vault = vaults_[guest].lock();
+  if (!replica.vault) {
+    vaults_[guest] = replica.vault = std::make_shared<Vault>(loop_, disk_, guest, nullptr);
+  }
+  return replica;
+}
+
+// Deleting.
+
+std::vector<GuestId> Inventory::obey(const std::vector<Tombstone>& tombstones) {
+  std::erase_if(erasures_, [&](const auto& item) {
+    return std::ranges::count(tombstones, item.second.tombstone) == 0;
+  });
+  std::vector<GuestId> erased;
+  for (const Tombstone& tombstone : tombstones) {
+    const auto [at, is_new] = erasures_.try_emplace(tombstone.guest, Erasure{tombstone});
+    if (!is_new) continue;
+    const std::optional<Residency>& residency = find_or_add(tombstone.guest).residency;
+    if (residency && !tombstone.ends(*residency)) {
+      TERCET_PROBE("host: ignored the tombstone of an earlier replica");
+      continue;
+    }
+    at->second.has_snapshot = true;
+    at->second.logged = erase(tombstone.guest, [this, tombstone] {
+      const auto erasure = erasures_.find(tombstone.guest);
+      if (erasure == erasures_.end() || erasure->second.tombstone != tombstone) return;
+      erasure->second.has_snapshot = false;
+      handler_.on_snapshot_erased();
+    });
+    erased.push_back(tombstone.guest);
+  }
+  return erased;
+}
+
+protocol::Ticket Inventory::erase(GuestId guest, Task on_snapshot_erased) {
+  const auto done = [this, on_snapshot_erased](const Result<>& erased) {
+    erased ? on_snapshot_erased() : handler_.on_disk_failure(erased.error());
+  };
+  replicas_.extract(guest).mapped().vault->erase(lifetime_.guard(done));
+  return log_.write_erasure(guest);
+}
+
+// Serving, or keeping.
+
+bool Inventory::accept(const Residency& residency) {
+  if (residency.suspended) return false;
+  Replica& replica = find_or_add(residency.spec.id);
+  if (replica.residency && !residency.follows(*replica.residency)) {
+    TERCET_PROBE("host: etcd is older than a replica");
+    return false;
+  }
+  if (!replica.residency || encode(*replica.residency) != encode(residency)) {
+    replica.residency = residency;
+    replica.residency_written = log_.write_residency(residency);
+  }
+  return replica.accepted = true;
+}
+
+// A seat takes all that it starts with for durable.
+std::optional<Inventory::Files> Inventory::take(GuestId guest) {
+  Replica& replica = replicas_.at(guest);
+  const bool was_running = replica.log_through != 0;
+  if (was_running && (!log_.is_durable(replica.log_through) || replica.vault->is_busy())) {
+    return std::nullopt;
+  }
+  return Files{*std::exchange(replica.log, std::nullopt), replica.vault};
+}
+
+void Inventory::keep(GuestId guest, std::optional<protocol::SeatLog> log) {
+  Replica& replica = replicas_.at(guest);
+  replica.accepted = false;
+  if (log) {
+    replica.log = std::move(log);
+    replica.log_from = 0;
+    replica.log_through = log_.latest_ticket();
+  }
+  // It was given a seat, and never anything to put in it.
+  if (replica.log->empty() && !replica.vault->reader() && !replica.vault->is_busy()) {
+    erase(guest, [] {});
+  }
+}
+
+std::vector<GuestId> Inventory::guests() const {
+  std::vector<GuestId> guests;
+  for (const auto& [guest, replica] : replicas_) guests.push_back(guest);
+  return guests;
+}
+
+// The log.
+
+size_t Inventory::log_weight() const {
+  size_t weight = 0;
+  for (const auto& [guest, replica] : replicas_) weight += replica.log ? replica.log->weight() : 0;
+  return weight;
+}
+
+protocol::Ticket Inventory::rewrite_logs(protocol::Ticket overdue) {
+  auto oldest_needed = std::numeric_limits<protocol::Ticket>::max();
+  for (auto& [guest, replica] : replicas_) {
+    if (!replica.log) continue;
+    if (replica.log_from < overdue) {
+      TERCET_PROBE("host: rewrote a kept replica's log");
+      replica.log_from = protocol::write_whole(
+          *replica.log, [this, id = guest](const auto& record) { return log_.write(id, record); });
+    }
+    oldest_needed = std::min(oldest_needed, replica.log_from);
+  }
+  return oldest_needed;
+}
+
+void Inventory::rewrite_residencies(protocol::Ticket first_retained) {
+  for (auto& [guest, replica] : replicas_) {
+    if (replica.residency && replica.residency_written < first_retained) {
+      replica.residency_written = log_.write_residency(*replica.residency);
+    }
+  }
+}
+
+InventoryReport Inventory::report() const {
+  InventoryReport report;
+  for (const auto& [guest, replica] : replicas_) {
+    if (replica.accepted) continue;
+    const Residency last = replica.residency.value_or(Residency{});
+    report.kept.push_back({guest, last.spec.name, last.epoch, last.version, last.lineage});
+  }
+  for (const auto& [guest, erasure] : erasures_) {
+    if (erasure.has_snapshot || !log_.is_durable(erasure.logged)) continue;
+    report.settled.push_back(erasure.tombstone);
+  }
+  return report;
+}
+
+}  // namespace tercet::host

@@ -1,0 +1,88 @@
+// Which guests this host's disk holds, and under which residency each last served.
+//
+// It alone deletes a replica, and only for a tombstone. A replica that may not serve is *kept*: its
+// snapshot stays, and its log stays here in memory, to be written again as segments are reused.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "common/model/residency.h"
+#include "host/core/group_log.h"
+#include "host/core/vault.h"
+
+namespace tercet::host {
+
+class Inventory {
+ public:
+  struct Handler {
+    Task on_snapshot_erased;
+    std::function<void(const Error&)> on_disk_failure;
+  };
+  // What a replica starts from.
+  struct Files {
+    protocol::SeatLog log;
+    std::shared_ptr<Vault> vault;
+  };
+
+  Inventory(Loop& loop, Disk& disk, GroupLog& log, Handler handler)
+      : loop_(loop), disk_(disk), log_(log), handler_(std::move(handler)) {}
+
+  // Blocks. All that it finds is kept, until it is taken.
+  Result<> read_disk();
+
+  // Takes all that etcd holds now. Returns the guests whose replicas it has just begun to delete.
+  std::vector<GuestId> obey(const std::vector<Tombstone>& tombstones);
+  // Whether the guest may serve under `residency`. If so, that goes to the disk.
+  bool accept(const Residency& residency);
+  // For a guest that is accepted and does not run. Empty while a replica that was kept a moment ago
+  // is still being written: ask again.
+  std::optional<Files> take(GuestId guest);
+  // The guest may not serve. `log` is its seat's, if it was running.
+  void keep(GuestId guest, std::optional<protocol::SeatLog> log = std::nullopt);
+  std::vector<GuestId> guests() const;
+
+  // For the log's next commit.
+  size_t log_weight() const;
+  // Writes again what is older than `overdue`, and returns the oldest write that is still needed.
+  protocol::Ticket rewrite_logs(protocol::Ticket overdue);
+  // Writes again the residencies that are older than `first_retained`.
+  void rewrite_residencies(protocol::Ticket first_retained);
+
+  bool has_tombstones() const { return !erasures_.empty(); }
+  InventoryReport report() const;
+
+ private:
+  struct Replica {
+    std::optional<Residency> residency;  // Empty if the log was damaged.
+    protocol::Ticket residency_written = 0;
+    std::shared_ptr<Vault> vault;
+    bool accepted = false;
+
+    std::optional<protocol::SeatLog> log;  // Empty while its seat has it.
+    protocol::Ticket log_from = 0;         // No older write is needed,
+    protocol::Ticket log_through = 0;      // and no later one was made.
+  };
+  struct Erasure {
+    Tombstone tombstone;
+    protocol::Ticket logged = 0;
+    bool has_snapshot = false;
+  };
+
+  Replica& find_or_add(GuestId guest);
+  protocol::Ticket erase(GuestId guest, Task on_snapshot_erased);
+
+  Loop& loop_;
+  Disk& disk_;
+  GroupLog& log_;
+  const Handler handler_;
+  std::map<GuestId, Replica> replicas_;
+  std::map<GuestId, Erasure> erasures_;
+  // A vault outlives its replica until its jobs are done, and the guest may be back before that.
+  std::map<GuestId, std::weak_ptr<Vault>> vaults_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tercet::host

@@ -1,0 +1,133 @@
+#include "host/core/transfer.h"
+
+#include "common/base/check.h"
+#include "common/base/probe.h"
+#include "protocol/core/frame.h"
+
+namespace tercet::host {
+namespace {
+
+constexpr size_t kPartsInFlight = 32;
+constexpr Duration kPatience = 600ms;
+// The supplier reads and checks the whole core before it sends any of it.
+constexpr Duration kPatiencePerCoreByte = 20ns;
+
+struct Header {
+  Checkpoint checkpoint;
+  uint32_t core_size = 0;
+
+  TERCET_FIELDS(checkpoint, core_size)
+};
+
+}  // namespace
+
+Upload::Upload(Loop& loop, Link& link, storage::SnapshotReader reader, uint64_t& bytes_sent,
+               OnUnreadable on_unreadable)
+    : loop_(loop),
+      link_(link),
+      reader_(std::make_shared<PartReader>(reader)),
+      bytes_sent_(bytes_sent),
+      on_unreadable_(std::move(on_unreadable)) {
+  link_.send(encode(Header{reader.checkpoint(), static_cast<uint32_t>(reader.core_size())}));
+  read_next();
+}
+
+void Upload::on_part_taken() {
+  if (in_flight_ > 0) --in_flight_;
+  read_next();
+}
+
+void Upload::read_next() {
+  if (reading_ || in_flight_ == kPartsInFlight) return;
+  reading_ = true;
+  offload(
+      loop_, Lane::kBulk, [reader = reader_] { return reader->next(); },
+      lifetime_.guard([this](Result<Bytes> message) {
+        if (!message) return OnUnreadable(on_unreadable_)(message.error());
+        reading_ = message->empty();
+        ++in_flight_;
+        bytes_sent_ += message->size();
+        link_.send(std::move(*message));
+        read_next();
+      }));
+}
+
+Download::Download(Loop& loop, Network& network, Vault& vault, AwaitProgram await_program,
+                   const GuestSpec& spec, protocol::Rebuild order, Handler handler)
+    : loop_(loop),
+      network_(network),
+      vault_(vault),
+      await_program_(std::move(await_program)),
+      spec_(spec),
+      order_(std::move(order)),
+      handler_(std::move(handler)),
+      patience_(loop.make_timer([this] { try_next_supplier(); })) {
+  TERCET_CHECK(!order_.suppliers.empty());
+  try_next_supplier();
+}
+
+void Download::try_next_supplier() {
+  if (next_supplier_ == order_.suppliers.size()) return Task(handler_.on_no_supplier)();
+  if (next_supplier_ > 0) TERCET_PROBE("host: tried a second supplier");
+  const Member& supplier = order_.suppliers[next_supplier_++];
+
+  attempt_.renew();
+  checkpoint_.reset();
+  parts_queued_ = 0;
+  import_ = vault_.begin_import(spec_);
+  link_ = network_.connect(supplier.address);
+  link_->start({[this](SharedBytes message) { on_message(std::move(message)); },
+                [this] { try_next_supplier(); }});
+  link_->send(protocol::encode_hello({supplier.host, {{spec_.id, order_.at_least}}}));
+  expect_message();
+}
+
+// While parts wait for our own disk, silence is not the supplier's fault.
+void Download::expect_message(Duration extra_patience) {
+  if (link_ && parts_queued_ == 0) {
+    patience_->set(loop_.now() + kPatience + extra_patience);
+  } else {
+    patience_->cancel();
+  }
+}
+
+void Download::on_message(SharedBytes message) {
+  if (!checkpoint_) {
+    const auto header = decode<Header>(message);
+    if (!header || header->checkpoint.index < order_.at_least) return try_next_supplier();
+    checkpoint_ = header->checkpoint;
+    handler_.on_received(header->core_size);
+    return expect_message(header->core_size * kPatiencePerCoreByte);
+  }
+  if (!message.empty()) {
+    ++parts_queued_;
+    handler_.on_received(message.size());
+    vault_.import_part(import_, std::move(message), attempt_.guard([this](Vault::Imported<> added) {
+      if (!added) return on_error(added.error());
+      --parts_queued_;
+      if (link_) link_->send({});
+      expect_message();
+    }));
+  } else {
+    link_.reset();
+    await_program_(attempt_.guard([this](SharedProgram program) { finish(std::move(program)); }));
+  }
+  expect_message();
+}
+
+void Download::finish(SharedProgram program) {
+  vault_.finish_import(import_, std::move(program), *checkpoint_,
+                       attempt_.guard([this](auto replica) {
+                         if (!replica) return on_error(replica.error());
+                         const auto on_done = handler_.on_done;
+                         on_done(Checkpoint(*checkpoint_), std::move(*replica));
+                       }));
+}
+
+void Download::on_error(const Vault::ImportError& error) {
+  if (error.fault == Vault::ImportFault::kDisk) return handler_.on_disk_failure(error.error);
+  TERCET_PROBE("host: was sent a bad snapshot");
+  try_next_supplier();
+}
+
+}  // namespace tercet::host

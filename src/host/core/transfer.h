@@ -1,0 +1,83 @@
+// A snapshot's way from one host's disk to another's. It never touches the supplier's replica, so
+// the supplier's timing is not disturbed.
+//
+// After the receiver's Hello, the supplier sends a header, then the parts of each piece, then an
+// empty message. The receiver sends an empty message for each part that it has dealt with.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "common/runtime/lifetime.h"
+#include "common/runtime/network.h"
+#include "host/core/snapshot_parts.h"
+#include "host/core/vault.h"
+#include "protocol/core/messages.h"
+
+namespace tercet::host {
+
+class Upload {
+ public:
+  // The snapshot proved to be damaged. It may destroy the upload.
+  using OnUnreadable = std::function<void(const Error&)>;
+
+  Upload(Loop& loop, Link& link, storage::SnapshotReader reader, uint64_t& bytes_sent,
+         OnUnreadable on_unreadable);
+
+  void on_part_taken();
+
+ private:
+  void read_next();
+
+  Loop& loop_;
+  Link& link_;
+  std::shared_ptr<PartReader> reader_;
+  uint64_t& bytes_sent_;
+  OnUnreadable on_unreadable_;
+  size_t in_flight_ = 0;
+  bool reading_ = false;  // Stays set after the last part.
+  Lifetime lifetime_;
+};
+
+// Tries each supplier in turn. Any callback may destroy it.
+class Download {
+ public:
+  struct Handler {
+    std::function<void(const Checkpoint&, std::unique_ptr<replica::Replica>)> on_done;
+    std::function<void(size_t bytes)> on_received;  // This one may not.
+    Task on_no_supplier;
+    std::function<void(const Error&)> on_disk_failure;
+  };
+
+  // Calls back once the guest's module is loaded, which goes on while the snapshot comes.
+  using AwaitProgram = std::function<void(std::function<void(SharedProgram)>)>;
+
+  Download(Loop& loop, Network& network, Vault& vault, AwaitProgram await_program,
+           const GuestSpec& spec, protocol::Rebuild order, Handler handler);
+
+ private:
+  void try_next_supplier();
+  void on_message(SharedBytes message);
+  void finish(SharedProgram program);
+  void on_error(const Vault::ImportError& error);
+  void expect_message(Duration extra_patience = 0ns);
+
+  Loop& loop_;
+  Network& network_;
+  Vault& vault_;
+  const AwaitProgram await_program_;
+  const GuestSpec& spec_;
+  const protocol::Rebuild order_;
+  const Handler handler_;
+  const std::unique_ptr<Timer> patience_;
+
+  size_t next_supplier_ = 0;
+  std::unique_ptr<Link> link_;
+  std::optional<Checkpoint> checkpoint_;
+  std::shared_ptr<Vault::Import> import_;
+  size_t parts_queued_ = 0;
+  Lifetime attempt_;
+};
+
+}  // namespace tercet::host

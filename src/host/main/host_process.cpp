@@ -1,0 +1,114 @@
+// `tercet host`: a Host on a real disk, told of its guests by a HostAgent.
+#include "host/main/host_process.h"
+
+#include "cluster/membership/host_agent.h"
+#include "host/core/host.h"
+#include "host/main/deed.h"
+#include "host/main/heap.h"
+#include "node/core/node.h"
+#include "node/core/recording.h"
+#include "platform/net/folder_disk.h"
+
+namespace tercet::node {
+namespace {
+
+class HostRole final : public Role {
+ public:
+  HostRole(Node& node, const HostOptions& options) : node_(node), options_(options) {}
+
+  Result<> start() {
+    TERCET_TRY(node_.check_link_exposure());
+    auto disk = net::open_disk(options_.data_dir, node_.faults());
+    TERCET_TRY(disk);
+    disk_ = std::move(*disk);
+
+    host::Host::Options options{.id = HostId{options_.id}, .listen = options_.listen};
+    options.fetch_module = [this](const std::string& hash, std::function<void(Bytes)> done) {
+      agent_->fetch_module(hash, std::move(done));
+    };
+    options.bytes_fetched = [this](const std::string& hash) { return agent_->bytes_fetched(hash); };
+    options.on_warning = [this](const std::string& warning) { node_.log().warning(warning); };
+    options.on_inventory = [this](const InventoryReport& report) { agent_->publish(report); };
+    // Exiting tells the gateways and the controller at once, and they move the replicas.
+    options.on_failure = [this](const Error& error) {
+      node_.give_up({fmt::format("the disk failed: {}. Mend it, then restart", error.message)});
+    };
+    auto host = host::Host::open(node_.loop(), node_.network(), *disk_, std::move(options));
+    TERCET_TRY(host);
+    host_ = std::move(*host);
+
+    recording_.emplace(node_, [this](record::Recorder* to) { host_->set_recorder(to); });
+    cluster::Context context = node_.context();
+    context.max_backoff = options_.etcd_backoff;
+    deed_.emplace(context, options_.data_dir);
+    agent_.emplace(context, self(), std::bind_front(&HostRole::adopt, this));
+    return {};
+  }
+
+  bool ready() const override { return adopted_ && agent_->ready(); }
+  bool corrupt(GuestId guest) override { return host_->corrupt(guest); }
+
+  void count(api::NodeCounters& into) const override {
+    const host::HostCounters counters = host_->counters();
+    into.replicas = counters.replicas;
+    into.frames_sent = counters.frames_sent;
+    into.frames_received = counters.frames_received;
+    into.syncs = counters.syncs;
+    into.log_bytes = counters.log_bytes;
+    into.snapshot_bytes_supplied = counters.snapshot_bytes_supplied;
+  }
+
+  void measure(Metrics& metrics) const override {
+    const host::HostCounters counters = host_->counters();
+    metrics.gauge("tercet_host_replicas", "Replicas here, newcomers included.", counters.replicas);
+    metrics.gauge("tercet_host_kept_replicas", "Replicas on the disk that etcd does not let serve.",
+                  counters.kept_replicas);
+    metrics.counter("tercet_host_frames_sent_total", "Frames sent.", counters.frames_sent);
+    metrics.counter("tercet_host_frames_received_total", "Frames received.",
+                    counters.frames_received);
+    metrics.counter("tercet_host_syncs_total", "Syncs of the log.", counters.syncs);
+    metrics.counter("tercet_host_log_bytes_total", "Bytes written to the log.", counters.log_bytes);
+    metrics.counter("tercet_host_snapshot_bytes_supplied_total",
+                    "Bytes of snapshots sent to other hosts.", counters.snapshot_bytes_supplied);
+  }
+
+ private:
+  cluster::HostRecord self() const {
+    cluster::HostRecord record;
+    node_.describe(record);
+    record.address = node_.advertised(host_->address());
+    record.data_dir = std::filesystem::absolute(options_.data_dir);
+    record.slots = options_.slots;
+    record.memory_mib = options_.memory_mib;
+    record.mips = options_.mips;
+    return record;
+  }
+
+  void adopt(std::vector<Residency> residencies, std::vector<Tombstone> tombstones) {
+    const Result<bool> ours = deed_->matches(agent_->deed());
+    if (!ours) return node_.give_up(ours.error());
+    if (!*ours) return;
+    adopted_ = true;
+    host_->set_residencies(std::move(residencies), std::move(tombstones));
+  }
+
+  Node& node_;
+  const HostOptions& options_;
+  HeapTrimmer heap_{node_.loop()};
+  std::unique_ptr<Disk> disk_;
+  std::unique_ptr<host::Host> host_;
+  std::optional<Recording> recording_;
+  std::optional<Deed> deed_;
+  std::optional<cluster::HostAgent> agent_;
+  bool adopted_ = false;
+};
+
+}  // namespace
+
+Result<> run_host(const HostOptions& options) {
+  // Hosts are many, and the controller tells one whose watch has stalled, so they seldom ask.
+  return Node::run<HostRole>(
+      options, {.role = "host", .guest_threads = options.threads, .etcd_probe_interval = 30s});
+}
+
+}  // namespace tercet::node

@@ -1,0 +1,25 @@
+// A host as a process, with real sockets, clocks and threads.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "common/base/result.h"
+#include "common/base/time.h"
+#include "node/core/options.h"
+
+namespace tercet::node {
+
+struct HostOptions : NodeOptions {
+  std::string data_dir;
+  uint32_t slots = 12;
+  uint32_t memory_mib = 0;
+  uint32_t mips = 0;
+  uint32_t threads = 0;
+  Duration etcd_backoff = 3s;
+};
+
+// Runs until SIGTERM or SIGINT, or until it cannot go on.
+Result<> run_host(const HostOptions& options);
+
+}  // namespace tercet::node

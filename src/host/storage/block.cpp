@@ -1,0 +1,73 @@
+#include "host/storage/block.h"
+
+#include <bit>
+#include <cstring>
+#include <limits>
+
+#include "common/base/check.h"
+#include "common/base/hash.h"
+
+namespace tercet::storage {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+
+template <class Number>
+void append_fixed(Bytes& out, Number number) {
+  out.append(reinterpret_cast<const char*>(&number), sizeof number);
+}
+
+template <class Number>
+Number fixed_at(ByteView in, size_t offset) {
+  Number number;
+  std::memcpy(&number, in.data() + offset, sizeof number);
+  return number;
+}
+
+}  // namespace
+
+Chain append_block(Bytes& out, Chain before, ByteView payload) {
+  TERCET_CHECK(payload.size() <= std::numeric_limits<uint32_t>::max());
+  const Chain after = checksum(payload, before);
+  append_fixed(out, static_cast<uint32_t>(payload.size()));
+  append_fixed(out, after);
+  out.append(payload);
+  return after;
+}
+
+uint64_t claimed_block_size(ByteView header) {
+  return kBlockHeaderSize + fixed_at<uint32_t>(header, 0);
+}
+
+std::optional<Block> parse_block(ByteView in, Chain before) {
+  if (in.size() < kBlockHeaderSize || in.size() < claimed_block_size(in)) return std::nullopt;
+  const Block block{in.substr(kBlockHeaderSize, fixed_at<uint32_t>(in, 0)), fixed_at<Chain>(in, 4)};
+  if (checksum(block.payload, before) != block.chain) return std::nullopt;
+  return block;
+}
+
+Chain append_preamble(Bytes& out, const Format& format, uint64_t subject, Chain follows) {
+  Bytes payload(format.magic);
+  append_fixed(payload, format.version);
+  append_fixed(payload, subject);
+  append_fixed(payload, follows);
+  return append_block(out, 0, payload);
+}
+
+Result<std::optional<Preamble>> parse_preamble(ByteView in, const Format& format,
+                                               const std::string& file_name) {
+  const std::optional<Block> block = parse_block(in, 0);
+  if (!block || block->size() != Preamble::kSize || !block->payload.starts_with(format.magic)) {
+    return std::nullopt;
+  }
+  if (const auto version = fixed_at<uint32_t>(block->payload, 8); version != format.version) {
+    return fail(
+        "{} is in format version {}, and this program reads version {}: run the release that "
+        "wrote it, or drain the host and start it on an empty folder",
+        file_name, version, format.version);
+  }
+  return Preamble{fixed_at<uint64_t>(block->payload, 12), fixed_at<Chain>(block->payload, 20),
+                  block->chain};
+}
+
+}  // namespace tercet::storage

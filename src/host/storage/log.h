@@ -1,0 +1,64 @@
+// A host's one log: a sequence of checksummed blocks in segment files. See docs/formats.md.
+// Calls block, and one thread at a time may make them.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "common/base/result.h"
+#include "common/runtime/disk.h"
+#include "host/storage/block.h"
+
+namespace tercet::storage {
+
+// Segments are numbered in the order written.
+using Segment = uint64_t;
+
+class Log {
+ public:
+  struct Options {
+    size_t segment_size = 8 << 20;
+  };
+  using Visitor = std::function<void(Segment, SharedBytes block)>;
+
+  // Replays the blocks in order, up to the first that is torn or damaged. That one and all after
+  // it are gone for good, so a damaged log is merely an old one. All that was replayed is durable.
+  static Result<std::unique_ptr<Log>> open(Disk& disk, Options options, const Visitor& visit);
+
+  // Writes one block of any size and syncs it. After one failure, every commit fails.
+  Result<Segment> commit(ByteView block);
+
+  // The next commit begins a segment, however little the current one holds.
+  void end_segment() { file_.reset(); }
+
+  // The segments before `first_needed` may be reused or removed, oldest first.
+  Result<> discard_before(Segment first_needed);
+
+ private:
+  Log(Disk& disk, Options options) : disk_(disk), options_(options) {}
+
+  Result<bool> replay(Segment segment, const Visitor& visit);
+  Result<> settle_tail();
+  Result<> begin_segment();
+  Result<> append(ByteView block);
+  Result<> discard_oldest();
+
+  Disk& disk_;
+  const Options options_;
+  std::optional<Error> failure_;
+
+  Segment oldest_ = 1;
+  Segment current_ = 0;
+  Segment spares_ = 0;  // Discarded files, already named as the segments after the current one.
+  bool busy_ = false;   // The segment before the current one was filled.
+
+  std::unique_ptr<File> file_;  // Of the current segment. Null if the next commit begins one.
+  uint64_t end_ = 0;            // Where its next block goes.
+  uint64_t written_ = 0;        // Its size. Writing below this changes no metadata.
+  Chain chain_ = 0;
+  Bytes buffer_;  // The latest write.
+};
+
+}  // namespace tercet::storage

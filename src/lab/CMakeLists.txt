@@ -1,1 +1,0 @@
-tercet_add_folders(.)

@@ -1,1 +1,0 @@
-tercet_library(audit tercet::record absl::flat_hash_map)

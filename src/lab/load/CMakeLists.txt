@@ -1,1 +1,0 @@
-tercet_library(load tercet::http)

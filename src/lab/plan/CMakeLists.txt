@@ -1,1 +1,0 @@
-tercet_library(plan tercet::placement)

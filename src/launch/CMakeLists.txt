@@ -1,1 +1,0 @@
-tercet_library(launch tercet::client tercet::node)

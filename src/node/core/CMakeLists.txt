@@ -1,0 +1,9 @@
+tercet_library(
+  absl::strings
+  prometheus-cpp::core
+  spdlog::spdlog
+  tercet::cluster::api
+  tercet::cluster::membership
+  tercet::platform::etcd
+  tercet::platform::trace
+)

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "cluster/api/requests.h"
+#include "platform/net/faults.h"
+
+namespace tercet::node {
+
+// Makes `wanted` the node's only fault. Corruption is left to the host.
+Result<> inject(net::Faults& faults, const api::Fault& wanted);
+
+}  // namespace tercet::node

@@ -1,0 +1,231 @@
+#include "node/core/node.h"
+
+#include <unistd.h>
+
+#include <csignal>
+#include <ctime>
+#include <fstream>
+
+#include "cluster/membership/uplink.h"
+#include "node/core/credentials.h"
+#include "node/core/injection.h"
+#include "node/core/restart.h"
+#include "platform/etcd/etcd_store.h"
+#include "platform/net/address.h"
+
+namespace tercet::node {
+namespace {
+
+double cpu_seconds() {
+  timespec used{};
+  ::clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
+  return static_cast<double>(used.tv_sec) + static_cast<double>(used.tv_nsec) / 1e9;
+}
+
+uint64_t resident_bytes() {
+  uint64_t mapped_pages = 0;
+  uint64_t resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
+  return resident_pages * ::sysconf(_SC_PAGESIZE);
+}
+
+}  // namespace
+
+std::string this_machine() {
+  char name[256] = {};
+  ::gethostname(name, sizeof name - 1);
+  return name;
+}
+
+std::string reachable_name(const std::string& host) {
+  return host == "0.0.0.0" || host == "::" ? this_machine() : host;
+}
+
+Node::Node(NodeOptions options, const Settings& settings)
+    : options_(std::move(options)),
+      role_name_(settings.role),
+      log_(settings.role, options_.id),
+      loop_({.guest_threads = settings.guest_threads, .bulk_threads = settings.bulk_threads}),
+      incarnation_(cluster::draw_incarnation(loop_)) {}
+
+Result<std::unique_ptr<Node>> Node::open(NodeOptions options, const Settings& settings) {
+  TERCET_TRY(cluster::check_name(settings.role, options.id));
+  Result<net::HostPort> listen = net::parse_address(options.listen);
+  TERCET_TRY(listen);
+  if (options.machine.empty()) options.machine = this_machine();
+  if (options.admin.empty()) {
+    if (listen->port != 0) ++listen->port;
+    options.admin = listen->address();
+  }
+
+  std::unique_ptr<Node> node(new Node(std::move(options), settings));
+  TERCET_TRY(node->join_network(settings));
+  TERCET_TRY(node->open_admin_port(settings.largest_request));
+  return node;
+}
+
+Result<> Node::join_network(const Settings& settings) {
+  std::shared_ptr<net::Tls> link_tls;
+  if (uses_tls()) {
+    const net::TlsFiles files = Credentials{options_.credentials}.tls_files();
+    const auto for_peers = net::Tls::for_peers(files);
+    if (!for_peers) return fail("{}. `tercet credentials` makes them", for_peers.error().message);
+    const auto for_client = net::Tls::for_client(files);
+    TERCET_TRY(for_client);
+    link_tls = *for_peers;
+    client_tls_ = *for_client;
+  }
+  for (const std::string& endpoint : options_.etcd) {
+    const Result<net::Origin> origin = net::parse_origin(endpoint);
+    TERCET_TRY(origin);
+    TERCET_TRY(check_exposure(origin->server.address(), origin->secure && uses_tls(),
+                              "--credentials and an https URL for etcd"));
+  }
+
+  if (options_.allow_inject) faults_ = std::make_unique<net::Faults>(loop_);
+  network_ = std::make_unique<net::TcpNetwork>(
+      loop_, net::TcpNetwork::Options{options_.id, link_tls, faults()});
+  auto store = etcd::open_store(loop_, {.endpoints = options_.etcd,
+                                        .tls = client_tls_,
+                                        .faults = faults(),
+                                        .probe_interval = settings.etcd_probe_interval,
+                                        .hedge_after = settings.etcd_hedge_after});
+  TERCET_TRY(store);
+  store_ = std::move(*store);
+  return {};
+}
+
+Result<> Node::open_admin_port(size_t largest_request) {
+  TERCET_TRY(check_exposure(options_.admin, uses_tls(), "--credentials"));
+  const Credentials credentials{options_.credentials};
+  if (!options_.credentials.empty()) {
+    const Result<std::string> token = credentials.operator_token();
+    TERCET_TRY(token);
+    operator_token_ = *token;
+  }
+  router_.emplace(operator_token_);
+
+  http::Server::Options server{.limits = {.body = largest_request, .connections = 1024}};
+  // On loopback there is nobody to overhear the token, and browsers are spared a warning.
+  if (uses_tls() && !net::is_loopback(options_.admin)) {
+    const net::TlsFiles files = credentials.tls_files();
+    const auto tls = net::Tls::for_server({.certificate = files.certificate, .key = files.key});
+    TERCET_TRY(tls);
+    server.tls = *tls;
+  }
+  auto admin = http::Server::listen(loop_, options_.admin, server,
+                                    [this](const Request& request, const http::Responder& back) {
+                                      router_->handle(request, back);
+                                    });
+  TERCET_TRY(admin);
+  admin_ = std::move(*admin);
+  admin_url_ = (server.tls ? "https://" : "http://") + advertised(admin_->address());
+  return {};
+}
+
+Result<> Node::check_exposure(const Address& address, bool is_protected,
+                              ByteView protection) const {
+  if (is_protected || options_.insecure || net::is_loopback(address)) return {};
+  return fail("{} is beyond loopback, and its traffic would be unprotected. Give {}, or --insecure",
+              address, protection);
+}
+
+Result<> Node::check_link_exposure() const {
+  return check_exposure(options_.listen, uses_tls(), "--credentials");
+}
+
+Address Node::advertised(const Address& listening) const {
+  net::HostPort parts = net::parse_address(listening).value();
+  if (!net::is_loopback(listening)) {
+    parts.host = options_.advertise.empty() ? reachable_name(parts.host) : options_.advertise;
+  }
+  return parts.address();
+}
+
+void Node::describe(cluster::NodeRecord& record) const {
+  record = {.id = options_.id, .machine = options_.machine, .pid = ::getpid(), .admin = admin_url_};
+}
+
+cluster::Context Node::context() {
+  cluster::Context context{loop_, *network_, *store_};
+  context.log = [this](const std::string& line) { log_.info(line); };
+  context.on_rollback = [this] {
+    log_.warning("etcd has gone back in time, as after a restore: starting again");
+    give_up(restart_process());
+  };
+  return context;
+}
+
+Result<> Node::serve(Role& role) {
+  add_routes(role);
+  bool leaving = false;
+  loop_.on_signals({SIGTERM, SIGINT}, [&] {
+    if (std::exchange(leaving, true)) return loop_.stop();
+    log_.info("stopping");
+    role.leave([this] { loop_.stop(); });
+  });
+  log_.info(fmt::format("started, with its admin port at {}", admin_url_));
+  loop_.run();
+  if (outcome_) log_.info("stopped");
+  return outcome_;
+}
+
+void Node::give_up(const Error& error) {
+  log_.error(error.message);
+  outcome_ = tl::unexpected(error);
+  loop_.stop();
+}
+
+void Node::add_routes(Role& role) {
+  router_->add(
+      "GET", "/health",
+      [&](const Exchange& exchange) {
+        if (role.ready()) return exchange.reply_bytes("text/plain", "ready\n");
+        exchange.refuse_for_now("it is waiting for etcd or for a leading controller");
+      },
+      Audience::kViewersToo);
+  router_->add(
+      "GET", "/v1/counters", [&](const Exchange& exchange) { exchange.reply(counters(role)); },
+      Audience::kViewersToo);
+  router_->add(
+      "GET", "/metrics",
+      [&](const Exchange& exchange) {
+        Metrics metrics;
+        metrics.counter("process_cpu_seconds_total", "User and system CPU time.", cpu_seconds());
+        metrics.gauge("process_resident_memory_bytes", "Resident memory.", resident_bytes());
+        metrics.gauge("tercet_ready", "Whether the node is ready for work.", role.ready());
+        role.measure(metrics);
+        exchange.reply_printed(
+            loop_, "text/plain; version=0.0.4",
+            [metrics = std::move(metrics)]() mutable { return std::move(metrics).print(); });
+      },
+      Audience::kViewersToo);
+  router_->add("GET", "/v1/routes",
+               [&](const Exchange& exchange) { exchange.reply(router_->describe()); });
+  router_->add("PUT", "/v1/fault", [&](const Exchange& exchange) { inject_fault(role, exchange); });
+}
+
+api::NodeCounters Node::counters(const Role& role) const {
+  api::NodeCounters counters{options_.id, role_name_, incarnation_, cpu_seconds(),
+                             resident_bytes()};
+  role.count(counters);
+  return counters;
+}
+
+void Node::inject_fault(Role& role, const Exchange& exchange) {
+  if (!faults_) {
+    return exchange.refuse(403, options_.id + " refuses faults: start it with --allow-inject");
+  }
+  const auto fault = exchange.parse_body<api::Fault>();
+  if (!fault) return;
+  if (fault->corrupt != 0 && !role.corrupt(GuestId{fault->corrupt})) {
+    return exchange.refuse(404, options_.id + " runs no replica of that guest");
+  }
+  if (const Result<> injected = inject(*faults_, *fault); !injected) {
+    return exchange.refuse(400, injected.error().message);
+  }
+  log_.info("injected " + json::print(*fault));
+  exchange.reply_done();
+}
+
+}  // namespace tercet::node

@@ -1,0 +1,114 @@
+// What hosts, gateways and controllers have in common: a loop, credentials, links, etcd, a log,
+// and an admin port with health, counters, metrics and fault injection.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "cluster/api/requests.h"
+#include "cluster/api/status.h"
+#include "cluster/membership/context.h"
+#include "node/core/log.h"
+#include "node/core/metrics.h"
+#include "node/core/options.h"
+#include "node/core/router.h"
+#include "platform/http/server.h"
+#include "platform/net/event_loop.h"
+#include "platform/net/faults.h"
+#include "platform/net/tcp_network.h"
+
+namespace tercet::node {
+
+std::string this_machine();
+
+// The name by which others reach something that listens on `host`.
+std::string reachable_name(const std::string& host);
+
+// What a node does.
+class Role {
+ public:
+  virtual ~Role() = default;
+
+  virtual bool ready() const = 0;
+  virtual void count(api::NodeCounters&) const {}
+  virtual void measure(Metrics& metrics) const = 0;
+  virtual bool corrupt(GuestId) { return false; }
+  // The process was asked to stop, and will when `done` is called.
+  virtual void leave(Task done) { done(); }
+};
+
+class Node {
+ public:
+  struct Settings {
+    std::string role;
+    unsigned guest_threads = 0;
+    unsigned bulk_threads = net::EventLoop::Options{}.bulk_threads;
+    Duration etcd_probe_interval = 2s;
+    Duration etcd_hedge_after = 150ms;
+    size_t largest_request = 64 << 10;  // On the admin port.
+  };
+
+  static Result<std::unique_ptr<Node>> open(NodeOptions options, const Settings& settings);
+
+  // Makes a T(*this, options), calls its start(), and runs it until a signal or give_up().
+  template <class T, class Options>
+  static Result<> run(const Options& options, const Settings& settings) {
+    const auto node = open(options, settings);
+    TERCET_TRY(node);
+    T role(**node, options);
+    const Result<> outcome = role.start().and_then([&] { return (*node)->serve(role); });
+    (*node)->loop_.abandon_work();
+    return outcome;
+  }
+  void give_up(const Error& error);
+
+  // Refuses an address that strangers could reach, unless `protection` is in place.
+  Result<> check_exposure(const Address& address, bool is_protected, ByteView protection) const;
+  Result<> check_link_exposure() const;
+
+  // `listening`, as other nodes should dial it.
+  Address advertised(const Address& listening) const;
+  void describe(cluster::NodeRecord& record) const;
+
+  const NodeOptions& options() const { return options_; }
+  const Log& log() const { return log_; }
+  net::EventLoop& loop() { return loop_; }
+  net::Faults* faults() { return faults_.get(); }
+  Network& network() { return *network_; }
+  cluster::Context context();
+  Router& router() { return *router_; }
+
+  // For asking etcd and other nodes' admin ports.
+  std::shared_ptr<net::Tls> client_tls() const { return client_tls_; }
+  const std::string& operator_token() const { return operator_token_; }
+
+ private:
+  Node(NodeOptions options, const Settings& settings);
+
+  Result<> join_network(const Settings& settings);
+  Result<> open_admin_port(size_t largest_request);
+  bool uses_tls() const { return !options_.credentials.empty() && !options_.no_tls; }
+
+  Result<> serve(Role& role);
+  void add_routes(Role& role);
+  api::NodeCounters counters(const Role& role) const;
+  void inject_fault(Role& role, const Exchange& exchange);
+
+  const NodeOptions options_;
+  const std::string role_name_;
+  const Log log_;
+  net::EventLoop loop_;
+  const uint64_t incarnation_;
+  std::string operator_token_;
+  std::shared_ptr<net::Tls> client_tls_;
+  std::unique_ptr<net::Faults> faults_;
+  std::unique_ptr<net::TcpNetwork> network_;
+  std::unique_ptr<Store> store_;
+  std::optional<Router> router_;
+  std::unique_ptr<http::Server> admin_;
+  std::string admin_url_;
+  Result<> outcome_;
+};
+
+}  // namespace tercet::node

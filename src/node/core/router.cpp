@@ -1,0 +1,107 @@
+#include "node/core/router.h"
+
+#include "cluster/api/viewer.h"
+#include "node/core/credentials.h"
+#include "platform/http/headers.h"
+
+#include "common/runtime/offload.h"
+
+namespace tercet::node {
+namespace {
+
+// What * stood for, if `path` fits.
+std::optional<ByteView> match(ByteView pattern, ByteView path) {
+  const size_t star = pattern.find('*');
+  if (star == ByteView::npos) return pattern == path ? std::optional<ByteView>("") : std::nullopt;
+  if (!path.starts_with(pattern.substr(0, star))) return std::nullopt;
+  const ByteView name = path.substr(star, path.find('/', star) - star);
+  if (name.empty() || path.substr(star + name.size()) != pattern.substr(star + 1)) {
+    return std::nullopt;
+  }
+  return name;
+}
+
+}  // namespace
+
+void Exchange::reply_bytes(ByteView content_type, ByteView bytes, ByteView headers) const {
+  Bytes all = "Cache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\n";
+  http::append_header(all, "Content-Type", content_type);
+  responder.send({200, all.append(headers), bytes});
+}
+
+void Exchange::reply_printed(Loop& loop, const char* content_type,
+                             std::function<Bytes()> print) const {
+  offload(loop, Lane::kBulk, std::move(print),
+          [*this, content_type](const Bytes& printed) { reply_bytes(content_type, printed); });
+}
+
+void Exchange::refuse_for_now(ByteView detail) const {
+  responder.send_problem(503, detail, "Retry-After: 1\r\n");
+}
+
+Router::Router(const std::string& operator_token)
+    : operator_hash_(operator_token.empty() ? "" : hash_token(operator_token)),
+      viewer_hash_(hash_token(api::viewer_token(operator_token))) {}
+
+void Router::add(std::string method, std::string pattern, Handler handler, Audience audience) {
+  routes_.push_back({std::move(method), std::move(pattern), std::move(handler), audience});
+}
+
+std::vector<std::string> Router::describe() const {
+  std::vector<std::string> lines;
+  for (const Route& route : routes_) lines.push_back(route.method + ' ' + route.pattern);
+  return lines;
+}
+
+// Only hashes are compared, so the time that it takes tells nothing of a token.
+std::optional<Router::Caller> Router::identify(ByteView headers, ByteView& path) const {
+  if (path.starts_with(api::kViewPrefix)) {
+    path.remove_prefix(api::kViewPrefix.size());
+    const ByteView token = path.substr(0, path.find('/'));
+    path.remove_prefix(token.size());
+    if (hash_token(token) != viewer_hash_) return std::nullopt;
+    return Caller{.is_viewer = true};
+  }
+  const std::optional<ByteView> token = http::bearer_token(headers);
+  if (!token) return operator_hash_.empty() ? std::optional(Caller{}) : std::nullopt;
+  const std::string hash = hash_token(*token);
+  if (hash == operator_hash_) return Caller{};
+  if (hash == viewer_hash_) return Caller{.is_viewer = true};
+  const auto tenant = find_tenant_ ? find_tenant_(hash) : std::nullopt;
+  return tenant ? std::optional(Caller{.tenant = tenant}) : std::nullopt;
+}
+
+bool Router::Caller::belongs_to(Audience audience) const {
+  if (audience == Audience::kTenantsAndViewersToo) return true;
+  if (is_viewer) return audience == Audience::kViewersToo;
+  return !tenant || audience == Audience::kTenantsToo;
+}
+
+void Router::handle(const Request& request, const http::Responder& responder) const {
+  const ByteView whole_path = request.target.substr(0, request.target.find('?'));
+  ByteView path = whole_path;
+  const std::optional<Caller> caller = identify(request.headers, path);
+  if (!caller) {
+    return responder.send_problem(
+        401, "the token is missing, wrong or revoked: use the one in this cluster's cluster.json",
+        "WWW-Authenticate: Bearer\r\n");
+  }
+
+  std::string allowed;
+  for (const Route& route : routes_) {
+    const std::optional<ByteView> name = match(route.pattern, path);
+    if (!name) continue;
+    if (route.method != request.method) {
+      allowed += (allowed.empty() ? "" : ", ") + route.method;
+    } else if (!caller->belongs_to(route.audience)) {
+      return responder.send_problem(403, "only the cluster's operator may do that");
+    } else {
+      return route.handler({std::string(whole_path), std::string(*name), caller->tenant,
+                            SharedBytes(Bytes(request.body)), responder});
+    }
+  }
+  if (allowed.empty()) return responder.send_problem(404, "there is no such route");
+  responder.send_problem(405, "use " + allowed, "Allow: " + allowed + "\r\n");
+}
+
+}  // namespace tercet::node

@@ -1,0 +1,90 @@
+// The routes of an admin port, and who may use each. A caller is identified before its path is
+// looked at, so no route can be left open by mistake, and a stranger learns of none.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/base/json.h"
+#include "platform/http/server.h"
+
+namespace tercet::node {
+
+// One request. It owns its parts, so a handler may keep it and answer later.
+struct Exchange {
+  std::string path;
+  std::string name;                   // What the pattern's * stood for.
+  std::optional<std::string> tenant;  // Empty for the operator and for viewers.
+  SharedBytes body;
+  http::Responder responder;
+
+  void reply_done() const { responder.send({.status = 204}); }
+  void reply_bytes(ByteView content_type, ByteView bytes, ByteView headers = {}) const;
+  // For a body that grows with the cluster: `print` runs on another thread.
+  void reply_printed(Loop& loop, const char* content_type, std::function<Bytes()> print) const;
+  template <class T>
+  void reply(const T& value) const {
+    reply_bytes("application/json", json::print(value));
+  }
+  void refuse(uint16_t status, ByteView detail) const { responder.send_problem(status, detail); }
+  // Says that nothing was done, and that asking again may succeed.
+  void refuse_for_now(ByteView detail) const;
+
+  // Refuses the request if its body is not a T.
+  template <class T>
+  std::optional<T> parse_body() const {
+    Result<T> value = json::parse<T>(body.view());
+    if (value) return std::move(*value);
+    refuse(400, value.error().message);
+    return std::nullopt;
+  }
+};
+
+// The operator may use every route. For viewers, see cluster/api/viewer.h.
+enum class Audience { kOperator, kTenantsToo, kViewersToo, kTenantsAndViewersToo };
+
+class Router {
+ public:
+  using Handler = std::function<void(const Exchange&)>;
+  using FindTenant = std::function<std::optional<std::string>(const std::string& token_hash)>;
+
+  // With an empty token, every caller is the operator.
+  explicit Router(const std::string& operator_token);
+
+  // One segment of `pattern` may be *.
+  void add(std::string method, std::string pattern, Handler handler,
+           Audience audience = Audience::kOperator);
+  void admit_tenants(FindTenant find_tenant) { find_tenant_ = std::move(find_tenant); }
+
+  // Each as "METHOD PATTERN".
+  std::vector<std::string> describe() const;
+
+  void handle(const Request& request, const http::Responder& responder) const;
+
+ private:
+  struct Route {
+    std::string method;
+    std::string pattern;
+    Handler handler;
+    Audience audience;
+  };
+
+  struct Caller {
+    bool is_viewer = false;
+    std::optional<std::string> tenant;
+
+    bool belongs_to(Audience audience) const;
+  };
+
+  // Takes a viewer's token off the front of `path`, if it is there.
+  std::optional<Caller> identify(ByteView headers, ByteView& path) const;
+
+  std::string operator_hash_;
+  std::string viewer_hash_;
+  FindTenant find_tenant_;
+  std::vector<Route> routes_;
+};
+
+}  // namespace tercet::node

@@ -1,1 +1,0 @@
-tercet_library(placement tercet::base)

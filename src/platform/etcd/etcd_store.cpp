@@ -1,0 +1,101 @@
+#include "platform/etcd/etcd_store.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "platform/etcd/hedged_call.h"
+#include "platform/etcd/messages.h"
+#include "platform/etcd/watches.h"
+#include "platform/net/address.h"
+
+namespace tercet::etcd {
+namespace {
+
+// A larger request is given as long again for each of these, before it is hedged.
+constexpr size_t kQuickRequest = 64 << 10;
+
+class EtcdStore final : public Store {
+ public:
+  EtcdStore(net::EventLoop& loop, const Options& options)
+      : loop_(loop),
+        options_(options),
+        members_(loop, options),
+        watches_(loop, members_, options) {}
+
+  void list(const std::string& prefix, std::function<void(Result<Listing>)> done) override {
+    fetch_page(std::make_shared<Reading>(Reading{prefix, std::move(done), members_.count()}));
+  }
+
+  // A commit that a member passed on to a dead leader is lost without a word, so it is hedged until
+  // its time is up. If its conditions then fail, that may be the work of one of its own copies.
+  void commit(Transaction transaction, std::function<void(Result<Outcome>)> done) override {
+    call("/v3/kv/txn", transaction_request(transaction), SIZE_MAX,
+         [done = std::move(done)](const Result<ByteView>& body, bool has_rivals) {
+           const Result<Outcome> outcome = body.and_then(parse_transaction);
+           const bool doubtful = has_rivals && outcome && !outcome->committed;
+           done(doubtful ? fail("etcd was slow, and the outcome is not known") : outcome);
+         });
+  }
+
+  std::unique_ptr<Watch> watch(const std::string& prefix, Revision after,
+                               WatchHandler handler) override {
+    return watches_.open(prefix, after, std::move(handler));
+  }
+
+ private:
+  struct Reading {
+    std::string prefix;
+    std::function<void(Result<Listing>)> done;
+    size_t tries_left;
+    Listing listing;  // The first page fixes its revision, and the others are read as of that.
+  };
+
+  // A node that has never been answered does not hedge: when a whole fleet starts, etcd is slow
+  // because of the handshakes, and copies would only add to them.
+  void call(ByteView path, Bytes body, size_t max_copies, HedgedCall::Done done) {
+    if (members_.count() == 1 || !members_.has_succeeded()) max_copies = 1;
+    const Duration spacing = options_.hedge_after * (1 + body.size() / kQuickRequest);
+    HedgedCall::start(loop_, members_,
+                      {path, std::move(body), max_copies, spacing, options_.timeout},
+                      std::move(done));
+  }
+
+  void fetch_page(const std::shared_ptr<Reading>& reading) {
+    const auto& [items, revision] = reading->listing;
+    const std::string first_key = items.empty() ? reading->prefix : items.back().key + '\0';
+    call("/v3/kv/range", range_request(reading->prefix, first_key, revision, options_.page_size), 2,
+         [this, reading](const Result<ByteView>& body, bool) {
+           take_page(reading, body.and_then(parse_range));
+         });
+  }
+
+  void take_page(const std::shared_ptr<Reading>& reading, Result<Page> page) {
+    Listing& listing = reading->listing;
+    if (!page) {
+      if (--reading->tries_left == 0) return reading->done(tl::unexpected(page.error()));
+      listing = {};  // Its revision may have been compacted away.
+      return fetch_page(reading);
+    }
+    if (listing.revision == 0) listing.revision = page->latest;
+    std::ranges::move(page->items, std::back_inserter(listing.items));
+    page->more ? fetch_page(reading) : reading->done(std::move(listing));
+  }
+
+  Loop& loop_;
+  const Options options_;
+  Members members_;
+  Watches watches_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Store>> open_store(net::EventLoop& loop, Options options) {
+  if (options.endpoints.empty()) return fail("give at least one etcd endpoint");
+  for (std::string& endpoint : options.endpoints) {
+    if (endpoint.ends_with('/')) endpoint.pop_back();
+    TERCET_TRY(net::parse_origin(endpoint));
+  }
+  return std::make_unique<EtcdStore>(loop, options);
+}
+
+}  // namespace tercet::etcd

@@ -1,0 +1,168 @@
+#include "platform/etcd/messages.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+
+#include "common/base/json.h"
+
+namespace tercet::etcd {
+namespace {
+
+struct Header {
+  std::string revision;
+  TERCET_FIELDS(revision)
+};
+
+struct KeyValue {
+  std::string key;
+  std::string value;
+  std::string mod_revision;
+  TERCET_FIELDS(key, value, mod_revision)
+};
+
+struct RangeResponse {
+  Header header;
+  std::vector<KeyValue> kvs;
+  bool more = false;
+  TERCET_FIELDS(header, kvs, more)
+};
+
+struct TransactionResponse {
+  Header header;
+  bool succeeded = false;
+  TERCET_FIELDS(header, succeeded)
+};
+
+struct Event {
+  std::string type;
+  KeyValue kv;
+  TERCET_FIELDS(type, kv)
+};
+
+struct WatchResponse {
+  bool canceled = false;
+  std::vector<Event> events;
+  TERCET_FIELDS(canceled, events)
+};
+
+struct WatchLine {
+  std::optional<WatchResponse> result;
+  TERCET_FIELDS(result)
+};
+
+struct StatusResponse {
+  std::string leader;
+  TERCET_FIELDS(leader)
+};
+
+struct ErrorResponse {
+  std::string message;
+  TERCET_FIELDS(message)
+};
+
+std::string base64(const std::string& bytes) { return absl::Base64Escape(bytes); }
+
+// To etcd, one zero byte means the least key, and as a range's end it means no end.
+const std::string kNoBound(1, '\0');
+
+std::string key_range(const std::string& prefix, const std::string& first_key) {
+  std::string end = prefix.substr(0, prefix.find_last_not_of('\xff') + 1);
+  if (!end.empty()) ++end.back();
+  return fmt::format(R"("key":"{}","range_end":"{}")",
+                     base64(first_key.empty() ? kNoBound : first_key),
+                     base64(end.empty() ? kNoBound : end));
+}
+
+Result<Store::Revision> to_revision(const std::string& digits) {
+  Store::Revision revision;
+  if (!absl::SimpleAtoi(digits, &revision)) return fail("etcd's answer lacks a revision");
+  return revision;
+}
+
+Result<> add_item(std::vector<Store::Item>& items, const KeyValue& from, bool deleted) {
+  const Result<Store::Revision> modified = to_revision(from.mod_revision);
+  TERCET_TRY(modified);
+  Store::Item& item = items.emplace_back(Store::Item{.modified = *modified});
+  if (!absl::Base64Unescape(from.key, &item.key) ||
+      (!deleted && !absl::Base64Unescape(from.value, &item.value.emplace()))) {
+    return fail("etcd's answer is not in base64");
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string range_request(const std::string& prefix, const std::string& first_key,
+                          Store::Revision revision, size_t limit) {
+  return fmt::format(R"({{{},"revision":"{}","limit":"{}"}})", key_range(prefix, first_key),
+                     revision, limit);
+}
+
+std::string transaction_request(const Store::Transaction& transaction) {
+  std::vector<std::string> comparisons;
+  for (const auto& [key, modified] : transaction.conditions) {
+    comparisons.push_back(
+        fmt::format(R"({{"key":"{}","target":"MOD","result":"EQUAL","mod_revision":"{}"}})",
+                    base64(key), modified));
+  }
+  std::vector<std::string> operations;
+  for (const auto& [key, value] : transaction.writes) {
+    operations.push_back(
+        value ? fmt::format(R"({{"request_put":{{"key":"{}","value":"{}"}}}})", base64(key),
+                            base64(*value))
+              : fmt::format(R"({{"request_delete_range":{{"key":"{}"}}}})", base64(key)));
+  }
+  // A member would judge a transaction with no operation by its own copy, which may be stale.
+  if (operations.empty()) {
+    operations.push_back(fmt::format(R"({{"request_range":{{"key":"{}"}}}})", base64(kNoBound)));
+  }
+  return fmt::format(R"({{"compare":[{}],"success":[{}]}})", fmt::join(comparisons, ","),
+                     fmt::join(operations, ","));
+}
+
+std::string watch_request(const std::string& prefix, Store::Revision after) {
+  return fmt::format(R"({{"create_request":{{{},"start_revision":"{}"}}}})",
+                     key_range(prefix, prefix), after + 1);
+}
+
+Result<Page> parse_range(ByteView text) {
+  const auto response = json::parse<RangeResponse>(text);
+  TERCET_TRY(response);
+  const auto latest = to_revision(response->header.revision);
+  TERCET_TRY(latest);
+  Page page{.more = response->more, .latest = *latest};
+  for (const KeyValue& each : response->kvs) TERCET_TRY(add_item(page.items, each, false));
+  return page;
+}
+
+Result<Store::Outcome> parse_transaction(ByteView text) {
+  const auto response = json::parse<TransactionResponse>(text);
+  TERCET_TRY(response);
+  const auto revision = to_revision(response->header.revision);
+  TERCET_TRY(revision);
+  return Store::Outcome{response->succeeded, *revision};
+}
+
+Result<std::vector<Store::Item>> parse_watch_line(ByteView text) {
+  const auto line = json::parse<WatchLine>(text);
+  TERCET_TRY(line);
+  if (!line->result || line->result->canceled) return fail("etcd ended the watch");
+  std::vector<Store::Item> items;
+  for (const Event& event : line->result->events) {
+    TERCET_TRY(add_item(items, event.kv, event.type == "DELETE"));
+  }
+  return items;
+}
+
+bool status_names_leader(ByteView text) {
+  const auto status = json::parse<StatusResponse>(text);
+  return status && !status->leader.empty() && status->leader != "0";
+}
+
+std::string error_message(ByteView text) {
+  constexpr size_t kLongest = 200;
+  const auto error = json::parse<ErrorResponse>(text);
+  return error && !error->message.empty() ? error->message : std::string(text.substr(0, kLongest));
+}
+
+}  // namespace tercet::etcd

@@ -1,0 +1,33 @@
+// etcd's JSON gateway, as text in and text out. In it, bytes are base64, 64-bit numbers are
+// strings, and whatever is zero or empty is left out.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/runtime/store.h"
+
+namespace tercet::etcd {
+
+// The keys under `prefix` from `first_key` on, as of `revision`, or of now if that is 0.
+std::string range_request(const std::string& prefix, const std::string& first_key,
+                          Store::Revision revision, size_t limit);
+std::string transaction_request(const Store::Transaction& transaction);
+std::string watch_request(const std::string& prefix, Store::Revision after);
+
+struct Page {
+  std::vector<Store::Item> items;
+  bool more = false;
+  Store::Revision latest = 0;  // The store's revision, which may be later than the page's.
+};
+
+Result<Page> parse_range(ByteView text);
+Result<Store::Outcome> parse_transaction(ByteView text);
+// One line of a watch's stream. An error if the watch is over.
+Result<std::vector<Store::Item>> parse_watch_line(ByteView text);
+// Whether a member's status names a leader.
+bool status_names_leader(ByteView text);
+// What an error response says.
+std::string error_message(ByteView text);
+
+}  // namespace tercet::etcd

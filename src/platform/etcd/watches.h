@@ -1,0 +1,34 @@
+// A watch's stream is silent both when nothing changes and when its member is paused or cut off.
+// So while there are watches, each member that serves one is asked now and then for its status.
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "common/runtime/store.h"
+#include "platform/etcd/members.h"
+
+namespace tercet::etcd {
+
+class Watches {
+ public:
+  Watches(Loop& loop, Members& members, const Options& options);
+
+  std::unique_ptr<Store::Watch> open(const std::string& prefix, Store::Revision after,
+                                     Store::WatchHandler handler);
+
+ private:
+  class Watch;
+
+  void probe();
+  void break_those_on(Members::Member member, RealTime opened_before);
+
+  Loop& loop_;
+  Members& members_;
+  const Duration timeout_;
+  const Duration probe_interval_;
+  std::unique_ptr<Timer> probe_timer_;
+  std::list<Watch*> live_;
+};
+
+}  // namespace tercet::etcd

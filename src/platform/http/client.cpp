@@ -1,0 +1,127 @@
+#include "platform/http/client.h"
+
+#include <map>
+
+#include "platform/http/client_connection.h"
+#include "platform/http/connection_pool.h"
+#include "platform/net/tcp_stream.h"
+#include "platform/net/tls_stream.h"
+
+namespace tercet::http {
+namespace {
+
+class StreamedDownload final : public Client::Download, private ClientConnection {
+ public:
+  StreamedDownload(std::unique_ptr<net::Stream> stream, const Request& request,
+                   Client::DownloadHandler handler)
+      : ClientConnection(std::move(stream), SIZE_MAX),
+        handler_(std::make_shared<const Client::DownloadHandler>(std::move(handler))) {
+    Bytes head;
+    append_request_head(head, request);
+    parser().expect_no_body(request.method == "HEAD");
+    write(head, request.body);
+  }
+
+ private:
+  void on_head() override {
+    const auto handler = handler_;
+    if (handler && handler->on_head) handler->on_head(parser().status(), parser().headers());
+  }
+
+  void on_part() override {
+    const Bytes piece(parser().body());
+    parser().drop_body();
+    const auto handler = handler_;
+    if (handler && !piece.empty()) handler->on_body(piece);
+  }
+
+  void on_response() override {
+    const auto alive = lifetime().witness();
+    on_part();
+    if (!alive.expired()) end({});
+  }
+
+  void on_failure(ByteView reason) override { end(fail("{}", reason)); }
+
+  void end(const Result<>& outcome) {
+    if (const auto handler = std::exchange(handler_, nullptr)) handler->on_end(outcome);
+  }
+
+  // Shared, to outlive a call that destroys the download. Null after the end.
+  std::shared_ptr<const Client::DownloadHandler> handler_;
+};
+
+}  // namespace
+
+struct Client::Parts {
+  Parts(net::EventLoop& loop, Options options)
+      : loop(loop), options(std::move(options)), tidying(loop.make_timer([this] { tidy(); })) {}
+
+  ConnectionPool::Dial dialler(ByteView origin_text) {
+    const Result<net::Origin> origin = net::parse_origin(origin_text);
+    if (origin && origin->secure && !options.tls) {
+      options.tls = net::Tls::for_client({}).value_or(nullptr);
+    }
+    ConnectionPool::Dial dial = [&loop = loop, origin, tls = options.tls,
+                                 priority = options.priority] {
+      if (!origin) return net::failed_stream(loop, origin.error());
+      if (!origin->secure) return net::dial(loop, origin->server, priority);
+      if (!tls) return net::failed_stream(loop, {"cannot set up TLS"});
+      return net::secure_as_client(loop, net::dial(loop, origin->server, priority), *tls,
+                                   origin->server.host);
+    };
+    if (!options.faults) return dial;
+    return [this, dial] { return options.faults->afflict(options.peer, dial); };
+  }
+
+  ConnectionPool& pool_for(ByteView origin) {
+    if (const auto found = pools.find(origin); found != pools.end()) return found->second;
+    if (pools.empty()) tidying->set(loop.now() + options.idle / 2);
+    return pools.try_emplace(std::string(origin), loop, options, dialler(origin)).first->second;
+  }
+
+  void tidy() {
+    const RealTime now = loop.now();
+    for (auto pool = pools.begin(); pool != pools.end();) {
+      pool = pool->second.tidy(now) ? pools.erase(pool) : std::next(pool);
+    }
+    if (!pools.empty()) tidying->set(now + options.idle / 2);
+  }
+
+  net::EventLoop& loop;
+  Options options;
+  std::unique_ptr<Timer> tidying;
+  std::map<std::string, ConnectionPool, std::less<>> pools;
+};
+
+Client::Client(net::EventLoop& loop, Options options)
+    : parts_(std::make_unique<Parts>(loop, std::move(options))) {}
+
+Client::~Client() = default;
+
+void Client::send(const Request& request, Duration timeout, Done done) {
+  parts_->pool_for(net::split_url(request.target).origin).send(request, timeout, std::move(done));
+}
+
+std::unique_ptr<Client::Download> Client::download(const Request& request,
+                                                   DownloadHandler handler) {
+  return std::make_unique<StreamedDownload>(
+      parts_->dialler(net::split_url(request.target).origin)(), request, std::move(handler));
+}
+
+Result<OwnedResponse> fetch(const Request& request, Duration timeout,
+                            std::shared_ptr<net::Tls> tls) {
+  net::EventLoop loop;
+  Client client(loop, {.tls = std::move(tls), .body = SIZE_MAX});
+  Result<OwnedResponse> outcome;
+  client.send(request, timeout, [&](const Result<Response>& response) {
+    outcome = response.map([](const Response& whole) {
+      return OwnedResponse{whole.status, Bytes(whole.headers), Bytes(whole.body)};
+    });
+    loop.stop();
+  });
+  loop.run();
+  return outcome;
+}
+
+}  // namespace tercet::http

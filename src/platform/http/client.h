@@ -1,0 +1,78 @@
+// An HTTP/1.1 client that keeps a pool of connections to each origin. It follows no redirect and
+// repeats no request.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "common/base/result.h"
+#include "common/model/exchange.h"
+#include "platform/net/event_loop.h"
+#include "platform/net/faults.h"
+#include "platform/net/priority.h"
+#include "platform/net/tls.h"
+
+namespace tercet::http {
+
+// Destroying it drops whatever is under way, with no callback. That is allowed inside a callback.
+// No callback is made from inside the call that asked for it.
+class Client {
+ public:
+  struct Options {
+    // From Tls::for_client(). If null, https trusts the authorities that the system does.
+    std::shared_ptr<net::Tls> tls;
+    size_t connections = 1024;  // To each origin. They are opened as needed.
+    // Requests under way on one connection. More than one is used only once all connections are
+    // busy, and then a slow reply holds up those behind it.
+    size_t pipeline = 1;
+    size_t waiting = 100'000;  // Requests waiting for a connection to an origin. More fail.
+    size_t body = 64 << 20;    // A longer response fails.
+    Duration idle = 30s;       // An unused connection is closed after this long.
+
+    net::Faults* faults = nullptr;
+    std::string peer;  // What `faults` knows the servers as.
+    net::Priority priority = net::Priority::kOrdinary;
+  };
+
+  // The response's views last only for the call. After an error the outcome is unknown.
+  using Done = std::function<void(const Result<Response>&)>;
+
+  // Destroying a download ends it, also from inside its own callbacks.
+  class Download {
+   public:
+    virtual ~Download() = default;
+  };
+  struct DownloadHandler {
+    std::function<void(uint16_t status, ByteView headers)> on_head;
+    std::function<void(ByteView piece)> on_body;
+    std::function<void(const Result<>&)> on_end;
+  };
+
+  explicit Client(net::EventLoop& loop) : Client(loop, Options{}) {}
+  Client(net::EventLoop& loop, Options options);
+  ~Client();
+
+  // Copies `request`, whose target is a whole URL, and adds Host and Content-Length to it.
+  // Calls `done` exactly once, within `timeout`.
+  void send(const Request& request, Duration timeout, Done done);
+
+  // For a response that comes piece by piece, on a connection of its own and with no timeout.
+  std::unique_ptr<Download> download(const Request& request, DownloadHandler handler);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+struct OwnedResponse {
+  uint16_t status = 0;
+  Bytes headers;
+  Bytes body;
+};
+
+// For commands and tests: one request on a loop of its own. Blocks.
+Result<OwnedResponse> fetch(const Request& request, Duration timeout,
+                            std::shared_ptr<net::Tls> tls = nullptr);
+
+}  // namespace tercet::http

@@ -1,0 +1,60 @@
+#include "platform/http/client_connection.h"
+
+#include "platform/http/headers.h"
+#include "platform/http/text.h"
+#include "platform/net/address.h"
+
+namespace tercet::http {
+namespace {
+
+constexpr size_t kHeadLimit = 64 << 10;
+
+}  // namespace
+
+void append_request_head(Bytes& out, const Request& request) {
+  const auto [origin, target] = net::split_url(request.target);
+  append_all(out, request.method, target.starts_with('/') ? " " : " /", target,
+             " HTTP/1.1\r\nHost: ", origin.substr(origin.rfind('/') + 1), "\r\n");
+  if (!request.body.empty() || (request.method != "GET" && request.method != "HEAD")) {
+    append_header(out, "Content-Length", Digits(request.body.size()));
+  }
+  append_all(out, request.headers, "\r\n");
+}
+
+ClientConnection::ClientConnection(std::unique_ptr<net::Stream> stream, size_t body_limit)
+    : stream_(std::move(stream)), parser_(Parser::Side::kResponses, kHeadLimit, body_limit) {
+  stream_->start(*this);
+}
+
+void ClientConnection::write(ByteView head, ByteView body) {
+  if (stream_) stream_->write(head, body);
+}
+
+void ClientConnection::on_bytes(ByteView bytes) {
+  const auto alive = lifetime().witness();
+  for (bool more = true; more && !alive.expired();) {
+    const Parser::Step step = parser_.advance(bytes);
+    more = !bytes.empty() || step == Parser::Step::kHead;
+    if (step == Parser::Step::kError) {
+      return on_error(fmt::format("bad response: {}", parser_.fault().reason));
+    }
+    if (parser_.status() < 200) continue;
+    if (step == Parser::Step::kHead) on_head();
+    if (step == Parser::Step::kMessage) on_response();
+    if (step == Parser::Step::kNeedsMore && parser_.is_inside_message()) on_part();
+  }
+}
+
+void ClientConnection::on_end() {
+  const auto alive = lifetime().witness();
+  if (parser_.finish() == Parser::Step::kMessage) on_response();
+  if (!alive.expired()) on_error("the server closed the connection");
+}
+
+void ClientConnection::on_error(ByteView reason) {
+  const Bytes outlives_stream(reason);
+  stream_.reset();
+  on_failure(outlives_stream);
+}
+
+}  // namespace tercet::http

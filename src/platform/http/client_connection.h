@@ -1,0 +1,46 @@
+// One connection of a Client: requests out, responses in, in order.
+#pragma once
+
+#include <memory>
+
+#include "common/base/result.h"
+#include "common/model/exchange.h"
+#include "common/runtime/lifetime.h"
+#include "platform/http/parser.h"
+#include "platform/net/stream.h"
+
+namespace tercet::http {
+
+// Appends the request's head. Its target is a whole URL.
+void append_request_head(Bytes& out, const Request& request);
+
+// Reads responses off a stream. Destroying it is allowed inside its callbacks.
+class ClientConnection : private net::Stream::Reader {
+ public:
+  ClientConnection(std::unique_ptr<net::Stream> stream, size_t body_limit);
+  virtual ~ClientConnection() = default;
+
+ protected:
+  // None is called for an interim (1xx) response.
+  virtual void on_head() {}
+  // More of the body has come, but not all.
+  virtual void on_part() {}
+  virtual void on_response() = 0;
+  // Nothing follows.
+  virtual void on_failure(ByteView reason) = 0;
+
+  void write(ByteView head, ByteView body = {});
+  Parser& parser() { return parser_; }
+  const Lifetime& lifetime() const { return lifetime_; }
+
+ private:
+  void on_bytes(ByteView bytes) override;
+  void on_end() override;
+  void on_error(ByteView reason) override;
+
+  std::unique_ptr<net::Stream> stream_;
+  Parser parser_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tercet::http

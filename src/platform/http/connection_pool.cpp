@@ -1,0 +1,175 @@
+#include "platform/http/connection_pool.h"
+
+#include <algorithm>
+
+#include "platform/http/client_connection.h"
+
+namespace tercet::http {
+namespace {
+
+constexpr size_t kKeptCapacity = 16 << 10;
+
+}  // namespace
+
+struct ConnectionPool::Call {
+  Client::Done done;  // Null once it has timed out: its response, if any, is then thrown away.
+  bool head_only = false;
+  std::unique_ptr<Timer> deadline;
+  Bytes request;                     // While it waits.
+  Connection* connection = nullptr;  // Once it is sent.
+};
+
+class ConnectionPool::Connection final : public ClientConnection {
+ public:
+  explicit Connection(ConnectionPool& pool)
+      : ClientConnection(pool.dial_(), pool.options_.body), pool_(pool), list_(&pool.idle_) {}
+
+  Connections::iterator place;
+  RealTime idle_since;
+
+  // Where the next request is to be written, before take().
+  Bytes& outbox() { return outbox_; }
+
+  void take(Calls& from, Calls::iterator call) {
+    call->connection = this;
+    calls_.splice(calls_.end(), from, call);
+    refile();
+    if (calls_.size() == 1) return flush();
+
+    // Pipelined requests of one turn share a write, and then another connection has its turn.
+    if (std::exchange(flushing_soon_, true)) return;
+    pool_.loop_.defer(lifetime().guard([this] {
+      flushing_soon_ = false;
+      flush();
+      if (list_ == &pool_.busy_) list_->splice(list_->end(), *list_, place);
+    }));
+  }
+
+  // A server that has let a request time out gets no more on this connection.
+  void note_timeout() {
+    retired_ = true;
+    refile();
+  }
+
+ private:
+  void flush() {
+    if (!outbox_.empty()) write(outbox_);
+    outbox_.clear();
+    if (outbox_.capacity() > kKeptCapacity) outbox_.shrink_to_fit();
+  }
+
+  // Moves it to the list where it now belongs, or destroys it.
+  void refile() {
+    if (retired_ &&
+        std::ranges::none_of(calls_, [](const Call& call) { return bool(call.done); })) {
+      list_->erase(place);
+      return;
+    }
+    if (calls_.empty()) idle_since = pool_.loop_.now();
+    parser().expect_no_body(!calls_.empty() && calls_.front().head_only);
+    const bool full = retired_ || calls_.size() >= pool_.options_.pipeline;
+    Connections* list = calls_.empty() ? &pool_.idle_ : full ? &pool_.full_ : &pool_.busy_;
+    if (list != list_) list->splice(list->end(), *std::exchange(list_, list), place);
+  }
+
+  void on_response() override {
+    if (calls_.empty()) return on_failure("a response came unasked");
+    const Client::Done done = std::move(calls_.front().done);
+    calls_.pop_front();
+    const Response response{parser().status(), parser().headers(), parser().body()};
+    if (parser().keeps_alive() && !retired_) {
+      refile();
+      pool_.serve_waiting();
+      if (done) done(response);
+      return;
+    }
+    // The response lies in this connection, which must outlast the callback.
+    retired_ = true;
+    pool_.full_.splice(pool_.full_.end(), *std::exchange(list_, &pool_.full_), place);
+    const auto alive = lifetime().witness();
+    if (done) done(response);
+    if (alive.expired()) return;
+    if (!parser().keeps_alive()) return on_failure("the server closed the connection");
+    ConnectionPool& pool = pool_;
+    refile();
+    pool.serve_waiting();
+  }
+
+  void on_failure(ByteView reason) override {
+    const Result<Response> failure = fail("{}", reason);
+    const Calls lost = std::move(calls_);
+    ConnectionPool& pool = pool_;
+    list_->erase(place);
+    pool.serve_waiting();
+
+    const auto alive = pool.lifetime_.witness();
+    for (const Call& call : lost) {
+      if (call.done && !alive.expired()) call.done(failure);
+    }
+  }
+
+  ConnectionPool& pool_;
+  Connections* list_;
+  Calls calls_;
+  Bytes outbox_;
+  bool flushing_soon_ = false;
+  bool retired_ = false;
+};
+
+ConnectionPool::ConnectionPool(Loop& loop, const Client::Options& options, Dial dial)
+    : loop_(loop), options_(options), dial_(std::move(dial)) {}
+
+ConnectionPool::~ConnectionPool() = default;
+
+void ConnectionPool::send(const Request& request, Duration timeout, Client::Done done) {
+  Connection* connection = waiting_.empty() ? find_connection() : nullptr;
+  if (!connection && waiting_.size() >= options_.waiting) {
+    return loop_.defer(lifetime_.guard([done = std::move(done)] {
+      done(fail("too many requests are waiting for a connection"));
+    }));
+  }
+
+  const auto call = waiting_.insert(waiting_.end(), {std::move(done), request.method == "HEAD"});
+  call->deadline = loop_.make_timer([this, call] { time_out(call); });
+  call->deadline->set(loop_.now() + timeout);
+  Bytes& out = connection ? connection->outbox() : call->request;
+  append_request_head(out, request);
+  out.append(request.body);
+  if (connection) connection->take(waiting_, call);
+}
+
+bool ConnectionPool::tidy(RealTime now) {
+  while (!idle_.empty() && now - idle_.front().idle_since >= options_.idle) idle_.pop_front();
+  return idle_.empty() && busy_.empty() && full_.empty() && waiting_.empty();
+}
+
+ConnectionPool::Connection* ConnectionPool::find_connection() {
+  if (idle_.empty() && busy_.size() + full_.size() < options_.connections) {
+    idle_.emplace_back(*this);
+    idle_.back().place = idle_.begin();
+  }
+  if (!idle_.empty()) return &idle_.back();
+  return busy_.empty() ? nullptr : &busy_.front();
+}
+
+void ConnectionPool::serve_waiting() {
+  while (!waiting_.empty()) {
+    Connection* connection = find_connection();
+    if (!connection) return;
+    connection->outbox().append(Bytes(std::move(waiting_.front().request)));
+    connection->take(waiting_, waiting_.begin());
+  }
+}
+
+void ConnectionPool::time_out(Calls::iterator call) {
+  const Client::Done done = std::exchange(call->done, nullptr);
+  if (call->connection) {
+    call->connection->note_timeout();
+    serve_waiting();
+  } else {
+    waiting_.erase(call);
+  }
+  done(fail("no response in time"));
+}
+
+}  // namespace tercet::http

@@ -1,0 +1,47 @@
+// A Client's connections to one origin, and the requests that wait for them.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+
+#include "common/runtime/lifetime.h"
+#include "platform/http/client.h"
+#include "platform/net/stream.h"
+
+namespace tercet::http {
+
+// Destroying it is allowed inside its callbacks.
+class ConnectionPool {
+ public:
+  using Dial = std::function<std::unique_ptr<net::Stream>()>;
+
+  ConnectionPool(Loop& loop, const Client::Options& options, Dial dial);
+  ~ConnectionPool();
+
+  void send(const Request& request, Duration timeout, Client::Done done);
+  // Closes the connections that have been unused for too long. True if nothing is left.
+  bool tidy(RealTime now);
+
+ private:
+  class Connection;
+  struct Call;
+  using Connections = std::list<Connection>;
+  using Calls = std::list<Call>;
+
+  // Null if all are full and no more may be opened.
+  Connection* find_connection();
+  void serve_waiting();
+  void time_out(Calls::iterator call);
+
+  Loop& loop_;
+  const Client::Options& options_;
+  Dial dial_;
+  Connections idle_;  // The latest used is last.
+  Connections busy_;  // With room for more requests.
+  Connections full_;
+  Calls waiting_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tercet::http

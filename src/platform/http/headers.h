@@ -1,0 +1,38 @@
+// Header blocks, which are always zero or more lines of "Name: value\r\n".
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "common/base/bytes.h"
+
+namespace tercet::http {
+
+struct Header {
+  ByteView name;
+  ByteView value;  // Without the blanks around it.
+
+  bool is(ByteView other_name) const;
+};
+
+// Takes the first line off `headers`. Empty at their end.
+std::optional<Header> take_header(ByteView& headers);
+// The first with this name, in any case.
+std::optional<ByteView> find_header(ByteView headers, ByteView name);
+void append_header(Bytes& headers, ByteView name, ByteView value);
+
+// Whether a comma-separated value has this item, in any case and with any parameters.
+bool lists_token(ByteView value, ByteView token);
+// The token of "Authorization: Bearer TOKEN".
+std::optional<ByteView> bearer_token(ByteView headers);
+
+bool is_token(ByteView text);
+
+// Appends the lines that may be passed on to the next hop. Lines about the connection or the
+// body's framing are left out, as are malformed ones and those that `also_drop` picks, so that
+// this makes any bytes safe to send.
+void append_end_to_end(Bytes& out, ByteView headers, bool (*also_drop)(const Header&) = nullptr);
+
+ByteView reason_phrase(uint16_t status);
+
+}  // namespace tercet::http

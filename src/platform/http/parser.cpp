@@ -1,0 +1,150 @@
+#include "platform/http/parser.h"
+
+#include <utility>
+
+#include "platform/net/shared_buffer.h"
+
+namespace tercet::http {
+namespace {
+
+thread_local net::SharedBuffer heads;
+
+Parser& parser_of(llhttp_t* state) { return *static_cast<Parser*>(state->data); }
+
+}  // namespace
+
+Parser::Parser(Side side, size_t head_limit, size_t body_limit)
+    : head_limit_(head_limit), body_limit_(body_limit) {
+  llhttp_init(&state_, side == Side::kRequests ? HTTP_REQUEST : HTTP_RESPONSE, settings());
+  state_.data = this;
+}
+
+const llhttp_settings_t* Parser::settings() {
+  constexpr auto add_to_headers = [](llhttp_t* state, const char* at, size_t size) {
+    return parser_of(state).add_to_headers({at, size});
+  };
+  static const llhttp_settings_t table = {
+      .on_message_begin =
+          [](llhttp_t* state) {
+            parser_of(state).drop_message();
+            parser_of(state).inside_message_ = true;
+            return 0;
+          },
+      .on_url =
+          [](llhttp_t* state, const char* at, size_t size) {
+            return parser_of(state).add_to_target({at, size});
+          },
+      .on_header_field = add_to_headers,
+      .on_header_value = add_to_headers,
+      .on_headers_complete = [](llhttp_t* state) { return parser_of(state).end_head(); },
+      .on_body =
+          [](llhttp_t* state, const char* at, size_t size) {
+            return parser_of(state).add_to_body({at, size});
+          },
+      .on_message_complete = [](llhttp_t* state) { return parser_of(state).end_message(); },
+      .on_header_field_complete =
+          [](llhttp_t* state) { return parser_of(state).add_to_headers(": "); },
+      .on_header_value_complete =
+          [](llhttp_t* state) { return parser_of(state).add_to_headers("\r\n"); },
+  };
+  return &table;
+}
+
+Parser::Step Parser::advance(ByteView& input) {
+  const char* start = input.empty() ? "" : input.data();
+  const llhttp_errno_t outcome = llhttp_execute(&state_, start, input.size());
+  input.remove_prefix(outcome == HPE_PAUSED ? llhttp_get_error_pos(&state_) - start : input.size());
+  if (outcome == HPE_OK && inside_message_) body_.append(std::exchange(body_in_input_, {}));
+  return conclude(outcome);
+}
+
+Parser::Step Parser::finish() {
+  reached_ = Step::kNeedsMore;
+  const llhttp_errno_t outcome = llhttp_finish(&state_);
+  return reached_ == Step::kMessage ? reached_ : conclude(outcome);
+}
+
+Parser::Step Parser::conclude(llhttp_errno_t outcome) {
+  if (outcome == HPE_OK) return Step::kNeedsMore;
+  if (outcome == HPE_PAUSED) {
+    llhttp_resume(&state_);
+    return reached_;
+  }
+  if (fault_.status == 0) {
+    const char* reason = llhttp_get_error_reason(&state_);
+    fault_ = {400, reason ? reason : "Not HTTP"};
+  }
+  return Step::kError;
+}
+
+ByteView Parser::method() const {
+  return llhttp_method_name(static_cast<llhttp_method_t>(state_.method));
+}
+
+void Parser::drop_body() {
+  body_in_input_ = {};
+  if (!body_.empty()) Bytes().swap(body_);
+}
+
+void Parser::drop_message() {
+  if (!head_.empty()) heads.take_back(head_);
+  target_size_ = head_size_ = 0;
+  drop_body();
+}
+
+int Parser::refuse(uint16_t status, ByteView reason) {
+  fault_ = {status, reason};
+  return -1;
+}
+
+void Parser::append_to_head(ByteView bytes) {
+  if (head_.empty() && !bytes.empty()) heads.lend(head_);
+  head_.append(bytes);
+}
+
+int Parser::add_to_target(ByteView bytes) {
+  head_size_ += bytes.size();
+  if (head_size_ > head_limit_) return refuse(414, "The URL is too long");
+  append_to_head(bytes);
+  target_size_ = head_.size();
+  return 0;
+}
+
+int Parser::add_to_headers(ByteView bytes) {
+  head_size_ += bytes.size();
+  if (head_size_ > head_limit_) return refuse(431, "The headers are too long");
+  if (!inside_body_) append_to_head(bytes);
+  return 0;
+}
+
+int Parser::add_to_body(ByteView bytes) {
+  if (body().size() + bytes.size() > body_limit_) return refuse(413, "The body is too long");
+  if (body().empty()) {
+    body_in_input_ = bytes;
+  } else {
+    body_.append(std::exchange(body_in_input_, {})).append(bytes);
+  }
+  return 0;
+}
+
+int Parser::end_head() {
+  if (state_.http_major != 1) return refuse(505, "Only HTTP/1.1 and HTTP/1.0 are spoken here");
+  state_.upgrade = 0;  // An offer to change protocol is ignored.
+  if (no_body_) {
+    state_.flags |= F_SKIPBODY;
+  } else if ((state_.flags & F_CONTENT_LENGTH) && state_.content_length > body_limit_) {
+    return refuse(413, "The body is too long");
+  }
+  inside_body_ = true;
+  keeps_alive_ = llhttp_should_keep_alive(&state_);
+  reached_ = Step::kHead;
+  return HPE_PAUSED;
+}
+
+int Parser::end_message() {
+  inside_message_ = inside_body_ = false;
+  reached_ = Step::kMessage;
+  return HPE_PAUSED;
+}
+
+}  // namespace tercet::http

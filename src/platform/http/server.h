@@ -1,0 +1,85 @@
+// An HTTP/1.1 server whose handler may answer later. Replies leave in the order of the requests.
+// No client can take more than its share of it: see Limits.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "common/base/ids.h"
+#include "common/base/result.h"
+#include "common/model/exchange.h"
+#include "platform/net/event_loop.h"
+#include "platform/net/priority.h"
+#include "platform/net/tls.h"
+
+namespace tercet::http {
+
+class ServerConnection;
+
+// The way back to one client. Copy it freely, on the loop. Only the first answer counts, and it is
+// dropped if the client or the server has gone. An answer must come, or the connection stays.
+class Responder {
+ public:
+  Responder(std::weak_ptr<ServerConnection> connection, uint64_t number)
+      : connection_(std::move(connection)), number_(number) {}
+
+  // The server adds Date, Content-Length and Connection, and leaves out the body where HTTP says
+  // so. `response.headers` must be well formed: see append_end_to_end().
+  void send(const Response& response) const;
+  // As application/problem+json (RFC 9457).
+  void send_problem(uint16_t status, ByteView detail, ByteView headers = {}) const;
+  // From the handler: whose share of a busy loop this client's next requests are read in.
+  void join(net::Party party) const;
+
+ private:
+  std::weak_ptr<ServerConnection> connection_;
+  uint64_t number_;
+};
+
+struct Limits {
+  size_t body = kMaxBody;
+  size_t head = kMaxHeaders;  // The target and the headers together.
+  size_t pipeline = 128;      // Unanswered requests on one connection. Then it is not read.
+  // Beyond either of these, the connections that have done least lately are closed.
+  size_t connections = 20'000;
+  size_t buffered_bytes = 256 << 20;
+
+  Duration idle = 120s;    // Between requests.
+  Duration request = 30s;  // From a request's first byte to its last.
+  Duration reply = 30s;    // For a client that has stopped taking its replies.
+};
+
+struct ServerCounters {
+  uint64_t connections = 0;  // Now.
+  uint64_t buffered_bytes = 0;
+  uint64_t accepted = 0;  // Since the start.
+  uint64_t requests = 0;
+  uint64_t malformed = 0;
+  uint64_t evicted = 0;
+  uint64_t timed_out = 0;
+};
+
+// Destroying it closes every connection. That is not allowed inside its handler.
+class Server {
+ public:
+  // The request's views last only for the call. Its body is whole, however it was sent.
+  using Handler = std::function<void(const Request&, Responder)>;
+
+  struct Options {
+    Limits limits;
+    std::shared_ptr<net::Tls> tls;  // From Tls::for_server(), or null for plain HTTP.
+  };
+
+  static Result<std::unique_ptr<Server>> listen(net::EventLoop& loop, const Address& address,
+                                                Options options, Handler handler);
+  virtual ~Server() = default;
+
+  // With the real port, if port 0 was asked for.
+  virtual Address address() const = 0;
+  virtual ServerCounters counters() const = 0;
+  // Stops listening and reading, and calls `drained` once every request taken has been answered.
+  virtual void drain(Task drained) = 0;
+};
+
+}  // namespace tercet::http

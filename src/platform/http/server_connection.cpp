@@ -1,0 +1,261 @@
+#include "platform/http/server_connection.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ctime>
+
+#include "common/base/json.h"
+#include "platform/http/headers.h"
+#include "platform/http/text.h"
+#include "platform/net/address.h"
+#include "platform/net/shared_buffer.h"
+
+namespace tercet::http {
+namespace {
+
+// With this much unsent, a client's next request waits until it has read its replies.
+constexpr size_t kMaxUnsent = 256 << 10;
+constexpr size_t kLongestCopiedBody = 4096;
+constexpr Duration kLinger = 2s;
+
+thread_local net::SharedBuffer replies;
+
+ByteView date_line() {
+  thread_local std::time_t second = 0;
+  thread_local std::string line;
+  if (const std::time_t now = std::time(nullptr); now != second) {
+    second = now;
+    line = fmt::format("Date: {:%a, %d %b %Y %H:%M:%S} GMT\r\n", fmt::gmtime(now));
+  }
+  return line;
+}
+
+bool can_have_body(uint16_t status) { return status != 204 && status != 304; }
+
+void append_head(Bytes& out, const Response& response, bool keep_alive, bool version_1_0) {
+  append_all(out, "HTTP/1.1 ", Digits(response.status), " ", reason_phrase(response.status), "\r\n",
+             date_line(), response.headers);
+  if (can_have_body(response.status)) {
+    append_header(out, "Content-Length", Digits(response.body.size()));
+  }
+  if (!keep_alive || version_1_0)
+    append_header(out, "Connection", keep_alive ? "keep-alive" : "close");
+  out.append("\r\n");
+}
+
+}  // namespace
+
+void Responder::send(const Response& response) const {
+  if (const auto connection = connection_.lock()) connection->respond(number_, response);
+}
+
+void Responder::send_problem(uint16_t status, ByteView detail, ByteView headers) const {
+  // Refusals must be cheap, and in a flood nearly every one is the same as the last.
+  thread_local struct {
+    uint16_t status = 0;
+    Bytes detail, headers, body;
+  } last;
+  if (status != last.status || detail != last.detail) {
+    last.status = status;
+    last.detail = detail;
+    last.body = fmt::format(R"({{"title":"{}","status":{},"detail":{}}})"
+                            "\n",
+                            reason_phrase(status), status, json::print(last.detail));
+  }
+  last.headers.assign("Content-Type: application/problem+json\r\n").append(headers);
+  send({status, last.headers, last.body});
+}
+
+void Responder::join(net::Party party) const {
+  if (const auto connection = connection_.lock()) connection->join(party);
+}
+
+ServerConnection::ServerConnection(Loop& loop, ConnectionOwner& owner, const Limits& limits,
+                                   std::unique_ptr<net::Stream> stream)
+    : loop_(loop),
+      owner_(owner),
+      limits_(limits),
+      stream_(std::move(stream)),
+      parser_(Parser::Side::kRequests, limits.head, limits.body),
+      waiting_since_(loop.now()),
+      stalled_since_(waiting_since_) {
+  stream_->start(*this);
+}
+
+void ServerConnection::join(net::Party party) {
+  if (stream_) stream_->join(party);
+}
+
+void ServerConnection::on_bytes(ByteView bytes) {
+  if (phase_ != Phase::kOpen) return;
+  const auto self = shared_from_this();
+  if (unparsed_.empty()) take_requests(bytes);
+  unparsed_.append(bytes);
+  settle();
+}
+
+void ServerConnection::on_drained() { settle_soon(); }
+
+void ServerConnection::on_end() {
+  client_ended_ = true;
+  settle_soon();
+}
+
+void ServerConnection::on_error(ByteView) { close(); }
+
+void ServerConnection::take_requests(ByteView& input) {
+  parsing_ = true;
+  for (bool more = !input.empty(); more && phase_ == Phase::kOpen;) {
+    const bool between_requests = !parser_.is_inside_message();
+    if (between_requests && !has_room()) break;
+
+    const Parser::Step step = parser_.advance(input);
+    if (between_requests && parser_.is_inside_message()) waiting_since_ = loop_.now();
+    if (step == Parser::Step::kError) refuse(parser_.fault());
+    if (step == Parser::Step::kMessage) take_request();
+    if (step == Parser::Step::kHead && input.empty() && !parser_.is_version_1_0()) {
+      owes_continue_ =
+          lists_token(find_header(parser_.headers(), "expect").value_or(""), "100-continue");
+    }
+    more = !input.empty() || step == Parser::Step::kHead;
+  }
+  if (phase_ != Phase::kOpen) input = {};
+  parsing_ = false;
+}
+
+void ServerConnection::take_request() {
+  const ByteView method = parser_.method();
+  owes_continue_ = false;
+  exchanges_.push_back({method == "HEAD", parser_.keeps_alive(), parser_.is_version_1_0()});
+  if (!parser_.keeps_alive()) phase_ = Phase::kClosing;
+
+  ByteView target = parser_.target();
+  if (!target.starts_with('/')) target = net::split_url(target).target;
+  owner_.handle({method, target, parser_.headers(), parser_.body()},
+                {weak_from_this(), requests_taken() - 1});
+  parser_.drop_message();
+}
+
+void ServerConnection::refuse(const Parser::Fault& fault) {
+  owner_.note_malformed();
+  phase_ = Phase::kClosing;
+  parser_.drop_message();
+  exchanges_.push_back({});
+  Responder(weak_from_this(), requests_taken() - 1).send_problem(fault.status, fault.reason);
+}
+
+bool ServerConnection::has_room() const {
+  return exchanges_.size() < limits_.pipeline &&
+         gathered_.size() + out_of_turn_bytes_ + stream_->backlog() < kMaxUnsent;
+}
+
+void ServerConnection::respond(uint64_t number, const Response& response) {
+  if (phase_ == Phase::kClosed || number < first_number_) return;
+  Exchange& exchange = exchanges_[number - first_number_];
+  if (exchange.reply) return;
+  const ByteView body = exchange.head_only || !can_have_body(response.status) ? "" : response.body;
+
+  if (number > first_number_) {
+    append_head(exchange.reply.emplace(), response, exchange.keep_alive, exchange.version_1_0);
+    out_of_turn_bytes_ += exchange.reply->append(body).size();
+    return settle_soon();
+  }
+
+  // With more answers due, those of this turn share a write.
+  if (gathered_.empty()) replies.lend(gathered_);
+  append_head(gathered_, response, exchange.keep_alive, exchange.version_1_0);
+  finish_exchange();
+  if (body.size() <= kLongestCopiedBody) {
+    gathered_.append(body);
+  } else {
+    write_gathered(body);
+  }
+  while (!exchanges_.empty() && exchanges_.front().reply) {
+    gathered_.append(*exchanges_.front().reply);
+    out_of_turn_bytes_ -= exchanges_.front().reply->size();
+    finish_exchange();
+  }
+  // The next request must not reach the handler from inside this call.
+  parsing_ || awaits_answers() || !unparsed_.empty() ? settle_soon() : settle();
+}
+
+void ServerConnection::finish_exchange() {
+  exchanges_.pop_front();
+  ++first_number_;
+  if (!awaits_answers() && !parser_.is_inside_message()) waiting_since_ = loop_.now();
+}
+
+void ServerConnection::write_gathered(ByteView body) {
+  written_ += gathered_.size() + body.size();
+  stream_->write(gathered_, body);
+  replies.take_back(gathered_);
+}
+
+void ServerConnection::settle_soon() {
+  if (parsing_ || std::exchange(settling_soon_, true)) return;
+  loop_.defer([weak = weak_from_this()] {
+    const auto self = weak.lock();
+    if (!self) return;
+    self->settling_soon_ = false;
+    Bytes waiting = std::exchange(self->unparsed_, {});
+    ByteView input = waiting;
+    self->take_requests(input);
+    self->unparsed_ = input;
+    self->settle();
+  });
+}
+
+void ServerConnection::settle() {
+  if (phase_ == Phase::kClosed) return;
+  if (phase_ == Phase::kOpen && !awaits_answers() && std::exchange(owes_continue_, false)) {
+    gathered_.append("HTTP/1.1 100 Continue\r\n\r\n");
+  }
+  if (!gathered_.empty()) write_gathered();
+
+  if (phase_ == Phase::kOpen && client_ended_ && unparsed_.empty()) phase_ = Phase::kClosing;
+  if (phase_ == Phase::kClosing && !awaits_answers() && stream_->backlog() == 0) {
+    phase_ = Phase::kLingering;
+    waiting_since_ = loop_.now();
+    stream_->finish();
+  }
+  if (phase_ == Phase::kLingering && client_ended_) return close();
+
+  if (reading_ != unparsed_.empty()) stream_->set_reading(reading_ = unparsed_.empty());
+  if (!unparsed_.empty() && has_room()) settle_soon();
+
+  const size_t buffered =
+      parser_.buffered() + unparsed_.size() + out_of_turn_bytes_ + stream_->backlog();
+  if (buffered == buffered_) return;
+  if (buffered_ == 0) buffering_since_ = loop_.now();
+  owner_.note_buffered(std::exchange(buffered_, buffered), buffered);
+}
+
+void ServerConnection::wind_down() {
+  if (phase_ != Phase::kOpen) return;
+  phase_ = Phase::kClosing;
+  if (awaits_answers()) exchanges_.back().keep_alive = false;
+  settle_soon();
+}
+
+void ServerConnection::close() {
+  if (std::exchange(phase_, Phase::kClosed) == Phase::kClosed) return;
+  stream_.reset();
+  owner_.forget(*this);
+}
+
+bool ServerConnection::is_overdue(RealTime now) {
+  const size_t backlog = stream_->backlog();
+  if (backlog == 0 || written_ - backlog != taken_by_then_) stalled_since_ = now;
+  taken_by_then_ = written_ - backlog;
+  if (now - stalled_since_ > limits_.reply) return true;
+
+  const Duration waited = now - waiting_since_;
+  if (phase_ == Phase::kLingering) return waited > kLinger;
+  if (phase_ == Phase::kOpen && parser_.is_inside_message()) return waited > limits_.request;
+  if (awaits_answers() || backlog > 0) return false;
+  return waited > (first_number_ == 0 ? std::min(limits_.request, limits_.idle) : limits_.idle);
+}
+
+}  // namespace tercet::http

@@ -1,0 +1,113 @@
+// One client of a Server.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "platform/http/parser.h"
+#include "platform/http/server.h"
+#include "platform/http/small_queue.h"
+#include "platform/net/stream.h"
+
+namespace tercet::http {
+
+// What a connection needs of its server.
+class ConnectionOwner {
+ public:
+  virtual void handle(const Request& request, Responder responder) = 0;
+
+  // May close any connection.
+  virtual void note_buffered(size_t before, size_t now) = 0;
+  virtual void note_malformed() = 0;
+  virtual void forget(ServerConnection& connection) = 0;
+
+ protected:
+  ~ConnectionOwner() = default;
+};
+
+class ServerConnection final : public std::enable_shared_from_this<ServerConnection>,
+                               private net::Stream::Reader {
+ public:
+  ServerConnection(Loop& loop, ConnectionOwner& owner, const Limits& limits,
+                   std::unique_ptr<net::Stream> stream);
+
+  void respond(uint64_t number, const Response& response);
+  void join(net::Party party);
+
+  // Takes no new request, and closes once those that it has are answered.
+  void wind_down();
+  void close();
+  // To be called now and then. True if the client has let a deadline pass.
+  bool is_overdue(RealTime now);
+
+  bool awaits_answers() const { return !exchanges_.empty(); }
+  // It takes no more requests, and the kernel has every reply.
+  bool is_finished() const { return phase_ >= Phase::kLingering; }
+  // When it last began a request, or was left with none.
+  RealTime waiting_since() const { return waiting_since_; }
+  size_t buffered() const { return buffered_; }
+  // Since when it has held buffers without a break.
+  RealTime buffering_since() const { return buffering_since_; }
+
+  std::list<std::shared_ptr<ServerConnection>>::iterator place;  // The owner's to use.
+
+ private:
+  enum class Phase {
+    kOpen,
+    kClosing,    // No more requests are taken, and answers are still due.
+    kLingering,  // All is said. Closing with bytes unread could destroy the last reply in flight.
+    kClosed,
+  };
+  struct Exchange {
+    bool head_only = false;
+    bool keep_alive = false;
+    bool version_1_0 = false;
+    std::optional<Bytes> reply;  // If it came out of turn.
+  };
+
+  void on_bytes(ByteView bytes) override;
+  void on_drained() override;
+  void on_end() override;
+  void on_error(ByteView reason) override;
+
+  // Leaves in `input` what must wait for room.
+  void take_requests(ByteView& input);
+  void take_request();
+  void refuse(const Parser::Fault& fault);
+  uint64_t requests_taken() const { return first_number_ + exchanges_.size(); }
+  bool has_room() const;
+  void finish_exchange();
+  void write_gathered(ByteView body = {});
+  void settle_soon();
+  // Writes what was gathered, and brings the stream and the owner up to date.
+  void settle();
+
+  Loop& loop_;
+  ConnectionOwner& owner_;
+  const Limits& limits_;
+  std::unique_ptr<net::Stream> stream_;
+  Parser parser_;
+  Phase phase_ = Phase::kOpen;
+
+  SmallQueue<Exchange> exchanges_;
+  uint64_t first_number_ = 0;  // Of `exchanges_`.
+  Bytes unparsed_;
+  Bytes gathered_;  // Replies that will share one write.
+  size_t out_of_turn_bytes_ = 0;
+  size_t buffered_ = 0;  // As last told to the owner.
+  uint64_t written_ = 0;
+
+  RealTime waiting_since_;  // For the client: to begin a request, to end it, or to go.
+  RealTime buffering_since_;
+  RealTime stalled_since_;
+  uint64_t taken_by_then_ = 0;
+
+  bool reading_ = true;
+  bool parsing_ = false;
+  bool settling_soon_ = false;
+  bool client_ended_ = false;
+  bool owes_continue_ = false;
+};
+
+}  // namespace tercet::http

@@ -1,0 +1,90 @@
+#include "platform/net/acceptor.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include "platform/net/resolver.h"
+#include "platform/net/tcp_stream.h"
+#include "platform/net/tls_stream.h"
+
+namespace tercet::net {
+namespace {
+
+constexpr int kAcceptsPerTurn = 16;
+constexpr Duration kRestWhenExhausted = 50ms;
+
+uint16_t local_port(const Descriptor& socket) {
+  sockaddr_in6 bound{};  // The port is at the same place in both families.
+  socklen_t size = sizeof bound;
+  ::getsockname(socket.get(), reinterpret_cast<sockaddr*>(&bound), &size);
+  return ntohs(bound.sin6_port);
+}
+
+bool is_exhaustion(int error) {
+  return error == EMFILE || error == ENFILE || error == ENOBUFS || error == ENOMEM;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Acceptor>> Acceptor::open(EventLoop& loop, const Address& address,
+                                                 Options options, OnAccept on_accept) {
+  Result<HostPort> where = parse_address(address);
+  TERCET_TRY(where);
+  const Endpoints endpoints = resolve_name(*where);
+  TERCET_TRY(endpoints);
+
+  const Endpoint& endpoint = endpoints->front();
+  Descriptor socket = open_socket(endpoint.storage.ss_family);
+  if (!socket || ::bind(socket.get(), endpoint.get(), endpoint.size) != 0 ||
+      ::listen(socket.get(), SOMAXCONN) != 0) {
+    return fail("cannot listen on {}: {}. Choose another address or port", address, error_text());
+  }
+  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &options.most_unsent, sizeof(int));
+  where->port = local_port(socket);
+  return std::make_unique<Acceptor>(loop, std::move(socket), where->address(), std::move(options),
+                                    std::move(on_accept));
+}
+
+Acceptor::Acceptor(EventLoop& loop, Descriptor socket, Address address, Options options,
+                   OnAccept on_accept)
+    : loop_(loop),
+      socket_(std::move(socket)),
+      address_(std::move(address)),
+      options_(std::move(options)),
+      on_accept_(std::move(on_accept)),
+      watch_(loop.poller(), socket_.get(), *this),
+      resume_(loop.make_timer([this] { watch_.want(true, false); })) {
+  watch_.join(party());
+  if (options_.priority == Priority::kOrdinary)
+    handshakes_ = std::make_shared<HandshakeQueue>(loop);
+  watch_.want(true, false);
+}
+
+// It queues with those whom it has let in, so it lets in no more than can be served.
+Party Acceptor::party() const {
+  return options_.priority == Priority::kUrgent ? Party::kUrgent : Party::kUnidentified;
+}
+
+void Acceptor::rest(Duration length) {
+  watch_.want(false, false);
+  resume_->set(loop_.now() + length);
+}
+
+void Acceptor::on_ready(bool, bool) {
+  watch_.rearm();
+  const auto alive = lifetime_.witness();
+  for (int taken = 0; taken < kAcceptsPerTurn && !alive.expired(); ++taken) {
+    Descriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!socket) {
+      if (is_exhaustion(errno)) rest(kRestWhenExhausted);
+      return;
+    }
+    std::unique_ptr<Stream> stream = adopt_socket(loop_, std::move(socket), options_.priority);
+    stream->join(party());
+    if (options_.tls)
+      stream = secure_as_server(loop_, std::move(stream), *options_.tls, handshakes_);
+    on_accept_(std::move(stream));
+  }
+}
+
+}  // namespace tercet::net

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "common/base/ids.h"
+#include "common/base/result.h"
+#include "common/runtime/lifetime.h"
+#include "platform/net/descriptor.h"
+#include "platform/net/event_loop.h"
+#include "platform/net/handshake_queue.h"
+#include "platform/net/poller.h"
+#include "platform/net/stream.h"
+#include "platform/net/tls.h"
+
+namespace tercet::net {
+
+// A listening socket. Destroying it is allowed inside its callback.
+class Acceptor final : private Poller::Watcher {
+ public:
+  using OnAccept = std::function<void(std::unique_ptr<Stream>)>;
+
+  struct Options {
+    std::shared_ptr<Tls> tls;  // If given, a stream carries no bytes until its handshake succeeds.
+    Priority priority = Priority::kOrdinary;
+    // How much the kernel may hold for a peer that does not read. 0 leaves it at megabytes.
+    int most_unsent = 0;
+  };
+
+  static Result<std::unique_ptr<Acceptor>> open(EventLoop& loop, const Address& address,
+                                                Options options, OnAccept on_accept);
+
+  Acceptor(EventLoop& loop, Descriptor socket, Address address, Options options,
+           OnAccept on_accept);
+
+  // With the real port.
+  const Address& address() const { return address_; }
+
+ private:
+  void on_ready(bool readable, bool writable) override;
+  Party party() const;
+  void rest(Duration length);
+
+  EventLoop& loop_;
+  Descriptor socket_;
+  Address address_;
+  Options options_;
+  OnAccept on_accept_;
+  std::shared_ptr<HandshakeQueue> handshakes_;  // Null if they are urgent.
+  Poller::Watch watch_;
+  std::unique_ptr<Timer> resume_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tercet::net

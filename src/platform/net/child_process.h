@@ -1,0 +1,30 @@
+// Runs a program to its end, for work that must not be able to harm this process.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/base/bytes.h"
+#include "common/base/result.h"
+#include "common/base/time.h"
+
+namespace tercet::net {
+
+// The file that this process runs, even if that has since been replaced or deleted.
+constexpr const char* kThisProgram = "/proc/self/exe";
+
+struct ChildExit {
+  static constexpr size_t kMaxOutput = 64 << 10;
+
+  int signal = 0;  // That ended it, if one did.
+  Bytes output;
+  Bytes errors;  // The start of what it wrote to stderr.
+};
+
+// The child has `input` on stdin, and of our descriptors and environment only what the dynamic
+// linker needs. `arguments` begin with its name. The call blocks. It fails if the child cannot be
+// started, or has to be killed because it outlasts `timeout` or writes more than kMaxOutput.
+Result<ChildExit> run_child(const char* program, std::vector<std::string> arguments, ByteView input,
+                            Duration timeout);
+
+}  // namespace tercet::net

@@ -1,0 +1,22 @@
+// A cluster's own certificate authority. Every file that it writes is for its owner's eyes only.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "common/base/result.h"
+#include "platform/net/tls.h"
+
+namespace tercet::net {
+
+// Writes NAME.crt and NAME.key in `folder`, for `hosts` (DNS names or IP addresses). They serve
+// for a server, a client, a link and an etcd member alike. The authority is the folder's ca.crt
+// and ca.key, which are made if they are missing.
+Result<TlsFiles> issue_certificate(const std::filesystem::path& folder, const std::string& name,
+                                   const std::vector<std::string>& hosts);
+
+// Where issue_certificate() puts them.
+TlsFiles certificate_files(const std::filesystem::path& folder, const std::string& name);
+
+}  // namespace tercet::net

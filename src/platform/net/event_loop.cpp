@@ -1,0 +1,194 @@
+#include "platform/net/event_loop.h"
+
+#include <openssl/rand.h>
+#include <sched.h>
+#include <sys/prctl.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <optional>
+
+#include "common/base/check.h"
+#include "platform/net/deputy.h"
+#include "platform/net/mailbox.h"
+#include "platform/net/poller.h"
+#include "platform/net/process_limits.h"
+#include "platform/net/resolver.h"
+#include "platform/net/signal_watch.h"
+#include "platform/net/thread_cpu_meter.h"
+#include "platform/net/timer_queue.h"
+#include "platform/net/worker_pool.h"
+
+#include "common/base/clock.h"
+
+namespace tercet::net {
+namespace {
+
+constexpr unsigned kMaxGuestThreads = 8;
+// A small part of a tick, and several times what a guest needs for a batch of payments.
+constexpr Duration kGuestPatience = 1ms;
+
+unsigned guest_threads(const EventLoop::Options& options) {
+  if (options.guest_threads > 0) return options.guest_threads;
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof cores, &cores) != 0) return kMaxGuestThreads;
+  return std::min<unsigned>(CPU_COUNT(&cores), kMaxGuestThreads);
+}
+
+}  // namespace
+
+struct EventLoop::Parts {
+  explicit Parts(const Options& options)
+      : log(mailbox, {.name = "log"}),
+        guest(mailbox, {"guest", guest_threads(options), /*niceness=*/2, kGuestPatience}),
+        bulk(mailbox, {.name = "bulk", .threads = options.bulk_threads, .niceness = 5}),
+        names(mailbox, {.name = "resolver", .threads = 16}),
+        handshakes(mailbox, {.name = "handshake", .threads = 2}),
+        welcomes(mailbox, {.name = "welcome", .threads = 2, .niceness = 10}) {}
+
+  // Those that a Lane names come first, in its order.
+  std::array<WorkerPool*, 6> pools() {
+    return {&log, &guest, &bulk, &names, &handshakes, &welcomes};
+  }
+
+  // Hands out the jobs that were offloaded, and returns when the next turn is due at the latest.
+  RealTime prepare_to_sleep(RealTime now) {
+    RealTime deadline = timers.earliest();
+    for (WorkerPool* pool : pools()) deadline = std::min(deadline, pool->dispatch(now));
+    return deferred.empty() && mailbox.prepare_to_sleep() ? deadline : now;
+  }
+
+  void turn(RealTime deadline) {
+    poller.doze(std::min(deadline, doze_until));
+    poller.wait(deadline);
+    catch_up();
+  }
+
+  void catch_up() {
+    mailbox.deliver();
+    timers.fire_due(real_now());
+    running.swap(deferred);
+    for (Task& task : running) std::exchange(task, nullptr)();
+    running.clear();
+  }
+
+  WorkerPool* find_borrower(RealTime now) {
+    if (!deferred.empty() || poller.has_undelivered() || timers.earliest() <= now) return nullptr;
+    return log.borrow(now) ? &log : guest.borrow(now) ? &guest : nullptr;
+  }
+
+  void lend_thread(WorkerPool& borrower, RealTime deadline) {
+    if (!deputy) deputy.emplace(poller, [this] { return take_turn_as_deputy(); });
+    poller.set_alarm(deadline);
+    deputy->stand_in_during([&] { borrower.work_as_borrowed(); });
+    borrower.give_back();
+    if (!stopping) catch_up();
+  }
+
+  bool take_turn_as_deputy() {
+    if (stopping) return false;
+    turn(real_now());
+    poller.set_alarm(prepare_to_sleep(real_now()));
+    return true;
+  }
+
+  Poller poller;
+  TimerQueue timers;
+  Mailbox mailbox{poller};
+  WorkerPool log;
+  WorkerPool guest;
+  WorkerPool bulk;
+  WorkerPool names;
+  WorkerPool handshakes;
+  WorkerPool welcomes;  // Handshakes with clients.
+  Resolver resolver{names};
+  std::optional<SignalWatch> signals;
+  std::vector<Task> deferred;
+  std::vector<Task> running;
+  RealTime doze_until;
+  std::atomic<bool> stopping = false;
+  std::optional<Deputy> deputy;
+};
+
+EventLoop::EventLoop(Options options) : parts_(std::make_unique<Parts>(options)) {
+  raise_open_file_limit();
+  raise_stack_limits();
+}
+
+EventLoop::~EventLoop() { abandon_work(); }
+
+void EventLoop::run() {
+  prctl(PR_SET_TIMERSLACK, 1000);  // Or the kernel may let a doze run 50 us past a timer.
+  Parts& parts = *parts_;
+  while (!parts.stopping) {
+    WorkerPool* borrower = parts.find_borrower(now());
+    const RealTime deadline = parts.prepare_to_sleep(now());
+    borrower ? parts.lend_thread(*borrower, deadline) : parts.turn(deadline);
+  }
+  parts.stopping = false;
+}
+
+bool EventLoop::run_until(const std::function<bool()>& condition, Duration timeout) {
+  const RealTime start = now();
+  while (!condition()) {
+    if (parts_->stopping.exchange(false) || now() - start >= timeout) return false;
+    const RealTime next_look = round_up(now() + 1ns, std::clamp<Duration>(timeout, 1ns, 10ms));
+    parts_->turn(std::min(next_look, parts_->prepare_to_sleep(now())));
+  }
+  return true;
+}
+
+void EventLoop::stop() {
+  parts_->stopping = true;
+  parts_->poller.wake();
+}
+
+void EventLoop::post(Task task) { parts_->mailbox.post({std::move(task)}); }
+
+void EventLoop::on_signals(std::initializer_list<int> signals, Task task) {
+  if (!parts_->signals) parts_->signals.emplace(parts_->poller);
+  for (const int signal : signals) parts_->signals->on(signal, task);
+}
+
+void EventLoop::abandon_work() {
+  for (WorkerPool* pool : parts_->pools()) pool->abandon();
+  parts_->resolver.abandon();
+  parts_->mailbox.clear();
+  std::exchange(parts_->deferred, {}).clear();
+}
+
+RealTime EventLoop::now() const { return real_now(); }
+WallTime EventLoop::wall_time() const { return wall_now(); }
+
+Bytes EventLoop::random_bytes(size_t count) {
+  Bytes bytes(count, '\0');
+  TERCET_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), count) == 1);
+  return bytes;
+}
+
+std::unique_ptr<Timer> EventLoop::make_timer(Task on_fire) {
+  return parts_->timers.make_timer(std::move(on_fire));
+}
+
+void EventLoop::defer(Task task) { parts_->deferred.push_back(std::move(task)); }
+
+void EventLoop::doze_until(RealTime when) { parts_->doze_until = when; }
+
+void EventLoop::offload(Lane lane, Task work, Task done) {
+  parts_->pools()[static_cast<size_t>(lane)]->submit(std::move(work), std::move(done));
+}
+
+std::unique_ptr<CpuMeter> EventLoop::make_cpu_meter() {
+  return std::make_unique<ThreadCpuMeter>(*this);
+}
+
+void EventLoop::offload_handshake(Priority priority, Task work, Task done) {
+  WorkerPool& pool = priority == Priority::kUrgent ? parts_->handshakes : parts_->welcomes;
+  pool.submit(std::move(work), std::move(done));
+}
+
+Poller& EventLoop::poller() { return parts_->poller; }
+Resolver& EventLoop::resolver() { return parts_->resolver; }
+
+}  // namespace tercet::net

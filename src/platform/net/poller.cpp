@@ -1,0 +1,108 @@
+#include "platform/net/poller.h"
+
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "common/base/check.h"
+#include "common/base/clock.h"
+
+namespace tercet::net {
+namespace {
+
+// Sockets get at least this long at a time, however overdue the timers are.
+constexpr Duration kShortestSpell = 250us;
+// After this long we look for newly ready sockets, which may be due before the rest.
+constexpr Duration kLongestSpell = 1ms;
+constexpr size_t kCrowd = 32;
+
+}  // namespace
+
+// One that wants nothing leaves the set, or an error would be reported all the same.
+void Poller::Watch::want(bool read, bool write) {
+  const uint32_t wanted = (read ? EPOLLIN | EPOLLRDHUP : 0u) | (write ? uint32_t{EPOLLOUT} : 0);
+  if (wanted == wanted_) return;
+  const int how = wanted_ == 0 ? EPOLL_CTL_ADD : wanted == 0 ? EPOLL_CTL_DEL : EPOLL_CTL_MOD;
+  poller_.change(how, descriptor_, wanted, this);
+  wanted_ = wanted;
+}
+
+void Poller::Watch::rearm() {
+  if (wanted_ != 0) poller_.change(EPOLL_CTL_MOD, descriptor_, wanted_, this);
+}
+
+void Poller::Watch::note(uint32_t events, RealTime now) {
+  // One that waits for long would be reported for every packet.
+  if (reported_ != 0 && !std::exchange(muted_, true))
+    poller_.change(EPOLL_CTL_MOD, descriptor_, 0, this);
+  reported_ |= events;
+  line_up(now);
+}
+
+void Poller::Watch::deliver() {
+  const uint32_t reported = std::exchange(reported_, 0);
+  // An end may lie behind the last bytes, and it makes no second edge.
+  if (std::exchange(muted_, false) || (reported & (EPOLLERR | EPOLLHUP | EPOLLRDHUP))) rearm();
+  const uint32_t ready = wanted_ & ((reported & (EPOLLERR | EPOLLHUP)) ? ~0u : reported);
+  if (ready) watcher_.on_ready(ready & EPOLLIN, ready & EPOLLOUT);
+}
+
+Poller::Poller()
+    : set_(epoll_create1(EPOLL_CLOEXEC)),
+      bell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      alarm_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)) {
+  // Each ring is an edge, so they never have to be read.
+  change(EPOLL_CTL_ADD, alarm_.get(), EPOLLIN, nullptr);
+  change(EPOLL_CTL_ADD, bell_.get(), EPOLLIN, nullptr);
+}
+
+void Poller::change(int how, int descriptor, uint32_t events, Watch* watch) {
+  epoll_event event{.events = events | EPOLLET, .data = {.ptr = watch}};
+  TERCET_CHECK(epoll_ctl(set_.get(), how, descriptor, &event) == 0);
+}
+
+void Poller::wait(RealTime deadline) {
+  RealTime now = collect(deadline);
+  const RealTime latest = std::clamp(deadline, now + kShortestSpell, now + kLongestSpell);
+  while (has_undelivered() && now < latest) {
+    static_cast<Watch&>(queue_.take()).deliver();
+    const RealTime began = std::exchange(now, real_now());
+    queue_.charge(now - began);
+  }
+}
+
+void Poller::doze(RealTime until) const {
+  if (has_undelivered() || crowded_ || until <= real_now()) return;
+  const timespec at = to_timespec(until);
+  clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &at, nullptr);
+}
+
+RealTime Poller::collect(RealTime deadline) {
+  bool sleep = !has_undelivered() && deadline > real_now();
+  if (sleep) set_alarm(deadline);
+  for (;; sleep = false) {
+    const int outcome = epoll_wait(set_.get(), events_.data(), events_.size(), sleep ? -1 : 0);
+    TERCET_CHECK(outcome >= 0 || errno == EINTR);
+    const size_t count = std::max(outcome, 0);
+    const RealTime now = real_now();
+    for (const epoll_event& event : std::span(events_).first(count)) {
+      if (event.data.ptr) static_cast<Watch*>(event.data.ptr)->note(event.events, now);
+    }
+    crowded_ = queue_.size() >= kCrowd;
+    if (count < events_.size()) return now;
+  }
+}
+
+void Poller::set_alarm(RealTime deadline) {
+  if (has_undelivered() || deadline <= real_now()) return wake();
+  if (std::exchange(alarm_at_, deadline) == deadline) return;
+  const itimerspec setting{.it_value =
+                               deadline == RealTime::max() ? timespec{} : to_timespec(deadline)};
+  TERCET_CHECK(timerfd_settime(alarm_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
+}
+
+void Poller::wake() { eventfd_write(bell_.get(), 1); }
+
+}  // namespace tercet::net

@@ -1,0 +1,97 @@
+// The one place where a loop sleeps. A wait is one system call, and neither a socket whose wants do
+// not change nor a deadline that stays costs another.
+//
+// epoll is edge-triggered, so that what is ready waits in our queue and not in the kernel's. There
+// it can be served fairly, and its wait can be seen.
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <span>
+
+#include "common/base/time.h"
+#include "platform/net/descriptor.h"
+#include "platform/net/fair_queue.h"
+
+namespace tercet::net {
+
+class Poller {
+ public:
+  class Watcher {
+   public:
+    // Called when it comes to hold, and now and then when it no longer does. Use up what is ready,
+    // or call rearm(). An end or an error counts as ready, again and again.
+    virtual void on_ready(bool readable, bool writable) = 0;
+
+   protected:
+    ~Watcher() = default;
+  };
+
+  // Destroy it before closing the descriptor. That is allowed inside any callback.
+  class Watch : private FairQueue::Member {
+   public:
+    // At first it wants nothing.
+    Watch(Poller& poller, int descriptor, Watcher& watcher, Party party = Party::kOrdinary)
+        : Member(poller.queue_, party),
+          poller_(poller),
+          descriptor_(descriptor),
+          watcher_(watcher) {}
+    ~Watch() { want(false, false); }
+
+    void want(bool read, bool write);
+    // Asks for another call, if what it wants is still ready.
+    void rearm();
+    using Member::join;
+
+   private:
+    friend class Poller;
+
+    void note(uint32_t events, RealTime now);
+    void deliver();
+
+    Poller& poller_;
+    const int descriptor_;
+    Watcher& watcher_;
+    uint32_t wanted_ = 0;
+    uint32_t reported_ = 0;  // And not yet delivered.
+    bool muted_ = false;
+  };
+
+  Poller();
+
+  // Sleeps until something is ready, wake() is called or `deadline` comes, and calls the watchers.
+  // If they run for long or past the deadline, the rest are left for the next call.
+  void wait(RealTime deadline);
+  // Sleeps whatever becomes ready, unless the last wait found a crowd or left something
+  // undelivered.
+  void doze(RealTime until) const;
+  // Ends the current wait, or else the next. Any thread may call.
+  void wake();
+
+  // For another thread to sleep on. After set_alarm(), it is readable whenever wait(deadline) would
+  // not sleep.
+  int descriptor() const { return set_.get(); }
+  void set_alarm(RealTime deadline);
+  bool has_undelivered() const { return queue_.size() > 0; }
+  FairQueue& queue() { return queue_; }
+
+  // Every socket reads into this, so that an idle one has no buffer.
+  std::span<char> read_buffer() { return buffer_; }
+
+ private:
+  void change(int how, int descriptor, uint32_t events, Watch* watch);
+  // Lines up all that is ready, and returns the time.
+  RealTime collect(RealTime deadline);
+
+  Descriptor set_;
+  Descriptor bell_;
+  Descriptor alarm_;
+  RealTime alarm_at_ = RealTime::max();
+  FairQueue queue_;
+  bool crowded_ = false;
+  std::array<epoll_event, 256> events_;
+  std::array<char, 64 << 10> buffer_;
+};
+
+}  // namespace tercet::net

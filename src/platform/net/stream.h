@@ -1,0 +1,44 @@
+// A connection's bytes. TCP, TLS and injected faults are layers with this one interface, and links
+// and HTTP stand on whichever is on top.
+#pragma once
+
+#include "common/base/bytes.h"
+#include "platform/net/priority.h"
+
+namespace tercet::net {
+
+// Destroying a stream closes it, and no callback follows. That is allowed inside its callbacks.
+// No callback is made from inside a call.
+class Stream {
+ public:
+  class Reader {
+   public:
+    // The view lasts only for the call.
+    virtual void on_bytes(ByteView bytes) = 0;
+    // There was a backlog, and now there is none.
+    virtual void on_drained() {}
+    // The peer will send no more, but may still be reading.
+    virtual void on_end() { on_error("the peer closed the connection"); }
+    // No callback follows.
+    virtual void on_error(ByteView reason) = 0;
+
+   protected:
+    ~Reader() = default;
+  };
+
+  virtual ~Stream() = default;
+
+  // Before control returns to the loop. May be called again, to hand the stream on.
+  virtual void start(Reader& reader) = 0;
+  // Writes both at once if it can, and keeps a copy of the rest. Allowed while connecting.
+  virtual void write(ByteView head, ByteView body = {}) = 0;
+  // Bytes written that the kernel has not yet taken.
+  virtual size_t backlog() const = 0;
+  virtual void set_reading(bool reading) = 0;
+  // A hint, which a layer may ignore.
+  virtual void join(Party) {}
+  // Tells the peer, after the backlog, that no more will come.
+  virtual void finish() = 0;
+};
+
+}  // namespace tercet::net

@@ -1,0 +1,185 @@
+// On the wire, the dialler first sends one line, "tercet-link VERSION NAME\n". After that each
+// message, in either direction, follows its length as four bytes, least significant first.
+#include "platform/net/tcp_network.h"
+
+#include <endian.h>
+#include <spdlog/spdlog.h>
+
+#include <cstring>
+#include <list>
+
+#include "common/base/check.h"
+#include "platform/net/acceptor.h"
+#include "platform/net/tcp_stream.h"
+#include "platform/net/tls_stream.h"
+
+namespace tercet::net {
+namespace {
+
+constexpr ByteView kProtocol = "tercet-link ";
+constexpr ByteView kGreeting = "tercet-link 1 ";
+constexpr size_t kLongestGreeting = 512;
+constexpr Duration kGreetingTimeout = 10s;
+constexpr size_t kMaxStrangers = 1024;
+
+class TcpLink final : public Link, private Stream::Reader {
+ public:
+  explicit TcpLink(std::unique_ptr<Stream> stream) : stream_(std::move(stream)) {
+    stream_->start(*this);
+  }
+
+  void start(Handler handler) override {
+    handler_ = std::make_shared<const Handler>(std::move(handler));
+  }
+
+  void send(Bytes message) override {
+    TERCET_CHECK(message.size() <= kMaxMessage);
+    const uint32_t length = htole32(message.size());
+    if (stream_) stream_->write({reinterpret_cast<const char*>(&length), sizeof length}, message);
+  }
+
+  size_t backlog() const override { return stream_ ? stream_->backlog() : 0; }
+
+  // For bytes that came before the link had a handler. The stream is read again only after them.
+  void receive_soon(Loop& loop, Bytes bytes) {
+    if (bytes.empty()) return;
+    stream_->set_reading(false);
+    loop.defer(lifetime_.guard([this, bytes = std::move(bytes)] {
+      if (!stream_) return;
+      stream_->set_reading(true);
+      on_bytes(bytes);
+    }));
+  }
+
+ private:
+  void on_bytes(ByteView bytes) override {
+    const auto alive = lifetime_.witness();
+    const std::shared_ptr<const Handler> handler = handler_;
+    while (fill(length_, sizeof(uint32_t), bytes)) {
+      uint32_t length;
+      std::memcpy(&length, length_.data(), sizeof length);
+      length = le32toh(length);
+      if (length > kMaxMessage) return on_error("a message is too long");
+      // Each message has a buffer of just its size, since its receiver may keep it for long.
+      if (!fill(message_, length, bytes)) return;
+      length_.clear();
+      handler->on_message(SharedBytes(std::exchange(message_, {})));
+      if (alive.expired()) return;
+    }
+  }
+
+  // Moves bytes from `source` until `buffer` has `size` of them. True if it then has.
+  static bool fill(Bytes& buffer, size_t size, ByteView& source) {
+    const ByteView part = source.substr(0, size - buffer.size());
+    source.remove_prefix(part.size());
+    buffer.reserve(size);
+    return buffer.append(part).size() == size;
+  }
+
+  void on_error(ByteView reason) override {
+    if (reason.starts_with("TLS")) spdlog::warn("a link failed: {}", reason);
+    stream_.reset();
+    const std::shared_ptr<const Handler> handler = handler_;
+    if (handler->on_close) handler->on_close();
+  }
+
+  std::unique_ptr<Stream> stream_;
+  std::shared_ptr<const Handler> handler_;  // Shared, to outlive a call that destroys the link.
+  Bytes length_;
+  Bytes message_;
+  Lifetime lifetime_;
+};
+
+// Hands a connection over only once it has proved who it is and has greeted. Until then it is a
+// stranger, and strangers are limited in number and time.
+class TcpListener final : public Listener {
+ public:
+  TcpListener(EventLoop& loop, Faults* faults, Network::OnAccept on_accept)
+      : loop_(loop), faults_(faults), on_accept_(std::move(on_accept)) {}
+
+  Result<> open(const Address& address, std::shared_ptr<Tls> tls) {
+    auto acceptor =
+        Acceptor::open(loop_, address, {std::move(tls), Priority::kUrgent}, [this](auto stream) {
+          if (strangers_.size() == kMaxStrangers) strangers_.pop_front();
+          const auto place = strangers_.emplace(strangers_.end(), *this, std::move(stream));
+          place->place = place;
+        });
+    TERCET_TRY(acceptor);
+    acceptor_ = std::move(*acceptor);
+    return {};
+  }
+
+  Address address() const override { return acceptor_->address(); }
+
+ private:
+  struct Stranger final : Stream::Reader {
+    Stranger(TcpListener& listener, std::unique_ptr<Stream> accepted)
+        : listener(listener),
+          stream(std::move(accepted)),
+          deadline(listener.loop_.make_timer([this] { on_error("no greeting"); })) {
+      stream->start(*this);
+      deadline->set(listener.loop_.now() + kGreetingTimeout);
+    }
+
+    void on_bytes(ByteView bytes) override {
+      const size_t end = heard.append(bytes).find('\n');
+      if (std::min(end, heard.size()) > kLongestGreeting) return on_error("not a link");
+      if (end == Bytes::npos) return;
+      if (!heard.starts_with(kGreeting)) {
+        if (heard.starts_with(kProtocol)) {
+          spdlog::error("refused a link from a node of another version: upgrade both to the same");
+        }
+        return on_error("not a link");
+      }
+      listener.admit(*this, heard.substr(kGreeting.size(), end - kGreeting.size()),
+                     heard.substr(end + 1));
+    }
+
+    void on_error(ByteView) override { listener.strangers_.erase(place); }
+
+    TcpListener& listener;
+    std::unique_ptr<Stream> stream;
+    std::unique_ptr<Timer> deadline;
+    std::list<Stranger>::iterator place;
+    Bytes heard;
+  };
+
+  void admit(Stranger& stranger, std::string name, Bytes unread) {
+    std::unique_ptr<Stream> stream = std::move(stranger.stream);
+    strangers_.erase(stranger.place);
+    if (faults_)
+      stream = faults_->afflict(std::move(name), std::move(stream), std::exchange(unread, {}));
+    auto link = std::make_unique<TcpLink>(std::move(stream));
+    link->receive_soon(loop_, std::move(unread));
+    const Network::OnAccept outlives_listener = on_accept_;
+    outlives_listener(std::move(link));
+  }
+
+  EventLoop& loop_;
+  Faults* faults_;
+  Network::OnAccept on_accept_;
+  std::unique_ptr<Acceptor> acceptor_;
+  std::list<Stranger> strangers_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Listener>> TcpNetwork::listen(const Address& address, OnAccept on_accept) {
+  auto listener = std::make_unique<TcpListener>(loop_, options_.faults, std::move(on_accept));
+  TERCET_TRY(listener->open(address, options_.tls));
+  return listener;
+}
+
+std::unique_ptr<Link> TcpNetwork::connect(const Address& address) {
+  const auto open = [&loop = loop_, tls = options_.tls, server = parse_address(address)] {
+    if (!server) return failed_stream(loop, server.error());
+    std::unique_ptr<Stream> stream = dial(loop, *server, Priority::kUrgent);
+    return tls ? secure_as_client(loop, std::move(stream), *tls, server->host) : std::move(stream);
+  };
+  std::unique_ptr<Stream> stream =
+      options_.faults ? options_.faults->afflict(address, open) : open();
+  stream->write(fmt::format("{}{}\n", kGreeting, options_.name));
+  return std::make_unique<TcpLink>(std::move(stream));
+}
+
+}  // namespace tercet::net

@@ -1,0 +1,248 @@
+// A message usually costs one system call at each end: it is written straight from the caller's
+// memory, and read once each time that the poller reports the socket, never until EAGAIN: a
+// short read has taken all there was.
+#include "platform/net/tcp_stream.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/resource.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "common/runtime/lifetime.h"
+#include "platform/net/poller.h"
+#include "platform/net/resolver.h"
+
+namespace tercet::net {
+namespace {
+
+// Mostly enough to learn whose client it is, so that the rest is read in that party's time.
+constexpr size_t kUnidentifiedFirstRead = 1024;
+
+bool must_wait(int error) { return error == EAGAIN || error == EINTR; }
+
+// Dialling leaves the last descriptors for files and event loops, which cannot do without them.
+// The kernel gives out the lowest that is free.
+bool is_of_reserve(const Descriptor& descriptor) {
+  constexpr rlim_t kReserve = 64;
+  rlimit files{};
+  return getrlimit(RLIMIT_NOFILE, &files) == 0 && files.rlim_cur > 4 * kReserve &&
+         static_cast<rlim_t>(descriptor.get()) >= files.rlim_cur - kReserve;
+}
+
+class TcpStream final : public Stream, private Poller::Watcher {
+ public:
+  TcpStream(EventLoop& loop, Priority priority) : loop_(loop), party_(party_of(priority)) {}
+
+  void adopt(Descriptor socket, bool connected) {
+    watch_.reset();
+    socket_ = std::move(socket);
+    watch_.emplace(loop_.poller(), socket_.get(), static_cast<Watcher&>(*this), party_);
+    connected_ = connected;
+    update_watch();
+  }
+
+  void dial(const HostPort& server) {
+    server_ = server.address();
+    if (const Endpoints endpoints = resolve_numbers(server)) return try_endpoints(endpoints);
+    loop_.resolver().resolve(
+        server, lifetime_.guard([this](const Endpoints& found) { try_endpoints(found); }));
+  }
+
+  void fail_soon(Error error) {
+    loop_.defer(lifetime_.guard([this, error = std::move(error)] { fail_now(error.message); }));
+  }
+
+  void start(Reader& reader) override { reader_ = &reader; }
+
+  void write(ByteView head, ByteView body) override {
+    if (write_error_) return;
+    if (connected_ && backlog() == 0) {
+      const size_t sent = send(head, body);
+      if (sent == head.size() + body.size()) return;
+      body.remove_prefix(sent - std::min(sent, head.size()));
+      head.remove_prefix(std::min(sent, head.size()));
+    }
+    if (!write_error_) unsent_.append(head).append(body);
+    update_watch();
+  }
+
+  size_t backlog() const override { return unsent_.size() - sent_; }
+
+  void set_reading(bool reading) override {
+    reading_ = reading;
+    update_watch();
+  }
+
+  void join(Party party) override {
+    party_ = party;
+    if (watch_) watch_->join(party);
+  }
+
+  void finish() override {
+    finishing_ = true;
+    if (connected_ && backlog() == 0) ::shutdown(socket_.get(), SHUT_WR);
+  }
+
+ private:
+  void try_endpoints(const Endpoints& endpoints) {
+    if (!endpoints) return fail_soon(endpoints.error());
+    untried_.assign(endpoints->rbegin(), endpoints->rend());
+    try_next_endpoint(0);
+  }
+
+  void try_next_endpoint(int last_error) {
+    watch_.reset();
+    while (!untried_.empty()) {
+      const Endpoint endpoint = untried_.back();
+      untried_.pop_back();
+      Descriptor socket = open_socket(endpoint.storage.ss_family);
+      if (socket &&
+          (::connect(socket.get(), endpoint.get(), endpoint.size) == 0 || errno == EINPROGRESS)) {
+        return adopt(std::move(socket), false);
+      }
+      last_error = errno;
+    }
+    fail_soon({fmt::format("cannot connect to {}: {}", server_, error_text(last_error))});
+  }
+
+  void on_ready(bool readable, bool writable) override {
+    if (!connected_) {
+      int error = 0;
+      socklen_t size = sizeof error;
+      ::getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+      if (error != 0) return try_next_endpoint(error);
+      connected_ = true;
+      untried_ = {};
+      if (finishing_) finish();
+      update_watch();
+    }
+    if (writable && backlog() > 0 && send_backlog()) {
+      const auto alive = lifetime_.witness();
+      reader_->on_drained();
+      if (alive.expired()) return;
+    }
+    // What the peer said before it hung up is delivered before a failed write is reported.
+    if (wants_bytes() && (readable || write_error_)) return receive();
+    if (write_error_) fail_now(error_text(write_error_));
+  }
+
+  size_t send(ByteView head, ByteView body) {
+    ssize_t sent;
+    if (body.empty()) {
+      sent = ::send(socket_.get(), head.data(), head.size(), MSG_NOSIGNAL);
+    } else {
+      iovec parts[] = {{const_cast<char*>(head.data()), head.size()},
+                       {const_cast<char*>(body.data()), body.size()}};
+      const msghdr message{.msg_iov = parts, .msg_iovlen = std::size(parts)};
+      sent = ::sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+    }
+    if (sent < 0 && !must_wait(errno)) write_error_ = errno;
+    return std::max<ssize_t>(sent, 0);
+  }
+
+  // True if all of it went.
+  bool send_backlog() {
+    sent_ += send(ByteView(unsent_).substr(sent_), {});
+    if (sent_ >= backlog()) unsent_ = unsent_.substr(std::exchange(sent_, 0));
+    if (backlog() > 0) return false;
+    unsent_.shrink_to_fit();
+    if (finishing_) finish();
+    update_watch();
+    return true;
+  }
+
+  void receive() {
+    std::span<char> buffer = loop_.poller().read_buffer();
+    if (party_ == Party::kUnidentified) buffer = buffer.first(unidentified_read_);
+    const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
+    const bool filled = size == std::ssize(buffer);
+    if (filled)
+      unidentified_read_ = std::min(2 * unidentified_read_, loop_.poller().read_buffer().size());
+    if (filled || write_error_) watch_->rearm();
+    if (size > 0) return reader_->on_bytes({buffer.data(), static_cast<size_t>(size)});
+    if (write_error_) return fail_now(error_text(write_error_));
+    if (size == 0) {
+      ended_ = true;
+      update_watch();
+      return reader_->on_end();
+    }
+    if (!must_wait(errno)) fail_now(error_text());
+  }
+
+  void fail_now(const std::string& reason) {
+    watch_.reset();
+    write_error_ = EPIPE;
+    reader_->on_error(reason);
+  }
+
+  bool wants_bytes() const { return connected_ && reading_ && !ended_; }
+
+  void update_watch() {
+    if (watch_) watch_->want(wants_bytes(), !connected_ || backlog() > 0 || write_error_);
+  }
+
+  EventLoop& loop_;
+  Party party_;
+  Descriptor socket_;
+  std::optional<Poller::Watch> watch_;
+  Reader* reader_ = nullptr;
+
+  Address server_;
+  std::vector<Endpoint> untried_;
+
+  size_t unidentified_read_ = kUnidentifiedFirstRead;
+  Bytes unsent_;
+  size_t sent_ = 0;  // Of `unsent_`.
+  int write_error_ = 0;
+  bool connected_ = false;
+  bool reading_ = true;
+  bool ended_ = false;
+  bool finishing_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+std::unique_ptr<Stream> dial(EventLoop& loop, const HostPort& server, Priority priority) {
+  auto stream = std::make_unique<TcpStream>(loop, priority);
+  stream->dial(server);
+  return stream;
+}
+
+std::unique_ptr<Stream> failed_stream(EventLoop& loop, Error error) {
+  auto stream = std::make_unique<TcpStream>(loop, Priority::kOrdinary);
+  stream->fail_soon(std::move(error));
+  return stream;
+}
+
+std::unique_ptr<Stream> adopt_socket(EventLoop& loop, Descriptor socket, Priority priority) {
+  auto stream = std::make_unique<TcpStream>(loop, priority);
+  stream->adopt(std::move(socket), true);
+  return stream;
+}
+
+Descriptor open_socket(int family) {
+  Descriptor socket(::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (socket && is_of_reserve(socket)) {
+    socket = Descriptor();
+    errno = EMFILE;
+  }
+  if (!socket) return socket;
+  const auto set = [&](int level, int option, int value) {
+    ::setsockopt(socket.get(), level, option, &value, sizeof value);
+  };
+  set(IPPROTO_TCP, TCP_NODELAY, 1);
+  // On a dialled socket too, or its lingering port could keep a restarted node from listening.
+  set(SOL_SOCKET, SO_REUSEADDR, 1);
+  // Failures are noticed far sooner by the layers above. This only frees what a machine that lost
+  // its power left open.
+  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, 60);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, 10);
+  return socket;
+}
+
+}  // namespace tercet::net

@@ -1,0 +1,305 @@
+#include "platform/net/tls_stream.h"
+
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+
+#include <array>
+#include <utility>
+
+#include "common/base/check.h"
+#include "common/runtime/lifetime.h"
+#include "platform/net/openssl.h"
+#include "platform/net/shared_buffer.h"
+
+namespace tercet::net {
+namespace {
+
+constexpr size_t kRecordSize = 16 << 10;
+
+thread_local SharedBuffer outgoing;
+
+// OpenSSL's view of the stream below: it reads what has just come, and its writes are gathered.
+struct Ciphertext {
+  ByteView in;
+  Bytes out;
+
+  static Ciphertext& of(BIO* bio) { return *static_cast<Ciphertext*>(BIO_get_data(bio)); }
+
+  static int read(BIO* bio, char* into, int size) {
+    ByteView& in = of(bio).in;
+    BIO_clear_retry_flags(bio);
+    if (in.empty()) {
+      BIO_set_retry_read(bio);
+      return -1;
+    }
+    const size_t taken = in.copy(into, size);
+    in.remove_prefix(taken);
+    return static_cast<int>(taken);
+  }
+
+  static int write(BIO* bio, const char* bytes, int size) {
+    of(bio).out.append(bytes, size);
+    return size;
+  }
+
+  BIO* make_bio() {
+    static BIO_METHOD* const method = [] {
+      BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "stream");
+      BIO_meth_set_read(made, read);
+      BIO_meth_set_write(made, write);
+      BIO_meth_set_ctrl(
+          made, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
+      return made;
+    }();
+    BIO* bio = BIO_new(method);
+    TERCET_CHECK(bio);
+    BIO_set_data(bio, this);
+    BIO_set_init(bio, 1);
+    return bio;
+  }
+};
+
+// While a step of the handshake runs, it belongs to that thread.
+struct Session {
+  explicit Session(const Tls& tls) : ssl(SSL_new(tls.context())) {
+    TERCET_CHECK(ssl);
+    BIO* bio = ciphertext.make_bio();
+    SSL_set_bio(ssl.get(), bio, bio);
+  }
+
+  void step_handshake() {
+    ciphertext.in = unread;
+    const int result = SSL_do_handshake(ssl.get());
+    failure = result == 1 ? "" : describe(SSL_get_error(ssl.get(), result));
+    unread = Bytes(std::exchange(ciphertext.in, {}));
+  }
+
+  // Empty if nothing is wrong.
+  std::string describe(int status) const {
+    if (status == SSL_ERROR_WANT_READ || status == SSL_ERROR_ZERO_RETURN) return {};
+    std::string reason = take_openssl_error();
+    if (const long verdict = SSL_get_verify_result(ssl.get()); verdict != X509_V_OK) {
+      reason = X509_verify_cert_error_string(verdict);
+    }
+    return "TLS: " + reason;
+  }
+
+  Ciphertext ciphertext;
+  Owned<SSL, SSL_free> ssl;
+  Bytes unread;
+  std::string failure;
+};
+
+class TlsStream final : public Stream, private Stream::Reader {
+ public:
+  TlsStream(EventLoop& loop, std::unique_ptr<Stream> plain, const Tls& tls)
+      : loop_(loop), below_(std::move(plain)), session_(std::make_shared<Session>(tls)) {
+    below_->start(*this);
+  }
+
+  void accept(std::shared_ptr<HandshakeQueue> queue) {
+    queue_ = std::move(queue);
+    SSL_set_accept_state(ssl());
+  }
+
+  void connect(const std::string& host, bool check_host) {
+    SSL* session = ssl();
+    if (check_host && X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), host.c_str()) != 1) {
+      TERCET_CHECK(SSL_set1_host(session, host.c_str()) == 1);
+      SSL_set_tlsext_host_name(session, host.c_str());
+    }
+    SSL_set_connect_state(session);
+    step_handshake();
+  }
+
+  void start(Stream::Reader& reader) override { reader_ = &reader; }
+
+  void write(ByteView head, ByteView body) override {
+    if (failed_) return;
+    if (!established_) {
+      early_.append(head).append(body);
+      return;
+    }
+    if (session_->ciphertext.out.empty()) outgoing.lend(session_->ciphertext.out);
+    // A short head shares a record with the start of the body.
+    if (head.size() < kRecordSize && !body.empty()) {
+      std::array<char, kRecordSize> joined;
+      const size_t size = head.copy(joined.data(), head.size());
+      const size_t borrowed = body.copy(joined.data() + size, joined.size() - size);
+      encrypt({joined.data(), size + borrowed});
+      body.remove_prefix(borrowed);
+    } else {
+      encrypt(head);
+    }
+    encrypt(body);
+    send_ciphertext();
+  }
+
+  size_t backlog() const override { return early_.size() + below_->backlog(); }
+
+  void set_reading(bool reading) override {
+    reading_ = reading;
+    below_->set_reading(reading_ && arrived_.empty());
+  }
+
+  void join(Party party) override { below_->join(party); }
+
+  void finish() override {
+    if (established_ && !failed_ && SSL_shutdown(ssl()) < 0) ERR_clear_error();
+    if (!stepping_) send_ciphertext();
+    below_->finish();
+  }
+
+ private:
+  SSL* ssl() const { return session_->ssl.get(); }
+
+  void step_handshake() {
+    stepping_ = true;
+    session_->unread += take_arrived();
+    Task work = [weak = std::weak_ptr(session_)] {
+      if (const auto session = weak.lock()) session->step_handshake();
+    };
+    Task done = lifetime_.guard([this] { on_stepped(); });
+    if (!queue_)
+      return loop_.offload_handshake(Priority::kUrgent, std::move(work), std::move(done));
+    HandshakeQueue::Step step{lifetime_.witness(), std::move(work), std::move(done),
+                              [this] { on_error("too many handshakes are waiting"); }};
+    begun_ ? queue_->resume(std::move(step)) : queue_->begin(std::move(step));
+  }
+
+  // The stream below is read during a step only to learn whether the peer has gone.
+  Bytes take_arrived() {
+    if (!closing_) below_->set_reading(reading_);
+    return std::exchange(arrived_, {});
+  }
+
+  // Otherwise what the step finds is reported first: it may be the reason, or the last words.
+  bool can_fail_now() const { return !stepping_ || (queue_ && !begun_); }
+
+  void on_stepped() {
+    stepping_ = false;
+    if (failed_) return;
+    begun_ = begun_ || !session_->ciphertext.out.empty();
+    if (!closing_) send_ciphertext();
+    if (!session_->failure.empty()) return on_error(Bytes(session_->failure));
+    const auto alive = lifetime_.witness();
+    if (SSL_is_init_finished(ssl())) {
+      established_ = true;
+      if (!closing_) write(std::exchange(early_, {}), {});
+      on_bytes(std::exchange(session_->unread, {}) + take_arrived());
+    } else if (!arrived_.empty()) {
+      return step_handshake();
+    }
+    if (!alive.expired() && closing_) std::exchange(closing_, nullptr)();
+  }
+
+  void on_bytes(ByteView bytes) override {
+    if (failed_ || ended_) return;
+    if (!established_) {
+      arrived_ += bytes;
+      return stepping_ ? set_reading(reading_) : step_handshake();
+    }
+    session_->ciphertext.in = bytes;
+    const auto [plaintext, status] = decrypt();
+    const std::string failure = session_->describe(status);
+    session_->ciphertext.in = {};
+    send_ciphertext();
+
+    failed_ = !failure.empty();
+    const auto alive = lifetime_.witness();
+    if (!plaintext.empty()) reader_->on_bytes(plaintext);
+    if (alive.expired()) return;
+    if (failed_) return reader_->on_error(failure);
+    if (status == SSL_ERROR_ZERO_RETURN) on_end();
+  }
+
+  void on_drained() override {
+    if (!failed_ && early_.empty()) reader_->on_drained();
+  }
+
+  // Many peers close without saying so in TLS. Links and HTTP notice a cut-off message themselves.
+  void on_end() override {
+    if (!can_fail_now()) {
+      closing_ = [this] { on_end(); };
+      return;
+    }
+    if (!established_) return on_error("the peer closed the connection during the TLS handshake");
+    if (!failed_ && !std::exchange(ended_, true)) reader_->on_end();
+  }
+
+  void on_error(ByteView reason) override {
+    if (!can_fail_now()) {
+      closing_ = [this, kept = Bytes(reason)] { on_error(kept); };
+      return;
+    }
+    if (!std::exchange(failed_, true)) reader_->on_error(reason);
+  }
+
+  // Returns the plaintext, which lasts until any stream decrypts again on this thread, and
+  // SSL_get_error()'s reason for stopping.
+  std::pair<ByteView, int> decrypt() {
+    thread_local Bytes room;
+    size_t filled = 0;
+    int status = SSL_ERROR_WANT_READ;
+    do {
+      if (room.size() < filled + kRecordSize) room.resize(filled + kRecordSize);
+      const int size = SSL_read(ssl(), room.data() + filled, kRecordSize);
+      if (size <= 0) {
+        status = SSL_get_error(ssl(), size);
+        break;
+      }
+      filled += size;
+    } while (!session_->ciphertext.in.empty() || SSL_has_pending(ssl()));
+    return {ByteView(room).substr(0, filled), status};
+  }
+
+  void encrypt(ByteView bytes) {
+    size_t taken;
+    if (!bytes.empty() && SSL_write_ex(ssl(), bytes.data(), bytes.size(), &taken) != 1) {
+      // Nothing may follow a gap in the stream.
+      ERR_clear_error();
+      below_->finish();
+    }
+  }
+
+  void send_ciphertext() {
+    Bytes& out = session_->ciphertext.out;
+    if (!out.empty()) below_->write(out);
+    outgoing.take_back(out);
+  }
+
+  EventLoop& loop_;
+  std::unique_ptr<Stream> below_;
+  std::shared_ptr<Session> session_;
+  std::shared_ptr<HandshakeQueue> queue_;
+  Stream::Reader* reader_ = nullptr;
+  Bytes early_;  // Written during the handshake.
+  // What the stream below brought while a step of the handshake ran.
+  Bytes arrived_;
+  Task closing_;
+  bool stepping_ = false;
+  bool begun_ = false;  // The peer has been answered, which is most of the work.
+  bool reading_ = true;
+  bool established_ = false;
+  bool ended_ = false;
+  bool failed_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+std::unique_ptr<Stream> secure_as_server(EventLoop& loop, std::unique_ptr<Stream> plain,
+                                         const Tls& tls, std::shared_ptr<HandshakeQueue> queue) {
+  auto stream = std::make_unique<TlsStream>(loop, std::move(plain), tls);
+  stream->accept(std::move(queue));
+  return stream;
+}
+
+std::unique_ptr<Stream> secure_as_client(EventLoop& loop, std::unique_ptr<Stream> plain,
+                                         const Tls& tls, const std::string& host) {
+  auto stream = std::make_unique<TlsStream>(loop, std::move(plain), tls);
+  stream->connect(host, tls.checks_host());
+  return stream;
+}
+
+}  // namespace tercet::net

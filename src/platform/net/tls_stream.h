@@ -1,0 +1,22 @@
+// TLS, as a layer over any Stream.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "platform/net/event_loop.h"
+#include "platform/net/handshake_queue.h"
+#include "platform/net/stream.h"
+#include "platform/net/tls.h"
+
+namespace tercet::net {
+
+// Each gives a stream that is encrypted over `plain`. Writes wait for the handshake, which
+// is computed off the loop: it takes milliseconds, and guests would see the loop stand still.
+// With a `queue`, it takes its turn there.
+std::unique_ptr<Stream> secure_as_server(EventLoop& loop, std::unique_ptr<Stream> plain,
+                                         const Tls& tls, std::shared_ptr<HandshakeQueue> queue);
+std::unique_ptr<Stream> secure_as_client(EventLoop& loop, std::unique_ptr<Stream> plain,
+                                         const Tls& tls, const std::string& host);
+
+}  // namespace tercet::net

@@ -1,0 +1,32 @@
+// A record file is a run of blocks, each the magic, a checksum and an encoded Block. Any block can
+// be read without the others, so files may be torn, appended to and joined with `cat`.
+#pragma once
+
+#include <vector>
+
+#include "platform/trace/testimony.h"
+
+namespace tercet::record {
+
+// All that one node did from `from` to `until`. The next block starts where this one ends,
+// unless something was lost in between.
+struct Block {
+  Witness witness;
+  RealTime from;
+  RealTime until;
+  ByteView events;  // For each: the Duration since `from`, the GuestId and the Event.
+
+  TERCET_FIELDS(witness, from, until, events)
+};
+
+Bytes frame(const Block& block);
+
+struct Reading {
+  std::vector<Testimony> testimonies;
+  size_t damaged_bytes = 0;  // Torn, corrupt or of another version, and so skipped.
+};
+
+// Adds what `file` holds to `reading`.
+void read_blocks(ByteView file, Reading& reading);
+
+}  // namespace tercet::record

@@ -1,1 +1,0 @@
-tercet_library(protocol tercet::model absl::flat_hash_map)

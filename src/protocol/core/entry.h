@@ -1,0 +1,55 @@
+// A guest's log. Its gateway seals at most one entry per tick, and every seat keeps a copy.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "common/base/bytes.h"
+#include "common/base/ids.h"
+#include "common/base/time.h"
+#include "common/model/clock_setting.h"
+#include "common/model/record.h"
+#include "common/model/snapshot.h"
+
+namespace tercet::protocol {
+
+// When one seat would have a batch delivered.
+struct Proposal {
+  Index batch = 0;
+  VirtualTime time;
+
+  TERCET_FIELDS(batch, time)
+};
+
+// When every seat delivers it.
+struct Decision {
+  Index batch = 0;
+  VirtualTime time;
+
+  TERCET_FIELDS(batch, time)
+};
+
+// Two logs that hold an entry of the same index and epoch are the same up to it.
+struct Entry {
+  Index index = 0;
+  Epoch epoch;
+  // No proposal for this entry is earlier, and the next entry's anchor is at least a tick later.
+  // So even an entry that holds nothing moves the horizon.
+  VirtualTime anchor;
+  SharedBytes inputs;                  // An entry that has any is a batch, and needs a decision.
+  std::vector<Decision> decisions;     // In order, and at most up to its own. One may be repeated.
+  bool skips = false;                  // The clock jumps to the anchor, and the guest does not run.
+  bool checkpoint = false;             // Replicas hash their state at the anchor.
+  std::optional<Checkpoint> agreed;    // Two replicas gave an earlier checkpoint this hash.
+  std::optional<ClockSetting> clocks;  // It holds from the anchor on.
+
+  bool is_batch() const { return !inputs.empty(); }
+  bool decides_itself() const { return !decisions.empty() && decisions.back().batch == index; }
+  record::EntryId id() const { return {index, epoch}; }
+  // Roughly the memory that it takes.
+  size_t weight() const { return sizeof(Entry) + inputs.size(); }
+
+  TERCET_FIELDS(index, epoch, anchor, inputs, decisions, skips, checkpoint, agreed, clocks)
+};
+
+}  // namespace tercet::protocol

@@ -1,0 +1,38 @@
+// The protocol's fixed bounds. What a tenant may choose is in common/model/spec.h.
+#pragma once
+
+#include <cstddef>
+
+#include "common/base/time.h"
+
+namespace tercet::protocol {
+
+// A replica this far behind the second-fastest should be replaced,
+constexpr Duration kSlowLag = 150ms;
+// and one this far behind is down.
+constexpr Duration kMaxGap = 2s;
+// No honest proposal is further ahead of the clock than this.
+constexpr Duration kMaxProposalLead = 3 * kMaxGap;
+
+// Back-pressure: no new input is taken while the second-fastest replica is this far behind,
+constexpr Duration kMaxQuorumLag = 1s;
+// or the guest has left an input untaken for this long, or this much of them,
+constexpr Duration kMaxInputAge = 2s;
+constexpr size_t kMaxUntakenBytes = 16 << 20;
+// or the gateway holds this much log that no checkpoint covers.
+constexpr size_t kMaxTailBytes = 96 << 20;
+
+// How much log one seat may have been sent and not yet have run.
+constexpr size_t kWindowBytes = 8 << 20;
+// A laggard is fed a little at a time. All at once would keep the gateway from its clients for
+// milliseconds, and the guest would see that in when its inputs arrive. The next helping comes with
+// the laggard's next report, or on the first tick after this period: a far one reports too seldom.
+constexpr size_t kFeedBytes = 128 << 10;
+constexpr Duration kFeedPeriod = 1ms;
+
+// A checkpoint follows any activity by at most this long, which bounds both replay and the time
+// that a divergence can hide. Much input brings it forward.
+constexpr Duration kCheckpointAge = 4s;
+constexpr size_t kCheckpointBytes = 12 << 20;
+
+}  // namespace tercet::protocol

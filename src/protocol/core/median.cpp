@@ -1,0 +1,41 @@
+#include "protocol/core/median.h"
+
+#include <algorithm>
+
+#include "protocol/core/limits.h"
+
+namespace tercet::protocol {
+
+VirtualTime propose(const Timing& timing, VirtualTime anchor, VirtualTime now, Duration run_lag) {
+  const VirtualTime sealed = anchor - anchor_delay(timing);
+  const Duration behind = std::max({0ns, now - sealed, std::min(run_lag, kMaxGap)});
+  if (timing.rule != TimingRule::kAnchored) return anchor + behind;
+  return behind <= timing.grace ? anchor : round_up(anchor + behind, timing.tick);
+}
+
+bool takes_offers(const Timing& timing) {
+  return timing.rule == TimingRule::kAnchored && timing.grace >= 2 * timing.tick;
+}
+
+std::optional<VirtualTime> median(const Timing& timing, std::span<const VirtualTime> heard) {
+  if (heard.size() == 3) {
+    const auto [low, high] = std::minmax(heard[0], heard[1]);
+    return std::clamp(heard[2], low, high);
+  }
+  if (heard.size() == timing.seats()) return heard[0];
+  // Whatever the third seat says, it is on one side of an equal pair.
+  const bool equal_pair = heard.size() == 2 && heard[0] == heard[1];
+  if (equal_pair && timing.rule == TimingRule::kAnchored) return heard[0];
+  return std::nullopt;
+}
+
+VirtualTime output_tick(const Timing& timing, VirtualTime made) {
+  if (timing.rule != TimingRule::kAnchored) return made;
+  return round_down(made, timing.tick) + timing.tick;
+}
+
+Duration anchor_delay(const Timing& timing) {
+  return timing.rule == TimingRule::kNone ? 0ns : timing.delay;
+}
+
+}  // namespace tercet::protocol

@@ -1,0 +1,171 @@
+// What a gateway and a seat say to each other about one guest. docs/protocol.md tells the story:
+//
+//   gateway                     seat
+//   Fence              ->       refuses older epochs from now on
+//                      <-       Standing
+//   Fetch              <->      Fetched       only while a new gateway looks for the log
+//   Rebuild            ->       gets a snapshot from another host, then says Lost
+//   Follow, Append...  ->
+//                      <-       Progress...
+//                      <-       Work...       until it is admitted
+//   Admit              ->       it has caught up, and counts
+//   Poll               ->       after a lull, for a Progress with a new offer
+//
+// Each Fence opens a session, which ends with the link, with Lost, or with the next Fence. Within a
+// session nothing is lost or reordered.
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "common/model/assignment.h"
+#include "common/model/exchange.h"
+#include "protocol/core/entry.h"
+
+namespace tercet::protocol {
+
+struct Session {
+  Epoch epoch;
+  uint64_t number = 0;
+
+  auto operator<=>(const Session&) const = default;
+  TERCET_FIELDS(epoch, number)
+};
+
+struct Fence {
+  uint64_t named_in = 0;  // Of a newcomer. An older residency must not answer.
+
+  TERCET_FIELDS(named_in)
+};
+
+struct Fetch {
+  Index from = 0;
+
+  TERCET_FIELDS(from)
+};
+
+// The seat cannot go on from what it has. If nobody can supply a snapshot, genesis may do.
+struct Rebuild {
+  Index at_least = 0;  // The oldest checkpoint that is of use.
+  std::vector<Member> suppliers;
+
+  TERCET_FIELDS(at_least, suppliers)
+};
+
+struct Follow {
+  Index keep = 0;           // The seat's log is right up to here, and no further.
+  Duration clock_offset{};  // The guest's virtual time, less the gateway's real time.
+  Index end = 0;            // Of the gateway's log. It covers whatever the seat may have lost.
+
+  TERCET_FIELDS(keep, clock_offset, end)
+};
+
+struct Append {
+  Entry entry;
+  InputId first_awaited = 0;  // Nobody waits for the reply to an earlier input.
+  bool prompt = false;        // A client waits to hear that it is saved, so say so at once.
+
+  TERCET_FIELDS(entry, first_awaited, prompt)
+};
+
+// A newcomer is admitted twice: when it has caught up, and again, to propose, when it is seated.
+struct Admit {
+  bool proposes = false;
+  Index first_undecided = 0;
+  VirtualTime last_decision;  // No proposal may be earlier.
+
+  TERCET_FIELDS(proposes, first_undecided, last_decision)
+};
+
+// No two replicas agree: start over from the last checkpoint on which two did.
+struct Rewind {
+  TERCET_FIELDS()
+};
+
+// Inputs are waiting. The seat has been sent the whole log.
+struct Poll {
+  VirtualTime anchor;  // Of this tick.
+
+  TERCET_FIELDS(anchor)
+};
+
+using ToSeat = std::variant<Fence, Fetch, Rebuild, Follow, Append, Admit, Rewind, Poll>;
+
+// A guest's virtual time, as a host's monotonic clock has carried it on from one epoch's gateway.
+struct ClockReading {
+  Epoch epoch;
+  VirtualTime time;
+
+  TERCET_FIELDS(epoch, time)
+};
+
+struct Standing {
+  std::optional<Checkpoint> stored;   // Empty if the snapshot that its log starts from is lost.
+  std::vector<record::EntryId> runs;  // The first entry of each epoch in its log.
+  Index last = 0;
+  // It has not restarted since it caught up, so it still has all that it ever said it had synced.
+  bool intact = false;
+  bool whole = false;                 // See SeatLog::whole. An old copy of a disk says so too.
+  std::optional<ClockReading> clock;  // Empty if it has followed no gateway since it restarted.
+
+  bool blank() const { return runs.empty(); }
+  TERCET_FIELDS(stored, runs, last, intact, whole, clock)
+};
+
+struct Fetched {
+  std::vector<Entry> entries;
+
+  TERCET_FIELDS(entries)
+};
+
+// How the guest stood at some horizon. It is the same on every replica that is right.
+struct Appetite {
+  std::optional<VirtualTime> next_activity;  // When it needs its horizon moved.
+  bool glutted = false;                      // It is not taking the inputs that it has.
+  bool has_run = false;                      // Since its last checkpoint.
+  Lifecycle lifecycle = Lifecycle::kStartingUp;
+
+  TERCET_FIELDS(next_activity, glutted, has_run, lifecycle)
+};
+
+// Whatever it carries rests on synced entries alone, but for the offer. That need not outlive the
+// session, since a decision that rests on it is logged in one piece with its batch.
+struct Progress {
+  Index synced = 0;
+  Index executed = 0;  // The replica has reached the horizon that this entry gives.
+  Index stored = 0;    // The checkpoint on its disk.
+  Appetite appetite;   // As of `executed`.
+  std::vector<Proposal> proposals;
+  // It proposes the anchor for any batch that is decided at its sealing, with an anchor up to this.
+  std::optional<VirtualTime> offer;
+  std::vector<Output> outputs;
+  std::vector<Checkpoint> hashes;
+
+  TERCET_FIELDS(synced, executed, stored, appetite, proposals, offer, outputs, hashes)
+};
+
+// What a host has done towards a replica since that was last admitted. See CatchUpMonitor.
+struct Work {
+  uint64_t bytes_fetched = 0;  // Of its module and of snapshots.
+  Duration cpu_time{};         // Given to loading, restoring and running it.
+
+  TERCET_FIELDS(bytes_fetched, cpu_time)
+};
+
+struct Lost {
+  enum class Cause : uint8_t {
+    kUnknown,       // The host knows of no such guest, or no such session.
+    kDeposed,       // It has seen a newer epoch.
+    kDiverged,      // Its replica proved to be wrong.
+    kRebuilt,       // It has the snapshot that it was told to get.
+    kSnapshotLost,  // It cannot read its snapshot. What its replica has said stands.
+  };
+  Cause cause = Cause::kUnknown;
+
+  TERCET_FIELDS(cause)
+};
+
+using ToGateway = std::variant<Standing, Fetched, Progress, Work, Lost>;
+
+}  // namespace tercet::protocol

@@ -1,0 +1,65 @@
+#include "protocol/follower/outbox.h"
+
+#include "protocol/core/median.h"
+
+namespace tercet::protocol {
+namespace {
+
+constexpr size_t kMaxKeptWeight = 8 << 20;
+constexpr size_t kMaxMessageWeight = 4 << 20;
+
+size_t weight_of(const Output& output) { return sizeof(Output) + output.payload.size(); }
+
+}  // namespace
+
+void Outbox::add(Output output) {
+  if (unwanted(output)) return;
+  weight_ += weight_of(output);
+  outputs_.push_back(std::move(output));
+}
+
+std::optional<VirtualTime> Outbox::next_due() const {
+  if (sent_ == outputs_.size()) return std::nullopt;
+  // An unprotected guest has no reason to wait.
+  if (timing_.rule == TimingRule::kNone) return VirtualTime{};
+  return output_tick(timing_, outputs_[sent_].at);
+}
+
+std::vector<Output> Outbox::take_due(VirtualTime now) {
+  std::vector<Output> due;
+  for (size_t weight = 0; weight < kMaxMessageWeight; ++sent_) {
+    if (const auto when = next_due(); !when || *when > now) break;
+    const Output& output = outputs_[sent_];
+    if (unwanted(output)) continue;
+    if (due.empty()) due.reserve(outputs_.size() - sent_);
+    weight += weight_of(output);
+    due.push_back(output);
+  }
+  return due;
+}
+
+void Outbox::rewind() {
+  std::erase_if(outputs_, [](const Output& output) { return output.kind == OutputKind::kCall; });
+  sent_ = weight_ = 0;
+  for (const Output& output : outputs_) weight_ += weight_of(output);
+}
+
+void Outbox::clear() {
+  outputs_.clear();
+  sent_ = weight_ = 0;
+}
+
+void Outbox::trim(bool sending) {
+  while (!outputs_.empty()) {
+    const Output& oldest = outputs_.front();
+    const bool sent = sent_ > 0;
+    // Calls and the halt are asked of the replica again, and log lines may be lost.
+    const bool spent = unwanted(oldest) || (sent && oldest.kind != OutputKind::kReply);
+    if (!spent && !(weight_ > kMaxKeptWeight && (sent || !sending))) return;
+    weight_ -= weight_of(oldest);
+    outputs_.pop_front();
+    if (sent) --sent_;
+  }
+}
+
+}  // namespace tercet::protocol

@@ -1,0 +1,45 @@
+// A seat's outputs: held until their tick, and kept a while after it, in case the link breaks.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "common/model/exchange.h"
+#include "common/model/spec.h"
+
+namespace tercet::protocol {
+
+class Outbox {
+ public:
+  explicit Outbox(const Timing& timing) : timing_(timing) {}
+
+  void add(Output output);
+  // Replies to earlier inputs are of no more use.
+  void set_first_awaited(InputId input) { first_awaited_ = input; }
+
+  // When the next output is to be sent.
+  std::optional<VirtualTime> next_due() const;
+  // What is due, or as much of it as one message should carry.
+  std::vector<Output> take_due(VirtualTime now);
+
+  // Whatever is still kept is to be sent again, but for calls. Those may have been replayed and
+  // have ended long ago, so the replica must be asked for the ones that are open.
+  void rewind();
+  void clear();
+  // Drops what is of no use, and the oldest beyond a bound. Unless `sending`, even unsent outputs.
+  void trim(bool sending);
+
+ private:
+  bool unwanted(const Output& output) const {
+    return output.kind == OutputKind::kReply && output.id < first_awaited_;
+  }
+
+  Timing timing_;
+  std::deque<Output> outputs_;
+  size_t sent_ = 0;  // How many of them, from the front.
+  size_t weight_ = 0;
+  InputId first_awaited_ = 0;
+};
+
+}  // namespace tercet::protocol

@@ -1,0 +1,85 @@
+#include "protocol/sequencer/decider.h"
+
+#include <algorithm>
+
+#include "common/base/check.h"
+#include "protocol/core/median.h"
+
+namespace tercet::protocol {
+namespace {
+
+constexpr size_t kHistoryLength = 128;
+
+Decider::Batch* find(std::deque<Decider::Batch>& batches, Index index) {
+  const auto found = std::ranges::lower_bound(
+      batches, index, {}, [](const Decider::Batch& batch) { return batch.id.index; });
+  return found != batches.end() && found->id.index == index ? &*found : nullptr;
+}
+
+}  // namespace
+
+void Decider::note(const Entry& entry) {
+  if (!entry.decisions.empty() && entry.decisions.back().batch > last_.batch) {
+    last_ = entry.decisions.back();
+    while (!undecided_.empty() && undecided_.front().id.index <= last_.batch)
+      undecided_.pop_front();
+  }
+  if (entry.is_batch() && !entry.decides_itself()) undecided_.push_back({entry.id(), entry.anchor});
+}
+
+void Decider::open(Slot slot, const HostId& host) {
+  floors_[slot] = last_.time;
+  auto hosts = std::make_shared<PerSlot<HostId>>(*hosts_);
+  (*hosts)[slot] = host;
+  hosts_ = std::move(hosts);
+}
+
+void Decider::close(Slot slot) {
+  offers_[slot].reset();
+  for (Batch& batch : undecided_) batch.proposals[slot].reset();
+}
+
+bool Decider::hear(Slot slot, const Proposal& proposal) {
+  if (proposal.time < floors_[slot]) return false;
+  floors_[slot] = proposal.time;
+  Batch* batch = find(proposal.batch > last_.batch ? undecided_ : history_, proposal.batch);
+  if (!batch) return true;
+  if (proposal.time < batch->anchor) return false;
+  batch->proposals[slot] = proposal.time;
+  return true;
+}
+
+const Decider::Batch* Decider::decide_next() {
+  const Batch* decided = undecided_.empty() ? nullptr : decide(undecided_.front());
+  if (decided) undecided_.pop_front();
+  return decided;
+}
+
+const Decider::Batch* Decider::decide_ahead(record::EntryId id, VirtualTime anchor) {
+  if (!undecided_.empty() || anchor < last_.time) return nullptr;
+  Batch batch{.id = id, .anchor = anchor, .ahead = true};
+  for (Slot slot = 0; slot < kSlots; ++slot) {
+    if (offers_[slot] >= anchor && floors_[slot] <= anchor) batch.proposals[slot] = anchor;
+  }
+  return decide(batch);
+}
+
+const Decider::Batch* Decider::decide(const Batch& batch) {
+  PerSlot<VirtualTime> heard;
+  size_t count = 0;
+  for (const auto& proposal : batch.proposals) {
+    if (proposal) heard[count++] = *proposal;
+  }
+  const auto time = median(timing_, std::span(heard).first(count));
+  if (!time) return nullptr;
+
+  TERCET_CHECK(*time >= last_.time);
+  last_ = {batch.id.index, *time};
+  if (history_.size() == kHistoryLength) history_.pop_front();
+  Batch& decided = history_.emplace_back(batch);
+  decided.time = *time;
+  decided.hosts = hosts_;
+  return &decided;
+}
+
+}  // namespace tercet::protocol

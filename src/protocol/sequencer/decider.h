@@ -1,0 +1,65 @@
+// Gathers the seats' proposals, and decides the batches in order.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "common/model/spec.h"
+#include "protocol/core/entry.h"
+#include "protocol/core/quorum.h"
+
+namespace tercet::protocol {
+
+class Decider {
+ public:
+  struct Batch {
+    record::EntryId id;
+    VirtualTime anchor;
+    PerSlot<std::optional<VirtualTime>> proposals;
+    // Once decided. Slots change hands, so it remembers whose they were.
+    VirtualTime time;
+    std::shared_ptr<const PerSlot<HostId>> hosts;
+    bool ahead = false;
+  };
+
+  explicit Decider(const Timing& timing) : timing_(timing) {}
+
+  // Each entry of the log in order, whether adopted or newly sealed.
+  void note(const Entry& entry);
+
+  // A seat begins to propose, from first_undecided() on, and no earlier than last_decision(). So
+  // two seats are always at or after the last decision, and medians never decrease.
+  void open(Slot slot, const HostId& host);
+  // Forgets what a seat proposed: it may have lost that with its disk.
+  void close(Slot slot);
+  // False if no honest seat could have said it.
+  [[nodiscard]] bool hear(Slot slot, const Proposal& proposal);
+  void hear_offer(Slot slot, VirtualTime until) { offers_[slot] = until; }
+  void forget_offers() { offers_ = {}; }
+
+  // Decides the oldest undecided batch, if its median is known.
+  const Batch* decide_next();
+  // Decides a batch that is about to be sealed, if the offers determine its median.
+  const Batch* decide_ahead(record::EntryId id, VirtualTime anchor);
+
+  const Batch* first_undecided() const {
+    return undecided_.empty() ? nullptr : &undecided_.front();
+  }
+  const Decision& last_decision() const { return last_; }
+  // The newest decided batches. The slowest seat's proposal is added when it comes.
+  const std::deque<Batch>& history() const { return history_; }
+
+ private:
+  const Batch* decide(const Batch& batch);
+
+  Timing timing_;
+  std::deque<Batch> undecided_;
+  std::deque<Batch> history_;
+  std::shared_ptr<const PerSlot<HostId>> hosts_ = std::make_shared<PerSlot<HostId>>();
+  Decision last_;
+  PerSlot<VirtualTime> floors_{};
+  PerSlot<std::optional<VirtualTime>> offers_;
+};
+
+}  // namespace tercet::protocol

@@ -1,0 +1,45 @@
+#include "protocol/sequencer/timekeeper.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/base/probe.h"
+#include "protocol/core/limits.h"
+
+namespace tercet::protocol {
+
+VirtualTime Timekeeper::start(WallTime own_calendar) const {
+  return VirtualTime(std::clamp<Duration>(own_calendar - setting_.calendar_origin, 0ns, kMaxGap));
+}
+
+VirtualTime Timekeeper::resume(VirtualTime earliest, std::vector<VirtualTime> readings,
+                               const CalendarVote& vote, RealTime now) {
+  std::ranges::sort(readings);
+  const VirtualTime measured =
+      readings.empty() ? earliest : std::max(earliest, readings[(readings.size() - 1) / 2]);
+  measured_until_ = measured;
+
+  const WallTime expected = setting_.calendar(measured) - now.time_since_epoch();
+  const Duration ahead = vote.outcome(expected) - expected;
+  // Calendars alone know how long an outage lasted. Otherwise they only refine the readings, each
+  // of which is short by the time that it took to arrive.
+  if (readings.empty()) TERCET_PROBE("timekeeper: no seat has measured the outage");
+  const bool credible = readings.empty() || abs(ahead) <= kTolerance;
+  return credible ? std::max(earliest, measured + ahead) : measured;
+}
+
+void Timekeeper::set_clocks(Entry& entry, const CalendarVote& vote, Duration clock_offset) {
+  const ClockSetting before = setting_;
+  if (const auto measured = std::exchange(measured_until_, std::nullopt)) {
+    setting_.unmeasured += std::max(0ns, entry.anchor - *measured);
+  }
+  const WallTime expected = setting_.calendar_origin + clock_offset;
+  if (const Duration ahead = vote.outcome(expected) - expected; abs(ahead) > kTolerance) {
+    TERCET_PROBE("timekeeper: corrected the calendar");
+    setting_.calendar_origin += ahead;
+  }
+  // The log may come to start at a checkpoint, and whoever adopts it must know the setting.
+  if (setting_ != before || entry.checkpoint) entry.clocks = setting_;
+}
+
+}  // namespace tercet::protocol

@@ -1,1 +1,0 @@
-tercet_library(record tercet::model Threads::Threads)

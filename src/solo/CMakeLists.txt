@@ -1,1 +1,0 @@
-tercet_library(solo tercet::front tercet::replica)

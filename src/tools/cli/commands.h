@@ -1,0 +1,40 @@
+// Each is defined in the file of its name, and listed in main.cpp.
+#pragma once
+
+#include "tools/cli/command.h"
+
+namespace tercet::cli {
+
+// Running a cluster.
+void add_up(Command root);
+void add_down(Command root);
+void add_host(Command root);
+void add_gateway(Command root);
+void add_controller(Command root);
+void add_credentials(Command root);
+
+// Using one.
+void add_deploy(Command root);
+void add_stop(Command root);
+void add_status(Command root);
+void add_page(Command root);
+void add_prometheus(Command root);
+void add_logs(Command root);
+void add_inject(Command root);
+void add_drain(Command root);
+void add_move(Command root);
+void add_recover(Command root);
+void add_forget(Command root);
+void add_discard(Command root);
+void add_token(Command root);
+
+// Without a cluster.
+void add_run(Command root);
+void add_plan(Command root);
+
+// Measuring.
+void add_bench(Command root);
+void add_audit(Command root);
+void add_leak(Command root);
+
+}  // namespace tercet::cli

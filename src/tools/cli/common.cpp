@@ -1,0 +1,106 @@
+#include "tools/cli/common.h"
+
+#include <algorithm>
+
+#include "cluster/api/names.h"
+
+namespace tercet::cli {
+namespace {
+
+struct Done {
+  std::string done;
+
+  TERCET_FIELDS(done)
+};
+
+}  // namespace
+
+void add_json_flag(Command command, bool& json) {
+  command.flag("--json", json, "Report in JSON, for programs");
+}
+
+std::string counted(size_t count, std::string_view one, std::string_view many) {
+  return fmt::format("{} {}", count, count == 1 ? one : many);
+}
+
+void report_done(bool json, const std::string& summary) {
+  json ? print_json(Done{summary}) : fmt::print("{}\n", summary);
+}
+
+std::function<Result<client::Cluster>()> add_cluster_option(Command command) {
+  auto& path = command.keep<std::string>();
+  command.option("--cluster", &path, "The cluster's cluster.json")
+      .from_environment("TERCET_CLUSTER")
+      .value_name("FILE");
+  return [&path]() -> Result<client::Cluster> {
+    if (!path.empty()) return client::Cluster::open(path);
+    return fail(
+        "which cluster? Pass --cluster D/cluster.json or set TERCET_CLUSTER; "
+        "`tercet up --dir D` starts one");
+  };
+}
+
+void cluster_action(Command command, std::function<Result<>(const client::Cluster&)> run) {
+  command.action(
+      [open = add_cluster_option(command), run = std::move(run)] { return open().and_then(run); });
+}
+
+void cluster_order(Command command,
+                   std::function<Result<std::string>(const client::Cluster&)> run) {
+  auto& json = command.keep<bool>();
+  add_json_flag(command, json);
+  cluster_action(command, [&json, run = std::move(run)](const client::Cluster& cluster) {
+    return run(cluster).map([&](const std::string& summary) { report_done(json, summary); });
+  });
+}
+
+void add_timing_options(Command command, api::Deployment& guest) {
+  command.option("--timing", &guest.timing, "paper and none leak: they are for measurement")
+      .one_of(api::kTimingRules);
+  command.option("--release", &guest.release, "When a voted output leaves")
+      .one_of(api::kReleaseRules);
+  add_pacing_options(command, guest);
+}
+
+void add_pacing_options(Command command, api::Pacing& pacing) {
+  const auto add = [&](const char* name, std::optional<double>& milliseconds, Duration usual,
+                       const char* help) {
+    command.option(name, Command::Milliseconds{&milliseconds},
+                   fmt::format("{}: the cluster's, or else {}ms", help, to_milliseconds(usual)));
+  };
+  const Timing usual;
+  add("--tick", pacing.tick_ms, usual.tick, "How often inputs are sealed and outputs sent");
+  add("--delay", pacing.delay_ms, usual.delay, "From a batch's sealing to its anchor");
+  add("--grace", pacing.grace_ms, usual.grace,
+      "How far behind a replica may still propose the anchor");
+  add("--hold", pacing.hold_ms, usual.hold, "How long scheduled release holds an output");
+}
+
+void add_credential_options(Command command, std::vector<std::string>& credential_headers,
+                            std::vector<std::string>& ignored_headers) {
+  command
+      .option("--credential-header", &credential_headers,
+              "A further header that a repeated key must bring unchanged")
+      .value_name("NAME");
+  command
+      .option("--ignore-header", &ignored_headers,
+              "A header that looks like a credential, but may change on a retry")
+      .value_name("NAME");
+}
+
+void add_limit_options(Command command, api::Deployment& guest) {
+  command.option("--mips", &guest.mips, "Million instructions per virtual second");
+  command.option("--memory-mib", &guest.memory_mib, "The most memory that a guest may have");
+  command.option("--rate-limit", &guest.rate_limit, "Requests per second; more get 429");
+  command.option("--key-limit", &guest.key_limit, "How many idempotency keys are remembered");
+  command.option("--key-lifetime", Command::Units{&guest.key_lifetime_s, 1s}, "And for how long");
+}
+
+std::string harmless(std::string text) {
+  std::ranges::replace_if(
+      text, [](unsigned char byte) { return std::iscntrl(byte) && byte != '\n' && byte != '\t'; },
+      '?');
+  return text;
+}
+
+}  // namespace tercet::cli

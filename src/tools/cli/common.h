@@ -1,0 +1,47 @@
+// The options and the ways of reporting that many commands share.
+#pragma once
+
+#include <string>
+
+#include "common/base/json.h"
+#include "tools/cli/command.h"
+#include "tools/client/cluster.h"
+
+namespace tercet::cli {
+
+void add_json_flag(Command command, bool& json);
+
+template <class T>
+void print_json(const T& report) {
+  fmt::print("{}\n", json::print_indented(report));
+}
+
+// "1 host", or "2 hosts".
+std::string counted(size_t count, std::string_view one, std::string_view many);
+
+// For a command with nothing to report but that it succeeded.
+void report_done(bool json, const std::string& summary);
+
+// Adds --cluster. Call what it returns from the command's action.
+std::function<Result<client::Cluster>()> add_cluster_option(Command command);
+
+// Adds --cluster, and makes `run` the command's action, called with that cluster.
+void cluster_action(Command command, std::function<Result<>(const client::Cluster&)> run);
+
+// Likewise, with --json too. `run` returns a summary for report_done().
+void cluster_order(Command command, std::function<Result<std::string>(const client::Cluster&)> run);
+
+// --tick, --delay, --grace and --hold.
+void add_pacing_options(Command command, api::Pacing& pacing);
+// Those, with --timing and --release.
+void add_timing_options(Command command, api::Deployment& guest);
+// --credential-header and --ignore-header.
+void add_credential_options(Command command, std::vector<std::string>& credential_headers,
+                            std::vector<std::string>& ignored_headers);
+// --mips, --memory-mib, --rate-limit, --key-limit and --key-lifetime.
+void add_limit_options(Command command, api::Deployment& guest);
+
+// A tenant's bytes must not drive the operator's terminal.
+std::string harmless(std::string text);
+
+}  // namespace tercet::cli

@@ -1,0 +1,19 @@
+#include "controller/main/controller_process.h"
+#include "tools/cli/commands.h"
+#include "tools/cli/common.h"
+#include "tools/cli/node_options.h"
+
+namespace tercet::cli {
+
+void add_controller(Command root) {
+  Command command = root.subcommand("controller", "Run one controller, which places guests");
+  auto& options = command.keep<node::ControllerOptions>();
+  options.listen = "127.0.0.1:7000";
+  add_node_options(command, options, "For other nodes; commands use --admin");
+  add_tenant_call_option(command, options.tenant_calls);
+  add_pacing_options(command.group("The timing of new guests: the same on every controller"),
+                     options.pacing);
+  command.action([&] { return node::run_controller(options); });
+}
+
+}  // namespace tercet::cli

@@ -1,0 +1,69 @@
+#include "common/base/files.h"
+#include "tools/cli/commands.h"
+#include "tools/cli/common.h"
+
+namespace tercet::cli {
+namespace {
+
+struct Options {
+  api::Deployment deployment;
+  std::string file;
+  bool json = false;
+};
+
+std::string end_of_log(const client::Cluster& cluster, const std::string& name) {
+  constexpr size_t kShown = 2000;
+  std::string log;
+  for (const api::LogEntry& entry : cluster.logs(name).value_or(std::vector<api::LogEntry>{})) {
+    log += entry.text;
+  }
+  if (log.ends_with('\n')) log.pop_back();
+  if (log.empty()) return "";
+  return ". Its log ends:\n" + harmless(log.substr(log.size() - std::min(log.size(), kShown)));
+}
+
+Result<> deploy(const client::Cluster& cluster, const Options& options) {
+  const Result<Bytes> wasm = read_file(options.file);
+  TERCET_TRY(wasm);
+  const Result<api::GuestStatus> guest = cluster.deploy(options.deployment, *wasm);
+  TERCET_TRY(guest);
+  if (guest->state == "halted") {
+    return fail("{0} did not start: it {1}. Mend it and deploy again, or `tercet stop {0}`{2}",
+                guest->name, guest->reason, end_of_log(cluster, guest->name));
+  }
+  if (options.json) {
+    print_json(*guest);
+  } else {
+    fmt::print("{} is serving at {}\n", guest->name, guest->url);
+  }
+  return {};
+}
+
+}  // namespace
+
+void add_deploy(Command root) {
+  Command command = root.subcommand("deploy", "Start a guest, and return once it serves");
+  auto& options = command.keep<Options>();
+  api::Deployment& guest = options.deployment;
+  command.option("NAME", &guest.name, "It is called at /g/NAME/").required();
+  command.option("FILE", &options.file, "Its WebAssembly module").required();
+  command.option("--env", &guest.env, "An environment variable").value_name("K=V");
+  add_limit_options(command, guest);
+  command.option("--allow-call", &guest.allowed_calls, "An origin that it may call")
+      .value_name("ORIGIN");
+  command.option("--caller-token", &guest.caller_token, "A bearer token that callers must show")
+      .from_environment("TERCET_CALLER_TOKEN");
+  add_credential_options(command, guest.credential_headers, guest.ignored_headers);
+  add_json_flag(command, options.json);
+
+  Command privileged = command.group("For the operator");
+  privileged.option("--tenant", &guest.tenant, "Whose it is");
+  privileged.option("--on", &guest.on, "Its hosts, if the placement rule allows them")
+      .comma_separated()
+      .value_name("HOST,HOST,HOST");
+  privileged.option("--gateway", &guest.gateway, "Its gateway, whenever that one is up");
+  add_timing_options(command.group("Timing (tenants may choose only --release)"), guest);
+  cluster_action(command, [&](const client::Cluster& cluster) { return deploy(cluster, options); });
+}
+
+}  // namespace tercet::cli

@@ -1,0 +1,25 @@
+#include "gateway/main/gateway_process.h"
+#include "tools/cli/commands.h"
+#include "tools/cli/node_options.h"
+
+namespace tercet::cli {
+
+void add_gateway(Command root) {
+  Command command = root.subcommand("gateway", "Run one gateway, which clients call");
+  auto& options = command.keep<node::GatewayOptions>();
+  options.listen = "127.0.0.1:8080";
+  add_node_options(command, options, "For clients");
+  command.option("--url", &options.url, "Where clients reach it, if not at --listen")
+      .value_name("ORIGIN");
+  command.option("--tls-cert", &options.tls_certificate, "Serve HTTPS with this PEM certificate")
+      .value_name("FILE");
+  command.option("--tls-key", &options.tls_key, "And this key").value_name("FILE");
+  command
+      .option("--call-authority", &options.call_authority,
+              "Trust this PEM certificate for guests' calls, instead of the system's")
+      .value_name("FILE");
+  add_record_option(command, options);
+  command.action([&] { return node::run_gateway(options); });
+}
+
+}  // namespace tercet::cli

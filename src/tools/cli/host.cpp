@@ -1,0 +1,26 @@
+#include "host/main/host_process.h"
+#include "tools/cli/commands.h"
+#include "tools/cli/node_options.h"
+
+namespace tercet::cli {
+
+void add_host(Command root) {
+  Command command = root.subcommand("host", "Run one host, which runs replicas");
+  auto& options = command.keep<node::HostOptions>();
+  options.listen = "127.0.0.1:7100";
+  add_node_options(command, options, "For gateways and other hosts");
+  command.option("--data-dir", &options.data_dir, "For its log and snapshots, and nothing else")
+      .value_name("DIR")
+      .required();
+  command.option("--slots", &options.slots, "How many replicas it takes").between(1, 1000);
+  command.option("--memory-mib", &options.memory_mib, "Budget for its guests' memory; 0 for none");
+  command.option("--mips", &options.mips, "Budget for its guests' --mips; 0 for none");
+  command.option(
+      "--etcd-backoff", &options.etcd_backoff,
+      "The longest wait after etcd timed out; give 1s for every 40 hosts, if that is more");
+  command.option("--threads", &options.threads, "For guest code; 0 for one per core, up to 8");
+  add_record_option(command, options);
+  command.action([&] { return node::run_host(options); });
+}
+
+}  // namespace tercet::cli

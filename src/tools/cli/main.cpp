@@ -1,0 +1,56 @@
+#include <csignal>
+#include <string_view>
+
+#include "controller/main/module_check.h"
+#include "tools/cli/commands.h"
+
+namespace tercet::cli {
+namespace {
+
+void add_commands(Command root) {
+  // Running a cluster.
+  add_up(root);
+  add_down(root);
+  add_host(root);
+  add_gateway(root);
+  add_controller(root);
+  add_credentials(root);
+
+  // Using one.
+  add_deploy(root);
+  add_stop(root);
+  add_status(root);
+  add_page(root);
+  add_prometheus(root);
+  add_logs(root);
+  add_inject(root);
+  add_drain(root);
+  add_move(root);
+  add_recover(root);
+  add_forget(root);
+  add_discard(root);
+  add_token(root);
+
+  // Without a cluster.
+  add_run(root);
+  add_plan(root);
+
+  // Measuring.
+  add_bench(root);
+  add_audit(root);
+  add_leak(root);
+}
+
+}  // namespace
+}  // namespace tercet::cli
+
+int main(int argc, char** argv) {
+  if (argc == 2 && argv[1] == std::string_view(tercet::node::kModuleCheckCommand)) {
+    tercet::node::run_module_check();
+  }
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);  // So that a limit on the size of files is reported as an error.
+  return tercet::cli::Command::main(
+      argc, argv, "Runs each guest as three replicas that agree on when everything happens.",
+      TERCET_VERSION, tercet::cli::add_commands);
+}

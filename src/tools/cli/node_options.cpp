@@ -1,0 +1,40 @@
+#include "tools/cli/node_options.h"
+
+namespace tercet::cli {
+
+void add_node_options(Command command, node::NodeOptions& options, const std::string& listen) {
+  command.option("--id", &options.id, "Its name, which no other node of the cluster has")
+      .required();
+  command.option("--etcd", &options.etcd, "etcd's client URLs")
+      .comma_separated()
+      .value_name("URL,...")
+      .required();
+  command.option("--listen", &options.listen, listen).value_name("HOST:PORT");
+  command.option("--admin", &options.admin, "Its admin port; by default the one after --listen")
+      .value_name("HOST:PORT");
+  command.option("--advertise", &options.advertise, "The name by which others reach this machine")
+      .value_name("HOST");
+  command.option("--machine", &options.machine,
+                 "Nodes with one label fail together; by default this machine's name");
+  command
+      .option("--credentials", &options.credentials,
+              "This machine's folder from `tercet credentials`")
+      .value_name("DIR");
+  command.flag("--no-tls", options.no_tls, "Take only the token from the credentials");
+  command.flag("--insecure", options.insecure, "Allow unprotected traffic beyond loopback");
+  command.flag("--allow-inject", options.allow_inject, "Obey `tercet inject`");
+}
+
+void add_record_option(Command command, node::NodeOptions& options) {
+  command
+      .option("--record-dir", &options.record_dir,
+              "Where to keep its record for `tercet audit`, when asked to")
+      .value_name("DIR");
+}
+
+void add_tenant_call_option(Command command, std::vector<std::string>& origins) {
+  command.option("--tenant-call", &origins, "An origin that tenants may let their guests call")
+      .value_name("ORIGIN");
+}
+
+}  // namespace tercet::cli

@@ -1,0 +1,15 @@
+// The options of the commands that run a node.
+#pragma once
+
+#include "node/core/options.h"
+#include "tools/cli/command.h"
+
+namespace tercet::cli {
+
+// The flags that hosts, gateways and controllers share. `listen` says who connects to it.
+void add_node_options(Command command, node::NodeOptions& options, const std::string& listen);
+
+void add_record_option(Command command, node::NodeOptions& options);
+void add_tenant_call_option(Command command, std::vector<std::string>& origins);
+
+}  // namespace tercet::cli

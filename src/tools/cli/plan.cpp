@@ -1,0 +1,65 @@
+#include "tools/lab/plan/plan.h"
+
+#include "common/base/json.h"
+#include "tools/cli/commands.h"
+#include "tools/cli/common.h"
+
+namespace tercet::cli {
+namespace {
+
+void print(const plan::Scenario& scenario, const plan::Findings& found) {
+  fmt::print(
+      "guests      {} wanted, {} placed from empty, then at least {} and {:.1f} on average\n",
+      scenario.guests, found.filled, found.fewest_guests, found.mean_guests);
+  fmt::print("slots       {:.1f}% in use\n", 100 * found.utilisation);
+  fmt::print("starts      {} made, {} refused, {} replicas moved to make room\n", found.starts,
+             found.refusals, found.moves);
+  if (found.refusals > 0) fmt::print("            last refused because {}\n", found.last_refusal);
+  if (found.hosts_failed > 0) {
+    fmt::print(
+        "failures    {} hosts, {} replicas replaced in at most {} waves, {} guests left paused\n",
+        found.hosts_failed, found.replacements, found.most_waves, found.most_paused);
+  }
+  fmt::print(
+      "spare room  at the end, {:.0f}% of the hosts could be lost, one at a time, with no "
+      "guest left paused\n",
+      100 * found.survivable);
+  fmt::print("decisions   p50 {:.1f} us, p99 {:.1f} us, longest {:.0f} us\n", found.decision_p50_us,
+             found.decision_p99_us, found.decision_max_us);
+  fmt::print("the rule    held after each of {} steps\n", found.steps_checked);
+}
+
+}  // namespace
+
+void add_plan(Command root) {
+  Command command =
+      root.subcommand("plan", "Try a cluster's size on paper, with the real placement");
+  auto& scenario = command.keep<plan::Scenario>();
+  auto& json = command.keep<bool>();
+  command.option("--hosts", &scenario.hosts, "How many hosts").between(1, 100'000);
+  command.option("--machines", &scenario.machines, "How many machines they are on; 0 for one each");
+  command.option("--slots", &scenario.capacity.slots, "Replicas a host can take").between(1, 1000);
+  command.option("--host-memory-mib", &scenario.capacity.memory_mib, "A host's budget; 0 for none");
+  command.option("--host-mips", &scenario.capacity.mips, "A host's budget; 0 for none");
+  command.option("--guests", &scenario.guests, "How many guests are wanted at all times");
+  command.option("--memory-mib", &scenario.demand.memory_mib, "Each guest's memory limit");
+  command.option("--mips", &scenario.demand.mips, "Each guest's million instructions a second");
+  command.option("--duration", &scenario.duration, "How long to run, on paper");
+  command.option("--churn", &scenario.churn, "Guests that stop, and start, each minute")
+      .between(0, 1e6);
+  command.option("--failures-per-hour", &scenario.failures_per_hour, "Hosts that fail for a while")
+      .between(0, 1e6);
+  command.option("--outage", &scenario.outage, "How long such a host is away");
+  command.option("--lose", &scenario.lose, "Hosts lost at once and for good, halfway through");
+  command.option("--seed", &scenario.seed, "The same seed gives the same run");
+  add_json_flag(command, json);
+
+  command.action([&]() -> Result<> {
+    const Result<plan::Findings> findings = plan::run(scenario);
+    TERCET_TRY(findings);
+    json ? print_json(*findings) : print(scenario, *findings);
+    return {};
+  });
+}
+
+}  // namespace tercet::cli

@@ -1,0 +1,66 @@
+#include "cluster/api/viewer.h"
+#include "common/base/files.h"
+#include "node/assets/assets.h"
+#include "tools/cli/commands.h"
+#include "tools/cli/common.h"
+
+namespace tercet::cli {
+namespace {
+
+// Prometheus takes the files' names as relative to this one, so the folder can be moved.
+// Its discovery, unlike its scraping, does not default the type to Bearer.
+std::string configuration(const client::ClusterFile& cluster) {
+  std::string text = fmt::format(R"(rule_files: [alerts.yml]
+scrape_configs:
+  - job_name: tercet
+    scrape_interval: 5s
+    authorization: &token {{type: Bearer, credentials_file: viewer.token}}
+    tls_config: &tls {{{}}}
+    relabel_configs:
+      - {{source_labels: [scheme], target_label: __scheme__}}
+      - {{regex: scheme, action: labeldrop}}
+    # The controllers list the nodes. Prometheus merges the lists, and keeps the last of each.
+    http_sd_configs:
+)",
+                                 cluster.authority.empty() ? "" : "ca_file: ca.crt");
+  for (const std::string& url : cluster.controllers) {
+    text += fmt::format(R"(      - url: {}/v1/targets
+        refresh_interval: 15s
+        authorization: *token
+        tls_config: *tls
+)",
+                        url);
+  }
+  return text;
+}
+
+Result<> write_files(const std::filesystem::path& folder, const client::ClusterFile& cluster) {
+  TERCET_TRY(make_private_folder(folder));
+  TERCET_TRY(write_private_file(folder / "viewer.token", api::viewer_token(cluster.token)));
+  if (!cluster.authority.empty()) {
+    TERCET_TRY(write_private_file(folder / "ca.crt", cluster.authority));
+  }
+  TERCET_TRY(write_private_file(folder / "alerts.yml", *assets::find("prometheus/alerts.yml")));
+  return write_private_file(folder / "prometheus.yml", configuration(cluster));
+}
+
+}  // namespace
+
+void add_prometheus(Command root) {
+  Command command = root.subcommand(
+      "prometheus",
+      "Write a configuration with which Prometheus finds every node, and alert rules");
+  auto& folder = command.keep<std::string>();
+  command.option("--dir", &folder, "Where they go").value_name("DIR").required();
+
+  cluster_order(command, [&](const client::Cluster& cluster) -> Result<std::string> {
+    TERCET_TRY(cluster.leader_for_operator());
+    TERCET_TRY(write_files(folder, cluster.file()));
+    return fmt::format(
+        "Run: prometheus --config.file={0}/prometheus.yml --storage.tsdb.path={0}/data "
+        "--web.listen-address=127.0.0.1:9090",
+        folder);
+  });
+}
+
+}  // namespace tercet::cli

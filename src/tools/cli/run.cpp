@@ -1,0 +1,87 @@
+#include <csignal>
+#include <filesystem>
+
+#include "common/base/files.h"
+#include "controller/main/module_check.h"
+#include "tools/cli/commands.h"
+#include "tools/cli/common.h"
+#include "tools/solo/solo_guest.h"
+
+namespace tercet::cli {
+namespace {
+
+struct Options {
+  std::string file;
+  uint32_t port = 8080;
+  GuestSpec spec;
+};
+
+Result<std::unique_ptr<replica::Replica>> start_replica(const std::string& file,
+                                                        const GuestSpec& spec) {
+  const Result<Bytes> wasm = read_file(file);
+  TERCET_TRY(wasm);
+  if (const auto checked = node::check_module(*wasm, spec); !checked) {
+    return fail("{}", checked.error().message);
+  }
+  return replica::load_program(*wasm).and_then(
+      [&](const auto& program) { return replica::Replica::start(program, spec); });
+}
+
+void print_now(ByteView text) {
+  fmt::print("{}", text);
+  std::fflush(stdout);
+}
+
+Result<> run(Options options) {
+  net::EventLoop loop;
+  GuestSpec& spec = options.spec;
+  if (spec.name.empty()) spec.name = std::filesystem::path(options.file).stem();
+  if (spec.seed.empty()) spec.seed = to_hex(loop.random_bytes(32));
+  spec.born = loop.wall_time();
+  // Outbound calls' keys are made from this, and must not repeat those of an earlier run.
+  spec.id = {static_cast<uint64_t>(spec.born.time_since_epoch().count())};
+  auto replica = start_replica(options.file, spec);
+  TERCET_TRY(replica);
+
+  std::unique_ptr<solo::SoloGuest> guest;
+  const auto server = http::Server::listen(loop, fmt::format("127.0.0.1:{}", options.port), {},
+                                           [&](const Request& request, http::Responder responder) {
+                                             guest->handle(request, std::move(responder));
+                                           });
+  if (!server) return fail("{}. Choose another port with --port.", server.error().message);
+
+  Result<> outcome;
+  const auto on_halt = [&](ByteView reason) {
+    if (reason != kCleanExit) outcome = fail("the guest {}", reason);
+    (*server)->drain([&] { loop.stop(); });
+  };
+  guest = std::make_unique<solo::SoloGuest>(loop, spec, std::move(*replica),
+                                            solo::SoloGuest::Observer{print_now, on_halt});
+  loop.on_signals({SIGINT, SIGTERM}, [&] { loop.stop(); });
+  print_now(fmt::format("Serving at http://{}/g/{}\n", (*server)->address(), spec.name));
+  loop.run();
+  return outcome;
+}
+
+}  // namespace
+
+void add_run(Command root) {
+  Command command = root.subcommand("run", "Serve one guest with no cluster, for development");
+  auto& options = command.keep<Options>();
+  GuestSpec& spec = options.spec;
+  command.option("FILE", &options.file, "The guest's WebAssembly file").required();
+  command.option("--port", &options.port, "On loopback. 0 picks a free one").between(0, 65535);
+  command.option("--name", &spec.name, "The name in its URL, if not the file's");
+  command.option("--env", &spec.env, "An environment variable").value_name("KEY=VALUE");
+  command.option("--mips", &spec.mips, "Million instructions per virtual second");
+  command.option("--memory-mib", &spec.memory_mib, "The most memory that it may have");
+  command.option("--key-limit", &spec.key_limit, "How many idempotency keys are remembered");
+  command.option("--key-lifetime", &spec.key_lifetime, "And for how long");
+  add_credential_options(command, spec.credential_headers, spec.ignored_headers);
+  command.option("--allow-call", &spec.allowed_calls, "Where it may send requests")
+      .value_name("ORIGIN");
+  command.option("--seed", &spec.seed, "Makes its randomness the same in every run");
+  command.action([&] { return run(options); });
+}
+
+}  // namespace tercet::cli

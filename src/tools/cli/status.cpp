@@ -1,0 +1,130 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "tools/cli/commands.h"
+#include "tools/cli/common.h"
+
+namespace tercet::cli {
+namespace {
+
+using Table = std::vector<std::vector<std::string>>;
+
+// The first row is the heading. A table with nothing under it is left out.
+void print_table(const Table& table) {
+  if (table.size() < 2) return;
+  std::vector<size_t> widths(table.front().size());
+  for (const auto& row : table) {
+    for (size_t at = 0; at < row.size(); ++at) widths[at] = std::max(widths[at], row[at].size());
+  }
+  for (const auto& row : table) {
+    for (size_t at = 0; at + 1 < row.size(); ++at) fmt::print("{:{}}  ", row[at], widths[at]);
+    fmt::print("{}\n", row.back());
+  }
+  fmt::print("\n");
+}
+
+// Such as "h1 h2(slow, 140 ms) h3 +h7(catching-up)".
+std::string describe_replicas(const api::GuestStatus& guest) {
+  std::vector<std::string> words;
+  for (const api::ReplicaStatus& replica : guest.replicas) {
+    std::string& word = words.emplace_back((replica.newcomer ? "+" : "") + replica.host);
+    if (replica.state == "slow") {
+      word += fmt::format("(slow, {:.0f} ms)", replica.lag_ms);
+    } else if (replica.state != "voting") {
+      word += fmt::format("({})", replica.state);
+    }
+  }
+  return fmt::to_string(fmt::join(words, " "));
+}
+
+void print_nodes(const api::Status& status) {
+  Table table = {{"NODE", "ROLE", "MACHINE", "PID", "STATE", "WORK"}};
+  const auto add = [&](const api::NodeStatus& node, const char* role, std::string work) {
+    table.push_back(
+        {node.id, role, node.machine, std::to_string(node.pid), node.state, std::move(work)});
+  };
+  for (const auto& node : status.controllers) {
+    add(node, "controller", node.leader ? "leader" : "standby");
+  }
+  for (const auto& node : status.gateways) {
+    add(node, "gateway",
+        fmt::format("{} at {}", counted(node.guests, "guest", "guests"), node.url));
+  }
+  for (const auto& node : status.hosts) {
+    add(node, "host", fmt::format("{} of {} slots", node.replicas, node.slots));
+  }
+  print_table(table);
+}
+
+void print_guests(const api::Status& status) {
+  Table table = {
+      {"GUEST", "STATE", "REPLICAS", "REPLIES", "LATE MEDIANS", "MISSED TICKS", "REBUILDS", "URL"}};
+  Table for_tenant = {{"GUEST", "STATE", "URL"}};
+  for (const api::GuestStatus& guest : status.guests) {
+    table.push_back({guest.name, guest.state, describe_replicas(guest),
+                     std::to_string(guest.replies), std::to_string(guest.late_medians),
+                     std::to_string(guest.missed_ticks), std::to_string(guest.rebuilds),
+                     guest.url});
+    for_tenant.push_back({guest.name, guest.state, guest.url});
+  }
+  print_table(status.is_for_tenant() ? for_tenant : table);
+
+  for (const api::GuestStatus& guest : status.guests) {
+    if (!guest.reason.empty()) fmt::print("{} is {}: {}\n", guest.name, guest.state, guest.reason);
+    if (!guest.last_diverged.empty()) {
+      fmt::print("{} last diverged on {}, and was outvoted.\n", guest.name, guest.last_diverged);
+    }
+  }
+  if (status.guests.empty()) fmt::print("No guests. `tercet deploy NAME FILE.wasm` starts one.\n");
+  if (status.guests_without_spare > 0) {
+    fmt::print("{} would pause if the wrong host failed: add hosts to make spare room.\n",
+               counted(status.guests_without_spare, "guest", "guests"));
+  }
+}
+
+void print_kept_replicas(const api::Status& status) {
+  std::map<uint64_t, std::vector<std::string>> rows;
+  for (const api::HostStatus& host : status.hosts) {
+    for (const auto& [id, name] : host.kept) {
+      std::vector<std::string>& row = rows[id];
+      if (row.empty()) row = {"?", std::to_string(id), ""};
+      if (!name.empty()) row.front() = name;
+      row.back() += (row.back().empty() ? "" : " ") + host.id;
+    }
+  }
+  if (rows.empty()) return;
+  Table table = {{"KEPT, NOT SERVED", "ID", "HOSTS"}};
+  for (const auto& [id, row] : rows) table.push_back(row);
+  fmt::print("\n");
+  print_table(table);
+  fmt::print(
+      "etcd does not list these replicas, or is older than they are. If etcd was restored from a "
+      "copy, put back the newest one. `tercet discard ID` deletes them.\n");
+}
+
+}  // namespace
+
+void add_status(Command root) {
+  Command command = root.subcommand("status", "Show the nodes and the guests");
+  auto& json = command.keep<bool>();
+  add_json_flag(command, json);
+
+  cluster_action(command, [&](const client::Cluster& cluster) -> Result<> {
+    const Result<api::Status> status = cluster.status();
+    TERCET_TRY(status);
+    if (!json) {
+      print_nodes(*status);
+      print_guests(*status);
+      print_kept_replicas(*status);
+    } else if (status->is_for_tenant()) {
+      print_json(api::TenantStatus{{status->guests.begin(), status->guests.end()}});
+    } else {
+      print_json(*status);
+    }
+    return {};
+  });
+}
+
+}  // namespace tercet::cli

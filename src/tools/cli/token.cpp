@@ -1,0 +1,40 @@
+#include "tools/cli/commands.h"
+#include "tools/cli/common.h"
+
+namespace tercet::cli {
+
+void add_token(Command root) {
+  Command command = root.subcommand(
+      "token", "Make a cluster.json for a tenant, which reaches only that tenant's guests");
+  struct Options {
+    std::string tenant;
+    std::string out;
+    bool revoke = false;
+    bool json = false;
+  };
+  auto& options = command.keep<Options>();
+  command.option("TENANT", &options.tenant, "Any earlier token of theirs stops working").required();
+  command.option("--out", &options.out, "Write it here, not to stdout").value_name("FILE");
+  command.flag("--revoke", options.revoke, "Make none. Their guests keep running");
+  add_json_flag(command, options.json);
+
+  cluster_action(command, [&](const client::Cluster& cluster) -> Result<> {
+    if (options.revoke) {
+      TERCET_TRY(cluster.revoke_token(options.tenant));
+      report_done(options.json, fmt::format("Revoked the token of {}.", options.tenant));
+      return {};
+    }
+    const Result<std::string> token = cluster.issue_token(options.tenant);
+    TERCET_TRY(token);
+    const client::ClusterFile file{cluster.file().controllers, *token, cluster.file().authority};
+    if (options.out.empty()) {
+      print_json(file);
+    } else {
+      TERCET_TRY(file.write(options.out));
+      report_done(options.json, fmt::format("Give {} to {}.", options.out, options.tenant));
+    }
+    return {};
+  });
+}
+
+}  // namespace tercet::cli

@@ -1,0 +1,1 @@
+tercet_library(absl::strings tercet::cluster::api tercet::platform::http)

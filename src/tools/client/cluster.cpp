@@ -1,0 +1,248 @@
+#include "tools/client/cluster.h"
+
+#include <absl/strings/escaping.h>
+
+#include <fstream>
+#include <thread>
+
+#include "common/base/files.h"
+#include "common/base/json.h"
+
+#include "common/base/clock.h"
+
+namespace tercet::client {
+namespace {
+
+constexpr Duration kElectionTimeout = 10s;
+constexpr Duration kCrowdTimeout = 30s;
+constexpr Duration kLeaderTimeout = 120s;  // A deployment waits for the guest to start.
+constexpr Duration kNodeTimeout = 5s;
+
+Result<> discard(const Bytes&) { return {}; }
+
+// Names come from people, and must not be able to choose another route.
+std::string path_of(std::string_view collection, std::string_view name,
+                    std::string_view rest = "") {
+  std::string path = fmt::format("/v1/{}/", collection);
+  for (const unsigned char letter : name) {
+    const bool plain = std::isalnum(letter) || letter == '.' || letter == '_' || letter == '-';
+    path += plain ? std::string(1, letter) : fmt::format("%{:02X}", letter);
+  }
+  return path.append(rest);
+}
+
+template <class Nodes>
+void add_questions(std::vector<Question>& questions, const Nodes& nodes, const std::string& method,
+                   const std::string& path) {
+  for (const api::NodeStatus& node : nodes) {
+    if (node.state != "down") questions.push_back({method, node.admin_url + path});
+  }
+}
+
+}  // namespace
+
+Result<> ClusterFile::write(const std::filesystem::path& path) const {
+  return write_private_file(path, json::print_indented(*this) + '\n');
+}
+
+Result<Cluster> Cluster::open(const std::filesystem::path& cluster_file) {
+  const Result<Bytes> text = read_file(cluster_file);
+  if (!text) return fail("{}. `tercet up --dir D` writes D/cluster.json", text.error().message);
+  Result<ClusterFile> file = json::parse<ClusterFile>(*text);
+  if (!file) {
+    return fail("{} is not a cluster.json: {}", cluster_file.string(), file.error().message);
+  }
+  return open(std::move(*file));
+}
+
+Result<Cluster> Cluster::open(ClusterFile file) {
+  if (file.controllers.empty()) return fail("cluster.json must list its \"controllers\"");
+  Result<Messenger> messenger = Messenger::create(file.token, file.authority);
+  TERCET_TRY(messenger);
+  return Cluster(std::move(file), std::move(*messenger));
+}
+
+// A port that is closed says so at once. A leader that is silent may only be busy, and is tried
+// again. For longer if it speaks TLS: a crowd's handshakes are served newest first.
+Result<std::string> Cluster::find_leader(Conversation& conversation) const {
+  const bool uses_tls = file_.controllers.front().starts_with("https:");
+  std::vector<Question> questions;
+  for (const std::string& url : file_.controllers) questions.push_back({"GET", url + "/v1/leader"});
+  const RealTime began = real_now();
+  while (true) {
+    const RealTime asked_at = real_now();
+    const auto answers = conversation.ask_all(questions, kNodeTimeout, /*first_success=*/true);
+    const Answer* refusal = nullptr;
+    for (size_t at = 0; at < answers.size(); ++at) {
+      if (!answers[at]) continue;
+      if (answers[at]->succeeded()) return file_.controllers[at];
+      if (!refusal || answers[at]->try_again) refusal = &*answers[at];
+    }
+    const bool silence = real_now() - asked_at >= kNodeTimeout;
+    const bool hopeful = refusal ? refusal->try_again : silence;
+    if (!hopeful ||
+        real_now() - began >= (silence && uses_tls ? kCrowdTimeout : kElectionTimeout)) {
+      if (refusal) return refusal->outcome();
+      return fail("{}. Is the cluster running? `tercet up --dir D` starts a local one again",
+                  answers.front().error().message);
+    }
+    std::this_thread::sleep_for(50ms);
+  }
+}
+
+// A request that gets no answer may have taken effect, so it is not repeated. Finding the leader
+// first, with a request that can be, makes that rare.
+Result<Bytes> Cluster::ask_leader(const std::string& method, const std::string& path,
+                                  const Bytes& body) const {
+  const bool reading = method == "GET";
+  const RealTime deadline = real_now() + kElectionTimeout;
+  Conversation conversation = messenger_.converse();
+  while (true) {
+    const Result<std::string> leader = find_leader(conversation);
+    TERCET_TRY(leader);
+    const Result<Answer> answer =
+        conversation.ask({method, *leader + path, body}, reading ? kNodeTimeout : kLeaderTimeout);
+    const bool again = answer ? answer->try_again : reading;
+    if (again && real_now() < deadline) {
+      std::this_thread::sleep_for(50ms);
+    } else if (!answer && !reading) {
+      return fail("{}. It may have been done: see `tercet status`", answer.error().message);
+    } else {
+      return answer.and_then(&Answer::outcome);
+    }
+  }
+}
+
+Result<api::Status> Cluster::status() const {
+  return ask_leader("GET", "/v1/status").and_then(json::parse<api::Status>);
+}
+
+Result<api::GuestStatus> Cluster::guest(const std::string& name) const {
+  return ask_leader("GET", path_of("guests", name)).and_then(json::parse<api::GuestStatus>);
+}
+
+Result<api::GuestStatus> Cluster::deploy(const api::Deployment& deployment, ByteView wasm) const {
+  json::Value body = json::to_value(deployment);
+  std::get<json::Object>(body.held).emplace_back(
+      "wasm", json::to_value(absl::Base64Escape({wasm.data(), wasm.size()})));
+  return ask_leader("POST", "/v1/guests", json::print_value(body, false))
+      .and_then(json::parse<api::GuestStatus>);
+}
+
+Result<> Cluster::stop(const std::string& name) const {
+  return ask_leader("DELETE", path_of("guests", name)).and_then(discard);
+}
+
+Result<std::vector<api::LogEntry>> Cluster::logs(const std::string& name) const {
+  return ask_leader("GET", path_of("guests", name, "/logs"))
+      .and_then(json::parse<std::vector<api::LogEntry>>);
+}
+
+Result<std::string> Cluster::leader_for_operator() const {
+  TERCET_TRY(ask_leader("GET", "/v1/targets"));
+  Conversation conversation = messenger_.converse();
+  return find_leader(conversation);
+}
+
+Result<api::GuestStatus> Cluster::move(const std::string& name, const std::string& gateway) const {
+  return ask_leader("POST", path_of("guests", name, "/move"), json::print(api::Move{gateway}))
+      .and_then(json::parse<api::GuestStatus>);
+}
+
+Result<> Cluster::force_recovery(const std::string& name) const {
+  return ask_leader("POST", path_of("guests", name, "/recover")).and_then(discard);
+}
+
+Result<> Cluster::set_draining(const std::string& host, bool draining) const {
+  return ask_leader(draining ? "PUT" : "DELETE", path_of("hosts", host, "/drain"))
+      .and_then(discard);
+}
+
+Result<> Cluster::forget(const std::string& node) const {
+  return ask_leader("DELETE", path_of("nodes", node)).and_then(discard);
+}
+
+Result<> Cluster::discard_kept(const std::string& guest_id) const {
+  return ask_leader("DELETE", path_of("kept", guest_id)).and_then(discard);
+}
+
+Result<std::string> Cluster::issue_token(const std::string& tenant) const {
+  return ask_leader("POST", path_of("tenants", tenant, "/token"))
+      .and_then(json::parse<api::Token>)
+      .map([](const api::Token& issued) { return issued.token; });
+}
+
+Result<> Cluster::revoke_token(const std::string& tenant) const {
+  return ask_leader("DELETE", path_of("tenants", tenant, "/token")).and_then(discard);
+}
+
+std::vector<Health> Cluster::health(const std::vector<std::string>& admin_urls) const {
+  std::vector<Question> questions;
+  for (const std::string& url : admin_urls) questions.push_back({"GET", url + "/health"});
+  std::vector<Health> health;
+  for (const Result<Answer>& answer : messenger_.converse().ask_all(questions, kNodeTimeout)) {
+    health.push_back(!answer               ? Health::kSilent
+                     : answer->succeeded() ? Health::kReady
+                                           : Health::kAlive);
+  }
+  return health;
+}
+
+Result<> Cluster::inject(const api::NodeStatus& node, const api::Fault& fault) const {
+  return messenger_.converse()
+      .ask({"PUT", node.admin_url + "/v1/fault", json::print(fault)}, kNodeTimeout)
+      .and_then(&Answer::outcome)
+      .and_then(discard);
+}
+
+Result<std::vector<api::NodeCounters>> Cluster::counters() const {
+  const Result<api::Status> nodes = status();
+  TERCET_TRY(nodes);
+  auto all = ask_leader("GET", "/v1/etcd").and_then(json::parse<std::vector<api::NodeCounters>>);
+  TERCET_TRY(all);
+
+  std::vector<Question> questions;
+  add_questions(questions, nodes->hosts, "GET", "/v1/counters");
+  add_questions(questions, nodes->gateways, "GET", "/v1/counters");
+  add_questions(questions, nodes->controllers, "GET", "/v1/counters");
+  for (const Result<Answer>& answer : messenger_.converse().ask_all(questions, kNodeTimeout)) {
+    auto one = answer.and_then(&Answer::outcome).and_then(json::parse<api::NodeCounters>);
+    if (one) all->push_back(std::move(*one));
+  }
+  return all;
+}
+
+Result<> Cluster::set_recording(bool on, api::Sample sample) const {
+  const Result<api::Status> nodes = status();
+  TERCET_TRY(nodes);
+  const auto tell = [&](const auto& those) -> Result<> {
+    std::vector<Question> questions;
+    add_questions(questions, those, on ? "PUT" : "DELETE", "/v1/recording");
+    for (Question& question : questions) question.body = on ? json::print(sample) : "";
+    for (const Result<Answer>& answer : messenger_.converse().ask_all(questions, kNodeTimeout)) {
+      TERCET_TRY(answer.and_then(&Answer::outcome));
+    }
+    return {};
+  };
+  // The hosts' records enclose the gateways', so that they can bear out all that those say.
+  TERCET_TRY(on ? tell(nodes->hosts) : tell(nodes->gateways));
+  return on ? tell(nodes->gateways) : tell(nodes->hosts);
+}
+
+Result<> Cluster::download_record(const api::NodeStatus& node,
+                                  const std::filesystem::path& into) const {
+  std::ofstream file(into, std::ios::binary);
+  Conversation conversation = messenger_.converse();
+  for (uint64_t offset = 0; file;) {
+    const std::string url = fmt::format("{}/v1/record/{}", node.admin_url, offset);
+    const Result<Bytes> piece =
+        conversation.ask({"GET", url}, 4 * kNodeTimeout).and_then(&Answer::outcome);
+    TERCET_TRY(piece);
+    file.write(piece->data(), std::ssize(*piece)).flush();
+    offset += piece->size();
+    if (file && piece->size() < api::kRecordPiece) return {};
+  }
+  return fail("cannot write {}", into.string());
+}
+
+}  // namespace tercet::client

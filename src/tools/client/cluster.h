@@ -1,0 +1,87 @@
+// A running cluster as a command sees it. Calls block, and any thread may make them.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "cluster/api/requests.h"
+#include "cluster/api/status.h"
+#include "common/base/result.h"
+#include "tools/client/messenger.h"
+
+namespace tercet::client {
+
+// cluster.json. It holds a token, so it is a secret.
+struct ClusterFile {
+  std::vector<std::string> controllers;  // Their admin URLs. Any one that answers will do.
+  std::string token;                     // The operator's, or a tenant's.
+  std::string authority;                 // The PEM certificate that signs the nodes', if any.
+  std::string record_dir;  // Where a local cluster's nodes keep ID.record, even when dead.
+
+  Result<> write(const std::filesystem::path& path) const;
+
+  TERCET_FIELDS(controllers, token, authority, record_dir)
+};
+
+enum class Health { kSilent, kAlive, kReady };
+
+class Cluster {
+ public:
+  static Result<Cluster> open(const std::filesystem::path& cluster_file);
+  static Result<Cluster> open(ClusterFile file);
+
+  const ClusterFile& file() const { return file_; }
+  // Trusts the cluster's authority. Null if it has none.
+  std::shared_ptr<net::Tls> tls() const { return messenger_.tls(); }
+
+  // A tenant is told only of its own guests, and only their TenantGuestStatus.
+  Result<api::Status> status() const;
+  Result<api::GuestStatus> guest(const std::string& name) const;
+
+  // Returns once the guest serves.
+  Result<api::GuestStatus> deploy(const api::Deployment& deployment, ByteView wasm) const;
+  Result<> stop(const std::string& name) const;
+  // Its newest voted output to stdout and stderr, oldest first.
+  Result<std::vector<api::LogEntry>> logs(const std::string& name) const;
+
+  // The rest is for the operator.
+
+  // The leading controller's admin URL.
+  Result<std::string> leader_for_operator() const;
+  Result<api::GuestStatus> move(const std::string& name, const std::string& gateway) const;
+  Result<> force_recovery(const std::string& name) const;
+  Result<> set_draining(const std::string& host, bool draining) const;
+  Result<> forget(const std::string& node) const;
+  Result<> discard_kept(const std::string& guest_id) const;
+  // Any earlier token of that tenant stops working.
+  Result<std::string> issue_token(const std::string& tenant) const;
+  Result<> revoke_token(const std::string& tenant) const;
+
+  // These ask nodes directly. Take them from status().
+
+  std::vector<Health> health(const std::vector<std::string>& admin_urls) const;
+  Result<> inject(const api::NodeStatus& node, const api::Fault& fault) const;
+
+  // Of every process that answers, etcd's members included. They are asked side by side.
+  Result<std::vector<api::NodeCounters>> counters() const;
+
+  // For every host and gateway that is up. Switching on discards their earlier records. A node that
+  // restarts goes on recording.
+  Result<> set_recording(bool on, api::Sample sample = {}) const;
+  // Copies a host's or gateway's record, as it stands, to the file `into`.
+  Result<> download_record(const api::NodeStatus& node, const std::filesystem::path& into) const;
+
+ private:
+  Cluster(ClusterFile file, Messenger messenger)
+      : file_(std::move(file)), messenger_(std::move(messenger)) {}
+
+  Result<std::string> find_leader(Conversation& conversation) const;
+  Result<Bytes> ask_leader(const std::string& method, const std::string& path,
+                           const Bytes& body = {}) const;
+
+  ClusterFile file_;
+  Messenger messenger_;
+};
+
+}  // namespace tercet::client

@@ -1,0 +1,95 @@
+#include "tools/client/messenger.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include "common/base/json.h"
+#include "common/runtime/lifetime.h"
+#include "platform/http/client.h"
+#include "platform/http/headers.h"
+
+namespace tercet::client {
+namespace {
+
+struct Problem {
+  std::string detail;
+
+  TERCET_FIELDS(detail)
+};
+
+// Tls reads files, and cluster.json holds the certificate itself so that it can be copied alone.
+Result<std::shared_ptr<net::Tls>> trust(const std::string& authority) {
+  const int file = ::memfd_create("authority", MFD_CLOEXEC);
+  if (file < 0) return fail("cannot open a file: too many are open");
+  Result<std::shared_ptr<net::Tls>> tls = fail("cannot hold the authority's certificate");
+  if (::write(file, authority.data(), authority.size()) == std::ssize(authority)) {
+    tls = net::Tls::for_client({.authority = fmt::format("/proc/self/fd/{}", file)});
+  }
+  ::close(file);
+  return tls;
+}
+
+}  // namespace
+
+Result<Bytes> Answer::outcome() const {
+  if (succeeded()) return body;
+  const Result<Problem> problem = json::parse<Problem>(body);
+  if (problem && !problem->detail.empty()) return fail("{}", problem->detail);
+  return fail("the answer was {} {}: is that a Tercet admin port?", status,
+              http::reason_phrase(status));
+}
+
+Result<Messenger> Messenger::create(const std::string& token, const std::string& authority) {
+  Messenger messenger;
+  http::append_header(messenger.headers_, "Content-Type", "application/json");
+  if (!token.empty()) http::append_header(messenger.headers_, "Authorization", "Bearer " + token);
+  if (!authority.empty()) {
+    auto tls = trust(authority);
+    TERCET_TRY(tls);
+    messenger.tls_ = std::move(*tls);
+  }
+  return messenger;
+}
+
+Conversation::Conversation(std::shared_ptr<net::Tls> tls, Bytes headers)
+    : headers_(std::move(headers)),
+      loop_(std::make_unique<net::EventLoop>()),
+      client_(
+          std::make_unique<http::Client>(*loop_, http::Client::Options{.tls = std::move(tls)})) {}
+
+Conversation::~Conversation() = default;
+
+Result<Answer> Conversation::ask(const Question& question, Duration timeout) {
+  return std::move(ask_all({question}, timeout).front());
+}
+
+std::vector<Result<Answer>> Conversation::ask_all(const std::vector<Question>& questions,
+                                                  Duration timeout, bool first_success) {
+  std::vector<Result<Answer>> answers(questions.size(), fail("another answered first"));
+  size_t unanswered = questions.size();
+  if (unanswered == 0) return answers;
+
+  Lifetime waiting;  // Answers that were not waited for may come during a later question.
+  for (size_t at = 0; at < questions.size(); ++at) {
+    const Question& question = questions[at];
+    const auto keep = [&, at](const Result<Response>& response) {
+      if (response) {
+        answers[at] =
+            Answer{.status = response->status,
+                   .try_again = response->status == 307 ||
+                                http::find_header(response->headers, "Retry-After").has_value(),
+                   .body = Bytes(response->body)};
+      } else {
+        answers[at] = fail("no answer from {}: {}", questions[at].url, response.error().message);
+      }
+      const bool enough = first_success && answers[at] && answers[at]->succeeded();
+      if (--unanswered == 0 || enough) loop_->stop();
+    };
+    client_->send({question.method, question.url, headers_, question.body}, timeout,
+                  waiting.guard(keep));
+  }
+  loop_->run();
+  return answers;
+}
+
+}  // namespace tercet::client

@@ -1,0 +1,193 @@
+// What a gateway did with each batch: acknowledged it once saved, and decided it at the median.
+#include <algorithm>
+
+#include "common/base/overloaded.h"
+#include "tools/lab/audit/checks.h"
+
+namespace tercet::audit {
+namespace {
+
+using namespace record;
+
+constexpr const char* kNoSeats = "the record that named the seats is lost";
+constexpr const char* kNotRecording = "a host was not recording";
+
+// The median of three, if these proposals are enough to know it.
+std::optional<VirtualTime> median_of(std::vector<HeardProposal> heard, TimingRule rule) {
+  std::ranges::sort(heard, {}, &HeardProposal::time);
+  if (rule == TimingRule::kNone) {
+    return heard.size() == 1 ? std::optional(heard[0].time) : std::nullopt;
+  }
+  const bool equal_pair = heard.size() == 2 && heard[0].time == heard[1].time;
+  if (heard.size() == 3 || (equal_pair && rule == TimingRule::kAnchored)) return heard[1].time;
+  return std::nullopt;
+}
+
+class DecisionChecker {
+ public:
+  DecisionChecker(const History& history, const Timeline& timeline, const Options& options,
+                  Tally& tally)
+      : history_(history), timeline_(timeline), options_(options), tally_(tally) {}
+
+  void check(const Reign& reign) {
+    for (const auto& [when, event] : reign.acts) {
+      now_ = when;
+      std::visit(Overloaded{
+                     [&](const Seated& seated) {
+                       seatings_.push_back({now_.time, &seated});
+                     },
+                     [&](const Voting& voting) { voting_[voting.host] = voting.voting; },
+                     [&](const Acknowledged& acknowledged) { check_saved(acknowledged.batch); },
+                     [&](const Saved& saved) { check_saved(saved.batch); },
+                     [&](const Decided& decided) {
+                       check_median(decided);
+                       check_pause(decided.batch);
+                     },
+                     [](const auto&) {},
+                 },
+                 event);
+    }
+  }
+
+ private:
+  struct Seating {
+    WallTime since;
+    const Seated* seated;
+  };
+
+  // Whether `host` had logged `batch` by now, with `proposal` if one is given.
+  bool logged(const HostId& host, EntryId batch, std::optional<VirtualTime> proposal) const {
+    const auto past = history_.hosts.find(host);
+    if (past == history_.hosts.end()) return false;
+    const auto kept = past->second.logged.find(batch);
+    if (!proposal && kept != past->second.logged.end() &&
+        !timeline_.surely_before(now_, kept->second)) {
+      return true;
+    }
+    const auto made = past->second.proposals.find(batch);
+    if (made == past->second.proposals.end()) return false;
+    return std::ranges::any_of(made->second, [&](const auto& one) {
+      return one.first == proposal.value_or(one.first) &&
+             !timeline_.surely_before(now_, one.second);
+    });
+  }
+
+  // Whether `host` had by now offered to take a batch at this anchor. No offer outlasts `grace`.
+  bool offered(const HostId& host, VirtualTime anchor, Duration grace) const {
+    const auto past = history_.hosts.find(host);
+    if (past == history_.hosts.end()) return false;
+    const auto& offers = past->second.offers;
+    return std::any_of(offers.lower_bound(anchor), offers.end(), [&](const auto& offer) {
+      const auto& [from, when] = offer.second;
+      return from <= anchor && anchor <= from + grace && !timeline_.surely_before(now_, when);
+    });
+  }
+
+  bool observed_since_sealing(const HostId& host, EntryId batch, Duration earlier = 0ns) const {
+    const auto sealed = history_.sealed_when(batch);
+    return sealed && timeline_.observed(host, {sealed->time - earlier, sealed->clock}, now_);
+  }
+
+  std::set<HostId> seats_since(std::optional<Moment> since) const {
+    std::set<HostId> seats;
+    for (auto seating = seatings_.rbegin(); seating != seatings_.rend(); ++seating) {
+      seats.insert(seating->seated->seats.begin(), seating->seated->seats.end());
+      if (since && seating->since <= since->time) break;
+    }
+    return seats;
+  }
+
+  void check_saved(EntryId batch) {
+    constexpr Promise kPromise = Promise::kSavedBeforeAcknowledged;
+    size_t logs = 0;
+    for (const auto& [host, past] : history_.hosts) logs += logged(host, batch, std::nullopt);
+    if (logs >= history_.quorum()) return tally_.held(kPromise);
+    if (seatings_.empty()) return tally_.unchecked(kPromise, kNoSeats);
+
+    size_t unknown = 0;
+    for (const HostId& seat : seats_since(history_.sealed_when(batch))) {
+      unknown += !logged(seat, batch, std::nullopt) && !observed_since_sealing(seat, batch);
+    }
+    if (logs + unknown >= history_.quorum()) return tally_.unchecked(kPromise, kNotRecording);
+    tally_.violated(kPromise, "{} was acknowledged on {} logs", name_of(batch), logs);
+  }
+
+  // What is wrong with a decision on the gateway's own evidence, if anything.
+  std::optional<std::string> fault_of(const Decided& decided, const Seated& seated) {
+    std::set<HostId> proposers;
+    for (const HeardProposal& heard : decided.proposals) {
+      if (std::ranges::count(seated.seats, heard.host) == 0) {
+        return fmt::format("counts {}, which has no seat", heard.host);
+      }
+      if (!proposers.insert(heard.host).second) return fmt::format("counts {} twice", heard.host);
+    }
+    for (const HostId& seat : seated.seats) {
+      if (!voting_[seat]) return fmt::format("was decided while {} was down", seat);
+    }
+    const auto median = median_of(decided.proposals, seated.timing.rule);
+    if (!median) return fmt::format("was decided on {} proposals", decided.proposals.size());
+    if (*median == decided.time) return std::nullopt;
+    return fmt::format("was decided at {} ms, but the median is {} ms", milliseconds(decided.time),
+                       milliseconds(*median));
+  }
+
+  void check_median(const Decided& decided) {
+    constexpr Promise kPromise = Promise::kMedian;
+    if (seatings_.empty()) return tally_.unchecked(kPromise, kNoSeats);
+    const Seated& seated = *seatings_.back().seated;
+    if (seated.timing.rule == TimingRule::kAnchored && decided.time > decided.anchor) {
+      ++tally_.report().late_medians;
+    }
+    if (const auto fault = fault_of(decided, seated)) {
+      return tally_.violated(kPromise, "{} {}", name_of(decided.batch), *fault);
+    }
+    bool confirmed = true;
+    const Duration offers_last = decided.ahead ? seated.timing.grace + seated.timing.tick : 0ns;
+    for (const auto& [host, time] : decided.proposals) {
+      if (decided.ahead ? time == decided.anchor && offered(host, time, seated.timing.grace)
+                        : logged(host, decided.batch, time)) {
+        continue;
+      }
+      if (observed_since_sealing(host, decided.batch, offers_last)) {
+        return tally_.violated(kPromise, "{} counts a proposal of {} ms that {} had not {}",
+                               name_of(decided.batch), milliseconds(time), host,
+                               decided.ahead ? "offered" : "logged");
+      }
+      confirmed = false;
+    }
+    if (!confirmed) return tally_.unchecked(kPromise, "a host that proposed was not recording");
+    tally_.held(kPromise);
+  }
+
+  void check_pause(EntryId batch) {
+    constexpr Promise kPromise = Promise::kBoundedPause;
+    const auto sealed = history_.sealed_when(batch);
+    if (!sealed) return tally_.unchecked(kPromise, "the batch's sealing is not on record");
+    const Duration pause = now_.time - sealed->time;
+    tally_.report().longest_pause = std::max(tally_.report().longest_pause, pause);
+    if (pause <= options_.max_pause.value_or(2s)) return tally_.held(kPromise);
+    if (!options_.max_pause) {
+      return tally_.unchecked(kPromise, "over 2 s, which is allowed only if no host was free");
+    }
+    tally_.violated(kPromise, "{} waited {:.0f} ms", name_of(batch), to_milliseconds(pause));
+  }
+
+  const History& history_;
+  const Timeline& timeline_;
+  const Options& options_;
+  Tally& tally_;
+  Moment now_;
+  std::vector<Seating> seatings_;
+  std::map<HostId, bool> voting_;
+};
+
+}  // namespace
+
+void check_decisions(const History& history, const Timeline& timeline, const Options& options,
+                     Tally& tally) {
+  for (const Reign& reign : history.reigns) {
+    DecisionChecker(history, timeline, options, tally).check(reign);
+  }
+}
+
+}  // namespace tercet::audit

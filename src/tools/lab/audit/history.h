@@ -1,0 +1,97 @@
+// Everything recorded about one guest, sorted by who said it, less what was later made void.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <optional>
+#include <set>
+#include <tuple>
+#include <vector>
+
+#include "common/model/record.h"
+#include "tools/lab/audit/timeline.h"
+
+namespace tercet::audit {
+
+using OutputName = std::pair<OutputKind, uint64_t>;
+// Two copies are identical if these are.
+using OutputCopy = std::tuple<OutputKind, uint64_t, int64_t, uint64_t>;
+
+inline OutputName output_name(const record::Produced& output) { return {output.kind, output.id}; }
+inline OutputCopy output_copy(const record::Produced& output) {
+  return {output.kind, output.id, output.at.time_since_epoch().count(), output.payload_checksum};
+}
+
+// One replica's execution, between restarts and gaps in the record.
+struct Run {
+  struct Delivery : record::Delivered {
+    size_t outputs_before = 0;
+  };
+  struct Output : record::Produced {
+    WallTime when;
+  };
+
+  std::optional<Index> from;  // Of its checkpoint, if it was seen to start.
+  std::vector<Delivery> deliveries;
+  std::vector<Output> outputs;
+};
+
+struct HostHistory {
+  struct Offer {
+    VirtualTime from;
+    Moment when;
+  };
+
+  std::vector<Run> runs;
+  // When each was first recorded. Void ones stay, for the gateway may have heard them.
+  std::map<record::EntryId, std::map<VirtualTime, Moment>> proposals;
+  std::map<record::EntryId, Moment> logged;
+  std::multimap<VirtualTime, Offer> offers;  // By their ends.
+  absl::flat_hash_map<OutputCopy, Moment> produced;
+};
+
+// One unbroken record of a gateway.
+struct Reign {
+  struct Act {
+    Moment when;
+    record::Event event;
+  };
+  std::vector<Act> acts;
+};
+
+struct Batch {
+  struct Decision {
+    VirtualTime time;
+    size_t reign = 0;
+    Epoch epoch;
+    size_t seating = 0;  // Which of that epoch's was in force.
+  };
+
+  std::optional<record::Sealed> sealed;
+  Moment sealed_when;
+  bool saved = false;
+  std::vector<Decision> decisions;
+};
+
+struct History {
+  uint64_t events = 0;
+  std::optional<Timing> timing;
+  Epoch last_epoch;
+  std::map<HostId, HostHistory> hosts;
+  std::vector<Reign> reigns;
+  std::map<record::EntryId, Batch> batches;  // As the gateways tell of them.
+  std::map<Epoch, std::vector<record::Seated>> seatings;
+  // Set aside, because only a deposed gateway and less than a quorum ever knew of their decisions.
+  uint64_t doubtful_deliveries = 0;
+
+  // How many logs, proposals or copies make a majority.
+  size_t quorum() const { return timing && timing->rule == TimingRule::kNone ? 1 : 2; }
+  std::optional<Moment> sealed_when(record::EntryId batch) const;
+};
+
+// `witnesses` must be in order of time.
+History gather_history(GuestId guest, const std::vector<const record::Testimony*>& witnesses,
+                       const Timeline& timeline);
+
+}  // namespace tercet::audit

@@ -1,0 +1,50 @@
+// The course of a run, whatever is loaded: the clock, the threads, the meter and the totals.
+#pragma once
+
+#include <mutex>
+
+#include "tools/lab/bench/bench.h"
+#include "tools/lab/bench/crew.h"
+
+namespace tercet::bench {
+
+class Session {
+ public:
+  using ReadCounters = std::function<Result<std::vector<api::NodeCounters>>()>;
+
+  // The run starts in a moment, or when the plan says.
+  Session(const Plan& plan, size_t places, double skew);
+
+  Run& run() { return run_; }
+  Crew& crew() { return crew_; }
+  const Bodies& bodies() const { return bodies_; }
+  load::Pace pace_of(size_t place) const;
+  load::Caller::Options caller_of(size_t place) const;
+
+  // Returns at the end of the run. Calls `each_second` meanwhile.
+  Result<> watch(const ReadCounters& read_counters, const Task& each_second);
+
+  // Any thread may call the rest.
+
+  // False if the run ends first.
+  bool wait_until(RealTime time);
+  // `started` is when churn asked for the guest, if it did.
+  void add(GuestSummary guest, Stream::Outcome outcome, std::optional<RealTime> started);
+  void add_failed_start();
+
+  Observations take() { return std::move(observed_); }
+
+ private:
+  Result<Meter> meter(const ReadCounters& read_counters);
+
+  const Plan& plan_;
+  const std::vector<double> rates_;
+  const Bodies bodies_;
+  double connection_share_ = 1;
+  Run run_;
+  std::mutex mutex_;
+  Observations observed_;
+  Crew crew_;
+};
+
+}  // namespace tercet::bench

@@ -1,0 +1,88 @@
+#include "tools/lab/bench/stream.h"
+
+#include <algorithm>
+
+namespace tercet::bench {
+namespace {
+
+constexpr uint64_t kMaxUnanswered = 100'000;
+// A generator that has fallen behind must still read its replies.
+constexpr int kMaxSendsPerTurn = 256;
+
+}  // namespace
+
+Stream::Stream(Loop& loop, Run& run, load::Pace pace, uint64_t seed)
+    : loop_(loop),
+      run_(run),
+      arrivals_(pace, std::max(run.start, loop.now()), seed),
+      // A guest that starts mid-run is asked at once, to see how soon it answers.
+      next_(loop.now() > run.start ? loop.now() : arrivals_.next()),
+      timer_(loop.make_timer([this] { on_finished_ ? poll_for_finish() : send_due(); })) {
+  timer_->set(next_);
+}
+
+void Stream::send_due() {
+  const RealTime now = loop_.now();
+  for (int sends = 0; next_ <= now && next_ < run_.end.load() && sends < kMaxSendsPerTurn;
+       ++sends) {
+    ++figures_.counts.sent;
+    ++run_.unanswered;
+    if (unanswered_++ == 0) owed_since_ = next_;
+    add_time(figures_.lateness, next_);
+    if (unanswered_ > kMaxUnanswered) {
+      abandoned(true);
+    } else {
+      issue(next_);
+    }
+    next_ = arrivals_.next();
+  }
+  if (next_ < run_.end.load()) timer_->set(next_);
+}
+
+void Stream::answered() {
+  const RealTime now = loop_.now();
+  if (now >= run_.measured_from) {
+    figures_.longest_stall = std::max(figures_.longest_stall, now - owed_since_);
+  }
+  owed_since_ = now;
+  strike_off();
+}
+
+void Stream::strike_off() {
+  --unanswered_;
+  --run_.unanswered;
+}
+
+void Stream::abandoned(bool refused) {
+  strike_off();
+  if (refused && run_.overload) return void(++figures_.counts.refused);
+  figures_.longest_stall = std::max(figures_.longest_stall, loop_.now() - owed_since_);
+  figures_.note_failure(&Counts::lost, refused ? "a request was refused until the client gave up"
+                                               : "a request was never answered");
+}
+
+void Stream::count_reply() {
+  const RealTime now = loop_.now();
+  if (!first_reply_) first_reply_ = now;
+  figures_.counts.replies += now >= run_.measured_from && now < run_.end.load();
+  ++run_.replies;
+}
+
+void Stream::add_time(load::Histogram& histogram, RealTime intended) {
+  if (intended >= run_.measured_from) histogram.add(loop_.now() - intended);
+}
+
+void Stream::finish(std::function<void(Outcome)> done) {
+  on_finished_ = std::move(done);
+  timer_->set(loop_.now());
+}
+
+void Stream::poll_for_finish() {
+  const auto settled = [this] { return unanswered_ == 0 && holds_.use_count() == 1; };
+  if (settled() && !std::exchange(wound_up_, true)) wind_up();
+  if (!settled()) return timer_->set(loop_.now() + 5ms);
+  conclude();
+  std::exchange(on_finished_, nullptr)({std::move(figures_), first_reply_});
+}
+
+}  // namespace tercet::bench

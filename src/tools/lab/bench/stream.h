@@ -1,0 +1,76 @@
+// The open-loop load on one target, and the timing of its replies. What is sent, and what a right
+// answer is, is left to a subclass. It lives on one loop.
+#pragma once
+
+#include <atomic>
+#include <optional>
+
+#include "common/runtime/loop.h"
+#include "tools/lab/bench/figures.h"
+#include "tools/lab/load/arrivals.h"
+
+namespace tercet::bench {
+
+// What the streams of one run share.
+struct Run {
+  RealTime start;
+  RealTime measured_from;
+  std::atomic<RealTime> end;  // It may be brought forward.
+  bool overload = false;      // Refusals are counted, and are no failure.
+
+  // For showing progress.
+  std::atomic<uint64_t> replies = 0;
+  std::atomic<int64_t> unanswered = 0;
+};
+
+class Stream {
+ public:
+  struct Outcome {
+    Figures figures;
+    std::optional<RealTime> first_reply;
+  };
+
+  Stream(Loop& loop, Run& run, load::Pace pace, uint64_t seed);
+  virtual ~Stream() = default;
+
+  // Sends no more, and calls `done` when all is settled. `done` may destroy the stream.
+  void finish(std::function<void(Outcome)> done);
+
+ protected:
+  // Every request must lead to one call of answered(), acknowledged() or abandoned().
+  virtual void issue(RealTime intended) = 0;
+  // Called once, when nothing is left to do. It may hold() again.
+  virtual void wind_up() {}
+  virtual void conclude() {}
+
+  void answered();
+  // Inputs are saved even while delivery pauses, so this ends no stall.
+  void acknowledged() { strike_off(); }
+  void abandoned(bool refused);
+  void count_reply();
+  void add_time(load::Histogram& histogram, RealTime intended);
+
+  // The stream does not finish while a copy of the result is alive.
+  std::shared_ptr<void> hold() { return holds_; }
+
+  Loop& loop_;
+  Run& run_;
+  Figures figures_;
+
+ private:
+  void send_due();
+  void strike_off();
+  void poll_for_finish();
+
+  load::Arrivals arrivals_;
+  RealTime next_;
+  std::unique_ptr<Timer> timer_;
+  uint64_t unanswered_ = 0;
+  RealTime owed_since_;
+  std::optional<RealTime> first_reply_;
+  std::shared_ptr<void> holds_ = std::make_shared<char>();
+  bool wound_up_ = false;
+  std::function<void(Outcome)> on_finished_;
+};
+
+}  // namespace tercet::bench

@@ -1,0 +1,73 @@
+#include "tools/lab/leak/leak.h"
+
+#include <atomic>
+
+#include "tools/lab/load/side_by_side.h"
+#include "tools/lab/load/waiting.h"
+
+namespace tercet::leak {
+
+const TrialResult* Report::find(std::string_view sender, std::string_view variant) const {
+  for (const TrialResult& trial : trials) {
+    if (trial.sender == sender && trial.variant == variant) return &trial;
+  }
+  return nullptr;
+}
+
+std::vector<std::string> Report::senders() const {
+  std::vector<std::string> names;
+  for (const TrialResult& trial : trials) {
+    if (std::ranges::count(names, trial.sender) == 0) names.push_back(trial.sender);
+  }
+  return names;
+}
+
+std::vector<Trial> plan_trials(std::span<const Attack* const> chosen,
+                               const std::vector<std::string>& releases) {
+  std::vector<Trial> trials = {{&kNoSender, releases.front()}};
+  for (const Attack* attack : chosen) {
+    if (attack->single_host()) trials.insert(trials.end(), {{attack, "none"}, {attack, "paper"}});
+    for (const std::string& release : releases) trials.push_back({attack, release});
+  }
+  return trials;
+}
+
+Report run(std::span<const client::Cluster> clusters, const Settings& settings,
+           const std::vector<Trial>& trials,
+           const std::function<void(const std::string&)>& on_progress) {
+  std::vector<Report> parts(trials.size());
+  std::atomic<size_t> next = 0;
+  load::side_by_side(clusters.size(), clusters.size(), [&](size_t cluster) -> Result<> {
+    for (size_t at = next++; at < trials.size(); at = next++) {
+      const std::string name =
+          fmt::format("{} against {}", trials[at].attack->name, trials[at].variant);
+      on_progress(fmt::format("Trial {} of {}: {}", at + 1, trials.size(), name));
+      if (Result<TrialResult> result = run_trial(clusters[cluster], settings, trials[at])) {
+        parts[at].trials = {std::move(*result)};
+      } else {
+        parts[at].failures = {fmt::format("{}: {}", name, result.error().message)};
+        on_progress(parts[at].failures.front());
+        TERCET_TRY(load::wait_until(real_now()));
+      }
+    }
+    return {};
+  });
+  return merge(parts);
+}
+
+Report merge(std::span<const Report> reports) {
+  Report all;
+  for (const Report& report : reports) {
+    for (const TrialResult& trial : report.trials) {
+      std::erase_if(all.trials, [&](const TrialResult& earlier) {
+        return earlier.sender == trial.sender && earlier.variant == trial.variant;
+      });
+      all.trials.push_back(trial);
+    }
+    all.failures.insert(all.failures.end(), report.failures.begin(), report.failures.end());
+  }
+  all.claims = judge(all);
+  return all;
+}
+
+}  // namespace tercet::leak

@@ -1,0 +1,47 @@
+// A client of the probe, and the readings that it takes.
+#pragma once
+
+#include "tools/lab/leak/schedule.h"
+#include "tools/lab/leak/statistics.h"
+#include "tools/lab/load/caller.h"
+
+namespace tercet::leak {
+
+struct Reading {
+  RealTime sent;
+  std::optional<Duration> value;  // Empty if no answer came, which can be seen too.
+};
+
+std::vector<Symbol> sort_into_symbols(const std::vector<Reading>& readings,
+                                      const Schedule& schedule);
+
+// The guest's clock has another zero than ours, and on another machine another rate. Both are taken
+// from the lower quartile at either end, where interference has the least effect.
+void remove_drift(std::vector<Reading>& readings);
+
+class ProbeClient {
+ public:
+  // The response is empty if none came.
+  using OnReply = std::function<void(const Response&)>;
+
+  ProbeClient(net::EventLoop& loop, const std::string& url, std::shared_ptr<net::Tls> tls);
+
+  void send(load::Message message, OnReply on_reply);
+  void after(Duration wait, Task task) { agenda_.after(wait, std::move(task)); }
+  // Calls `task` about `rate` times a second until `end`, with the time at which it was due.
+  void repeat(double rate, RealTime end, std::function<void(RealTime due)> task);
+  // Runs the loop until `end` has passed and every request has ended.
+  Result<> run(RealTime end);
+
+ private:
+  void repeat_from(RealTime due, Duration spacing, RealTime end,
+                   std::function<void(RealTime)> task);
+
+  net::EventLoop& loop_;
+  load::Gateways no_others_;
+  load::Agenda agenda_;
+  load::Caller caller_;
+  size_t unanswered_ = 0;
+};
+
+}  // namespace tercet::leak

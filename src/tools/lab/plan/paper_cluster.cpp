@@ -1,0 +1,133 @@
+#include "tools/lab/plan/paper_cluster.h"
+
+#include <algorithm>
+#include <map>
+
+#include "common/base/clock.h"
+
+namespace tercet::plan {
+namespace {
+
+using namespace placement;
+
+// Times its own life.
+class Stopwatch {
+ public:
+  explicit Stopwatch(std::vector<Duration>& times) : times_(times) {}
+  ~Stopwatch() { times_.push_back(real_now() - began_); }
+
+ private:
+  std::vector<Duration>& times_;
+  const RealTime began_ = real_now();
+};
+
+}  // namespace
+
+PaperCluster::PaperCluster(size_t hosts, size_t machines, Capacity capacity, Demand demand)
+    : start_{demand} {
+  for (size_t number = 0; number < hosts; ++number) {
+    const HostId host{fmt::format("h{}", number + 1)};
+    capacity.machine = fmt::format("m{}", number % machines + 1);
+    fleet_.set_host(fleet_.place_of(host), capacity, true);
+    referee_.add_host(host.value, capacity.machine, capacity.slots);
+  }
+}
+
+Result<> PaperCluster::start(std::vector<Duration>& times) {
+  const auto seats = [&] {
+    const Stopwatch stopwatch(times);
+    const auto direct = choose_seats(fleet_, start_);
+    return direct || !make_room(start_) ? direct : choose_seats(fleet_, start_);
+  }();
+  if (!seats) return fail("{}", explain(fleet_, start_));
+  record(running_.emplace_back(GuestId{++last_guest_}), {start_.demand, *seats});
+  return {};
+}
+
+void PaperCluster::stop(uint64_t draw) {
+  std::swap(running_[draw % running_.size()], running_.back());
+  fleet_.erase(running_.back());
+  referee_.remove(running_.back().value);
+  running_.pop_back();
+}
+
+void PaperCluster::set_up(Place host, bool up) {
+  fleet_.set_host(host, fleet_.host(host).capacity, up);
+  down_.erase(host);
+  if (!up) down_.insert(host);
+}
+
+std::vector<Replacement> PaperCluster::list_paused() const {
+  std::map<GuestId, Place> lost;
+  for (const Place host : down_) {
+    for (const GuestId guest : fleet_.host(host).guests) lost.emplace(guest, host);
+  }
+  std::vector<Replacement> paused;
+  for (const auto& [guest, host] : lost) paused.push_back({guest, host, true});
+  return paused;
+}
+
+size_t PaperCluster::repair(std::vector<Duration>& times) {
+  for (size_t waves = 0;;) {
+    const std::vector<Replacement> paused = list_paused();
+    std::vector<Move> wave;
+    for (const Replacement& seat : paused) {
+      for (const bool vacates : {false, true}) {
+        const auto place =
+            (Stopwatch(times), choose_newcomer(fleet_, {seat.guest, seat.leaving, vacates}));
+        if (!place) continue;
+        add_newcomer(wave.emplace_back(Move{seat.guest, *seat.leaving, *place}), vacates);
+        break;
+      }
+    }
+    for (const Move& move : wave) swap(move);
+    tally_.replacements += wave.size();
+
+    const auto is_helped = [&](const Replacement& seat) {
+      return (Stopwatch(times), make_room(seat));
+    };
+    if (wave.empty() && std::ranges::none_of(paused, is_helped)) return waves;
+    ++waves;
+  }
+}
+
+bool PaperCluster::make_room(const Goal& goal) {
+  const auto serves = [this](GuestId guest) {
+    return std::ranges::none_of(fleet_.footprint(guest).seats,
+                                [this](Place seat) { return down_.contains(seat); });
+  };
+  const std::vector<Move> moves = placement::make_room(fleet_, goal, serves, ++searches_);
+  for (const Move& move : moves) {
+    add_newcomer(move, false);
+    swap(move);
+  }
+  tally_.moves += moves.size();
+  return !moves.empty();
+}
+
+void PaperCluster::add_newcomer(const Move& move, bool vacates) {
+  Footprint footprint = fleet_.footprint(move.guest);
+  footprint.newcomer = move.to;
+  record(move.guest, std::move(footprint), vacates ? std::optional(move.from) : std::nullopt);
+}
+
+void PaperCluster::swap(const Move& move) {
+  Footprint footprint = fleet_.footprint(move.guest);
+  std::ranges::replace(footprint.seats, move.from, move.to);
+  footprint.newcomer.reset();
+  record(move.guest, std::move(footprint));
+}
+
+void PaperCluster::record(GuestId guest, Footprint footprint, std::optional<Place> vacated) {
+  std::vector<std::string> seats;
+  for (const Place seat : footprint.seats) {
+    if (seat != vacated) seats.push_back(fleet_.host(seat).id.value);
+  }
+  const std::string newcomer = footprint.newcomer ? fleet_.host(*footprint.newcomer).id.value : "";
+  const Result<> verdict = referee_.place(guest.value, seats, newcomer);
+  if (!verdict && !tally_.violation) tally_.violation = verdict.error();
+  ++tally_.steps;
+  fleet_.put(guest, std::move(footprint));
+}
+
+}  // namespace tercet::plan

@@ -1,0 +1,63 @@
+// A cluster that exists only in the placement's books. It takes the same steps as the controller,
+// newcomers included, and shows each to the referee.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "common/base/time.h"
+#include "controller/placement/room.h"
+#include "tools/lab/plan/referee.h"
+
+namespace tercet::plan {
+
+class PaperCluster {
+ public:
+  struct Tally {
+    uint64_t steps = 0;  // Each checked by the referee.
+    uint64_t replacements = 0;
+    uint64_t moves = 0;  // Made only to make room.
+    std::optional<Error> violation;
+  };
+
+  // Hosts are dealt out to the machines in turn. `capacity.machine` is ignored.
+  PaperCluster(size_t hosts, size_t machines, placement::Capacity capacity,
+               placement::Demand demand);
+
+  // The time that each decision takes is appended to `times`.
+  Result<> start(std::vector<Duration>& times);
+  // `draw` is any number: it picks the guest.
+  void stop(uint64_t draw);
+  void set_up(placement::Place host, bool up);
+  // Replaces every seat on a host that is down, as far as that is possible. All newcomers of one
+  // wave are under construction together. Returns the number of waves.
+  size_t repair(std::vector<Duration>& times);
+
+  size_t guests() const { return running_.size(); }
+  // Guests with a seat on a host that is down.
+  size_t paused() const { return list_paused().size(); }
+  const placement::Fleet& fleet() const { return fleet_; }
+  const Tally& tally() const { return tally_; }
+
+ private:
+  std::vector<placement::Replacement> list_paused() const;
+  bool make_room(const placement::Goal& goal);
+  void add_newcomer(const placement::Move& move, bool vacates);
+  void swap(const placement::Move& move);
+  void record(GuestId guest, placement::Footprint footprint,
+              std::optional<placement::Place> vacated = {});
+
+  placement::Start start_;
+  placement::Fleet fleet_;
+  Referee referee_;
+  std::vector<GuestId> running_;
+  std::set<placement::Place> down_;
+  uint64_t last_guest_ = 0;
+  uint64_t searches_ = 0;
+  Tally tally_;
+};
+
+}  // namespace tercet::plan

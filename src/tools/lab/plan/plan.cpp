@@ -1,0 +1,123 @@
+#include "tools/lab/plan/plan.h"
+
+#include <algorithm>
+#include <map>
+#include <random>
+
+#include "tools/lab/plan/paper_cluster.h"
+
+namespace tercet::plan {
+namespace {
+
+using placement::Place;
+
+constexpr size_t kHostsSurveyed = 100;
+
+class Run {
+ public:
+  explicit Run(const Scenario& scenario)
+      : scenario_(scenario),
+        random_(scenario.seed),
+        cluster_(scenario.hosts, scenario.machines ? scenario.machines : scenario.hosts,
+                 scenario.capacity, scenario.demand) {}
+
+  Result<Findings> play() {
+    fill();
+    findings_.filled = findings_.fewest_guests = cluster_.guests();
+    const int64_t seconds = scenario_.duration / 1s;
+    double guest_seconds = cluster_.guests();
+    for (int64_t second = 1; second <= seconds; ++second) {
+      fail_and_repair(second, second == (seconds + 1) / 2 ? scenario_.lose : 0);
+      for (size_t stops = draw(scenario_.churn / 60); stops > 0 && cluster_.guests() > 0; --stops) {
+        cluster_.stop(random_());
+      }
+      fill();
+      findings_.fewest_guests = std::min<uint64_t>(findings_.fewest_guests, cluster_.guests());
+      guest_seconds += cluster_.guests();
+    }
+    if (const auto& violation = cluster_.tally().violation) {
+      return fail("the placement rule was broken: {}", violation->message);
+    }
+    findings_.mean_guests = guest_seconds / (seconds + 1);
+    return sum_up();
+  }
+
+ private:
+  size_t draw(double mean) {
+    return mean > 0 ? std::poisson_distribution<size_t>(mean)(random_) : 0;
+  }
+
+  void fill() {
+    while (cluster_.guests() < scenario_.guests) {
+      if (const Result<> started = cluster_.start(times_); !started) {
+        ++findings_.refusals;
+        findings_.last_refusal = started.error().message;
+        return;
+      }
+      ++findings_.starts;
+    }
+  }
+
+  void take_down(int64_t until) {
+    if (back_at_.size() == scenario_.hosts) return;
+    Place host = random_() % scenario_.hosts;
+    while (!back_at_.emplace(host, until).second) host = random_() % scenario_.hosts;
+    cluster_.set_up(host, false);
+    ++findings_.hosts_failed;
+  }
+
+  void fail_and_repair(int64_t second, size_t lost_for_good) {
+    std::erase_if(back_at_, [&](const auto& entry) {
+      if (entry.second <= second) cluster_.set_up(entry.first, true);
+      return entry.second <= second;
+    });
+    for (; lost_for_good > 0; --lost_for_good) take_down(INT64_MAX);
+    for (size_t failures = draw(scenario_.failures_per_hour / 3600); failures > 0; --failures) {
+      take_down(second + scenario_.outage / 1s);
+    }
+    findings_.most_waves = std::max<uint64_t>(findings_.most_waves, cluster_.repair(times_));
+    findings_.most_paused = std::max<uint64_t>(findings_.most_paused, cluster_.paused());
+  }
+
+  double survey() const {
+    const size_t tried = std::min<size_t>(kHostsSurveyed, scenario_.hosts);
+    size_t survived = 0;
+    for (size_t at = 0; at < tried; ++at) {
+      PaperCluster trial = cluster_;
+      std::vector<Duration> ignored;
+      trial.set_up(at * scenario_.hosts / tried, false);
+      trial.repair(ignored);
+      survived += trial.paused() == 0;
+    }
+    return static_cast<double>(survived) / tried;
+  }
+
+  Findings sum_up() {
+    findings_.utilisation = 3 * findings_.mean_guests / scenario_.hosts / scenario_.capacity.slots;
+    findings_.moves = cluster_.tally().moves;
+    findings_.replacements = cluster_.tally().replacements;
+    findings_.steps_checked = cluster_.tally().steps;
+    findings_.survivable = survey();
+    std::ranges::sort(times_);
+    const auto microseconds = [&](double quantile) {
+      return times_.empty() ? 0 : times_[quantile * (times_.size() - 1)].count() / 1e3;
+    };
+    findings_.decision_p50_us = microseconds(0.5);
+    findings_.decision_p99_us = microseconds(0.99);
+    findings_.decision_max_us = microseconds(1);
+    return findings_;
+  }
+
+  const Scenario& scenario_;
+  std::mt19937_64 random_;
+  PaperCluster cluster_;
+  std::map<Place, int64_t> back_at_;  // Of the hosts that are down.
+  std::vector<Duration> times_;
+  Findings findings_;
+};
+
+}  // namespace
+
+Result<Findings> run(const Scenario& scenario) { return Run(scenario).play(); }
+
+}  // namespace tercet::plan

@@ -1,0 +1,61 @@
+// Capacity planning: the real placement code, run on paper through churn and failures.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "common/base/fields.h"
+#include "common/base/result.h"
+#include "common/base/time.h"
+#include "controller/placement/fleet.h"
+
+namespace tercet::plan {
+
+struct Scenario {
+  uint32_t hosts = 600;
+  uint32_t machines = 0;  // Zero for one a host.
+  placement::Capacity capacity{.slots = 12};
+  placement::Demand demand{.memory_mib = 128, .mips = 200};
+  uint32_t guests = 2000;  // As many as this are wanted at all times.
+
+  Duration duration = 1h;
+  double churn = 200;  // Guests that stop each minute, at random. Others start in their place.
+  double failures_per_hour = 0;  // Of single hosts, each back after `outage`.
+  Duration outage = 10min;
+  uint32_t lose = 0;  // Hosts that are lost at once and for good, halfway through.
+  uint64_t seed = 1;
+};
+
+struct Findings {
+  uint64_t filled = 0;  // Guests placed on the empty cluster.
+  // Counted each second, after that second's starts.
+  uint64_t fewest_guests = 0;
+  double mean_guests = 0;
+  double utilisation = 0;  // The mean share of all slots in use.
+
+  uint64_t starts = 0;
+  uint64_t refusals = 0;  // At most one a second: after it, the other starts wait.
+  std::string last_refusal;
+  uint64_t moves = 0;  // Replicas moved to make room.
+
+  uint64_t hosts_failed = 0;
+  uint64_t replacements = 0;
+  uint64_t most_waves = 0;   // Rounds of parallel rebuilds that one failure needed.
+  uint64_t most_paused = 0;  // Guests for which no host could be found.
+  // At the end: the share of hosts, of at most 100 tried, whose loss would leave no guest paused.
+  double survivable = 0;
+
+  uint64_t steps_checked = 0;
+  double decision_p50_us = 0;
+  double decision_p99_us = 0;
+  double decision_max_us = 0;
+
+  TERCET_FIELDS(filled, fewest_guests, mean_guests, utilisation, starts, refusals, last_refusal,
+                moves, hosts_failed, replacements, most_waves, most_paused, survivable,
+                steps_checked, decision_p50_us, decision_p99_us, decision_max_us)
+};
+
+// Fails if the rule was broken at any step.
+Result<Findings> run(const Scenario& scenario);
+
+}  // namespace tercet::plan

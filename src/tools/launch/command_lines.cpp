@@ -1,0 +1,130 @@
+#include "tools/launch/command_lines.h"
+
+#include <fmt/format.h>
+
+#include "node/core/node.h"
+#include "platform/net/address.h"
+
+namespace tercet::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct CommandLine {
+  std::vector<std::string> words;
+
+  template <class T>
+  void add(std::string_view flag, const T& value) {
+    words.push_back(fmt::format("--{}={}", flag, value));
+  }
+  void add_milliseconds(std::string_view flag, std::optional<double> value) {
+    if (value) add(flag, fmt::format("{}ms", *value));
+  }
+  void add_if(bool wanted, std::string_view flag) {
+    if (wanted) words.push_back(fmt::format("--{}", flag));
+  }
+};
+
+Address bound_address(const Settings& settings, uint16_t port) {
+  return net::HostPort{settings.bind, port}.address();
+}
+
+std::string etcd_url(const Settings& settings, uint16_t port) {
+  return fmt::format("{}://127.0.0.1:{}", settings.no_tls ? "http" : "https", port);
+}
+
+CommandLine for_etcd(const fs::path& folder, const Layout& layout, const Place& place) {
+  const Settings& settings = layout.settings;
+  std::vector<std::string> peers;
+  for (const Place& peer : layout.all("etcd")) {
+    peers.push_back(peer.id() + "=" + etcd_url(settings, peer.admin_port));
+  }
+  CommandLine line{{"etcd"}};
+  line.add("name", place.id());
+  line.add("data-dir", (folder / "etcd" / place.id()).string());
+  line.add("listen-client-urls", etcd_url(settings, place.port));
+  line.add("advertise-client-urls", etcd_url(settings, place.port));
+  line.add("listen-peer-urls", etcd_url(settings, place.admin_port));
+  line.add("initial-advertise-peer-urls", etcd_url(settings, place.admin_port));
+  line.add("initial-cluster", fmt::to_string(fmt::join(peers, ",")));
+  // The leading controller writes several times a second for ever, and nobody needs the history.
+  line.add("auto-compaction-mode", "periodic");
+  line.add("auto-compaction-retention", "30s");
+  line.add("snapshot-count", 1000);
+  // A guest whose replica was lost with etcd's leader waits for the election.
+  line.add("heartbeat-interval", 50);
+  line.add("election-timeout", 400);
+  line.add("pre-vote", true);
+  line.add("logger", "zap");
+  line.add("log-outputs", "stderr");
+  line.add("log-level", "warn");
+  if (settings.no_tls) return line;
+
+  const net::TlsFiles files = local_credentials(folder).tls_files();
+  for (const std::string prefix : {"", "peer-"}) {
+    line.add(prefix + "cert-file", files.certificate.string());
+    line.add(prefix + "key-file", files.key.string());
+    line.add(prefix + "trusted-ca-file", files.authority.string());
+    line.add(prefix + "client-cert-auth", true);
+  }
+  return line;
+}
+
+CommandLine for_node(const fs::path& folder, const Layout& layout, const Place& place) {
+  const Settings& settings = layout.settings;
+  const node::Credentials credentials = local_credentials(folder);
+  std::error_code ignored;
+  CommandLine line{{fs::read_symlink("/proc/self/exe", ignored), place.role}};
+  line.add("id", place.id());
+  line.add("listen", bound_address(settings, place.port));
+  line.add("admin", bound_address(settings, place.admin_port));
+  for (const Place& member : layout.all("etcd")) line.add("etcd", etcd_url(settings, member.port));
+  line.add("credentials", credentials.folder.string());
+  line.add_if(settings.no_tls, "no-tls");
+  line.add_if(settings.insecure, "insecure");
+  line.add_if(true, "allow-inject");
+  if (settings.machines > 1) {
+    line.add("machine", fmt::format("m{}", (place.number - 1) % settings.machines + 1));
+  }
+
+  if (place.role == "controller") {
+    for (const std::string& origin : settings.tenant_calls) line.add("tenant-call", origin);
+    line.add_milliseconds("tick", settings.pacing.tick_ms);
+    line.add_milliseconds("delay", settings.pacing.delay_ms);
+    line.add_milliseconds("grace", settings.pacing.grace_ms);
+    line.add_milliseconds("hold", settings.pacing.hold_ms);
+    return line;
+  }
+  line.add("record-dir", (folder / "records").string());
+  if (place.role == "host") {
+    line.add("data-dir", (folder / "hosts" / place.id()).string());
+    line.add("slots", settings.slots);
+    if (const size_t seconds = layout.all("host").size() / 40; seconds > 3) {
+      line.add("etcd-backoff", seconds);
+    }
+  } else if (settings.client_tls) {
+    line.add("tls-cert", credentials.tls_files().certificate.string());
+    line.add("tls-key", credentials.tls_files().key.string());
+  }
+  return line;
+}
+
+}  // namespace
+
+node::Credentials local_credentials(const fs::path& folder) {
+  return node::machine_credentials(folder / "credentials", kLocalMachine);
+}
+
+std::string admin_url(const Settings& settings, const Place& place) {
+  const Address address =
+      net::HostPort{node::reachable_name(settings.bind), place.admin_port}.address();
+  const bool secure = !settings.no_tls && !net::is_loopback(bound_address(settings, 1));
+  return (secure ? "https://" : "http://") + address;
+}
+
+std::vector<std::string> command_line(const fs::path& folder, const Layout& layout,
+                                      const Place& place) {
+  return (place.role == "etcd" ? for_etcd : for_node)(folder, layout, place).words;
+}
+
+}  // namespace tercet::launch

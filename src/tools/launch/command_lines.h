@@ -1,0 +1,22 @@
+// How each process of a local cluster is started. The same flags serve on real machines.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "node/core/credentials.h"
+#include "tools/launch/layout.h"
+
+namespace tercet::launch {
+
+// The credentials that all of a local cluster's processes share.
+constexpr const char* kLocalMachine = "local";
+node::Credentials local_credentials(const std::filesystem::path& folder);
+
+std::string admin_url(const Settings& settings, const Place& place);
+
+std::vector<std::string> command_line(const std::filesystem::path& folder, const Layout& layout,
+                                      const Place& place);
+
+}  // namespace tercet::launch

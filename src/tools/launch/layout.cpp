@@ -1,0 +1,52 @@
+#include "tools/launch/layout.h"
+
+#include <algorithm>
+
+#include "tools/launch/ports.h"
+
+namespace tercet::launch {
+
+std::vector<Place> Layout::all(std::string_view role) const {
+  std::vector<Place> those;
+  std::ranges::copy_if(places, std::back_inserter(those),
+                       [&](const Place& place) { return place.role == role; });
+  return those;
+}
+
+Result<> Layout::grow_to(Size size, const std::filesystem::path& folder) {
+  std::vector<Place> added;
+  const auto grow = [&](const char* role, uint32_t wanted, uint32_t usual) {
+    auto count = static_cast<uint32_t>(all(role).size());
+    if (count == 0 && wanted == 0) wanted = usual;
+    while (count < wanted) added.push_back({role, ++count});
+  };
+  grow("etcd", settings.etcd_members, 1);
+  grow("controller", size.controllers, kDefaultSize.controllers);
+  grow("gateway", size.gateways, kDefaultSize.gateways);
+  grow("host", size.hosts, kDefaultSize.hosts);
+  if (added.empty()) return {};
+
+  std::set<uint16_t> ours;
+  for (const Place& place : places) ours.insert({place.port, place.admin_port});
+  for (Place& place : added) {
+    if (place.role != "gateway" || settings.port == 0) continue;
+    const uint32_t port = settings.port + place.number - 1;
+    if (port > UINT16_MAX || !is_free(port)) {
+      return fail("port {} cannot be had: choose another with --port, or any with --port 0", port);
+    }
+    place.port = port;
+    ours.insert(port);
+  }
+
+  const auto ports = reserve_ports(2 * added.size(), ours, folder);
+  TERCET_TRY(ports);
+  auto next = ports->begin();
+  for (Place& place : added) {
+    if (place.port == 0) place.port = *next++;
+    place.admin_port = *next++;
+    places.push_back(place);
+  }
+  return {};
+}
+
+}  // namespace tercet::launch

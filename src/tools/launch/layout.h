@@ -1,0 +1,62 @@
+// Which processes a local cluster has, and on which ports. It is kept in the cluster's folder, so
+// that each process comes back at the address where the others expect it.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "cluster/api/requests.h"
+#include "common/base/fields.h"
+#include "common/base/result.h"
+
+namespace tercet::launch {
+
+// What is chosen once, when the cluster is made.
+struct Settings {
+  uint32_t slots = 12;
+  uint32_t port = 8080;  // Of the first gateway; the others follow. 0 for any free ports.
+  uint32_t etcd_members = 1;
+  uint32_t machines = 1;  // How many machines the nodes claim to be spread over.
+  std::string bind = "127.0.0.1";
+  bool no_tls = false;
+  bool client_tls = false;
+  bool insecure = false;
+  std::vector<std::string> tenant_calls;
+  api::Pacing pacing;
+
+  TERCET_FIELDS(slots, port, etcd_members, machines, bind, no_tls, client_tls, insecure,
+                tenant_calls, pacing)
+};
+
+// 0 for as many as there are, or in a new cluster the default.
+struct Size {
+  uint32_t hosts = 0;
+  uint32_t gateways = 0;
+  uint32_t controllers = 0;
+};
+constexpr Size kDefaultSize = {.hosts = 9, .gateways = 1, .controllers = 1};
+
+struct Place {
+  std::string role;  // "etcd", "controller", "gateway" or "host".
+  uint32_t number = 0;
+  uint16_t port = 0;
+  uint16_t admin_port = 0;  // For etcd, the one for its peers.
+
+  std::string id() const { return role.front() + std::to_string(number); }
+  TERCET_FIELDS(role, number, port, admin_port)
+};
+
+struct Layout {
+  Settings settings;
+  std::vector<Place> places;
+
+  // Adds places, on ports reserved for `folder`, until there are at least this many.
+  Result<> grow_to(Size size, const std::filesystem::path& folder);
+  std::vector<Place> all(std::string_view role) const;
+
+  TERCET_FIELDS(settings, places)
+};
+
+}  // namespace tercet::launch

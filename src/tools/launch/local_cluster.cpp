@@ -1,0 +1,247 @@
+#include "tools/launch/local_cluster.h"
+
+#include <dirent.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+#include <set>
+#include <thread>
+
+#include "common/base/files.h"
+#include "common/base/json.h"
+#include "controller/main/admission.h"
+#include "node/core/node.h"
+#include "tools/client/cluster.h"
+#include "tools/launch/command_lines.h"
+
+#include "common/base/clock.h"
+
+namespace tercet::launch {
+namespace {
+
+namespace fs = std::filesystem;
+using State = Process::State;
+
+// Since the last process became ready, so that a large cluster on few cores has the time it needs.
+constexpr Duration kStartPatience = 30s;
+constexpr Duration kRecoveryPatience = 5s;  // Some guests never recover without the operator.
+constexpr Duration kStopPatience = 10s;
+constexpr Duration kPollPeriod = 25ms;
+
+// Two commands at once would both start a dead node, and `down` would know of only one of them.
+auto lock_folder(const fs::path& folder) {
+  std::unique_ptr<DIR, int (*)(DIR*)> held(opendir(folder.c_str()), closedir);
+  if (held) TEMP_FAILURE_RETRY(flock(dirfd(held.get()), LOCK_EX));
+  return held;
+}
+
+std::string last_line_of(const fs::path& log) {
+  std::ifstream file(log);
+  std::string last;
+  for (std::string line; std::getline(file, line);) last = line;
+  return last;
+}
+
+// The pids of the processes that the leading controller hears from.
+std::set<int64_t> joined(const api::Status& status) {
+  std::set<int64_t> pids;
+  const auto add = [&](const auto& nodes) {
+    for (const api::NodeStatus& node : nodes) {
+      if (node.state != "down") pids.insert(node.pid);
+    }
+  };
+  add(status.hosts);
+  add(status.gateways);
+  add(status.controllers);
+  return pids;
+}
+
+}  // namespace
+
+Result<LocalCluster> LocalCluster::find(const fs::path& folder) {
+  const Result<Bytes> text = read_file(folder / "layout.json");
+  if (!text) return fail("{}. Give the --dir that `tercet up` was given", text.error().message);
+  Result<Layout> layout = json::parse<Layout>(*text);
+  if (!layout) return fail("{}/layout.json: {}", folder.string(), layout.error().message);
+  return LocalCluster(fs::canonical(folder), std::move(*layout));
+}
+
+Result<LocalCluster> LocalCluster::prepare(const fs::path& folder, const Settings& settings,
+                                           Size size) {
+  TERCET_TRY(node::paced({}, settings.pacing));
+  for (const char* part : {"logs", "run", "hosts", "etcd", "records"}) {
+    TERCET_TRY(make_private_folder(folder / part));
+  }
+  const auto lock = lock_folder(folder);
+  Result<LocalCluster> cluster = fs::exists(folder / "layout.json")
+                                     ? find(folder)
+                                     : LocalCluster(fs::canonical(folder), {settings});
+  TERCET_TRY(cluster);
+  Layout& layout = cluster->layout_;
+  TERCET_TRY(layout.grow_to(size, cluster->folder_));
+  if (!local_credentials(folder).operator_token()) {
+    TERCET_TRY(node::issue_credentials(folder / "credentials", kLocalMachine,
+                                       {node::reachable_name(layout.settings.bind)}));
+  }
+  TERCET_TRY(write_private_file(folder / "layout.json", json::print_indented(layout) + '\n'));
+  TERCET_TRY(cluster->write_cluster_file());
+  return cluster;
+}
+
+Result<> LocalCluster::write_cluster_file() const {
+  std::vector<std::string> controllers;
+  for (const Place& place : layout_.all("controller")) {
+    controllers.push_back(admin_url(layout_.settings, place));
+  }
+  Result<client::ClusterFile> file = describe_cluster(local_credentials(folder_), controllers);
+  TERCET_TRY(file);
+  file->record_dir = folder_ / "records";
+  return file->write(cluster_file());
+}
+
+fs::path LocalCluster::log_of(const Place& place) const {
+  return folder_ / "logs" / (place.id() + ".log");
+}
+
+fs::path LocalCluster::run_file_of(const Place& place) const {
+  return folder_ / "run" / (place.id() + ".json");
+}
+
+std::vector<LocalCluster::Member> LocalCluster::members() const {
+  std::vector<Member> members;
+  for (const Place& place : layout_.places) {
+    const auto process = read_file(run_file_of(place)).and_then(json::parse<Process>);
+    members.push_back({place, process.value_or(Process{})});
+  }
+  return members;
+}
+
+bool LocalCluster::is_running() const {
+  return std::ranges::any_of(
+      members(), [](const Member& member) { return member.process.state() != State::kGone; });
+}
+
+Result<> LocalCluster::revive(Member& member) const {
+  if (member.process.state() != State::kGone) return {};
+  const Place& place = member.place;
+  if (member.started_now) {
+    return fail("{} {} stopped. {} ends:\n{}", place.role, place.id(), log_of(place).string(),
+                last_line_of(log_of(place)));
+  }
+  const auto process = Process::spawn(command_line(folder_, layout_, place), log_of(place));
+  if (!process && place.role == "etcd") {
+    return fail("{}. Install it: apt-get install etcd-server", process.error().message);
+  }
+  TERCET_TRY(process);
+  member = {place, *process, /*started_now=*/true};
+  return write_private_file(run_file_of(place), json::print(*process));
+}
+
+Result<api::Status> LocalCluster::start() const {
+  const auto lock = lock_folder(folder_);
+  const bool was_running = is_running();
+  std::vector<Member> all = members();
+  Result<api::Status> status = await_ready(all);
+  if (!status && !was_running) (void)stop(all);
+  return status;
+}
+
+// A gateway is ready a moment before it has been given its guests, and refuses their requests.
+bool LocalCluster::awaits_guests(const std::vector<Member>& members, const api::Status& status) {
+  return std::ranges::any_of(status.guests, [&](const api::GuestStatus& guest) {
+    return guest.state == "recovering" && std::ranges::any_of(members, [&](const Member& member) {
+             return member.started_now && member.place.id() == guest.gateway;
+           });
+  });
+}
+
+// Looks for the dead in every round: one that was killed a moment ago may have seemed alive.
+Result<api::Status> LocalCluster::await_ready(std::vector<Member>& members) const {
+  const Result<client::Cluster> cluster = client::Cluster::open(cluster_file());
+  TERCET_TRY(cluster);
+  std::set<int64_t> answering;
+  for (RealTime progress = real_now();; std::this_thread::sleep_for(kPollPeriod)) {
+    std::vector<const Member*> asked;
+    std::vector<std::string> urls;
+    for (Member& member : members) {
+      const bool was_started = member.started_now;
+      TERCET_TRY(revive(member));
+      if (member.started_now != was_started) progress = real_now();
+      if (member.place.role == "etcd" || answering.contains(member.process.pid)) continue;
+      if (!member.started_now && member.process.state() == State::kSuspended) continue;
+      asked.push_back(&member);
+      urls.push_back(admin_url(layout_.settings, member.place));
+    }
+
+    const Member* awaited = nullptr;
+    const std::vector<client::Health> health = cluster->health(urls);
+    for (size_t at = 0; at < asked.size(); ++at) {
+      const auto enough = asked[at]->started_now ? client::Health::kReady : client::Health::kAlive;
+      if (health[at] < enough) {
+        awaited = asked[at];
+      } else {
+        answering.insert(asked[at]->process.pid);
+        progress = real_now();
+      }
+    }
+    if (!awaited) {
+      Result<api::Status> status = cluster->status();
+      const std::set<int64_t> known = status.map(joined).value_or(std::set<int64_t>{});
+      for (const Member& member : members) {
+        const bool is_node = member.place.role != "etcd";
+        if (member.started_now && is_node && !known.contains(member.process.pid)) awaited = &member;
+      }
+      const bool early = status && awaits_guests(members, *status);
+      if (!awaited && early && real_now() - progress < kRecoveryPatience) continue;
+      if (!awaited && (status || real_now() - progress > kStartPatience)) return status;
+    }
+    if (awaited && real_now() - progress > kStartPatience) {
+      return fail("{} {} did not become ready. See {} and the logs beside it", awaited->place.role,
+                  awaited->place.id(), log_of(awaited->place).string());
+    }
+  }
+}
+
+Result<size_t> LocalCluster::stop() const {
+  const auto lock = lock_folder(folder_);
+  return stop(members());
+}
+
+// Controllers go first, so that they do not set about replacing the others.
+Result<size_t> LocalCluster::stop(const std::vector<Member>& members) {
+  size_t stopped = 0;
+  for (const char* role : {"controller", "gateway", "host", "etcd"}) {
+    std::vector<Process> left;
+    const auto is_gone = [](const Process& process) { return process.state() == State::kGone; };
+    for (const Member& member : members) {
+      if (member.place.role == role && !is_gone(member.process)) left.push_back(member.process);
+    }
+    stopped += left.size();
+    for (const int signal : {SIGTERM, SIGKILL}) {
+      for (const Process& process : left) {
+        process.signal(signal);
+        process.signal(SIGCONT);
+      }
+      for (const RealTime deadline = real_now() + kStopPatience;
+           !left.empty() && real_now() < deadline;) {
+        std::this_thread::sleep_for(kPollPeriod);
+        std::erase_if(left, is_gone);
+      }
+    }
+    if (!left.empty()) return fail("process {} will not stop: is it yours?", left.front().pid);
+  }
+  return stopped;
+}
+
+Result<client::ClusterFile> describe_cluster(const node::Credentials& credentials,
+                                             const std::vector<std::string>& controllers) {
+  const Result<std::string> token = credentials.operator_token();
+  TERCET_TRY(token);
+  const Result<Bytes> authority = read_file(credentials.tls_files().authority);
+  TERCET_TRY(authority);
+  return client::ClusterFile{controllers, *token, *authority};
+}
+
+}  // namespace tercet::launch

@@ -1,0 +1,61 @@
+// A whole cluster on one machine, kept in one folder:
+//
+//   cluster.json   for commands        credentials/   see node/core/credentials.h
+//   layout.json    see layout.h        logs/ID.log    each process's output
+//   run/ID.json    see process.h       hosts/, etcd/, records/   their data
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "node/core/credentials.h"
+#include "tools/client/cluster.h"
+#include "tools/launch/layout.h"
+#include "tools/launch/process.h"
+
+namespace tercet::launch {
+
+class LocalCluster {
+ public:
+  // Makes the folder a cluster with `settings` unless it is one, and grows that to `size`.
+  static Result<LocalCluster> prepare(const std::filesystem::path& folder, const Settings& settings,
+                                      Size size);
+  static Result<LocalCluster> find(const std::filesystem::path& folder);
+
+  std::filesystem::path cluster_file() const { return folder_ / "cluster.json"; }
+
+  // Starts whatever is not running, and waits until that is ready. If that fails and nothing was
+  // running before, it leaves nothing running. It waits a little for a new gateway's guests too.
+  Result<api::Status> start() const;
+  // Returns how many processes were running.
+  Result<size_t> stop() const;
+  bool is_running() const;
+
+ private:
+  struct Member {
+    Place place;
+    Process process;
+    bool started_now = false;
+  };
+
+  LocalCluster(std::filesystem::path folder, Layout layout)
+      : folder_(std::move(folder)), layout_(std::move(layout)) {}
+
+  Result<> write_cluster_file() const;
+  std::vector<Member> members() const;
+  Result<> revive(Member& member) const;
+  static bool awaits_guests(const std::vector<Member>& members, const api::Status& status);
+  Result<api::Status> await_ready(std::vector<Member>& members) const;
+  std::filesystem::path log_of(const Place& place) const;
+  std::filesystem::path run_file_of(const Place& place) const;
+  static Result<size_t> stop(const std::vector<Member>& members);
+
+  std::filesystem::path folder_;
+  Layout layout_;
+};
+
+// The operator's cluster.json.
+Result<client::ClusterFile> describe_cluster(const node::Credentials& credentials,
+                                             const std::vector<std::string>& controllers);
+
+}  // namespace tercet::launch

@@ -1,0 +1,1 @@
+tercet_unit_test(base tercet::common::model)

@@ -1,0 +1,51 @@
+#include "common/base/codec.h"
+
+#include <gtest/gtest.h>
+
+#include "common/model/assignment.h"
+#include "common/model/record.h"
+
+namespace tercet {
+namespace {
+
+Assignment sample() {
+  return {.version = 300,
+          .epoch = Epoch{7},
+          .gateway = GatewayId{"g1"},
+          .seats = {{HostId{"h1"}, "a:1"}, {HostId{"h2"}, "b:2"}},
+          .newcomer = Newcomer{{HostId{"h4"}, "d:4"}, HostId{"h2"}}};
+}
+
+TEST(Codec, NestedRecordsSurviveARoundTrip) {
+  EXPECT_EQ(decode<Assignment>(encode(sample())), sample());
+}
+
+TEST(Codec, ExtremeNumbersSurviveARoundTrip) {
+  for (const int64_t number : {INT64_MIN, int64_t{-1}, int64_t{0}, INT64_MAX}) {
+    EXPECT_EQ(decode<int64_t>(encode(number)), number);
+  }
+  EXPECT_EQ(decode<uint64_t>(encode(UINT64_MAX)), UINT64_MAX);
+}
+
+TEST(Codec, EveryTruncationIsRejected) {
+  const Bytes whole = encode(sample());
+  for (size_t size = 0; size < whole.size(); ++size) {
+    EXPECT_FALSE(decode<Assignment>(ByteView(whole).substr(0, size))) << size;
+  }
+}
+
+TEST(Codec, RejectsWhatDoesNotFitItsType) {
+  EXPECT_FALSE(decode<uint8_t>(encode(256u)));
+  EXPECT_FALSE(decode<record::Event>(encode(99u)));
+  EXPECT_FALSE(decode<std::vector<uint64_t>>(encode(UINT64_MAX)));
+}
+
+TEST(Codec, SharedBytesAreSlicesOfTheirMessage) {
+  const SharedBytes message(encode(Output{.payload = SharedBytes(Bytes("hello"))}));
+  const auto output = decode<Output>(message);
+  ASSERT_TRUE(output);
+  EXPECT_EQ(output->payload.view().end(), message.view().end());
+}
+
+}  // namespace
+}  // namespace tercet

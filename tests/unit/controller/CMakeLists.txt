@@ -1,1 +1,0 @@
-tercet_unit_test(controller tercet::controller tercet::fakes tercet::plan)

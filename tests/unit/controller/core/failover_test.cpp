@@ -1,0 +1,298 @@
+#include "unit/controller/core/stage.h"
+
+namespace tercet::controller {
+namespace {
+
+class Failover : public Stage {
+ protected:
+  void SetUp() override {
+    start_cluster(9);
+    ASSERT_EQ(deploy("shop", {{"h1"}, {"h2"}, {"h3"}})->assignment.gateway.value, "g1");
+  }
+  void add_many_hosts() {
+    for (int n = 100; n < 300; ++n) start_host(fmt::format("h{}", n));
+  }
+  static std::string other_than(const std::string& controller) {
+    return controller == "c1" ? "c2" : "c1";
+  }
+  uint64_t epoch() { return record("shop").assignment.epoch.value; }
+  bool reaches(const std::string& gateway, Duration patience) {
+    return eventually([&] { return gateways.at(gateway).agent->find("shop").local; }, patience);
+  }
+};
+
+TEST_F(Failover, ADeadGatewaysGuestsMoveAtOnce) {
+  kill("g1");
+  EXPECT_TRUE(reaches("g2", 150ms));
+  wait(10ms);
+  EXPECT_EQ(hosts.at("h1").residencies.at(0).epoch.value, 2u);
+}
+
+TEST_F(Failover, APausedGatewayLosesItsGuestsAndLetsGoWhenItWakes) {
+  gateways.at("g1").process.loop.pause_for(3s);
+  EXPECT_TRUE(reaches("g2", 800ms));
+  EXPECT_TRUE(eventually([&] { return gateways.at("g1").guests.empty(); }));
+}
+
+TEST_F(Failover, WhenMostGatewaysFallSilentTogetherTheyAreGivenLongerButNotForEver) {
+  start_gateway("g3");
+  wait(1s);
+  for (const char* id : {"g1", "g2"}) gateways.at(id).process.loop.pause_for(1200ms);
+  wait(3s);
+  EXPECT_EQ(epoch(), 1u);
+  for (const char* id : {"g1", "g2"}) gateways.at(id).process.loop.pause_for(1min);
+  EXPECT_TRUE(reaches("g3", 1500ms));
+}
+
+TEST_F(Failover, ARestartedGatewayGetsItsGuestsInANewEpoch) {
+  kill("g2");
+  kill("g1");
+  wait(5s);
+  EXPECT_THAT(status("shop").reason, testing::HasSubstr("g1 is down"));
+  start_gateway("g1");
+  ASSERT_TRUE(reaches("g1", 500ms));
+  EXPECT_EQ(epoch(), 2u);
+}
+
+TEST_F(Failover, AGatewayIsBlamedForHostsThatAreUpButNotForDeadOnes) {
+  for (const char* host : {"h4", "h5", "h6", "h7", "h8", "h9"}) kill(host);
+  kill("h1");
+  kill("h2");
+  EXPECT_FALSE(reaches("g2", 10s));
+  start_host("h1");
+  start_host("h2");
+  wait(5s);
+  gateways.at("g1").unreachable = {"h1", "h2", "h3"};
+  EXPECT_TRUE(reaches("g2", 2s));
+}
+
+TEST_F(Failover, AGatewayThatCannotFollowEtcdLosesItsGuestsOnceThatMatters) {
+  cut_from_etcd("g1");
+  EXPECT_FALSE(reaches("g2", 5s));
+  kill("h1");
+  EXPECT_TRUE(reaches("g2", 3s));
+}
+
+TEST_F(Failover, ABrokenLinkAloneMovesNothing) {
+  world.fabric.reset_links("g1");
+  EXPECT_FALSE(reaches("g2", 3s));
+}
+
+TEST_F(Failover, APlannedMoveWaitsForWhatIsInFlight) {
+  const auto moved = ask<GuestStatus>([&](auto done) { leader().move("shop", {"g2"}, done); });
+  EXPECT_EQ(moved->gateway_url, "http://g2");
+  EXPECT_EQ(gateways.at("g1").quiesced.size(), 1u);
+}
+
+TEST_F(Failover, ALeavingGatewayHandsItsGuestsOver) {
+  bool left = false;
+  gateways.at("g1").agent->leave([&] { left = true; });
+  EXPECT_TRUE(reaches("g2", 50ms));
+  EXPECT_TRUE(left);
+}
+
+TEST_F(Failover, ABusyGatewayShedsGuestsToAnIdleOne) {
+  kill("g2");
+  wait(1s);
+  ASSERT_TRUE(deploy("b") && deploy("c") && deploy("d"));
+  start_gateway("g2");
+  for (int tenth = 0; tenth < 300; ++tenth) {
+    for (auto& [id, gateway] : gateways) {
+      for (auto& [guest, report] : gateway.reports) report.counters.requests += 2000;
+    }
+    wait(100ms);
+  }
+  EXPECT_EQ(gateways.at("g2").guests.size(), 2u);
+  EXPECT_EQ(gateways.at("g1").quiesced.size() + gateways.at("g2").quiesced.size(), 2u);
+}
+
+TEST_F(Failover, AnotherControllerTakesOverAndMovesNothing) {
+  const uint64_t version = record("shop").assignment.version;
+  kill(leader_id());
+  const Duration killed_at = world.scheduler.now();
+  leader();
+  EXPECT_LT(world.scheduler.now() - killed_at, 1500ms);
+  EXPECT_EQ(status("shop").state, GuestState::kServing);
+  wait(5s);
+  EXPECT_EQ(record("shop").assignment.version, version);
+}
+
+TEST_F(Failover, AControllerDoesNotTakeItsOwnPauseForEverybodysDeath) {
+  const std::string id = leader_id();
+  kill(other_than(id));
+  for (const Duration pause : {300ms, 900ms, 2500ms, 15000ms}) {
+    controllers.at(id).process.loop.pause_for(pause);
+    wait(pause + 5s);
+    EXPECT_EQ(epoch(), 1u);
+  }
+}
+
+TEST_F(Failover, ADeposedControllerCommitsNothing) {
+  const std::string old_id = leader_id();
+  Controller& old_leader = leader();
+  std::optional<Outcome<GuestStatus>> outcome;
+  old_leader.deploy({{.name = "late"}, "module", {{"h4"}, {"h5"}, {"h6"}}},
+                    [&](auto answer) { outcome = answer; });
+  controllers.at(old_id).process.loop.pause_for(3s);
+  wait(2s);
+
+  Controller& new_leader = *controllers.at(other_than(old_id)).controller;
+  ASSERT_TRUE(ask<GuestStatus>([&](auto done) {
+    new_leader.deploy({{.name = "rival"}, "module", {{"h4"}, {"h5"}, {"h7"}}}, done);
+  }));
+  wait(5s);
+  EXPECT_FALSE(outcome.value());
+  EXPECT_FALSE(old_leader.leads());
+  EXPECT_EQ(new_leader.status()->guests.size(), 2u);
+}
+
+TEST_F(Failover, WithEtcdAwayNothingMovesAndAfterwardsRepairsGoOn) {
+  world.etcd.available = false;
+  wait(5s);
+  EXPECT_EQ(status("shop").state, GuestState::kServing);
+  EXPECT_EQ(deploy("next").error().kind, Refusal::Kind::kUnavailable);
+  kill("h1");
+  wait(5s);
+  world.etcd.available = true;
+  EXPECT_TRUE(eventually([&] { return !sits_on("shop", "h1"); }));
+  EXPECT_EQ(epoch(), 1u);
+}
+
+TEST_F(Failover, AStartWaitsOutAHiccupOfEtcd) {
+  kill(other_than(leader_id()));
+  world.etcd.available = false;
+  world.scheduler.after(3s, [&] { world.etcd.available = true; });
+  wait(2s);
+  EXPECT_TRUE(deploy("next"));
+}
+
+TEST_F(Failover, ALargeFleetIsGivenLongerToDialALeaderThatHasJustStarted) {
+  add_many_hosts();
+  wait(5s);
+  const std::string old = leader_id();
+  const std::string next = other_than(old);
+  kill(next);
+  for (const auto& [id, host] : hosts) world.fabric.cut(id, next);
+  world.fabric.cut("g1", next);
+  kill(old);
+  start_controller(next);
+  ASSERT_TRUE(eventually([&] { return controllers.at(next).controller->leads(); }));
+  wait(800ms);
+  world.fabric.mend("g1", next);
+  wait(5s);
+  EXPECT_EQ(epoch(), 1u);
+}
+
+TEST_F(Failover, InALargeFleetNoGuestMovesIfMostGatewaysGoUnheardThroughAChangeOfLeader) {
+  add_many_hosts();
+  start_gateway("g3");
+  wait(5s);
+  const std::string old = leader_id();
+  const std::string next = other_than(old);
+  for (const char* id : {"g1", "g2"}) world.fabric.cut(id, next);
+  kill(old);
+  wait(1100ms);
+  ASSERT_TRUE(controllers.at(next).controller->leads());
+  for (const char* id : {"g1", "g2"}) world.fabric.mend(id, next);
+  wait(5s);
+  EXPECT_EQ(epoch(), 1u);
+}
+
+TEST_F(Failover, AGatewayThatIsTheLastToDialALeaderThatHasJustStartedKeepsItsGuests) {
+  const std::string old = leader_id();
+  const std::string next = other_than(old);
+  kill(next);
+  world.fabric.cut("g1", next);
+  start_controller(next);
+  wait(500ms);
+  kill(old);
+  ASSERT_TRUE(eventually([&] { return controllers.at(next).controller->leads(); }));
+  wait(300ms);
+  world.fabric.mend("g1", next);
+  wait(5s);
+  EXPECT_EQ(epoch(), 1u);
+}
+
+TEST_F(Failover, EvenInALargeFleetAGatewayThatDiesWithTheLeaderIsReplacedAtOnce) {
+  add_many_hosts();
+  wait(5s);
+  kill("g1");
+  kill("h1");
+  kill(leader_id());
+  EXPECT_TRUE(eventually([&] { return epoch() == 2 && !sits_on("shop", "h1"); }, 900ms));
+}
+
+TEST_F(Failover, AHostThatDiesWithTheLeaderIsReplacedAtOnceByTheNext) {
+  kill("h1");
+  kill(leader_id());
+  EXPECT_TRUE(eventually([&] { return !sits_on("shop", "h1"); }, 900ms));
+}
+
+TEST_F(Failover, NodesWhoseWatchesHaveStalledAreToldByTheLeader) {
+  cut_from_etcd("g2");
+  kill("g1");
+  EXPECT_TRUE(reaches("g2", 150ms));
+}
+
+TEST_F(Failover, AControllerThatWasOutOfTouchDoesNotTrustWhatItFoundMeanwhile) {
+  const std::string old = leader_id();
+  const std::string next = other_than(old);
+  for (const auto& [id, host] : hosts) world.fabric.cut(id, next);
+  world.fabric.cut("g1", next);
+  wait(1s);
+  world.fabric.reset_links(next);
+  wait(3s);
+  kill(old);
+  ASSERT_TRUE(eventually([&] { return controllers.at(next).controller->leads(); }));
+  world.fabric.mend("g1", next);
+  wait(5s);
+  EXPECT_EQ(epoch(), 1u);
+}
+
+TEST_F(Failover, ALeaderThatHearsNobodyMakesWay) {
+  const std::string id = leader_id();
+  for (const char* gateway : {"g1", "g2"}) world.fabric.cut(gateway, id);
+  wait(10s);
+  EXPECT_NE(leader_id(), id);
+  EXPECT_EQ(status("shop").state, GuestState::kServing);
+}
+
+// The stage checks the rule at every revision.
+TEST_F(Failover, TheRuleHoldsThroughChurnCrashesAndLostAnswers) {
+  for (int n = 10; n <= 16; ++n) start_host(fmt::format("h{}", n));
+  world.etcd.lost_reply_percent = 3;
+  world.etcd.timeout = 100ms;
+  const auto pick = [&](char kind, int count) {
+    return fmt::format("{}{}", kind, 1 + world.random.below(count));
+  };
+  for (int step = 0; step < 1500; ++step) {
+    for (auto& [id, chief] : controllers) {
+      chief.controller->deploy({{.name = pick('n', 25)}, "module"}, [](const auto&) {});
+      chief.controller->stop(pick('n', 100), std::nullopt, [](const auto&) {});
+    }
+    const std::string host = pick('h', 16), chief = pick('c', 2);
+    if (step % 10 == 0) kill(host);
+    if (step % 3 == 0 && !hosts.contains(host)) start_host(host);
+    if (step % 97 == 0) controllers.at(chief).process.loop.pause_for(1500ms);
+    if (step % 131 == 0) world.etcd.break_watches();
+    if (step % 170 == 0) {
+      kill(chief);
+      start_controller(chief);
+    }
+    wait(world.random.between(0ms, 60ms));
+  }
+  EXPECT_GT(newcomers_added, 50u);
+
+  for (int n = 1; n <= 16; ++n) {
+    if (const auto id = fmt::format("h{}", n); !hosts.contains(id)) start_host(id);
+  }
+  wait(15s);
+  const Status healed = leader().status().value();
+  for (const GuestStatus& guest : healed.guests) {
+    EXPECT_EQ(guest.state, GuestState::kServing) << guest.spec.name << ": " << guest.reason;
+  }
+  EXPECT_EQ(count_keys("/tercet/tenancies/"), 3 * healed.guests.size());
+}
+
+}  // namespace
+}  // namespace tercet::controller

@@ -1,0 +1,178 @@
+#include "unit/controller/core/stage.h"
+
+#include <algorithm>
+
+#include "cluster/membership/keys.h"
+#include "common/base/codec.h"
+
+namespace tercet::controller {
+
+using namespace cluster;
+
+bool Stage::Host::hosts(GuestId guest) const {
+  return std::ranges::any_of(residencies, [&](const auto& one) { return one.spec.id == guest; });
+}
+
+Stage::Stage() { world.etcd.on_revision = std::bind_front(&Stage::check_revision, this); }
+
+void Stage::start_cluster(int host_count, int gateway_count, int controller_count, uint32_t slots) {
+  for (int n = 1; n <= controller_count; ++n) start_controller(fmt::format("c{}", n));
+  for (int n = 1; n <= gateway_count; ++n) start_gateway(fmt::format("g{}", n));
+  for (int n = 1; n <= host_count; ++n) start_host(fmt::format("h{}", n), slots);
+  const auto ready = [](const auto& entry) { return entry.second.agent->ready(); };
+  ASSERT_TRUE(eventually(
+      [&] { return std::ranges::all_of(hosts, ready) && std::ranges::all_of(gateways, ready); }));
+}
+
+void Stage::start_host(const std::string& id, uint32_t slots, const std::string& port) {
+  Host& host = hosts.try_emplace(id, world, id).first->second;
+  const std::string machine = machine_of.try_emplace(id, id).first->second;
+  HostRecord self{{.id = id, .machine = machine}, id + ":" + port};
+  self.slots = slots;
+  referee_.add_host(id, machine, slots);
+  host.agent.emplace(host.context(), self,
+                     [&host](const auto& residencies, const auto& tombstones) {
+                       host.residencies = residencies;
+                       ++host.updates;
+                       host.agent->publish({.settled = tombstones});
+                     });
+}
+
+void Stage::start_gateway(const std::string& id) {
+  Gateway& gateway = gateways.try_emplace(id, world, id).first->second;
+  GatewayAgent::Handler handler;
+  handler.assign = [&gateway](const GuestSpec& spec, const Assignment& assignment) {
+    if (gateway.guests[spec.id].epoch != assignment.epoch) gateway.reports.erase(spec.id);
+    gateway.guests[spec.id] = assignment;
+  };
+  handler.release = [&gateway](GuestId guest) {
+    gateway.guests.erase(guest);
+    gateway.reports.erase(guest);
+  };
+  handler.quiesce = [&gateway](GuestId guest, Task drained) {
+    gateway.quiesced.insert(guest);
+    gateway.process.loop.after(10ms, std::move(drained));
+  };
+  handler.reports = [&gateway] {
+    std::vector<GuestReport> reports;
+    for (const auto& [guest, report] : gateway.reports) reports.push_back(report);
+    return reports;
+  };
+  gateway.agent.emplace(
+      gateway.context(),
+      GatewayRecord{{.id = id, .machine = machine_of.try_emplace(id, id).first->second},
+                    "http://" + id},
+      handler);
+  gateway.timer = gateway.process.loop.make_timer([this, &gateway] { play_gateway(gateway); });
+  play_gateway(gateway);
+}
+
+void Stage::start_controller(const std::string& id) {
+  Chief& chief = controllers.try_emplace(id, world, id).first->second;
+  chief.controller = Controller::open(chief.context(), {{.id = id}, id + ":0"}).value();
+}
+
+void Stage::kill(const std::string& id) {
+  const auto kill_in = [&](auto& nodes) {
+    if (nodes.contains(id)) nodes.at(id).process.loop.stop();
+    nodes.erase(id);
+  };
+  kill_in(hosts);
+  kill_in(gateways);
+  kill_in(controllers);
+}
+
+void Stage::cut_from_etcd(const std::string& id) {
+  world.fabric.cut(id, sim::Etcd::kMachine);
+  world.fabric.cut(sim::Etcd::kMachine, id);
+}
+
+Controller& Stage::leader() {
+  const auto leads = [](const auto& entry) { return entry.second.controller->leads(); };
+  if (!eventually([&] { return std::ranges::count_if(controllers, leads) == 1; })) {
+    throw std::runtime_error("no controller leads");
+  }
+  return *std::ranges::find_if(controllers, leads)->second.controller;
+}
+
+Outcome<GuestStatus> Stage::deploy(const std::string& name, std::vector<HostId> on, Bytes wasm) {
+  return ask<GuestStatus>([&](auto done) { leader().deploy({{.name = name}, wasm, on}, done); });
+}
+
+Outcome<> Stage::stop(const std::string& name) {
+  return ask([&](auto done) { leader().stop(name, std::nullopt, done); });
+}
+
+GuestRecord Stage::record(const std::string& name) { return records_.at(keys::kGuests + name); }
+
+bool Stage::sits_on(const std::string& name, const std::string& host) {
+  const std::vector<Member>& seats = records_.at(keys::kGuests + name).assignment.seats;
+  return std::ranges::count(seats, HostId{host}, &Member::host) != 0;
+}
+
+ReplicaState Stage::state_of(const Gateway& gateway, GuestId guest, const Member& member) const {
+  const auto host = hosts.find(member.host.value);
+  if (host == hosts.end() || member.is_vacated() || gateway.unreachable.contains(host->first))
+    return ReplicaState::kDown;
+  if (!host->second.hosts(guest)) return ReplicaState::kCatchingUp;
+  if (const auto ailment = ailments.find(guest); ailment != ailments.end()) {
+    const Assignment& assignment = gateway.guests.at(guest);
+    if (member == assignment.seats.front()) return ailment->second.first_seat;
+    if (assignment.newcomer && member == assignment.newcomer->member)
+      return ailment->second.learner;
+  }
+  const bool slow = host->second.slow || gateway.lagging.contains(host->first);
+  return slow ? ReplicaState::kSlow : ReplicaState::kVoting;
+}
+
+void Stage::play_gateway(Gateway& gateway) {
+  gateway.timer->set(gateway.process.loop.now() + 10ms);
+  for (const auto& [guest, assignment] : gateway.guests) {
+    const GuestReport last = gateway.reports[guest];
+    GuestReport report{.guest = guest, .version = assignment.version, .counters = last.counters};
+    bool all_vote = true;
+    for (const Member& seat : assignment.seats) {
+      const ReplicaState state = state_of(gateway, guest, seat);
+      report.replicas.push_back({seat.host, state});
+      all_vote &= state == ReplicaState::kVoting || state == ReplicaState::kSlow;
+    }
+    report.state = all_vote ? GuestState::kServing : GuestState::kPaused;
+    if (assignment.fresh) report.state = all_vote ? GuestState::kStarted : GuestState::kRecovering;
+    if (recoveries_held && assignment.epoch.value > 1) report.state = GuestState::kRecovering;
+    if (const auto& newcomer = assignment.newcomer) {
+      const ReplicaState state = state_of(gateway, guest, newcomer->member);
+      report.replicas.push_back({newcomer->member.host, state});
+      report.wants_swap = state == ReplicaState::kVoting && !swaps_held;
+    }
+    report.counters.rebuilds += last.wants_swap && !assignment.newcomer;
+    gateway.reports[guest] = report;
+    if (encode(report) != encode(last)) gateway.agent->report(report);
+  }
+}
+
+void Stage::check_revision(const std::vector<Store::Item>& changes) {
+  std::vector<const GuestRecord*> changed;
+  for (const Store::Item& item : changes) {
+    if (!item.key.starts_with(keys::kGuests)) continue;
+    const GuestRecord before = records_[item.key];
+    referee_.remove(before.spec.id.value);
+    records_.erase(item.key);
+    if (!item.value) continue;
+    const GuestRecord& after = records_[item.key] = parse_record<GuestRecord>(*item.value).value();
+    newcomers_added += after.assignment.newcomer && !before.assignment.newcomer;
+    changed.push_back(&after);
+  }
+  for (const GuestRecord* record : changed) {
+    std::vector<std::string> seats;
+    for (const Member& seat : record->assignment.seats) {
+      if (!seat.is_vacated() && std::ranges::count(record->assignment.forgotten, seat.host) == 0)
+        seats.push_back(seat.host.value);
+    }
+    const auto& newcomer = record->assignment.newcomer;
+    const Result<> verdict =
+        referee_.place(record->spec.id.value, seats, newcomer ? newcomer->member.host.value : "");
+    EXPECT_TRUE(verdict) << verdict.error().message;
+  }
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,111 @@
+// Real controllers and agents on the simulator's fakes. Hosts only listen to their agents, and
+// gateways only play their side of common/model/assignment.h, so that a test can say exactly what
+// the controller is told. Every revision of etcd is checked against the placement rule.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <set>
+
+#include "cluster/membership/gateway_agent.h"
+#include "cluster/membership/host_agent.h"
+#include "controller/core/controller.h"
+#include "sim/fakes/world.h"
+#include "tools/lab/plan/referee.h"
+
+namespace tercet::controller {
+
+class Stage : public testing::Test {
+ protected:
+  struct Node {
+    Node(sim::World& world, const std::string& id) : process(world, id) {}
+    cluster::Context context() { return {process.loop, process.network, process.store}; }
+    sim::Process process;
+  };
+  struct Host : Node {
+    using Node::Node;
+    bool hosts(GuestId guest) const;
+
+    std::vector<Residency> residencies;
+    size_t updates = 0;
+    bool slow = false;
+    std::optional<cluster::HostAgent> agent;
+  };
+  struct Gateway : Node {
+    using Node::Node;
+
+    std::map<GuestId, Assignment> guests;
+    std::map<GuestId, GuestReport> reports;
+    std::set<GuestId> quiesced;
+    std::set<std::string> unreachable;
+    std::set<std::string> lagging;  // Hosts that seem slow to this gateway alone.
+    std::unique_ptr<Timer> timer;
+    std::optional<cluster::GatewayAgent> agent;
+  };
+  // What a guest does to its own replicas, on whichever hosts they are.
+  struct Ailment {
+    ReplicaState first_seat = ReplicaState::kSlow;
+    ReplicaState learner = ReplicaState::kVoting;
+  };
+  struct Chief : Node {
+    using Node::Node;
+    std::unique_ptr<Controller> controller;
+  };
+
+  Stage();
+
+  // Named h1, g1, c1 and so on. Returns once all are ready.
+  void start_cluster(int hosts, int gateways = 2, int controllers = 2, uint32_t slots = 12);
+  void start_host(const std::string& id, uint32_t slots = 12, const std::string& port = "1");
+  void start_gateway(const std::string& id);
+  void start_controller(const std::string& id);
+  void kill(const std::string& id);
+  void cut_from_etcd(const std::string& id);
+
+  // Waits for one.
+  Controller& leader();
+  std::string leader_id() { return leader().leader()->id; }
+
+  // Makes a request with a callback, and waits for its answer.
+  template <class T = void, class Request>
+  Outcome<T> ask(Request request) {
+    const auto outcome = std::make_shared<std::optional<Outcome<T>>>();
+    request([outcome](Outcome<T> answer) { *outcome = std::move(answer); });
+    EXPECT_TRUE(eventually([&] { return outcome->has_value(); }, 60s));
+    return outcome->value();
+  }
+  Outcome<GuestStatus> deploy(const std::string& name, std::vector<HostId> on = {},
+                              Bytes wasm = "module");
+  Outcome<> stop(const std::string& name);
+  GuestStatus status(const std::string& name) { return leader().guest_status(name).value(); }
+  // As etcd has it.
+  cluster::GuestRecord record(const std::string& name);
+  bool sits_on(const std::string& name, const std::string& host);
+  size_t count_keys(const std::string& prefix) { return world.etcd.list(prefix).items.size(); }
+
+  bool eventually(const std::function<bool()>& condition, Duration patience = 10s) {
+    return world.scheduler.run_until(condition, patience);
+  }
+  void wait(Duration duration) { world.scheduler.run_for(duration); }
+
+  sim::World world;
+  std::map<std::string, Host> hosts;
+  std::map<std::string, Gateway> gateways;
+  std::map<std::string, Chief> controllers;
+  std::map<GuestId, Ailment> ailments;
+  std::map<std::string, std::string> machine_of;  // A node that is not here has its own.
+  bool swaps_held = false;                        // Newcomers never become ready.
+  bool recoveries_held = false;                   // No later epoch gets the log.
+  size_t newcomers_added = 0;
+
+ private:
+  void play_gateway(Gateway& gateway);
+  ReplicaState state_of(const Gateway& gateway, GuestId guest, const Member& member) const;
+  void check_revision(const std::vector<Store::Item>& changes);
+
+  plan::Referee referee_;
+  std::map<std::string, cluster::GuestRecord> records_;  // By key.
+};
+
+}  // namespace tercet::controller

@@ -1,0 +1,1 @@
+tercet_unit_test(controller_main tercet::controller::main)

@@ -1,0 +1,1 @@
+tercet_unit_test(placement tercet::controller::placement tercet::tools::lab::plan)

@@ -1,0 +1,72 @@
+#include "gateway/core/outbound_calls.h"
+
+#include <gmock/gmock.h>
+
+#include "common/base/codec.h"
+#include "sim/fakes/world.h"
+
+namespace tercet::gateway {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(NumberSet, JoinsRangesAsItsGapsFill) {
+  NumberSet set;
+  for (const uint64_t number : {5, 1, 3, 3}) set.insert(number);
+  EXPECT_EQ(set.ranges(), 3u);
+  EXPECT_FALSE(set.contains(0) || set.contains(2) || set.contains(4) || set.contains(6));
+  for (const uint64_t number : {2, 6, 4, 0}) set.insert(number);
+  EXPECT_EQ(set.ranges(), 1u);
+  EXPECT_TRUE(set.contains(0) && set.contains(3) && set.contains(6) && !set.contains(7));
+}
+
+class OutboundCallsTest : public testing::Test {
+ protected:
+  void place(uint64_t number) { calls->place(number, encode(Call{1s, {"GET", "http://a/"}})); }
+
+  sim::World world;
+  sim::Process process{world, "g"};
+  const GuestSpec spec{};
+  std::map<uint64_t, std::function<void(const Response&)>> under_way;
+  const Options options{
+      .place_call = [this](auto&, uint64_t number, auto&, auto done) { under_way[number] = done; }};
+  int wakings = 0;
+  std::optional<OutboundCalls> calls{std::in_place, spec, options, process.loop,
+                                     [this] { ++wakings; }};
+};
+
+TEST_F(OutboundCallsTest, AnOldCallIsAwaitedHoweverManyLaterOnesHaveGone) {
+  for (uint64_t number = 2; number < 100'000; ++number) calls->note_voted(number);
+  EXPECT_TRUE(calls->awaits(1));
+  EXPECT_FALSE(calls->awaits(2));
+  calls->note_voted(1);
+  EXPECT_FALSE(calls->awaits(1));
+}
+
+TEST_F(OutboundCallsTest, ACallWhoseResultIsInTheAdoptedLogIsNotAwaited) {
+  calls->note_logged(encode(Input(ClientInput{"key"}), Input(CallResult{7, {200}})));
+  EXPECT_FALSE(calls->awaits(7));
+  EXPECT_TRUE(calls->awaits(6));
+}
+
+TEST_F(OutboundCallsTest, ResultsAreSealedInTheOrderOfTheirArrivalAndABatchAtATime) {
+  for (const uint64_t number : {1, 2, 3}) place(number);
+  under_way[3]({200});
+  under_way[1]({200, "", Bytes(kMaxBody, 'x')});
+  under_way[2]({200});
+  EXPECT_EQ(wakings, 3);
+  EXPECT_EQ(calls->waiting().inputs, 3u);
+  EXPECT_THAT(calls_answered_in(calls->take_results().inputs), ElementsAre(3, 1));
+  EXPECT_THAT(calls_answered_in(calls->take_results().inputs), ElementsAre(2));
+  EXPECT_EQ(calls->waiting().inputs, 0u);
+}
+
+TEST_F(OutboundCallsTest, AResultThatOutlivesItsEpochIsDropped) {
+  place(1);
+  calls.reset();
+  under_way[1]({200});
+  EXPECT_EQ(wakings, 0);
+}
+
+}  // namespace
+}  // namespace tercet::gateway

@@ -1,0 +1,125 @@
+// One gateway, four hosts and one probe guest on a simulated network. The test is the controller.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "common/base/files.h"
+#include "gateway/core/gateway.h"
+#include "host/core/host.h"
+#include "sim/fakes/world.h"
+
+namespace tercet::gateway {
+
+class Stage : public testing::Test {
+ protected:
+  struct Heard {
+    std::optional<Verdict> verdict;
+    std::string body;
+    bool replayed = false;
+    sim::Instant when{};
+
+    int64_t field(const std::string& name) const {
+      return std::stoll(body.substr(body.find('"' + name + "\":") + name.size() + 3));
+    }
+  };
+
+  struct Machine {
+    sim::FakeDisk disk;
+    std::unique_ptr<sim::Process> process;
+    std::unique_ptr<host::Host> host;
+  };
+
+  static std::string name(size_t host) { return fmt::format("h{}", host); }
+  static Member member(size_t host) { return {HostId{name(host)}, name(host) + ":1"}; }
+
+  void SetUp() override {
+    for (size_t host = 0; host < machines.size(); ++host) start_host(host);
+    start_gateway();
+    ASSERT_TRUE(reaches(GuestState::kStarted));
+    change([](Assignment& next) { next.fresh = false; });
+    ASSERT_TRUE(reaches(GuestState::kServing));
+  }
+  void TearDown() override {
+    gateway_process->loop.stop();
+    for (size_t host = 0; host < machines.size(); ++host) kill_host(host);
+  }
+
+  void start_host(size_t host) {
+    Machine& machine = machines[host];
+    auto& process = *(machine.process = std::make_unique<sim::Process>(world, name(host)));
+    const auto fetch = [this](const std::string&, std::function<void(Bytes)> done) {
+      done(read_file(BUILD_FOLDER "/guests/" + spec.name + ".wasm").value());
+    };
+    machine.host = host::Host::open(process.loop, process.network, machine.disk,
+                                    {member(host).host, member(host).address, 64 << 10, fetch})
+                       .value();
+    machine.host->set_residencies({{spec, assignment.epoch}});
+  }
+  void kill_host(size_t host) {
+    Machine& machine = machines[host];
+    if (machine.process) machine.process->loop.stop();
+    machine.host.reset();
+    machine.process.reset();
+    machine.disk.lose_power();
+  }
+
+  // In place of any other.
+  void start_gateway() {
+    if (gateway_process) gateway_process->loop.stop();
+    gateway.reset();
+    gateway_process = std::make_unique<sim::Process>(world, "g");
+    const Options options{.place_call = [this](auto&&...) { ++calls_placed; }};
+    gateway = std::make_unique<Gateway>(gateway_process->loop, gateway_process->network, options);
+    change([](Assignment& next) { ++next.epoch.value; });
+  }
+  void change(const std::function<void(Assignment&)>& edit) {
+    edit(assignment);
+    ++assignment.version;
+    gateway->assign(spec, assignment);
+  }
+
+  const Heard& send(const std::string& key = "", Await await = Await::kReply, ByteView body = {}) {
+    Heard& heard = answers.emplace_back();
+    gateway->submit(spec.id, {key, {.method = "GET", .target = "/", .body = body}}, await,
+                    [this, &heard](const Answer& answer) {
+                      heard = {answer.verdict, Bytes(answer.reply.response.body),
+                               answer.reply.replayed, world.scheduler.now()};
+                    });
+    return heard;
+  }
+  bool is_answered(const Heard& heard, Duration within = 1s) {
+    return world.scheduler.run_until([&] { return heard.verdict.has_value(); }, within);
+  }
+  const Heard& call(const std::string& key = "") {
+    const Heard& heard = send(key);
+    EXPECT_TRUE(is_answered(heard));
+    EXPECT_EQ(heard.verdict, Verdict::kReplied);
+    return heard;
+  }
+
+  GuestReport report() const { return gateway->reports().at(0); }
+  bool comes_to(const std::function<bool(const GuestReport&)>& holds) {
+    return world.scheduler.run_until([&] { return holds(report()); }, 10s);
+  }
+  bool reaches(GuestState state) {
+    return comes_to([&](const GuestReport& now) { return now.state == state; });
+  }
+  void pass_a_checkpoint() { world.scheduler.run_for(protocol::kCheckpointAge + 500ms); }
+
+  sim::World world;
+  GuestSpec spec{.id = {1},
+                 .name = "probe",
+                 .seed = std::string(64, 'a'),
+                 .born = sim::FakeLoop::kBeginning,
+                 .memory_mib = 1};
+  Assignment assignment{.seats = {member(0), member(1), member(2)}};
+  std::array<Machine, 4> machines;
+  std::unique_ptr<sim::Process> gateway_process;
+  std::unique_ptr<Gateway> gateway;
+  std::deque<Heard> answers;
+  size_t calls_placed = 0;  // Nobody answers them.
+};
+
+}  // namespace tercet::gateway

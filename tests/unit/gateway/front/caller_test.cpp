@@ -1,0 +1,136 @@
+#include "gateway/front/caller.h"
+
+#include "platform/http/headers.h"
+#include "platform/http/server.h"
+#include "support/loop_test.h"
+
+namespace tercet::front {
+namespace {
+
+using testing::HasSubstr;
+
+class CallerTest : public test::LoopTest {
+ protected:
+  void serve(const Request& request, http::Responder responder) {
+    heard.emplace_back(request.headers);
+    if (request.target == "/never") return;
+    responder.send(
+        {201, "X-Code: 7\r\n", request.target == "/big" ? Bytes(kMaxBody + 1, 'x') : "approved"});
+  }
+
+  http::OwnedResponse place(const Request& request, uint64_t number = 1, Duration timeout = 30s) {
+    std::optional<http::OwnedResponse> outcome;
+    caller.place(spec, number, {timeout, request}, [&](const Response& response) {
+      outcome = {response.status, Bytes(response.headers), Bytes(response.body)};
+    });
+    EXPECT_TRUE(eventually([&] { return outcome.has_value(); }));
+    return outcome.value();
+  }
+
+  // As many as a replica lets a guest have open.
+  void place_stuck_calls() {
+    for (size_t number = 0; number < 256; ++number) {
+      caller.place(spec, number, {60s, {"GET", url + "/never"}},
+                   [](const Response&) { ADD_FAILURE(); });
+    }
+  }
+
+  ByteView key_of(size_t call) {
+    return http::find_header(heard.at(call), "idempotency-key").value();
+  }
+
+  std::vector<Bytes> heard;
+  std::unique_ptr<http::Server> issuer =
+      *http::Server::listen(loop, test::kAnyPort, {}, std::bind_front(&CallerTest::serve, this));
+  const std::string url = "http://" + issuer->address();
+  GuestSpec spec{.id = {42}, .allowed_calls = {url}};
+  Caller caller{loop};
+};
+
+TEST_F(CallerTest, ARepeatedCallHasTheSameKeyAndNoOtherHas) {
+  const http::OwnedResponse response = place({"POST", url + "/approve"}, 1);
+  EXPECT_EQ(response.status, 201);
+  EXPECT_EQ(response.body, "approved");
+  EXPECT_EQ(http::find_header(response.headers, "x-code"), "7");
+  place({"POST", url}, 1);
+  place({"POST", url}, 2);
+  spec.id = {43};
+  place({"POST", url}, 1);
+  EXPECT_EQ(key_of(0), key_of(1));
+  EXPECT_NE(key_of(0), key_of(2));
+  EXPECT_NE(key_of(0), key_of(3));
+}
+
+TEST_F(CallerTest, AGuestsOwnKeyIsSentAsWrittenInPlaceOfOurs) {
+  place({"POST", url, "idempotency-key: Order 17\r\n"}, 1);
+  EXPECT_EQ(key_of(0), "Order 17");
+  EXPECT_THAT(heard[0], testing::Not(HasSubstr("tercet-")));
+}
+
+TEST_F(CallerTest, AGuestWithTheSameIdInAnotherClusterHasOtherKeys) {
+  place({"POST", url}, 1);
+  spec.seed = "another";
+  place({"POST", url}, 1);
+  EXPECT_NE(key_of(0), key_of(1));
+}
+
+TEST_F(CallerTest, AnotherSpellingOfAnOriginOpensNoNewConnection) {
+  for (const std::string scheme : {"http", "Http", "hTTP"}) {
+    EXPECT_EQ(place({"GET", scheme + "://" + issuer->address() + "/x"}).status, 201);
+  }
+  EXPECT_EQ(issuer->counters().accepted, 1);
+}
+
+TEST_F(CallerTest, TenantsShareNoConnection) {
+  place({"GET", url});
+  spec.tenant = "bob";
+  place({"GET", url});
+  EXPECT_EQ(issuer->counters().accepted, 2);
+}
+
+TEST_F(CallerTest, NothingGoesToAnOriginThatWasNotAllowed) {
+  spec.allowed_calls = {"http://allowed.invalid", "https://" + issuer->address()};
+  for (const std::string& target :
+       {url, "http://allowed.invalid@" + issuer->address(),
+        "http://allowed.invalid:80@" + issuer->address(), std::string("/")}) {
+    EXPECT_EQ(place({"GET", target}).status, 0);
+  }
+  EXPECT_EQ(issuer->counters().accepted, 0);
+}
+
+TEST_F(CallerTest, AGuestCannotSmuggleARequestOrChooseTheHost) {
+  EXPECT_EQ(place({"GET", url + "/ HTTP/1.1\r\n\r\nGET /"}).status, 0);
+  EXPECT_EQ(place({"GET / HTTP/1.1\r\n\r\nGET", url}).status, 0);
+  EXPECT_EQ(place({"POST", url, "Host: other\r\nTransfer-Encoding: chunked\r\n", "body"}).status,
+            201);
+  ASSERT_EQ(heard.size(), 1);
+  EXPECT_THAT(heard[0], testing::Not(HasSubstr("other")));
+}
+
+TEST_F(CallerTest, ALateOrOversizedResponseEndsTheCallWithTheReason) {
+  EXPECT_EQ(place({"GET", url + "/never"}, 1, 10ms).body, "no response in time");
+  const http::OwnedResponse big = place({"GET", url + "/big"});
+  EXPECT_EQ(big.status, 0);
+  EXPECT_THAT(big.body, HasSubstr("too long"));
+}
+
+TEST_F(CallerTest, OneGuestsStuckCallsLeaveRoomForAnothers) {
+  place_stuck_calls();
+  spec.id = {43};
+  EXPECT_EQ(place({"GET", url}).status, 201);
+}
+
+TEST_F(CallerTest, CallsThatAnEarlierEpochLeftUnderWayFailNoNewOne) {
+  place_stuck_calls();
+  EXPECT_EQ(place({"GET", url}, 1000).status, 201);
+}
+
+TEST_F(CallerTest, ANewEpochTakesOverACallThatIsUnderWay) {
+  caller.place(spec, 1, {30s, {"POST", url}}, [](const Response&) {});
+  EXPECT_EQ(place({"POST", url}, 1).status, 201);
+  place({"POST", url}, 2);
+  EXPECT_EQ(heard.size(), 2);
+}
+
+}  // namespace
+}  // namespace tercet::front

@@ -1,0 +1,158 @@
+#include "gateway/front/front.h"
+
+#include "common/base/hash.h"
+#include "platform/http/client.h"
+#include "platform/http/headers.h"
+#include "support/loop_test.h"
+
+namespace tercet::front {
+namespace {
+
+using gateway::Await;
+using gateway::Verdict;
+using testing::HasSubstr;
+using testing::Not;
+
+class FrontTest : public test::LoopTest, private Directory {
+ protected:
+  struct Submitted {
+    Bytes key, target, headers, body;
+    Await await;
+  };
+
+  http::OwnedResponse call(ByteView target, ByteView headers = {}) {
+    submitted.reset();
+    std::optional<http::OwnedResponse> outcome;
+    client.send(
+        {"POST", "http://" + server->address() + Bytes(target), headers, "body"}, 30s,
+        [&](const Result<Response>& response) {
+          outcome = {response.value().status, Bytes(response->headers), Bytes(response->body)};
+        });
+    EXPECT_TRUE(eventually([&] { return outcome.has_value(); }));
+    return outcome.value();
+  }
+
+  Location locate(ByteView name) const override {
+    if (name == "shop") return Here{&spec};
+    if (name == "far") return Elsewhere{"http://g2:8080"};
+    if (name == "moving") return Unsure{};
+    return Unknown{};
+  }
+
+  GuestSpec spec;
+  gateway::Answer answer{Verdict::kReplied, {false, {200, {}, "reply"}}};
+  bool has_time = true;
+  std::optional<Submitted> submitted;
+
+  Front front{*this,
+              [this](GuestId, const ClientInput& input, Await await, auto respond) {
+                const Request& request = input.request;
+                submitted = {Bytes(input.key), Bytes(request.target), Bytes(request.headers),
+                             Bytes(request.body), await};
+                respond(answer);
+              },
+              [this](GuestId) { return has_time; }};
+  std::unique_ptr<http::Server> server =
+      *http::Server::listen(loop, test::kAnyPort, {}, std::bind_front(&Front::handle, &front));
+  http::Client client{loop};
+};
+
+TEST_F(FrontTest, TheGuestSeesThePathBelowItsUrl) {
+  for (const auto& [asked, seen] :
+       {std::pair{"/g/shop/a/b?c", "/a/b?c"}, {"/g/shop", "/"}, {"/g/shop?c", "/?c"}}) {
+    EXPECT_EQ(call(asked).body, "reply");
+    EXPECT_EQ(submitted.value().target, seen);
+    EXPECT_EQ(submitted->body, "body");
+  }
+}
+
+TEST_F(FrontTest, OtherGuestsAreRedirectedOrRefused) {
+  const http::OwnedResponse redirect = call("/g/far/a?b");
+  EXPECT_EQ(redirect.status, 307);
+  EXPECT_EQ(http::find_header(redirect.headers, "location"), "http://g2:8080/g/far/a?b");
+  EXPECT_EQ(call("/g/moving/a").status, 503);
+  for (const char* target : {"/g/shops/a", "/g/", "/shop"}) EXPECT_EQ(call(target).status, 404);
+}
+
+TEST_F(FrontTest, WhatThereIsNoTimeForIsRefusedAndNotSubmitted) {
+  has_time = false;
+  const http::OwnedResponse refusal = call("/g/shop");
+  EXPECT_EQ(refusal.status, 503);
+  EXPECT_EQ(http::find_header(refusal.headers, "retry-after"), "1");
+  EXPECT_FALSE(submitted);
+  has_time = true;
+  EXPECT_EQ(call("/g/shop").body, "reply");
+}
+
+TEST_F(FrontTest, AKeyIsTheSameQuotedOrBare) {
+  for (const char* key : {R"(a"b)", R"("a\"b")", R"("a\"b";v=1 )"}) {
+    call("/g/shop", fmt::format("idempotency-KEY: {}\r\n", key));
+    EXPECT_EQ(submitted.value().key, "a\"b");
+  }
+  EXPECT_EQ(call("/g/shop", fmt::format("Idempotency-Key: \"{}\"\r\n", Bytes(255, 'k'))).status,
+            200);
+}
+
+TEST_F(FrontTest, ABadKeyIsRefusedAndNotSubmitted) {
+  for (const Bytes& key :
+       std::vector<Bytes>{"", "\"\"", "\"open", "\"a\"b", "\"a\\", "\"\\n\"", "\xc3\xa9",
+                          Bytes(256, 'k'), "a\r\nIdempotency-Key: b"}) {
+    EXPECT_EQ(call("/g/shop", "Idempotency-Key: " + key + "\r\n").status, 400) << key;
+    EXPECT_FALSE(submitted);
+  }
+}
+
+TEST_F(FrontTest, OnlyARequestWithAKeyCanBeAnsweredEarly) {
+  const Bytes prefer = "Prefer: wait=5, Respond-Async\r\n";
+  call("/g/shop", prefer);
+  EXPECT_EQ(submitted.value().await, Await::kReply);
+  answer = {Verdict::kSaved};
+  EXPECT_EQ(call("/g/shop", prefer + "Idempotency-Key: k\r\n").status, 202);
+  EXPECT_EQ(submitted.value().await, Await::kSaved);
+}
+
+TEST_F(FrontTest, OnlyWhatWasNotSavedIsToldWhenToRetry) {
+  for (const auto& [verdict, status] : {std::pair{Verdict::kRateLimited, 429},
+                                        {Verdict::kUnavailable, 503},
+                                        {Verdict::kUnknown, 504}}) {
+    answer = {.verdict = verdict, .reason = "a \"reason\""};
+    const http::OwnedResponse response = call("/g/shop");
+    EXPECT_EQ(response.status, status);
+    EXPECT_EQ(http::find_header(response.headers, "content-type"), "application/problem+json");
+    EXPECT_EQ(http::find_header(response.headers, "retry-after").has_value(), status != 504);
+    EXPECT_THAT(response.body, HasSubstr(R"("detail":"a \"reason\"")"));
+  }
+}
+
+TEST_F(FrontTest, TheGuestSeesNothingOfTheConnection) {
+  call("/g/shop", "Connection: keep-alive, X-Hop\r\nX-Hop: 1\r\nTE: trailers\r\nX-End: 2\r\n");
+  EXPECT_EQ(submitted.value().headers, "Host: " + server->address() + "\r\nX-End: 2\r\n");
+}
+
+TEST_F(FrontTest, AGuestCannotSplitAResponseOrSpeakForTheGateway) {
+  answer.reply.response.headers =
+      "Content-Length: 1\r\nIdempotent-Replayed: true\r\n\r\nHTTP/1.1 200 OK\r\nA: b\rc\r\nKept: "
+      "1\r\n";
+  const http::OwnedResponse response = call("/g/shop");
+  EXPECT_EQ(response.body, "reply");
+  EXPECT_THAT(response.headers, testing::EndsWith("GMT\r\nKept: 1\r\nContent-Length: 5\r\n"));
+
+  answer.reply.replayed = true;
+  EXPECT_EQ(http::find_header(call("/g/shop").headers, "idempotent-replayed"), "true");
+  answer.reply.response.status = 101;
+  EXPECT_EQ(call("/g/shop").status, 502);
+}
+
+TEST_F(FrontTest, AGuestMayRequireATokenThatItNeverSees) {
+  spec.caller_token_hash = to_hex(sha256("secret"));
+  for (const char* headers :
+       {"", "Authorization: Bearer wrong\r\n", "Authorization: Basic secret\r\n"}) {
+    EXPECT_EQ(call("/g/shop", headers).status, 401);
+    EXPECT_FALSE(submitted);
+  }
+  EXPECT_EQ(call("/g/shop", "Authorization: Bearer secret\r\n").status, 200);
+  EXPECT_THAT(submitted.value().headers, Not(HasSubstr("secret")));
+}
+
+}  // namespace
+}  // namespace tercet::front

@@ -1,0 +1,128 @@
+#include "guest/memory/paged_memory.h"
+
+#include <gmock/gmock.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <random>
+
+namespace tercet::state {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr size_t kPages = 64;
+
+std::unique_ptr<PagedMemory> make(size_t pages = kPages, PageId first = 0, ByteView seed = "seed") {
+  auto memory = PagedMemory::reserve(pages * kPageSize, first, PageHasher(seed)).value();
+  memory->grow_to(memory->capacity());
+  return memory;
+}
+
+Delta changes(PagedMemory& memory) {
+  Delta delta;
+  memory.commit(delta);
+  return delta;
+}
+
+Digest hash_with(size_t offset, ByteView bytes, std::unique_ptr<PagedMemory> memory = make()) {
+  memory->write(offset, bytes);
+  changes(*memory);
+  return memory->hash();
+}
+
+TEST(PagedMemory, DeltaHoldsOnlyThePagesThatDiffer) {
+  const auto memory = make(kPages, 100);
+  memory->write(2 * kPageSize - 1, "ab");
+  memory->write(9 * kPageSize, Bytes(10, '\0'));
+  EXPECT_THAT(changes(*memory).pages, ElementsAre(101, 102));
+
+  memory->write(2 * kPageSize - 1, "ac");
+  EXPECT_THAT(changes(*memory).pages, ElementsAre(102));
+  EXPECT_THAT(changes(*memory).pages, IsEmpty());
+}
+
+TEST(PagedMemory, PageThatReturnsToZerosIsReportedAndCountsForNothing) {
+  const auto memory = make();
+  memory->write(5, "x");
+  changes(*memory);
+  memory->write(5, Bytes(1, '\0'));
+  EXPECT_THAT(changes(*memory).pages, ElementsAre(0));
+  EXPECT_EQ(memory->hash(), Digest{});
+}
+
+TEST(PagedMemory, HashDependsOnContentPlaceAndSeedButNotOnSize) {
+  const Digest hash = hash_with(0, "x");
+  EXPECT_EQ(hash, hash_with(0, "x", make(2 * kPages)));
+  EXPECT_NE(hash, hash_with(0, "y"));
+  EXPECT_NE(hash, hash_with(kPageSize, "x"));
+  EXPECT_NE(hash, hash_with(0, "x", make(kPages, 1)));
+  EXPECT_NE(hash, hash_with(0, "x", make(kPages, 0, "another seed")));
+}
+
+TEST(PagedMemory, DeltasRebuildItAndHashIgnoresWhenTheyWereTaken) {
+  std::mt19937_64 random(1);
+  const auto often = make(), once = make(), copy = make();
+  for (int write = 0; write < 2000; ++write) {
+    const Bytes bytes(random() % (2 * kPageSize), static_cast<char>(random() % 3));
+    const size_t offset = random() % (often->size() - bytes.size());
+    often->write(offset, bytes);
+    once->write(offset, bytes);
+    if (random() % 10 == 0) copy->apply(changes(*often)).value();
+  }
+  ASSERT_TRUE(copy->apply(changes(*often)));
+  changes(*once);
+  EXPECT_EQ(often->hash(), once->hash());
+  EXPECT_EQ(copy->hash(), once->hash());
+  EXPECT_TRUE(copy->read(0, copy->size()) == once->read(0, once->size()));
+  EXPECT_THAT(changes(*copy).pages, IsEmpty());
+}
+
+TEST(PagedMemory, AppliesOnlyItsOwnPagesAndRefusesAMalformedDelta) {
+  const auto memory = PagedMemory::reserve(4 * kPageSize, 10, PageHasher("seed")).value();
+  EXPECT_EQ(memory->apply({.pages = {9, 11, 14}, .data = Bytes(3 * kPageSize, 'x')}).value(), 1);
+  EXPECT_EQ(memory->size(), 2 * kPageSize);
+  EXPECT_FALSE(memory->apply({.pages = {10}, .data = "short"}));
+}
+
+TEST(PagedMemory, AppliesARunThatStartsBeforeItAndEndsAfterIt) {
+  const auto wide = make(3 * kPages), middle = make(kPages, kPages);
+  wide->write(0, Bytes(wide->size(), 'x'));
+  EXPECT_EQ(middle->apply(changes(*wide)).value(), kPages);
+  EXPECT_EQ(middle->hash(), hash_with(0, Bytes(middle->size(), 'x'), make(kPages, kPages)));
+}
+
+TEST(PagedMemory, OneRoundOfScrubbingFindsAFlippedBitInAnyPage) {
+  for (uint64_t page = 0; page < kPages; ++page) {
+    const auto memory = make();
+    memory->write(0, Bytes(kPages / 2 * kPageSize, 'x'));
+    changes(*memory);
+    ASSERT_TRUE(memory->scrub(0.3));
+
+    memory->corrupt((page * kPageSize + 77) * 8);
+    bool intact = true;
+    for (int tenth = 0; tenth < 10; ++tenth) intact &= memory->scrub(0.1);
+    EXPECT_FALSE(intact) << page;
+  }
+}
+
+TEST(PagedMemory, ScrubbingAcceptsWritesThatAreNotYetCommitted) {
+  const auto memory = make();
+  memory->write(0, "x");
+  EXPECT_TRUE(memory->scrub(1));
+}
+
+TEST(PagedMemory, NeitherCommitNorScrubTouchesUnusedPages) {
+  std::vector<unsigned char> resident(1 << 15);
+  const auto memory = make(resident.size());
+  memory->write(1000 * kPageSize, "x");
+  changes(*memory);
+  ASSERT_TRUE(memory->scrub(1));
+
+  ASSERT_EQ(mincore(memory->unchecked_data(), memory->size(), resident.data()), 0);
+  EXPECT_EQ(std::ranges::count_if(resident, [](unsigned char flags) { return flags & 1; }), 1);
+}
+
+}  // namespace
+}  // namespace tercet::state

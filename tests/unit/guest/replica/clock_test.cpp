@@ -1,0 +1,119 @@
+#include "guest/process/clock.h"
+
+#include "unit/guest/replica/driver.h"
+
+namespace tercet::replica {
+namespace {
+
+using testing::AllOf;
+using testing::Ge;
+using testing::Lt;
+
+auto a_little_after(Duration time) { return AllOf(Ge(time.count()), Lt((time + 100us).count())); }
+
+TEST(Clock, FindsTheFirstInstructionOfAnyTime) {
+  for (const uint32_t mips : {1, 7, 200, 1000, 3001}) {
+    guest::Clock clock(mips);
+    clock.jump(12345, VirtualTime(1s));
+    for (VirtualTime time(1s + 1ns); time < VirtualTime(1s + 3us); time += 1ns) {
+      ASSERT_GE(clock.at(clock.count_at(time)), time);
+      ASSERT_LT(clock.at(clock.count_at(time) - 1), time);
+    }
+  }
+}
+
+TEST(Clock, AdvancesWithInstructionsAtTheGuestsRate) {
+  GuestSpec slow = usual_spec();
+  slow.mips = 50;
+  EXPECT_NEAR(Driver("puppet").ask({"/burn/2000000"}).number(), 10e6, 2e6);
+  EXPECT_NEAR(Driver("puppet", slow).ask({"/burn/2000000"}).number(), 40e6, 8e6);
+}
+
+TEST(Clock, JumpsToTheDeliveryTimeOfWhatAGuestWaitedFor) {
+  Driver driver("puppet");
+  driver.run_for(5h);
+  EXPECT_THAT(driver.ask({"/now"}).number(), a_little_after(5h));
+}
+
+TEST(Clock, CalendarIsBirthPlusVirtualTime) {
+  Driver driver("puppet");
+  driver.run_for(3s);
+  EXPECT_THAT(driver.ask({"/calendar"}).number(),
+              a_little_after(usual_spec().born.time_since_epoch() + 3s));
+}
+
+TEST(Clock, ACorrectionMovesTheCalendarAlone) {
+  Driver driver("puppet");
+  driver.run_for(3s);
+  const WallTime origin = usual_spec().born - 48h;
+  driver.replica().set_clocks({origin});
+  driver.restore();
+  EXPECT_THAT(driver.ask({"/calendar"}).number(), a_little_after(origin.time_since_epoch() + 3s));
+  const Duration now = driver.now().time_since_epoch();
+  EXPECT_THAT(driver.ask({"/now"}).number(), a_little_after(now));
+}
+
+TEST(Clock, SleepIsVirtualAndHoldsInputsBack) {
+  Driver driver("puppet");
+  const InputId sleep = driver.send({"/sleep/900000000"});
+  driver.send({"/count"});
+  driver.run_for(800ms);
+  EXPECT_FALSE(driver.reply_to(sleep));
+  EXPECT_GT(driver.replica().backlog(), 0);
+  EXPECT_EQ(driver.replica().oldest_waiting(), VirtualTime());
+  driver.run_for(200ms);
+  EXPECT_THAT(driver.reply_to(sleep).value().number(), a_little_after(900ms));
+  EXPECT_EQ(driver.replica().backlog(), 0);
+  EXPECT_EQ(driver.replica().oldest_waiting(), std::nullopt);
+}
+
+TEST(Clock, AWaitTimesOutUnlessAnInputComesFirst) {
+  Driver driver("puppet", usual_spec({"TIMEOUT_NS=1000000000"}));
+  driver.run_for(900ms);
+  driver.ask({"/count"});
+  driver.run_for(900ms);
+  EXPECT_EQ(driver.log(), "");
+  EXPECT_THAT(driver.replica().next_activity()->time_since_epoch().count(), a_little_after(1900ms));
+  driver.run_for(200ms);
+  EXPECT_EQ(driver.log(), "timed out\n");
+}
+
+TEST(Clock, ATimeoutTooLongToAddIsForEver) {
+  Driver driver("puppet", usual_spec({"TIMEOUT_NS=9223372036854775807"}));
+  driver.run_for(1s);
+  EXPECT_EQ(driver.replica().next_activity(), std::nullopt);
+}
+
+TEST(Clock, AnInputAtTheHorizonIsNotYetSeen) {
+  Driver driver("probe");
+  driver.run_for(1s);
+  EXPECT_EQ(driver.replica().next_activity(), std::nullopt);
+  driver.send({"/"});
+  driver.run_for(0s);
+  EXPECT_GT(driver.replica().backlog(), 0);
+  EXPECT_EQ(driver.replica().next_activity(), VirtualTime(1s));
+  driver.run_for(1ns);
+  EXPECT_EQ(driver.replica().backlog(), 0);
+}
+
+TEST(Clock, AnEndlessLoopStopsAtItsBudgetAndAtItsHorizon) {
+  Driver driver("spinner");
+  Replica& replica = driver.replica();
+  std::vector<Output> outputs;
+  EXPECT_FALSE(replica.run(VirtualTime(1h), 200'000, outputs));
+  EXPECT_THAT(replica.next_activity()->time_since_epoch().count(), a_little_after(1ms));
+  EXPECT_TRUE(replica.run(VirtualTime(5ms), UINT64_MAX, outputs));
+  EXPECT_THAT(replica.next_activity()->time_since_epoch().count(), a_little_after(5ms));
+}
+
+TEST(Clock, ASkipMovesItWithoutRunning) {
+  Driver driver("spinner");
+  driver.run_for(1ms);
+  driver.replica().skip_to(VirtualTime(1h));
+  EXPECT_EQ(driver.replica().next_activity(), VirtualTime(1h));
+  driver.replica().skip_to(VirtualTime(1s));
+  EXPECT_EQ(driver.replica().next_activity(), VirtualTime(1h));
+}
+
+}  // namespace
+}  // namespace tercet::replica

@@ -1,0 +1,186 @@
+// The property that replication rests on: what a replica does follows from its deliveries alone.
+#include <functional>
+#include <random>
+#include <span>
+
+#include "common/base/codec.h"
+#include "unit/guest/replica/driver.h"
+
+namespace tercet::replica {
+namespace {
+
+using Random = std::mt19937_64;
+using MakeInput = std::function<Bytes(Random&)>;
+
+constexpr int kTrials = 50;
+constexpr int kCheckpoints = 6;
+
+// Up to `most`, with each order of magnitude about as likely as any other.
+uint64_t any_scale(Random& random, uint64_t most) {
+  return random() % ((most >> random() % 20) + 1);
+}
+
+struct Batch {
+  VirtualTime time;
+  SharedBytes inputs;
+};
+
+// What the log tells every replica between one checkpoint and the next.
+struct Stretch {
+  std::vector<Batch> batches;
+  VirtualTime end;
+  Duration skip;
+};
+
+struct History {
+  std::vector<Output> outputs;
+  std::vector<Digest> hashes;
+};
+
+std::vector<Stretch> make_log(Random& random, const MakeInput& make_input) {
+  std::vector<Stretch> log(kCheckpoints);
+  VirtualTime time;
+  for (Stretch& stretch : log) {
+    for (int batches = random() % 12; batches > 0; --batches) {
+      Bytes inputs;
+      for (int count = 1 + random() % 4; count > 0; --count) inputs += make_input(random);
+      time += 1ns * any_scale(random, 8'000'000);
+      stretch.batches.push_back({time, SharedBytes(std::move(inputs))});
+    }
+    stretch.end = time += 1ns * any_scale(random, 8'000'000);
+    stretch.skip = random() % 4 == 0 ? 1s : 0s;
+    time += stretch.skip;
+  }
+  return log;
+}
+
+// Follows a log. With `chaos`, it does so as a host at its most erratic would.
+class Follower {
+ public:
+  Follower(const std::string& guest, const GuestSpec& spec, Random* chaos)
+      : driver_(guest, spec), chaos_(chaos) {}
+
+  // It is also restored just after some of `expected`, when the state is at its most delicate.
+  History follow(const std::vector<Stretch>& log, std::span<const Output> expected = {}) {
+    expected_ = expected;
+    for (const Stretch& stretch : log) {
+      for (const Batch& batch : stretch.batches) {
+        if (chaos_) wander(batch.time);
+        driver_.replica().deliver(++last_batch_, batch.time, batch.inputs);
+      }
+      if (chaos_) wander(stretch.end);
+      reach(stretch.end);
+      history_.hashes.push_back(checkpoint());
+      driver_.replica().skip_to(stretch.end + stretch.skip);
+      reached_ = stretch.end;
+    }
+    return history_;
+  }
+
+ private:
+  // Stops at any horizons up to `latest`, in any order, and not always at a horizon.
+  void wander(VirtualTime latest) {
+    Random& random = *chaos_;
+    for (; !expected_.empty() && expected_[0].at < latest; expected_ = expected_.subspan(1)) {
+      if (random() % (expected_[0].kind == OutputKind::kLog ? 1000 : 10) != 0) continue;
+      reach(expected_[0].at + 1ns);
+      driver_.restore();
+    }
+    while (random() % 4 != 0) {
+      const VirtualTime horizon = latest - 1ns * any_scale(random, (latest - reached_).count());
+      if (random() % 3 == 0) {
+        run(horizon, any_scale(random, 100'000));
+      } else {
+        reach(horizon);
+        if (random() % 8 == 0) checkpoint();
+      }
+    }
+  }
+
+  Digest checkpoint() { return chaos_ && (*chaos_)() % 2 ? driver_.restore() : driver_.snapshot(); }
+
+  void reach(VirtualTime horizon) {
+    while (!run(horizon, chaos_ ? any_scale(*chaos_, 1'000'000) : UINT64_MAX)) continue;
+  }
+
+  bool run(VirtualTime horizon, uint64_t budget) {
+    std::vector<Output>& outputs = history_.outputs;
+    const size_t old = outputs.size();
+    const bool reached = driver_.replica().run(horizon, budget, outputs);
+    for (size_t i = old; i < outputs.size(); ++i) {
+      EXPECT_LT(outputs[i].at, horizon);
+      EXPECT_GE(outputs[i].at, i == 0 ? reached_ : std::max(reached_, outputs[i - 1].at));
+    }
+    return reached;
+  }
+
+  Driver driver_;
+  Random* chaos_;
+  std::span<const Output> expected_;
+  Index last_batch_ = 0;
+  VirtualTime reached_;
+  History history_;
+};
+
+void expect_determinism(const std::string& guest, GuestSpec spec, const MakeInput& make_input) {
+  spec.key_limit = 10;
+  for (int trial = 0; trial < kTrials; ++trial) {
+    // New cases in every run. --gtest_random_seed repeats one.
+    const int seed = testing::UnitTest::GetInstance()->random_seed();
+    SCOPED_TRACE(fmt::format("--gtest_random_seed={}, trial {}", seed, trial));
+    Random random(seed * kTrials + trial);
+    spec.mips = 20 + random() % 200;
+    const std::vector<Stretch> log = make_log(random, make_input);
+    const History calm = Follower(guest, spec, nullptr).follow(log);
+    const History erratic = Follower(guest, spec, &random).follow(log, calm.outputs);
+    ASSERT_TRUE(calm.outputs == erratic.outputs);
+    ASSERT_TRUE(calm.hashes == erratic.hashes);
+  }
+}
+
+std::string any_key(Random& random) {
+  const uint32_t number = random() % 30;
+  if (number < 10) return "";
+  return number < 20 ? std::to_string(number) : uuid_at(VirtualTime(1s * (number % 3)), number);
+}
+
+Bytes any_command(Random& random) {
+  static const std::vector<std::string> kCommands = {
+      "/count",      "/hold",        "/hold",           "/release",   "/now",
+      "/random",     "/burn/50000",  "/sleep/700000",   "/print/300", "/call",
+      "/large/9000", "/reply-to/11", "/allocate/200000"};
+  if (random() % 8 == 0) return encode(Input(CallResult{random() % 6, {200, "", "result"}}));
+  if (random() % 6 == 0)
+    return encode(Sent{"/hold", "", std::to_string(100 + random() % 8)}.input());
+  const std::string target = random() % 300 == 0 ? "/trap" : kCommands[random() % kCommands.size()];
+  return encode(Sent{target, "http://issuer.test/", any_key(random)}.input());
+}
+
+Bytes any_payment(Random& random) {
+  const char* targets[] = {"/transfer", "/authorize", "/capture", "/void", "/refund"};
+  const std::string body = fmt::format(
+      R"({{"from":1,"to":2,"account":3,"merchant":4,"payment":{},"amount":{},"work":{}}})",
+      random() % 10, random() % 3, random() % 2 * 30'000);
+  return encode(Sent{targets[random() % 5], body, any_key(random)}.input());
+}
+
+TEST(Determinism, HoldsForAGuestThatUsesEveryHostCall) {
+  expect_determinism("puppet", usual_spec(), any_command);
+}
+
+TEST(Determinism, HoldsForAGuestWithTimers) {
+  expect_determinism("puppet", usual_spec({"TIMEOUT_NS=300000"}), any_command);
+}
+
+TEST(Determinism, HoldsForPayments) { expect_determinism("payments", usual_spec(), any_payment); }
+
+TEST(Determinism, HoldsForAGuestThatNeverWaits) {
+  expect_determinism("spinner", usual_spec(), any_payment);
+}
+
+TEST(Determinism, HoldsForRust) {
+  expect_determinism("rates", usual_spec({"SOURCE=http://rates.test"}), any_command);
+}
+
+}  // namespace
+}  // namespace tercet::replica

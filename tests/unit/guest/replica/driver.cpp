@@ -1,0 +1,108 @@
+#include "unit/guest/replica/driver.h"
+
+#include <map>
+#include <stdexcept>
+
+#include "common/base/codec.h"
+#include "common/base/files.h"
+
+namespace tercet::replica {
+namespace {
+
+constexpr WallTime kBorn(1'800'000'000s);
+
+template <class T>
+T or_throw(Result<T> result) {
+  if (!result) throw std::runtime_error(result.error().message);
+  return std::move(*result);
+}
+
+}  // namespace
+
+std::shared_ptr<const Program> program_named(const std::string& name) {
+  static std::map<std::string, std::shared_ptr<const Program>> programs;
+  if (!programs.contains(name)) {
+    const char* folder = name == "puppet" ? "tests/unit/guest/replica" : "guests";
+    const Bytes binary = or_throw(read_file(fmt::format(BUILD_FOLDER "/{}/{}.wasm", folder, name)));
+    programs[name] = or_throw(load_program(binary));
+  }
+  return programs[name];
+}
+
+GuestSpec usual_spec(std::vector<std::string> env) {
+  return {.name = "test", .env = std::move(env), .seed = "5eed", .born = kBorn};
+}
+
+std::string uuid_at(VirtualTime time, uint32_t distinction) {
+  const int64_t stamp = (kBorn + time.time_since_epoch()).time_since_epoch() / 1ms;
+  return fmt::format("{:08x}-{:04x}-7abc-9def-{:012x}", stamp >> 16, stamp & 0xffff, distinction);
+}
+
+Driver::Driver(const std::string& guest, GuestSpec spec)
+    : program_(program_named(guest)),
+      spec_(std::move(spec)),
+      replica_(or_throw(Replica::start(program_, spec_))) {}
+
+InputId Driver::deliver(const Input& input) {
+  replica_->deliver(++last_batch_, now_, SharedBytes(encode(input)));
+  return input_id(last_batch_, 0);
+}
+
+void Driver::run_for(Duration span) {
+  now_ += span;
+  ASSERT_TRUE(replica_->run(now_, UINT64_MAX, outputs_));
+}
+
+Received Driver::ask(const Sent& request) {
+  const InputId input = send(request);
+  for (Duration span = 1ms; span < 10s; span *= 2) {
+    run_for(span);
+    if (auto reply = reply_to(input)) return *reply;
+  }
+  throw std::runtime_error("no reply to " + request.target + ". The log: " + log());
+}
+
+std::optional<Received> Driver::reply_to(InputId input) const {
+  std::optional<Received> received;
+  for (const Output& output : outputs_) {
+    if (output.kind != OutputKind::kReply || output.id != input) continue;
+    if (received) throw std::runtime_error("an input was answered twice");
+    const auto [replayed, response] = decode<Reply>(output.payload).value();
+    received = {response.status, Bytes(response.headers), Bytes(response.body), replayed,
+                output.at};
+  }
+  return received;
+}
+
+std::vector<Output> Driver::outputs_of(OutputKind kind) const {
+  std::vector<Output> chosen = outputs_;
+  std::erase_if(chosen, [&](const Output& output) { return output.kind != kind; });
+  return chosen;
+}
+
+std::string Driver::log() const {
+  std::string text;
+  for (const Output& output : outputs_of(OutputKind::kLog)) text += output.payload.view();
+  return text;
+}
+
+Digest Driver::snapshot() {
+  auto [hash, delta] = replica_->snapshot();
+  deltas_.push_back(std::move(delta));
+  return hash;
+}
+
+Digest Driver::restore() {
+  const Digest hash = snapshot();
+  replica_ = or_throw(rebuild(deltas_, hash));
+  return hash;
+}
+
+Result<std::unique_ptr<Replica>> Driver::rebuild(const std::vector<Delta>& deltas,
+                                                 const Digest& hash) const {
+  Restorer restorer(spec_);
+  for (const Delta& delta : deltas) TERCET_TRY(restorer.apply(delta));
+  return restorer.finish(program_, hash);
+}
+
+}  // namespace tercet::replica

@@ -1,0 +1,78 @@
+// Plays the cluster's part towards one replica.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "guest/replica/replica.h"
+
+namespace tercet::replica {
+
+// One of guests/, or "puppet".
+std::shared_ptr<const Program> program_named(const std::string& name);
+
+GuestSpec usual_spec(std::vector<std::string> env = {});
+
+// A UUIDv7 of the time at which a guest of usual_spec() has this virtual time.
+std::string uuid_at(VirtualTime time, uint32_t distinction = 0);
+
+struct Sent {
+  std::string target;
+  std::string body;
+  std::string key;
+  std::string method = "POST";
+  std::string headers;
+
+  Input input() const { return ClientInput{key, {method, target, headers, body}}; }
+};
+
+struct Received {
+  uint16_t status;
+  std::string headers;
+  std::string body;
+  bool replayed;
+  VirtualTime at;
+
+  int64_t number() const { return std::stoll(body); }
+};
+
+class Driver {
+ public:
+  explicit Driver(const std::string& guest, GuestSpec spec = usual_spec());
+
+  // Delivers now, without running.
+  InputId deliver(const Input& input);
+  InputId send(const Sent& request) { return deliver(request.input()); }
+  void run_for(Duration span);
+  // Sends, and runs until the reply. Throws if none comes.
+  Received ask(const Sent& request);
+
+  // Throws if there is more than one.
+  std::optional<Received> reply_to(InputId input) const;
+  std::vector<Output> outputs_of(OutputKind kind) const;
+  std::string log() const;
+
+  Digest snapshot();
+  // Takes a snapshot, and goes on with a replica built from it and the earlier ones.
+  Digest restore();
+  Result<std::unique_ptr<Replica>> rebuild(const std::vector<Delta>& deltas,
+                                           const Digest& hash) const;
+
+  Replica& replica() { return *replica_; }
+  const std::vector<Delta>& deltas() const { return deltas_; }
+  VirtualTime now() const { return now_; }
+
+ private:
+  std::shared_ptr<const Program> program_;
+  GuestSpec spec_;
+  std::unique_ptr<Replica> replica_;
+  VirtualTime now_;
+  Index last_batch_ = 0;
+  std::vector<Output> outputs_;
+  std::vector<Delta> deltas_;
+};
+
+}  // namespace tercet::replica

@@ -1,0 +1,256 @@
+#include <random>
+
+#include "guest/replica/key_table.h"
+#include "guest/replica/memories.h"
+#include "guest/replica/open_requests.h"
+#include "unit/guest/replica/driver.h"
+
+namespace tercet::replica {
+namespace {
+
+GuestSpec remembering(uint32_t keys, Duration lifetime = 24h) {
+  GuestSpec spec = usual_spec();
+  spec.key_limit = keys;
+  spec.key_lifetime = lifetime;
+  return spec;
+}
+
+Received count(Driver& driver, const std::string& key) { return driver.ask({"/count", "", key}); }
+
+TEST(Keys, ARepeatGetsTheFirstReplyAndNeverReachesTheGuest) {
+  Driver driver("puppet");
+  EXPECT_FALSE(count(driver, "a").replayed);
+  driver.restore();
+  const Received repeat = driver.ask({.target = "/count", .key = "a", .headers = "Try: 2\r\n"});
+  EXPECT_TRUE(repeat.replayed);
+  EXPECT_EQ(repeat.body, "1");
+  EXPECT_EQ(count(driver, "").body, "2");
+  EXPECT_EQ(count(driver, "").body, "3");
+}
+
+TEST(Keys, ARepeatWaitsForTheFirstReply) {
+  Driver driver("puppet");
+  const InputId first = driver.send({"/hold", "", "a"});
+  const InputId repeat = driver.send({"/hold", "", "a"});
+  EXPECT_EQ(driver.ask({"/hold", "other", "a"}).status, 422);
+  EXPECT_FALSE(driver.reply_to(repeat));
+  driver.restore();
+  EXPECT_EQ(driver.ask({"/release"}).number(), 1);
+  EXPECT_TRUE(driver.reply_to(repeat).value().replayed);
+  EXPECT_EQ(driver.reply_to(repeat)->body, driver.reply_to(first).value().body);
+}
+
+TEST(Keys, OnlySoManyRepeatsMayWait) {
+  Driver driver("puppet");
+  for (size_t i = 0; i <= OpenRequests::kMaxRepeats; ++i) driver.send({"/hold", "", "a"});
+  EXPECT_EQ(driver.ask({"/hold", "", "a"}).status, 409);
+  driver.ask({"/release"});
+  EXPECT_EQ(driver.outputs_of(OutputKind::kReply).size(), OpenRequests::kMaxRepeats + 3);
+}
+
+TEST(Keys, AnotherRequestWithTheSameKeyIsRefused) {
+  Driver driver("puppet");
+  driver.ask({"/count", "x", "a"});
+  EXPECT_EQ(driver.ask({"/count", "y", "a"}).status, 422);
+  EXPECT_EQ(driver.ask({"/countx", "", "a"}).status, 422);
+  EXPECT_EQ(driver.ask({"/count", "x", "a", "PUT"}).status, 422);
+  EXPECT_EQ(driver.ask({"/count", "x", "a"}).body, "1");
+}
+
+Received count_as(Driver& driver, const std::string& headers) {
+  return driver.ask({.target = "/count", .key = "a", .headers = headers});
+}
+
+TEST(Credentials, AKnownKeyWithOthersIsRefusedAndIsNoNewInput) {
+  for (const std::string name :
+       {"Authorization", "Cookie", "X-API-Key", "apikey", "X-Auth-Token"}) {
+    Driver driver("puppet");
+    count_as(driver, name + ": alice\r\n");
+    driver.restore();
+    for (const std::string& other :
+         {name + ": mallory\r\n", name + ": Alice\r\n", std::string(),
+          name + ": alice\r\n" + name + ": mallory\r\n", std::string("X-Other-Key: alice\r\n")}) {
+      EXPECT_EQ(count_as(driver, other).status, 422) << other;
+    }
+    EXPECT_TRUE(count_as(driver, name + ": alice\r\n").replayed);
+    EXPECT_EQ(count(driver, "").body, "2");
+  }
+}
+
+TEST(Credentials, AStrangerCannotTellWhetherItGuessedTheBody) {
+  Driver driver("puppet");
+  driver.ask({"/count", "x", "a", "POST", "Authorization: alice\r\n"});
+  EXPECT_EQ(driver.ask({"/count", "x", "a"}).body, driver.ask({"/count", "y", "a"}).body);
+}
+
+TEST(Credentials, AStrangerDoesNotWaitForAnUnansweredRequest) {
+  Driver driver("puppet");
+  driver.send({"/hold", "", "a", "POST", "Authorization: alice\r\n"});
+  driver.run_for(1ms);
+  driver.restore();
+  EXPECT_EQ(driver.ask({"/hold", "", "a", "POST", "Authorization: mallory\r\n"}).status, 422);
+  EXPECT_EQ(driver.ask({"/release"}).number(), 1);
+}
+
+TEST(Credentials, AnHonestRetryMayChangeAllElse) {
+  Driver driver("puppet");
+  count_as(driver,
+           "Authorization: alice\r\nCookie: a=1; b=2\r\nIdempotency-Key: a\r\n"
+           "Traceparent: 1\r\nX-Auth-Signature: 1\r\n");
+  EXPECT_TRUE(count_as(driver,
+                       "X-Auth-Signature: 2\r\ncookie: b=2\r\ncookie: a=1\r\nX-Request-Id: 2\r\n"
+                       "Idempotency-Key: \"a\"\r\nAUTHORIZATION: alice\r\n")
+                  .replayed);
+}
+
+TEST(Credentials, ADeploymentMayAddAndIgnoreHeaders) {
+  GuestSpec spec = usual_spec();
+  spec.credential_headers = {"x-merchant"};
+  spec.ignored_headers = {"authorization"};
+  Driver driver("puppet", spec);
+  count_as(driver, "X-Merchant: alice\r\nAuthorization: signature 1\r\n");
+  EXPECT_TRUE(count_as(driver, "X-Merchant: alice\r\nAuthorization: signature 2\r\n").replayed);
+  EXPECT_EQ(count_as(driver, "X-Merchant: mallory\r\nAuthorization: signature 1\r\n").status, 422);
+}
+
+TEST(Keys, ExactlyTheLastSoManyAreRemembered) {
+  Driver driver("puppet", remembering(3));
+  for (const char* key : {"a", "b", "c", "d"}) count(driver, key);
+  EXPECT_TRUE(count(driver, "b").replayed);
+  EXPECT_EQ(count(driver, "a").body, "5");
+}
+
+TEST(Keys, ExpireAndMayThenBeUsedAgain) {
+  Driver driver("puppet", remembering(100, 10s));
+  for (const char* key : {"a", "b", "c", "d"}) count(driver, key);
+  driver.run_for(9s);
+  EXPECT_TRUE(count(driver, "d").replayed);
+  driver.run_for(1s);
+  EXPECT_EQ(count(driver, "d").body, "5");
+  count(driver, "sweeps the first d away");
+  EXPECT_EQ(count(driver, "d").body, "5");
+}
+
+TEST(Keys, LargeRepliesPushOlderKeysOut) {
+  Driver driver("puppet", remembering(100));
+  std::vector<std::string> bodies;
+  for (int i = 0; i < 20; ++i) {
+    bodies.push_back(driver.ask({"/large/1000000", "", std::to_string(i)}).body);
+  }
+  driver.restore();
+  for (int i = 4; i < 20; ++i) {
+    EXPECT_TRUE(driver.ask({"/large/1000000", "", std::to_string(i)}).body == bodies[i]) << i;
+  }
+  EXPECT_FALSE(driver.ask({"/large/1000000", "", "3"}).replayed);
+}
+
+TEST(Uuids, AreToldFromOtherKeys) {
+  EXPECT_EQ(stamp_of("017f22e2-79b0-7cc3-98c4-dc0c0c07398f"), 0x017f22e279b0);
+  EXPECT_EQ(stamp_of("017F22E2-79B0-7CC3-B8C4-DC0C0C07398F"), 0x017f22e279b0);
+  EXPECT_EQ(stamp_of("017f22e2-79b0-4cc3-98c4-dc0c0c07398f"), kNoStamp);
+  EXPECT_EQ(stamp_of("017f22e2-79b0-7cc3-c8c4-dc0c0c07398f"), kNoStamp);
+  EXPECT_EQ(stamp_of("017f22e2-79b0-7cc3-98c4-dc0c0c07398g"), kNoStamp);
+  EXPECT_EQ(stamp_of("017f22e2"), kNoStamp);
+}
+
+TEST(Uuids, AreGoneOnceForgotten) {
+  Driver driver("puppet", remembering(2));
+  const std::string first = uuid_at(driver.now());
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(count(driver, uuid_at(driver.now())).status, 200);
+  driver.restore();
+  EXPECT_EQ(count(driver, first).status, 410);
+}
+
+TEST(Uuids, AreGoneOnceOlderThanTheLifetime) {
+  Driver driver("puppet", remembering(100, 10s));
+  const std::string ahead = uuid_at(VirtualTime(1min));
+  EXPECT_EQ(count(driver, ahead).status, 200);
+  driver.run_for(11s);
+  EXPECT_EQ(count(driver, ahead).status, 410);
+  EXPECT_EQ(count(driver, uuid_at(VirtualTime(0s))).status, 410);
+  EXPECT_EQ(count(driver, uuid_at(VirtualTime(2s))).status, 200);
+}
+
+TEST(Uuids, FromAFastClockNeitherLockOthersOutNorCountTwice) {
+  Driver driver("puppet", remembering(2));
+  const std::string ahead = uuid_at(VirtualTime(4min), 1);
+  EXPECT_EQ(count(driver, ahead).status, 200);
+  EXPECT_EQ(count(driver, uuid_at(VirtualTime(1000h))).status, 400);
+  for (int minute = 0; minute < 12; ++minute) {
+    for (int i = 0; i < 3; ++i) EXPECT_EQ(count(driver, uuid_at(driver.now())).status, 200);
+    EXPECT_EQ(count(driver, ahead).status, 410);
+    driver.run_for(1min);
+    driver.restore();
+  }
+}
+
+TEST(Uuids, ForgottenUnderAWrongCalendarNeitherLockOthersOutNorCountTwice) {
+  Driver driver("puppet", remembering(2));
+  const WallTime born = usual_spec().born;
+  const std::string early = uuid_at(driver.now());
+  EXPECT_EQ(count(driver, early).status, 200);
+
+  driver.replica().set_clocks({born + 48h});
+  std::vector<std::string> ahead;
+  for (size_t i = 0; i < 2 * StampSpans::kMaxSpans; ++i) {
+    EXPECT_EQ(count(driver, ahead.emplace_back(uuid_at(driver.now() + 48h))).status, 200);
+    driver.run_for(2s);
+  }
+
+  driver.replica().set_clocks({born});
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(count(driver, uuid_at(driver.now())).status, 200);
+  EXPECT_EQ(count(driver, early).status, 410);
+  driver.restore();
+  driver.run_for(48h - 1min);
+  for (const std::string& key : ahead) EXPECT_EQ(count(driver, key).status, 410);
+}
+
+TEST(Uuids, AreNeverNewTwiceWhateverTheCalendarDoes) {
+  const GuestSpec spec = remembering(50, 2s);
+  const Memories memories = Memories::reserve(spec).value();
+  KeyTable table(spec, *memories.keys, {});
+  const KeyHasher hasher(spec);
+  std::mt19937 random(testing::UnitTest::GetInstance()->random_seed());
+  std::vector<Key> used;
+  VirtualTime now;
+  Duration error{};
+  Bytes response;
+  for (uint32_t i = 0; i < 20'000; ++i) {
+    now += 1us * (random() % 2000);
+    if (random() % 50 == 0) {
+      error = 1s * (random() % 2000) - 1000s;
+      table.set_clocks({spec.born + error});
+    }
+    const Key key = hasher({.key = uuid_at(now + error, i)});
+    if (table.find(key, now, response) == KeyTable::Finding::kNew) {
+      table.remember(key, now, "done");
+      used.push_back(key);
+    }
+    ASSERT_NE(table.find(used[random() % used.size()], now, response), KeyTable::Finding::kNew);
+  }
+}
+
+TEST(Uuids, AreNeverNewTwiceWhateverTheClientsClocks) {
+  const GuestSpec spec = remembering(50, 2s);
+  const Memories memories = Memories::reserve(spec).value();
+  KeyTable table(spec, *memories.keys, {});
+  const KeyHasher hasher(spec);
+  std::mt19937 random(testing::UnitTest::GetInstance()->random_seed());
+  std::vector<Key> used;
+  VirtualTime now;
+  Bytes response;
+  for (uint32_t i = 0; i < 20'000; ++i) {
+    now += 1us * (random() % 1000 == 0 ? 3'000'000 : random() % 2000);
+    const Key key = hasher({.key = uuid_at(now + 1ms * (random() % 400'000) - 10s, i)});
+    if (table.find(key, now, response) == KeyTable::Finding::kNew) {
+      table.remember(key, now, "done");
+      used.push_back(key);
+    }
+    if (used.empty()) continue;
+    ASSERT_NE(table.find(used[random() % used.size()], now, response), KeyTable::Finding::kNew);
+  }
+  EXPECT_EQ(table.state().forgotten.listed.size(), ForgottenKeys::kMaxListed);
+}
+
+}  // namespace
+}  // namespace tercet::replica

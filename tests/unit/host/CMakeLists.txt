@@ -1,3 +1,0 @@
-tercet_unit_test(host tercet::host tercet::fakes)
-add_dependencies(host_test guests)
-target_compile_definitions(host_test PRIVATE BUILD_FOLDER="${PROJECT_BINARY_DIR}")

@@ -1,0 +1,1 @@
+tercet_unit_test(storage tercet::host::storage tercet::fakes)

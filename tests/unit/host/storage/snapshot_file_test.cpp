@@ -1,0 +1,159 @@
+#include "host/storage/snapshot_file.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "sim/fakes/disk.h"
+
+namespace tercet::storage {
+namespace {
+
+constexpr GuestId kGuest{7};
+
+struct State {
+  void apply(const Delta& delta) {
+    if (!delta.core.empty()) core = delta.core;
+    for (size_t at = 0; at < delta.pages.size(); ++at) {
+      pages[delta.pages[at]] = delta.data.substr(at * kPageSize, kPageSize);
+    }
+  }
+  bool operator==(const State&) const = default;
+
+  Bytes core;
+  std::map<PageId, Bytes> pages;
+};
+
+Delta make_delta(char mark, PageId first, PageId count) {
+  Delta delta{.core = Bytes(100, mark)};
+  for (PageId page = first; page < first + count; ++page) {
+    delta.pages.push_back(page);
+    delta.data += Bytes(kPageSize - 1, mark) + static_cast<char>(page);
+  }
+  return delta;
+}
+
+Result<State> read_all(SnapshotReader& reader) {
+  State state;
+  while (true) {
+    const auto piece = reader.next();
+    TERCET_TRY(piece);
+    if (!*piece) return state;
+    EXPECT_LE((*piece)->data.size(), 1 << 20);
+    for (const PageId page : (*piece)->pages) EXPECT_FALSE(state.pages.contains(page));
+    state.apply(**piece);
+  }
+}
+
+class SnapshotFileTest : public testing::Test {
+ protected:
+  void advance(const Delta& delta) {
+    ASSERT_TRUE(file->advance({file->checkpoint().index + 1}, {&delta, 1}));
+    state.apply(delta);
+  }
+  void reopen() { file = SnapshotFile::open(disk, kGuest).value(); }
+  bool holds_state() { return read_all(*file->read()).value() == state; }
+
+  sim::FakeDisk disk;
+  std::unique_ptr<SnapshotFile> file = SnapshotFile::open(disk, kGuest).value();
+  State state;
+};
+
+TEST_F(SnapshotFileTest, BeginsAtGenesis) {
+  EXPECT_TRUE(file->checkpoint().is_genesis());
+  EXPECT_TRUE(holds_state());
+}
+
+TEST_F(SnapshotFileTest, GivesEachPageOnceInItsNewestForm) {
+  advance(make_delta('a', 0, 600));
+  advance(make_delta('b', 250, 20));
+  EXPECT_TRUE(holds_state());
+  disk.lose_power();
+  reopen();
+  EXPECT_EQ(file->checkpoint().index, 3);
+  EXPECT_TRUE(holds_state());
+}
+
+TEST_F(SnapshotFileTest, StaysInProportionToTheStateAndReadersKeepTheirCheckpoint) {
+  advance(make_delta('a', 0, 100));
+  const State first = state;
+  const auto reader = file->read();
+  for (char mark = 'b'; mark <= 'z'; ++mark) {
+    advance(make_delta(mark, mark % 3 * 20, 40));
+    EXPECT_LE(disk.bytes_used(), 3 * 100 * kPageSize);
+  }
+  EXPECT_TRUE(holds_state());
+  ASSERT_TRUE(SnapshotFile::remove(disk, kGuest));
+  EXPECT_TRUE(read_all(*reader).value() == first);
+}
+
+TEST_F(SnapshotFileTest, ADamagedPageIsAnErrorEvenAfterARewrite) {
+  advance(make_delta('a', 0, 1));
+  sim::FakeDisk::Image image = disk.image();
+  image.begin()->second[2000] ^= 1;
+  disk.restore(image);
+  reopen();
+  for (char mark = 'b'; mark <= 'k'; ++mark) advance(make_delta(mark, 1, 50));
+  EXPECT_FALSE(read_all(*file->read()));
+}
+
+TEST_F(SnapshotFileTest, TheOldFileStandsUntilAWriterFinishes) {
+  advance(make_delta('a', 0, 3));
+  const auto writer = SnapshotWriter::create(disk, kGuest).value();
+  ASSERT_TRUE(writer->add(make_delta('b', 5, 2)));
+  reopen();
+  EXPECT_TRUE(holds_state());
+
+  writer->finish({9}).value();
+  disk.lose_power();
+  reopen();
+  state = {};
+  state.apply(make_delta('b', 5, 2));
+  EXPECT_EQ(file->checkpoint().index, 9);
+  EXPECT_TRUE(holds_state());
+}
+
+TEST_F(SnapshotFileTest, UnfinishedFilesAreListedAndRemoved) {
+  SnapshotWriter::create(disk, {8}).value();
+  EXPECT_THAT(SnapshotFile::list(disk).value(), testing::ElementsAre(kGuest, GuestId{8}));
+  ASSERT_TRUE(SnapshotFile::remove(disk, {8}));
+  EXPECT_THAT(SnapshotFile::list(disk).value(), testing::ElementsAre(kGuest));
+}
+
+TEST_F(SnapshotFileTest, AnotherFormatVersionIsAClearError) {
+  Bytes future;
+  append_preamble(future, {"TercetSn", 99}, kGuest.value, 0);
+  disk.restore({{"snapshot-0000000000000007", future}});
+  const auto opened = SnapshotFile::open(disk, kGuest);
+  ASSERT_FALSE(opened);
+  EXPECT_THAT(opened.error().message, testing::HasSubstr("format version 99"));
+}
+
+TEST(SnapshotCrashTest, ACheckpointThatWasStoredOrOnceFoundIsNeverLost) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    sim::Random random(seed);
+    sim::FakeDisk disk(random.fork());
+    Index index = 1;
+    State state;
+    Delta unsure;
+
+    for (int life = 0; life < 10; ++life) {
+      disk.fail_after(random.below(30));
+      const auto file = SnapshotFile::open(disk, kGuest);
+      if (file) {
+        if ((*file)->checkpoint().index == index + 1) ++index, state.apply(unsure);
+        ASSERT_EQ((*file)->checkpoint().index, index) << "seed " << seed;
+        ASSERT_TRUE(read_all(*(*file)->read()).value() == state) << "seed " << seed;
+      }
+      while (file) {
+        unsure = make_delta(random.next(), random.below(10), random.below(30));
+        if (!(*file)->advance({index + 1}, {&unsure, 1})) break;
+        ++index, state.apply(unsure);
+      }
+      if (random.percent(50)) disk.lose_power();
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tercet::storage

@@ -1,1 +1,0 @@
-tercet_unit_test(http tercet::http)

@@ -1,0 +1,1 @@
+tercet_unit_test(etcd tercet::platform::etcd)

@@ -1,0 +1,170 @@
+#include "platform/http/client.h"
+
+#include <sys/resource.h>
+#include <sys/socket.h>
+
+#include <deque>
+
+#include "platform/http/server.h"
+#include "platform/net/acceptor.h"
+#include "platform/net/credentials.h"
+#include "platform/net/tcp_stream.h"
+#include "support/loop_test.h"
+#include "support/temporary_folder.h"
+
+namespace tercet::http {
+namespace {
+
+using testing::HasSubstr;
+
+class ClientTest : public test::LoopTest {
+ protected:
+  // Echoes bodies, and never answers /never.
+  std::string echo_server(std::shared_ptr<net::Tls> tls = nullptr) {
+    server = *Server::listen(loop, test::kAnyPort, {.tls = tls},
+                             [](const Request& request, Responder responder) {
+                               if (request.target != "/never")
+                                 responder.send({.status = 200, .body = request.body});
+                             });
+    return (tls ? "https://" : "http://") + server->address();
+  }
+
+  // Says `words` to whoever connects.
+  std::string scripted_server(Bytes words, bool then_close) {
+    acceptor = *net::Acceptor::open(loop, test::kAnyPort, {}, [=, this](auto stream) {
+      peers.emplace_back(std::move(stream)).stream->write(words);
+      if (then_close) peers.back().stream->finish();
+    });
+    return "http://" + acceptor->address();
+  }
+
+  // The body, or "error: " and the reason.
+  Bytes ask(Client& client, const Request& request, Duration timeout = 30s) {
+    std::optional<Bytes> outcome;
+    client.send(request, timeout, [&](const Result<Response>& response) {
+      outcome = response ? Bytes(response->body) : "error: " + response.error().message;
+    });
+    EXPECT_FALSE(outcome);
+    EXPECT_TRUE(eventually([&] { return outcome.has_value(); }));
+    return outcome.value_or("");
+  }
+
+  std::unique_ptr<Server> server;
+  std::unique_ptr<net::Acceptor> acceptor;
+  std::deque<test::RawPeer> peers;
+};
+
+TEST_F(ClientTest, EachOfManyRequestsGetsItsOwnResponseOverFewConnections) {
+  const std::string url = echo_server();
+  Client client(loop, {.connections = 3, .pipeline = 4});
+  int answered = 0;
+  for (int number = 0; number < 1000; ++number) {
+    const Bytes body = loop.random_bytes(number % 100 == 0 ? 500'000 : number);
+    const bool head = number % 7 == 0;
+    client.send({head ? "HEAD" : "POST", url, {}, body}, 30s,
+                [&, body, head](const auto& response) {
+                  EXPECT_TRUE(response && response->body == (head ? "" : body));
+                  ++answered;
+                });
+  }
+  ASSERT_TRUE(eventually([&] { return answered == 1000; }));
+  EXPECT_EQ(server->counters().accepted, 3);
+}
+
+TEST_F(ClientTest, ATimeoutFreesTheConnectionForTheNextRequest) {
+  const std::string url = echo_server();
+  Client client(loop, {.connections = 1});
+  EXPECT_EQ(ask(client, {"GET", url + "/never"}, 20ms), "error: no response in time");
+  EXPECT_EQ(ask(client, {"POST", url, {}, "next"}), "next");
+}
+
+TEST_F(ClientTest, OnlySoManyRequestsMayWait) {
+  const std::string url = echo_server() + "/never";
+  Client client(loop, {.connections = 1, .waiting = 1});
+  for (int held = 0; held < 2; ++held)
+    client.send({"GET", url}, 60s, [](const auto&) { ADD_FAILURE(); });
+  EXPECT_THAT(ask(client, {"GET", url}), HasSubstr("too many"));
+}
+
+TEST_F(ClientTest, EveryWayOfEndingABodyIsUnderstood) {
+  for (const char* words :
+       {"HTTP/1.0 200 OK\r\n\r\nbody",
+        "HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.1 200 OK\r\nContent-Length: 4\r\n\r\nbody",
+        "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nb\r\n3\r\nody\r\n0\r\n\r\n"}) {
+    Client client(loop);
+    EXPECT_EQ(ask(client, {"GET", scripted_server(words, true)}), "body");
+  }
+}
+
+TEST_F(ClientTest, ABrokenOrOversizedResponseIsAnError) {
+  for (const char* words : {"", "nonsense", "HTTP/1.1 200 OK\r\nContent-Length: 4\r\n\r\nbo",
+                            "HTTP/1.0 200 OK\r\n\r\nfar too long"}) {
+    Client client(loop, {.body = 8});
+    EXPECT_THAT(ask(client, {"GET", scripted_server(words, true)}), HasSubstr("error: ")) << words;
+  }
+  Client client(loop);
+  EXPECT_THAT(ask(client, {"GET", "gopher://x"}), HasSubstr("not an origin"));
+}
+
+TEST_F(ClientTest, AClientMayBeDestroyedInsideItsCallback) {
+  const std::string url = echo_server();
+  auto client = std::make_unique<Client>(loop, Client::Options{.connections = 1, .pipeline = 8});
+  int calls = 0;
+  for (int request = 0; request < 3; ++request) {
+    client->send({"GET", url}, 30s, [&](const auto&) {
+      client.reset();
+      ++calls;
+    });
+  }
+  ASSERT_TRUE(eventually([&] { return !client && server->counters().connections == 0; }));
+  EXPECT_EQ(calls, 1);
+}
+
+TEST_F(ClientTest, ADownloadYieldsPiecesAsTheyCome) {
+  const std::string url =
+      scripted_server("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n3\r\none\r\n", false);
+  Client client(loop);
+  Bytes story;
+  const auto download = client.download(
+      {"GET", url}, {[&](uint16_t status, ByteView) { story += std::to_string(status); },
+                     [&](ByteView piece) { story += piece; },
+                     [&](const Result<>& end) { story += end ? "." : "!"; }});
+  ASSERT_TRUE(eventually([&] { return story == "200one"; }));
+  peers[0].stream->write("3\r\ntwo\r\n0\r\n\r\n");
+  EXPECT_TRUE(eventually([&] { return story == "200onetwo."; }));
+}
+
+TEST_F(ClientTest, TlsChecksTheAuthorityTheHostAndTheClient) {
+  const test::TemporaryFolder folder;
+  const net::TlsFiles own = *net::issue_certificate(folder.path(), "own", {"127.0.0.1"});
+  const std::string url = echo_server(*net::Tls::for_server(own));
+  const Bytes body = loop.random_bytes(1 << 20);
+
+  Client known(loop, {.tls = *net::Tls::for_client(own)});
+  EXPECT_TRUE(ask(known, {"POST", url, {}, body}) == body);
+  EXPECT_THAT(ask(known, {"GET", "https://localhost" + url.substr(url.rfind(':'))}),
+              HasSubstr("mismatch"));
+  Client anonymous(loop, {.tls = *net::Tls::for_client({own.authority})});
+  EXPECT_THAT(ask(anonymous, {"GET", url}), HasSubstr("error: "));
+  Client untrusting(loop);
+  EXPECT_THAT(ask(untrusting, {"GET", url}), HasSubstr("certificate"));
+
+  const net::TlsFiles other = *net::issue_certificate(folder.path(), "other", {"127.0.0.2"});
+  EXPECT_THAT(ask(known, {"GET", echo_server(*net::Tls::for_server(other))}),
+              HasSubstr("mismatch"));
+}
+
+TEST(Fetch, FailsCleanlyWhenOtherSocketsHaveTakenAllThatTheyMay) {
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit few{512, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &few);
+  std::vector<net::Descriptor> sockets;
+  while (sockets.emplace_back(net::open_socket(AF_INET))) continue;
+  // A loop raises the limit again, but only once it has its own descriptors.
+  EXPECT_FALSE(fetch({"GET", "http://127.0.0.1:1"}, 10s));
+  setrlimit(RLIMIT_NOFILE, &usual);
+}
+
+}  // namespace
+}  // namespace tercet::http

@@ -1,0 +1,87 @@
+#include "platform/net/poller.h"
+
+#include <gtest/gtest.h>
+#include <sys/eventfd.h>
+
+#include <deque>
+#include <functional>
+#include <thread>
+
+namespace tercet::net {
+namespace {
+
+// A descriptor that is readable for ever.
+struct Busy final : Poller::Watcher {
+  Busy(Poller& poller, Party party, std::function<void()> work)
+      : work(std::move(work)), watch(poller, descriptor.get(), *this, party) {
+    watch.want(true, false);
+  }
+  void on_ready(bool, bool) override {
+    watch.rearm();
+    work();
+  }
+
+  std::function<void()> work;
+  Descriptor descriptor{eventfd(1, 0)};
+  Poller::Watch watch;
+};
+
+TEST(PollerTest, ASocketDoesNotQueueBehindAnotherPartysCrowd) {
+  for (const Party party : {Party::kUrgent, Party::kUnidentified, party_of(GuestId{2})}) {
+    Poller poller;
+    std::deque<Busy> sockets;
+    int crowd = 0, alone = 0;
+    while (sockets.size() < 500) {
+      sockets.emplace_back(poller, party_of(GuestId{1}), [&] {
+        ++crowd;
+        std::this_thread::sleep_for(100us);
+      });
+    }
+    sockets.emplace_back(poller, party, [&] { ++alone; });
+    while (crowd < 400) poller.wait(RealTime::max());
+    EXPECT_GE(alone, 30);
+  }
+}
+
+TEST(PollerTest, WhatComesWhileASocketWaitsOrAfterItsTurnIsReported) {
+  Poller poller;
+  std::deque<Busy> sockets;
+  while (sockets.size() < 20)
+    sockets.emplace_back(poller, Party::kOrdinary, [] { std::this_thread::sleep_for(1ms); });
+
+  struct Counter final : Poller::Watcher {
+    void on_ready(bool, bool) override {
+      if (eventfd_t count; eventfd_read(descriptor.get(), &count) == 0) heard += count;
+    }
+    Descriptor descriptor{eventfd(0, EFD_NONBLOCK)};
+    uint64_t heard = 0;
+  } counter;
+  Poller::Watch watch(poller, counter.descriptor.get(), counter);
+  watch.want(true, false);
+  for (int rung = 0; rung < 50; ++rung) {
+    eventfd_write(counter.descriptor.get(), 1);
+    poller.wait(RealTime{});
+  }
+  for (int turn = 0; turn < 50; ++turn) poller.wait(RealTime{});
+  EXPECT_EQ(counter.heard, 50);
+}
+
+TEST(PollerTest, SlowSocketsYieldToADeadlineAndEachStillHasItsTurn) {
+  Poller poller;
+  std::deque<Busy> sockets;
+  std::vector<size_t> served;
+  while (sockets.size() < 3) {
+    sockets.emplace_back(poller, Party::kOrdinary, [&, number = sockets.size()] {
+      served.push_back(number);
+      std::this_thread::sleep_for(1ms);
+    });
+  }
+  poller.wait(RealTime{});
+  EXPECT_EQ(served.size(), 1);
+  sockets.pop_back();
+  while (served.size() < 3) poller.wait(RealTime{});
+  EXPECT_EQ(served, (std::vector<size_t>{0, 1, 0}));
+}
+
+}  // namespace
+}  // namespace tercet::net

@@ -1,1 +1,0 @@
-tercet_unit_test(record tercet::record)

@@ -1,1 +1,0 @@
-tercet_unit_test(storage tercet::storage tercet::fakes)

@@ -1,0 +1,1 @@
+tercet_unit_test(bench tercet::tools::lab::bench)
