@@ -35,7 +35,7 @@ double cpu_seconds(int whose) {
 Run run_ours(const std::string& path) {
   const double start = cpu_seconds(RUSAGE_SELF);
   const Module module = Module::load(read_file(path).value()).value();
-  const auto memory = state::PagedMemory::reserve(128 << 20, 0, state::PageHasher("")).value();
+  const auto memory = memory::PagedMemory::reserve(128 << 20, 0, memory::PageHasher("")).value();
   Instance instance = Instance::create(module, *memory).value();
   instance.begin_call(module.find_export("run", ExternalKind::kFunction).value());
   for (Stop stop; (stop = instance.run(instance.instructions() + kSlice)) != Stop::kReturned;) {

@@ -3,7 +3,7 @@
 #include "cluster/membership/messages.h"
 #include "common/base/check.h"
 #include "protocol/core/frame.h"
-#include "protocol/follower/seat_log.h"
+#include "protocol/follower/log_record.h"
 
 namespace tercet::protocol {
 namespace {
@@ -27,8 +27,9 @@ void fuzz(const SharedBytes& bytes) {
   if (const Result<Hello> hello = decode_hello(bytes.view())) check_round_trip(*hello);
   read_as_any_of<Delta, LogRecord, cluster::ToController, cluster::FromController>(bytes);
   if (const auto frame = open_frame(bytes)) {
-    std::ignore = read_messages<ToSeat>(frame->second, check_round_trip<Addressed<ToSeat>>);
-    std::ignore = read_messages<ToGateway>(frame->second, check_round_trip<Addressed<ToGateway>>);
+    std::ignore = read_messages<ToFollower>(frame->second, check_round_trip<Addressed<ToFollower>>);
+    std::ignore =
+        read_messages<ToSequencer>(frame->second, check_round_trip<Addressed<ToSequencer>>);
   }
 }
 

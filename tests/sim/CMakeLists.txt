@@ -12,7 +12,7 @@ add_dependencies(simulate tally_wasm)
 add_dependencies(tests simulate)
 
 add_test(NAME sim.seeds COMMAND simulate --seeds 2000 --probes)
-foreach(story noisy-neighbour-calls newcomer-stalls newcomers-unreachable
+foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
               wrong-calendar all-calendars-wrong etcd-restored)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
 endforeach()

@@ -6,7 +6,7 @@
 
 namespace tercet::sim {
 
-using namespace record;
+using namespace trace;
 
 void Admissions::observe(const Machine& machine, GuestId guest, const Event& event) {
   const Instant now = scheduler_.now();
@@ -16,7 +16,7 @@ void Admissions::observe(const Machine& machine, GuestId guest, const Event& eve
       [&](const Restarted& restarted) { note_progress(machine, guest, restarted.from - 1); },
       [&](const Seated& seated) {
         if (seated.epoch != reign.epoch) reign = {seated.epoch};
-        if (seated.newcomer) reign.away_since.try_emplace(*seated.newcomer, now);
+        if (seated.learner) reign.away_since.try_emplace(*seated.learner, now);
       },
       [&](const Released& released) {
         if (released.output.kind != OutputKind::kReply) return;

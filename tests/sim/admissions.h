@@ -13,7 +13,7 @@ class Admissions {
   Admissions(const Scheduler& scheduler, const Narration& narration)
       : scheduler_(scheduler), narration_(narration) {}
 
-  void observe(const Machine& machine, GuestId guest, const record::Event& event);
+  void observe(const Machine& machine, GuestId guest, const trace::Event& event);
 
  private:
   // One gateway's epoch.

@@ -13,8 +13,8 @@ constexpr uint16_t kFirstStatus = 200;
 
 }  // namespace
 
-void CallAttempts::observe(const std::string& gateway, GuestId guest, const record::Event& event) {
-  if (const auto* seated = std::get_if<record::Seated>(&event)) {
+void CallAttempts::observe(const std::string& gateway, GuestId guest, const trace::Event& event) {
+  if (const auto* seated = std::get_if<trace::Seated>(&event)) {
     epochs_[{gateway, guest}] = seated->epoch;
   }
 }

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "common/model/record.h"
+#include "common/model/trace.h"
 #include "sim/narration.h"
 
 namespace tercet::sim {
@@ -16,7 +16,7 @@ class CallAttempts {
  public:
   explicit CallAttempts(const Narration& narration) : narration_(narration) {}
 
-  void observe(const std::string& gateway, GuestId guest, const record::Event& event);
+  void observe(const std::string& gateway, GuestId guest, const trace::Event& event);
   // Returns the status with which to answer it.
   uint16_t note_attempt(const std::string& gateway, GuestId guest, uint64_t number);
 

@@ -12,7 +12,7 @@ using cluster::GuestRecord;
 std::vector<HostId> members_of(const Assignment& assignment) {
   std::vector<HostId> members;
   for (const Member& seat : assignment.seats) members.push_back(seat.host);
-  if (assignment.newcomer) members.push_back(assignment.newcomer->member.host);
+  if (assignment.learner) members.push_back(assignment.learner->member.host);
   return members;
 }
 
@@ -91,7 +91,7 @@ void Census::check_spread(const GuestRecord& record) {
     crowded_.insert(guest);
   } else if (labels.size() < 3 && !crowded_.contains(guest)) {
     narration_.violation("the seats of guest {} are on {} machines", guest, labels.size());
-  } else if (labels.size() == 3 && !record.assignment.newcomer) {
+  } else if (labels.size() == 3 && !record.assignment.learner) {
     crowded_.erase(guest);
   }
 }
@@ -111,7 +111,7 @@ void Census::check_change(const GuestRecord& before, const GuestRecord& after) {
   bool swapped = false;
   for (const Member& seat : to.seats) {
     if (std::ranges::count(from.seats, seat.host, &Member::host) > 0) continue;
-    if (!from.newcomer || from.newcomer->member.host != seat.host) {
+    if (!from.learner || from.learner->member.host != seat.host) {
       narration_.violation("{} got a seat of guest {} without being built", seat.host, guest);
     }
     swapped = true;
@@ -127,8 +127,8 @@ void Census::check_placement() {
     std::vector<HostId> members = members_of(record.assignment);
     for (const Member& seat : record.assignment.seats) {
       if (!seat.is_vacated()) continue;
-      if (!record.assignment.newcomer || record.assignment.newcomer->replaces != seat.host) {
-        narration_.violation("guest {} has vacated {} with no newcomer for it", guest, seat.host);
+      if (!record.assignment.learner || record.assignment.learner->replaces != seat.host) {
+        narration_.violation("guest {} has vacated {} with no learner for it", guest, seat.host);
       }
       std::erase(members, seat.host);
     }

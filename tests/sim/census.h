@@ -11,7 +11,7 @@
 
 namespace tercet::sim {
 
-// The seats, and any newcomer.
+// The seats, and any learner.
 std::vector<HostId> members_of(const Assignment& assignment);
 
 class Census {

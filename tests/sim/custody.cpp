@@ -46,8 +46,8 @@ void Custody::note_damage(const Machine& host, Toll toll) {
 }
 
 // A replica has caught up when it has answered a batch that was sealed after the damage.
-void Custody::observe(const Machine& machine, GuestId guest, const record::Event& event) {
-  if (const auto* sealed = std::get_if<record::Sealed>(&event)) {
+void Custody::observe(const Machine& machine, GuestId guest, const trace::Event& event) {
+  if (const auto* sealed = std::get_if<trace::Sealed>(&event)) {
     sealed_[{guest, sealed->batch}] = scheduler_.now();
   }
 
@@ -55,20 +55,20 @@ void Custody::observe(const Machine& machine, GuestId guest, const record::Event
   if (found == damages_.end()) return;
   Damage& damage = found->second;
   if (damage.mended || machine.lives == damage.life) return;
-  const auto note_proposal = [&](record::EntryId batch) {
+  const auto note_proposal = [&](trace::EntryId batch) {
     const cluster::GuestRecord* record = census_.find(guest);
     if (record && batch.epoch == record->assignment.epoch &&
         sealed_[{guest, batch}] > damage.when && !damage.first_new_batch) {
       damage.first_new_batch = batch.index;
     }
   };
-  if (const auto* proposed = std::get_if<record::Proposed>(&event)) {
+  if (const auto* proposed = std::get_if<trace::Proposed>(&event)) {
     note_proposal(proposed->batch);
-  } else if (std::holds_alternative<record::Offered>(event)) {
+  } else if (std::holds_alternative<trace::Offered>(event)) {
     damage.has_offered = true;
-  } else if (const auto* logged = std::get_if<record::Logged>(&event)) {
+  } else if (const auto* logged = std::get_if<trace::Logged>(&event)) {
     if (damage.has_offered) note_proposal(logged->batch);
-  } else if (const auto* produced = std::get_if<record::Produced>(&event)) {
+  } else if (const auto* produced = std::get_if<trace::Produced>(&event)) {
     if (produced->kind == OutputKind::kReply && damage.first_new_batch &&
         batch_of(produced->id) >= *damage.first_new_batch) {
       damage.mended = scheduler_.now();

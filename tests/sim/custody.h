@@ -23,7 +23,7 @@ class Custody {
   // Its current process, if any, proves nothing: only a later one reads the disk again.
   void note_damage(const Machine& host, Toll toll = Toll::kAtOnce);
 
-  void observe(const Machine& machine, GuestId guest, const record::Event& event);
+  void observe(const Machine& machine, GuestId guest, const trace::Event& event);
 
  private:
   struct Damage {
@@ -48,7 +48,7 @@ class Custody {
   Clients& clients_;
   std::map<Seat, Damage> damages_;
   std::set<std::string> ever_damaged_;
-  std::map<std::pair<GuestId, record::EntryId>, Instant> sealed_;
+  std::map<std::pair<GuestId, trace::EntryId>, Instant> sealed_;
 };
 
 }  // namespace tercet::sim

@@ -60,7 +60,7 @@ std::string show(const T& value) {
 
 }  // namespace
 
-std::string describe(const record::Event& event) { return show(event); }
+std::string describe(const trace::Event& event) { return show(event); }
 std::string describe(const Assignment& assignment) { return show(assignment); }
 std::string describe(const GuestReport& report) { return show(report); }
 
@@ -73,8 +73,8 @@ std::vector<std::string> describe_frame(ByteView frame, bool from_gateway) {
     lines.push_back(fmt::format("guest {} session {}.{} {}", one.guest, one.session.epoch,
                                 one.session.number, show(one.message)));
   };
-  std::ignore = from_gateway ? read_messages<ToSeat>(opened->second, add)
-                             : read_messages<ToGateway>(opened->second, add);
+  std::ignore = from_gateway ? read_messages<ToFollower>(opened->second, add)
+                             : read_messages<ToSequencer>(opened->second, add);
   return lines;
 }
 

@@ -5,11 +5,11 @@
 #include <vector>
 
 #include "common/model/assignment.h"
-#include "common/model/record.h"
+#include "common/model/trace.h"
 
 namespace tercet::sim {
 
-std::string describe(const record::Event& event);
+std::string describe(const trace::Event& event);
 std::string describe(const Assignment& assignment);
 std::string describe(const GuestReport& report);
 // Each message of a frame between a gateway and a host.

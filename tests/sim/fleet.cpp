@@ -37,14 +37,14 @@ Kind& install(Fleet& fleet, Machine& machine, World& world, const Narration& nar
 
 }  // namespace
 
-class Fleet::Witness final : public record::Recorder {
+class Fleet::Source final : public trace::Sink {
  public:
-  Witness(Fleet& fleet, Machine& machine)
-      : testimony_({machine.name, "true"}, now(fleet)), fleet_(fleet), machine_(machine) {}
+  Source(Fleet& fleet, Machine& machine)
+      : trace_({machine.name, "true"}, now(fleet)), fleet_(fleet), machine_(machine) {}
 
-  void record(GuestId guest, const record::Event& event) override {
+  void record(GuestId guest, const trace::Event& event) override {
     if (!machine_.node) return;
-    testimony_.add(now(fleet_), guest, event);
+    trace_.add(now(fleet_), guest, event);
     fleet_.narration_.fold(encode(guest, event));
     if (fleet_.narration_.tracing()) {
       fleet_.narration_.say("{} guest {} {}", machine_.name, guest, describe(event));
@@ -53,15 +53,15 @@ class Fleet::Witness final : public record::Recorder {
   }
 
   // A node that is down does nothing, and that is known too.
-  record::Testimony so_far() {
-    testimony_.extend(now(fleet_));
-    return testimony_;
+  trace::Trace so_far() {
+    trace_.extend(now(fleet_));
+    return trace_;
   }
 
  private:
   static RealTime now(Fleet& fleet) { return RealTime(fleet.world_.scheduler.now()); }
 
-  record::Testimony testimony_;
+  trace::Trace trace_;
   Fleet& fleet_;
   Machine& machine_;
 };
@@ -104,11 +104,11 @@ void Fleet::start(Machine& machine) {
     return install<ControllerNode>(*this, machine, world_, narration_)
         .open(record_of<cluster::ControllerRecord>(machine));
   }
-  Witness& witness = swear_in(machine);
-  machine.role == Role::kHost ? start_host(machine, witness) : start_gateway(machine, witness);
+  Source& source = swear_in(machine);
+  machine.role == Role::kHost ? start_host(machine, source) : start_gateway(machine, source);
 }
 
-void Fleet::start_host(Machine& machine, Witness& witness) {
+void Fleet::start_host(Machine& machine, Source& source) {
   auto self = record_of<cluster::HostRecord>(machine);
   self.slots = kSlots;
   const auto give_up = [this, &machine](const Error& error) {
@@ -121,17 +121,17 @@ void Fleet::start_host(Machine& machine, Witness& witness) {
   host::Host::Options options = plan_.host;
   options.on_failure = give_up;
   const Result<> opened = install<HostNode>(*this, machine, world_, narration_)
-                              .open(machine.disk, self, options, witness);
+                              .open(machine.disk, self, options, source);
   if (opened) return;
   give_up(opened.error());
   kill(machine);
 }
 
-void Fleet::start_gateway(Machine& machine, Witness& witness) {
+void Fleet::start_gateway(Machine& machine, Source& source) {
   gateway::Gateway::Options options = plan_.gateway;
   options.place_call = std::bind_front(std::ref(on_call), std::ref(machine));
   install<GatewayNode>(*this, machine, world_, narration_)
-      .open(record_of<cluster::GatewayRecord>(machine), options, witness);
+      .open(record_of<cluster::GatewayRecord>(machine), options, source);
 }
 
 void Fleet::kill(Machine& machine) {
@@ -151,7 +151,7 @@ void Fleet::cut_power(Machine& machine) {
 void Fleet::leap(Machine& machine, Duration forward, ReleaseRule release) {
   machine.node->process.loop.leap(forward);
   if (machine.role != Role::kGateway || release != ReleaseRule::kScheduled) return;
-  machine.gateway()->gateway().set_recorder(&swear_in(machine));
+  machine.gateway()->gateway().set_trace_sink(&swear_in(machine));
 }
 
 void Fleet::set_calendar_error(const std::string& label, Duration error) {
@@ -163,8 +163,8 @@ void Fleet::set_calendar_error(const std::string& label, Duration error) {
   }
 }
 
-Fleet::Witness& Fleet::swear_in(Machine& machine) {
-  return *witnesses_.emplace_back(std::make_unique<Witness>(*this, machine));
+Fleet::Source& Fleet::swear_in(Machine& machine) {
+  return *sources_.emplace_back(std::make_unique<Source>(*this, machine));
 }
 
 std::vector<Machine*> Fleet::with_role(Role role) {
@@ -187,9 +187,9 @@ Machine* Fleet::leader() {
   return nullptr;
 }
 
-std::vector<record::Testimony> Fleet::testimonies() {
-  std::vector<record::Testimony> all;
-  for (const auto& witness : witnesses_) all.push_back(witness->so_far());
+std::vector<trace::Trace> Fleet::traces() {
+  std::vector<trace::Trace> all;
+  for (const auto& source : sources_) all.push_back(source->so_far());
   return all;
 }
 

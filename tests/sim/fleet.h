@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "platform/trace/testimony.h"
+#include "platform/trace/trace.h"
 #include "sim/nodes.h"
 
 namespace tercet::sim {
@@ -62,24 +62,24 @@ class Fleet {
   const Plan& plan() const { return plan_; }
 
   // One for each process that ever ran, all stamped by the true clock.
-  std::vector<record::Testimony> testimonies();
+  std::vector<trace::Trace> traces();
 
-  std::function<void(Machine&, GuestId, const record::Event&)> on_event;
+  std::function<void(Machine&, GuestId, const trace::Event&)> on_event;
   std::function<void(Machine&, const GuestSpec&, uint64_t number, const Call&,
                      std::function<void(const Response&)>)>
       on_call;
 
  private:
-  class Witness;
+  class Source;
 
-  Witness& swear_in(Machine& machine);
-  void start_host(Machine& machine, Witness& witness);
-  void start_gateway(Machine& machine, Witness& witness);
+  Source& swear_in(Machine& machine);
+  void start_host(Machine& machine, Source& source);
+  void start_gateway(Machine& machine, Source& source);
 
   World& world_;
   Narration& narration_;
   Plan plan_;
-  std::vector<std::unique_ptr<Witness>> witnesses_;
+  std::vector<std::unique_ptr<Source>> sources_;
   std::deque<Machine> machines_;
 };
 

@@ -52,8 +52,8 @@ Nemesis::Nemesis(Simulation& simulation, Duration longest)
   simulation.on_event = std::bind_front(&Nemesis::observe, this);
 }
 
-void Nemesis::observe(Machine& machine, GuestId guest, const record::Event& event) {
-  if (std::holds_alternative<record::Diverged>(event) && !gave_cause_to_diverge_) {
+void Nemesis::observe(Machine& machine, GuestId guest, const trace::Event& event) {
+  if (std::holds_alternative<trace::Diverged>(event) && !gave_cause_to_diverge_) {
     simulation_.narration.violation("a replica of guest {} diverged for no reason", guest);
   }
   if (awaited_event_ != event.index()) return;
@@ -70,7 +70,7 @@ void Nemesis::strike() {
   inflict(fault, choose(fault.aim));
 }
 
-void Nemesis::ambush() { awaited_event_ = random_.below(std::variant_size_v<record::Event>); }
+void Nemesis::ambush() { awaited_event_ = random_.below(std::variant_size_v<trace::Event>); }
 
 void Nemesis::inflict(const Fault& fault, Machine& machine) {
   if (Machine& host = some_host(); random_.percent(30)) backups_[&host] = host.disk.image();

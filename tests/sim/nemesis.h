@@ -52,7 +52,7 @@ class Nemesis {
   };
   static const std::vector<Fault> kFaults;
 
-  void observe(Machine& machine, GuestId guest, const record::Event& event);
+  void observe(Machine& machine, GuestId guest, const trace::Event& event);
   void inflict(const Fault& fault, Machine& machine);
   Machine& choose(Aim aim);
   const cluster::GuestRecord* some_guest();

@@ -12,7 +12,7 @@ Node::Node(World& world, const Narration& narration, const std::string& name)
 }
 
 Result<> HostNode::open(Disk& disk, cluster::HostRecord self, host::Host::Options options,
-                        record::Recorder& recorder) {
+                        trace::Sink& sink) {
   options.id = HostId{self.id};
   options.on_warning = context_.log;
   options.listen = self.address;
@@ -24,18 +24,18 @@ Result<> HostNode::open(Disk& disk, cluster::HostRecord self, host::Host::Option
   auto host = host::Host::open(process.loop, process.network, disk, std::move(options));
   TERCET_TRY(host);
   host_ = std::move(*host);
-  host_->set_recorder(&recorder);
+  host_->set_trace_sink(&sink);
   agent_ = std::make_unique<cluster::HostAgent>(
       context_, std::move(self), std::bind_front(&host::Host::set_residencies, host_.get()));
   return {};
 }
 
 void GatewayNode::open(cluster::GatewayRecord self, gateway::Gateway::Options options,
-                       record::Recorder& recorder) {
+                       trace::Sink& sink) {
   using gateway::Gateway;
   options.on_report = [this](const GuestReport& report) { agent_->report(report); };
   gateway_ = std::make_unique<Gateway>(process.loop, process.network, std::move(options));
-  gateway_->set_recorder(&recorder);
+  gateway_->set_trace_sink(&sink);
   agent_ = std::make_unique<cluster::GatewayAgent>(
       context_, std::move(self),
       cluster::GatewayAgent::Handler{std::bind_front(&Gateway::assign, gateway_.get()),

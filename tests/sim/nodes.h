@@ -38,7 +38,7 @@ class HostNode final : public Node {
   using Node::Node;
 
   Result<> open(Disk& disk, cluster::HostRecord self, host::Host::Options options,
-                record::Recorder& recorder);
+                trace::Sink& sink);
   bool ready() const override { return agent_->ready(); }
   host::Host& host() { return *host_; }
 
@@ -51,8 +51,7 @@ class GatewayNode final : public Node {
  public:
   using Node::Node;
 
-  void open(cluster::GatewayRecord self, gateway::Gateway::Options options,
-            record::Recorder& recorder);
+  void open(cluster::GatewayRecord self, gateway::Gateway::Options options, trace::Sink& sink);
   bool ready() const override { return agent_->ready(); }
   gateway::Gateway& gateway() { return *gateway_; }
   cluster::GatewayAgent& agent() { return *agent_; }

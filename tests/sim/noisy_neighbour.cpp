@@ -31,8 +31,8 @@ void serve_calls(Simulation& run) {
 // A batch that waits for logged proposals has its replies a little later.
 void demand_offers(Simulation& run) {
   if (!has_time_to_spare(run.timing()) || run.timing().delay >= run.timing().tick) return;
-  run.on_event = [&run](Machine&, GuestId, const record::Event& event) {
-    const auto* decided = std::get_if<record::Decided>(&event);
+  run.on_event = [&run](Machine&, GuestId, const trace::Event& event) {
+    const auto* decided = std::get_if<trace::Decided>(&event);
     if (!decided || decided->ahead) return;
     run.narration.violation("two healthy seats did not offer for batch {}", decided->batch.index);
   };

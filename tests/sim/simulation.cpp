@@ -48,15 +48,15 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
         [&] { return census.guests().size() == setup.guests && all_healthy(); });
 }
 
-void Simulation::observe(Machine& machine, GuestId guest, const record::Event& event) {
+void Simulation::observe(Machine& machine, GuestId guest, const trace::Event& event) {
   custody.observe(machine, guest, event);
   admissions_.observe(machine, guest, event);
   clients.call_attempts().observe(machine.name, guest, event);
-  if (const auto* produced = std::get_if<record::Produced>(&event)) {
+  if (const auto* produced = std::get_if<trace::Produced>(&event)) {
     if (produced->kind == OutputKind::kReply) {
       replies_[{guest, machine.name}][produced->id] = produced->payload_checksum;
     }
-  } else if (const auto* released = std::get_if<record::Released>(&event)) {
+  } else if (const auto* released = std::get_if<trace::Released>(&event)) {
     if (released->output.kind == OutputKind::kReply) last_released_[guest] = released->output;
     if (released->output.kind == OutputKind::kHalt) narration.violation("guest {} halted", guest);
   }
@@ -132,7 +132,7 @@ bool Simulation::all_healthy() {
 
 // Each seat has itself produced the reply that left last.
 bool Simulation::replicas_agree(GuestId guest) {
-  const record::Produced& last = last_released_[guest];
+  const trace::Produced& last = last_released_[guest];
   return std::ranges::all_of(census.find(guest)->assignment.seats, [&](const Member& seat) {
     return replies_[{guest, seat.host.value}][last.id] == last.payload_checksum;
   });
@@ -194,7 +194,7 @@ void Simulation::forgive(GuestId guest) {
 }
 
 void Simulation::audit(std::optional<Duration> max_pause) {
-  const audit::Report report = audit::check(fleet.testimonies(), {.max_pause = max_pause});
+  const audit::Report report = audit::check(fleet.traces(), {.max_pause = max_pause});
   if (narration.tracing()) narration.say("{}", audit::describe(report));
   for (const audit::Finding& finding : report.findings) {
     if (finding.violated > 0) {

@@ -59,17 +59,17 @@ class Simulation {
   // Hosts may be left with replicas that etcd does not list, even if their disks were not damaged.
   bool may_keep_replicas = false;
   // Lets a story strike at the worst moment.
-  std::function<void(Machine&, GuestId, const record::Event&)> on_event;
+  std::function<void(Machine&, GuestId, const trace::Event&)> on_event;
 
  private:
-  void observe(Machine& machine, GuestId guest, const record::Event& event);
+  void observe(Machine& machine, GuestId guest, const trace::Event& event);
   bool all_healthy();
   bool disks_are_tidy();
   bool replicas_agree(GuestId guest);
 
   Admissions admissions_{world.scheduler, narration};
   GuestSpec spec_;
-  std::map<GuestId, record::Produced> last_released_;
+  std::map<GuestId, trace::Produced> last_released_;
   std::map<std::pair<GuestId, std::string>, std::map<InputId, uint64_t>> replies_;
 };
 

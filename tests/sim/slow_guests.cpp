@@ -55,28 +55,28 @@ uint64_t slow_request(uint64_t seed, bool tracing) {
   }
 
   const Errand& next = run.clients.send(guest, kTallyCount, 0, {});
-  std::set<uint64_t> newcomers;
+  std::set<uint64_t> learners;
   bool one_is_due = loss == kHost || loss == kPower;
-  // The work is done twice at most: by the seats, and by one newcomer from the start.
+  // The work is done twice at most: by the seats, and by one learner from the start.
   run.await("the guest to get over a slow request", 15s + to_load + 2 * to_run, [&] {
     const Assignment& assignment = assignment_of(run);
-    if (assignment.newcomer) {
+    if (assignment.learner) {
       // A gateway that is cut off hears no more from a seat that was just behind, and finds it
       // slow.
       if (loss == kGateway && assignment.epoch.value == 1) one_is_due = true;
-      newcomers.insert(assignment.newcomer->named_in);
+      learners.insert(assignment.learner->named_in);
     }
     return slow.answered && next.answered && run.healthy(guest);
   });
-  if (newcomers.size() > (one_is_due ? 1 : 0)) {
-    run.narration.violation("{} newcomers were tried on good hosts", newcomers.size());
+  if (learners.size() > (one_is_due ? 1 : 0)) {
+    run.narration.violation("{} learners were tried on good hosts", learners.size());
   }
   nemesis.heal();
   run.pass(to_load + to_run);
   return conclude(run, nemesis);
 }
 
-uint64_t newcomer_starves(uint64_t seed, bool tracing) {
+uint64_t learner_starves(uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_setup_of_one_guest(seed);
   setup.fleet.hosts = setup.fleet.labels = 7;
   make_guests_slow(setup, /*to_load=*/Random(seed).between(150ms, 600ms), /*per_slice=*/1ms);
@@ -85,11 +85,11 @@ uint64_t newcomer_starves(uint64_t seed, bool tracing) {
   warm_up(run);
   send_burst(run, 100, 4s);
   nemesis.kill(nemesis.some_host(), kForGood);
-  const auto newcomer = [&] { return assignment_of(run).newcomer; };
-  if (!run.world.scheduler.run_until([&] { return newcomer().has_value(); }, 1s)) {
-    run.narration.violation("no newcomer");
+  const auto learner = [&] { return assignment_of(run).learner; };
+  if (!run.world.scheduler.run_until([&] { return learner().has_value(); }, 1s)) {
+    run.narration.violation("no learner");
   }
-  nemesis.slow_cpu(run.fleet.named(newcomer()->member.host.value), kForGood);
+  nemesis.slow_cpu(run.fleet.named(learner()->member.host.value), kForGood);
   run.pass(5s);
   return conclude(run, nemesis, 2s);
 }

@@ -15,7 +15,7 @@ const Errand& send_slow_request(Simulation& run, GuestId guest, uint32_t slices)
 
 // One slow request, across the loss of a host, of the gateway, of all power or of nothing.
 uint64_t slow_request(uint64_t seed, bool tracing);
-// A host is lost, and the first newcomer's host has a twentieth of its processor.
-uint64_t newcomer_starves(uint64_t seed, bool tracing);
+// A host is lost, and the first learner's host has a twentieth of its processor.
+uint64_t learner_starves(uint64_t seed, bool tracing);
 
 }  // namespace tercet::sim

@@ -16,7 +16,7 @@ namespace tercet::sim {
 namespace {
 
 // How thick and fast the faults come.
-struct Weather {
+struct NetworkFaults {
   uint64_t most_faults;
   Duration longest_calm;
   Duration longest_fault;
@@ -24,7 +24,7 @@ struct Weather {
   bool slow_guests = false;
 };
 
-uint64_t endure(const Weather& weather, uint64_t seed, bool tracing) {
+uint64_t endure(const NetworkFaults& network_faults, uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_setup(seed);
   Random random(seed * 31);
   if (random.percent(40)) setup.fleet.hosts = setup.guests == 1 ? 3 : random.between(5, 6);
@@ -33,30 +33,30 @@ uint64_t endure(const Weather& weather, uint64_t seed, bool tracing) {
   if (random.percent(50)) setup.fleet.pace.reaction = random.spread(20us, 2ms);
   if (random.percent(30)) setup.spec.timing.grace = random.spread(2ms, 25ms);
   if (random.percent(5)) setup.spec.timing.rule = TimingRule::kPaper;
-  if (weather.large_requests > 0) {
+  if (network_faults.large_requests > 0) {
     setup.spec.memory_mib = 8;
     setup.spec.mips = 200;  // At 2, each would take the guest more than a second of its own time.
   }
-  if (weather.slow_guests) {
+  if (network_faults.slow_guests) {
     const Duration to_load = random.spread(10ms, 3s);
     make_guests_slow(setup, to_load, random.spread(20ms, 400ms));
   }
 
   Simulation run(seed, tracing, setup);
-  Nemesis nemesis(run, weather.longest_fault);
+  Nemesis nemesis(run, network_faults.longest_fault);
   if (random.percent(80)) warm_up(run);
-  for (uint64_t faults = random.between(2, weather.most_faults); faults > 0; --faults) {
-    for (int sent = 0; sent < weather.large_requests; ++sent) {
+  for (uint64_t faults = random.between(2, network_faults.most_faults); faults > 0; --faults) {
+    for (int sent = 0; sent < network_faults.large_requests; ++sent) {
       run.clients.send(run.census.guests().begin()->first, kTallyCount, 0, {.padding = 1'000'000});
     }
-    if (weather.slow_guests && random.percent(50)) {
+    if (network_faults.slow_guests && random.percent(50)) {
       send_slow_request(run, run.census.guests().begin()->first, random.between(1, 4));
     }
     send_burst(run, random.below(6), 20ms);
     run.pass(random.between(0ms, 15ms));
     random.percent(70) ? nemesis.strike() : nemesis.ambush();
-    const Duration shortest_calm = random.percent(40) ? 200us : weather.longest_calm / 30;
-    const Duration calm = random.spread(shortest_calm, weather.longest_calm);
+    const Duration shortest_calm = random.percent(40) ? 200us : network_faults.longest_calm / 30;
+    const Duration calm = random.spread(shortest_calm, network_faults.longest_calm);
     if (calm > 100ms) run.send_traffic(std::min<Duration>(calm, 1s));
     run.pass(calm);
   }
@@ -83,7 +83,7 @@ uint64_t host_lost(uint64_t seed, bool tracing) {
   return conclude(run, nemesis, 2s);
 }
 
-// One guest with a snapshot to supply, and hosts for several newcomers.
+// One guest with a snapshot to supply, and hosts for several learners.
 Simulation::Setup draw_roomy_setup(uint64_t seed) {
   Simulation::Setup setup = draw_setup_of_one_guest(seed);
   setup.fleet.hosts = setup.fleet.labels = 7;
@@ -91,25 +91,25 @@ Simulation::Setup draw_roomy_setup(uint64_t seed) {
   return setup;
 }
 
-// Cuts each of the next `count` newcomers off from `others`, as soon as etcd names it.
-void hinder_newcomers(Simulation& run, Nemesis& nemesis, size_t count,
-                      const std::vector<std::string>& others) {
+// Cuts each of the next `count` learners off from `others`, as soon as etcd names it.
+void hinder_learners(Simulation& run, Nemesis& nemesis, size_t count,
+                     const std::vector<std::string>& others) {
   std::set<HostId> hindered;
   const auto hinder = [&] {
-    const auto& newcomer = run.census.guests().begin()->second.assignment.newcomer;
-    if (newcomer && hindered.insert(newcomer->member.host).second) {
-      run.narration.say("FAULT: newcomer {} is hindered", newcomer->member.host);
+    const auto& learner = run.census.guests().begin()->second.assignment.learner;
+    if (learner && hindered.insert(learner->member.host).second) {
+      run.narration.say("FAULT: learner {} is hindered", learner->member.host);
       for (const std::string& other : others) {
-        nemesis.cut(newcomer->member.host.value, other, kForGood);
+        nemesis.cut(learner->member.host.value, other, kForGood);
       }
     }
     return hindered.size() == count;
   };
-  if (!run.world.scheduler.run_until(hinder, 5s)) run.narration.violation("too few newcomers");
+  if (!run.world.scheduler.run_until(hinder, 5s)) run.narration.violation("too few learners");
 }
 
-// The newcomer answers its gateway, but gets no snapshot. The seat may be only slow at first.
-uint64_t newcomer_stalls(uint64_t seed, bool tracing) {
+// The learner answers its gateway, but gets no snapshot. The seat may be only slow at first.
+uint64_t learner_stalls(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_roomy_setup(seed));
   Nemesis nemesis(run);
   warm_up(run);
@@ -117,20 +117,20 @@ uint64_t newcomer_stalls(uint64_t seed, bool tracing) {
   const std::vector<Machine*> seats = seats_of(run, run.census.guests().begin()->first);
   send_burst(run, 100, 4s);
   take_away(run, nemesis, *seats[0]);
-  hinder_newcomers(run, nemesis, 1, {seats[0]->name, seats[1]->name, seats[2]->name});
+  hinder_learners(run, nemesis, 1, {seats[0]->name, seats[1]->name, seats[2]->name});
   run.pass(run.random.between(0ms, 500ms));
   nemesis.kill(*seats[0], kForGood);
   run.pass(5s);
   return conclude(run, nemesis, 2s);
 }
 
-uint64_t newcomers_unreachable(uint64_t seed, bool tracing) {
+uint64_t learners_unreachable(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_roomy_setup(seed));
   Nemesis nemesis(run);
   warm_up(run);
   send_burst(run, 100, 4s);
   nemesis.kill(nemesis.some_host(), kForGood);
-  hinder_newcomers(run, nemesis, 3, {nemesis.some_gateway().name});
+  hinder_learners(run, nemesis, 3, {nemesis.some_gateway().name});
   run.pass(5s);
   return conclude(run, nemesis, 2s);
 }
@@ -289,7 +289,7 @@ constexpr std::array kStories = {
     Story{"flood", 4, flood},
     Story{"slow-chaos", 60, slow_chaos},
     Story{"slow-request", 40, slow_request},
-    Story{"newcomer-starves", 10, newcomer_starves},
+    Story{"learner-starves", 10, learner_starves},
     Story{"host-lost", 80, host_lost},
     Story{"no-spare-host", 20, no_spare_host},
     Story{"forced-recovery", 20, forced_recovery},
@@ -304,8 +304,8 @@ constexpr std::array kStories = {
     Story{"wrong-calendar", 0, one_wrong_calendar},
     Story{"all-calendars-wrong", 0, all_calendars_wrong},
     Story{"etcd-restored", 0, etcd_restored},
-    Story{"newcomer-stalls", 0, newcomer_stalls},
-    Story{"newcomers-unreachable", 0, newcomers_unreachable},
+    Story{"learner-stalls", 0, learner_stalls},
+    Story{"learners-unreachable", 0, learners_unreachable},
 };
 
 }  // namespace

@@ -24,7 +24,7 @@ Result<Member*> World::add(const Module& module) {
   if (!member.memory) {
     member.memory_maximum = module.memory() ? module.memory()->maximum : 0;
     const size_t capacity = member.memory_maximum.value_or(1 << 16) * kWasmPageSize;
-    member.memory = state::PagedMemory::reserve(capacity, 0, state::PageHasher("")).value();
+    member.memory = memory::PagedMemory::reserve(capacity, 0, memory::PageHasher("")).value();
   }
 
   member.instance = linkage.instantiate(module, *member.memory).value();

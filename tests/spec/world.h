@@ -14,7 +14,7 @@ namespace tercet::wasm::spec {
 
 struct Member {
   Module module;
-  std::shared_ptr<state::PagedMemory> memory;
+  std::shared_ptr<memory::PagedMemory> memory;
   std::optional<uint32_t> memory_maximum;
   std::optional<Instance> instance;
   Linkage offer;

@@ -40,9 +40,9 @@ std::vector<Invocation> invoke_all(const Module& module, uint64_t seed) {
   return plan;
 }
 
-std::unique_ptr<state::PagedMemory> fresh_memory(size_t capacity) {
-  static const state::PageHasher hasher("sandbox");
-  return state::PagedMemory::reserve(capacity, 0, hasher).value();
+std::unique_ptr<memory::PagedMemory> fresh_memory(size_t capacity) {
+  static const memory::PageHasher hasher("sandbox");
+  return memory::PagedMemory::reserve(capacity, 0, hasher).value();
 }
 
 Sandbox::Sandbox(const Module& module, std::vector<Invocation> plan)

@@ -56,13 +56,13 @@ class Sandbox {
   Module module_;
   std::vector<Invocation> plan_;
   size_t current_ = 0;
-  std::unique_ptr<state::PagedMemory> memory_;
+  std::unique_ptr<memory::PagedMemory> memory_;
   std::optional<Instance> instance_;
   Delta history_;
   std::vector<Event> events_;
 };
 
-std::unique_ptr<state::PagedMemory> fresh_memory(size_t capacity = Sandbox::kMemoryLimit);
+std::unique_ptr<memory::PagedMemory> fresh_memory(size_t capacity = Sandbox::kMemoryLimit);
 
 // Runs the plan to each of a few random counts below `budget`, in one go and also in random slices
 // with migrations between some. An error says how the two differed.

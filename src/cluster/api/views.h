@@ -6,14 +6,14 @@
 
 #include "cluster/api/status.h"
 #include "common/model/assignment.h"
-#include "common/model/record.h"
+#include "common/model/trace.h"
 
 namespace tercet::api {
 
 std::string name_of(GuestState state);
 
 LogEntry view(const Output& log);
-Decision view(const record::Decided& decided);
+Decision view(const trace::Decided& decided);
 
 template <class T>
 auto view_all(const std::vector<T>& items) {

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "cluster/membership/backoff_store.h"
 #include "cluster/membership/context.h"
-#include "cluster/membership/gentle_store.h"
 #include "cluster/membership/inventory_publisher.h"
 #include "cluster/membership/mirror.h"
 #include "cluster/membership/module_fetcher.h"
@@ -40,7 +40,7 @@ class HostAgent {
   void follow(const std::vector<Store::Item>& changes);
   bool needs(const std::string& module) const;
 
-  GentleStore store_;
+  BackoffStore store_;
   const Context context_;
   const SetResidencies set_residencies_;
   const std::string deed_key_;

@@ -47,7 +47,7 @@ inline std::string residency(const HostId& host, GuestId guest) {
 inline bool is_residency(const std::string& key) { return std::isdigit(key.back()) != 0; }
 // The host's copy of its record under kKept, which it does not follow.
 inline std::string own_kept(const HostId& host) { return residencies(host) + "kept"; }
-// Written by the host itself: see host/main/deed.h.
+// Written by the host itself: see host/main/disk_identity.h.
 inline std::string deed(const HostId& host) { return residencies(host) + "deed"; }
 
 // Nobody follows these: they are read when needed.

@@ -19,7 +19,7 @@ struct Member {
   Address address;  // Of its link listener.
   std::string machine;
 
-  // A seat that is down may be cut off until its newcomer has taken over or been given up. It
+  // A seat that is down may be cut off until its learner has taken over or been given up. It
   // keeps its disk, but is sent nothing, and so does not count in the placement rule.
   bool is_vacated() const { return address.empty(); }
   auto operator<=>(const Member&) const = default;
@@ -27,14 +27,14 @@ struct Member {
 };
 
 // A replica under construction beside the three seats.
-struct Newcomer {
+struct Learner {
   Member member;
   HostId replaces;
   // The assignment's version that named it. Its host may have had the guest before, and not yet
   // have heard that it lost it. That replica must not be built on, for the host will yet delete it.
   uint64_t named_in = 0;
 
-  bool operator==(const Newcomer&) const = default;
+  bool operator==(const Learner&) const = default;
   TERCET_FIELDS(member, replaces, named_in)
 };
 
@@ -51,7 +51,7 @@ struct Assignment {
   // changes only by a swap that the gateway has asked for: see GuestReport::wants_swap.
   std::vector<Member> seats;
   // The controller may set, change or clear this at any time.
-  std::optional<Newcomer> newcomer;
+  std::optional<Learner> learner;
 
   // No input was ever accepted, so empty disks are no loss. The gateway accepts none until it
   // sees this cleared, which the controller does when the gateway reports kStarted.
@@ -62,15 +62,15 @@ struct Assignment {
   // recovery takes them for empty disks.
   std::vector<HostId> forgotten;
 
-  // The seats in order, then any newcomer.
+  // The seats in order, then any learner.
   std::vector<Member> members() const {
     std::vector<Member> all = seats;
-    if (newcomer) all.push_back(newcomer->member);
+    if (learner) all.push_back(learner->member);
     return all;
   }
 
   bool operator==(const Assignment&) const = default;
-  TERCET_FIELDS(version, epoch, gateway, gateway_incarnation, gateway_machine, seats, newcomer,
+  TERCET_FIELDS(version, epoch, gateway, gateway_incarnation, gateway_machine, seats, learner,
                 fresh, forced, forgotten)
 };
 
@@ -125,9 +125,9 @@ struct GuestReport {
   GuestState state = GuestState::kRecovering;
   Lifecycle lifecycle = Lifecycle::kReady;
   std::string reason;                   // For a person: why it is not serving.
-  std::vector<ReplicaReport> replicas;  // The seats in order, then any newcomer.
+  std::vector<ReplicaReport> replicas;  // The seats in order, then any learner.
   // Everything saved is on two of the seats that the swap would leave, and will be from now on.
-  // The controller may give the newcomer its seat if the assignment still has this version.
+  // The controller may give the learner its seat if the assignment still has this version.
   bool wants_swap = false;
   GuestCounters counters;
 

@@ -35,7 +35,7 @@ struct Lineage {
   TERCET_FIELDS(forced_recoveries, first_seats, swaps)
 };
 
-// All that a host is told of one of its guests, whether it has a seat or a newcomer.
+// All that a host is told of one of its guests, whether it has a seat or a learner.
 struct Residency {
   GuestSpec spec;
   Epoch epoch;

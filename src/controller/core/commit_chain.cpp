@@ -48,7 +48,7 @@ void CommitChain::when_committed(Done<> done) {
   steps_.back().done = std::move(done);
 }
 
-void CommitChain::disappoint() {
+void CommitChain::fail_waiters() {
   for (size_t at = 0; at < steps_.size(); ++at) {
     if (const Done<> done = std::exchange(steps_[at].done, {})) {
       done(refuse(Refusal::Kind::kUnavailable,
@@ -59,7 +59,7 @@ void CommitChain::disappoint() {
 
 void CommitChain::tick() {
   if (!in_flight_ && context_.loop.now() - sent_at_ >= kPulsePeriod) send_next();
-  if (stuck()) disappoint();
+  if (stuck()) fail_waiters();
 }
 
 // An etcd that was restored from a copy has forgotten the ids that were taken since, and hosts may

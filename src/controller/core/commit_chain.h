@@ -35,7 +35,7 @@ class CommitChain {
   // Calls `done` once all that has been appended is committed, or when that has taken too long.
   void when_committed(Done<> done);
   // Tells everybody who waits that the outcome is unknown.
-  void disappoint();
+  void fail_waiters();
   void tick();
 
   GuestId take_guest_id();

@@ -58,7 +58,7 @@ bool Leader::is_out_of_touch() const {
 
 void Leader::end() {
   starter_.cancel_all({Refusal::Kind::kNotLeader, "the leader has changed: try again"});
-  chain_.disappoint();
+  chain_.fail_waiters();
   for (const Waiter& waiter : std::exchange(waiters_, {})) {
     waiter.done(refuse(Refusal::Kind::kUnavailable,
                        "the leader changed meanwhile: see `tercet status` for the outcome"));
@@ -132,7 +132,7 @@ void Leader::take_quiesced(const Hello& from, const Quiesce& quiesced) {
   if (guest && guest->assignment().epoch == quiesced.epoch) gateways_.take_quiesced(*guest);
 }
 
-// Hosts first: a gateway that is told of a newcomer calls it at once.
+// Hosts first: a gateway that is told of a learner calls it at once.
 void Leader::tell_followers(const std::vector<Store::Write>& writes, Store::Revision revision) {
   std::map<HostId, News> for_hosts;
   std::optional<News> for_gateways;

@@ -141,8 +141,8 @@ uint64_t Ledger::draw_nonce() const { return checksum(context_.loop.random_bytes
 void Ledger::advance(Guest& guest, GuestRecord record, Assignment assignment) {
   record.lineage = lineage_after(record, assignment);
   assignment.version = record.assignment.version + 1;
-  if (assignment.newcomer && assignment.newcomer->named_in == 0) {
-    assignment.newcomer->named_in = assignment.version;
+  if (assignment.learner && assignment.learner->named_in == 0) {
+    assignment.learner->named_in = assignment.version;
   }
   if (assignment.epoch != record.assignment.epoch) {
     record.epoch_nonce = draw_nonce();
@@ -216,7 +216,7 @@ void Ledger::enter(const Guest& guest) {
   for (const Member& seat : assignment.seats) {
     if (!guest.has_forgotten(seat.host)) footprint.seats.push_back(fleet_.place_of(seat.host));
   }
-  if (assignment.newcomer) footprint.newcomer = fleet_.place_of(assignment.newcomer->member.host);
+  if (assignment.learner) footprint.learner = fleet_.place_of(assignment.learner->member.host);
   fleet_.put(guest.id(), std::move(footprint));
   Burden& burden = burdens_[assignment.gateway];
   ++burden.guests;
@@ -231,9 +231,9 @@ void Ledger::withdraw(const Guest& guest) {
 }
 
 void Ledger::rewrite(Guest& guest, GuestRecord record) {
-  const std::optional<Newcomer>& newcomer = record.assignment.newcomer;
+  const std::optional<Learner>& learner = record.assignment.learner;
   for (Member& seat : record.assignment.seats) {
-    const bool stays_vacated = newcomer && newcomer->replaces == seat.host;
+    const bool stays_vacated = learner && learner->replaces == seat.host;
     if (seat.is_vacated() && !stays_vacated && hosts_.contains(seat.host)) {
       seat = member_of(hosts_.at(seat.host));
     }
@@ -293,7 +293,7 @@ void Ledger::set_host(const HostId& host, std::optional<HostRecord> record, bool
       if (member.host == host && !member.is_vacated()) member = member_of(*record);
     };
     std::ranges::for_each(assignment.seats, correct);
-    if (assignment.newcomer) correct(assignment.newcomer->member);
+    if (assignment.learner) correct(assignment.learner->member);
     if (assignment != guests_.at(id).assignment()) reassign(id, std::move(assignment));
   }
 }
@@ -310,9 +310,9 @@ void Ledger::forget_host(const HostId& host) {
   for (const GuestId id : guests_on(host)) {
     Guest& guest = guests_.at(id);
     GuestRecord record = guest.record;
-    std::optional<Newcomer>& newcomer = record.assignment.newcomer;
-    if (newcomer && newcomer->member.host == host) {
-      newcomer.reset();
+    std::optional<Learner>& learner = record.assignment.learner;
+    if (learner && learner->member.host == host) {
+      learner.reset();
     } else {
       record.assignment.forgotten.push_back(host);
     }

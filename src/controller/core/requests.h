@@ -69,7 +69,7 @@ struct GuestStatus {
   GuestState state = GuestState::kRecovering;
   std::string reason;                   // It may name hosts, so it is not for tenants,
   std::string halt_reason;              // but this is: why the guest trapped or exited.
-  std::vector<ReplicaReport> replicas;  // The seats that count, in order, then any newcomer.
+  std::vector<ReplicaReport> replicas;  // The seats that count, in order, then any learner.
   GuestCounters counters;               // `rebuilds` counts from the deployment, not the epoch.
 };
 

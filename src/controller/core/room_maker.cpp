@@ -39,18 +39,18 @@ void RoomMaker::serve_next_in_turn() {
   last_served_ = tenant;
   next_turn_at_ = context_.loop.now() + kRoomSearchGap;
   const Guest* guest = ledger_.find(replacement.guest);
-  if (guest && !guest->assignment().newcomer) work_towards(tenant, replacement);
+  if (guest && !guest->assignment().learner) work_towards(tenant, replacement);
 }
 
 bool RoomMaker::is_movable(GuestId id) const {
   const Guest& guest = *ledger_.find(id);
   const auto votes = [](const auto& entry) { return entry.second.state == ReplicaState::kVoting; };
-  return guest.is(GuestState::kServing) && !guest.assignment().newcomer &&
+  return guest.is(GuestState::kServing) && !guest.assignment().learner &&
          guest.record.assignment.forgotten.empty() && std::ranges::all_of(guest.spells, votes) &&
          !health_.is_restless(guest);
 }
 
-// Only starts each move. Once a newcomer is there, the seat keeper sees the swap through.
+// Only starts each move. Once a learner is there, the seat keeper sees the swap through.
 bool RoomMaker::advance(Plan& plan) {
   const placement::Fleet& fleet = ledger_.fleet();
   for (; !plan.moves.empty(); plan.moves.pop_front()) {
@@ -60,12 +60,12 @@ bool RoomMaker::advance(Plan& plan) {
     const placement::Footprint& footprint = fleet.footprint(move.guest);
     const HostId& to = fleet.host(move.to).id;
     // It may be a guest that no new replica can catch up with.
-    if (footprint.newcomer == move.to) return guest->spell_of(to).state != ReplicaState::kStalled;
+    if (footprint.learner == move.to) return guest->spell_of(to).state != ReplicaState::kStalled;
     if (std::ranges::count(footprint.seats, move.from) == 0) continue;
-    if (!is_movable(move.guest) || !can_be_newcomer(fleet, {move.guest, move.from}, move.to)) break;
+    if (!is_movable(move.guest) || !can_be_learner(fleet, {move.guest, move.from}, move.to)) break;
 
     Assignment assignment = guest->assignment();
-    assignment.newcomer = {ledger_.member_at(move.to), fleet.host(move.from).id};
+    assignment.learner = {ledger_.member_at(move.to), fleet.host(move.from).id};
     context_.log(fmt::format("{}: moving a replica from {} to {}, to make room", guest->name(),
                              fleet.host(move.from).id, to));
     ledger_.reassign(move.guest, std::move(assignment));

@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kSlowSwapGap = 1s;
 // A gateway may call a host down until it has first reached it.
 constexpr Duration kFirstContact = 400ms;
-// How many more newcomers than the average one machine is given at a time, if others have room.
+// How many more learners than the average one machine is given at a time, if others have room.
 constexpr size_t kBuildsOverShare = 2;
 
 // A guest that is starting, recovering or deposed calls hosts down for other reasons.
@@ -55,15 +55,15 @@ void SeatKeeper::review(GuestId id) {
   notes.unplaced.reset();
   if (reinstate(*guest)) return;
   if (guest->assignment().fresh) return start(*guest);
-  if (report->wants_swap && guest->assignment().newcomer) return swap(*guest);
-  // Without the log there is nothing to build a newcomer from.
+  if (report->wants_swap && guest->assignment().learner) return swap(*guest);
+  // Without the log there is nothing to build a learner from.
   if (guest->is(GuestState::kRecovering)) return restore_vacated_seat(*guest);
   if (guest->is(GuestState::kDeposed)) return;
 
   health_.hear(*guest, context_.loop.now());
   const Patient patient = worst_seat(*guest);
-  if (guest->assignment().newcomer) return supervise_newcomer(*guest, patient);
-  if (patient.need != Need::kNone) add_newcomer(*guest, notes, patient);
+  if (guest->assignment().learner) return supervise_learner(*guest, patient);
+  if (patient.need != Need::kNone) add_learner(*guest, notes, patient);
 }
 
 // Nothing is saved yet, so a seat that does not answer is simply given to another host.
@@ -92,24 +92,24 @@ void SeatKeeper::start(const Guest& guest) {
 
 void SeatKeeper::swap(const Guest& guest) {
   Assignment assignment = guest.assignment();
-  const Newcomer newcomer = *std::exchange(assignment.newcomer, std::nullopt);
-  *std::ranges::find(assignment.seats, newcomer.replaces, &Member::host) = newcomer.member;
-  context_.log(fmt::format("{}: {} takes the seat of {}", guest.name(), newcomer.member.host,
-                           newcomer.replaces));
+  const Learner learner = *std::exchange(assignment.learner, std::nullopt);
+  *std::ranges::find(assignment.seats, learner.replaces, &Member::host) = learner.member;
+  context_.log(fmt::format("{}: {} takes the seat of {}", guest.name(), learner.member.host,
+                           learner.replaces));
   ledger_.reassign(guest.id(), std::move(assignment));
   cases_.at(guest.id()).build_failed = false;
   freed_room_ = true;
 }
 
-void SeatKeeper::add_newcomer(const Guest& guest, Case& notes, const Patient& patient) {
+void SeatKeeper::add_learner(const Guest& guest, Case& notes, const Patient& patient) {
   const RealTime now = context_.loop.now();
   const bool urgent = patient.need >= Need::kStuck;
   const bool held_back = now < notes.no_slow_swap_until || health_.is_storm(guest.tenant());
   if (patient.need == Need::kSlow && held_back) return;
   const Allowance::Account account = account_for(guest, patient);
   if (!urgent && !allowance_.covers(account, now)) return;
-  if (!place_newcomer(guest, patient) &&
-      !(preempt_for(guest, notes, patient) && place_newcomer(guest, patient))) {
+  if (!place_learner(guest, patient) &&
+      !(preempt_for(guest, notes, patient) && place_learner(guest, patient))) {
     notes.unplaced = patient;
     return ask_for_room(guest, patient);
   }
@@ -135,11 +135,11 @@ std::optional<placement::Place> SeatKeeper::find_host(const placement::Replaceme
         const auto poor = [&](placement::Place place) {
           return unfit(place) || is_beside_leaver(place);
         };
-        auto found = choose_newcomer(fleet, replacement, [&](placement::Place place) {
+        auto found = choose_learner(fleet, replacement, [&](placement::Place place) {
           return poor(place) || is_swamped(place);
         });
-        if (!found) found = choose_newcomer(fleet, replacement, poor);
-        return found ? found : choose_newcomer(fleet, replacement, unfit);
+        if (!found) found = choose_learner(fleet, replacement, poor);
+        return found ? found : choose_learner(fleet, replacement, unfit);
       });
 }
 
@@ -147,8 +147,8 @@ std::optional<placement::Place> SeatKeeper::find_host(const placement::Replaceme
 // snapshots of every guest of the next machine to fail, and they would all wait for its network.
 bool SeatKeeper::is_swamped(placement::Place place) const {
   const placement::Fleet& fleet = ledger_.fleet();
-  return fleet.newcomers_on(fleet.host(place).capacity->machine) >=
-         fleet.newcomers() / fleet.machines() + kBuildsOverShare;
+  return fleet.learners_on(fleet.host(place).capacity->machine) >=
+         fleet.learners() / fleet.machines() + kBuildsOverShare;
 }
 
 placement::Replacement SeatKeeper::last_resort(const Guest& guest, const Patient& patient) const {
@@ -161,25 +161,25 @@ placement::Replacement SeatKeeper::last_resort(const Guest& guest, const Patient
 void SeatKeeper::restore_vacated_seat(const Guest& guest) {
   if (std::ranges::any_of(guest.assignment().seats, &Member::is_vacated) &&
       context_.loop.now() - guest.epoch_since > kFirstContact) {
-    drop_newcomer(guest);
+    drop_learner(guest);
   }
 }
 
-void SeatKeeper::drop_newcomer(const Guest& guest) {
+void SeatKeeper::drop_learner(const Guest& guest) {
   Assignment assignment = guest.assignment();
-  if (!assignment.newcomer) return;
+  if (!assignment.learner) return;
   context_.log(fmt::format("{}: giving up the replica on {}", guest.name(),
-                           assignment.newcomer->member.host));
-  assignment.newcomer.reset();
+                           assignment.learner->member.host));
+  assignment.learner.reset();
   ledger_.reassign(guest.id(), std::move(assignment));
 }
 
 // A forgotten host that comes back empty is like one with a wiped disk, if the rule still lets it.
 bool SeatKeeper::reinstate(const Guest& guest) {
-  if (guest.assignment().newcomer) return false;
+  if (guest.assignment().learner) return false;
   for (const HostId& seat : guest.record.assignment.forgotten) {
     const auto place = ledger_.fleet().find(seat);
-    if (place && can_be_newcomer(ledger_.fleet(), ledger_.replacement(guest, seat), *place)) {
+    if (place && can_be_learner(ledger_.fleet(), ledger_.replacement(guest, seat), *place)) {
       ledger_.reinstate(guest.id(), seat);
       return true;
     }
@@ -187,7 +187,7 @@ bool SeatKeeper::reinstate(const Guest& guest) {
   return false;
 }
 
-bool SeatKeeper::place_newcomer(const Guest& guest, const Patient& patient) {
+bool SeatKeeper::place_learner(const Guest& guest, const Patient& patient) {
   auto place = find_host(ledger_.replacement(guest, patient.seat), patient.need >= Need::kStuck);
   const bool vacates = !place && patient.need == Need::kDown;
   if (vacates) place = find_host(last_resort(guest, patient), true);
@@ -195,21 +195,21 @@ bool SeatKeeper::place_newcomer(const Guest& guest, const Patient& patient) {
   static constexpr std::array kReasons{"is to be left",     "is to be left", "is slow",
                                        "does not catch up", "is silent",     "is down"};
   Assignment assignment = guest.assignment();
-  assignment.newcomer = {ledger_.member_at(*place), patient.seat};
+  assignment.learner = {ledger_.member_at(*place), patient.seat};
   if (vacates) {
     TERCET_PROBE("controller: vacated a seat");
     std::ranges::find(assignment.seats, patient.seat, &Member::host)->address.clear();
   }
   context_.log(fmt::format("{}: {} {}, building a replica on {}", guest.name(), patient.seat,
                            kReasons.at(static_cast<size_t>(patient.need)),
-                           assignment.newcomer->member.host));
+                           assignment.learner->member.host));
   ledger_.reassign(guest.id(), std::move(assignment));
   return true;
 }
 
-SeatKeeper::Failings SeatKeeper::judge_newcomer(const Guest& guest, const Patient& served) const {
+SeatKeeper::Failings SeatKeeper::judge_learner(const Guest& guest, const Patient& served) const {
   const placement::Fleet& fleet = ledger_.fleet();
-  const HostId& host = guest.assignment().newcomer->member.host;
+  const HostId& host = guest.assignment().learner->member.host;
   const placement::Place place = *fleet.find(host);
   const Guest::Spell spell = guest.spell_of(host);
   const bool storm = health_.is_storm(guest.tenant());
@@ -222,17 +222,17 @@ SeatKeeper::Failings SeatKeeper::judge_newcomer(const Guest& guest, const Patien
                        !spreads_after_swap(fleet, ledger_.replacement(guest, served.seat), place)};
 }
 
-// False if the newcomer is kept after all.
-bool SeatKeeper::give_up_newcomer(const Guest& guest, const Patient& served,
-                                  const Failings& failings) {
+// False if the learner is kept after all.
+bool SeatKeeper::give_up_learner(const Guest& guest, const Patient& served,
+                                 const Failings& failings) {
   const placement::Fleet& fleet = ledger_.fleet();
-  const HostId& host = guest.assignment().newcomer->member.host;
+  const HostId& host = guest.assignment().learner->member.host;
   if (failings.are_its_own()) {
     health_.accuse_with_machine(guest, host, context_.loop.now());
     cases_.at(guest.id()).build_failed = true;
   }
   const bool needed = served.need != Need::kNone;
-  if (!needed || !place_newcomer(guest, served)) {
+  if (!needed || !place_learner(guest, served)) {
     // A stalled one is better than none, unless it keeps out a seat whose host is back.
     const auto is_back = [&](const Member& seat) {
       const auto at = fleet.find(seat.host);
@@ -240,22 +240,22 @@ bool SeatKeeper::give_up_newcomer(const Guest& guest, const Patient& served,
     };
     const bool of_use = needed && !failings.lost && !failings.misplaced;
     if (of_use && std::ranges::none_of(guest.assignment().seats, is_back)) return false;
-    drop_newcomer(guest);
+    drop_learner(guest);
   }
   return true;
 }
 
-void SeatKeeper::supervise_newcomer(const Guest& guest, const Patient& patient) {
+void SeatKeeper::supervise_learner(const Guest& guest, const Patient& patient) {
   Assignment assignment = guest.assignment();
-  Patient served{assignment.newcomer->replaces, need_of(guest, assignment.newcomer->replaces)};
+  Patient served{assignment.learner->replaces, need_of(guest, assignment.learner->replaces)};
   const bool retarget = patient.need > served.need && patient.need >= Need::kSlow;
   if (retarget) served = patient;
 
-  const Failings failings = judge_newcomer(guest, served);
+  const Failings failings = judge_learner(guest, served);
   const bool unfit = failings.are_its_own() || failings.misplaced;
-  if (unfit && give_up_newcomer(guest, served, failings)) return;
+  if (unfit && give_up_learner(guest, served, failings)) return;
   if (!retarget) return;
-  assignment.newcomer->replaces = served.seat;
+  assignment.learner->replaces = served.seat;
   ledger_.reassign(guest.id(), std::move(assignment));
 }
 
@@ -264,11 +264,11 @@ void SeatKeeper::supervise_newcomer(const Guest& guest, const Patient& patient) 
 void SeatKeeper::ask_for_room(const Guest& guest, const Patient& patient) {
   for (const GuestId id : ledger_.guests_on(patient.seat)) {
     const Guest& neighbour = *ledger_.find(id);
-    if (neighbour.assignment().newcomer && neighbour.tenant() == guest.tenant()) return;
+    if (neighbour.assignment().learner && neighbour.tenant() == guest.tenant()) return;
   }
   const placement::Replacement replacement = last_resort(guest, patient);
   // A host that would do is only a suspect, and may soon be cleared.
-  if (!choose_newcomer(ledger_.fleet(), replacement)) room_.ask(guest.tenant(), replacement);
+  if (!choose_learner(ledger_.fleet(), replacement)) room_.ask(guest.tenant(), replacement);
 }
 
 Allowance::Account SeatKeeper::account_for(const Guest& guest, const Patient& patient) const {
@@ -281,8 +281,8 @@ Allowance::Account SeatKeeper::account_for(const Guest& guest, const Patient& pa
 
 SeatKeeper::Claim SeatKeeper::claim_of(const Guest& guest, const Case& notes,
                                        const HostId& seat) const {
-  const auto& newcomer = guest.assignment().newcomer;
-  if (newcomer && guest.spell_of(newcomer->member.host).state == ReplicaState::kStalled) {
+  const auto& learner = guest.assignment().learner;
+  if (learner && guest.spell_of(learner->member.host).state == ReplicaState::kStalled) {
     return Claim::kStalled;
   }
   const bool confirmed = !notes.build_failed && health_.is_confirmed_bad(seat, context_.loop.now());
@@ -295,21 +295,21 @@ std::vector<SeatKeeper::Holder> SeatKeeper::list_holders() const {
   std::map<Tenant, size_t> held;
   for (const auto& [id, notes] : cases_) {
     const Guest* guest = ledger_.find(id);
-    if (!guest || !guest->assignment().newcomer) continue;
+    if (!guest || !guest->assignment().learner) continue;
     ++held[guest->tenant()];
-    holders.push_back({id, claim_of(*guest, notes, guest->assignment().newcomer->replaces)});
+    holders.push_back({id, claim_of(*guest, notes, guest->assignment().learner->replaces)});
   }
   for (Holder& holder : holders) {
-    holder.tenants_newcomers = held[ledger_.find(holder.guest)->tenant()];
+    holder.tenants_learners = held[ledger_.find(holder.guest)->tenant()];
   }
   std::ranges::stable_sort(holders, [](const Holder& one, const Holder& other) {
-    return std::tie(one.claim, other.tenants_newcomers) <
-           std::tie(other.claim, one.tenants_newcomers);
+    return std::tie(one.claim, other.tenants_learners) <
+           std::tie(other.claim, one.tenants_learners);
   });
   return holders;
 }
 
-// Drops another tenant's newcomer that is in the way, if its claim is weaker, or is as weak and its
+// Drops another tenant's learner that is in the way, if its claim is weaker, or is as weak and its
 // tenant has more than its share. True if it did.
 bool SeatKeeper::preempt_for(const Guest& guest, const Case& notes, const Patient& patient) {
   if (patient.need < Need::kSlow) return false;
@@ -326,13 +326,13 @@ bool SeatKeeper::preempt_for(const Guest& guest, const Case& notes, const Patien
   };
   for (const Holder& holder : *holders_) {
     if (holder.claim == Claim::kConfirmed) break;
-    if (holder.claim == claim && holder.tenants_newcomers < own + 2) continue;
+    if (holder.claim == claim && holder.tenants_learners < own + 2) continue;
     const Guest* other = ledger_.find(holder.guest);
-    if (!other || !other->assignment().newcomer || other->tenant() == guest.tenant()) continue;
+    if (!other || !other->assignment().learner || other->tenant() == guest.tenant()) continue;
     const auto freed = freed_by(ledger_.fleet(), last_resort(guest, patient), other->id());
     if (std::ranges::none_of(freed, will_do)) continue;
-    TERCET_PROBE("controller: preempted a newcomer");
-    drop_newcomer(*other);
+    TERCET_PROBE("controller: preempted a learner");
+    drop_learner(*other);
     holders_.reset();
     return true;
   }
@@ -344,7 +344,7 @@ std::string SeatKeeper::obstacle(const Guest& guest) const {
   if (found == cases_.end() || !found->second.unplaced) return {};
   const Patient& patient = *found->second.unplaced;
   const placement::Replacement replacement = last_resort(guest, patient);
-  if (choose_newcomer(ledger_.fleet(), replacement)) return {};
+  if (choose_learner(ledger_.fleet(), replacement)) return {};
   return fmt::format("no host can take over from {}: {}", patient.seat,
                      explain(ledger_.fleet(), replacement));
 }

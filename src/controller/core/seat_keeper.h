@@ -1,4 +1,4 @@
-// Keeps each guest on three good hosts: adds a newcomer beside a seat that is down, slow or being
+// Keeps each guest on three good hosts: adds a learner beside a seat that is down, slow or being
 // drained, and swaps the two when the gateway asks. The contract is in common/model/assignment.h.
 #pragma once
 
@@ -37,7 +37,7 @@ class SeatKeeper {
     HostId seat;
     Need need = Need::kNone;
   };
-  // What speaks against a newcomer.
+  // What speaks against a learner.
   struct Failings {
     bool lost = false;
     bool stalled = false;
@@ -47,11 +47,11 @@ class SeatKeeper {
   };
   // How good a guest's right to a spare slot is, least first.
   enum class Claim { kStalled, kOwnWord, kConfirmed };
-  // A guest whose newcomer may have to make way.
+  // A guest whose learner may have to make way.
   struct Holder {
     GuestId guest;
     Claim claim = Claim::kStalled;
-    size_t tenants_newcomers = 0;
+    size_t tenants_learners = 0;
   };
   // What is remembered of a guest while it is not at rest.
   struct Case {
@@ -62,17 +62,17 @@ class SeatKeeper {
 
   void start(const Guest& guest);
   void swap(const Guest& guest);
-  void add_newcomer(const Guest& guest, Case& notes, const Patient& patient);
-  void supervise_newcomer(const Guest& guest, const Patient& patient);
-  Failings judge_newcomer(const Guest& guest, const Patient& served) const;
-  bool give_up_newcomer(const Guest& guest, const Patient& served, const Failings& failings);
-  bool place_newcomer(const Guest& guest, const Patient& patient);
+  void add_learner(const Guest& guest, Case& notes, const Patient& patient);
+  void supervise_learner(const Guest& guest, const Patient& patient);
+  Failings judge_learner(const Guest& guest, const Patient& served) const;
+  bool give_up_learner(const Guest& guest, const Patient& served, const Failings& failings);
+  bool place_learner(const Guest& guest, const Patient& patient);
   bool reinstate(const Guest& guest);
   std::optional<placement::Place> find_host(const placement::Replacement& replacement,
                                             bool desperate) const;
   bool is_swamped(placement::Place place) const;
   void restore_vacated_seat(const Guest& guest);
-  void drop_newcomer(const Guest& guest);
+  void drop_learner(const Guest& guest);
   void ask_for_room(const Guest& guest, const Patient& patient);
   placement::Replacement last_resort(const Guest& guest, const Patient& patient) const;
 

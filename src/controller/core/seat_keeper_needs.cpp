@@ -58,9 +58,8 @@ bool SeatKeeper::is_at_rest(const Guest& guest, const Case& notes) const {
   const auto votes = [&](const Member& seat) {
     return guest.spell_of(seat.host).state == ReplicaState::kVoting;
   };
-  return !assignment.fresh && !assignment.newcomer &&
-         std::ranges::all_of(assignment.seats, votes) && worst_seat(guest).need == Need::kNone &&
-         context_.loop.now() >= notes.no_slow_swap_until;
+  return !assignment.fresh && !assignment.learner && std::ranges::all_of(assignment.seats, votes) &&
+         worst_seat(guest).need == Need::kNone && context_.loop.now() >= notes.no_slow_swap_until;
 }
 
 }  // namespace tercet::controller

@@ -82,10 +82,10 @@ api::GuestStatus view(const controller::GuestStatus& guest) {
   status.gateway = guest.assignment.gateway.value;
   status.epoch = guest.assignment.epoch.value;
   for (const ReplicaReport& replica : guest.replicas) {
-    const bool newcomer =
-        guest.assignment.newcomer && guest.assignment.newcomer->member.host == replica.host;
+    const bool learner =
+        guest.assignment.learner && guest.assignment.learner->member.host == replica.host;
     status.replicas.push_back(
-        {replica.host.value, name_of(replica.state), to_milliseconds(replica.lag), newcomer});
+        {replica.host.value, name_of(replica.state), to_milliseconds(replica.lag), learner});
   }
   const GuestCounters& counters = guest.counters;
   status.requests = counters.requests;

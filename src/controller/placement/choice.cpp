@@ -93,11 +93,11 @@ std::optional<Triple> best_small_triple(const Fleet& fleet, const Demand& demand
   return cluster.safest(triples);
 }
 
-size_t machines_after_swap(const Fleet& fleet, const Replacement& replacement, Place newcomer) {
+size_t machines_after_swap(const Fleet& fleet, const Replacement& replacement, Place learner) {
   std::vector<Place> seats = fleet.footprint(replacement.guest).seats;
   std::erase(seats, replacement.leaving);
-  const auto beside = [&](Place seat) { return fleet.share_machine(seat, newcomer); };
-  // Two staying seats on one machine are no fault of this newcomer's: they move next.
+  const auto beside = [&](Place seat) { return fleet.share_machine(seat, learner); };
+  // Two staying seats on one machine are no fault of this learner's: they move next.
   if (std::ranges::none_of(seats, beside)) return 3;
   return std::ranges::all_of(seats, beside) ? 1 : 2;
 }
@@ -106,7 +106,7 @@ size_t machines_after_swap(const Fleet& fleet, const Replacement& replacement, P
 bool is_stranger(const Fleet& fleet, const Replacement& replacement, Place place,
                  const auto& are_partners) {
   const Footprint& footprint = fleet.footprint(replacement.guest);
-  return place != footprint.newcomer && std::ranges::none_of(footprint.seats, [&](Place seat) {
+  return place != footprint.learner && std::ranges::none_of(footprint.seats, [&](Place seat) {
            const bool counts = !replacement.vacates || seat != replacement.leaving;
            return seat == place || (counts && are_partners(seat, place));
          });
@@ -198,11 +198,11 @@ Result<> check_seats(const Fleet& fleet, const Start& start, const std::vector<P
   return {};
 }
 
-bool spreads_after_swap(const Fleet& fleet, const Replacement& replacement, Place newcomer) {
-  return fleet.machines() < 3 || machines_after_swap(fleet, replacement, newcomer) == 3;
+bool spreads_after_swap(const Fleet& fleet, const Replacement& replacement, Place learner) {
+  return fleet.machines() < 3 || machines_after_swap(fleet, replacement, learner) == 3;
 }
 
-bool can_be_newcomer(const Fleet& fleet, const Replacement& replacement, Place place) {
+bool can_be_learner(const Fleet& fleet, const Replacement& replacement, Place place) {
   return fleet.host(place).fits(fleet.footprint(replacement.guest).demand) &&
          is_stranger(fleet, replacement, place) && spreads_after_swap(fleet, replacement, place);
 }
@@ -210,8 +210,8 @@ bool can_be_newcomer(const Fleet& fleet, const Replacement& replacement, Place p
 std::vector<Place> freed_by(const Fleet& fleet, const Replacement& replacement, GuestId other) {
   const Footprint& leaving = fleet.footprint(other);
   const auto stay_partners = [&](Place one, Place two) {
-    if (two == leaving.newcomer) std::swap(one, two);
-    const bool by_it = one == leaving.newcomer && std::ranges::count(leaving.seats, two) != 0;
+    if (two == leaving.learner) std::swap(one, two);
+    const bool by_it = one == leaving.learner && std::ranges::count(leaving.seats, two) != 0;
     return std::ranges::count(fleet.host(one).partners, two) > (by_it ? 1 : 0);
   };
   const Demand& demand = fleet.footprint(replacement.guest).demand;
@@ -219,18 +219,18 @@ std::vector<Place> freed_by(const Fleet& fleet, const Replacement& replacement, 
   std::erase_if(places, [&](Place place) {
     const Fleet::Host& host = fleet.host(place);
     const bool fits =
-        place == leaving.newcomer ? host.fits_instead(demand, leaving.demand) : host.fits(demand);
+        place == leaving.learner ? host.fits_instead(demand, leaving.demand) : host.fits(demand);
     return !fits || !is_stranger(fleet, replacement, place, stay_partners) ||
            !spreads_after_swap(fleet, replacement, place);
   });
   return places;
 }
 
-std::optional<Place> choose_newcomer(const Fleet& fleet, const Replacement& replacement,
-                                     const Avoid& avoid) {
+std::optional<Place> choose_learner(const Fleet& fleet, const Replacement& replacement,
+                                    const Avoid& avoid) {
   for (const size_t machines : machine_counts_to_try(fleet)) {
     for (const auto& [pressure, scrambled, place] : fleet.vacancies()) {
-      if (can_be_newcomer(fleet, replacement, place) && !(avoid && avoid(place)) &&
+      if (can_be_learner(fleet, replacement, place) && !(avoid && avoid(place)) &&
           machines_after_swap(fleet, replacement, place) >= machines) {
         return place;
       }
@@ -250,8 +250,8 @@ std::optional<Place> find_crowded_seat(const Fleet& fleet, GuestId guest) {
 
 bool has_spare(const Fleet& fleet, GuestId guest) {
   const Footprint& footprint = fleet.footprint(guest);
-  return footprint.newcomer || std::ranges::all_of(footprint.seats, [&](Place seat) {
-           return choose_newcomer(fleet, {guest, seat, true}).has_value();
+  return footprint.learner || std::ranges::all_of(footprint.seats, [&](Place seat) {
+           return choose_learner(fleet, {guest, seat, true}).has_value();
          });
 }
 

@@ -1,4 +1,4 @@
-// Choosing hosts under the rule: any two guests share at most one host, newcomers included, and a
+// Choosing hosts under the rule: any two guests share at most one host, learners included, and a
 // guest's seats are on different machines wherever the cluster has three.
 //
 // Every search here is complete: it finds hosts whenever the rule and the budgets allow any.
@@ -26,7 +26,7 @@ struct Start {
 struct Replacement {
   GuestId guest;
   std::optional<Place> leaving;
-  // The seat is down, and will be cut off while the newcomer is there. So the newcomer may share
+  // The seat is down, and will be cut off while the learner is there. So the learner may share
   // another guest with it. Its pairs with the staying seats stay taken, in case it is needed back.
   bool vacates = false;
 };
@@ -38,14 +38,14 @@ bool can_start(const Fleet& fleet, const Start& start);
 // For seats that an operator chose.
 Result<> check_seats(const Fleet& fleet, const Start& start, const std::vector<Place>& seats);
 
-// Never the guest's present newcomer, which the one chosen is to supersede.
-std::optional<Place> choose_newcomer(const Fleet& fleet, const Replacement& replacement,
-                                     const Avoid& avoid = {});
-bool can_be_newcomer(const Fleet& fleet, const Replacement& replacement, Place place);
-// The hosts that could take the newcomer if `other` gave up its own, of those that this affects.
+// Never the guest's present learner, which the one chosen is to supersede.
+std::optional<Place> choose_learner(const Fleet& fleet, const Replacement& replacement,
+                                    const Avoid& avoid = {});
+bool can_be_learner(const Fleet& fleet, const Replacement& replacement, Place place);
+// The hosts that could take the learner if `other` gave up its own, of those that this affects.
 std::vector<Place> freed_by(const Fleet& fleet, const Replacement& replacement, GuestId other);
 // Whether the seats would be on enough machines after the swap.
-bool spreads_after_swap(const Fleet& fleet, const Replacement& replacement, Place newcomer);
+bool spreads_after_swap(const Fleet& fleet, const Replacement& replacement, Place learner);
 
 // A seat that must move because the cluster has grown to three machines.
 std::optional<Place> find_crowded_seat(const Fleet& fleet, GuestId guest);

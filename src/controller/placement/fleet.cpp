@@ -17,7 +17,7 @@ double share(double sum, double budget) { return budget == 0 ? 0 : sum / budget;
 
 std::vector<Place> Footprint::places() const {
   std::vector<Place> all = seats;
-  if (newcomer) all.push_back(*newcomer);
+  if (learner) all.push_back(*learner);
   return all;
 }
 
@@ -66,16 +66,16 @@ template <class Change>
 void Fleet::change_host(Place place, Change change) {
   Host& host = hosts_[place];
   if (host.has_slot()) vacancies_.erase(rank(place));
-  if (host.capacity && host.newcomers > 0) {
-    newcomers_ -= host.newcomers;
-    const auto tally = newcomers_by_machine_.find(host.capacity->machine);
-    tally->second -= host.newcomers;
-    if (tally->second == 0) newcomers_by_machine_.erase(tally);
+  if (host.capacity && host.learners > 0) {
+    learners_ -= host.learners;
+    const auto tally = learners_by_machine_.find(host.capacity->machine);
+    tally->second -= host.learners;
+    if (tally->second == 0) learners_by_machine_.erase(tally);
   }
   change(host);
-  if (host.capacity && host.newcomers > 0) {
-    newcomers_ += host.newcomers;
-    newcomers_by_machine_[host.capacity->machine] += host.newcomers;
+  if (host.capacity && host.learners > 0) {
+    learners_ += host.learners;
+    learners_by_machine_[host.capacity->machine] += host.learners;
   }
   if (host.has_slot()) vacancies_.insert(rank(place));
 }
@@ -103,7 +103,7 @@ void Fleet::put(GuestId guest, Footprint footprint) {
     change_host(place, [&](Host& host) {
       host.guests.push_back(guest);
       std::ranges::remove_copy(places, std::back_inserter(host.partners), place);
-      host.newcomers += place == footprint.newcomer;
+      host.learners += place == footprint.learner;
       host.memory_mib += footprint.demand.memory_mib;
       host.mips += footprint.demand.mips;
       host.requests_per_second += footprint.requests_per_second;
@@ -123,7 +123,7 @@ void Fleet::erase(GuestId guest) {
       for (const Place other : places) {
         if (other != place) host.partners.erase(std::ranges::find(host.partners, other));
       }
-      host.newcomers -= place == footprint.newcomer;
+      host.learners -= place == footprint.learner;
       host.memory_mib -= footprint.demand.memory_mib;
       host.mips -= footprint.demand.mips;
       host.requests_per_second -= footprint.requests_per_second;
@@ -131,9 +131,9 @@ void Fleet::erase(GuestId guest) {
   }
 }
 
-size_t Fleet::newcomers_on(const std::string& machine) const {
-  const auto found = newcomers_by_machine_.find(machine);
-  return found == newcomers_by_machine_.end() ? 0 : found->second;
+size_t Fleet::learners_on(const std::string& machine) const {
+  const auto found = learners_by_machine_.find(machine);
+  return found == learners_by_machine_.end() ? 0 : found->second;
 }
 
 bool Fleet::are_partners(Place one, Place other) const {

@@ -38,7 +38,7 @@ struct Demand {
 struct Footprint {
   Demand demand;
   std::vector<Place> seats;
-  std::optional<Place> newcomer;  // It counts like a seat, for the rule and for capacity.
+  std::optional<Place> learner;  // It counts like a seat, for the rule and for capacity.
   uint32_t requests_per_second = 0;
 
   std::vector<Place> places() const;
@@ -52,7 +52,7 @@ class Fleet {
     bool open = false;                 // It may be given replicas.
     std::vector<GuestId> guests;
     std::vector<Place> partners;
-    size_t newcomers = 0;
+    size_t learners = 0;
     uint64_t memory_mib = 0;
     uint64_t mips = 0;
     uint64_t requests_per_second = 0;
@@ -90,8 +90,8 @@ class Fleet {
   size_t machines() const { return hosts_by_machine_.size(); }
   // With three machines, each guest needs them all.
   bool can_spare_a_machine() const { return machines() > 3; }
-  size_t newcomers() const { return newcomers_; }
-  size_t newcomers_on(const std::string& machine) const;
+  size_t learners() const { return learners_; }
+  size_t learners_on(const std::string& machine) const;
 
   bool are_partners(Place one, Place other) const;
   bool share_machine(Place one, Place other) const;
@@ -106,9 +106,9 @@ class Fleet {
   std::unordered_map<GuestId, Footprint> guests_;
   std::set<Rank> vacancies_;
   std::map<std::string, size_t> hosts_by_machine_;
-  std::map<std::string, size_t> newcomers_by_machine_;
+  std::map<std::string, size_t> learners_by_machine_;
   size_t members_ = 0;
-  size_t newcomers_ = 0;
+  size_t learners_ = 0;
 };
 
 }  // namespace tercet::placement

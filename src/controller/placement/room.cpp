@@ -14,7 +14,7 @@ constexpr size_t kWalksOfEachLength = 48;
 bool is_possible(const Fleet& fleet, const Goal& goal) {
   return std::visit(
       Overloaded{[&](const Start& start) { return can_start(fleet, start); },
-                 [&](const Replacement& seat) { return choose_newcomer(fleet, seat).has_value(); }},
+                 [&](const Replacement& seat) { return choose_learner(fleet, seat).has_value(); }},
       goal);
 }
 
@@ -36,10 +36,10 @@ std::optional<Move> draw_move(const Fleet& fleet, const Movable& movable,
   const Fleet::Host& host = fleet.host(from);
   if (!host.open || host.guests.empty()) return std::nullopt;
   const GuestId guest = host.guests[random() % host.guests.size()];
-  if (fleet.footprint(guest).newcomer || !movable(guest)) return std::nullopt;
+  if (fleet.footprint(guest).learner || !movable(guest)) return std::nullopt;
   // The slot that an earlier move freed may be what the goal needs, or what this move needs.
   const bool keep_freed = random() % 2 == 0;
-  const std::optional<Place> to = choose_newcomer(fleet, {guest, from}, [&](Place place) {
+  const std::optional<Place> to = choose_learner(fleet, {guest, from}, [&](Place place) {
     return keep_freed && std::ranges::count(earlier, place, &Move::from) != 0;
   });
   return to ? std::optional(Move{guest, from, *to}) : std::nullopt;

@@ -1,6 +1,6 @@
 #include "gateway/core/gateway.h"
 
-#include "gateway/core/desk.h"
+#include "gateway/core/guest_frontend.h"
 
 namespace tercet::gateway {
 namespace {
@@ -14,14 +14,14 @@ Gateway::Gateway(Loop& loop, Network& network, Options options)
     : loop_(loop), options_(std::move(options)), timer_(loop.make_timer([this] { on_tick(); })) {
   HostLinks::Handler handler;
   handler.on_message = [this](const HostId& from, auto addressed, RealTime now) {
-    Desk* desk = desk_of(addressed.guest);
-    if (!desk) return;
-    desk->sequencer().receive(from, addressed.session, std::move(addressed.message), now);
-    stir(addressed.guest);
+    GuestFrontend* frontend = frontend_of(addressed.guest);
+    if (!frontend) return;
+    frontend->sequencer().receive(from, addressed.session, std::move(addressed.message), now);
+    request_poll(addressed.guest);
   };
   handler.on_lost = [this](const Member& member) {
     for (auto& [id, guest] : guests_) {
-      if (guest.desk->sequencer().on_link_lost(member, loop_.now())) stir(id);
+      if (guest.frontend->sequencer().on_link_lost(member, loop_.now())) request_poll(id);
     }
   };
   links_ = std::make_unique<HostLinks>(loop, network, std::move(handler));
@@ -29,18 +29,18 @@ Gateway::Gateway(Loop& loop, Network& network, Options options)
 
 Gateway::~Gateway() = default;
 
-Desk* Gateway::desk_of(GuestId guest) const {
+GuestFrontend* Gateway::frontend_of(GuestId guest) const {
   const auto found = guests_.find(guest);
-  return found == guests_.end() ? nullptr : found->second.desk.get();
+  return found == guests_.end() ? nullptr : found->second.frontend.get();
 }
 
 void Gateway::assign(const GuestSpec& spec, const Assignment& assignment) {
   const GuestId id = spec.id;
-  if (Desk* desk = desk_of(id)) {
-    if (assignment.epoch < desk->epoch()) return;
-    if (assignment.epoch == desk->epoch()) {
-      desk->reassign(assignment);
-      return stir(id);
+  if (GuestFrontend* frontend = frontend_of(id)) {
+    if (assignment.epoch < frontend->epoch()) return;
+    if (assignment.epoch == frontend->epoch()) {
+      frontend->reassign(assignment);
+      return request_poll(id);
     }
     release(id);
   }
@@ -48,11 +48,11 @@ void Gateway::assign(const GuestSpec& spec, const Assignment& assignment) {
     if (assignment.epoch <= old->second) return;
     released_.erase(old);
   }
-  auto desk =
-      std::make_unique<Desk>(spec, assignment, options_, loop_, *links_, [this, id] { stir(id); });
-  desk->sequencer().set_recorder(recorder_);
-  guests_[id].desk = std::move(desk);
-  stir(id);
+  auto frontend = std::make_unique<GuestFrontend>(spec, assignment, options_, loop_, *links_,
+                                                  [this, id] { request_poll(id); });
+  frontend->sequencer().set_trace_sink(sink_);
+  guests_[id].frontend = std::move(frontend);
+  request_poll(id);
 }
 
 void Gateway::release(GuestId guest) {
@@ -60,23 +60,24 @@ void Gateway::release(GuestId guest) {
   if (!node) return;
   schedule(guest, node.mapped(), std::nullopt);
   if (released_.size() == kRememberedReleases) released_.erase(released_.begin());
-  released_[guest] = node.mapped().desk->epoch();
-  released_latencies_.add(node.mapped().desk->latencies());
-  node.mapped().desk->close("the guest has stopped or moved");
+  released_[guest] = node.mapped().frontend->epoch();
+  released_latencies_.add(node.mapped().frontend->latencies());
+  node.mapped().frontend->close("the guest has stopped or moved");
 }
 
-bool Gateway::admits(GuestId guest, Triage::Queue queue, RealTime now) {
+bool Gateway::admits(GuestId guest, LoadShedder::Queue queue, RealTime now) {
   const auto found = guests_.find(guest);
-  if (found == guests_.end() || found->second.triage.admits(queue, now)) return true;
+  if (found == guests_.end() || found->second.shedder.admits(queue, now)) return true;
   ++shed_;
-  found->second.desk->count_refusal();
+  found->second.frontend->count_refusal();
   return false;
 }
 
 void Gateway::submit(GuestId guest, const ClientInput& input, Await await, Respond respond) {
-  Desk* desk = desk_of(guest);
-  if (!desk) return respond({.verdict = Verdict::kUnavailable, .reason = "the guest is not here"});
-  desk->submit(input, await, std::move(respond));
+  GuestFrontend* frontend = frontend_of(guest);
+  if (!frontend)
+    return respond({.verdict = Verdict::kUnavailable, .reason = "the guest is not here"});
+  frontend->submit(input, await, std::move(respond));
 
   // Inputs wait for the tick anyway, so a busy gateway takes them a few at a time.
   const RealTime now = loop_.now();
@@ -84,27 +85,27 @@ void Gateway::submit(GuestId guest, const ClientInput& input, Await await, Respo
 }
 
 void Gateway::quiesce(GuestId guest, Task drained) {
-  Desk* desk = desk_of(guest);
-  if (!desk) return loop_.defer(std::move(drained));
-  desk->quiesce(std::move(drained));
-  stir(guest);
+  GuestFrontend* frontend = frontend_of(guest);
+  if (!frontend) return loop_.defer(std::move(drained));
+  frontend->quiesce(std::move(drained));
+  request_poll(guest);
 }
 
-void Gateway::stir(GuestId guest) {
+void Gateway::request_poll(GuestId guest) {
   const auto found = guests_.find(guest);
-  if (found == guests_.end() || std::exchange(found->second.stirred, true)) return;
-  if (stirred_.empty()) loop_.defer([this] { attend_stirred(); });
-  stirred_.push_back(guest);
+  if (found == guests_.end() || std::exchange(found->second.poll_requested, true)) return;
+  if (to_poll_.empty()) loop_.defer([this] { poll_requested_guests(); });
+  to_poll_.push_back(guest);
 }
 
-void Gateway::attend_stirred() {
+void Gateway::poll_requested_guests() {
   const protocol::Sequencer::Now now{loop_.now(), loop_.wall_time()};
-  for (const GuestId id : std::exchange(stirred_, {})) {
+  for (const GuestId id : std::exchange(to_poll_, {})) {
     const auto found = guests_.find(id);
     if (found == guests_.end()) continue;
     Guest& guest = found->second;
-    guest.stirred = false;
-    std::optional<RealTime> next = guest.desk->attend(now);
+    guest.poll_requested = false;
+    std::optional<RealTime> next = guest.frontend->poll(now);
     // A tick that is already due must not be put off to the next.
     if (guest.next_tick && *guest.next_tick <= now.real) next = guest.next_tick;
     schedule(id, guest, next);
@@ -123,10 +124,10 @@ void Gateway::on_tick() {
     const GuestId id = ticks_.begin()->second;
     Guest& guest = guests_.at(id);
     schedule(id, guest, std::nullopt);
-    guest.desk->tick(now);
-    stir(id);
+    guest.frontend->tick(now);
+    request_poll(id);
   }
-  attend_stirred();
+  poll_requested_guests();
 }
 
 void Gateway::schedule(GuestId id, Guest& guest, std::optional<RealTime> when) {
@@ -138,23 +139,24 @@ void Gateway::schedule(GuestId id, Guest& guest, std::optional<RealTime> when) {
 
 std::vector<GuestReport> Gateway::reports() const {
   std::vector<GuestReport> reports;
-  for (const auto& [id, guest] : guests_) reports.push_back(guest.desk->report(loop_.now()));
+  for (const auto& [id, guest] : guests_) reports.push_back(guest.frontend->report(loop_.now()));
   return reports;
 }
 
 std::vector<Output> Gateway::log_of(GuestId guest) const {
-  const Desk* desk = desk_of(guest);
-  return desk ? std::vector(desk->log().begin(), desk->log().end()) : std::vector<Output>{};
+  const GuestFrontend* frontend = frontend_of(guest);
+  return frontend ? std::vector(frontend->log().begin(), frontend->log().end())
+                  : std::vector<Output>{};
 }
 
-std::vector<record::Decided> Gateway::decisions_of(GuestId guest) const {
-  const Desk* desk = desk_of(guest);
-  return desk ? desk->sequencer().recent_decisions() : std::vector<record::Decided>{};
+std::vector<trace::Decided> Gateway::decisions_of(GuestId guest) const {
+  const GuestFrontend* frontend = frontend_of(guest);
+  return frontend ? frontend->sequencer().recent_decisions() : std::vector<trace::Decided>{};
 }
 
-void Gateway::set_recorder(record::Recorder* recorder) {
-  recorder_ = recorder;
-  for (auto& [id, guest] : guests_) guest.desk->sequencer().set_recorder(recorder);
+void Gateway::set_trace_sink(trace::Sink* sink) {
+  sink_ = sink;
+  for (auto& [id, guest] : guests_) guest.frontend->sequencer().set_trace_sink(sink);
 }
 
 GatewayCounters Gateway::counters() const {
@@ -165,7 +167,7 @@ GatewayCounters Gateway::counters() const {
 
 Latencies Gateway::latencies() const {
   Latencies all = released_latencies_;
-  for (const auto& [id, guest] : guests_) all.add(guest.desk->latencies());
+  for (const auto& [id, guest] : guests_) all.add(guest.frontend->latencies());
   return all;
 }
 

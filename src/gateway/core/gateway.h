@@ -6,17 +6,17 @@
 #include <set>
 #include <vector>
 
-#include "common/model/record.h"
+#include "common/model/trace.h"
 #include "common/runtime/loop.h"
 #include "common/runtime/network.h"
 #include "gateway/core/answer.h"
 #include "gateway/core/counters.h"
+#include "gateway/core/load_shedder.h"
 #include "gateway/core/options.h"
-#include "gateway/core/triage.h"
 
 namespace tercet::gateway {
 
-class Desk;
+class GuestFrontend;
 class HostLinks;
 
 class Gateway {
@@ -33,7 +33,7 @@ class Gateway {
   void release(GuestId guest);
 
   // Asked first, so that a refusal costs little.
-  bool admits(GuestId guest, Triage::Queue queue, RealTime now);
+  bool admits(GuestId guest, LoadShedder::Queue queue, RealTime now);
   // Copies `input`. Calls `respond` exactly once, perhaps before returning.
   void submit(GuestId guest, const ClientInput& input, Await await, Respond respond);
 
@@ -46,25 +46,25 @@ class Gateway {
   // The guest's newest voted log output, oldest first.
   std::vector<Output> log_of(GuestId guest) const;
   // The guest's newest decisions, oldest first, each with every proposal heard so far.
-  std::vector<record::Decided> decisions_of(GuestId guest) const;
+  std::vector<trace::Decided> decisions_of(GuestId guest) const;
 
   // Null to stop recording.
-  void set_recorder(record::Recorder* recorder);
+  void set_trace_sink(trace::Sink* sink);
   GatewayCounters counters() const;
   // Of every guest that it has or has had.
   Latencies latencies() const;
 
  private:
   struct Guest {
-    std::unique_ptr<Desk> desk;
-    Triage triage;
+    std::unique_ptr<GuestFrontend> frontend;
+    LoadShedder shedder;
     std::optional<RealTime> next_tick;
-    bool stirred = false;
+    bool poll_requested = false;
   };
 
-  Desk* desk_of(GuestId guest) const;
-  void stir(GuestId guest);
-  void attend_stirred();
+  GuestFrontend* frontend_of(GuestId guest) const;
+  void request_poll(GuestId guest);
+  void poll_requested_guests();
   void on_tick();
   void schedule(GuestId id, Guest& guest, std::optional<RealTime> when);
 
@@ -75,11 +75,11 @@ class Gateway {
   // A sequencer's memory is part of its epoch, so one that is gone must not be made again.
   std::map<GuestId, Epoch> released_;
   Latencies released_latencies_;
-  record::Recorder* recorder_ = nullptr;
+  trace::Sink* sink_ = nullptr;
 
   uint64_t shed_ = 0;
   RealTime last_input_at_;
-  std::vector<GuestId> stirred_;
+  std::vector<GuestId> to_poll_;
   std::set<std::pair<RealTime, GuestId>> ticks_;
   std::unique_ptr<Timer> timer_;
   std::optional<RealTime> timer_set_for_;

@@ -38,7 +38,7 @@ HostLinks::Channel& HostLinks::channel_to(const Member& member) {
 }
 
 void HostLinks::send(const Member& to, GuestId guest, protocol::Session session,
-                     const protocol::ToSeat& message) {
+                     const protocol::ToFollower& message) {
   Channel& channel = channel_to(to);
   if (channel.frame.empty()) unflushed_.push_back(&channel);
   channel.frame.add(guest, session, message);
@@ -73,8 +73,8 @@ void HostLinks::on_frame(Channel& channel, const SharedBytes& frame) {
   channel.silent_sweeps = 0;
 
   bool proposes = false;
-  const bool well_formed = protocol::read_messages<protocol::ToGateway>(
-      opened->second, [&](protocol::Addressed<protocol::ToGateway> addressed) {
+  const bool well_formed = protocol::read_messages<protocol::ToSequencer>(
+      opened->second, [&](protocol::Addressed<protocol::ToSequencer> addressed) {
         const auto* progress = std::get_if<protocol::Progress>(&addressed.message);
         proposes = proposes || (progress && (progress->offer || !progress->proposals.empty()));
         handler_.on_message(channel.member.host, std::move(addressed), now);

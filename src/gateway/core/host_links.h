@@ -16,7 +16,7 @@ namespace tercet::gateway {
 class HostLinks {
  public:
   struct Handler {
-    std::function<void(const HostId&, protocol::Addressed<protocol::ToGateway>, RealTime now)>
+    std::function<void(const HostId&, protocol::Addressed<protocol::ToSequencer>, RealTime now)>
         on_message;
     // Every session on that link is over.
     std::function<void(const Member&)> on_lost;
@@ -29,7 +29,7 @@ class HostLinks {
   void let_go(const Member& member);
 
   void send(const Member& to, GuestId guest, protocol::Session session,
-            const protocol::ToSeat& message);
+            const protocol::ToFollower& message);
   // Sends the frames that have gathered.
   void flush();
 

@@ -51,7 +51,7 @@ class GatewayRole final : public Role, front::Directory {
       : node_(node),
         options_(options),
         gateway_(node.loop(), node.network(), gateway_options()),
-        recording_(node, [this](record::Recorder* to) { gateway_.set_recorder(to); }),
+        recording_(node, [this](trace::Sink* to) { gateway_.set_trace_sink(to); }),
         front_(*this, std::bind_front(&gateway::Gateway::submit, &gateway_),
                std::bind_front(&GatewayRole::admits, this)) {}
 

@@ -5,7 +5,7 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
-namespace tercet::state {
+namespace tercet::memory {
 namespace {
 
 bool is_zero_page(const void* content) {
@@ -35,4 +35,4 @@ Digest PageHasher::bytes(ByteView content) const {
   return {hash.low64, hash.high64};
 }
 
-}  // namespace tercet::state
+}  // namespace tercet::memory

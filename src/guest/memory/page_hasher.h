@@ -8,7 +8,7 @@
 #include "common/base/hash.h"
 #include "common/model/snapshot.h"
 
-namespace tercet::state {
+namespace tercet::memory {
 
 class PageHasher {
  public:
@@ -25,4 +25,4 @@ class PageHasher {
   std::array<uint8_t, 192> secret_;
 };
 
-}  // namespace tercet::state
+}  // namespace tercet::memory

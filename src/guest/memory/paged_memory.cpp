@@ -9,7 +9,7 @@
 #include <cstring>
 #include <limits>
 
-namespace tercet::state {
+namespace tercet::memory {
 namespace {
 
 size_t whole_pages(size_t bytes) { return (bytes + kPageSize - 1) / kPageSize * kPageSize; }
@@ -160,4 +160,4 @@ void PagedMemory::record(size_t page, const Digest& digest) {
   digests_[page] = digest;
 }
 
-}  // namespace tercet::state
+}  // namespace tercet::memory

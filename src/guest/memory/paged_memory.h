@@ -16,7 +16,7 @@
 #include "common/model/snapshot.h"
 #include "guest/memory/page_hasher.h"
 
-namespace tercet::state {
+namespace tercet::memory {
 
 class PagedMemory {
  public:
@@ -90,4 +90,4 @@ class PagedMemory {
   std::optional<uint64_t> injected_bit_;
 };
 
-}  // namespace tercet::state
+}  // namespace tercet::memory

@@ -52,7 +52,7 @@ struct MemoryFault {};
 
 struct Context {
   wasm::Instance instance;
-  state::PagedMemory& memory;
+  memory::PagedMemory& memory;
   Outside& outside;
   std::vector<std::string> arguments;
   std::vector<std::string> environment;

@@ -15,7 +15,7 @@ struct Saved {
 }  // namespace
 
 Result<std::unique_ptr<Process>> Process::open(const Executable& executable, const GuestSpec& spec,
-                                               state::PagedMemory& memory, Outside& outside,
+                                               memory::PagedMemory& memory, Outside& outside,
                                                ByteView saved) {
   const bool fresh = saved.empty();
   auto past = fresh ? Saved{.state = {.clock = Clock(spec.mips), .calendar_origin = spec.born}}

@@ -15,7 +15,7 @@ class Process {
   // The executable, `memory` and `outside` must outlive the process. `saved` is empty for a new
   // guest; otherwise it comes from save(), and `memory` already holds the pages.
   static Result<std::unique_ptr<Process>> open(const Executable& executable, const GuestSpec& spec,
-                                               state::PagedMemory& memory, Outside& outside,
+                                               memory::PagedMemory& memory, Outside& outside,
                                                ByteView saved);
 
   Phase phase() const { return context_.state.phase; }

@@ -5,7 +5,7 @@
 
 namespace tercet::replica {
 
-ByteQueue::ByteQueue(state::PagedMemory& memory, State state)
+ByteQueue::ByteQueue(memory::PagedMemory& memory, State state)
     : memory_(memory), state_(std::move(state)) {
   cover_blocks();
 }

@@ -25,7 +25,7 @@ class ByteQueue {
   // The capacity that a memory needs for a queue of `size` bytes.
   static constexpr size_t memory_for(size_t size) { return size + 2 * kBlockSize; }
 
-  ByteQueue(state::PagedMemory& memory, State state);
+  ByteQueue(memory::PagedMemory& memory, State state);
 
   uint64_t begin() const { return state_.begin; }
   uint64_t end() const { return state_.end; }
@@ -48,7 +48,7 @@ class ByteQueue {
     return state_.blocks[block_index(position)] * kBlockSize + position % kBlockSize;
   }
 
-  state::PagedMemory& memory_;
+  memory::PagedMemory& memory_;
   State state_;
 };
 

@@ -17,7 +17,7 @@ constexpr size_t kFlagSize = 1;
 uint64_t ticks_of(VirtualTime time) { return time.time_since_epoch().count(); }
 
 template <class... Numbers>
-void fold(const state::PageHasher& hasher, Digest& digest, ByteView bytes, Numbers... numbers) {
+void fold(const memory::PageHasher& hasher, Digest& digest, ByteView bytes, Numbers... numbers) {
   const Digest content = hasher.bytes(bytes);
   const uint64_t words[] = {digest.low, digest.high, content.low, content.high, numbers...};
   digest = hasher.bytes({reinterpret_cast<const char*>(words), sizeof words});
@@ -83,7 +83,7 @@ void Engine::set_clocks(const ClockSetting& clocks) {
   keys_.set_clocks(clocks);
 }
 
-std::vector<Output> Engine::standing_outputs() const {
+std::vector<Output> Engine::open_outputs() const {
   std::vector<Output> outputs = plain_.calls.outputs();
   // A busy guest may leave a result untaken until the log that held it has been cut.
   for (const Inbox::Batch& batch : inbox_.state()) {

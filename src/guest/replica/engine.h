@@ -32,7 +32,7 @@ class Engine final : private guest::Outside {
   bool run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outputs);
   void skip_to(VirtualTime time) { process_->jump_to(time); }
   void set_clocks(const ClockSetting& clocks);
-  std::vector<Output> standing_outputs() const;
+  std::vector<Output> open_outputs() const;
   Lifecycle lifecycle() const { return process_->lifecycle(); }
 
   const Inbox& inbox() const { return inbox_; }
@@ -84,7 +84,7 @@ class Engine final : private guest::Outside {
   void replay(InputId id, ByteView response, VirtualTime at);
   void emit(OutputKind kind, uint64_t id, VirtualTime at, ByteView payload);
 
-  const state::PageHasher& hasher_;
+  const memory::PageHasher& hasher_;
   KeyHasher key_hasher_;
   std::unique_ptr<guest::Process> process_;
   Inbox inbox_;

@@ -15,7 +15,7 @@ size_t KeyTable::memory_for(const GuestSpec& spec) {
   return ByteQueue::memory_for(byte_limit(spec));
 }
 
-KeyTable::KeyTable(const GuestSpec& spec, state::PagedMemory& memory, State state)
+KeyTable::KeyTable(const GuestSpec& spec, memory::PagedMemory& memory, State state)
     : clocks_(state.clocks.value_or(ClockSetting{spec.born})),
       lifetime_(spec.key_lifetime),
       count_limit_(spec.key_limit),

@@ -45,7 +45,7 @@ class KeyTable {
   static size_t memory_for(const GuestSpec& spec);
 
   // `memory` must outlive the table, and hold the pages that go with `state`.
-  KeyTable(const GuestSpec& spec, state::PagedMemory& memory, State state);
+  KeyTable(const GuestSpec& spec, memory::PagedMemory& memory, State state);
   State state() const { return {records_.state(), count_, forgotten_.state(), clocks_}; }
 
   void set_clocks(const ClockSetting& clocks) { clocks_ = clocks; }

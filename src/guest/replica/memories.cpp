@@ -7,10 +7,10 @@ namespace tercet::replica {
 
 Result<Memories> Memories::reserve(const GuestSpec& spec) {
   constexpr PageId kFirstKeyPage = (size_t{kMaxGuestMebibytes} << 20) / kPageSize;
-  const state::PageHasher hasher(spec.seed);
-  auto guest = state::PagedMemory::reserve(size_t{spec.memory_mib} << 20, 0, hasher);
+  const memory::PageHasher hasher(spec.seed);
+  auto guest = memory::PagedMemory::reserve(size_t{spec.memory_mib} << 20, 0, hasher);
   TERCET_TRY(guest);
-  auto keys = state::PagedMemory::reserve(KeyTable::memory_for(spec), kFirstKeyPage, hasher);
+  auto keys = memory::PagedMemory::reserve(KeyTable::memory_for(spec), kFirstKeyPage, hasher);
   TERCET_TRY(keys);
   return Memories{hasher, std::move(*guest), std::move(*keys)};
 }

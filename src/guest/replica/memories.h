@@ -20,9 +20,9 @@ struct Memories {
   // Of the whole state: `core`, and the pages as of the last apply() or commit().
   Digest hash(ByteView core) const;
 
-  state::PageHasher hasher;
-  std::unique_ptr<state::PagedMemory> guest;
-  std::unique_ptr<state::PagedMemory> keys;
+  memory::PageHasher hasher;
+  std::unique_ptr<memory::PagedMemory> guest;
+  std::unique_ptr<memory::PagedMemory> keys;
 };
 
 }  // namespace tercet::replica

@@ -149,7 +149,7 @@ std::optional<VirtualTime> Replica::oldest_waiting() const {
   return inbox.empty() ? std::nullopt : std::optional(inbox.next_time());
 }
 
-std::vector<Output> Replica::standing_outputs() const { return parts_->engine->standing_outputs(); }
+std::vector<Output> Replica::open_outputs() const { return parts_->engine->open_outputs(); }
 
 Replica::Snapshot Replica::snapshot() {
   Delta delta{.core = parts_->engine->save()};

@@ -61,7 +61,7 @@ class Replica {
 
   // The outputs that a new gateway must still hear of: the halt, and calls whose results have not
   // been delivered.
-  std::vector<Output> standing_outputs() const;
+  std::vector<Output> open_outputs() const;
 
   // The hash covers the whole state, and every delivery, instruction count and output so far. The
   // delta is what changed since the last snapshot or restore. Only at a reached horizon.

@@ -21,7 +21,7 @@ void write_values(std::span<const Value> values, std::span<const ValueType> type
   }
 }
 
-Result<Instance> instantiate_alone(const Module& module, state::PagedMemory& memory) {
+Result<Instance> instantiate_alone(const Module& module, memory::PagedMemory& memory) {
   for (const Import& import : module.imports()) {
     if (import.kind != ExternalKind::kFunction) {
       return fail("the module imports {}.{}, but only functions can be imported", import.module,
@@ -33,14 +33,14 @@ Result<Instance> instantiate_alone(const Module& module, state::PagedMemory& mem
 
 }  // namespace
 
-Result<Instance> Instance::create(const Module& module, state::PagedMemory& memory) {
+Result<Instance> Instance::create(const Module& module, memory::PagedMemory& memory) {
   TERCET_CHECK(memory.size() == 0);
   Result<Instance> instance = instantiate_alone(module, memory);
   if (instance) TERCET_TRY(Linkage::initialize(*instance));
   return instance;
 }
 
-Result<Instance> Instance::restore(const Module& module, state::PagedMemory& memory,
+Result<Instance> Instance::restore(const Module& module, memory::PagedMemory& memory,
                                    ByteView core) {
   Result<Instance> instance = instantiate_alone(module, memory);
   if (instance) {

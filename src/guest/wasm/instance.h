@@ -37,9 +37,9 @@ class Instance {
  public:
   // `memory` must be empty and outlive the instance; its capacity is the limit of memory.grow.
   // Fails if the module needs more, imports anything but functions, or has a segment out of bounds.
-  static Result<Instance> create(const Module& module, state::PagedMemory& memory);
+  static Result<Instance> create(const Module& module, memory::PagedMemory& memory);
   // From what save() gave, which need not be trusted. `memory` already holds the pages.
-  static Result<Instance> restore(const Module& module, state::PagedMemory& memory, ByteView core);
+  static Result<Instance> restore(const Module& module, memory::PagedMemory& memory, ByteView core);
 
   Instance(Instance&&) noexcept;
   Instance& operator=(Instance&&) noexcept;

@@ -5,7 +5,7 @@
 
 namespace tercet::wasm {
 
-Result<Instance> Linkage::instantiate(const Module& module, state::PagedMemory& memory) const {
+Result<Instance> Linkage::instantiate(const Module& module, memory::PagedMemory& memory) const {
   const uint64_t initial = module.memory().value_or(Extent{}).initial * kWasmPageSize;
   if (initial > memory.capacity()) {
     return fail("the module starts with {} KiB of memory, but its limit is {} KiB", initial >> 10,

@@ -35,7 +35,7 @@ struct Linkage {
 
   // Stops short of the active segments, since an instance whose initialize() has failed may
   // already have put its functions in a shared table.
-  Result<Instance> instantiate(const Module& module, state::PagedMemory& memory) const;
+  Result<Instance> instantiate(const Module& module, memory::PagedMemory& memory) const;
   static Result<> initialize(Instance& instance);
 
   // All of the instance's functions, tables and globals, for others to import.

@@ -8,7 +8,7 @@
 
 namespace tercet::wasm {
 
-Machine::Machine(const Module& module, state::PagedMemory& memory, const Linkage& linkage)
+Machine::Machine(const Module& module, memory::PagedMemory& memory, const Linkage& linkage)
     : dirty_map(memory.dirty_map()),
       globals(linkage.globals),
       cells(module.definition().code.cells.data()),

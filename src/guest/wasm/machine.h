@@ -16,7 +16,7 @@ struct Machine {
   // Locals are cleared four at a time, so this many slots above a frame may be written.
   static constexpr size_t kStackSlack = 4;
 
-  Machine(const Module& module, state::PagedMemory& memory, const Linkage& linkage);
+  Machine(const Module& module, memory::PagedMemory& memory, const Linkage& linkage);
 
   // The active segments.
   Result<> initialize_tables();
@@ -60,7 +60,7 @@ struct Machine {
 
   Module module;
   const Definition& definition;
-  state::PagedMemory& memory;
+  memory::PagedMemory& memory;
   std::vector<Reference> imported_references;
   std::vector<Value> own_globals;
   std::vector<bool> dropped_elements;

@@ -5,4 +5,4 @@ tercet_library(
   tercet::protocol::follower
 )
 # GCC 12 reports this falsely inside tl::expected.
-set_source_files_properties(vault.cpp PROPERTIES COMPILE_OPTIONS -Wno-free-nonheap-object)
+set_source_files_properties(snapshot_store.cpp PROPERTIES COMPILE_OPTIONS -Wno-free-nonheap-object)

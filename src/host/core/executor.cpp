@@ -14,29 +14,29 @@ constexpr uint64_t kSliceInstructions = 500'000;
 Executor::Slice Executor::run(Order order) {
   Slice slice;
   if (order.corrupt_with) replica_->corrupt(*order.corrupt_with);
-  if (order.repeat_standing_outputs) slice.outcome.outputs = replica_->standing_outputs();
-  if (order.passage) {
-    passage_ = std::move(order.passage);
+  if (order.repeat_open_outputs) slice.outcome.outputs = replica_->open_outputs();
+  if (order.plan) {
+    plan_ = std::move(order.plan);
     next_step_ = 0;
   }
-  if (passage_ && play(slice)) {
-    slice.outcome.executed = passage_->through;
-    slice.outcome.appetite = appetite(passage_->horizon);
-    passage_.reset();
+  if (plan_ && play(slice)) {
+    slice.outcome.executed = plan_->through;
+    slice.outcome.demand = demand(plan_->horizon);
+    plan_.reset();
   }
-  slice.unfinished = passage_.has_value();
+  slice.unfinished = plan_.has_value();
   if (slice.unfinished) TERCET_PROBE("host: a guest used up its slice");
   slice.memory_corrupt = order.scrub_fraction > 0 && !replica_->scrub(order.scrub_fraction);
   return slice;
 }
 
 bool Executor::play(Slice& slice) {
-  for (; next_step_ < passage_->steps.size(); ++next_step_) {
-    if (!std::visit([&](auto& step) { return take(step, slice); }, passage_->steps[next_step_])) {
+  for (; next_step_ < plan_->steps.size(); ++next_step_) {
+    if (!std::visit([&](auto& step) { return take(step, slice); }, plan_->steps[next_step_])) {
       return false;
     }
   }
-  return run_to(passage_->horizon, slice);
+  return run_to(plan_->horizon, slice);
 }
 
 bool Executor::take(const protocol::Skip& skip, Slice& slice) {
@@ -70,11 +70,11 @@ bool Executor::run_to(VirtualTime time, Slice& slice) {
   return replica_->run(time, kSliceInstructions, slice.outcome.outputs);
 }
 
-protocol::Appetite Executor::appetite(VirtualTime horizon) const {
+protocol::GuestDemand Executor::demand(VirtualTime horizon) const {
   const auto oldest = replica_->oldest_waiting();
   return {.next_activity = replica_->next_activity(),
-          .glutted = replica_->backlog() > protocol::kMaxUntakenBytes ||
-                     (oldest && horizon - *oldest > protocol::kMaxInputAge),
+          .backlogged = replica_->backlog() > protocol::kMaxUntakenBytes ||
+                        (oldest && horizon - *oldest > protocol::kMaxInputAge),
           .has_run = has_run_,
           .lifecycle = replica_->lifecycle()};
 }

@@ -1,4 +1,4 @@
-// Runs one replica through passages of its log, a slice at a time, off the loop. Slices are short
+// Runs one replica through plans of its log, a slice at a time, off the loop. Slices are short
 // and queue behind each other, which is how replicas share the cores.
 #pragma once
 
@@ -7,21 +7,21 @@
 #include <vector>
 
 #include "guest/replica/replica.h"
-#include "protocol/follower/seat.h"
+#include "protocol/follower/follower.h"
 
 namespace tercet::host {
 
 class Executor {
  public:
   struct Order {
-    std::optional<protocol::Passage> passage;  // Only once the last one is finished.
-    bool repeat_standing_outputs = false;
+    std::optional<protocol::ApplyPlan> plan;  // Only once the last one is finished.
+    bool repeat_open_outputs = false;
     double scrub_fraction = 0;
     std::optional<uint64_t> corrupt_with;
   };
 
   struct Slice {
-    protocol::Seat::Outcome outcome;
+    protocol::Follower::Outcome outcome;
     std::vector<Delta> deltas;  // One for each of the outcome's hashes.
     bool unfinished = false;
     bool memory_corrupt = false;
@@ -42,10 +42,10 @@ class Executor {
   bool take(protocol::Delivery& delivery, Slice& slice);
   bool run_to(VirtualTime time, Slice& slice);
 
-  protocol::Appetite appetite(VirtualTime horizon) const;
+  protocol::GuestDemand demand(VirtualTime horizon) const;
 
   std::unique_ptr<replica::Replica> replica_;
-  std::optional<protocol::Passage> passage_;
+  std::optional<protocol::ApplyPlan> plan_;
   size_t next_step_ = 0;
   bool has_run_ = false;  // Since the last snapshot.
 };

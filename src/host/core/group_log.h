@@ -10,7 +10,7 @@
 #include "common/runtime/lifetime.h"
 #include "common/runtime/loop.h"
 #include "host/storage/log.h"
-#include "protocol/follower/seat_log.h"
+#include "protocol/follower/log_record.h"
 
 namespace tercet::host {
 
@@ -26,7 +26,7 @@ class GroupLog {
   // What the log holds of one guest.
   struct Records {
     std::optional<Residency> residency;  // The last that was written.
-    protocol::SeatLog log;
+    protocol::FollowerLog log;
   };
 
   GroupLog(Loop& loop, size_t segment_size, Handler handler)

@@ -25,26 +25,26 @@ Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
       log_(loop, options_.segment_size,
            {.on_synced =
                 [this](protocol::Ticket ticket) {
-                  for (auto& [id, resident] : residents_) resident->seat().on_synced(ticket);
+                  for (auto& [id, hosted] : replicas_) hosted->follower().on_synced(ticket);
                   if (inventory_.has_tombstones()) report_inventory();
-                  stir();
+                  request_poll();
                 },
             .on_failure = [this](const Error& error) { stop(error); }}),
       programs_(loop, options_.fetch_module, options_.bytes_fetched),
-      premises_{.loop = loop,
-                .network = network,
-                .log = log_,
-                .programs = programs_,
-                .stir = [this] { stir(); },
-                .on_disk_failure = [this](const Error& error) { stop(error); },
-                .warn = [this](const std::string& message) { warn(message); }},
+      context_{.loop = loop,
+               .network = network,
+               .log = log_,
+               .programs = programs_,
+               .request_poll = [this] { request_poll(); },
+               .on_disk_failure = [this](const Error& error) { stop(error); },
+               .warn = [this](const std::string& message) { warn(message); }},
       inventory_(loop, disk, log_,
                  {.on_snapshot_erased = [this] { report_inventory(); },
-                  .on_disk_failure = premises_.on_disk_failure}),
+                  .on_disk_failure = context_.on_disk_failure}),
       report_timer_(loop.make_timer([this] {
         report_timer_set_for_.reset();
         expect_frames(loop_.now());
-        attend();
+        poll();
       })),
       patrol_timer_(loop.make_timer([this] { patrol(); })) {}
 
@@ -61,11 +61,11 @@ Result<std::unique_ptr<Host>> Host::open(Loop& loop, Network& network, Disk& dis
   return host;
 }
 
-// Residents.
+// Replicas.
 
 void Host::set_residencies(std::vector<Residency> residencies, std::vector<Tombstone> tombstones) {
   if (stopped_) return;
-  for (const GuestId erased : inventory_.obey(tombstones)) residents_.erase(erased);
+  for (const GuestId erased : inventory_.obey(tombstones)) replicas_.erase(erased);
   residencies_ = std::move(residencies);
   reconcile();
 }
@@ -81,28 +81,28 @@ void Host::reconcile() {
   }
   for (const GuestId guest : inventory_.guests()) {
     if (accepted.contains(guest)) continue;
-    const auto resident = residents_.extract(guest);
+    const auto hosted = replicas_.extract(guest);
     inventory_.keep(guest,
-                    resident ? std::optional(resident.mapped()->seat().log()) : std::nullopt);
+                    hosted ? std::optional(hosted.mapped()->follower().log()) : std::nullopt);
   }
   report_inventory();
-  stir();
+  request_poll();
 }
 
 void Host::serve(const Residency& residency) {
   const GuestSpec& spec = residency.spec;
-  if (!residents_.contains(spec.id)) {
+  if (!replicas_.contains(spec.id)) {
     std::optional<Inventory::Files> files = inventory_.take(spec.id);
     awaits_files_ |= !files;
     if (!files) return;
-    residents_[spec.id] = std::make_unique<Resident>(
-        premises_, spec, residency.epoch, std::move(files->log), std::move(files->vault));
-    resident_of(spec.id)->seat().witness().set_recorder(recorder_);
+    replicas_[spec.id] = std::make_unique<HostedReplica>(
+        context_, spec, residency.epoch, std::move(files->log), std::move(files->snapshots));
+    replica_of(spec.id)->follower().tracer().set_trace_sink(sink_);
   }
   shortest_tick_ = std::min(shortest_tick_, spec.timing.tick);
-  protocol::Seat& seat = resident_of(spec.id)->seat();
-  seat.promise(residency.epoch);
-  seat.note_residency(residency.version);
+  protocol::Follower& follower = replica_of(spec.id)->follower();
+  follower.promise(residency.epoch);
+  follower.note_residency(residency.version);
 }
 
 void Host::report_inventory() {
@@ -119,9 +119,9 @@ void Host::report_inventory() {
   if (options_.on_inventory) options_.on_inventory(report);
 }
 
-Resident* Host::resident_of(GuestId guest) const {
-  const auto found = residents_.find(guest);
-  return found == residents_.end() ? nullptr : found->second.get();
+HostedReplica* Host::replica_of(GuestId guest) const {
+  const auto found = replicas_.find(guest);
+  return found == replicas_.end() ? nullptr : found->second.get();
 }
 
 // Links.
@@ -139,7 +139,7 @@ void Host::on_message(Connections::iterator connection, const SharedBytes& messa
   connection->heard_at = loop_.now();
   if (connection->upload) return connection->upload->on_part_taken();
   const bool understood =
-      connection->uplink ? on_frame(*connection->uplink, message) : greet(connection, message);
+      connection->gateway ? on_frame(*connection->gateway, message) : greet(connection, message);
   if (!understood) close(connection);
 }
 
@@ -151,66 +151,68 @@ bool Host::greet(Connections::iterator connection, const SharedBytes& message) {
     return false;
   }
   if (!hello->snapshot) {
-    connection->uplink.emplace(loop_, *connection->link, counters_.frames_sent);
+    connection->gateway.emplace(loop_, *connection->link, counters_.frames_sent);
     return true;
   }
 
   const auto [guest, at_least] = *hello->snapshot;
-  Resident* resident = resident_of(guest);
-  if (!resident || !resident->vault().reader() || resident->vault().checkpoint().index < at_least) {
+  HostedReplica* hosted = replica_of(guest);
+  if (!hosted || !hosted->snapshots().reader() ||
+      hosted->snapshots().checkpoint().index < at_least) {
     return false;
   }
-  connection->upload.emplace(loop_, *connection->link, *resident->vault().reader(),
+  connection->upload.emplace(loop_, *connection->link, *hosted->snapshots().reader(),
                              counters_.snapshot_bytes_supplied,
                              [this, connection, id = guest](const Error& error) {
                                TERCET_PROBE("host: its snapshot was unreadable when asked for");
-                               if (Resident* owner = resident_of(id)) owner->lose_snapshot(error);
+                               if (HostedReplica* owner = replica_of(id))
+                                 owner->lose_snapshot(error);
                                close(connection);
                              });
   return true;
 }
 
-bool Host::on_frame(Uplink& uplink, const SharedBytes& frame) {
+bool Host::on_frame(GatewayLink& gateway, const SharedBytes& frame) {
   const auto opened = protocol::open_frame(frame);
   if (!opened) return false;
   const auto& [header, messages] = *opened;
   ++counters_.frames_received;
   const RealTime now = loop_.now();
-  uplink.clock().observe(header, now);
+  gateway.clock().observe(header, now);
   if (messages.empty()) {
-    uplink.send_frame();
+    gateway.send_frame();
     return true;
   }
 
-  stir();
-  const protocol::Seat::Arrival arrival{now, uplink.clock().lead()};
-  return protocol::read_messages<protocol::ToSeat>(messages, [&](auto addressed) {
-    if (Resident* resident = resident_of(addressed.guest)) {
-      resident->receive(uplink, addressed.session, std::move(addressed.message), arrival);
+  request_poll();
+  const protocol::Follower::Arrival arrival{now, gateway.clock().lead()};
+  return protocol::read_messages<protocol::ToFollower>(messages, [&](auto addressed) {
+    if (HostedReplica* hosted = replica_of(addressed.guest)) {
+      hosted->receive(gateway, addressed.session, std::move(addressed.message), arrival);
     } else {
-      uplink.send(addressed.guest, addressed.session, protocol::Lost{});
+      gateway.send(addressed.guest, addressed.session, protocol::Lost{});
     }
   });
 }
 
 void Host::close(Connections::iterator connection) {
-  if (connection->uplink) {
-    for (auto& [id, resident] : residents_) resident->on_uplink_closed(*connection->uplink);
+  if (connection->gateway) {
+    for (auto& [id, hosted] : replicas_) hosted->on_gateway_closed(*connection->gateway);
   }
   connections_.erase(connection);
 }
 
 // The round.
 
-void Host::stir() {
-  if (std::exchange(stirred_, true)) return;
+void Host::request_poll() {
+  if (std::exchange(poll_requested_, true)) return;
   loop_.defer(lifetime_.guard([this] {
-    stirred_ = false;
-    attend();
+    poll_requested_ = false;
+    poll();
   }));
 }
 
-void Host::attend() {
+void Host::poll() {
   if (stopped_) return;
   const RealTime now = loop_.now();
   RealTime next = RealTime::max();
@@ -221,10 +223,9 @@ void Host::attend() {
     commit();
   }
 
-  for (auto& [id, resident] : residents_)
-    next = std::min(next, resident->attend(now).value_or(next));
+  for (auto& [id, hosted] : replicas_) next = std::min(next, hosted->poll(now).value_or(next));
   for (Connection& connection : connections_) {
-    if (connection.uplink) connection.uplink->flush();
+    if (connection.gateway) connection.gateway->flush();
   }
   if (next < report_timer_set_for_.value_or(RealTime::max())) {
     report_timer_set_for_ = next;
@@ -238,7 +239,7 @@ void Host::attend() {
 void Host::expect_frames(RealTime now) {
   if (now < gather_until_ + kGatherRest) return;
   const auto is_busy = [&](const Connection& connection) {
-    return connection.uplink && now - connection.heard_at < kBusyLinkSilence;
+    return connection.gateway && now - connection.heard_at < kBusyLinkSilence;
   };
   const auto busy_links = std::ranges::count_if(connections_, is_busy);
   if (busy_links < 2) return;
@@ -248,17 +249,17 @@ void Host::expect_frames(RealTime now) {
 
 void Host::commit() {
   size_t live_bytes = inventory_.log_weight();
-  for (auto& [id, resident] : residents_) live_bytes += resident->seat().log_weight();
+  for (auto& [id, hosted] : replicas_) live_bytes += hosted->follower().log_weight();
   const protocol::Ticket overdue = log_.overdue_before(live_bytes);
 
   protocol::Ticket oldest_needed = inventory_.rewrite_logs(overdue);
-  for (auto& [id, resident] : residents_) {
-    protocol::Seat& seat = resident->seat();
-    if (seat.oldest_ticket().value_or(overdue) < overdue) {
+  for (auto& [id, hosted] : replicas_) {
+    protocol::Follower& follower = hosted->follower();
+    if (follower.oldest_ticket().value_or(overdue) < overdue) {
       TERCET_PROBE("host: rewrote a quiet guest's log");
-      seat.rewrite_log();
+      follower.rewrite_log();
     }
-    oldest_needed = std::min(oldest_needed, seat.oldest_ticket().value_or(oldest_needed));
+    oldest_needed = std::min(oldest_needed, follower.oldest_ticket().value_or(oldest_needed));
   }
   inventory_.rewrite_residencies(log_.first_retained(oldest_needed));
   log_.commit(oldest_needed);
@@ -267,12 +268,12 @@ void Host::commit() {
 void Host::patrol() {
   const RealTime now = loop_.now();
   if (awaits_files_ && !stopped_) reconcile();
-  for (auto& [id, resident] : residents_) resident->patrol(now);
+  for (auto& [id, hosted] : replicas_) hosted->patrol(now);
   for (auto next = connections_.begin(); next != connections_.end();) {
     const auto connection = next++;
     if (++connection->silent_patrols > kCloseAfterPatrols) close(connection);
   }
-  attend();
+  poll();
   patrol_timer_->set(now + kPatrolPeriod);
 }
 
@@ -283,7 +284,7 @@ void Host::stop(const Error& error) {
   loop_.defer(lifetime_.guard([this, error] {
     listener_.reset();
     connections_.clear();
-    residents_.clear();
+    replicas_.clear();
     if (options_.on_failure) options_.on_failure(error);
   }));
 }
@@ -292,14 +293,14 @@ void Host::warn(const std::string& message) const {
   if (options_.on_warning) options_.on_warning(message);
 }
 
-void Host::set_recorder(record::Recorder* recorder) {
-  recorder_ = recorder;
-  for (auto& [id, resident] : residents_) resident->seat().witness().set_recorder(recorder);
+void Host::set_trace_sink(trace::Sink* sink) {
+  sink_ = sink;
+  for (auto& [id, hosted] : replicas_) hosted->follower().tracer().set_trace_sink(sink);
 }
 
 HostCounters Host::counters() const {
   HostCounters counters = counters_;
-  counters.replicas = residents_.size();
+  counters.replicas = replicas_.size();
   counters.kept_replicas = reported_ ? reported_->kept.size() : 0;
   counters.syncs = log_.syncs();
   counters.log_bytes = log_.bytes_written();
@@ -307,9 +308,9 @@ HostCounters Host::counters() const {
 }
 
 bool Host::corrupt(GuestId guest) {
-  Resident* resident = resident_of(guest);
-  stir();
-  return resident && resident->corrupt(checksum(loop_.random_bytes(sizeof(uint64_t))));
+  HostedReplica* hosted = replica_of(guest);
+  request_poll();
+  return hosted && hosted->corrupt(checksum(loop_.random_bytes(sizeof(uint64_t))));
 }
 
 }  // namespace tercet::host

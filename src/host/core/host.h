@@ -9,11 +9,11 @@
 #include <vector>
 
 #include "common/model/assignment.h"
-#include "common/model/record.h"
 #include "common/model/spec.h"
+#include "common/model/trace.h"
 #include "common/runtime/disk.h"
+#include "host/core/hosted_replica.h"
 #include "host/core/inventory.h"
-#include "host/core/resident.h"
 
 namespace tercet::host {
 
@@ -57,17 +57,17 @@ class Host {
   void set_residencies(std::vector<Residency> residencies, std::vector<Tombstone> tombstones = {});
 
   // Null to stop recording.
-  void set_recorder(record::Recorder* recorder);
+  void set_trace_sink(trace::Sink* sink);
   HostCounters counters() const;
 
   // Fault injection: flips a bit in the memory of this guest's replica. False if there is none.
   bool corrupt(GuestId guest);
 
  private:
-  // After its Hello it is an uplink or an upload.
+  // After its Hello it is a gateway's link or an upload.
   struct Connection {
     std::unique_ptr<Link> link;
-    std::optional<Uplink> uplink;
+    std::optional<GatewayLink> gateway;
     std::optional<Upload> upload;
     RealTime heard_at;
     unsigned silent_patrols = 0;
@@ -78,16 +78,16 @@ class Host {
   void reconcile();
   void serve(const Residency& residency);
   void report_inventory();
-  Resident* resident_of(GuestId guest) const;
+  HostedReplica* replica_of(GuestId guest) const;
 
   void accept(std::unique_ptr<Link> link);
   void on_message(Connections::iterator connection, const SharedBytes& message);
   bool greet(Connections::iterator connection, const SharedBytes& message);
-  bool on_frame(Uplink& uplink, const SharedBytes& frame);
+  bool on_frame(GatewayLink& gateway, const SharedBytes& frame);
   void close(Connections::iterator connection);
 
-  void stir();
-  void attend();
+  void request_poll();
+  void poll();
   void expect_frames(RealTime now);
   void commit();
   void patrol();
@@ -98,13 +98,13 @@ class Host {
   const Options options_;
   GroupLog log_;
   Programs programs_;
-  const Premises premises_;
+  const HostContext context_;
 
   Inventory inventory_;
   std::vector<Residency> residencies_;
   std::optional<InventoryReport> reported_;  // Empty until etcd has spoken.
   bool awaits_files_ = false;                // Some guest may serve, and does not yet.
-  std::map<GuestId, std::unique_ptr<Resident>> residents_;
+  std::map<GuestId, std::unique_ptr<HostedReplica>> replicas_;
 
   std::unique_ptr<Listener> listener_;
   Address address_;
@@ -112,12 +112,12 @@ class Host {
 
   Duration shortest_tick_{};
   RealTime gather_until_;
-  bool stirred_ = false;
+  bool poll_requested_ = false;
   bool stopped_ = false;
   std::unique_ptr<Timer> report_timer_;
   std::optional<RealTime> report_timer_set_for_;
   std::unique_ptr<Timer> patrol_timer_;
-  record::Recorder* recorder_ = nullptr;
+  trace::Sink* sink_ = nullptr;
   HostCounters counters_;
   Lifetime lifetime_;
 };

@@ -16,8 +16,8 @@ Result<> Inventory::read_disk() {
   for (const GuestId guest : *guests) {
     auto file = storage::SnapshotFile::open(disk_, guest);
     TERCET_TRY(file);
-    const auto vault = std::make_shared<Vault>(loop_, disk_, guest, std::move(*file));
-    vaults_[guest] = vault;
+    const auto snapshots = std::make_shared<SnapshotStore>(loop_, disk_, guest, std::move(*file));
+    snapshot_stores_[guest] = snapshots;
     find_or_add(guest);
   }
   for (auto& [guest, records] : *found) {
@@ -32,11 +32,12 @@ Inventory::Replica& Inventory::find_or_add(GuestId guest) {
   const auto [at, is_new] = replicas_.try_emplace(guest);
   Replica& replica = at->second;
   if (!is_new) return replica;
-  std::erase_if(vaults_, [](const auto& item) { return item.second.expired(); });
+  std::erase_if(snapshot_stores_, [](const auto& item) { return item.second.expired(); });
   replica.log.emplace();
-  replica.vault = vaults_[guest].lock();
-  if (!replica.vault) {
-    vaults_[guest] = replica.vault = std::make_shared<Vault>(loop_, disk_, guest, nullptr);
+  replica.snapshots = snapshot_stores_[guest].lock();
+  if (!replica.snapshots) {
+    snapshot_stores_[guest] = replica.snapshots =
+        std::make_shared<SnapshotStore>(loop_, disk_, guest, nullptr);
   }
   return replica;
 }
@@ -72,7 +73,7 @@ protocol::Ticket Inventory::erase(GuestId guest, Task on_snapshot_erased) {
   const auto done = [this, on_snapshot_erased](const Result<>& erased) {
     erased ? on_snapshot_erased() : handler_.on_disk_failure(erased.error());
   };
-  replicas_.extract(guest).mapped().vault->erase(lifetime_.guard(done));
+  replicas_.extract(guest).mapped().snapshots->erase(lifetime_.guard(done));
   return log_.write_erasure(guest);
 }
 
@@ -96,13 +97,13 @@ bool Inventory::accept(const Residency& residency) {
 std::optional<Inventory::Files> Inventory::take(GuestId guest) {
   Replica& replica = replicas_.at(guest);
   const bool was_running = replica.log_through != 0;
-  if (was_running && (!log_.is_durable(replica.log_through) || replica.vault->is_busy())) {
+  if (was_running && (!log_.is_durable(replica.log_through) || replica.snapshots->is_busy())) {
     return std::nullopt;
   }
-  return Files{*std::exchange(replica.log, std::nullopt), replica.vault};
+  return Files{*std::exchange(replica.log, std::nullopt), replica.snapshots};
 }
 
-void Inventory::keep(GuestId guest, std::optional<protocol::SeatLog> log) {
+void Inventory::keep(GuestId guest, std::optional<protocol::FollowerLog> log) {
   Replica& replica = replicas_.at(guest);
   replica.accepted = false;
   if (log) {
@@ -111,7 +112,7 @@ void Inventory::keep(GuestId guest, std::optional<protocol::SeatLog> log) {
     replica.log_through = log_.latest_ticket();
   }
   // It was given a seat, and never anything to put in it.
-  if (replica.log->empty() && !replica.vault->reader() && !replica.vault->is_busy()) {
+  if (replica.log->empty() && !replica.snapshots->reader() && !replica.snapshots->is_busy()) {
     erase(guest, [] {});
   }
 }

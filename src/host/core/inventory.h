@@ -11,7 +11,7 @@
 
 #include "common/model/residency.h"
 #include "host/core/group_log.h"
-#include "host/core/vault.h"
+#include "host/core/snapshot_store.h"
 
 namespace tercet::host {
 
@@ -23,8 +23,8 @@ class Inventory {
   };
   // What a replica starts from.
   struct Files {
-    protocol::SeatLog log;
-    std::shared_ptr<Vault> vault;
+    protocol::FollowerLog log;
+    std::shared_ptr<SnapshotStore> snapshots;
   };
 
   Inventory(Loop& loop, Disk& disk, GroupLog& log, Handler handler)
@@ -41,7 +41,7 @@ class Inventory {
   // is still being written: ask again.
   std::optional<Files> take(GuestId guest);
   // The guest may not serve. `log` is its seat's, if it was running.
-  void keep(GuestId guest, std::optional<protocol::SeatLog> log = std::nullopt);
+  void keep(GuestId guest, std::optional<protocol::FollowerLog> log = std::nullopt);
   std::vector<GuestId> guests() const;
 
   // For the log's next commit.
@@ -58,12 +58,12 @@ class Inventory {
   struct Replica {
     std::optional<Residency> residency;  // Empty if the log was damaged.
     protocol::Ticket residency_written = 0;
-    std::shared_ptr<Vault> vault;
+    std::shared_ptr<SnapshotStore> snapshots;
     bool accepted = false;
 
-    std::optional<protocol::SeatLog> log;  // Empty while its seat has it.
-    protocol::Ticket log_from = 0;         // No older write is needed,
-    protocol::Ticket log_through = 0;      // and no later one was made.
+    std::optional<protocol::FollowerLog> log;  // Empty while its seat has it.
+    protocol::Ticket log_from = 0;             // No older write is needed,
+    protocol::Ticket log_through = 0;          // and no later one was made.
   };
   struct Erasure {
     Tombstone tombstone;
@@ -80,8 +80,9 @@ class Inventory {
   const Handler handler_;
   std::map<GuestId, Replica> replicas_;
   std::map<GuestId, Erasure> erasures_;
-  // A vault outlives its replica until its jobs are done, and the guest may be back before that.
-  std::map<GuestId, std::weak_ptr<Vault>> vaults_;
+  // A snapshot store outlives its replica until its jobs are done, and the guest may be back before
+  // that.
+  std::map<GuestId, std::weak_ptr<SnapshotStore>> snapshot_stores_;
   Lifetime lifetime_;
 };
 

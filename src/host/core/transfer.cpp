@@ -52,11 +52,12 @@ void Upload::read_next() {
       }));
 }
 
-Download::Download(Loop& loop, Network& network, Vault& vault, AwaitProgram await_program,
-                   const GuestSpec& spec, protocol::Rebuild order, Handler handler)
+Download::Download(Loop& loop, Network& network, SnapshotStore& snapshots,
+                   AwaitProgram await_program, const GuestSpec& spec, protocol::Rebuild order,
+                   Handler handler)
     : loop_(loop),
       network_(network),
-      vault_(vault),
+      snapshots_(snapshots),
       await_program_(std::move(await_program)),
       spec_(spec),
       order_(std::move(order)),
@@ -74,7 +75,7 @@ void Download::try_next_supplier() {
   attempt_.renew();
   checkpoint_.reset();
   parts_queued_ = 0;
-  import_ = vault_.begin_import(spec_);
+  import_ = snapshots_.begin_import(spec_);
   link_ = network_.connect(supplier.address);
   link_->start({[this](SharedBytes message) { on_message(std::move(message)); },
                 [this] { try_next_supplier(); }});
@@ -102,12 +103,13 @@ void Download::on_message(SharedBytes message) {
   if (!message.empty()) {
     ++parts_queued_;
     handler_.on_received(message.size());
-    vault_.import_part(import_, std::move(message), attempt_.guard([this](Vault::Imported<> added) {
-      if (!added) return on_error(added.error());
-      --parts_queued_;
-      if (link_) link_->send({});
-      expect_message();
-    }));
+    snapshots_.import_part(import_, std::move(message),
+                           attempt_.guard([this](SnapshotStore::Imported<> added) {
+                             if (!added) return on_error(added.error());
+                             --parts_queued_;
+                             if (link_) link_->send({});
+                             expect_message();
+                           }));
   } else {
     link_.reset();
     await_program_(attempt_.guard([this](SharedProgram program) { finish(std::move(program)); }));
@@ -116,16 +118,17 @@ void Download::on_message(SharedBytes message) {
 }
 
 void Download::finish(SharedProgram program) {
-  vault_.finish_import(import_, std::move(program), *checkpoint_,
-                       attempt_.guard([this](auto replica) {
-                         if (!replica) return on_error(replica.error());
-                         const auto on_done = handler_.on_done;
-                         on_done(Checkpoint(*checkpoint_), std::move(*replica));
-                       }));
+  snapshots_.finish_import(import_, std::move(program), *checkpoint_,
+                           attempt_.guard([this](auto replica) {
+                             if (!replica) return on_error(replica.error());
+                             const auto on_done = handler_.on_done;
+                             on_done(Checkpoint(*checkpoint_), std::move(*replica));
+                           }));
 }
 
-void Download::on_error(const Vault::ImportError& error) {
-  if (error.fault == Vault::ImportFault::kDisk) return handler_.on_disk_failure(error.error);
+void Download::on_error(const SnapshotStore::ImportError& error) {
+  if (error.fault == SnapshotStore::ImportFault::kDisk)
+    return handler_.on_disk_failure(error.error);
   TERCET_PROBE("host: was sent a bad snapshot");
   try_next_supplier();
 }

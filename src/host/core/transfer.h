@@ -12,7 +12,7 @@
 #include "common/runtime/lifetime.h"
 #include "common/runtime/network.h"
 #include "host/core/snapshot_parts.h"
-#include "host/core/vault.h"
+#include "host/core/snapshot_store.h"
 #include "protocol/core/messages.h"
 
 namespace tercet::host {
@@ -53,19 +53,19 @@ class Download {
   // Calls back once the guest's module is loaded, which goes on while the snapshot comes.
   using AwaitProgram = std::function<void(std::function<void(SharedProgram)>)>;
 
-  Download(Loop& loop, Network& network, Vault& vault, AwaitProgram await_program,
+  Download(Loop& loop, Network& network, SnapshotStore& snapshots, AwaitProgram await_program,
            const GuestSpec& spec, protocol::Rebuild order, Handler handler);
 
  private:
   void try_next_supplier();
   void on_message(SharedBytes message);
   void finish(SharedProgram program);
-  void on_error(const Vault::ImportError& error);
+  void on_error(const SnapshotStore::ImportError& error);
   void expect_message(Duration extra_patience = 0ns);
 
   Loop& loop_;
   Network& network_;
-  Vault& vault_;
+  SnapshotStore& snapshots_;
   const AwaitProgram await_program_;
   const GuestSpec& spec_;
   const protocol::Rebuild order_;
@@ -75,7 +75,7 @@ class Download {
   size_t next_supplier_ = 0;
   std::unique_ptr<Link> link_;
   std::optional<Checkpoint> checkpoint_;
-  std::shared_ptr<Vault::Import> import_;
+  std::shared_ptr<SnapshotStore::Import> import_;
   size_t parts_queued_ = 0;
   Lifetime attempt_;
 };

@@ -7,8 +7,8 @@ constexpr Duration kPeriod = 100ms;
 
 }  // namespace
 
-std::optional<RealTime> WorkReporter::poll(protocol::Seat& seat, RealTime now) {
-  if (seat.admitted()) {
+std::optional<RealTime> WorkReporter::poll(protocol::Follower& follower, RealTime now) {
+  if (follower.admitted()) {
     at_start_.reset();
     return std::nullopt;
   }
@@ -16,11 +16,11 @@ std::optional<RealTime> WorkReporter::poll(protocol::Seat& seat, RealTime now) {
     at_start_ = measure_();
     due_ = now + kPeriod;
   }
-  if (!seat.has_session()) return std::nullopt;
+  if (!follower.has_session()) return std::nullopt;
   if (now >= due_) {
     const protocol::Work total = measure_();
-    seat.report_work({.bytes_fetched = total.bytes_fetched - at_start_->bytes_fetched,
-                      .cpu_time = total.cpu_time - at_start_->cpu_time});
+    follower.report_work({.bytes_fetched = total.bytes_fetched - at_start_->bytes_fetched,
+                          .cpu_time = total.cpu_time - at_start_->cpu_time});
     due_ = now + kPeriod;
   }
   return due_;

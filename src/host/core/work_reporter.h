@@ -5,7 +5,7 @@
 #include <functional>
 #include <optional>
 
-#include "protocol/follower/seat.h"
+#include "protocol/follower/follower.h"
 
 namespace tercet::host {
 
@@ -15,7 +15,7 @@ class WorkReporter {
   explicit WorkReporter(std::function<protocol::Work()> measure) : measure_(std::move(measure)) {}
 
   // Reports through `seat` if that is due. Returns when it is next to be called, at the latest.
-  std::optional<RealTime> poll(protocol::Seat& seat, RealTime now);
+  std::optional<RealTime> poll(protocol::Follower& follower, RealTime now);
 
  private:
   const std::function<protocol::Work()> measure_;

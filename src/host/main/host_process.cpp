@@ -3,7 +3,7 @@
 
 #include "cluster/membership/host_agent.h"
 #include "host/core/host.h"
-#include "host/main/deed.h"
+#include "host/main/disk_identity.h"
 #include "host/main/heap.h"
 #include "node/core/node.h"
 #include "node/core/recording.h"
@@ -37,7 +37,7 @@ class HostRole final : public Role {
     TERCET_TRY(host);
     host_ = std::move(*host);
 
-    recording_.emplace(node_, [this](record::Recorder* to) { host_->set_recorder(to); });
+    recording_.emplace(node_, [this](trace::Sink* to) { host_->set_trace_sink(to); });
     cluster::Context context = node_.context();
     context.max_backoff = options_.etcd_backoff;
     deed_.emplace(context, options_.data_dir);
@@ -60,7 +60,7 @@ class HostRole final : public Role {
 
   void measure(Metrics& metrics) const override {
     const host::HostCounters counters = host_->counters();
-    metrics.gauge("tercet_host_replicas", "Replicas here, newcomers included.", counters.replicas);
+    metrics.gauge("tercet_host_replicas", "Replicas here, learners included.", counters.replicas);
     metrics.gauge("tercet_host_kept_replicas", "Replicas on the disk that etcd does not let serve.",
                   counters.kept_replicas);
     metrics.counter("tercet_host_frames_sent_total", "Frames sent.", counters.frames_sent);
@@ -98,7 +98,7 @@ class HostRole final : public Role {
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<host::Host> host_;
   std::optional<Recording> recording_;
-  std::optional<Deed> deed_;
+  std::optional<DiskIdentity> deed_;
   std::optional<cluster::HostAgent> agent_;
   bool adopted_ = false;
 };

@@ -55,15 +55,15 @@ Recording::Recording(Node& node, Attach attach)
 Result<> Recording::resume() {
   const Result<api::Sample> sample = read_file(marker_).and_then(parse_sample);
   TERCET_TRY(sample);
-  auto opened = record::FileRecorder::open(file_, node_.options().id, {.one_in = sample->one_in});
+  auto opened = trace::FileSink::open(file_, node_.options().id, {.one_in = sample->one_in});
   TERCET_TRY(opened);
   attach_(opened->get());
-  recorder_ = std::move(*opened);
+  sink_ = std::move(*opened);
   return {};
 }
 
 Result<> Recording::start(const api::Sample& sample) {
-  if (recorder_) return {};
+  if (sink_) return {};
   TERCET_TRY(make_private_folder(file_.parent_path()));
   if (!(std::ofstream(marker_) << json::print(sample) << std::flush))
     return fail("cannot write {}", marker_.string());
@@ -75,9 +75,8 @@ void Recording::stop(bool discard, Task stopped) {
   attach_(nullptr);
   node_.loop().offload(
       Lane::kBulk,
-      [recorder = std::exchange(recorder_, nullptr), marker = marker_, file = file_,
-       discard]() mutable {
-        recorder.reset();
+      [sink = std::exchange(sink_, nullptr), marker = marker_, file = file_, discard]() mutable {
+        sink.reset();
         std::error_code ignored;
         fs::remove(marker, ignored);
         if (discard) fs::remove(file, ignored);

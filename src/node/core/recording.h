@@ -8,13 +8,13 @@
 
 #include "cluster/api/requests.h"
 #include "node/core/node.h"
-#include "platform/trace/file_recorder.h"
+#include "platform/trace/file_sink.h"
 
 namespace tercet::node {
 
 class Recording {
  public:
-  using Attach = std::function<void(record::Recorder*)>;
+  using Attach = std::function<void(trace::Sink*)>;
 
   // Adds its routes to the node's admin port. Whatever `attach` refers to must outlive it.
   Recording(Node& node, Attach attach);
@@ -30,7 +30,7 @@ class Recording {
   const Attach attach_;
   const std::filesystem::path file_;
   const std::filesystem::path marker_;
-  std::shared_ptr<record::FileRecorder> recorder_;
+  std::shared_ptr<trace::FileSink> sink_;
 };
 
 }  // namespace tercet::node

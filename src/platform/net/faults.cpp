@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "platform/net/cpu_denial.h"
-#include "platform/net/weather.h"
+#include "platform/net/network_faults.h"
 
 namespace tercet::net {
 namespace {
@@ -44,7 +44,7 @@ struct Faults::Parts {
 
   explicit Parts(EventLoop& loop)
       : loop(loop),
-        weather(loop),
+        network_faults(loop),
         expiry(loop.make_timer([this] {
           const RealTime now = this->loop.now();
           remove_if([now](const Active& each) { return each.until <= now; });
@@ -69,7 +69,7 @@ struct Faults::Parts {
       denying |= denies_cpu(fault.kind);
       next = std::min(next, until);
     }
-    weather.set(std::move(network));
+    network_faults.set(std::move(network));
     if (!denying) denial.reset();
     expiry->set(next);
     any = !active.empty();
@@ -97,7 +97,7 @@ struct Faults::Parts {
   }
 
   EventLoop& loop;
-  Weather weather;
+  NetworkFaults network_faults;
   std::optional<CpuDenial> denial;
   std::unique_ptr<Timer> expiry;
   std::unique_ptr<Timer> denial_start;
@@ -159,12 +159,12 @@ Result<> Faults::before_sync() const {
 
 std::unique_ptr<Stream> Faults::afflict(std::string peer,
                                         std::function<std::unique_ptr<Stream>()> dial) {
-  return parts_->weather.afflict(std::move(peer), std::move(dial));
+  return parts_->network_faults.afflict(std::move(peer), std::move(dial));
 }
 
 std::unique_ptr<Stream> Faults::afflict(std::string peer, std::unique_ptr<Stream> accepted,
                                         Bytes unread) {
-  return parts_->weather.afflict(std::move(peer), std::move(accepted), std::move(unread));
+  return parts_->network_faults.afflict(std::move(peer), std::move(accepted), std::move(unread));
 }
 
 }  // namespace tercet::net

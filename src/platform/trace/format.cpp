@@ -6,7 +6,7 @@
 #include "common/base/codec.h"
 #include "common/base/hash.h"
 
-namespace tercet::record {
+namespace tercet::trace {
 namespace {
 
 // Raise the number whenever an Event's fields change.
@@ -25,10 +25,10 @@ std::optional<Block> take_block(ByteView& file) {
 }
 
 void add_block(const Block& block, Reading& reading) {
-  auto& testimonies = reading.testimonies;
-  if (testimonies.empty() || testimonies.back().witness() != block.witness ||
-      testimonies.back().until() != block.from) {
-    testimonies.emplace_back(block.witness, block.from);
+  auto& traces = reading.traces;
+  if (traces.empty() || traces.back().source() != block.source ||
+      traces.back().until() != block.from) {
+    traces.emplace_back(block.source, block.from);
   }
   for (Decoder decoder(block.events); !decoder.at_end();) {
     const auto since = decoder.take<Duration>();
@@ -38,9 +38,9 @@ void add_block(const Block& block, Reading& reading) {
       reading.damaged_bytes += block.events.size();
       return;
     }
-    testimonies.back().add(block.from + since, guest, event);
+    traces.back().add(block.from + since, guest, event);
   }
-  testimonies.back().extend(block.until);
+  traces.back().extend(block.until);
 }
 
 }  // namespace
@@ -64,4 +64,4 @@ void read_blocks(ByteView file, Reading& reading) {
   }
 }
 
-}  // namespace tercet::record
+}  // namespace tercet::trace

@@ -4,29 +4,29 @@
 
 #include <vector>
 
-#include "platform/trace/testimony.h"
+#include "platform/trace/trace.h"
 
-namespace tercet::record {
+namespace tercet::trace {
 
 // All that one node did from `from` to `until`. The next block starts where this one ends,
 // unless something was lost in between.
 struct Block {
-  Witness witness;
+  Source source;
   RealTime from;
   RealTime until;
   ByteView events;  // For each: the Duration since `from`, the GuestId and the Event.
 
-  TERCET_FIELDS(witness, from, until, events)
+  TERCET_FIELDS(source, from, until, events)
 };
 
 Bytes frame(const Block& block);
 
 struct Reading {
-  std::vector<Testimony> testimonies;
+  std::vector<Trace> traces;
   size_t damaged_bytes = 0;  // Torn, corrupt or of another version, and so skipped.
 };
 
 // Adds what `file` holds to `reading`.
 void read_blocks(ByteView file, Reading& reading);
 
-}  // namespace tercet::record
+}  // namespace tercet::trace

@@ -8,8 +8,8 @@
 #include "common/base/ids.h"
 #include "common/base/time.h"
 #include "common/model/clock_setting.h"
-#include "common/model/record.h"
 #include "common/model/snapshot.h"
+#include "common/model/trace.h"
 
 namespace tercet::protocol {
 
@@ -45,7 +45,7 @@ struct Entry {
 
   bool is_batch() const { return !inputs.empty(); }
   bool decides_itself() const { return !decisions.empty() && decisions.back().batch == index; }
-  record::EntryId id() const { return {index, epoch}; }
+  trace::EntryId id() const { return {index, epoch}; }
   // Roughly the memory that it takes.
   size_t weight() const { return sizeof(Entry) + inputs.size(); }
 

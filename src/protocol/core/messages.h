@@ -2,7 +2,7 @@
 //
 //   gateway                     seat
 //   Fence              ->       refuses older epochs from now on
-//                      <-       Standing
+//                      <-       LogStatus
 //   Fetch              <->      Fetched       only while a new gateway looks for the log
 //   Rebuild            ->       gets a snapshot from another host, then says Lost
 //   Follow, Append...  ->
@@ -34,7 +34,7 @@ struct Session {
 };
 
 struct Fence {
-  uint64_t named_in = 0;  // Of a newcomer. An older residency must not answer.
+  uint64_t named_in = 0;  // Of a learner. An older residency must not answer.
 
   TERCET_FIELDS(named_in)
 };
@@ -69,7 +69,7 @@ struct Append {
   TERCET_FIELDS(entry, first_awaited, prompt)
 };
 
-// A newcomer is admitted twice: when it has caught up, and again, to propose, when it is seated.
+// A learner is admitted twice: when it has caught up, and again, to propose, when it is seated.
 struct Admit {
   bool proposes = false;
   Index first_undecided = 0;
@@ -90,7 +90,7 @@ struct Poll {
   TERCET_FIELDS(anchor)
 };
 
-using ToSeat = std::variant<Fence, Fetch, Rebuild, Follow, Append, Admit, Rewind, Poll>;
+using ToFollower = std::variant<Fence, Fetch, Rebuild, Follow, Append, Admit, Rewind, Poll>;
 
 // A guest's virtual time, as a host's monotonic clock has carried it on from one epoch's gateway.
 struct ClockReading {
@@ -100,13 +100,13 @@ struct ClockReading {
   TERCET_FIELDS(epoch, time)
 };
 
-struct Standing {
-  std::optional<Checkpoint> stored;   // Empty if the snapshot that its log starts from is lost.
-  std::vector<record::EntryId> runs;  // The first entry of each epoch in its log.
+struct LogStatus {
+  std::optional<Checkpoint> stored;  // Empty if the snapshot that its log starts from is lost.
+  std::vector<trace::EntryId> runs;  // The first entry of each epoch in its log.
   Index last = 0;
   // It has not restarted since it caught up, so it still has all that it ever said it had synced.
   bool intact = false;
-  bool whole = false;                 // See SeatLog::whole. An old copy of a disk says so too.
+  bool whole = false;                 // See FollowerLog::whole. An old copy of a disk says so too.
   std::optional<ClockReading> clock;  // Empty if it has followed no gateway since it restarted.
 
   bool blank() const { return runs.empty(); }
@@ -120,13 +120,13 @@ struct Fetched {
 };
 
 // How the guest stood at some horizon. It is the same on every replica that is right.
-struct Appetite {
+struct GuestDemand {
   std::optional<VirtualTime> next_activity;  // When it needs its horizon moved.
-  bool glutted = false;                      // It is not taking the inputs that it has.
+  bool backlogged = false;                   // It is not taking the inputs that it has.
   bool has_run = false;                      // Since its last checkpoint.
   Lifecycle lifecycle = Lifecycle::kStartingUp;
 
-  TERCET_FIELDS(next_activity, glutted, has_run, lifecycle)
+  TERCET_FIELDS(next_activity, backlogged, has_run, lifecycle)
 };
 
 // Whatever it carries rests on synced entries alone, but for the offer. That need not outlive the
@@ -135,14 +135,14 @@ struct Progress {
   Index synced = 0;
   Index executed = 0;  // The replica has reached the horizon that this entry gives.
   Index stored = 0;    // The checkpoint on its disk.
-  Appetite appetite;   // As of `executed`.
+  GuestDemand demand;  // As of `executed`.
   std::vector<Proposal> proposals;
   // It proposes the anchor for any batch that is decided at its sealing, with an anchor up to this.
   std::optional<VirtualTime> offer;
   std::vector<Output> outputs;
   std::vector<Checkpoint> hashes;
 
-  TERCET_FIELDS(synced, executed, stored, appetite, proposals, offer, outputs, hashes)
+  TERCET_FIELDS(synced, executed, stored, demand, proposals, offer, outputs, hashes)
 };
 
 // What a host has done towards a replica since that was last admitted. See CatchUpMonitor.
@@ -166,6 +166,6 @@ struct Lost {
   TERCET_FIELDS(cause)
 };
 
-using ToGateway = std::variant<Standing, Fetched, Progress, Work, Lost>;
+using ToSequencer = std::variant<LogStatus, Fetched, Progress, Work, Lost>;
 
 }  // namespace tercet::protocol

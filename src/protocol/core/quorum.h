@@ -10,7 +10,7 @@
 
 namespace tercet::protocol {
 
-// A gateway's own number for each replica of a guest: three seats and a newcomer, in no order.
+// A gateway's own number for each replica of a guest: three seats and a learner, in no order.
 using Slot = size_t;
 constexpr size_t kSlots = 4;
 using Slots = std::bitset<kSlots>;

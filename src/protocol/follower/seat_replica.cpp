@@ -2,47 +2,46 @@
 #include <algorithm>
 
 #include "common/base/probe.h"
-#include "protocol/follower/seat.h"
+#include "protocol/follower/follower.h"
 
 namespace tercet::protocol {
 namespace {
 
 // A replica that is catching up reports its progress at least this often.
-constexpr Index kMaxPassageEntries = 64;
+constexpr Index kMaxPlanEntries = 64;
 
 }  // namespace
 
 // The replica.
 
-void Seat::on_replica_ready() {
-  playhead_.emplace(stored_->index, timing_.tick);
-  witness_.saw(record::Restarted{stored_->index});
+void Follower::on_replica_ready() {
+  cursor_.emplace(stored_->index, timing_.tick);
+  tracer_.trace(trace::Restarted{stored_->index});
 }
 
-std::optional<Passage> Seat::next_passage() {
-  if (!playhead_ || playhead_->read() >= synced_) return std::nullopt;
-  Passage passage =
-      playhead_->read_to(std::min(synced_, playhead_->read() + kMaxPassageEntries), log_);
+std::optional<ApplyPlan> Follower::next_plan() {
+  if (!cursor_ || cursor_->read() >= synced_) return std::nullopt;
+  ApplyPlan plan = cursor_->read_to(std::min(synced_, cursor_->read() + kMaxPlanEntries), log_);
   // Entries that only move an idle guest's horizon need not wake its replica.
-  const bool idle = appetite_.next_activity.value_or(passage.horizon) >= passage.horizon;
-  if (executed_ != 0 && idle && passage.steps.empty()) {
-    on_outcome({.executed = passage.through, .appetite = appetite_});
-    return next_passage();
+  const bool idle = demand_.next_activity.value_or(plan.horizon) >= plan.horizon;
+  if (executed_ != 0 && idle && plan.steps.empty()) {
+    on_outcome({.executed = plan.through, .demand = demand_});
+    return next_plan();
   }
-  if (witness_.listening()) {
-    for (const Step& step : passage.steps) {
+  if (tracer_.enabled()) {
+    for (const Step& step : plan.steps) {
       if (const auto* delivery = std::get_if<Delivery>(&step)) {
-        witness_.saw(record::Delivered{delivery->batch, delivery->time,
+        tracer_.trace(trace::Delivered{delivery->batch, delivery->time,
                                        checksum(delivery->inputs.view()), delivery->decided_in});
       }
     }
   }
-  return passage;
+  return plan;
 }
 
-void Seat::on_outcome(Outcome outcome) {
+void Follower::on_outcome(Outcome outcome) {
   for (Output& output : outcome.outputs) {
-    if (witness_.listening()) witness_.saw(describe(output));
+    if (tracer_.enabled()) tracer_.trace(describe(output));
     outbox_.add(std::move(output));
   }
   outbox_.trim(admitted());
@@ -52,9 +51,9 @@ void Seat::on_outcome(Outcome outcome) {
     // ride with the outputs.
     constexpr VirtualTime kNever = VirtualTime::max();
     const bool sooner =
-        outcome.appetite.next_activity.value_or(kNever) < appetite_.next_activity.value_or(kNever);
+        outcome.demand.next_activity.value_or(kNever) < demand_.next_activity.value_or(kNever);
     executed_ = *outcome.executed;
-    appetite_ = outcome.appetite;
+    demand_ = outcome.demand;
     report_by(sooner || !admitted() || !log_.contains(executed_) ? kAtOnce : tick_of(executed_));
   }
   if (!outcome.hashes.empty()) {
@@ -64,30 +63,30 @@ void Seat::on_outcome(Outcome outcome) {
   }
 }
 
-void Seat::on_memory_corrupt() {
+void Follower::on_memory_corrupt() {
   TERCET_PROBE("seat: rebuilt its replica from its own snapshot");
   give_up_session(Lost::Cause::kDiverged);
   if (stored_) restart_replica();
 }
 
-void Seat::forget_replica() {
+void Follower::forget_replica() {
   effects_.discard_replica();
-  playhead_.reset();
+  cursor_.reset();
   executed_ = 0;
-  appetite_ = {};
+  demand_ = {};
   outbox_.clear();
   own_hashes_.clear();
   hashes_sent_ = 0;
 }
 
-void Seat::restart_replica() {
+void Follower::restart_replica() {
   forget_replica();
   effects_.restore_replica();
 }
 
 // Checkpoints.
 
-void Seat::learn_agreement(const Entry& entry) {
+void Follower::learn_agreement(const Entry& entry) {
   if (!entry.agreed) return;
   const Index newest = agreed_hashes_.empty() ? log_.first() : agreed_hashes_.back().index;
   if (entry.agreed->index <= newest) return;
@@ -95,7 +94,7 @@ void Seat::learn_agreement(const Entry& entry) {
   check_hashes();
 }
 
-void Seat::check_hashes() {
+void Follower::check_hashes() {
   for (auto own = own_hashes_.begin(); own != own_hashes_.end();) {
     const auto agreed = std::ranges::find(agreed_hashes_, own->index, &Checkpoint::index);
     if (agreed == agreed_hashes_.end()) {
@@ -115,7 +114,7 @@ void Seat::check_hashes() {
   }
 }
 
-void Seat::start_from(const Checkpoint& checkpoint) {
+void Follower::start_from(const Checkpoint& checkpoint) {
   stored_ = checkpoint;
   if (checkpoint.is_genesis() ? log_.first() == 1 : log_.contains(checkpoint)) {
     log_.drop_before(checkpoint.index);
@@ -132,7 +131,7 @@ void Seat::start_from(const Checkpoint& checkpoint) {
                 [&](const Checkpoint& agreed) { return agreed.index <= checkpoint.index; });
 }
 
-void Seat::on_stored(const Checkpoint& checkpoint) {
+void Follower::on_stored(const Checkpoint& checkpoint) {
   if (!stored_) return;
   // Only a forced recovery can have taken an agreed checkpoint's entry out of the log.
   if (!log_.contains(checkpoint)) return on_snapshot_lost();
@@ -140,7 +139,7 @@ void Seat::on_stored(const Checkpoint& checkpoint) {
   report_by(kAtOnce);
 }
 
-void Seat::on_installed(const Checkpoint& checkpoint) {
+void Follower::on_installed(const Checkpoint& checkpoint) {
   TERCET_PROBE("seat: installed a snapshot");
   agreed_hashes_.clear();
   start_from(checkpoint);
@@ -148,7 +147,7 @@ void Seat::on_installed(const Checkpoint& checkpoint) {
   give_up_session(Lost::Cause::kRebuilt);
 }
 
-void Seat::on_snapshot_lost() {
+void Follower::on_snapshot_lost() {
   TERCET_PROBE("seat: lost its snapshot");
   stored_.reset();
   forget_replica();

@@ -55,7 +55,7 @@ const Decider::Batch* Decider::decide_next() {
   return decided;
 }
 
-const Decider::Batch* Decider::decide_ahead(record::EntryId id, VirtualTime anchor) {
+const Decider::Batch* Decider::decide_ahead(trace::EntryId id, VirtualTime anchor) {
   if (!undecided_.empty() || anchor < last_.time) return nullptr;
   Batch batch{.id = id, .anchor = anchor, .ahead = true};
   for (Slot slot = 0; slot < kSlots; ++slot) {

@@ -14,7 +14,7 @@ namespace tercet::protocol {
 class Decider {
  public:
   struct Batch {
-    record::EntryId id;
+    trace::EntryId id;
     VirtualTime anchor;
     PerSlot<std::optional<VirtualTime>> proposals;
     // Once decided. Slots change hands, so it remembers whose they were.
@@ -41,7 +41,7 @@ class Decider {
   // Decides the oldest undecided batch, if its median is known.
   const Batch* decide_next();
   // Decides a batch that is about to be sealed, if the offers determine its median.
-  const Batch* decide_ahead(record::EntryId id, VirtualTime anchor);
+  const Batch* decide_ahead(trace::EntryId id, VirtualTime anchor);
 
   const Batch* first_undecided() const {
     return undecided_.empty() ? nullptr : &undecided_.front();

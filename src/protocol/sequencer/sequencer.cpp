@@ -25,29 +25,29 @@ Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, Durati
       timing_(spec.timing),
       assignment_(assignment),
       effects_(effects),
-      witness_(spec.id),
+      tracer_(spec.id),
       timekeeper_(spec.born),
       cadence_(spec.timing),
       decider_(spec.timing),
       checkpointer_(spec.id, checkpoint_age) {
-  roster_.apply(assignment);
+  tracker_.apply(assignment);
 }
 
-void Sequencer::receive(const HostId& from, Session session, ToGateway message, RealTime now) {
-  const auto slot = roster_.find(from);
+void Sequencer::receive(const HostId& from, Session session, ToSequencer message, RealTime now) {
+  const auto slot = tracker_.find(from);
   if (!slot || deposed_) return;
-  Peer& peer = roster_[*slot];
+  Peer& peer = tracker_[*slot];
   if (session != Session{assignment_.epoch, peer.session}) return;
   peer.heard_at = now;
   std::visit([&](auto& chosen) { handle(*slot, chosen, now); }, message);
 }
 
-void Sequencer::attend(Now now) {
+void Sequencer::poll(Now now) {
   if (deposed_) return;
   if (epoch_start_ == 0) recover(now);
-  for (const Slot slot : roster_.slots()) supervise(slot, now.real);
-  roster_.monitor_catch_ups(now.real);
-  if (roster_.prepare_swap(log_.last())) testify_seats();
+  for (const Slot slot : tracker_.slots()) supervise(slot, now.real);
+  tracker_.monitor_catch_ups(now.real);
+  if (tracker_.prepare_swap(log_.last())) trace_seats();
   decide();
 
   if (state() == GuestState::kPaused) {
@@ -64,12 +64,12 @@ void Sequencer::attend(Now now) {
 std::optional<RealTime> Sequencer::next_wake(RealTime now) const {
   if (deposed_) return std::nullopt;
   RealTime wake = RealTime::max();
-  for (const Slot slot : roster_.slots()) {
-    const Peer& peer = roster_[slot];
+  for (const Slot slot : tracker_.slots()) {
+    const Peer& peer = tracker_[slot];
     const bool waits = peer.stage == Peer::Stage::kWaiting;
     if (waits) wake = std::min(wake, peer.retry_at);
     if (can_feed(peer)) wake = std::min(wake, peer.fed_at + kFeedPeriod);
-    if (waits ? !roster_.is_seat(slot) : !peer.admitted() || peer.executed < log_.last()) {
+    if (waits ? !tracker_.is_seat(slot) : !peer.admitted() || peer.executed < log_.last()) {
       wake = std::min(wake, round_down(now, kWatchPeriod) + kWatchPeriod);
     }
   }
@@ -84,18 +84,18 @@ VirtualTime Sequencer::anchor(RealTime now) const {
 }
 
 bool Sequencer::can_seal() const {
-  return !deposed_ && !assignment_.fresh && roster_.quorum().met_by(roster_.admitted());
+  return !deposed_ && !assignment_.fresh && tracker_.quorum().met_by(tracker_.admitted());
 }
 
 // A slow network or disk does not lengthen it, and refusing inputs would not help those.
 Duration Sequencer::run_queue() const {
-  const Index next = roster_.pace().passed() + 1;
+  const Index next = tracker_.pace().passed() + 1;
   if (next > saved_ || !log_.contains(next)) return 0ns;
   return log_.note(saved_).when - log_.note(next).when;
 }
 
 bool Sequencer::quorum_is_behind(RealTime now) const {
-  const Index awaited = std::max(roster_.pace().passed() + 1, epoch_start_);
+  const Index awaited = std::max(tracker_.pace().passed() + 1, epoch_start_);
   return log_.contains(awaited) && now - log_.note(awaited).when > kMaxQuorumLag;
 }
 
@@ -103,10 +103,10 @@ std::optional<ByteView> Sequencer::congestion(RealTime now) const {
   if (!can_seal()) return std::nullopt;
   if (log_.weight() > kMaxTailBytes) return "too many of its inputs are waiting to be delivered";
   if (quorum_is_behind(now) || overload_.should_refuse(now)) return "its hosts cannot keep up";
-  const Slots glutted = slots_where([&](Slot slot) {
-    return roster_.is_seat(slot) && roster_[slot].admitted() && roster_[slot].appetite.glutted;
+  const Slots backlogged = slots_where([&](Slot slot) {
+    return tracker_.is_seat(slot) && tracker_[slot].admitted() && tracker_[slot].demand.backlogged;
   });
-  if (Quorum{roster_.quorum().seats}.met_by(glutted)) return "it is not taking its requests";
+  if (Quorum{tracker_.quorum().seats}.met_by(backlogged)) return "it is not taking its requests";
   return std::nullopt;
 }
 
@@ -144,8 +144,8 @@ bool Sequencer::takes_inputs(const Cadence::Waiting& waiting, RealTime now) {
   const Cadence::Step step = cadence_.step(round_down(now, timing_.tick), waiting);
   if (step != Cadence::Step::kPoll) return step == Cadence::Step::kSeal;
   decider_.forget_offers();
-  for (const Slot slot : roster_.slots()) {
-    const Peer& peer = roster_[slot];
+  for (const Slot slot : tracker_.slots()) {
+    const Peer& peer = tracker_[slot];
     if (peer.admitted() && peer.sent == log_.last()) send(slot, Poll{anchor(now)});
   }
   return false;
@@ -158,11 +158,11 @@ const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
   decide();
   if (entry.is_batch()) {
     ++counters_.batches;
-    if (witness_.listening()) {
-      witness_.saw(record::Sealed{entry.id(), entry.anchor, static_cast<uint32_t>(inputs.count),
+    if (tracer_.enabled()) {
+      tracer_.trace(trace::Sealed{entry.id(), entry.anchor, static_cast<uint32_t>(inputs.count),
                                   checksum(entry.inputs.view())});
     }
-    if (roster_.all_seats_vote()) {
+    if (tracker_.all_seats_vote()) {
       if (const auto* batch = decider_.decide_ahead(entry.id(), entry.anchor)) announce(*batch);
     }
   }
@@ -186,33 +186,33 @@ const Entry& Sequencer::append(Entry entry, Sealing sealing) {
   decider_.note(entry);
   checkpointer_.note(entry);
   log_.append(std::move(entry), sealing);
-  for (const Slot slot : roster_.slots()) feed(slot, sealing.when);
+  for (const Slot slot : tracker_.slots()) feed(slot, sealing.when);
   return log_[log_.last()];
 }
 
 // What the seats say.
 
 void Sequencer::handle(Slot slot, Progress& progress, RealTime now) {
-  Peer& peer = roster_[slot];
+  Peer& peer = tracker_[slot];
   if (!peer.following()) return;
   if (progress.synced > peer.sent || progress.executed > peer.sent) return convict(slot, now);
   if (!peer.admitted()) peer.catch_up.on_replay(measure_replay(peer, progress), now);
   peer.synced = progress.synced;
   peer.executed = progress.executed;
   peer.stored = progress.stored;
-  peer.appetite = progress.appetite;
+  peer.demand = progress.demand;
   feed(slot, now);
   if (!peer.admitted()) return;
 
   count_saved();
-  const Index passed = roster_.executed_by_two();
-  roster_.measure_pace(log_.contains(passed) ? log_.note(passed).when : now, now);
+  const Index passed = tracker_.executed_by_two();
+  tracker_.measure_pace(log_.contains(passed) ? log_.note(passed).when : now, now);
   overload_.observe(run_queue(), now);
   hear_appetite(progress);
   cut_log(now);
 
   for (const Proposal& proposal : progress.proposals) {
-    const bool honest = roster_.is_seat(slot) &&
+    const bool honest = tracker_.is_seat(slot) &&
                         proposal.time <= virtual_time(now) + kMaxProposalLead &&
                         decider_.hear(slot, proposal);
     if (!honest) {
@@ -220,13 +220,13 @@ void Sequencer::handle(Slot slot, Progress& progress, RealTime now) {
       return convict(slot, now);
     }
   }
-  if (progress.offer && roster_.is_seat(slot)) decider_.hear_offer(slot, *progress.offer);
+  if (progress.offer && tracker_.is_seat(slot)) decider_.hear_offer(slot, *progress.offer);
   for (Output& copy : progress.outputs) count_copy(slot, copy, now);
   for (const Checkpoint& hash : progress.hashes) {
-    if (checkpointer_.hear(slot, hash, roster_.quorum())) continue;
+    if (checkpointer_.hear(slot, hash, tracker_.quorum())) continue;
     TERCET_PROBE("sequencer: no two hashes agree");
-    for (const Slot each : roster_.slots()) {
-      if (roster_[each].admitted()) rewind(each, now);
+    for (const Slot each : tracker_.slots()) {
+      if (tracker_[each].admitted()) rewind(each, now);
     }
     return;
   }
@@ -235,14 +235,14 @@ void Sequencer::handle(Slot slot, Progress& progress, RealTime now) {
 // The fastest replica knows first when the guest needs time. If it is wrong, another that comes to
 // the same entry corrects it.
 void Sequencer::hear_appetite(const Progress& progress) {
-  if (progress.appetite.has_run) checkpointer_.note_run(progress.executed);
-  if (const Lifecycle said = progress.appetite.lifecycle; said > lifecycle_) {
+  if (progress.demand.has_run) checkpointer_.note_run(progress.executed);
+  if (const Lifecycle said = progress.demand.lifecycle; said > lifecycle_) {
     const Slots agreeing = slots_where([&](Slot slot) {
-      return roster_.admitted()[slot] && roster_[slot].appetite.lifecycle == said;
+      return tracker_.admitted()[slot] && tracker_[slot].demand.lifecycle == said;
     });
-    if (Quorum{roster_.quorum().seats}.met_by(agreeing)) lifecycle_ = said;
+    if (Quorum{tracker_.quorum().seats}.met_by(agreeing)) lifecycle_ = said;
   }
-  const auto& wanted = progress.appetite.next_activity;
+  const auto& wanted = progress.demand.next_activity;
   if (progress.executed > appetite_as_of_) {
     appetite_as_of_ = progress.executed;
     next_activity_ = wanted;
@@ -253,10 +253,10 @@ void Sequencer::hear_appetite(const Progress& progress) {
 
 void Sequencer::count_copy(Slot slot, Output& copy, RealTime now) {
   if (!effects_.awaits(copy.kind, copy.id)) return;
-  if (witness_.listening()) {
-    witness_.saw(record::CopyArrived{roster_[slot].member.host, describe(copy)});
+  if (tracer_.enabled()) {
+    tracer_.trace(trace::CopyArrived{tracker_[slot].member.host, describe(copy)});
   }
-  const OutputVote::Tally tally = vote_.cast(slot, copy, roster_.quorum());
+  const OutputVote::Tally tally = vote_.cast(slot, copy, tracker_.quorum());
   if (tally.disputed) checkpointer_.hurry();
   if (!tally.passed) return;
 
@@ -264,8 +264,8 @@ void Sequencer::count_copy(Slot slot, Output& copy, RealTime now) {
     ++counters_.missed_ticks;
   }
   effects_.on_voted(std::move(copy));
-  for (const Slot other : roster_.slots()) {
-    if (!tally.outvoted[other] || !roster_[other].admitted()) continue;
+  for (const Slot other : tracker_.slots()) {
+    if (!tally.outvoted[other] || !tracker_[other].admitted()) continue;
     TERCET_PROBE("sequencer: an output was outvoted");
     rewind(other, now);
   }
@@ -273,41 +273,41 @@ void Sequencer::count_copy(Slot slot, Output& copy, RealTime now) {
 
 void Sequencer::count_saved() {
   const Index before = saved_;
-  saved_ = std::max(saved_, roster_.reached(roster_.quorum(), &Peer::synced));
-  if (!witness_.listening()) return;
+  saved_ = std::max(saved_, tracker_.reached(tracker_.quorum(), &Peer::synced));
+  if (!tracer_.enabled()) return;
   for (Index index = std::max(before + 1, epoch_start_); index <= saved_; ++index) {
     if (log_.contains(index) && log_[index].is_batch())
-      witness_.saw(record::Saved{log_[index].id()});
+      tracer_.trace(trace::Saved{log_[index].id()});
   }
 }
 
 // What waited for a joint quorum may be enough now, and no seat will say it again.
 void Sequencer::recount(RealTime now) {
   count_saved();
-  for (auto& [slot, copy] : vote_.passing(roster_.quorum())) {
+  for (auto& [slot, copy] : vote_.passing(tracker_.quorum())) {
     TERCET_PROBE("sequencer: an output passed when the seats changed");
     count_copy(slot, copy, now);
   }
 }
 
 void Sequencer::decide() {
-  if (!roster_.all_seats_vote()) return;
+  if (!tracker_.all_seats_vote()) return;
   while (const Decider::Batch* batch = decider_.decide_next()) announce(*batch);
 }
 
 void Sequencer::announce(const Decider::Batch& batch) {
   unannounced_.push_back({batch.id.index, batch.time});
   if (keeps_schedule() && batch.time > batch.anchor) ++counters_.late_medians;
-  if (witness_.listening()) witness_.saw(describe_decision(batch));
+  if (tracer_.enabled()) tracer_.trace(describe_decision(batch));
 }
 
 void Sequencer::cut_log(RealTime now) {
-  Index first_needed = roster_.reached(roster_.quorum(), &Peer::stored);
+  Index first_needed = tracker_.reached(tracker_.quorum(), &Peer::stored);
   if (first_needed <= log_.first()) return;
   // Spare a living laggard a snapshot, as long as that is cheap.
   if (log_.weight() < kMaxTailBytes / 2) {
-    for (const Slot slot : roster_.slots()) {
-      const Peer& peer = roster_[slot];
+    for (const Slot slot : tracker_.slots()) {
+      const Peer& peer = tracker_[slot];
       if (now - peer.heard_at < kMaxGap) first_needed = std::min(first_needed, peer.synced);
     }
   }

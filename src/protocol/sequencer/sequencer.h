@@ -9,12 +9,12 @@
 #include <vector>
 
 #include "protocol/core/entry_log.h"
-#include "protocol/core/witness.h"
+#include "protocol/core/tracer.h"
 #include "protocol/sequencer/cadence.h"
 #include "protocol/sequencer/checkpointer.h"
 #include "protocol/sequencer/decider.h"
 #include "protocol/sequencer/overload.h"
-#include "protocol/sequencer/roster.h"
+#include "protocol/sequencer/progress_tracker.h"
 #include "protocol/sequencer/timekeeper.h"
 #include "protocol/sequencer/vote.h"
 
@@ -25,7 +25,7 @@ class Sequencer {
   // What a sequencer asks of its gateway. None may change the sequencer before it returns.
   class Effects {
    public:
-    virtual void send(const Member& to, Session session, const ToSeat& message) = 0;
+    virtual void send(const Member& to, Session session, const ToFollower& message) = 0;
     // Whether an output is still awaited. It is not once it has passed.
     virtual bool awaits(OutputKind kind, uint64_t id) const = 0;
     virtual InputId first_awaited() const = 0;
@@ -54,12 +54,12 @@ class Sequencer {
 
   // A later version, of the same epoch.
   void reassign(const Assignment& assignment, RealTime now);
-  void receive(const HostId& from, Session session, ToGateway message, RealTime now);
+  void receive(const HostId& from, Session session, ToSequencer message, RealTime now);
   // False if this guest has no replica there.
   bool on_link_lost(const Member& member, RealTime now);
 
   // Does whatever is due, sealing apart. Call it after the events above, and at next_wake().
-  void attend(Now now);
+  void poll(Now now);
   std::optional<RealTime> next_wake(RealTime now) const;
 
   // Whether two seats can log an entry.
@@ -92,10 +92,10 @@ class Sequencer {
   // Changes whenever report() changes in more than its lags and counters.
   uint64_t report_signature(RealTime now) const;
   GuestReport report(RealTime now) const;
-  std::vector<record::Decided> recent_decisions() const;
+  std::vector<trace::Decided> recent_decisions() const;
 
-  void set_recorder(record::Recorder* recorder);
-  const Witness& witness() const { return witness_; }
+  void set_trace_sink(trace::Sink* sink);
+  const Tracer& tracer() const { return tracer_; }
 
  private:
   struct Sealing {
@@ -123,10 +123,10 @@ class Sequencer {
   void cut_log(RealTime now);
 
   // sequencer_peers.cpp
-  void send(Slot slot, const ToSeat& message);
+  void send(Slot slot, const ToFollower& message);
   void supervise(Slot slot, RealTime now);
   void fence(Slot slot, RealTime now);
-  void handle(Slot slot, Standing& standing, RealTime now);
+  void handle(Slot slot, LogStatus& status, RealTime now);
   void handle(Slot slot, const Work& work, RealTime now);
   void handle(Slot slot, const Lost& lost, RealTime now);
   void take_on(Slot slot, RealTime now);
@@ -140,29 +140,29 @@ class Sequencer {
   void convict(Slot slot, RealTime now);
   void rewind(Slot slot, RealTime now);
   void forget_votes(Slot slot);
-  void testify_seats() const;
+  void trace_seats() const;
 
   // sequencer_recovery.cpp
-  std::vector<Standing> standings() const;
+  std::vector<LogStatus> statuses() const;
   std::vector<VirtualTime> clock_readings(RealTime now) const;
   void recover(Now now);
   void handle(Slot slot, Fetched& fetched, RealTime now);
   void begin_epoch(Now now);
 
   // sequencer_reports.cpp
-  static record::Decided describe_decision(const Decider::Batch& batch);
+  static trace::Decided describe_decision(const Decider::Batch& batch);
 
   const GuestId guest_;
   const Timing timing_;
   Assignment assignment_;
   Effects& effects_;
-  Witness witness_;
+  Tracer tracer_;
 
-  Roster roster_;
+  ProgressTracker tracker_;
   uint64_t sessions_ = 0;
   bool deposed_ = false;
 
-  std::optional<RealTime> adopt_at_;  // When to stop waiting for the remaining standings.
+  std::optional<RealTime> adopt_at_;  // When to stop waiting for the remaining statuses.
   std::optional<Slot> source_;        // Whose log is being adopted.
   bool fetched_ = false;
   Index epoch_start_ = 0;  // This epoch's first entry; 0 while recovering.

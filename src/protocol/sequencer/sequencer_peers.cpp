@@ -1,5 +1,5 @@
 // How a replica comes to count, and ceases to. A restart, a broken link, a new gateway and a
-// newcomer all take the same way: fence, compare logs, catch up, admit.
+// learner all take the same way: fence, compare logs, catch up, admit.
 #include <algorithm>
 
 #include "common/base/probe.h"
@@ -25,39 +25,39 @@ void Sequencer::reassign(const Assignment& assignment, RealTime now) {
   TERCET_CHECK(assignment.epoch == assignment_.epoch);
   if (assignment.version <= assignment_.version) return;
   assignment_ = assignment;
-  const Roster::Change change = roster_.apply(assignment);
+  const ProgressTracker::Change change = tracker_.apply(assignment);
 
   for (Slot slot = 0; slot < kSlots; ++slot) {
     if (!change.left[slot]) continue;
     decider_.close(slot);
     forget_votes(slot);
   }
-  for (const Slot slot : roster_.slots()) {
+  for (const Slot slot : tracker_.slots()) {
     // Only a new session stops a seat from proposing.
     if (change.moved[slot] || change.unseated[slot]) dismiss(slot, now);
     if (!change.seated[slot]) continue;
-    TERCET_PROBE("sequencer: seated a newcomer");
+    TERCET_PROBE("sequencer: seated a learner");
     ++counters_.rebuilds;
-    if (roster_[slot].admitted()) admit(slot, now);
+    if (tracker_[slot].admitted()) admit(slot, now);
   }
-  testify_seats();
+  trace_seats();
   recount(now);
 }
 
 bool Sequencer::on_link_lost(const Member& member, RealTime now) {
-  const auto slot = roster_.find(member.host);
-  if (!slot || roster_[*slot].member != member) return false;
+  const auto slot = tracker_.find(member.host);
+  if (!slot || tracker_[*slot].member != member) return false;
   mark_down(*slot, now);
   return true;
 }
 
-void Sequencer::send(Slot slot, const ToSeat& message) {
-  const Peer& peer = roster_[slot];
+void Sequencer::send(Slot slot, const ToFollower& message) {
+  const Peer& peer = tracker_[slot];
   effects_.send(peer.member, {assignment_.epoch, peer.session}, message);
 }
 
 void Sequencer::supervise(Slot slot, RealTime now) {
-  Peer& peer = roster_[slot];
+  Peer& peer = tracker_[slot];
   if (now >= peer.fed_at + kFeedPeriod) feed(slot, now);
   switch (peer.stage) {
     case Stage::kWaiting:
@@ -70,7 +70,7 @@ void Sequencer::supervise(Slot slot, RealTime now) {
       if (epoch_start_ != 0) take_on(slot, now);
       break;
     case Stage::kFollowing:
-      if (roster_.caught_up(slot, now)) {
+      if (tracker_.caught_up(slot, now)) {
         admit(slot, now);
       } else if (peer.sent + 1 < log_.first()) {
         dismiss(slot, now);
@@ -79,7 +79,7 @@ void Sequencer::supervise(Slot slot, RealTime now) {
       }
       break;
     case Stage::kAdmitted:
-      if (roster_.lag(slot, now) > kMaxGap || peer.sent + 1 < log_.first()) {
+      if (tracker_.lag(slot, now) > kMaxGap || peer.sent + 1 < log_.first()) {
         TERCET_PROBE("sequencer: a replica fell past the bound");
         mark_down(slot, now);
       }
@@ -88,24 +88,24 @@ void Sequencer::supervise(Slot slot, RealTime now) {
 }
 
 void Sequencer::fence(Slot slot, RealTime now) {
-  Peer& peer = roster_[slot];
+  Peer& peer = tracker_[slot];
   peer.session = ++sessions_;
   peer.enter(Stage::kFencing, now);
   send(slot, Fence{peer.named_in});
 }
 
-void Sequencer::handle(Slot slot, Standing& standing, RealTime now) {
-  Peer& peer = roster_[slot];
+void Sequencer::handle(Slot slot, LogStatus& status, RealTime now) {
+  Peer& peer = tracker_[slot];
   if (peer.stage != Stage::kFencing) return;
-  peer.stored = standing.stored ? standing.stored->index : 0;
-  peer.standing = std::move(standing);
+  peer.stored = status.stored ? status.stored->index : 0;
+  peer.status = std::move(status);
   peer.enter(Stage::kFenced, now);
 }
 
 void Sequencer::handle(Slot slot, const Work& work, RealTime now) {
-  Peer& peer = roster_[slot];
+  Peer& peer = tracker_[slot];
   if (peer.admitted()) return;
-  peer.catch_up.on_work(work, !roster_.all_seats_vote(), now);
+  peer.catch_up.on_work(work, !tracker_.all_seats_vote(), now);
   peer.at_work = true;
 }
 
@@ -122,25 +122,25 @@ void Sequencer::handle(Slot slot, const Lost& lost, RealTime now) {
       dismiss(slot, now);
       break;
     case Lost::Cause::kRebuilt:
-      roster_[slot].catch_up.on_snapshot_installed();
+      tracker_[slot].catch_up.on_snapshot_installed();
       fence(slot, now);
       break;
     default:
       // A leaver may hear of the swap before its gateway does. It then counts as a slow seat,
       // which holds up nobody, and if there was no swap it falls past the bound.
-      if (!roster_.is_leaving(slot) || !roster_[slot].admitted() || !roster_.swap_is_safe()) {
+      if (!tracker_.is_leaving(slot) || !tracker_[slot].admitted() || !tracker_.swap_is_safe()) {
         dismiss(slot, now);
       }
   }
 }
 
 void Sequencer::take_on(Slot slot, RealTime now) {
-  Peer& peer = roster_[slot];
-  const std::optional<Index> keep = common_prefix(peer.standing, log_);
+  Peer& peer = tracker_[slot];
+  const std::optional<Index> keep = common_prefix(peer.status, log_);
   if (!keep) {
     // The order is repeated, with whoever can supply by then, until the seat has a snapshot.
     send(slot, rebuild_order(slot, now));
-    peer.rebuilding = peer.rebuilding || roster_.is_seat(slot);
+    peer.rebuilding = peer.rebuilding || tracker_.is_seat(slot);
     peer.stored = 0;
     peer.enter(Stage::kWaiting, now);
     peer.retry_at = now + kLongestRetry;
@@ -158,16 +158,16 @@ void Sequencer::take_on(Slot slot, RealTime now) {
 
 Rebuild Sequencer::rebuild_order(Slot slot, RealTime now) const {
   std::vector<Slot> able;
-  for (const Slot other : roster_.slots()) {
-    const Index stored = roster_[other].stored;
+  for (const Slot other : tracker_.slots()) {
+    const Index stored = tracker_[other].stored;
     if (other != slot && stored > 1 && stored >= log_.first()) able.push_back(other);
   }
   std::ranges::stable_sort(able, {}, [&](Slot other) {
-    return std::tuple(!roster_[other].admitted(), roster_.is_leaving(other),
-                      roster_.lag(other, now));
+    return std::tuple(!tracker_[other].admitted(), tracker_.is_leaving(other),
+                      tracker_.lag(other, now));
   });
   Rebuild order{.at_least = log_.first()};
-  for (const Slot other : able) order.suppliers.push_back(roster_[other].member);
+  for (const Slot other : able) order.suppliers.push_back(tracker_[other].member);
   return order;
 }
 
@@ -179,7 +179,7 @@ bool Sequencer::can_feed(const Peer& peer) const {
 }
 
 void Sequencer::feed(Slot slot, RealTime now) {
-  Peer& peer = roster_[slot];
+  Peer& peer = tracker_[slot];
   for (size_t fed = 0; fed < kFeedBytes && can_feed(peer); fed += log_[peer.sent].weight()) {
     ++peer.sent;
     send(slot, Append{log_[peer.sent], effects_.first_awaited(), log_.note(peer.sent).prompt});
@@ -201,7 +201,7 @@ CatchUpMonitor::Replay Sequencer::measure_replay(const Peer& peer, const Progres
 }
 
 void Sequencer::admit(Slot slot, RealTime now) {
-  Peer& peer = roster_[slot];
+  Peer& peer = tracker_[slot];
   peer.enter(Stage::kAdmitted, now);
   peer.down = false;
   peer.failures = 0;
@@ -210,16 +210,16 @@ void Sequencer::admit(Slot slot, RealTime now) {
 
   const Decider::Batch* undecided = decider_.first_undecided();
   decider_.open(slot, peer.member.host);
-  send(slot, Admit{.proposes = roster_.is_seat(slot),
+  send(slot, Admit{.proposes = tracker_.is_seat(slot),
                    .first_undecided = undecided ? undecided->id.index : log_.last() + 1,
                    .last_decision = decider_.last_decision().time});
-  if (roster_.is_seat(slot)) witness_.saw(record::Voting{peer.member.host, true});
+  if (tracker_.is_seat(slot)) tracer_.trace(trace::Voting{peer.member.host, true});
 }
 
 void Sequencer::dismiss(Slot slot, RealTime now) {
-  Peer& peer = roster_[slot];
-  if (peer.admitted() && roster_.is_seat(slot)) {
-    witness_.saw(record::Voting{peer.member.host, false});
+  Peer& peer = tracker_[slot];
+  if (peer.admitted() && tracker_.is_seat(slot)) {
+    tracer_.trace(trace::Voting{peer.member.host, false});
   }
   decider_.close(slot);
   if (source_ == slot && epoch_start_ == 0) source_.reset();
@@ -232,14 +232,14 @@ void Sequencer::dismiss(Slot slot, RealTime now) {
 
 void Sequencer::mark_down(Slot slot, RealTime now) {
   dismiss(slot, now);
-  roster_[slot].fail();
+  tracker_[slot].fail();
 }
 
 void Sequencer::convict(Slot slot, RealTime now) {
   ++counters_.divergences;
-  counters_.last_diverged = roster_[slot].member.host;
-  witness_.saw(record::Diverged{roster_[slot].member.host});
-  roster_[slot].rebuilding = true;
+  counters_.last_diverged = tracker_[slot].member.host;
+  tracer_.trace(trace::Diverged{tracker_[slot].member.host});
+  tracker_[slot].rebuilding = true;
   forget_votes(slot);
   dismiss(slot, now);
 }
@@ -254,20 +254,20 @@ void Sequencer::forget_votes(Slot slot) {
   checkpointer_.withdraw(slot);
 }
 
-void Sequencer::testify_seats() const {
-  if (!witness_.listening()) return;
-  record::Seated seated{assignment_.epoch, timing_};
+void Sequencer::trace_seats() const {
+  if (!tracer_.enabled()) return;
+  trace::Seated seated{assignment_.epoch, timing_};
   for (const Member& seat : assignment_.seats) seated.seats.push_back(seat.host);
-  if (assignment_.newcomer) seated.newcomer = assignment_.newcomer->member.host;
-  for (const Slot slot : roster_.slots()) {
-    if (roster_.quorum().next_seats.value_or(Slots())[slot]) {
-      seated.next_seats.push_back(roster_[slot].member.host);
+  if (assignment_.learner) seated.learner = assignment_.learner->member.host;
+  for (const Slot slot : tracker_.slots()) {
+    if (tracker_.quorum().next_seats.value_or(Slots())[slot]) {
+      seated.next_seats.push_back(tracker_[slot].member.host);
     }
   }
-  witness_.saw(seated);
-  for (const Slot slot : roster_.slots()) {
-    const Peer& peer = roster_[slot];
-    if (roster_.is_seat(slot)) witness_.saw(record::Voting{peer.member.host, peer.admitted()});
+  tracer_.trace(seated);
+  for (const Slot slot : tracker_.slots()) {
+    const Peer& peer = tracker_[slot];
+    if (tracker_.is_seat(slot)) tracer_.trace(trace::Voting{peer.member.host, peer.admitted()});
   }
 }
 

@@ -17,25 +17,25 @@ constexpr Duration kForcedWait = 1s;
 
 }  // namespace
 
-std::vector<Standing> Sequencer::standings() const {
-  std::vector<Standing> standings;
-  for (const Slot slot : roster_.slots()) {
-    const Peer& peer = roster_[slot];
-    if (roster_.is_seat(slot) && peer.stage == Peer::Stage::kFenced) {
-      standings.push_back(peer.standing);
+std::vector<LogStatus> Sequencer::statuses() const {
+  std::vector<LogStatus> statuses;
+  for (const Slot slot : tracker_.slots()) {
+    const Peer& peer = tracker_[slot];
+    if (tracker_.is_seat(slot) && peer.stage == Peer::Stage::kFenced) {
+      statuses.push_back(peer.status);
     } else if (std::ranges::count(assignment_.forgotten, peer.member.host) > 0) {
-      standings.emplace_back();
+      statuses.emplace_back();
     }
   }
-  return standings;
+  return statuses;
 }
 
 // The clock of any other epoch than the adopted log's last may have been set differently.
 std::vector<VirtualTime> Sequencer::clock_readings(RealTime now) const {
   std::vector<VirtualTime> readings;
-  for (const Slot slot : roster_.slots()) {
-    const Peer& peer = roster_[slot];
-    const auto& clock = peer.standing.clock;
+  for (const Slot slot : tracker_.slots()) {
+    const Peer& peer = tracker_[slot];
+    const auto& clock = peer.status.clock;
     if (peer.stage == Peer::Stage::kFenced && clock && clock->epoch == log_[log_.last()].epoch) {
       readings.push_back(clock->time + (now - peer.since));
     }
@@ -47,10 +47,10 @@ void Sequencer::recover(Now now) {
   if (assignment_.fresh || (source_ && fetched_)) return begin_epoch(now);
   if (source_) return;
 
-  const std::vector<Standing> heard = standings();
+  const std::vector<LogStatus> heard = statuses();
   const size_t seats = assignment_.seats.size();
   const bool safe = covers_all_saved(heard, seats);
-  if ((!safe && !assignment_.forced) || std::ranges::all_of(heard, &Standing::blank)) {
+  if ((!safe && !assignment_.forced) || std::ranges::all_of(heard, &LogStatus::blank)) {
     adopt_at_.reset();
     return;
   }
@@ -58,11 +58,12 @@ void Sequencer::recover(Now now) {
   if (heard.size() < seats && now.real < *adopt_at_) return;
 
   if (!safe) TERCET_PROBE("recovery: forced");
-  if (std::ranges::count_if(heard, &Standing::intact) < 2) TERCET_PROBE("recovery: from all seats");
-  for (const Slot slot : roster_.slots()) {
-    const Peer& peer = roster_[slot];
-    if (!roster_.is_seat(slot) || peer.stage != Peer::Stage::kFenced) continue;
-    if (!source_ || less_advanced(roster_[*source_].standing, peer.standing)) source_ = slot;
+  if (std::ranges::count_if(heard, &LogStatus::intact) < 2)
+    TERCET_PROBE("recovery: from all seats");
+  for (const Slot slot : tracker_.slots()) {
+    const Peer& peer = tracker_[slot];
+    if (!tracker_.is_seat(slot) || peer.stage != Peer::Stage::kFenced) continue;
+    if (!source_ || less_advanced(tracker_[*source_].status, peer.status)) source_ = slot;
   }
   log_.restart_at(1);
   fetched_ = false;
@@ -78,7 +79,7 @@ void Sequencer::handle(Slot slot, Fetched& fetched, RealTime now) {
     if (entry.index == 0) return dismiss(slot, now);
     log_.append(std::move(entry), {now});
   }
-  fetched_ = log_.last() >= roster_[slot].standing.last;
+  fetched_ = log_.last() >= tracker_[slot].status.last;
   if (!fetched_) send(slot, Fetch{log_.last() + 1});
 }
 

@@ -7,17 +7,17 @@ GuestState Sequencer::state() const {
   if (deposed_) return GuestState::kDeposed;
   if (epoch_start_ == 0) return GuestState::kRecovering;
   if (assignment_.fresh) {
-    return roster_.all_seats_vote() ? GuestState::kStarted : GuestState::kRecovering;
+    return tracker_.all_seats_vote() ? GuestState::kStarted : GuestState::kRecovering;
   }
-  return roster_.all_seats_vote() ? GuestState::kServing : GuestState::kPaused;
+  return tracker_.all_seats_vote() ? GuestState::kServing : GuestState::kPaused;
 }
 
 uint64_t Sequencer::report_signature(RealTime now) const {
   uint64_t signature = assignment_.version << 4 | static_cast<uint64_t>(state()) << 1;
-  signature |= roster_.swap_is_safe();
+  signature |= tracker_.swap_is_safe();
   signature = signature << 2 | static_cast<uint64_t>(lifecycle_);
-  for (const Slot slot : roster_.slots()) {
-    signature = signature << 3 | static_cast<uint64_t>(roster_.state(slot, now));
+  for (const Slot slot : tracker_.slots()) {
+    signature = signature << 3 | static_cast<uint64_t>(tracker_.state(slot, now));
   }
   return signature;
 }
@@ -27,11 +27,11 @@ GuestReport Sequencer::report(RealTime now) const {
                      .version = assignment_.version,
                      .state = state(),
                      .lifecycle = lifecycle_,
-                     .wants_swap = !deposed_ && roster_.swap_is_safe(),
+                     .wants_swap = !deposed_ && tracker_.swap_is_safe(),
                      .counters = counters_};
-  for (const Slot slot : roster_.slots()) {
+  for (const Slot slot : tracker_.slots()) {
     report.replicas.push_back(
-        {roster_[slot].member.host, roster_.state(slot, now), roster_.lag(slot, now)});
+        {tracker_[slot].member.host, tracker_.state(slot, now), tracker_.lag(slot, now)});
   }
   if (deposed_) {
     report.reason = "another gateway has taken it over";
@@ -47,8 +47,8 @@ GuestReport Sequencer::report(RealTime now) const {
   return report;
 }
 
-record::Decided Sequencer::describe_decision(const Decider::Batch& batch) {
-  record::Decided decided{batch.id, batch.anchor, batch.time, {}, batch.ahead};
+trace::Decided Sequencer::describe_decision(const Decider::Batch& batch) {
+  trace::Decided decided{batch.id, batch.anchor, batch.time, {}, batch.ahead};
   for (Slot slot = 0; slot < kSlots; ++slot) {
     if (const auto& time = batch.proposals[slot]) {
       decided.proposals.push_back({(*batch.hosts)[slot], *time});
@@ -57,8 +57,8 @@ record::Decided Sequencer::describe_decision(const Decider::Batch& batch) {
   return decided;
 }
 
-std::vector<record::Decided> Sequencer::recent_decisions() const {
-  std::vector<record::Decided> decisions;
+std::vector<trace::Decided> Sequencer::recent_decisions() const {
+  std::vector<trace::Decided> decisions;
   for (const Decider::Batch& batch : decider_.history()) {
     // One that was decided ahead may yet be lost with this gateway.
     if (batch.id.index <= saved_) decisions.push_back(describe_decision(batch));
@@ -66,9 +66,9 @@ std::vector<record::Decided> Sequencer::recent_decisions() const {
   return decisions;
 }
 
-void Sequencer::set_recorder(record::Recorder* recorder) {
-  witness_.set_recorder(recorder);
-  testify_seats();
+void Sequencer::set_trace_sink(trace::Sink* sink) {
+  tracer_.set_trace_sink(sink);
+  trace_seats();
 }
 
 }  // namespace tercet::protocol

@@ -106,16 +106,16 @@ Result<audit::Report> audit_cluster(const client::Cluster& cluster, const audit:
 
 Result<audit::Report> audit_files(const std::vector<std::string>& files,
                                   const audit::Options& options) {
-  record::Reading reading;
+  trace::Reading reading;
   for (const std::string& file : files) {
     const Result<Bytes> contents = read_file(file);
     TERCET_TRY(contents);
-    record::read_blocks(*contents, reading);
+    trace::read_blocks(*contents, reading);
     if (const size_t damaged = std::exchange(reading.damaged_bytes, 0)) {
       show_progress(fmt::format("{}: skipped {} bytes that are torn or damaged", file, damaged));
     }
   }
-  return audit::check(reading.testimonies, options);
+  return audit::check(reading.traces, options);
 }
 
 Result<> verdict_on(const audit::Report& report) {

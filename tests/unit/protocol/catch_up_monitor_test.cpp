@@ -57,7 +57,7 @@ TEST_F(CatchUp, ALongReplayIsNotThrownAwayForAHiccup) {
   EXPECT_LT(borne, 30s);
 }
 
-TEST_F(CatchUp, WhenEveryHostIsStarvedALaterNewcomerIsKept) {
+TEST_F(CatchUp, WhenEveryHostIsStarvedALaterLearnerIsKept) {
   begin(2);
   EXPECT_LT(lasts([&] { compute(5); }), 1s);
   begin(5);

@@ -14,7 +14,7 @@ constexpr Quorum kSwapping{0b0111, 0b1011};
 TEST(Quorum, ReachesWhatTwoSeatsHave) {
   EXPECT_EQ(kThree.reached({9, 0, 0, 0}), 0u);
   EXPECT_EQ(kThree.reached({9, 5, 2, 0}), 5u);
-  EXPECT_EQ(kThree.reached({9, 0, 0, 9}), 0u) << "a newcomer is no seat";
+  EXPECT_EQ(kThree.reached({9, 0, 0, 9}), 0u) << "a learner is no seat";
 }
 
 TEST(Quorum, DuringASwapMeetsEveryOldAndEveryNewMajority) {

@@ -32,17 +32,17 @@ uint64_t Report::violated() const {
   return sum;
 }
 
-Report check(std::span<const record::Testimony> testimonies, const Options& options) {
+Report check(std::span<const trace::Trace> traces, const Options& options) {
   Report report;
   for (const char* words : kWords) report.findings.push_back({.promise = words});
 
-  const Timeline timeline(testimonies, options.skew);
-  std::map<GuestId, std::vector<const record::Testimony*>> by_guest;
-  for (const record::Testimony* testimony : timeline.in_order()) {
-    for (const GuestId guest : testimony->guests()) by_guest[guest].push_back(testimony);
+  const Timeline timeline(traces, options.skew);
+  std::map<GuestId, std::vector<const trace::Trace*>> by_guest;
+  for (const trace::Trace* trace : timeline.in_order()) {
+    for (const GuestId guest : trace->guests()) by_guest[guest].push_back(trace);
   }
-  for (const auto& [guest, witnesses] : by_guest) {
-    const History history = gather_history(guest, witnesses, timeline);
+  for (const auto& [guest, sources] : by_guest) {
+    const History history = gather_history(guest, sources, timeline);
     Tally tally(guest, report);
     ++report.guests;
     report.events += history.events;

@@ -1,7 +1,7 @@
 // Checks the promises against what the nodes recorded. It shares no code with the protocol.
 //
 // Records are incomplete: recording starts mid-run, and a killed node loses its tail. So that an
-// event is missing counts against a node only where its testimony covers the time in question.
+// event is missing counts against a node only where its trace covers the time in question.
 // Whatever could not be checked is counted, with the reason.
 #pragma once
 
@@ -12,7 +12,7 @@
 #include <string>
 #include <vector>
 
-#include "platform/trace/testimony.h"
+#include "platform/trace/trace.h"
 
 namespace tercet::audit {
 
@@ -60,7 +60,7 @@ struct Options {
   std::optional<Duration> max_pause;
 };
 
-Report check(std::span<const record::Testimony> testimonies, const Options& options = {});
+Report check(std::span<const trace::Trace> traces, const Options& options = {});
 
 // A table for a person.
 std::string describe(const Report& report);

@@ -40,11 +40,11 @@ void check_deliveries(const History& history, Tally& tally);
 void check_releases(const History& history, const Timeline& timeline, Tally& tally);
 void check_divergence(const History& history, Tally& tally);
 
-inline std::string name_of(record::EntryId batch) {
+inline std::string name_of(trace::EntryId batch) {
   return fmt::format("batch {} of epoch {}", batch.index, batch.epoch);
 }
 
-inline std::string name_of(const record::Produced& output) {
+inline std::string name_of(const trace::Produced& output) {
   return fmt::format("output {} of kind {}", output.id, static_cast<int>(output.kind));
 }
 

@@ -7,7 +7,7 @@
 namespace tercet::audit {
 namespace {
 
-using namespace record;
+using namespace trace;
 
 constexpr const char* kNoSeats = "the record that named the seats is lost";
 constexpr const char* kNotRecording = "a host was not recording";

@@ -6,7 +6,7 @@
 namespace tercet::audit {
 namespace {
 
-using namespace record;
+using namespace trace;
 
 class DeliveryChecker {
  public:

@@ -6,7 +6,7 @@
 namespace tercet::audit {
 namespace {
 
-using namespace record;
+using namespace trace;
 
 constexpr Promise kPromise = Promise::kDivergenceRebuilt;
 constexpr Duration kTimeToDetect = 10s;

@@ -8,14 +8,14 @@
 namespace tercet::audit {
 namespace {
 
-using namespace record;
+using namespace trace;
 
 void drop_last_delivery(Run& run) {
   run.outputs.resize(run.deliveries.back().outputs_before);
   run.deliveries.pop_back();
 }
 
-// Files the events of one testimony.
+// Files the events of one trace.
 class Clerk {
  public:
   Clerk(History& history, HostId node) : history_(history), node_(std::move(node)) {}
@@ -116,7 +116,7 @@ bool has_two_of(const std::set<HostId>& hosts, const std::vector<HostId>& seats)
 }
 
 // Whether what these hosts have logged must survive. Any two will do, unless the record shows that
-// they were never a quorum: one was a newcomer, or was about to lose its seat.
+// they were never a quorum: one was a learner, or was about to lose its seat.
 bool are_a_quorum(const std::set<HostId>& hosts, std::span<const Seated> seatings) {
   if (seatings.empty()) return hosts.size() >= 2;
   return std::ranges::any_of(seatings, [&](const Seated& seated) {
@@ -191,13 +191,13 @@ std::optional<Moment> History::sealed_when(EntryId batch) const {
   return found->second.sealed_when;
 }
 
-History gather_history(GuestId guest, const std::vector<const Testimony*>& witnesses,
+History gather_history(GuestId guest, const std::vector<const Trace*>& sources,
                        const Timeline& timeline) {
   History history;
-  for (const Testimony* testimony : witnesses) {
-    const Moment zero = timeline.zero_of(testimony->witness());
-    Clerk clerk(history, HostId{testimony->witness().node});
-    for (Stamped& stamped : testimony->events_of(guest)) {
+  for (const Trace* trace : sources) {
+    const Moment zero = timeline.zero_of(trace->source());
+    Clerk clerk(history, HostId{trace->source().node});
+    for (Stamped& stamped : trace->events_of(guest)) {
       clerk.file(zero + stamped.at, std::move(stamped.event));
       ++history.events;
     }

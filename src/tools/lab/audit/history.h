@@ -9,7 +9,7 @@
 #include <tuple>
 #include <vector>
 
-#include "common/model/record.h"
+#include "common/model/trace.h"
 #include "tools/lab/audit/timeline.h"
 
 namespace tercet::audit {
@@ -18,17 +18,17 @@ using OutputName = std::pair<OutputKind, uint64_t>;
 // Two copies are identical if these are.
 using OutputCopy = std::tuple<OutputKind, uint64_t, int64_t, uint64_t>;
 
-inline OutputName output_name(const record::Produced& output) { return {output.kind, output.id}; }
-inline OutputCopy output_copy(const record::Produced& output) {
+inline OutputName output_name(const trace::Produced& output) { return {output.kind, output.id}; }
+inline OutputCopy output_copy(const trace::Produced& output) {
   return {output.kind, output.id, output.at.time_since_epoch().count(), output.payload_checksum};
 }
 
 // One replica's execution, between restarts and gaps in the record.
 struct Run {
-  struct Delivery : record::Delivered {
+  struct Delivery : trace::Delivered {
     size_t outputs_before = 0;
   };
-  struct Output : record::Produced {
+  struct Output : trace::Produced {
     WallTime when;
   };
 
@@ -45,8 +45,8 @@ struct HostHistory {
 
   std::vector<Run> runs;
   // When each was first recorded. Void ones stay, for the gateway may have heard them.
-  std::map<record::EntryId, std::map<VirtualTime, Moment>> proposals;
-  std::map<record::EntryId, Moment> logged;
+  std::map<trace::EntryId, std::map<VirtualTime, Moment>> proposals;
+  std::map<trace::EntryId, Moment> logged;
   std::multimap<VirtualTime, Offer> offers;  // By their ends.
   absl::flat_hash_map<OutputCopy, Moment> produced;
 };
@@ -55,7 +55,7 @@ struct HostHistory {
 struct Reign {
   struct Act {
     Moment when;
-    record::Event event;
+    trace::Event event;
   };
   std::vector<Act> acts;
 };
@@ -68,7 +68,7 @@ struct Batch {
     size_t seating = 0;  // Which of that epoch's was in force.
   };
 
-  std::optional<record::Sealed> sealed;
+  std::optional<trace::Sealed> sealed;
   Moment sealed_when;
   bool saved = false;
   std::vector<Decision> decisions;
@@ -80,18 +80,18 @@ struct History {
   Epoch last_epoch;
   std::map<HostId, HostHistory> hosts;
   std::vector<Reign> reigns;
-  std::map<record::EntryId, Batch> batches;  // As the gateways tell of them.
-  std::map<Epoch, std::vector<record::Seated>> seatings;
+  std::map<trace::EntryId, Batch> batches;  // As the gateways tell of them.
+  std::map<Epoch, std::vector<trace::Seated>> seatings;
   // Set aside, because only a deposed gateway and less than a quorum ever knew of their decisions.
   uint64_t doubtful_deliveries = 0;
 
   // How many logs, proposals or copies make a majority.
   size_t quorum() const { return timing && timing->rule == TimingRule::kNone ? 1 : 2; }
-  std::optional<Moment> sealed_when(record::EntryId batch) const;
+  std::optional<Moment> sealed_when(trace::EntryId batch) const;
 };
 
-// `witnesses` must be in order of time.
-History gather_history(GuestId guest, const std::vector<const record::Testimony*>& witnesses,
+// `sources` must be in order of time.
+History gather_history(GuestId guest, const std::vector<const trace::Trace*>& sources,
                        const Timeline& timeline);
 
 }  // namespace tercet::audit

@@ -7,7 +7,7 @@
 namespace tercet::audit {
 namespace {
 
-using namespace record;
+using namespace trace;
 
 class ReleaseChecker {
  public:
@@ -65,7 +65,7 @@ class ReleaseChecker {
       seals_ = 0;  // Each epoch has a clock of its own, to be learnt again.
     }
     withdraw([&](const HostId& host) {
-      return std::ranges::count(seated.seats, host) == 0 && host != seated.newcomer;
+      return std::ranges::count(seated.seats, host) == 0 && host != seated.learner;
     });
     for (auto& [copy, ballot] : ballots_) count(ballot);
   }

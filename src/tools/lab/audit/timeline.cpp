@@ -4,16 +4,16 @@
 
 namespace tercet::audit {
 
-Timeline::Timeline(std::span<const record::Testimony> testimonies, Duration skew) : skew_(skew) {
-  for (const record::Testimony& testimony : testimonies) {
-    const record::Witness& witness = testimony.witness();
-    zeros_.try_emplace(witness.clock, Moment{witness.wall_zero, static_cast<int>(zeros_.size())});
-    const Moment zero = zero_of(witness);
-    spans_[witness.node].push_back({zero + testimony.from(), zero + testimony.until()});
-    in_order_.push_back(&testimony);
+Timeline::Timeline(std::span<const trace::Trace> traces, Duration skew) : skew_(skew) {
+  for (const trace::Trace& trace : traces) {
+    const trace::Source& source = trace.source();
+    zeros_.try_emplace(source.clock, Moment{source.wall_zero, static_cast<int>(zeros_.size())});
+    const Moment zero = zero_of(source);
+    spans_[source.node].push_back({zero + trace.from(), zero + trace.until()});
+    in_order_.push_back(&trace);
   }
-  std::ranges::stable_sort(in_order_, {}, [this](const record::Testimony* testimony) {
-    return (zero_of(testimony->witness()) + testimony->from()).time;
+  std::ranges::stable_sort(in_order_, {}, [this](const trace::Trace* trace) {
+    return (zero_of(trace->source()) + trace->from()).time;
   });
 }
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "platform/trace/testimony.h"
+#include "platform/trace/trace.h"
 
 namespace tercet::audit {
 
@@ -18,12 +18,12 @@ struct Moment {
 
 class Timeline {
  public:
-  Timeline(std::span<const record::Testimony> testimonies, Duration skew);
+  Timeline(std::span<const trace::Trace> traces, Duration skew);
 
-  const std::vector<const record::Testimony*>& in_order() const { return in_order_; }
+  const std::vector<const trace::Trace*>& in_order() const { return in_order_; }
 
-  // Add a RealTime's time_since_epoch() to this, to place one of the witness's stamps.
-  Moment zero_of(const record::Witness& witness) const { return zeros_.at(witness.clock); }
+  // Add a RealTime's time_since_epoch() to this, to place one of the source's stamps.
+  Moment zero_of(const trace::Source& source) const { return zeros_.at(source.clock); }
 
   bool surely_before(Moment first, Moment second) const {
     return first.time + (first.clock == second.clock ? 0ns : skew_) < second.time;
@@ -38,7 +38,7 @@ class Timeline {
   };
 
   Duration skew_;
-  std::vector<const record::Testimony*> in_order_;
+  std::vector<const trace::Trace*> in_order_;
   std::map<std::string, Moment> zeros_;
   std::map<std::string, std::vector<Span>> spans_;
 };

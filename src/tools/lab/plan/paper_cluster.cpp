@@ -74,9 +74,9 @@ size_t PaperCluster::repair(std::vector<Duration>& times) {
     for (const Replacement& seat : paused) {
       for (const bool vacates : {false, true}) {
         const auto place =
-            (Stopwatch(times), choose_newcomer(fleet_, {seat.guest, seat.leaving, vacates}));
+            (Stopwatch(times), choose_learner(fleet_, {seat.guest, seat.leaving, vacates}));
         if (!place) continue;
-        add_newcomer(wave.emplace_back(Move{seat.guest, *seat.leaving, *place}), vacates);
+        add_learner(wave.emplace_back(Move{seat.guest, *seat.leaving, *place}), vacates);
         break;
       }
     }
@@ -98,23 +98,23 @@ bool PaperCluster::make_room(const Goal& goal) {
   };
   const std::vector<Move> moves = placement::make_room(fleet_, goal, serves, ++searches_);
   for (const Move& move : moves) {
-    add_newcomer(move, false);
+    add_learner(move, false);
     swap(move);
   }
   tally_.moves += moves.size();
   return !moves.empty();
 }
 
-void PaperCluster::add_newcomer(const Move& move, bool vacates) {
+void PaperCluster::add_learner(const Move& move, bool vacates) {
   Footprint footprint = fleet_.footprint(move.guest);
-  footprint.newcomer = move.to;
+  footprint.learner = move.to;
   record(move.guest, std::move(footprint), vacates ? std::optional(move.from) : std::nullopt);
 }
 
 void PaperCluster::swap(const Move& move) {
   Footprint footprint = fleet_.footprint(move.guest);
   std::ranges::replace(footprint.seats, move.from, move.to);
-  footprint.newcomer.reset();
+  footprint.learner.reset();
   record(move.guest, std::move(footprint));
 }
 
@@ -123,8 +123,8 @@ void PaperCluster::record(GuestId guest, Footprint footprint, std::optional<Plac
   for (const Place seat : footprint.seats) {
     if (seat != vacated) seats.push_back(fleet_.host(seat).id.value);
   }
-  const std::string newcomer = footprint.newcomer ? fleet_.host(*footprint.newcomer).id.value : "";
-  const Result<> verdict = referee_.place(guest.value, seats, newcomer);
+  const std::string learner = footprint.learner ? fleet_.host(*footprint.learner).id.value : "";
+  const Result<> verdict = referee_.place(guest.value, seats, learner);
   if (!verdict && !tally_.violation) tally_.violation = verdict.error();
   ++tally_.steps;
   fleet_.put(guest, std::move(footprint));

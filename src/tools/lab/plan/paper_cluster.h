@@ -1,5 +1,5 @@
 // A cluster that exists only in the placement's books. It takes the same steps as the controller,
-// newcomers included, and shows each to the referee.
+// learners included, and shows each to the referee.
 #pragma once
 
 #include <cstdint>
@@ -32,7 +32,7 @@ class PaperCluster {
   // `draw` is any number: it picks the guest.
   void stop(uint64_t draw);
   void set_up(placement::Place host, bool up);
-  // Replaces every seat on a host that is down, as far as that is possible. All newcomers of one
+  // Replaces every seat on a host that is down, as far as that is possible. All learners of one
   // wave are under construction together. Returns the number of waves.
   size_t repair(std::vector<Duration>& times);
 
@@ -45,7 +45,7 @@ class PaperCluster {
  private:
   std::vector<placement::Replacement> list_paused() const;
   bool make_room(const placement::Goal& goal);
-  void add_newcomer(const placement::Move& move, bool vacates);
+  void add_learner(const placement::Move& move, bool vacates);
   void swap(const placement::Move& move);
   void record(GuestId guest, placement::Footprint footprint,
               std::optional<placement::Place> vacated = {});

@@ -9,10 +9,10 @@ void Referee::add_host(const std::string& host, const std::string& machine, size
 }
 
 Result<> Referee::place(uint64_t guest, const std::vector<std::string>& seats,
-                        const std::string& newcomer) {
+                        const std::string& learner) {
   remove(guest);
   std::vector<std::string>& names = guests_[guest] = seats;
-  if (!newcomer.empty()) names.push_back(newcomer);
+  if (!learner.empty()) names.push_back(learner);
 
   std::set<uint64_t> met;
   for (const std::string& name : names) {

@@ -16,9 +16,9 @@ class Referee {
  public:
   void add_host(const std::string& host, const std::string& machine, size_t slots);
 
-  // The guest is now on these hosts and no others. `newcomer` may be empty.
+  // The guest is now on these hosts and no others. `learner` may be empty.
   Result<> place(uint64_t guest, const std::vector<std::string>& seats,
-                 const std::string& newcomer = {});
+                 const std::string& learner = {});
   void remove(uint64_t guest);
 
  private:

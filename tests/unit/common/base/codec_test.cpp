@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/model/assignment.h"
-#include "common/model/record.h"
+#include "common/model/trace.h"
 
 namespace tercet {
 namespace {
@@ -13,7 +13,7 @@ Assignment sample() {
           .epoch = Epoch{7},
           .gateway = GatewayId{"g1"},
           .seats = {{HostId{"h1"}, "a:1"}, {HostId{"h2"}, "b:2"}},
-          .newcomer = Newcomer{{HostId{"h4"}, "d:4"}, HostId{"h2"}}};
+          .learner = Learner{{HostId{"h4"}, "d:4"}, HostId{"h2"}}};
 }
 
 TEST(Codec, NestedRecordsSurviveARoundTrip) {
@@ -36,7 +36,7 @@ TEST(Codec, EveryTruncationIsRejected) {
 
 TEST(Codec, RejectsWhatDoesNotFitItsType) {
   EXPECT_FALSE(decode<uint8_t>(encode(256u)));
-  EXPECT_FALSE(decode<record::Event>(encode(99u)));
+  EXPECT_FALSE(decode<trace::Event>(encode(99u)));
   EXPECT_FALSE(decode<std::vector<uint64_t>>(encode(UINT64_MAX)));
 }
 

@@ -281,7 +281,7 @@ TEST_F(Failover, TheRuleHoldsThroughChurnCrashesAndLostAnswers) {
     }
     wait(world.random.between(0ms, 60ms));
   }
-  EXPECT_GT(newcomers_added, 50u);
+  EXPECT_GT(learners_added, 50u);
 
   for (int n = 1; n <= 16; ++n) {
     if (const auto id = fmt::format("h{}", n); !hosts.contains(id)) start_host(id);

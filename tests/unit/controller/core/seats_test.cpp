@@ -27,9 +27,9 @@ class Seats : public Stage {
         },
         patience);
   }
-  std::optional<Newcomer> newcomer() { return record("0").assignment.newcomer; }
-  bool gets_newcomer() {
-    return eventually([&] { return newcomer().has_value(); });
+  std::optional<Learner> learner() { return record("0").assignment.learner; }
+  bool gets_learner() {
+    return eventually([&] { return learner().has_value(); });
   }
 
  private:
@@ -40,20 +40,20 @@ TEST_F(Seats, ALostHostsReplicasAreRebuiltInParallel) {
   crowd_first_host(10, 10);
   swaps_held = true;
   kill("h1");
-  ASSERT_TRUE(eventually([&] { return newcomers_added == 10; }, 30ms));
+  ASSERT_TRUE(eventually([&] { return learners_added == 10; }, 30ms));
   swaps_held = false;
   EXPECT_TRUE(all_leave_first_host(30ms));
   EXPECT_EQ(record("0").assignment.epoch.value, 1u);
 }
 
-TEST_F(Seats, ANewcomerAndItsResidencyTellOfTheVersionThatNamedIt) {
+TEST_F(Seats, ALearnerAndItsResidencyTellOfTheVersionThatNamedIt) {
   crowd_first_host(1, 1);
   swaps_held = true;
   kill("h1");
-  ASSERT_TRUE(gets_newcomer());
+  ASSERT_TRUE(gets_learner());
   wait(100ms);
-  EXPECT_EQ(newcomer()->named_in, record("0").assignment.version);
-  EXPECT_EQ(hosts.at("h4").residencies.at(0).version, newcomer()->named_in);
+  EXPECT_EQ(learner()->named_in, record("0").assignment.version);
+  EXPECT_EQ(hosts.at("h4").residencies.at(0).version, learner()->named_in);
 }
 
 TEST_F(Seats, OneSpareHostTakesThemOneAfterTheOther) {
@@ -77,22 +77,22 @@ TEST_F(Seats, WhenEveryHostSharesAGuestWithTheLostOneItsSeatsAreVacated) {
   crowd_first_host(10, 0);
   swaps_held = true;
   kill("h1");
-  ASSERT_TRUE(eventually([&] { return newcomers_added == 10; }, 30ms));
+  ASSERT_TRUE(eventually([&] { return learners_added == 10; }, 30ms));
   EXPECT_THAT(status("0").replicas,
               testing::Each(testing::Field(&ReplicaReport::host, testing::Ne(HostId{"h1"}))));
   swaps_held = false;
   EXPECT_TRUE(all_leave_first_host(30ms));
 }
 
-TEST_F(Seats, ANewcomerKeepsOffTheSlowHostsMachineIfItCan) {
+TEST_F(Seats, ALearnerKeepsOffTheSlowHostsMachineIfItCan) {
   for (int n = 4; n <= 12; ++n) machine_of[fmt::format("h{}", n)] = "h1";
   crowd_first_host(1, 10);
   swaps_held = hosts.at("h1").slow = true;
-  ASSERT_TRUE(gets_newcomer());
-  EXPECT_EQ(newcomer()->member.host.value, "h13");
+  ASSERT_TRUE(gets_learner());
+  EXPECT_EQ(learner()->member.host.value, "h13");
 }
 
-TEST_F(Seats, ALostHostsNewcomersAreNotAllSentToTheEmptiestMachine) {
+TEST_F(Seats, ALostHostsLearnersAreNotAllSentToTheEmptiestMachine) {
   for (int n = 22; n <= 31; ++n) machine_of[fmt::format("h{}", n)] = "empty";
   crowd_first_host(10, 10);
   for (int n = 32; n <= 41; ++n) start_host(fmt::format("h{}", n), /*slots=*/2);
@@ -103,16 +103,16 @@ TEST_F(Seats, ALostHostsNewcomersAreNotAllSentToTheEmptiestMachine) {
   }
   swaps_held = true;
   kill("h1");
-  ASSERT_TRUE(eventually([&] { return newcomers_added == 10; }, 30ms));
+  ASSERT_TRUE(eventually([&] { return learners_added == 10; }, 30ms));
   int on_empty = 0;
   for (int n = 0; n < 10; ++n) {
-    const HostId host = record(std::to_string(n)).assignment.newcomer.value().member.host;
+    const HostId host = record(std::to_string(n)).assignment.learner.value().member.host;
     on_empty += machine_of[host.value] == "empty";
   }
   EXPECT_EQ(on_empty, 2);
 }
 
-TEST_F(Seats, AfterANewcomerThatCannotBeReachedTheNextKeepsOffItsMachine) {
+TEST_F(Seats, AfterALearnerThatCannotBeReachedTheNextKeepsOffItsMachine) {
   for (int n = 4; n <= 12; ++n) machine_of[fmt::format("h{}", n)] = "far";
   crowd_first_host(1, 12);
   ASSERT_TRUE(deploy("so-that-far-hosts-are-the-emptiest", {{"h13"}, {"h14"}, {"h15"}}));
@@ -120,32 +120,32 @@ TEST_F(Seats, AfterANewcomerThatCannotBeReachedTheNextKeepsOffItsMachine) {
     for (int n = 4; n <= 12; ++n) gateway.unreachable.insert(fmt::format("h{}", n));
   }
   kill("h1");
-  ASSERT_TRUE(gets_newcomer());
-  const HostId first = newcomer()->member.host;
+  ASSERT_TRUE(gets_learner());
+  const HostId first = learner()->member.host;
   ASSERT_EQ(machine_of[first.value], "far");
-  ASSERT_TRUE(eventually([&] { return !newcomer() || newcomer()->member.host != first; }));
-  EXPECT_NE(machine_of[newcomer().value().member.host.value], "far");
+  ASSERT_TRUE(eventually([&] { return !learner() || learner()->member.host != first; }));
+  EXPECT_NE(machine_of[learner().value().member.host.value], "far");
 }
 
 TEST_F(Seats, ASlowSeatIsNeverVacated) {
   crowd_first_host(3, 0);
   hosts.at("h1").slow = true;
   wait(3s);
-  EXPECT_EQ(newcomers_added, 0u);
+  EXPECT_EQ(learners_added, 0u);
 }
 
 TEST_F(Seats, AVacatedSeatKeepsItsDiskAndIsRestoredForARecovery) {
   crowd_first_host(3, 0);
   swaps_held = recoveries_held = true;
   kill("h1");
-  ASSERT_TRUE(gets_newcomer());
+  ASSERT_TRUE(gets_learner());
   start_host("h1");
   wait(1s);
   const auto is_vacated = [&] { return record("0").assignment.seats[0].is_vacated(); };
   EXPECT_TRUE(is_vacated());
   EXPECT_TRUE(hosts.at("h1").hosts(record("0").spec.id));
   kill(record("0").assignment.gateway.value);
-  EXPECT_TRUE(eventually([&] { return !is_vacated() && !newcomer(); }, 1s));
+  EXPECT_TRUE(eventually([&] { return !is_vacated() && !learner(); }, 1s));
 }
 
 TEST_F(Seats, OnlyANodeThatIsDownCanBeForgotten) {
@@ -170,7 +170,7 @@ TEST_F(Seats, AForgottenHostThatComesBackAfterAllTakesItsSeatAgain) {
   ASSERT_TRUE(ask([&](auto done) { leader().forget("h1", done); }));
   start_host("h1");
   EXPECT_TRUE(eventually([&] { return status("0").state == GuestState::kServing; }));
-  EXPECT_EQ(newcomers_added, 0u);
+  EXPECT_EQ(learners_added, 0u);
 }
 
 TEST_F(Seats, TwoLostSeatsAreReplacedInTurn) {
@@ -180,30 +180,30 @@ TEST_F(Seats, TwoLostSeatsAreReplacedInTurn) {
   EXPECT_TRUE(eventually([&] { return sits_on("0", "h4") && sits_on("0", "h5"); }, 200ms));
 }
 
-TEST_F(Seats, ANewcomerThatDiesIsReplaced) {
+TEST_F(Seats, ALearnerThatDiesIsReplaced) {
   crowd_first_host(1, 2);
   swaps_held = true;
   kill("h1");
-  ASSERT_TRUE(gets_newcomer());
-  kill(newcomer()->member.host.value);
+  ASSERT_TRUE(gets_learner());
+  kill(learner()->member.host.value);
   swaps_held = false;
   EXPECT_TRUE(all_leave_first_host(200ms));
 }
 
-TEST_F(Seats, ANewcomerTurnsToTheSeatThatIsWorseOff) {
+TEST_F(Seats, ALearnerTurnsToTheSeatThatIsWorseOff) {
   crowd_first_host(1, 1);
   swaps_held = true;
   hosts.at("h1").slow = true;
-  ASSERT_TRUE(gets_newcomer());
+  ASSERT_TRUE(gets_learner());
   kill("h2");
-  EXPECT_TRUE(eventually([&] { return newcomer()->replaces.value == "h2"; }, 100ms));
+  EXPECT_TRUE(eventually([&] { return learner()->replaces.value == "h2"; }, 100ms));
 }
 
 TEST_F(Seats, AWishForAnOlderVersionIsNoReasonToSwap) {
   crowd_first_host(1, 1);
   swaps_held = true;
   kill("h1");
-  ASSERT_TRUE(gets_newcomer());
+  ASSERT_TRUE(gets_learner());
   const GuestRecord guest = record("0");
   Gateway& gateway = gateways.at(guest.assignment.gateway.value);
   GuestReport stale = gateway.reports.at(guest.spec.id);
@@ -225,7 +225,7 @@ TEST_F(Seats, AHiccupOfManyHostsSetsOffNoStorm) {
   crowd_first_host(10, 10);
   for (int n = 2; n <= 20; n += 2) hosts.at(fmt::format("h{}", n)).slow = true;
   wait(3s);
-  EXPECT_EQ(newcomers_added, 0u);
+  EXPECT_EQ(learners_added, 0u);
 }
 
 // Forty seats: at the rate for slow ones, the last would not even be begun when it was down.
@@ -240,7 +240,7 @@ TEST_F(Seats, AllSeatsOfAMachineThatVanishesAreReplacedWellBeforeTheyAreDown) {
     hosts.at(host(n).value).slow = true;
     hosts.at(host(n).value).process.loop.pause_for(1min);
   }
-  EXPECT_TRUE(eventually([&] { return newcomers_added == 40; }, 850ms));
+  EXPECT_TRUE(eventually([&] { return learners_added == 40; }, 850ms));
 }
 
 // Too few hosts for a storm, and each guest has two good seats.
@@ -262,11 +262,11 @@ TEST_F(OneGatewaysComplaints, OfSeveralMachinesForAMomentReplaceNothing) {
   wait(850ms);
   complainer().lagging.clear();
   wait(3s);
-  EXPECT_EQ(newcomers_added, 0u);
+  EXPECT_EQ(learners_added, 0u);
 }
 
 TEST_F(OneGatewaysComplaints, ThatLastAreHeededWellInsideTheBoundOnTheGap) {
-  EXPECT_TRUE(eventually([&] { return newcomers_added == 3; }, 1100ms));
+  EXPECT_TRUE(eventually([&] { return learners_added == 3; }, 1100ms));
 }
 
 TEST_F(OneGatewaysComplaints, DoNotDelayLeavingAHostThatOthersFindSlowToo) {

@@ -118,8 +118,7 @@ ReplicaState Stage::state_of(const Gateway& gateway, GuestId guest, const Member
   if (const auto ailment = ailments.find(guest); ailment != ailments.end()) {
     const Assignment& assignment = gateway.guests.at(guest);
     if (member == assignment.seats.front()) return ailment->second.first_seat;
-    if (assignment.newcomer && member == assignment.newcomer->member)
-      return ailment->second.learner;
+    if (assignment.learner && member == assignment.learner->member) return ailment->second.learner;
   }
   const bool slow = host->second.slow || gateway.lagging.contains(host->first);
   return slow ? ReplicaState::kSlow : ReplicaState::kVoting;
@@ -139,12 +138,12 @@ void Stage::play_gateway(Gateway& gateway) {
     report.state = all_vote ? GuestState::kServing : GuestState::kPaused;
     if (assignment.fresh) report.state = all_vote ? GuestState::kStarted : GuestState::kRecovering;
     if (recoveries_held && assignment.epoch.value > 1) report.state = GuestState::kRecovering;
-    if (const auto& newcomer = assignment.newcomer) {
-      const ReplicaState state = state_of(gateway, guest, newcomer->member);
-      report.replicas.push_back({newcomer->member.host, state});
+    if (const auto& learner = assignment.learner) {
+      const ReplicaState state = state_of(gateway, guest, learner->member);
+      report.replicas.push_back({learner->member.host, state});
       report.wants_swap = state == ReplicaState::kVoting && !swaps_held;
     }
-    report.counters.rebuilds += last.wants_swap && !assignment.newcomer;
+    report.counters.rebuilds += last.wants_swap && !assignment.learner;
     gateway.reports[guest] = report;
     if (encode(report) != encode(last)) gateway.agent->report(report);
   }
@@ -159,7 +158,7 @@ void Stage::check_revision(const std::vector<Store::Item>& changes) {
     records_.erase(item.key);
     if (!item.value) continue;
     const GuestRecord& after = records_[item.key] = parse_record<GuestRecord>(*item.value).value();
-    newcomers_added += after.assignment.newcomer && !before.assignment.newcomer;
+    learners_added += after.assignment.learner && !before.assignment.learner;
     changed.push_back(&after);
   }
   for (const GuestRecord* record : changed) {
@@ -168,9 +167,9 @@ void Stage::check_revision(const std::vector<Store::Item>& changes) {
       if (!seat.is_vacated() && std::ranges::count(record->assignment.forgotten, seat.host) == 0)
         seats.push_back(seat.host.value);
     }
-    const auto& newcomer = record->assignment.newcomer;
+    const auto& learner = record->assignment.learner;
     const Result<> verdict =
-        referee_.place(record->spec.id.value, seats, newcomer ? newcomer->member.host.value : "");
+        referee_.place(record->spec.id.value, seats, learner ? learner->member.host.value : "");
     EXPECT_TRUE(verdict) << verdict.error().message;
   }
 }

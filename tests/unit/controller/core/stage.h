@@ -95,9 +95,9 @@ class Stage : public testing::Test {
   std::map<std::string, Chief> controllers;
   std::map<GuestId, Ailment> ailments;
   std::map<std::string, std::string> machine_of;  // A node that is not here has its own.
-  bool swaps_held = false;                        // Newcomers never become ready.
+  bool swaps_held = false;                        // Learners never become ready.
   bool recoveries_held = false;                   // No later epoch gets the log.
-  size_t newcomers_added = 0;
+  size_t learners_added = 0;
 
  private:
   void play_gateway(Gateway& gateway);

@@ -133,7 +133,7 @@ TEST_F(Starting, MovesReplicasToMakeRoom) {
   start_host("roomy", 3);
   ASSERT_TRUE(eventually([&] { return hosts.at("roomy").agent->ready(); }));
   ASSERT_TRUE(deploy("c"));
-  EXPECT_EQ(newcomers_added, 2u);
+  EXPECT_EQ(learners_added, 2u);
 }
 
 TEST_F(Starting, ATokenWorksOnEveryControllerUntilItIsRevoked) {

@@ -38,7 +38,7 @@ class Tenants : public Stage {
     ASSERT_TRUE(eventually([&] { return !sits_on("mal0", "h4"); }));
     ailments.clear();
   }
-  bool has_learner(const std::string& name) { return record(name).assignment.newcomer.has_value(); }
+  bool has_learner(const std::string& name) { return record(name).assignment.learner.has_value(); }
   bool shop_leaves_h1(Duration patience = 150ms) {
     return eventually([&] { return !sits_on("shop", "h1"); }, patience);
   }
@@ -53,7 +53,7 @@ TEST_F(Tenants, SlowGuestsMakeNoStormForAnotherTenant) {
   deploy_shop();
   deploy_ailing(4, {kSlow});
   wait(5s);
-  EXPECT_EQ(newcomers_added, 0u);
+  EXPECT_EQ(learners_added, 0u);
   EXPECT_TRUE(shop_leaves_slow_h1());
 }
 
@@ -70,7 +70,7 @@ TEST_F(Tenants, NorDoTwoTenantsWhoseTroubleFollowsThemFromHostToHost) {
   deploy_shop();
   deploy_ailing(6, {kDown}, {"mal", "accomplice"});
   wait(5s);
-  ASSERT_GT(newcomers_added, 100u);
+  ASSERT_GT(learners_added, 100u);
   EXPECT_TRUE(shop_leaves_slow_h1());
 }
 
@@ -82,7 +82,7 @@ TEST_F(Tenants, ManyHostsThatSeveralTenantsFindSlowAreAStormForAll) {
   }
   for (int n = 1; n <= 6; ++n) hosts.at(host(n).value).slow = true;
   wait(3s);
-  EXPECT_EQ(newcomers_added, 0u);
+  EXPECT_EQ(learners_added, 0u);
 }
 
 TEST_F(Tenants, AHostThatTheControllerMissesTooIsLeftEvenInAStorm) {
@@ -139,7 +139,7 @@ TEST_F(Tenants, ReplacementsOnOneTenantsWordUseUpNobodyElsesAllowance) {
   deploy_shop();
   hosts.at("h4").slow = true;
   wait(200ms);
-  EXPECT_LT(newcomers_added, 20u);
+  EXPECT_LT(learners_added, 20u);
   EXPECT_TRUE(shop_leaves_slow_h1());
 }
 
@@ -165,7 +165,7 @@ TEST_F(Tenants, OneTenantsLearnersCannotHoldAllTheSpareSlots) {
   start_hosts_with(std::vector<uint32_t>(15, 1));
   deploy_shop();
   deploy_ailing(3, {kDown, kCatchingUp});
-  ASSERT_TRUE(eventually([&] { return newcomers_added == 3; }));
+  ASSERT_TRUE(eventually([&] { return learners_added == 3; }));
   EXPECT_TRUE(shop_leaves_slow_h1());
 }
 

@@ -31,13 +31,13 @@ TEST_F(Admissions, ATenantHasOneRunningAndOneWaiting) {
   EXPECT_TRUE(queue.has_room("mal", 1));
 }
 
-TEST_F(Admissions, ANewcomerGoesBeforeThoseWhoHaveJustHadATurn) {
+TEST_F(Admissions, ALearnerGoesBeforeThoseWhoHaveJustHadATurn) {
   for (const char* tenant : {"a", "b", "c", "d"}) add(tenant, 2);
-  add("newcomer");
+  add("learner");
   EXPECT_THAT(newly_started(), ElementsAre("a", "b", "c", "d"));
   queue.finish("b");
   queue.finish("a");
-  EXPECT_THAT(newly_started(), ElementsAre("newcomer", "b"));
+  EXPECT_THAT(newly_started(), ElementsAre("learner", "b"));
 }
 
 TEST_F(Admissions, TheOperatorsCrowdGivesWayToTenants) {

@@ -39,22 +39,22 @@ TEST(Steiner, UsesEveryPairOnceWhereThatIsPossibleAndNoneTwiceElsewhere) {
   }
 }
 
-TEST(Fleet, CountsNewcomersOnTheMachinesThatTheirHostsAreOnNow) {
+TEST(Fleet, CountsLearnersOnTheMachinesThatTheirHostsAreOnNow) {
   Fleet fleet = make_fleet(8, 4);
-  fleet.put({1}, {.seats = {0, 1, 2}, .newcomer = 3});
-  fleet.put({2}, {.seats = {4, 5, 6}, .newcomer = 7});
-  EXPECT_EQ(fleet.newcomers_on("3"), 2u);
+  fleet.put({1}, {.seats = {0, 1, 2}, .learner = 3});
+  fleet.put({2}, {.seats = {4, 5, 6}, .learner = 7});
+  EXPECT_EQ(fleet.learners_on("3"), 2u);
   fleet.set_host(7, Capacity{"elsewhere", 12}, true);
   fleet.put({1}, {.seats = {0, 1, 3}});
-  EXPECT_EQ(fleet.newcomers_on("3"), 0u);
-  EXPECT_EQ(fleet.newcomers_on("elsewhere"), 1u);
+  EXPECT_EQ(fleet.learners_on("3"), 0u);
+  EXPECT_EQ(fleet.learners_on("elsewhere"), 1u);
   fleet.set_host(7, std::nullopt, false);
-  EXPECT_EQ(fleet.newcomers(), 0u);
+  EXPECT_EQ(fleet.learners(), 0u);
 }
 
-TEST(Choice, ANewcomerCountsInTheRule) {
+TEST(Choice, ALearnerCountsInTheRule) {
   Fleet fleet = make_fleet(6, 1);
-  fleet.put({1}, {.seats = {0, 1, 2}, .newcomer = 3});
+  fleet.put({1}, {.seats = {0, 1, 2}, .learner = 3});
   EXPECT_THAT(check_seats(fleet, {}, {0, 3, 4}).error().message, HasSubstr("already share"));
   EXPECT_TRUE(check_seats(fleet, {}, {3, 4, 5}));
 }
@@ -64,16 +64,16 @@ TEST(Choice, TheSeatThatIsLeavingStillCountsInTheRule) {
   fleet.put({1}, {.seats = {0, 1, 2}});
   fleet.put({2}, {.seats = {0, 3, 4}});
   close(fleet, 0);
-  EXPECT_EQ(choose_newcomer(fleet, {{1}, 0}), std::nullopt);
+  EXPECT_EQ(choose_learner(fleet, {{1}, 0}), std::nullopt);
   EXPECT_THAT(explain(fleet, Replacement{{1}, 0}), HasSubstr("share at most one host"));
 }
 
-TEST(Choice, ANewcomerMayShareAMachineOnlyWithTheSeatThatItReplaces) {
+TEST(Choice, ALearnerMayShareAMachineOnlyWithTheSeatThatItReplaces) {
   Fleet fleet = make_fleet(6, 3);
   fleet.put({1}, {.seats = {0, 1, 2}});
-  EXPECT_EQ(choose_newcomer(fleet, {{1}, 1}), 4u);
+  EXPECT_EQ(choose_learner(fleet, {{1}, 1}), 4u);
   close(fleet, 4);
-  EXPECT_EQ(choose_newcomer(fleet, {{1}, 1}), std::nullopt);
+  EXPECT_EQ(choose_learner(fleet, {{1}, 1}), std::nullopt);
   EXPECT_THAT(explain(fleet, Replacement{{1}, 1}), HasSubstr("different machines"));
 }
 
@@ -90,7 +90,7 @@ TEST(Choice, FindsTheSeatToMoveWhenAThirdMachineJoins) {
   EXPECT_EQ(find_crowded_seat(fleet, {1}), std::nullopt);
   fleet.set_host(fleet.place_of({"new"}), {{"third", 12}}, true);
   EXPECT_EQ(find_crowded_seat(fleet, {1}), 2u);
-  EXPECT_EQ(choose_newcomer(fleet, {{1}, 2}), 4u);
+  EXPECT_EQ(choose_learner(fleet, {{1}, 2}), 4u);
 }
 
 TEST(Choice, PrefersHostsWithLessMeasuredLoad) {
@@ -129,10 +129,10 @@ TEST(Choice, FindsHostsWheneverThereAreAny) {
     for (const Fleet::Host& host : fleet.hosts()) {
       referee.add_host(host.id.value, host.capacity->machine, host.capacity->slots);
     }
-    const auto allowed = [&](uint64_t guest, std::vector<Place> seats, std::string newcomer = {}) {
+    const auto allowed = [&](uint64_t guest, std::vector<Place> seats, std::string learner = {}) {
       std::vector<std::string> names;
       for (const Place seat : seats) names.push_back(std::to_string(seat));
-      return referee.place(guest, names, newcomer).has_value();
+      return referee.place(guest, names, learner).has_value();
     };
     const auto triple = [&](Place n) -> std::vector<Place> {
       return {n % hosts, n / hosts % hosts, n / hosts / hosts % hosts};
@@ -162,9 +162,9 @@ TEST(Choice, FindsHostsWheneverThereAreAny) {
         }
       }
       allowed(guest.value, seats);
-      const auto newcomer = choose_newcomer(fleet, {guest, seats[0]});
-      ASSERT_TRUE(newcomer ? possible.contains(*newcomer) : possible.empty());
-      stranded += !newcomer;
+      const auto learner = choose_learner(fleet, {guest, seats[0]});
+      ASSERT_TRUE(learner ? possible.contains(*learner) : possible.empty());
+      stranded += !learner;
     }
   }
   EXPECT_GT(refused, 10u);

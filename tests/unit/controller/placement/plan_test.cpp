@@ -15,7 +15,7 @@ TEST(Referee, CatchesEachWayOfBreakingTheRule) {
   ASSERT_TRUE(referee.place(1, {"a1", "b1", "c1"}));
   EXPECT_TRUE(referee.place(2, {"a1", "b2", "c2"}));
   EXPECT_FALSE(referee.place(2, {"a1", "b1", "c2"})) << "two hosts shared";
-  EXPECT_FALSE(referee.place(2, {"a1", "b2", "c2"}, "b1")) << "shared through a newcomer";
+  EXPECT_FALSE(referee.place(2, {"a1", "b2", "c2"}, "b1")) << "shared through a learner";
   EXPECT_FALSE(referee.place(2, {"a1", "a2", "c2"})) << "one machine";
   EXPECT_FALSE(referee.place(2, {"a2", "b2", "c1"})) << "no slot";
 }

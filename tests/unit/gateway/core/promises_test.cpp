@@ -27,8 +27,8 @@ TEST_F(Promises, DeliveryIsAtTheMiddleOfThreeDifferentProposals) {
   world.fabric.slow_down("h1", {120ms, 0ms});
   const Heard& heard = call();
 
-  record::Decided decided = gateway->decisions_of(spec.id).at(0);
-  std::ranges::sort(decided.proposals, {}, &record::HeardProposal::time);
+  trace::Decided decided = gateway->decisions_of(spec.id).at(0);
+  std::ranges::sort(decided.proposals, {}, &trace::HeardProposal::time);
   ASSERT_EQ(decided.proposals.size(), 3u);
   EXPECT_EQ(decided.proposals[0].time, decided.anchor);
   const VirtualTime seen(Duration(heard.field("now_ns")));
@@ -64,7 +64,7 @@ TEST_F(Promises, OffersLapseSoThatTwoPausedHostsMoveTheMedian) {
   for (const size_t host : {0, 1}) machines[host].process->loop.pause_for(100ms);
   world.scheduler.run_for(spec.timing.grace + spec.timing.tick);
   call();
-  const record::Decided decided = gateway->decisions_of(spec.id).back();
+  const trace::Decided decided = gateway->decisions_of(spec.id).back();
   EXPECT_FALSE(decided.ahead);
   EXPECT_GT(decided.time, decided.anchor + 50ms);
 }
@@ -76,7 +76,7 @@ TEST_F(Promises, TwoHostsBehindASlowNetworkMoveTheMedianOfASteadyGuest) {
     world.scheduler.run_for(spec.timing.tick);
   }
   call();
-  const record::Decided decided = gateway->decisions_of(spec.id).back();
+  const trace::Decided decided = gateway->decisions_of(spec.id).back();
   EXPECT_GE(decided.time, decided.anchor + 40ms);
 }
 
@@ -86,7 +86,7 @@ TEST_F(Promises, TwoHostsThatTakeBatchesButDoNotRunThemMoveTheMedian) {
     send();
     world.scheduler.run_for(spec.timing.tick);
   }
-  const record::Decided decided = gateway->decisions_of(spec.id).back();
+  const trace::Decided decided = gateway->decisions_of(spec.id).back();
   EXPECT_GT(decided.time, decided.anchor + spec.timing.grace);
 }
 
@@ -99,12 +99,12 @@ TEST_F(Promises, AGatewayThatIsLateForEveryTickStillSeals) {
   EXPECT_EQ(heard.verdict, Verdict::kReplied);
 }
 
-TEST_F(Promises, ANewcomerOffersAsSoonAsItIsSeated) {
-  change([](Assignment& next) { next.newcomer = {member(3), member(0).host}; });
+TEST_F(Promises, ALearnerOffersAsSoonAsItIsSeated) {
+  change([](Assignment& next) { next.learner = {member(3), member(0).host}; });
   ASSERT_TRUE(comes_to([](const GuestReport& now) { return now.wants_swap; }));
   machines[1].process->loop.pause_for(1s);
   call();
-  change([](Assignment& next) { next.seats[0] = std::exchange(next.newcomer, {})->member; });
+  change([](Assignment& next) { next.seats[0] = std::exchange(next.learner, {})->member; });
   call();
   EXPECT_TRUE(gateway->decisions_of(spec.id).back().ahead);
 }
@@ -200,14 +200,14 @@ TEST_F(Promises, WhileAReplicaIsDownInputsAreSavedButNotDelivered) {
   EXPECT_EQ(replied.field("seq"), 2);
 }
 
-TEST_F(Promises, ANewcomerIsBuiltFromASnapshotAndSeatedWithNoPause) {
+TEST_F(Promises, ALearnerIsBuiltFromASnapshotAndSeatedWithNoPause) {
   call();
   pass_a_checkpoint();
   call();
   pass_a_checkpoint();
-  change([](Assignment& next) { next.newcomer = {member(3), member(0).host}; });
+  change([](Assignment& next) { next.learner = {member(3), member(0).host}; });
   ASSERT_TRUE(comes_to([](const GuestReport& now) { return now.wants_swap; }));
-  change([](Assignment& next) { next.seats[0] = std::exchange(next.newcomer, {})->member; });
+  change([](Assignment& next) { next.seats[0] = std::exchange(next.learner, {})->member; });
   kill_host(0);
 
   machines[1].process->loop.pause_for(1s);
@@ -271,7 +271,7 @@ TEST_F(Promises, AHostsDiskUseIsBounded) {
   EXPECT_LT(machines[0].disk.bytes_used(), after_warming_up * 3 / 2);
 }
 
-// Or it would go on whichever tick a host's news happened to wake the desk.
+// Or it would go on whichever tick a host's news happened to wake the frontend.
 TEST_F(Promises, WhatOverflowsABatchIsSealedOnTheNextTick) {
   for (size_t i = 0; i < kMaxBatchInputs / 2; ++i) send();
   call();

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <random>
 
-namespace tercet::state {
+namespace tercet::memory {
 namespace {
 
 using testing::ElementsAre;
@@ -125,4 +125,4 @@ TEST(PagedMemory, NeitherCommitNorScrubTouchesUnusedPages) {
 }
 
 }  // namespace
-}  // namespace tercet::state
+}  // namespace tercet::memory

@@ -84,14 +84,14 @@ TEST(Calls, StandUntilTheirFirstResultWhichAloneIsDelivered) {
   const std::vector<Output> calls = driver.outputs_of(OutputKind::kCall);
   ASSERT_THAT(calls, SizeIs(1));
   EXPECT_EQ(decode<Call>(calls[0].payload)->request.target, "https://issuer.test/ask");
-  EXPECT_EQ(driver.replica().standing_outputs(), calls);
+  EXPECT_EQ(driver.replica().open_outputs(), calls);
 
   driver.deliver(CallResult{2, {200, "", "never asked"}});
   driver.deliver(CallResult{1, {201, "", "first"}});
   driver.deliver(CallResult{1, {200, "", "second"}});
   driver.run_for(1s);
   EXPECT_EQ(driver.log(), "call 1: 201 first\n");
-  EXPECT_THAT(driver.replica().standing_outputs(), SizeIs(0));
+  EXPECT_THAT(driver.replica().open_outputs(), SizeIs(0));
 }
 
 TEST(Calls, AreCheckedAndLimited) {
@@ -124,8 +124,8 @@ TEST(Calls, DoNotStandOnceTheirResultsWaitForABusyGuest) {
   driver.deliver(CallResult{1, {200}});
   driver.run_for(1ms);
   driver.restore();
-  ASSERT_THAT(driver.replica().standing_outputs(), SizeIs(1));
-  EXPECT_EQ(driver.replica().standing_outputs()[0].id, 2u);
+  ASSERT_THAT(driver.replica().open_outputs(), SizeIs(1));
+  EXPECT_EQ(driver.replica().open_outputs()[0].id, 2u);
 }
 
 TEST(Log, DropsAFloodAndSaysSo) {
@@ -169,7 +169,7 @@ TEST(Halt, IsReportedOnceWithItsReason) {
     const std::vector<Output> halts = driver.outputs_of(OutputKind::kHalt);
     ASSERT_THAT(halts, SizeIs(1));
     EXPECT_THAT(halts[0].payload.view(), HasSubstr(reason));
-    EXPECT_EQ(driver.replica().standing_outputs(), halts);
+    EXPECT_EQ(driver.replica().open_outputs(), halts);
     EXPECT_EQ(driver.replica().next_activity(), std::nullopt);
   }
 }

@@ -26,7 +26,7 @@ struct Started {
   }
 
   Module module;
-  std::unique_ptr<state::PagedMemory> memory;
+  std::unique_ptr<memory::PagedMemory> memory;
   Instance instance;
 };
 

@@ -59,10 +59,10 @@ TEST(Download, TakesTheNextSupplierWhenASnapshotLacksTheAgreedHash) {
   Supplier right(world, "h2", spec.id, agreed, state);
   sim::FakeDisk disk;
   sim::Process process(world, "h3");
-  const auto vault = std::make_shared<Vault>(process.loop, disk, spec.id, nullptr);
+  const auto snapshots = std::make_shared<SnapshotStore>(process.loop, disk, spec.id, nullptr);
 
   bool done = false;
-  const Download download(process.loop, process.network, *vault,
+  const Download download(process.loop, process.network, *snapshots,
                           [&](const auto& take) { take(program); }, spec,
                           {agreed.index, {wrong.member, right.member}},
                           {.on_done = [&](const Checkpoint&, auto) { done = true; },
@@ -72,7 +72,7 @@ TEST(Download, TakesTheNextSupplierWhenASnapshotLacksTheAgreedHash) {
   ASSERT_TRUE(world.scheduler.run_until([&] { return done; }));
   EXPECT_GT(wrong.bytes_sent, state.data.size());
   EXPECT_GT(right.bytes_sent, state.data.size());
-  EXPECT_EQ(vault->checkpoint(), agreed);
+  EXPECT_EQ(snapshots->checkpoint(), agreed);
 }
 
 }  // namespace

@@ -220,7 +220,7 @@ TEST(Audit, ExcusesADeliveryOnlyIfItsDecisionWasNeverSaved) {
 }
 
 // "d" is to take the seat of "a". A batch that only `hosts` delivered is lost with its gateway.
-Story lost_beside_a_newcomer(std::string_view hosts, Duration joint_from) {
+Story lost_beside_a_learner(std::string_view hosts, Duration joint_from) {
   constexpr EntryId kLost{Story::kBatches + 1, Story::kEpoch};
   constexpr EntryId kStood{kLost.index, Epoch{2}};
   const std::vector<HostId> seats = {{"a"}, {"b"}, {"c"}};
@@ -245,20 +245,20 @@ constexpr Duration kBeforeDeciding = 49s, kAfterDeciding = 52s;
 
 TEST(Audit, ExcusesALostBatchOnlyIfThoseWhoHadItWereNeverAQuorum) {
   for (const char* hosts : {"ad", "bd", "ab"}) {
-    Story too_few = lost_beside_a_newcomer(hosts, kBeforeDeciding);
+    Story too_few = lost_beside_a_learner(hosts, kBeforeDeciding);
     expect_clean(too_few);
   }
-  Story both_majorities = lost_beside_a_newcomer("abd", kBeforeDeciding);
+  Story both_majorities = lost_beside_a_learner("abd", kBeforeDeciding);
   expect_broken(both_majorities, Promise::kSameDelivery);
-  Story old_majority = lost_beside_a_newcomer("ab", kAfterDeciding);
+  Story old_majority = lost_beside_a_learner("ab", kAfterDeciding);
   expect_broken(old_majority, Promise::kSameDelivery);
-  Story the_two_that_stay = lost_beside_a_newcomer("bc", kBeforeDeciding);
+  Story the_two_that_stay = lost_beside_a_learner("bc", kBeforeDeciding);
   expect_broken(the_two_that_stay, Promise::kSameDelivery);
 }
 
 TEST(Audit, ExcusesALostBatchOnlyIfTheNextGatewayCouldHaveMissedIt) {
   const auto recovered_from = [](std::vector<HostId> seats, std::string_view hosts) {
-    Story story = lost_beside_a_newcomer(hosts, kBeforeDeciding);
+    Story story = lost_beside_a_learner(hosts, kBeforeDeciding);
     story.add("g", 55s, Seated{Epoch{2}, {}, std::move(seats)});
     return story;
   };
@@ -271,7 +271,7 @@ TEST(Audit, ExcusesALostBatchOnlyIfTheNextGatewayCouldHaveMissedIt) {
 }
 
 TEST(Audit, ExcusesALostBatchOnlyIfItWasNeverAcknowledged) {
-  Story story = lost_beside_a_newcomer("bd", kBeforeDeciding);
+  Story story = lost_beside_a_learner("bd", kBeforeDeciding);
   story.add("g", 52s, Acknowledged{{Story::kBatches + 1, Story::kEpoch}});
   expect_broken(story, Promise::kExactlyOnce);
 }
@@ -279,7 +279,7 @@ TEST(Audit, ExcusesALostBatchOnlyIfItWasNeverAcknowledged) {
 TEST(Audit, ExcusesALostBatchOnlyIfItWasDeliveredOnceAndAsDecided) {
   // Nothing takes its place, so only what is doctored can be wrong.
   const auto lost = [] {
-    Story story = lost_beside_a_newcomer("bd", kBeforeDeciding);
+    Story story = lost_beside_a_learner("bd", kBeforeDeciding);
     story.erase<Delivered>("c", 60);
     story.add("g", 55s, Seated{Epoch{2}, {}, {{"a"}, {"b"}, {"c"}}});
     return story;
@@ -309,7 +309,7 @@ TEST(Audit, ExcusesALoneDeliveryOnlyIfItWasAsDecided) {
   expect_broken(story, Promise::kSameDelivery);
 }
 
-TEST(Audit, CountsANewcomerOnlyOnceItHasASeat) {
+TEST(Audit, CountsALearnerOnlyOnceItHasASeat) {
   Story story;
   story.add("d", kStart + 1ms, Proposed{kId, kAnchor});
   story.doctor<Decided>("g", kBatch, [](auto& event, auto&) { event.proposals[1].host = {"d"}; });

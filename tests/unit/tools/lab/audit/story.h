@@ -8,7 +8,7 @@
 
 namespace tercet::audit {
 
-using namespace record;
+using namespace trace;
 
 // Batch `n` is sealed at second `n`, and holds one input.
 class Story {
@@ -57,17 +57,17 @@ class Story {
 
   Report audit(Options options = {}) {
     std::ranges::stable_sort(lines_, {}, &Line::at);
-    std::vector<Testimony> testimonies;
+    std::vector<Trace> traces;
     for (const char* node : {"g", "a", "b", "c", "d"}) {
       const auto [from, until] = windows_.try_emplace(node, 0s, 100s).first->second;
-      Testimony& testimony = testimonies.emplace_back(Witness{.node = node}, RealTime(from));
+      Trace& trace = traces.emplace_back(Source{.node = node}, RealTime(from));
       for (const Line& line : lines_) {
         if (line.node != node || line.at < from || line.at > until) continue;
-        testimony.add(RealTime(line.at), GuestId{1}, line.event);
+        trace.add(RealTime(line.at), GuestId{1}, line.event);
       }
-      testimony.extend(RealTime(until));
+      trace.extend(RealTime(until));
     }
-    return check(testimonies, options);
+    return check(traces, options);
   }
 
  private:

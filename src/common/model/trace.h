@@ -1,0 +1,162 @@
+// What each node can trace to. `tercet audit` and the simulator check the promises from these.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "common/base/ids.h"
+#include "common/base/time.h"
+#include "common/model/exchange.h"
+#include "common/model/spec.h"
+
+namespace tercet::trace {
+
+// An entry is identified by its index and the epoch in which it was sealed.
+struct EntryId {
+  Index index = 0;
+  Epoch epoch;
+
+  auto operator<=>(const EntryId&) const = default;
+  TERCET_FIELDS(index, epoch)
+};
+
+// By a host: the batch is on its disk.
+struct Logged {
+  EntryId batch;
+  TERCET_FIELDS(batch)
+};
+
+// By a host: the batch and this proposal are on its disk. Again if the proposal is raised.
+struct Proposed {
+  EntryId batch;
+  VirtualTime time;
+  TERCET_FIELDS(batch, time)
+};
+
+// By a host: it proposes the anchor in advance, for any batch whose anchor is in this span.
+struct Offered {
+  VirtualTime from;
+  VirtualTime until;
+  TERCET_FIELDS(from, until)
+};
+
+// By a host: its replica was given the batch. Again whenever the replica replays it.
+struct Delivered {
+  EntryId batch;
+  VirtualTime time;
+  uint64_t inputs_checksum = 0;
+  EntryId decided_in;  // The entry that carried the decision.
+  TERCET_FIELDS(batch, time, inputs_checksum, decided_in)
+};
+
+// By a host: its replica produced this. Again whenever the replica replays it.
+struct Produced {
+  OutputKind kind = OutputKind::kReply;
+  uint64_t id = 0;
+  VirtualTime at;
+  uint64_t payload_checksum = 0;
+  TERCET_FIELDS(kind, id, at, payload_checksum)
+};
+
+// By a host: its replica starts over from the checkpoint before entry `from`.
+struct Restarted {
+  Index from = 0;
+  TERCET_FIELDS(from)
+};
+
+// By a host: the entries after `last` were never saved, and are void with all that came of them.
+struct Truncated {
+  Index last = 0;
+  TERCET_FIELDS(last)
+};
+
+// By a gateway: these seats count from now on. Repeated when recording starts.
+struct Seated {
+  Epoch epoch;
+  Timing timing;
+  std::vector<HostId> seats;
+  std::optional<HostId> learner;
+  // While a swap may happen at any moment: the seats that it would leave. Two of these count too.
+  std::vector<HostId> next_seats;
+  TERCET_FIELDS(epoch, timing, seats, learner, next_seats)
+};
+
+// By a gateway: a seat began or ceased to vote. Repeated when recording starts.
+struct Voting {
+  HostId host;
+  bool voting = false;
+  TERCET_FIELDS(host, voting)
+};
+
+// By a gateway.
+struct Sealed {
+  EntryId batch;
+  VirtualTime anchor;
+  uint32_t inputs = 0;
+  uint64_t inputs_checksum = 0;
+  TERCET_FIELDS(batch, anchor, inputs, inputs_checksum)
+};
+
+struct HeardProposal {
+  HostId host;
+  VirtualTime time;
+  TERCET_FIELDS(host, time)
+};
+
+// By a gateway, with the proposals that it had.
+struct Decided {
+  EntryId batch;
+  VirtualTime anchor;
+  VirtualTime time;
+  std::vector<HeardProposal> proposals;
+  bool ahead = false;  // At its sealing, from offers.
+  TERCET_FIELDS(batch, anchor, time, proposals, ahead)
+};
+
+// By a gateway: two seats have said that the batch is on their disks.
+struct Saved {
+  EntryId batch;
+  TERCET_FIELDS(batch)
+};
+
+// By a gateway: a client was told that its input is saved.
+struct Acknowledged {
+  EntryId batch;
+  InputId input = 0;
+  TERCET_FIELDS(batch, input)
+};
+
+// By a gateway: a copy of an output that had not yet been voted.
+struct CopyArrived {
+  HostId host;
+  Produced copy;
+  TERCET_FIELDS(host, copy)
+};
+
+// By a gateway: an output left.
+struct Released {
+  Produced output;
+  TERCET_FIELDS(output)
+};
+
+// By a gateway: this replica disagreed with the others, and is to be rebuilt.
+struct Diverged {
+  HostId host;
+  TERCET_FIELDS(host)
+};
+
+using Event =
+    std::variant<Proposed, Delivered, Produced, Restarted, Truncated, Seated, Voting, Sealed,
+                 Decided, Acknowledged, CopyArrived, Released, Diverged, Logged, Offered, Saved>;
+
+// One node's record. It is called on the loop, and stamps the time itself.
+class Sink {
+ public:
+  virtual ~Sink() = default;
+  virtual bool follows(GuestId) const { return true; }
+  virtual void record(GuestId guest, const Event& event) = 0;
+};
+
+}  // namespace tercet::trace

@@ -1,0 +1,261 @@
+#include "gateway/core/guest_frontend.h"
+
+#include <algorithm>
+
+#include "protocol/core/median.h"
+
+namespace tercet::gateway {
+namespace {
+
+// How long an input waits for a recovery before it is refused.
+constexpr Duration kUnsealedPatience = 2s;
+// A guest may put its replies off for long, and its new inputs wait meanwhile.
+constexpr Duration kDrainPatience = 500ms;
+constexpr size_t kMaxLogBytes = 256 << 10;
+
+}  // namespace
+
+GuestFrontend::GuestFrontend(const GuestSpec& spec, const Assignment& assignment,
+                             const Options& options, Loop& loop, HostLinks& links,
+                             Task request_poll)
+    : spec_(spec),
+      epoch_(assignment.epoch),
+      options_(options),
+      loop_(loop),
+      links_(links),
+      request_poll_(std::move(request_poll)),
+      sequencer_(spec, assignment, options.checkpoint_age, *this),
+      rate_limit_(spec.rate_limit),
+      calls_(spec_, options, loop, request_poll_) {
+  set_members(assignment.members());
+}
+
+GuestFrontend::~GuestFrontend() { set_members({}); }
+
+void GuestFrontend::set_members(std::vector<Member> members) {
+  for (const Member& member : members) links_.retain(member);
+  for (const Member& member : std::exchange(members_, std::move(members))) links_.let_go(member);
+}
+
+void GuestFrontend::reassign(const Assignment& assignment) {
+  set_members(assignment.members());
+  sequencer_.reassign(assignment, loop_.now());
+}
+
+void GuestFrontend::send(const Member& to, protocol::Session session,
+                         const protocol::ToFollower& message) {
+  links_.send(to, spec_.id, session, message);
+}
+
+protocol::CalendarVote GuestFrontend::calendar_vote(const Assignment& assignment) const {
+  protocol::CalendarVote vote{
+      .gateway = {assignment.gateway_machine, loop_.wall_time() - loop_.now().time_since_epoch()}};
+  for (const Member& seat : assignment.seats) {
+    vote.seats.push_back({seat.machine, links_.calendar_of(seat)});
+  }
+  return vote;
+}
+
+// Inbound.
+
+void GuestFrontend::submit(const ClientInput& input, Await await, Respond respond) {
+  const RealTime now = loop_.now();
+  const auto refuse = [&](Verdict verdict, ByteView reason) {
+    ++refused_;
+    respond({.verdict = verdict, .reason = reason});
+  };
+  ++requests_;
+  if (sequencer_.deposed()) return refuse(Verdict::kUnavailable, "the guest has moved");
+  if (pending_.full()) return refuse(Verdict::kUnavailable, "too many inputs are waiting");
+  if (const auto why = sequencer_.congestion(now)) return refuse(Verdict::kUnavailable, *why);
+  if (!rate_limit_.take(now)) return refuse(Verdict::kRateLimited, "over the guest's rate limit");
+
+  if (!pending_.has_unsealed()) request_poll_();
+  pending_.add(input, await, std::move(respond), now);
+}
+
+protocol::Cadence::Waiting GuestFrontend::waiting() const {
+  const auto requests = quiescing_ ? protocol::Cadence::Waiting{} : pending_.next_batch();
+  const auto results = calls_.waiting();
+  return {requests.inputs + results.inputs, std::min(requests.since, results.since)};
+}
+
+void GuestFrontend::seal(RealTime now) {
+  // What else wakes this frontend may depend on a host. So it must not bring an input's tick
+  // forward.
+  const protocol::Cadence::Waiting inputs = waiting();
+  const bool due = inputs.since < round_down(now, spec_.timing.tick);
+  if (!due || !sequencer_.can_seal() || !sequencer_.tick_is_free(now) ||
+      !sequencer_.takes_inputs(inputs, now)) {
+    return sequencer_.seal_if_needed(now);
+  }
+  const OutboundCalls::Results results = calls_.take_results();
+  // Those who are already in may be waiting for these results.
+  if (quiescing_) pending_.hold_back();
+  pending_.sealed_as(sequencer_.seal(pending_.take_batch(results.inputs, results.count), now), now);
+}
+
+void GuestFrontend::quiesce(Task drained) {
+  quiescing_ = true;
+  drained_ = std::move(drained);
+  drain_until_ = loop_.now() + kDrainPatience;
+}
+
+void GuestFrontend::close(ByteView reason) {
+  pending_.refuse_unsealed(RealTime::max(), reason);
+  pending_.abandon_sealed(RealTime::max(), reason);
+  for (const Held& held : std::exchange(held_, {})) {
+    if (held.asker.respond) held.asker.respond({.verdict = Verdict::kUnknown, .reason = reason});
+  }
+}
+
+// The schedule.
+
+Duration GuestFrontend::hold() const {
+  return spec_.timing.release == ReleaseRule::kScheduled ? spec_.timing.hold : 0ns;
+}
+
+VirtualTime GuestFrontend::scheduled_time(VirtualTime made) const {
+  return protocol::output_tick(spec_.timing, made) + hold();
+}
+
+void GuestFrontend::tick(RealTime now) {
+  const VirtualTime clock = sequencer_.virtual_time(now);
+  while (!held_.empty() && scheduled_time(held_.front().output.at) <= clock) {
+    const Held held = std::move(held_.front());
+    held_.pop_front();
+    release(held.output, held.asker);
+  }
+  notice_halt();
+  // Acknowledgements leave on the schedule, so that they do not tell which disks were fast.
+  for (auto anchor = pending_.next_acknowledgement(); anchor && scheduled_time(*anchor) <= clock;
+       anchor = pending_.next_acknowledgement()) {
+    const auto trace = [&](const trace::Acknowledged& event) { sequencer_.tracer().trace(event); };
+    if (!pending_.acknowledge_next(sequencer_.saved(), trace)) break;
+  }
+  seal(now);
+  pending_.refuse_unsealed(now - kUnsealedPatience, quiescing_
+                                                        ? "the guest is moving"
+                                                        : "too few of the guest's replicas are up");
+  pending_.abandon_sealed(now - options_.reply_timeout, "the guest has not answered in time");
+}
+
+std::optional<RealTime> GuestFrontend::poll(protocol::Sequencer::Now now) {
+  sequencer_.poll(now);
+  if (sequencer_.deposed()) close("the guest has moved");
+  if (drained_ && ((!pending_.has_sealed() && held_.empty()) || now.real >= drain_until_)) {
+    loop_.defer(std::exchange(drained_, {}));
+  }
+
+  const uint64_t signature = sequencer_.report_signature(now.real) << 1 | halt_reason_.has_value();
+  if (std::exchange(reported_, signature) != signature && options_.on_report) {
+    options_.on_report(report(now.real));
+  }
+  return next_tick(now.real);
+}
+
+std::optional<RealTime> GuestFrontend::next_tick(RealTime now) const {
+  RealTime next = sequencer_.next_wake(now).value_or(RealTime::max());
+  const auto by = [&](RealTime time) { next = std::min(next, time); };
+  if (pending_.has_unsealed() || calls_.waiting().inputs > 0) by(now);
+  if (const auto anchor = pending_.next_acknowledgement())
+    by(sequencer_.real_time(scheduled_time(*anchor)));
+  if (!held_.empty()) by(sequencer_.real_time(scheduled_time(held_.front().output.at)));
+  if (drained_) by(drain_until_);
+  if (const auto sealed = pending_.oldest_sealed()) by(*sealed + options_.reply_timeout);
+  if (next == RealTime::max()) return std::nullopt;
+  return round_up(std::max(next, now + 1ns), spec_.timing.tick);
+}
+
+// Outbound.
+
+bool GuestFrontend::awaits(OutputKind kind, uint64_t id) const {
+  switch (kind) {
+    case OutputKind::kReply:
+      return pending_.awaits_reply(id);
+    case OutputKind::kCall:
+      return calls_.awaits(id);
+    case OutputKind::kLog:
+      return !last_log_line_ || id > *last_log_line_;
+    case OutputKind::kHalt:
+      return !halt_voted_;
+  }
+  return false;
+}
+
+// Either can come first. In a new epoch the replicas repeat the halt only after their admission.
+void GuestFrontend::notice_halt() {
+  if (halt_voted_ || has_halted(sequencer_.lifecycle())) pending_.stop_acknowledging();
+}
+
+void GuestFrontend::on_voted(Output output) {
+  PendingRequests::Asker asker;
+  switch (output.kind) {
+    case OutputKind::kReply:
+      notice_halt();
+      if (auto taken = pending_.take(output.id)) {
+        asker = std::move(*taken);
+        break;
+      }
+      return;
+    case OutputKind::kCall:
+      calls_.note_voted(output.id);
+      break;
+    case OutputKind::kLog:
+      last_log_line_ = output.id;
+      break;
+    case OutputKind::kHalt:
+      halt_voted_ = true;
+      break;
+  }
+  if (spec_.timing.release == ReleaseRule::kScheduled) {
+    held_.push_back({std::move(output), std::move(asker)});
+  } else {
+    release(output, asker);
+  }
+}
+
+void GuestFrontend::release(const Output& output, const PendingRequests::Asker& asker) {
+  const protocol::Tracer& tracer = sequencer_.tracer();
+  if (tracer.enabled()) tracer.trace(trace::Released{protocol::describe(output)});
+
+  if (output.kind == OutputKind::kReply) {
+    const Respond& respond = asker.respond;
+    const auto reply = decode<Reply>(output.payload.view());
+    if (!reply) return respond({.verdict = Verdict::kUnknown, .reason = "the reply is malformed"});
+    ++replies_;
+    latencies_.add(loop_.now() - asker.arrived);
+    respond({.verdict = Verdict::kReplied, .reply = *reply});
+  } else if (output.kind == OutputKind::kCall) {
+    calls_.place(output.id, output.payload.view());
+  } else if (output.kind == OutputKind::kLog) {
+    keep_in_log(output);
+  } else {
+    halt_reason_ = output.payload.view();
+  }
+}
+
+void GuestFrontend::keep_in_log(const Output& output) {
+  // A copy, so that a line does not keep its whole frame alive.
+  log_.push_back({output.kind, output.id, output.at, SharedBytes(Bytes(output.payload.view()))});
+  log_bytes_ += sizeof(Output) + output.payload.size();
+  for (; log_bytes_ > kMaxLogBytes; log_.pop_front()) {
+    log_bytes_ -= sizeof(Output) + log_.front().payload.size();
+  }
+}
+
+GuestReport GuestFrontend::report(RealTime now) const {
+  GuestReport report = sequencer_.report(now);
+  if (halt_reason_ && report.state == GuestState::kServing) {
+    report.state = GuestState::kHalted;
+    report.reason = *halt_reason_;
+  }
+  report.counters.requests = requests_;
+  report.counters.replies = replies_;
+  report.counters.refused = refused_;
+  report.counters.latencies = latencies_;
+  report.counters.counted_for = now - opened_;
+  return report;
+}
+
+}  // namespace tercet::gateway

@@ -1,0 +1,102 @@
+// All that a gateway does for one guest: takes its inputs, has them sealed on the tick, and lets
+// its voted outputs go to clients, to the outside, and to its log.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+
+#include "common/base/token_bucket.h"
+#include "gateway/core/host_links.h"
+#include "gateway/core/options.h"
+#include "gateway/core/outbound_calls.h"
+#include "gateway/core/pending_requests.h"
+#include "protocol/sequencer/sequencer.h"
+
+namespace tercet::gateway {
+
+class GuestFrontend final : private protocol::Sequencer::Effects {
+ public:
+  // `request_poll` asks for a call of poll() soon.
+  GuestFrontend(const GuestSpec& spec, const Assignment& assignment, const Options& options,
+                Loop& loop, HostLinks& links, Task request_poll);
+  ~GuestFrontend();
+
+  Epoch epoch() const { return epoch_; }
+  protocol::Sequencer& sequencer() { return sequencer_; }
+  const protocol::Sequencer& sequencer() const { return sequencer_; }
+  void reassign(const Assignment& assignment);
+
+  void submit(const ClientInput& input, Await await, Respond respond);
+  void count_refusal() { ++requests_, ++refused_; }
+  void quiesce(Task drained);
+  // Answers everybody who still waits.
+  void close(ByteView reason);
+
+  // Does what is due on the tick schedule: seals, acknowledges, releases.
+  void tick(RealTime now);
+  // Follows up on whatever has happened. Returns when tick() is next needed.
+  std::optional<RealTime> poll(protocol::Sequencer::Now now);
+
+  GuestReport report(RealTime now) const;
+  const Latencies& latencies() const { return latencies_; }
+  const std::deque<Output>& log() const { return log_; }
+
+ private:
+  // A voted output that waits for its scheduled time.
+  struct Held {
+    Output output;
+    PendingRequests::Asker asker;
+  };
+
+  void send(const Member& to, protocol::Session session,
+            const protocol::ToFollower& message) override;
+  bool awaits(OutputKind kind, uint64_t id) const override;
+  InputId first_awaited() const override { return pending_.first_awaited(); }
+  void on_voted(Output output) override;
+  void on_adopted(ByteView inputs) override { calls_.note_logged(inputs); }
+  protocol::CalendarVote calendar_vote(const Assignment& assignment) const override;
+
+  void set_members(std::vector<Member> members);
+  protocol::Cadence::Waiting waiting() const;
+  void seal(RealTime now);
+  void notice_halt();
+  void release(const Output& output, const PendingRequests::Asker& asker);
+  void keep_in_log(const Output& output);
+  VirtualTime scheduled_time(VirtualTime made) const;
+  Duration hold() const;
+  std::optional<RealTime> next_tick(RealTime now) const;
+
+  const GuestSpec spec_;
+  const Epoch epoch_;
+  const Options& options_;
+  Loop& loop_;
+  HostLinks& links_;
+  const Task request_poll_;
+  std::vector<Member> members_;
+
+  protocol::Sequencer sequencer_;
+  TokenBucket rate_limit_;
+  PendingRequests pending_;
+  OutboundCalls calls_;
+  std::deque<Held> held_;
+
+  bool quiescing_ = false;
+  Task drained_;
+  RealTime drain_until_;
+
+  std::deque<Output> log_;
+  size_t log_bytes_ = 0;
+  std::optional<uint64_t> last_log_line_;
+  bool halt_voted_ = false;
+  std::optional<std::string> halt_reason_;  // Once released, and so after its last log lines.
+
+  std::optional<uint64_t> reported_;
+  uint64_t requests_ = 0;
+  uint64_t replies_ = 0;
+  uint64_t refused_ = 0;
+  Latencies latencies_;
+  const RealTime opened_ = loop_.now();
+};
+
+}  // namespace tercet::gateway

@@ -1,0 +1,149 @@
+#include "gateway/core/pending_requests.h"
+
+#include <algorithm>
+
+#include "common/base/codec.h"
+
+namespace tercet::gateway {
+namespace {
+
+constexpr size_t kFullBatchBytes = 2 << 20;
+// The rest of a batch's places are kept for the results of calls.
+constexpr size_t kMaxBatchClients = kMaxBatchInputs / 2;
+constexpr size_t kMaxReserve = 64 << 10;
+
+}  // namespace
+
+void PendingRequests::add(const ClientInput& input, Await await, Respond respond, RealTime now) {
+  if (unsealed_.empty() || unsealed_.back().inputs.size() >= kFullBatchBytes ||
+      unsealed_.back().clients.size() == kMaxBatchClients) {
+    unsealed_.push_back({.since = now});
+    unsealed_.back().inputs.reserve(usual_bytes_);
+    unsealed_.back().clients.reserve(usual_clients_);
+  }
+  if (!acknowledging_) await = Await::kReply;
+  Batch& batch = unsealed_.back();
+  encode_to(batch.inputs, Input(input));
+  batch.clients.push_back({std::move(respond), await, now});
+  ++batch.waiting;
+  batch.acknowledges |= await == Await::kSaved;
+}
+
+void PendingRequests::answer_all(Batch batch, const Answer& answer) {
+  for (const Client& client : batch.clients) {
+    if (client.respond) client.respond(answer);
+  }
+}
+
+void PendingRequests::refuse_unsealed(RealTime arrived_before, ByteView reason) {
+  while (!unsealed_.empty() && unsealed_.front().since < arrived_before) {
+    Batch batch = std::move(unsealed_.front());
+    unsealed_.pop_front();
+    answer_all(std::move(batch), {.verdict = Verdict::kUnavailable, .reason = reason});
+  }
+}
+
+protocol::Sequencer::Inputs PendingRequests::take_batch(ByteView extra, size_t extra_count) {
+  if (unsealed_.empty()) unsealed_.emplace_back();
+  Batch& batch = unsealed_.front();
+  batch.inputs += extra;
+  usual_bytes_ = std::min(kMaxReserve, batch.inputs.size() * 5 / 4);
+  usual_clients_ = batch.clients.size() * 5 / 4;
+  return {SharedBytes(std::move(batch.inputs)), batch.clients.size() + extra_count,
+          batch.acknowledges};
+}
+
+void PendingRequests::sealed_as(const protocol::Entry& entry, RealTime now) {
+  Batch& batch = sealed_.emplace_back(std::move(unsealed_.front()));
+  unsealed_.pop_front();
+  batch.id = entry.id();
+  batch.anchor = entry.anchor;
+  batch.since = now;
+  last_sealed_ = entry.index;
+  if (batch.acknowledges) unacknowledged_.push_back(entry.index);
+  drop_answered();
+}
+
+const PendingRequests::Batch* PendingRequests::find(Index batch) const {
+  const auto found =
+      std::ranges::lower_bound(sealed_, batch, {}, [](const Batch& each) { return each.id.index; });
+  return found != sealed_.end() && found->id.index == batch ? &*found : nullptr;
+}
+
+bool PendingRequests::awaits_reply(InputId input) const {
+  const Batch* batch = find(batch_of(input));
+  if (!batch || place_of(input) >= batch->clients.size()) return false;
+  const Client& client = batch->clients[place_of(input)];
+  return client.respond && !client.has_reply;
+}
+
+InputId PendingRequests::first_awaited() const {
+  return input_id(sealed_.empty() ? last_sealed_ + 1 : sealed_.front().id.index, 0);
+}
+
+std::optional<PendingRequests::Asker> PendingRequests::take(InputId input) {
+  Batch& batch = *find(batch_of(input));
+  Client& client = batch.clients[place_of(input)];
+  client.has_reply = true;
+  if (client.await == Await::kSaved) return std::nullopt;
+  Asker asker{std::exchange(client.respond, nullptr), client.arrived};
+  --batch.waiting;
+  drop_answered();
+  return asker;
+}
+
+std::optional<VirtualTime> PendingRequests::next_acknowledgement() const {
+  if (unacknowledged_.empty()) return std::nullopt;
+  return find(unacknowledged_.front())->anchor;
+}
+
+bool PendingRequests::acknowledge_next(
+    Index saved, const std::function<void(const trace::Acknowledged&)>& trace) {
+  if (unacknowledged_.front() > saved) return false;
+  Batch& batch = *find(unacknowledged_.front());
+  unacknowledged_.pop_front();
+  for (size_t place = 0; place < batch.clients.size(); ++place) {
+    Client& client = batch.clients[place];
+    if (client.await != Await::kSaved) continue;
+    trace({batch.id, input_id(batch.id.index, place)});
+    --batch.waiting;
+    std::exchange(client.respond, nullptr)({.verdict = Verdict::kSaved});
+  }
+  drop_answered();
+  return true;
+}
+
+void PendingRequests::stop_acknowledging() {
+  if (!std::exchange(acknowledging_, false)) return;
+  const auto await_replies = [](Batch& batch) {
+    for (Client& client : batch.clients) {
+      if (!client.has_reply) client.await = Await::kReply;
+    }
+    batch.acknowledges = std::ranges::count(batch.clients, Await::kSaved, &Client::await) > 0;
+  };
+  for (Batch& batch : unsealed_) await_replies(batch);
+  for (const Index index : unacknowledged_) await_replies(*find(index));
+  std::erase_if(unacknowledged_, [&](Index index) { return !find(index)->acknowledges; });
+}
+
+std::optional<RealTime> PendingRequests::oldest_sealed() const {
+  return sealed_.empty() ? std::nullopt : std::optional(sealed_.front().since);
+}
+
+void PendingRequests::abandon_sealed(RealTime sealed_before, ByteView reason) {
+  while (!sealed_.empty() && sealed_.front().since < sealed_before) {
+    Batch batch = std::move(sealed_.front());
+    sealed_.pop_front();
+    if (!unacknowledged_.empty() && unacknowledged_.front() == batch.id.index) {
+      unacknowledged_.pop_front();
+    }
+    drop_answered();
+    answer_all(std::move(batch), {.verdict = Verdict::kUnknown, .reason = reason});
+  }
+}
+
+void PendingRequests::drop_answered() {
+  while (!sealed_.empty() && sealed_.front().waiting == 0) sealed_.pop_front();
+}
+
+}  // namespace tercet::gateway

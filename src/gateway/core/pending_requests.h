@@ -1,0 +1,91 @@
+// One guest's clients, from the arrival of their inputs until each has had its one answer.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "common/model/trace.h"
+#include "gateway/core/answer.h"
+#include "protocol/sequencer/sequencer.h"
+
+namespace tercet::gateway {
+
+class PendingRequests {
+ public:
+  // Whoever awaits a reply.
+  struct Asker {
+    Respond respond;
+    RealTime arrived;
+  };
+
+  // Inputs that no host has seen. They can still be refused as not saved.
+  void add(const ClientInput& input, Await await, Respond respond, RealTime now);
+  bool has_unsealed() const { return !unsealed_.empty(); }
+  protocol::Cadence::Waiting next_batch() const {
+    if (unsealed_.empty()) return {};
+    return {unsealed_.front().clients.size(), unsealed_.front().since};
+  }
+  bool full() const { return unsealed_.size() > kMaxUnsealedBatches; }
+  void refuse_unsealed(RealTime arrived_before, ByteView reason);
+
+  // Puts a batch with no clients ahead of those that wait.
+  void hold_back() { unsealed_.emplace_front(); }
+  // The next batch, with `extra` after the clients' inputs. Followed by sealed_as().
+  protocol::Sequencer::Inputs take_batch(ByteView extra, size_t extra_count);
+  void sealed_as(const protocol::Entry& entry, RealTime now);
+
+  bool has_sealed() const { return !sealed_.empty(); }
+  bool awaits_reply(InputId input) const;
+  InputId first_awaited() const;
+  // Empty if the client is only to hear that its input is saved.
+  std::optional<Asker> take(InputId input);
+
+  // The anchor of the oldest batch whose clients want to hear that it is saved.
+  std::optional<VirtualTime> next_acknowledgement() const;
+  // Tells them, if that batch is saved, calling `trace` first for each.
+  bool acknowledge_next(Index saved, const std::function<void(const trace::Acknowledged&)>& trace);
+
+  // The guest has halted, so that an input is saved no longer means that it will be delivered.
+  // From now on clients get the replica's reply instead, unless that has gone by already.
+  void stop_acknowledging();
+
+  // When the client that has waited longest was sealed.
+  std::optional<RealTime> oldest_sealed() const;
+  // Their outcome is unknown: a recovery may yet deliver them.
+  void abandon_sealed(RealTime sealed_before, ByteView reason);
+
+ private:
+  static constexpr size_t kMaxUnsealedBatches = 8;
+
+  struct Client {
+    Respond respond;  // Null once answered.
+    Await await;
+    RealTime arrived;
+    bool has_reply = false;  // It was voted, though the client does not await it.
+  };
+  struct Batch {
+    RealTime since;
+    Bytes inputs;  // Until it is sealed.
+    std::vector<Client> clients;
+    size_t waiting = 0;
+    bool acknowledges = false;  // Some client awaits only its saving.
+    trace::EntryId id;
+    VirtualTime anchor;
+  };
+
+  const Batch* find(Index batch) const;
+  Batch* find(Index batch) { return const_cast<Batch*>(std::as_const(*this).find(batch)); }
+  void drop_answered();
+  static void answer_all(Batch batch, const Answer& answer);
+
+  std::deque<Batch> unsealed_;
+  std::deque<Batch> sealed_;
+  std::deque<Index> unacknowledged_;
+  bool acknowledging_ = true;
+  Index last_sealed_ = 0;
+  size_t usual_bytes_ = 0;
+  size_t usual_clients_ = 0;
+};
+
+}  // namespace tercet::gateway

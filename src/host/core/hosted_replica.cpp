@@ -1,0 +1,222 @@
+#include "host/core/hosted_replica.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace tercet::host {
+namespace {
+
+// Every page that the guest has not written is reread this often, a little at a time.
+constexpr Duration kScrubCycle = 4s;
+constexpr Duration kScrubStep = 50ms;
+constexpr Duration kIdleScrubStep = 500ms;
+constexpr double kMaxScrubFraction = 0.25;
+
+}  // namespace
+
+HostedReplica::HostedReplica(const HostContext& context, const GuestSpec& spec, Epoch epoch,
+                             protocol::FollowerLog log, std::shared_ptr<SnapshotStore> snapshots)
+    : context_(context),
+      spec_(spec),
+      snapshots_(std::move(snapshots)),
+      follower_(spec, epoch, std::move(log), snapshots_->checkpoint(), *this) {}
+
+// The gateway.
+
+void HostedReplica::receive(GatewayLink& from, protocol::Session session,
+                            protocol::ToFollower message,
+                            const protocol::Follower::Arrival& arrival) {
+  if (const auto lost = follower_.refusal(session, message))
+    return from.send(spec_.id, session, *lost);
+  gateway_ = &from;
+  follower_.receive(session, std::move(message), arrival);
+}
+
+void HostedReplica::on_gateway_closed(const GatewayLink& gateway) {
+  if (gateway_ != &gateway) return;
+  gateway_ = nullptr;
+  follower_.end_session();
+}
+
+void HostedReplica::send(protocol::Session session, const protocol::ToSequencer& message) {
+  gateway_->send(spec_.id, session, message);
+}
+
+protocol::Ticket HostedReplica::write(const protocol::LogRecord& record) {
+  return context_.log.write(spec_.id, record);
+}
+
+std::optional<RealTime> HostedReplica::poll(RealTime now) {
+  start_slice(now);
+  std::optional<RealTime> due = follower_.next_report();
+  for (; due && *due <= now; due = follower_.next_report()) follower_.report(now);
+  const std::optional<RealTime> work_due = work_reporter_.poll(follower_, now);
+  return due && work_due ? std::min(due, work_due) : due ? due : work_due;
+}
+
+protocol::Work HostedReplica::measure_work() {
+  const protocol::Work module = context_.programs.work_on(spec_.module);
+  loading_ = {std::max(loading_.bytes_fetched, module.bytes_fetched),
+              std::max(loading_.cpu_time, module.cpu_time)};
+  return {.bytes_fetched = loading_.bytes_fetched + downloaded_,
+          .cpu_time = loading_.cpu_time + snapshots_->cpu_time() + replay_cpu_->used()};
+}
+
+// Running the replica.
+
+// A guest can change its memory faster than a disk takes it. Its replica then waits, and is slow
+// like any other, for otherwise its snapshots would fill the host's memory.
+bool HostedReplica::outruns_its_disk() const {
+  return storing_.size() > 1 &&
+         std::reduce(storing_.begin(), storing_.end()) > size_t{spec_.memory_mib} << 20;
+}
+
+void HostedReplica::start_slice(RealTime now) {
+  if (!executor_ || running_) return;
+  if (!unfinished_ && !outruns_its_disk()) order_.plan = follower_.next_plan();
+  if (!unfinished_ && !order_.plan && !order_.repeat_open_outputs && order_.scrub_fraction == 0 &&
+      !order_.corrupt_with) {
+    return;
+  }
+  schedule_scrub(now, kScrubStep);
+  running_ = true;
+  // Metering costs system calls. Rereading memory is no progress.
+  const bool replays = !follower_.admitted() && (unfinished_ || order_.plan);
+  auto [work, done] = make_job(
+      [executor = executor_, order = std::exchange(order_, {})]() mutable {
+        return executor->run(std::move(order));
+      },
+      replica_lifetime_.guard([this](Executor::Slice slice) { on_slice(std::move(slice)); }));
+  if (replays) return replay_cpu_->offload(Lane::kGuest, std::move(work), std::move(done));
+  context_.loop.offload(Lane::kGuest, std::move(work), std::move(done));
+}
+
+void HostedReplica::on_slice(Executor::Slice slice) {
+  running_ = false;
+  unfinished_ = slice.unfinished;
+  context_.request_poll();
+  if (slice.memory_corrupt) {
+    context_.warn(fmt::format("the memory of guest {} changed by itself", spec_.name));
+    return follower_.on_memory_corrupt();
+  }
+  for (size_t i = 0; i < slice.deltas.size(); ++i) {
+    deltas_.emplace_back(slice.outcome.hashes[i].index, std::move(slice.deltas[i]));
+  }
+  follower_.on_outcome(std::move(slice.outcome));
+}
+
+void HostedReplica::schedule_scrub(RealTime now, Duration at_least_every) {
+  if (now - scrubbed_at_ < at_least_every) return;
+  const double owed = to_seconds(now - std::exchange(scrubbed_at_, now)) / to_seconds(kScrubCycle);
+  order_.scrub_fraction = std::min(kMaxScrubFraction, order_.scrub_fraction + owed);
+}
+
+void HostedReplica::patrol(RealTime now) { schedule_scrub(now, kIdleScrubStep); }
+
+bool HostedReplica::corrupt(uint64_t entropy) {
+  if (executor_) order_.corrupt_with = entropy;
+  return executor_ != nullptr;
+}
+
+// Making and unmaking it.
+
+void HostedReplica::discard_replica() {
+  replica_lifetime_.renew();
+  if (executor_ && !running_) {
+    context_.loop.offload(
+        Lane::kBulk, [executor = executor_] { executor->dispose(); }, [] {});
+  }
+  executor_.reset();
+  order_ = {};
+  running_ = unfinished_ = false;
+  deltas_.clear();
+}
+
+void HostedReplica::when_loaded(Task task) {
+  if (program_) return task();
+  context_.programs.get(spec_.module, lifetime_.guard([this, task](Result<SharedProgram> program) {
+    if (!program) {
+      return context_.warn(
+          fmt::format("cannot load guest {}: {}", spec_.name, program.error().message));
+    }
+    program_ = *program;
+    task();
+  }));
+}
+
+void HostedReplica::restore_replica() {
+  when_loaded(replica_lifetime_.guard([this] {
+    snapshots_->restore(program_, spec_,
+                        replica_lifetime_.guard([this](SnapshotStore::Restored replica) {
+                          if (!replica) return lose_snapshot(replica.error());
+                          adopt(std::move(*replica));
+                        }));
+  }));
+}
+
+void HostedReplica::adopt(std::unique_ptr<replica::Replica> replica) {
+  executor_ = std::make_shared<Executor>(std::move(replica));
+  scrubbed_at_ = context_.loop.now();
+  follower_.on_replica_ready();
+  context_.request_poll();
+}
+
+// Its snapshot.
+
+void HostedReplica::store(const Checkpoint& checkpoint) {
+  std::vector<Delta> deltas;
+  size_t& size = storing_.emplace_back();
+  for (; !deltas_.empty() && deltas_.front().first <= checkpoint.index; deltas_.pop_front()) {
+    const Delta& delta = deltas.emplace_back(std::move(deltas_.front().second));
+    size += delta.core.size() + delta.data.size();
+  }
+  snapshots_->store(checkpoint, std::move(deltas),
+                    lifetime_.guard([this, checkpoint](Result<> stored) {
+                      storing_.pop_front();
+                      if (!stored) return context_.on_disk_failure(stored.error());
+                      follower_.on_stored(checkpoint);
+                      context_.request_poll();
+                    }));
+}
+
+void HostedReplica::lose_snapshot(const Error& error) {
+  context_.warn(fmt::format("lost the snapshot of guest {}: {}", spec_.name, error.message));
+  follower_.on_snapshot_lost();
+  context_.request_poll();
+}
+
+void HostedReplica::install_snapshot(const protocol::Rebuild& order) {
+  if (installing_ || (order.suppliers.empty() && order.at_least > Checkpoint{}.index)) return;
+  installing_ = true;
+  if (!order.suppliers.empty()) return download(order);
+
+  snapshots_->erase(lifetime_.guard([this](Result<> erased) {
+    if (!erased) return context_.on_disk_failure(erased.error());
+    installing_ = false;
+    follower_.on_installed(Checkpoint{});
+    restore_replica();
+    context_.request_poll();
+  }));
+}
+
+void HostedReplica::download(const protocol::Rebuild& order) {
+  const auto end = [this] {
+    installing_ = false;
+    download_.reset();
+  };
+  Download::Handler handler{.on_no_supplier = end, .on_disk_failure = context_.on_disk_failure};
+  handler.on_received = [this](size_t bytes) { downloaded_ += bytes; };
+  handler.on_done = [this, end](const Checkpoint& checkpoint, auto replica) {
+    end();
+    follower_.on_installed(checkpoint);
+    adopt(std::move(replica));
+  };
+  const auto await_program = [this](const std::function<void(SharedProgram)>& take) {
+    when_loaded([this, take] { take(program_); });
+  };
+  when_loaded([] {});  // So that it loads meanwhile.
+  download_ = std::make_unique<Download>(context_.loop, context_.network, *snapshots_,
+                                         await_program, spec_, order, std::move(handler));
+}
+
+}  // namespace tercet::host

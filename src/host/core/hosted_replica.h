@@ -1,0 +1,96 @@
+// All that a host does for one guest. It joins the guest's seat to the log, to its replica on the
+// worker threads, and to its snapshot on disk.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "host/core/executor.h"
+#include "host/core/gateway_link.h"
+#include "host/core/group_log.h"
+#include "host/core/snapshot_store.h"
+#include "host/core/transfer.h"
+#include "host/core/work_reporter.h"
+#include "protocol/follower/follower.h"
+
+namespace tercet::host {
+
+// What a host's replicas share.
+struct HostContext {
+  Loop& loop;
+  Network& network;
+  GroupLog& log;
+  Programs& programs;
+  // Asks for a call of HostedReplica::poll() soon.
+  Task request_poll;
+  std::function<void(const Error&)> on_disk_failure;
+  std::function<void(const std::string&)> warn;
+};
+
+class HostedReplica final : private protocol::Follower::Effects {
+ public:
+  HostedReplica(const HostContext& context, const GuestSpec& spec, Epoch epoch,
+                protocol::FollowerLog log, std::shared_ptr<SnapshotStore> snapshots);
+
+  protocol::Follower& follower() { return follower_; }
+  SnapshotStore& snapshots() { return *snapshots_; }
+
+  void receive(GatewayLink& from, protocol::Session session, protocol::ToFollower message,
+               const protocol::Follower::Arrival& arrival);
+  void on_gateway_closed(const GatewayLink& gateway);
+
+  // Reports and runs whatever is due. Returns when it is next to be called, at the latest.
+  std::optional<RealTime> poll(RealTime now);
+  // Has the memory of a replica that nothing else wakes looked at too.
+  void patrol(RealTime now);
+  // The snapshot on disk proved to be damaged.
+  void lose_snapshot(const Error& error);
+  bool corrupt(uint64_t entropy);
+
+ private:
+  void send(protocol::Session session, const protocol::ToSequencer& message) override;
+  protocol::Ticket write(const protocol::LogRecord& record) override;
+  void discard_replica() override;
+  void restore_replica() override;
+  void install_snapshot(const protocol::Rebuild& order) override;
+  void store(const Checkpoint& checkpoint) override;
+  void repeat_open_outputs() override { order_.repeat_open_outputs = true; }
+
+  protocol::Work measure_work();
+  void when_loaded(Task task);
+  void download(const protocol::Rebuild& order);
+  void adopt(std::unique_ptr<replica::Replica> replica);
+  bool outruns_its_disk() const;
+  void start_slice(RealTime now);
+  void on_slice(Executor::Slice slice);
+  void schedule_scrub(RealTime now, Duration at_least_every);
+
+  const HostContext& context_;
+  const GuestSpec spec_;
+  const std::shared_ptr<SnapshotStore> snapshots_;
+  GatewayLink* gateway_ = nullptr;  // Where the session is.
+  SharedProgram program_;
+
+  bool installing_ = false;
+  std::unique_ptr<Download> download_;
+
+  std::shared_ptr<Executor> executor_;
+  Executor::Order order_;  // For the next slice.
+  bool running_ = false;
+  bool unfinished_ = false;
+  RealTime scrubbed_at_;
+  std::deque<std::pair<Index, Delta>> deltas_;  // Of checkpoints that are not yet agreed.
+  std::deque<size_t> storing_;  // The sizes of those that are on their way to the disk.
+
+  protocol::Work loading_;  // The furthest that its module was seen to have come.
+  uint64_t downloaded_ = 0;
+  const std::unique_ptr<CpuMeter> replay_cpu_ = context_.loop.make_cpu_meter();
+  WorkReporter work_reporter_{[this] { return measure_work(); }};
+
+  Lifetime lifetime_;
+  Lifetime replica_lifetime_;
+  protocol::Follower follower_;  // Last, since its constructor has effects.
+};
+
+}  // namespace tercet::host

@@ -1,0 +1,161 @@
+#include "host/core/snapshot_store.h"
+
+#include "common/base/codec.h"
+#include "host/core/snapshot_parts.h"
+
+namespace tercet::host {
+namespace {
+
+std::optional<storage::SnapshotReader> reader_of(const storage::SnapshotFile* file) {
+  if (!file || file->checkpoint().is_genesis()) return std::nullopt;
+  return *file->read();
+}
+
+}  // namespace
+
+class SnapshotStore::Import {
+ public:
+  explicit Import(GuestSpec spec) : spec_(std::move(spec)) {}
+
+  Imported<> add(Disk& disk, const SharedBytes& part) {
+    if (error_) return tl::unexpected(*error_);
+    const std::optional<SharedBytes> piece = joiner_.add(part);
+    if (!piece) return {};
+    if (!writer_) {
+      auto writer = storage::SnapshotWriter::create(disk, spec_.id);
+      if (!writer) return abort(ImportFault::kDisk, writer.error());
+      writer_ = std::move(*writer);
+      restorer_.emplace(spec_);
+    }
+    const auto delta = decode<Delta>(*piece);
+    if (!delta) return abort(ImportFault::kBadSnapshot, {"a piece is malformed"});
+    if (auto fit = restorer_->apply(*delta); !fit)
+      return abort(ImportFault::kBadSnapshot, fit.error());
+    if (auto added = writer_->add(*delta); !added) return abort(ImportFault::kDisk, added.error());
+    return {};
+  }
+
+  Imported<std::unique_ptr<replica::Replica>> finish(const SharedProgram& program,
+                                                     const Checkpoint& checkpoint,
+                                                     std::unique_ptr<storage::SnapshotFile>& file) {
+    if (error_) return tl::unexpected(*error_);
+    if (!writer_) return abort(ImportFault::kBadSnapshot, {"it is empty"});
+    auto replica = restorer_->finish(program, checkpoint.hash);
+    if (!replica) return abort(ImportFault::kBadSnapshot, replica.error());
+    auto written = writer_->finish(checkpoint);
+    if (!written) return abort(ImportFault::kDisk, written.error());
+    file = std::move(*written);
+    return std::move(*replica);
+  }
+
+ private:
+  tl::unexpected<ImportError> abort(ImportFault fault, Error error) {
+    error_ = {fault, std::move(error)};
+    return tl::unexpected(*error_);
+  }
+
+  GuestSpec spec_;
+  PartJoiner joiner_;
+  std::unique_ptr<storage::SnapshotWriter> writer_;
+  std::optional<replica::Restorer> restorer_;
+  std::optional<ImportError> error_;
+};
+
+SnapshotStore::SnapshotStore(Loop& loop, Disk& disk, GuestId guest,
+                             std::unique_ptr<storage::SnapshotFile> file)
+    : cpu_(loop.make_cpu_meter()),
+      reader_(reader_of(file.get())),
+      disk_(disk),
+      guest_(guest),
+      file_(std::move(file)) {}
+
+template <class Work, class Done>
+void SnapshotStore::enqueue(Work work, Done done) {
+  jobs_.push_back(make_job(std::move(work), std::move(done)));
+  if (jobs_.size() == 1) start_next();
+}
+
+void SnapshotStore::start_next() {
+  cpu_->offload(Lane::kBulk, std::move(jobs_.front().work), [self = shared_from_this()] {
+    if (self->erasures_ == 0) self->reader_ = reader_of(self->file_.get());
+    const Task done = std::move(self->jobs_.front().done);
+    self->jobs_.pop_front();
+    if (!self->jobs_.empty()) self->start_next();
+    done();
+  });
+}
+
+void SnapshotStore::store(const Checkpoint& checkpoint, std::vector<Delta> deltas,
+                          std::function<void(Result<>)> done) {
+  const auto advance = [this](const Checkpoint& next, std::vector<Delta> changes) -> Result<> {
+    if (!file_) {
+      auto file = storage::SnapshotFile::open(disk_, guest_);
+      TERCET_TRY(file);
+      file_ = std::move(*file);
+    }
+    return file_->advance(next, changes);
+  };
+  enqueue(
+      [this, advance, checkpoint, deltas = std::move(deltas)]() mutable -> Result<> {
+        if (broken_) return tl::unexpected(*broken_);
+        Result<> stored = advance(checkpoint, std::move(deltas));
+        if (!stored) broken_ = stored.error();
+        return stored;
+      },
+      std::move(done));
+}
+
+void SnapshotStore::restore(SharedProgram program, const GuestSpec& spec,
+                            std::function<void(Restored)> done) {
+  enqueue(
+      [this, program, spec]() -> Restored {
+        auto reader = reader_of(file_.get());
+        if (!reader) return replica::Replica::start(program, spec);
+        replica::Restorer restorer(spec);
+        for (;;) {
+          const auto piece = reader->next();
+          TERCET_TRY(piece);
+          if (!*piece) return restorer.finish(program, reader->checkpoint().hash);
+          TERCET_TRY(restorer.apply(**piece));
+        }
+      },
+      std::move(done));
+}
+
+void SnapshotStore::erase(std::function<void(Result<>)> done) {
+  reader_.reset();
+  ++erasures_;
+  enqueue(
+      [this] {
+        file_.reset();
+        broken_.reset();
+        return storage::SnapshotFile::remove(disk_, guest_);
+      },
+      [this, done = std::move(done)](Result<> erased) {
+        --erasures_;
+        done(std::move(erased));
+      });
+}
+
+std::shared_ptr<SnapshotStore::Import> SnapshotStore::begin_import(const GuestSpec& spec) {
+  return std::make_shared<Import>(spec);
+}
+
+void SnapshotStore::import_part(std::shared_ptr<Import> import, SharedBytes part,
+                                std::function<void(Imported<>)> done) {
+  enqueue([this, import, part] { return import->add(disk_, part); }, std::move(done));
+}
+
+void SnapshotStore::finish_import(
+    std::shared_ptr<Import> import, SharedProgram program, const Checkpoint& checkpoint,
+    std::function<void(Imported<std::unique_ptr<replica::Replica>>)> done) {
+  enqueue(
+      [this, import, program = std::move(program), checkpoint] {
+        auto replica = import->finish(program, checkpoint, file_);
+        if (replica) broken_.reset();
+        return replica;
+      },
+      std::move(done));
+}
+
+}  // namespace tercet::host

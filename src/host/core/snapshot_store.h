@@ -1,0 +1,73 @@
+// One guest's snapshot file, used from the loop. Its jobs run off the loop, one at a time and in
+// order, and their callbacks come in that order too.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "common/runtime/cpu_meter.h"
+#include "common/runtime/offload.h"
+#include "host/core/programs.h"
+#include "host/storage/snapshot_file.h"
+
+namespace tercet::host {
+
+class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
+ public:
+  using Restored = Result<std::unique_ptr<replica::Replica>>;
+
+  // A snapshot on its way here from another host.
+  class Import;
+  enum class ImportFault { kBadSnapshot, kDisk };
+  struct ImportError {
+    ImportFault fault;
+    Error error;
+  };
+  template <class T = void>
+  using Imported = tl::expected<T, ImportError>;
+
+  // `file` is null if there is none.
+  SnapshotStore(Loop& loop, Disk& disk, GuestId guest, std::unique_ptr<storage::SnapshotFile> file);
+
+  Checkpoint checkpoint() const { return reader_ ? reader_->checkpoint() : Checkpoint{}; }
+  // Reads checkpoint(). Empty for genesis.
+  const std::optional<storage::SnapshotReader>& reader() const { return reader_; }
+  // Of all its jobs so far.
+  Duration cpu_time() const { return cpu_->used(); }
+
+  bool is_busy() const { return !jobs_.empty(); }
+
+  void store(const Checkpoint& checkpoint, std::vector<Delta> deltas,
+             std::function<void(Result<>)> done);
+  void restore(SharedProgram program, const GuestSpec& spec, std::function<void(Restored)> done);
+  void erase(std::function<void(Result<>)> done);
+
+  // The snapshot is written and restored as it comes, and replaces the old one only if it hashes
+  // to its checkpoint.
+  std::shared_ptr<Import> begin_import(const GuestSpec& spec);
+  void import_part(std::shared_ptr<Import> import, SharedBytes part,
+                   std::function<void(Imported<>)> done);
+  void finish_import(std::shared_ptr<Import> import, SharedProgram program,
+                     const Checkpoint& checkpoint,
+                     std::function<void(Imported<std::unique_ptr<replica::Replica>>)> done);
+
+ private:
+  template <class Work, class Done>
+  void enqueue(Work work, Done done);
+  void start_next();
+
+  const std::unique_ptr<CpuMeter> cpu_;
+  std::optional<storage::SnapshotReader> reader_;
+  size_t erasures_ = 0;   // Queued. For the loop, the file is gone already.
+  std::deque<Job> jobs_;  // The first is running.
+
+  // Only jobs touch these.
+  Disk& disk_;
+  const GuestId guest_;
+  std::unique_ptr<storage::SnapshotFile> file_;
+  std::optional<Error> broken_;  // A delta was missed, so no later one can be applied.
+};
+
+}  // namespace tercet::host

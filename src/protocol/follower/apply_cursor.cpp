@@ -1,0 +1,32 @@
+#include "protocol/follower/apply_cursor.h"
+
+namespace tercet::protocol {
+
+void ApplyCursor::gather_decisions(const Entry& entry) {
+  for (const Decision& decision : entry.decisions) {
+    if (decision.batch <= decided_) continue;
+    decided_ = decision.batch;
+    decisions_.push_back({decision, entry.id()});
+  }
+}
+
+bool ApplyCursor::play(const Entry& entry, ApplyPlan& plan) {
+  if (begun_ < entry.index) {
+    begun_ = entry.index;
+    if (entry.skips) plan.steps.push_back(Skip{horizon_, entry.anchor});
+    if (entry.clocks) plan.steps.push_back(SetClocks{entry.anchor, *entry.clocks});
+    if (entry.checkpoint) plan.steps.push_back(Mark{entry.id(), entry.anchor});
+  }
+  horizon_ = entry.anchor;
+  if (entry.is_batch()) {
+    if (decisions_.empty()) return false;
+    const auto [decision, in] = decisions_.front();
+    decisions_.pop_front();
+    TERCET_CHECK(decision.batch == entry.index);
+    plan.steps.push_back(Delivery{entry.id(), decision.time, entry.inputs, in});
+  }
+  horizon_ += tick_;
+  return true;
+}
+
+}  // namespace tercet::protocol

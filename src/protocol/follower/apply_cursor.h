@@ -1,0 +1,84 @@
+// Turns a log into what its replica must do, and how far it may run.
+#pragma once
+
+#include <deque>
+#include <variant>
+#include <vector>
+
+#include "protocol/core/entry_log.h"
+
+namespace tercet::protocol {
+
+// Run to `from`, then jump to `to`.
+struct Skip {
+  VirtualTime from;
+  VirtualTime to;
+};
+
+// Run to `time`, then set the clocks.
+struct SetClocks {
+  VirtualTime time;
+  ClockSetting setting;
+};
+
+// Run to `time`, then take a snapshot.
+struct Mark {
+  trace::EntryId entry;
+  VirtualTime time;
+};
+
+struct Delivery {
+  trace::EntryId batch;
+  VirtualTime time;
+  SharedBytes inputs;
+  trace::EntryId decided_in;
+};
+
+using Step = std::variant<Skip, SetClocks, Mark, Delivery>;
+
+// Take the steps in order, then run to the horizon.
+struct ApplyPlan {
+  std::vector<Step> steps;
+  // The earliest time that an undecided or a future batch could get.
+  VirtualTime horizon;
+  Index through = 0;  // The last entry read.
+};
+
+class ApplyCursor {
+ public:
+  // For a replica that stands at the checkpoint before entry `start`.
+  ApplyCursor(Index start, Duration tick)
+      : tick_(tick), read_(start - 1), next_(start), begun_(start), decided_(start - 1) {}
+
+  Index read() const { return read_; }
+
+  // Reads on to `through`, which is after read().
+  template <class Note>
+  ApplyPlan read_to(Index through, const EntryLog<Note>& log) {
+    while (read_ < through) gather_decisions(log[++read_]);
+    ApplyPlan plan{.through = through};
+    while (next_ <= through && play(log[next_], plan)) ++next_;
+    plan.horizon = horizon_;
+    return plan;
+  }
+
+ private:
+  struct Decided {
+    Decision decision;
+    trace::EntryId in;
+  };
+
+  void gather_decisions(const Entry& entry);
+  // False if the entry is a batch that still awaits its decision.
+  bool play(const Entry& entry, ApplyPlan& plan);
+
+  Duration tick_;
+  Index read_;
+  Index next_;     // The first entry that is not wholly played.
+  Index begun_;    // The last entry whose skip, clocks and checkpoint are played.
+  Index decided_;  // The last batch whose decision was read.
+  std::deque<Decided> decisions_;
+  VirtualTime horizon_;
+};
+
+}  // namespace tercet::protocol

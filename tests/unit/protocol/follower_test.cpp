@@ -1,0 +1,95 @@
+#include "protocol/follower/follower.h"
+
+#include <gtest/gtest.h>
+
+#include "times.h"
+
+namespace tercet::protocol {
+namespace {
+
+// A new seat that has just given its status.
+class FencedSeat : public testing::Test, private Follower::Effects {
+ protected:
+  static constexpr Session kSession{{1}, 1};
+
+  FencedSeat() { seat.receive(kSession, Fence{}, {}); }
+
+  bool has_given_up() const {
+    return std::holds_alternative<Lost>(sent.back()) && seat.refusal(kSession, Append{});
+  }
+
+  std::vector<ToSequencer> sent;
+  Follower seat{GuestSpec{}, kSession.epoch, FollowerLog{}, Checkpoint{}, *this};
+
+ private:
+  void send(Session, const ToSequencer& message) override { sent.push_back(message); }
+  Ticket write(const LogRecord&) override { return 1; }
+  void discard_replica() override {}
+  void restore_replica() override {}
+  void install_snapshot(const Rebuild&) override {}
+  void store(const Checkpoint&) override {}
+  void repeat_open_outputs() override {}
+};
+
+TEST_F(FencedSeat, FollowsFromTheEndOfItsLog) {
+  seat.receive(kSession, Follow{.keep = 0}, {});
+  EXPECT_FALSE(has_given_up());
+  EXPECT_TRUE(seat.next_report());
+}
+
+TEST_F(FencedSeat, DoesNotFollowFromAnEntryThatItLacks) {
+  seat.receive(kSession, Follow{.keep = 1, .end = 1}, {});
+  EXPECT_TRUE(has_given_up());
+}
+
+TEST_F(FencedSeat, DoesNotFollowOnceItHasGivenUpItsSnapshot) {
+  seat.receive(kSession, Rebuild{}, {});
+  seat.receive(kSession, Follow{.keep = 0}, {});
+  EXPECT_TRUE(has_given_up());
+}
+
+// Its replica is stuck in a plan, just past a checkpoint that the others have agreed on. So the
+// log has been cut beyond the last entry that the replica finished.
+class SeatStuckPastACheckpoint : public FencedSeat {
+ protected:
+  static constexpr Checkpoint kAgreed{.index = 3, .epoch = kSession.epoch};
+  static constexpr Duration kLater = 100ms;
+
+  SeatStuckPastACheckpoint() {
+    seat.on_replica_ready();
+    seat.receive(kSession, Follow{}, {});
+    append({.index = 1});
+    seat.on_outcome({.executed = seat.next_plan().value().through});
+    seat.receive(kSession, Admit{.proposes = true, .first_undecided = 2}, {});
+    append({.index = 2, .anchor = at(5ms)});
+    append({.index = 3, .anchor = at(10ms), .checkpoint = true});
+    append({.index = 4, .anchor = at(15ms), .agreed = kAgreed});
+    EXPECT_TRUE(seat.next_plan());
+    seat.on_outcome({.hashes = {kAgreed}});
+    seat.on_stored(kAgreed);
+  }
+
+  void append(Entry entry) {
+    entry.epoch = kSession.epoch;
+    seat.receive(kSession, Append{entry}, {.now = RealTime(entry.anchor.time_since_epoch())});
+    seat.on_synced(1);
+  }
+
+  Progress report_later() {
+    seat.report(RealTime(kLater));
+    return std::get<Progress>(sent.back());
+  }
+};
+
+TEST_F(SeatStuckPastACheckpoint, MakesNoOffer) {
+  seat.receive(kSession, Poll{at(kLater)}, {});
+  EXPECT_EQ(report_later().offer, std::nullopt);
+}
+
+TEST_F(SeatStuckPastACheckpoint, ProposesLaterThanTheAnchor) {
+  append({.index = 5, .anchor = at(kLater), .inputs = SharedBytes(Bytes("input"))});
+  EXPECT_GT(report_later().proposals.at(0).time, at(kLater));
+}
+
+}  // namespace
+}  // namespace tercet::protocol
