@@ -85,7 +85,9 @@ void Census::check_spread(const GuestRecord& record) {
   const GuestId guest = record.spec.id;
   std::set<std::string> labels;
   for (const Member& seat : record.assignment.seats) {
-    labels.insert(fleet_.named(seat.host.value).label);
+    // A forgotten seat holds no replica, so it is on no machine until it is reinstated.
+    const bool forgotten = std::ranges::count(record.assignment.forgotten, seat.host) > 0;
+    labels.insert(forgotten ? seat.host.value : fleet_.named(seat.host.value).label);
   }
   if (machines_ < 3) {
     crowded_.insert(guest);
