@@ -81,7 +81,10 @@ void SeatKeeper::start(const Guest& guest) {
 
     health_.accuse(guest, seat.host, context_.loop.now());
     const auto place = find_host(ledger_.replacement(guest, seat.host), false);
-    if (!place) continue;
+    if (!place) {
+      ask_for_room(guest, {seat.host, Need::kStuck});
+      continue;
+    }
     context_.log(fmt::format("{}: {} did not start it, so {} will", guest.name(), seat.host,
                              ledger_.member_at(*place).host));
     seat = ledger_.member_at(*place);

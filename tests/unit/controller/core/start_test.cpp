@@ -127,6 +127,16 @@ TEST_F(Starting, ASeatThatNeverAnswersIsGivenToAnotherHost) {
   EXPECT_TRUE(sits_on("shop", "h4"));
 }
 
+// h2 and h3 already share a guest with h1, and h6 is on the machine of h5.
+TEST_F(Starting, RoomIsMadeForASeatThatNoOtherHostMayTake) {
+  machine_of = {{"h5", "shared"}, {"h6", "shared"}};
+  start_cluster(6, 1);
+  ASSERT_TRUE(deploy("old", {{"h1"}, {"h2"}, {"h3"}}));
+  gateways.at("g1").unreachable = {"h4"};
+  ASSERT_TRUE(deploy("shop", {{"h1"}, {"h4"}, {"h5"}}));
+  EXPECT_FALSE(sits_on("shop", "h4"));
+}
+
 TEST_F(Starting, MovesReplicasToMakeRoom) {
   start_cluster(6, 1, 1, 1);
   ASSERT_TRUE(deploy("a") && deploy("b"));
