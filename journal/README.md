@@ -44,6 +44,7 @@ before any code.
 - [One key for leadership](one-key-for-leadership.md): the leader's heartbeat, fence and check in one.
 - [Losing the worst machine](losing-the-worst-machine.md): one fault that took both leaders cost up to 8 s, in five waits one after another.
 - [An empty etcd](an-empty-etcd-must-not-empty-the-disks.md): it must not empty the disks.
+- [What a replica takes](what-a-replica-takes.md): and what one tenant may take of etcd.
 - [An old etcd](an-old-etcd.md): tombstones, and how a host tells that etcd has gone back.
 
 ## Cost and scale

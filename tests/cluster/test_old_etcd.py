@@ -1,6 +1,7 @@
 """etcd is restored from an old copy of its data, and later from its newest."""
 
 import contextlib
+import json
 import shutil
 
 import faults
@@ -52,13 +53,21 @@ class OldEtcd(ClusterTest):
         return {host["id"] for host in self.cluster.status()["hosts"]
                 if any(kept["name"] == name for kept in host["kept"])}
 
+    def await_guests(self, *names):
+        """Nobody answers for the moment in which a controller that has noticed starts again."""
+        def are_listed():
+            done = self.cluster.run("status", "--json", check=False)
+            return done.returncode == 0 and names == tuple(
+                guest["name"] for guest in json.loads(done.stdout)["guests"])
+        wait_until(f"the guests are {names}", are_listed)
+
     def snapshots(self, guest_id):
         return list(self.cluster.folder.glob(f"**/snapshot-{guest_id:016x}"))
 
     def outlive_an_old_copy(self, alone):
         newer = self.deploy_newer()
         self.restore_etcd("old", alone)
-        wait_until("the old copy is in force", lambda: not self.cluster.guest("newer"))
+        self.await_guests("older")
         self.pay("older")
         self.assertEqual(len(self.snapshots(newer)), 3)
         wait_until("status shows them", lambda: self.keepers("newer") == {"h1", "h4", "h5"})
@@ -70,7 +79,7 @@ class OldEtcd(ClusterTest):
         self.pay("meanwhile")
 
         self.restore_etcd("before-old", alone)
-        wait_until("the newest copy is in force", lambda: self.cluster.guest("newer"))
+        self.await_guests("newer", "older")
         self.cluster.await_whole()
         self.pay("newer")
         self.pay("older")

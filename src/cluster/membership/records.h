@@ -95,8 +95,9 @@ struct PlacementRecord {
 struct ModuleRecord {
   uint64_t size = 0;
   bool complete = false;
+  std::string tenant;  // Who answers for it while no guest uses it.
 
-  TERCET_FIELDS(size, complete)
+  TERCET_FIELDS(size, complete, tenant)
 };
 
 struct TenantRecord {

@@ -59,8 +59,10 @@ void Uplink::register_self() {
     if (!listing) return finish(Store::Outcome{});
     const bool exists = !listing->items.empty() && listing->items.front().key == self_.key;
     if (exists && registered_at_ != 0) {
-      if (is_predecessor(listing->items.front())) return context_.on_rollback();
-      return finish(Store::Outcome{});
+      if (!is_predecessor(listing->items.front())) return finish(Store::Outcome{});
+      // A dead controller's last bid to lead also writes its record, and may land late. Otherwise
+      // only a restored etcd can bring back the record that this process has replaced.
+      if (self_.hello.role != Role::kController) return context_.on_rollback();
     }
     context_.store.commit(
         {{{self_.key, exists ? listing->items.front().modified : 0}}, {{self_.key, self_.record}}},
@@ -69,7 +71,6 @@ void Uplink::register_self() {
   context_.store.list(self_.key, lifetime_.guard(write));
 }
 
-// Only a restored etcd can bring back the record that this process has replaced.
 bool Uplink::is_predecessor(const Store::Item& record) const {
   if (record.value == self_.record) return false;
   const auto other = context_.read<NodeRecord>(record);

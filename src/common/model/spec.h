@@ -40,6 +40,7 @@ struct GuestSpec {
   std::string tenant;
   std::string module;  // SHA-256 of the WebAssembly file, in hex.
   uint32_t module_size = 0;
+  uint64_t program_size = 0;     // The memory that the module takes once it is translated.
   std::vector<std::string> env;  // "KEY=value".
   std::string seed;              // Secret, in hex: keys the guest's randomness and hashes.
   WallTime born;                 // By the controller's calendar: see ClockSetting.
@@ -55,8 +56,8 @@ struct GuestSpec {
   std::vector<std::string> credential_headers;  // these hold credentials,
   std::vector<std::string> ignored_headers;     // and these do not.
 
-  TERCET_FIELDS(id, name, tenant, module, module_size, env, seed, born, timing, mips, memory_mib,
-                rate_limit, key_limit, key_lifetime, allowed_calls, caller_token_hash,
+  TERCET_FIELDS(id, name, tenant, module, module_size, program_size, env, seed, born, timing, mips,
+                memory_mib, rate_limit, key_limit, key_lifetime, allowed_calls, caller_token_hash,
                 credential_headers, ignored_headers)
 };
 

@@ -5,6 +5,7 @@
 
 #include "cluster/membership/keys.h"
 #include "common/base/hash.h"
+#include "common/model/replica_memory.h"
 
 namespace tercet::controller {
 namespace {
@@ -54,7 +55,7 @@ Residency residency_of(const GuestRecord& record) {
 }  // namespace
 
 placement::Start start_of(const GuestSpec& spec) {
-  return {{spec.memory_mib, spec.mips}, spec.timing.seats()};
+  return {{ReplicaMemory(spec).total_mib(), spec.mips}, spec.timing.seats()};
 }
 
 const GuestReport* Guest::current_report() const {

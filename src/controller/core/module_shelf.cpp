@@ -1,7 +1,10 @@
 #include "controller/core/module_shelf.h"
 
+#include <set>
+
 #include "cluster/membership/keys.h"
 #include "cluster/membership/module_fetcher.h"
+#include "controller/core/fair_share.h"
 
 namespace tercet::controller {
 namespace {
@@ -11,10 +14,10 @@ using namespace cluster;
 // Longer than a start may wait for room.
 constexpr Duration kKeptUnused = 20s;
 constexpr Duration kSweepPeriod = 2s;
-// etcd takes no more writes at 2 GiB, and keeps what was deleted until its next compaction. So a
-// tenant must be able neither to fill it nor to churn through it.
-constexpr uint64_t kMaxBytes = 1 << 30;
-constexpr uint64_t kMaxUnusedBytes = 128 << 20;
+// With a retention of 30 s, etcd compacts that often, and drops what is older than that.
+constexpr Duration kCompactedAfter = 60s;
+constexpr uint64_t kMaxBytes = 1536 << 20;
+constexpr uint64_t kMaxUnusedBytesOfTenant = 128 << 20;
 
 }  // namespace
 
@@ -28,31 +31,49 @@ ModuleShelf::ModuleShelf(const Context& context, const Mirror& mirror, CommitCha
   }
 }
 
-Outcome<> ModuleShelf::check_room(uint64_t size) const {
-  uint64_t all = size, unused = size;
+// A module counts for each tenant whose guests use it, or else for the last that deployed it.
+ModuleShelf::Usage ModuleShelf::usage_of(const std::string& tenant) const {
+  std::set<std::string_view> used;
+  for (const auto& [id, guest] : ledger_.guests()) {
+    if (guest.record.spec.tenant == tenant) used.insert(guest.record.spec.module);
+  }
+  Usage usage;
   for (const auto& [hash, module] : modules_) {
-    all += module.record.size;
-    if (!ledger_.uses_module(hash)) unused += module.record.size;
+    const bool left_behind = module.record.tenant == tenant && !ledger_.uses_module(hash);
+    usage.all += module.record.size;
+    if (left_behind || used.contains(hash)) usage.own += module.record.size;
+    if (left_behind) usage.own_unused += module.record.size;
   }
-  if (unused > kMaxUnusedBytes) {
-    return refuse(Refusal::Kind::kNoRoom, "too many modules came and went: try again in {} s",
-                  kKeptUnused / 1s);
+  for (const Deletion& deletion : deletions_) {
+    usage.all += deletion.record.size;
+    if (deletion.record.tenant == tenant) usage.own += deletion.record.size;
   }
-  if (all > kMaxBytes) {
-    return refuse(
-        Refusal::Kind::kNoRoom,
-        "the modules would take more than {} MiB of etcd: stop guests, or make modules smaller",
-        kMaxBytes >> 20);
+  return usage;
+}
+
+Outcome<> ModuleShelf::check_room(const std::string& tenant, uint64_t size) const {
+  const Usage usage = usage_of(tenant);
+  if (usage.own_unused + size > kMaxUnusedBytesOfTenant) {
+    return refuse(Refusal::Kind::kNoRoom,
+                  "too many of your modules came and went: try again in {} s", kKeptUnused / 1s);
+  }
+  if (!is_fair_share(usage.own + size, usage.all + size, kMaxBytes)) {
+    return refuse(Refusal::Kind::kNoRoom,
+                  "your modules would take {} MiB, which is over your share of etcd: make them "
+                  "smaller, or stop guests and wait {} s",
+                  (usage.own + size) >> 20, (kKeptUnused + kCompactedAfter) / 1s);
   }
   return {};
 }
 
-void ModuleShelf::put(const std::string& hash, std::shared_ptr<const Bytes> wasm, Done<> done) {
+void ModuleShelf::put(const std::string& tenant, const std::string& hash,
+                      std::shared_ptr<const Bytes> wasm, Done<> done) {
   if (!modules_.contains(hash)) {
-    if (const Outcome<> fits = check_room(wasm->size()); !fits) return done(fits);
+    if (const Outcome<> fits = check_room(tenant, wasm->size()); !fits) return done(fits);
   }
   Module& module = modules_[hash];
   module.wanted_at = context_.loop.now();
+  module.record.tenant = tenant;
   if (module.record.complete) return done({});
   module.waiting.push_back(std::move(done));
   if (module.waiting.size() > 1) return;
@@ -94,6 +115,7 @@ void ModuleShelf::tick() {
   const RealTime now = context_.loop.now();
   if (now < next_sweep_) return;
   next_sweep_ = now + kSweepPeriod;
+  while (!deletions_.empty() && deletions_.front().compacted_by <= now) deletions_.pop_front();
   for (auto next = modules_.begin(); next != modules_.end();) {
     const auto at = next++;
     auto& [hash, module] = *at;
@@ -105,6 +127,7 @@ void ModuleShelf::tick() {
       deletions.push_back({keys::chunk(hash, number), std::nullopt});
     }
     chain_.append(std::move(deletions));
+    deletions_.push_back({module.record, now + kCompactedAfter});
     modules_.erase(at);
   }
 }

@@ -1,7 +1,12 @@
 // Puts modules into etcd, in the form that cluster/membership/module_fetcher.h reads, and takes
 // them out again when no guest has used them for a while.
+//
+// etcd takes no more writes at 2 GiB, and keeps what was deleted until its next compaction. So
+// tenants must be able neither to fill it nor to churn through it, and one that tries is the only
+// one to be refused. The operator counts as a tenant with no name.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <string>
@@ -19,7 +24,8 @@ class ModuleShelf {
               const Ledger& ledger, Store::Revision term);
 
   // After `done`, the module stays for long enough to start a guest with it.
-  void put(const std::string& hash, std::shared_ptr<const Bytes> wasm, Done<> done);
+  void put(const std::string& tenant, const std::string& hash, std::shared_ptr<const Bytes> wasm,
+           Done<> done);
   void tick();
 
  private:
@@ -29,7 +35,18 @@ class ModuleShelf {
     std::vector<Done<>> waiting;  // Not empty while it is being written.
   };
 
-  Outcome<> check_room(uint64_t size) const;
+  struct Deletion {
+    cluster::ModuleRecord record;
+    RealTime compacted_by;
+  };
+  struct Usage {
+    uint64_t all = 0;
+    uint64_t own = 0;
+    uint64_t own_unused = 0;
+  };
+
+  Usage usage_of(const std::string& tenant) const;
+  Outcome<> check_room(const std::string& tenant, uint64_t size) const;
   void write_chunk(const std::string& hash, std::shared_ptr<const Bytes> wasm, size_t number);
   void finish(const std::string& hash, const Outcome<>& outcome);
 
@@ -38,6 +55,7 @@ class ModuleShelf {
   const Ledger& ledger_;
   const Store::Revision term_;
   std::map<std::string, Module> modules_;
+  std::deque<Deletion> deletions_;  // That etcd may still hold, oldest first.
   RealTime next_sweep_;
   Lifetime lifetime_;
 };

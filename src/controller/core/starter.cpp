@@ -2,6 +2,7 @@
 
 #include "cluster/membership/module_fetcher.h"
 #include "common/base/hash.h"
+#include "controller/core/fair_share.h"
 #include "controller/core/spec_check.h"
 
 #include "common/runtime/offload.h"
@@ -11,8 +12,9 @@ namespace {
 
 using Kind = Refusal::Kind;
 
-constexpr size_t kMaxPending = 1024;
-constexpr size_t kMaxPendingBytes = 256 << 20;
+// Of all tenants together. One alone may have half.
+constexpr size_t kMaxPending = 2048;
+constexpr size_t kMaxPendingBytes = 512 << 20;
 constexpr Duration kWaitForRoom = 10s;
 
 }  // namespace
@@ -40,9 +42,15 @@ Outcome<> Starter::check(const Deployment& deployment) const {
     return refuse(Kind::kConflict,
                   "a guest named {} already exists: stop it, or choose another name", spec.name);
   }
-  size_t bytes = deployment.wasm.size();
-  for (const auto& [name, pending] : pending_) bytes += pending.module_size;
-  if (pending_.size() >= kMaxPending || bytes > kMaxPendingBytes) {
+  size_t own = 1, own_bytes = deployment.wasm.size(), all_bytes = own_bytes;
+  for (const auto& [name, pending] : pending_) {
+    all_bytes += pending.module_size;
+    if (pending.deployment.spec.tenant != spec.tenant) continue;
+    ++own;
+    own_bytes += pending.module_size;
+  }
+  if (!is_fair_share(own, pending_.size() + 1, kMaxPending) ||
+      !is_fair_share(own_bytes, all_bytes, kMaxPendingBytes)) {
     return refuse(Kind::kUnavailable, "too many guests are starting: try again shortly");
   }
   return {};
@@ -69,7 +77,7 @@ void Starter::start(Deployment deployment, Done<GuestId> done) {
       pending.lifetime.guard([this, wasm, shelved, &pending](const std::string& hash) {
         pending.deployment.spec.module = hash;
         pending.deployment.spec.module_size = pending.module_size;
-        shelf_.put(hash, wasm, shelved);
+        shelf_.put(pending.deployment.spec.tenant, hash, wasm, shelved);
       }));
 }
 

@@ -126,7 +126,9 @@ controller::Outcome<controller::Deployment> admit(ByteView body, const Applicant
   }
   Result<controller::Deployment> deployment = prepare(asked, module, applicant.rules.timing);
   if (!deployment) return controller::refuse(Kind::kInvalid, "{}", deployment.error().message);
-  TERCET_TRY(check_module(deployment->wasm, deployment->spec));
+  const controller::Outcome<size_t> program_size = check_module(deployment->wasm, deployment->spec);
+  TERCET_TRY(program_size);
+  deployment->spec.program_size = *program_size;
   return std::move(*deployment);
 }
 

@@ -51,8 +51,9 @@ struct CheckRequest {
 
 struct Verdict {
   std::optional<std::string> refusal;
+  uint64_t program_size = 0;
 
-  TERCET_FIELDS(refusal)
+  TERCET_FIELDS(refusal, program_size)
 };
 
 void write_or_exit(ByteView bytes) {
@@ -74,11 +75,12 @@ void refuse_when_memory_runs_out() {
   });
 }
 
-Result<> try_module(const CheckRequest& request) {
+Result<size_t> try_module(const CheckRequest& request) {
   const auto program = replica::load_program(request.wasm);
   if (!program) return fail("the module is refused: {}", program.error().message);
   net::allow_more_memory(replica::address_space_for(request.spec));
-  return replica::check_fits(**program, request.spec);
+  TERCET_TRY(replica::check_fits(**program, request.spec));
+  return replica::size_in_memory(**program);
 }
 
 // As by an operator, or by the kernel when the machine is out of memory.
@@ -86,14 +88,14 @@ bool was_stopped_from_outside(int signal) {
   return signal == SIGKILL || signal == SIGTERM || signal == SIGINT || signal == SIGHUP;
 }
 
-controller::Outcome<> could_not_check(ByteView reason) {
+controller::Outcome<size_t> could_not_check(ByteView reason) {
   spdlog::warn("a module could not be checked: {}", reason);
   return refuse(Kind::kNotYet, "the module could not be checked, so try again: {}", reason);
 }
 
 }  // namespace
 
-controller::Outcome<> check_module(ByteView wasm, const GuestSpec& spec) {
+controller::Outcome<size_t> check_module(ByteView wasm, const GuestSpec& spec) {
   const Result<net::ChildExit> child =
       net::run_child(net::kThisProgram, {"tercet", kModuleCheckCommand},
                      encode(CheckRequest{wasm, spec}), kTimeout);
@@ -103,7 +105,7 @@ controller::Outcome<> check_module(ByteView wasm, const GuestSpec& spec) {
   }
   if (const auto verdict = decode<Verdict>(ByteView(child->output).substr(kConfined.size()))) {
     if (verdict->refusal) return refuse(Kind::kInvalid, "{}", *verdict->refusal);
-    return {};
+    return verdict->program_size;
   }
 
   if (was_stopped_from_outside(child->signal))
@@ -134,8 +136,8 @@ void run_module_check() {
   // This also ends a child whose parent died too early for the kernel to tell it.
   write_or_exit(kConfined);
 
-  const Result<> tried = try_module(*request);
-  write_or_exit(encode(tried ? Verdict{} : Verdict{tried.error().message}));
+  const Result<size_t> tried = try_module(*request);
+  write_or_exit(encode(tried ? Verdict{.program_size = *tried} : Verdict{tried.error().message}));
   _exit(0);
 }
 

@@ -15,7 +15,8 @@ namespace tercet::node {
 constexpr const char* kModuleCheckCommand = "check-module";
 
 // Blocks until the child has ended. Refuses with kNotYet if the module was not to blame.
-controller::Outcome<> check_module(ByteView wasm, const GuestSpec& spec);
+// Returns the memory that the module takes once it is translated.
+controller::Outcome<size_t> check_module(ByteView wasm, const GuestSpec& spec);
 
 // The child's side.
 [[noreturn]] void run_module_check();

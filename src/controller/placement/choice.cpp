@@ -137,8 +137,10 @@ std::optional<std::string> explain_budgets(const Fleet& fleet, const Demand& dem
     return shortage(with_slot, "with a free slot", "add hosts or slots, or stop a guest");
   }
   if (with_memory < wanted) {
-    return shortage(with_memory, fmt::format("with {} MiB of memory free", demand.memory_mib),
-                    "add hosts, stop a guest, or ask for less --memory-mib");
+    return shortage(
+        with_memory,
+        fmt::format("with {} MiB free for its memory, keys and program", demand.memory_mib),
+        "add hosts, stop a guest, or ask for less --memory-mib or --key-limit");
   }
   if (with_mips < wanted) {
     return shortage(with_mips, fmt::format("with {} mips of its budget free", demand.mips),

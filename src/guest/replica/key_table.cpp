@@ -2,27 +2,24 @@
 
 #include <algorithm>
 
+#include "common/model/replica_memory.h"
+
 namespace tercet::replica {
-namespace {
-
-size_t byte_limit(const GuestSpec& spec) {
-  return std::max(size_t{spec.key_limit} << 10, size_t{16} << 20);
-}
-
-}  // namespace
 
 size_t KeyTable::memory_for(const GuestSpec& spec) {
-  return ByteQueue::memory_for(byte_limit(spec));
+  return ByteQueue::memory_for(ReplicaMemory(spec).key_records);
 }
 
 KeyTable::KeyTable(const GuestSpec& spec, memory::PagedMemory& memory, State state)
     : clocks_(state.clocks.value_or(ClockSetting{spec.born})),
       lifetime_(spec.key_lifetime),
       count_limit_(spec.key_limit),
-      byte_limit_(byte_limit(spec)),
+      byte_limit_(ReplicaMemory(spec).key_records),
       records_(memory, std::move(state.records)),
       count_(state.count),
       forgotten_(state.forgotten) {
+  // Abseil adds a byte to each slot, and doubles a table only when over 25/32 of it is in use.
+  static_assert((sizeof(Index::value_type) + 1) * 2 * 32 / 25 <= ReplicaMemory::kIndexBytesPerKey);
   for (Index& part : index_) part.reserve(count_ / kIndexParts);
   for (uint64_t position = records_.begin(); position < records_.end();) {
     const Record record = record_at(position);

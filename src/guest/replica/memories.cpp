@@ -1,6 +1,7 @@
 #include "guest/replica/memories.h"
 
 #include "common/base/codec.h"
+#include "common/model/replica_memory.h"
 #include "guest/replica/key_table.h"
 
 namespace tercet::replica {
@@ -8,7 +9,7 @@ namespace tercet::replica {
 Result<Memories> Memories::reserve(const GuestSpec& spec) {
   constexpr PageId kFirstKeyPage = (size_t{kMaxGuestMebibytes} << 20) / kPageSize;
   const memory::PageHasher hasher(spec.seed);
-  auto guest = memory::PagedMemory::reserve(size_t{spec.memory_mib} << 20, 0, hasher);
+  auto guest = memory::PagedMemory::reserve(ReplicaMemory(spec).guest, 0, hasher);
   TERCET_TRY(guest);
   auto keys = memory::PagedMemory::reserve(KeyTable::memory_for(spec), kFirstKeyPage, hasher);
   TERCET_TRY(keys);

@@ -77,6 +77,8 @@ Result<std::shared_ptr<const Program>> load_program(ByteView wasm) {
   return std::make_shared<const Program>(Program{std::move(*executable)});
 }
 
+size_t size_in_memory(const Program& program) { return program.executable.module.size_in_memory(); }
+
 Result<> check_fits(const Program& program, const GuestSpec& spec) {
   const std::shared_ptr<const Program> borrowed(std::shared_ptr<void>(), &program);
   const auto snapshot = Replica::start(borrowed, spec).map([&](std::unique_ptr<Replica> replica) {

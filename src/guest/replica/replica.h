@@ -23,6 +23,7 @@ namespace tercet::replica {
 // A module that is validated, translated and fit to be a guest. Immutable, so replicas share it.
 class Program;
 Result<std::shared_ptr<const Program>> load_program(ByteView wasm);
+size_t size_in_memory(const Program& program);
 // Whether a guest of this spec could start. It does once whatever a host does: it starts a replica,
 // runs its first instructions, takes a snapshot and restores that. The guest itself may halt.
 Result<> check_fits(const Program& program, const GuestSpec& spec);

@@ -4,6 +4,14 @@
 #include "guest/wasm/definition.h"
 
 namespace tercet::wasm {
+namespace {
+
+template <class... Vectors>
+size_t capacity_of(const Vectors&... vectors) {
+  return (... + (vectors.capacity() * sizeof(typename Vectors::value_type)));
+}
+
+}  // namespace
 
 Result<Module> Module::load(ByteView binary) {
   Result<Definition> definition = decode_module(binary);
@@ -35,5 +43,19 @@ const GlobalType& Module::global(uint32_t index) const {
 const std::optional<Extent>& Module::memory() const { return definition_->memory; }
 
 std::optional<uint32_t> Module::start_function() const { return definition_->start_function; }
+
+size_t Module::size_in_memory() const {
+  const Definition& all = *definition_;
+  size_t size =
+      capacity_of(all.code.cells, all.code.positions, all.code.safe_points, all.code.prologues,
+                  all.signatures, all.function_signatures, all.tables, all.globals, all.imports,
+                  all.exports, all.element_segments, all.data_segments);
+  for (const Signature& one : all.signatures) size += capacity_of(one.parameters, one.results);
+  for (const Import& one : all.imports) size += capacity_of(one.module, one.name);
+  for (const Export& one : all.exports) size += capacity_of(one.name);
+  for (const ElementSegment& one : all.element_segments) size += capacity_of(one.elements);
+  for (const DataSegment& one : all.data_segments) size += capacity_of(one.bytes);
+  return size;
+}
 
 }  // namespace tercet::wasm

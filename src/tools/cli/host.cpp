@@ -13,7 +13,8 @@ void add_host(Command root) {
       .value_name("DIR")
       .required();
   command.option("--slots", &options.slots, "How many replicas it takes").between(1, 1000);
-  command.option("--memory-mib", &options.memory_mib, "Budget for its guests' memory; 0 for none");
+  command.option("--memory-mib", &options.memory_mib,
+                 "Budget for all that its replicas can take; 0 for none");
   command.option("--mips", &options.mips, "Budget for its guests' --mips; 0 for none");
   command.option(
       "--etcd-backoff", &options.etcd_backoff,

@@ -1,6 +1,7 @@
 #include "tools/lab/plan/plan.h"
 
 #include "common/base/json.h"
+#include "common/model/replica_memory.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/common.h"
 
@@ -11,6 +12,7 @@ void print(const plan::Scenario& scenario, const plan::Findings& found) {
   fmt::print(
       "guests      {} wanted, {} placed from empty, then at least {} and {:.1f} on average\n",
       scenario.guests, found.filled, found.fewest_guests, found.mean_guests);
+  fmt::print("memory      {} MiB counted for each replica\n", scenario.demand.memory_mib);
   fmt::print("slots       {:.1f}% in use\n", 100 * found.utilisation);
   fmt::print("starts      {} made, {} refused, {} replicas moved to make room\n", found.starts,
              found.refusals, found.moves);
@@ -35,6 +37,9 @@ void add_plan(Command root) {
   Command command =
       root.subcommand("plan", "Try a cluster's size on paper, with the real placement");
   auto& scenario = command.keep<plan::Scenario>();
+  auto& guest = command.keep<GuestSpec>();
+  auto& program_mib = command.keep<uint32_t>();
+  program_mib = 1;
   auto& json = command.keep<bool>();
   command.option("--hosts", &scenario.hosts, "How many hosts").between(1, 100'000);
   command.option("--machines", &scenario.machines, "How many machines they are on; 0 for one each");
@@ -42,7 +47,9 @@ void add_plan(Command root) {
   command.option("--host-memory-mib", &scenario.capacity.memory_mib, "A host's budget; 0 for none");
   command.option("--host-mips", &scenario.capacity.mips, "A host's budget; 0 for none");
   command.option("--guests", &scenario.guests, "How many guests are wanted at all times");
-  command.option("--memory-mib", &scenario.demand.memory_mib, "Each guest's memory limit");
+  command.option("--memory-mib", &guest.memory_mib, "Each guest's memory limit");
+  command.option("--key-limit", &guest.key_limit, "How many idempotency keys each remembers");
+  command.option("--program-mib", &program_mib, "What its module takes once it is translated");
   command.option("--mips", &scenario.demand.mips, "Each guest's million instructions a second");
   command.option("--duration", &scenario.duration, "How long to run, on paper");
   command.option("--churn", &scenario.churn, "Guests that stop, and start, each minute")
@@ -55,6 +62,8 @@ void add_plan(Command root) {
   add_json_flag(command, json);
 
   command.action([&]() -> Result<> {
+    guest.program_size = uint64_t{program_mib} << 20;
+    scenario.demand.memory_mib = ReplicaMemory(guest).total_mib();
     const Result<plan::Findings> findings = plan::run(scenario);
     TERCET_TRY(findings);
     json ? print_json(*findings) : print(scenario, *findings);

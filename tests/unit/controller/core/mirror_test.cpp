@@ -51,5 +51,45 @@ TEST_F(Foresight, ThatComesLateRevivesNothing) {
   EXPECT_THAT(seen, ElementsAre("one", "gone"));
 }
 
+class RestoredEtcd : public Foresight {
+ protected:
+  RestoredEtcd() {
+    context.on_rollback = [this] { ++rollbacks; };
+    write("/a", "one");
+    copy = world.etcd.copy();
+  }
+  void restore() {
+    settle();
+    world.etcd.restore(copy);
+  }
+
+  sim::Etcd::Copy copy;
+  int rollbacks = 0;
+};
+
+TEST_F(RestoredEtcd, IsToldByItsRevision) {
+  write("/b", "two");
+  restore();
+  settle();
+  EXPECT_EQ(rollbacks, 1);
+  EXPECT_THAT(seen, ElementsAre("one", "two"));
+}
+
+TEST_F(RestoredEtcd, ThatHasCaughtUpIsToldByWhatItHolds) {
+  write("/a", "two");
+  restore();
+  for (int n = 0; n < 5; ++n) write("elsewhere", "x");
+  settle();
+  EXPECT_EQ(rollbacks, 1);
+}
+
+TEST_F(RestoredEtcd, ThatIsAtTheVeryRevisionIsToldByWhatItLacks) {
+  write("/b", "two");
+  restore();
+  write("elsewhere", "x");
+  settle();
+  EXPECT_EQ(rollbacks, 1);
+}
+
 }  // namespace
 }  // namespace tercet::cluster

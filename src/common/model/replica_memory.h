@@ -1,0 +1,39 @@
+// How much of a host's memory one replica can take. Placement counts this, and the code that
+// allocates takes its limits from here. docs/placement.md compares it with a real, full replica.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+
+#include "common/model/spec.h"
+
+namespace tercet {
+
+struct ReplicaMemory {
+  // A slot of the index, at the lowest load that a growing hash table has.
+  static constexpr size_t kIndexBytesPerKey = 64;
+  // The log since the last checkpoint, unsent outputs, the interpreter's stacks and tables.
+  static constexpr size_t kBuffers = 32 << 20;
+
+  explicit ReplicaMemory(const GuestSpec& spec)
+      : guest(size_t{spec.memory_mib} << 20),
+        key_records(std::max(size_t{spec.key_limit} << 10, size_t{16} << 20)),
+        key_index(spec.key_limit * kIndexBytesPerKey),
+        program(spec.program_size) {}
+
+  // A checkpoint copies the pages that changed, and that may be all of them.
+  size_t checkpoint() const { return guest + key_records; }
+
+  uint32_t total_mib() const {
+    const size_t bytes = guest + key_records + key_index + program + checkpoint() + kBuffers;
+    return static_cast<uint32_t>(std::min<size_t>(((bytes - 1) >> 20) + 1, UINT32_MAX));
+  }
+
+  size_t guest;        // Its linear memory.
+  size_t key_records;  // Idempotency keys and their replies.
+  size_t key_index;
+  size_t program;  // Counted for each replica, though those of one module on one host share it.
+};
+
+}  // namespace tercet
