@@ -86,3 +86,4 @@ before any code.
 - [Checking replies as they come](checking-replies-as-they-come.md): the guest names the order, and a model replays it.
 - [Auditing incomplete records](auditing-incomplete-records.md): a missing event counts only while the node was recording.
 - [Denying the CPU](denying-the-cpu.md): slowing one host of many, and no other.
+- [What the lints and sanitizers found](lints-and-sanitizers.md): very little, and five planted bugs that the tests alone let pass.
