@@ -16,6 +16,7 @@ endif()
 # sanitizer takes the helper process of those, which shares the node's memory, for a fork.
 foreach(test
     access.Access.test_every_route_refuses_a_missing_or_wrong_token
+    admission.HostileModules.test_those_that_broke_the_parser_are_refused
     commands.Commands.test_a_bad_deployment_is_refused_by_name
     commands.Commands.test_a_guest_that_exits_says_why_in_status_and_logs
     commands.Commands.test_a_module_of_several_mebibytes_works

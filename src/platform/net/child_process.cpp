@@ -46,8 +46,10 @@ std::vector<char*> pointers_to(std::vector<std::string>& words) {
 Result<pid_t> spawn(const char* program, std::vector<std::string> arguments, int input, int output,
                     int errors) {
   std::vector<std::string> environment;
-  if (const char* path = std::getenv("LD_LIBRARY_PATH")) {
-    environment.push_back(fmt::format("LD_LIBRARY_PATH={}", path));
+  for (const char* name : {"LD_LIBRARY_PATH", "ASAN_OPTIONS", "TSAN_OPTIONS", "UBSAN_OPTIONS"}) {
+    if (const char* value = std::getenv(name)) {
+      environment.push_back(fmt::format("{}={}", name, value));
+    }
   }
 
   posix_spawn_file_actions_t files;

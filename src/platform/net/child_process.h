@@ -22,8 +22,9 @@ struct ChildExit {
 };
 
 // The child has `input` on stdin, and of our descriptors and environment only what the dynamic
-// linker needs. `arguments` begin with its name. The call blocks. It fails if the child cannot be
-// started, or has to be killed because it outlasts `timeout` or writes more than kMaxOutput.
+// linker and the sanitizers need. `arguments` begin with its name. The call blocks. It fails if the
+// child cannot be started, or has to be killed because it outlasts `timeout` or writes more than
+// kMaxOutput.
 Result<ChildExit> run_child(const char* program, std::vector<std::string> arguments, ByteView input,
                             Duration timeout);
 

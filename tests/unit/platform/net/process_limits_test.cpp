@@ -11,6 +11,7 @@ namespace tercet::net {
 namespace {
 
 void confine() {
+  std::signal(SIGSEGV, SIG_DFL);  // A sanitizer would report a death that is meant.
   if (!confine_this_process({.memory = 64 << 20, .stack = 1 << 20, .cpu_time = 1s})) _exit(9);
 }
 
@@ -18,7 +19,8 @@ bool can_map(size_t bytes) {
   return mmap(nullptr, bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED;
 }
 
-[[gnu::noinline]] void use_stack(size_t kibibytes) {
+// The address sanitizer would keep the frames on its heap.
+[[gnu::noinline, gnu::no_sanitize_address]] void use_stack(size_t kibibytes) {
   volatile char frame[1024] = {};
   if (kibibytes > 0) use_stack(kibibytes - 1);
   frame[0] = frame[1];
