@@ -20,7 +20,10 @@ class OldEtcd(ClusterTest):
 
     @contextlib.contextmanager
     def etcd_stopped(self, alone):
-        self.cluster.kill("e1") if alone else self.cluster.down()
+        if alone:
+            self.cluster.kill("e1")
+        else:
+            self.cluster.down()
         yield self.cluster.folder / "etcd"
         self.cluster.up()
 
