@@ -50,6 +50,9 @@ A fuzzer with a fresh seed would sooner or later fail a change for a bug that it
 inputs, four of the five fuzzers reached exactly the same coverage twice; the HTTP one reached 1,272 and 1,281 edges. So `make fuzz` is nearly
 repeatable, and finds shallow mistakes. Searching is for long runs by hand.
 
+It earned its place within the hour. The snapshot format's version was raised, and the snapshot fuzzer, which had the old number written into it,
+died on its first input. `make test` had compiled it without complaint. It now takes the version from the format's own header.
+
 ## What it costs
 
 clang-tidy took 4,500 CPU-seconds, which on two cores is 37 of CI's 90 minutes, and each sanitizer needs a build of its own. So with fewer than eight

@@ -9,6 +9,7 @@
 #include "common/base/hash.h"
 #include "host/storage/file_name.h"
 #include "host/storage/snapshot_file.h"
+#include "host/storage/snapshot_layout.h"
 #include "sim/fakes/disk.h"
 
 namespace tercet::storage {
@@ -18,7 +19,7 @@ constexpr GuestId kGuest{1};
 
 Bytes make_file(FuzzedDataProvider& input) {
   Bytes file;
-  Chain chain = append_preamble(file, {"TercetSn", 1}, kGuest.value, 0);
+  Chain chain = append_preamble(file, kSnapshotFormat, kGuest.value, 0);
   while (input.remaining_bytes() > 0 && file.size() < (512 << 10)) {
     const Bytes bytes = input.ConsumeRandomLengthString(256);
     switch (input.ConsumeIntegralInRange(0, 2)) {

@@ -10,7 +10,6 @@
 namespace tercet::storage {
 namespace {
 
-constexpr Format kFormat{"TercetSn", 2};
 constexpr uint64_t kMaxRecordSize = 16 << 10;
 
 struct PageEntry {
@@ -73,7 +72,7 @@ Result<SnapshotLayout> SnapshotLayout::create(Disk& disk, const std::string& nam
   TERCET_TRY(file);
   TERCET_TRY((*file)->truncate(0));
   Bytes preamble;
-  const Chain chain = append_preamble(preamble, kFormat, guest.value, 0);
+  const Chain chain = append_preamble(preamble, kSnapshotFormat, guest.value, 0);
   TERCET_TRY((*file)->write(0, preamble));
   return SnapshotLayout{.file = std::move(*file), .end = preamble.size(), .chain = chain};
 }
@@ -86,7 +85,7 @@ Result<SnapshotLayout> SnapshotLayout::scan(Disk& disk, const std::string& name,
   TERCET_TRY(size);
   const auto first = read_block(*file, 0, *size);
   TERCET_TRY(first);
-  const auto preamble = parse_preamble(*first, kFormat, name);
+  const auto preamble = parse_preamble(*first, kSnapshotFormat, name);
   TERCET_TRY(preamble);
   if (!*preamble || (*preamble)->subject != guest.value) return SnapshotLayout{};
 
