@@ -87,3 +87,4 @@ before any code.
 - [Auditing incomplete records](auditing-incomplete-records.md): a missing event counts only while the node was recording.
 - [Denying the CPU](denying-the-cpu.md): slowing one host of many, and no other.
 - [What the lints and sanitizers found](lints-and-sanitizers.md): very little, and five planted bugs that the tests alone let pass.
+- [Regrouping and splitting](regrouping-and-splitting.md): ten folders and real classes, held to the simulator's fingerprint.

@@ -120,7 +120,7 @@ VirtualTime GuestFrontend::scheduled_time(VirtualTime made) const {
 }
 
 void GuestFrontend::tick(RealTime now) {
-  const VirtualTime clock = sequencer_.virtual_time(now);
+  const VirtualTime clock = sequencer_.clock().virtual_time(now);
   while (!held_.empty() && scheduled_time(held_.front().output.at) <= clock) {
     const Held held = std::move(held_.front());
     held_.pop_front();
@@ -131,7 +131,7 @@ void GuestFrontend::tick(RealTime now) {
   for (auto anchor = pending_.next_acknowledgement(); anchor && scheduled_time(*anchor) <= clock;
        anchor = pending_.next_acknowledgement()) {
     const auto trace = [&](const trace::Acknowledged& event) { sequencer_.tracer().trace(event); };
-    if (!pending_.acknowledge_next(sequencer_.saved(), trace)) break;
+    if (!pending_.acknowledge_next(sequencer_.commit_index(), trace)) break;
   }
   seal(now);
   pending_.refuse_unsealed(now - kUnsealedPatience, quiescing_
@@ -159,8 +159,8 @@ std::optional<RealTime> GuestFrontend::next_tick(RealTime now) const {
   const auto by = [&](RealTime time) { next = std::min(next, time); };
   if (pending_.has_unsealed() || calls_.waiting().inputs > 0) by(now);
   if (const auto anchor = pending_.next_acknowledgement())
-    by(sequencer_.real_time(scheduled_time(*anchor)));
-  if (!held_.empty()) by(sequencer_.real_time(scheduled_time(held_.front().output.at)));
+    by(sequencer_.clock().real_time(scheduled_time(*anchor)));
+  if (!held_.empty()) by(sequencer_.clock().real_time(scheduled_time(held_.front().output.at)));
   if (drained_) by(drain_until_);
   if (const auto sealed = pending_.oldest_sealed()) by(*sealed + options_.reply_timeout);
   if (next == RealTime::max()) return std::nullopt;

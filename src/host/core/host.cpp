@@ -249,7 +249,7 @@ void Host::expect_frames(RealTime now) {
 
 void Host::commit() {
   size_t live_bytes = inventory_.log_weight();
-  for (auto& [id, hosted] : replicas_) live_bytes += hosted->follower().log_weight();
+  for (auto& [id, hosted] : replicas_) live_bytes += hosted->follower().log().weight();
   const protocol::Ticket overdue = log_.overdue_before(live_bytes);
 
   protocol::Ticket oldest_needed = inventory_.rewrite_logs(overdue);

@@ -3,29 +3,41 @@
 #include <algorithm>
 
 #include "common/base/probe.h"
+#include "protocol/core/median.h"
 
 namespace tercet::protocol {
 namespace {
 
-constexpr size_t kMaxFetchedWeight = 4 << 20;
+constexpr VirtualTime kAtOnce = ReportTimer::kAtOnce;
+// A replica that is catching up reports its progress at least this often.
+constexpr Index kMaxPlanEntries = 64;
+
+void trace_deliveries(const ApplyPlan& plan, const Tracer& tracer) {
+  for (const Step& step : plan.steps) {
+    if (const auto* delivery = std::get_if<Delivery>(&step)) {
+      tracer.trace(trace::Delivered{delivery->batch, delivery->time,
+                                    checksum(delivery->inputs.view()), delivery->decided_in});
+    }
+  }
+}
 
 }  // namespace
 
-Follower::Follower(const GuestSpec& spec, Epoch promised, FollowerLog log, const Checkpoint& stored,
-                   Effects& effects)
+Follower::Follower(const GuestSpec& spec, Epoch promised, FollowerLog found,
+                   const Checkpoint& stored, Effects& effects)
     : timing_(spec.timing),
       effects_(effects),
       tracer_(spec.id),
       session_{promised},
-      log_(std::move(log)),
+      log_(std::move(found), effects),
+      proposer_(spec.timing, log_, tracer_),
       outbox_(spec.timing) {
-  synced_ = log_.last();
-  if (!log_.empty() && log_.first() > stored.index) {
-    TERCET_PROBE("seat: snapshot is older than the log");
+  if (!log().empty() && log().first() > stored.index) {
+    TERCET_PROBE("follower: snapshot is older than the log");
     return;
   }
   start_from(stored);
-  for (Index index = log_.first(); index <= log_.last(); ++index) learn_agreement(log_[index]);
+  learn_agreements(log().first());
   effects_.restore_replica();
 }
 
@@ -39,7 +51,7 @@ void Follower::promise(Epoch epoch) {
 
 std::optional<Lost> Follower::refusal(Session session, const ToFollower& message) const {
   if (session.epoch < session_.epoch) {
-    TERCET_PROBE("seat: refused an old epoch");
+    TERCET_PROBE("follower: refused an old epoch");
     return Lost{Lost::Cause::kDeposed};
   }
   const Fence* fence = std::get_if<Fence>(&message);
@@ -51,16 +63,14 @@ std::optional<Lost> Follower::refusal(Session session, const ToFollower& message
 
 void Follower::receive(Session session, ToFollower message, const Arrival& arrival) {
   session_ = session;
-  gateway_lead_ = arrival.gateway_lead;
+  timer_.set_gateway_lead(arrival.gateway_lead);
   std::visit([&](auto& chosen) { handle(chosen, arrival); }, message);
-  if (stage_ >= Stage::kFollowing) followed_ = {session.epoch, clock_lead()};
+  if (stage_ >= Stage::kFollowing) followed_ = {session.epoch, timer_.lead()};
 }
 
 void Follower::end_session() {
   stage_ = Stage::kAlone;
-  proposals_.clear();
-  polled_ = {};
-  offer_.reset();
+  proposer_.stop();
   prompt_through_ = 0;
 }
 
@@ -69,134 +79,243 @@ void Follower::give_up_session(Lost::Cause cause) {
   end_session();
 }
 
+// What the sequencer says.
+
 void Follower::handle(Fence, const Arrival& arrival) {
   end_session();
   stage_ = Stage::kFenced;
-  LogStatus status{.stored = stored_, .last = log_.last(), .intact = intact_, .whole = log_.whole};
+  LogStatus status = log_.status();
   if (followed_) {
     const auto [epoch, lead] = *followed_;
     status.clock = {epoch, VirtualTime(arrival.now.time_since_epoch() + lead)};
-  }
-  for (Index index = log_.first(); index <= log_.last(); ++index) {
-    if (status.blank() || status.runs.back().epoch != log_[index].epoch) {
-      status.runs.push_back(log_[index].id());
-    }
   }
   effects_.send(session_, status);
 }
 
 void Follower::handle(const Fetch& fetch, const Arrival&) {
-  Fetched fetched;
-  size_t weight = 0;
-  for (Index index = std::max(fetch.from, log_.first());
-       index <= log_.last() && weight < kMaxFetchedWeight; ++index) {
-    weight += log_[index].weight();
-    fetched.entries.push_back(log_[index]);
-  }
-  effects_.send(session_, fetched);
+  effects_.send(session_, log_.read_from(fetch.from));
 }
 
 void Follower::handle(const Rebuild& order, const Arrival&) {
-  intact_ = false;
-  // The gateway has ruled this snapshot out, and the replica that could have replaced it is going.
-  stored_.reset();
+  log_.give_up();
   forget_replica();
   effects_.install_snapshot(order);
 }
 
 void Follower::handle(const Follow& follow, const Arrival&) {
-  if (!stored_ || follow.keep + 1 < log_.first() || follow.keep > log_.last()) {
-    TERCET_PROBE("seat: changed since its status");
+  if (!log_.can_follow(follow.keep)) {
+    TERCET_PROBE("follower: changed since its status");
     return give_up_session(Lost::Cause::kUnknown);
   }
-  if (follow.keep < log_.last()) {
-    TERCET_PROBE("seat: truncated its log");
+  if (follow.keep < log().last()) {
+    TERCET_PROBE("follower: truncated its log");
     tracer_.trace(trace::Truncated{follow.keep});
-    log_.drop_after(follow.keep);
-    synced_ = std::min(synced_, follow.keep);
     // A forced recovery can void even an agreed checkpoint.
-    std::erase_if(agreed_hashes_,
-                  [&](const Checkpoint& agreed) { return agreed.index > follow.keep; });
+    verifier_.forget_agreed_after(follow.keep);
     if (cursor_ && cursor_->read() > follow.keep) {
-      TERCET_PROBE("seat: had run entries that were never saved");
+      TERCET_PROBE("follower: had run entries that were never saved");
       restart_replica();
     }
   }
+  log_.follow(follow.keep, follow.end);
   stage_ = Stage::kFollowing;
   reported_ = 0;
-  clock_offset_ = follow.clock_offset;
-  whole_at_ = follow.end;
-  if (follow.keep == follow.end && !std::exchange(log_.whole, true))
-    effects_.write(Wholeness{true});
-  report_by(kAtOnce);
+  timer_.set_clock_offset(follow.clock_offset);
+  timer_.report_by(kAtOnce);
 }
 
 void Follower::handle(Append& append, const Arrival& arrival) {
   const Index index = append.entry.index;
-  if (stage_ < Stage::kFollowing || index != log_.last() + 1) {
+  if (stage_ < Stage::kFollowing || index != log().last() + 1) {
     return give_up_session(Lost::Cause::kUnknown);
   }
-  LogRecord record(std::move(append.entry));
-  const Ticket ticket = effects_.write(record);
-  log_.append(std::get<Entry>(std::move(record)), {.ticket = ticket, .arrived = arrival.now});
-  log_.whole = log_.whole || index >= whole_at_;
-  if (!log_.whole) effects_.write(Wholeness{false});
-  if (stage_ == Stage::kProposing && index >= first_to_propose_) propose_for(index, arrival.now);
+  log_.append(std::move(append.entry), arrival.now);
+  proposer_.on_appended(position(arrival.now));
   if (append.prompt) prompt_through_ = index;
 
   outbox_.set_first_awaited(append.first_awaited);
   outbox_.trim(admitted());
-  learn_agreement(log_[index]);
+  learn_agreements(index);
 }
 
 void Follower::handle(const Admit& admit, const Arrival& arrival) {
   if (stage_ < Stage::kFollowing) return give_up_session(Lost::Cause::kUnknown);
-  if (!admitted()) {
-    intact_ = true;
-    hashes_sent_ = 0;
+  if (std::exchange(stage_, Stage::kAdmitted) != Stage::kAdmitted) {
+    log_.mark_intact();
+    verifier_.resend();
     outbox_.rewind();
     effects_.repeat_open_outputs();
-    report_by(kAtOnce);
+    timer_.report_by(kAtOnce);
   }
-  stage_ = admit.proposes ? Stage::kProposing : Stage::kAdmitted;
-  if (!admit.proposes) return;
-
-  report_by(kAtOnce);  // With its first offer.
-  first_to_propose_ = admit.first_undecided;
-  proposal_floor_ = admit.last_decision;
-  for (Index index = std::max(first_to_propose_, log_.first()); index <= log_.last(); ++index) {
-    propose_for(index, arrival.now);
+  if (admit.proposes) {
+    proposer_.start(admit.first_undecided, admit.last_decision, position(arrival.now));
+    timer_.report_by(kAtOnce);  // With its first offer.
   }
 }
 
 void Follower::handle(Rewind, const Arrival&) { on_memory_corrupt(); }
 
 void Follower::handle(const Poll& poll, const Arrival&) {
-  polled_ = poll.anchor;
-  repeats_offer_ = true;
-  report_by(kAtOnce);
+  proposer_.on_poll(poll.anchor);
+  timer_.report_by(kAtOnce);
 }
 
-// The host's log.
+// What the sequencer is told.
 
 void Follower::on_synced(Ticket ticket) {
-  durable_ = ticket;
-  const Index before = synced_;
-  while (synced_ < log_.last() && log_.note(synced_ + 1).ticket <= ticket) ++synced_;
-
-  if (!proposals_.empty() && proposals_.front().ticket <= ticket) report_by(kAtOnce);
-  const bool can_wait = stage_ == Stage::kProposing && before >= prompt_through_;
-  if (synced_ > before) report_by(can_wait ? tick_of(synced_) : kAtOnce);
+  const Index before = log_.synced();
+  log_.on_synced(ticket);
+  if (proposer_.has_synced_proposals()) timer_.report_by(kAtOnce);
+  const bool can_wait = proposer_.is_active() && before >= prompt_through_;
+  if (log_.synced() > before) timer_.report_by(can_wait ? tick_of(log_.synced()) : kAtOnce);
 }
 
-std::optional<Ticket> Follower::oldest_ticket() const {
-  if (log_.empty()) return log_.whole ? std::optional(rewritten_) : std::nullopt;
-  return std::max(rewritten_, log_.note(log_.first()).ticket);
+VirtualTime Follower::tick_of(Index index) const {
+  return output_tick(timing_, log()[index].anchor);
 }
 
-void Follower::rewrite_log() {
-  rewritten_ =
-      write_whole(log_, [this](const LogRecord& record) { return effects_.write(record); });
+std::optional<RealTime> Follower::next_report() const {
+  if (stage_ < Stage::kFollowing) return std::nullopt;
+  return timer_.next(admitted() ? outbox_.next_due() : std::nullopt);
+}
+
+void Follower::report(RealTime now) {
+  if (tracer_.enabled()) trace_logged();
+  reported_ = log_.synced();
+  Progress progress{.synced = log_.synced(),
+                    .executed = executed_,
+                    .stored = log_.snapshot()->index,
+                    .demand = demand_,
+                    .proposals = proposer_.take_synced_proposals(),
+                    .offer = proposer_.renew_offer(position(now))};
+  if (admitted()) {
+    progress.outputs = outbox_.take_due(std::max(kAtOnce, timer_.virtual_time(now)));
+    progress.hashes = verifier_.take_unsent();
+  }
+  timer_.on_reported();
+  effects_.send(session_, std::move(progress));
+}
+
+void Follower::trace_logged() const {
+  for (Index index = std::max(reported_ + 1, log().first()); index <= log_.synced(); ++index) {
+    if (log()[index].is_batch()) tracer_.trace(trace::Logged{log()[index].id()});
+  }
+}
+
+// The replica.
+
+void Follower::on_replica_ready() {
+  cursor_.emplace(log_.snapshot()->index, timing_.tick);
+  tracer_.trace(trace::Restarted{log_.snapshot()->index});
+}
+
+std::optional<ApplyPlan> Follower::next_plan() {
+  while (cursor_ && cursor_->read() < log_.synced()) {
+    ApplyPlan plan =
+        cursor_->read_to(std::min(log_.synced(), cursor_->read() + kMaxPlanEntries), log());
+    const bool idle = demand_.next_activity.value_or(plan.horizon) >= plan.horizon;
+    if (executed_ == 0 || !idle || !plan.steps.empty()) {
+      if (tracer_.enabled()) trace_deliveries(plan, tracer_);
+      return plan;
+    }
+    // Entries that only move an idle guest's horizon need not wake its replica.
+    on_outcome({.executed = plan.through, .demand = demand_});
+  }
+  return std::nullopt;
+}
+
+void Follower::on_outcome(Outcome outcome) {
+  for (Output& output : outcome.outputs) {
+    if (tracer_.enabled()) tracer_.trace(describe(output));
+    outbox_.add(std::move(output));
+  }
+  outbox_.trim(admitted());
+
+  if (outcome.executed) {
+    // The gateway must hear at once that the guest needs time sooner than it thought. All else can
+    // ride with the outputs.
+    constexpr VirtualTime kNever = VirtualTime::max();
+    const bool sooner =
+        outcome.demand.next_activity.value_or(kNever) < demand_.next_activity.value_or(kNever);
+    executed_ = *outcome.executed;
+    demand_ = outcome.demand;
+    const bool can_wait = !sooner && admitted() && log().contains(executed_);
+    timer_.report_by(can_wait ? tick_of(executed_) : kAtOnce);
+  }
+  if (!outcome.hashes.empty()) {
+    verifier_.add_own(outcome.hashes);
+    timer_.report_by(kAtOnce);
+    verify_checkpoints();
+  }
+}
+
+void Follower::on_memory_corrupt() {
+  TERCET_PROBE("follower: rebuilt its replica from its own snapshot");
+  give_up_session(Lost::Cause::kDiverged);
+  if (log_.snapshot()) restart_replica();
+}
+
+void Follower::forget_replica() {
+  effects_.discard_replica();
+  cursor_.reset();
+  executed_ = 0;
+  demand_ = {};
+  outbox_.clear();
+  verifier_.forget_own();
+}
+
+void Follower::restart_replica() {
+  forget_replica();
+  effects_.restore_replica();
+}
+
+// Checkpoints and the snapshot.
+
+void Follower::learn_agreements(Index first) {
+  for (Index index = first; index <= log().last(); ++index) {
+    const std::optional<Checkpoint>& agreed = log()[index].agreed;
+    if (agreed && agreed->index > log().first() && verifier_.add_agreed(*agreed)) {
+      verify_checkpoints();
+    }
+  }
+}
+
+void Follower::verify_checkpoints() {
+  const auto [confirmed, culprit] = verifier_.compare();
+  for (const Checkpoint& checkpoint : confirmed) effects_.store(checkpoint);
+  if (culprit == CheckpointVerifier::Culprit::kReplica) on_memory_corrupt();
+  if (culprit == CheckpointVerifier::Culprit::kSnapshot) {
+    give_up_session(Lost::Cause::kDiverged);
+    on_snapshot_lost();
+  }
+}
+
+void Follower::start_from(const Checkpoint& checkpoint) {
+  log_.start_from(checkpoint);
+  verifier_.forget_agreed_through(checkpoint.index);
+}
+
+void Follower::on_stored(const Checkpoint& checkpoint) {
+  if (!log_.snapshot()) return;
+  // Only a forced recovery can have taken an agreed checkpoint's entry out of the log.
+  if (!log().contains(checkpoint)) return on_snapshot_lost();
+  start_from(checkpoint);
+  timer_.report_by(kAtOnce);
+}
+
+void Follower::on_installed(const Checkpoint& checkpoint) {
+  TERCET_PROBE("follower: installed a snapshot");
+  verifier_.forget_agreed_after(0);
+  start_from(checkpoint);
+  learn_agreements(log().first());
+  give_up_session(Lost::Cause::kRebuilt);
+}
+
+void Follower::on_snapshot_lost() {
+  TERCET_PROBE("follower: lost its snapshot");
+  log_.lose_snapshot();
+  forget_replica();
+  give_up_session(Lost::Cause::kSnapshotLost);
 }
 
 }  // namespace tercet::protocol

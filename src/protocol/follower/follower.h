@@ -1,33 +1,32 @@
-// The host's side of the protocol, for one guest: it logs entries, proposes, tells the replica what
-// it may run, and paces the outputs. It does no I/O and reads no clock.
+// The host's side of the protocol, for one guest. It follows the sequencer's session, and joins the
+// parts that log entries, propose, tell the replica what to run, verify its checkpoints and pace
+// its outputs. It does no I/O and reads no clock.
 //
 // The replica is given synced entries only, so two copies of anything that it makes prove that the
 // entries behind it are saved. If entries that it has run turn out never to have been saved, then
 // nothing that came of them has left, and it starts over from its checkpoint.
-//
-// seat.cpp follows the gateway and keeps the log; seat_reports.cpp proposes and reports;
-// seat_replica.cpp runs the replica and its checkpoints.
 #pragma once
 
-#include <deque>
 #include <optional>
 #include <vector>
 
 #include "protocol/core/messages.h"
 #include "protocol/core/tracer.h"
 #include "protocol/follower/apply_cursor.h"
-#include "protocol/follower/log_record.h"
+#include "protocol/follower/checkpoint_verifier.h"
+#include "protocol/follower/durable_log.h"
 #include "protocol/follower/outbox.h"
+#include "protocol/follower/proposer.h"
+#include "protocol/follower/report_timer.h"
 
 namespace tercet::protocol {
 
 class Follower {
  public:
-  // What a seat asks of its host. None may call back into the seat before it returns.
-  class Effects {
+  // What a follower asks of its host. None may call back into the follower before it returns.
+  class Effects : public LogWriter {
    public:
     virtual void send(Session session, const ToSequencer& message) = 0;
-    virtual Ticket write(const LogRecord& record) = 0;
     virtual void discard_replica() = 0;
     // From the stored checkpoint. Ends in on_replica_ready() or on_snapshot_lost().
     virtual void restore_replica() = 0;
@@ -55,8 +54,8 @@ class Follower {
     GuestDemand demand;
   };
 
-  // `log` and `stored` are what the disk holds, which may be old. `promised` is from etcd.
-  Follower(const GuestSpec& spec, Epoch promised, FollowerLog log, const Checkpoint& stored,
+  // `found` and `stored` are what the disk holds, which may be old. `promised` is from etcd.
+  Follower(const GuestSpec& spec, Epoch promised, FollowerLog found, const Checkpoint& stored,
            Effects& effects);
 
   // From the gateway.
@@ -67,7 +66,7 @@ class Follower {
   void receive(Session session, ToFollower message, const Arrival& arrival);
   void end_session();
   bool has_session() const { return stage_ != Stage::kAlone; }
-  bool admitted() const { return stage_ >= Stage::kAdmitted; }
+  bool admitted() const { return stage_ == Stage::kAdmitted; }
 
   // To the gateway: when there is next something to tell it, and the telling.
   std::optional<RealTime> next_report() const;
@@ -77,11 +76,10 @@ class Follower {
   // The host's log.
   void on_synced(Ticket ticket);
   // The oldest write that is still needed.
-  std::optional<Ticket> oldest_ticket() const;
-  const FollowerLog& log() const { return log_; }
-  size_t log_weight() const { return log_.weight(); }
+  std::optional<Ticket> oldest_ticket() const { return log_.oldest_ticket(); }
+  const FollowerLog& log() const { return log_.entries(); }
   // Writes all that is needed again, so that older writes are not.
-  void rewrite_log();
+  void rewrite_log() { log_.rewrite(); }
 
   // The replica.
   void on_replica_ready();
@@ -98,14 +96,7 @@ class Follower {
   Tracer& tracer() { return tracer_; }
 
  private:
-  enum class Stage { kAlone, kFenced, kFollowing, kAdmitted, kProposing };
-
-  static constexpr VirtualTime kAtOnce{};  // For report_by().
-
-  struct UnsentProposal {
-    Proposal proposal;
-    Ticket ticket;
-  };
+  enum class Stage { kAlone, kFenced, kFollowing, kAdmitted };
 
   void handle(Fence, const Arrival& arrival);
   void handle(const Fetch& fetch, const Arrival&);
@@ -115,25 +106,20 @@ class Follower {
   void handle(const Admit& admit, const Arrival& arrival);
   void handle(Rewind, const Arrival&);
   void handle(const Poll& poll, const Arrival&);
+  void give_up_session(Lost::Cause cause);
 
-  std::optional<Index> first_unfinished() const;
-  void propose_for(Index batch, RealTime now);
-  std::optional<VirtualTime> renew_offer(RealTime now);
-  void trace_logged();
-  void learn_agreement(const Entry& entry);
-  void check_hashes();
   void start_from(const Checkpoint& checkpoint);
+  void learn_agreements(Index first);
+  void verify_checkpoints();
   void forget_replica();
   void restart_replica();
-  void give_up_session(Lost::Cause cause);
+  void trace_logged() const;
+
+  Proposer::Position position(RealTime now) const {
+    return {now, timer_.virtual_time(now), executed_};
+  }
   // When the first outputs of this entry would be sent. News that can wait rides with them.
   VirtualTime tick_of(Index index) const;
-  void report_by(VirtualTime time);
-
-  Duration clock_lead() const { return gateway_lead_ + clock_offset_; }
-  VirtualTime virtual_time(RealTime now) const {
-    return VirtualTime(now.time_since_epoch() + clock_lead());
-  }
 
   const Timing timing_;
   Effects& effects_;
@@ -142,38 +128,20 @@ class Follower {
   Session session_;  // Its epoch is the one promised.
   uint64_t residency_version_ = 0;
   Stage stage_ = Stage::kAlone;
-  bool intact_ = false;
-  Duration gateway_lead_{};
-  Duration clock_offset_{};
-  // The epoch that it last followed, and clock_lead() as it last was in that epoch.
+  ReportTimer timer_;
+  // The epoch that it last followed, and how far that epoch's clock was ahead of this host's.
   std::optional<std::pair<Epoch, Duration>> followed_;
-  std::optional<VirtualTime> report_due_;
+  Index reported_ = 0;        // As synced, in this session.
+  Index prompt_through_ = 0;  // A client waits to hear that this entry is saved.
 
-  FollowerLog log_;  // Starts at `stored_`, when there is one.
-  std::optional<Checkpoint> stored_;
-  Index whole_at_ = 0;  // A log that is not whole becomes so with this entry.
-  Index synced_ = 0;
-  Index reported_ = 0;  // As synced, in this session.
-  Index prompt_through_ = 0;
-  Ticket durable_ = 0;
-  Ticket rewritten_ = 0;
-
-  Index first_to_propose_ = 0;
-  VirtualTime proposal_floor_;
-  std::deque<UnsentProposal> proposals_;
-  VirtualTime polled_;
-  std::optional<VirtualTime> offer_;
-  bool repeats_offer_ = false;  // A gateway that polls has forgotten the last one.
+  DurableLog log_;
+  Proposer proposer_;
 
   std::optional<ApplyCursor> cursor_;  // Empty while there is no replica.
   Index executed_ = 0;
   GuestDemand demand_;
   Outbox outbox_;
-
-  std::deque<Checkpoint> own_hashes_;  // Not yet known to be agreed.
-  size_t hashes_sent_ = 0;
-  std::deque<Checkpoint> agreed_hashes_;  // Not yet reached by this replica.
-  bool disagreed_before_ = false;
+  CheckpointVerifier verifier_;
 };
 
 }  // namespace tercet::protocol

@@ -18,6 +18,14 @@ Decider::Batch* find(std::deque<Decider::Batch>& batches, Index index) {
 
 }  // namespace
 
+trace::Decided Decider::Batch::describe() const {
+  trace::Decided decided{id, anchor, time, {}, ahead};
+  for (Slot slot = 0; slot < kSlots; ++slot) {
+    if (proposals[slot]) decided.proposals.push_back({(*hosts)[slot], *proposals[slot]});
+  }
+  return decided;
+}
+
 void Decider::note(const Entry& entry) {
   if (!entry.decisions.empty() && entry.decisions.back().batch > last_.batch) {
     last_ = entry.decisions.back();

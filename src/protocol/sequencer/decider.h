@@ -21,6 +21,8 @@ class Decider {
     VirtualTime time;
     std::shared_ptr<const PerSlot<HostId>> hosts;
     bool ahead = false;
+
+    trace::Decided describe() const;
   };
 
   explicit Decider(const Timing& timing) : timing_(timing) {}

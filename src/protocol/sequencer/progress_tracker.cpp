@@ -8,8 +8,6 @@
 namespace tercet::protocol {
 namespace {
 
-// A replica that has just been admitted may still be working off what it missed.
-constexpr Duration kProbation = 1s;
 // No client waits for a guest's first start, so it skips the strictest tries.
 constexpr unsigned kTriesSkippedAtStart = 2;
 
@@ -22,8 +20,8 @@ ProgressTracker::Change ProgressTracker::apply(const Assignment& assignment) {
   Change change;
   const std::optional<Slot> last_learner = learner_;
   for (const Slot slot : order_) {
-    if (std::ranges::count(members, peers_[slot]->member.host, &Member::host) > 0) continue;
-    peers_[slot].reset();
+    if (std::ranges::count(members, (*this)[slot].member().host, &Member::host) > 0) continue;
+    replicators_[slot].reset();
     change.left.set(slot);
   }
 
@@ -33,14 +31,15 @@ ProgressTracker::Change ProgressTracker::apply(const Assignment& assignment) {
     std::optional<Slot> slot = find(member.host);
     const bool stays = slot.has_value();
     if (!stays) {
-      slot = std::ranges::find(peers_, false, &std::optional<Peer>::has_value) - peers_.begin();
-      peers_[*slot] = Peer{member};
+      slot = std::ranges::find(replicators_, false, &std::optional<Replicator>::has_value) -
+             replicators_.begin();
+      Replicator& added = replicators_[*slot].emplace(member, shared_);
       // Each try at a first start is an epoch.
       if (assignment.fresh) {
-        peers_[*slot]->catch_up = CatchUpMonitor(kTriesSkippedAtStart + assignment.epoch.value);
+        added.catch_up() = CatchUpMonitor(kTriesSkippedAtStart + assignment.epoch.value);
       }
     }
-    change.moved[*slot] = std::exchange(peers_[*slot]->member, member) != member;
+    change.moved[*slot] = (*this)[*slot].readdress(member);
     quorum_.seats[*slot] = order_.size() < assignment.seats.size();
     change.seated[*slot] = stays && slot == learner_ && is_seat(*slot);
     change.unseated[*slot] = stays && seats_before[*slot] && !is_seat(*slot);
@@ -52,39 +51,67 @@ ProgressTracker::Change ProgressTracker::apply(const Assignment& assignment) {
   if (last_learner && change.left[*last_learner]) ++learners_given_up_;
   if (assignment.learner) {
     learner_ = order_.back();
-    const uint64_t named_in = assignment.learner->named_in;
-    const uint64_t known = std::exchange(peers_[*learner_]->named_in, named_in);
-    if (known != 0 && known != named_in) change.moved.set(*learner_);
-    if (known != named_in) peers_[*learner_]->catch_up = CatchUpMonitor(learners_given_up_);
     leaver_ = find(assignment.learner->replaces).value();
+    Replicator& learner = (*this)[*learner_];
+    if (learner.named_in() != assignment.learner->named_in) {
+      if (learner.named_in() != 0) change.moved.set(*learner_);
+      learner.set_named_in(assignment.learner->named_in);
+      learner.catch_up() = CatchUpMonitor(learners_given_up_);
+    }
   }
   return change;
 }
 
 std::optional<Slot> ProgressTracker::find(const HostId& host) const {
   for (Slot slot = 0; slot < kSlots; ++slot) {
-    if (peers_[slot] && peers_[slot]->member.host == host) return slot;
+    if (replicators_[slot] && replicators_[slot]->member().host == host) return slot;
   }
   return std::nullopt;
 }
 
 Slots ProgressTracker::admitted() const {
-  return slots_where([&](Slot slot) { return peers_[slot] && peers_[slot]->admitted(); });
+  return slots_where([&](Slot slot) { return replicators_[slot] && (*this)[slot].is_admitted(); });
 }
 
-Index ProgressTracker::reached(const Quorum& quorum, Index Peer::*measure) const {
+Index ProgressTracker::reached(const Quorum& quorum, Index (Replicator::*measure)() const) const {
   PerSlot<Index> points{};
   for (const Slot slot : order_) {
-    if (peers_[slot]->admitted()) points[slot] = *peers_[slot].*measure;
+    if ((*this)[slot].is_admitted()) points[slot] = ((*this)[slot].*measure)();
   }
   return quorum.reached(points);
 }
 
-bool ProgressTracker::caught_up(Slot slot, RealTime now) const {
-  const Peer& peer = *peers_[slot];
+Index ProgressTracker::first_needed(RealTime now) const {
+  const SequencerLog& log = shared_.log;
+  Index first = reached(quorum_, &Replicator::stored);
+  // Spare a living laggard a snapshot, as long as that is cheap.
+  if (first > log.first() && log.weight() < kMaxTailBytes / 2) {
+    for (const Slot slot : order_) {
+      const Replicator& follower = (*this)[slot];
+      if (now - follower.heard_at() < kMaxGap) first = std::min(first, follower.synced());
+    }
+  }
+  return std::min(first, log.last());
+}
+
+Rebuild ProgressTracker::rebuild_order(Slot slot, RealTime now) const {
+  Rebuild order{.at_least = shared_.log.first()};
+  std::vector<Slot> able;
+  for (const Slot other : order_) {
+    const Index stored = (*this)[other].stored();
+    if (other != slot && stored > 1 && stored >= order.at_least) able.push_back(other);
+  }
+  std::ranges::stable_sort(able, {}, [&](Slot other) {
+    return std::tuple(!(*this)[other].is_admitted(), is_leaving(other), lag(other, now));
+  });
+  for (const Slot other : able) order.suppliers.push_back((*this)[other].member());
+  return order;
+}
+
+Replicator::Due ProgressTracker::supervise(Slot slot, RealTime now) {
   // Delivery may be waiting for it. If not, it can take the time to get close.
   const Duration allowed_lag = all_seats_vote() ? kSlowLag / 3 : kMaxGap / 2;
-  return peer.executed >= peer.target && lag(slot, now) <= allowed_lag;
+  return (*this)[slot].supervise(lag(slot, now), allowed_lag, now);
 }
 
 void ProgressTracker::monitor_catch_ups(RealTime now) {
@@ -92,38 +119,54 @@ void ProgressTracker::monitor_catch_ups(RealTime now) {
   // While no replica is ready, nothing says that another host would do better.
   if (admitted().none()) return;
   for (const Slot slot : order_) {
-    if (!peers_[slot]->admitted()) peers_[slot]->catch_up.begin(now);
+    if (!(*this)[slot].is_admitted()) (*this)[slot].catch_up().begin(now);
   }
 }
 
-bool ProgressTracker::prepare_swap(Index last) {
-  if (!learner_ || quorum_.next_seats || !peers_[*learner_]->admitted()) return false;
-  TERCET_PROBE("roster: joint quorum");
+RealTime ProgressTracker::next_wake(RealTime now) const {
+  RealTime wake = RealTime::max();
+  for (const Slot slot : order_) wake = std::min(wake, (*this)[slot].next_wake(is_seat(slot), now));
+  return wake;
+}
+
+bool ProgressTracker::prepare_swap() {
+  if (!learner_ || quorum_.next_seats || !(*this)[*learner_].is_admitted()) return false;
+  TERCET_PROBE("sequencer: joint quorum");
   quorum_.next_seats = Slots(quorum_.seats).reset(leaver_).set(*learner_);
-  swap_target_ = last;
+  swap_target_ = shared_.log.last();
   return true;
 }
 
 bool ProgressTracker::swap_is_safe() const {
-  return quorum_.next_seats && peers_[*learner_]->admitted() &&
-         reached(Quorum{*quorum_.next_seats}, &Peer::synced) >= swap_target_;
+  return quorum_.next_seats && (*this)[*learner_].is_admitted() &&
+         reached(Quorum{*quorum_.next_seats}, &Replicator::synced) >= swap_target_;
 }
 
-void ProgressTracker::measure_pace(RealTime sealed, RealTime now) {
-  pace_.advance(executed_by_two(), now - sealed, now);
+void ProgressTracker::measure_pace(RealTime now) {
+  const SequencerLog& log = shared_.log;
+  const Index passed = reached(Quorum{quorum_.seats}, &Replicator::executed);
+  pace_.advance(passed, log.contains(passed) ? now - log.note(passed).when : 0ns, now);
 }
 
 ReplicaState ProgressTracker::state(Slot slot, RealTime now) const {
-  const Peer& peer = *peers_[slot];
-  if (!peer.admitted()) {
-    if (peer.catch_up.has_stalled(now))
-      return peer.down ? ReplicaState::kDown : ReplicaState::kStalled;
-    // When one learner after another seems down, they may only be slow to answer.
-    const bool excused = peer.at_work || (slot == learner_ && peer.catch_up.is_lenient());
-    return peer.down && !excused ? ReplicaState::kDown : ReplicaState::kCatchingUp;
+  const Replicator& follower = (*this)[slot];
+  return follower.state(pace_.is_slow(follower.executed(), now), slot == learner_, now);
+}
+
+void ProgressTracker::trace_seats(const Timing& timing, const Tracer& tracer) const {
+  if (!tracer.enabled()) return;
+  trace::Seated seated{shared_.last_session.epoch, timing};
+  for (const Slot slot : order_) {
+    const HostId& host = (*this)[slot].member().host;
+    if (is_seat(slot)) seated.seats.push_back(host);
+    if (slot == learner_) seated.learner = host;
+    if (quorum_.next_seats.value_or(Slots())[slot]) seated.next_seats.push_back(host);
   }
-  const bool slow = pace_.is_slow(peer.executed, now) && now - peer.since > kProbation;
-  return slow ? ReplicaState::kSlow : ReplicaState::kVoting;
+  tracer.trace(seated);
+  for (const Slot slot : order_) {
+    const Replicator& follower = (*this)[slot];
+    if (is_seat(slot)) tracer.trace(trace::Voting{follower.member().host, follower.is_admitted()});
+  }
 }
 
 }  // namespace tercet::protocol

@@ -1,32 +1,95 @@
 #include "protocol/sequencer/recovery.h"
 
 #include <algorithm>
-#include <ranges>
+
+#include "common/base/probe.h"
+#include "protocol/sequencer/log_comparison.h"
 
 namespace tercet::protocol {
+namespace {
 
-bool covers_all_saved(std::span<const LogStatus> statuses, size_t seats) {
-  const size_t majority = seats / 2 + 1;
-  const size_t intact = std::ranges::count_if(statuses, &LogStatus::intact);
-  const size_t whole = std::ranges::count_if(statuses, &LogStatus::whole);
-  return intact >= majority || (statuses.size() == seats && whole >= majority);
+// Two seats suffice, but the third may have run further, and would have to start over.
+constexpr Duration kThirdSeatWait = 20ms;
+constexpr Duration kForcedWait = 1s;
+
+}  // namespace
+
+bool Recovery::advance(const Assignment& assignment, RealTime now) {
+  if (assignment.fresh) return true;
+  if (!source_ && may_adopt(assignment, now)) fetch_most_advanced();
+  return source_ && fetched_;
 }
 
-bool less_advanced(const LogStatus& left, const LogStatus& right) {
-  const auto position = [](const LogStatus& status) {
-    return status.blank() ? std::pair(Epoch{}, Index{})
-                          : std::pair(status.runs.back().epoch, status.last);
-  };
-  return position(left) < position(right);
-}
-
-std::optional<Epoch> epoch_at(const LogStatus& status, Index index) {
-  if (index > status.last) return std::nullopt;
-  std::optional<Epoch> epoch;
-  for (const trace::EntryId& run : status.runs) {
-    if (run.index <= index) epoch = run.epoch;
+std::vector<LogStatus> Recovery::statuses(const Assignment& assignment) const {
+  std::vector<LogStatus> statuses;
+  for (const Slot slot : tracker_.slots()) {
+    const Replicator& follower = tracker_[slot];
+    if (tracker_.is_seat(slot) && follower.is_fenced()) {
+      statuses.push_back(follower.status());
+    } else if (std::ranges::count(assignment.forgotten, follower.member().host) > 0) {
+      statuses.emplace_back();
+    }
   }
-  return epoch;
+  return statuses;
+}
+
+bool Recovery::may_adopt(const Assignment& assignment, RealTime now) {
+  const std::vector<LogStatus> heard = statuses(assignment);
+  const size_t seats = assignment.seats.size();
+  const bool safe = covers_all_saved(heard, seats);
+  if ((!safe && !assignment.forced) || std::ranges::all_of(heard, &LogStatus::blank)) {
+    adopt_at_.reset();
+    return false;
+  }
+  adopt_at_ = adopt_at_.value_or(now + (safe ? kThirdSeatWait : kForcedWait));
+  if (heard.size() < seats && now < *adopt_at_) return false;
+
+  if (!safe) TERCET_PROBE("recovery: forced");
+  if (std::ranges::count_if(heard, &LogStatus::intact) < 2)
+    TERCET_PROBE("recovery: from all seats");
+  return true;
+}
+
+void Recovery::fetch_most_advanced() {
+  for (const Slot slot : tracker_.slots()) {
+    const Replicator& follower = tracker_[slot];
+    if (!tracker_.is_seat(slot) || !follower.is_fenced()) continue;
+    if (!source_ || less_advanced(tracker_[*source_].status(), follower.status())) source_ = slot;
+  }
+  log_.restart_at(1);
+  fetched_ = false;
+  tracker_[*source_].send(Fetch{0});
+}
+
+bool Recovery::on_fetched(Slot slot, Fetched fetched, RealTime now) {
+  if (source_ != slot || fetched_) return true;
+  if (fetched.entries.empty()) return false;
+  for (Entry& entry : fetched.entries) {
+    // The seat's log starts at its checkpoint, which may even have moved on meanwhile.
+    if (entry.index != log_.last() + 1) log_.restart_at(std::max<Index>(entry.index, 1));
+    if (entry.index == 0) return false;
+    log_.append(std::move(entry), {now});
+  }
+  fetched_ = log_.last() >= tracker_[slot].status().last;
+  if (!fetched_) tracker_[slot].send(Fetch{log_.last() + 1});
+  return true;
+}
+
+void Recovery::on_session_closed(Slot slot) {
+  if (source_ == slot) source_.reset();
+}
+
+// The clock of any other epoch than the adopted log's last may have been set differently.
+std::vector<VirtualTime> Recovery::clock_readings(RealTime now) const {
+  std::vector<VirtualTime> readings;
+  for (const Slot slot : tracker_.slots()) {
+    const Replicator& follower = tracker_[slot];
+    const auto& clock = follower.status().clock;
+    if (follower.is_fenced() && clock && clock->epoch == log_[log_.last()].epoch) {
+      readings.push_back(clock->time + (now - follower.stage_since()));
+    }
+  }
+  return readings;
 }
 
 }  // namespace tercet::protocol

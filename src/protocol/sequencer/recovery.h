@@ -1,37 +1,38 @@
-// What a gateway may conclude from the seats' statuses.
+// How a new sequencer comes by the log: it waits until enough seats are fenced, and then fetches
+// the most advanced of their logs.
 #pragma once
 
 #include <optional>
-#include <span>
+#include <vector>
 
-#include "protocol/core/entry_log.h"
-#include "protocol/core/messages.h"
+#include "protocol/sequencer/progress_tracker.h"
 
 namespace tercet::protocol {
 
-// Whether the most advanced of these logs is sure to hold every entry that was ever saved, given
-// that at most one of `seats` has an old or an empty disk.
-bool covers_all_saved(std::span<const LogStatus> statuses, size_t seats);
+class Recovery {
+ public:
+  // The adopted entries go into `log`.
+  Recovery(ProgressTracker& tracker, SequencerLog& log) : tracker_(tracker), log_(log) {}
 
-// Orders logs by the epoch of their last entry, then by length. A gateway's first entry follows the
-// whole log that it adopted, so a log shows an epoch only once it has all of that.
-bool less_advanced(const LogStatus& left, const LogStatus& right);
+  // Takes whatever step is due. True once the log holds every entry that was ever saved.
+  bool advance(const Assignment& assignment, RealTime now);
+  // False if the follower has no log to give after all, so that its session should be closed.
+  [[nodiscard]] bool on_fetched(Slot slot, Fetched fetched, RealTime now);
+  void on_session_closed(Slot slot);
 
-std::optional<Epoch> epoch_at(const LogStatus& status, Index index);
+  // What the seats' monotonic clocks make of the guest's clock, once the log is adopted.
+  std::vector<VirtualTime> clock_readings(RealTime now) const;
 
-// How much of a seat's log is right. Empty if the seat cannot go on without a snapshot.
-template <class Note>
-std::optional<Index> common_prefix(const LogStatus& status, const EntryLog<Note>& log) {
-  if (!status.stored) return std::nullopt;
-  const Checkpoint& stored = *status.stored;
-  const bool stored_in_reach = stored.index >= log.first();
-  if (stored_in_reach && !stored.is_genesis() && !log.contains(stored)) return std::nullopt;
+ private:
+  std::vector<LogStatus> statuses(const Assignment& assignment) const;
+  bool may_adopt(const Assignment& assignment, RealTime now);
+  void fetch_most_advanced();
 
-  const Index lowest = std::max(log.first(), stored.index);
-  for (Index index = std::min(log.last(), status.last); index >= lowest; --index) {
-    if (epoch_at(status, index) == log[index].epoch) return index;
-  }
-  return stored_in_reach ? std::optional(stored.index - 1) : std::nullopt;
-}
+  ProgressTracker& tracker_;
+  SequencerLog& log_;
+  std::optional<RealTime> adopt_at_;  // When to stop waiting for the remaining seats.
+  std::optional<Slot> source_;        // Whose log is being adopted.
+  bool fetched_ = false;
+};
 
 }  // namespace tercet::protocol

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/base/overloaded.h"
 #include "common/base/probe.h"
 #include "protocol/core/limits.h"
 #include "protocol/core/median.h"
@@ -9,13 +10,27 @@
 namespace tercet::protocol {
 namespace {
 
-// How often replicas are looked at while any of them has something left to do.
-constexpr Duration kWatchPeriod = 20ms;
 constexpr Duration kPrunePeriod = 1s;
 // An output has missed its tick if its second copy arrives this long after it.
 constexpr Duration kMissedBy = 2ms;
 // A guest that was kept from running for longer than this finds that its clock has jumped.
 constexpr Duration kMaxTimeOwed = 250ms;
+
+ByteView why_not_serving(GuestState state, bool fresh, bool can_seal) {
+  switch (state) {
+    case GuestState::kDeposed:
+      return "another gateway has taken it over";
+    case GuestState::kPaused:
+      return can_seal ? "inputs are saved, but wait for a third replica to vote"
+                      : "too few replicas are up to save an input";
+    case GuestState::kRecovering:
+      return fresh ? "its replicas are starting"
+                   : "its log must be read from two seats that have not restarted, or else "
+                     "from all three, of which two must have their disks";
+    default:
+      return {};
+  }
+}
 
 }  // namespace
 
@@ -26,28 +41,76 @@ Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, Durati
       assignment_(assignment),
       effects_(effects),
       tracer_(spec.id),
+      tracker_(assignment.epoch, log_, effects),
+      recovery_(std::in_place, tracker_, log_),
+      clock_(spec.timing),
       timekeeper_(spec.born),
       cadence_(spec.timing),
+      backpressure_(log_, tracker_),
       decider_(spec.timing),
       checkpointer_(spec.id, checkpoint_age) {
   tracker_.apply(assignment);
 }
 
+void Sequencer::reassign(const Assignment& assignment, RealTime now) {
+  TERCET_CHECK(assignment.epoch == assignment_.epoch);
+  if (assignment.version <= assignment_.version) return;
+  assignment_ = assignment;
+  const ProgressTracker::Change change = tracker_.apply(assignment);
+
+  for (Slot slot = 0; slot < kSlots; ++slot) {
+    if (!change.left[slot]) continue;
+    decider_.close(slot);
+    forget_votes(slot);
+  }
+  for (const Slot slot : tracker_.slots()) {
+    // Only a new session stops a seat from proposing.
+    if (change.moved[slot] || change.unseated[slot]) dismiss(slot, now);
+    if (!change.seated[slot]) continue;
+    TERCET_PROBE("sequencer: seated a learner");
+    ++counters_.rebuilds;
+    if (tracker_[slot].is_admitted()) admit(slot, now);
+  }
+  tracker_.trace_seats(timing_, tracer_);
+
+  // What waited for a joint quorum may be enough now, and no seat will say it again.
+  advance_commit_index();
+  for (auto& [slot, copy] : vote_.passing(tracker_.quorum())) {
+    TERCET_PROBE("sequencer: an output passed when the seats changed");
+    count_copy(slot, copy, now);
+  }
+}
+
 void Sequencer::receive(const HostId& from, Session session, ToSequencer message, RealTime now) {
   const auto slot = tracker_.find(from);
-  if (!slot || deposed_) return;
-  Peer& peer = tracker_[*slot];
-  if (session != Session{assignment_.epoch, peer.session}) return;
-  peer.heard_at = now;
-  std::visit([&](auto& chosen) { handle(*slot, chosen, now); }, message);
+  if (!slot || deposed_ || !tracker_[*slot].hears(session, now)) return;
+  Replicator& follower = tracker_[*slot];
+  std::visit(Overloaded{
+                 [&](LogStatus& status) { follower.on_status(std::move(status), now); },
+                 [&](Fetched& fetched) {
+                   if (!recovery_ || recovery_->on_fetched(*slot, std::move(fetched), now)) return;
+                   dismiss(*slot, now);
+                 },
+                 [&](Progress& progress) { on_progress(*slot, progress, now); },
+                 [&](Work& work) { follower.on_work(work, !tracker_.all_seats_vote(), now); },
+                 [&](Lost& lost) { on_lost(*slot, lost.cause, now); },
+             },
+             message);
+}
+
+bool Sequencer::on_link_lost(const Member& member, RealTime now) {
+  const auto slot = tracker_.find(member.host);
+  if (!slot || tracker_[*slot].member() != member) return false;
+  mark_down(*slot, now);
+  return true;
 }
 
 void Sequencer::poll(Now now) {
   if (deposed_) return;
-  if (epoch_start_ == 0) recover(now);
+  if (recovery_ && recovery_->advance(assignment_, now.real)) begin_epoch(now);
   for (const Slot slot : tracker_.slots()) supervise(slot, now.real);
   tracker_.monitor_catch_ups(now.real);
-  if (tracker_.prepare_swap(log_.last())) trace_seats();
+  if (tracker_.prepare_swap()) tracker_.trace_seats(timing_, tracer_);
   decide();
 
   if (state() == GuestState::kPaused) {
@@ -63,58 +126,57 @@ void Sequencer::poll(Now now) {
 
 std::optional<RealTime> Sequencer::next_wake(RealTime now) const {
   if (deposed_) return std::nullopt;
-  RealTime wake = RealTime::max();
-  for (const Slot slot : tracker_.slots()) {
-    const Peer& peer = tracker_[slot];
-    const bool waits = peer.stage == Peer::Stage::kWaiting;
-    if (waits) wake = std::min(wake, peer.retry_at);
-    if (can_feed(peer)) wake = std::min(wake, peer.fed_at + kFeedPeriod);
-    if (waits ? !tracker_.is_seat(slot) : !peer.admitted() || peer.executed < log_.last()) {
-      wake = std::min(wake, round_down(now, kWatchPeriod) + kWatchPeriod);
-    }
-  }
-  wake = std::min(wake, next_entry_due(now).value_or(wake));
+  const RealTime wake =
+      std::min(tracker_.next_wake(now), next_entry_due(now).value_or(RealTime::max()));
   return wake == RealTime::max() ? std::nullopt : std::optional(wake);
 }
 
-// Sealing.
+// An epoch begins with an entry of its own, after the adopted log. No seat is admitted before it
+// has that entry, so nothing counts as saved until two have the whole log.
+void Sequencer::begin_epoch(Now now) {
+  for (Index index = log_.first(); index <= log_.last(); ++index) {
+    decider_.note(log_[index]);
+    checkpointer_.note(log_[index]);
+    timekeeper_.note(log_[index]);
+    effects_.on_adopted(log_[index].inputs.view());
+  }
+  if (decider_.first_undecided()) TERCET_PROBE("recovery: adopted an undecided batch");
 
-VirtualTime Sequencer::anchor(RealTime now) const {
-  return virtual_time(round_down(now, timing_.tick) + anchor_delay(timing_));
+  // A fresh guest may yet be started over, so its first entry is the same in every epoch.
+  Entry first = next_entry(VirtualTime{});
+  if (log_.empty()) {
+    clock_.resume_at(timekeeper_.start(now.wall), now.real);
+  } else {
+    const CalendarVote vote = effects_.calendar_vote(assignment_);
+    const VirtualTime horizon = log_[log_.last()].anchor + timing_.tick;
+    clock_.resume_at(timekeeper_.resume(horizon - anchor_delay(timing_),
+                                        recovery_->clock_readings(now.real), vote, now.real),
+                     now.real);
+    first.anchor = clock_.anchor(now.real);
+    first.skips = first.anchor - horizon > kMaxGap;
+    timekeeper_.set_clocks(first, vote, clock_.offset());
+  }
+  epoch_start_ = append(std::move(first), {now.real}).index;
+  backpressure_.begin_epoch(epoch_start_);
+  recovery_.reset();
 }
+
+// Sealing.
 
 bool Sequencer::can_seal() const {
   return !deposed_ && !assignment_.fresh && tracker_.quorum().met_by(tracker_.admitted());
 }
 
-// A slow network or disk does not lengthen it, and refusing inputs would not help those.
-Duration Sequencer::run_queue() const {
-  const Index next = tracker_.pace().passed() + 1;
-  if (next > saved_ || !log_.contains(next)) return 0ns;
-  return log_.note(saved_).when - log_.note(next).when;
-}
-
-bool Sequencer::quorum_is_behind(RealTime now) const {
-  const Index awaited = std::max(tracker_.pace().passed() + 1, epoch_start_);
-  return log_.contains(awaited) && now - log_.note(awaited).when > kMaxQuorumLag;
-}
-
 std::optional<ByteView> Sequencer::congestion(RealTime now) const {
-  if (!can_seal()) return std::nullopt;
-  if (log_.weight() > kMaxTailBytes) return "too many of its inputs are waiting to be delivered";
-  if (quorum_is_behind(now) || overload_.should_refuse(now)) return "its hosts cannot keep up";
-  const Slots backlogged = slots_where([&](Slot slot) {
-    return tracker_.is_seat(slot) && tracker_[slot].admitted() && tracker_[slot].demand.backlogged;
-  });
-  if (Quorum{tracker_.quorum().seats}.met_by(backlogged)) return "it is not taking its requests";
-  return std::nullopt;
+  return can_seal() ? backpressure_.reason_to_refuse(now) : std::nullopt;
 }
 
 // A guest that its hosts cannot run, or that has long been paused, gets no more time for now.
 // Otherwise it would pile up a debt of computation that it could never repay.
 bool Sequencer::time_is_withheld(RealTime now) const {
   const Decider::Batch* undecided = decider_.first_undecided();
-  return quorum_is_behind(now) || (undecided && virtual_time(now) - undecided->anchor > kMaxGap);
+  return backpressure_.quorum_is_behind(now) ||
+         (undecided && clock_.virtual_time(now) - undecided->anchor > kMaxGap);
 }
 
 std::optional<RealTime> Sequencer::next_entry_due(RealTime now) const {
@@ -126,13 +188,11 @@ std::optional<RealTime> Sequencer::next_entry_due(RealTime now) const {
   if (checkpointer_.unannounced()) return tick_after(log_.last());
 
   std::optional<VirtualTime> anchor = checkpointer_.due();
-  if (next_activity_ && !time_is_withheld(now)) {
-    anchor =
-        std::min(anchor.value_or(VirtualTime::max()), round_down(*next_activity_, timing_.tick));
+  if (const auto activity = forecast_.next(); activity && !time_is_withheld(now)) {
+    anchor = std::min(anchor.value_or(VirtualTime::max()), round_down(*activity, timing_.tick));
   }
   if (!anchor) return std::nullopt;
-  return std::max(tick_after(log_.last()),
-                  round_up(real_time(*anchor) - anchor_delay(timing_), timing_.tick));
+  return std::max(tick_after(log_.last()), clock_.tick_for(*anchor));
 }
 
 void Sequencer::seal_if_needed(RealTime now) {
@@ -144,16 +204,13 @@ bool Sequencer::takes_inputs(const Cadence::Waiting& waiting, RealTime now) {
   const Cadence::Step step = cadence_.step(round_down(now, timing_.tick), waiting);
   if (step != Cadence::Step::kPoll) return step == Cadence::Step::kSeal;
   decider_.forget_offers();
-  for (const Slot slot : tracker_.slots()) {
-    const Peer& peer = tracker_[slot];
-    if (peer.admitted() && peer.sent == log_.last()) send(slot, Poll{anchor(now)});
-  }
+  for (const Slot slot : tracker_.slots()) tracker_[slot].poll(clock_.anchor(now));
   return false;
 }
 
 const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
   TERCET_CHECK(can_seal() && tick_is_free(now));
-  Entry entry = next_entry(anchor(now));
+  Entry entry = next_entry(clock_.anchor(now));
   entry.inputs = std::move(inputs.bytes);
   decide();
   if (entry.is_batch()) {
@@ -167,14 +224,15 @@ const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
     }
   }
 
-  entry.skips = next_activity_ &&
-                entry.anchor - std::max(*next_activity_, log_[log_.last()].anchor) > kMaxTimeOwed;
+  const auto activity = forecast_.next();
+  entry.skips =
+      activity && entry.anchor - std::max(*activity, log_[log_.last()].anchor) > kMaxTimeOwed;
   entry.decisions = std::exchange(unannounced_, {});
   entry.agreed = checkpointer_.unannounced();
   entry.checkpoint = checkpointer_.due() && *checkpointer_.due() <= entry.anchor;
   // The log may come to start here, and whoever adopts it must know the last decision.
   if (entry.checkpoint && entry.decisions.empty()) entry.decisions = {decider_.last_decision()};
-  timekeeper_.set_clocks(entry, effects_.calendar_vote(assignment_), clock_offset_);
+  timekeeper_.set_clocks(entry, effects_.calendar_vote(assignment_), clock_.offset());
   return append(std::move(entry), {now, inputs.prompt});
 }
 
@@ -186,108 +244,8 @@ const Entry& Sequencer::append(Entry entry, Sealing sealing) {
   decider_.note(entry);
   checkpointer_.note(entry);
   log_.append(std::move(entry), sealing);
-  for (const Slot slot : tracker_.slots()) feed(slot, sealing.when);
+  for (const Slot slot : tracker_.slots()) tracker_[slot].feed(sealing.when);
   return log_[log_.last()];
-}
-
-// What the seats say.
-
-void Sequencer::handle(Slot slot, Progress& progress, RealTime now) {
-  Peer& peer = tracker_[slot];
-  if (!peer.following()) return;
-  if (progress.synced > peer.sent || progress.executed > peer.sent) return convict(slot, now);
-  if (!peer.admitted()) peer.catch_up.on_replay(measure_replay(peer, progress), now);
-  peer.synced = progress.synced;
-  peer.executed = progress.executed;
-  peer.stored = progress.stored;
-  peer.demand = progress.demand;
-  feed(slot, now);
-  if (!peer.admitted()) return;
-
-  count_saved();
-  const Index passed = tracker_.executed_by_two();
-  tracker_.measure_pace(log_.contains(passed) ? log_.note(passed).when : now, now);
-  overload_.observe(run_queue(), now);
-  hear_appetite(progress);
-  cut_log(now);
-
-  for (const Proposal& proposal : progress.proposals) {
-    const bool honest = tracker_.is_seat(slot) &&
-                        proposal.time <= virtual_time(now) + kMaxProposalLead &&
-                        decider_.hear(slot, proposal);
-    if (!honest) {
-      TERCET_PROBE("sequencer: impossible proposal");
-      return convict(slot, now);
-    }
-  }
-  if (progress.offer && tracker_.is_seat(slot)) decider_.hear_offer(slot, *progress.offer);
-  for (Output& copy : progress.outputs) count_copy(slot, copy, now);
-  for (const Checkpoint& hash : progress.hashes) {
-    if (checkpointer_.hear(slot, hash, tracker_.quorum())) continue;
-    TERCET_PROBE("sequencer: no two hashes agree");
-    for (const Slot each : tracker_.slots()) {
-      if (tracker_[each].admitted()) rewind(each, now);
-    }
-    return;
-  }
-}
-
-// The fastest replica knows first when the guest needs time. If it is wrong, another that comes to
-// the same entry corrects it.
-void Sequencer::hear_appetite(const Progress& progress) {
-  if (progress.demand.has_run) checkpointer_.note_run(progress.executed);
-  if (const Lifecycle said = progress.demand.lifecycle; said > lifecycle_) {
-    const Slots agreeing = slots_where([&](Slot slot) {
-      return tracker_.admitted()[slot] && tracker_[slot].demand.lifecycle == said;
-    });
-    if (Quorum{tracker_.quorum().seats}.met_by(agreeing)) lifecycle_ = said;
-  }
-  const auto& wanted = progress.demand.next_activity;
-  if (progress.executed > appetite_as_of_) {
-    appetite_as_of_ = progress.executed;
-    next_activity_ = wanted;
-  } else if (progress.executed == appetite_as_of_ && wanted) {
-    next_activity_ = std::min(next_activity_.value_or(*wanted), *wanted);
-  }
-}
-
-void Sequencer::count_copy(Slot slot, Output& copy, RealTime now) {
-  if (!effects_.awaits(copy.kind, copy.id)) return;
-  if (tracer_.enabled()) {
-    tracer_.trace(trace::CopyArrived{tracker_[slot].member.host, describe(copy)});
-  }
-  const OutputVote::Tally tally = vote_.cast(slot, copy, tracker_.quorum());
-  if (tally.disputed) checkpointer_.hurry();
-  if (!tally.passed) return;
-
-  if (keeps_schedule() && virtual_time(now) >= output_tick(timing_, copy.at) + kMissedBy) {
-    ++counters_.missed_ticks;
-  }
-  effects_.on_voted(std::move(copy));
-  for (const Slot other : tracker_.slots()) {
-    if (!tally.outvoted[other] || !tracker_[other].admitted()) continue;
-    TERCET_PROBE("sequencer: an output was outvoted");
-    rewind(other, now);
-  }
-}
-
-void Sequencer::count_saved() {
-  const Index before = saved_;
-  saved_ = std::max(saved_, tracker_.reached(tracker_.quorum(), &Peer::synced));
-  if (!tracer_.enabled()) return;
-  for (Index index = std::max(before + 1, epoch_start_); index <= saved_; ++index) {
-    if (log_.contains(index) && log_[index].is_batch())
-      tracer_.trace(trace::Saved{log_[index].id()});
-  }
-}
-
-// What waited for a joint quorum may be enough now, and no seat will say it again.
-void Sequencer::recount(RealTime now) {
-  count_saved();
-  for (auto& [slot, copy] : vote_.passing(tracker_.quorum())) {
-    TERCET_PROBE("sequencer: an output passed when the seats changed");
-    count_copy(slot, copy, now);
-  }
 }
 
 void Sequencer::decide() {
@@ -298,20 +256,231 @@ void Sequencer::decide() {
 void Sequencer::announce(const Decider::Batch& batch) {
   unannounced_.push_back({batch.id.index, batch.time});
   if (keeps_schedule() && batch.time > batch.anchor) ++counters_.late_medians;
-  if (tracer_.enabled()) tracer_.trace(describe_decision(batch));
+  if (tracer_.enabled()) tracer_.trace(batch.describe());
 }
 
-void Sequencer::cut_log(RealTime now) {
-  Index first_needed = tracker_.reached(tracker_.quorum(), &Peer::stored);
-  if (first_needed <= log_.first()) return;
-  // Spare a living laggard a snapshot, as long as that is cheap.
-  if (log_.weight() < kMaxTailBytes / 2) {
-    for (const Slot slot : tracker_.slots()) {
-      const Peer& peer = tracker_[slot];
-      if (now - peer.heard_at < kMaxGap) first_needed = std::min(first_needed, peer.synced);
+// What the followers report.
+
+void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
+  Replicator& follower = tracker_[slot];
+  if (!follower.is_following()) return;
+  if (!follower.is_possible(progress)) return convict(slot, now);
+  const Decider::Batch* undecided = decider_.first_undecided();
+  follower.on_progress(progress, undecided ? undecided->anchor : log_[log_.last()].anchor, now);
+  if (!follower.is_admitted()) return;
+
+  advance_commit_index();
+  tracker_.measure_pace(now);
+  backpressure_.observe(commit_index_, now);
+  hear_demand(progress);
+  log_.drop_before(tracker_.first_needed(now));
+
+  if (!hear_proposals(slot, progress, now)) return convict(slot, now);
+  for (Output& copy : progress.outputs) count_copy(slot, copy, now);
+  hear_hashes(slot, progress, now);
+}
+
+void Sequencer::advance_commit_index() {
+  const Index before = commit_index_;
+  commit_index_ = std::max(before, tracker_.reached(tracker_.quorum(), &Replicator::synced));
+  if (!tracer_.enabled()) return;
+  for (Index index = std::max(before + 1, epoch_start_); index <= commit_index_; ++index) {
+    if (log_.contains(index) && log_[index].is_batch()) {
+      tracer_.trace(trace::Saved{log_[index].id()});
     }
   }
-  log_.drop_before(std::min(first_needed, log_.last()));
+}
+
+void Sequencer::hear_demand(const Progress& progress) {
+  if (progress.demand.has_run) checkpointer_.note_run(progress.executed);
+  forecast_.hear(progress.executed, progress.demand.next_activity);
+  const Lifecycle said = progress.demand.lifecycle;
+  const auto says_so = [&](const GuestDemand& demand) { return demand.lifecycle == said; };
+  if (said > lifecycle_ && tracker_.seats_agree(says_so)) lifecycle_ = said;
+}
+
+bool Sequencer::hear_proposals(Slot slot, const Progress& progress, RealTime now) {
+  for (const Proposal& proposal : progress.proposals) {
+    const bool honest = tracker_.is_seat(slot) &&
+                        proposal.time <= clock_.virtual_time(now) + kMaxProposalLead &&
+                        decider_.hear(slot, proposal);
+    if (!honest) {
+      TERCET_PROBE("sequencer: impossible proposal");
+      return false;
+    }
+  }
+  if (progress.offer && tracker_.is_seat(slot)) decider_.hear_offer(slot, *progress.offer);
+  return true;
+}
+
+void Sequencer::count_copy(Slot slot, Output& copy, RealTime now) {
+  if (!effects_.awaits(copy.kind, copy.id)) return;
+  if (tracer_.enabled()) {
+    tracer_.trace(trace::CopyArrived{tracker_[slot].member().host, describe(copy)});
+  }
+  const OutputVote::Tally tally = vote_.cast(slot, copy, tracker_.quorum());
+  if (tally.disputed) checkpointer_.hurry();
+  if (!tally.passed) return;
+
+  if (keeps_schedule() && clock_.virtual_time(now) >= output_tick(timing_, copy.at) + kMissedBy) {
+    ++counters_.missed_ticks;
+  }
+  effects_.on_voted(std::move(copy));
+  for (const Slot other : tracker_.slots()) {
+    if (!tally.outvoted[other] || !tracker_[other].is_admitted()) continue;
+    TERCET_PROBE("sequencer: an output was outvoted");
+    rewind(other, now);
+  }
+}
+
+void Sequencer::hear_hashes(Slot slot, const Progress& progress, RealTime now) {
+  for (const Checkpoint& hash : progress.hashes) {
+    if (checkpointer_.hear(slot, hash, tracker_.quorum())) continue;
+    TERCET_PROBE("sequencer: no two hashes agree");
+    for (const Slot each : tracker_.slots()) {
+      if (tracker_[each].is_admitted()) rewind(each, now);
+    }
+    return;
+  }
+}
+
+void Sequencer::on_lost(Slot slot, Lost::Cause cause, RealTime now) {
+  Replicator& follower = tracker_[slot];
+  switch (cause) {
+    case Lost::Cause::kDeposed:
+      TERCET_PROBE("sequencer: deposed");
+      deposed_ = true;
+      return;
+    case Lost::Cause::kDiverged:
+      return convict(slot, now);
+    case Lost::Cause::kSnapshotLost:
+      return dismiss(slot, now);
+    case Lost::Cause::kRebuilt:
+      follower.catch_up().on_snapshot_installed();
+      return follower.fence(now);
+    default:
+      // A leaver may hear of the swap before its gateway does. It then counts as a slow seat,
+      // which holds up nobody, and if there was no swap it falls past the bound.
+      if (tracker_.is_leaving(slot) && follower.is_admitted() && tracker_.swap_is_safe()) return;
+      return dismiss(slot, now);
+  }
+}
+
+// How a follower comes to count, and ceases to.
+
+void Sequencer::supervise(Slot slot, RealTime now) {
+  Replicator& follower = tracker_[slot];
+  switch (tracker_.supervise(slot, now)) {
+    case Replicator::Due::kNothing:
+      return;
+    case Replicator::Due::kCompareLogs:
+      if (recovery_ || follower.start_following(clock_.offset(), now)) return;
+      if (tracker_.is_seat(slot)) follower.mark_rebuilding();
+      return follower.order_rebuild(tracker_.rebuild_order(slot, now), now);
+    case Replicator::Due::kAdmit:
+      return admit(slot, now);
+    case Replicator::Due::kDismiss:
+      return dismiss(slot, now);
+    case Replicator::Due::kMarkDown:
+      return mark_down(slot, now);
+  }
+}
+
+void Sequencer::admit(Slot slot, RealTime now) {
+  Replicator& follower = tracker_[slot];
+  const Decider::Batch* undecided = decider_.first_undecided();
+  decider_.open(slot, follower.member().host);
+  counters_.rebuilds +=
+      follower.admit({.proposes = tracker_.is_seat(slot),
+                      .first_undecided = undecided ? undecided->id.index : log_.last() + 1,
+                      .last_decision = decider_.last_decision().time},
+                     now);
+  if (tracker_.is_seat(slot)) tracer_.trace(trace::Voting{follower.member().host, true});
+}
+
+void Sequencer::dismiss(Slot slot, RealTime now) {
+  Replicator& follower = tracker_[slot];
+  if (follower.is_admitted() && tracker_.is_seat(slot)) {
+    tracer_.trace(trace::Voting{follower.member().host, false});
+  }
+  decider_.close(slot);
+  if (recovery_) recovery_->on_session_closed(slot);
+  follower.close_session(now);
+}
+
+void Sequencer::mark_down(Slot slot, RealTime now) {
+  dismiss(slot, now);
+  tracker_[slot].mark_down();
+}
+
+void Sequencer::convict(Slot slot, RealTime now) {
+  Replicator& follower = tracker_[slot];
+  ++counters_.divergences;
+  counters_.last_diverged = follower.member().host;
+  tracer_.trace(trace::Diverged{follower.member().host});
+  follower.mark_rebuilding();
+  forget_votes(slot);
+  dismiss(slot, now);
+}
+
+void Sequencer::rewind(Slot slot, RealTime now) {
+  tracker_[slot].send(Rewind{});
+  convict(slot, now);
+}
+
+void Sequencer::forget_votes(Slot slot) {
+  vote_.withdraw(slot);
+  checkpointer_.withdraw(slot);
+}
+
+// What it says of its guest.
+
+GuestState Sequencer::state() const {
+  if (deposed_) return GuestState::kDeposed;
+  if (recovery_) return GuestState::kRecovering;
+  if (assignment_.fresh) {
+    return tracker_.all_seats_vote() ? GuestState::kStarted : GuestState::kRecovering;
+  }
+  return tracker_.all_seats_vote() ? GuestState::kServing : GuestState::kPaused;
+}
+
+uint64_t Sequencer::report_signature(RealTime now) const {
+  uint64_t signature = assignment_.version << 4 | static_cast<uint64_t>(state()) << 1;
+  signature |= tracker_.swap_is_safe();
+  signature = signature << 2 | static_cast<uint64_t>(lifecycle_);
+  for (const Slot slot : tracker_.slots()) {
+    signature = signature << 3 | static_cast<uint64_t>(tracker_.state(slot, now));
+  }
+  return signature;
+}
+
+GuestReport Sequencer::report(RealTime now) const {
+  GuestReport report{.guest = guest_,
+                     .version = assignment_.version,
+                     .state = state(),
+                     .lifecycle = lifecycle_,
+                     .reason = Bytes(why_not_serving(state(), assignment_.fresh, can_seal())),
+                     .wants_swap = !deposed_ && tracker_.swap_is_safe(),
+                     .counters = counters_};
+  for (const Slot slot : tracker_.slots()) {
+    report.replicas.push_back(
+        {tracker_[slot].member().host, tracker_.state(slot, now), tracker_.lag(slot, now)});
+  }
+  return report;
+}
+
+std::vector<trace::Decided> Sequencer::recent_decisions() const {
+  std::vector<trace::Decided> decisions;
+  for (const Decider::Batch& batch : decider_.history()) {
+    // One that was decided ahead may yet be lost with this gateway.
+    if (batch.id.index <= commit_index_) decisions.push_back(batch.describe());
+  }
+  return decisions;
+}
+
+void Sequencer::set_trace_sink(trace::Sink* sink) {
+  tracer_.set_trace_sink(sink);
+  tracker_.trace_seats(timing_, tracer_);
 }
 
 }  // namespace tercet::protocol

@@ -4,7 +4,7 @@
 
 #include "protocol/follower/apply_cursor.h"
 #include "protocol/follower/log_record.h"
-#include "protocol/sequencer/recovery.h"
+#include "protocol/sequencer/log_comparison.h"
 #include "times.h"
 
 namespace tercet::protocol {

@@ -1,0 +1,43 @@
+# Regrouping the tree, and splitting the sequencer and the follower
+
+An engineer who was new to the code stumbled on three things. `src` had 27 sibling folders. The words were
+private ones, such as desk, vault and appetite. And the two classes at the heart of the protocol had been cut into files
+rather than into parts: `Sequencer` was 50 methods in four files, and `Seat` was 33 fields in three. No piece of either
+could be tested alone.
+
+## How we knew that nothing changed
+
+The simulator prints a fingerprint of every event of every run, with its instant. A refactoring that
+keeps the fingerprint has kept the order of every message, write and timer. So each step was held to that, which is much
+stricter than the tests.
+
+| step | seeds | fingerprint before and after |
+| --- | --- | --- |
+| Ten folders, and the new words | 600 | `66ad5a7cd86b90e6` |
+| The follower's parts | 600 | `66ad5a7cd86b90e6` |
+| Both classes' parts, on the code with this round's bug fixes | 3,000 | `bc6cb34e71727acb` |
+
+The move and the renaming were scripts, so that work in progress could be put through them too. Their
+regular expressions renamed a CMake function, a test's own `Seat`, and the "standing queue" of a comment. The compiler found the first two.
+
+## The parts
+
+| of | part | its job |
+| --- | --- | --- |
+| `Sequencer` | `Recovery` | Waits for enough fenced seats, and fetches the most advanced log. It exists only until the epoch begins. |
+| | `Replicator` | One follower's way from fence to admission, and feeding it. It was a struct of 20 public fields. |
+| | `ProgressTracker` | The followers together: quorums, swaps and lag. |
+| | `Backpressure`, `ActivityForecast`, `EpochClock` | When to refuse, when the guest needs time, and its clock. |
+| `Follower` | `DurableLog` | Entries, snapshot, and what is synced. |
+| | `Proposer` | Proposals and offers. |
+| | `CheckpointVerifier` | Its replica's hashes against the agreed ones. |
+| | `ReportTimer` | When to report. |
+
+## What was weighed
+
+- **One replicator for all followers**, which is the old `sequencer_peers.cpp` with a class around it. It would have needed callbacks into
+  the decider, the vote and the recovery. With one for each follower, `supervise()` returns what is due and the sequencer acts, so no part calls back.
+- **Taking the sealing out too.** An entry draws on the decider, the checkpointer, the timekeeper and the forecast. A sealer would have held
+  references to all four, and been the sequencer under another name. So `sequencer.cpp` is still about 450 lines, of which most join parts.
+- **`ApplyBatch`** for what a replica is given to run. A batch is already an entry that holds inputs, so it became `ApplyPlan`.
+- **Three libraries for the protocol**, not one. The gateway's side and the host's side now cannot include each other.

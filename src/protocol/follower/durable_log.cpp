@@ -1,0 +1,97 @@
+#include "protocol/follower/durable_log.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tercet::protocol {
+namespace {
+
+constexpr size_t kMaxFetchedWeight = 4 << 20;
+
+}  // namespace
+
+DurableLog::DurableLog(FollowerLog found, LogWriter& writer)
+    : writer_(writer), entries_(std::move(found)), synced_(entries_.last()) {}
+
+LogStatus DurableLog::status() const {
+  LogStatus status{
+      .stored = snapshot_, .last = entries_.last(), .intact = intact_, .whole = entries_.whole};
+  for (Index index = entries_.first(); index <= entries_.last(); ++index) {
+    if (status.blank() || status.runs.back().epoch != entries_[index].epoch) {
+      status.runs.push_back(entries_[index].id());
+    }
+  }
+  return status;
+}
+
+Fetched DurableLog::read_from(Index first) const {
+  Fetched fetched;
+  size_t weight = 0;
+  for (Index index = std::max(first, entries_.first());
+       index <= entries_.last() && weight < kMaxFetchedWeight; ++index) {
+    weight += entries_[index].weight();
+    fetched.entries.push_back(entries_[index]);
+  }
+  return fetched;
+}
+
+bool DurableLog::can_follow(Index keep) const {
+  return snapshot_ && keep + 1 >= entries_.first() && keep <= entries_.last();
+}
+
+void DurableLog::follow(Index keep, Index end) {
+  entries_.drop_after(keep);
+  synced_ = std::min(synced_, keep);
+  whole_at_ = end;
+  if (keep == end && !std::exchange(entries_.whole, true)) writer_.write(Wholeness{true});
+}
+
+void DurableLog::append(Entry entry, RealTime arrived) {
+  LogRecord record(std::move(entry));
+  const Ticket ticket = writer_.write(record);
+  entries_.append(std::get<Entry>(std::move(record)), {.ticket = ticket, .arrived = arrived});
+  entries_.whole = entries_.whole || entries_.last() >= whole_at_;
+  if (!entries_.whole) writer_.write(Wholeness{false});
+}
+
+Ticket DurableLog::write_proposal(const Proposal& proposal) {
+  entries_.note(proposal.batch).proposal = proposal.time;
+  return writer_.write(proposal);
+}
+
+void DurableLog::on_synced(Ticket ticket) {
+  synced_ticket_ = ticket;
+  while (synced_ < entries_.last() && is_synced(entries_.note(synced_ + 1).ticket)) ++synced_;
+}
+
+void DurableLog::start_from(const Checkpoint& snapshot) {
+  snapshot_ = snapshot;
+  if (snapshot.is_genesis() ? entries_.first() == 1 : entries_.contains(snapshot)) {
+    entries_.drop_before(snapshot.index);
+    synced_ = std::max(synced_, snapshot.index - 1);
+    return;
+  }
+  // A later snapshot stands for the entries that it replaces. An earlier one does not.
+  entries_.whole = entries_.whole && snapshot.index >= entries_.first();
+  entries_.restart_at(snapshot.index);
+  synced_ = entries_.last();
+  intact_ = false;
+  rewrite();
+}
+
+void DurableLog::give_up() {
+  intact_ = false;
+  snapshot_.reset();
+}
+
+std::optional<Ticket> DurableLog::oldest_ticket() const {
+  if (entries_.empty()) return entries_.whole ? std::optional(rewritten_) : std::nullopt;
+  return std::max(rewritten_, entries_.note(entries_.first()).ticket);
+}
+
+void DurableLog::rewrite() {
+  rewritten_ =
+      write_whole(entries_, [&](const LogRecord& record) { return writer_.write(record); });
+}
+
+}  // namespace tercet::protocol

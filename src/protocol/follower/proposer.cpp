@@ -1,0 +1,95 @@
+#include "protocol/follower/proposer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/base/probe.h"
+#include "protocol/core/limits.h"
+#include "protocol/core/median.h"
+
+namespace tercet::protocol {
+
+void Proposer::start(Index first_undecided, VirtualTime last_decision, const Position& position) {
+  active_ = true;
+  first_batch_ = first_undecided;
+  floor_ = last_decision;
+  const FollowerLog& entries = log_.entries();
+  for (Index index = std::max(first_batch_, entries.first()); index <= entries.last(); ++index) {
+    propose_for(index, position);
+  }
+}
+
+void Proposer::stop() {
+  active_ = false;
+  unsent_.clear();
+  polled_ = {};
+  offer_.reset();
+}
+
+void Proposer::on_appended(const Position& position) {
+  const Index index = log_.entries().last();
+  if (active_ && index >= first_batch_) propose_for(index, position);
+}
+
+void Proposer::on_poll(VirtualTime anchor) {
+  polled_ = anchor;
+  repeats_offer_ = true;
+}
+
+// The log can be cut at a checkpoint that the replica has passed in the middle of a plan.
+std::optional<Index> Proposer::first_unfinished(const Position& position) const {
+  const Index index = std::max(position.executed + 1, log_.entries().first());
+  return log_.entries().contains(index) ? std::optional(index) : std::nullopt;
+}
+
+void Proposer::propose_for(Index batch, const Position& position) {
+  const FollowerLog& entries = log_.entries();
+  const Entry& entry = entries[batch];
+  if (!entry.is_batch() || (entry.decides_itself() && offer_ >= entry.anchor)) return;
+
+  // A proposal that is on disk stands, so that a batch gets the median that it would have had
+  // under the gateway that sealed it. Only one made by a broken clock does not.
+  std::optional<VirtualTime> time = entries.note(batch).proposal;
+  if (time && *time <= position.clock + kMaxProposalLead) {
+    TERCET_PROBE("follower: repeated a proposal");
+  } else {
+    const std::optional<Index> unfinished = first_unfinished(position);
+    const Duration run_lag = unfinished ? position.now - entries.note(*unfinished).arrived : 0ns;
+    time = propose(timing_, entry.anchor, position.clock, run_lag);
+  }
+  floor_ = std::max(floor_, *time);
+  const Proposal proposal{batch, floor_};
+  unsent_.push_back({proposal, log_.write_proposal(proposal)});
+}
+
+bool Proposer::has_synced_proposals() const {
+  return !unsent_.empty() && log_.is_synced(unsent_.front().ticket);
+}
+
+std::vector<Proposal> Proposer::take_synced_proposals() {
+  std::vector<Proposal> proposals;
+  for (; has_synced_proposals(); unsent_.pop_front()) {
+    const Proposal& proposal = unsent_.front().proposal;
+    if (!log_.entries().contains(proposal.batch)) continue;
+    proposals.push_back(proposal);
+    tracer_.trace(trace::Proposed{log_.entries()[proposal.batch].id(), proposal.time});
+  }
+  return proposals;
+}
+
+// A replica that has run all that was sealed before some tick is, until `grace` after that tick, at
+// most `grace` behind, whatever happens to its host. So it can propose for what is sealed by then.
+std::optional<VirtualTime> Proposer::renew_offer(const Position& position) {
+  const FollowerLog& entries = log_.entries();
+  if (!active_ || !takes_offers(timing_) || entries.empty()) return std::nullopt;
+  const VirtualTime next = std::max(polled_, entries[entries.last()].anchor) + timing_.tick;
+  const std::optional<Index> unfinished = first_unfinished(position);
+  const VirtualTime reached = unfinished ? entries[*unfinished].anchor : next;
+  const VirtualTime until = reached + timing_.grace;
+  const bool is_news = std::exchange(repeats_offer_, false) || offer_ < until;
+  if (!is_news || floor_ > next || until < position.clock) return std::nullopt;
+  tracer_.trace(trace::Offered{reached, until});
+  return offer_ = until;
+}
+
+}  // namespace tercet::protocol

@@ -1,0 +1,37 @@
+// What a sequencer may conclude from what its followers say of their logs.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "protocol/core/entry_log.h"
+#include "protocol/core/messages.h"
+
+namespace tercet::protocol {
+
+// Whether the most advanced of these logs is sure to hold every entry that was ever saved, given
+// that at most one of `seats` has an old or an empty disk.
+bool covers_all_saved(std::span<const LogStatus> statuses, size_t seats);
+
+// Orders logs by the epoch of their last entry, then by length. A gateway's first entry follows the
+// whole log that it adopted, so a log shows an epoch only once it has all of that.
+bool less_advanced(const LogStatus& left, const LogStatus& right);
+
+std::optional<Epoch> epoch_at(const LogStatus& status, Index index);
+
+// How much of a seat's log is right. Empty if the seat cannot go on without a snapshot.
+template <class Note>
+std::optional<Index> common_prefix(const LogStatus& status, const EntryLog<Note>& log) {
+  if (!status.stored) return std::nullopt;
+  const Checkpoint& stored = *status.stored;
+  const bool stored_in_reach = stored.index >= log.first();
+  if (stored_in_reach && !stored.is_genesis() && !log.contains(stored)) return std::nullopt;
+
+  const Index lowest = std::max(log.first(), stored.index);
+  for (Index index = std::min(log.last(), status.last); index >= lowest; --index) {
+    if (epoch_at(status, index) == log[index].epoch) return index;
+  }
+  return stored_in_reach ? std::optional(stored.index - 1) : std::nullopt;
+}
+
+}  // namespace tercet::protocol

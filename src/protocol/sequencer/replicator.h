@@ -1,0 +1,133 @@
+// Replicates a sequencer's log to one follower, and knows how far that follower has come.
+//
+// A first start, a restart, a broken link, a new gateway and a learner all take the same way:
+//
+//   Waiting -> Fencing -> Fenced -> Following -> Admitted
+//      ^                    |
+//      +--- needs a snapshot, or from any stage: its session is closed
+#pragma once
+
+#include <optional>
+
+#include "protocol/core/messages.h"
+#include "protocol/sequencer/catch_up_monitor.h"
+#include "protocol/sequencer/sequencer_log.h"
+
+namespace tercet::protocol {
+
+// The gateway's links to hosts.
+class Transport {
+ public:
+  virtual void send(const Member& to, Session session, const ToFollower& message) = 0;
+  // See Append.
+  virtual InputId first_awaited() const = 0;
+
+ protected:
+  ~Transport() = default;
+};
+
+class Replicator {
+ public:
+  enum class Stage {
+    kWaiting,    // To be fenced again.
+    kFencing,    // For the status of its log.
+    kFenced,     // For the sequencer to have a log to compare that with.
+    kFollowing,  // It is sent entries, but does not count.
+    kAdmitted,   // It has caught up. If it has a seat, it votes.
+  };
+
+  // What the replicators of one sequencer share.
+  struct Shared {
+    const SequencerLog& log;
+    Transport& transport;
+    Session last_session;  // A host may leave and come back, and its sessions must still rise.
+  };
+
+  // What the sequencer must do next, since it concerns more than this follower.
+  enum class Due { kNothing, kCompareLogs, kAdmit, kDismiss, kMarkDown };
+
+  Replicator(Member member, Shared& shared) : member_(std::move(member)), shared_(shared) {}
+
+  const Member& member() const { return member_; }
+  // False if the member is the same as before.
+  bool readdress(const Member& member) { return std::exchange(member_, member) != member; }
+  // The assignment's version that named it as a learner. Zero if this gateway never knew it as one.
+  uint64_t named_in() const { return named_in_; }
+  void set_named_in(uint64_t version) { named_in_ = version; }
+
+  // What the follower says. Nothing counts unless hears() has accepted its session.
+  bool hears(Session session, RealTime now);
+  void on_status(LogStatus status, RealTime now);
+  void on_work(const Work& work, bool needed, RealTime now);
+  // Whether the follower speaks only of entries that it was sent.
+  bool is_possible(const Progress& progress) const;
+  // `horizon` is how far the whole log lets a replica run.
+  void on_progress(const Progress& progress, VirtualTime horizon, RealTime now);
+
+  // Retries and feeds. `lag` is how far it is behind the second-fastest replica, and it may be
+  // admitted once that is at most `allowed_lag`.
+  Due supervise(Duration lag, Duration allowed_lag, RealTime now);
+  RealTime next_wake(bool has_seat, RealTime now) const;
+
+  void send(const ToFollower& message);
+  void fence(RealTime now);
+  // Has it follow from where its log agrees with the sequencer's. False if it needs a snapshot.
+  [[nodiscard]] bool start_following(Duration clock_offset, RealTime now);
+  // The order is repeated, with whoever can supply by then, until the follower has a snapshot.
+  void order_rebuild(const Rebuild& order, RealTime now);
+  void feed(RealTime now);
+  void poll(VirtualTime anchor);
+  // True if this ends a rebuild.
+  bool admit(const Admit& admit, RealTime now);
+  // It will be fenced again, after a wait that grows with each session that came to nothing.
+  void close_session(RealTime now);
+  void mark_down();
+  void mark_rebuilding() { rebuilding_ = true; }
+
+  bool is_fenced() const { return stage_ == Stage::kFenced; }
+  bool is_following() const { return stage_ >= Stage::kFollowing; }
+  bool is_admitted() const { return stage_ == Stage::kAdmitted; }
+  ReplicaState state(bool lags, bool is_learner, RealTime now) const;
+
+  RealTime stage_since() const { return since_; }
+  RealTime heard_at() const { return heard_at_; }
+  const LogStatus& status() const { return status_; }
+  Index synced() const { return synced_; }
+  Index executed() const { return executed_; }
+  Index stored() const { return stored_; }
+  const GuestDemand& demand() const { return demand_; }
+  CatchUpMonitor& catch_up() { return catch_up_; }
+
+ private:
+  void enter(Stage stage, RealTime now);
+  bool can_feed() const;
+  bool needs_dropped_entries() const { return sent_ + 1 < shared_.log.first(); }
+  CatchUpMonitor::Replay measure_replay(const Progress& progress, VirtualTime horizon) const;
+
+  Member member_;
+  Shared& shared_;
+  uint64_t named_in_ = 0;
+
+  Stage stage_ = Stage::kWaiting;
+  uint64_t session_ = 0;
+  RealTime since_;
+  RealTime retry_at_;
+  RealTime heard_at_;
+  RealTime fed_at_;
+
+  CatchUpMonitor catch_up_;  // Until it is admitted.
+  unsigned failures_ = 0;    // Sessions in a row that came to nothing.
+  bool down_ = false;        // From a failure until it is admitted again.
+  bool at_work_ = false;     // Its host has reported work on it since that failure.
+  bool rebuilding_ = false;
+
+  LogStatus status_;
+  Index target_ = 0;  // It has caught up when it has executed this.
+  Index sent_ = 0;
+  Index synced_ = 0;
+  Index executed_ = 0;
+  Index stored_ = 0;
+  GuestDemand demand_;
+};
+
+}  // namespace tercet::protocol
