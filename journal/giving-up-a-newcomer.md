@@ -44,3 +44,5 @@ and no other gateway complains of those, it waits 1 s instead of 50 ms. That lea
 machine, or two, is left as quickly as before.
 
 This does not help when the stalled machine is the host's. That looks the same as a noisy neighbour, and should. We do not know how the 711 divide between the two.
+
+The limits on this page were later [replaced by one judge](slow-or-stalled.md), which also counts processor time.
