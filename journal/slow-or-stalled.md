@@ -26,7 +26,7 @@ of one, so the time that a replica may hold in hand grows with the work that wou
 | --- | --- | --- |
 | `slow-request` | 98 | 0 |
 | `slow-chaos` | 12 | 0 |
-| `newcomer-starves` | 0 | 0 |
+| `learner-starves` | 0 | 0 |
 
 On real processes the slow request now needs one newcomer, and the guest served again after 11 s.
 
@@ -37,7 +37,8 @@ only stalled, and a stalled seat cannot be vacated. Now a seat that has failed i
 
 A request of about 13 s cost six newcomers before, whether no node failed, the gateway did, or all restarted. With the new judge the last two cost none, and the first
 cost one: a healthy seat finished 150 ms after the others, which is about 1% of the work, and was called slow. The allowed lag is now also a quarter of what
-the work took the second-fastest replica. The bound of 2 s is unchanged, so a seat that is 10% slower at a request of 25 s is still down for a moment.
+the work took the second-fastest replica. On a machine with far more work than cores, a seat was still replaced in two runs of five.
+The bound of 2 s is unchanged, so a seat that is 10% slower at a request of 25 s is still down for a moment.
 
 ## Where a Go module's second goes
 
@@ -63,5 +64,8 @@ So the load is no faster. Most of it is building, walking and freeing wabt's tre
 | 20 deployments | 1.7 to 4.5 s, 4 seats moved | 2.2 to 3.3 s, none |
 | 20 deployments on two cores | 2.0 to 5.8 s, 19 seats moved | 2.5 to 4.3 s, none |
 | 8 killed hosts | pauses of 1.1 to 1.7 s | 1.2 to 1.6 s |
+
+With the first newcomer on a host at 5%, the Go guest paused for 4.2 s before and 4.4 s after. Our guess is that such a host still fetches at about the 4 MB a second
+that earns it time, and is found out only when the load begins.
 
 The later version also admits modules in a child process, and waits for the guest's start-up before it answers.
