@@ -38,7 +38,9 @@ node that sees etcd contradict itself runs its own command line again. That leav
 
 At first only the mirror looked for a contradiction. 4 of the simulator's first 300 seeds then ended with running hosts that the controller called silent for good.
 The restored etcd held the record of each one's *earlier* process, and a node never takes its record back from what it thinks is a successor.
-Records now say when their process started.
+Records now say when their process started. That rule then misfired in 1 seed of 20,000 with no restore at all: a dead controller's bid to lead writes
+its record too, and can land late. A controller now just takes its record back. And in 1 seed of 1,500 the restored etcd stood at the very revision of a key
+that it lacked, so the mirror neither dropped the key nor objected.
 
 ## What remains
 

@@ -116,6 +116,17 @@ class OldEtcd(ClusterTest):
         self.restore_etcd("before-old")
         self.pay("older")
 
+    def test_an_operator_can_make_such_a_guest_go_on_from_its_former_seats(self):
+        guest = self.cluster.guest("older")["id"]
+        self.cluster.run("drain", "h1")
+        self.pay("older")
+        self.restore_etcd("old")
+        wait_until("it says why", lambda: "etcd is older" in self.cluster.guest("older")["reason"])
+        self.assertRefused(self.cluster.run("discard", guest, "--force", check=False), "newest")
+        self.cluster.run("recover", "older", "--force")
+        self.cluster.await_whole()
+        self.assertEqual(self.cluster.insist("older", "GET", "/total").status, 200)
+
     def test_the_word_to_delete_waits_for_a_host_that_is_away(self):
         guest = self.cluster.guest("older")["id"]
         wait_until("it has snapshots", lambda: len(self.snapshots(guest)) == 3)
