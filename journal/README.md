@@ -41,6 +41,7 @@ before any code.
 - [Neighbours on one gateway](neighbours-on-one-gateway.md): together or apart, both measured.
 - [Sharing guests among gateways](sharing-guests-among-gateways.md): the first to come back got them all; moves that no host can cause.
 - [Gathering a gateway's guests](gathering-a-gateways-guests.md): a third fewer messages, little gain, and an easier aim for an attacker. Not kept.
+- [Taking the controller apart](taking-the-controller-apart.md): one judge of health, pure policies, one table of timings, and the same simulated runs to the bit.
 - [One key for leadership](one-key-for-leadership.md): the leader's heartbeat, fence and check in one.
 - [Losing the worst machine](losing-the-worst-machine.md): one fault that took both leaders cost up to 8 s, in five waits one after another.
 - [An empty etcd](an-empty-etcd-must-not-empty-the-disks.md): it must not empty the disks.

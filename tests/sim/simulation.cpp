@@ -86,11 +86,13 @@ void Simulation::await(const char* what, Duration patience,
   }
 }
 
-void Simulation::deploy(const std::string& name) {
+void Simulation::deploy(const std::string& name, const std::string& tenant,
+                        const std::vector<HostId>& on) {
   Machine* leader = fleet.leader();
   if (!leader) return;
-  controller::Deployment deployment{spec_, tally_module()};
+  controller::Deployment deployment{spec_, tally_module(), on};
   deployment.spec.name = name;
+  deployment.spec.tenant = tenant;
   leader->node->process.loop.defer([this, leader, deployment] {
     leader->controller()->controller().deploy(deployment, [this](const auto& outcome) {
       if (!outcome) narration.say("a deployment is refused: {}", outcome.error().message);

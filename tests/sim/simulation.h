@@ -30,7 +30,8 @@ class Simulation {
   void await(const char* what, Duration patience, const std::function<bool()>& condition);
 
   // Asks the leader, if there is one, and does not wait.
-  void deploy(const std::string& name);
+  void deploy(const std::string& name, const std::string& tenant = {},
+              const std::vector<HostId>& on = {});
   // A few requests a second to each guest, in clumps.
   void send_traffic(Duration span);
 

@@ -1,5 +1,6 @@
 #include "sim/slow_guests.h"
 
+#include <algorithm>
 #include <set>
 
 #include "sim/scenes.h"
@@ -92,6 +93,54 @@ uint64_t learner_starves(uint64_t seed, bool tracing) {
   nemesis.slow_cpu(run.fleet.named(learner()->member.host.value), kForGood);
   run.pass(5s);
   return conclude(run, nemesis, 2s);
+}
+
+uint64_t slow_tenant(uint64_t seed, bool tracing) {
+  constexpr uint32_t kSlices = 16;
+  constexpr size_t kGuests = 5;
+  Simulation::Setup setup = draw_setup(seed);
+  setup.guests = 0;
+  setup.fleet.hosts = setup.fleet.labels = 3 * kGuests;
+  make_guests_slow(setup, /*to_load=*/1ms, /*per_slice=*/Duration(1s) / kSlices);
+  Simulation run(seed, tracing, setup);
+  const auto host = [](size_t number) { return HostId{fmt::format("h{}", number)}; };
+  for (size_t n = 0; n < kGuests; ++n) {
+    run.deploy(fmt::format("tally{}", n), n == 0 ? "bystander" : "slow",
+               {host(3 * n + 1), host(3 * n + 2), host(3 * n + 3)});
+    run.await("a guest to start", 5s, [&] {
+      return run.census.guests().size() > n && run.healthy(run.census.guests().rbegin()->first);
+    });
+  }
+  Nemesis nemesis(run);
+  run.pass(1s);
+
+  // Only long computations feel a smaller share of a core, so these hosts are good for others.
+  const GuestId bystander = run.census.guests().begin()->first;
+  for (const auto& [guest, record] : run.census.guests()) {
+    if (guest == bystander) continue;
+    seats_of(run, guest).front()->node->process.loop.pace.cpu_percent = 25;
+    send_slow_request(run, guest, kSlices);
+  }
+  const auto has_a_slow_seat = [&](const auto& entry) {
+    const std::vector<ReplicaReport> replicas = run.report_of(entry.first).value().replicas;
+    return std::ranges::count(replicas, ReplicaState::kSlow, &ReplicaReport::state) != 0;
+  };
+  run.await("the slow guests to accuse their hosts", 3s, [&] {
+    return std::ranges::count_if(run.census.guests(), has_a_slow_seat) == kGuests - 1;
+  });
+  run.pass(run.random.between(0ms, 500ms));
+
+  Machine& paused = *seats_of(run, bystander).front();
+  run.narration.say("FAULT: {} is paused", paused.name);
+  nemesis.pause(paused, 3s);
+  run.clients.send_burst(bystander, 100, 1s);
+  run.await("the paused host to be left as slow", 400ms, [&] {
+    const Assignment& assignment = assignment_of(run);
+    return assignment.learner ||
+           std::ranges::count(assignment.seats, HostId{paused.name}, &Member::host) == 0;
+  });
+  run.pass(5s);
+  return conclude(run, nemesis);
 }
 
 }  // namespace tercet::sim

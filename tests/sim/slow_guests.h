@@ -17,5 +17,7 @@ const Errand& send_slow_request(Simulation& run, GuestId guest, uint32_t slices)
 uint64_t slow_request(uint64_t seed, bool tracing);
 // A host is lost, and the first learner's host has a twentieth of its processor.
 uint64_t learner_starves(uint64_t seed, bool tracing);
+// One tenant's guests each leave a replica behind, and then another tenant's host is paused.
+uint64_t slow_tenant(uint64_t seed, bool tracing);
 
 }  // namespace tercet::sim

@@ -298,6 +298,7 @@ constexpr std::array kStories = {
     Story{"control-lost", 10, control_lost},
     Story{"flipped-bit", 40, flipped_bit},
     Story{"two-disks-lost", 80, two_disks_lost},
+    Story{"slow-tenant", 10, slow_tenant},
     Story{"noisy-neighbour", 100, noisy_neighbour},
     Story{"noisy-neighbour-calls", 0, noisy_neighbour_with_calls},
     Story{"calls", 100, calls_across_restarts},

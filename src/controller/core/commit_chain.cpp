@@ -4,6 +4,7 @@
 
 #include "cluster/membership/keys.h"
 #include "common/base/hash.h"
+#include "controller/policy/timings.h"
 
 namespace tercet::controller {
 namespace {
@@ -13,10 +14,6 @@ using namespace cluster;
 // Inside the store's limits, with room for the pulse.
 constexpr size_t kMaxWrites = 127;
 constexpr size_t kMaxBytes = 768 << 10;
-
-constexpr Duration kRetry = 50ms;
-constexpr Duration kStalledAfter = 1s;
-constexpr Duration kStuckAfter = 5s;
 
 size_t size_of(const std::vector<Store::Write>& writes) {
   size_t size = 0;
@@ -58,7 +55,7 @@ void CommitChain::fail_waiters() {
 }
 
 void CommitChain::tick() {
-  if (!in_flight_ && context_.loop.now() - sent_at_ >= kPulsePeriod) send_next();
+  if (!in_flight_ && context_.loop.now() - sent_at_ >= timings::kPulsePeriod) send_next();
   if (stuck()) fail_waiters();
 }
 
@@ -73,11 +70,11 @@ GuestId CommitChain::take_guest_id() {
 }
 
 bool CommitChain::stalled() const {
-  return in_flight_ && context_.loop.now() - sent_at_ > kStalledAfter;
+  return in_flight_ && context_.loop.now() - sent_at_ > timings::kLeaderTimeout;
 }
 
 bool CommitChain::stuck() const {
-  return in_flight_ && context_.loop.now() - sent_at_ > kStuckAfter;
+  return in_flight_ && context_.loop.now() - sent_at_ > timings::kCommitLimit;
 }
 
 void CommitChain::send_next() {
@@ -100,7 +97,7 @@ void CommitChain::send_next() {
 // Repeating a transaction is safe: its condition lets at most one copy through.
 void CommitChain::send() {
   context_.store.commit(*in_flight_, lifetime_.guard([this](const Result<Store::Outcome>& outcome) {
-    if (!outcome) return retry_->set(context_.loop.now() + kRetry);
+    if (!outcome) return retry_->set(context_.loop.now() + timings::kEtcdRetry);
     outcome->committed ? finish(outcome->revision) : inquire();
   }));
 }
@@ -108,7 +105,7 @@ void CommitChain::send() {
 // The pulse has changed: either by an earlier copy whose answer was lost, or by an election.
 void CommitChain::inquire() {
   context_.store.list(keys::kPulse, lifetime_.guard([this](const Result<Store::Listing>& listing) {
-    if (!listing) return retry_->set(context_.loop.now() + kRetry);
+    if (!listing) return retry_->set(context_.loop.now() + timings::kEtcdRetry);
     if (listing->items.empty()) return handler_.on_deposed();
     const Store::Item& item = listing->items.front();
     const auto pulse = context_.read<PulseRecord>(item);

@@ -18,8 +18,6 @@ namespace tercet::controller {
 
 class CommitChain {
  public:
-  static constexpr Duration kPulsePeriod = 250ms;
-
   struct Handler {
     // With every key that the transaction wrote.
     std::function<void(const std::vector<Store::Write>&, Store::Revision)> on_commit;

@@ -2,19 +2,11 @@
 
 #include "cluster/membership/keys.h"
 #include "controller/core/leader.h"
+#include "controller/policy/timings.h"
 
 namespace tercet::controller {
-namespace {
 
 using namespace cluster;
-
-// Nothing that a paused guest waits for hangs on this, except noticing silence.
-constexpr Duration kTick = 25ms;
-constexpr Duration kMirrorLagLimit = 2s;
-// If the nodes are really gone, every controller finds so, and one had better stay.
-constexpr Duration kResignationGap = 20s;
-
-}  // namespace
 
 Result<std::unique_ptr<Controller>> Controller::open(Context context, ControllerRecord self,
                                                      const Advertise& advertise) {
@@ -26,12 +18,12 @@ Result<std::unique_ptr<Controller>> Controller::open(Context context, Controller
 Controller::Controller(Context context, ControllerRecord self)
     : context_(std::move(context)),
       self_(std::move(self)),
-      roster_(context_),
+      detector_(context_),
       mirror_(context_, keys::kState, std::bind_front(&Controller::follow, this)),
       election_(context_, mirror_, self_,
                 [this](PulseRecord pulse, Store::Revision term) {
                   context_.log("elected leader");
-                  leader_ = std::make_unique<Leader>(context_, mirror_, roster_, pulse, term);
+                  leader_ = std::make_unique<Leader>(context_, mirror_, detector_, pulse, term);
                   pulse_seen_at_ = context_.loop.now();
                 }),
       timer_(context_.loop.make_timer([this] { tick(); })) {}
@@ -40,7 +32,7 @@ Controller::~Controller() = default;
 
 Result<> Controller::join(const Advertise& advertise) {
   auto listener =
-      context_.network.listen(self_.address, std::bind_front(&Roster::accept, &roster_));
+      context_.network.listen(self_.address, std::bind_front(&FailureDetector::accept, &detector_));
   TERCET_TRY(listener);
   listener_ = std::move(*listener);
   self_.address = advertise(listener_->address());
@@ -62,23 +54,23 @@ void Controller::follow(const std::vector<Store::Item>& changes) {
     for (const auto& [role, prefix] : keys::kRegisters) {
       if (!item.key.starts_with(prefix)) continue;
       const auto node = context_.read<NodeRecord>(item);
-      roster_.enrol(role, item.key.substr(prefix.size()), node ? node->incarnation : 0);
+      detector_.enrol(role, item.key.substr(prefix.size()), node ? node->incarnation : 0);
     }
   }
 }
 
 void Controller::tick() {
   const RealTime now = context_.loop.now();
-  timer_->set(now + kTick);
-  roster_.tick();
+  timer_->set(now + timings::kTick);
+  detector_.tick();
   if (!leader_) return election_.consider(uplink_->hears_leader());
   leader_->tick();
   if (leader_->is_deposed()) return step_down();
   if (leader_->is_out_of_touch() && now >= next_resignation_) {
-    next_resignation_ = now + kResignationGap;
+    next_resignation_ = now + timings::kResignationGap;
     return step_down();
   }
-  if (now - pulse_seen_at_ > kMirrorLagLimit) {
+  if (now - pulse_seen_at_ > timings::kMaxEtcdLag) {
     pulse_seen_at_ = now;
     mirror_.refresh();
   }
@@ -117,50 +109,50 @@ bool Controller::takes_command(const Done<T>& done) const {
 }
 
 Outcome<Status> Controller::status() const {
-  return check_leads().map([this] { return leader_->status(self_); });
+  return check_leads().map([this] { return leader_->reporter().status(self_); });
 }
 
 Outcome<GuestStatus> Controller::guest_status(const std::string& name) const {
-  return check_leads().and_then([&] { return leader_->guest_status(name); });
+  return check_leads().and_then([&] { return leader_->reporter().guest_status(name); });
 }
 
 void Controller::deploy(Deployment deployment, Done<GuestStatus> done) {
-  if (takes_command(done)) leader_->deploy(std::move(deployment), std::move(done));
+  if (takes_command(done)) leader_->commands().deploy(std::move(deployment), std::move(done));
 }
 
 void Controller::stop(const std::string& name, const std::optional<std::string>& tenant,
                       Done<> done) {
-  if (takes_command(done)) leader_->stop(name, tenant, std::move(done));
+  if (takes_command(done)) leader_->commands().stop(name, tenant, std::move(done));
 }
 
 void Controller::move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done) {
-  if (takes_command(done)) leader_->move(name, gateway, std::move(done));
+  if (takes_command(done)) leader_->commands().move(name, gateway, std::move(done));
 }
 
 void Controller::force_recovery(const std::string& name, Done<> done) {
-  if (takes_command(done)) leader_->force_recovery(name, std::move(done));
+  if (takes_command(done)) leader_->commands().force_recovery(name, std::move(done));
 }
 
 void Controller::drain(const HostId& host, bool draining, Done<> done) {
-  if (takes_command(done)) leader_->drain(host, draining, std::move(done));
+  if (takes_command(done)) leader_->commands().drain(host, draining, std::move(done));
 }
 
 void Controller::forget(const std::string& node, Done<> done) {
-  if (takes_command(done)) leader_->forget(node, std::move(done));
+  if (takes_command(done)) leader_->commands().forget(node, std::move(done));
 }
 
 void Controller::discard(GuestId guest, Done<> done) {
-  if (takes_command(done)) leader_->discard(guest, std::move(done));
+  if (takes_command(done)) leader_->commands().discard(guest, std::move(done));
 }
 
 // A token that has just been issued works here at once, before the mirror shows it.
 void Controller::set_token(const std::string& tenant, const std::string& token_hash, Done<> done) {
   if (!takes_command(done)) return;
-  leader_->set_token(tenant, token_hash,
-                     [this, tenant, token_hash, done](const Outcome<>& outcome) {
-                       if (outcome) note_token(tenant, token_hash);
-                       done(outcome);
-                     });
+  leader_->commands().set_token(tenant, token_hash,
+                                [this, tenant, token_hash, done](const Outcome<>& outcome) {
+                                  if (outcome) note_token(tenant, token_hash);
+                                  done(outcome);
+                                });
 }
 
 void Controller::note_token(const std::string& tenant, const std::string& token_hash) {

@@ -11,8 +11,8 @@
 #include "cluster/membership/mirror.h"
 #include "cluster/membership/uplink.h"
 #include "controller/core/election.h"
+#include "controller/core/failure_detector.h"
 #include "controller/core/requests.h"
-#include "controller/core/roster.h"
 
 namespace tercet::controller {
 
@@ -74,7 +74,7 @@ class Controller {
 
   const cluster::Context context_;
   cluster::ControllerRecord self_;
-  Roster roster_;
+  FailureDetector detector_;
   cluster::Mirror mirror_;
   RealTime pulse_seen_at_;
   std::map<std::string, std::string> tenants_;  // By the hash of their token.

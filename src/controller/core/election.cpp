@@ -1,26 +1,17 @@
 #include "controller/core/election.h"
 
 #include "cluster/membership/keys.h"
-#include "controller/core/commit_chain.h"
+#include "controller/policy/timings.h"
 
 namespace tercet::controller {
-namespace {
 
 using namespace cluster;
-
-constexpr Duration kSilence = 1s;
-constexpr Duration kSilenceOfTheUnheard = 2 * CommitChain::kPulsePeriod + 100ms;
-constexpr Duration kRetryIfBeaten = 250ms;
-// etcd may be electing a leader of its own, and guests may be waiting for both.
-constexpr Duration kRetryIfUnanswered = 50ms;
-
-}  // namespace
 
 Election::Election(const Context& context, Mirror& mirror, const ControllerRecord& self,
                    OnElected on_elected)
     : context_(context), mirror_(mirror), self_(self), on_elected_(std::move(on_elected)) {}
 
-void Election::stand_back() { not_before_ = context_.loop.now() + 2 * kSilence; }
+void Election::stand_back() { not_before_ = context_.loop.now() + 2 * timings::kLeaderTimeout; }
 
 void Election::consider(bool leader_answers) {
   const RealTime now = context_.loop.now();
@@ -34,7 +25,9 @@ void Election::consider(bool leader_answers) {
   const auto leader = context_.read<ControllerRecord>(mirror_.get(keys::kLeader));
   const bool own_name = leader && leader->id == self_.id &&
                         mirror_.get(keys::kControllers + self_.id).value == print_record(self_);
-  if (!own_name && now - seen_at_ < (leader_answers ? kSilence : kSilenceOfTheUnheard)) return;
+  if (!own_name &&
+      now - seen_at_ < (leader_answers ? timings::kLeaderTimeout : timings::kUnheardLeaderTimeout))
+    return;
   if (const auto pulse = context_.read<PulseRecord>(item)) return stand(item, *pulse);
   stand_back();
 }
@@ -45,7 +38,7 @@ void Election::stand(const Store::Item& seen, PulseRecord pulse) {
   const auto count = [this, pulse](const Result<Store::Outcome>& outcome) {
     standing_ = false;
     if (outcome && outcome->committed) return on_elected_(pulse, outcome->revision);
-    not_before_ = context_.loop.now() + (outcome ? kRetryIfBeaten : kRetryIfUnanswered);
+    not_before_ = context_.loop.now() + (outcome ? timings::kPulsePeriod : timings::kEtcdRetry);
     if (outcome) mirror_.refresh();
   };
   // Nodes dial by its own record, whose first writing may still wait among hundreds of theirs.

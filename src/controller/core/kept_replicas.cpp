@@ -23,11 +23,11 @@ bool is_ahead(const KeptReplica& replica, const Guest& guest) {
 
 }  // namespace
 
-KeptReplicas::KeptReplicas(const Context& context, const Mirror& mirror, Ledger& ledger)
-    : context_(context), mirror_(mirror), ledger_(ledger) {
+KeptReplicas::KeptReplicas(const Context& context, const Mirror& mirror, ClusterState& state)
+    : context_(context), mirror_(mirror), state_(state) {
   read_reports();
   // So that each is looked at once, even if no host keeps it any more.
-  for (const auto& [id, guest] : ledger.guests()) {
+  for (const auto& [id, guest] : state.guests()) {
     if (guest.record.suspended) kept_.try_emplace(id);
   }
 }
@@ -35,7 +35,7 @@ KeptReplicas::KeptReplicas(const Context& context, const Mirror& mirror, Ledger&
 void KeptReplicas::tick() {
   read_reports();
   for (const auto& [id, kept] : kept_) {
-    if (const Guest* guest = ledger_.find(id)) review(*guest, kept);
+    if (const Guest* guest = state_.find(id)) review(*guest, kept);
   }
   std::erase_if(kept_, [](const auto& item) { return item.second.empty(); });
 }
@@ -72,13 +72,13 @@ void KeptReplicas::review(const Guest& guest, const ByHost& kept) {
     context_.log(fmt::format("{}: its hosts have seen more of it than etcd has", guest.name()));
     assignment.epoch = {highest.value + 1};
     assignment.forced = false;
-    ledger_.reassign(guest.id(), std::move(assignment));
+    state_.reassign(guest.id(), std::move(assignment));
   }
 
   const bool ahead =
       std::ranges::any_of(kept, [&](const auto& item) { return is_ahead(item.second, guest); });
   if (ahead == guest.record.suspended) return;
-  ledger_.set_suspended(guest.id(), ahead);
+  state_.set_suspended(guest.id(), ahead);
   if (!ahead) return;
   TERCET_PROBE("controller: suspended a guest");
   context_.log(fmt::format("{}: {}", guest.name(), explain_suspension(guest)));
@@ -106,7 +106,7 @@ std::string KeptReplicas::explain_suspension(const Guest& guest) const {
 
 Outcome<> KeptReplicas::discard(GuestId id) {
   read_reports();
-  const Guest* guest = ledger_.find(id);
+  const Guest* guest = state_.find(id);
   if (guest && guest->record.suspended) {
     return refuse(Refusal::Kind::kConflict,
                   "these may be the newest replicas of {}: recover or stop it first",
@@ -116,7 +116,7 @@ Outcome<> KeptReplicas::discard(GuestId id) {
   for (const auto& [host, replica] : kept_[id]) {
     if (is_placed_on(guest, host)) continue;
     any = true;
-    ledger_.write_tombstone(
+    state_.write_tombstone(
         host, {.guest = id, .version = replica.version + 1, .lineage = replica.lineage});
   }
   if (any) return {};

@@ -9,13 +9,13 @@
 #include <string>
 #include <vector>
 
-#include "controller/core/ledger.h"
+#include "controller/core/cluster_state.h"
 
 namespace tercet::controller {
 
 class KeptReplicas {
  public:
-  KeptReplicas(const cluster::Context& context, const cluster::Mirror& mirror, Ledger& ledger);
+  KeptReplicas(const cluster::Context& context, const cluster::Mirror& mirror, ClusterState& state);
 
   void tick();
 
@@ -33,7 +33,7 @@ class KeptReplicas {
 
   const cluster::Context& context_;
   const cluster::Mirror& mirror_;
-  Ledger& ledger_;
+  ClusterState& state_;
   std::map<std::string, Store::Revision> read_;  // The reports that `kept_` was made from.
   std::map<GuestId, ByHost> kept_;
 };

@@ -2,14 +2,13 @@
 // It lives from an election until the controller is deposed or resigns.
 #pragma once
 
-#include <list>
-#include <optional>
 #include <string>
 
-#include "controller/core/gateway_keeper.h"
+#include "controller/core/command_handler.h"
+#include "controller/core/deployer.h"
+#include "controller/core/gateway_reconciler.h"
 #include "controller/core/kept_replicas.h"
-#include "controller/core/seat_keeper.h"
-#include "controller/core/starter.h"
+#include "controller/core/seat_reconciler.h"
 #include "controller/core/tombstone_sweeper.h"
 
 namespace tercet::controller {
@@ -17,7 +16,7 @@ namespace tercet::controller {
 class Leader {
  public:
   // The election wrote `pulse` at revision `term`.
-  Leader(const cluster::Context& context, const cluster::Mirror& mirror, Roster& roster,
+  Leader(const cluster::Context& context, const cluster::Mirror& mirror, FailureDetector& detector,
          cluster::PulseRecord pulse, Store::Revision term);
   ~Leader();
 
@@ -31,30 +30,12 @@ class Leader {
   void end();
   void tick();
 
-  // See Controller. The commands are in leader_commands.cpp, and status in leader_status.cpp.
-  Status status(const cluster::ControllerRecord& self) const;
-  Outcome<GuestStatus> guest_status(const std::string& name) const;
+  const StatusReporter& reporter() const { return reporter_; }
+  // Ask this before giving a command.
   Outcome<> check_writable() const;
-  void deploy(Deployment deployment, Done<GuestStatus> done);
-  void stop(const std::string& name, const std::optional<std::string>& tenant, Done<> done);
-  void move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done);
-  void force_recovery(const std::string& name, Done<> done);
-  void drain(const HostId& host, bool draining, Done<> done);
-  void forget(const std::string& node, Done<> done);
-  void discard(GuestId guest, Done<> done);
-  void set_token(const std::string& tenant, const std::string& token_hash, Done<> done);
+  CommandHandler& commands() { return commands_; }
 
  private:
-  // For a guest to serve in `epoch` or later.
-  struct Waiter {
-    GuestId guest;
-    Epoch epoch;
-    RealTime deadline;
-    Done<GuestStatus> done;
-    Duration start_up_patience;
-    std::optional<RealTime> serving_since;
-  };
-
   void follow_node(Role role, const std::string& id);
   void take_reports(const cluster::Hello& from, const cluster::Reports& reports);
   void take_quiesced(const cluster::Hello& from, const cluster::Quiesce& quiesced);
@@ -62,16 +43,10 @@ class Leader {
   void tell_followers(const std::vector<Store::Write>& writes, Store::Revision revision);
   bool has_heard_everybody() const;
   bool decides() const;
-  void await_serving(GuestId guest, Epoch epoch, Done<GuestStatus> done,
-                     Duration start_up_patience = 0s);
-  void answer_waiters();
-  Outcome<const Guest*> find_guest(const std::string& name) const;
-  GuestStatus describe(const Guest& guest) const;
 
   const cluster::Context& context_;
   const cluster::Mirror& mirror_;
-  Roster& roster_;
-  const uint64_t incarnation_;
+  FailureDetector& detector_;
   const Store::Revision term_;
   const RealTime elected_at_;
   RealTime in_touch_at_;
@@ -79,16 +54,18 @@ class Leader {
   bool deposed_ = false;
 
   CommitChain chain_;
-  Ledger ledger_;
+  ClusterState state_;
   Health health_;
-  RoomMaker room_;
-  SeatKeeper seats_;
-  GatewayKeeper gateways_;
-  ModuleShelf shelf_;
-  Starter starter_;
+  Defragmenter defragmenter_;
+  SeatReconciler seats_;
+  GatewayReconciler gateways_;
+  ModuleStore modules_;
+  Deployer deployer_;
   KeptReplicas kept_;
   TombstoneSweeper sweeper_;
-  std::list<Waiter> waiters_;
+  StatusReporter reporter_;
+  ServingWaiters waiters_;
+  CommandHandler commands_;
 };
 
 }  // namespace tercet::controller

@@ -3,16 +3,17 @@
 #pragma once
 
 #include "common/runtime/lifetime.h"
-#include "controller/core/ledger.h"
+#include "controller/core/cluster_state.h"
+#include "controller/policy/timings.h"
 
 namespace tercet::controller {
 
 class TombstoneSweeper {
  public:
-  static constexpr Duration kPeriod = 1h;
-
-  TombstoneSweeper(const cluster::Context& context, const Ledger& ledger)
-      : context_(context), ledger_(ledger), next_sweep_(context.loop.now() + kPeriod) {}
+  TombstoneSweeper(const cluster::Context& context, const ClusterState& state)
+      : context_(context),
+        state_(state),
+        next_sweep_(context.loop.now() + timings::kTombstoneSweep) {}
 
   void tick();
 
@@ -20,7 +21,7 @@ class TombstoneSweeper {
   void sweep(const Store::Listing& listing);
 
   const cluster::Context& context_;
-  const Ledger& ledger_;
+  const ClusterState& state_;
   RealTime next_sweep_;
   Lifetime lifetime_;
 };

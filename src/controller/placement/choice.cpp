@@ -230,15 +230,29 @@ std::vector<Place> freed_by(const Fleet& fleet, const Replacement& replacement, 
 
 std::optional<Place> choose_learner(const Fleet& fleet, const Replacement& replacement,
                                     const Avoid& avoid) {
-  for (const size_t machines : machine_counts_to_try(fleet)) {
-    for (const auto& [pressure, scrambled, place] : fleet.vacancies()) {
-      if (can_be_learner(fleet, replacement, place) && !(avoid && avoid(place)) &&
-          machines_after_swap(fleet, replacement, place) >= machines) {
-        return place;
-      }
-    }
+  return choose_best_learner(fleet, replacement, [&](Place place) {
+    return avoid && avoid(place) ? Penalty() : Penalty(0);
+  });
+}
+
+std::optional<Place> choose_best_learner(const Fleet& fleet, const Replacement& replacement,
+                                         const Ranking& ranking) {
+  // The penalty, and then whether a machine would go unused.
+  using Score = std::pair<unsigned, bool>;
+  const size_t machines = machine_counts_to_try(fleet).front();
+  std::optional<Place> best;
+  Score best_score;
+  for (const auto& [pressure, scrambled, place] : fleet.vacancies()) {
+    if (!can_be_learner(fleet, replacement, place)) continue;
+    const Penalty penalty = ranking(place);
+    if (!penalty) continue;
+    const Score score{*penalty, machines_after_swap(fleet, replacement, place) < machines};
+    if (score == Score{}) return place;
+    if (best && score >= best_score) continue;
+    best = place;
+    best_score = score;
   }
-  return std::nullopt;
+  return best;
 }
 
 std::optional<Place> find_crowded_seat(const Fleet& fleet, GuestId guest) {

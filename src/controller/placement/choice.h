@@ -17,6 +17,10 @@ namespace tercet::placement {
 // Holds of hosts that must not be chosen. May be empty.
 using Avoid = std::function<bool(Place)>;
 
+// Of a host: lower is better, and empty if it must not be chosen.
+using Penalty = std::optional<unsigned>;
+using Ranking = std::function<Penalty(Place)>;
+
 struct Start {
   Demand demand;
   size_t seats = 3;  // Or 1.
@@ -41,6 +45,9 @@ Result<> check_seats(const Fleet& fleet, const Start& start, const std::vector<P
 // Never the guest's present learner, which the one chosen is to supersede.
 std::optional<Place> choose_learner(const Fleet& fleet, const Replacement& replacement,
                                     const Avoid& avoid = {});
+// The emptiest of those with the least penalty, in one pass that ends at the first with none.
+std::optional<Place> choose_best_learner(const Fleet& fleet, const Replacement& replacement,
+                                         const Ranking& ranking);
 bool can_be_learner(const Fleet& fleet, const Replacement& replacement, Place place);
 // The hosts that could take the learner if `other` gave up its own, of those that this affects.
 std::vector<Place> freed_by(const Fleet& fleet, const Replacement& replacement, GuestId other);

@@ -57,6 +57,16 @@ std::optional<Place> Fleet::find(const HostId& host) const {
   return found == places_.end() ? std::nullopt : std::optional(found->second);
 }
 
+const std::string* Fleet::machine_of(const HostId& id) const {
+  const auto place = find(id);
+  return place && hosts_[*place].capacity ? &hosts_[*place].capacity->machine : nullptr;
+}
+
+std::vector<GuestId> Fleet::guests_on(const HostId& id) const {
+  const auto place = find(id);
+  return place ? hosts_[*place].guests : std::vector<GuestId>();
+}
+
 Fleet::Rank Fleet::rank(Place place) const {
   const Host& host = hosts_[place];
   return {host.pressure(), checksum(host.id.value, host.guests.size()), place};

@@ -81,6 +81,9 @@ class Fleet {
 
   const std::vector<Host>& hosts() const { return hosts_; }
   const Host& host(Place place) const { return hosts_[place]; }
+  // Null unless the host is a member of the cluster.
+  const std::string* machine_of(const HostId& id) const;
+  std::vector<GuestId> guests_on(const HostId& id) const;
   const Footprint& footprint(GuestId guest) const { return guests_.at(guest); }
   const std::unordered_map<GuestId, Footprint>& guests() const { return guests_; }
   // The open hosts that have a free slot, emptiest first.

@@ -1,5 +1,5 @@
 #include "cluster/membership/keys.h"
-#include "controller/core/tombstone_sweeper.h"
+#include "controller/policy/timings.h"
 #include "unit/controller/core/stage.h"
 
 namespace tercet::controller {
@@ -17,7 +17,7 @@ TEST_F(Tombstones, WaitForAHostThatIsAwayUnlessItIsForgotten) {
   EXPECT_EQ(count_keys(cluster::keys::kResidencies), 2);
 
   ASSERT_TRUE(ask([&](auto done) { leader().forget("h1", done); }));
-  wait(TombstoneSweeper::kPeriod);
+  wait(timings::kTombstoneSweep);
   EXPECT_EQ(count_keys(cluster::keys::residencies({"h1"})), 0);
   EXPECT_EQ(count_keys(cluster::keys::residencies({"h2"})), 1);
 

@@ -1,0 +1,337 @@
+#include "controller/core/cluster_state.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "cluster/membership/keys.h"
+#include "common/base/hash.h"
+#include "common/model/replica_memory.h"
+#include "controller/policy/timings.h"
+
+namespace tercet::controller {
+namespace {
+
+using namespace cluster;
+
+bool is_forgotten(const GuestRecord& record, const HostId& host) {
+  return std::ranges::count(record.assignment.forgotten, host) != 0;
+}
+
+std::set<HostId> hosts_of(const GuestRecord* record) {
+  std::set<HostId> hosts;
+  if (!record) return hosts;
+  for (const Member& member : record->assignment.members()) {
+    if (!is_forgotten(*record, member.host)) hosts.insert(member.host);
+  }
+  return hosts;
+}
+
+Member member_of(const HostRecord& host) { return {HostId{host.id}, host.address, host.machine}; }
+
+std::vector<HostId> seats_of(const Assignment& assignment) {
+  std::vector<HostId> seats;
+  for (const Member& seat : assignment.seats) seats.push_back(seat.host);
+  return seats;
+}
+
+Lineage lineage_after(const GuestRecord& record, const Assignment& next) {
+  const Assignment& last = record.assignment;
+  Lineage lineage = record.lineage;
+  if (last.fresh && !next.fresh) lineage.first_seats = seats_of(next);
+  if (!last.fresh && seats_of(last) != seats_of(next)) ++lineage.swaps;
+  if (next.forced && next.epoch != last.epoch) ++lineage.forced_recoveries;
+  return lineage;
+}
+
+Residency residency_of(const GuestRecord& record) {
+  const Assignment& assignment = record.assignment;
+  return {record.spec,    assignment.epoch,     assignment.version, record.epoch_nonce,
+          record.lineage, seats_of(assignment), record.suspended};
+}
+
+}  // namespace
+
+placement::Start start_of(const GuestSpec& spec) {
+  return {{ReplicaMemory(spec).total_mib(), spec.mips}, spec.timing.seats()};
+}
+
+ClusterState::ClusterState(const Context& context, const Mirror& mirror, CommitChain& chain)
+    : context_(context), chain_(chain) {
+  for (const Store::Item& item : mirror.under(keys::kDrains)) {
+    draining_.insert({item.key.substr(keys::kDrains.size())});
+  }
+  for (const Store::Item& item : mirror.under(keys::kGuests)) {
+    if (auto record = context.read<GuestRecord>(item)) admit(std::move(*record));
+  }
+}
+
+Observation ClusterState::observe(const Health& health) const {
+  return {context_.loop.now(), guests_, fleet_, draining_, gateways_, loads_, health};
+}
+
+const Guest* ClusterState::find(GuestId id) const {
+  const auto found = guests_.find(id);
+  return found == guests_.end() ? nullptr : &found->second;
+}
+
+const Guest* ClusterState::find(const std::string& name) const {
+  const auto found = names_.find(name);
+  return found == names_.end() ? nullptr : find(found->second);
+}
+
+Guest& ClusterState::admit(GuestRecord record) {
+  Guest& guest = guests_[record.spec.id];
+  guest.record = std::move(record);
+  guest.epoch_since = context_.loop.now();
+  guest.epoch_version = guest.assignment().version;
+  names_[guest.name()] = guest.id();
+  ++module_users_[guest.record.spec.module];
+  enter(guest);
+  return guest;
+}
+
+const Guest& ClusterState::add(GuestSpec spec, Assignment assignment,
+                               std::optional<GatewayId> chosen_gateway) {
+  spec.id = chain_.take_guest_id();
+  assignment.version = 1;
+  const Guest& guest = admit({.spec = std::move(spec),
+                              .assignment = std::move(assignment),
+                              .chosen_gateway = std::move(chosen_gateway),
+                              .epoch_nonce = draw_nonce()});
+  write(nullptr, &guest.record);
+  return guest;
+}
+
+void ClusterState::choose_gateway(GuestId id, const GatewayId& gateway) {
+  GuestRecord& record = guests_.at(id).record;
+  if (std::exchange(record.chosen_gateway, gateway) != gateway) write(&record, &record);
+}
+
+void ClusterState::reassign(GuestId id, Assignment assignment) {
+  Guest& guest = guests_.at(id);
+  advance(guest, guest.record, std::move(assignment));
+}
+
+void ClusterState::set_suspended(GuestId id, bool suspended) {
+  Guest& guest = guests_.at(id);
+  GuestRecord record = guest.record;
+  record.suspended = suspended;
+  Assignment assignment = record.assignment;
+  ++assignment.epoch.value;
+  assignment.forced = assignment.forced && !suspended;
+  advance(guest, std::move(record), std::move(assignment));
+}
+
+uint64_t ClusterState::draw_nonce() const { return checksum(context_.loop.random_bytes(8)); }
+
+void ClusterState::advance(Guest& guest, GuestRecord record, Assignment assignment) {
+  record.lineage = lineage_after(record, assignment);
+  assignment.version = record.assignment.version + 1;
+  if (assignment.learner && assignment.learner->named_in == 0) {
+    assignment.learner->named_in = assignment.version;
+  }
+  if (assignment.epoch != record.assignment.epoch) {
+    record.epoch_nonce = draw_nonce();
+    record.rebuilds_before_epoch = record.rebuilds;
+    guest.epoch_since = context_.loop.now();
+    guest.epoch_version = assignment.version;
+    guest.report.reset();
+    guest.replicas.clear();
+    guest.sampled_at.reset();
+  }
+  std::erase_if(assignment.forgotten, [&](const HostId& host) {
+    return std::ranges::count(assignment.seats, host, &Member::host) == 0;
+  });
+  record.assignment = std::move(assignment);
+  rewrite(guest, std::move(record));
+}
+
+void ClusterState::remove(GuestId id) {
+  const Guest guest = std::move(guests_.extract(id).mapped());
+  withdraw(guest);
+  names_.erase(guest.name());
+  const std::string& module = guest.record.spec.module;
+  if (--module_users_[module] == 0) module_users_.erase(module);
+  write(&guest.record, nullptr);
+}
+
+bool ClusterState::take(const GuestReport& report) {
+  Guest& guest = guests_.at(report.guest);
+  const uint64_t oldest = guest.report ? guest.report->version : guest.epoch_version;
+  if (report.version < oldest || report.version > guest.assignment().version) return false;
+
+  std::map<HostId, Guest::ReplicaStatus> replicas;
+  for (const ReplicaReport& replica : report.replicas) {
+    const auto before = guest.replicas.find(replica.host);
+    const bool same = before != guest.replicas.end() && before->second.state == replica.state;
+    replicas[replica.host] =
+        same ? before->second : Guest::ReplicaStatus{replica.state, context_.loop.now()};
+  }
+  guest.replicas = std::move(replicas);
+  guest.report = report;
+  sample_rate(guest);
+
+  const uint64_t rebuilds = guest.record.rebuilds_before_epoch + report.counters.rebuilds;
+  if (rebuilds > guest.record.rebuilds) {
+    guest.record.rebuilds = rebuilds;
+    write(&guest.record, &guest.record);
+  }
+  return true;
+}
+
+void ClusterState::sample_rate(Guest& guest) {
+  const RealTime now = context_.loop.now();
+  const uint64_t requests = guest.report->counters.requests;
+  if (guest.sampled_at && now - *guest.sampled_at < timings::kRateWindow) return;
+  if (guest.sampled_at && requests >= guest.sampled_requests) {
+    const double rate = (requests - guest.sampled_requests) / to_seconds(now - *guest.sampled_at);
+    // Small changes are not worth ranking the hosts again.
+    if (std::abs(rate - guest.requests_per_second) > 0.1 * guest.load()) {
+      withdraw(guest);
+      guest.requests_per_second = static_cast<uint32_t>(rate);
+      enter(guest);
+    }
+  }
+  guest.sampled_at = now;
+  guest.sampled_requests = requests;
+}
+
+void ClusterState::enter(const Guest& guest) {
+  const Assignment& assignment = guest.assignment();
+  placement::Footprint footprint{.demand = start_of(guest.record.spec).demand,
+                                 .requests_per_second = guest.requests_per_second};
+  for (const Member& seat : assignment.seats) {
+    if (!guest.has_forgotten(seat.host)) footprint.seats.push_back(fleet_.place_of(seat.host));
+  }
+  if (assignment.learner) footprint.learner = fleet_.place_of(assignment.learner->member.host);
+  fleet_.put(guest.id(), std::move(footprint));
+  GatewayLoad& load = loads_[assignment.gateway];
+  ++load.guests;
+  load.requests += guest.load();
+}
+
+void ClusterState::withdraw(const Guest& guest) {
+  fleet_.erase(guest.id());
+  const auto load = loads_.find(guest.assignment().gateway);
+  load->second.requests -= guest.load();
+  if (--load->second.guests == 0) loads_.erase(load);
+}
+
+void ClusterState::rewrite(Guest& guest, GuestRecord record) {
+  const std::optional<Learner>& learner = record.assignment.learner;
+  for (Member& seat : record.assignment.seats) {
+    const bool stays_vacated = learner && learner->replaces == seat.host;
+    if (seat.is_vacated() && !stays_vacated && hosts_.contains(seat.host)) {
+      seat = member_of(hosts_.at(seat.host));
+    }
+  }
+  write(&guest.record, &record);
+  withdraw(guest);
+  guest.record = std::move(record);
+  enter(guest);
+}
+
+void ClusterState::write(const GuestRecord* before, const GuestRecord* after) {
+  const GuestSpec& spec = (after ? after : before)->spec;
+  const std::set<HostId> old_hosts = hosts_of(before);
+  const std::set<HostId> new_hosts = hosts_of(after);
+  std::vector<Store::Write> writes{
+      {keys::kGuests + spec.name, after ? std::optional(print_record(*after)) : std::nullopt}};
+  const auto place = [&](const HostId& host, const PlacementRecord& record) {
+    writes.push_back({keys::residency(host, spec.id), print_record(record)});
+  };
+  const Tombstone tombstone =
+      after ? Tombstone{spec.id, false, after->assignment.version, after->lineage}
+            : Tombstone{.guest = spec.id, .stopped = true};
+  for (const HostId& host : old_hosts) {
+    if (!new_hosts.contains(host)) place(host, {.tombstone = tombstone});
+  }
+  for (const HostId& host : new_hosts) {
+    const bool knows = old_hosts.contains(host) && before->lineage == after->lineage &&
+                       before->assignment.epoch == after->assignment.epoch;
+    if (!knows) place(host, {.residency = residency_of(*after)});
+  }
+  chain_.append(std::move(writes));
+}
+
+void ClusterState::write_tombstone(const HostId& host, const Tombstone& tombstone) {
+  chain_.append({{keys::residency(host, tombstone.guest),
+                  print_record(PlacementRecord{.tombstone = tombstone})}});
+}
+
+Member ClusterState::member_on(const HostId& host) const { return member_of(hosts_.at(host)); }
+
+void ClusterState::set_host(const HostId& host, std::optional<HostRecord> record, bool up) {
+  const placement::Place place = fleet_.place_of(host);
+  if (!record) {
+    hosts_.erase(host);
+    return fleet_.set_host(place, std::nullopt, false);
+  }
+  fleet_.set_host(place, {{record->machine, record->slots, record->memory_mib, record->mips}},
+                  up && !is_draining(host));
+  hosts_[host] = *record;
+
+  for (const GuestId id : fleet_.guests_on(host)) {
+    Assignment assignment = guests_.at(id).assignment();
+    const auto correct = [&](Member& member) {
+      if (member.host == host && !member.is_vacated()) member = member_of(*record);
+    };
+    std::ranges::for_each(assignment.seats, correct);
+    if (assignment.learner) correct(assignment.learner->member);
+    if (assignment != guests_.at(id).assignment()) reassign(id, std::move(assignment));
+  }
+}
+
+void ClusterState::set_draining(const HostId& host, bool draining, bool up) {
+  draining_.erase(host);
+  if (draining) draining_.insert(host);
+  chain_.append(
+      {{keys::kDrains + host.value, draining ? std::optional<Bytes>("{}") : std::nullopt}});
+  set_host(host, hosts_.at(host), up);
+}
+
+void ClusterState::forget_host(const HostId& host) {
+  for (const GuestId id : fleet_.guests_on(host)) {
+    Guest& guest = guests_.at(id);
+    GuestRecord record = guest.record;
+    std::optional<Learner>& learner = record.assignment.learner;
+    if (learner && learner->member.host == host) {
+      learner.reset();
+    } else {
+      record.assignment.forgotten.push_back(host);
+    }
+    ++record.assignment.version;
+    rewrite(guest, std::move(record));
+  }
+  set_draining(host, false, false);
+  set_host(host, std::nullopt, false);
+  chain_.append({{keys::kHosts + host.value, std::nullopt},
+                 {keys::kKept + host.value, std::nullopt},
+                 {keys::own_kept(host), std::nullopt}});
+}
+
+void ClusterState::reinstate(GuestId id, const HostId& seat) {
+  Guest& guest = guests_.at(id);
+  GuestRecord record = guest.record;
+  std::ranges::find(record.assignment.seats, seat, &Member::host)->address =
+      hosts_.at(seat).address;
+  std::erase(record.assignment.forgotten, seat);
+  ++record.assignment.version;
+  rewrite(guest, std::move(record));
+}
+
+void ClusterState::set_gateway(const GatewayId& id, std::optional<GatewayRecord> record) {
+  gateways_.erase(id);
+  if (record) gateways_.emplace(id, std::move(*record));
+}
+
+Assignment ClusterState::handed_to(const GatewayId& gateway, Assignment assignment) const {
+  ++assignment.epoch.value;
+  assignment.gateway = gateway;
+  assignment.gateway_incarnation = gateways_.at(gateway).incarnation;
+  assignment.gateway_machine = gateways_.at(gateway).machine;
+  assignment.forced = false;
+  return assignment;
+}
+
+}  // namespace tercet::controller

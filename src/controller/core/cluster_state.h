@@ -1,0 +1,86 @@
+// The leader's picture of the cluster: what etcd holds, plus what is on its way there.
+//
+// Every change to a guest goes through here, so that its record, its hosts' residencies and the
+// placement's books change together.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "cluster/membership/mirror.h"
+#include "controller/core/commit_chain.h"
+#include "controller/policy/observation.h"
+
+namespace tercet::controller {
+
+class ClusterState {
+ public:
+  // `mirror` must hold all that earlier leaders wrote.
+  ClusterState(const cluster::Context& context, const cluster::Mirror& mirror, CommitChain& chain);
+
+  // As of now. It refers to this object, and so shows later changes too.
+  Observation observe(const Health& health) const;
+
+  const std::map<GuestId, Guest>& guests() const { return guests_; }
+  const Guest* find(GuestId id) const;
+  const Guest* find(const std::string& name) const;
+  bool uses_module(const std::string& hash) const { return module_users_.contains(hash); }
+
+  const Guest& add(GuestSpec spec, Assignment assignment, std::optional<GatewayId> chosen_gateway);
+  void choose_gateway(GuestId id, const GatewayId& gateway);
+  // Gives `assignment` the next version.
+  void reassign(GuestId id, Assignment assignment);
+  // Either way the guest begins a new epoch.
+  void set_suspended(GuestId id, bool suspended);
+  void remove(GuestId id);
+  // For a host on which the guest is not placed.
+  void write_tombstone(const HostId& host, const Tombstone& tombstone);
+  // False if the report is out of date.
+  bool take(const GuestReport& report);
+
+  const std::map<HostId, cluster::HostRecord>& hosts() const { return hosts_; }
+  Member member_on(const HostId& host) const;
+  // An empty record for a host that has none.
+  void set_host(const HostId& host, std::optional<cluster::HostRecord> record, bool up);
+  bool is_draining(const HostId& host) const { return draining_.contains(host); }
+  void set_draining(const HostId& host, bool draining, bool up);
+  void forget_host(const HostId& host);
+  // Gives a forgotten seat its residency again.
+  void reinstate(GuestId id, const HostId& seat);
+
+  const std::map<GatewayId, cluster::GatewayRecord>& gateways() const { return gateways_; }
+  // An empty record for a gateway that has none.
+  void set_gateway(const GatewayId& id, std::optional<cluster::GatewayRecord> record);
+  // `assignment` in its next epoch, on that gateway.
+  Assignment handed_to(const GatewayId& gateway, Assignment assignment) const;
+
+  placement::Fleet& fleet() { return fleet_; }
+  const placement::Fleet& fleet() const { return fleet_; }
+
+ private:
+  Guest& admit(cluster::GuestRecord record);
+  void advance(Guest& guest, cluster::GuestRecord record, Assignment assignment);
+  uint64_t draw_nonce() const;
+  void enter(const Guest& guest);
+  void withdraw(const Guest& guest);
+  void rewrite(Guest& guest, cluster::GuestRecord record);
+  void write(const cluster::GuestRecord* before, const cluster::GuestRecord* after);
+  void sample_rate(Guest& guest);
+
+  const cluster::Context& context_;
+  CommitChain& chain_;
+  std::map<GuestId, Guest> guests_;
+  std::map<std::string, GuestId> names_;
+  std::map<HostId, cluster::HostRecord> hosts_;
+  std::set<HostId> draining_;
+  std::map<GatewayId, cluster::GatewayRecord> gateways_;
+  std::map<GatewayId, GatewayLoad> loads_;
+  std::map<std::string, size_t> module_users_;
+  placement::Fleet fleet_;
+};
+
+placement::Start start_of(const GuestSpec& spec);
+
+}  // namespace tercet::controller

@@ -1,0 +1,112 @@
+#include "controller/core/command_handler.h"
+
+#include "cluster/membership/keys.h"
+#include "controller/policy/timings.h"
+
+namespace tercet::controller {
+
+using namespace cluster;
+using Kind = Refusal::Kind;
+
+void CommandHandler::deploy(Deployment deployment, Done<GuestStatus> done) {
+  // A guest that failed to start has no state to lose, and was kept only for its log.
+  const Guest* namesake = parts_.state.find(deployment.spec.name);
+  if (namesake && namesake->tenant() == deployment.spec.tenant && namesake->report &&
+      namesake->report->lifecycle == Lifecycle::kFailedToStart) {
+    parts_.state.remove(namesake->id());
+  }
+  parts_.deployer.start(std::move(deployment), [this, done](const Outcome<GuestId>& guest) {
+    guest ? parts_.waiters.add(*guest, {}, done, timings::kStartUpPatience)
+          : done(tl::unexpected(guest.error()));
+  });
+}
+
+void CommandHandler::stop(const std::string& name, const std::optional<std::string>& tenant,
+                          Done<> done) {
+  if (parts_.deployer.cancel(name, tenant)) return done({});
+  const Guest* guest = parts_.state.find(name);
+  if (!guest || (tenant && *tenant != guest->tenant())) {
+    return done(no_such_guest(name));
+  }
+  parts_.state.remove(guest->id());
+  parts_.chain.when_committed(std::move(done));
+}
+
+void CommandHandler::move(const std::string& name, const GatewayId& gateway,
+                          Done<GuestStatus> done) {
+  const Guest* found = parts_.state.find(name);
+  if (!found) return done(no_such_guest(name));
+  const Guest& guest = *found;
+  if (!parts_.state.observe(parts_.health).takes_guests(gateway)) {
+    return done(refuse(Kind::kNotFound, "no gateway {} is up: see `tercet status`", gateway));
+  }
+  parts_.state.choose_gateway(guest.id(), gateway);
+  if (guest.assignment().gateway == gateway)
+    return parts_.waiters.add(guest.id(), {}, std::move(done));
+  parts_.gateways.move(guest, gateway);
+  parts_.waiters.add(guest.id(), {guest.assignment().epoch.value + 1}, std::move(done));
+}
+
+void CommandHandler::force_recovery(const std::string& name, Done<> done) {
+  const Guest* found = parts_.state.find(name);
+  if (!found) return done(no_such_guest(name));
+  const Guest& guest = *found;
+  if (!guest.report || parts_.health.is_orphan(guest)) {
+    return done(
+        refuse(Kind::kNotYet, "no gateway has tried to recover {} yet: see that one is up", name));
+  }
+  if (!guest.is(GuestState::kRecovering)) {
+    return done(
+        refuse(Kind::kConflict, "{} is not waiting for its hosts, so there is no need", name));
+  }
+  context_.log(fmt::format("{}: an operator forces its recovery", name));
+  Assignment assignment = parts_.state.handed_to(guest.assignment().gateway, guest.assignment());
+  assignment.forced = true;
+  parts_.state.reassign(guest.id(), std::move(assignment));
+  parts_.chain.when_committed(std::move(done));
+}
+
+void CommandHandler::drain(const HostId& host, bool draining, Done<> done) {
+  if (!parts_.state.hosts().contains(host)) {
+    return done(refuse(Kind::kNotFound, "there is no host {}: see `tercet status`", host));
+  }
+  parts_.state.set_draining(host, draining, parts_.health.is_up(host));
+  parts_.seats.review(parts_.state.fleet().guests_on(host));
+  parts_.chain.when_committed(std::move(done));
+}
+
+void CommandHandler::forget(const std::string& node, Done<> done) {
+  for (const auto& [role, prefix] : keys::kRegisters) {
+    const Store::Item item = parts_.mirror.get(prefix + node);
+    if (!item.value) continue;
+    if (parts_.detector.status_of(role, node).liveness != Liveness::kDown) {
+      return done(refuse(Kind::kConflict, "{} is not down: stop it first", node));
+    }
+    if (role == Role::kHost && parts_.state.hosts().contains({node})) {
+      parts_.state.forget_host({node});
+    } else {
+      parts_.chain.append({{item.key, std::nullopt}});
+    }
+    return parts_.chain.when_committed(std::move(done));
+  }
+  done(refuse(Kind::kNotFound, "there is no node {}: see `tercet status`", node));
+}
+
+void CommandHandler::discard(GuestId guest, Done<> done) {
+  if (const Outcome<> ordered = parts_.kept.discard(guest); !ordered) return done(ordered);
+  context_.log(fmt::format("an operator discards what hosts keep of guest {}", guest));
+  parts_.chain.when_committed(std::move(done));
+}
+
+void CommandHandler::set_token(const std::string& tenant, const std::string& token_hash,
+                               Done<> done) {
+  if (const Result<> named = check_name("tenant", tenant); !named) {
+    return done(refuse(Kind::kInvalid, "{}", named.error().message));
+  }
+  Store::Write write{keys::kTenants + tenant};
+  if (!token_hash.empty()) write.value = print_record(TenantRecord{token_hash});
+  parts_.chain.append({std::move(write)});
+  parts_.chain.when_committed(std::move(done));
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,48 @@
+// What an operator or a tenant can have the leader do. Controller has the contracts.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "controller/core/deployer.h"
+#include "controller/core/gateway_reconciler.h"
+#include "controller/core/kept_replicas.h"
+#include "controller/core/seat_reconciler.h"
+#include "controller/core/serving_waiters.h"
+
+namespace tercet::controller {
+
+class CommandHandler {
+ public:
+  // The parts of the leader that commands act on.
+  struct Parts {
+    const cluster::Mirror& mirror;
+    const FailureDetector& detector;
+    CommitChain& chain;
+    ClusterState& state;
+    const Health& health;
+    SeatReconciler& seats;
+    GatewayReconciler& gateways;
+    Deployer& deployer;
+    KeptReplicas& kept;
+    ServingWaiters& waiters;
+  };
+
+  CommandHandler(const cluster::Context& context, const Parts& parts)
+      : context_(context), parts_(parts) {}
+
+  void deploy(Deployment deployment, Done<GuestStatus> done);
+  void stop(const std::string& name, const std::optional<std::string>& tenant, Done<> done);
+  void move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done);
+  void force_recovery(const std::string& name, Done<> done);
+  void drain(const HostId& host, bool draining, Done<> done);
+  void forget(const std::string& node, Done<> done);
+  void discard(GuestId guest, Done<> done);
+  void set_token(const std::string& tenant, const std::string& token_hash, Done<> done);
+
+ private:
+  const cluster::Context& context_;
+  const Parts parts_;
+};
+
+}  // namespace tercet::controller

@@ -1,0 +1,73 @@
+#include "controller/core/defragmenter.h"
+
+#include <algorithm>
+
+#include "controller/policy/timings.h"
+
+namespace tercet::controller {
+
+bool Defragmenter::work_towards(const Tenant& tenant, const placement::Goal& goal) {
+  if (plans_.contains(tenant)) return true;
+  const std::vector<placement::Move> moves = placement::make_room(
+      state_.fleet(), goal, [this](GuestId id) { return is_movable(id); }, ++searches_);
+  Plan plan{{moves.begin(), moves.end()}, context_.loop.now() + timings::kRoomLimit};
+  if (!advance(plan)) return false;
+  plans_.emplace(tenant, std::move(plan));
+  return true;
+}
+
+void Defragmenter::ask(const Tenant& tenant, const placement::Replacement& replacement) {
+  if (!plans_.contains(tenant)) asked_.try_emplace(tenant, replacement);
+}
+
+void Defragmenter::tick() {
+  for (auto plan = plans_.begin(); plan != plans_.end();) {
+    plan = advance(plan->second) ? std::next(plan) : plans_.erase(plan);
+  }
+  if (!asked_.empty() && context_.loop.now() >= next_turn_at_) serve_next_in_turn();
+  asked_.clear();
+}
+
+void Defragmenter::serve_next_in_turn() {
+  auto next = asked_.upper_bound(last_served_);
+  if (next == asked_.end()) next = asked_.begin();
+  const auto& [tenant, replacement] = *next;
+  last_served_ = tenant;
+  next_turn_at_ = context_.loop.now() + timings::kRoomSearchGap;
+  const Guest* guest = state_.find(replacement.guest);
+  if (guest && !guest->assignment().learner) work_towards(tenant, replacement);
+}
+
+bool Defragmenter::is_movable(GuestId id) const {
+  const Guest& guest = *state_.find(id);
+  const auto votes = [](const auto& entry) { return entry.second.state == ReplicaState::kVoting; };
+  return guest.is(GuestState::kServing) && !guest.assignment().learner &&
+         guest.record.assignment.forgotten.empty() && std::ranges::all_of(guest.replicas, votes) &&
+         !health_.is_restless(guest);
+}
+
+// Only starts each move. Once a learner is there, the seat reconciler sees the swap through.
+bool Defragmenter::advance(Plan& plan) {
+  const placement::Fleet& fleet = state_.fleet();
+  for (; !plan.moves.empty(); plan.moves.pop_front()) {
+    const placement::Move move = plan.moves.front();
+    const Guest* guest = state_.find(move.guest);
+    if (!guest || context_.loop.now() > plan.deadline) return false;
+    const placement::Footprint& footprint = fleet.footprint(move.guest);
+    const HostId& to = fleet.host(move.to).id;
+    // It may be a guest that no new replica can catch up with.
+    if (footprint.learner == move.to) return guest->replica_on(to).state != ReplicaState::kStalled;
+    if (std::ranges::count(footprint.seats, move.from) == 0) continue;
+    if (!is_movable(move.guest) || !can_be_learner(fleet, {move.guest, move.from}, move.to)) break;
+
+    Assignment assignment = guest->assignment();
+    assignment.learner = {state_.member_on(to), fleet.host(move.from).id};
+    context_.log(fmt::format("{}: moving a replica from {} to {}, to make room", guest->name(),
+                             fleet.host(move.from).id, to));
+    state_.reassign(move.guest, std::move(assignment));
+    return true;
+  }
+  return false;
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,170 @@
+#include "controller/core/deployer.h"
+
+#include "cluster/membership/module_fetcher.h"
+#include "common/base/hash.h"
+#include "common/runtime/offload.h"
+#include "controller/core/fair_share.h"
+#include "controller/core/spec_check.h"
+#include "controller/policy/gateway_policy.h"
+#include "controller/policy/host_ranking.h"
+#include "controller/policy/timings.h"
+
+namespace tercet::controller {
+namespace {
+
+using Kind = Refusal::Kind;
+
+// Of all tenants together. One alone may have half.
+constexpr size_t kMaxPending = 2048;
+constexpr size_t kMaxPendingBytes = 512 << 20;
+
+}  // namespace
+
+Deployer::Deployer(const cluster::Context& context, const FailureDetector& detector,
+                   ClusterState& state, ModuleStore& modules, const Health& health,
+                   Defragmenter& defragmenter)
+    : context_(context),
+      detector_(detector),
+      state_(state),
+      modules_(modules),
+      health_(health),
+      defragmenter_(defragmenter) {}
+
+Outcome<> Deployer::check(const Deployment& deployment) const {
+  const GuestSpec& spec = deployment.spec;
+  if (const Result<> valid = check_spec(spec); !valid) {
+    return refuse(Kind::kInvalid, "{}", valid.error().message);
+  }
+  if (deployment.wasm.size() > cluster::kMaxModuleSize) {
+    return refuse(Kind::kInvalid, "the module is larger than {} MiB: strip or optimise it",
+                  cluster::kMaxModuleSize >> 20);
+  }
+  if (state_.find(spec.name) || pending_.contains(spec.name)) {
+    return refuse(Kind::kConflict,
+                  "a guest named {} already exists: stop it, or choose another name", spec.name);
+  }
+  size_t own = 1, own_bytes = deployment.wasm.size(), all_bytes = own_bytes;
+  for (const auto& [name, pending] : pending_) {
+    all_bytes += pending.module_size;
+    if (pending.deployment.spec.tenant != spec.tenant) continue;
+    ++own;
+    own_bytes += pending.module_size;
+  }
+  if (!is_fair_share(own, pending_.size() + 1, kMaxPending) ||
+      !is_fair_share(own_bytes, all_bytes, kMaxPendingBytes)) {
+    return refuse(Kind::kUnavailable, "too many guests are starting: try again shortly");
+  }
+  return {};
+}
+
+void Deployer::start(Deployment deployment, Done<GuestId> done) {
+  if (const Outcome<> checked = check(deployment); !checked) {
+    return done(tl::unexpected(checked.error()));
+  }
+  const std::string name = deployment.spec.name;
+  const auto wasm = std::make_shared<const Bytes>(std::move(deployment.wasm));
+  Pending& pending = pending_[name];
+  pending.deployment = std::move(deployment);
+  pending.done = std::move(done);
+  pending.module_size = wasm->size();
+
+  auto stored = pending.lifetime.guard([this, name, &pending](const Outcome<>& outcome) {
+    if (!outcome) return finish(name, tl::unexpected(outcome.error()));
+    pending.deadline = context_.loop.now() + timings::kRoomLimit;
+    place(name);
+  });
+  offload(
+      context_.loop, Lane::kBulk, [wasm] { return to_hex(sha256(*wasm)); },
+      pending.lifetime.guard([this, wasm, stored, &pending](const std::string& hash) {
+        pending.deployment.spec.module = hash;
+        pending.deployment.spec.module_size = pending.module_size;
+        modules_.put(pending.deployment.spec.tenant, hash, wasm, stored);
+      }));
+}
+
+Outcome<std::vector<placement::Place>> Deployer::find_seats(const Deployment& deployment) {
+  const placement::Fleet& fleet = state_.fleet();
+  const placement::Start start = start_of(deployment.spec);
+  const std::string& name = deployment.spec.name;
+  if (deployment.on.empty()) {
+    const auto seats = find_first_seats(state_.observe(health_), deployment.spec.tenant, start);
+    if (seats) return *seats;
+    return refuse(Kind::kNoRoom, "cannot place {}: {}", name, explain(fleet, start));
+  }
+  std::vector<placement::Place> seats;
+  for (const HostId& host : deployment.on) {
+    if (!state_.hosts().contains(host)) {
+      return refuse(Kind::kInvalid, "there is no host {}: see `tercet status`", host);
+    }
+    seats.push_back(*fleet.find(host));
+  }
+  // So that one command line serves for a guest and for its single-copy control.
+  if (seats.size() == 3) seats.resize(start.seats);
+  if (const Result<> allowed = check_seats(fleet, start, seats); !allowed) {
+    return refuse(Kind::kNoRoom, "cannot place {}: {}", name, allowed.error().message);
+  }
+  return seats;
+}
+
+void Deployer::place(const std::string& name) {
+  const Pending& pending = pending_.at(name);
+  const Deployment& deployment = pending.deployment;
+  const bool may_wait = context_.loop.now() < *pending.deadline;
+  const auto seats = find_seats(deployment);
+  if (!seats) {
+    if (may_wait && detector_.awaits(Role::kHost)) return;
+    if (may_wait && deployment.on.empty() &&
+        defragmenter_.work_towards(deployment.spec.tenant, start_of(deployment.spec))) {
+      return;
+    }
+    return finish(name, tl::unexpected(seats.error()));
+  }
+  Assignment assignment;
+  const Observation seen = state_.observe(health_);
+  for (const placement::Place seat : *seats) {
+    assignment.seats.push_back(state_.member_on(seen.fleet.host(seat).id));
+  }
+  const auto gateway =
+      deployment.gateway ? deployment.gateway : choose_gateway(seen, assignment.seats);
+  if (!gateway || !seen.takes_guests(*gateway)) {
+    if (may_wait && detector_.awaits(Role::kGateway)) return;
+    return finish(name, refuse(Kind::kNoRoom, "cannot place {}: {} gateway is up: start one", name,
+                               gateway ? "no such" : "no"));
+  }
+
+  GuestSpec spec = deployment.spec;
+  spec.born = context_.loop.wall_time();
+  if (spec.seed.empty()) spec.seed = to_hex(context_.loop.random_bytes(32));
+  assignment = state_.handed_to(*gateway, std::move(assignment));
+  finish(name, state_.add(std::move(spec), std::move(assignment), deployment.gateway).id());
+}
+
+void Deployer::finish(const std::string& name, Outcome<GuestId> outcome) {
+  const Done<GuestId> done = std::move(pending_.extract(name).mapped().done);
+  done(std::move(outcome));
+}
+
+bool Deployer::cancel(const std::string& name, const std::optional<std::string>& tenant) {
+  const auto found = pending_.find(name);
+  if (found == pending_.end() || (tenant && *tenant != found->second.deployment.spec.tenant)) {
+    return false;
+  }
+  finish(name, refuse(Kind::kConflict, "{} was stopped before it started", name));
+  return true;
+}
+
+void Deployer::cancel_all(const Refusal& why) {
+  while (!pending_.empty()) finish(std::string(pending_.begin()->first), tl::unexpected(why));
+}
+
+void Deployer::tick() {
+  std::vector<std::string> waiting;
+  for (const auto& [name, pending] : pending_) {
+    if (pending.deadline) waiting.push_back(name);
+  }
+  for (const std::string& name : waiting) {
+    if (pending_.contains(name) && pending_.at(name).deadline) place(name);
+  }
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,52 @@
+// A deployment's way to the cluster's state: check it, store its module, and find it hosts and a
+// gateway.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "common/runtime/lifetime.h"
+#include "controller/core/defragmenter.h"
+#include "controller/core/failure_detector.h"
+#include "controller/core/module_store.h"
+#include "controller/policy/health.h"
+
+namespace tercet::controller {
+
+class Deployer {
+ public:
+  Deployer(const cluster::Context& context, const FailureDetector& detector, ClusterState& state,
+           ModuleStore& modules, const Health& health, Defragmenter& defragmenter);
+
+  // Done once the guest is in the cluster's state.
+  void start(Deployment deployment, Done<GuestId> done);
+  // False if no such guest, of that tenant if one is given, is on its way.
+  bool cancel(const std::string& name, const std::optional<std::string>& tenant);
+  void cancel_all(const Refusal& why);
+  void tick();
+
+ private:
+  struct Pending {
+    Deployment deployment;  // Without its module.
+    Done<GuestId> done;
+    size_t module_size = 0;
+    std::optional<RealTime> deadline;  // Set once the module is in etcd.
+    Lifetime lifetime;
+  };
+
+  Outcome<> check(const Deployment& deployment) const;
+  void place(const std::string& name);
+  Outcome<std::vector<placement::Place>> find_seats(const Deployment& deployment);
+  void finish(const std::string& name, Outcome<GuestId> outcome);
+
+  const cluster::Context& context_;
+  const FailureDetector& detector_;
+  ClusterState& state_;
+  ModuleStore& modules_;
+  const Health& health_;
+  Defragmenter& defragmenter_;
+  std::map<std::string, Pending> pending_;
+};
+
+}  // namespace tercet::controller

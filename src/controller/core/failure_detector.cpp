@@ -1,0 +1,276 @@
+#include "controller/core/failure_detector.h"
+
+#include <algorithm>
+
+#include "common/base/codec.h"
+#include "controller/policy/timings.h"
+
+namespace tercet::controller {
+namespace {
+
+using namespace cluster;
+
+constexpr size_t kMaxBacklog = 1 << 20;
+
+void send_on(Link& link, const Bytes& encoded) {
+  if (link.backlog() < kMaxBacklog) link.send(encoded);
+}
+
+}  // namespace
+
+void FailureDetector::accept(std::unique_ptr<Link> link) {
+  const uint64_t number = ++accepted_;
+  link->start({.on_message = [this, number](SharedBytes message) { receive(number, message); },
+               .on_close = [this, number] { close(number); }});
+  connections_[number] = {.link = std::move(link), .heard_at = context_.loop.now()};
+}
+
+void FailureDetector::enrol(Role role, const std::string& id, uint64_t incarnation) {
+  const Name name{role, id};
+  if (incarnation == 0) {
+    members_.erase(name);
+    if (term_ != 0) handler_.on_change(role, id);
+    return;
+  }
+  Member& member = members_[name] = {};
+  member.incarnation = incarnation;
+  member.excused_until = context_.loop.now() + silence_limit(role);
+  for (auto& [number, connection] : connections_) {
+    if (member_on(connection) == &member) member.connection = &connection;
+  }
+  if (member.connection) echo(*member.connection);
+  judge(name, member, true);
+}
+
+void FailureDetector::begin_term(Store::Revision term, Handler handler) {
+  tick();
+  excuse_the_unheard();
+  for (auto& [name, member] : members_) member.reported = false;
+  term_ = term;
+  handler_ = std::move(handler);
+  for (auto& [number, connection] : connections_) echo(connection);
+}
+
+// What it found as a standby holds, if it was in touch with most of the cluster. Other nodes may
+// only now be dialling.
+void FailureDetector::excuse_the_unheard() {
+  const auto is_up = [](const auto& entry) { return entry.second.liveness == Liveness::kUp; };
+  const bool in_touch = 2 * std::ranges::count_if(members_, is_up) > std::ssize(members_);
+  const auto is_unheard = [&](const auto& entry) {
+    return !is_up(entry) && (!in_touch || entry.second.heard_at == RealTime());
+  };
+  all_greeted_at_ =
+      ticked_at_ + std::ranges::count_if(members_, is_unheard) * timings::kHandshakeTime;
+  for (auto& entry : members_) {
+    if (!is_unheard(entry)) continue;
+    entry.second.excused_until = all_greeted_at_ + silence_limit(entry.first.first);
+    entry.second.liveness = Liveness::kUnknown;
+  }
+}
+
+void FailureDetector::end_term() {
+  term_ = 0;
+  for (auto& [name, member] : members_) member.owed = member.newest = 0;
+}
+
+void FailureDetector::wake() {
+  woke_at_ = ticked_at_ = context_.loop.now();
+  for (auto& [name, member] : members_) member.owed_since = woke_at_;
+}
+
+void FailureDetector::tick() {
+  const RealTime now = context_.loop.now();
+  if (now - ticked_at_ > timings::kOwnPause) return wake();
+  ticked_at_ = now;
+  std::vector<uint64_t> abandoned;
+  for (const auto& [number, connection] : connections_) {
+    if (now - connection.heard_at > timings::kIdleLinkLimit) abandoned.push_back(number);
+  }
+  for (const uint64_t number : abandoned) close(number);
+  excuse_common_silence();
+  for (auto& [name, member] : members_) judge(name, member);
+}
+
+// When most gateways fall silent together, the fault may well be on this side. If they are
+// really gone, twice the usual limit still leaves time to move their guests within a pause's bound.
+void FailureDetector::excuse_common_silence() {
+  constexpr Duration limit = 2 * silence_limit(Role::kGateway);
+  size_t gateways = 0;
+  std::vector<Member*> silent;
+  for (auto& [name, member] : members_) {
+    if (name.first != Role::kGateway) continue;
+    ++gateways;
+    const bool lately = ticked_at_ - member.heard_at < limit;
+    if (lately && !member.hung_up && is_overdue(name.first, member)) silent.push_back(&member);
+  }
+  if (2 * silent.size() <= gateways) return;
+  for (Member* member : silent) {
+    member->excused_until = std::max(member->excused_until, member->heard_at + limit);
+  }
+}
+
+// An excuse keeps a node from being found down. It does not bring back one that was.
+void FailureDetector::judge(const Name& name, Member& member, bool changed) {
+  const RealTime now = context_.loop.now();
+  if (now - ticked_at_ > timings::kOwnPause) wake();
+  if (member.connection) member.heard_at = member.connection->heard_at;
+  const bool heard = member.connection && now - member.heard_at < silence_limit(name.first);
+  const bool excused = member.liveness != Liveness::kDown &&
+                       now < std::max(member.excused_until, woke_at_ + silence_limit(name.first));
+
+  Liveness liveness = Liveness::kDown;
+  if (heard && !member.lost_track) {
+    liveness = Liveness::kUp;
+  } else if (excused && !member.lost_track) {
+    liveness = member.connection ? member.liveness : Liveness::kUnknown;
+  }
+  if (liveness == member.liveness && !changed) return;
+  if (liveness == Liveness::kUp && member.liveness != liveness) member.up_since = now;
+  if (liveness == Liveness::kDown && member.liveness != liveness && term_ != 0) {
+    context_.log(fmt::format("{} is down: {}", name.second,
+                             member.hung_up ? "its link closed"
+                             : heard        ? "it does not follow etcd"
+                                            : "it is silent"));
+  }
+  member.liveness = liveness;
+  if (term_ != 0) handler_.on_change(name.first, name.second);
+}
+
+FailureDetector::Member* FailureDetector::member_on(const Connection& connection) {
+  if (!connection.hello) return nullptr;
+  const auto found = members_.find({connection.hello->role, connection.hello->id});
+  const bool same =
+      found != members_.end() && found->second.incarnation == connection.hello->incarnation;
+  return same ? &found->second : nullptr;
+}
+
+void FailureDetector::receive(uint64_t number, const SharedBytes& message) {
+  Connection& connection = connections_.at(number);
+  const auto decoded = decode<ToController>(message);
+  if (!decoded || std::holds_alternative<Hello>(*decoded) == connection.hello.has_value()) {
+    return close(number);
+  }
+  connection.heard_at = context_.loop.now();
+  if (const auto* hello = std::get_if<Hello>(&*decoded)) {
+    if (hello->format == kLinkFormat) return greet(connection, *hello);
+    context_.log(fmt::format("{} speaks format {} and this controller {}: run the same release",
+                             hello->id, hello->format, kLinkFormat));
+    return close(number);
+  }
+
+  const Hello& from = *connection.hello;
+  Member* member = member_on(connection);
+  if (const auto* heartbeat = std::get_if<Heartbeat>(&*decoded)) {
+    const bool changed = member && member->leaving != heartbeat->leaving;
+    if (member) {
+      // A link that the node had already given up may have greeted later than this one.
+      member->connection = &connection;
+      hear(*member, *heartbeat);
+      judge({from.role, from.id}, *member, changed);
+    }
+    return echo(connection);
+  }
+  if (!member || term_ == 0 || from.role != Role::kGateway) return;
+  if (const auto* reports = std::get_if<Reports>(&*decoded)) {
+    member->reported = true;
+    handler_.on_reports(from, *reports);
+  }
+  if (const auto* quiesce = std::get_if<Quiesce>(&*decoded)) handler_.on_quiesced(from, *quiesce);
+}
+
+void FailureDetector::greet(Connection& connection, const Hello& hello) {
+  connection.hello = hello;
+  if (Member* member = member_on(connection)) member->connection = &connection;
+}
+
+void FailureDetector::hear(Member& member, const Heartbeat& heartbeat) {
+  const RealTime now = context_.loop.now();
+  member.leaving = heartbeat.leaving;
+  member.hung_up = false;
+  if (heartbeat.revision >= member.owed) {
+    member.owed = heartbeat.revision >= member.newest ? 0 : member.newest;
+    member.owed_since = now;
+  }
+  // If it is etcd that is slow, more lists would only make it slower.
+  member.behind = now - member.owed_since > timings::kRelistAfter && now >= member.next_nudge;
+  if (member.behind) member.next_nudge = now + timings::kRelistGap;
+  member.lost_track = now - member.owed_since > timings::kMaxEtcdLag;
+}
+
+void FailureDetector::echo(Connection& connection) {
+  const Member* member = member_on(connection);
+  const Echo answer{term_, member != nullptr, member && member->behind};
+  send_on(*connection.link, encode(FromController(answer)));
+}
+
+void FailureDetector::close(uint64_t number) {
+  const auto entry = connections_.extract(number);
+  const Connection& connection = entry.mapped();
+  Member* member = member_on(connection);
+  if (!member || member->connection != &connection) return;
+  member->connection = nullptr;
+  member->excused_until = std::max(context_.loop.now(), all_greeted_at_) + timings::kReconnectGrace;
+  member->hung_up = true;
+  judge({connection.hello->role, connection.hello->id}, *member);
+}
+
+void FailureDetector::send(Role role, const std::string& id, const FromController& message) {
+  const auto found = members_.find({role, id});
+  if (found != members_.end()) found->second.send(encode(message));
+}
+
+void FailureDetector::tell(Role role, const std::vector<std::string>& ids, const News& news) {
+  const Bytes encoded = encode(FromController(news));
+  for (const std::string& id : ids) {
+    const auto found = members_.find({role, id});
+    if (found == members_.end()) continue;
+    Member& member = found->second;
+    if (!news.records.empty()) member.send(encoded);
+    member.newest = news.revision;
+    if (member.owed != 0) continue;
+    member.owed = news.revision;
+    member.owed_since = context_.loop.now();
+  }
+}
+
+void FailureDetector::Member::send(const Bytes& encoded) const {
+  if (connection) send_on(*connection->link, encoded);
+}
+
+NodeStatus FailureDetector::status_of(Role role, const std::string& id) const {
+  const auto found = members_.find({role, id});
+  if (found == members_.end()) return {.liveness = Liveness::kDown};
+  NodeStatus status = found->second;
+  status.overdue = is_overdue(role, found->second);
+  return status;
+}
+
+bool FailureDetector::is_overdue(Role role, const Member& member) const {
+  return member.heard_at != RealTime() &&
+         ticked_at_ - std::max(member.heard_at, woke_at_) > heartbeat_period(role) * 3 / 2;
+}
+
+bool FailureDetector::awaits(Role role) const {
+  return std::ranges::any_of(members_, [&](const auto& entry) {
+    return entry.first.first == role && entry.second.liveness == Liveness::kUnknown;
+  });
+}
+
+bool FailureDetector::awaits_reports() const {
+  return std::ranges::any_of(members_, [](const auto& entry) {
+    const auto& [name, member] = entry;
+    return name.first == Role::kGateway && member.liveness == Liveness::kUp && !member.reported;
+  });
+}
+
+bool FailureDetector::is_cut_off_from(Role role) const {
+  bool silence = false;
+  for (auto at = members_.lower_bound({role, ""}); at != members_.end(); ++at) {
+    if (at->first.first != role) break;
+    if (at->second.liveness == Liveness::kUp) return false;
+    silence |= !at->second.hung_up;
+  }
+  return silence;
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,100 @@
+// Which nodes are alive, as far as this controller can tell from their links to it. It is kept
+// whether or not the controller leads.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "cluster/membership/context.h"
+#include "cluster/membership/messages.h"
+#include "controller/policy/liveness.h"
+
+namespace tercet::controller {
+
+using cluster::Role;
+
+class FailureDetector {
+ public:
+  // Called only during a term, and only of registered processes.
+  struct Handler {
+    std::function<void(Role, const std::string& id)> on_change;
+    std::function<void(const cluster::Hello& from, const cluster::Reports&)> on_reports;
+    std::function<void(const cluster::Hello& from, const cluster::Quiesce&)> on_quiesced;
+  };
+
+  explicit FailureDetector(const cluster::Context& context)
+      : context_(context), ticked_at_(context.loop.now()) {}
+
+  void accept(std::unique_ptr<Link> link);
+  // What etcd says of a node. Zero if it has no record.
+  void enrol(Role role, const std::string& id, uint64_t incarnation);
+
+  void begin_term(Store::Revision term, Handler handler);
+  void end_term();
+  void tick();
+
+  void send(Role role, const std::string& id, const cluster::FromController& message);
+  // And expects that each of the nodes will soon have followed etcd that far by itself.
+  void tell(Role role, const std::vector<std::string>& ids, const cluster::News& news);
+
+  // A node that has no record is down. Decisions about hosts and gateways ask Health instead.
+  NodeStatus status_of(Role role, const std::string& id) const;
+  // Some node of that role has not yet had its chance.
+  bool awaits(Role role) const;
+  // Some gateway is up, but has not reported in this term.
+  bool awaits_reports() const;
+  // None of that role is heard, and not all were seen to go: the fault may be on this side.
+  bool is_cut_off_from(Role role) const;
+
+ private:
+  using Name = std::pair<Role, std::string>;
+
+  struct Connection {
+    std::unique_ptr<Link> link;
+    std::optional<cluster::Hello> hello;
+    RealTime heard_at;
+  };
+  struct Member : NodeStatus {
+    void send(const Bytes& encoded) const;
+
+    Connection* connection = nullptr;
+    RealTime excused_until;
+    // The oldest change that it has not yet seen, and the newest.
+    Store::Revision owed = 0;
+    Store::Revision newest = 0;
+    RealTime owed_since;
+    RealTime next_nudge;
+    bool reported = false;
+    bool hung_up = false;
+    bool behind = false;
+    bool lost_track = false;
+  };
+
+  void receive(uint64_t number, const SharedBytes& message);
+  void greet(Connection& connection, const cluster::Hello& hello);
+  void hear(Member& member, const cluster::Heartbeat& heartbeat);
+  void echo(Connection& connection);
+  void close(uint64_t number);
+  void wake();
+  void excuse_the_unheard();
+  void excuse_common_silence();
+  void judge(const Name& name, Member& member, bool changed = false);
+  bool is_overdue(Role role, const Member& member) const;
+  Member* member_on(const Connection& connection);
+
+  const cluster::Context& context_;
+  std::map<uint64_t, Connection> connections_;
+  uint64_t accepted_ = 0;
+  std::map<Name, Member> members_;
+  Store::Revision term_ = 0;
+  Handler handler_;
+  RealTime ticked_at_;
+  RealTime woke_at_;
+  RealTime all_greeted_at_;  // Until then, a node that dials joins a long queue.
+};
+
+}  // namespace tercet::controller

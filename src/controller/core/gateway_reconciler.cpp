@@ -1,0 +1,92 @@
+#include "controller/core/gateway_reconciler.h"
+
+#include "common/base/hash.h"
+#include "controller/policy/timings.h"
+
+namespace tercet::controller {
+namespace {
+
+using Cause = Handover::Cause;
+
+std::string_view describe(Cause cause) {
+  switch (cause) {
+    case Cause::kPlanned:
+      return "as planned";
+    case Cause::kGatewayGone:
+      return "since that process is gone";
+    case Cause::kGatewayRestarted:
+      return "since that process has a successor";
+    case Cause::kDeposed:
+      return "since a host knows of a later epoch";
+    case Cause::kCutOff:
+      return "since it cannot reach hosts that are up";
+  }
+  return {};
+}
+
+}  // namespace
+
+GatewayReconciler::GatewayReconciler(const cluster::Context& context, ClusterState& state,
+                                     const Health& health, FailureDetector& links)
+    : context_(context), state_(state), health_(health), links_(links), rebalancer_([&context] {
+        return checksum(context.loop.random_bytes(8));
+      }) {}
+
+void GatewayReconciler::on_gateway_changed(const GatewayId& id) {
+  place_orphans_at_ = context_.loop.now();
+  rebalancer_.on_gateway_changed(state_.observe(health_), id);
+}
+
+void GatewayReconciler::review(const Guest& guest) {
+  if (const auto handover = review_gateway(state_.observe(health_), guest)) apply(*handover);
+}
+
+void GatewayReconciler::move(const Guest& guest, const GatewayId& to) {
+  const Assignment& assignment = guest.assignment();
+  moves_[guest.id()] = {to, assignment.epoch, context_.loop.now() + timings::kQuiesceLimit};
+  links_.send(Role::kGateway, assignment.gateway.value,
+              cluster::Quiesce{guest.id(), assignment.epoch});
+}
+
+// Whoever asked for it, a quiesced guest needs a new epoch.
+void GatewayReconciler::on_quiesced(const Guest& guest) {
+  const Observation seen = state_.observe(health_);
+  const auto move = moves_.extract(guest.id());
+  const bool as_planned = move && seen.takes_guests(move.mapped().to);
+  const auto to = as_planned ? move.mapped().to : choose_gateway(seen, guest.assignment().seats);
+  if (to) apply({guest.id(), *to, Cause::kPlanned});
+}
+
+void GatewayReconciler::tick() {
+  const Observation seen = state_.observe(health_);
+  if (seen.now >= place_orphans_at_) {
+    const OrphanPlan plan = place_orphans(seen);
+    place_orphans_at_ = plan.ask_again_at;
+    for (const Handover& handover : plan.handovers) apply(handover);
+  }
+  for (const auto& [guest, to] : rebalancer_.poll(seen, moves_.size())) {
+    move(*state_.find(guest), to);
+  }
+  finish_overdue_moves();
+}
+
+void GatewayReconciler::finish_overdue_moves() {
+  for (auto next = moves_.begin(); next != moves_.end();) {
+    const auto [id, move] = *next++;
+    const Guest* guest = state_.find(id);
+    if (!guest || guest->assignment().epoch != move.from) {
+      moves_.erase(id);
+    } else if (context_.loop.now() > move.deadline) {
+      on_quiesced(*guest);
+    }
+  }
+}
+
+void GatewayReconciler::apply(const Handover& handover) {
+  const Guest& guest = *state_.find(handover.guest);
+  context_.log(fmt::format("{}: from {} to {}, {}", guest.name(), guest.assignment().gateway,
+                           handover.to, describe(handover.cause)));
+  state_.reassign(guest.id(), state_.handed_to(handover.to, guest.assignment()));
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,47 @@
+// Applies the gateway policy's handovers and the rebalancer's moves.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "controller/core/cluster_state.h"
+#include "controller/core/failure_detector.h"
+#include "controller/policy/gateway_policy.h"
+#include "controller/policy/gateway_rebalancer.h"
+
+namespace tercet::controller {
+
+class GatewayReconciler {
+ public:
+  GatewayReconciler(const cluster::Context& context, ClusterState& state, const Health& health,
+                    FailureDetector& links);
+
+  // Its record or its liveness has changed.
+  void on_gateway_changed(const GatewayId& id);
+  // Acts on the guest's latest report.
+  void review(const Guest& guest);
+  // Lets the guest's gateway finish what is in flight first.
+  void move(const Guest& guest, const GatewayId& to);
+  void on_quiesced(const Guest& guest);
+  void tick();
+
+ private:
+  struct PendingMove {
+    GatewayId to;
+    Epoch from;
+    RealTime deadline;
+  };
+
+  void apply(const Handover& handover);
+  void finish_overdue_moves();
+
+  const cluster::Context& context_;
+  ClusterState& state_;
+  const Health& health_;
+  FailureDetector& links_;
+  GatewayRebalancer rebalancer_;
+  RealTime place_orphans_at_;
+  std::map<GuestId, PendingMove> moves_;
+};
+
+}  // namespace tercet::controller

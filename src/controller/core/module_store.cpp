@@ -1,0 +1,133 @@
+#include "controller/core/module_store.h"
+
+#include <set>
+
+#include "cluster/membership/keys.h"
+#include "cluster/membership/module_fetcher.h"
+#include "controller/core/fair_share.h"
+#include "controller/policy/timings.h"
+
+namespace tercet::controller {
+namespace {
+
+using namespace cluster;
+
+constexpr uint64_t kMaxBytes = 1536 << 20;
+constexpr uint64_t kMaxUnusedBytesOfTenant = 128 << 20;
+
+}  // namespace
+
+ModuleStore::ModuleStore(const Context& context, const Mirror& mirror, CommitChain& chain,
+                         const ClusterState& state, Store::Revision term)
+    : context_(context), chain_(chain), state_(state), term_(term) {
+  for (const Store::Item& item : mirror.under(keys::kModules)) {
+    if (const auto record = context.read<ModuleRecord>(item)) {
+      modules_[item.key.substr(keys::kModules.size())] = {*record, context.loop.now()};
+    }
+  }
+}
+
+// A module counts for each tenant whose guests use it, or else for the last that deployed it.
+ModuleStore::Usage ModuleStore::usage_of(const std::string& tenant) const {
+  std::set<std::string_view> used;
+  for (const auto& [id, guest] : state_.guests()) {
+    if (guest.record.spec.tenant == tenant) used.insert(guest.record.spec.module);
+  }
+  Usage usage;
+  for (const auto& [hash, module] : modules_) {
+    const bool left_behind = module.record.tenant == tenant && !state_.uses_module(hash);
+    usage.all += module.record.size;
+    if (left_behind || used.contains(hash)) usage.own += module.record.size;
+    if (left_behind) usage.own_unused += module.record.size;
+  }
+  for (const Deletion& deletion : deletions_) {
+    usage.all += deletion.record.size;
+    if (deletion.record.tenant == tenant) usage.own += deletion.record.size;
+  }
+  return usage;
+}
+
+Outcome<> ModuleStore::check_room(const std::string& tenant, uint64_t size) const {
+  const Usage usage = usage_of(tenant);
+  if (usage.own_unused + size > kMaxUnusedBytesOfTenant) {
+    return refuse(Refusal::Kind::kNoRoom,
+                  "too many of your modules came and went: try again in {} s",
+                  timings::kModuleRetention / 1s);
+  }
+  if (!is_fair_share(usage.own + size, usage.all + size, kMaxBytes)) {
+    return refuse(Refusal::Kind::kNoRoom,
+                  "your modules would take {} MiB, which is over your share of etcd: make them "
+                  "smaller, or stop guests and wait {} s",
+                  (usage.own + size) >> 20,
+                  (timings::kModuleRetention + timings::kCompactedAfter) / 1s);
+  }
+  return {};
+}
+
+void ModuleStore::put(const std::string& tenant, const std::string& hash,
+                      std::shared_ptr<const Bytes> wasm, Done<> done) {
+  if (!modules_.contains(hash)) {
+    if (const Outcome<> fits = check_room(tenant, wasm->size()); !fits) return done(fits);
+  }
+  Module& module = modules_[hash];
+  module.wanted_at = context_.loop.now();
+  module.record.tenant = tenant;
+  if (module.record.complete) return done({});
+  module.waiting.push_back(std::move(done));
+  if (module.waiting.size() > 1) return;
+
+  module.record.size = wasm->size();
+  chain_.append({{keys::kModules + hash, print_record(module.record)}});
+  chain_.when_committed([this, hash, wasm](const Outcome<>& outcome) {
+    outcome ? write_chunk(hash, wasm, 0) : finish(hash, outcome);
+  });
+}
+
+// Chunks go beside the chain, so that no failover queues behind a large module.
+void ModuleStore::write_chunk(const std::string& hash, std::shared_ptr<const Bytes> wasm,
+                              size_t number) {
+  if (number == count_chunks(wasm->size())) {
+    ModuleRecord& record = modules_.at(hash).record;
+    record.complete = true;
+    chain_.append({{keys::kModules + hash, print_record(record)}});
+    return finish(hash, {});
+  }
+  const auto next = [this, hash, wasm, number](const Result<Store::Outcome>& outcome) {
+    if (outcome && outcome->committed) return write_chunk(hash, wasm, number + 1);
+    finish(hash, refuse(Refusal::Kind::kUnavailable, "etcd did not take the module ({}): try again",
+                        outcome ? "the leader has changed" : outcome.error().message));
+  };
+  context_.store.commit(
+      {{{keys::kLeader, term_}},
+       {{keys::chunk(hash, number), wasm->substr(number * kChunkSize, kChunkSize)}}},
+      lifetime_.guard(next));
+}
+
+void ModuleStore::finish(const std::string& hash, const Outcome<>& outcome) {
+  Module& module = modules_.at(hash);
+  module.wanted_at = context_.loop.now();
+  for (const Done<>& done : std::exchange(module.waiting, {})) done(outcome);
+}
+
+void ModuleStore::tick() {
+  const RealTime now = context_.loop.now();
+  if (now < next_sweep_) return;
+  next_sweep_ = now + timings::kModuleSweep;
+  while (!deletions_.empty() && deletions_.front().compacted_by <= now) deletions_.pop_front();
+  for (auto next = modules_.begin(); next != modules_.end();) {
+    const auto at = next++;
+    auto& [hash, module] = *at;
+    if (state_.uses_module(hash) || !module.waiting.empty()) module.wanted_at = now;
+    if (now - module.wanted_at < timings::kModuleRetention) continue;
+
+    std::vector<Store::Write> deletions{{keys::kModules + hash, std::nullopt}};
+    for (size_t number = 0; number < count_chunks(module.record.size); ++number) {
+      deletions.push_back({keys::chunk(hash, number), std::nullopt});
+    }
+    chain_.append(std::move(deletions));
+    deletions_.push_back({module.record, now + timings::kCompactedAfter});
+    modules_.erase(at);
+  }
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,63 @@
+// Puts modules into etcd, in the form that cluster/membership/module_fetcher.h reads, and takes
+// them out again when no guest has used them for a while.
+//
+// etcd takes no more writes at 2 GiB, and keeps what was deleted until its next compaction. So
+// tenants must be able neither to fill it nor to churn through it, and one that tries is the only
+// one to be refused. The operator counts as a tenant with no name.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/runtime/lifetime.h"
+#include "controller/core/cluster_state.h"
+
+namespace tercet::controller {
+
+class ModuleStore {
+ public:
+  // `term` is the revision at which this leader wrote the leader key.
+  ModuleStore(const cluster::Context& context, const cluster::Mirror& mirror, CommitChain& chain,
+              const ClusterState& state, Store::Revision term);
+
+  // After `done`, the module stays for long enough to start a guest with it.
+  void put(const std::string& tenant, const std::string& hash, std::shared_ptr<const Bytes> wasm,
+           Done<> done);
+  void tick();
+
+ private:
+  struct Module {
+    cluster::ModuleRecord record;
+    RealTime wanted_at;
+    std::vector<Done<>> waiting;  // Not empty while it is being written.
+  };
+
+  struct Deletion {
+    cluster::ModuleRecord record;
+    RealTime compacted_by;
+  };
+  struct Usage {
+    uint64_t all = 0;
+    uint64_t own = 0;
+    uint64_t own_unused = 0;
+  };
+
+  Usage usage_of(const std::string& tenant) const;
+  Outcome<> check_room(const std::string& tenant, uint64_t size) const;
+  void write_chunk(const std::string& hash, std::shared_ptr<const Bytes> wasm, size_t number);
+  void finish(const std::string& hash, const Outcome<>& outcome);
+
+  const cluster::Context& context_;
+  CommitChain& chain_;
+  const ClusterState& state_;
+  const Store::Revision term_;
+  std::map<std::string, Module> modules_;
+  std::deque<Deletion> deletions_;  // That etcd may still hold, oldest first.
+  RealTime next_sweep_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tercet::controller

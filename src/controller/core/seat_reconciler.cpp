@@ -1,0 +1,174 @@
+#include "controller/core/seat_reconciler.h"
+
+#include <algorithm>
+
+#include "common/base/probe.h"
+
+namespace tercet::controller {
+namespace {
+
+using namespace seat_action;
+
+std::string_view describe(Need need) {
+  switch (need) {
+    case Need::kNone:
+    case Need::kPlanned:
+      return "is to be left";
+    case Need::kSlow:
+      return "is slow";
+    case Need::kStuck:
+      return "does not catch up";
+    case Need::kSilent:
+      return "is silent";
+    case Need::kDown:
+      return "is down";
+  }
+  return {};
+}
+
+Member& seat_on(Assignment& assignment, const HostId& host) {
+  return *std::ranges::find(assignment.seats, host, &Member::host);
+}
+
+}  // namespace
+
+void SeatReconciler::review(const std::vector<GuestId>& guests) {
+  for (const GuestId id : guests) {
+    health_.hear(*state_.find(id), context_.loop.now());
+    reconcile(id);
+  }
+  preemption_.reset();
+  if (freed_room_) tick();
+}
+
+void SeatReconciler::review_later(const std::vector<GuestId>& guests) {
+  for (const GuestId id : guests) troubled_.try_emplace(id);
+}
+
+// All guests are heard before any is decided for, or the first would be moved in a storm.
+void SeatReconciler::tick() {
+  freed_room_ = false;
+  for (const auto& [id, history] : troubled_) {
+    if (const Guest* guest = state_.find(id)) health_.hear(*guest, context_.loop.now());
+  }
+  health_.assess(context_.loop.now());
+  for (auto next = troubled_.begin(); next != troubled_.end();) reconcile(next++->first);
+  preemption_.reset();
+}
+
+void SeatReconciler::reconcile(GuestId id) {
+  const Observation seen = state_.observe(health_);
+  const Guest* guest = seen.find(id);
+  ReplacementHistory& history = troubled_[id];
+  unplaced_.erase(id);
+  if (!guest || is_at_rest(seen, *guest, history)) {
+    troubled_.erase(id);
+    return;
+  }
+  for (const HostId& host : failed_builds(seen, *guest)) {
+    health_.hear_of_failed_build(*guest, host, seen.now);
+    history.build_failed = true;
+  }
+  SeatAction action = decide_seats(seen, *guest, history, budget_);
+  if (const auto* seek = std::get_if<SeekRoom>(&action);
+      seek && preempt_for(*guest, seek->wanted)) {
+    action = decide_seats(seen, *guest, history, budget_);
+  }
+  std::visit([&](const auto& chosen) { apply(*guest, chosen); }, action);
+}
+
+bool SeatReconciler::preempt_for(const Guest& guest, const SeatNeed& wanted) {
+  const Observation seen = state_.observe(health_);
+  if (!preemption_) preemption_.emplace(seen, troubled_);
+  const auto other = preemption_->choose(seen, guest, troubled_.at(guest.id()), wanted);
+  if (!other) return false;
+  TERCET_PROBE("controller: preempted a learner");
+  apply(*state_.find(*other), DropLearner{});
+  return true;
+}
+
+void SeatReconciler::apply(const Guest& guest, const FinishStart&) {
+  Assignment assignment = guest.assignment();
+  assignment.fresh = false;
+  troubled_.at(guest.id()).build_failed = false;
+  reassign(guest, std::move(assignment));
+}
+
+void SeatReconciler::apply(const Guest& guest, const MoveFreshSeat& move) {
+  context_.log(
+      fmt::format("{}: {} did not start it, so {} will", guest.name(), move.from, move.to));
+  Assignment assignment = guest.assignment();
+  seat_on(assignment, move.from) = state_.member_on(move.to);
+  ++assignment.epoch.value;
+  reassign(guest, std::move(assignment));
+}
+
+void SeatReconciler::apply(const Guest& guest, const Reinstate& reinstate) {
+  state_.reinstate(guest.id(), reinstate.seat);
+}
+
+void SeatReconciler::apply(const Guest& guest, const AddLearner& add) {
+  context_.log(fmt::format("{}: {} {}, building a replica on {}", guest.name(), add.serves.seat,
+                           describe(add.serves.need), add.host));
+  const RealTime now = context_.loop.now();
+  if (add.paid_from) budget_.charge(*add.paid_from, now);
+  if (add.paid_from && add.serves.need == Need::kSlow) {
+    troubled_.at(guest.id()).left_slow_seat_at = now;
+  }
+  Assignment assignment = guest.assignment();
+  assignment.learner = {state_.member_on(add.host), add.serves.seat};
+  if (add.vacates) {
+    TERCET_PROBE("controller: vacated a seat");
+    seat_on(assignment, add.serves.seat).address.clear();
+  }
+  reassign(guest, std::move(assignment));
+}
+
+void SeatReconciler::apply(const Guest& guest, const RetargetLearner& retarget) {
+  Assignment assignment = guest.assignment();
+  assignment.learner->replaces = retarget.seat;
+  reassign(guest, std::move(assignment));
+}
+
+void SeatReconciler::apply(const Guest& guest, const PromoteLearner&) {
+  Assignment assignment = guest.assignment();
+  const auto promoted = *std::exchange(assignment.learner, std::nullopt);
+  context_.log(fmt::format("{}: {} takes the seat of {}", guest.name(), promoted.member.host,
+                           promoted.replaces));
+  seat_on(assignment, promoted.replaces) = promoted.member;
+  troubled_.at(guest.id()).build_failed = false;
+  freed_room_ = true;
+  reassign(guest, std::move(assignment));
+}
+
+void SeatReconciler::apply(const Guest& guest, const DropLearner&) {
+  Assignment assignment = guest.assignment();
+  context_.log(fmt::format("{}: giving up the replica on {}", guest.name(),
+                           assignment.learner->member.host));
+  assignment.learner.reset();
+  reassign(guest, std::move(assignment));
+}
+
+void SeatReconciler::apply(const Guest& guest, const SeekRoom& seek) {
+  unplaced_[guest.id()] = seek.wanted;
+  if (const auto goal = room_to_make(state_.observe(health_), guest, seek.wanted)) {
+    defragmenter_.ask(guest.tenant(), *goal);
+  }
+}
+
+void SeatReconciler::reassign(const Guest& guest, Assignment assignment) {
+  preemption_.reset();
+  state_.reassign(guest.id(), std::move(assignment));
+}
+
+std::string SeatReconciler::obstacle(const Guest& guest) const {
+  const auto found = unplaced_.find(guest.id());
+  if (found == unplaced_.end()) return {};
+  const SeatNeed& wanted = found->second;
+  const placement::Replacement replacement = last_resort(state_.observe(health_), guest, wanted);
+  if (choose_learner(state_.fleet(), replacement)) return {};
+  return fmt::format("no host can take over from {}: {}", wanted.seat,
+                     explain(state_.fleet(), replacement));
+}
+
+}  // namespace tercet::controller

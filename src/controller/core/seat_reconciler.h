@@ -1,0 +1,58 @@
+// Applies the replacement policy to every guest that is not at rest.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "controller/core/cluster_state.h"
+#include "controller/core/defragmenter.h"
+#include "controller/policy/preemption.h"
+#include "controller/policy/replacement_policy.h"
+
+namespace tercet::controller {
+
+class SeatReconciler {
+ public:
+  SeatReconciler(const cluster::Context& context, ClusterState& state, Health& health,
+                 Defragmenter& defragmenter)
+      : context_(context), state_(state), health_(health), defragmenter_(defragmenter) {}
+
+  // Acts on these guests' latest reports.
+  void review(const std::vector<GuestId>& guests);
+  // For reports that came while nothing could be decided: tick() will act on them.
+  void review_later(const std::vector<GuestId>& guests);
+  // Looks again at every guest that is not at rest.
+  void tick();
+
+  // Why a seat that should be replaced is not. Empty if there is no such seat.
+  std::string obstacle(const Guest& guest) const;
+
+ private:
+  void reconcile(GuestId id);
+  bool preempt_for(const Guest& guest, const SeatNeed& wanted);
+
+  void apply(const Guest&, const seat_action::Wait&) {}
+  void apply(const Guest& guest, const seat_action::FinishStart&);
+  void apply(const Guest& guest, const seat_action::MoveFreshSeat& move);
+  void apply(const Guest& guest, const seat_action::Reinstate& reinstate);
+  void apply(const Guest& guest, const seat_action::AddLearner& add);
+  void apply(const Guest& guest, const seat_action::RetargetLearner& retarget);
+  void apply(const Guest& guest, const seat_action::PromoteLearner&);
+  void apply(const Guest& guest, const seat_action::DropLearner&);
+  void apply(const Guest& guest, const seat_action::SeekRoom& seek);
+  void reassign(const Guest& guest, Assignment assignment);
+
+  const cluster::Context& context_;
+  ClusterState& state_;
+  Health& health_;
+  Defragmenter& defragmenter_;
+  ReplacementBudget budget_;
+  std::map<GuestId, ReplacementHistory> troubled_;
+  std::map<GuestId, SeatNeed> unplaced_;
+  std::optional<Preemption> preemption_;  // Kept within one call, while no guest changes.
+  bool freed_room_ = false;               // Since the last tick.
+};
+
+}  // namespace tercet::controller

@@ -1,0 +1,83 @@
+#include "controller/core/status_reporter.h"
+
+#include <algorithm>
+
+#include "cluster/membership/keys.h"
+
+namespace tercet::controller {
+
+using namespace cluster;
+
+GuestStatus StatusReporter::describe(const Guest& guest) const {
+  const Assignment& assignment = guest.assignment();
+  GuestStatus status{.spec = guest.record.spec, .assignment = assignment};
+  const auto gateway = state_.gateways().find(assignment.gateway);
+  if (gateway != state_.gateways().end()) {
+    status.gateway_url = gateway->second.url;
+    status.gateway_admin = gateway->second.admin;
+  }
+
+  GuestReport report{.reason = fmt::format("waiting to hear from gateway {}", assignment.gateway)};
+  if (health_.is_orphan(guest)) {
+    report.reason = fmt::format("gateway {} is down: start it, or another", assignment.gateway);
+  } else if (guest.report) {
+    report = *guest.report;
+  }
+  status.state = report.state;
+  status.reason = report.reason;
+  if (report.state == GuestState::kHalted) status.halt_reason = report.reason;
+  if (const std::string obstacle = seats_.obstacle(guest); !obstacle.empty()) {
+    status.reason += (status.reason.empty() ? "" : "; ") + obstacle;
+  }
+  if (guest.record.suspended) status.reason = kept_.explain_suspension(guest);
+  status.counters = report.counters;
+  status.counters.rebuilds = guest.record.rebuilds;
+  for (const Member& member : assignment.members()) {
+    if (member.is_vacated() || guest.has_forgotten(member.host)) continue;
+    const auto replica = std::ranges::find(report.replicas, member.host, &ReplicaReport::host);
+    status.replicas.push_back(replica == report.replicas.end() ? ReplicaReport{member.host}
+                                                               : *replica);
+  }
+  return status;
+}
+
+Outcome<GuestStatus> StatusReporter::guest_status(const std::string& name) const {
+  if (const Guest* guest = state_.find(name)) return describe(*guest);
+  return no_such_guest(name);
+}
+
+bool StatusReporter::is_up(Role role, const std::string& id) const {
+  return detector_.status_of(role, id).liveness == Liveness::kUp;
+}
+
+Status StatusReporter::status(const ControllerRecord& self) const {
+  Status status;
+  std::map<GatewayId, uint32_t> owned;
+  for (const auto& [id, guest] : state_.guests()) {
+    status.guests.push_back(describe(guest));
+    status.guests_without_spare += !has_spare(state_.fleet(), id);
+    ++owned[guest.assignment().gateway];
+  }
+  std::ranges::sort(status.guests, {},
+                    [](const GuestStatus& guest) -> const std::string& { return guest.spec.name; });
+
+  for (const auto& [id, record] : state_.hosts()) {
+    status.hosts.push_back({record, health_.is_up(id), state_.is_draining(id),
+                            static_cast<uint32_t>(state_.fleet().guests_on(id).size()),
+                            kept_.on(id)});
+  }
+  for (const auto& [id, record] : state_.gateways()) {
+    status.gateways.push_back({record, is_up(Role::kGateway, id.value), owned[id]});
+  }
+  // Not from the mirror, which may not yet show the record that its election wrote.
+  status.controllers.push_back({self, true, true});
+  for (const Store::Item& item : mirror_.under(keys::kControllers)) {
+    if (const auto record = context_.read<ControllerRecord>(item);
+        record && record->id != self.id) {
+      status.controllers.push_back({*record, is_up(Role::kController, record->id), false});
+    }
+  }
+  return status;
+}
+
+}  // namespace tercet::controller

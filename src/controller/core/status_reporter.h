@@ -1,0 +1,42 @@
+// What the leader says of the cluster.
+#pragma once
+
+#include <string>
+
+#include "controller/core/cluster_state.h"
+#include "controller/core/failure_detector.h"
+#include "controller/core/kept_replicas.h"
+#include "controller/core/seat_reconciler.h"
+
+namespace tercet::controller {
+
+class StatusReporter {
+ public:
+  StatusReporter(const cluster::Context& context, const cluster::Mirror& mirror,
+                 const FailureDetector& detector, const ClusterState& state, const Health& health,
+                 const SeatReconciler& seats, const KeptReplicas& kept)
+      : context_(context),
+        mirror_(mirror),
+        detector_(detector),
+        state_(state),
+        health_(health),
+        seats_(seats),
+        kept_(kept) {}
+
+  Status status(const cluster::ControllerRecord& self) const;
+  Outcome<GuestStatus> guest_status(const std::string& name) const;
+  GuestStatus describe(const Guest& guest) const;
+
+ private:
+  bool is_up(Role role, const std::string& id) const;
+
+  const cluster::Context& context_;
+  const cluster::Mirror& mirror_;
+  const FailureDetector& detector_;
+  const ClusterState& state_;
+  const Health& health_;
+  const SeatReconciler& seats_;
+  const KeptReplicas& kept_;
+};
+
+}  // namespace tercet::controller

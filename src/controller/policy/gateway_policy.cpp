@@ -1,0 +1,140 @@
+#include "controller/policy/gateway_policy.h"
+
+#include <algorithm>
+
+#include "controller/policy/timings.h"
+
+namespace tercet::controller {
+namespace {
+
+using Cause = Handover::Cause;
+
+// The gateways' loads and guests as they will be after the handovers that have been decided.
+class Forecast {
+ public:
+  explicit Forecast(const Observation& seen) : seen_(seen) {}
+
+  GatewayLoad load_of(const GatewayId& gateway) const {
+    const auto found = loads_.find(gateway);
+    return found == loads_.end() ? seen_.load_of(gateway) : found->second;
+  }
+  const GatewayId& gateway_of(GuestId guest) const {
+    const auto found = gateways_.find(guest);
+    return found == gateways_.end() ? seen_.guests.at(guest).assignment().gateway : found->second;
+  }
+  // The gateway that it leaves takes no guests, so its load no longer matters.
+  void move(const Guest& guest, const GatewayId& to) {
+    const GatewayLoad load = load_of(to);
+    loads_[to] = {load.guests + 1, load.requests + guest.load()};
+    gateways_[guest.id()] = to;
+  }
+
+ private:
+  const Observation& seen_;
+  std::map<GatewayId, GatewayLoad> loads_;
+  std::map<GuestId, GatewayId> gateways_;
+};
+
+// The idlest, or one that is nearly as idle and has more of the guest's neighbours: guests that
+// share a host and a gateway share their frames.
+std::optional<GatewayId> choose_among(const Observation& seen, const Forecast& forecast,
+                                      const std::vector<GatewayId>& candidates,
+                                      const std::vector<Member>& seats) {
+  if (candidates.empty()) return std::nullopt;
+  const std::vector<GatewayId> gateways = keep_off_seats(seen, candidates, seats);
+  const auto requests = [&](const GatewayId& id) { return forecast.load_of(id).requests; };
+  std::map<GatewayId, int> neighbours;
+  for (const Member& seat : seats) {
+    for (const GuestId guest : seen.fleet.guests_on(seat.host)) {
+      ++neighbours[forecast.gateway_of(guest)];
+    }
+  }
+  GatewayId best = std::ranges::min(gateways, {}, requests);
+  const uint64_t nearly_as_idle = requests(best) * 11 / 10 + Guest::kIdleLoad;
+  for (const GatewayId& id : gateways) {
+    if (requests(id) <= nearly_as_idle && neighbours[id] > neighbours[best]) best = id;
+  }
+  return best;
+}
+
+// The busiest first: they are missed most, and the rest can then even out the load.
+std::vector<const Guest*> list_orphans(const Observation& seen) {
+  std::vector<const Guest*> orphans;
+  for (const auto& [id, guest] : seen.guests) {
+    if (seen.health.is_orphan(guest)) orphans.push_back(&guest);
+  }
+  std::ranges::stable_sort(orphans, std::greater(), &Guest::requests_per_second);
+  return orphans;
+}
+
+}  // namespace
+
+// A neighbour that slows a seat's machine would slow a gateway there too, which nothing hides. And
+// if the machine failed, the guest would wait for a gateway and then for a replica.
+std::vector<GatewayId> keep_off_seats(const Observation& seen, std::vector<GatewayId> gateways,
+                                      const std::vector<Member>& seats) {
+  const auto is_beside_a_seat = [&](const GatewayId& id) {
+    return std::ranges::any_of(seats, [&](const Member& seat) {
+      const std::string* machine = seen.fleet.machine_of(seat.host);
+      return machine && *machine == seen.gateways.at(id).machine;
+    });
+  };
+  if (2 * std::ranges::count_if(gateways, is_beside_a_seat) <= std::ssize(gateways)) {
+    std::erase_if(gateways, is_beside_a_seat);
+  }
+  return gateways;
+}
+
+std::optional<GatewayId> choose_gateway(const Observation& seen, const std::vector<Member>& seats,
+                                        const std::optional<GatewayId>& except) {
+  std::vector<GatewayId> gateways = seen.available_gateways();
+  std::erase(gateways, except);
+  return choose_among(seen, Forecast(seen), gateways, seats);
+}
+
+std::optional<Handover> review_gateway(const Observation& seen, const Guest& guest) {
+  if (!guest.current_report() || seen.now - guest.epoch_since < timings::kRecoveryGrace) {
+    return std::nullopt;
+  }
+  const Assignment& assignment = guest.assignment();
+  const bool deposed = guest.is(GuestState::kDeposed);
+  if (!deposed && !seen.health.is_cut_off(guest)) return std::nullopt;
+  const auto to = deposed ? choose_gateway(seen, assignment.seats)
+                          : choose_gateway(seen, assignment.seats, assignment.gateway);
+  if (!to) return std::nullopt;
+  return Handover{guest.id(), *to, deposed ? Cause::kDeposed : Cause::kCutOff};
+}
+
+// When all gateways come back together, the first must not be given everybody's guests. So until
+// one has been up for a while, none is given too many, and those that have registered are awaited.
+OrphanPlan place_orphans(const Observation& seen) {
+  OrphanPlan plan;
+  std::vector<GatewayId> open = seen.available_gateways();
+  if (open.empty()) return plan;
+  const auto up_since = [&](const GatewayId& id) { return seen.health.up_since(id); };
+  const RealTime settled_at =
+      up_since(std::ranges::min(open, {}, up_since)) + timings::kSettlingTime;
+  const bool settling = seen.now < settled_at;
+  if (settling) plan.ask_again_at = settled_at;
+
+  const uint64_t share = share_of(seen.guests.size(), seen.gateways.size());
+  Forecast forecast(seen);
+  for (const Guest* guest : list_orphans(seen)) {
+    const GatewayId& own = guest->assignment().gateway;
+    if (seen.takes_guests(own)) {
+      plan.handovers.push_back({guest->id(), own, Cause::kGatewayRestarted});
+      continue;
+    }
+    if (settling && seen.health.is_expected(own)) continue;
+    std::erase_if(open, [&](const GatewayId& id) {
+      return settling && has_too_many(forecast.load_of(id).guests, share);
+    });
+    if (const auto to = choose_among(seen, forecast, open, guest->assignment().seats)) {
+      plan.handovers.push_back({guest->id(), *to, Cause::kGatewayGone});
+      forecast.move(*guest, *to);
+    }
+  }
+  return plan;
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,48 @@
+// Which gateway a guest goes to when it needs one, and when it needs another. For the moves that
+// nothing forces, see gateway_rebalancer.h.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "controller/policy/observation.h"
+
+namespace tercet::controller {
+
+// A new epoch on `to`, at once.
+struct Handover {
+  enum class Cause {
+    kPlanned,
+    kGatewayGone,
+    kGatewayRestarted,
+    kDeposed,  // A host knows of a later epoch.
+    kCutOff,   // Its gateway cannot reach hosts that are up.
+  };
+
+  GuestId guest;
+  GatewayId to;
+  Cause cause = Cause::kPlanned;
+
+  bool operator==(const Handover&) const = default;
+};
+
+struct OrphanPlan {
+  std::vector<Handover> handovers;
+  RealTime ask_again_at = RealTime::max();  // Or when a gateway changes.
+};
+
+// Those of `gateways` that are on none of the seats' machines, unless that leaves under half.
+std::vector<GatewayId> keep_off_seats(const Observation& seen, std::vector<GatewayId> gateways,
+                                      const std::vector<Member>& seats);
+
+// Empty if no gateway takes guests.
+std::optional<GatewayId> choose_gateway(const Observation& seen, const std::vector<Member>& seats,
+                                        const std::optional<GatewayId>& except = {});
+
+// By the guest's latest report.
+std::optional<Handover> review_gateway(const Observation& seen, const Guest& guest);
+
+// For all the guests whose gateway's process is gone.
+OrphanPlan place_orphans(const Observation& seen);
+
+}  // namespace tercet::controller

@@ -1,0 +1,55 @@
+// What the leader knows of one guest: its record in etcd, and what its gateway has said of it.
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "cluster/membership/records.h"
+
+namespace tercet::controller {
+
+using Tenant = std::string;  // Empty for the operator's own guests.
+
+struct Guest {
+  struct ReplicaStatus {
+    ReplicaState state = ReplicaState::kCatchingUp;
+    RealTime since;
+  };
+
+  // So that idle guests, too, are spread over the gateways.
+  static constexpr uint64_t kIdleLoad = 50;
+
+  cluster::GuestRecord record;
+
+  // The rest is known to this leader alone.
+  RealTime epoch_since;
+  uint64_t epoch_version = 0;                // Older reports speak of another epoch.
+  std::optional<GuestReport> report;         // The latest of this epoch.
+  std::map<HostId, ReplicaStatus> replicas;  // How long each has been as that report says.
+  uint32_t requests_per_second = 0;
+  uint64_t sampled_requests = 0;
+  std::optional<RealTime> sampled_at;
+
+  GuestId id() const { return record.spec.id; }
+  const std::string& name() const { return record.spec.name; }
+  const Tenant& tenant() const { return record.spec.tenant; }
+  const Assignment& assignment() const { return record.assignment; }
+  // On its gateway, in requests a second.
+  uint64_t load() const { return kIdleLoad + requests_per_second; }
+  bool is(GuestState state) const { return report && report->state == state; }
+  // Null unless the gateway has spoken of the assignment as it now is. Act on nothing else.
+  const GuestReport* current_report() const {
+    return report && report->version == assignment().version ? &*report : nullptr;
+  }
+  bool has_forgotten(const HostId& seat) const {
+    return std::ranges::count(assignment().forgotten, seat) != 0;
+  }
+  ReplicaStatus replica_on(const HostId& host) const {
+    const auto found = replicas.find(host);
+    return found == replicas.end() ? ReplicaStatus{.since = epoch_since} : found->second;
+  }
+};
+
+}  // namespace tercet::controller

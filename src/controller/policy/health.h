@@ -1,0 +1,101 @@
+// Whether a host, a machine or a gateway is bad, and for whom. Nothing else decides that.
+//
+// There are two sources. Heartbeats are the controller's own evidence, and hold for everybody.
+// What gateways report of a guest's replicas may be that guest's own doing: see accusations.h.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+
+#include "cluster/membership/messages.h"
+#include "controller/placement/fleet.h"
+#include "controller/policy/accusations.h"
+#include "controller/policy/guest.h"
+#include "controller/policy/liveness.h"
+
+namespace tercet::controller {
+
+class Health {
+ public:
+  // What the failure detector says of a node.
+  using Heartbeats = std::function<NodeStatus(cluster::Role, const std::string& id)>;
+  // How lately a host or its machine was accused. A slow host that has been emptied would
+  // otherwise be the first choice for the next replica.
+  enum class Suspicion { kNone, kPast, kPresent };
+
+  Health(Heartbeats heartbeats, const placement::Fleet& fleet)
+      : heartbeats_(std::move(heartbeats)), fleet_(fleet) {}
+
+  // ---- Evidence
+
+  // Takes the guest's slow and down seats as accusations. They lapse unless this is repeated.
+  void hear(const Guest& guest, RealTime now);
+  void hear_of_failed_build(const Guest& guest, const HostId& host, RealTime now);
+  // For a host that has restarted, or is gone.
+  void clear(const HostId& host) { hosts_.erase(host); }
+  // Counts what has been heard. Storms are as of the last call.
+  void assess(RealTime now);
+
+  // ---- Hosts and their machines
+
+  bool is_up(const HostId& host) const { return status_of(host).liveness == Liveness::kUp; }
+  // Its heartbeat is late, and not just as those of many others are.
+  bool is_silent(const HostId& host) const { return !many_are_silent_ && status_of(host).overdue; }
+  // It is bad on evidence that no one tenant can make.
+  bool is_confirmed_bad(const HostId& host, RealTime now) const;
+  Suspicion suspicion(placement::Place place, const Tenant& tenant, RealTime now) const;
+
+  // ---- Trouble that is not a host's fault
+
+  // When many hosts are in trouble at once the cause is not theirs, and moves only add load.
+  bool is_storm(const Tenant& tenant) const;
+  // To a gateway whose own network stalls, hosts all over the cluster seem slow, and to no other.
+  bool is_gateways_fault(const Guest& guest, const HostId& slow_seat, RealTime now) const;
+  // It has accused more hosts than it has seats: its trouble follows it from host to host.
+  bool is_restless(const Guest& guest) const;
+
+  // ---- Gateways
+
+  // It is up, and is not shutting down.
+  bool is_available(const GatewayId& gateway) const;
+  // It has registered, and has not yet had its chance to call.
+  bool is_expected(const GatewayId& gateway) const;
+  RealTime up_since(const GatewayId& gateway) const { return status_of(gateway).up_since; }
+  // The process that the guest was given to is gone.
+  bool is_orphan(const Guest& guest) const;
+  // Its gateway cannot reach a quorum of its hosts, and another gateway could.
+  bool is_cut_off(const Guest& guest) const;
+
+ private:
+  using Machine = std::string;
+  // Hosts that are in trouble.
+  struct Tally {
+    size_t all = 0;
+    size_t most_on_one = 1;
+    std::map<Machine, size_t> on_machine;
+  };
+
+  NodeStatus status_of(const HostId& id) const;
+  NodeStatus status_of(const GatewayId& id) const;
+  void accuse(const Guest& guest, const HostId& host, RealTime now);
+  void forget_the_old(RealTime now);
+  void find_storms(RealTime now);
+  // `tally` may have begun as the totals of `base`.
+  void count(Tally& tally, const HostId& host, const Tally& base) const;
+  bool are_many(const Tally& tally) const;
+
+  const Heartbeats heartbeats_;
+  const placement::Fleet& fleet_;
+  std::map<HostId, Accusations> hosts_;
+  std::map<Machine, Accusations> machines_;
+  std::map<Machine, std::map<GatewayId, Accusations>> slow_paths_;
+  std::map<GuestId, std::map<HostId, RealTime>> accused_by_;
+
+  bool storm_for_all_ = false;
+  std::set<Tenant> storm_for_;
+  bool many_are_silent_ = false;
+};
+
+}  // namespace tercet::controller

@@ -1,0 +1,58 @@
+#include "controller/policy/host_ranking.h"
+
+namespace tercet::controller {
+namespace {
+
+using placement::Fleet;
+using placement::Place;
+using Suspicion = Health::Suspicion;
+
+// How many more learners than the average one machine is given at a time, if others have room.
+constexpr size_t kBuildsOverShare = 2;
+
+// What speaks against a host's machine, least first. Any suspicion weighs more than all of these.
+enum Drawback : unsigned { kNoDrawback, kBusyBuilding, kBesideLeaver, kDrawbacks };
+
+Drawback drawback_of(const Fleet& fleet, const placement::Replacement& replacement, Place place) {
+  // What ails a host often ails its whole machine, whose other hosts may not have been accused yet.
+  if (replacement.leaving && fleet.can_spare_a_machine() &&
+      fleet.share_machine(*replacement.leaving, place)) {
+    return kBesideLeaver;
+  }
+  // The emptiest hosts are often all on one machine, which has just come back. It would be sent the
+  // snapshots of every guest of the next machine to fail, and they would all wait for its network.
+  const size_t builds = fleet.learners_on(fleet.host(place).capacity->machine);
+  const size_t share = fleet.learners() / fleet.machines();
+  return builds >= share + kBuildsOverShare ? kBusyBuilding : kNoDrawback;
+}
+
+}  // namespace
+
+placement::Penalty rank_host(const Observation& seen, const Guest& guest,
+                             const placement::Replacement& replacement, bool urgent, Place place) {
+  const Suspicion suspicion = seen.health.suspicion(place, guest.tenant(), seen.now);
+  if (suspicion == Suspicion::kPresent && !urgent) return std::nullopt;
+  if (guest.has_forgotten(seen.fleet.host(place).id)) return std::nullopt;
+  return static_cast<unsigned>(suspicion) * kDrawbacks +
+         drawback_of(seen.fleet, replacement, place);
+}
+
+std::optional<Place> find_host(const Observation& seen, const Guest& guest,
+                               const placement::Replacement& replacement, bool urgent) {
+  return choose_best_learner(seen.fleet, replacement, [&](Place place) {
+    return rank_host(seen, guest, replacement, urgent, place);
+  });
+}
+
+std::optional<std::vector<Place>> find_first_seats(const Observation& seen, const Tenant& tenant,
+                                                   const placement::Start& start) {
+  for (const Suspicion most : {Suspicion::kNone, Suspicion::kPast, Suspicion::kPresent}) {
+    const auto seats = choose_seats(seen.fleet, start, [&](Place place) {
+      return seen.health.suspicion(place, tenant, seen.now) > most;
+    });
+    if (seats) return seats;
+  }
+  return std::nullopt;
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,26 @@
+// What the failure detector has found of one node.
+#pragma once
+
+#include <cstdint>
+
+#include "common/base/time.h"
+
+namespace tercet::controller {
+
+enum class Liveness {
+  kUp,
+  kUnknown,  // Not heard from, but it has not yet had its chance.
+  kDown,     // Gone, silent, or not following etcd.
+};
+
+struct NodeStatus {
+  uint64_t incarnation = 0;  // As registered in etcd.
+  Liveness liveness = Liveness::kUnknown;
+  // It was heard once, and its heartbeat is late. Alone that is too little to call it down.
+  bool overdue = false;
+  bool leaving = false;
+  RealTime up_since;
+  RealTime heard_at;
+};
+
+}  // namespace tercet::controller

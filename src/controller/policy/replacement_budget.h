@@ -1,0 +1,35 @@
+// Limits the rate of replacements that can wait. There is one account for each kind of evidence,
+// so that what is spent on one tenant's word alone is missed by nobody else.
+#pragma once
+
+#include <map>
+#include <variant>
+
+#include "controller/policy/guest.h"
+#include "controller/policy/timings.h"
+
+namespace tercet::controller {
+
+class ReplacementBudget {
+ public:
+  enum class Shared { kPlannedMoves, kConfirmedFaults };
+  using Account = std::variant<Shared, Tenant>;
+
+  // One host's worth, and a few more.
+  static constexpr int kBurst = 16;
+
+  bool covers(const Account& account, RealTime now) const {
+    const auto found = paid_until_.find(account);
+    return found == paid_until_.end() ||
+           found->second <= now + (kBurst - 1) * timings::kReplacementGap;
+  }
+  void charge(const Account& account, RealTime now) {
+    std::erase_if(paid_until_, [&](const auto& entry) { return entry.second < now; });
+    paid_until_.try_emplace(account, now).first->second += timings::kReplacementGap;
+  }
+
+ private:
+  std::map<Account, RealTime> paid_until_;
+};
+
+}  // namespace tercet::controller

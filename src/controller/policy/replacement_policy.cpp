@@ -1,0 +1,204 @@
+#include "controller/policy/replacement_policy.h"
+
+#include <algorithm>
+
+#include "controller/policy/host_ranking.h"
+#include "controller/policy/timings.h"
+
+namespace tercet::controller {
+namespace {
+
+using namespace seat_action;
+
+// What speaks against a learner.
+struct Failings {
+  bool lost = false;
+  bool stalled = false;
+  bool misplaced = false;
+};
+
+// A neighbour that follows a replica from host to host must not keep it on the move.
+bool has_just_left_a_slow_seat(const Observation& seen, const ReplacementHistory& history) {
+  return history.left_slow_seat_at &&
+         seen.now - *history.left_slow_seat_at < timings::kSlowTolerated;
+}
+
+bool has_failed_to_start(const Observation& seen, const Guest& guest, const HostId& seat) {
+  const auto [state, since] = guest.replica_on(seat);
+  return state == ReplicaState::kStalled ||
+         (state == ReplicaState::kDown && seen.now - since >= timings::kFirstContact);
+}
+
+bool has_started(const Guest& guest) {
+  return guest.is(GuestState::kStarted) || guest.is(GuestState::kHalted);
+}
+
+// Without the log there is nothing to build a learner from.
+bool has_its_log(const Guest& guest) {
+  return !guest.is(GuestState::kRecovering) && !guest.is(GuestState::kDeposed);
+}
+
+SeatAction decide_start(const Observation& seen, const Guest& guest) {
+  if (has_started(guest)) return FinishStart{};
+  SeatAction otherwise = Wait{};
+  for (const Member& seat : guest.assignment().seats) {
+    if (!has_failed_to_start(seen, guest, seat.host)) continue;
+    if (const auto place = find_host(seen, guest, seen.replacing(guest, seat.host), false)) {
+      return MoveFreshSeat{seat.host, seen.fleet.host(*place).id};
+    }
+    if (std::holds_alternative<Wait>(otherwise)) otherwise = SeekRoom{{seat.host, Need::kStuck}};
+  }
+  return otherwise;
+}
+
+std::optional<HostId> find_seat_to_reinstate(const Observation& seen, const Guest& guest) {
+  if (guest.assignment().learner) return std::nullopt;
+  for (const HostId& seat : guest.assignment().forgotten) {
+    const auto place = seen.fleet.find(seat);
+    if (place && can_be_learner(seen.fleet, seen.replacing(guest, seat), *place)) return seat;
+  }
+  return std::nullopt;
+}
+
+// A recovery that does not finish may be waiting for all three seats.
+bool needs_its_vacated_seat(const Observation& seen, const Guest& guest) {
+  return guest.is(GuestState::kRecovering) && guest.assignment().learner &&
+         std::ranges::any_of(guest.assignment().seats, &Member::is_vacated) &&
+         seen.now - guest.epoch_since > timings::kFirstContact;
+}
+
+bool has_vacated_a_host_that_is_back(const Observation& seen, const Guest& guest) {
+  return std::ranges::any_of(guest.assignment().seats, [&](const Member& seat) {
+    const auto place = seen.fleet.find(seat.host);
+    return seat.is_vacated() && place && seen.fleet.host(*place).open;
+  });
+}
+
+std::optional<AddLearner> place_learner(const Observation& seen, const Guest& guest,
+                                        const SeatNeed& wanted) {
+  auto place = find_host(seen, guest, seen.replacing(guest, wanted.seat), wanted.is_urgent());
+  const bool vacates = !place && wanted.need == Need::kDown;
+  if (vacates) place = find_host(seen, guest, last_resort(seen, guest, wanted), true);
+  if (!place) return std::nullopt;
+  return AddLearner{seen.fleet.host(*place).id, wanted, vacates};
+}
+
+std::optional<ReplacementBudget::Account> account_for(const Observation& seen, const Guest& guest,
+                                                      const SeatNeed& wanted) {
+  if (wanted.is_urgent()) return std::nullopt;
+  if (wanted.need == Need::kPlanned) return ReplacementBudget::Shared::kPlannedMoves;
+  if (seen.health.is_confirmed_bad(wanted.seat, seen.now) && !seen.health.is_restless(guest)) {
+    return ReplacementBudget::Shared::kConfirmedFaults;
+  }
+  return guest.tenant();
+}
+
+SeatAction decide_without_learner(const Observation& seen, const Guest& guest,
+                                  const ReplacementHistory& history,
+                                  const ReplacementBudget& budget) {
+  const SeatNeed wanted = neediest_seat(seen, guest);
+  if (wanted.need == Need::kNone) return Wait{};
+  if (wanted.need == Need::kSlow &&
+      (has_just_left_a_slow_seat(seen, history) || seen.health.is_storm(guest.tenant()))) {
+    return Wait{};
+  }
+  const auto account = account_for(seen, guest, wanted);
+  if (account && !budget.covers(*account, seen.now)) return Wait{};
+  std::optional<AddLearner> add = place_learner(seen, guest, wanted);
+  if (!add) return SeekRoom{wanted};
+  add->paid_from = account;
+  return *add;
+}
+
+// The seat that the learner was added for, unless another is in trouble and is worse off.
+SeatNeed seat_to_serve(const Observation& seen, const Guest& guest) {
+  const SeatNeed named = need_of(seen, guest, guest.assignment().learner->replaces);
+  const SeatNeed worst = neediest_seat(seen, guest);
+  return worst.need > named.need && worst.need >= Need::kSlow ? worst : named;
+}
+
+Failings judge_learner(const Observation& seen, const Guest& guest, const SeatNeed& served) {
+  const HostId& host = guest.assignment().learner->member.host;
+  const placement::Place place = *seen.fleet.find(host);
+  const auto [state, since] = guest.replica_on(host);
+  const bool storm = seen.health.is_storm(guest.tenant());
+  const bool pressing = served.is_urgent() || (served.need == Need::kSlow && !storm);
+  const bool surely_down =
+      !seen.fleet.host(place).open || seen.now - since > timings::kFirstContact;
+  return {.lost = state == ReplicaState::kDown && (pressing || surely_down),
+          .stalled = state == ReplicaState::kStalled && (pressing || !storm),
+          .misplaced = seen.draining.contains(host) ||
+                       !spreads_after_swap(seen.fleet, seen.replacing(guest, served.seat), place)};
+}
+
+SeatAction decide_with_learner(const Observation& seen, const Guest& guest) {
+  const SeatNeed served = seat_to_serve(seen, guest);
+  const auto [lost, stalled, misplaced] = judge_learner(seen, guest, served);
+  if (lost || stalled || misplaced) {
+    if (served.need == Need::kNone) return DropLearner{};
+    if (const auto add = place_learner(seen, guest, served)) return *add;
+    // A stalled one is better than none, unless it keeps out a seat whose host is back.
+    if (lost || misplaced || has_vacated_a_host_that_is_back(seen, guest)) return DropLearner{};
+  }
+  if (served.seat != guest.assignment().learner->replaces) return RetargetLearner{served.seat};
+  return Wait{};
+}
+
+}  // namespace
+
+bool is_at_rest(const Observation& seen, const Guest& guest, const ReplacementHistory& history) {
+  const Assignment& assignment = guest.assignment();
+  const auto votes = [&](const Member& seat) {
+    return guest.replica_on(seat.host).state == ReplicaState::kVoting;
+  };
+  return !assignment.fresh && !assignment.learner && std::ranges::all_of(assignment.seats, votes) &&
+         neediest_seat(seen, guest).need == Need::kNone &&
+         !has_just_left_a_slow_seat(seen, history);
+}
+
+std::vector<HostId> failed_builds(const Observation& seen, const Guest& guest) {
+  const Assignment& assignment = guest.assignment();
+  std::vector<HostId> hosts;
+  if (!guest.current_report()) return hosts;
+  if (assignment.fresh && !has_started(guest)) {
+    for (const Member& seat : assignment.seats) {
+      if (has_failed_to_start(seen, guest, seat.host)) hosts.push_back(seat.host);
+    }
+  } else if (assignment.learner && has_its_log(guest) && !guest.report->wants_swap) {
+    const Failings failings = judge_learner(seen, guest, seat_to_serve(seen, guest));
+    if (failings.lost || failings.stalled) hosts.push_back(assignment.learner->member.host);
+  }
+  return hosts;
+}
+
+SeatAction decide_seats(const Observation& seen, const Guest& guest,
+                        const ReplacementHistory& history, const ReplacementBudget& budget) {
+  const Assignment& assignment = guest.assignment();
+  const GuestReport* report = guest.current_report();
+  if (!report) return Wait{};
+  if (const auto seat = find_seat_to_reinstate(seen, guest)) return Reinstate{*seat};
+  if (assignment.fresh) return decide_start(seen, guest);
+  if (assignment.learner && report->wants_swap) return PromoteLearner{};
+  if (needs_its_vacated_seat(seen, guest)) return DropLearner{};
+  if (!has_its_log(guest)) return Wait{};
+  return assignment.learner ? decide_with_learner(seen, guest)
+                            : decide_without_learner(seen, guest, history, budget);
+}
+
+std::optional<placement::Replacement> room_to_make(const Observation& seen, const Guest& guest,
+                                                   const SeatNeed& wanted) {
+  // A neighbour that is leaving often makes room by that alone. But another tenant's guest may be
+  // on the move for ever.
+  const auto is_worth_waiting_for = [&](GuestId id) {
+    const Guest& neighbour = seen.guests.at(id);
+    return neighbour.assignment().learner && neighbour.tenant() == guest.tenant();
+  };
+  if (std::ranges::any_of(seen.fleet.guests_on(wanted.seat), is_worth_waiting_for)) {
+    return std::nullopt;
+  }
+  // A host that would do is only a suspect, and may soon be cleared.
+  const placement::Replacement goal = last_resort(seen, guest, wanted);
+  return choose_learner(seen.fleet, goal) ? std::nullopt : std::optional(goal);
+}
+
+}  // namespace tercet::controller

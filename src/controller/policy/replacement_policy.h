@@ -1,0 +1,87 @@
+// What to do next so that a guest has three good seats: add a learner beside a seat that is down,
+// slow or being drained, and swap the two when the gateway asks. The contract with gateways is in
+// common/model/assignment.h.
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "controller/policy/replacement_budget.h"
+#include "controller/policy/seat_need.h"
+
+namespace tercet::controller {
+
+// What has been done for a guest since it was last at rest.
+struct ReplacementHistory {
+  std::optional<RealTime> left_slow_seat_at;
+  bool build_failed = false;  // Since its last swap.
+};
+
+namespace seat_action {
+
+struct Wait {
+  bool operator==(const Wait&) const = default;
+};
+// Every seat of a new guest votes, so it may take inputs.
+struct FinishStart {
+  bool operator==(const FinishStart&) const = default;
+};
+// Nothing is saved yet, so a seat that does not start is simply given to another host.
+struct MoveFreshSeat {
+  HostId from;
+  HostId to;
+  bool operator==(const MoveFreshSeat&) const = default;
+};
+// A forgotten host that has come back empty is like one with a wiped disk.
+struct Reinstate {
+  HostId seat;
+  bool operator==(const Reinstate&) const = default;
+};
+// In place of the present learner, if there is one.
+struct AddLearner {
+  HostId host;
+  SeatNeed serves;
+  bool vacates = false;
+  std::optional<ReplacementBudget::Account> paid_from;
+  bool operator==(const AddLearner&) const = default;
+};
+// Another seat needs the learner more.
+struct RetargetLearner {
+  HostId seat;
+  bool operator==(const RetargetLearner&) const = default;
+};
+struct PromoteLearner {
+  bool operator==(const PromoteLearner&) const = default;
+};
+struct DropLearner {
+  bool operator==(const DropLearner&) const = default;
+};
+// A learner is due, or a fresh seat must move, and no host can take it.
+struct SeekRoom {
+  SeatNeed wanted;
+  bool operator==(const SeekRoom&) const = default;
+};
+
+}  // namespace seat_action
+
+using SeatAction =
+    std::variant<seat_action::Wait, seat_action::FinishStart, seat_action::MoveFreshSeat,
+                 seat_action::Reinstate, seat_action::AddLearner, seat_action::RetargetLearner,
+                 seat_action::PromoteLearner, seat_action::DropLearner, seat_action::SeekRoom>;
+
+// There is nothing to decide or remember until its gateway reports a change, or a host is drained.
+bool is_at_rest(const Observation& seen, const Guest& guest, const ReplacementHistory& history);
+
+// The hosts of its learner, or of its fresh seats, that are not worth waiting for. Tell Health of
+// them before deciding, so that the next host is chosen with that in mind.
+std::vector<HostId> failed_builds(const Observation& seen, const Guest& guest);
+
+SeatAction decide_seats(const Observation& seen, const Guest& guest,
+                        const ReplacementHistory& history, const ReplacementBudget& budget);
+
+// After SeekRoom: the goal for which other replicas should be moved, if that is worth a search.
+std::optional<placement::Replacement> room_to_make(const Observation& seen, const Guest& guest,
+                                                   const SeatNeed& wanted);
+
+}  // namespace tercet::controller

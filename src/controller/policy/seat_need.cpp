@@ -1,0 +1,64 @@
+#include "controller/policy/seat_need.h"
+
+#include <algorithm>
+
+#include "controller/policy/timings.h"
+
+namespace tercet::controller {
+namespace {
+
+Duration slowness_to_bear(const Observation& seen, const Guest& guest, const HostId& seat) {
+  const std::vector<Member>& seats = guest.assignment().seats;
+  const size_t slow = std::ranges::count_if(seats, [&](const Member& other) {
+    return guest.replica_on(other.host).state == ReplicaState::kSlow;
+  });
+  // If all are slow it is the guest or its gateway, and other hosts would be no better.
+  if (slow == seats.size()) return Duration::max();
+  const bool doubtful = slow > 1 || seen.health.is_gateways_fault(guest, seat, seen.now);
+  return doubtful ? timings::kSlowTolerated : timings::kSlowConfirmed;
+}
+
+Need weigh(const Observation& seen, const Guest& guest, const HostId& seat) {
+  const auto [state, since] = guest.replica_on(seat);
+  const Duration lasted = seen.now - since;
+  const auto leaving = seen.replacing(guest, seat).leaving;
+  const bool vacated =
+      std::ranges::find(guest.assignment().seats, seat, &Member::host)->is_vacated();
+  if (state == ReplicaState::kDown || vacated || !leaving) return Need::kDown;
+  // A machine that vanishes closes no link, and its seats would all be down at once.
+  if (state != ReplicaState::kVoting && lasted >= timings::kSlowConfirmed &&
+      seen.health.is_silent(seat)) {
+    return Need::kSilent;
+  }
+  if (state == ReplicaState::kStalled) return Need::kStuck;
+  if (state == ReplicaState::kSlow && lasted >= slowness_to_bear(seen, guest, seat)) {
+    return Need::kSlow;
+  }
+  const bool planned =
+      seen.draining.contains(seat) || find_crowded_seat(seen.fleet, guest.id()) == leaving;
+  return planned ? Need::kPlanned : Need::kNone;
+}
+
+}  // namespace
+
+SeatNeed need_of(const Observation& seen, const Guest& guest, const HostId& seat) {
+  return {seat, weigh(seen, guest, seat)};
+}
+
+SeatNeed neediest_seat(const Observation& seen, const Guest& guest) {
+  SeatNeed worst;
+  for (const Member& seat : guest.assignment().seats) {
+    const Need need = weigh(seen, guest, seat.host);
+    if (need > worst.need) worst = {seat.host, need};
+  }
+  return worst;
+}
+
+placement::Replacement last_resort(const Observation& seen, const Guest& guest,
+                                   const SeatNeed& wanted) {
+  placement::Replacement replacement = seen.replacing(guest, wanted.seat);
+  replacement.vacates = wanted.need == Need::kDown;
+  return replacement;
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,113 @@
+// Every duration that the controller goes by, with its reason. docs/placement.md says what they
+// add up to. The periods of heartbeats, which nodes must know too, are in
+// cluster/membership/messages.h.
+#pragma once
+
+#include "common/base/time.h"
+
+namespace tercet::controller::timings {
+
+// ---- The controller's own process
+
+// Reports are acted on as they come, so only noticing silence and waiting hang on this.
+constexpr Duration kTick = 25ms;
+// A longer gap between two ticks means that this process was paused, and so could hear nobody.
+constexpr Duration kOwnPause = 250ms;
+// A message that a live node has sent has arrived by then.
+constexpr Duration kMessageDelay = 300ms;
+
+// ---- Leadership and etcd
+
+// The leader writes at least this often, which is how the others know that it lives.
+constexpr Duration kPulsePeriod = 250ms;
+// With no write for this long another controller stands, and the leader itself stops deciding.
+constexpr Duration kLeaderTimeout = 1s;
+// The same if the leader does not answer on its link either: two missed pulses, and a little more.
+constexpr Duration kUnheardLeaderTimeout = 600ms;
+// A leader that hears no host or no gateway for this long resigns, since another may do better,
+constexpr Duration kIsolationLimit = 3s;
+// but only this often. If the nodes are really gone, all find so, and one had better stay.
+constexpr Duration kResignationGap = 20s;
+// Short, since etcd may be electing a leader of its own while guests wait.
+constexpr Duration kEtcdRetry = 50ms;
+// Callers are then told that the outcome of their change is unknown.
+constexpr Duration kCommitLimit = 5s;
+// A node that is this far behind etcd is told to list its keys again,
+constexpr Duration kRelistAfter = 500ms;
+// but only this often. If it is etcd that is slow, more lists would make it slower.
+constexpr Duration kRelistGap = 3s;
+// A watch that is this far behind is broken: such a node is down, and a leader lists again.
+constexpr Duration kMaxEtcdLag = 2s;
+
+// ---- Links to nodes
+
+// A live gateway whose link broke has made another by then.
+constexpr Duration kReconnectGrace = 80ms;
+// For each node. All dial a new controller at once, and each handshake waits for the earlier ones.
+constexpr Duration kHandshakeTime = 6ms;
+// A link that has been silent for this long is closed, since its node has given it up.
+constexpr Duration kIdleLinkLimit = 10s;
+
+// ---- Accusations against hosts. Each is made again at every tick for as long as it holds.
+
+// For this long, one counts towards blaming the gateway that made it,
+constexpr Duration kGatewayBlameWindow = 200ms;
+// counts towards a storm, whose hosts do not all fall behind in the same instant,
+constexpr Duration kStormWindow = 500ms;
+// keeps all but urgent replicas off the host,
+constexpr Duration kQuarantine = 3s;
+// and makes the host the last choice.
+constexpr Duration kSuspicionMemory = 60s;
+
+// ---- Replacing seats
+
+// On top of the gateway's own wait. A hiccup of a whole machine is over by then, or shows as one.
+constexpr Duration kSlowConfirmed = 50ms;
+// How long a slow seat is kept if the fault may not be its host's, or if its guest has just been
+// moved. It is half of the bound on the gap, which leaves time to build before the seat is down.
+constexpr Duration kSlowTolerated = 1s;
+// A gateway may call a host down until it has first reached it.
+constexpr Duration kFirstContact = 400ms;
+// Replacements that can wait are begun this far apart, after a burst, so that builds stay light.
+constexpr Duration kReplacementGap = 100ms;
+// A search for room tries over a hundred sets of moves, on the thread that must notice failures.
+constexpr Duration kRoomSearchGap = 200ms;
+// For three moves, one after the other. A deployment waits as long for them.
+constexpr Duration kRoomLimit = 10s;
+
+// ---- Moving guests between gateways
+
+// How long a state of affairs must last before guests are moved for it, since each move refuses a
+// guest's requests for a moment: a gateway that has come, one that stays away, an uneven load.
+constexpr Duration kSettlingTime = 5s;
+// Between the moves that fill a gateway up, so that its recoveries do not crowd each other.
+constexpr Duration kMoveGap = 50ms;
+// Between two comparisons of the gateways' loads. The moves of the last have been made by then.
+constexpr Duration kBalanceRound = 1s;
+// A guest's rate is measured over at least this long, which spans two of its reports.
+constexpr Duration kRateWindow = 1500ms;
+// A gateway finishes what is in flight well within this, unless the request to do so was lost.
+constexpr Duration kQuiesceLimit = 2s;
+// A gateway has this long to recover a guest, or to reach a host that has come back, before it is
+// blamed for not doing so.
+constexpr Duration kRecoveryGrace = 3s;
+
+// ---- Deployments
+
+// A caller waits this long for its guest to serve.
+constexpr Duration kServeLimit = 30s;
+// And then this long for it to be ready or to halt, since some guests compute for ever.
+constexpr Duration kStartUpPatience = 3s;
+
+// ---- Keeping etcd small
+
+// A module with no guest is kept this long, which outlasts a deployment's wait for room.
+constexpr Duration kModuleRetention = 2 * kRoomLimit;
+// Between two looks for such modules, each of which goes through all of them.
+constexpr Duration kModuleSweep = 2s;
+// With a retention of 30 s, etcd compacts that often, and drops what is older than that.
+constexpr Duration kCompactedAfter = 60s;
+// Only forgotten hosts leave tombstones behind, and a sweep lists every host's keys.
+constexpr Duration kTombstoneSweep = 1h;
+
+}  // namespace tercet::controller::timings

@@ -1,0 +1,147 @@
+#include "controller/policy/gateway_policy.h"
+
+#include "controller/policy/gateway_rebalancer.h"
+#include "unit/controller/policy/paper_cluster.h"
+
+namespace tercet::controller {
+namespace {
+
+using Cause = Handover::Cause;
+using testing::ElementsAre;
+
+class Gateways : public testing::Test, protected PaperCluster {
+ protected:
+  Gateways() : PaperCluster(3) {}
+
+  // They share no host with each other, or with h1 to h3.
+  void add_guests(int on, int count, uint32_t requests_per_second = 0) {
+    for (int n = 0; n < count; ++n) {
+      const int first = 10 + 3 * static_cast<int>(guests.size());
+      add_guest({first, first + 1, first + 2}, "acme", on).requests_per_second =
+          requests_per_second;
+    }
+  }
+  std::string chosen() {
+    return choose_gateway(observe(), {{host(1)}, {host(2)}, {host(3)}}).value_or(GatewayId{}).value;
+  }
+  std::vector<size_t> counts() {
+    const Observation seen = observe();
+    std::vector<size_t> all;
+    for (const auto& [id, record] : seen.gateways) all.push_back(seen.load_of(id).guests);
+    return all;
+  }
+  RealTime hand_over_orphans() {
+    const OrphanPlan plan = place_orphans(observe());
+    for (const Handover& handover : plan.handovers) move(handover.guest, handover.to);
+    return plan.ask_again_at;
+  }
+  // Makes each move at once, and returns how many there were.
+  size_t rebalance_for(Duration duration) {
+    size_t moves = 0;
+    for (const RealTime end = now + duration; now < end; now += 25ms) {
+      for (const auto& [guest, to] : rebalancer.poll(observe(), 0)) {
+        move(guest, to);
+        ++moves;
+      }
+    }
+    return moves;
+  }
+
+  GatewayRebalancer rebalancer{[lot = uint64_t{0}]() mutable { return lot += 7919; }};
+};
+
+TEST(GatewayShare, SaysHowFarIsTooFar) {
+  EXPECT_TRUE(has_too_few(9, share_of(60, 3)));
+  EXPECT_FALSE(has_too_few(10, share_of(60, 3)));
+  EXPECT_TRUE(has_too_many(40, share_of(60, 3)));
+  EXPECT_FALSE(has_too_many(39, share_of(60, 3)));
+  EXPECT_FALSE(has_too_many(31, share_of(31, 8)));
+  EXPECT_TRUE(is_too_busy(60'010, share_of(60'010 + 40'000, 2)));
+  EXPECT_FALSE(is_too_busy(60'000, share_of(60'000 + 40'000, 2)));
+  EXPECT_FALSE(is_too_busy(30'000, share_of(30'000, 2)));
+}
+
+TEST_F(Gateways, TheIdlestIsChosenUnlessOneNearlyAsIdleHasMoreNeighbours) {
+  add_guests(1, 1, 2000);
+  add_guests(2, 1, 1000);
+  add_guests(3, 1, 1050);
+  EXPECT_EQ(chosen(), "g2");
+  add_guest({1, 5, 6}, "acme", 3);
+  EXPECT_EQ(chosen(), "g3");
+  status_of(gateway(3)).leaving = true;
+  EXPECT_EQ(chosen(), "g2");
+}
+
+TEST_F(Gateways, ThoseBesideASeatAreLeftOutUnlessTheyAreMost) {
+  set_gateway(1, "h1");
+  EXPECT_EQ(chosen(), "g2");
+  set_gateway(2, "h2");
+  EXPECT_EQ(chosen(), "g1");
+}
+
+TEST_F(Gateways, AGuestIsHandedOverIfItsGatewayIsCutOffButNotTwiceInARow) {
+  Guest& guest = add_guest({1, 2, 3});
+  EXPECT_EQ(review_gateway(observe(), guest), std::nullopt);
+  for (const int seat : {1, 2}) report(guest, seat, ReplicaState::kDown, 1s);
+  EXPECT_EQ(review_gateway(observe(), guest), Handover(guest.id(), gateway(2), Cause::kCutOff));
+  guest.epoch_since = now - 2s;
+  EXPECT_EQ(review_gateway(observe(), guest), std::nullopt);
+}
+
+TEST_F(Gateways, OrphansEvenOutTheLoadOfThoseThatStay) {
+  add_guests(1, 10);
+  add_guests(2, 4);
+  status_of(gateway(1)).liveness = Liveness::kDown;
+  EXPECT_EQ(hand_over_orphans(), RealTime::max());
+  EXPECT_THAT(counts(), ElementsAre(0, 7, 7));
+}
+
+TEST_F(Gateways, OrphansGoToTheirGatewaysSuccessor) {
+  add_guests(1, 1);
+  ++status_of(gateway(1)).incarnation;
+  EXPECT_THAT(place_orphans(observe()).handovers,
+              ElementsAre(Handover({1}, gateway(1), Cause::kGatewayRestarted)));
+}
+
+TEST_F(Gateways, OneThatHasJustComeIsGivenTwiceItsShareAndTheRestLater) {
+  add_guests(1, 90);
+  for (const int number : {1, 2}) status_of(gateway(number)).liveness = Liveness::kDown;
+  status_of(gateway(3)).up_since = now;
+  const RealTime again_at = hand_over_orphans();
+  EXPECT_THAT(counts(), ElementsAre(30, 0, 60));
+  ASSERT_EQ(again_at, now + 5s);
+  now = again_at;
+  hand_over_orphans();
+  EXPECT_THAT(counts(), ElementsAre(0, 0, 90));
+}
+
+TEST_F(Gateways, OneThatComesWithTooFewIsFilledUpOnceItHasStayed) {
+  add_guests(1, 40);
+  add_guests(2, 20);
+  rebalancer.on_gateway_changed(observe(), gateway(3));
+  EXPECT_EQ(rebalance_for(5s), 0u);
+  EXPECT_EQ(rebalance_for(525ms), 10u);
+  rebalance_for(1s);
+  EXPECT_THAT(counts(), ElementsAre(20, 20, 20));
+}
+
+TEST_F(Gateways, OneThatStaysTooBusyShedsGuestsToTheIdlest) {
+  add_guests(1, 8, 5000);
+  add_guests(2, 1, 5000);
+  EXPECT_EQ(rebalance_for(4s), 0u);
+  rebalance_for(10s);
+  EXPECT_THAT(counts(), ElementsAre(4, 1, 4));
+}
+
+TEST_F(Gateways, NoGuestIsShedToAGatewayBesideOneOfItsSeats) {
+  Guest& busiest = add_guest({1, 2, 3});
+  busiest.requests_per_second = 6000;
+  add_guests(1, 7, 5000);
+  add_guests(2, 1, 5000);
+  set_gateway(3, "h2");
+  EXPECT_GT(rebalance_for(10s), 0u);
+  EXPECT_EQ(busiest.assignment().gateway, gateway(1));
+}
+
+}  // namespace
+}  // namespace tercet::controller

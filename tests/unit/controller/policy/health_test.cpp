@@ -1,0 +1,137 @@
+#include "unit/controller/policy/paper_cluster.h"
+
+namespace tercet::controller {
+namespace {
+
+using enum ReplicaState;
+using Suspicion = Health::Suspicion;
+
+// With 32 hosts, a storm is five. Hosts from h100 on only fill the guests' other seats.
+class Accusing : public testing::Test, protected PaperCluster {
+ protected:
+  Accusing() : PaperCluster(32) {}
+
+  Guest& accuse(const Tenant& tenant, int number, int through = 1) {
+    const int filler = 100 + 2 * static_cast<int>(guests.size());
+    Guest& guest = add_guest({number, filler, filler + 1}, tenant, through);
+    report(guest, number, kSlow);
+    observe();
+    return guest;
+  }
+  void accuse(const Tenant& tenant, const std::vector<int>& numbers) {
+    for (const int number : numbers) accuse(tenant, number);
+  }
+  Suspicion suspicion_of(int number, const Tenant& tenant) {
+    return health.suspicion(*fleet.find(host(number)), tenant, now);
+  }
+  void pass_in_peace(Duration duration) {
+    guests.clear();
+    now += duration;
+    observe();
+  }
+};
+
+TEST_F(Accusing, OneTenantsWordHoldsForItselfAndThatOfTwoForAll) {
+  accuse("a", 1);
+  accuse("a", 1);
+  EXPECT_EQ(suspicion_of(1, "a"), Suspicion::kPresent);
+  EXPECT_EQ(suspicion_of(1, "c"), Suspicion::kNone);
+  EXPECT_FALSE(health.is_confirmed_bad(host(1), now));
+  accuse("b", 1);
+  EXPECT_EQ(suspicion_of(1, "c"), Suspicion::kPresent);
+  EXPECT_TRUE(health.is_confirmed_bad(host(1), now));
+}
+
+TEST_F(Accusing, SuspicionFadesAndEndsWhenTheHostRestarts) {
+  accuse("a", {1, 2});
+  pass_in_peace(4s);
+  EXPECT_EQ(suspicion_of(1, "a"), Suspicion::kPast);
+  health.clear(host(2));
+  EXPECT_EQ(suspicion_of(2, "a"), Suspicion::kNone);
+  pass_in_peace(57s);
+  EXPECT_EQ(suspicion_of(1, "a"), Suspicion::kNone);
+}
+
+TEST_F(Accusing, AGuestWhoseTroubleFollowsItConfirmsNothing) {
+  Guest& restless = accuse("b", 5);
+  for (const int number : {6, 7, 8, 1}) health.hear_of_failed_build(restless, host(number), now);
+  accuse("a", 1);
+  EXPECT_TRUE(health.is_restless(restless));
+  EXPECT_EQ(suspicion_of(1, "b"), Suspicion::kPresent);
+  EXPECT_EQ(suspicion_of(1, "c"), Suspicion::kNone);
+}
+
+TEST_F(Accusing, AFailedLearnerCountsAgainstItsMachineAndAFailedStartDoesNot) {
+  for (const int number : {1, 2}) set_host(number, 4, "rack");
+  Guest& guest = add_guest({10, 11, 12});
+  guest.record.assignment.fresh = true;
+  health.hear_of_failed_build(guest, host(1), now);
+  EXPECT_EQ(suspicion_of(2, "acme"), Suspicion::kNone);
+  guest.record.assignment.fresh = false;
+  health.hear_of_failed_build(guest, host(1), now);
+  EXPECT_EQ(suspicion_of(2, "acme"), Suspicion::kPresent);
+}
+
+TEST_F(Accusing, ATenantsOwnAccusationsCountTowardsAStormOnTopOfConfirmedOnes) {
+  accuse("a", {1, 2, 3, 4, 5});
+  accuse("b", {1, 2, 3, 4});
+  EXPECT_TRUE(health.is_storm("a"));
+  EXPECT_FALSE(health.is_storm("b"));
+  accuse("c", 6);
+  EXPECT_TRUE(health.is_storm("c"));
+  EXPECT_FALSE(health.is_storm("d"));
+  accuse("b", 5);
+  EXPECT_TRUE(health.is_storm("d"));
+  pass_in_peace(600ms);
+  EXPECT_FALSE(health.is_storm("a"));
+}
+
+TEST_F(Accusing, OneMachinesHostsAreOneFault) {
+  for (int number = 1; number <= 8; ++number) set_host(number, 4, "rack");
+  accuse("a", {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11});
+  accuse("b", {1, 2, 3, 4});
+  EXPECT_FALSE(health.is_storm("a"));
+  accuse("a", 12);
+  EXPECT_TRUE(health.is_storm("a"));
+}
+
+TEST_F(Accusing, ALateHeartbeatCountsUnlessManyAccusedHostsAreLate) {
+  status_of(host(1)).overdue = true;
+  accuse("a", {1, 2, 3, 4, 5});
+  EXPECT_TRUE(health.is_silent(host(1)));
+  for (int number = 2; number <= 5; ++number) status_of(host(number)).overdue = true;
+  observe();
+  EXPECT_FALSE(health.is_silent(host(1)));
+}
+
+TEST_F(Accusing, AGatewayThatAloneFindsThreeMachinesSlowIsAtFault) {
+  const Guest& guest = accuse("a", 1);
+  const auto is_at_fault = [&] { return health.is_gateways_fault(guest, host(1), now); };
+  accuse("a", 2);
+  accuse("b", 3);
+  EXPECT_FALSE(is_at_fault());
+  accuse("c", 3);
+  EXPECT_TRUE(is_at_fault());
+  accuse("a", 1, /*through=*/2);
+  EXPECT_FALSE(is_at_fault());
+}
+
+TEST(CutOffGateway, IsOneThatMissesAQuorumOfWhichSomeHostLives) {
+  struct Row {
+    int unreachable;
+    int dead;  // Of those.
+    Duration lasted;
+    bool cut_off;
+  };
+  for (const Row& row : {Row{1, 0, 1s, false}, Row{2, 0, 1s, true}, Row{2, 0, 100ms, false},
+                         Row{2, 1, 1s, true}, Row{2, 2, 1s, false}, Row{3, 2, 1s, false}}) {
+    PaperCluster cluster(3);
+    Guest& guest = cluster.add_guest({1, 2, 3});
+    for (int n = 1; n <= row.unreachable; ++n) cluster.report(guest, n, kDown, row.lasted);
+    for (int n = 1; n <= row.dead; ++n) cluster.kill_host(n);
+    EXPECT_EQ(cluster.health.is_cut_off(guest), row.cut_off) << row.unreachable << row.dead;
+  }
+}
+
+}  // namespace
+}  // namespace tercet::controller
