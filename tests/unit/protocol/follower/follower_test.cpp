@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "times.h"
+#include "support/times.h"
 
 namespace tercet::protocol {
 namespace {

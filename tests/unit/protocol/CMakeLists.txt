@@ -1,1 +1,0 @@
-tercet_unit_test(protocol tercet::protocol::sequencer tercet::protocol::follower)

@@ -1,0 +1,1 @@
+tercet_unit_test(protocol tercet::protocol::core)

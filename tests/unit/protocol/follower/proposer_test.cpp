@@ -1,0 +1,181 @@
+#include "protocol/follower/proposer.h"
+
+#include <gmock/gmock.h>
+
+#include "fake_disk.h"
+#include "protocol/core/limits.h"
+#include "support/times.h"
+
+namespace tercet::protocol {
+namespace {
+
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::Gt;
+using testing::IsEmpty;
+
+constexpr Timing kTiming{.tick = 5ms, .grace = 25ms};
+
+Entry batch(Duration anchor) { return {.anchor = at(anchor), .inputs = SharedBytes(Bytes("x"))}; }
+
+// The replica keeps up throughout. The log holds one empty entry, with anchor 100 ms.
+class ProposerTest : public testing::Test {
+ protected:
+  ProposerTest() {
+    log.start_from(Checkpoint{});
+    append({.anchor = at(100ms)});
+    sync();
+  }
+
+  Proposer::Position position() const {
+    return {RealTime(clock.time_since_epoch()), clock, log.entries().last()};
+  }
+  void start(Index first_undecided, Duration last_decision = 0ns) {
+    proposer.start(first_undecided, at(last_decision), position());
+  }
+  void append(Entry entry, Duration late = 0ns) {
+    entry.index = log.entries().last() + 1;
+    clock = entry.anchor + late;
+    log.append(std::move(entry), position().now);
+    proposer.on_appended(position());
+  }
+  void append_decided(Index index, Duration anchor) {
+    Entry entry = batch(anchor);
+    entry.decisions = {{index, entry.anchor}};
+    append(entry);
+  }
+  void sync() { log.on_synced(disk.last_ticket()); }
+  std::vector<Proposal> proposals() {
+    sync();
+    return proposer.take_synced_proposals();
+  }
+  std::optional<VirtualTime> offer() { return proposer.renew_offer(position()); }
+
+  VirtualTime clock;
+  FakeDisk disk;
+  DurableLog log{{}, disk};
+  Tracer tracer{GuestId{1}};
+  Proposer proposer{kTiming, log, tracer};
+};
+
+TEST_F(ProposerTest, SaysNothingUntilItIsStarted) {
+  append(batch(105ms));
+  EXPECT_THAT(proposals(), IsEmpty());
+  EXPECT_EQ(offer(), std::nullopt);
+}
+
+TEST_F(ProposerTest, GivesAProposalOnceAndOnlyWhenItIsOnDisk) {
+  start(2);
+  append(batch(105ms));
+  log.on_synced(disk.last_ticket() - 1);
+  EXPECT_FALSE(proposer.has_synced_proposals());
+  EXPECT_THAT(proposer.take_synced_proposals(), IsEmpty());
+  EXPECT_THAT(proposals(), ElementsAre(FieldsAre(2, at(105ms))));
+  EXPECT_EQ(disk.read_back().note(2).proposal, at(105ms));
+  EXPECT_THAT(proposals(), IsEmpty());
+}
+
+TEST_F(ProposerTest, ProposesTheAnchorWithinItsGraceAndALaterTimeBeyondIt) {
+  start(2);
+  append(batch(105ms), 20ms);
+  append(batch(110ms), 40ms);
+  EXPECT_THAT(proposals(), ElementsAre(FieldsAre(2, at(105ms)), FieldsAre(3, Gt(clock))));
+}
+
+TEST_F(ProposerTest, StartsWithTheUndecidedBatchesAlreadyInItsLog) {
+  append(batch(105ms));
+  append(batch(110ms));
+  append({.anchor = at(115ms)});
+  start(3);
+  EXPECT_THAT(proposals(), ElementsAre(FieldsAre(3, at(110ms))));
+}
+
+TEST_F(ProposerTest, SkipsBatchesThatWereDecidedBeforeTheyReachedIt) {
+  start(3);
+  append(batch(105ms));
+  EXPECT_THAT(proposals(), IsEmpty());
+}
+
+TEST_F(ProposerTest, ProposesNothingBeforeTheLastDecision) {
+  start(2, 200ms);
+  append(batch(105ms));
+  EXPECT_THAT(proposals(), ElementsAre(FieldsAre(2, at(200ms))));
+  EXPECT_EQ(offer(), std::nullopt);
+}
+
+TEST_F(ProposerTest, ItsProposalsNeverDecrease) {
+  start(2);
+  append(batch(105ms), 100ms);
+  append(batch(110ms));
+  const std::vector<Proposal> made = proposals();
+  EXPECT_EQ(made.at(1).time, made.at(0).time);
+}
+
+TEST_F(ProposerTest, RepeatsToANewGatewayWhatItProposedToTheOldOne) {
+  start(2);
+  append(batch(105ms));
+  proposer.stop();
+  EXPECT_THAT(proposals(), IsEmpty());
+  clock += 1s;
+  start(2);
+  EXPECT_THAT(proposals(), ElementsAre(FieldsAre(2, at(105ms))));
+}
+
+TEST_F(ProposerTest, DoesNotRepeatAProposalThatABrokenClockMade) {
+  append(batch(105ms));
+  log.write_proposal({2, clock + kMaxProposalLead + 1ns});
+  start(2);
+  EXPECT_THAT(proposals(), ElementsAre(FieldsAre(2, at(105ms))));
+}
+
+TEST_F(ProposerTest, DropsAProposalWhoseBatchACheckpointHasCut) {
+  start(2);
+  append(batch(105ms));
+  append({.anchor = at(110ms), .checkpoint = true});
+  log.start_from({.index = 3});
+  EXPECT_THAT(proposals(), IsEmpty());
+}
+
+TEST_F(ProposerTest, OffersAGraceBeyondTheNextTickAndSaysSoOnce) {
+  start(2);
+  EXPECT_EQ(offer(), at(130ms));
+  EXPECT_EQ(offer(), std::nullopt);
+  append({.anchor = at(105ms)});
+  sync();
+  EXPECT_EQ(offer(), at(135ms));
+}
+
+TEST_F(ProposerTest, OffersAgainWhenPolledOrRestarted) {
+  start(2);
+  EXPECT_EQ(offer(), at(130ms));
+  proposer.on_poll(at(100ms));
+  EXPECT_EQ(offer(), at(130ms));
+  proposer.stop();
+  start(2);
+  EXPECT_EQ(offer(), at(130ms));
+}
+
+TEST_F(ProposerTest, AfterALullItOffersOnlyFromAPoll) {
+  start(2);
+  clock = at(900ms);
+  EXPECT_EQ(offer(), std::nullopt);
+  proposer.on_poll(clock);
+  EXPECT_EQ(offer(), at(930ms));
+}
+
+TEST_F(ProposerTest, ProposesForADecidedBatchOnlyIfItsOfferDidNotCoverIt) {
+  start(2);
+  ASSERT_EQ(offer(), at(130ms));
+  append_decided(2, 130ms);
+  append_decided(3, 135ms);
+  EXPECT_THAT(proposals(), ElementsAre(FieldsAre(3, at(135ms))));
+}
+
+TEST_F(ProposerTest, MakesNoOfferWithAGraceUnderTwoTicks) {
+  Proposer strict({.tick = 5ms, .grace = 9ms}, log, tracer);
+  strict.start(2, {}, position());
+  EXPECT_EQ(strict.renew_offer(position()), std::nullopt);
+}
+
+}  // namespace
+}  // namespace tercet::protocol

@@ -1,0 +1,83 @@
+#include "protocol/sequencer/backpressure.h"
+
+#include "fixture.h"
+
+namespace tercet::protocol {
+namespace {
+
+class BackpressureTest : public WithThreeSeats {
+ protected:
+  BackpressureTest() { admit({"a", "b", "c"}); }
+
+  ByteView refusal() const { return backpressure.reason_to_refuse(now).value_or(""); }
+
+  // For a while, two replicas run each entry 200 ms after its sealing.
+  void run_late(Duration time, Index saved_ahead) {
+    for (const RealTime end = now + time; now < end; now += 10ms) {
+      seal(1);
+      const Index executed = std::max<Index>(log.last(), 20) - 20;
+      for (const char* host : {"a", "b"}) report(host, {.executed = executed});
+      backpressure.observe(std::min(log.last(), executed + saved_ahead), now);
+    }
+  }
+
+  Backpressure backpressure{log, tracker};
+};
+
+TEST_F(BackpressureTest, OneReplicaThatRunsNothingRefusesNothing) {
+  seal(1);
+  for (const char* host : {"a", "b"}) report(host, {.executed = 1});
+  now += 1h;
+  EXPECT_EQ(refusal(), "");
+}
+
+TEST_F(BackpressureTest, RefusesWhileTheSecondFastestIsFarBehind) {
+  seal(1);
+  report("a", {.executed = 1});
+  now += kMaxQuorumLag;
+  EXPECT_EQ(refusal(), "");
+  now += 1ns;
+  EXPECT_EQ(refusal(), "its hosts cannot keep up");
+  report("c", {.executed = 1});
+  EXPECT_EQ(refusal(), "");
+}
+
+TEST_F(BackpressureTest, DoesNotHoldAdoptedEntriesAgainstTheHosts) {
+  seal(5);
+  now += 1min;
+  seal(1);
+  backpressure.begin_epoch(6);
+  EXPECT_FALSE(backpressure.quorum_is_behind(now));
+  EXPECT_TRUE(backpressure.quorum_is_behind(now + 2 * kMaxQuorumLag));
+}
+
+TEST_F(BackpressureTest, RefusesOnlyWhenTwoReplicasSayThatTheGuestIsBacklogged) {
+  report("a", {.demand = {.backlogged = true}});
+  EXPECT_EQ(refusal(), "");
+  report("c", {.demand = {.backlogged = true}});
+  EXPECT_EQ(refusal(), "it is not taking its requests");
+}
+
+TEST_F(BackpressureTest, RefusesUntilACheckpointCutsALargeLog) {
+  seal(95, kMaxTailBytes / 96);
+  EXPECT_EQ(refusal(), "");
+  seal(1, kMaxTailBytes / 96);
+  EXPECT_EQ(refusal(), "too many of its inputs are waiting to be delivered");
+  log.drop_before(2);
+  EXPECT_EQ(refusal(), "");
+}
+
+TEST_F(BackpressureTest, RefusesWhenAQueueOfSavedEntriesStands) {
+  run_late(300ms, 20);
+  EXPECT_EQ(refusal(), "");
+  run_late(1s, 20);
+  EXPECT_EQ(refusal(), "its hosts cannot keep up");
+}
+
+TEST_F(BackpressureTest, DoesNotTakeASlowNetworkOrDiskForAQueue) {
+  run_late(2s, 1);
+  EXPECT_EQ(refusal(), "");
+}
+
+}  // namespace
+}  // namespace tercet::protocol

@@ -1,0 +1,183 @@
+#include "protocol/sequencer/progress_tracker.h"
+
+#include "fixture.h"
+
+namespace tercet::protocol {
+namespace {
+
+using testing::ElementsAre;
+
+class ProgressTrackerTest : public WithThreeSeats {
+ protected:
+  ProgressTrackerTest() { seal(10); }
+
+  Slots only(const std::string& host) const { return Slots().set(slot(host)); }
+  Index saved() const { return tracker.reached(tracker.quorum(), &Replicator::synced); }
+
+  ProgressTracker::Change name_d_to_replace_c() {
+    assignment.learner = {member("d"), {"c"}, ++assignment.version};
+    return tracker.apply(assignment);
+  }
+};
+
+TEST_F(ProgressTrackerTest, AQuorumHasComeAsFarAsItsSecondMember) {
+  admit({"a", "b", "c"});
+  report("a", {.synced = 9});
+  EXPECT_EQ(saved(), 0u);
+  report("b", {.synced = 4});
+  report("c", {.synced = 6});
+  EXPECT_EQ(saved(), 6u);
+}
+
+TEST_F(ProgressTrackerTest, ASeatCountsOnlyOnceItIsAdmitted) {
+  admit({"a", "c"});
+  fence("b", intact_log(10));
+  ASSERT_TRUE(follower("b").start_following(0ns, now));
+  for (const char* host : {"a", "b"}) report(host, {.synced = 9, .demand = {.backlogged = true}});
+  const auto backlogged = [](const GuestDemand& demand) { return demand.backlogged; };
+  EXPECT_EQ(saved(), 0u);
+  EXPECT_FALSE(tracker.seats_agree(backlogged));
+  EXPECT_FALSE(tracker.all_seats_vote());
+
+  follower("b").admit({}, now);
+  EXPECT_EQ(saved(), 9u);
+  EXPECT_TRUE(tracker.seats_agree(backlogged));
+  EXPECT_TRUE(tracker.all_seats_vote());
+}
+
+TEST_F(ProgressTrackerTest, ALearnerIsNoPartOfTheQuorum) {
+  name_d_to_replace_c();
+  admit({"a", "d"});
+  for (const char* host : {"a", "d"}) report(host, {.synced = 9});
+  EXPECT_EQ(saved(), 0u);
+  EXPECT_FALSE(tracker.is_seat(slot("d")));
+  EXPECT_TRUE(tracker.is_leaving(slot("c")));
+}
+
+TEST_F(ProgressTrackerTest, AnAdmittedLearnerMakesTheQuorumJoint) {
+  name_d_to_replace_c();
+  admit({"a", "b", "c"});
+  EXPECT_FALSE(tracker.prepare_swap());
+  admit({"d"});
+  EXPECT_TRUE(tracker.prepare_swap());
+  EXPECT_FALSE(tracker.prepare_swap());
+
+  EXPECT_FALSE(tracker.quorum().met_by(only("a") | only("c")));
+  EXPECT_FALSE(tracker.quorum().met_by(only("a") | only("d")));
+  EXPECT_TRUE(tracker.quorum().met_by(only("a") | only("b")));
+  EXPECT_TRUE(tracker.quorum().met_by(only("a") | only("c") | only("d")));
+}
+
+TEST_F(ProgressTrackerTest, ASwapIsSafeOnceTwoNewSeatsHaveTheLogAsItStood) {
+  name_d_to_replace_c();
+  admit({"a", "b", "c", "d"});
+  ASSERT_TRUE(tracker.prepare_swap());
+  seal(1);
+  for (const char* host : {"a", "c"}) report(host, {.synced = 10});
+  report("d", {.synced = 9});
+  EXPECT_FALSE(tracker.swap_is_safe());
+  report("d", {.synced = 10});
+  EXPECT_TRUE(tracker.swap_is_safe());
+
+  report("b", {.synced = 10});
+  follower("d").close_session(now);
+  EXPECT_FALSE(tracker.swap_is_safe());
+}
+
+TEST_F(ProgressTrackerTest, ASwapSeatsTheLearnerWithItsProgress) {
+  name_d_to_replace_c();
+  admit({"a", "b", "c", "d"});
+  ASSERT_TRUE(tracker.prepare_swap());
+  for (const char* host : {"a", "d"}) report(host, {.synced = 7});
+  const Slots leaver = only("c");
+  const Slots learner = only("d");
+
+  assignment.seats[2] = member("d");
+  assignment.learner.reset();
+  const ProgressTracker::Change change = tracker.apply(assignment);
+  EXPECT_EQ(change.left, leaver);
+  EXPECT_EQ(change.seated, learner);
+  EXPECT_TRUE((change.moved | change.unseated).none());
+  EXPECT_EQ(tracker.find({"c"}), std::nullopt);
+  EXPECT_EQ(saved(), 7u);
+}
+
+TEST_F(ProgressTrackerTest, GivingUpTheLearnerEndsTheJointQuorum) {
+  name_d_to_replace_c();
+  admit({"d"});
+  ASSERT_TRUE(tracker.prepare_swap());
+  assignment.learner.reset();
+  tracker.apply(assignment);
+  EXPECT_TRUE(tracker.quorum().met_by(only("a") | only("c")));
+  EXPECT_FALSE(tracker.swap_is_safe());
+}
+
+TEST_F(ProgressTrackerTest, NoticesALeaverThatIsALearnerAgainInTheSameChange) {
+  name_d_to_replace_c();
+  assignment.seats[2] = member("d");
+  assignment.learner = {member("c"), {"a"}, 9};
+  EXPECT_EQ(tracker.apply(assignment).unseated, only("c"));
+}
+
+TEST_F(ProgressTrackerTest, NoticesANewAddressAndALearnerNamedAgain) {
+  EXPECT_TRUE(name_d_to_replace_c().moved.none());
+  EXPECT_EQ(name_d_to_replace_c().moved, only("d"));
+  assignment.seats[1].address = "elsewhere:7000";
+  EXPECT_EQ(tracker.apply(assignment).moved, only("b"));
+}
+
+TEST_F(ProgressTrackerTest, KeepsTheLogForALaggardOnlyWhileItIsHeardFrom) {
+  admit({"a", "b", "c"});
+  report("c", {.synced = 3});
+  report("a", {.synced = 10, .stored = 9});
+  report("b", {.synced = 10, .stored = 8});
+  EXPECT_EQ(tracker.first_needed(now), 3u);
+  EXPECT_EQ(tracker.first_needed(now + kMaxGap), 8u);
+}
+
+TEST_F(ProgressTrackerTest, DoesNotKeepALargeLogForALaggard) {
+  admit({"a", "b", "c"});
+  for (const char* host : {"a", "b"}) report(host, {.synced = 10, .stored = 8});
+  seal(48, kMaxTailBytes / 96);
+  EXPECT_EQ(tracker.first_needed(now), 8u);
+}
+
+TEST_F(ProgressTrackerTest, NamesAsSuppliersThoseWithAUsefulSnapshotAndTheLeaverLast) {
+  assignment.learner = {member("d"), {"a"}, 2};
+  tracker.apply(assignment);
+  admit({"a", "b", "c"});
+  log.drop_before(5);
+  report("a", {.stored = 8});
+  report("b", {.stored = 4});
+  report("c", {.stored = 5});
+  const Rebuild order = tracker.rebuild_order(slot("d"), now);
+  EXPECT_EQ(order.at_least, 5u);
+  EXPECT_THAT(order.suppliers, ElementsAre(member("c"), member("a")));
+  EXPECT_THAT(tracker.rebuild_order(slot("c"), now).suppliers, ElementsAre(member("a")));
+}
+
+TEST_F(ProgressTrackerTest, MeasuresLagFromTheSecondFastestReplica) {
+  admit({"a", "b", "c"});
+  report("a", {.executed = 9});
+  now += 1s;
+  EXPECT_EQ(tracker.lag(slot("c"), now), 0ns);
+  report("b", {.executed = 5});
+  now += 1s;
+  EXPECT_EQ(tracker.lag(slot("b"), now), 0ns);
+  EXPECT_EQ(tracker.lag(slot("c"), now), 1s);
+  EXPECT_EQ(tracker.state(slot("b"), now), ReplicaState::kVoting);
+  EXPECT_EQ(tracker.state(slot("c"), now), ReplicaState::kSlow);
+}
+
+TEST_F(ProgressTrackerTest, CallsNoReplicaStalledUntilAnotherIsReady) {
+  tracker.monitor_catch_ups(now);
+  now += 1min;
+  EXPECT_EQ(tracker.state(slot("c"), now), ReplicaState::kCatchingUp);
+  admit({"a"});
+  tracker.monitor_catch_ups(now);
+  now += 1min;
+  EXPECT_EQ(tracker.state(slot("c"), now), ReplicaState::kStalled);
+}
+
+}  // namespace
+}  // namespace tercet::protocol

@@ -1,0 +1,184 @@
+#include "protocol/sequencer/recovery.h"
+
+#include "fixture.h"
+
+namespace tercet::protocol {
+namespace {
+
+using testing::ElementsAre;
+
+LogStatus restarted_log(Index last) {
+  LogStatus status = intact_log(last);
+  status.intact = false;
+  return status;
+}
+
+LogStatus wiped_disk() { return {.stored = Checkpoint{}}; }
+
+Fetched entries(Index first, Index last) {
+  Fetched fetched;
+  for (Index index = first; index <= last; ++index) {
+    fetched.entries.push_back({.index = index, .epoch = {1}});
+  }
+  return fetched;
+}
+
+class RecoveryTest : public WithThreeSeats {
+ protected:
+  // The hosts that one step asks for their logs.
+  std::string asked() {
+    EXPECT_FALSE(recovery.advance(assignment, now));
+    std::string hosts;
+    for (const char* host : {"a", "b", "c", "d"}) {
+      if (!transport.take<Fetch>(host).empty()) hosts += host;
+    }
+    return hosts;
+  }
+  std::string asked_within(Duration time) {
+    const std::string at_once = asked();
+    now += time;
+    return at_once + asked();
+  }
+  void ask_a_for(Index last) {
+    fence("a", intact_log(last));
+    fence("b", intact_log(1));
+    fence("c", intact_log(1));
+    ASSERT_EQ(asked(), "a");
+  }
+  bool give(const std::string& host, Fetched fetched) {
+    return recovery.on_fetched(slot(host), std::move(fetched), now);
+  }
+
+  Recovery recovery{tracker, log};
+};
+
+TEST_F(RecoveryTest, HasNothingToRecoverForAFreshGuest) {
+  assignment.fresh = true;
+  EXPECT_TRUE(recovery.advance(assignment, now));
+  EXPECT_TRUE(log.empty());
+}
+
+TEST_F(RecoveryTest, NeverTrustsOneSeatAlone) {
+  fence("a", intact_log(5));
+  EXPECT_EQ(asked_within(1h), "");
+}
+
+TEST_F(RecoveryTest, GivesTheThirdSeatAMomentBeforeItGoesOnWithTwo) {
+  fence("a", intact_log(5));
+  fence("b", intact_log(6));
+  EXPECT_EQ(asked_within(5ms), "");
+  EXPECT_EQ(asked_within(50ms), "b");
+}
+
+TEST_F(RecoveryTest, PrefersALaterEpochToALongerLog) {
+  LogStatus later = intact_log(4);
+  later.runs.push_back({4, {2}});
+  fence("a", intact_log(9));
+  fence("b", later);
+  fence("c", intact_log(5));
+  EXPECT_EQ(asked(), "b");
+}
+
+TEST_F(RecoveryTest, WaitsForAllThreeUnlessTwoAreIntact) {
+  fence("a", intact_log(5));
+  fence("b", restarted_log(5));
+  EXPECT_EQ(asked_within(1h), "");
+  fence("c", restarted_log(6));
+  EXPECT_EQ(asked(), "c");
+}
+
+TEST_F(RecoveryTest, DoesNotGoOnWhenTwoDisksAreLost) {
+  fence("a", intact_log(5));
+  fence("b", wiped_disk());
+  fence("c", wiped_disk());
+  EXPECT_EQ(asked_within(1h), "");
+}
+
+TEST_F(RecoveryTest, TakesAForgottenSeatForAnEmptyDisk) {
+  fence("a", restarted_log(5));
+  fence("b", restarted_log(4));
+  assignment.forgotten = {{"c"}};
+  EXPECT_EQ(asked(), "a");
+}
+
+TEST_F(RecoveryTest, NeitherCountsNorAsksALearner) {
+  assignment.learner = {member("d"), {"c"}, 2};
+  tracker.apply(assignment);
+  fence("a", intact_log(5));
+  fence("d", intact_log(9));
+  EXPECT_EQ(asked_within(1h), "");
+  fence("b", intact_log(4));
+  EXPECT_EQ(asked_within(1s), "a");
+}
+
+TEST_F(RecoveryTest, WhenForcedWaitsLongerAndThenTakesWhatThereIs) {
+  assignment.forced = true;
+  fence("a", restarted_log(5));
+  EXPECT_EQ(asked_within(500ms), "");
+  EXPECT_EQ(asked_within(1s), "a");
+}
+
+TEST_F(RecoveryTest, DoesNotStartAGuestOverEvenWhenForced) {
+  assignment.forced = true;
+  for (const char* host : {"a", "b", "c"}) fence(host, wiped_disk());
+  EXPECT_EQ(asked_within(1h), "");
+}
+
+TEST_F(RecoveryTest, FetchesALongLogPieceByPiece) {
+  ask_a_for(5);
+  ASSERT_TRUE(give("a", entries(1, 4)));
+  EXPECT_EQ(transport.take<Fetch>("a").at(0).from, 5u);
+  EXPECT_FALSE(recovery.advance(assignment, now));
+  ASSERT_TRUE(give("a", entries(5, 5)));
+  EXPECT_TRUE(recovery.advance(assignment, now));
+  EXPECT_EQ(std::pair(log.first(), log.last()), std::pair(1ul, 5ul));
+}
+
+TEST_F(RecoveryTest, StartsTheLogAgainIfTheSourceHasCutItsOwnMeanwhile) {
+  ask_a_for(9);
+  ASSERT_TRUE(give("a", entries(1, 3)));
+  ASSERT_TRUE(give("a", entries(7, 9)));
+  EXPECT_TRUE(recovery.advance(assignment, now));
+  EXPECT_EQ(std::pair(log.first(), log.last()), std::pair(7ul, 9ul));
+}
+
+TEST_F(RecoveryTest, IgnoresEntriesThatItDidNotAskFor) {
+  ask_a_for(5);
+  EXPECT_TRUE(give("b", entries(1, 5)));
+  EXPECT_TRUE(log.empty());
+  ASSERT_TRUE(give("a", entries(1, 5)));
+  EXPECT_TRUE(give("a", entries(6, 6)));
+  EXPECT_EQ(log.last(), 5u);
+}
+
+TEST_F(RecoveryTest, RefusesAnAnswerThatIsNoLog) {
+  ask_a_for(5);
+  EXPECT_FALSE(give("a", Fetched{}));
+  EXPECT_FALSE(give("a", entries(0, 1)));
+}
+
+TEST_F(RecoveryTest, KeepsNothingOfASourceThatWentAway) {
+  ask_a_for(5);
+  ASSERT_TRUE(give("a", entries(1, 3)));
+  ASSERT_EQ(asked(), "a");
+  recovery.on_session_closed(slot("a"));
+  follower("a").close_session(now);
+  EXPECT_EQ(asked_within(1s), "b");
+  EXPECT_TRUE(log.empty());
+}
+
+TEST_F(RecoveryTest, CarriesForwardTheClockReadingsOfTheAdoptedEpochOnly) {
+  const auto with_clock = [](Epoch epoch, Duration time) {
+    LogStatus status = intact_log(1);
+    status.clock = {epoch, at(time)};
+    return status;
+  };
+  fence("a", with_clock({1}, 7s));
+  fence("b", with_clock({2}, 50s));
+  fence("c", intact_log(1));
+  seal(1);
+  EXPECT_THAT(recovery.clock_readings(now + 1s), ElementsAre(at(8s)));
+}
+
+}  // namespace
+}  // namespace tercet::protocol
