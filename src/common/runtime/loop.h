@@ -32,6 +32,7 @@ enum class Lane {
 };
 
 class CpuMeter;
+class Stopwatch;
 
 class Loop {
  public:
@@ -53,6 +54,7 @@ class Loop {
   // that has begun is waited for and the rest is dropped.
   virtual void offload(Lane lane, Task work, Task done) = 0;
   virtual std::unique_ptr<CpuMeter> make_cpu_meter() = 0;
+  virtual std::unique_ptr<Stopwatch> make_stopwatch() = 0;
 };
 
 }  // namespace tercet

@@ -64,15 +64,21 @@ void PagedMemory::write(size_t offset, ByteView bytes) {
   if (!bytes.empty()) std::memmove(place, bytes.data(), bytes.size());
 }
 
+size_t PagedMemory::dirty_pages() const { return std::count(dirty_, dirty_ + page_count(), 1); }
+
 Digest PagedMemory::commit(Delta& delta) {
+  commit_some(delta, page_count());
+  return hash_;
+}
+
+bool PagedMemory::commit_some(Delta& delta, size_t most_pages) {
   if (injected_bit_ && dirty_[*injected_bit_ / 8 / kPageSize]) {
     flip(*injected_bit_ ^ 1);
     injected_bit_.reset();
   }
   uint8_t* const end = dirty_ + page_count();
-  const size_t dirty_pages = std::count(dirty_, end, 1);
-  delta.data.reserve(delta.data.size() + dirty_pages * kPageSize);
   for (uint8_t* mark = dirty_; (mark = static_cast<uint8_t*>(std::memchr(mark, 1, end - mark)));) {
+    if (most_pages-- == 0) return false;
     *mark = 0;
     const size_t page = mark - dirty_;
     const char* content = data_ + page * kPageSize;
@@ -82,7 +88,7 @@ Digest PagedMemory::commit(Delta& delta) {
     delta.pages.push_back(first_page_ + page);
     delta.data.append(content, kPageSize);
   }
-  return hash_;
+  return true;
 }
 
 Result<size_t> PagedMemory::apply(const Delta& delta) {

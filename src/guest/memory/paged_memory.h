@@ -48,8 +48,11 @@ class PagedMemory {
   char* unchecked_data() { return data_; }
   uint8_t* dirty_map() { return dirty_; }
 
+  size_t dirty_pages() const;
   // Appends to `delta` the pages that differ from the last commit, and returns the new hash().
   Digest commit(Delta& delta);
+  // The same for at most `most_pages` dirty pages. True if that leaves none.
+  bool commit_some(Delta& delta, size_t most_pages);
   // As of the last commit() or apply().
   Digest hash() const { return hash_; }
 

@@ -15,8 +15,8 @@ struct Memories {
   static Result<Memories> reserve(const GuestSpec& spec);
 
   Result<> apply(const Delta& delta);
-  // Adds the changed pages to `delta`.
-  void commit(Delta& delta);
+  // Adds changed pages to `delta`, looking at about `most_pages`. True if no more are left.
+  bool commit(Delta& delta, size_t most_pages);
   // Of the whole state: `core`, and the pages as of the last apply() or commit().
   Digest hash(ByteView core) const;
 

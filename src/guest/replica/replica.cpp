@@ -15,6 +15,7 @@ struct Replica::Parts {
   std::shared_ptr<const Program> program;
   Memories memories;
   std::unique_ptr<Engine> engine;
+  Delta prepared;  // The pages of a snapshot that has been begun.
 };
 
 namespace {
@@ -24,6 +25,7 @@ constexpr Duration kMaxKeyLifetime = 24h * 3650;
 constexpr size_t kMaxHeaderNames = 16;
 constexpr size_t kMaxEnvironment = 64 << 10;
 constexpr int64_t kTrialInstructions = 100'000;
+constexpr size_t kPagesAtOnce = 64;
 
 Result<> check_range(std::string_view name, uint64_t value, uint64_t most) {
   if (value >= 1 && value <= most) return {};
@@ -154,9 +156,16 @@ std::optional<VirtualTime> Replica::oldest_waiting() const {
 std::vector<Output> Replica::open_outputs() const { return parts_->engine->open_outputs(); }
 
 Replica::Snapshot Replica::snapshot() {
-  Delta delta{.core = parts_->engine->save()};
-  parts_->memories.commit(delta);
+  Delta delta = std::exchange(parts_->prepared, {});
+  parts_->memories.commit(delta, SIZE_MAX);
+  delta.core = parts_->engine->save();
   return {parts_->memories.hash(delta.core), std::move(delta)};
+}
+
+bool Replica::prepare_snapshot() { return parts_->memories.commit(parts_->prepared, kPagesAtOnce); }
+
+size_t Replica::memory_size() const {
+  return parts_->memories.guest->size() + parts_->memories.keys->size();
 }
 
 bool Replica::scrub(double fraction) {

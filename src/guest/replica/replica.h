@@ -71,10 +71,15 @@ class Replica {
     Delta delta;
   };
   Snapshot snapshot();
+  // Does a short part of the next snapshot()'s work. True once little is left. The replica must
+  // not run between this and that.
+  bool prepare_snapshot();
 
   // Rereads the next `fraction` of the pages that have not been written since the last snapshot.
   // False if one has changed all the same.
   bool scrub(double fraction);
+  // Of all its pages, in bytes.
+  size_t memory_size() const;
 
   // Fault injection: flips one bit, chosen by `entropy`, of the guest's memory behind its back.
   void corrupt(uint64_t entropy);

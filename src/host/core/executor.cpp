@@ -1,17 +1,30 @@
 #include "host/core/executor.h"
 
+#include <algorithm>
+
 #include "common/base/probe.h"
 #include "protocol/core/limits.h"
 
 namespace tercet::host {
 namespace {
 
-// About half a millisecond.
-constexpr uint64_t kSliceInstructions = 500'000;
+constexpr Duration kSlice = 500us;
+// The work between two readings of the stopwatch. Each usually takes a small part of a slice.
+constexpr uint64_t kInstructionsAtOnce = 20'000;
+constexpr double kScrubbedBytesAtOnce = 1 << 20;
 
 }  // namespace
 
+template <class Piece>
+bool Executor::repeat(Piece piece) {
+  while (!piece()) {
+    if (stopwatch_->elapsed() >= kSlice) return false;
+  }
+  return true;
+}
+
 Executor::Slice Executor::run(Order order) {
+  stopwatch_->restart();
   Slice slice;
   if (order.corrupt_with) replica_->corrupt(*order.corrupt_with);
   if (order.repeat_open_outputs) slice.outcome.outputs = replica_->open_outputs();
@@ -26,7 +39,7 @@ Executor::Slice Executor::run(Order order) {
   }
   slice.unfinished = plan_.has_value();
   if (slice.unfinished) TERCET_PROBE("host: a guest used up its slice");
-  slice.memory_corrupt = order.scrub_fraction > 0 && !replica_->scrub(order.scrub_fraction);
+  if (order.scrub_fraction > 0) scrub(order.scrub_fraction, slice);
   return slice;
 }
 
@@ -52,7 +65,8 @@ bool Executor::take(const protocol::SetClocks& order, Slice& slice) {
 }
 
 bool Executor::take(const protocol::Mark& mark, Slice& slice) {
-  if (!run_to(mark.time, slice)) return false;
+  if (!run_to(mark.time, slice) || !repeat([&] { return replica_->prepare_snapshot(); }))
+    return false;
   auto [hash, delta] = replica_->snapshot();
   has_run_ = false;
   slice.outcome.hashes.push_back({mark.entry.index, mark.entry.epoch, hash});
@@ -67,7 +81,18 @@ bool Executor::take(protocol::Delivery& delivery, Slice&) {
 
 bool Executor::run_to(VirtualTime time, Slice& slice) {
   has_run_ = has_run_ || replica_->next_activity().value_or(time) < time;
-  return replica_->run(time, kSliceInstructions, slice.outcome.outputs);
+  return repeat([&] { return replica_->run(time, kInstructionsAtOnce, slice.outcome.outputs); });
+}
+
+void Executor::scrub(double fraction, Slice& slice) {
+  const double at_once = kScrubbedBytesAtOnce / std::max<size_t>(replica_->memory_size(), 1);
+  slice.unscrubbed = fraction;
+  repeat([&] {
+    const double piece = std::min(slice.unscrubbed, at_once);
+    slice.unscrubbed -= piece;
+    slice.memory_corrupt = !replica_->scrub(piece);
+    return slice.memory_corrupt || slice.unscrubbed == 0;
+  });
 }
 
 protocol::GuestDemand Executor::demand(VirtualTime horizon) const {

@@ -1,11 +1,13 @@
-// Runs one replica through plans of its log, a slice at a time, off the loop. Slices are short
-// and queue behind each other, which is how replicas share the cores.
+// Runs one replica through plans of its log, a slice at a time, off the loop. Slices end by
+// real time and queue behind each other, so replicas get equal shares of the cores, however slow
+// their instructions are. Where a slice ends has no effect on the replica.
 #pragma once
 
 #include <memory>
 #include <optional>
 #include <vector>
 
+#include "common/runtime/stopwatch.h"
 #include "guest/replica/replica.h"
 #include "protocol/follower/follower.h"
 
@@ -24,10 +26,12 @@ class Executor {
     protocol::Follower::Outcome outcome;
     std::vector<Delta> deltas;  // One for each of the outcome's hashes.
     bool unfinished = false;
+    double unscrubbed = 0;  // What is left of the order's fraction.
     bool memory_corrupt = false;
   };
 
-  explicit Executor(std::unique_ptr<replica::Replica> replica) : replica_(std::move(replica)) {}
+  Executor(std::unique_ptr<replica::Replica> replica, std::unique_ptr<Stopwatch> stopwatch)
+      : replica_(std::move(replica)), stopwatch_(std::move(stopwatch)) {}
 
   Slice run(Order order);
   // Frees the replica's memory, which can take long.
@@ -42,9 +46,15 @@ class Executor {
   bool take(protocol::Delivery& delivery, Slice& slice);
   bool run_to(VirtualTime time, Slice& slice);
 
+  // Calls `piece` until it returns true, and at least once. False if the slice ran out first.
+  template <class Piece>
+  bool repeat(Piece piece);
+  void scrub(double fraction, Slice& slice);
+
   protocol::GuestDemand demand(VirtualTime horizon) const;
 
   std::unique_ptr<replica::Replica> replica_;
+  const std::unique_ptr<Stopwatch> stopwatch_;
   std::optional<protocol::ApplyPlan> plan_;
   size_t next_step_ = 0;
   bool has_run_ = false;  // Since the last snapshot.

@@ -94,6 +94,7 @@ void HostedReplica::start_slice(RealTime now) {
 void HostedReplica::on_slice(Executor::Slice slice) {
   running_ = false;
   unfinished_ = slice.unfinished;
+  order_.scrub_fraction += slice.unscrubbed;
   context_.request_poll();
   if (slice.memory_corrupt) {
     context_.warn(fmt::format("the memory of guest {} changed by itself", spec_.name));
@@ -155,7 +156,7 @@ void HostedReplica::restore_replica() {
 }
 
 void HostedReplica::adopt(std::unique_ptr<replica::Replica> replica) {
-  executor_ = std::make_shared<Executor>(std::move(replica));
+  executor_ = std::make_shared<Executor>(std::move(replica), context_.loop.make_stopwatch());
   scrubbed_at_ = context_.loop.now();
   follower_.on_replica_ready();
   context_.request_poll();

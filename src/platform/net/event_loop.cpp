@@ -14,6 +14,7 @@
 #include "platform/net/mailbox.h"
 #include "platform/net/poller.h"
 #include "platform/net/process_limits.h"
+#include "platform/net/real_stopwatch.h"
 #include "platform/net/resolver.h"
 #include "platform/net/signal_watch.h"
 #include "platform/net/thread_cpu_meter.h"
@@ -182,6 +183,8 @@ void EventLoop::offload(Lane lane, Task work, Task done) {
 std::unique_ptr<CpuMeter> EventLoop::make_cpu_meter() {
   return std::make_unique<ThreadCpuMeter>(*this);
 }
+
+std::unique_ptr<Stopwatch> EventLoop::make_stopwatch() { return std::make_unique<RealStopwatch>(); }
 
 void EventLoop::offload_handshake(Priority priority, Task work, Task done) {
   WorkerPool& pool = priority == Priority::kUrgent ? parts_->handshakes : parts_->welcomes;

@@ -53,6 +53,7 @@ class EventLoop final : public Loop {
   void doze_until(RealTime when) override;
   void offload(Lane lane, Task work, Task done) override;
   std::unique_ptr<CpuMeter> make_cpu_meter() override;
+  std::unique_ptr<Stopwatch> make_stopwatch() override;
   // On lanes of their own, so that no snapshot and no client can hold up a new link. Where they
   // must share a core with the loop, ordinary ones get a sixth of it.
   void offload_handshake(Priority priority, Task work, Task done);

@@ -10,6 +10,16 @@ namespace {
 constexpr int64_t kMillion = 1'000'000;
 constexpr Duration kComputeStep = 25ms;
 
+// Simulated time stands still during a job, so each reading stands for the work since the last.
+class FakeStopwatch final : public Stopwatch {
+ public:
+  void restart() override { elapsed_ = {}; }
+  Duration elapsed() override { return elapsed_ += 20us; }
+
+ private:
+  Duration elapsed_{};
+};
+
 }  // namespace
 
 class FakeLoop::FakeTimer final : public Timer {
@@ -94,6 +104,8 @@ void FakeLoop::offload(Lane lane, Task work, Task done) {
 std::unique_ptr<CpuMeter> FakeLoop::make_cpu_meter() {
   return std::make_unique<FakeCpuMeter>(*this);
 }
+
+std::unique_ptr<Stopwatch> FakeLoop::make_stopwatch() { return std::make_unique<FakeStopwatch>(); }
 
 void FakeLoop::submit(Lane lane, Job job) {
   if (stopped_) return;

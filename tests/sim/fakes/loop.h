@@ -8,6 +8,7 @@
 
 #include "common/runtime/cpu_meter.h"
 #include "common/runtime/loop.h"
+#include "common/runtime/stopwatch.h"
 #include "sim/fakes/random.h"
 #include "sim/fakes/scheduler.h"
 
@@ -40,6 +41,7 @@ class FakeLoop final : public Loop {
   void defer(Task task) override { after(0ns, std::move(task)); }
   void offload(Lane lane, Task work, Task done) override;
   std::unique_ptr<CpuMeter> make_cpu_meter() override;
+  std::unique_ptr<Stopwatch> make_stopwatch() override;
 
   // Runs `task` as an event of this process: late if it is paused, never if it is stopped.
   Scheduler::Handle after(Duration delay, Task task);
