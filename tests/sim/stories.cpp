@@ -309,17 +309,18 @@ constexpr std::array kStories = {
     Story{"learners-unreachable", 0, learners_unreachable},
 };
 
+constexpr uint64_t kShares = [] {
+  uint64_t sum = 0;
+  for (const Story& each : kStories) sum += each.share;
+  return sum;
+}();
+
 }  // namespace
 
 std::span<const Story> stories() { return kStories; }
 
 // The stride shuffles the stories, so that a few seeds already tell most of them.
 const Story& story_of(uint64_t seed) {
-  constexpr uint64_t kShares = [] {
-    uint64_t sum = 0;
-    for (const Story& each : kStories) sum += each.share;
-    return sum;
-  }();
   uint64_t place = seed * 773 % kShares;
   const Story* story = kStories.data();
   for (; place >= story->share; ++story) place -= story->share;
