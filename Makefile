@@ -6,7 +6,7 @@ BUILD := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
 .PHONY: all demo test lint asan tsan sanitized fuzz planted-bugs configure-tests
-.PHONY: package format check-format clean
+.PHONY: rewrite-expected package format check-format clean
 
 all:
 	@tools/install-packages packages.txt
@@ -45,6 +45,11 @@ fuzz:
 planted-bugs: configure-tests
 	cmake --build $(BUILD) --target simulate
 	tests/sim/planted/run --build $(BUILD)
+
+# Writes what the code does now into the transcripts. Read the difference before you commit it.
+rewrite-expected: configure-tests
+	cmake --build $(BUILD) --target transcripts_test
+	TERCET_REWRITE_EXPECTED=1 ctest --test-dir $(BUILD) --output-on-failure --tests-regex '^transcripts$$'
 
 configure-tests:
 	@tools/install-packages packages.txt tests/packages.txt
