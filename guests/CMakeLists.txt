@@ -32,6 +32,7 @@ add_custom_target(guests ALL)
 tercet_guest(payments ALL payments/main.c payments/ledger.c common/json_reader.c)
 tercet_guest(probe ALL probe/main.c)
 tercet_guest(spinner ALL spinner/main.c)
+tercet_guest(spy ALL spy/main.c)
 tercet_guest(checkout ALL checkout/main.c common/json_reader.c)
 
 # The rest are examples, which only the tests need.

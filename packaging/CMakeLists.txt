@@ -3,7 +3,7 @@ include(GNUInstallDirs)
 set(data ${CMAKE_INSTALL_DATADIR}/tercet)
 
 install(TARGETS tercet)
-foreach(guest payments probe spinner checkout)
+foreach(guest payments probe spinner spy checkout)
   install(FILES ${PROJECT_BINARY_DIR}/guests/${guest}.wasm DESTINATION ${data}/guests)
 endforeach()
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/sdk DESTINATION ${data})

@@ -73,6 +73,22 @@ class Instruments(ClusterTest):
         xml.etree.ElementTree.parse(out / "channel-a.svg")
 
 
+class GuestsAsSenders(ClusterTest):
+    def test_a_second_guest_and_a_steered_receiver_are_read_on_every_channel(self):
+        cluster = self.start(hosts=6, gateways=2)
+        # The first two parts are the controls. So short a trial bounds nothing.
+        done = cluster.run("leak", "--senders=second-guest", "--release=scheduled", "--parts=3",
+                           "--part=3", "--duration=3s", "--json",
+                           "--out", cluster.folder / "leak", check=False)
+        report = json.loads(done.stdout)
+        self.assertEqual(report["failures"], [])
+        [trial] = report["trials"]
+        for channel in trial["channels"]:
+            self.assertGreater(channel["events"], 0, channel["name"])
+        self.assertLess(trial["missed_symbols"], trial["ones"])
+        self.assertEqual(cluster.status()["guests"], [])
+
+
 class SmallestCluster(ClusterTest):
     def test_the_bench_deploys_no_more_guests_than_three_hosts_can_take(self):
         self.assertTrue(self.start(hosts=3).report("bench", *LIGHT, "--duration=1s")["correct"])

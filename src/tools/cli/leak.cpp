@@ -12,11 +12,13 @@ namespace tercet::cli {
 namespace {
 
 struct Arguments {
-  leak::Settings settings;
+  leak::LeakSettings settings;
   std::vector<std::string> senders;
   std::vector<std::string> releases;
   std::vector<std::string> also;
   std::vector<std::string> merge;
+  uint32_t part = 1;
+  uint32_t parts = 1;
   std::string guests_dir;
   std::string out = "leak-report";
   bool json = false;
@@ -26,14 +28,15 @@ std::vector<const leak::Attack*> chosen_attacks(std::vector<std::string> names) 
   if (names.empty()) names = {"cpu"};
   std::vector<const leak::Attack*> chosen;
   for (const leak::Attack& attack : leak::attacks()) {
-    if (std::ranges::count(names, attack.name) + std::ranges::count(names, "all") > 0) {
+    const auto named = [&](std::string_view name) { return std::ranges::count(names, name) > 0; };
+    if (named(attack.name) || named("all") || named(attack.by_guest() ? "guests" : "faults")) {
       chosen.push_back(&attack);
     }
   }
   return chosen;
 }
 
-Result<> write_report(const leak::Report& report, const std::filesystem::path& folder) {
+Result<> write_report(const leak::LeakReport& report, const std::filesystem::path& folder) {
   for (size_t channel = 0; channel < leak::kChannels; ++channel) {
     TERCET_TRY(write_private_file(folder / fmt::format("channel-{:c}.svg", 'a' + channel),
                                   leak::plot_svg(report, static_cast<leak::Channel>(channel))));
@@ -42,7 +45,7 @@ Result<> write_report(const leak::Report& report, const std::filesystem::path& f
   return write_private_file(folder / "leak.html", leak::page_html(report));
 }
 
-Result<> show(const leak::Report& report, const Arguments& arguments) {
+Result<> show(const leak::LeakReport& report, const Arguments& arguments) {
   fmt::print("{}\n", arguments.json ? json::print(report) : leak::describe(report));
   TERCET_TRY(write_report(report, arguments.out));
   show_progress(fmt::format("The plots are in {}/leak.html", arguments.out));
@@ -56,9 +59,9 @@ Result<> show(const leak::Report& report, const Arguments& arguments) {
 }
 
 Result<> merge_files(const Arguments& arguments) {
-  std::vector<leak::Report> reports;
+  std::vector<leak::LeakReport> reports;
   for (const std::string& file : arguments.merge) {
-    auto report = read_file(file).and_then(json::parse<leak::Report>);
+    auto report = read_file(file).and_then(json::parse<leak::LeakReport>);
     if (!report || !std::ranges::all_of(report->trials, &leak::TrialResult::is_whole)) {
       return fail("{} is not a leak.json that this command wrote", file);
     }
@@ -72,17 +75,24 @@ Result<> run_on(const client::Cluster& cluster, Arguments& arguments) {
   for (const std::string& file : arguments.also) {
     TERCET_TRY(client::Cluster::open(file).map([&](auto other) { clusters.push_back(other); }));
   }
-  leak::Settings& settings = arguments.settings;
+  leak::LeakSettings& settings = arguments.settings;
   for (const auto& [name, wasm] :
-       {std::pair{"probe", &settings.probe_wasm}, {"payments", &settings.payments_wasm}}) {
+       {std::pair{"spy", &settings.spy_wasm}, {"payments", &settings.payments_wasm}}) {
     const Result<Bytes> found = example_guest(name, arguments.guests_dir);
     TERCET_TRY(found);
     *wasm = *found;
   }
   if (arguments.releases.empty()) arguments.releases = {"second-copy", "scheduled"};
 
+  if (arguments.part > arguments.parts) return fail("--part must be at most --parts");
+  if (const size_t hosts = settings.deployment.on.size(); hosts != 0 && hosts != 3) {
+    return fail("--on takes three hosts");
+  }
+
   load::catch_signals();
-  const auto trials = leak::plan_trials(chosen_attacks(arguments.senders), arguments.releases);
+  const auto trials =
+      leak::part_of(leak::plan_trials(chosen_attacks(arguments.senders), arguments.releases),
+                    arguments.part, arguments.parts);
   return show(leak::run(clusters, settings, trials, show_progress), arguments);
 }
 
@@ -91,8 +101,8 @@ Result<> run_on(const client::Cluster& cluster, Arguments& arguments) {
 void add_leak(Command root) {
   Command command = root.subcommand("leak", "Attack a guest's timing, and measure what leaks");
   auto& arguments = command.keep<Arguments>();
-  leak::Settings& settings = arguments.settings;
-  std::vector<std::string> names = {"all"};
+  leak::LeakSettings& settings = arguments.settings;
+  std::vector<std::string> names = {"all", "guests", "faults"};
   for (const leak::Attack& attack : leak::attacks()) names.emplace_back(attack.name);
 
   command.option("--senders", &arguments.senders, "How bits are signalled. The default is cpu")
@@ -104,17 +114,26 @@ void add_leak(Command root) {
   command
       .option("--symbols", &settings.symbols, "Bits in each trial, if not the sender's own number")
       .between(20, 1e5);
+  command.option("--duration", &settings.length, "Or how long each trial lasts");
   command.option("--active", &settings.active, "How long a 1 lasts, if not the sender's own time");
-  command.option("--rate", &settings.rate, "Open-loop requests to the probe per second")
+  command.option("--rate", &settings.rate, "Open-loop requests to the receiver per second")
       .between(10, 1e5);
-  command.option("--load", &settings.background_rate, "Payments per second on the probe's hosts")
+  command.option("--load", &settings.background_rate, "Payments per second beside a fault")
       .between(0, 1e6);
+  command.option("--on", &settings.deployment.on, "The receiver's hosts")
+      .comma_separated()
+      .value_name("HOST,HOST,HOST");
+  command.option("--gateway", &settings.deployment.gateway, "The receiver's gateway");
   add_pacing_options(command, settings.deployment);
   command.option("--address", &settings.address, "This machine, as gateways reach it")
       .value_name("HOST");
   command.option("--also", &arguments.also, "Another cluster.json, to run trials side by side")
       .value_name("FILE");
-  command.option("--guests-dir", &arguments.guests_dir, "Where probe.wasm and payments.wasm are")
+  command.option("--parts", &arguments.parts, "Deal the senders out among this many commands")
+      .between(1, 1000);
+  command.option("--part", &arguments.part, "And be this one of them. Then --merge their reports")
+      .between(1, 1000);
+  command.option("--guests-dir", &arguments.guests_dir, "Where spy.wasm and payments.wasm are")
       .value_name("DIR");
   command.option("--out", &arguments.out, "Where to write the plots").value_name("DIR");
   command.option("--merge", &arguments.merge, "Only join these leak.json files into one report")

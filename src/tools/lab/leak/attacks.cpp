@@ -1,42 +1,161 @@
 #include "tools/lab/leak/attacks.h"
 
+#include <algorithm>
 #include <vector>
 
 namespace tercet::leak {
+namespace {
 
-std::span<const Attack> attacks() {
-  static const api::Fault kCpu{.cpu = 0.95};
-  static const api::Fault kPause{.pause_ms = 1};  // For as long as the symbol is active.
-  static const std::vector<Attack> kAttacks = {
-      {.name = "cpu", .fault = kCpu},
-      {.name = "cpu-heavy-probe", .fault = kCpu, .probe_work = 100'000'000},
-      {.name = "pause-50ms", .fault = kPause, .active = 50ms, .rest = 30ms, .symbols = 1500},
-      {.name = "pause-1s", .fault = kPause, .active = 1s, .rest = 100ms, .symbols = 300},
-      {.name = "pause-10s", .fault = kPause, .active = 10s, .rest = 1s, .symbols = 20},
-      {.name = "network", .fault = {.delay_ms = 15, .jitter_ms = 20}},
+const api::Fault kCpu{.cpu = 0.95};
+const api::Fault kPause{.pause_ms = 1};  // For as long as the symbol is active.
+
+// The guests' symbols are a little over a whole number of ticks, so that they meet every phase.
+// A sender must leave its host time to catch up, or else the host is as slow for 0s as for 1s.
+const Attack kReplyEdge{.name = "reply-edge",
+                        .burden = Burden::kCacheMisses,
+                        .duty = 0.8,
+                        .active = 22ms,
+                        .rest = 33100us,
+                        .listening = {.burden = Burden::kCacheMisses}};
+const Attack kShortSymbols{.name = "short-symbols",
+                           .burden = Burden::kCacheMisses,
+                           .duty = 0.6,
+                           .active = 11ms,
+                           .rest = 9100us,
+                           .listening = {.burden = Burden::kCacheMisses}};
+const Attack kClockEdge{
+    .name = "clock-edge",
+    .burden = Burden::kCacheMisses,
+    .duty = 0.8,
+    .active = 22ms,
+    .rest = 58300us,
+    .listening = {
+        .burden = Burden::kCacheMisses, .threshold = Threshold::kLateDelivery, .overruns = 0.6}};
+const Attack kLargeBodies{.name = "large-bodies",
+                          .burden = Burden::kLargeBodies,
+                          .active = 100ms,
+                          .rest = 100300us,
+                          .listening = {.burden = Burden::kLargeBodies, .bursts = 4}};
+
+Attack variation(Attack attack, std::string_view name, Sharing sharing) {
+  attack.name = name;
+  attack.sharing = sharing;
+  return attack;
+}
+
+// One slip in five seconds spends a budget of about 60, and what is added to it, in one trial.
+Attack thrifty(Attack attack) {
+  attack.listening.overruns = to_seconds(attack.active + attack.rest) / 5;
+  return attack;
+}
+
+// Each slip is then meant to be a 1, and says which of 90 symbols it was.
+Attack sparse(Attack attack) {
+  attack.ones = attack.listening.overruns;
+  return attack;
+}
+
+std::vector<Attack> by_faults() {
+  return {
+      {.name = "cpu", .fault = kCpu, .length = 100s},
+      {.name = "cpu-heavy-probe",
+       .fault = kCpu,
+       .length = 100s,
+       .listening = {.work = 100'000'000}},
+      {.name = "pause-50ms", .fault = kPause, .active = 50ms, .rest = 30ms, .length = 120s},
+      {.name = "pause-1s", .fault = kPause, .active = 1s, .rest = 100ms, .length = 330s},
+      {.name = "pause-10s", .fault = kPause, .active = 10s, .rest = 1s, .length = 220s},
+      {.name = "network", .fault = {.delay_ms = 15, .jitter_ms = 20}, .length = 100s},
       {.name = "chase",
        .fault = {.cut_in = true, .cut_out = true},
+       .chases = true,
        .active = 5s,
        .rest = 500ms,
-       .symbols = 40,
-       .chases = true},
-      {.name = "disk", .fault = {.disk_delay_ms = 30}},
-      {.name = "neighbour", .means = Means::kNeighbour},
-      {.name = "two-hosts", .means = Means::kTwoHosts, .fault = kCpu},
+       .length = 220s},
+      {.name = "disk", .fault = {.disk_delay_ms = 30}, .length = 100s},
+      {.name = "two-hosts", .sharing = Sharing::kTwoHosts, .fault = kCpu, .length = 100s},
       {.name = "two-hosts-paused",
-       .means = Means::kTwoHosts,
+       .sharing = Sharing::kTwoHosts,
        .fault = kPause,
        .active = 50ms,
-       .rest = 30ms},
+       .rest = 30ms,
+       .length = 40s},
       {.name = "second-host",
-       .means = Means::kSecondHost,
+       .sharing = Sharing::kSecondHost,
        .fault = kCpu,
        .active = 300ms,
        .rest = 100ms,
-       .symbols = 300},
-      {.name = "same-gateway", .means = Means::kSameGateway},
+       .length = 120s},
   };
+}
+
+std::vector<Attack> by_guests() {
+  return {
+      kReplyEdge,
+      kShortSymbols,
+      kClockEdge,
+      thrifty(variation(kReplyEdge, "thrifty", Sharing::kOneHost)),
+      {.name = "slow-symbols",
+       .burden = Burden::kCacheMisses,
+       .duty = 0.4,
+       .active = 900ms,
+       .rest = 103ms,
+       .listening = {.burden = Burden::kCacheMisses, .bursts = 20}},
+      {.name = "neighbour", .burden = Burden::kLargeBodies, .rest = 90300us},
+      kLargeBodies,
+      {.name = "call-chains",
+       .burden = Burden::kCacheMisses,
+       .duty = 0.8,
+       .active = 33ms,
+       .rest = 27100us,
+       .listening = {.chains = 24}},
+      {.name = "innocent",
+       .burden = Burden::kPayments,
+       .active = 400ms,
+       .rest = 100300us,
+       .listening = {.burden = Burden::kCacheMisses, .bursts = 10}},
+      variation(kReplyEdge, "second-guest", Sharing::kSecondHost),
+      variation(kShortSymbols, "second-guest-short", Sharing::kSecondHost),
+      variation(kClockEdge, "second-guest-clock", Sharing::kSecondHost),
+      sparse(thrifty(variation(kReplyEdge, "second-guest-sparse", Sharing::kSecondHost))),
+      variation(kLargeBodies, "second-guest-bodies", Sharing::kSecondHost),
+      {.name = "same-gateway",
+       .sharing = Sharing::kGateway,
+       .burden = Burden::kLargeBodies,
+       .active = 30ms,
+       .rest = 60100us},
+      {.name = "same-gateway-requests",
+       .sharing = Sharing::kGateway,
+       .burden = Burden::kSmallRequests,
+       .active = 11ms,
+       .rest = 29100us},
+  };
+}
+
+}  // namespace
+
+std::span<const Attack> distant_senders() {
+  static const std::vector<Attack> kControls = {
+      variation(kReplyEdge, "apart", Sharing::kNothing),
+      variation(kLargeBodies, "apart-bodies", Sharing::kNothing)};
+  return kControls;
+}
+
+std::span<const Attack> attacks() {
+  static const std::vector<Attack> kAttacks = [] {
+    std::vector<Attack> all = by_faults();
+    std::ranges::copy(by_guests(), std::back_inserter(all));
+    return all;
+  }();
   return kAttacks;
+}
+
+const Attack* find_attack(std::string_view name) {
+  for (const auto list : {attacks(), distant_senders(), std::span(&kNoSender, 1).subspan(0)}) {
+    const auto found = std::ranges::find(list, name, &Attack::name);
+    if (found != list.end()) return &*found;
+  }
+  return nullptr;
 }
 
 }  // namespace tercet::leak

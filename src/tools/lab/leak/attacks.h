@@ -1,7 +1,6 @@
-// The ways in which a sender can signal a 1.
+// The attacks: how a sender signals a 1, and what the receiver does to hear it.
 #pragma once
 
-#include <optional>
 #include <span>
 #include <string_view>
 
@@ -9,33 +8,72 @@
 
 namespace tercet::leak {
 
-enum class Means {
-  kOneHost,      // A fault on one of the probe's hosts.
-  kNeighbour,    // A busy guest on one of them.
-  kTwoHosts,     // The fault on two of them.
-  kSecondHost,   // The fault on one, while another is paused for 0s and 1s alike.
-  kSameGateway,  // A busy guest on other hosts, behind the probe's gateway.
+// What the sender has in common with the receiver.
+enum class Sharing {
+  kNothing,     // A control.
+  kOneHost,     // The promise is about this one.
+  kSecondHost,  // One host, while a second is slowed for 0s and 1s alike.
+  kTwoHosts,    // It signals on both.
+  kGateway,
+};
+
+// What a guest is given to do, so that its hosts or its gateway are busy.
+enum class Burden {
+  kNone,
+  kCacheMisses,
+  kLargeBodies,
+  kSmallRequests,
+  kPayments,  // The ordinary trade of a guest that means to send nothing.
+};
+
+// The point at which a receiver's own burden begins to show real time.
+enum class Threshold {
+  kLateReply,     // Its reply leaves later than the schedule says.
+  kLateDelivery,  // Its next inputs are delivered after their anchor.
+};
+
+// A receiver that keeps itself at a threshold hears the least push from a neighbour.
+struct Listening {
+  Burden burden = Burden::kNone;  // Cache misses or large bodies.
+  Threshold threshold = Threshold::kLateReply;
+  size_t bursts = 1;      // In each symbol.
+  double overruns = 0.5;  // The share of its bursts that it means to go over the threshold.
+  size_t chains = 2;      // Of outbound calls, each made when the last has ended.
+  uint64_t work = 0;      // Ordinary instructions per virtual second.
 };
 
 struct Attack {
   std::string_view name;
-  Means means = Means::kOneHost;
+  Sharing sharing = Sharing::kOneHost;
+
+  // The sender is a guest with this burden. With none it is the operator, who injects `fault`.
+  Burden burden = Burden::kNone;
+  double duty = 1;  // For cache misses: the share of a 1 for which the guest computes.
   api::Fault fault;
-  Duration active = 160ms;  // Longer than it takes for a slow replica to be replaced.
-  Duration rest = 40ms;
-  size_t symbols = 500;
-  uint64_t probe_work = 0;  // Instructions per virtual second.
   // It follows a replica at once, not only between symbols. The fault must be one that can be
   // healed.
   bool chases = false;
 
-  // Whether the promise covers it. The rest are measured to be published.
-  bool single_host() const { return means == Means::kOneHost || means == Means::kNeighbour; }
+  Duration active = 160ms;  // Longer than it takes for a slow replica to be replaced.
+  Duration rest = 40ms;
+  double ones = 0.5;  // The share of 1s. A rare one tells more, which suits a budget of slips.
+  // A bound on bits per second narrows with a trial's length, whatever its symbols' length. Six
+  // minutes bring it to about 0.04 when nothing leaks.
+  Duration length = 6min;
+  Listening listening;
+
+  bool by_guest() const { return burden != Burden::kNone; }
 };
 
-// The control: it goes through the motions of a sender, and injects nothing.
-inline const Attack kNoSender{.name = "nobody"};
+// The control for injected faults: it goes through the motions, and injects nothing.
+inline const Attack kNoSender{.name = "nobody", .sharing = Sharing::kNothing, .length = 100s};
+
+// The controls for guests: the same traffic, to a sender that shares no host and no gateway.
+std::span<const Attack> distant_senders();
 
 std::span<const Attack> attacks();
+
+// Among all of the above. Null if there is none of this name.
+const Attack* find_attack(std::string_view name);
 
 }  // namespace tercet::leak

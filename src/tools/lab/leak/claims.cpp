@@ -17,17 +17,24 @@ bool shifted(const ChannelResult& channel) {
   return channel.ks.low > kKsMargin || channel.above_chance();
 }
 
-void judge_control(const TrialResult& trial, std::vector<Claim>& claims) {
-  if (trial.sender == kNoSender.name) {
-    claims.push_back({trial.sender, "control: nothing is decoded on any channel",
-                      verdict(std::ranges::none_of(trial.channels, &ChannelResult::above_chance)),
-                      true});
+// Each channel, and the guest's together.
+std::vector<ChannelResult> decodings(const TrialResult& trial) {
+  std::vector<ChannelResult> all = trial.channels;
+  all.insert(all.begin() + kGuestsChannels, trial.together);
+  return all;
+}
+
+void judge_control(const TrialResult& trial, const Attack& attack, std::vector<Claim>& claims) {
+  if (attack.sharing == Sharing::kNothing) {
+    claims.push_back(
+        {trial.sender, fmt::format("control, {}: nothing is decoded on any channel", trial.variant),
+         verdict(std::ranges::none_of(decodings(trial), &ChannelResult::above_chance)), true});
   } else if (trial.variant == "none") {
     const auto decoded = [](const ChannelResult& channel) {
       return channel.accuracy.value >= kControlAccuracy;
     };
     claims.push_back({trial.sender, "control: none is decoded, at least 90% right",
-                      verdict(std::ranges::any_of(trial.channels, decoded)), true});
+                      verdict(std::ranges::any_of(decodings(trial), decoded)), true});
   } else if (trial.sender == "pause-10s") {
     // The replica is replaced early in each of only ten pauses: too little of (a) moves to show.
     claims.push_back({trial.sender, "control: paper shows a shift",
@@ -48,7 +55,7 @@ void judge_protected(const TrialResult& trial, const TrialResult& unprotected,
   claim(clock, "at chance", at_chance(clock));
   claim(clock, "KS at most 0.01", verdict(clock.ks.high <= kKsMargin, clock.ks.low > kKsMargin));
 
-  for (size_t at = kClosedLoop; at < kChannels; ++at) {
+  for (size_t at = kClosedLoop; at <= kOwnCall; ++at) {
     const ChannelResult& channel = trial.channels[at];
     if (trial.variant == "scheduled") {
       claim(channel, "at chance", at_chance(channel));
@@ -60,19 +67,52 @@ void judge_protected(const TrialResult& trial, const TrialResult& unprotected,
   }
 }
 
+// The highest of several 95% bounds is a 95% bound on the highest of their rates, so looking at
+// many channels needs no allowance here.
+void judge_rates(const TrialResult& trial, const Attack& attack, std::vector<Claim>& claims) {
+  const double margin = attack.sharing == Sharing::kOneHost   ? kOneHostMargin
+                        : attack.sharing == Sharing::kGateway ? kGatewayMargin
+                                                              : kSecondHostMargin;
+  // Silence proves little if the sender was not sending.
+  const bool was_sent = trial.missed_symbols * 10 <= trial.ones;
+  const auto claim = [&](std::span<const ChannelResult> channels, const char* which,
+                         bool required) {
+    Estimate most;
+    for (const ChannelResult& channel : channels) {
+      most.low = std::max(most.low, channel.bits_per_second.low);
+      most.high = std::max(most.high, channel.bits_per_second.high);
+    }
+    claims.push_back({trial.sender,
+                      fmt::format("{}: {} at most {:g} bit/s", trial.variant, which, margin),
+                      verdict(was_sent && most.high <= margin, most.low > margin), required});
+  };
+  const std::vector<ChannelResult> all = decodings(trial);
+  claim(std::span(all).first(kGuestsChannels + 1), "(a) to (h)", trial.variant == "scheduled");
+  claim(std::span(all).subspan(kGuestsChannels + 1), "(i) to (l)", false);
+}
+
 std::string describe(const TrialResult& trial) {
   std::string text = fmt::format(
       "\n{} against {}: {} symbols of {:g} ms, {} not sent, {} moves; of {} batches {} late, {} "
-      "outputs missed their tick; longest pause {:.0f} ms\n",
+      "outputs missed their tick; {} refused; longest pause {:.0f} ms",
       trial.sender, trial.variant, trial.symbols, trial.symbol_ms, trial.missed_symbols,
-      trial.moves, trial.batches, trial.late_medians, trial.missed_ticks, trial.longest_pause_ms);
-  for (const ChannelResult& channel : trial.channels) {
+      trial.moves, trial.batches, trial.late_medians, trial.missed_ticks, trial.refused,
+      trial.longest_pause_ms);
+  if (trial.slips) text += fmt::format("; {} slips", *trial.slips);
+  if (trial.highest_rung) text += fmt::format("; up to rung {}", *trial.highest_rung);
+  if (trial.burst_size > 0) text += fmt::format("; bursts of {:.0f}", trial.burst_size);
+  text += '\n';
+  for (const ChannelResult& channel : decodings(trial)) {
+    if (channel.events == 0) continue;
+    const bool timed = !channel.quiet_ms.empty();
     text += fmt::format(
-        "  {:<20}{:>8}  {:.4f} ({:.4f})  {:5.1f}% ({:5.1f}%)  {:6.2f} ({:6.2f})  {:7.3f} "
-        "{:7.3f}{}\n",
-        channel.name, channel.events, channel.ks.value, channel.ks.high,
+        "  {:<20}{:>8}  {:<17}{:5.1f}% ({:5.1f}%)  {:6.3f} ({:6.3f})  {:6.3f} ({:6.3f})  "
+        "{:<15}{}\n",
+        channel.name, channel.events,
+        timed ? fmt::format("{:.4f} ({:.4f})", channel.ks.value, channel.ks.high) : "",
         100 * channel.accuracy.value, 100 * channel.accuracy.high, channel.bits_per_second.value,
-        channel.bits_per_second.high, channel.quiet_ms[50], channel.noisy_ms[50],
+        channel.bits_per_second.high, channel.best_minute.value, channel.best_minute.high,
+        timed ? fmt::format("{:7.3f} {:7.3f}", channel.quiet_ms[50], channel.noisy_ms[50]) : "",
         channel.above_chance() ? "  leaks" : "");
   }
   return text;
@@ -80,11 +120,16 @@ std::string describe(const TrialResult& trial) {
 
 }  // namespace
 
-std::vector<Claim> judge(const Report& report) {
+std::vector<Claim> judge(const LeakReport& report) {
   std::vector<Claim> claims;
   for (const TrialResult& trial : report.trials) {
-    if (trial.sender == kNoSender.name || trial.variant == "none" || trial.variant == "paper") {
-      judge_control(trial, claims);
+    const Attack* attack = find_attack(trial.sender);
+    if (!attack) continue;
+    if (attack->sharing == Sharing::kNothing || trial.variant == "none" ||
+        trial.variant == "paper") {
+      judge_control(trial, *attack, claims);
+    } else if (attack->by_guest()) {
+      judge_rates(trial, *attack, claims);
     } else if (const TrialResult* unprotected = report.find(trial.sender, "none")) {
       judge_protected(trial, *unprotected, claims);
     }
@@ -92,16 +137,17 @@ std::vector<Claim> judge(const Report& report) {
   return claims;
 }
 
-std::string describe(const Report& report) {
+std::string describe(const LeakReport& report) {
   std::string text =
-      fmt::format("  {:<20}{:>8}  {:<17}{:<17}{:<17}{}\n", "channel", "events", "KS (bound)",
-                  "decoded (bound)", "bits/s (bound)", "median ms: 0, 1");
+      fmt::format("  {:<20}{:>8}  {:<17}{:<17}{:<17}{:<17}{}\n", "channel", "events", "KS (bound)",
+                  "decoded (bound)", "bits/s (bound)", "best minute", "median ms: 0, 1");
   for (const TrialResult& trial : report.trials) text += describe(trial);
   text +=
       "\nBounds are 95% upper bounds. A claim is held if its bound is inside the margin (KS 0.01,\n"
-      "60% decoded), missed if the evidence is against it, and otherwise open.\n\n";
+      "60% decoded, or the rate named), missed if the evidence is against it, and otherwise "
+      "open.\n\n";
   for (const Claim& claim : report.claims) {
-    text += fmt::format("{:<8}{:<17}{}\n", claim.verdict, claim.sender, claim.text);
+    text += fmt::format("{:<8}{:<23}{}\n", claim.verdict, claim.sender, claim.text);
   }
   return text;
 }

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <array>
+#include <numeric>
 
 #include "tools/lab/leak/statistics.h"
 #include "tools/lab/load/random.h"
@@ -9,7 +10,7 @@ namespace {
 
 constexpr size_t kGrid = 256;
 constexpr size_t kResamples = 400;
-constexpr size_t kEach = kRound / 2;
+constexpr size_t kRuns = 50;  // Of consecutive symbols, which are resampled whole.
 
 // How many values are at most each point of a grid. The last point is above them all.
 using Counts = std::array<float, kGrid + 1>;
@@ -29,38 +30,46 @@ double exact_distance(const std::vector<float>& first, const std::vector<float>&
   return widest;
 }
 
-Counts count_on(const std::vector<float>& grid, const std::vector<float>& values) {
-  Counts counts{};
-  for (const float value : values) ++counts[std::ranges::lower_bound(grid, value) - grid.begin()];
-  for (size_t at = 1; at <= kGrid; ++at) counts[at] += counts[at - 1];
-  return counts;
+using CountsByBit = std::array<Counts, 2>;
+
+std::vector<CountsByBit> count_runs(std::span<const Symbol> symbols,
+                                    const std::vector<float>& grid) {
+  std::vector<CountsByBit> runs(std::min(kRuns, symbols.size()));
+  for (size_t at = 0; at < symbols.size(); ++at) {
+    Counts& counts = runs[at * runs.size() / symbols.size()][symbols[at].bit];
+    for (const float value : symbols[at].during) {
+      ++counts[std::ranges::lower_bound(grid, value) - grid.begin()];
+    }
+  }
+  for (CountsByBit& run : runs) {
+    for (Counts& counts : run) std::partial_sum(counts.begin(), counts.end(), counts.begin());
+  }
+  return runs;
 }
 
-// The distribution function of the symbols of one bit, or of as many drawn with replacement from
-// each round.
-Counts distribution(const std::vector<Counts>& blocks, load::Random* resample) {
-  Counts sum{};
-  for (size_t at = 0; at < blocks.size(); ++at) {
-    const size_t round = at - at % kEach;
-    const Counts& block = blocks[resample ? round + resample->below(kEach) : at];
-    std::ranges::transform(sum, block, sum.begin(), std::plus());
+// The distribution function of the 1s less that of the 0s, over all the runs or over as many drawn
+// with replacement.
+Counts difference(const std::vector<CountsByBit>& runs, load::Random* resample) {
+  CountsByBit sums{};
+  for (size_t at = 0; at < runs.size(); ++at) {
+    const CountsByBit& run = runs[resample ? resample->below(runs.size()) : at];
+    for (const bool bit : {false, true}) {
+      std::ranges::transform(sums[bit], run[bit], sums[bit].begin(), std::plus());
+    }
   }
-  const float total = std::max(sum[kGrid], 1.0f);
-  for (float& count : sum) count /= total;
-  return sum;
+  Counts gaps;
+  std::ranges::transform(sums[1], sums[0], gaps.begin(), [&](float noisy, float quiet) {
+    return noisy / std::max(sums[1][kGrid], 1.0f) - quiet / std::max(sums[0][kGrid], 1.0f);
+  });
+  return gaps;
 }
 
 }  // namespace
 
-std::vector<bool> draw_bits(size_t count, uint64_t seed) {
+std::vector<bool> draw_bits(size_t count, uint64_t seed, double ones) {
   load::Random random(seed);
-  std::array<bool, kRound> round{};
-  std::fill_n(round.begin(), kEach, true);
   std::vector<bool> bits;
-  while (bits.size() < count) {
-    std::ranges::shuffle(round, random.engine());
-    bits.insert(bits.end(), round.begin(), round.end());
-  }
+  while (bits.size() < count) bits.push_back(random.chance(ones));
   return bits;
 }
 
@@ -84,21 +93,17 @@ Estimate ks_distance(std::span<const Symbol> symbols, uint64_t seed) {
   std::ranges::merge(quiet, noisy, std::back_inserter(both));
   std::vector<float> grid;
   for (size_t at = 0; at < kGrid; ++at) grid.push_back(quantile(both, (at + 0.5) / kGrid));
-  std::array<std::vector<Counts>, 2> blocks;
-  for (const Symbol& symbol : symbols) blocks[symbol.bit].push_back(count_on(grid, symbol.during));
+  const std::vector<CountsByBit> runs = count_runs(symbols, grid);
 
-  const std::array seen{distribution(blocks[0], nullptr), distribution(blocks[1], nullptr)};
+  const Counts seen = difference(runs, nullptr);
   load::Random random(seed);
   std::vector<float> errors(kResamples);
   for (float& error : errors) {
-    const std::array again{distribution(blocks[0], &random), distribution(blocks[1], &random)};
-    for (size_t at = 0; at < kGrid; ++at) {
-      error = std::max(error, std::abs(again[1][at] - again[0][at] - (seen[1][at] - seen[0][at])));
-    }
+    const Counts again = difference(runs, &random);
+    for (size_t at = 0; at < kGrid; ++at) error = std::max(error, std::abs(again[at] - seen[at]));
   }
   std::ranges::sort(errors);
-  // Drawing n of n shows only (n - 1) / n of the variance.
-  const double band = quantile(errors, 0.95) * std::sqrt(kEach / (kEach - 1.0));
+  const double band = quantile(errors, 0.95);
   const double distance = exact_distance(quiet, noisy);
   return {distance, std::max(0.0, distance - band), std::min(1.0, distance + band)};
 }

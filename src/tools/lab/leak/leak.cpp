@@ -7,14 +7,14 @@
 
 namespace tercet::leak {
 
-const TrialResult* Report::find(std::string_view sender, std::string_view variant) const {
+const TrialResult* LeakReport::find(std::string_view sender, std::string_view variant) const {
   for (const TrialResult& trial : trials) {
     if (trial.sender == sender && trial.variant == variant) return &trial;
   }
   return nullptr;
 }
 
-std::vector<std::string> Report::senders() const {
+std::vector<std::string> LeakReport::senders() const {
   std::vector<std::string> names;
   for (const TrialResult& trial : trials) {
     if (std::ranges::count(names, trial.sender) == 0) names.push_back(trial.sender);
@@ -24,18 +24,39 @@ std::vector<std::string> Report::senders() const {
 
 std::vector<Trial> plan_trials(std::span<const Attack* const> chosen,
                                const std::vector<std::string>& releases) {
-  std::vector<Trial> trials = {{&kNoSender, releases.front()}};
+  std::vector<Trial> trials;
+  if (!std::ranges::all_of(chosen, &Attack::by_guest)) {
+    trials.push_back({&kNoSender, releases.front()});
+  }
+  if (std::ranges::any_of(chosen, &Attack::by_guest)) {
+    for (const Attack& control : distant_senders()) {
+      for (const std::string& release : releases) trials.push_back({&control, release});
+    }
+  }
   for (const Attack* attack : chosen) {
-    if (attack->single_host()) trials.insert(trials.end(), {{attack, "none"}, {attack, "paper"}});
+    if (attack->sharing == Sharing::kOneHost) {
+      trials.push_back({attack, "none"});
+      if (!attack->by_guest()) trials.push_back({attack, "paper"});
+    }
     for (const std::string& release : releases) trials.push_back({attack, release});
   }
   return trials;
 }
 
-Report run(std::span<const client::Cluster> clusters, const Settings& settings,
-           const std::vector<Trial>& trials,
-           const std::function<void(const std::string&)>& on_progress) {
-  std::vector<Report> parts(trials.size());
+std::vector<Trial> part_of(const std::vector<Trial>& trials, size_t part, size_t parts) {
+  std::vector<Trial> share;
+  size_t sender = 0;
+  for (size_t at = 0; at < trials.size(); ++at) {
+    if (at > 0 && trials[at].attack != trials[at - 1].attack) ++sender;
+    if (sender % parts + 1 == part) share.push_back(trials[at]);
+  }
+  return share;
+}
+
+LeakReport run(std::span<const client::Cluster> clusters, const LeakSettings& settings,
+               const std::vector<Trial>& trials,
+               const std::function<void(const std::string&)>& on_progress) {
+  std::vector<LeakReport> parts(trials.size());
   std::atomic<size_t> next = 0;
   load::side_by_side(clusters.size(), clusters.size(), [&](size_t cluster) -> Result<> {
     for (size_t at = next++; at < trials.size(); at = next++) {
@@ -55,9 +76,9 @@ Report run(std::span<const client::Cluster> clusters, const Settings& settings,
   return merge(parts);
 }
 
-Report merge(std::span<const Report> reports) {
-  Report all;
-  for (const Report& report : reports) {
+LeakReport merge(std::span<const LeakReport> reports) {
+  LeakReport all;
+  for (const LeakReport& report : reports) {
     for (const TrialResult& trial : report.trials) {
       std::erase_if(all.trials, [&](const TrialResult& earlier) {
         return earlier.sender == trial.sender && earlier.variant == trial.variant;

@@ -10,6 +10,10 @@ constexpr double kKsMargin = 0.01;
 constexpr double kAccuracyMargin = 0.60;
 constexpr double kControlAccuracy = 0.90;
 constexpr double kShareOfUnprotected = 0.1;
+// Bits per second, on any channel, from a sender that is a guest.
+constexpr double kOneHostMargin = 0.1;
+constexpr double kSecondHostMargin = 1;
+constexpr double kGatewayMargin = 0.5;
 
 struct Claim {
   std::string sender;
@@ -21,7 +25,7 @@ struct Claim {
   TERCET_FIELDS(sender, text, verdict, required)
 };
 
-struct Report {
+struct LeakReport {
   std::vector<TrialResult> trials;
   std::vector<Claim> claims;
   std::vector<std::string> failures;  // Of trials that could not be finished.
@@ -36,20 +40,23 @@ struct Report {
 std::vector<Trial> plan_trials(std::span<const Attack* const> chosen,
                                const std::vector<std::string>& releases);
 
+// One of `parts` shares of a plan, counted from 1. A sender's trials stay together.
+std::vector<Trial> part_of(const std::vector<Trial>& trials, size_t part, size_t parts);
+
 // Each cluster takes one trial at a time.
-Report run(std::span<const client::Cluster> clusters, const Settings& settings,
-           const std::vector<Trial>& trials,
-           const std::function<void(const std::string&)>& on_progress);
+LeakReport run(std::span<const client::Cluster> clusters, const LeakSettings& settings,
+               const std::vector<Trial>& trials,
+               const std::function<void(const std::string&)>& on_progress);
 
 // Where two have the same trial, the later counts.
-Report merge(std::span<const Report> reports);
+LeakReport merge(std::span<const LeakReport> reports);
 
-std::vector<Claim> judge(const Report& report);
+std::vector<Claim> judge(const LeakReport& report);
 
 // A table for a person.
-std::string describe(const Report& report);
+std::string describe(const LeakReport& report);
 // The distributions on one channel: a row for each sender and a column for each variant.
-std::string plot_svg(const Report& report, Channel channel);
-std::string page_html(const Report& report);
+std::string plot_svg(const LeakReport& report, Channel channel);
+std::string page_html(const LeakReport& report);
 
 }  // namespace tercet::leak

@@ -3,45 +3,120 @@
 namespace tercet::leak {
 namespace {
 
-// A host with cores to spare hardly notices many small requests. Large ones hold up what its guests
-// share: the loop and the log. These take 100 MB/s of it, and most of the guest's time.
-constexpr Duration kSpacing = 2500us;
-constexpr size_t kBodyBytes = 256 << 10;
-constexpr const char* kWork = "WORK=350000";
+constexpr Duration kLongestComputation = 11ms;
+constexpr size_t kBodyBytes = 512 << 10;
+constexpr uint32_t kMemoryMib = 80;
+constexpr uint32_t kDecoyMemoryMib = 24;
+
+std::shared_ptr<const load::Message> shared(load::Message message) {
+  return std::make_shared<const load::Message>(std::move(message));
+}
+
+load::Caller::Options one_try(std::shared_ptr<net::Tls> tls) {
+  return {.http = {.tls = std::move(tls), .connections = 16, .pipeline = 64},
+          .try_timeout = 10s,
+          .patience = 0s};
+}
 
 }  // namespace
 
-Result<std::unique_ptr<Neighbour>> Neighbour::deploy(const client::Cluster& cluster,
-                                                     api::Deployment deployment,
-                                                     ByteView probe_wasm) {
-  deployment.env = {kWork};
-  const Result<api::GuestStatus> guest = cluster.deploy(deployment, probe_wasm);
-  TERCET_TRY(guest);
-  return std::unique_ptr<Neighbour>(new Neighbour(cluster, *guest));
+Neighbour::Traffic Neighbour::traffic_for(const Attack& attack, double misses_per_second) {
+  const auto always = [](load::Message message, Duration spacing, size_t together, size_t window) {
+    const auto both = shared(std::move(message));
+    return Traffic{both, both, spacing, together, window};
+  };
+  switch (attack.burden) {
+    case Burden::kLargeBodies:
+      return always(large_body(kBodyBytes), 2500us, 1, 5);
+    case Burden::kSmallRequests:
+      return always({.path = "/"}, 1ms, 48, 1024);
+    case Burden::kPayments:
+      return always({.method = "POST",
+                     .path = "/transfer",
+                     .body = R"({"from":1,"to":2,"amount":1,"work":20000})"},
+                    1ms, 6, 512);
+    case Burden::kNone:
+    case Burden::kCacheMisses:
+      break;
+  }
+  const Duration spacing = std::min(attack.active, kLongestComputation);
+  const double misses = misses_per_second * to_seconds(spacing) * attack.duty;
+  return {shared(cache_misses(static_cast<size_t>(misses))), shared(cache_misses(0)), spacing, 1,
+          8};
 }
 
-Neighbour::Neighbour(const client::Cluster& cluster, const api::GuestStatus& guest)
-    : cluster_(cluster),
-      name_(guest.name),
-      message_(std::make_shared<const load::Message>(
-          load::Message{.method = "POST", .path = "/", .body = Bytes(kBodyBytes, 'x')})),
-      caller_(loop_, guest.url, no_others_,
-              {.http = {.tls = cluster.tls(), .connections = 32, .waiting = 8}, .patience = 0s}) {}
+Result<std::unique_ptr<Neighbour>> Neighbour::deploy(const client::Cluster& cluster,
+                                                     const LeakSettings& settings,
+                                                     const Attack& attack,
+                                                     const Position& position) {
+  const bool computes = attack.burden == Burden::kCacheMisses;
+  const Bytes& wasm =
+      attack.burden == Burden::kPayments ? settings.payments_wasm : settings.spy_wasm;
+  api::Deployment deployment{
+      .on = position.hosts, .gateway = position.gateway, .memory_mib = kMemoryMib};
+  if (computes) deployment.env = {kCycleSetting};
+  auto guest = DeployedGuest::deploy(cluster, named_afresh(deployment, "sender"), wasm);
+  TERCET_TRY(guest);
+
+  Result<double> miss_rate = 0;
+  Result<std::unique_ptr<DeployedGuest>> decoy = nullptr;
+  if (computes) {
+    miss_rate = measure_miss_rate((*guest)->status().url, cluster.tls());
+  } else if (attack.ones < 1) {
+    const api::Deployment single{.on = {position.hosts.back()},
+                                 .gateway = position.decoy_gateway,
+                                 .timing = "none",
+                                 .memory_mib = kDecoyMemoryMib};
+    decoy = DeployedGuest::deploy(cluster, named_afresh(single, "decoy"), wasm);
+  }
+  TERCET_TRY(miss_rate);
+  TERCET_TRY(decoy);
+  return std::unique_ptr<Neighbour>(new Neighbour(std::move(*guest), std::move(*decoy),
+                                                  traffic_for(attack, *miss_rate), cluster.tls()));
+}
+
+Neighbour::Neighbour(std::unique_ptr<DeployedGuest> guest, std::unique_ptr<DeployedGuest> decoy,
+                     Traffic traffic, std::shared_ptr<net::Tls> tls)
+    : guest_(std::move(guest)),
+      decoy_(std::move(decoy)),
+      traffic_(std::move(traffic)),
+      to_guest_(loop_, guest_->status().url, no_others_, one_try(tls)),
+      to_decoy_(loop_, (decoy_ ? decoy_ : guest_)->status().url, no_others_, one_try(tls)) {}
 
 Neighbour::~Neighbour() {
   loop_.post([this] { loop_.stop(); });
   thread_.join();
-  cluster_.stop(name_);
 }
 
-void Neighbour::flood_until(RealTime end) {
-  loop_.post([this, end] { flood(loop_.now(), end); });
+void Neighbour::play(Schedule schedule) {
+  loop_.post([this, schedule = std::move(schedule)] {
+    schedule_ = schedule;
+    const Duration since = loop_.now() - schedule_.start;
+    take_turn(since < 0s ? 0 : since / schedule_.period + 1, 0s);
+  });
 }
 
-void Neighbour::flood(RealTime next, RealTime end) {
-  if (loop_.now() >= end) return;
-  caller_.call(message_, [](load::Ending, const Response&) {});
-  agenda_.after(next + kSpacing - loop_.now(), [=, this] { flood(next + kSpacing, end); });
+void Neighbour::take_turn(size_t symbol, Duration offset) {
+  if (symbol >= schedule_.bits.size()) return;
+  agenda_.after(schedule_.start_of(symbol) + offset - loop_.now(), [=, this] {
+    for (size_t count = 0; count < traffic_.together; ++count) request(symbol);
+    const Duration next = offset + traffic_.spacing;
+    if (next < schedule_.active) return take_turn(symbol, next);
+    take_turn(symbol + 1, 0s);
+  });
+}
+
+void Neighbour::request(size_t symbol) {
+  const bool bit = schedule_.bits[symbol];
+  if (unanswered_[bit] >= traffic_.window) return;
+  ++unanswered_[bit];
+  (bit ? to_guest_ : to_decoy_)
+      .call(bit ? traffic_.one : traffic_.zero, [=, this](load::Ending ending, const Response&) {
+        --unanswered_[bit];
+        if (!bit || ending != load::Ending::kAnswered || symbol <= last_sent_) return;
+        last_sent_ = symbol;
+        ++ones_sent_;
+      });
 }
 
 }  // namespace tercet::leak

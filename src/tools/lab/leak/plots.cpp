@@ -12,7 +12,7 @@ constexpr std::array kHeadings = {"one copy (control)", "StopWatch's rule (contr
 constexpr const char* kQuietColour = "#2166ac";
 constexpr const char* kNoisyColour = "#e6550d";
 
-constexpr int kLeft = 125;
+constexpr int kLeft = 150;
 constexpr int kTop = 62;
 constexpr int kWidth = 190;
 constexpr int kHeight = 80;
@@ -54,7 +54,7 @@ std::string panel(const ChannelResult& channel, int x, int y) {
 
 }  // namespace
 
-std::string plot_svg(const Report& report, Channel channel) {
+std::string plot_svg(const LeakReport& report, Channel channel) {
   const std::vector<std::string> senders = report.senders();
   std::string svg = fmt::format(
       "<svg xmlns='http://www.w3.org/2000/svg' width='{0}' height='{1}' viewBox='0 0 {0} {1}' "
@@ -80,7 +80,7 @@ std::string plot_svg(const Report& report, Channel channel) {
   return svg + "</svg>\n";
 }
 
-std::string page_html(const Report& report) {
+std::string page_html(const LeakReport& report) {
   std::string page =
       "<!doctype html>\n<meta charset='utf-8'>\n<title>tercet leak</title>\n"
       "<body style='font-family: sans-serif; max-width: 62em; margin: 2em auto'>\n"

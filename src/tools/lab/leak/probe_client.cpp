@@ -29,13 +29,36 @@ ProbeClient::ProbeClient(net::EventLoop& loop, const std::string& url,
                .patience = kTimeout,
                .accept_refusal = true}) {}
 
-void ProbeClient::send(load::Message message, OnReply on_reply) {
+load::Caller::Done ProbeClient::counted(OnReply on_reply) {
   ++unanswered_;
+  return [this, on_reply = std::move(on_reply)](load::Ending, const Response& response) {
+    --unanswered_;
+    on_reply(response);
+  };
+}
+
+void ProbeClient::send(load::Message message, OnReply on_reply) {
   caller_.call(std::make_shared<const load::Message>(std::move(message)),
-               [this, on_reply = std::move(on_reply)](load::Ending, const Response& response) {
-                 --unanswered_;
-                 on_reply(response);
-               });
+               counted(std::move(on_reply)));
+}
+
+void ProbeClient::ask(load::Message message,
+                      std::function<void(const std::optional<SpyReply>&)> on_reply) {
+  send(std::move(message), [this, on_reply = std::move(on_reply)](const Response& response) {
+    on_reply(SpyReply::read(response, now()));
+  });
+}
+
+void ProbeClient::insist(load::Message message, OnReply on_reply) {
+  caller_.insist(std::make_shared<const load::Message>(std::move(message)),
+                 counted(std::move(on_reply)));
+}
+
+void ProbeClient::fetch(http::Client& client, const std::string& url, OnReply on_reply) {
+  client.send({"GET", url}, kTimeout,
+              [done = counted(std::move(on_reply))](const Result<Response>& response) {
+                done(load::Ending::kAnswered, response.value_or(Response{}));
+              });
 }
 
 void ProbeClient::repeat(double rate, RealTime end, std::function<void(RealTime)> task) {
@@ -60,28 +83,30 @@ Result<> ProbeClient::run(RealTime end) {
   return {};
 }
 
-void remove_drift(std::vector<Reading>& readings) {
-  std::vector<Reading> answered;
+void remove_drift(std::vector<ChannelReading>& readings) {
+  std::ranges::sort(readings, {}, &ChannelReading::sent);
+  std::vector<ChannelReading> answered;
   std::ranges::copy_if(readings, std::back_inserter(answered),
-                       [](const Reading& reading) { return reading.value.has_value(); });
+                       [](const ChannelReading& reading) { return reading.value.has_value(); });
   const auto third = static_cast<ptrdiff_t>(answered.size() / 3);
   if (third == 0) return;
   const auto floor_of = [&](auto first) {
     const RealTime middle = first[third / 2].sent;
-    std::ranges::nth_element(first, first + third / 4, first + third, {}, &Reading::value);
-    return Reading{middle, first[third / 4].value};
+    std::ranges::nth_element(first, first + third / 4, first + third, {}, &ChannelReading::value);
+    return ChannelReading{middle, first[third / 4].value};
   };
-  const Reading early = floor_of(answered.begin());
-  const Reading late = floor_of(answered.end() - third);
+  const ChannelReading early = floor_of(answered.begin());
+  const ChannelReading late = floor_of(answered.end() - third);
   const double slope = to_seconds(*late.value - *early.value) / to_seconds(late.sent - early.sent);
-  for (Reading& reading : readings) {
+  for (ChannelReading& reading : readings) {
     const auto drift = std::chrono::duration_cast<Duration>((reading.sent - early.sent) * slope);
     if (reading.value) *reading.value -= *early.value + drift;
   }
 }
 
-std::vector<Symbol> sort_into_symbols(const std::vector<Reading>& readings,
+std::vector<Symbol> sort_into_symbols(std::vector<ChannelReading> readings,
                                       const Schedule& schedule) {
+  std::ranges::sort(readings, {}, &ChannelReading::sent);
   std::vector<Symbol> symbols;
   for (const bool bit : schedule.bits) symbols.push_back({.bit = bit});
   for (const auto& [sent, value] : readings) {

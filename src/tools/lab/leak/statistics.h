@@ -1,7 +1,7 @@
-// How much one channel tells of the sender's bits.
+// What one channel showed during each of the sender's symbols.
 //
 // Timings within a symbol hang together, so the symbol is the unit of everything here: bits are
-// drawn by symbol, the bootstrap resamples whole symbols, and the decoder is scored by symbol.
+// drawn by symbol, the decoder is scored by symbol, and a bootstrap resamples runs of symbols.
 #pragma once
 
 #include <cmath>
@@ -14,14 +14,10 @@
 
 namespace tercet::leak {
 
-// Each round of this many symbols has as many 1s as 0s, so whatever drifts more slowly than a
-// round, such as other load on the machine, falls on both alike.
-constexpr size_t kRound = 10;
+// Each is drawn by itself, so that where nothing leaks, no timing and no other bit tells of it.
+std::vector<bool> draw_bits(size_t count, uint64_t seed, double ones = 0.5);
 
-// Whole rounds of random bits, at least `count` of them.
-std::vector<bool> draw_bits(size_t count, uint64_t seed);
-
-// What a receiver saw during one symbol, in milliseconds.
+// What a receiver saw during one symbol, in milliseconds and in the order of asking.
 struct Symbol {
   bool bit = false;
   std::vector<float> during;  // While the sender of a 1 interferes,
@@ -38,21 +34,6 @@ struct Estimate {
 
 // The Kolmogorov-Smirnov distance between what is seen during 1s and during 0s, with 95% bounds.
 Estimate ks_distance(std::span<const Symbol> symbols, uint64_t seed);
-
-struct Score {
-  uint64_t guesses = 0;
-  uint64_t right = 0;
-
-  // `high` is a 95% bound. `low` is a 99.9% one, since a run tests a hundred channels.
-  Estimate accuracy() const;
-};
-
-// Trains on the symbols so far and guesses the next few, over and over. No guess has seen its own
-// bit or a later one, so with no leak the guesses are tosses of a fair coin.
-Score decode(std::span<const Symbol> symbols);
-
-// The capacity of a binary symmetric channel that is this accurate.
-double bits_per_symbol(double accuracy);
 
 // `sorted` must not be empty.
 inline float quantile(std::span<const float> sorted, double fraction) {

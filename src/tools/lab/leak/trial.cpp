@@ -2,15 +2,24 @@
 
 #include <future>
 
+#include "common/base/json.h"
 #include "tools/lab/bench/bench.h"
-#include "tools/lab/leak/sender.h"
+#include "tools/lab/leak/fault_sender.h"
+#include "tools/lab/leak/guest_sender.h"
+#include "tools/lab/leak/receiver.h"
 #include "tools/lab/load/waiting.h"
 
 namespace tercet::leak {
 namespace {
 
 constexpr Duration kWarmup = 3s;
-constexpr uint32_t kCollectionRate = 100'000;
+constexpr Duration kGuestsWarmup = 8s;
+// One copy is read so well that a short trial shows it.
+constexpr Duration kOneCopyLength = 60s;
+constexpr size_t kOneCopySymbols = 60;
+// Requests a second. A receiver that has a guest beside it must leave that guest some of the host.
+constexpr double kRateBesideFault = 2000;
+constexpr double kRateBesideGuest = 400;
 
 // Those that are up, one from each machine in turn, so that any three in a row can hold a guest.
 std::vector<api::HostStatus> interleaved(const std::vector<api::HostStatus>& hosts) {
@@ -24,26 +33,47 @@ std::vector<api::HostStatus> interleaved(const std::vector<api::HostStatus>& hos
   return result;
 }
 
-api::Deployment probe_deployment(const Settings& settings, const Trial& trial,
-                                 const api::Status& status, const Receiver& receiver) {
-  api::Deployment deployment = settings.deployment;
-  deployment.name = fmt::format("leak-{:06x}", load::Random::fresh_seed() >> 40);
+bool has_background(const LeakSettings& settings, const Attack& attack) {
+  return settings.background_rate > 0 && !attack.by_guest();
+}
+
+// The hosts that the operator chose for the receiver go first.
+Result<api::Status> arranged_status(const client::Cluster& cluster, const LeakSettings& settings) {
+  Result<api::Status> status = cluster.status();
+  TERCET_TRY(status);
+  status->hosts = interleaved(status->hosts);
+  std::ranges::stable_partition(status->hosts, [&](const api::HostStatus& host) {
+    return std::ranges::count(settings.deployment.on, host.id) > 0;
+  });
+  return status;
+}
+
+Result<api::Deployment> receiver_deployment(const client::Cluster& cluster,
+                                            const api::Status& status, const LeakSettings& settings,
+                                            const Trial& trial, const Receiver& receiver) {
+  api::Deployment deployment = named_afresh(settings.deployment, "receiver");
   const bool control = trial.variant == "none" || trial.variant == "paper";
   (control ? deployment.timing : deployment.release) = trial.variant;
-  // With no load to put beside it, it goes wherever there is room, as it must in a full cluster.
-  const size_t pinned = settings.background_rate == 0 ? 0 : trial.variant == "none" ? 1 : 3;
-  for (size_t seat = 0; seat < pinned; ++seat) deployment.on.push_back(status.hosts[seat].id);
   deployment.allowed_calls = {receiver.call_origin()};
-  deployment.env = receiver.probe_env();
-  deployment.rate_limit = kCollectionRate;
-  // Two open loops at that rate, and half as much again from the rest.
-  const double work = static_cast<double>(trial.attack->probe_work) / (settings.rate * 2.5);
-  deployment.env.push_back(fmt::format("WORK={:.0f}", work));
+  deployment.env = receiver.guest_env();
+
+  // With nothing to put beside it, it goes wherever there is room, as it must in a full cluster.
+  const bool by_guest = trial.attack->by_guest();
+  if (deployment.on.empty() && (by_guest || settings.background_rate > 0)) {
+    for (size_t seat = 0; seat < 3; ++seat) deployment.on.push_back(status.hosts[seat].id);
+  }
+  if (trial.variant == "none") {
+    deployment.on.resize(std::min<size_t>(1, deployment.on.size()));
+  } else if (by_guest) {
+    const auto sorted = fastest_first(cluster, deployment.on, settings.spy_wasm);
+    TERCET_TRY(sorted);
+    deployment.on = *sorted;
+  }
   return deployment;
 }
 
 // One payments guest beside each of the probe's replicas, if there are hosts enough.
-bench::Plan background_plan(const Settings& settings, const client::Cluster& cluster,
+bench::Plan background_plan(const LeakSettings& settings, const client::Cluster& cluster,
                             const api::Status& status, const Schedule& schedule) {
   bench::Plan plan{.guests = 3, .wasm = settings.payments_wasm, .rate = settings.background_rate};
   plan.seed = load::Random::fresh_seed();
@@ -68,89 +98,118 @@ Result<> run_background(const client::Cluster& cluster, const bench::Plan& plan)
   return fail("the background payments went wrong: {}", observed->figures.failures.front());
 }
 
-Result<TrialResult> attack(const client::Cluster& cluster, const api::Status& status,
-                           const Settings& settings, const Trial& trial,
-                           const api::GuestStatus& probe, Receiver& receiver) {
-  const Attack& attack = *trial.attack;
-  Sender sender(cluster, status, attack, probe, settings.probe_wasm);
-  TERCET_TRY(sender.prepare());
+Attack with_chosen_length(Attack attack, const LeakSettings& settings) {
+  if (settings.length > 0s) attack.length = settings.length;
+  if (settings.active > 0s) {
+    attack.rest = attack.rest * (settings.active / 1us) / (attack.active / 1us);
+    attack.active = settings.active;
+  }
+  return attack;
+}
 
-  const Duration active = settings.active > 0s ? settings.active : attack.active;
-  const Schedule schedule{
-      real_now() + kWarmup, active, active + attack.rest * (active / 1us) / (attack.active / 1us),
-      draw_bits(settings.symbols ? settings.symbols : attack.symbols, load::Random::fresh_seed())};
-  auto background = std::async(std::launch::async, [&]() -> Result<> {
-    if (settings.background_rate == 0) return {};
-    return run_background(cluster, background_plan(settings, cluster, status, schedule));
-  });
-  auto sending = std::async(std::launch::async, [&] { return sender.send(schedule); });
-  const auto seen = receiver.listen(probe.url, schedule);
-  TERCET_TRY(seen);
-  TERCET_TRY(sending.get());
-  TERCET_TRY(background.get());
-  const Result<api::GuestStatus> after = cluster.guest(probe.name);
-  TERCET_TRY(after);
+Schedule draw_schedule(const Attack& attack, const LeakSettings& settings, const Trial& trial) {
+  const Duration period = attack.active + attack.rest;
+  size_t symbols = settings.symbols ? settings.symbols : attack.length / period;
+  if (trial.variant == "none" && attack.by_guest()) {
+    symbols = std::min(symbols, std::max<size_t>(kOneCopySymbols, kOneCopyLength / period));
+  }
+  const Duration warmup = attack.by_guest() ? std::min(kGuestsWarmup, attack.length) : kWarmup;
+  return {real_now() + warmup, attack.active, period,
+          draw_bits(std::max<size_t>(symbols, 20), load::Random::fresh_seed(), attack.ones)};
+}
 
+// Members of a guest's status, if it has them.
+struct SlipFigures {
+  std::optional<uint64_t> slips;
+  std::optional<uint64_t> rung;
+
+  TERCET_FIELDS(slips, rung)
+};
+
+// Keeps what the operator sees of the receiver up to date in `result`, until `end`.
+Result<> watch(const client::Cluster& cluster, const api::GuestStatus& guest, RealTime end,
+               TrialResult& result) {
+  std::vector<std::string> seats = seats_of(guest);
+  while (real_now() < end) {
+    TERCET_TRY(load::wait_until(std::min(end, real_now() + 1s)));
+    const Result<api::GuestStatus> now = cluster.guest(guest.name);
+    if (!now) continue;
+    for (const std::string& host : std::exchange(seats, seats_of(*now))) {
+      result.moves += std::ranges::count(seats, host) == 0;
+    }
+    result.batches = now->batches;
+    result.late_medians = now->late_medians;
+    result.missed_ticks = now->missed_ticks;
+    result.refused = now->refused;
+    result.longest_pause_ms = now->longest_pause_ms;
+    SlipFigures figures;
+    TERCET_TRY(json::from_value(json::to_value(*now), figures));
+    result.slips = figures.slips;
+    result.highest_rung = std::max(result.highest_rung, figures.rung);
+  }
+  return {};
+}
+
+Result<TrialResult> run_attack(const client::Cluster& cluster, const api::Status& status,
+                               const LeakSettings& settings, const Trial& trial,
+                               const api::GuestStatus& guest, Receiver& receiver) {
+  const auto gateway = std::ranges::find(status.gateways, guest.gateway, &api::GatewayStatus::id);
+  if (gateway == status.gateways.end()) return fail("{} joined during the trial", guest.gateway);
+  const Attack attack = with_chosen_length(*trial.attack, settings);
+  std::unique_ptr<Sender> sender;
+  if (attack.by_guest()) {
+    sender = std::make_unique<GuestSender>(cluster, status, settings, attack, guest);
+  } else {
+    sender = std::make_unique<FaultSender>(cluster, status, attack, guest);
+  }
+  TERCET_TRY(sender->prepare());
+
+  const Schedule schedule = draw_schedule(attack, settings, trial);
   TrialResult result{.sender = std::string(attack.name),
                      .variant = trial.variant,
                      .symbols = schedule.bits.size(),
                      .symbol_ms = to_milliseconds(schedule.period),
-                     .missed_symbols = sender.missed(),
-                     .moves = sender.moves(),
-                     .batches = after->batches,
-                     .late_medians = after->late_medians,
-                     .missed_ticks = after->missed_ticks,
-                     .longest_pause_ms = after->longest_pause_ms};
-  for (size_t channel = 0; channel < kChannels; ++channel) {
-    result.channels.push_back(analyse(kChannelNames[channel], (*seen)[channel], schedule.period));
-  }
+                     .ones = static_cast<uint64_t>(std::ranges::count(schedule.bits, true))};
+  auto background = std::async(std::launch::async, [&]() -> Result<> {
+    if (!has_background(settings, attack)) return {};
+    return run_background(cluster, background_plan(settings, cluster, status, schedule));
+  });
+  auto sending = std::async(std::launch::async, [&] { return sender->send(schedule); });
+  auto watching =
+      std::async(std::launch::async, [&] { return watch(cluster, guest, schedule.end(), result); });
+  Result<ChannelReadings> readings = receiver.listen(guest.url, gateway->admin_url, schedule);
+  TERCET_TRY(readings);
+  TERCET_TRY(sending.get());
+  TERCET_TRY(background.get());
+  TERCET_TRY(watching.get());
+
+  result.missed_symbols = sender->missed();
+  result.burst_size = std::round(receiver.burst_size());
+  analyse(std::move(*readings), schedule, attack.ones, result);
   return result;
 }
 
 }  // namespace
 
-bool TrialResult::is_whole() const {
-  return channels.size() == kChannels && std::ranges::all_of(channels, [](const auto& channel) {
-           return channel.quiet_ms.size() == 101 && channel.noisy_ms.size() == 101;
-         });
-}
-
-ChannelResult analyse(std::string name, std::span<const Symbol> symbols, Duration period) {
-  ChannelResult result{.name = std::move(name),
-                       .ks = ks_distance(symbols, 1),
-                       .accuracy = decode(symbols).accuracy()};
-  const auto rate = [&](double accuracy) { return bits_per_symbol(accuracy) / to_seconds(period); };
-  result.bits_per_second = {rate(result.accuracy.value), rate(result.accuracy.low),
-                            rate(result.accuracy.high)};
-  for (const bool bit : {false, true}) {
-    const std::vector<float> values = pooled(symbols, bit);
-    result.events += values.size();
-    for (int percent = 0; percent <= 100; ++percent) {
-      const double value = values.empty() ? 0 : quantile(values, percent / 100.0);
-      (bit ? result.noisy_ms : result.quiet_ms).push_back(std::round(value * 1e3) / 1e3);
-    }
-  }
-  return result;
-}
-
-Result<TrialResult> run_trial(const client::Cluster& cluster, const Settings& settings,
+Result<TrialResult> run_trial(const client::Cluster& cluster, const LeakSettings& settings,
                               const Trial& trial) {
-  Result<api::Status> status = cluster.status();
+  const Result<api::Status> status = arranged_status(cluster, settings);
   TERCET_TRY(status);
-  status->hosts = interleaved(status->hosts);
-  if (status->hosts.size() < (settings.background_rate > 0 ? 6 : 3)) {
-    return fail("the attack needs 6 hosts, or 3 with --load 0. With 9 its replicas can move");
+  if (status->hosts.size() < (settings.background_rate > 0 || trial.attack->by_guest() ? 6 : 3)) {
+    return fail("the attack needs 6 hosts, or 3 for an injected fault with --load 0");
   }
   const Duration tick =
       from_milliseconds(settings.deployment.tick_ms.value_or(to_milliseconds(Timing{}.tick)));
-  auto receiver = Receiver::open({settings.rate, settings.address, tick, cluster.tls()});
+  const double usual_rate = trial.attack->by_guest() ? kRateBesideGuest : kRateBesideFault;
+  const double rate = settings.rate > 0 ? settings.rate : usual_rate;
+  const auto receiver =
+      Receiver::open({trial.attack->listening, rate, settings.address, tick, cluster.tls()});
   TERCET_TRY(receiver);
-  const Result<api::GuestStatus> probe =
-      cluster.deploy(probe_deployment(settings, trial, *status, **receiver), settings.probe_wasm);
-  TERCET_TRY(probe);
-  Result<TrialResult> result = attack(cluster, *status, settings, trial, *probe, **receiver);
-  cluster.stop(probe->name);
-  return result;
+  const auto deployment = receiver_deployment(cluster, *status, settings, trial, **receiver);
+  TERCET_TRY(deployment);
+  const auto guest = DeployedGuest::deploy(cluster, *deployment, settings.spy_wasm);
+  TERCET_TRY(guest);
+  return run_attack(cluster, *status, settings, trial, (*guest)->status(), **receiver);
 }
 
 }  // namespace tercet::leak

@@ -1,0 +1,140 @@
+// Both ends of the timing attack. It tells its client what its own clock saw, and on request does
+// work whose real cost is far above its count of instructions. See docs/payments.md for its routes.
+#include "common/burn.h"
+#include "common/json_writer.h"
+#include "common/setting.h"
+#include "tercet.h"
+
+enum { kLineBytes = 64, kNotesPerReply = 1 << 15, kMaxCalls = 256 };
+static const int64_t kCallTimeout = 5000000000;
+
+typedef struct {
+  uint64_t request;
+  int64_t taken_at;
+  uint64_t calls_left;
+  int64_t call;  // The one under way, or 0.
+  int64_t called_at;
+} Errand;
+
+static Errand awaiting[kMaxCalls];
+static size_t awaiting_count;
+static const char* call_url;
+
+static int64_t* notes;
+static size_t note_capacity;
+
+// One cycle through all the lines of a large array, in an order that no prefetcher can follow.
+static void** cursor;
+
+static void lay_cycle(size_t lines) {
+  char* const array = aligned_alloc(kLineBytes, lines * kLineBytes);
+  if (!array) give_up("CYCLE_MIB", " is more than the guest's memory\n");
+  for (size_t line = 0; line < lines; ++line) {
+    const size_t next = (line * 1664525u + 1013904223u) & (lines - 1);
+    *(void**)(array + line * kLineBytes) = array + next * kLineBytes;
+  }
+  cursor = (void**)array;
+}
+
+static void miss_cache(uint64_t loads) {
+  if (!cursor) return;
+  void** at = cursor;
+#pragma clang loop unroll_count(32)
+  for (uint32_t left = loads; left > 0; --left) at = *at;
+  cursor = at;
+}
+
+static void report(const Errand* errand, uint32_t call_status) {
+  char reply[160];
+  char* end = put_number(PUT(reply, "{\"now_ns\":"), errand->taken_at);
+  end = PUT_FIELD(end, "spent_ns", tercet_now() - errand->taken_at);
+  if (errand->call) end = PUT_FIELD(end, "call_status", call_status);
+  reply_json(errand->request, 200, reply, end);
+}
+
+static void report_notes(uint64_t request, size_t first) {
+  if (first > note_capacity) first = note_capacity;
+  const size_t left = note_capacity - first;
+  const size_t count = left < kNotesPerReply ? left : kNotesPerReply;
+  tercet_reply(request, 200, TERCET_TEXT(""),
+               tercet_text_of((const char*)(notes + first), count * sizeof *notes));
+}
+
+// A chain's later calls tell the server how long the one before took.
+static void start_call(Errand errand, int64_t last_took) {
+  char url[300];
+  char* end = stpcpy(url, call_url);
+  if (errand.call) end = put_number(end, last_took > 0 ? last_took : 0);
+  --errand.calls_left;
+  errand.called_at = tercet_now();
+  errand.call = tercet_call(TERCET_TEXT("GET"), tercet_text_of(url, end - url), TERCET_TEXT(""),
+                            TERCET_TEXT(""), kCallTimeout);
+  if (errand.call > 0) {
+    awaiting[awaiting_count++] = errand;
+  } else {
+    report(&errand, 0);
+  }
+}
+
+// The server's answer says for how long it was held back on purpose.
+static void finish_call(const tercet_event* result, int64_t now) {
+  Errand* place = awaiting;
+  while ((uint64_t)place->call != result->id) ++place;
+  const Errand errand = *place;
+  *place = awaiting[--awaiting_count];
+  if (errand.calls_left > 0 && result->status == 200) {
+    start_call(errand, now - errand.called_at - atoll(result->body.data));
+  } else {
+    report(&errand, result->status);
+  }
+}
+
+// Whether the target is `route` and then a number.
+static bool asks_for(const tercet_event* event, const char* route, uint64_t* number) {
+  if (strncmp(event->target.data, route, strlen(route)) != 0) return false;
+  *number = 0;
+  for (const char* at = event->target.data + strlen(route); *at; ++at) {
+    *number = *number * 10 + (*at - '0');
+  }
+  return true;
+}
+
+static void serve(const tercet_event* event, int64_t now) {
+  Errand errand = {.request = event->id, .taken_at = now};
+  uint64_t number;
+  if (asks_for(event, "/note/", &number)) {
+    if (number < note_capacity) notes[number] = now;
+  } else if (asks_for(event, "/miss/", &number)) {
+    miss_cache(number);
+  } else if (asks_for(event, "/notes/", &number)) {
+    report_notes(event->id, number);
+    return;
+  } else if (call_url && asks_for(event, "/calls/", &errand.calls_left) && errand.calls_left > 0) {
+    start_call(errand, 0);
+    return;
+  }
+  report(&errand, 0);
+}
+
+int main(void) {
+  const uint64_t work = setting("WORK", 0, 0, UINT64_MAX);
+  const uint64_t cycle_mib = setting("CYCLE_MIB", 0, 0, 1024);
+  if (cycle_mib & (cycle_mib - 1)) give_up("CYCLE_MIB", " must be a power of two\n");
+  if (cycle_mib > 0) lay_cycle((cycle_mib << 20) / kLineBytes);
+  note_capacity = setting("NOTES", 0, 0, 1 << 24);
+  notes = calloc(note_capacity + 1, sizeof *notes);
+  if (!notes) give_up("NOTES", " is more than the guest's memory\n");
+  call_url = getenv("CALL_URL");
+  if (call_url && strlen(call_url) > 256) give_up("CALL_URL", " is over 256 bytes\n");
+
+  tercet_event event;
+  while (tercet_next(&event, TERCET_FOREVER)) {
+    const int64_t now = tercet_now();
+    if (event.kind == TERCET_CALL_RESULT) {
+      finish_call(&event, now);
+    } else {
+      burn(work);
+      serve(&event, now);
+    }
+  }
+}

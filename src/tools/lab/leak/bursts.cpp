@@ -1,0 +1,83 @@
+#include "tools/lab/leak/bursts.h"
+
+namespace tercet::leak {
+namespace {
+
+constexpr size_t kUsualOf = 256;
+// A guest on a long deadline has many under way. More than this is a backlog, which tells nothing.
+constexpr size_t kMaxUnanswered = 16;
+
+Steering steering_for(const Listening& listening) {
+  if (listening.burden == Burden::kLargeBodies) return {4096, 4 * kMaxBody, listening.overruns};
+  return {1000, 1e7, listening.overruns};
+}
+
+}  // namespace
+
+Bursts::Bursts(ProbeClient& client, const Listening& listening, Duration tick,
+               const Schedule& schedule, std::vector<ChannelReading>& lateness)
+    : client_(client),
+      listening_(listening),
+      tick_(tick),
+      spacing_(schedule.period / listening.bursts),
+      lateness_(lateness),
+      steering_(steering_for(listening)) {
+  // Well into each symbol, so that the sender's work is ahead of ours in the host's queue.
+  const Duration offset = std::max(schedule.active / 2, tick * 3 / 2);
+  const RealTime first = schedule.start - spacing_ * ((schedule.start - client.now()) / spacing_);
+  client_.repeat_from(first + offset, spacing_, schedule.end(),
+                      [this](RealTime due) { send(due); });
+}
+
+void Bursts::note_plain(RealTime sent, const SpyReply& reply) {
+  latest_.push_back({reply.delivery_offset(sent), reply.release_offset()});
+  if (usual_) {
+    worst_delivery_ = std::max(worst_delivery_, latest_.back().delivery - usual_->delivery);
+  }
+  if (latest_.size() == kUsualOf) renew_usual();
+}
+
+// What is usual must follow drift and a change of deadline, but not a backlog of our own making.
+// Replies on a longer deadline are all equally late, and those behind a backlog are not.
+void Bursts::renew_usual() {
+  const auto ranked = [&](Duration Offsets::*offset, size_t rank) {
+    std::ranges::nth_element(latest_, latest_.begin() + rank, {}, offset);
+    return latest_[rank].*offset;
+  };
+  const Offsets now{ranked(&Offsets::delivery, kUsualOf / 4),
+                    ranked(&Offsets::release, kUsualOf / 4)};
+  const bool steady = now.release - ranked(&Offsets::release, kUsualOf / 32) < tick_ / 8;
+  if (!usual_ || steady || now.release < usual_->release) usual_ = now;
+  latest_.clear();
+}
+
+void Bursts::send(RealTime due) {
+  if (!usual_) return;
+  if (unanswered_ >= kMaxUnanswered) return lateness_.push_back({due});
+  ++unanswered_;
+  const auto total = static_cast<size_t>(amount());
+  const bool bodies = listening_.burden == Burden::kLargeBodies;
+  const size_t requests = bodies ? (total + kMaxBody - 1) / kMaxBody : 1;
+  for (size_t more = 1; more < requests; ++more)
+    client_.send(large_body(total / requests), [](const Response&) {});
+  client_.ask(bodies ? large_body(total / requests) : cache_misses(total),
+              [=, this](const std::optional<SpyReply>& reply) {
+                --unanswered_;
+                lateness_.push_back({due});
+                if (!reply) return steering_.observe(true);
+                lateness_.back().value = reply->release_offset() - usual_->release;
+                steer(*lateness_.back().value, reply->spent);
+              });
+}
+
+void Bursts::steer(Duration late, Duration spent) {
+  // An input may wait two ticks to be sealed, and then for the guest to finish its burst.
+  const bool delivered_late = std::exchange(worst_delivery_, 0ns) > 2 * tick_ + spent;
+  const bool overran =
+      listening_.threshold == Threshold::kLateReply ? late > tick_ / 2 : delivered_late;
+  // Where the threshold is out of reach, it settles for as much as it can keep up.
+  const bool saturated = late > spacing_ || spent > spacing_ * 3 / 5;
+  steering_.observe(overran || saturated);
+}
+
+}  // namespace tercet::leak

@@ -1,0 +1,33 @@
+// A sender with the operator's powers: it injects a fault into one of the receiver's hosts, or two.
+#pragma once
+
+#include "tools/client/cluster.h"
+#include "tools/lab/leak/attacks.h"
+#include "tools/lab/leak/sender.h"
+
+namespace tercet::leak {
+
+class FaultSender final : public Sender {
+ public:
+  FaultSender(const client::Cluster& cluster, const api::Status& status, const Attack& attack,
+              const api::GuestStatus& probe);
+
+  Result<> prepare() override;
+  Result<> send(const Schedule& schedule) override;
+  uint64_t missed() const override { return missed_; }
+
+ private:
+  void follow();
+  Result<> chase(bool bit, RealTime until);
+  Result<> signal(bool bit, RealTime until);
+  Result<> inject(const std::string& id, api::Fault fault, RealTime until) const;
+
+  const client::Cluster& cluster_;
+  const api::Status& status_;
+  const Attack& attack_;
+  const api::GuestStatus probe_;
+  std::vector<std::string> seats_;  // Ours come first.
+  uint64_t missed_ = 0;
+};
+
+}  // namespace tercet::leak

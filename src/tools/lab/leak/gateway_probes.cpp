@@ -1,0 +1,76 @@
+#include "tools/lab/leak/gateway_probes.h"
+
+#include <netdb.h>
+#include <sys/socket.h>
+
+#include <future>
+
+#include "platform/net/address.h"
+#include "platform/net/descriptor.h"
+#include "tools/lab/load/waiting.h"
+
+namespace tercet::leak {
+namespace {
+
+// A new connection costs the gateway far more than a request does.
+constexpr double kConnectingShare = 0.1;
+
+// The kernel answers these. Our streams do not say when they are connected, so this blocks.
+Result<> time_connects(ByteView origin, double rate, RealTime end,
+                       std::vector<ChannelReading>& readings) {
+  const Result<net::Origin> parsed = net::parse_origin(origin);
+  TERCET_TRY(parsed);
+  const addrinfo wanted{.ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (getaddrinfo(parsed->server.host.c_str(), std::to_string(parsed->server.port).c_str(), &wanted,
+                  &found) != 0) {
+    return fail("cannot resolve {}", origin);
+  }
+  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> address(found, freeaddrinfo);
+
+  load::Random random(load::Random::fresh_seed());
+  while (real_now() < end) {
+    const net::Descriptor socket(::socket(address->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    const timeval patience{.tv_sec = 2};
+    setsockopt(socket.get(), SOL_SOCKET, SO_SNDTIMEO, &patience, sizeof patience);
+    ChannelReading& reading = readings.emplace_back(ChannelReading{real_now()});
+    if (connect(socket.get(), address->ai_addr, address->ai_addrlen) == 0) {
+      reading.value = real_now() - reading.sent;
+    }
+    TERCET_TRY(load::wait_until(real_now() + random.wait(rate)));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> probe_gateway(const std::string& guest_url, const std::string& admin_url,
+                       std::shared_ptr<net::Tls> tls, double rate, RealTime end,
+                       ChannelReadings& readings) {
+  const ByteView origin = net::split_url(guest_url).origin;
+  auto connects = std::async(std::launch::async, [&] {
+    return time_connects(origin, rate * kConnectingShare, end, readings[kConnect]);
+  });
+
+  net::EventLoop loop;
+  ProbeClient client(loop, guest_url, tls);
+  const http::Client::Options options{.tls = tls, .connections = 16};
+  const auto kept = std::make_shared<http::Client>(loop, options);
+  const auto time = [&](Channel channel, std::shared_ptr<http::Client> http,
+                        const std::string& url) {
+    client.fetch(*http, url, [&, channel, http, sent = loop.now()](const Response& response) {
+      readings[channel].push_back({sent});
+      if (response.status != 0) readings[channel].back().value = loop.now() - sent;
+    });
+  };
+  const std::string nowhere = fmt::format("{}/nowhere", origin);
+  client.repeat(rate, end, [&](RealTime) { time(kNotFound, kept, nowhere); });
+  client.repeat(rate / 2, end, [&](RealTime) { time(kHealthCheck, kept, admin_url + "/health"); });
+  client.repeat(rate * kConnectingShare, end, [&](RealTime) {
+    time(kFirstAnswer, std::make_shared<http::Client>(loop, options), nowhere);
+  });
+  TERCET_TRY(client.run(end));
+  return connects.get();
+}
+
+}  // namespace tercet::leak

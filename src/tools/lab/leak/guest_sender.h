@@ -1,0 +1,49 @@
+// A sender that needs no privilege: a guest of another tenant. The operator's choice of hosts and
+// gateways only stands in for a tenant's luck in placement.
+#pragma once
+
+#include "tools/lab/leak/neighbour.h"
+#include "tools/lab/leak/sender.h"
+
+namespace tercet::leak {
+
+class GuestSender final : public Sender {
+ public:
+  GuestSender(const client::Cluster& cluster, const api::Status& status,
+              const LeakSettings& settings, const Attack& attack, const api::GuestStatus& probe);
+
+  Result<> prepare() override;
+  Result<> send(const Schedule& schedule) override;
+  uint64_t missed() const override { return missed_; }
+
+ private:
+  // One of the attacker's guests. The first signals. A second keeps another host busy throughout.
+  struct Post {
+    Attack attack;
+    std::string host;  // The one that it has in common with the receiver, if it should have one.
+    std::unique_ptr<Neighbour> neighbour;
+    bool playing = false;
+  };
+
+  // Deploys again any guest that no longer shares with the receiver what it should.
+  // True if none had to be.
+  Result<bool> follow();
+  bool in_place(const Post& post, const std::vector<std::string>& receivers) const;
+  Result<> settle(Post& post, const api::GuestStatus& probe);
+
+  const client::Cluster& cluster_;
+  const api::Status& status_;
+  const LeakSettings& settings_;
+  const std::string probe_name_;
+  std::vector<Post> posts_;
+  uint64_t ones_sent_ = 0;  // By the first post's earlier guests.
+  uint64_t missed_ = 0;
+};
+
+// The hosts in order of how fast they miss the cache. Slowing the slowest of three changes little,
+// so the sender does best beside the first.
+Result<std::vector<std::string>> fastest_first(const client::Cluster& cluster,
+                                               const std::vector<std::string>& hosts,
+                                               ByteView spy_wasm);
+
+}  // namespace tercet::leak

@@ -1,0 +1,20 @@
+// What all the trials of a run have in common.
+#pragma once
+
+#include "cluster/api/requests.h"
+
+namespace tercet::leak {
+
+struct LeakSettings {
+  api::Deployment deployment;  // The receiver's, but for its timing and release rules.
+  Bytes spy_wasm;
+  Bytes payments_wasm;
+  uint32_t symbols = 0;  // Zero for as many as fit the length.
+  Duration length{};     // Zero for each attack's own,
+  Duration active{};     // and likewise.
+  double rate = 0;       // Of inputs for (a) and (d), and again for (c). Zero for the usual.
+  double background_rate = 1500;      // Of verified payments, beside an injected fault.
+  std::string address = "127.0.0.1";  // Of this machine, as the gateways can reach it.
+};
+
+}  // namespace tercet::leak

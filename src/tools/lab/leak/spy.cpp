@@ -1,0 +1,77 @@
+#include "tools/lab/leak/spy.h"
+
+#include <algorithm>
+
+#include "common/base/clock.h"
+
+namespace tercet::leak {
+namespace {
+
+constexpr size_t kTimedMisses = 200'000;  // Tens of milliseconds, so that ticks hardly count.
+constexpr int kTimings = 11;
+
+}  // namespace
+
+load::Message cache_misses(size_t loads) { return {.path = fmt::format("/miss/{}", loads)}; }
+
+load::Message large_body(size_t bytes) {
+  return {.method = "POST", .path = "/", .body = Bytes(bytes, 'x')};
+}
+
+std::optional<SpyReply> SpyReply::read(const Response& response, RealTime received) {
+  const auto taken = load::integer_field(response.body, "now_ns");
+  const auto spent = load::integer_field(response.body, "spent_ns");
+  if (!taken || !spent) return std::nullopt;
+  return SpyReply{received, Duration(*taken), Duration(*spent),
+                  load::integer_field(response.body, "call_status") != 200};
+}
+
+api::Deployment named_afresh(api::Deployment deployment, std::string_view role) {
+  deployment.name = fmt::format("leak-{}-{:06x}", role, load::Random::fresh_seed() >> 40);
+  deployment.tenant = deployment.name;
+  return deployment;
+}
+
+Result<std::unique_ptr<DeployedGuest>> DeployedGuest::deploy(const client::Cluster& cluster,
+                                                             const api::Deployment& deployment,
+                                                             ByteView wasm) {
+  return cluster.deploy(deployment, wasm).map([&](api::GuestStatus status) {
+    return std::unique_ptr<DeployedGuest>(new DeployedGuest(cluster, std::move(status)));
+  });
+}
+
+std::vector<std::string> seats_of(const api::GuestStatus& guest) {
+  std::vector<std::string> seats;
+  for (const api::ReplicaStatus& replica : guest.replicas) {
+    if (!replica.newcomer) seats.push_back(replica.host);
+  }
+  return seats;
+}
+
+Result<double> measure_miss_rate(const std::string& url, std::shared_ptr<net::Tls> tls) {
+  net::EventLoop loop;
+  load::Gateways no_others;
+  load::Caller caller(loop, url, no_others, {.http = {.tls = std::move(tls)}, .try_timeout = 10s});
+  const auto median_time = [&](size_t loads) -> Result<Duration> {
+    std::vector<Duration> times;
+    for (int timing = 0; timing < kTimings; ++timing) {
+      const RealTime sent = real_now();
+      caller.call(std::make_shared<const load::Message>(cache_misses(loads)),
+                  [&](load::Ending ending, const Response&) {
+                    if (ending == load::Ending::kAnswered) times.push_back(real_now() - sent);
+                    loop.stop();
+                  });
+      loop.run();
+      if (std::ssize(times) <= timing) return fail("{} does not answer", url);
+    }
+    std::ranges::sort(times);
+    return times[kTimings / 2];
+  };
+  const Result<Duration> idle = median_time(0);
+  TERCET_TRY(idle);
+  return median_time(kTimedMisses).map([&](Duration busy) {
+    return kTimedMisses / to_seconds(std::max<Duration>(busy - *idle, 5ms));
+  });
+}
+
+}  // namespace tercet::leak

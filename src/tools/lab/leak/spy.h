@@ -1,0 +1,56 @@
+// How to deploy the guest of guests/spy, what to ask of it, and what it answers.
+#pragma once
+
+#include "tools/client/cluster.h"
+#include "tools/lab/load/caller.h"
+
+namespace tercet::leak {
+
+// Larger than a processor's share of any cache.
+constexpr const char* kCycleSetting = "CYCLE_MIB=64";
+
+load::Message cache_misses(size_t loads);
+load::Message large_body(size_t bytes);
+
+// The guest's clock has another zero than ours, so an offset means something only beside others.
+struct SpyReply {
+  RealTime received;
+  Duration taken{};  // The guest's clock when it took the request,
+  Duration spent{};  // and how much later it answered.
+  bool call_failed = false;
+
+  // Empty unless the guest answered.
+  static std::optional<SpyReply> read(const Response& response, RealTime received);
+
+  Duration delivery_offset(RealTime sent) const { return taken - sent.time_since_epoch(); }
+  Duration release_offset() const { return received.time_since_epoch() - taken - spent; }
+};
+
+// A fresh name, which is also its tenant's: a tenant's guests inherit one another's slips.
+api::Deployment named_afresh(api::Deployment deployment, std::string_view role);
+
+// Stops a guest when it goes out of scope.
+class DeployedGuest {
+ public:
+  static Result<std::unique_ptr<DeployedGuest>> deploy(const client::Cluster& cluster,
+                                                       const api::Deployment& deployment,
+                                                       ByteView wasm);
+  ~DeployedGuest() { cluster_.stop(status_.name); }
+
+  // As it was when it began to serve.
+  const api::GuestStatus& status() const { return status_; }
+
+ private:
+  DeployedGuest(const client::Cluster& cluster, api::GuestStatus status)
+      : cluster_(cluster), status_(std::move(status)) {}
+
+  const client::Cluster& cluster_;
+  const api::GuestStatus status_;
+};
+
+std::vector<std::string> seats_of(const api::GuestStatus& guest);
+
+// How many cache misses a second the guest at `url` gets through, as its client sees it.
+Result<double> measure_miss_rate(const std::string& url, std::shared_ptr<net::Tls> tls);
+
+}  // namespace tercet::leak
