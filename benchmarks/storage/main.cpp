@@ -6,8 +6,8 @@
 
 #include "common/base/check.h"
 #include "common/base/clock.h"
-#include "host/storage/log.h"
 #include "host/storage/snapshot_file.h"
+#include "host/storage/write_ahead_log.h"
 #include "platform/net/folder_disk.h"
 
 namespace tercet {
@@ -22,7 +22,7 @@ constexpr size_t kStatePages = (128 << 20) / kPageSize;
 // Sizes are uneven, with `mean_size` as their mean.
 void run_host(const Path& folder, size_t mean_size, std::span<Duration> waits) {
   const auto disk = net::open_disk(folder).value();
-  auto log = storage::Log::open(*disk, {}, [](auto, auto) {}).value();
+  auto log = storage::WriteAheadLog::open(*disk, {}, [](auto, auto) {}).value();
   std::mt19937_64 random(std::random_device{}());
   std::exponential_distribution size(1.0 / mean_size);
   Bytes noise(16 * mean_size, '\0');

@@ -24,7 +24,7 @@ void read_as_any_of(const SharedBytes& bytes) {
 }
 
 void fuzz(const SharedBytes& bytes) {
-  if (const Result<Hello> hello = decode_hello(bytes.view())) check_round_trip(*hello);
+  if (const Result<HostHello> hello = decode_hello(bytes.view())) check_round_trip(*hello);
   read_as_any_of<Delta, LogRecord, cluster::ToController, cluster::FromController>(bytes);
   if (const auto frame = open_frame(bytes)) {
     std::ignore = read_messages<ToFollower>(frame->second, check_round_trip<Addressed<ToFollower>>);

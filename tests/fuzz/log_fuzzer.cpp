@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "common/base/check.h"
-#include "host/storage/log.h"
+#include "host/storage/write_ahead_log.h"
 #include "sim/fakes/disk.h"
 
 namespace tercet::storage {
@@ -39,11 +39,11 @@ void damage(sim::FakeDisk& disk, FuzzedDataProvider& input) {
 
 void fuzz(FuzzedDataProvider input) {
   sim::FakeDisk disk;
-  std::unique_ptr<Log> log;
+  std::unique_ptr<WriteAheadLog> log;
   const auto reopen = [&] {
     std::vector<Bytes> blocks;
     const auto keep = [&](Segment, SharedBytes block) { blocks.emplace_back(block.view()); };
-    log = Log::open(disk, {.segment_size = 256}, keep).value();
+    log = WriteAheadLog::open(disk, {.segment_size = 256}, keep).value();
     return blocks;
   };
 

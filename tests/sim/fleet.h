@@ -36,7 +36,7 @@ class Fleet {
     size_t controllers = 1;
     FakeLoop::Pace pace;
     host::Host::Options host;
-    gateway::Gateway::Options gateway;
+    gateway::GatewayOptions gateway;
   };
   static constexpr uint32_t kSlots = 3;
 

@@ -30,7 +30,7 @@ Result<> HostNode::open(Disk& disk, cluster::HostRecord self, host::Host::Option
   return {};
 }
 
-void GatewayNode::open(cluster::GatewayRecord self, gateway::Gateway::Options options,
+void GatewayNode::open(cluster::GatewayRecord self, gateway::GatewayOptions options,
                        trace::Sink& sink) {
   using gateway::Gateway;
   options.on_report = [this](const GuestReport& report) { agent_->report(report); };

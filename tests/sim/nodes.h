@@ -51,7 +51,7 @@ class GatewayNode final : public Node {
  public:
   using Node::Node;
 
-  void open(cluster::GatewayRecord self, gateway::Gateway::Options options, trace::Sink& sink);
+  void open(cluster::GatewayRecord self, gateway::GatewayOptions options, trace::Sink& sink);
   bool ready() const override { return agent_->ready(); }
   gateway::Gateway& gateway() { return *gateway_; }
   cluster::GatewayAgent& agent() { return *agent_; }

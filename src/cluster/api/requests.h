@@ -25,7 +25,7 @@ struct Pacing {
 };
 
 // A GuestSpec as its tenant writes it.
-struct Deployment : Pacing {
+struct DeployRequest : Pacing {
   std::string name;
   std::string tenant;  // Only the operator may choose.
   std::vector<std::string> env;
@@ -48,14 +48,14 @@ struct Deployment : Pacing {
                 caller_token, credential_headers, ignored_headers)
 };
 
-// Beside a Deployment's members, in the same object.
-struct Module {
+// Beside a DeployRequest's members, in the same object.
+struct ModuleUpload {
   std::string wasm;  // In base64.
 
   TERCET_FIELDS(wasm)
 };
 
-struct Move {
+struct MoveRequest {
   std::string gateway;
 
   TERCET_FIELDS(gateway)
@@ -75,7 +75,7 @@ struct Token {
 };
 
 // Replaces whatever was injected into the node before, so the default heals it.
-struct Fault {
+struct FaultRequest {
   double cpu = 0;       // The share of time, below 1, for which its threads are denied the CPU.
   double pause_ms = 0;  // Stops the whole process once, for this long.
   double delay_ms = 0;  // Added to each message on its links, each way.
@@ -91,7 +91,7 @@ struct Fault {
   uint64_t corrupt = 0;      // The id of a guest whose replica is to be corrupted, once.
   double for_ms = 0;         // Heals by itself after this long. 0 for never.
 
-  bool operator==(const Fault&) const = default;
+  bool operator==(const FaultRequest&) const = default;
   TERCET_FIELDS(cpu, pause_ms, delay_ms, jitter_ms, cut_in, cut_out, cut_etcd, peers, disk_delay_ms,
                 disk_fail, disk_full, corrupt, for_ms)
 };

@@ -10,7 +10,7 @@
 namespace tercet::api {
 
 // What every kind of node has.
-struct NodeStatus {
+struct NodeView {
   std::string id;
   std::string machine;
   int64_t pid = 0;
@@ -19,37 +19,37 @@ struct NodeStatus {
 };
 
 // On a host's disk, and served to nobody, because etcd does not list it or is older than it.
-struct KeptReplicaStatus {
+struct KeptReplicaView {
   uint64_t id = 0;   // The guest's.
   std::string name;  // Empty if the disk does not say.
 
   TERCET_FIELDS(id, name)
 };
 
-struct HostStatus : NodeStatus {
+struct HostView : NodeView {
   std::string address;  // Of its link listener.
   std::string data_dir;
   uint32_t slots = 0;
   uint32_t replicas = 0;
-  std::vector<KeptReplicaStatus> kept;
+  std::vector<KeptReplicaView> kept;
 
   TERCET_FIELDS(id, machine, pid, state, admin_url, address, data_dir, slots, replicas, kept)
 };
 
-struct GatewayStatus : NodeStatus {
+struct GatewayView : NodeView {
   std::string url;
   uint32_t guests = 0;
 
   TERCET_FIELDS(id, machine, pid, state, admin_url, url, guests)
 };
 
-struct ControllerStatus : NodeStatus {
+struct ControllerView : NodeView {
   bool leader = false;
 
   TERCET_FIELDS(id, machine, pid, state, admin_url, leader)
 };
 
-struct ReplicaStatus {
+struct ReplicaView {
   std::string host;
   std::string state;  // "voting", "slow", "catching-up", "stalled" or "down".
   double lag_ms = 0;
@@ -59,7 +59,7 @@ struct ReplicaStatus {
 };
 
 // All that a tenant may know: nothing here depends on a host, a neighbour or their load.
-struct TenantGuestStatus {
+struct TenantGuestView {
   std::string name;
   std::string tenant;
   std::string url;
@@ -72,11 +72,11 @@ struct TenantGuestStatus {
 };
 
 // The counts, but for `rebuilds`, start again with each epoch. See GuestCounters.
-struct GuestStatus : TenantGuestStatus {
+struct GuestView : TenantGuestView {
   uint64_t id = 0;  // It tells of the cluster's other deployments, so it is not for tenants.
   std::string gateway;
   uint64_t epoch = 0;
-  std::vector<ReplicaStatus> replicas;
+  std::vector<ReplicaView> replicas;
   uint64_t requests = 0;
   uint64_t replies = 0;
   uint64_t refused = 0;
@@ -87,7 +87,7 @@ struct GuestStatus : TenantGuestStatus {
   std::string last_diverged;  // The host.
   uint64_t rebuilds = 0;
   double longest_pause_ms = 0;
-  std::vector<uint64_t> latencies;  // Replies in each bucket of Status::latency_bounds_ms.
+  std::vector<uint64_t> latencies;  // Replies in each bucket of ClusterView::latency_bounds_ms.
   double counted_for_ms = 0;
 
   TERCET_FIELDS(name, id, tenant, url, state, reason, timing, release, gateway, epoch, replicas,
@@ -95,22 +95,22 @@ struct GuestStatus : TenantGuestStatus {
                 last_diverged, rebuilds, longest_pause_ms, latencies, counted_for_ms)
 };
 
-struct Status {
-  std::vector<HostStatus> hosts;
-  std::vector<GatewayStatus> gateways;
-  std::vector<ControllerStatus> controllers;  // The leader is always among them.
-  std::vector<GuestStatus> guests;
+struct ClusterView {
+  std::vector<HostView> hosts;
+  std::vector<GatewayView> gateways;
+  std::vector<ControllerView> controllers;  // The leader is always among them.
+  std::vector<GuestView> guests;
   uint32_t guests_without_spare = 0;      // With a seat that no other host could take over now.
   std::vector<double> latency_bounds_ms;  // The last bucket has no bound.
 
-  // It was read from a TenantStatus.
+  // It was read from a TenantView.
   bool is_for_tenant() const { return controllers.empty(); }
 
   TERCET_FIELDS(hosts, gateways, controllers, guests, guests_without_spare, latency_bounds_ms)
 };
 
-struct TenantStatus {
-  std::vector<TenantGuestStatus> guests;
+struct TenantView {
+  std::vector<TenantGuestView> guests;
 
   TERCET_FIELDS(guests)
 };
@@ -140,7 +140,7 @@ struct LogEntry {
   TERCET_FIELDS(number, at_ns, text)
 };
 
-struct Proposal {
+struct ProposalView {
   std::string host;
   int64_t time_ns = 0;
 
@@ -148,11 +148,11 @@ struct Proposal {
 };
 
 // A batch's delivery time, and the proposals of which it is the median. All times are virtual.
-struct Decision {
+struct DecisionView {
   uint64_t batch = 0;
   int64_t anchor_ns = 0;
   int64_t time_ns = 0;
-  std::vector<Proposal> proposals;
+  std::vector<ProposalView> proposals;
 
   TERCET_FIELDS(batch, anchor_ns, time_ns, proposals)
 };

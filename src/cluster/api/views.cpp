@@ -28,8 +28,9 @@ LogEntry view(const Output& log) {
   return {log.id, nanoseconds(log.at), std::string(log.payload.view())};
 }
 
-Decision view(const trace::Decided& decided) {
-  Decision decision{decided.batch.index, nanoseconds(decided.anchor), nanoseconds(decided.time)};
+DecisionView view(const trace::Decided& decided) {
+  DecisionView decision{decided.batch.index, nanoseconds(decided.anchor),
+                        nanoseconds(decided.time)};
   for (const trace::HeardProposal& proposal : decided.proposals) {
     decision.proposals.push_back({proposal.host.value, nanoseconds(proposal.time)});
   }

@@ -13,7 +13,7 @@ namespace tercet::api {
 std::string name_of(GuestState state);
 
 LogEntry view(const Output& log);
-Decision view(const trace::Decided& decided);
+DecisionView view(const trace::Decided& decided);
 
 template <class T>
 auto view_all(const std::vector<T>& items) {

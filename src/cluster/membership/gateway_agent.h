@@ -34,7 +34,7 @@ class GatewayAgent {
 
   GatewayAgent(Context context, GatewayRecord self, Handler handler);
 
-  // For Gateway::Options::on_report.
+  // For GatewayOptions::on_report.
   void report(const GuestReport& report);
 
   // Until knows_routes(), an unknown guest may yet exist.

@@ -12,7 +12,7 @@
 #include "node/core/credentials.h"
 #include "platform/net/address.h"
 
-namespace tercet::node {
+namespace tercet::controller {
 namespace {
 
 // Parsed JSON takes dozens of bytes for each value, and a module's base64 has none of these marks.
@@ -26,8 +26,8 @@ Result<json::Value> parse_sparse(ByteView body) {
 
 // A tenant who could choose its hosts, or loosen its timing, could watch its neighbours. One who
 // could call any address could time the hosts themselves.
-Result<> check_tenant_may(const api::Deployment& asked, const Applicant& applicant) {
-  const api::Deployment usual;
+Result<> check_tenant_may(const api::DeployRequest& asked, const Applicant& applicant) {
+  const api::DeployRequest usual;
   const std::pair<const char*, bool> privileges[] = {
       {"deploy for another tenant", !asked.tenant.empty() && asked.tenant != *applicant.tenant},
       {"choose hosts", !asked.on.empty()},
@@ -64,7 +64,7 @@ Result<> convert(Duration& duration, const char* name, double milliseconds) {
   return {};
 }
 
-Result<GuestSpec> make_spec(const api::Deployment& asked, const Timing& usual) {
+Result<GuestSpec> make_spec(const api::DeployRequest& asked, const Timing& usual) {
   const Result<Timing> timing = paced(usual, asked);
   TERCET_TRY(timing);
   GuestSpec spec{.name = asked.name,
@@ -82,15 +82,15 @@ Result<GuestSpec> make_spec(const api::Deployment& asked, const Timing& usual) {
   TERCET_TRY(choose(spec.timing.release, asked.release, api::kReleaseRules));
   TERCET_TRY(convert(spec.key_lifetime, "the keys' lifetime", asked.key_lifetime_s * 1000));
   for (const std::string& origin : asked.allowed_calls) TERCET_TRY(net::parse_origin(origin));
-  if (!asked.caller_token.empty()) spec.caller_token_hash = hash_token(asked.caller_token);
+  if (!asked.caller_token.empty()) spec.caller_token_hash = node::hash_token(asked.caller_token);
   return spec;
 }
 
-Result<controller::Deployment> prepare(const api::Deployment& asked, const api::Module& module,
-                                       const Timing& usual) {
+Result<Deployment> prepare(const api::DeployRequest& asked, const api::ModuleUpload& module,
+                           const Timing& usual) {
   Result<GuestSpec> spec = make_spec(asked, usual);
   TERCET_TRY(spec);
-  controller::Deployment deployment{.spec = std::move(*spec)};
+  Deployment deployment{.spec = std::move(*spec)};
   for (const std::string& host : asked.on) deployment.on.push_back({host});
   if (!asked.gateway.empty()) deployment.gateway = GatewayId{asked.gateway};
 
@@ -105,31 +105,31 @@ Result<Timing> paced(Timing timing, const api::Pacing& pacing) {
   if (pacing.delay_ms) TERCET_TRY(convert(timing.delay, "the delay", *pacing.delay_ms));
   if (pacing.grace_ms) TERCET_TRY(convert(timing.grace, "the grace", *pacing.grace_ms));
   if (pacing.hold_ms) TERCET_TRY(convert(timing.hold, "the hold", *pacing.hold_ms));
-  TERCET_TRY(controller::check_timing(timing));
+  TERCET_TRY(check_timing(timing));
   return timing;
 }
 
-controller::Outcome<controller::Deployment> admit(ByteView body, const Applicant& applicant) {
-  using Kind = controller::Refusal::Kind;
-  api::Deployment asked;
-  api::Module module;
+Outcome<Deployment> admit(ByteView body, const Applicant& applicant) {
+  using Kind = Refusal::Kind;
+  api::DeployRequest asked;
+  api::ModuleUpload module;
   const Result<> read = parse_sparse(body).and_then([&](const json::Value& value) {
     return json::from_value(value, asked).and_then([&] { return json::from_value(value, module); });
   });
-  if (!read) return controller::refuse(Kind::kInvalid, "{}", read.error().message);
+  if (!read) return refuse(Kind::kInvalid, "{}", read.error().message);
 
   if (applicant.tenant) {
     if (const Result<> allowed = check_tenant_may(asked, applicant); !allowed) {
-      return controller::refuse(Kind::kForbidden, "{}", allowed.error().message);
+      return refuse(Kind::kForbidden, "{}", allowed.error().message);
     }
     asked.tenant = *applicant.tenant;
   }
-  Result<controller::Deployment> deployment = prepare(asked, module, applicant.rules.timing);
-  if (!deployment) return controller::refuse(Kind::kInvalid, "{}", deployment.error().message);
-  const controller::Outcome<size_t> program_size = check_module(deployment->wasm, deployment->spec);
+  Result<Deployment> deployment = prepare(asked, module, applicant.rules.timing);
+  if (!deployment) return refuse(Kind::kInvalid, "{}", deployment.error().message);
+  const Outcome<size_t> program_size = check_module(deployment->wasm, deployment->spec);
   TERCET_TRY(program_size);
   deployment->spec.program_size = *program_size;
   return std::move(*deployment);
 }
 
-}  // namespace tercet::node
+}  // namespace tercet::controller

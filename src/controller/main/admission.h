@@ -8,7 +8,7 @@
 #include "cluster/api/requests.h"
 #include "controller/core/requests.h"
 
-namespace tercet::node {
+namespace tercet::controller {
 
 // What the operator has laid down for all deployments.
 struct HouseRules {
@@ -25,6 +25,6 @@ struct Applicant {
 Result<Timing> paced(Timing timing, const api::Pacing& pacing);
 
 // Waits for a child process to try the module, so call it off the loop.
-controller::Outcome<controller::Deployment> admit(ByteView body, const Applicant& applicant);
+Outcome<Deployment> admit(ByteView body, const Applicant& applicant);
 
-}  // namespace tercet::node
+}  // namespace tercet::controller

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace tercet::node {
+namespace tercet::controller {
 namespace {
 
 // The operator's wait their turn. Refused, each would come back at once with its whole module.
@@ -60,4 +60,4 @@ void AdmissionQueue::start_next() {
   }
 }
 
-}  // namespace tercet::node
+}  // namespace tercet::controller

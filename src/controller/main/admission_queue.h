@@ -12,7 +12,7 @@
 
 #include "common/runtime/loop.h"
 
-namespace tercet::node {
+namespace tercet::controller {
 
 class AdmissionQueue {
  public:
@@ -46,4 +46,4 @@ class AdmissionQueue {
   uint64_t tickets_ = 0;
 };
 
-}  // namespace tercet::node
+}  // namespace tercet::controller

@@ -10,20 +10,20 @@
 #include "controller/main/views.h"
 #include "node/core/node.h"
 
-namespace tercet::node {
+namespace tercet::controller {
 namespace {
 
 template <class Item>
-void measure_states(Metrics& metrics, const char* name, const char* help,
+void measure_states(node::Metrics& metrics, const char* name, const char* help,
                     const std::vector<Item>& items, std::initializer_list<const char*> states) {
   for (const char* state : states) {
     metrics.gauge(name, help, std::ranges::count(items, state, &Item::state), {{"state", state}});
   }
 }
 
-class ControllerRole final : public Role {
+class ControllerRole final : public node::NodeRole {
  public:
-  ControllerRole(Node& node, const ControllerOptions& options)
+  ControllerRole(node::Node& node, const ControllerProcessOptions& options)
       : node_(node), options_(options), etcd_usage_(node) {}
 
   Result<> start() {
@@ -33,7 +33,7 @@ class ControllerRole final : public Role {
     cluster::ControllerRecord self;
     node_.describe(self);
     self.address = options_.listen;
-    auto controller = controller::Controller::open(
+    auto controller = Controller::open(
         node_.context(), self, [this](const Address& bound) { return node_.advertised(bound); });
     TERCET_TRY(controller);
     controller_ = std::move(*controller);
@@ -43,7 +43,7 @@ class ControllerRole final : public Role {
 
   bool ready() const override { return controller_->leader().has_value(); }
 
-  void measure(Metrics& metrics) const override {
+  void measure(node::Metrics& metrics) const override {
     const auto status = controller_->status().map([](const auto& full) { return view(full); });
     metrics.gauge("tercet_controller_leader", "Whether this controller leads.", status.has_value());
     if (!status) return;
@@ -55,7 +55,7 @@ class ControllerRole final : public Role {
     measure_states(metrics, "tercet_guests", "Guests in each state.", status->guests,
                    {"starting", "recovering", "serving", "paused", "halted"});
     uint64_t free_slots = 0;
-    for (const api::HostStatus& host : status->hosts) {
+    for (const api::HostView& host : status->hosts) {
       if (host.state == "up") free_slots += host.slots - std::min(host.slots, host.replicas);
     }
     metrics.gauge("tercet_free_slots", "Empty slots on hosts that are up.", free_slots);
@@ -64,23 +64,23 @@ class ControllerRole final : public Role {
   }
 
  private:
-  Node& node_;
-  const ControllerOptions& options_;
+  node::Node& node_;
+  const ControllerProcessOptions& options_;
   EtcdUsage etcd_usage_;
-  std::unique_ptr<controller::Controller> controller_;
+  std::unique_ptr<Controller> controller_;
   std::optional<ManagementApi> api_;
 };
 
 }  // namespace
 
-Result<> run_controller(const ControllerOptions& options) {
+Result<> run_controller(const ControllerProcessOptions& options) {
   // Room for the largest module in base64.
   const size_t largest_request = cluster::kMaxModuleSize * 3 / 2;
   // Each check of a module holds a thread, and status must not queue behind those.
   const unsigned bulk_threads = AdmissionQueue::kMaxRunning + 2;
-  return Node::run<ControllerRole>(
+  return node::Node::run<ControllerRole>(
       options,
       {.role = "controller", .bulk_threads = bulk_threads, .largest_request = largest_request});
 }
 
-}  // namespace tercet::node
+}  // namespace tercet::controller

@@ -8,14 +8,14 @@
 #include "common/base/result.h"
 #include "node/core/options.h"
 
-namespace tercet::node {
+namespace tercet::controller {
 
-struct ControllerOptions : NodeOptions {
+struct ControllerProcessOptions : node::NodeOptions {
   std::vector<std::string> tenant_calls;
   api::Pacing pacing;
 };
 
 // Runs until SIGTERM or SIGINT, or until it cannot go on.
-Result<> run_controller(const ControllerOptions& options);
+Result<> run_controller(const ControllerProcessOptions& options);
 
-}  // namespace tercet::node
+}  // namespace tercet::controller

@@ -2,7 +2,7 @@
 
 #include "platform/etcd/metrics.h"
 
-namespace tercet::node {
+namespace tercet::controller {
 namespace {
 
 api::NodeCounters read_counters(const std::string& endpoint, ByteView page) {
@@ -16,12 +16,13 @@ api::NodeCounters read_counters(const std::string& endpoint, ByteView page) {
 
 }  // namespace
 
-EtcdUsage::EtcdUsage(Node& node)
+EtcdUsage::EtcdUsage(node::Node& node)
     : endpoints_(node.options().etcd), client_(node.loop(), {.tls = node.client_tls()}) {
-  node.router().add("GET", "/v1/etcd", [this](const Exchange& exchange) { gather(exchange); });
+  node.router().add("GET", "/v1/etcd",
+                    [this](const node::Exchange& exchange) { gather(exchange); });
 }
 
-void EtcdUsage::gather(const Exchange& exchange) {
+void EtcdUsage::gather(const node::Exchange& exchange) {
   struct Survey {
     size_t unanswered = 0;
     std::vector<api::NodeCounters> members;
@@ -37,4 +38,4 @@ void EtcdUsage::gather(const Exchange& exchange) {
   }
 }
 
-}  // namespace tercet::node
+}  // namespace tercet::controller

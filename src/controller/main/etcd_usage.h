@@ -4,18 +4,18 @@
 #include "node/core/node.h"
 #include "platform/http/client.h"
 
-namespace tercet::node {
+namespace tercet::controller {
 
 class EtcdUsage {
  public:
   // Adds GET /v1/etcd, which gives the NodeCounters of each member that answers.
-  explicit EtcdUsage(Node& node);
+  explicit EtcdUsage(node::Node& node);
 
  private:
-  void gather(const Exchange& exchange);
+  void gather(const node::Exchange& exchange);
 
   const std::vector<std::string> endpoints_;
   http::Client client_;
 };
 
-}  // namespace tercet::node
+}  // namespace tercet::controller

@@ -9,11 +9,10 @@
 
 #include "common/runtime/offload.h"
 
-namespace tercet::node {
+namespace tercet::controller {
 namespace {
 
-using controller::Outcome;
-using Kind = controller::Refusal::Kind;
+using Kind = Refusal::Kind;
 
 constexpr uint32_t kTenantRequestsPerSecond = 50;
 constexpr size_t kMaxStatusCallers = 256;
@@ -21,82 +20,86 @@ constexpr Duration kGatewayTimeout = 2s;
 
 }  // namespace
 
-ManagementApi::ManagementApi(Node& node, controller::Controller& controller, HouseRules rules)
+ManagementApi::ManagementApi(node::Node& node, Controller& controller, HouseRules rules)
     : node_(node),
       controller_(controller),
       rules_(std::move(rules)),
       gateways_(node.loop(), {.tls = node.client_tls(), .connections = 4, .waiting = 256}) {
-  node.router().admit_tenants(std::bind_front(&controller::Controller::tenant_of, &controller));
+  node.router().admit_tenants(std::bind_front(&Controller::tenant_of, &controller));
   add_viewer_routes();
   add_guest_routes();
   add_operator_routes();
 }
 
 void ManagementApi::add_viewer_routes() {
-  add("GET", "/v1/leader", Audience::kTenantsAndViewersToo,
-      [](const Exchange& exchange) { exchange.reply_done(); });
-  add("GET", "/v1/status", Audience::kTenantsAndViewersToo,
-      [this](const Exchange& exchange) { status(exchange); });
-  add("GET", "/v1/guests/*/decisions", Audience::kViewersToo,
-      [this](const Exchange& exchange) { relay(exchange, "decisions"); });
-  add("GET", "/v1/targets", Audience::kViewersToo, [this](const Exchange& exchange) {
-    const Outcome<controller::Status> status = controller_.status();
+  add("GET", "/v1/leader", node::Audience::kTenantsAndViewersToo,
+      [](const node::Exchange& exchange) { exchange.reply_done(); });
+  add("GET", "/v1/status", node::Audience::kTenantsAndViewersToo,
+      [this](const node::Exchange& exchange) { status(exchange); });
+  add("GET", "/v1/guests/*/decisions", node::Audience::kViewersToo,
+      [this](const node::Exchange& exchange) { relay(exchange, "decisions"); });
+  add("GET", "/v1/targets", node::Audience::kViewersToo, [this](const node::Exchange& exchange) {
+    const Outcome<Status> status = controller_.status();
     status ? exchange.reply(scrape_targets(*status)) : refuse(exchange, status.error());
   });
-  add("GET", "/page/*", Audience::kViewersToo, send_page_file);
+  add("GET", "/page/*", node::Audience::kViewersToo, send_page_file);
 }
 
 void ManagementApi::add_guest_routes() {
-  const auto route = [this](const char* method, const char* pattern, Router::Handler handler) {
-    add(method, pattern, Audience::kTenantsToo, std::move(handler));
+  const auto route = [this](const char* method, const char* pattern,
+                            node::Router::Handler handler) {
+    add(method, pattern, node::Audience::kTenantsToo, std::move(handler));
   };
-  route("POST", "/v1/guests", [this](const Exchange& exchange) { deploy(exchange); });
+  route("POST", "/v1/guests", [this](const node::Exchange& exchange) { deploy(exchange); });
   route("GET", "/v1/guests/*",
-        [this](const Exchange& exchange) { when_serving(exchange)(find_guest(exchange)); });
-  route("DELETE", "/v1/guests/*", [this](const Exchange& exchange) {
+        [this](const node::Exchange& exchange) { when_serving(exchange)(find_guest(exchange)); });
+  route("DELETE", "/v1/guests/*", [this](const node::Exchange& exchange) {
     if (const auto guest = find_guest(exchange); !guest) return refuse(exchange, guest.error());
     controller_.stop(exchange.name, exchange.tenant, when_done(exchange));
   });
-  route("GET", "/v1/guests/*/logs", [this](const Exchange& exchange) { relay(exchange, "logs"); });
+  route("GET", "/v1/guests/*/logs",
+        [this](const node::Exchange& exchange) { relay(exchange, "logs"); });
 }
 
 void ManagementApi::add_operator_routes() {
-  const auto route = [this](const char* method, const char* pattern, Router::Handler handler) {
-    add(method, pattern, Audience::kOperator, std::move(handler));
+  const auto route = [this](const char* method, const char* pattern,
+                            node::Router::Handler handler) {
+    add(method, pattern, node::Audience::kOperator, std::move(handler));
   };
-  route("POST", "/v1/guests/*/move", [this](const Exchange& exchange) {
-    if (const auto move = exchange.parse_body<api::Move>()) {
+  route("POST", "/v1/guests/*/move", [this](const node::Exchange& exchange) {
+    if (const auto move = exchange.parse_body<api::MoveRequest>()) {
       controller_.move(exchange.name, {move->gateway}, when_serving(exchange));
     }
   });
-  route("POST", "/v1/guests/*/recover", [this](const Exchange& exchange) {
+  route("POST", "/v1/guests/*/recover", [this](const node::Exchange& exchange) {
     controller_.force_recovery(exchange.name, when_done(exchange));
   });
-  route("PUT", "/v1/hosts/*/drain", [this](const Exchange& exchange) {
+  route("PUT", "/v1/hosts/*/drain", [this](const node::Exchange& exchange) {
     controller_.drain({exchange.name}, true, when_done(exchange));
   });
-  route("DELETE", "/v1/hosts/*/drain", [this](const Exchange& exchange) {
+  route("DELETE", "/v1/hosts/*/drain", [this](const node::Exchange& exchange) {
     controller_.drain({exchange.name}, false, when_done(exchange));
   });
-  route("DELETE", "/v1/nodes/*", [this](const Exchange& exchange) {
+  route("DELETE", "/v1/nodes/*", [this](const node::Exchange& exchange) {
     controller_.forget(exchange.name, when_done(exchange));
   });
-  route("DELETE", "/v1/kept/*", [this](const Exchange& exchange) {
+  route("DELETE", "/v1/kept/*", [this](const node::Exchange& exchange) {
     GuestId guest;
     if (!absl::SimpleAtoi(exchange.name, &guest.value)) {
       return exchange.refuse(400, "give the guest's id, a number: see `tercet status`");
     }
     controller_.discard(guest, when_done(exchange));
   });
-  route("POST", "/v1/tenants/*/token", [this](const Exchange& exchange) { issue_token(exchange); });
-  route("DELETE", "/v1/tenants/*/token", [this](const Exchange& exchange) {
+  route("POST", "/v1/tenants/*/token",
+        [this](const node::Exchange& exchange) { issue_token(exchange); });
+  route("DELETE", "/v1/tenants/*/token", [this](const node::Exchange& exchange) {
     controller_.set_token(exchange.name, "", when_done(exchange));
   });
 }
 
-void ManagementApi::add(const char* method, const char* pattern, Audience audience,
-                        Router::Handler handler) {
-  const auto if_leading = [this, handler = std::move(handler)](const Exchange& exchange) {
+void ManagementApi::add(const char* method, const char* pattern, node::Audience audience,
+                        node::Router::Handler handler) {
+  const auto if_leading = [this, handler = std::move(handler)](const node::Exchange& exchange) {
     if (exchange.tenant && !allowance_of(*exchange.tenant).take(node_.loop().now())) {
       return exchange.responder.send_problem(429, "too many requests: slow down",
                                              "Retry-After: 1\r\n");
@@ -110,7 +113,7 @@ TokenBucket& ManagementApi::allowance_of(const std::string& tenant) {
   return allowances_.try_emplace(tenant, kTenantRequestsPerSecond).first->second;
 }
 
-void ManagementApi::status(const Exchange& exchange) {
+void ManagementApi::status(const node::Exchange& exchange) {
   // Half of the places are kept for the operator, whom no tenant may shut out.
   if (status_callers_.size() >= kMaxStatusCallers / (exchange.tenant ? 2 : 1)) {
     return exchange.refuse_for_now("too many ask at once");
@@ -122,14 +125,14 @@ void ManagementApi::status(const Exchange& exchange) {
 // A large fleet's status takes long enough to print that it would hold up a failover. So that is
 // done off the loop, once for all who have asked meanwhile.
 void ManagementApi::print_status() {
-  const std::vector<Exchange> callers = std::exchange(status_callers_, {});
-  Outcome<controller::Status> status = controller_.status();
+  const std::vector<node::Exchange> callers = std::exchange(status_callers_, {});
+  Outcome<Status> status = controller_.status();
   if (!status) {
-    for (const Exchange& caller : callers) refuse(caller, status.error());
+    for (const node::Exchange& caller : callers) refuse(caller, status.error());
     return;
   }
   const auto texts = std::make_shared<std::map<std::optional<std::string>, std::string>>();
-  for (const Exchange& caller : callers) texts->try_emplace(caller.tenant);
+  for (const node::Exchange& caller : callers) texts->try_emplace(caller.tenant);
   printing_status_ = true;
   node_.loop().offload(
       Lane::kBulk,
@@ -140,14 +143,14 @@ void ManagementApi::print_status() {
       },
       [this, texts, callers] {
         printing_status_ = false;
-        for (const Exchange& caller : callers) {
+        for (const node::Exchange& caller : callers) {
           caller.reply_bytes("application/json", texts->at(caller.tenant));
         }
         if (!status_callers_.empty()) print_status();
       });
 }
 
-void ManagementApi::deploy(const Exchange& exchange) {
+void ManagementApi::deploy(const node::Exchange& exchange) {
   if (!admissions_.has_room(exchange.tenant, exchange.body.size())) {
     return exchange.refuse_for_now("too many deployments at once: try again");
   }
@@ -155,29 +158,29 @@ void ManagementApi::deploy(const Exchange& exchange) {
                   [this, exchange] { check_and_deploy(exchange); });
 }
 
-void ManagementApi::check_and_deploy(const Exchange& exchange) {
+void ManagementApi::check_and_deploy(const node::Exchange& exchange) {
   offload(
       node_.loop(), Lane::kBulk,
       [body = exchange.body, applicant = Applicant{exchange.tenant, rules_}] {
         return admit(body.view(), applicant);
       },
-      [this, exchange = Exchange{exchange.path, {}, exchange.tenant, {}, exchange.responder}](
-          Outcome<controller::Deployment> admitted) {
+      [this, exchange = node::Exchange{exchange.path, {}, exchange.tenant, {}, exchange.responder}](
+          Outcome<Deployment> admitted) {
         admissions_.finish(exchange.tenant);
         if (!admitted) return refuse(exchange, admitted.error());
         controller_.deploy(std::move(*admitted), when_serving(exchange));
       });
 }
 
-void ManagementApi::issue_token(const Exchange& exchange) {
-  const api::Token issued{draw_token()};
-  controller_.set_token(exchange.name, hash_token(issued.token), [=, this](Outcome<> stored) {
+void ManagementApi::issue_token(const node::Exchange& exchange) {
+  const api::Token issued{node::draw_token()};
+  controller_.set_token(exchange.name, node::hash_token(issued.token), [=, this](Outcome<> stored) {
     stored ? exchange.reply(issued) : refuse(exchange, stored.error());
   });
 }
 
-void ManagementApi::relay(const Exchange& exchange, const char* topic) {
-  const Outcome<controller::GuestStatus> guest = find_guest(exchange);
+void ManagementApi::relay(const node::Exchange& exchange, const char* topic) {
+  const Outcome<GuestStatus> guest = find_guest(exchange);
   if (!guest) return refuse(exchange, guest.error());
 
   Bytes headers;
@@ -192,30 +195,29 @@ void ManagementApi::relay(const Exchange& exchange, const char* topic) {
   });
 }
 
-Outcome<controller::GuestStatus> ManagementApi::find_guest(const Exchange& exchange) const {
-  Outcome<controller::GuestStatus> guest = controller_.guest_status(exchange.name);
+Outcome<GuestStatus> ManagementApi::find_guest(const node::Exchange& exchange) const {
+  Outcome<GuestStatus> guest = controller_.guest_status(exchange.name);
   const bool hidden = guest ? exchange.tenant && guest->spec.tenant != *exchange.tenant
                             : guest.error().kind == Kind::kNotFound;
   if (!hidden) return guest;
-  return controller::no_such_guest(exchange.name);
+  return no_such_guest(exchange.name);
 }
 
-controller::Done<> ManagementApi::when_done(const Exchange& exchange) const {
+Done<> ManagementApi::when_done(const node::Exchange& exchange) const {
   return [this, exchange](Outcome<> outcome) {
     outcome ? exchange.reply_done() : refuse(exchange, outcome.error());
   };
 }
 
-controller::Done<controller::GuestStatus> ManagementApi::when_serving(
-    const Exchange& exchange) const {
-  return [this, exchange](Outcome<controller::GuestStatus> guest) {
+Done<GuestStatus> ManagementApi::when_serving(const node::Exchange& exchange) const {
+  return [this, exchange](Outcome<GuestStatus> guest) {
     if (!guest) return refuse(exchange, guest.error());
     exchange.tenant ? exchange.reply(tenant_view(*guest)) : exchange.reply(view(*guest));
   };
 }
 
 // The controller's own words may tell of hosts and their load, so tenants are given others.
-void ManagementApi::refuse(const Exchange& exchange, const controller::Refusal& refusal) const {
+void ManagementApi::refuse(const node::Exchange& exchange, const Refusal& refusal) const {
   const auto words = [&](const char* for_tenants) {
     return exchange.tenant ? ByteView(for_tenants) : ByteView(refusal.message);
   };
@@ -248,4 +250,4 @@ void ManagementApi::refuse(const Exchange& exchange, const controller::Refusal& 
       headers);
 }
 
-}  // namespace tercet::node
+}  // namespace tercet::controller

@@ -13,11 +13,11 @@
 #include "node/core/node.h"
 #include "platform/http/client.h"
 
-namespace tercet::node {
+namespace tercet::controller {
 
 class ManagementApi {
  public:
-  ManagementApi(Node& node, controller::Controller& controller, HouseRules rules);
+  ManagementApi(node::Node& node, Controller& controller, HouseRules rules);
 
  private:
   // The leader also detects failures, so no tenant may keep it busy.
@@ -26,31 +26,32 @@ class ManagementApi {
   void add_viewer_routes();
   void add_guest_routes();
   void add_operator_routes();
-  void add(const char* method, const char* pattern, Audience audience, Router::Handler handler);
+  void add(const char* method, const char* pattern, node::Audience audience,
+           node::Router::Handler handler);
 
-  void status(const Exchange& exchange);
+  void status(const node::Exchange& exchange);
   void print_status();
-  void deploy(const Exchange& exchange);
-  void check_and_deploy(const Exchange& exchange);
-  void issue_token(const Exchange& exchange);
+  void deploy(const node::Exchange& exchange);
+  void check_and_deploy(const node::Exchange& exchange);
+  void issue_token(const node::Exchange& exchange);
   // Passes on what the guest's gateway knows of it.
-  void relay(const Exchange& exchange, const char* topic);
+  void relay(const node::Exchange& exchange, const char* topic);
 
   // To a tenant, another's guest is like one that does not exist.
-  controller::Outcome<controller::GuestStatus> find_guest(const Exchange& exchange) const;
+  Outcome<GuestStatus> find_guest(const node::Exchange& exchange) const;
 
-  controller::Done<> when_done(const Exchange& exchange) const;
-  controller::Done<controller::GuestStatus> when_serving(const Exchange& exchange) const;
-  void refuse(const Exchange& exchange, const controller::Refusal& refusal) const;
+  Done<> when_done(const node::Exchange& exchange) const;
+  Done<GuestStatus> when_serving(const node::Exchange& exchange) const;
+  void refuse(const node::Exchange& exchange, const Refusal& refusal) const;
 
-  Node& node_;
-  controller::Controller& controller_;
+  node::Node& node_;
+  Controller& controller_;
   const HouseRules rules_;
   http::Client gateways_;
   AdmissionQueue admissions_;
   std::map<std::string, TokenBucket> allowances_;
-  std::vector<Exchange> status_callers_;
+  std::vector<node::Exchange> status_callers_;
   bool printing_status_ = false;
 };
 
-}  // namespace tercet::node
+}  // namespace tercet::controller

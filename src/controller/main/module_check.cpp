@@ -1,5 +1,5 @@
 // The child reads a CheckRequest on stdin. On stdout it writes kConfined before it looks at the
-// module, and a Verdict after.
+// module, and a CheckResult after.
 #include "controller/main/module_check.h"
 
 #include <spdlog/spdlog.h>
@@ -16,11 +16,10 @@
 #include "platform/net/child_process.h"
 #include "platform/net/process_limits.h"
 
-namespace tercet::node {
+namespace tercet::controller {
 namespace {
 
-using controller::refuse;
-using Kind = controller::Refusal::Kind;
+using Kind = Refusal::Kind;
 
 // GCC has the macros, and clang the features.
 #ifndef __has_feature
@@ -49,7 +48,7 @@ struct CheckRequest {
   TERCET_FIELDS(wasm, spec)
 };
 
-struct Verdict {
+struct CheckResult {
   std::optional<std::string> refusal;
   uint64_t program_size = 0;
 
@@ -66,7 +65,7 @@ void write_or_exit(ByteView bytes) {
 }
 
 void refuse_when_memory_runs_out() {
-  static const Bytes verdict = encode(Verdict{
+  static const Bytes verdict = encode(CheckResult{
       fmt::format("the module is refused: loading it takes more than the limit of {} MiB of memory",
                   kLimits.memory >> 20)});
   std::set_new_handler([] {
@@ -88,14 +87,14 @@ bool was_stopped_from_outside(int signal) {
   return signal == SIGKILL || signal == SIGTERM || signal == SIGINT || signal == SIGHUP;
 }
 
-controller::Outcome<size_t> could_not_check(ByteView reason) {
+Outcome<size_t> could_not_check(ByteView reason) {
   spdlog::warn("a module could not be checked: {}", reason);
   return refuse(Kind::kNotYet, "the module could not be checked, so try again: {}", reason);
 }
 
 }  // namespace
 
-controller::Outcome<size_t> check_module(ByteView wasm, const GuestSpec& spec) {
+Outcome<size_t> check_module(ByteView wasm, const GuestSpec& spec) {
   const Result<net::ChildExit> child =
       net::run_child(net::kThisProgram, {"tercet", kModuleCheckCommand},
                      encode(CheckRequest{wasm, spec}), kTimeout);
@@ -103,7 +102,7 @@ controller::Outcome<size_t> check_module(ByteView wasm, const GuestSpec& spec) {
   if (!child->output.starts_with(kConfined)) {
     return could_not_check("the child process did not start. " + child->errors);
   }
-  if (const auto verdict = decode<Verdict>(ByteView(child->output).substr(kConfined.size()))) {
+  if (const auto verdict = decode<CheckResult>(ByteView(child->output).substr(kConfined.size()))) {
     if (verdict->refusal) return refuse(Kind::kInvalid, "{}", *verdict->refusal);
     return verdict->program_size;
   }
@@ -137,8 +136,9 @@ void run_module_check() {
   write_or_exit(kConfined);
 
   const Result<size_t> tried = try_module(*request);
-  write_or_exit(encode(tried ? Verdict{.program_size = *tried} : Verdict{tried.error().message}));
+  write_or_exit(
+      encode(tried ? CheckResult{.program_size = *tried} : CheckResult{tried.error().message}));
   _exit(0);
 }
 
-}  // namespace tercet::node
+}  // namespace tercet::controller

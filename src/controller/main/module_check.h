@@ -9,16 +9,16 @@
 #include "common/model/spec.h"
 #include "controller/core/requests.h"
 
-namespace tercet::node {
+namespace tercet::controller {
 
 // The program's main() must pass this command on to run_module_check().
 constexpr const char* kModuleCheckCommand = "check-module";
 
 // Blocks until the child has ended. Refuses with kNotYet if the module was not to blame.
 // Returns the memory that the module takes once it is translated.
-controller::Outcome<size_t> check_module(ByteView wasm, const GuestSpec& spec);
+Outcome<size_t> check_module(ByteView wasm, const GuestSpec& spec);
 
 // The child's side.
 [[noreturn]] void run_module_check();
 
-}  // namespace tercet::node
+}  // namespace tercet::controller

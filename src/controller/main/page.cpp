@@ -2,7 +2,7 @@
 
 #include "node/assets/assets.h"
 
-namespace tercet::node {
+namespace tercet::controller {
 namespace {
 
 // The page shows text that tenants wrote, and its address holds a token. So it may run only its
@@ -21,10 +21,10 @@ ByteView content_type(ByteView name) {
 
 }  // namespace
 
-void send_page_file(const Exchange& exchange) {
+void send_page_file(const node::Exchange& exchange) {
   const std::optional<ByteView> file = assets::find("page/" + exchange.name);
   if (!file) return exchange.refuse(404, "the page has no such file: `tercet page` gives its URL");
   exchange.reply_bytes(content_type(exchange.name), *file, kConfinement);
 }
 
-}  // namespace tercet::node
+}  // namespace tercet::controller

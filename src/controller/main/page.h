@@ -3,9 +3,9 @@
 
 #include "node/core/router.h"
 
-namespace tercet::node {
+namespace tercet::controller {
 
 // Answers with the file that `exchange.name` names.
-void send_page_file(const Exchange& exchange);
+void send_page_file(const node::Exchange& exchange);
 
-}  // namespace tercet::node
+}  // namespace tercet::controller

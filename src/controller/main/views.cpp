@@ -7,7 +7,7 @@
 #include "cluster/api/names.h"
 #include "cluster/api/views.h"
 
-namespace tercet::node {
+namespace tercet::controller {
 namespace {
 
 std::string name_of(ReplicaState state) {
@@ -26,7 +26,7 @@ std::string name_of(ReplicaState state) {
   return "down";
 }
 
-api::NodeStatus view_node(const cluster::NodeRecord& record, bool up) {
+api::NodeView view_node(const cluster::NodeRecord& record, bool up) {
   return {record.id, record.machine, record.pid, up ? "up" : "down", record.admin};
 }
 
@@ -38,9 +38,9 @@ auto view_all(const std::vector<T>& items) {
 }
 
 // So that h2 comes before h10.
-template <class Node>
-std::vector<Node> in_natural_order(std::vector<Node> nodes) {
-  std::ranges::sort(nodes, {}, [](const Node& node) {
+template <class View>
+std::vector<View> in_natural_order(std::vector<View> nodes) {
+  std::ranges::sort(nodes, {}, [](const View& node) {
     return std::pair(node.id.size(), std::string_view(node.id));
   });
   return nodes;
@@ -48,23 +48,23 @@ std::vector<Node> in_natural_order(std::vector<Node> nodes) {
 
 }  // namespace
 
-api::HostStatus view(const controller::HostStatus& host) {
-  api::HostStatus status{view_node(host.record, host.up), host.record.address, host.record.data_dir,
-                         host.record.slots, host.replicas};
+api::HostView view(const HostStatus& host) {
+  api::HostView status{view_node(host.record, host.up), host.record.address, host.record.data_dir,
+                       host.record.slots, host.replicas};
   for (const KeptReplica& kept : host.kept) status.kept.push_back({kept.guest.value, kept.name});
   if (host.up && host.draining) status.state = host.replicas == 0 ? "drained" : "draining";
   return status;
 }
 
-api::GatewayStatus view(const controller::GatewayStatus& gateway) {
+api::GatewayView view(const GatewayStatus& gateway) {
   return {view_node(gateway.record, gateway.up), gateway.record.url, gateway.guests};
 }
 
-api::ControllerStatus view(const controller::ControllerStatus& controller) {
+api::ControllerView view(const ControllerStatus& controller) {
   return {view_node(controller.record, controller.up), controller.leader};
 }
 
-api::TenantGuestStatus tenant_view(const controller::GuestStatus& guest) {
+api::TenantGuestView tenant_view(const GuestStatus& guest) {
   const GuestSpec& spec = guest.spec;
   return {.name = spec.name,
           .tenant = spec.tenant,
@@ -75,8 +75,8 @@ api::TenantGuestStatus tenant_view(const controller::GuestStatus& guest) {
           .release = std::string(api::kReleaseRules[static_cast<size_t>(spec.timing.release)])};
 }
 
-api::GuestStatus view(const controller::GuestStatus& guest) {
-  api::GuestStatus status{tenant_view(guest)};
+api::GuestView view(const GuestStatus& guest) {
+  api::GuestView status{tenant_view(guest)};
   if (status.reason.empty()) status.reason = guest.reason;
   status.id = guest.spec.id.value;
   status.gateway = guest.assignment.gateway.value;
@@ -103,7 +103,7 @@ api::GuestStatus view(const controller::GuestStatus& guest) {
   return status;
 }
 
-api::Status view(const controller::Status& status) {
+api::ClusterView view(const Status& status) {
   std::vector<double> bounds;
   for (const Duration bound : kLatencyBounds) bounds.push_back(to_milliseconds(bound));
   return {in_natural_order(view_all(status.hosts)),
@@ -115,7 +115,7 @@ api::Status view(const controller::Status& status) {
 }
 
 // Nodes that are down are listed too, so that Prometheus misses them.
-std::vector<api::ScrapeTarget> scrape_targets(const controller::Status& status) {
+std::vector<api::ScrapeTarget> scrape_targets(const Status& status) {
   std::vector<api::ScrapeTarget> targets;
   const auto add = [&](const char* role, const auto& nodes) {
     for (const auto& node : nodes) {
@@ -130,12 +130,12 @@ std::vector<api::ScrapeTarget> scrape_targets(const controller::Status& status) 
   return targets;
 }
 
-api::TenantStatus tenant_view(const controller::Status& status, const std::string& tenant) {
-  api::TenantStatus visible;
-  for (const controller::GuestStatus& guest : status.guests) {
+api::TenantView tenant_view(const Status& status, const std::string& tenant) {
+  api::TenantView visible;
+  for (const GuestStatus& guest : status.guests) {
     if (guest.spec.tenant == tenant) visible.guests.push_back(tenant_view(guest));
   }
   return visible;
 }
 
-}  // namespace tercet::node
+}  // namespace tercet::controller

@@ -7,17 +7,17 @@
 #include "cluster/api/status.h"
 #include "controller/core/requests.h"
 
-namespace tercet::node {
+namespace tercet::controller {
 
-api::HostStatus view(const controller::HostStatus& host);
-api::GatewayStatus view(const controller::GatewayStatus& gateway);
-api::ControllerStatus view(const controller::ControllerStatus& controller);
-api::GuestStatus view(const controller::GuestStatus& guest);
-api::Status view(const controller::Status& status);
+api::HostView view(const HostStatus& host);
+api::GatewayView view(const GatewayStatus& gateway);
+api::ControllerView view(const ControllerStatus& controller);
+api::GuestView view(const GuestStatus& guest);
+api::ClusterView view(const Status& status);
 
-std::vector<api::ScrapeTarget> scrape_targets(const controller::Status& status);
+std::vector<api::ScrapeTarget> scrape_targets(const Status& status);
 
-api::TenantGuestStatus tenant_view(const controller::GuestStatus& guest);
-api::TenantStatus tenant_view(const controller::Status& status, const std::string& tenant);
+api::TenantGuestView tenant_view(const GuestStatus& guest);
+api::TenantView tenant_view(const Status& status, const std::string& tenant);
 
-}  // namespace tercet::node
+}  // namespace tercet::controller

@@ -10,7 +10,7 @@ constexpr size_t kRememberedReleases = 1 << 14;
 
 }  // namespace
 
-Gateway::Gateway(Loop& loop, Network& network, Options options)
+Gateway::Gateway(Loop& loop, Network& network, GatewayOptions options)
     : loop_(loop), options_(std::move(options)), timer_(loop.make_timer([this] { on_tick(); })) {
   HostLinks::Handler handler;
   handler.on_message = [this](const HostId& from, auto addressed, RealTime now) {

@@ -22,9 +22,7 @@ class HostLinks;
 class Gateway {
  public:
   using Respond = gateway::Respond;
-  using Options = gateway::Options;
-
-  Gateway(Loop& loop, Network& network, Options options);
+  Gateway(Loop& loop, Network& network, GatewayOptions options);
   ~Gateway();
 
   // Takes a guest that etcd gives to this very process, or a change to its assignment.
@@ -69,7 +67,7 @@ class Gateway {
   void schedule(GuestId id, Guest& guest, std::optional<RealTime> when);
 
   Loop& loop_;
-  const Options options_;
+  const GatewayOptions options_;
   std::unique_ptr<HostLinks> links_;
   std::map<GuestId, Guest> guests_;
   // A sequencer's memory is part of its epoch, so one that is gone must not be made again.

@@ -16,7 +16,7 @@ constexpr size_t kMaxLogBytes = 256 << 10;
 }  // namespace
 
 GuestFrontend::GuestFrontend(const GuestSpec& spec, const Assignment& assignment,
-                             const Options& options, Loop& loop, HostLinks& links,
+                             const GatewayOptions& options, Loop& loop, HostLinks& links,
                              Task request_poll)
     : spec_(spec),
       epoch_(assignment.epoch),

@@ -18,7 +18,7 @@ namespace tercet::gateway {
 class GuestFrontend final : private protocol::Sequencer::Effects {
  public:
   // `request_poll` asks for a call of poll() soon.
-  GuestFrontend(const GuestSpec& spec, const Assignment& assignment, const Options& options,
+  GuestFrontend(const GuestSpec& spec, const Assignment& assignment, const GatewayOptions& options,
                 Loop& loop, HostLinks& links, Task request_poll);
   ~GuestFrontend();
 
@@ -69,7 +69,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
 
   const GuestSpec spec_;
   const Epoch epoch_;
-  const Options& options_;
+  const GatewayOptions& options_;
   Loop& loop_;
   HostLinks& links_;
   const Task request_poll_;

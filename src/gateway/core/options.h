@@ -10,7 +10,7 @@
 
 namespace tercet::gateway {
 
-struct Options {
+struct GatewayOptions {
   Duration reply_timeout = 10s;
   Duration checkpoint_age = protocol::kCheckpointAge;
   // A guest's report changed in more than its lags and counters.

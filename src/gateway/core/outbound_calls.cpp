@@ -10,7 +10,7 @@ constexpr size_t kMaxResultBytesPerBatch = 1 << 20;
 
 }  // namespace
 
-OutboundCalls::OutboundCalls(const GuestSpec& spec, const Options& options, Loop& loop,
+OutboundCalls::OutboundCalls(const GuestSpec& spec, const GatewayOptions& options, Loop& loop,
                              Task on_result)
     : spec_(spec), options_(options), loop_(loop), on_result_(std::move(on_result)) {}
 

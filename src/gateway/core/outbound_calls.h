@@ -25,7 +25,7 @@ class OutboundCalls {
   };
 
   // `spec` and `options` must outlive it. `on_result` is called when a result begins to wait.
-  OutboundCalls(const GuestSpec& spec, const Options& options, Loop& loop, Task on_result);
+  OutboundCalls(const GuestSpec& spec, const GatewayOptions& options, Loop& loop, Task on_result);
 
   // A batch that an earlier epoch sealed.
   void note_logged(ByteView inputs);
@@ -43,7 +43,7 @@ class OutboundCalls {
   void add_result(uint64_t number, const Response& response);
 
   const GuestSpec& spec_;
-  const Options& options_;
+  const GatewayOptions& options_;
   Loop& loop_;
   const Task on_result_;
 

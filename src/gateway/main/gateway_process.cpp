@@ -6,13 +6,13 @@
 #include "cluster/api/views.h"
 #include "cluster/membership/gateway_agent.h"
 #include "gateway/core/gateway.h"
-#include "gateway/front/caller.h"
 #include "gateway/front/front.h"
+#include "gateway/front/outbound_caller.h"
 #include "node/core/node.h"
 #include "node/core/recording.h"
 #include "platform/net/poller.h"
 
-namespace tercet::node {
+namespace tercet::gateway {
 namespace {
 
 // How long clients get to take their last replies when the gateway stops.
@@ -22,7 +22,7 @@ constexpr Duration kLastReplies = 2s;
 // would bring in the hosts.
 constexpr Duration kCostOfReply = 5us;
 
-void measure_guest(Metrics& metrics, const std::string& name, const GuestReport& report) {
+void measure_guest(node::Metrics& metrics, const std::string& name, const GuestReport& report) {
   const auto count = [&](const char* what, const char* help, uint64_t value) {
     metrics.counter(fmt::format("tercet_guest_{}_total", what), help, value, {{"guest", name}});
   };
@@ -45,26 +45,27 @@ void measure_guest(Metrics& metrics, const std::string& name, const GuestReport&
   }
 }
 
-class GatewayRole final : public Role, front::Directory {
+class GatewayRole final : public node::NodeRole, front::Directory {
  public:
-  GatewayRole(Node& node, const GatewayOptions& options)
+  GatewayRole(node::Node& node, const GatewayProcessOptions& options)
       : node_(node),
         options_(options),
         gateway_(node.loop(), node.network(), gateway_options()),
         recording_(node, [this](trace::Sink* to) { gateway_.set_trace_sink(to); }),
-        front_(*this, std::bind_front(&gateway::Gateway::submit, &gateway_),
+        front_(*this, std::bind_front(&Gateway::submit, &gateway_),
                std::bind_front(&GatewayRole::admits, this)) {}
 
   Result<> start() {
     TERCET_TRY(prepare_calls());
     TERCET_TRY(listen_for_clients());
     agent_.emplace(node_.context(), self(), agent_handler());
-    add_guest_route("/v1/hosted/*/logs", [this](GuestId guest, const Exchange& exchange) {
+    add_guest_route("/v1/hosted/*/logs", [this](GuestId guest, const node::Exchange& exchange) {
       exchange.reply(api::view_all(gateway_.log_of(guest)));
     });
-    add_guest_route("/v1/hosted/*/decisions", [this](GuestId guest, const Exchange& exchange) {
-      exchange.reply(api::view_all(gateway_.decisions_of(guest)));
-    });
+    add_guest_route("/v1/hosted/*/decisions",
+                    [this](GuestId guest, const node::Exchange& exchange) {
+                      exchange.reply(api::view_all(gateway_.decisions_of(guest)));
+                    });
     return {};
   }
 
@@ -79,7 +80,7 @@ class GatewayRole final : public Role, front::Directory {
   }
 
   void count(api::NodeCounters& into) const override {
-    const gateway::GatewayCounters counters = gateway_.counters();
+    const GatewayCounters counters = gateway_.counters();
     into.frames_sent = counters.frames_sent;
     into.frames_received = counters.frames_received;
     into.proposal_frames = counters.proposal_frames;
@@ -87,11 +88,11 @@ class GatewayRole final : public Role, front::Directory {
     into.bytes_received = counters.bytes_received;
   }
 
-  void measure(Metrics& metrics) const override {
+  void measure(node::Metrics& metrics) const override {
     const auto count = [&](const char* what, const char* help, uint64_t value) {
       metrics.counter(fmt::format("tercet_gateway_{}_total", what), help, value);
     };
-    const gateway::GatewayCounters own = gateway_.counters();
+    const GatewayCounters own = gateway_.counters();
     count("frames_sent", "Frames sent to hosts.", own.frames_sent);
     count("frames_received", "Frames received from hosts.", own.frames_received);
     count("proposal_frames", "Frames that carried a proposal or an offer.", own.proposal_frames);
@@ -133,8 +134,8 @@ class GatewayRole final : public Role, front::Directory {
     return true;
   }
 
-  gateway::Gateway::Options gateway_options() {
-    gateway::Gateway::Options options;
+  GatewayOptions gateway_options() {
+    GatewayOptions options;
     options.on_report = [this](const GuestReport& report) { agent_->report(report); };
     options.place_call = [this](const GuestSpec& spec, uint64_t number, const Call& call,
                                 std::function<void(const Response&)> done) {
@@ -154,8 +155,8 @@ class GatewayRole final : public Role, front::Directory {
                   names_.erase(guest);
                   gateway_.release(guest);
                 },
-            .quiesce = std::bind_front(&gateway::Gateway::quiesce, &gateway_),
-            .reports = std::bind_front(&gateway::Gateway::reports, &gateway_)};
+            .quiesce = std::bind_front(&Gateway::quiesce, &gateway_),
+            .reports = std::bind_front(&Gateway::reports, &gateway_)};
   }
 
   Result<> prepare_calls() {
@@ -197,8 +198,9 @@ class GatewayRole final : public Role, front::Directory {
   }
 
   // By id, not by name, so that no answer can come from a later guest of another tenant.
-  void add_guest_route(const char* pattern, std::function<void(GuestId, const Exchange&)> answer) {
-    node_.router().add("GET", pattern, [this, answer](const Exchange& exchange) {
+  void add_guest_route(const char* pattern,
+                       std::function<void(GuestId, const node::Exchange&)> answer) {
+    node_.router().add("GET", pattern, [this, answer](const node::Exchange& exchange) {
       GuestId guest;
       if (!absl::SimpleAtoi(exchange.name, &guest.value) || !names_.contains(guest)) {
         return exchange.refuse(404, "this gateway has no guest with that id");
@@ -207,13 +209,13 @@ class GatewayRole final : public Role, front::Directory {
     });
   }
 
-  Node& node_;
-  const GatewayOptions& options_;
+  node::Node& node_;
+  const GatewayProcessOptions& options_;
   std::unordered_map<GuestId, std::string> names_;
-  gateway::Gateway gateway_;
-  Recording recording_;
+  Gateway gateway_;
+  node::Recording recording_;
   front::Front front_;
-  std::optional<front::Caller> caller_;
+  std::optional<front::OutboundCaller> caller_;
   std::unique_ptr<http::Server> server_;
   std::optional<cluster::GatewayAgent> agent_;
   std::unique_ptr<Timer> last_replies_;
@@ -221,9 +223,9 @@ class GatewayRole final : public Role, front::Directory {
 
 }  // namespace
 
-Result<> run_gateway(const GatewayOptions& options) {
+Result<> run_gateway(const GatewayProcessOptions& options) {
   // A gateway lists every guest, which takes etcd a while, and no failover waits for that.
-  return Node::run<GatewayRole>(options, {.role = "gateway", .etcd_hedge_after = 500ms});
+  return node::Node::run<GatewayRole>(options, {.role = "gateway", .etcd_hedge_after = 500ms});
 }
 
-}  // namespace tercet::node
+}  // namespace tercet::gateway

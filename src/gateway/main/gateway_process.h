@@ -6,9 +6,9 @@
 #include "common/base/result.h"
 #include "node/core/options.h"
 
-namespace tercet::node {
+namespace tercet::gateway {
 
-struct GatewayOptions : NodeOptions {
+struct GatewayProcessOptions : node::NodeOptions {
   std::string url;  // Empty to derive it.
   std::string tls_certificate;
   std::string tls_key;
@@ -16,6 +16,6 @@ struct GatewayOptions : NodeOptions {
 };
 
 // Runs until SIGTERM or SIGINT, or until it cannot go on.
-Result<> run_gateway(const GatewayOptions& options);
+Result<> run_gateway(const GatewayProcessOptions& options);
 
-}  // namespace tercet::node
+}  // namespace tercet::gateway

@@ -8,8 +8,8 @@
 
 namespace tercet::guest {
 
-struct Context;
-struct Event;
+struct ProcessContext;
+struct GuestEvent;
 
 using Arguments = std::span<const wasm::Value>;
 
@@ -18,13 +18,13 @@ struct HostFunction {
   // One letter for each value: 'i' is i32 and 'I' is i64.
   std::string_view parameters;
   std::string_view results;
-  wasm::Value (*call)(Context&, Arguments);
+  wasm::Value (*call)(ProcessContext&, Arguments);
 };
 
 // Of the module "tercet": see sdk/tercet.h.
 std::span<const HostFunction> tercet_functions();
 // What `wait` returns for this event: the size of the buffer that `read` needs.
-uint32_t buffer_size_for(const Event& event);
+uint32_t buffer_size_for(const GuestEvent& event);
 
 // Of the module "wasi_snapshot_preview1": all of it, for a machine with no files or sockets.
 std::span<const HostFunction> wasi_functions();

@@ -47,18 +47,18 @@ bool has_value(ByteView line) {
 }
 
 // A server may take an empty key, or two of them, for none.
-Verdict check_headers_and_body(ByteView headers, ByteView body, bool may_have_key) {
-  if (!fits(headers, body)) return Verdict::kTooLarge;
+MessageVerdict check_headers_and_body(ByteView headers, ByteView body, bool may_have_key) {
+  if (!fits(headers, body)) return MessageVerdict::kTooLarge;
   while (!headers.empty()) {
     const size_t end = headers.find("\r\n");
     const ByteView line = headers.substr(0, end);
-    if (end == ByteView::npos || !is_allowed_line(line)) return Verdict::kBadHeaders;
+    if (end == ByteView::npos || !is_allowed_line(line)) return MessageVerdict::kBadHeaders;
     if (is_key_line(line) && !(std::exchange(may_have_key, false) && has_value(line))) {
-      return Verdict::kBadHeaders;
+      return MessageVerdict::kBadHeaders;
     }
     headers.remove_prefix(end + 2);
   }
-  return Verdict::kAccepted;
+  return MessageVerdict::kAccepted;
 }
 
 bool is_url(ByteView url) {
@@ -68,18 +68,19 @@ bool is_url(ByteView url) {
 
 }  // namespace
 
-Verdict check_reply(uint32_t status, ByteView headers, ByteView body) {
+MessageVerdict check_reply(uint32_t status, ByteView headers, ByteView body) {
   const bool bodiless = status == 204 || status == 304;
-  if (status < 200 || status > 599 || (bodiless && !body.empty())) return Verdict::kBadStatus;
+  if (status < 200 || status > 599 || (bodiless && !body.empty()))
+    return MessageVerdict::kBadStatus;
   return check_headers_and_body(headers, body, /*may_have_key=*/false);
 }
 
-Verdict check_call(const Call& call) {
+MessageVerdict check_call(const Call& call) {
   const Request& request = call.request;
   if (request.method.size() > kMaxMethod || !is_token(request.method) ||
       same_name(request.method, "connect") || !is_url(request.target) || call.timeout <= 0ns ||
       call.timeout > kLongestCall) {
-    return Verdict::kBadCall;
+    return MessageVerdict::kBadCall;
   }
   return check_headers_and_body(request.headers, request.body, /*may_have_key=*/true);
 }

@@ -12,7 +12,7 @@
 namespace tercet::guest {
 
 // The numbers are those of sdk/tercet.h.
-enum class Verdict : int32_t {
+enum class MessageVerdict : int32_t {
   kAccepted = 0,
   kUnknownRequest = -1,
   kBadStatus = -2,
@@ -28,7 +28,7 @@ constexpr bool fits(ByteView headers, ByteView body) {
   return headers.size() <= kMaxHeaders && body.size() <= kMaxBody;
 }
 
-Verdict check_reply(uint32_t status, ByteView headers, ByteView body);
-Verdict check_call(const Call& call);
+MessageVerdict check_reply(uint32_t status, ByteView headers, ByteView body);
+MessageVerdict check_call(const Call& call);
 
 }  // namespace tercet::guest

@@ -5,7 +5,7 @@
 namespace tercet::guest {
 namespace {
 
-struct Saved {
+struct SavedProcess {
   ByteView machine;
   ProcessState state;
 
@@ -18,21 +18,22 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
                                                memory::PagedMemory& memory, Outside& outside,
                                                ByteView saved) {
   const bool fresh = saved.empty();
-  auto past = fresh ? Saved{.state = {.clock = Clock(spec.mips), .calendar_origin = spec.born}}
-                    : decode<Saved>(saved);
+  auto past = fresh
+                  ? SavedProcess{.state = {.clock = Clock(spec.mips), .calendar_origin = spec.born}}
+                  : decode<SavedProcess>(saved);
   if (!past) return fail("the guest's saved state is malformed");
   auto instance = fresh ? wasm::Instance::create(executable.module, memory)
                         : wasm::Instance::restore(executable.module, memory, past->machine);
   TERCET_TRY(instance);
 
   std::unique_ptr<Process> process(
-      new Process(executable, Context{.instance = std::move(*instance),
-                                      .memory = memory,
-                                      .outside = outside,
-                                      .arguments = {spec.name},
-                                      .environment = spec.env,
-                                      .random_key = derive_secret(spec.seed, "random"),
-                                      .state = std::move(past->state)}));
+      new Process(executable, ProcessContext{.instance = std::move(*instance),
+                                             .memory = memory,
+                                             .outside = outside,
+                                             .arguments = {spec.name},
+                                             .environment = spec.env,
+                                             .random_key = derive_secret(spec.seed, "random"),
+                                             .state = std::move(past->state)}));
   if (!fresh) return process;
   if (const auto start = executable.module.start_function()) {
     process->context_.instance.begin_call(*start);
@@ -59,7 +60,7 @@ void Process::run(VirtualTime horizon, uint64_t limit) {
   }
 }
 
-void Process::wake(Event event) {
+void Process::wake(GuestEvent event) {
   TERCET_CHECK(phase() == Phase::kWaiting);
   context_.instance.finish_host_call(buffer_size_for(event));
   context_.state.unread = std::move(event);
@@ -80,7 +81,7 @@ Lifecycle Process::lifecycle() const {
 
 Bytes Process::save() const {
   const Bytes machine = context_.instance.save();
-  return encode(Saved{machine, context_.state});
+  return encode(SavedProcess{machine, context_.state});
 }
 
 void Process::serve_host_call() {

@@ -5,8 +5,8 @@
 
 #include "common/model/lifecycle.h"
 #include "common/model/spec.h"
-#include "guest/process/context.h"
 #include "guest/process/executable.h"
+#include "guest/process/process_context.h"
 
 namespace tercet::guest {
 
@@ -35,7 +35,7 @@ class Process {
   void run(VirtualTime horizon, uint64_t limit);
 
   // While waiting: hands over the event.
-  void wake(Event event);
+  void wake(GuestEvent event);
   // While waiting or sleeping: the deadline has come.
   void time_out();
 
@@ -50,14 +50,14 @@ class Process {
   Bytes save() const;
 
  private:
-  Process(const Executable& executable, Context context)
+  Process(const Executable& executable, ProcessContext context)
       : executable_(executable), context_(std::move(context)) {}
 
   void serve_host_call();
   void enter_main();
 
   const Executable& executable_;
-  Context context_;
+  ProcessContext context_;
   VirtualTime stopped_at_;
 };
 

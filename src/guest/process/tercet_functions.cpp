@@ -4,9 +4,9 @@
 
 #include "common/base/codec.h"
 #include "common/base/overloaded.h"
-#include "guest/process/context.h"
 #include "guest/process/host_functions.h"
 #include "guest/process/message_rules.h"
+#include "guest/process/process_context.h"
 
 namespace tercet::guest {
 namespace {
@@ -31,7 +31,7 @@ struct EventContent {
   std::array<ByteView, 4> texts;
 };
 
-EventContent content_of(const Event& event) {
+EventContent content_of(const GuestEvent& event) {
   return std::visit(
       Overloaded{[](const ClientInput& input) {
                    const auto& [method, target, headers, body] = input.request;
@@ -44,21 +44,21 @@ EventContent content_of(const Event& event) {
       Decoder(event.input.view()).take<Input>());
 }
 
-Value as_i32(Verdict verdict) { return static_cast<uint32_t>(verdict); }
-Value as_i64(Verdict verdict) { return static_cast<int64_t>(verdict); }
+Value as_i32(MessageVerdict verdict) { return static_cast<uint32_t>(verdict); }
+Value as_i64(MessageVerdict verdict) { return static_cast<int64_t>(verdict); }
 
-Value wait(Context& context, Arguments arguments) {
+Value wait(ProcessContext& context, Arguments arguments) {
   context.state.unread.reset();
   context.state.has_waited = true;
   context.block(Phase::kWaiting, deadline_after(context.now(), arguments[0]));
   return 0;
 }
 
-Value read(Context& context, Arguments arguments) {
-  if (!context.state.unread) return as_i32(Verdict::kNoEvent);
-  const Event& event = *context.state.unread;
+Value read(ProcessContext& context, Arguments arguments) {
+  if (!context.state.unread) return as_i32(MessageVerdict::kNoEvent);
+  const GuestEvent& event = *context.state.unread;
   const uint32_t size = buffer_size_for(event);
-  if (arguments[2] < size) return as_i32(Verdict::kTooLarge);
+  if (arguments[2] < size) return as_i32(MessageVerdict::kTooLarge);
 
   const EventContent content = content_of(event);
   EventLayout layout{event.id, content.kind, content.status};
@@ -73,40 +73,40 @@ Value read(Context& context, Arguments arguments) {
   std::fill(end, buffer + size, '\0');
   context.store(arguments[0], layout);
   context.state.unread.reset();
-  return as_i32(Verdict::kAccepted);
+  return as_i32(MessageVerdict::kAccepted);
 }
 
 // Refused messages are charged for too, as they were read all the same.
-void charge_for_checking(Context& context, size_t size) {
+void charge_for_checking(ProcessContext& context, size_t size) {
   context.instance.charge(std::min(size, 2 * kMaxHeaders));
 }
 
-Value reply(Context& context, Arguments arguments) {
+Value reply(ProcessContext& context, Arguments arguments) {
   const ByteView headers = context.view(arguments[2], arguments[3]);
   const ByteView body = context.view(arguments[4], arguments[5]);
-  Verdict verdict = check_reply(arguments[1], headers, body);
-  if (verdict == Verdict::kAccepted &&
+  MessageVerdict verdict = check_reply(arguments[1], headers, body);
+  if (verdict == MessageVerdict::kAccepted &&
       !context.outside.reply(arguments[0], {static_cast<uint16_t>(arguments[1]), headers, body})) {
-    verdict = Verdict::kUnknownRequest;
+    verdict = MessageVerdict::kUnknownRequest;
   }
   charge_for_checking(context, headers.size());
   return as_i32(verdict);
 }
 
-Value call(Context& context, Arguments arguments) {
+Value call(ProcessContext& context, Arguments arguments) {
   const auto text = [&](size_t first) {
     return context.view(arguments[first], arguments[first + 1]);
   };
   const Call call{Duration(arguments[8]), {text(0), text(2), text(4), text(6)}};
   Value result = as_i64(check_call(call));
-  if (result == as_i64(Verdict::kAccepted)) {
-    result = context.outside.call(call).value_or(as_i64(Verdict::kTooManyCalls));
+  if (result == as_i64(MessageVerdict::kAccepted)) {
+    result = context.outside.call(call).value_or(as_i64(MessageVerdict::kTooManyCalls));
   }
   charge_for_checking(context, call.request.target.size() + call.request.headers.size());
   return result;
 }
 
-Value now(Context& context, Arguments) { return context.now().time_since_epoch().count(); }
+Value now(ProcessContext& context, Arguments) { return context.now().time_since_epoch().count(); }
 
 constexpr HostFunction kFunctions[] = {
     {"wait", "I", "i", wait},         {"read", "iii", "i", read}, {"reply", "Iiiiii", "i", reply},
@@ -117,7 +117,7 @@ constexpr HostFunction kFunctions[] = {
 
 std::span<const HostFunction> tercet_functions() { return kFunctions; }
 
-uint32_t buffer_size_for(const Event& event) {
+uint32_t buffer_size_for(const GuestEvent& event) {
   // The encoding is longer than the texts in it. One zero follows each of the first three, and
   // eight follow the last.
   return event.input.size() + 3 + 8;

@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
-#include "guest/process/context.h"
 #include "guest/process/host_functions.h"
+#include "guest/process/process_context.h"
 
 namespace tercet::guest {
 namespace {
@@ -23,10 +23,10 @@ constexpr size_t kMaxVectors = 1024;
 constexpr size_t kMaxSubscriptions = 64;
 constexpr size_t kMaxRandom = 1 << 20;
 
-using Strings = std::vector<std::string> Context::*;
+using Strings = std::vector<std::string> ProcessContext::*;
 
 template <Strings strings>
-Value get_sizes(Context& context, Arguments arguments) {
+Value get_sizes(ProcessContext& context, Arguments arguments) {
   uint32_t bytes = 0;
   for (const std::string& string : context.*strings) bytes += string.size() + 1;
   context.instance.charge((context.*strings).size());
@@ -36,7 +36,7 @@ Value get_sizes(Context& context, Arguments arguments) {
 }
 
 template <Strings strings>
-Value get_strings(Context& context, Arguments arguments) {
+Value get_strings(ProcessContext& context, Arguments arguments) {
   uint64_t pointer = arguments[0];
   uint64_t text = arguments[1];
   for (const std::string& string : context.*strings) {
@@ -48,25 +48,25 @@ Value get_strings(Context& context, Arguments arguments) {
   return kSuccess;
 }
 
-uint64_t read_clock(const Context& context, uint32_t clock) {
+uint64_t read_clock(const ProcessContext& context, uint32_t clock) {
   const Duration origin =
       clock == kRealtime ? context.state.calendar_origin.time_since_epoch() : 0ns;
   return static_cast<uint64_t>(origin.count()) + context.now().time_since_epoch().count();
 }
 
-Value clock_res_get(Context& context, Arguments arguments) {
+Value clock_res_get(ProcessContext& context, Arguments arguments) {
   if (arguments[0] > kThreadTime) return kInvalid;
   context.store<uint64_t>(arguments[1], 1);
   return kSuccess;
 }
 
-Value clock_time_get(Context& context, Arguments arguments) {
+Value clock_time_get(ProcessContext& context, Arguments arguments) {
   if (arguments[0] > kThreadTime) return kInvalid;
   context.store(arguments[2], read_clock(context, arguments[0]));
   return kSuccess;
 }
 
-Value random_get(Context& context, Arguments arguments) {
+Value random_get(ProcessContext& context, Arguments arguments) {
   if (arguments[1] > kMaxRandom) return kInvalid;
   context.instance.charge(cost::kRandomCall);
   const uint64_t nonce = context.state.random_draws++;
@@ -76,7 +76,7 @@ Value random_get(Context& context, Arguments arguments) {
   return kSuccess;
 }
 
-Value fd_write(Context& context, Arguments arguments) {
+Value fd_write(ProcessContext& context, Arguments arguments) {
   struct Vector {
     uint32_t address;
     uint32_t size;
@@ -96,14 +96,14 @@ Value fd_write(Context& context, Arguments arguments) {
   return kSuccess;
 }
 
-Value fd_read(Context& context, Arguments arguments) {
+Value fd_read(ProcessContext& context, Arguments arguments) {
   if (arguments[0] != kStdin) return kBadFile;
   context.store<uint32_t>(arguments[3], 0);
   return kSuccess;
 }
 
 // The standard streams claim to be terminals, so that C libraries flush each line.
-Value fd_fdstat_get(Context& context, Arguments arguments) {
+Value fd_fdstat_get(ProcessContext& context, Arguments arguments) {
   constexpr uint64_t kCharacterDevice = 2, kMayRead = 1 << 1, kMayWrite = 1 << 6;
   if (arguments[0] > kStderr) return kBadFile;
   const uint64_t rights = arguments[0] == kStdin ? kMayRead : kMayWrite;
@@ -122,7 +122,7 @@ struct Subscription {
 static_assert(sizeof(Subscription) == 48);
 
 // The standard streams are always ready.
-VirtualTime due_time(const Context& context, const Subscription& subscription) {
+VirtualTime due_time(const ProcessContext& context, const Subscription& subscription) {
   constexpr uint8_t kClock = 0;
   constexpr uint16_t kAbsolute = 1;
   if (subscription.type != kClock) return context.now();
@@ -132,7 +132,7 @@ VirtualTime due_time(const Context& context, const Subscription& subscription) {
 }
 
 // What will be due first is known already, so the answer is written before the sleep.
-Value poll_oneoff(Context& context, Arguments arguments) {
+Value poll_oneoff(ProcessContext& context, Arguments arguments) {
   using Answer = std::array<uint64_t, 4>;
   if (arguments[2] == 0 || arguments[2] > kMaxSubscriptions) return kInvalid;
   std::vector<std::pair<VirtualTime, Answer>> answers;
@@ -151,26 +151,26 @@ Value poll_oneoff(Context& context, Arguments arguments) {
   return kSuccess;
 }
 
-Value proc_exit(Context& context, Arguments arguments) {
+Value proc_exit(ProcessContext& context, Arguments arguments) {
   context.halt(fmt::format("exited with status {}", arguments[0]));
   return kSuccess;
 }
 
 template <Errno answer>
-Value always(Context&, Arguments) {
+Value always(ProcessContext&, Arguments) {
   return answer;
 }
 
 template <Errno answer>
-Value for_standard_streams(Context&, Arguments arguments) {
+Value for_standard_streams(ProcessContext&, Arguments arguments) {
   return arguments[0] <= kStderr ? answer : kBadFile;
 }
 
 constexpr HostFunction kFunctions[] = {
-    {"args_get", "ii", "i", get_strings<&Context::arguments>},
-    {"args_sizes_get", "ii", "i", get_sizes<&Context::arguments>},
-    {"environ_get", "ii", "i", get_strings<&Context::environment>},
-    {"environ_sizes_get", "ii", "i", get_sizes<&Context::environment>},
+    {"args_get", "ii", "i", get_strings<&ProcessContext::arguments>},
+    {"args_sizes_get", "ii", "i", get_sizes<&ProcessContext::arguments>},
+    {"environ_get", "ii", "i", get_strings<&ProcessContext::environment>},
+    {"environ_sizes_get", "ii", "i", get_sizes<&ProcessContext::environment>},
     {"clock_res_get", "ii", "i", clock_res_get},
     {"clock_time_get", "iIi", "i", clock_time_get},
     {"random_get", "ii", "i", random_get},

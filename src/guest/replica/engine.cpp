@@ -74,7 +74,7 @@ bool Engine::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outp
   for (; next < horizon && process_->instructions() < limit; next = next_step()) {
     step(next, horizon, limit);
   }
-  outbox_.move_to(outputs);
+  outputs_.move_to(outputs);
   return next >= horizon;
 }
 
@@ -230,7 +230,7 @@ void Engine::replay(InputId id, ByteView response, VirtualTime at) {
 void Engine::emit(OutputKind kind, uint64_t id, VirtualTime at, ByteView payload) {
   fold(hasher_, plain_.outputs, payload, static_cast<uint64_t>(kind), id, ticks_of(at),
        process_->instructions());
-  outbox_.add(kind, id, at, payload);
+  outputs_.add(kind, id, at, payload);
   process_->charge(cost::of_output(payload.size()));
 }
 

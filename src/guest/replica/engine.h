@@ -15,7 +15,7 @@
 #include "guest/replica/memories.h"
 #include "guest/replica/open_calls.h"
 #include "guest/replica/open_requests.h"
-#include "guest/replica/outbox.h"
+#include "guest/replica/output_buffer.h"
 
 namespace tercet::replica {
 
@@ -92,7 +92,7 @@ class Engine final : private guest::Outside {
   KeyTable keys_;
   Plain plain_;
 
-  Outbox outbox_;
+  OutputBuffer outputs_;
   Bytes payload_;  // Scratch space: the last Reply that was sent.
 };
 

@@ -44,7 +44,7 @@ TERCET_INLINE void wait_for_host(Registers r, uint32_t function, uint32_t signat
 }
 
 // The edge leads to the callee's prologue.
-struct Call {
+struct CallDirect {
   template <class>
   TERCET_INLINE static void run(Registers r) {
     return enter(r, destination(r.cell, r.cell[1].edge));

@@ -27,14 +27,14 @@ constexpr TwoOperands kForms{{
 }};
 
 template <class Stored, class Extended>
-constexpr OneOperand kLoad{{handler<Load<Stored, Extended, kSlot>>,
-                            handler<Load<Stored, Extended, kLast>>,
-                            handler<Load<Stored, Extended, kImmediate>>}};
+constexpr OneOperand kLoad{{handler<MemoryLoad<Stored, Extended, kSlot>>,
+                            handler<MemoryLoad<Stored, Extended, kLast>>,
+                            handler<MemoryLoad<Stored, Extended, kImmediate>>}};
 
 template <class Stored, Source kAddress>
-constexpr OneOperand kStoreTo{{handler<Store<Stored, kAddress, kSlot>>,
-                               handler<Store<Stored, kAddress, kLast>>,
-                               handler<Store<Stored, kAddress, kImmediate>>}};
+constexpr OneOperand kStoreTo{{handler<MemoryStore<Stored, kAddress, kSlot>>,
+                               handler<MemoryStore<Stored, kAddress, kLast>>,
+                               handler<MemoryStore<Stored, kAddress, kImmediate>>}};
 
 template <class Stored>
 constexpr TwoOperands kStore{

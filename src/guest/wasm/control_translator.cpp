@@ -104,7 +104,7 @@ void ControlTranslator::call(uint32_t function) {
   if (function < definition_.imported_functions) {
     finish_call(signature, {handler<steps::CallHost>, 0, 0, function}, std::nullopt);
   } else {
-    finish_call(signature, {handler<steps::Call>}, function);
+    finish_call(signature, {handler<steps::CallDirect>}, function);
   }
 }
 
@@ -180,7 +180,7 @@ void ControlTranslator::move_down(Slot target, size_t count) {
   const Slot first = stack_.height() - count;
   if (count == 0 || first == target) return;
   if (count == 1) return stack_.copy(Operand::in(first), target);
-  assembler_.add_step({handler<steps::Move>, target, first, static_cast<uint32_t>(count)});
+  assembler_.add_step({handler<steps::MoveSlots>, target, first, static_cast<uint32_t>(count)});
   stack_.set_last(std::nullopt);
 }
 

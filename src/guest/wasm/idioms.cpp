@@ -63,13 +63,13 @@ template <Source kLeft> using ShiftRight = Binary<shift_right<u32>, kLeft, I>;
 template <Source kLeft> using Rotate = Binary<rotate_left<u32>, kLeft, I>;
 template <Source kLeft> using Multiply64 = Binary<multiply<u64>, kLeft, I>;
 template <Source kLeft> using Wrap = Unary<convert<u32, u64>, kLeft>;
-template <Source kAddress> using Load8 = Load<uint8_t, u32, kAddress>;
-template <Source kAddress> using Load32 = Load<u32, u32, kAddress>;
-template <Source kAddress> using Load64 = Load<u64, u64, kAddress>;
+template <Source kAddress> using Load8 = MemoryLoad<uint8_t, u32, kAddress>;
+template <Source kAddress> using Load32 = MemoryLoad<u32, u32, kAddress>;
+template <Source kAddress> using Load64 = MemoryLoad<u64, u64, kAddress>;
 // clang-format on
 
 using Moves = AnyOf<Add<S, I>, Copy<S>, Copy<I>>;
-using Leaves = AnyOf<Jump, Call, Return>;
+using Leaves = AnyOf<Jump, CallDirect, Return>;
 
 // Steps that begin an expression, that go on with the last value, and that test it.
 using Begins = AnyOf<Moves, Add<S, S>, And<S, I>, ShiftLeft<S>, Binary<subtract<u32>, S, S>,
@@ -80,8 +80,8 @@ using Continues =
 using Tests = AnyOf<IfEqual<L, I>, IfUnequal<L, I>, IfEqual<L, S>, IfUnequal<L, S>, IfLess<L, I>,
                     IfLess<L, S>, IfGreater<L, I>, IfGreater<L, S>>;
 using OtherTests = AnyOf<IfEqual<S, I>, IfUnequal<S, I>, IfEqual<S, S>, IfLess<S, S>>;
-using Stores = AnyOf<Store<u32, S, L>, Store<u32, L, S>, Store<u32, S, S>, Store<u64, S, L>,
-                     Store<uint8_t, S, L>>;
+using Stores = AnyOf<MemoryStore<u32, S, L>, MemoryStore<u32, L, S>, MemoryStore<u32, S, S>,
+                     MemoryStore<u64, S, L>, MemoryStore<uint8_t, S, L>>;
 
 void add_pairs(FusionTable& table) {
   fuse<AnyOf<Begins, Continues>, AnyOf<Begins, Continues, Tests>>(table);
@@ -101,7 +101,7 @@ void add_general_idioms(FusionTable& table) {
   // Indexing.
   fuse<ShiftLeft<S>, AnyOf<Add<L, I>, Add<L, S>>, AnyOf<Load32<L>, Load64<L>>>(table);
   // The ends of loops, and the arguments of calls.
-  fuse<Moves, Moves, AnyOf<Moves, Jump, Call, IfUnequal<L, I>, IfUnequal<L, S>>>(table);
+  fuse<Moves, Moves, AnyOf<Moves, Jump, CallDirect, IfUnequal<L, I>, IfUnequal<L, S>>>(table);
   fuse<Add<S, I>, Add<S, I>, Add<S, I>, Matches>(table);
   // Making and unmaking a frame on the C stack.
   fuse<GetGlobal, Add<L, I>, SetGlobal<L>>(table);

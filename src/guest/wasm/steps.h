@@ -38,7 +38,7 @@ struct WideConstant {
 };
 
 // Moves `right` slots from `left` down to `target`.
-struct Move {
+struct MoveSlots {
   template <class Next>
   TERCET_INLINE static void run(Registers r) {
     const Step& step = r.cell++->step;
@@ -113,7 +113,7 @@ TERCET_INLINE uint64_t address(Registers r) {
 
 // target = memory[left + right].
 template <class Stored, class Extended, Source kLeft>
-struct Load {
+struct MemoryLoad {
   using Unaligned [[gnu::aligned(1), gnu::may_alias]] = Stored;
 
   template <class Next>
@@ -128,7 +128,7 @@ struct Load {
 
 // memory[left + right] = target.
 template <class Stored, Source kLeft, Source kValue>
-struct Store {
+struct MemoryStore {
   using Unaligned [[gnu::aligned(1), gnu::may_alias]] = Stored;
 
   template <class Next>

@@ -37,14 +37,14 @@ bool replay(std::map<GuestId, GroupLog::Records>& guests, Decoder& decoder,
 Result<std::map<GuestId, GroupLog::Records>> GroupLog::open(Disk& disk) {
   std::map<GuestId, Records> guests;
   bool understood = true;
-  auto log = storage::Log::open(disk, {.segment_size = segment_size_},
-                                [&](storage::Segment segment, SharedBytes block) {
-                                  note_segment(segment, ticket_);
-                                  for (Decoder decoder(block); understood && !decoder.at_end();) {
-                                    understood = replay(guests, decoder, ticket_);
-                                  }
-                                  ++ticket_;
-                                });
+  auto log = storage::WriteAheadLog::open(
+      disk, {.segment_size = segment_size_}, [&](storage::Segment segment, SharedBytes block) {
+        note_segment(segment, ticket_);
+        for (Decoder decoder(block); understood && !decoder.at_end();) {
+          understood = replay(guests, decoder, ticket_);
+        }
+        ++ticket_;
+      });
   TERCET_TRY(log);
   if (!understood) return fail("the log was written by another release: run that one, or wipe it");
   log_ = std::move(*log);

@@ -9,7 +9,7 @@
 #include "common/model/residency.h"
 #include "common/runtime/lifetime.h"
 #include "common/runtime/loop.h"
-#include "host/storage/log.h"
+#include "host/storage/write_ahead_log.h"
 #include "protocol/follower/log_record.h"
 
 namespace tercet::host {
@@ -67,7 +67,7 @@ class GroupLog {
   Loop& loop_;
   const size_t segment_size_;
   const Handler handler_;
-  std::shared_ptr<storage::Log> log_;
+  std::shared_ptr<storage::WriteAheadLog> log_;
   std::deque<SegmentStart> segments_;
   RealTime segment_since_;
 

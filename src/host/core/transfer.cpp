@@ -12,7 +12,7 @@ constexpr Duration kPatience = 600ms;
 // The supplier reads and checks the whole core before it sends any of it.
 constexpr Duration kPatiencePerCoreByte = 20ns;
 
-struct Header {
+struct TransferHeader {
   Checkpoint checkpoint;
   uint32_t core_size = 0;
 
@@ -28,7 +28,8 @@ Upload::Upload(Loop& loop, Link& link, storage::SnapshotReader reader, uint64_t&
       reader_(std::make_shared<PartReader>(reader)),
       bytes_sent_(bytes_sent),
       on_unreadable_(std::move(on_unreadable)) {
-  link_.send(encode(Header{reader.checkpoint(), static_cast<uint32_t>(reader.core_size())}));
+  link_.send(
+      encode(TransferHeader{reader.checkpoint(), static_cast<uint32_t>(reader.core_size())}));
   read_next();
 }
 
@@ -94,7 +95,7 @@ void Download::expect_message(Duration extra_patience) {
 
 void Download::on_message(SharedBytes message) {
   if (!checkpoint_) {
-    const auto header = decode<Header>(message);
+    const auto header = decode<TransferHeader>(message);
     if (!header || header->checkpoint.index < order_.at_least) return try_next_supplier();
     checkpoint_ = header->checkpoint;
     handler_.on_received(header->core_size);

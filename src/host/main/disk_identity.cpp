@@ -3,7 +3,7 @@
 #include "common/base/files.h"
 #include "common/base/hash.h"
 
-namespace tercet::node {
+namespace tercet::host {
 namespace {
 
 constexpr Duration kRetry = 250ms;
@@ -53,4 +53,4 @@ void DiskIdentity::register_new() {
                 });
 }
 
-}  // namespace tercet::node
+}  // namespace tercet::host

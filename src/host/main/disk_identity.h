@@ -10,7 +10,7 @@
 #include "cluster/membership/backoff_store.h"
 #include "cluster/membership/context.h"
 
-namespace tercet::node {
+namespace tercet::host {
 
 class DiskIdentity {
  public:
@@ -32,4 +32,4 @@ class DiskIdentity {
   std::unique_ptr<Timer> retry_;
 };
 
-}  // namespace tercet::node
+}  // namespace tercet::host

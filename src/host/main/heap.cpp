@@ -2,7 +2,7 @@
 
 #include <malloc.h>
 
-namespace tercet::node {
+namespace tercet::host {
 namespace {
 
 constexpr Duration kPeriod = 5s;
@@ -27,4 +27,4 @@ void HeapTrimmer::trim_if_quiet() {
   timer_->set(loop_.now() + kPeriod);
 }
 
-}  // namespace tercet::node
+}  // namespace tercet::host

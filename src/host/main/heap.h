@@ -6,7 +6,7 @@
 
 #include "common/runtime/loop.h"
 
-namespace tercet::node {
+namespace tercet::host {
 
 class HeapTrimmer {
  public:
@@ -20,4 +20,4 @@ class HeapTrimmer {
   std::unique_ptr<Timer> timer_;
 };
 
-}  // namespace tercet::node
+}  // namespace tercet::host

@@ -9,12 +9,12 @@
 #include "node/core/recording.h"
 #include "platform/net/folder_disk.h"
 
-namespace tercet::node {
+namespace tercet::host {
 namespace {
 
-class HostRole final : public Role {
+class HostRole final : public node::NodeRole {
  public:
-  HostRole(Node& node, const HostOptions& options) : node_(node), options_(options) {}
+  HostRole(node::Node& node, const HostProcessOptions& options) : node_(node), options_(options) {}
 
   Result<> start() {
     TERCET_TRY(node_.check_link_exposure());
@@ -22,7 +22,7 @@ class HostRole final : public Role {
     TERCET_TRY(disk);
     disk_ = std::move(*disk);
 
-    host::Host::Options options{.id = HostId{options_.id}, .listen = options_.listen};
+    Host::Options options{.id = HostId{options_.id}, .listen = options_.listen};
     options.fetch_module = [this](const std::string& hash, std::function<void(Bytes)> done) {
       agent_->fetch_module(hash, std::move(done));
     };
@@ -33,7 +33,7 @@ class HostRole final : public Role {
     options.on_failure = [this](const Error& error) {
       node_.give_up({fmt::format("the disk failed: {}. Mend it, then restart", error.message)});
     };
-    auto host = host::Host::open(node_.loop(), node_.network(), *disk_, std::move(options));
+    auto host = Host::open(node_.loop(), node_.network(), *disk_, std::move(options));
     TERCET_TRY(host);
     host_ = std::move(*host);
 
@@ -49,7 +49,7 @@ class HostRole final : public Role {
   bool corrupt(GuestId guest) override { return host_->corrupt(guest); }
 
   void count(api::NodeCounters& into) const override {
-    const host::HostCounters counters = host_->counters();
+    const HostCounters counters = host_->counters();
     into.replicas = counters.replicas;
     into.frames_sent = counters.frames_sent;
     into.frames_received = counters.frames_received;
@@ -58,8 +58,8 @@ class HostRole final : public Role {
     into.snapshot_bytes_supplied = counters.snapshot_bytes_supplied;
   }
 
-  void measure(Metrics& metrics) const override {
-    const host::HostCounters counters = host_->counters();
+  void measure(node::Metrics& metrics) const override {
+    const HostCounters counters = host_->counters();
     metrics.gauge("tercet_host_replicas", "Replicas here, learners included.", counters.replicas);
     metrics.gauge("tercet_host_kept_replicas", "Replicas on the disk that etcd does not let serve.",
                   counters.kept_replicas);
@@ -92,12 +92,12 @@ class HostRole final : public Role {
     host_->set_residencies(std::move(residencies), std::move(tombstones));
   }
 
-  Node& node_;
-  const HostOptions& options_;
+  node::Node& node_;
+  const HostProcessOptions& options_;
   HeapTrimmer heap_{node_.loop()};
   std::unique_ptr<Disk> disk_;
-  std::unique_ptr<host::Host> host_;
-  std::optional<Recording> recording_;
+  std::unique_ptr<Host> host_;
+  std::optional<node::Recording> recording_;
   std::optional<DiskIdentity> deed_;
   std::optional<cluster::HostAgent> agent_;
   bool adopted_ = false;
@@ -105,10 +105,10 @@ class HostRole final : public Role {
 
 }  // namespace
 
-Result<> run_host(const HostOptions& options) {
+Result<> run_host(const HostProcessOptions& options) {
   // Hosts are many, and the controller tells one whose watch has stalled, so they seldom ask.
-  return Node::run<HostRole>(
+  return node::Node::run<HostRole>(
       options, {.role = "host", .guest_threads = options.threads, .etcd_probe_interval = 30s});
 }
 
-}  // namespace tercet::node
+}  // namespace tercet::host

@@ -8,9 +8,9 @@
 #include "common/base/time.h"
 #include "node/core/options.h"
 
-namespace tercet::node {
+namespace tercet::host {
 
-struct HostOptions : NodeOptions {
+struct HostProcessOptions : node::NodeOptions {
   std::string data_dir;
   uint32_t slots = 12;
   uint32_t memory_mib = 0;
@@ -20,6 +20,6 @@ struct HostOptions : NodeOptions {
 };
 
 // Runs until SIGTERM or SIGINT, or until it cannot go on.
-Result<> run_host(const HostOptions& options);
+Result<> run_host(const HostProcessOptions& options);
 
-}  // namespace tercet::node
+}  // namespace tercet::host

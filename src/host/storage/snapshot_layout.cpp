@@ -113,7 +113,7 @@ Result<SnapshotLayout> SnapshotLayout::scan(Disk& disk, const std::string& name,
   }
   if (!sealed.file) return sealed;
 
-  // The seal, or the file's name, may be in the page cache alone: see Log::settle_tail.
+  // The seal, or the file's name, may be in the page cache alone: see WriteAheadLog::settle_tail.
   TERCET_TRY(file->truncate(sealed.end));
   TERCET_TRY(file->write(sealed.end - last_seal.size(), last_seal));
   TERCET_TRY(file->sync());

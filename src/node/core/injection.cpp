@@ -8,7 +8,7 @@ namespace {
 using net::Direction;
 using net::FaultKind;
 
-Result<> check(const api::Fault& wanted) {
+Result<> check(const api::FaultRequest& wanted) {
   if (wanted.cpu < 0 || wanted.cpu > 0.99) return fail("cpu must be from 0 to 0.99");
   if (wanted.cpu > 0 && wanted.pause_ms > 0) return fail("give either cpu or a pause, not both");
   for (const double milliseconds :
@@ -20,7 +20,7 @@ Result<> check(const api::Fault& wanted) {
   return {};
 }
 
-std::vector<net::Fault> translate(const api::Fault& wanted) {
+std::vector<net::Fault> translate(const api::FaultRequest& wanted) {
   std::vector<net::Fault> faults;
   const auto add = [&](FaultKind kind) -> net::Fault& {
     return faults.emplace_back(
@@ -56,7 +56,7 @@ std::vector<net::Fault> translate(const api::Fault& wanted) {
 
 }  // namespace
 
-Result<> inject(net::Faults& faults, const api::Fault& wanted) {
+Result<> inject(net::Faults& faults, const api::FaultRequest& wanted) {
   TERCET_TRY(check(wanted));
   faults.clear_all();
   for (net::Fault& fault : translate(wanted)) TERCET_TRY(faults.inject(std::move(fault)));

@@ -6,6 +6,6 @@
 namespace tercet::node {
 
 // Makes `wanted` the node's only fault. Corruption is left to the host.
-Result<> inject(net::Faults& faults, const api::Fault& wanted);
+Result<> inject(net::Faults& faults, const api::FaultRequest& wanted);
 
 }  // namespace tercet::node

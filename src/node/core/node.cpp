@@ -156,7 +156,7 @@ cluster::Context Node::context() {
   return context;
 }
 
-Result<> Node::serve(Role& role) {
+Result<> Node::serve(NodeRole& role) {
   add_routes(role);
   bool leaving = false;
   loop_.on_signals({SIGTERM, SIGINT}, [&] {
@@ -176,7 +176,7 @@ void Node::give_up(const Error& error) {
   loop_.stop();
 }
 
-void Node::add_routes(Role& role) {
+void Node::add_routes(NodeRole& role) {
   router_->add(
       "GET", "/health",
       [&](const Exchange& exchange) {
@@ -205,18 +205,18 @@ void Node::add_routes(Role& role) {
   router_->add("PUT", "/v1/fault", [&](const Exchange& exchange) { inject_fault(role, exchange); });
 }
 
-api::NodeCounters Node::counters(const Role& role) const {
+api::NodeCounters Node::counters(const NodeRole& role) const {
   api::NodeCounters counters{options_.id, role_name_, incarnation_, cpu_seconds(),
                              resident_bytes()};
   role.count(counters);
   return counters;
 }
 
-void Node::inject_fault(Role& role, const Exchange& exchange) {
+void Node::inject_fault(NodeRole& role, const Exchange& exchange) {
   if (!faults_) {
     return exchange.refuse(403, options_.id + " refuses faults: start it with --allow-inject");
   }
-  const auto fault = exchange.parse_body<api::Fault>();
+  const auto fault = exchange.parse_body<api::FaultRequest>();
   if (!fault) return;
   if (fault->corrupt != 0 && !role.corrupt(GuestId{fault->corrupt})) {
     return exchange.refuse(404, options_.id + " runs no replica of that guest");

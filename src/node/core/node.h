@@ -9,7 +9,7 @@
 #include "cluster/api/requests.h"
 #include "cluster/api/status.h"
 #include "cluster/membership/context.h"
-#include "node/core/log.h"
+#include "node/core/logger.h"
 #include "node/core/metrics.h"
 #include "node/core/options.h"
 #include "node/core/router.h"
@@ -26,9 +26,9 @@ std::string this_machine();
 std::string reachable_name(const std::string& host);
 
 // What a node does.
-class Role {
+class NodeRole {
  public:
-  virtual ~Role() = default;
+  virtual ~NodeRole() = default;
 
   virtual bool ready() const = 0;
   virtual void count(api::NodeCounters&) const {}
@@ -72,7 +72,7 @@ class Node {
   void describe(cluster::NodeRecord& record) const;
 
   const NodeOptions& options() const { return options_; }
-  const Log& log() const { return log_; }
+  const Logger& log() const { return log_; }
   net::EventLoop& loop() { return loop_; }
   net::Faults* faults() { return faults_.get(); }
   Network& network() { return *network_; }
@@ -90,14 +90,14 @@ class Node {
   Result<> open_admin_port(size_t largest_request);
   bool uses_tls() const { return !options_.credentials.empty() && !options_.no_tls; }
 
-  Result<> serve(Role& role);
-  void add_routes(Role& role);
-  api::NodeCounters counters(const Role& role) const;
-  void inject_fault(Role& role, const Exchange& exchange);
+  Result<> serve(NodeRole& role);
+  void add_routes(NodeRole& role);
+  api::NodeCounters counters(const NodeRole& role) const;
+  void inject_fault(NodeRole& role, const Exchange& exchange);
 
   const NodeOptions options_;
   const std::string role_name_;
-  const Log log_;
+  const Logger log_;
   net::EventLoop loop_;
   const uint64_t incarnation_;
   std::string operator_token_;

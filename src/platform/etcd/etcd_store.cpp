@@ -16,7 +16,7 @@ constexpr size_t kQuickRequest = 64 << 10;
 
 class EtcdStore final : public Store {
  public:
-  EtcdStore(net::EventLoop& loop, const Options& options)
+  EtcdStore(net::EventLoop& loop, const EtcdOptions& options)
       : loop_(loop),
         options_(options),
         members_(loop, options),
@@ -69,7 +69,7 @@ class EtcdStore final : public Store {
          });
   }
 
-  void take_page(const std::shared_ptr<Reading>& reading, Result<Page> page) {
+  void take_page(const std::shared_ptr<Reading>& reading, Result<RangePage> page) {
     Listing& listing = reading->listing;
     if (!page) {
       if (--reading->tries_left == 0) return reading->done(tl::unexpected(page.error()));
@@ -82,14 +82,14 @@ class EtcdStore final : public Store {
   }
 
   Loop& loop_;
-  const Options options_;
+  const EtcdOptions options_;
   Members members_;
   Watches watches_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Store>> open_store(net::EventLoop& loop, Options options) {
+Result<std::unique_ptr<Store>> open_store(net::EventLoop& loop, EtcdOptions options) {
   if (options.endpoints.empty()) return fail("give at least one etcd endpoint");
   for (std::string& endpoint : options.endpoints) {
     if (endpoint.ends_with('/')) endpoint.pop_back();

@@ -12,7 +12,7 @@
 
 namespace tercet::etcd {
 
-struct Options {
+struct EtcdOptions {
   std::vector<std::string> endpoints;  // "http://host:port" or "https://host:port".
   std::shared_ptr<net::Tls> tls;       // From Tls::for_client().
   net::Faults* faults = nullptr;
@@ -29,6 +29,6 @@ struct Options {
 
 // Makes no connection until it is used. Destroying the store drops its callbacks; destroy its
 // watches first.
-Result<std::unique_ptr<Store>> open_store(net::EventLoop& loop, Options options);
+Result<std::unique_ptr<Store>> open_store(net::EventLoop& loop, EtcdOptions options);
 
 }  // namespace tercet::etcd

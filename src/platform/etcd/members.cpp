@@ -12,7 +12,7 @@ constexpr ByteView kHeaders =
 
 }  // namespace
 
-Members::Members(net::EventLoop& loop, const Options& options)
+Members::Members(net::EventLoop& loop, const EtcdOptions& options)
     : endpoints_(options.endpoints),
       // A fleet's nodes spread themselves over the members.
       current_(static_cast<uint8_t>(loop.random_bytes(1)[0]) % endpoints_.size()),

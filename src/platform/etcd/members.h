@@ -16,7 +16,7 @@ class Members {
   // The body of a successful response.
   using Done = std::function<void(const Result<ByteView>&)>;
 
-  Members(net::EventLoop& loop, const Options& options);
+  Members(net::EventLoop& loop, const EtcdOptions& options);
 
   size_t count() const { return endpoints_.size(); }
   // The same one until it fails, or another answers sooner.

@@ -8,7 +8,7 @@
 namespace tercet::etcd {
 namespace {
 
-struct Header {
+struct ResponseHeader {
   std::string revision;
   TERCET_FIELDS(revision)
 };
@@ -21,19 +21,19 @@ struct KeyValue {
 };
 
 struct RangeResponse {
-  Header header;
+  ResponseHeader header;
   std::vector<KeyValue> kvs;
   bool more = false;
   TERCET_FIELDS(header, kvs, more)
 };
 
 struct TransactionResponse {
-  Header header;
+  ResponseHeader header;
   bool succeeded = false;
   TERCET_FIELDS(header, succeeded)
 };
 
-struct Event {
+struct WatchEvent {
   std::string type;
   KeyValue kv;
   TERCET_FIELDS(type, kv)
@@ -41,7 +41,7 @@ struct Event {
 
 struct WatchResponse {
   bool canceled = false;
-  std::vector<Event> events;
+  std::vector<WatchEvent> events;
   TERCET_FIELDS(canceled, events)
 };
 
@@ -125,12 +125,12 @@ std::string watch_request(const std::string& prefix, Store::Revision after) {
                      key_range(prefix, prefix), after + 1);
 }
 
-Result<Page> parse_range(ByteView text) {
+Result<RangePage> parse_range(ByteView text) {
   const auto response = json::parse<RangeResponse>(text);
   TERCET_TRY(response);
   const auto latest = to_revision(response->header.revision);
   TERCET_TRY(latest);
-  Page page{.more = response->more, .latest = *latest};
+  RangePage page{.more = response->more, .latest = *latest};
   for (const KeyValue& each : response->kvs) TERCET_TRY(add_item(page.items, each, false));
   return page;
 }
@@ -148,7 +148,7 @@ Result<std::vector<Store::Item>> parse_watch_line(ByteView text) {
   TERCET_TRY(line);
   if (!line->result || line->result->canceled) return fail("etcd ended the watch");
   std::vector<Store::Item> items;
-  for (const Event& event : line->result->events) {
+  for (const WatchEvent& event : line->result->events) {
     TERCET_TRY(add_item(items, event.kv, event.type == "DELETE"));
   }
   return items;

@@ -15,13 +15,13 @@ std::string range_request(const std::string& prefix, const std::string& first_ke
 std::string transaction_request(const Store::Transaction& transaction);
 std::string watch_request(const std::string& prefix, Store::Revision after);
 
-struct Page {
+struct RangePage {
   std::vector<Store::Item> items;
   bool more = false;
   Store::Revision latest = 0;  // The store's revision, which may be later than the page's.
 };
 
-Result<Page> parse_range(ByteView text);
+Result<RangePage> parse_range(ByteView text);
 Result<Store::Outcome> parse_transaction(ByteView text);
 // One line of a watch's stream. An error if the watch is over.
 Result<std::vector<Store::Item>> parse_watch_line(ByteView text);

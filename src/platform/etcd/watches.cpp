@@ -67,7 +67,7 @@ class Watches::Watch final : public Store::Watch {
   Lifetime lifetime_;
 };
 
-Watches::Watches(Loop& loop, Members& members, const Options& options)
+Watches::Watches(Loop& loop, Members& members, const EtcdOptions& options)
     : loop_(loop),
       members_(members),
       timeout_(options.timeout),

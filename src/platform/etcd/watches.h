@@ -12,7 +12,7 @@ namespace tercet::etcd {
 
 class Watches {
  public:
-  Watches(Loop& loop, Members& members, const Options& options);
+  Watches(Loop& loop, Members& members, const EtcdOptions& options);
 
   std::unique_ptr<Store::Watch> open(const std::string& prefix, Store::Revision after,
                                      Store::WatchHandler handler);

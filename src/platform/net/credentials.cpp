@@ -21,7 +21,7 @@ struct Identity {
   Certificate certificate;
 };
 
-struct Extension {
+struct CertificateExtension {
   int id;
   std::string value;  // As in OpenSSL's configuration files.
 };
@@ -42,7 +42,8 @@ bool set_subject(X509* certificate, const std::string& name) {
   return add("O", "Tercet") && add("OU", name.c_str());
 }
 
-bool add_extensions(X509* certificate, X509* issuer, const std::vector<Extension>& extensions) {
+bool add_extensions(X509* certificate, X509* issuer,
+                    const std::vector<CertificateExtension>& extensions) {
   X509V3_CTX context{};
   X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
   for (const auto& [id, value] : extensions) {
@@ -54,7 +55,8 @@ bool add_extensions(X509* certificate, X509* issuer, const std::vector<Extension
 }
 
 // Signs it itself if there is no issuer.
-Result<Identity> create(const std::string& name, const std::vector<Extension>& extensions,
+Result<Identity> create(const std::string& name,
+                        const std::vector<CertificateExtension>& extensions,
                         const Identity* issuer) {
   Identity made{Key(EVP_EC_gen("P-256")), Certificate(X509_new())};
   if (!issuer) issuer = &made;
@@ -142,10 +144,10 @@ Result<TlsFiles> issue_certificate(const std::filesystem::path& folder, const st
   TERCET_TRY(authority);
 
   // Both uses: etcd's JSON gateway dials its own member, with the server's certificate.
-  std::vector<Extension> extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
-                                       {NID_key_usage, "critical,digitalSignature"},
-                                       {NID_ext_key_usage, "serverAuth,clientAuth"},
-                                       {NID_authority_key_identifier, "keyid"}};
+  std::vector<CertificateExtension> extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
+                                                  {NID_key_usage, "critical,digitalSignature"},
+                                                  {NID_ext_key_usage, "serverAuth,clientAuth"},
+                                                  {NID_authority_key_identifier, "keyid"}};
   if (!hosts.empty()) extensions.push_back({NID_subject_alt_name, alternative_names(hosts)});
   const Result<Identity> identity = create(name, extensions, &*authority);
   TERCET_TRY(identity);

@@ -15,7 +15,7 @@ bool applies(const Fault& fault, const std::string& peer, Direction way) {
   return peer == Faults::kEtcd ? fault.etcd : fault.peers.empty();
 }
 
-struct Event {
+struct StreamEvent {
   enum class Kind { kBytes, kEnd, kError };
 
   Kind kind;
@@ -26,11 +26,11 @@ struct Event {
 // What is on its way in one direction. Only the first can leave, so jitter reorders nothing.
 struct InFlight {
   Direction way;
-  std::list<Event> held;
+  std::list<StreamEvent> held;
   size_t bytes = 0;
 
-  Event take() {
-    Event event = std::move(held.front());
+  StreamEvent take() {
+    StreamEvent event = std::move(held.front());
     held.pop_front();
     bytes -= event.bytes.size();
     return event;
@@ -58,14 +58,14 @@ class NetworkFaults::Pipe final : private Stream::Reader {
   void open(std::unique_ptr<Stream> stream, Bytes unread = {}) {
     below_ = std::move(stream);
     below_->start(*this);
-    if (!unread.empty()) hold(in_, Event::Kind::kBytes, std::move(unread));
+    if (!unread.empty()) hold(in_, StreamEvent::Kind::kBytes, std::move(unread));
   }
 
   void start(Reader& reader) { reader_ = &reader; }
 
   void write(ByteView head, ByteView body) {
     if (below_ && is_clear(out_)) return below_->write(head, body);
-    hold(out_, Event::Kind::kBytes, Bytes(head).append(body));
+    hold(out_, StreamEvent::Kind::kBytes, Bytes(head).append(body));
   }
 
   size_t backlog() const { return out_.bytes + (below_ ? below_->backlog() : 0); }
@@ -77,7 +77,7 @@ class NetworkFaults::Pipe final : private Stream::Reader {
 
   void finish() {
     if (below_ && is_clear(out_)) return below_->finish();
-    hold(out_, Event::Kind::kEnd, {});
+    hold(out_, StreamEvent::Kind::kEnd, {});
   }
 
   void close() {
@@ -86,7 +86,7 @@ class NetworkFaults::Pipe final : private Stream::Reader {
     orphaned_ = true;
     ++network_faults_.orphans_;
     in_ = {Direction::kIn};
-    hold(out_, Event::Kind::kEnd, {});
+    hold(out_, StreamEvent::Kind::kEnd, {});
   }
 
   void schedule() {
@@ -97,30 +97,30 @@ class NetworkFaults::Pipe final : private Stream::Reader {
   }
 
  private:
-  void on_bytes(ByteView bytes) override { arrive(Event::Kind::kBytes, bytes); }
-  void on_end() override { arrive(Event::Kind::kEnd, {}); }
-  void on_error(ByteView reason) override { arrive(Event::Kind::kError, reason); }
+  void on_bytes(ByteView bytes) override { arrive(StreamEvent::Kind::kBytes, bytes); }
+  void on_end() override { arrive(StreamEvent::Kind::kEnd, {}); }
+  void on_error(ByteView reason) override { arrive(StreamEvent::Kind::kError, reason); }
   void on_drained() override {
     if (reader_ && out_.bytes == 0) reader_->on_drained();
   }
 
-  void arrive(Event::Kind kind, ByteView bytes) {
+  void arrive(StreamEvent::Kind kind, ByteView bytes) {
     if (orphaned_) return;
     is_clear(in_) ? deliver(kind, bytes) : hold(in_, kind, Bytes(bytes));
   }
 
-  void deliver(Event::Kind kind, ByteView bytes) {
+  void deliver(StreamEvent::Kind kind, ByteView bytes) {
     switch (kind) {
-      case Event::Kind::kBytes:
+      case StreamEvent::Kind::kBytes:
         return reader_->on_bytes(bytes);
-      case Event::Kind::kEnd:
+      case StreamEvent::Kind::kEnd:
         return reader_->on_end();
-      case Event::Kind::kError:
+      case StreamEvent::Kind::kError:
         return std::exchange(reader_, nullptr)->on_error(bytes);
     }
   }
 
-  void hold(InFlight& in_flight, Event::Kind kind, Bytes bytes) {
+  void hold(InFlight& in_flight, StreamEvent::Kind kind, Bytes bytes) {
     in_flight.bytes += bytes.size();
     const RealTime due =
         network_faults_.loop_.now() + network_faults_.draw_delay(peer_, in_flight.way);
@@ -134,8 +134,8 @@ class NetworkFaults::Pipe final : private Stream::Reader {
     dial_unless_cut();
     const bool had_backlog = out_.bytes > 0;
     while (next_due(out_) <= now) {
-      const Event event = out_.take();
-      event.kind == Event::Kind::kBytes ? below_->write(event.bytes) : below_->finish();
+      const StreamEvent event = out_.take();
+      event.kind == StreamEvent::Kind::kBytes ? below_->write(event.bytes) : below_->finish();
     }
     if (orphaned_ && out_.held.empty()) return erase();
 
@@ -145,7 +145,7 @@ class NetworkFaults::Pipe final : private Stream::Reader {
       if (drained) on_drained();
       return;
     }
-    const Event event = in_.take();
+    const StreamEvent event = in_.take();
     schedule();
     deliver(event.kind, event.bytes);
   }

@@ -60,8 +60,8 @@ struct Ciphertext {
 };
 
 // While a step of the handshake runs, it belongs to that thread.
-struct Session {
-  explicit Session(const Tls& tls) : ssl(SSL_new(tls.context())) {
+struct TlsSession {
+  explicit TlsSession(const Tls& tls) : ssl(SSL_new(tls.context())) {
     TERCET_CHECK(ssl);
     BIO* bio = ciphertext.make_bio();
     SSL_set_bio(ssl.get(), bio, bio);
@@ -93,7 +93,7 @@ struct Session {
 class TlsStream final : public Stream, private Stream::Reader {
  public:
   TlsStream(EventLoop& loop, std::unique_ptr<Stream> plain, const Tls& tls)
-      : loop_(loop), below_(std::move(plain)), session_(std::make_shared<Session>(tls)) {
+      : loop_(loop), below_(std::move(plain)), session_(std::make_shared<TlsSession>(tls)) {
     below_->start(*this);
   }
 
@@ -270,7 +270,7 @@ class TlsStream final : public Stream, private Stream::Reader {
 
   EventLoop& loop_;
   std::unique_ptr<Stream> below_;
-  std::shared_ptr<Session> session_;
+  std::shared_ptr<TlsSession> session_;
   std::shared_ptr<HandshakeQueue> queue_;
   Stream::Reader* reader_ = nullptr;
   Bytes early_;  // Written during the handshake.

@@ -23,7 +23,7 @@ std::string first_line(const char* path) {
 // Each process has a lead of its own, but all those of a machine share what is beneath it.
 RealTime machine_now() { return real_now() - real_time_lead(); }
 
-Source source_of(std::string node) {
+TraceSource source_of(std::string node) {
   // Machines cloned from one running image can share a boot id.
   return {.node = std::move(node),
           .clock = first_line("/proc/sys/kernel/hostname") + "/" +
@@ -70,7 +70,7 @@ void FileSink::record(GuestId guest, const Event& event) {
 void FileSink::write_until_closed() {
   Bytes events;
   for (bool last = false; !last;) {
-    Block block{.source = source_};
+    TraceBlock block{.source = source_};
     {
       std::unique_lock lock(mutex_);
       last = on_closed_.wait_for(lock, kWritePeriod, [this] { return closed_; });

@@ -42,7 +42,7 @@ class FileSink final : public Sink {
 
   void write_until_closed();
 
-  const Source source_;
+  const TraceSource source_;
   const Limits limits_;
   std::ofstream file_;
   uint64_t size_;

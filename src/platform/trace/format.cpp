@@ -13,18 +13,18 @@ namespace {
 constexpr ByteView kMagic = "tercet record 2\n";
 
 // On success `file` is moved past the block.
-std::optional<Block> take_block(ByteView& file) {
+std::optional<TraceBlock> take_block(ByteView& file) {
   if (!file.starts_with(kMagic)) return std::nullopt;
   Decoder decoder(file.substr(kMagic.size()));
   const auto sum = decoder.take<uint64_t>();
   const auto body = decoder.take<ByteView>();
   if (!decoder.ok() || checksum(body) != sum) return std::nullopt;
-  auto block = decode<Block>(body);
+  auto block = decode<TraceBlock>(body);
   if (block) file = decoder.rest();
   return block;
 }
 
-void add_block(const Block& block, Reading& reading) {
+void add_block(const TraceBlock& block, TraceFileContents& reading) {
   auto& traces = reading.traces;
   if (traces.empty() || traces.back().source() != block.source ||
       traces.back().until() != block.from) {
@@ -45,14 +45,14 @@ void add_block(const Block& block, Reading& reading) {
 
 }  // namespace
 
-Bytes frame(const Block& block) {
+Bytes frame(const TraceBlock& block) {
   const Bytes body = encode(block);
   Bytes framed(kMagic);
   encode_to(framed, checksum(body), body);
   return framed;
 }
 
-void read_blocks(ByteView file, Reading& reading) {
+void read_blocks(ByteView file, TraceFileContents& reading) {
   while (!file.empty()) {
     if (const auto block = take_block(file)) {
       add_block(*block, reading);

@@ -6,7 +6,7 @@
 
 namespace tercet::trace {
 
-Trace::Trace(Source source, RealTime from)
+Trace::Trace(TraceSource source, RealTime from)
     : source_(std::move(source)), from_(from), until_(from) {}
 
 void Trace::add(RealTime at, GuestId guest, const Event& event) {

@@ -11,12 +11,12 @@
 
 namespace tercet::trace {
 
-struct Source {
+struct TraceSource {
   std::string node;    // The host's or gateway's id.
   std::string clock;   // Sources that name the same clock have comparable RealTimes.
   WallTime wall_zero;  // The calendar time at which that clock read zero.
 
-  bool operator==(const Source&) const = default;
+  bool operator==(const TraceSource&) const = default;
   TERCET_FIELDS(node, clock, wall_zero)
 };
 
@@ -29,13 +29,13 @@ struct Stamped {
 
 class Trace {
  public:
-  Trace(Source source, RealTime from);
+  Trace(TraceSource source, RealTime from);
 
   void add(RealTime at, GuestId guest, const Event& event);
   // Nothing else happened until then.
   void extend(RealTime until);
 
-  const Source& source() const { return source_; }
+  const TraceSource& source() const { return source_; }
   RealTime from() const { return from_; }
   RealTime until() const { return until_; }
 
@@ -43,7 +43,7 @@ class Trace {
   std::vector<Stamped> events_of(GuestId guest) const;
 
  private:
-  Source source_;
+  TraceSource source_;
   RealTime from_;
   RealTime until_;
   // Kept encoded, at a third of the size, since a busy minute is tens of millions of events.

@@ -2,16 +2,16 @@
 
 namespace tercet::protocol {
 
-Bytes encode_hello(const Hello& hello) { return encode(kWireVersion, hello); }
+Bytes encode_hello(const HostHello& hello) { return encode(kWireVersion, hello); }
 
-Result<Hello> decode_hello(ByteView message) {
+Result<HostHello> decode_hello(ByteView message) {
   Decoder decoder(message);
   const auto version = decoder.take<uint32_t>();
   if (decoder.ok() && version != kWireVersion) {
     return fail("the peer speaks wire version {} and this node {}: run one release on both",
                 version, kWireVersion);
   }
-  auto hello = decode<Hello>(decoder.rest());
+  auto hello = decode<HostHello>(decoder.rest());
   if (!hello) return fail("the peer is not a Tercet gateway or host");
   return *hello;
 }

@@ -1,4 +1,4 @@
-// What travels on a link to a host. It opens with a Hello. After a gateway's come frames, each
+// What travels on a link to a host. It opens with a HostHello. After a gateway's come frames, each
 // with the messages of every guest that the two nodes share.
 #pragma once
 
@@ -20,15 +20,15 @@ struct SnapshotRequest {
   TERCET_FIELDS(guest, at_least)
 };
 
-struct Hello {
+struct HostHello {
   HostId to;  // Addresses are reused, and one disk must never be counted as two.
   std::optional<SnapshotRequest> snapshot;  // Empty from a gateway.
 
   TERCET_FIELDS(to, snapshot)
 };
 
-Bytes encode_hello(const Hello& hello);
-Result<Hello> decode_hello(ByteView message);
+Bytes encode_hello(const HostHello& hello);
+Result<HostHello> decode_hello(ByteView message);
 
 // A frame with no messages is a ping, or the answer to one.
 struct FrameHeader {

@@ -5,28 +5,28 @@
 namespace tercet::cli {
 namespace {
 
-struct Arguments {
+struct AuditArguments {
   std::vector<std::string> files;
   bool start = false;
   api::Sample sample;
   bool go_on = false;
   std::string save;
   Duration max_pause{};
-  Duration skew = audit::Options{}.skew;
+  Duration skew = audit::AuditOptions{}.skew;
   bool json = false;
 
-  audit::Options options() const {
+  audit::AuditOptions options() const {
     return {skew, max_pause > 0s ? std::optional(max_pause) : std::nullopt};
   }
 };
 
-Result<> show(const Result<audit::Report>& report, bool json) {
+Result<> show(const Result<audit::AuditReport>& report, bool json) {
   TERCET_TRY(report);
   fmt::print("{}", json ? json::print(*report) + "\n" : audit::describe(*report));
   return verdict_on(*report);
 }
 
-Result<> run_on(const client::Cluster& cluster, const Arguments& arguments) {
+Result<> run_on(const client::Cluster& cluster, const AuditArguments& arguments) {
   if (arguments.start) {
     TERCET_TRY(cluster.set_recording(true, arguments.sample));
     fmt::print("{}\n", arguments.json
@@ -42,7 +42,7 @@ Result<> run_on(const client::Cluster& cluster, const Arguments& arguments) {
 
 void add_audit(Command root) {
   Command command = root.subcommand("audit", "Check the nodes' own records against the promises");
-  auto& arguments = command.keep<Arguments>();
+  auto& arguments = command.keep<AuditArguments>();
   command.flag("--start", arguments.start, "Discard the old records and begin recording");
   command
       .option("--one-in", &arguments.sample.one_in,

@@ -9,7 +9,7 @@
 namespace tercet::cli {
 namespace {
 
-struct Arguments {
+struct BenchArguments {
   bench::Plan plan;
   std::string spread = "zipf";
   std::string bodies = "wide";
@@ -26,7 +26,7 @@ struct Arguments {
   std::vector<std::string> merge;
 };
 
-bench::Plan complete_plan(const Arguments& arguments) {
+bench::Plan complete_plan(const BenchArguments& arguments) {
   bench::Plan plan = arguments.plan;
   if (arguments.guests > 0) plan.guests = arguments.guests;
   if (plan.seed == 0) plan.seed = load::Random::fresh_seed() >> 16;
@@ -43,7 +43,7 @@ bench::Plan complete_plan(const Arguments& arguments) {
   return plan;
 }
 
-Result<> show(Result<bench::Observations> observed, const std::optional<audit::Report>& audit,
+Result<> show(Result<bench::Observations> observed, const std::optional<audit::AuditReport>& audit,
               bool json) {
   TERCET_TRY(observed);
   const bench::Summary summary(std::move(*observed));
@@ -75,13 +75,13 @@ Result<bench::Observations> merge_files(const std::vector<std::string>& files) {
 
 // Two guests may share one host at most, so a small cluster has room for few.
 Result<> fit_to(const client::Cluster& cluster, bench::Plan& plan) {
-  return cluster.status().map([&](const api::Status& status) {
-    const auto hosts = std::ranges::count(status.hosts, "up", &api::HostStatus::state);
+  return cluster.status().map([&](const api::ClusterView& status) {
+    const auto hosts = std::ranges::count(status.hosts, "up", &api::HostView::state);
     if (hosts < 7) plan.guests = hosts < 5 ? 1 : 2;
   });
 }
 
-Result<> run_on(const client::Cluster& cluster, const Arguments& arguments) {
+Result<> run_on(const client::Cluster& cluster, const BenchArguments& arguments) {
   bench::Plan plan = complete_plan(arguments);
   if (arguments.guests == 0 && plan.existing.empty() && plan.placements.empty()) {
     TERCET_TRY(fit_to(cluster, plan));
@@ -98,12 +98,12 @@ Result<> run_on(const client::Cluster& cluster, const Arguments& arguments) {
   auto observed = bench::run(cluster, plan);
   stop_recording(cluster);
   TERCET_TRY(observed);
-  const Result<audit::Report> report = audit_cluster(cluster, {}, "");
+  const Result<audit::AuditReport> report = audit_cluster(cluster, {}, "");
   TERCET_TRY(report);
   return show(std::move(observed), *report, arguments.json);
 }
 
-void add_guest_options(Command command, Arguments& arguments) {
+void add_guest_options(Command command, BenchArguments& arguments) {
   bench::Plan& plan = arguments.plan;
   command.option("--guests", &arguments.guests, "How many to deploy: 4, or fewer on a few hosts")
       .between(1, 1e6)
@@ -120,9 +120,9 @@ void add_guest_options(Command command, Arguments& arguments) {
   command.flag("--keep", plan.keep, "Leave the guests running");
 }
 
-void add_load_options(Command command, Arguments& arguments) {
+void add_load_options(Command command, BenchArguments& arguments) {
   bench::Plan& plan = arguments.plan;
-  load::Caller::Options& caller = plan.payments.caller;
+  load::GuestClient::Options& caller = plan.payments.caller;
   command.option("--rate", &plan.rate, "Requests per second, of all guests").between(0.01, 1e8);
   command.option("--duration", &plan.duration, "How long to measure");
   command.option("--warmup", &plan.warmup, "How long to load and check before that");
@@ -152,7 +152,7 @@ void add_load_options(Command command, Arguments& arguments) {
 
 void add_bench(Command root) {
   Command command = root.subcommand("bench", "Send payments, check every reply, and measure");
-  auto& arguments = command.keep<Arguments>();
+  auto& arguments = command.keep<BenchArguments>();
   add_guest_options(command, arguments);
   add_load_options(command, arguments);
   command.flag("--audit", arguments.audit, "Record the run, which costs CPU, and audit it");

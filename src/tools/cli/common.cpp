@@ -54,7 +54,7 @@ void cluster_order(Command command,
   });
 }
 
-void add_timing_options(Command command, api::Deployment& guest) {
+void add_timing_options(Command command, api::DeployRequest& guest) {
   command.option("--timing", &guest.timing, "paper and none leak: they are for measurement")
       .one_of(api::kTimingRules);
   command.option("--release", &guest.release, "When a voted output leaves")
@@ -88,7 +88,7 @@ void add_credential_options(Command command, std::vector<std::string>& credentia
       .value_name("NAME");
 }
 
-void add_limit_options(Command command, api::Deployment& guest) {
+void add_limit_options(Command command, api::DeployRequest& guest) {
   command.option("--mips", &guest.mips, "Million instructions per virtual second");
   command.option("--memory-mib", &guest.memory_mib, "The most memory that a guest may have");
   command.option("--rate-limit", &guest.rate_limit, "Requests per second; more get 429");

@@ -34,12 +34,12 @@ void cluster_order(Command command, std::function<Result<std::string>(const clie
 // --tick, --delay, --grace and --hold.
 void add_pacing_options(Command command, api::Pacing& pacing);
 // Those, with --timing and --release.
-void add_timing_options(Command command, api::Deployment& guest);
+void add_timing_options(Command command, api::DeployRequest& guest);
 // --credential-header and --ignore-header.
 void add_credential_options(Command command, std::vector<std::string>& credential_headers,
                             std::vector<std::string>& ignored_headers);
 // --mips, --memory-mib, --rate-limit, --key-limit and --key-lifetime.
-void add_limit_options(Command command, api::Deployment& guest);
+void add_limit_options(Command command, api::DeployRequest& guest);
 
 // A tenant's bytes must not drive the operator's terminal.
 std::string harmless(std::string text);

@@ -7,13 +7,13 @@ namespace tercet::cli {
 
 void add_controller(Command root) {
   Command command = root.subcommand("controller", "Run one controller, which places guests");
-  auto& options = command.keep<node::ControllerOptions>();
+  auto& options = command.keep<controller::ControllerProcessOptions>();
   options.listen = "127.0.0.1:7000";
   add_node_options(command, options, "For other nodes; commands use --admin");
   add_tenant_call_option(command, options.tenant_calls);
   add_pacing_options(command.group("The timing of new guests: the same on every controller"),
                      options.pacing);
-  command.action([&] { return node::run_controller(options); });
+  command.action([&] { return controller::run_controller(options); });
 }
 
 }  // namespace tercet::cli

@@ -10,14 +10,14 @@
 namespace tercet::cli {
 namespace {
 
-struct Options {
+struct CredentialsArguments {
   std::string folder;
   std::vector<std::string> machines;
   std::vector<std::string> controllers;
   bool json = false;
 };
 
-Result<> issue(const Options& options) {
+Result<> issue(const CredentialsArguments& options) {
   for (const std::string& url : options.controllers) TERCET_TRY(net::parse_origin(url));
   Result<node::Credentials> credentials;
   for (const std::string& machine : options.machines) {
@@ -45,7 +45,7 @@ Result<> issue(const Options& options) {
 void add_credentials(Command root) {
   Command command = root.subcommand(
       "credentials", "Make the keys, token and cluster.json for a cluster on real machines");
-  auto& options = command.keep<Options>();
+  auto& options = command.keep<CredentialsArguments>();
   command.option("--dir", &options.folder, "Where they go. Use it again to add machines")
       .value_name("DIR")
       .required();

@@ -5,8 +5,8 @@
 namespace tercet::cli {
 namespace {
 
-struct Options {
-  api::Deployment deployment;
+struct DeployArguments {
+  api::DeployRequest deployment;
   std::string file;
   bool json = false;
 };
@@ -22,10 +22,10 @@ std::string end_of_log(const client::Cluster& cluster, const std::string& name) 
   return ". Its log ends:\n" + harmless(log.substr(log.size() - std::min(log.size(), kShown)));
 }
 
-Result<> deploy(const client::Cluster& cluster, const Options& options) {
+Result<> deploy(const client::Cluster& cluster, const DeployArguments& options) {
   const Result<Bytes> wasm = read_file(options.file);
   TERCET_TRY(wasm);
-  const Result<api::GuestStatus> guest = cluster.deploy(options.deployment, *wasm);
+  const Result<api::GuestView> guest = cluster.deploy(options.deployment, *wasm);
   TERCET_TRY(guest);
   if (guest->state == "halted") {
     return fail("{0} did not start: it {1}. Mend it and deploy again, or `tercet stop {0}`{2}",
@@ -43,8 +43,8 @@ Result<> deploy(const client::Cluster& cluster, const Options& options) {
 
 void add_deploy(Command root) {
   Command command = root.subcommand("deploy", "Start a guest, and return once it serves");
-  auto& options = command.keep<Options>();
-  api::Deployment& guest = options.deployment;
+  auto& options = command.keep<DeployArguments>();
+  api::DeployRequest& guest = options.deployment;
   command.option("NAME", &guest.name, "It is called at /g/NAME/").required();
   command.option("FILE", &options.file, "Its WebAssembly module").required();
   command.option("--env", &guest.env, "An environment variable").value_name("K=V");

@@ -9,22 +9,22 @@
 namespace tercet::cli {
 namespace {
 
-struct Options {
+struct DrainArguments {
   std::string host;
   bool undo = false;
   Duration wait = 60s;
 };
 
-Result<std::string> drain(const client::Cluster& cluster, const Options& options) {
+Result<std::string> drain(const client::Cluster& cluster, const DrainArguments& options) {
   TERCET_TRY(cluster.set_draining(options.host, !options.undo));
   if (options.undo) return fmt::format("{} takes replicas again.", options.host);
   if (options.wait == 0s) return fmt::format("{} is draining.", options.host);
 
   const RealTime deadline = real_now() + options.wait;
   for (;; std::this_thread::sleep_for(100ms)) {
-    const Result<api::Status> status = cluster.status();
+    const Result<api::ClusterView> status = cluster.status();
     TERCET_TRY(status);
-    const auto host = std::ranges::find(status->hosts, options.host, &api::HostStatus::id);
+    const auto host = std::ranges::find(status->hosts, options.host, &api::HostView::id);
     if (host == status->hosts.end() || host->replicas == 0) {
       return fmt::format("{} has no replicas, and can be stopped.", options.host);
     }
@@ -41,7 +41,7 @@ Result<std::string> drain(const client::Cluster& cluster, const Options& options
 
 void add_drain(Command root) {
   Command command = root.subcommand("drain", "Move every replica off a host, with no pause");
-  auto& options = command.keep<Options>();
+  auto& options = command.keep<DrainArguments>();
   command.option("HOST", &options.host, "It takes no replicas until --undo").required();
   command.flag("--undo", options.undo, "Let it take replicas again");
   command.option("--wait", &options.wait, "How long to wait for it to be empty; 0 for not at all");

@@ -6,7 +6,7 @@ namespace tercet::cli {
 
 void add_gateway(Command root) {
   Command command = root.subcommand("gateway", "Run one gateway, which clients call");
-  auto& options = command.keep<node::GatewayOptions>();
+  auto& options = command.keep<gateway::GatewayProcessOptions>();
   options.listen = "127.0.0.1:8080";
   add_node_options(command, options, "For clients");
   command.option("--url", &options.url, "Where clients reach it, if not at --listen")
@@ -19,7 +19,7 @@ void add_gateway(Command root) {
               "Trust this PEM certificate for guests' calls, instead of the system's")
       .value_name("FILE");
   add_record_option(command, options);
-  command.action([&] { return node::run_gateway(options); });
+  command.action([&] { return gateway::run_gateway(options); });
 }
 
 }  // namespace tercet::cli

@@ -6,7 +6,7 @@ namespace tercet::cli {
 
 void add_host(Command root) {
   Command command = root.subcommand("host", "Run one host, which runs replicas");
-  auto& options = command.keep<node::HostOptions>();
+  auto& options = command.keep<host::HostProcessOptions>();
   options.listen = "127.0.0.1:7100";
   add_node_options(command, options, "For gateways and other hosts");
   command.option("--data-dir", &options.data_dir, "For its log and snapshots, and nothing else")
@@ -21,7 +21,7 @@ void add_host(Command root) {
       "The longest wait after etcd timed out; give 1s for every 40 hosts, if that is more");
   command.option("--threads", &options.threads, "For guest code; 0 for one per core, up to 8");
   add_record_option(command, options);
-  command.action([&] { return node::run_host(options); });
+  command.action([&] { return host::run_host(options); });
 }
 
 }  // namespace tercet::cli

@@ -6,7 +6,7 @@
 namespace tercet::cli {
 namespace {
 
-struct Options {
+struct InjectArguments {
   std::string node;
   uint32_t cpu = 0;
   Duration pause{};
@@ -23,35 +23,36 @@ struct Options {
   bool clear = false;
 };
 
-Result<api::NodeStatus> find_node(const api::Status& status, const std::string& id) {
-  std::vector<api::NodeStatus> nodes(status.hosts.begin(), status.hosts.end());
+Result<api::NodeView> find_node(const api::ClusterView& status, const std::string& id) {
+  std::vector<api::NodeView> nodes(status.hosts.begin(), status.hosts.end());
   nodes.insert(nodes.end(), status.gateways.begin(), status.gateways.end());
   nodes.insert(nodes.end(), status.controllers.begin(), status.controllers.end());
   if (nodes.empty()) return fail("only the cluster's operator may do that");
-  const auto found = std::ranges::find(nodes, id, &api::NodeStatus::id);
+  const auto found = std::ranges::find(nodes, id, &api::NodeView::id);
   if (found == nodes.end()) return fail("there is no node {}: see `tercet status`", id);
   return *found;
 }
 
-Result<api::Fault> make_fault(const api::Status& status, const Options& options) {
-  api::Fault fault{.cpu = options.cpu / 100.0,
-                   .pause_ms = to_milliseconds(options.pause),
-                   .delay_ms = to_milliseconds(options.delay),
-                   .jitter_ms = to_milliseconds(options.jitter),
-                   .cut_in = options.cut == "in" || options.cut == "both",
-                   .cut_out = options.cut == "out" || options.cut == "both",
-                   .cut_etcd = options.cut_etcd,
-                   .disk_delay_ms = to_milliseconds(options.disk_delay),
-                   .disk_fail = options.disk_fail,
-                   .disk_full = options.disk_full};
+Result<api::FaultRequest> make_fault(const api::ClusterView& status,
+                                     const InjectArguments& options) {
+  api::FaultRequest fault{.cpu = options.cpu / 100.0,
+                          .pause_ms = to_milliseconds(options.pause),
+                          .delay_ms = to_milliseconds(options.delay),
+                          .jitter_ms = to_milliseconds(options.jitter),
+                          .cut_in = options.cut == "in" || options.cut == "both",
+                          .cut_out = options.cut == "out" || options.cut == "both",
+                          .cut_etcd = options.cut_etcd,
+                          .disk_delay_ms = to_milliseconds(options.disk_delay),
+                          .disk_fail = options.disk_fail,
+                          .disk_full = options.disk_full};
   if (!options.corrupt.empty()) {
-    const auto guest = std::ranges::find(status.guests, options.corrupt, &api::GuestStatus::name);
+    const auto guest = std::ranges::find(status.guests, options.corrupt, &api::GuestView::name);
     if (guest == status.guests.end()) {
       return fail("there is no guest named {}: see `tercet status`", options.corrupt);
     }
     fault.corrupt = guest->id;
   }
-  if (options.clear != (fault == api::Fault{})) {
+  if (options.clear != (fault == api::FaultRequest{})) {
     return fail("give either a fault, such as --cpu 95, or --clear. See --help");
   }
 
@@ -59,18 +60,18 @@ Result<api::Fault> make_fault(const api::Status& status, const Options& options)
   for (const std::string& peer : options.peers) {
     TERCET_TRY(find_node(status, peer));
     fault.peers.push_back(peer);
-    const auto host = std::ranges::find(status.hosts, peer, &api::HostStatus::id);
+    const auto host = std::ranges::find(status.hosts, peer, &api::HostView::id);
     if (host != status.hosts.end()) fault.peers.push_back(host->address);
   }
   return fault;
 }
 
-Result<std::string> inject(const client::Cluster& cluster, const Options& options) {
-  const Result<api::Status> status = cluster.status();
+Result<std::string> inject(const client::Cluster& cluster, const InjectArguments& options) {
+  const Result<api::ClusterView> status = cluster.status();
   TERCET_TRY(status);
-  const Result<api::NodeStatus> node = find_node(*status, options.node);
+  const Result<api::NodeView> node = find_node(*status, options.node);
   TERCET_TRY(node);
-  const Result<api::Fault> fault = make_fault(*status, options);
+  const Result<api::FaultRequest> fault = make_fault(*status, options);
   TERCET_TRY(fault);
   TERCET_TRY(cluster.inject(*node, *fault));
   return fmt::format("{} {}.", options.clear ? "Healed" : "Injected the fault into", node->id);
@@ -81,7 +82,7 @@ Result<std::string> inject(const client::Cluster& cluster, const Options& option
 void add_inject(Command root) {
   Command command = root.subcommand(
       "inject", "Slow down, pause, cut off or corrupt a node, in place of any earlier fault");
-  auto& options = command.keep<Options>();
+  auto& options = command.keep<InjectArguments>();
   const auto duration = [&](const char* name, Duration& target, const char* help) {
     command.option(name, &target, help).hide_default();
   };

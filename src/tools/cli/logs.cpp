@@ -6,13 +6,13 @@
 namespace tercet::cli {
 namespace {
 
-struct Options {
+struct LogsArguments {
   std::string name;
   bool follow = false;
   bool json = false;
 };
 
-Result<> print_logs(const client::Cluster& cluster, const Options& options) {
+Result<> print_logs(const client::Cluster& cluster, const LogsArguments& options) {
   for (uint64_t next = 0;; std::this_thread::sleep_for(250ms)) {
     const Result<std::vector<api::LogEntry>> entries = cluster.logs(options.name);
     TERCET_TRY(entries);
@@ -34,7 +34,7 @@ Result<> print_logs(const client::Cluster& cluster, const Options& options) {
 
 void add_logs(Command root) {
   Command command = root.subcommand("logs", "Show a guest's newest voted stdout and stderr");
-  auto& options = command.keep<Options>();
+  auto& options = command.keep<LogsArguments>();
   command.option("NAME", &options.name, "The guest").required();
   command.flag("-f,--follow", options.follow, "Go on showing more; in JSON, one entry a line");
   add_json_flag(command, options.json);

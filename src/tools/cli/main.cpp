@@ -45,8 +45,8 @@ void add_commands(Command root) {
 }  // namespace tercet::cli
 
 int main(int argc, char** argv) {
-  if (argc == 2 && argv[1] == std::string_view(tercet::node::kModuleCheckCommand)) {
-    tercet::node::run_module_check();
+  if (argc == 2 && argv[1] == std::string_view(tercet::controller::kModuleCheckCommand)) {
+    tercet::controller::run_module_check();
   }
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);  // So that a limit on the size of files is reported as an error.

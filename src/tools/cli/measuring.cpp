@@ -18,15 +18,15 @@ constexpr size_t kDownloadsAtOnce = 8;
 
 // A machine that is gone refuses nothing, so each of its nodes costs a timeout. They share one.
 std::set<std::string> find_silent(const client::Cluster& cluster,
-                                  const std::vector<api::NodeStatus>& nodes) {
+                                  const std::vector<api::NodeView>& nodes) {
   std::vector<std::string> doubtful;
-  for (const api::NodeStatus& node : nodes) {
+  for (const api::NodeView& node : nodes) {
     if (node.state == "down") doubtful.push_back(node.admin_url);
   }
-  const std::vector<client::Health> health = cluster.health(doubtful);
+  const std::vector<client::Readiness> health = cluster.health(doubtful);
   std::set<std::string> silent;
   for (size_t at = 0; at < doubtful.size(); ++at) {
-    if (health[at] == client::Health::kSilent) silent.insert(doubtful[at]);
+    if (health[at] == client::Readiness::kSilent) silent.insert(doubtful[at]);
   }
   return silent;
 }
@@ -41,14 +41,15 @@ bool copy_local_record(const client::Cluster& cluster, const fs::path& into) {
 
 // Returns the files that it made.
 Result<std::vector<std::string>> gather_records(const client::Cluster& cluster,
-                                                const api::Status& status, const fs::path& folder) {
-  std::vector<api::NodeStatus> nodes(status.gateways.begin(), status.gateways.end());
+                                                const api::ClusterView& status,
+                                                const fs::path& folder) {
+  std::vector<api::NodeView> nodes(status.gateways.begin(), status.gateways.end());
   nodes.insert(nodes.end(), status.hosts.begin(), status.hosts.end());
   const std::set<std::string> silent = find_silent(cluster, nodes);
 
   std::vector<std::string> files(nodes.size());
   const auto gather = [&](size_t at) -> Result<> {
-    const api::NodeStatus& node = nodes[at];
+    const api::NodeView& node = nodes[at];
     const fs::path file = folder / (node.id + ".record");
     Result<> downloaded = fail("it is down, and does not answer");
     if (!silent.contains(node.admin_url)) downloaded = cluster.download_record(node, file);
@@ -84,9 +85,10 @@ void stop_recording(const client::Cluster& cluster) {
   if (!stopped) show_progress("Some nodes still record: " + stopped.error().message);
 }
 
-Result<audit::Report> audit_cluster(const client::Cluster& cluster, const audit::Options& options,
-                                    const std::string& folder) {
-  const Result<api::Status> status = cluster.status();
+Result<audit::AuditReport> audit_cluster(const client::Cluster& cluster,
+                                         const audit::AuditOptions& options,
+                                         const std::string& folder) {
+  const Result<api::ClusterView> status = cluster.status();
   TERCET_TRY(status);
   std::string place = folder;
   if (folder.empty()) {
@@ -95,7 +97,7 @@ Result<audit::Report> audit_cluster(const client::Cluster& cluster, const audit:
   }
   TERCET_TRY(make_private_folder(place));
 
-  Result<audit::Report> report =
+  Result<audit::AuditReport> report =
       gather_records(cluster, *status, place).and_then([&](const auto& files) {
         return audit_files(files, options);
       });
@@ -104,9 +106,9 @@ Result<audit::Report> audit_cluster(const client::Cluster& cluster, const audit:
   return report;
 }
 
-Result<audit::Report> audit_files(const std::vector<std::string>& files,
-                                  const audit::Options& options) {
-  trace::Reading reading;
+Result<audit::AuditReport> audit_files(const std::vector<std::string>& files,
+                                       const audit::AuditOptions& options) {
+  trace::TraceFileContents reading;
   for (const std::string& file : files) {
     const Result<Bytes> contents = read_file(file);
     TERCET_TRY(contents);
@@ -118,7 +120,7 @@ Result<audit::Report> audit_files(const std::vector<std::string>& files,
   return audit::check(reading.traces, options);
 }
 
-Result<> verdict_on(const audit::Report& report) {
+Result<> verdict_on(const audit::AuditReport& report) {
   if (report.violated() > 0) return fail("the audit found {} violations", report.violated());
   if (report.checked() == 0) {
     return fail("nothing was recorded: run `tercet audit --start`, send requests, and try again");

@@ -14,11 +14,12 @@ void show_progress(const std::string& line);
 // A node that does not answer is only mentioned: its record can be checked all the same.
 void stop_recording(const client::Cluster& cluster);
 // Checks the nodes' records as they stand. They are copied into `folder`, if one is given.
-Result<audit::Report> audit_cluster(const client::Cluster& cluster, const audit::Options& options,
-                                    const std::string& folder);
-Result<audit::Report> audit_files(const std::vector<std::string>& files,
-                                  const audit::Options& options);
+Result<audit::AuditReport> audit_cluster(const client::Cluster& cluster,
+                                         const audit::AuditOptions& options,
+                                         const std::string& folder);
+Result<audit::AuditReport> audit_files(const std::vector<std::string>& files,
+                                       const audit::AuditOptions& options);
 // Fails unless something was checked and all of it held.
-Result<> verdict_on(const audit::Report& report);
+Result<> verdict_on(const audit::AuditReport& report);
 
 }  // namespace tercet::cli

@@ -5,7 +5,7 @@
 namespace tercet::cli {
 namespace {
 
-struct Page {
+struct PageLink {
   std::string url;
 
   TERCET_FIELDS(url)
@@ -22,8 +22,8 @@ void add_page(Command root) {
   cluster_action(command, [&](const client::Cluster& cluster) -> Result<> {
     const Result<std::string> leader = cluster.leader_for_operator();
     TERCET_TRY(leader);
-    const Page page{fmt::format("{}{}{}/page/index.html", *leader, api::kViewPrefix,
-                                api::viewer_token(cluster.file().token))};
+    const PageLink page{fmt::format("{}{}{}/page/index.html", *leader, api::kViewPrefix,
+                                    api::viewer_token(cluster.file().token))};
     json ? print_json(page) : fmt::print("{}\n", page.url);
     return {};
   });

@@ -10,7 +10,7 @@
 namespace tercet::cli {
 namespace {
 
-struct Options {
+struct RunArguments {
   std::string file;
   uint32_t port = 8080;
   GuestSpec spec;
@@ -20,7 +20,7 @@ Result<std::unique_ptr<replica::Replica>> start_replica(const std::string& file,
                                                         const GuestSpec& spec) {
   const Result<Bytes> wasm = read_file(file);
   TERCET_TRY(wasm);
-  if (const auto checked = node::check_module(*wasm, spec); !checked) {
+  if (const auto checked = controller::check_module(*wasm, spec); !checked) {
     return fail("{}", checked.error().message);
   }
   return replica::load_program(*wasm).and_then(
@@ -32,7 +32,7 @@ void print_now(ByteView text) {
   std::fflush(stdout);
 }
 
-Result<> run(Options options) {
+Result<> run(RunArguments options) {
   net::EventLoop loop;
   GuestSpec& spec = options.spec;
   if (spec.name.empty()) spec.name = std::filesystem::path(options.file).stem();
@@ -67,7 +67,7 @@ Result<> run(Options options) {
 
 void add_run(Command root) {
   Command command = root.subcommand("run", "Serve one guest with no cluster, for development");
-  auto& options = command.keep<Options>();
+  auto& options = command.keep<RunArguments>();
   GuestSpec& spec = options.spec;
   command.option("FILE", &options.file, "The guest's WebAssembly file").required();
   command.option("--port", &options.port, "On loopback. 0 picks a free one").between(0, 65535);

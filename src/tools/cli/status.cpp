@@ -26,9 +26,9 @@ void print_table(const Table& table) {
 }
 
 // Such as "h1 h2(slow, 140 ms) h3 +h7(catching-up)".
-std::string describe_replicas(const api::GuestStatus& guest) {
+std::string describe_replicas(const api::GuestView& guest) {
   std::vector<std::string> words;
-  for (const api::ReplicaStatus& replica : guest.replicas) {
+  for (const api::ReplicaView& replica : guest.replicas) {
     std::string& word = words.emplace_back((replica.newcomer ? "+" : "") + replica.host);
     if (replica.state == "slow") {
       word += fmt::format("(slow, {:.0f} ms)", replica.lag_ms);
@@ -39,9 +39,9 @@ std::string describe_replicas(const api::GuestStatus& guest) {
   return fmt::to_string(fmt::join(words, " "));
 }
 
-void print_nodes(const api::Status& status) {
+void print_nodes(const api::ClusterView& status) {
   Table table = {{"NODE", "ROLE", "MACHINE", "PID", "STATE", "WORK"}};
-  const auto add = [&](const api::NodeStatus& node, const char* role, std::string work) {
+  const auto add = [&](const api::NodeView& node, const char* role, std::string work) {
     table.push_back(
         {node.id, role, node.machine, std::to_string(node.pid), node.state, std::move(work)});
   };
@@ -58,11 +58,11 @@ void print_nodes(const api::Status& status) {
   print_table(table);
 }
 
-void print_guests(const api::Status& status) {
+void print_guests(const api::ClusterView& status) {
   Table table = {
       {"GUEST", "STATE", "REPLICAS", "REPLIES", "LATE MEDIANS", "MISSED TICKS", "REBUILDS", "URL"}};
   Table for_tenant = {{"GUEST", "STATE", "URL"}};
-  for (const api::GuestStatus& guest : status.guests) {
+  for (const api::GuestView& guest : status.guests) {
     table.push_back({guest.name, guest.state, describe_replicas(guest),
                      std::to_string(guest.replies), std::to_string(guest.late_medians),
                      std::to_string(guest.missed_ticks), std::to_string(guest.rebuilds),
@@ -71,7 +71,7 @@ void print_guests(const api::Status& status) {
   }
   print_table(status.is_for_tenant() ? for_tenant : table);
 
-  for (const api::GuestStatus& guest : status.guests) {
+  for (const api::GuestView& guest : status.guests) {
     if (!guest.reason.empty()) fmt::print("{} is {}: {}\n", guest.name, guest.state, guest.reason);
     if (!guest.last_diverged.empty()) {
       fmt::print("{} last diverged on {}, and was outvoted.\n", guest.name, guest.last_diverged);
@@ -84,9 +84,9 @@ void print_guests(const api::Status& status) {
   }
 }
 
-void print_kept_replicas(const api::Status& status) {
+void print_kept_replicas(const api::ClusterView& status) {
   std::map<uint64_t, std::vector<std::string>> rows;
-  for (const api::HostStatus& host : status.hosts) {
+  for (const api::HostView& host : status.hosts) {
     for (const auto& [id, name] : host.kept) {
       std::vector<std::string>& row = rows[id];
       if (row.empty()) row = {"?", std::to_string(id), ""};
@@ -112,14 +112,14 @@ void add_status(Command root) {
   add_json_flag(command, json);
 
   cluster_action(command, [&](const client::Cluster& cluster) -> Result<> {
-    const Result<api::Status> status = cluster.status();
+    const Result<api::ClusterView> status = cluster.status();
     TERCET_TRY(status);
     if (!json) {
       print_nodes(*status);
       print_guests(*status);
       print_kept_replicas(*status);
     } else if (status->is_for_tenant()) {
-      print_json(api::TenantStatus{{status->guests.begin(), status->guests.end()}});
+      print_json(api::TenantView{{status->guests.begin(), status->guests.end()}});
     } else {
       print_json(*status);
     }

@@ -11,19 +11,19 @@
 namespace tercet::cli {
 namespace {
 
-struct Options {
+struct UpArguments {
   std::string folder;
   launch::Size size;
-  launch::Settings settings;
+  launch::ClusterSettings settings;
   bool detach = false;
   bool json = false;
 };
 
-void announce(const Options& options, const launch::LocalCluster& cluster,
-              const api::Status& status) {
+void announce(const UpArguments& options, const launch::LocalCluster& cluster,
+              const api::ClusterView& status) {
   if (options.json) return print_json(status);
   fmt::print("The cluster is up, with {}.\n", counted(status.hosts.size(), "host", "hosts"));
-  for (const api::GatewayStatus& gateway : status.gateways) {
+  for (const api::GatewayView& gateway : status.gateways) {
     fmt::print("Gateway {} is at {}\n", gateway.id, gateway.url);
   }
   fmt::print("\n  export TERCET_CLUSTER={}\n", cluster.cluster_file().string());
@@ -44,7 +44,7 @@ Result<> attend(const launch::LocalCluster& cluster, const sigset_t& stop_signal
   return {};
 }
 
-Result<> up(const Options& options) {
+Result<> up(const UpArguments& options) {
   // Held back, so that an early Ctrl-C does not leave half a cluster behind.
   sigset_t stop_signals;
   sigemptyset(&stop_signals);
@@ -58,7 +58,7 @@ Result<> up(const Options& options) {
   const auto cluster =
       launch::LocalCluster::prepare(options.folder, options.settings, options.size);
   TERCET_TRY(cluster);
-  const Result<api::Status> status = cluster->start();
+  const Result<api::ClusterView> status = cluster->start();
   TERCET_TRY(status);
   announce(options, *cluster, *status);
   std::fflush(stdout);
@@ -70,7 +70,7 @@ Result<> up(const Options& options) {
 void add_up(Command root) {
   Command command = root.subcommand(
       "up", "Start a cluster on this machine, or start again whatever of it is not running");
-  auto& options = command.keep<Options>();
+  auto& options = command.keep<UpArguments>();
   const auto count = [&](const std::string& what, uint32_t& target, uint32_t usual) {
     command
         .option("--" + what, &target,
@@ -88,7 +88,7 @@ void add_up(Command root) {
   add_json_flag(command, options.json);
 
   Command once = command.group("Fixed when the cluster is first made");
-  launch::Settings& settings = options.settings;
+  launch::ClusterSettings& settings = options.settings;
   once.option("--slots", &settings.slots, "Replicas on each host").between(1, 1000);
   once.option("--port", &settings.port, "Of the first gateway; 0 picks free ports")
       .between(0, 65535);

@@ -34,7 +34,7 @@ std::string path_of(std::string_view collection, std::string_view name,
 template <class Nodes>
 void add_questions(std::vector<Question>& questions, const Nodes& nodes, const std::string& method,
                    const std::string& path) {
-  for (const api::NodeStatus& node : nodes) {
+  for (const api::NodeView& node : nodes) {
     if (node.state != "down") questions.push_back({method, node.admin_url + path});
   }
 }
@@ -72,7 +72,7 @@ Result<std::string> Cluster::find_leader(Conversation& conversation) const {
   while (true) {
     const RealTime asked_at = real_now();
     const auto answers = conversation.ask_all(questions, kNodeTimeout, /*first_success=*/true);
-    const Answer* refusal = nullptr;
+    const ApiResponse* refusal = nullptr;
     for (size_t at = 0; at < answers.size(); ++at) {
       if (!answers[at]) continue;
       if (answers[at]->succeeded()) return file_.controllers[at];
@@ -100,7 +100,7 @@ Result<Bytes> Cluster::ask_leader(const std::string& method, const std::string& 
   while (true) {
     const Result<std::string> leader = find_leader(conversation);
     TERCET_TRY(leader);
-    const Result<Answer> answer =
+    const Result<ApiResponse> answer =
         conversation.ask({method, *leader + path, body}, reading ? kNodeTimeout : kLeaderTimeout);
     const bool again = answer ? answer->try_again : reading;
     if (again && real_now() < deadline) {
@@ -108,25 +108,25 @@ Result<Bytes> Cluster::ask_leader(const std::string& method, const std::string& 
     } else if (!answer && !reading) {
       return fail("{}. It may have been done: see `tercet status`", answer.error().message);
     } else {
-      return answer.and_then(&Answer::outcome);
+      return answer.and_then(&ApiResponse::outcome);
     }
   }
 }
 
-Result<api::Status> Cluster::status() const {
-  return ask_leader("GET", "/v1/status").and_then(json::parse<api::Status>);
+Result<api::ClusterView> Cluster::status() const {
+  return ask_leader("GET", "/v1/status").and_then(json::parse<api::ClusterView>);
 }
 
-Result<api::GuestStatus> Cluster::guest(const std::string& name) const {
-  return ask_leader("GET", path_of("guests", name)).and_then(json::parse<api::GuestStatus>);
+Result<api::GuestView> Cluster::guest(const std::string& name) const {
+  return ask_leader("GET", path_of("guests", name)).and_then(json::parse<api::GuestView>);
 }
 
-Result<api::GuestStatus> Cluster::deploy(const api::Deployment& deployment, ByteView wasm) const {
+Result<api::GuestView> Cluster::deploy(const api::DeployRequest& deployment, ByteView wasm) const {
   json::Value body = json::to_value(deployment);
   std::get<json::Object>(body.held).emplace_back(
       "wasm", json::to_value(absl::Base64Escape({wasm.data(), wasm.size()})));
   return ask_leader("POST", "/v1/guests", json::print_value(body, false))
-      .and_then(json::parse<api::GuestStatus>);
+      .and_then(json::parse<api::GuestView>);
 }
 
 Result<> Cluster::stop(const std::string& name) const {
@@ -144,9 +144,10 @@ Result<std::string> Cluster::leader_for_operator() const {
   return find_leader(conversation);
 }
 
-Result<api::GuestStatus> Cluster::move(const std::string& name, const std::string& gateway) const {
-  return ask_leader("POST", path_of("guests", name, "/move"), json::print(api::Move{gateway}))
-      .and_then(json::parse<api::GuestStatus>);
+Result<api::GuestView> Cluster::move(const std::string& name, const std::string& gateway) const {
+  return ask_leader("POST", path_of("guests", name, "/move"),
+                    json::print(api::MoveRequest{gateway}))
+      .and_then(json::parse<api::GuestView>);
 }
 
 Result<> Cluster::force_recovery(const std::string& name) const {
@@ -176,27 +177,27 @@ Result<> Cluster::revoke_token(const std::string& tenant) const {
   return ask_leader("DELETE", path_of("tenants", tenant, "/token")).and_then(discard);
 }
 
-std::vector<Health> Cluster::health(const std::vector<std::string>& admin_urls) const {
+std::vector<Readiness> Cluster::health(const std::vector<std::string>& admin_urls) const {
   std::vector<Question> questions;
   for (const std::string& url : admin_urls) questions.push_back({"GET", url + "/health"});
-  std::vector<Health> health;
-  for (const Result<Answer>& answer : messenger_.converse().ask_all(questions, kNodeTimeout)) {
-    health.push_back(!answer               ? Health::kSilent
-                     : answer->succeeded() ? Health::kReady
-                                           : Health::kAlive);
+  std::vector<Readiness> health;
+  for (const Result<ApiResponse>& answer : messenger_.converse().ask_all(questions, kNodeTimeout)) {
+    health.push_back(!answer               ? Readiness::kSilent
+                     : answer->succeeded() ? Readiness::kReady
+                                           : Readiness::kAlive);
   }
   return health;
 }
 
-Result<> Cluster::inject(const api::NodeStatus& node, const api::Fault& fault) const {
+Result<> Cluster::inject(const api::NodeView& node, const api::FaultRequest& fault) const {
   return messenger_.converse()
       .ask({"PUT", node.admin_url + "/v1/fault", json::print(fault)}, kNodeTimeout)
-      .and_then(&Answer::outcome)
+      .and_then(&ApiResponse::outcome)
       .and_then(discard);
 }
 
 Result<std::vector<api::NodeCounters>> Cluster::counters() const {
-  const Result<api::Status> nodes = status();
+  const Result<api::ClusterView> nodes = status();
   TERCET_TRY(nodes);
   auto all = ask_leader("GET", "/v1/etcd").and_then(json::parse<std::vector<api::NodeCounters>>);
   TERCET_TRY(all);
@@ -205,22 +206,23 @@ Result<std::vector<api::NodeCounters>> Cluster::counters() const {
   add_questions(questions, nodes->hosts, "GET", "/v1/counters");
   add_questions(questions, nodes->gateways, "GET", "/v1/counters");
   add_questions(questions, nodes->controllers, "GET", "/v1/counters");
-  for (const Result<Answer>& answer : messenger_.converse().ask_all(questions, kNodeTimeout)) {
-    auto one = answer.and_then(&Answer::outcome).and_then(json::parse<api::NodeCounters>);
+  for (const Result<ApiResponse>& answer : messenger_.converse().ask_all(questions, kNodeTimeout)) {
+    auto one = answer.and_then(&ApiResponse::outcome).and_then(json::parse<api::NodeCounters>);
     if (one) all->push_back(std::move(*one));
   }
   return all;
 }
 
 Result<> Cluster::set_recording(bool on, api::Sample sample) const {
-  const Result<api::Status> nodes = status();
+  const Result<api::ClusterView> nodes = status();
   TERCET_TRY(nodes);
   const auto tell = [&](const auto& those) -> Result<> {
     std::vector<Question> questions;
     add_questions(questions, those, on ? "PUT" : "DELETE", "/v1/recording");
     for (Question& question : questions) question.body = on ? json::print(sample) : "";
-    for (const Result<Answer>& answer : messenger_.converse().ask_all(questions, kNodeTimeout)) {
-      TERCET_TRY(answer.and_then(&Answer::outcome));
+    for (const Result<ApiResponse>& answer :
+         messenger_.converse().ask_all(questions, kNodeTimeout)) {
+      TERCET_TRY(answer.and_then(&ApiResponse::outcome));
     }
     return {};
   };
@@ -229,14 +231,14 @@ Result<> Cluster::set_recording(bool on, api::Sample sample) const {
   return on ? tell(nodes->gateways) : tell(nodes->hosts);
 }
 
-Result<> Cluster::download_record(const api::NodeStatus& node,
+Result<> Cluster::download_record(const api::NodeView& node,
                                   const std::filesystem::path& into) const {
   std::ofstream file(into, std::ios::binary);
   Conversation conversation = messenger_.converse();
   for (uint64_t offset = 0; file;) {
     const std::string url = fmt::format("{}/v1/record/{}", node.admin_url, offset);
     const Result<Bytes> piece =
-        conversation.ask({"GET", url}, 4 * kNodeTimeout).and_then(&Answer::outcome);
+        conversation.ask({"GET", url}, 4 * kNodeTimeout).and_then(&ApiResponse::outcome);
     TERCET_TRY(piece);
     file.write(piece->data(), std::ssize(*piece)).flush();
     offset += piece->size();

@@ -24,7 +24,7 @@ struct ClusterFile {
   TERCET_FIELDS(controllers, token, authority, record_dir)
 };
 
-enum class Health { kSilent, kAlive, kReady };
+enum class Readiness { kSilent, kAlive, kReady };
 
 class Cluster {
  public:
@@ -36,11 +36,11 @@ class Cluster {
   std::shared_ptr<net::Tls> tls() const { return messenger_.tls(); }
 
   // A tenant is told only of its own guests, and only their TenantGuestStatus.
-  Result<api::Status> status() const;
-  Result<api::GuestStatus> guest(const std::string& name) const;
+  Result<api::ClusterView> status() const;
+  Result<api::GuestView> guest(const std::string& name) const;
 
   // Returns once the guest serves.
-  Result<api::GuestStatus> deploy(const api::Deployment& deployment, ByteView wasm) const;
+  Result<api::GuestView> deploy(const api::DeployRequest& deployment, ByteView wasm) const;
   Result<> stop(const std::string& name) const;
   // Its newest voted output to stdout and stderr, oldest first.
   Result<std::vector<api::LogEntry>> logs(const std::string& name) const;
@@ -49,7 +49,7 @@ class Cluster {
 
   // The leading controller's admin URL.
   Result<std::string> leader_for_operator() const;
-  Result<api::GuestStatus> move(const std::string& name, const std::string& gateway) const;
+  Result<api::GuestView> move(const std::string& name, const std::string& gateway) const;
   Result<> force_recovery(const std::string& name) const;
   Result<> set_draining(const std::string& host, bool draining) const;
   Result<> forget(const std::string& node) const;
@@ -60,8 +60,8 @@ class Cluster {
 
   // These ask nodes directly. Take them from status().
 
-  std::vector<Health> health(const std::vector<std::string>& admin_urls) const;
-  Result<> inject(const api::NodeStatus& node, const api::Fault& fault) const;
+  std::vector<Readiness> health(const std::vector<std::string>& admin_urls) const;
+  Result<> inject(const api::NodeView& node, const api::FaultRequest& fault) const;
 
   // Of every process that answers, etcd's members included. They are asked side by side.
   Result<std::vector<api::NodeCounters>> counters() const;
@@ -70,7 +70,7 @@ class Cluster {
   // restarts goes on recording.
   Result<> set_recording(bool on, api::Sample sample = {}) const;
   // Copies a host's or gateway's record, as it stands, to the file `into`.
-  Result<> download_record(const api::NodeStatus& node, const std::filesystem::path& into) const;
+  Result<> download_record(const api::NodeView& node, const std::filesystem::path& into) const;
 
  private:
   Cluster(ClusterFile file, Messenger messenger)

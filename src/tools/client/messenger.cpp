@@ -31,7 +31,7 @@ Result<std::shared_ptr<net::Tls>> trust(const std::string& authority) {
 
 }  // namespace
 
-Result<Bytes> Answer::outcome() const {
+Result<Bytes> ApiResponse::outcome() const {
   if (succeeded()) return body;
   const Result<Problem> problem = json::parse<Problem>(body);
   if (problem && !problem->detail.empty()) return fail("{}", problem->detail);
@@ -59,13 +59,13 @@ Conversation::Conversation(std::shared_ptr<net::Tls> tls, Bytes headers)
 
 Conversation::~Conversation() = default;
 
-Result<Answer> Conversation::ask(const Question& question, Duration timeout) {
+Result<ApiResponse> Conversation::ask(const Question& question, Duration timeout) {
   return std::move(ask_all({question}, timeout).front());
 }
 
-std::vector<Result<Answer>> Conversation::ask_all(const std::vector<Question>& questions,
-                                                  Duration timeout, bool first_success) {
-  std::vector<Result<Answer>> answers(questions.size(), fail("another answered first"));
+std::vector<Result<ApiResponse>> Conversation::ask_all(const std::vector<Question>& questions,
+                                                       Duration timeout, bool first_success) {
+  std::vector<Result<ApiResponse>> answers(questions.size(), fail("another answered first"));
   size_t unanswered = questions.size();
   if (unanswered == 0) return answers;
 
@@ -74,11 +74,11 @@ std::vector<Result<Answer>> Conversation::ask_all(const std::vector<Question>& q
     const Question& question = questions[at];
     const auto keep = [&, at](const Result<Response>& response) {
       if (response) {
-        answers[at] =
-            Answer{.status = response->status,
-                   .try_again = response->status == 307 ||
-                                http::find_header(response->headers, "Retry-After").has_value(),
-                   .body = Bytes(response->body)};
+        answers[at] = ApiResponse{
+            .status = response->status,
+            .try_again = response->status == 307 ||
+                         http::find_header(response->headers, "Retry-After").has_value(),
+            .body = Bytes(response->body)};
       } else {
         answers[at] = fail("no answer from {}: {}", questions[at].url, response.error().message);
       }

@@ -27,7 +27,7 @@ struct Question {
   Bytes body;
 };
 
-struct Answer {
+struct ApiResponse {
   uint16_t status = 0;
   bool try_again = false;  // Nothing was done, and asking again may succeed.
   Bytes body;
@@ -44,11 +44,11 @@ class Conversation {
   Conversation(std::shared_ptr<net::Tls> tls, Bytes headers);
   ~Conversation();
 
-  Result<Answer> ask(const Question& question, Duration timeout);
+  Result<ApiResponse> ask(const Question& question, Duration timeout);
 
   // Asks side by side. With `first_success`, stops waiting for the others after one succeeds.
-  std::vector<Result<Answer>> ask_all(const std::vector<Question>& questions, Duration timeout,
-                                      bool first_success = false);
+  std::vector<Result<ApiResponse>> ask_all(const std::vector<Question>& questions, Duration timeout,
+                                           bool first_success = false);
 
  private:
   const Bytes headers_;

@@ -25,16 +25,16 @@ struct CommandLine {
   }
 };
 
-Address bound_address(const Settings& settings, uint16_t port) {
+Address bound_address(const ClusterSettings& settings, uint16_t port) {
   return net::HostPort{settings.bind, port}.address();
 }
 
-std::string etcd_url(const Settings& settings, uint16_t port) {
+std::string etcd_url(const ClusterSettings& settings, uint16_t port) {
   return fmt::format("{}://127.0.0.1:{}", settings.no_tls ? "http" : "https", port);
 }
 
 CommandLine for_etcd(const fs::path& folder, const Layout& layout, const Place& place) {
-  const Settings& settings = layout.settings;
+  const ClusterSettings& settings = layout.settings;
   std::vector<std::string> peers;
   for (const Place& peer : layout.all("etcd")) {
     peers.push_back(peer.id() + "=" + etcd_url(settings, peer.admin_port));
@@ -71,7 +71,7 @@ CommandLine for_etcd(const fs::path& folder, const Layout& layout, const Place& 
 }
 
 CommandLine for_node(const fs::path& folder, const Layout& layout, const Place& place) {
-  const Settings& settings = layout.settings;
+  const ClusterSettings& settings = layout.settings;
   const node::Credentials credentials = local_credentials(folder);
   std::error_code ignored;
   CommandLine line{{fs::read_symlink("/proc/self/exe", ignored), place.role}};
@@ -115,7 +115,7 @@ node::Credentials local_credentials(const fs::path& folder) {
   return node::machine_credentials(folder / "credentials", kLocalMachine);
 }
 
-std::string admin_url(const Settings& settings, const Place& place) {
+std::string admin_url(const ClusterSettings& settings, const Place& place) {
   const Address address =
       net::HostPort{node::reachable_name(settings.bind), place.admin_port}.address();
   const bool secure = !settings.no_tls && !net::is_loopback(bound_address(settings, 1));

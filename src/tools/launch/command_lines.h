@@ -14,7 +14,7 @@ namespace tercet::launch {
 constexpr const char* kLocalMachine = "local";
 node::Credentials local_credentials(const std::filesystem::path& folder);
 
-std::string admin_url(const Settings& settings, const Place& place);
+std::string admin_url(const ClusterSettings& settings, const Place& place);
 
 std::vector<std::string> command_line(const std::filesystem::path& folder, const Layout& layout,
                                       const Place& place);

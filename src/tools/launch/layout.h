@@ -14,7 +14,7 @@
 namespace tercet::launch {
 
 // What is chosen once, when the cluster is made.
-struct Settings {
+struct ClusterSettings {
   uint32_t slots = 12;
   uint32_t port = 8080;  // Of the first gateway; the others follow. 0 for any free ports.
   uint32_t etcd_members = 1;
@@ -49,7 +49,7 @@ struct Place {
 };
 
 struct Layout {
-  Settings settings;
+  ClusterSettings settings;
   std::vector<Place> places;
 
   // Adds places, on ports reserved for `folder`, until there are at least this many.

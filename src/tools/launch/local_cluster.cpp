@@ -22,7 +22,7 @@ namespace tercet::launch {
 namespace {
 
 namespace fs = std::filesystem;
-using State = Process::State;
+using State = DetachedProcess::State;
 
 // Since the last process became ready, so that a large cluster on few cores has the time it needs.
 constexpr Duration kStartPatience = 30s;
@@ -45,10 +45,10 @@ std::string last_line_of(const fs::path& log) {
 }
 
 // The pids of the processes that the leading controller hears from.
-std::set<int64_t> joined(const api::Status& status) {
+std::set<int64_t> joined(const api::ClusterView& status) {
   std::set<int64_t> pids;
   const auto add = [&](const auto& nodes) {
-    for (const api::NodeStatus& node : nodes) {
+    for (const api::NodeView& node : nodes) {
       if (node.state != "down") pids.insert(node.pid);
     }
   };
@@ -68,9 +68,9 @@ Result<LocalCluster> LocalCluster::find(const fs::path& folder) {
   return LocalCluster(fs::canonical(folder), std::move(*layout));
 }
 
-Result<LocalCluster> LocalCluster::prepare(const fs::path& folder, const Settings& settings,
+Result<LocalCluster> LocalCluster::prepare(const fs::path& folder, const ClusterSettings& settings,
                                            Size size) {
-  TERCET_TRY(node::paced({}, settings.pacing));
+  TERCET_TRY(controller::paced({}, settings.pacing));
   for (const char* part : {"logs", "run", "hosts", "etcd", "records"}) {
     TERCET_TRY(make_private_folder(folder / part));
   }
@@ -112,8 +112,8 @@ fs::path LocalCluster::run_file_of(const Place& place) const {
 std::vector<LocalCluster::Member> LocalCluster::members() const {
   std::vector<Member> members;
   for (const Place& place : layout_.places) {
-    const auto process = read_file(run_file_of(place)).and_then(json::parse<Process>);
-    members.push_back({place, process.value_or(Process{})});
+    const auto process = read_file(run_file_of(place)).and_then(json::parse<DetachedProcess>);
+    members.push_back({place, process.value_or(DetachedProcess{})});
   }
   return members;
 }
@@ -130,7 +130,7 @@ Result<> LocalCluster::revive(Member& member) const {
     return fail("{} {} stopped. {} ends:\n{}", place.role, place.id(), log_of(place).string(),
                 last_line_of(log_of(place)));
   }
-  const auto process = Process::spawn(command_line(folder_, layout_, place), log_of(place));
+  const auto process = DetachedProcess::spawn(command_line(folder_, layout_, place), log_of(place));
   if (!process && place.role == "etcd") {
     return fail("{}. Install it: apt-get install etcd-server", process.error().message);
   }
@@ -139,18 +139,19 @@ Result<> LocalCluster::revive(Member& member) const {
   return write_private_file(run_file_of(place), json::print(*process));
 }
 
-Result<api::Status> LocalCluster::start() const {
+Result<api::ClusterView> LocalCluster::start() const {
   const auto lock = lock_folder(folder_);
   const bool was_running = is_running();
   std::vector<Member> all = members();
-  Result<api::Status> status = await_ready(all);
+  Result<api::ClusterView> status = await_ready(all);
   if (!status && !was_running) (void)stop(all);
   return status;
 }
 
 // A gateway is ready a moment before it has been given its guests, and refuses their requests.
-bool LocalCluster::awaits_guests(const std::vector<Member>& members, const api::Status& status) {
-  return std::ranges::any_of(status.guests, [&](const api::GuestStatus& guest) {
+bool LocalCluster::awaits_guests(const std::vector<Member>& members,
+                                 const api::ClusterView& status) {
+  return std::ranges::any_of(status.guests, [&](const api::GuestView& guest) {
     return guest.state == "recovering" && std::ranges::any_of(members, [&](const Member& member) {
              return member.started_now && member.place.id() == guest.gateway;
            });
@@ -158,7 +159,7 @@ bool LocalCluster::awaits_guests(const std::vector<Member>& members, const api::
 }
 
 // Looks for the dead in every round: one that was killed a moment ago may have seemed alive.
-Result<api::Status> LocalCluster::await_ready(std::vector<Member>& members) const {
+Result<api::ClusterView> LocalCluster::await_ready(std::vector<Member>& members) const {
   const Result<client::Cluster> cluster = client::Cluster::open(cluster_file());
   TERCET_TRY(cluster);
   std::set<int64_t> answering;
@@ -176,9 +177,10 @@ Result<api::Status> LocalCluster::await_ready(std::vector<Member>& members) cons
     }
 
     const Member* awaited = nullptr;
-    const std::vector<client::Health> health = cluster->health(urls);
+    const std::vector<client::Readiness> health = cluster->health(urls);
     for (size_t at = 0; at < asked.size(); ++at) {
-      const auto enough = asked[at]->started_now ? client::Health::kReady : client::Health::kAlive;
+      const auto enough =
+          asked[at]->started_now ? client::Readiness::kReady : client::Readiness::kAlive;
       if (health[at] < enough) {
         awaited = asked[at];
       } else {
@@ -187,7 +189,7 @@ Result<api::Status> LocalCluster::await_ready(std::vector<Member>& members) cons
       }
     }
     if (!awaited) {
-      Result<api::Status> status = cluster->status();
+      Result<api::ClusterView> status = cluster->status();
       const std::set<int64_t> known = status.map(joined).value_or(std::set<int64_t>{});
       for (const Member& member : members) {
         const bool is_node = member.place.role != "etcd";
@@ -213,14 +215,16 @@ Result<size_t> LocalCluster::stop() const {
 Result<size_t> LocalCluster::stop(const std::vector<Member>& members) {
   size_t stopped = 0;
   for (const char* role : {"controller", "gateway", "host", "etcd"}) {
-    std::vector<Process> left;
-    const auto is_gone = [](const Process& process) { return process.state() == State::kGone; };
+    std::vector<DetachedProcess> left;
+    const auto is_gone = [](const DetachedProcess& process) {
+      return process.state() == State::kGone;
+    };
     for (const Member& member : members) {
       if (member.place.role == role && !is_gone(member.process)) left.push_back(member.process);
     }
     stopped += left.size();
     for (const int signal : {SIGTERM, SIGKILL}) {
-      for (const Process& process : left) {
+      for (const DetachedProcess& process : left) {
         process.signal(signal);
         process.signal(SIGCONT);
       }

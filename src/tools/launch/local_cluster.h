@@ -10,23 +10,23 @@
 
 #include "node/core/credentials.h"
 #include "tools/client/cluster.h"
+#include "tools/launch/detached_process.h"
 #include "tools/launch/layout.h"
-#include "tools/launch/process.h"
 
 namespace tercet::launch {
 
 class LocalCluster {
  public:
   // Makes the folder a cluster with `settings` unless it is one, and grows that to `size`.
-  static Result<LocalCluster> prepare(const std::filesystem::path& folder, const Settings& settings,
-                                      Size size);
+  static Result<LocalCluster> prepare(const std::filesystem::path& folder,
+                                      const ClusterSettings& settings, Size size);
   static Result<LocalCluster> find(const std::filesystem::path& folder);
 
   std::filesystem::path cluster_file() const { return folder_ / "cluster.json"; }
 
   // Starts whatever is not running, and waits until that is ready. If that fails and nothing was
   // running before, it leaves nothing running. It waits a little for a new gateway's guests too.
-  Result<api::Status> start() const;
+  Result<api::ClusterView> start() const;
   // Returns how many processes were running.
   Result<size_t> stop() const;
   bool is_running() const;
@@ -34,7 +34,7 @@ class LocalCluster {
  private:
   struct Member {
     Place place;
-    Process process;
+    DetachedProcess process;
     bool started_now = false;
   };
 
@@ -44,8 +44,8 @@ class LocalCluster {
   Result<> write_cluster_file() const;
   std::vector<Member> members() const;
   Result<> revive(Member& member) const;
-  static bool awaits_guests(const std::vector<Member>& members, const api::Status& status);
-  Result<api::Status> await_ready(std::vector<Member>& members) const;
+  static bool awaits_guests(const std::vector<Member>& members, const api::ClusterView& status);
+  Result<api::ClusterView> await_ready(std::vector<Member>& members) const;
   std::filesystem::path log_of(const Place& place) const;
   std::filesystem::path run_file_of(const Place& place) const;
   static Result<size_t> stop(const std::vector<Member>& members);

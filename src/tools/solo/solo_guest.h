@@ -6,8 +6,8 @@
 #include <map>
 #include <memory>
 
-#include "gateway/front/caller.h"
 #include "gateway/front/front.h"
+#include "gateway/front/outbound_caller.h"
 #include "guest/replica/replica.h"
 
 namespace tercet::solo {
@@ -45,7 +45,7 @@ class SoloGuest final : private front::Directory {
   std::unique_ptr<replica::Replica> replica_;
   Observer observer_;
   front::Front front_;
-  front::Caller caller_;
+  front::OutboundCaller caller_;
   std::unique_ptr<Timer> timer_;
 
   Index last_batch_ = 0;

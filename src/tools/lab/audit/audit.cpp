@@ -20,20 +20,20 @@ constexpr std::array<const char*, kPromises> kWords = {
 
 }  // namespace
 
-uint64_t Report::checked() const {
+uint64_t AuditReport::checked() const {
   uint64_t sum = 0;
   for (const Finding& finding : findings) sum += finding.checked;
   return sum;
 }
 
-uint64_t Report::violated() const {
+uint64_t AuditReport::violated() const {
   uint64_t sum = 0;
   for (const Finding& finding : findings) sum += finding.violated;
   return sum;
 }
 
-Report check(std::span<const trace::Trace> traces, const Options& options) {
-  Report report;
+AuditReport check(std::span<const trace::Trace> traces, const AuditOptions& options) {
+  AuditReport report;
   for (const char* words : kWords) report.findings.push_back({.promise = words});
 
   const Timeline timeline(traces, options.skew);
@@ -54,7 +54,7 @@ Report check(std::span<const trace::Trace> traces, const Options& options) {
   return report;
 }
 
-std::string describe(const Report& report) {
+std::string describe(const AuditReport& report) {
   std::string text = fmt::format("{} events of {} guests\n\n{:<54}{:>11}{:>10}\n", report.events,
                                  report.guests, "promise", "checked", "violated");
   for (const Finding& finding : report.findings) {

@@ -38,7 +38,7 @@ struct Finding {
   TERCET_FIELDS(promise, checked, violated, unchecked, examples)
 };
 
-struct Report {
+struct AuditReport {
   uint64_t guests = 0;
   uint64_t events = 0;
   uint64_t late_medians = 0;
@@ -52,7 +52,7 @@ struct Report {
   TERCET_FIELDS(guests, events, late_medians, divergences, longest_pause, findings)
 };
 
-struct Options {
+struct AuditOptions {
   // How far apart two machines' calendars may be.
   Duration skew = 250ms;
   // The records cannot tell whether a host was free to take a replica, so a long pause is a
@@ -60,9 +60,9 @@ struct Options {
   std::optional<Duration> max_pause;
 };
 
-Report check(std::span<const trace::Trace> traces, const Options& options = {});
+AuditReport check(std::span<const trace::Trace> traces, const AuditOptions& options = {});
 
 // A table for a person.
-std::string describe(const Report& report);
+std::string describe(const AuditReport& report);
 
 }  // namespace tercet::audit

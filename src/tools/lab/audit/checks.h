@@ -8,7 +8,7 @@ namespace tercet::audit {
 
 class Tally {
  public:
-  Tally(GuestId guest, Report& report) : guest_(guest), report_(report) {}
+  Tally(GuestId guest, AuditReport& report) : guest_(guest), report_(report) {}
 
   void held(Promise promise) { ++finding(promise).checked; }
   void unchecked(Promise promise, const char* reason, uint64_t count = 1) {
@@ -23,7 +23,7 @@ class Tally {
                              fmt::format(what, std::forward<Arguments>(arguments)...));
   }
 
-  Report& report() { return report_; }
+  AuditReport& report() { return report_; }
 
  private:
   static constexpr uint64_t kExamples = 5;
@@ -31,10 +31,10 @@ class Tally {
   Finding& finding(Promise promise) { return report_.findings[static_cast<size_t>(promise)]; }
 
   GuestId guest_;
-  Report& report_;
+  AuditReport& report_;
 };
 
-void check_decisions(const History& history, const Timeline& timeline, const Options& options,
+void check_decisions(const History& history, const Timeline& timeline, const AuditOptions& options,
                      Tally& tally);
 void check_deliveries(const History& history, Tally& tally);
 void check_releases(const History& history, const Timeline& timeline, Tally& tally);

@@ -25,12 +25,12 @@ std::optional<VirtualTime> median_of(std::vector<HeardProposal> heard, TimingRul
 
 class DecisionChecker {
  public:
-  DecisionChecker(const History& history, const Timeline& timeline, const Options& options,
+  DecisionChecker(const History& history, const Timeline& timeline, const AuditOptions& options,
                   Tally& tally)
       : history_(history), timeline_(timeline), options_(options), tally_(tally) {}
 
-  void check(const Reign& reign) {
-    for (const auto& [when, event] : reign.acts) {
+  void check(const GatewayRun& gateway_run) {
+    for (const auto& [when, event] : gateway_run.acts) {
       now_ = when;
       std::visit(Overloaded{
                      [&](const Seated& seated) {
@@ -174,7 +174,7 @@ class DecisionChecker {
 
   const History& history_;
   const Timeline& timeline_;
-  const Options& options_;
+  const AuditOptions& options_;
   Tally& tally_;
   Moment now_;
   std::vector<Seating> seatings_;
@@ -183,10 +183,10 @@ class DecisionChecker {
 
 }  // namespace
 
-void check_decisions(const History& history, const Timeline& timeline, const Options& options,
+void check_decisions(const History& history, const Timeline& timeline, const AuditOptions& options,
                      Tally& tally) {
-  for (const Reign& reign : history.reigns) {
-    DecisionChecker(history, timeline, options, tally).check(reign);
+  for (const GatewayRun& gateway_run : history.gateway_runs) {
+    DecisionChecker(history, timeline, options, tally).check(gateway_run);
   }
 }
 

@@ -14,10 +14,11 @@ class DeliveryChecker {
     for (const auto& [batch, known] : history.batches) {
       if (!known.saved) continue;
       claim_place(batch);
-      for (const Batch::Decision& decision : known.decisions) last_decided_[decision.reign] = batch;
+      for (const Batch::Decision& decision : known.decisions)
+        last_decided_[decision.gateway_run] = batch;
     }
     for (const auto& [host, past] : history.hosts) {
-      for (const Run& run : past.runs) {
+      for (const ReplicaRun& run : past.runs) {
         for (const Delivered& delivery : run.deliveries) {
           deliveries_[delivery.batch.index].push_back({&host, &delivery});
         }
@@ -32,7 +33,7 @@ class DeliveryChecker {
       check_against_gateway(*copies.front().delivery);
     }
     for (const auto& [host, past] : history_.hosts) {
-      for (const Run& run : past.runs) check_sequence(host, run);
+      for (const ReplicaRun& run : past.runs) check_sequence(host, run);
     }
     tally_.unchecked(Promise::kSameDelivery, "a minority's last, before a change of gateway",
                      history_.doubtful_deliveries);
@@ -73,7 +74,7 @@ class DeliveryChecker {
 
   // A gateway's last decisions may die with it, and the next may then decide otherwise.
   bool surely_stood(const Batch::Decision& decision, const Delivered& delivery) const {
-    const auto last = last_decided_.find(decision.reign);
+    const auto last = last_decided_.find(decision.gateway_run);
     return delivery.batch.epoch == history_.last_epoch || delivery.decided_in == delivery.batch ||
            (last != last_decided_.end() && last->second.index >= delivery.decided_in.index);
   }
@@ -96,7 +97,7 @@ class DeliveryChecker {
                     milliseconds(delivery.time));
   }
 
-  void check_sequence(const HostId& host, const Run& run) {
+  void check_sequence(const HostId& host, const ReplicaRun& run) {
     constexpr Promise kPromise = Promise::kExactlyOnce;
     const Delivered* previous = nullptr;
     for (const Delivered& delivery : run.deliveries) {
@@ -121,7 +122,7 @@ class DeliveryChecker {
   const History& history_;
   Tally& tally_;
   std::map<Index, EntryId> places_;         // Every batch known to be saved.
-  std::map<size_t, EntryId> last_decided_;  // By reign, of those that were saved.
+  std::map<size_t, EntryId> last_decided_;  // By gateway's run, of those that were saved.
   std::map<Index, std::vector<Copy>> deliveries_;
 };
 

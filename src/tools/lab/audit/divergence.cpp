@@ -18,8 +18,8 @@ struct Verdicts {
 
 Verdicts gather_verdicts(const History& history, Tally& tally) {
   Verdicts verdicts;
-  for (const Reign& reign : history.reigns) {
-    for (const auto& [when, event] : reign.acts) {
+  for (const GatewayRun& gateway_run : history.gateway_runs) {
+    for (const auto& [when, event] : gateway_run.acts) {
       if (const auto* diverged = std::get_if<Diverged>(&event)) {
         ++tally.report().divergences;
         verdicts.found_wrong.insert(diverged->host);
@@ -36,8 +36,8 @@ Verdicts gather_verdicts(const History& history, Tally& tally) {
   return verdicts;
 }
 
-void check_run(const HostId& host, const Run& run, const Verdicts& verdicts, Tally& tally) {
-  for (const Run::Output& output : run.outputs) {
+void check_run(const HostId& host, const ReplicaRun& run, const Verdicts& verdicts, Tally& tally) {
+  for (const ReplicaRun::Output& output : run.outputs) {
     const auto released = verdicts.released.find(output_name(output));
     if (released == verdicts.released.end()) continue;
     if (released->second == output_copy(output)) {
@@ -59,7 +59,7 @@ void check_run(const HostId& host, const Run& run, const Verdicts& verdicts, Tal
 void check_divergence(const History& history, Tally& tally) {
   const Verdicts verdicts = gather_verdicts(history, tally);
   for (const auto& [host, past] : history.hosts) {
-    for (const Run& run : past.runs) check_run(host, run, verdicts, tally);
+    for (const ReplicaRun& run : past.runs) check_run(host, run, verdicts, tally);
   }
 }
 

@@ -10,7 +10,7 @@ namespace {
 
 using namespace trace;
 
-void drop_last_delivery(Run& run) {
+void drop_last_delivery(ReplicaRun& run) {
   run.outputs.resize(run.deliveries.back().outputs_before);
   run.deliveries.pop_back();
 }
@@ -48,7 +48,7 @@ class Clerk {
     host().runs.push_back({.from = restarted.from});
   }
   void file_one(Moment, const Truncated& truncated) {
-    for (Run& past : host().runs) {
+    for (ReplicaRun& past : host().runs) {
       while (!past.deliveries.empty() && past.deliveries.back().decided_in.index > truncated.last) {
         drop_last_delivery(past);
       }
@@ -57,8 +57,8 @@ class Clerk {
 
   template <class GatewayEvent>
   void file_one(Moment when, const GatewayEvent& event) {
-    if (!std::exchange(reigning_, true)) history_.reigns.emplace_back();
-    history_.reigns.back().acts.push_back({when, event});
+    if (!std::exchange(in_gateway_run_, true)) history_.gateway_runs.emplace_back();
+    history_.gateway_runs.back().acts.push_back({when, event});
     Overloaded{
         [&](const Seated& seated) {
           saw(seated.epoch);
@@ -73,7 +73,8 @@ class Clerk {
         },
         [&](const Decided& decided) {
           Batch& batch = history_.batches[decided.batch];
-          batch.decisions.push_back({decided.time, history_.reigns.size() - 1, epoch_, seating_});
+          batch.decisions.push_back(
+              {decided.time, history_.gateway_runs.size() - 1, epoch_, seating_});
           batch.saved = batch.saved || !decided.ahead;
         },
         [&](const Acknowledged& ack) { history_.batches[ack.batch].saved = true; },
@@ -84,7 +85,7 @@ class Clerk {
 
   void saw(Epoch epoch) { history_.last_epoch = std::max(history_.last_epoch, epoch); }
   HostHistory& host() { return host_ ? *host_ : *(host_ = &history_.hosts[node_]); }
-  Run& run() {
+  ReplicaRun& run() {
     if (!std::exchange(running_, true)) host().runs.emplace_back();
     return host().runs.back();
   }
@@ -93,7 +94,7 @@ class Clerk {
   HostId node_;
   HostHistory* host_ = nullptr;
   bool running_ = false;
-  bool reigning_ = false;
+  bool in_gateway_run_ = false;
   Epoch epoch_;
   size_t seating_ = 0;
 };
@@ -142,7 +143,7 @@ bool is_as_decided(const Delivered& delivery, const History& history) {
          (made == batch.decisions.end() || made->time == delivery.time);
 }
 
-bool ends_in_order(const Run& run) {
+bool ends_in_order(const ReplicaRun& run) {
   const auto& all = run.deliveries;
   return all.size() < 2 || all[all.size() - 2].batch.index < all.back().batch.index;
 }
@@ -157,14 +158,14 @@ void set_aside_doubtful_tails(History& history) {
   };
   std::map<std::tuple<EntryId, VirtualTime, EntryId>, std::set<HostId>> deliverers;
   for (const auto& [host, past] : history.hosts) {
-    for (const Run& run : past.runs) {
+    for (const ReplicaRun& run : past.runs) {
       for (const auto& delivery : run.deliveries) {
         if (delivery.decided_in.epoch == history.last_epoch) break;
         deliverers[decision_of(delivery)].insert(host);
       }
     }
   }
-  const auto ends_in_doubt = [&](const Run& run) {
+  const auto ends_in_doubt = [&](const ReplicaRun& run) {
     const Delivered& last = run.deliveries.back();
     if (last.decided_in.epoch >= history.last_epoch) return false;
     const std::set<HostId>& hosts = deliverers[decision_of(last)];
@@ -174,7 +175,7 @@ void set_aside_doubtful_tails(History& history) {
            is_as_decided(last, history) && ends_in_order(run);
   };
   for (auto& [host, past] : history.hosts) {
-    for (Run& run : past.runs) {
+    for (ReplicaRun& run : past.runs) {
       while (!run.deliveries.empty() && ends_in_doubt(run)) {
         drop_last_delivery(run);
         ++history.doubtful_deliveries;

@@ -24,7 +24,7 @@ inline OutputCopy output_copy(const trace::Produced& output) {
 }
 
 // One replica's execution, between restarts and gaps in the record.
-struct Run {
+struct ReplicaRun {
   struct Delivery : trace::Delivered {
     size_t outputs_before = 0;
   };
@@ -43,7 +43,7 @@ struct HostHistory {
     Moment when;
   };
 
-  std::vector<Run> runs;
+  std::vector<ReplicaRun> runs;
   // When each was first recorded. Void ones stay, for the gateway may have heard them.
   std::map<trace::EntryId, std::map<VirtualTime, Moment>> proposals;
   std::map<trace::EntryId, Moment> logged;
@@ -52,7 +52,7 @@ struct HostHistory {
 };
 
 // One unbroken record of a gateway.
-struct Reign {
+struct GatewayRun {
   struct Act {
     Moment when;
     trace::Event event;
@@ -63,7 +63,7 @@ struct Reign {
 struct Batch {
   struct Decision {
     VirtualTime time;
-    size_t reign = 0;
+    size_t gateway_run = 0;
     Epoch epoch;
     size_t seating = 0;  // Which of that epoch's was in force.
   };
@@ -79,7 +79,7 @@ struct History {
   std::optional<Timing> timing;
   Epoch last_epoch;
   std::map<HostId, HostHistory> hosts;
-  std::vector<Reign> reigns;
+  std::vector<GatewayRun> gateway_runs;
   std::map<trace::EntryId, Batch> batches;  // As the gateways tell of them.
   std::map<Epoch, std::vector<trace::Seated>> seatings;
   // Set aside, because only a deposed gateway and less than a quorum ever knew of their decisions.

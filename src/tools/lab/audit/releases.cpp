@@ -14,8 +14,8 @@ class ReleaseChecker {
   ReleaseChecker(const History& history, const Timeline& timeline, Tally& tally)
       : history_(history), timeline_(timeline), tally_(tally) {}
 
-  void check(const Reign& reign) {
-    for (const auto& [when, event] : reign.acts) {
+  void check(const GatewayRun& gateway_run) {
+    for (const auto& [when, event] : gateway_run.acts) {
       now_ = when;
       std::visit(Overloaded{
                      [&](const Sealed& sealed) { note(sealed); },
@@ -177,7 +177,8 @@ class ReleaseChecker {
 }  // namespace
 
 void check_releases(const History& history, const Timeline& timeline, Tally& tally) {
-  for (const Reign& reign : history.reigns) ReleaseChecker(history, timeline, tally).check(reign);
+  for (const GatewayRun& gateway_run : history.gateway_runs)
+    ReleaseChecker(history, timeline, tally).check(gateway_run);
 }
 
 }  // namespace tercet::audit

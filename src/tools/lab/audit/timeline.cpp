@@ -6,7 +6,7 @@ namespace tercet::audit {
 
 Timeline::Timeline(std::span<const trace::Trace> traces, Duration skew) : skew_(skew) {
   for (const trace::Trace& trace : traces) {
-    const trace::Source& source = trace.source();
+    const trace::TraceSource& source = trace.source();
     zeros_.try_emplace(source.clock, Moment{source.wall_zero, static_cast<int>(zeros_.size())});
     const Moment zero = zero_of(source);
     spans_[source.node].push_back({zero + trace.from(), zero + trace.until()});

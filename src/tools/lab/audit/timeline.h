@@ -23,7 +23,7 @@ class Timeline {
   const std::vector<const trace::Trace*>& in_order() const { return in_order_; }
 
   // Add a RealTime's time_since_epoch() to this, to place one of the source's stamps.
-  Moment zero_of(const trace::Source& source) const { return zeros_.at(source.clock); }
+  Moment zero_of(const trace::TraceSource& source) const { return zeros_.at(source.clock); }
 
   bool surely_before(Moment first, Moment second) const {
     return first.time + (first.clock == second.clock ? 0ns : skew_) < second.time;

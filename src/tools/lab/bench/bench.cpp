@@ -2,8 +2,8 @@
 
 #include <absl/strings/str_split.h>
 
+#include "tools/lab/bench/bench_session.h"
 #include "tools/lab/bench/etcd_stream.h"
-#include "tools/lab/bench/session.h"
 #include "tools/lab/load/side_by_side.h"
 #include "tools/lab/load/waiting.h"
 
@@ -15,15 +15,16 @@ namespace {
 constexpr size_t kManagementThreads = 16;
 
 // The guests of a run. Each place has its share of the load, and one guest at a time.
-class Fleet {
+class GuestPool {
  public:
-  Fleet(const client::Cluster& cluster, const Plan& plan, const Ledger::Settings& settings)
+  GuestPool(const client::Cluster& cluster, const Plan& plan,
+            const PaymentsModel::Settings& settings)
       : cluster_(cluster),
         plan_(plan),
         settings_(settings),
         places_(plan.existing.empty() ? plan.guests : plan.existing.size()) {}
 
-  ~Fleet() {
+  ~GuestPool() {
     if (plan_.keep || !plan_.existing.empty()) return;
     load::side_by_side(places_.size(), kManagementThreads, [this](size_t place) {
       if (places_[place].guest) cluster_.stop(places_[place].guest->name);
@@ -37,7 +38,7 @@ class Fleet {
     if (plan_.start_at && *plan_.start_at < wall_now()) {
       return fail("--start-at passed before the guests were ready: allow more time");
     }
-    Session session(plan_, places_.size(), plan_.skew);
+    BenchSession session(plan_, places_.size(), plan_.skew);
     for (size_t place = 0; place < places_.size(); ++place) start_stream(session, place);
 
     std::jthread churner([&] { churn(session); });
@@ -45,7 +46,7 @@ class Fleet {
                              [this] { renew_gateways_if_wanted(); }));
     churner.join();
 
-    std::vector<std::future<Stream::Outcome>> outcomes(places_.size());
+    std::vector<std::future<LoadStream::Outcome>> outcomes(places_.size());
     for (size_t place = 0; place < places_.size(); ++place) {
       if (places_[place].guest) outcomes[place] = session.crew().finish(place);
     }
@@ -58,15 +59,15 @@ class Fleet {
  private:
   struct Place {
     std::mutex churning;
-    std::optional<api::GuestStatus> guest;
-    std::optional<Ledger> ledger;     // Until the stream takes it.
-    std::optional<RealTime> started;  // By churn.
+    std::optional<api::GuestView> guest;
+    std::optional<PaymentsModel> ledger;  // Until the stream takes it.
+    std::optional<RealTime> started;      // By churn.
   };
 
   Result<> find_gateways() {
-    return cluster_.status().map([this](const api::Status& status) {
+    return cluster_.status().map([this](const api::ClusterView& status) {
       std::vector<std::string> origins;
-      for (const api::GatewayStatus& gateway : status.gateways) {
+      for (const api::GatewayView& gateway : status.gateways) {
         if (gateway.state == "up") origins.push_back(gateway.url);
       }
       if (!origins.empty()) gateways_.set(std::move(origins));
@@ -104,7 +105,7 @@ class Fleet {
 
   Result<> deploy(size_t place) {
     TERCET_TRY(load::wait_until(real_now()));
-    api::Deployment deployment = plan_.deployment;
+    api::DeployRequest deployment = plan_.deployment;
     deployment.name += fmt::format("-{}", ++deployed_);
     if (place < plan_.placements.size())
       deployment.on = absl::StrSplit(plan_.placements[place], ',');
@@ -115,7 +116,7 @@ class Fleet {
     return {};
   }
 
-  void start_stream(Session& session, size_t place) {
+  void start_stream(BenchSession& session, size_t place) {
     PaymentTarget target{places_[place].guest->url, *std::exchange(places_[place].ledger, {}),
                          session.pace_of(place), plan_.seed + ++streams_};
     PaymentOptions options = plan_.payments;
@@ -127,15 +128,15 @@ class Fleet {
         });
   }
 
-  void collect(Session& session, size_t place, std::future<Stream::Outcome> outcome) {
+  void collect(BenchSession& session, size_t place, std::future<LoadStream::Outcome> outcome) {
     while (outcome.wait_for(1s) != std::future_status::ready) renew_gateways_if_wanted();
     GuestSummary guest{.name = places_[place].guest->name, .rate = session.pace_of(place).mean};
     for (const auto& replica : places_[place].guest->replicas) guest.hosts.push_back(replica.host);
     session.add(std::move(guest), outcome.get(), places_[place].started);
   }
 
-  void churn(Session& session) {
-    const Run& run = session.run();
+  void churn(BenchSession& session) {
+    const BenchRun& run = session.run();
     const auto turns = static_cast<size_t>(plan_.churn * to_seconds(plan_.duration) / 60);
     load::side_by_side(turns, kManagementThreads, [&](size_t turn) -> Result<> {
       if (!session.wait_until(run.measured_from + plan_.duration / turns * turn)) {
@@ -147,7 +148,7 @@ class Fleet {
   }
 
   // A place whose new guest is refused stays empty until its next turn.
-  void replace(Session& session, size_t index) {
+  void replace(BenchSession& session, size_t index) {
     Place& place = places_[index];
     const std::lock_guard lock(place.churning);
     if (place.guest) {
@@ -164,7 +165,7 @@ class Fleet {
 
   const client::Cluster& cluster_;
   const Plan& plan_;
-  const Ledger::Settings settings_;
+  const PaymentsModel::Settings settings_;
   std::vector<Place> places_;
   load::Gateways gateways_;
   std::atomic<uint64_t> deployed_ = 0;
@@ -177,16 +178,16 @@ Result<Observations> run(const client::Cluster& cluster, const Plan& plan) {
   if (plan.churn > 0 && !plan.existing.empty()) {
     return fail("--churn would stop the guests named by --use: leave one of them out");
   }
-  const auto settings = Ledger::Settings::from_environment(plan.deployment.env);
+  const auto settings = PaymentsModel::Settings::from_environment(plan.deployment.env);
   TERCET_TRY(settings);
-  return Fleet(cluster, plan, *settings).run();
+  return GuestPool(cluster, plan, *settings).run();
 }
 
 Result<Observations> run_on_etcd(const std::vector<std::string>& members, const Plan& plan) {
   TERCET_TRY(etcd_counters(members));
   // etcd takes a connection's requests one at a time, so pipelining would hold it back.
-  const load::Caller::Options caller{.http = {.connections = 1024, .pipeline = 1}};
-  Session session(plan, members.size(), 0);
+  const load::GuestClient::Options caller{.http = {.connections = 1024, .pipeline = 1}};
+  BenchSession session(plan, members.size(), 0);
   for (size_t place = 0; place < members.size(); ++place) {
     session.crew().start(place, [&, place](net::EventLoop& loop) {
       return std::make_unique<EtcdStream>(loop, session.run(), session.bodies(), caller,

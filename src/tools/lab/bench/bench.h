@@ -12,7 +12,7 @@ namespace tercet::bench {
 struct Plan {
   uint32_t guests = 4;
   std::vector<std::string> existing;    // Guests to use, instead of deploying any.
-  api::Deployment deployment;           // Its name is the start of the guests' names.
+  api::DeployRequest deployment;        // Its name is the start of the guests' names.
   std::vector<std::string> placements;  // For the first guests: "host,host,host".
   Bytes wasm;
   bool keep = false;  // Leave the guests running.

@@ -27,12 +27,12 @@ void Crew::start(size_t place, MakeStream make) {
       [&worker, place, make = std::move(make)] { worker.streams[place] = make(worker.loop); });
 }
 
-std::future<Stream::Outcome> Crew::finish(size_t place) {
+std::future<LoadStream::Outcome> Crew::finish(size_t place) {
   Worker& worker = *by_place_[place];
-  const auto promise = std::make_shared<std::promise<Stream::Outcome>>();
+  const auto promise = std::make_shared<std::promise<LoadStream::Outcome>>();
   auto future = promise->get_future();
   worker.loop.post([&worker, place, promise] {
-    worker.streams.at(place)->finish([&worker, place, promise](Stream::Outcome outcome) {
+    worker.streams.at(place)->finish([&worker, place, promise](LoadStream::Outcome outcome) {
       worker.streams.erase(place);
       promise->set_value(std::move(outcome));
     });

@@ -6,14 +6,14 @@
 #include <thread>
 
 #include "platform/net/event_loop.h"
-#include "tools/lab/bench/stream.h"
+#include "tools/lab/bench/load_stream.h"
 
 namespace tercet::bench {
 
 // Any thread may call it.
 class Crew {
  public:
-  using MakeStream = std::function<std::unique_ptr<Stream>(net::EventLoop&)>;
+  using MakeStream = std::function<std::unique_ptr<LoadStream>(net::EventLoop&)>;
 
   // `rates` has each place's requests per second, highest first.
   Crew(size_t threads, const std::vector<double>& rates);
@@ -21,12 +21,12 @@ class Crew {
 
   // The place must be empty.
   void start(size_t place, MakeStream make);
-  std::future<Stream::Outcome> finish(size_t place);
+  std::future<LoadStream::Outcome> finish(size_t place);
 
  private:
   struct Worker {
     net::EventLoop loop;
-    std::map<size_t, std::unique_ptr<Stream>> streams;
+    std::map<size_t, std::unique_ptr<LoadStream>> streams;
     double rate = 0;
     std::jthread thread{[this] { loop.run(); }};
   };

@@ -11,10 +11,10 @@ constexpr uint64_t kKeys = 100'000;
 
 }  // namespace
 
-EtcdStream::EtcdStream(net::EventLoop& loop, Run& run, const Bodies& bodies,
-                       const load::Caller::Options& options, const std::string& member,
-                       load::Pace pace, uint64_t seed)
-    : Stream(loop, run, pace, seed),
+EtcdStream::EtcdStream(net::EventLoop& loop, BenchRun& run, const Bodies& bodies,
+                       const load::GuestClient::Options& options, const std::string& member,
+                       load::ArrivalRate pace, uint64_t seed)
+    : LoadStream(loop, run, pace, seed),
       bodies_(bodies),
       random_(~seed),
       caller_(loop, member, none_, options) {}

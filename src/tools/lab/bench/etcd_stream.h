@@ -2,16 +2,16 @@
 #pragma once
 
 #include "cluster/api/status.h"
-#include "tools/lab/bench/stream.h"
+#include "tools/lab/bench/load_stream.h"
 #include "tools/lab/bench/workload.h"
 
 namespace tercet::bench {
 
-class EtcdStream final : public Stream {
+class EtcdStream final : public LoadStream {
  public:
-  EtcdStream(net::EventLoop& loop, Run& run, const Bodies& bodies,
-             const load::Caller::Options& options, const std::string& member, load::Pace pace,
-             uint64_t seed);
+  EtcdStream(net::EventLoop& loop, BenchRun& run, const Bodies& bodies,
+             const load::GuestClient::Options& options, const std::string& member,
+             load::ArrivalRate pace, uint64_t seed);
 
  private:
   void issue(RealTime intended) override;
@@ -19,7 +19,7 @@ class EtcdStream final : public Stream {
   const Bodies& bodies_;
   load::Random random_;
   load::Gateways none_;
-  load::Caller caller_;
+  load::GuestClient caller_;
 };
 
 // The CPU time that each member reports of itself.

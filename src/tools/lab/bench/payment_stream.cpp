@@ -13,10 +13,10 @@ bool is_replayed(const Response& response) {
 
 }  // namespace
 
-PaymentStream::PaymentStream(net::EventLoop& loop, Run& run, load::Gateways& gateways,
+PaymentStream::PaymentStream(net::EventLoop& loop, BenchRun& run, load::Gateways& gateways,
                              const Bodies& bodies, const PaymentOptions& options,
                              PaymentTarget target)
-    : Stream(loop, run, target.pace, target.seed),
+    : LoadStream(loop, run, target.pace, target.seed),
       options_(options),
       random_(load::Random::fresh_seed()),
       workload_(target.ledger.accounts(), bodies, ~target.seed),
@@ -114,7 +114,7 @@ void PaymentStream::misuse_key(const ExchangePointer& exchange) {
 }
 
 void PaymentStream::take(Exchange& exchange, const Response& response) {
-  Answer answer{response.status, std::string(response.body)};
+  PaymentAnswer answer{response.status, std::string(response.body)};
   if (!exchange.answer) {
     count_reply();
     workload_.observe(exchange.operation, answer);
@@ -137,13 +137,13 @@ void PaymentStream::conclude() {
   figures_.counts.retries = caller_.retries();
 }
 
-Result<Ledger> survey(const std::string& url, const Ledger::Settings& settings,
-                      load::Gateways& gateways, const load::Caller::Options& options) {
+Result<PaymentsModel> survey(const std::string& url, const PaymentsModel::Settings& settings,
+                             load::Gateways& gateways, const load::GuestClient::Options& options) {
   constexpr uint64_t kAtOnce = 32;
   net::EventLoop loop;
-  load::Caller caller(loop, url, gateways, options);
+  load::GuestClient caller(loop, url, gateways, options);
   load::Random random(load::Random::fresh_seed());
-  std::vector<Ledger::Account> accounts(settings.accounts);
+  std::vector<PaymentsModel::Account> accounts(settings.accounts);
   int64_t seq = 0;
   uint64_t answered = 0;
   Result<> outcome;
@@ -171,7 +171,7 @@ Result<Ledger> survey(const std::string& url, const Ledger::Settings& settings,
   for (uint64_t account = 0; account < kAtOnce; ++account) ask(account);
   loop.run();
   TERCET_TRY(outcome);
-  return Ledger(settings, std::move(accounts), seq);
+  return PaymentsModel(settings, std::move(accounts), seq);
 }
 
 }  // namespace tercet::bench

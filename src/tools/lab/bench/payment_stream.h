@@ -1,14 +1,14 @@
 // Payments to one guest, with duplicates and asynchronous inputs among them, every reply checked.
 #pragma once
 
-#include "tools/lab/bench/stream.h"
+#include "tools/lab/bench/load_stream.h"
 #include "tools/lab/bench/verifier.h"
 #include "tools/lab/bench/workload.h"
 
 namespace tercet::bench {
 
 struct PaymentOptions {
-  load::Caller::Options caller;
+  load::GuestClient::Options caller;
   double duplicates = 0.01;    // The share of requests that are sent twice.
   double asynchronous = 0.01;  // The share that ask only to be saved, and are collected later.
   Duration repeat_within = 1s;
@@ -16,14 +16,14 @@ struct PaymentOptions {
 
 struct PaymentTarget {
   std::string url;
-  Ledger ledger;
-  load::Pace pace;
+  PaymentsModel ledger;
+  load::ArrivalRate pace;
   uint64_t seed = 0;
 };
 
-class PaymentStream final : public Stream {
+class PaymentStream final : public LoadStream {
  public:
-  PaymentStream(net::EventLoop& loop, Run& run, load::Gateways& gateways, const Bodies& bodies,
+  PaymentStream(net::EventLoop& loop, BenchRun& run, load::Gateways& gateways, const Bodies& bodies,
                 const PaymentOptions& options, PaymentTarget target);
 
  private:
@@ -32,7 +32,7 @@ class PaymentStream final : public Stream {
     std::shared_ptr<const load::Message> message;
     RealTime intended;
     uint64_t seen_before = 0;
-    std::optional<Answer> answer;
+    std::optional<PaymentAnswer> answer;
     std::shared_ptr<void> hold;
   };
   using ExchangePointer = std::shared_ptr<Exchange>;
@@ -55,11 +55,11 @@ class PaymentStream final : public Stream {
   Workload workload_;
   Verifier verifier_;
   load::Agenda agenda_;
-  load::Caller caller_;
+  load::GuestClient caller_;
 };
 
 // Reads the accounts of a guest that is already in use. Nobody else may call it from now on.
-Result<Ledger> survey(const std::string& url, const Ledger::Settings& settings,
-                      load::Gateways& gateways, const load::Caller::Options& options);
+Result<PaymentsModel> survey(const std::string& url, const PaymentsModel::Settings& settings,
+                             load::Gateways& gateways, const load::GuestClient::Options& options);
 
 }  // namespace tercet::bench

@@ -1,6 +1,6 @@
 #include "tools/lab/bench/verifier.h"
 
-#include "tools/lab/load/caller.h"
+#include "tools/lab/load/guest_client.h"
 
 namespace tercet::bench {
 namespace {
@@ -10,7 +10,7 @@ constexpr size_t kMaxWaiting = 2'000'000;
 
 }  // namespace
 
-void Verifier::add(const Operation& operation, uint64_t seen_before, Answer answer) {
+void Verifier::add(const Operation& operation, uint64_t seen_before, PaymentAnswer answer) {
   const auto seq = static_cast<uint64_t>(load::integer_field(answer.body, "seq").value_or(0));
   if (seq == 0) {
     excuse_gap();
@@ -39,7 +39,7 @@ void Verifier::replay(const Waiting& reply) {
     const auto payment = load::integer_field(reply.answer.body, "payment");
     if (payment) ledger_.learn_next_payment(*payment);
   }
-  const Answer expected = ledger_.apply(reply.operation);
+  const PaymentAnswer expected = ledger_.apply(reply.operation);
   if (reply.answer == expected) return void(++figures_.counts.verified);
   figures_.note_failure(&Counts::wrong,
                         fmt::format("got {} {}, but the model says {} {}", reply.answer.status,

@@ -5,19 +5,19 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "tools/lab/bench/figures.h"
-#include "tools/lab/bench/ledger.h"
+#include "tools/lab/bench/payments_model.h"
 
 namespace tercet::bench {
 
 class Verifier {
  public:
-  Verifier(Ledger ledger, Figures& figures)
+  Verifier(PaymentsModel ledger, Figures& figures)
       : ledger_(std::move(ledger)), figures_(figures), highest_seq_(ledger_.seq()) {}
 
   uint64_t highest_seq() const { return highest_seq_; }
 
   // The first reply to a request, which was first sent when highest_seq() was `seen_before`.
-  void add(const Operation& operation, uint64_t seen_before, Answer answer);
+  void add(const Operation& operation, uint64_t seen_before, PaymentAnswer answer);
   // A request was given up, and the guest may have taken it. That would explain a gap.
   void excuse_gap() { gap_excused_ = true; }
   // No more replies will come.
@@ -26,13 +26,13 @@ class Verifier {
  private:
   struct Waiting {
     Operation operation;
-    Answer answer;
+    PaymentAnswer answer;
   };
 
   void replay(const Waiting& reply);
   void stop_replaying();
 
-  Ledger ledger_;
+  PaymentsModel ledger_;
   Figures& figures_;
   uint64_t highest_seq_;
   absl::flat_hash_map<uint64_t, Waiting> waiting_;

@@ -44,7 +44,7 @@ Operation Workload::settlement(Verb verb, std::vector<uint64_t>& payments) {
   return {verb, payment};
 }
 
-void Workload::observe(const Operation& operation, const Answer& answer) {
+void Workload::observe(const Operation& operation, const PaymentAnswer& answer) {
   if (answer.status != 200) return;
   if (operation.verb == Verb::kCapture) remember(captured_, operation.subject);
   if (operation.verb != Verb::kAuthorize) return;

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "tools/lab/bench/bodies.h"
-#include "tools/lab/bench/ledger.h"
-#include "tools/lab/load/caller.h"
+#include "tools/lab/bench/payments_model.h"
+#include "tools/lab/load/guest_client.h"
 
 namespace tercet::bench {
 
@@ -16,7 +16,7 @@ class Workload {
   // Without a key.
   load::Message message_for(const Operation& operation);
   // Learns which payments there are to capture, void and refund.
-  void observe(const Operation& operation, const Answer& answer);
+  void observe(const Operation& operation, const PaymentAnswer& answer);
 
  private:
   uint64_t account();

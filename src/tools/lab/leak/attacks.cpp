@@ -6,8 +6,8 @@
 namespace tercet::leak {
 namespace {
 
-const api::Fault kCpu{.cpu = 0.95};
-const api::Fault kPause{.pause_ms = 1};  // For as long as the symbol is active.
+const api::FaultRequest kCpu{.cpu = 0.95};
+const api::FaultRequest kPause{.pause_ms = 1};  // For as long as the symbol is active.
 
 // The guests' symbols are a little over a whole number of ticks, so that they meet every phase.
 // A sender must leave its host time to catch up, or else the host is as slow for 0s as for 1s.

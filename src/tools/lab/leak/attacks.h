@@ -49,7 +49,7 @@ struct Attack {
   // The sender is a guest with this burden. With none it is the operator, who injects `fault`.
   Burden burden = Burden::kNone;
   double duty = 1;  // For cache misses: the share of a 1 for which the guest computes.
-  api::Fault fault;
+  api::FaultRequest fault;
   // It follows a replica at once, not only between symbols. The fault must be one that can be
   // healed.
   bool chases = false;

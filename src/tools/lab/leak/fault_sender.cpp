@@ -16,14 +16,14 @@ bool among(const std::vector<std::string>& hosts, const std::string& host) {
 
 }  // namespace
 
-FaultSender::FaultSender(const client::Cluster& cluster, const api::Status& status,
-                         const Attack& attack, const api::GuestStatus& probe)
+FaultSender::FaultSender(const client::Cluster& cluster, const api::ClusterView& status,
+                         const Attack& attack, const api::GuestView& probe)
     : cluster_(cluster), status_(status), attack_(attack), probe_(probe), seats_(seats_of(probe)) {}
 
 Result<> FaultSender::prepare() { return inject(seats_[0], {}, real_now()); }
 
 void FaultSender::follow() {
-  const Result<api::GuestStatus> probe = cluster_.guest(probe_.name);
+  const Result<api::GuestView> probe = cluster_.guest(probe_.name);
   if (!probe) return;
   const std::vector<std::string> now = seats_of(*probe);
   for (std::string& seat : seats_) {
@@ -60,7 +60,7 @@ Result<> FaultSender::chase(bool bit, RealTime until) {
 
 // A 0 is sent as an empty fault, so that the asking itself tells nothing.
 Result<> FaultSender::signal(bool bit, RealTime until) {
-  const api::Fault fault = bit ? attack_.fault : api::Fault{};
+  const api::FaultRequest fault = bit ? attack_.fault : api::FaultRequest{};
   TERCET_TRY(inject(seats_[0], fault, until));
   if (seats_.size() == 1) return {};
   if (attack_.sharing == Sharing::kTwoHosts) return inject(seats_[1], fault, until);
@@ -68,8 +68,8 @@ Result<> FaultSender::signal(bool bit, RealTime until) {
   return {};
 }
 
-Result<> FaultSender::inject(const std::string& id, api::Fault fault, RealTime until) const {
-  const auto host = std::ranges::find(status_.hosts, id, &api::HostStatus::id);
+Result<> FaultSender::inject(const std::string& id, api::FaultRequest fault, RealTime until) const {
+  const auto host = std::ranges::find(status_.hosts, id, &api::HostView::id);
   if (host == status_.hosts.end()) return fail("{} joined during the trial", id);
   (fault.pause_ms > 0 ? fault.pause_ms : fault.for_ms) =
       std::max(1.0, to_milliseconds(until - real_now()));

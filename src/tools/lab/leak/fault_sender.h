@@ -9,8 +9,8 @@ namespace tercet::leak {
 
 class FaultSender final : public Sender {
  public:
-  FaultSender(const client::Cluster& cluster, const api::Status& status, const Attack& attack,
-              const api::GuestStatus& probe);
+  FaultSender(const client::Cluster& cluster, const api::ClusterView& status, const Attack& attack,
+              const api::GuestView& probe);
 
   Result<> prepare() override;
   Result<> send(const Schedule& schedule) override;
@@ -20,12 +20,12 @@ class FaultSender final : public Sender {
   void follow();
   Result<> chase(bool bit, RealTime until);
   Result<> signal(bool bit, RealTime until);
-  Result<> inject(const std::string& id, api::Fault fault, RealTime until) const;
+  Result<> inject(const std::string& id, api::FaultRequest fault, RealTime until) const;
 
   const client::Cluster& cluster_;
-  const api::Status& status_;
+  const api::ClusterView& status_;
   const Attack& attack_;
-  const api::GuestStatus probe_;
+  const api::GuestView probe_;
   std::vector<std::string> seats_;  // Ours come first.
   uint64_t missed_ = 0;
 };

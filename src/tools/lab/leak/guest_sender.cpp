@@ -21,9 +21,9 @@ bool shares_a_host(const Attack& attack) {
 
 }  // namespace
 
-GuestSender::GuestSender(const client::Cluster& cluster, const api::Status& status,
+GuestSender::GuestSender(const client::Cluster& cluster, const api::ClusterView& status,
                          const LeakSettings& settings, const Attack& attack,
-                         const api::GuestStatus& probe)
+                         const api::GuestView& probe)
     : cluster_(cluster), status_(status), settings_(settings), probe_name_(probe.name) {
   posts_.push_back({attack});
   if (attack.sharing == Sharing::kSecondHost) posts_.emplace_back(Post{attack}).attack.ones = 1;
@@ -60,7 +60,7 @@ Result<> GuestSender::send(const Schedule& schedule) {
 }
 
 Result<bool> GuestSender::follow() {
-  const Result<api::GuestStatus> probe = cluster_.guest(probe_name_);
+  const Result<api::GuestView> probe = cluster_.guest(probe_name_);
   TERCET_TRY(probe);
   bool undisturbed = true;
   for (Post& post : posts_) {
@@ -73,19 +73,19 @@ Result<bool> GuestSender::follow() {
 
 bool GuestSender::in_place(const Post& post, const std::vector<std::string>& receivers) const {
   if (!post.neighbour) return false;
-  const Result<api::GuestStatus> guest = cluster_.guest(post.neighbour->name());
+  const Result<api::GuestView> guest = cluster_.guest(post.neighbour->name());
   if (!guest) return true;
   std::vector<std::string> common = seats_of(*guest);
   std::erase_if(common, [&](const std::string& host) { return !among(receivers, host); });
   return shares_a_host(post.attack) ? among(common, post.host) : common.empty();
 }
 
-Result<> GuestSender::settle(Post& post, const api::GuestStatus& probe) {
+Result<> GuestSender::settle(Post& post, const api::GuestView& probe) {
   if (post.neighbour && &post == &posts_[0]) ones_sent_ += post.neighbour->ones_sent();
   post.neighbour.reset();
   post.playing = false;
 
-  const auto other = std::ranges::find_if(status_.gateways, [&](const api::GatewayStatus& gateway) {
+  const auto other = std::ranges::find_if(status_.gateways, [&](const api::GatewayView& gateway) {
     return gateway.id != probe.gateway && gateway.state == "up";
   });
   if (other == status_.gateways.end()) return fail("a guest as sender needs a second gateway");
@@ -127,7 +127,7 @@ Result<std::vector<std::string>> fastest_first(const client::Cluster& cluster,
                                                ByteView spy_wasm) {
   std::multimap<double, std::string, std::greater<>> by_rate;
   for (const std::string& host : hosts) {
-    const api::Deployment single{.env = {kCycleSetting}, .on = {host}, .timing = "none"};
+    const api::DeployRequest single{.env = {kCycleSetting}, .on = {host}, .timing = "none"};
     const auto guest = DeployedGuest::deploy(cluster, named_afresh(single, "survey"), spy_wasm);
     TERCET_TRY(guest);
     const Result<double> rate = measure_miss_rate((*guest)->status().url, cluster.tls());

@@ -9,8 +9,8 @@ namespace tercet::leak {
 
 class GuestSender final : public Sender {
  public:
-  GuestSender(const client::Cluster& cluster, const api::Status& status,
-              const LeakSettings& settings, const Attack& attack, const api::GuestStatus& probe);
+  GuestSender(const client::Cluster& cluster, const api::ClusterView& status,
+              const LeakSettings& settings, const Attack& attack, const api::GuestView& probe);
 
   Result<> prepare() override;
   Result<> send(const Schedule& schedule) override;
@@ -29,10 +29,10 @@ class GuestSender final : public Sender {
   // True if none had to be.
   Result<bool> follow();
   bool in_place(const Post& post, const std::vector<std::string>& receivers) const;
-  Result<> settle(Post& post, const api::GuestStatus& probe);
+  Result<> settle(Post& post, const api::GuestView& probe);
 
   const client::Cluster& cluster_;
-  const api::Status& status_;
+  const api::ClusterView& status_;
   const LeakSettings& settings_;
   const std::string probe_name_;
   std::vector<Post> posts_;

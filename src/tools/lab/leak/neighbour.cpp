@@ -12,7 +12,7 @@ std::shared_ptr<const load::Message> shared(load::Message message) {
   return std::make_shared<const load::Message>(std::move(message));
 }
 
-load::Caller::Options one_try(std::shared_ptr<net::Tls> tls) {
+load::GuestClient::Options one_try(std::shared_ptr<net::Tls> tls) {
   return {.http = {.tls = std::move(tls), .connections = 16, .pipeline = 64},
           .try_timeout = 10s,
           .patience = 0s};
@@ -52,7 +52,7 @@ Result<std::unique_ptr<Neighbour>> Neighbour::deploy(const client::Cluster& clus
   const bool computes = attack.burden == Burden::kCacheMisses;
   const Bytes& wasm =
       attack.burden == Burden::kPayments ? settings.payments_wasm : settings.spy_wasm;
-  api::Deployment deployment{
+  api::DeployRequest deployment{
       .on = position.hosts, .gateway = position.gateway, .memory_mib = kMemoryMib};
   if (computes) deployment.env = {kCycleSetting};
   auto guest = DeployedGuest::deploy(cluster, named_afresh(deployment, "sender"), wasm);
@@ -63,10 +63,10 @@ Result<std::unique_ptr<Neighbour>> Neighbour::deploy(const client::Cluster& clus
   if (computes) {
     miss_rate = measure_miss_rate((*guest)->status().url, cluster.tls());
   } else if (attack.ones < 1) {
-    const api::Deployment single{.on = {position.hosts.back()},
-                                 .gateway = position.decoy_gateway,
-                                 .timing = "none",
-                                 .memory_mib = kDecoyMemoryMib};
+    const api::DeployRequest single{.on = {position.hosts.back()},
+                                    .gateway = position.decoy_gateway,
+                                    .timing = "none",
+                                    .memory_mib = kDecoyMemoryMib};
     decoy = DeployedGuest::deploy(cluster, named_afresh(single, "decoy"), wasm);
   }
   TERCET_TRY(miss_rate);

@@ -59,8 +59,8 @@ class Neighbour {
   net::EventLoop loop_;
   load::Gateways no_others_;
   load::Agenda agenda_{loop_};
-  load::Caller to_guest_;
-  load::Caller to_decoy_;
+  load::GuestClient to_guest_;
+  load::GuestClient to_decoy_;
   std::jthread thread_{[this] { loop_.run(); }};
 };
 

@@ -29,7 +29,7 @@ ProbeClient::ProbeClient(net::EventLoop& loop, const std::string& url,
                .patience = kTimeout,
                .accept_refusal = true}) {}
 
-load::Caller::Done ProbeClient::counted(OnReply on_reply) {
+load::GuestClient::Done ProbeClient::counted(OnReply on_reply) {
   ++unanswered_;
   return [this, on_reply = std::move(on_reply)](load::Ending, const Response& response) {
     --unanswered_;

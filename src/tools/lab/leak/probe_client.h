@@ -44,12 +44,12 @@ class ProbeClient {
   Result<> run(RealTime end);
 
  private:
-  load::Caller::Done counted(OnReply on_reply);
+  load::GuestClient::Done counted(OnReply on_reply);
 
   net::EventLoop& loop_;
   load::Gateways no_others_;
   load::Agenda agenda_;
-  load::Caller caller_;
+  load::GuestClient caller_;
   size_t unanswered_ = 0;
 };
 

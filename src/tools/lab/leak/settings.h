@@ -6,7 +6,7 @@
 namespace tercet::leak {
 
 struct LeakSettings {
-  api::Deployment deployment;  // The receiver's, but for its timing and release rules.
+  api::DeployRequest deployment;  // The receiver's, but for its timing and release rules.
   Bytes spy_wasm;
   Bytes payments_wasm;
   uint32_t symbols = 0;  // Zero for as many as fit the length.

@@ -26,23 +26,23 @@ std::optional<SpyReply> SpyReply::read(const Response& response, RealTime receiv
                   load::integer_field(response.body, "call_status") != 200};
 }
 
-api::Deployment named_afresh(api::Deployment deployment, std::string_view role) {
+api::DeployRequest named_afresh(api::DeployRequest deployment, std::string_view role) {
   deployment.name = fmt::format("leak-{}-{:06x}", role, load::Random::fresh_seed() >> 40);
   deployment.tenant = deployment.name;
   return deployment;
 }
 
 Result<std::unique_ptr<DeployedGuest>> DeployedGuest::deploy(const client::Cluster& cluster,
-                                                             const api::Deployment& deployment,
+                                                             const api::DeployRequest& deployment,
                                                              ByteView wasm) {
-  return cluster.deploy(deployment, wasm).map([&](api::GuestStatus status) {
+  return cluster.deploy(deployment, wasm).map([&](api::GuestView status) {
     return std::unique_ptr<DeployedGuest>(new DeployedGuest(cluster, std::move(status)));
   });
 }
 
-std::vector<std::string> seats_of(const api::GuestStatus& guest) {
+std::vector<std::string> seats_of(const api::GuestView& guest) {
   std::vector<std::string> seats;
-  for (const api::ReplicaStatus& replica : guest.replicas) {
+  for (const api::ReplicaView& replica : guest.replicas) {
     if (!replica.newcomer) seats.push_back(replica.host);
   }
   return seats;
@@ -51,7 +51,8 @@ std::vector<std::string> seats_of(const api::GuestStatus& guest) {
 Result<double> measure_miss_rate(const std::string& url, std::shared_ptr<net::Tls> tls) {
   net::EventLoop loop;
   load::Gateways no_others;
-  load::Caller caller(loop, url, no_others, {.http = {.tls = std::move(tls)}, .try_timeout = 10s});
+  load::GuestClient caller(loop, url, no_others,
+                           {.http = {.tls = std::move(tls)}, .try_timeout = 10s});
   const auto median_time = [&](size_t loads) -> Result<Duration> {
     std::vector<Duration> times;
     for (int timing = 0; timing < kTimings; ++timing) {

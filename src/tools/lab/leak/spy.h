@@ -2,7 +2,7 @@
 #pragma once
 
 #include "tools/client/cluster.h"
-#include "tools/lab/load/caller.h"
+#include "tools/lab/load/guest_client.h"
 
 namespace tercet::leak {
 
@@ -27,28 +27,28 @@ struct SpyReply {
 };
 
 // A fresh name, which is also its tenant's: a tenant's guests inherit one another's slips.
-api::Deployment named_afresh(api::Deployment deployment, std::string_view role);
+api::DeployRequest named_afresh(api::DeployRequest deployment, std::string_view role);
 
 // Stops a guest when it goes out of scope.
 class DeployedGuest {
  public:
   static Result<std::unique_ptr<DeployedGuest>> deploy(const client::Cluster& cluster,
-                                                       const api::Deployment& deployment,
+                                                       const api::DeployRequest& deployment,
                                                        ByteView wasm);
   ~DeployedGuest() { cluster_.stop(status_.name); }
 
   // As it was when it began to serve.
-  const api::GuestStatus& status() const { return status_; }
+  const api::GuestView& status() const { return status_; }
 
  private:
-  DeployedGuest(const client::Cluster& cluster, api::GuestStatus status)
+  DeployedGuest(const client::Cluster& cluster, api::GuestView status)
       : cluster_(cluster), status_(std::move(status)) {}
 
   const client::Cluster& cluster_;
-  const api::GuestStatus status_;
+  const api::GuestView status_;
 };
 
-std::vector<std::string> seats_of(const api::GuestStatus& guest);
+std::vector<std::string> seats_of(const api::GuestView& guest);
 
 // How many cache misses a second the guest at `url` gets through, as its client sees it.
 Result<double> measure_miss_rate(const std::string& url, std::shared_ptr<net::Tls> tls);

@@ -22,13 +22,13 @@ constexpr double kRateBesideFault = 2000;
 constexpr double kRateBesideGuest = 400;
 
 // Those that are up, one from each machine in turn, so that any three in a row can hold a guest.
-std::vector<api::HostStatus> interleaved(const std::vector<api::HostStatus>& hosts) {
+std::vector<api::HostView> interleaved(const std::vector<api::HostView>& hosts) {
   std::map<std::string, size_t> taken;
-  std::multimap<size_t, api::HostStatus> by_round;
-  for (const api::HostStatus& host : hosts) {
+  std::multimap<size_t, api::HostView> by_round;
+  for (const api::HostView& host : hosts) {
     if (host.state == "up") by_round.emplace(taken[host.machine]++, host);
   }
-  std::vector<api::HostStatus> result;
+  std::vector<api::HostView> result;
   for (auto& [round, host] : by_round) result.push_back(std::move(host));
   return result;
 }
@@ -38,20 +38,22 @@ bool has_background(const LeakSettings& settings, const Attack& attack) {
 }
 
 // The hosts that the operator chose for the receiver go first.
-Result<api::Status> arranged_status(const client::Cluster& cluster, const LeakSettings& settings) {
-  Result<api::Status> status = cluster.status();
+Result<api::ClusterView> arranged_status(const client::Cluster& cluster,
+                                         const LeakSettings& settings) {
+  Result<api::ClusterView> status = cluster.status();
   TERCET_TRY(status);
   status->hosts = interleaved(status->hosts);
-  std::ranges::stable_partition(status->hosts, [&](const api::HostStatus& host) {
+  std::ranges::stable_partition(status->hosts, [&](const api::HostView& host) {
     return std::ranges::count(settings.deployment.on, host.id) > 0;
   });
   return status;
 }
 
-Result<api::Deployment> receiver_deployment(const client::Cluster& cluster,
-                                            const api::Status& status, const LeakSettings& settings,
-                                            const Trial& trial, const Receiver& receiver) {
-  api::Deployment deployment = named_afresh(settings.deployment, "receiver");
+Result<api::DeployRequest> receiver_deployment(const client::Cluster& cluster,
+                                               const api::ClusterView& status,
+                                               const LeakSettings& settings, const Trial& trial,
+                                               const Receiver& receiver) {
+  api::DeployRequest deployment = named_afresh(settings.deployment, "receiver");
   const bool control = trial.variant == "none" || trial.variant == "paper";
   (control ? deployment.timing : deployment.release) = trial.variant;
   deployment.allowed_calls = {receiver.call_origin()};
@@ -74,7 +76,7 @@ Result<api::Deployment> receiver_deployment(const client::Cluster& cluster,
 
 // One payments guest beside each of the probe's replicas, if there are hosts enough.
 bench::Plan background_plan(const LeakSettings& settings, const client::Cluster& cluster,
-                            const api::Status& status, const Schedule& schedule) {
+                            const api::ClusterView& status, const Schedule& schedule) {
   bench::Plan plan{.guests = 3, .wasm = settings.payments_wasm, .rate = settings.background_rate};
   plan.seed = load::Random::fresh_seed();
   plan.deployment.name = fmt::format("leak-load-{:06x}", plan.seed >> 40);
@@ -127,12 +129,12 @@ struct SlipFigures {
 };
 
 // Keeps what the operator sees of the receiver up to date in `result`, until `end`.
-Result<> watch(const client::Cluster& cluster, const api::GuestStatus& guest, RealTime end,
+Result<> watch(const client::Cluster& cluster, const api::GuestView& guest, RealTime end,
                TrialResult& result) {
   std::vector<std::string> seats = seats_of(guest);
   while (real_now() < end) {
     TERCET_TRY(load::wait_until(std::min(end, real_now() + 1s)));
-    const Result<api::GuestStatus> now = cluster.guest(guest.name);
+    const Result<api::GuestView> now = cluster.guest(guest.name);
     if (!now) continue;
     for (const std::string& host : std::exchange(seats, seats_of(*now))) {
       result.moves += std::ranges::count(seats, host) == 0;
@@ -150,10 +152,10 @@ Result<> watch(const client::Cluster& cluster, const api::GuestStatus& guest, Re
   return {};
 }
 
-Result<TrialResult> run_attack(const client::Cluster& cluster, const api::Status& status,
+Result<TrialResult> run_attack(const client::Cluster& cluster, const api::ClusterView& status,
                                const LeakSettings& settings, const Trial& trial,
-                               const api::GuestStatus& guest, Receiver& receiver) {
-  const auto gateway = std::ranges::find(status.gateways, guest.gateway, &api::GatewayStatus::id);
+                               const api::GuestView& guest, Receiver& receiver) {
+  const auto gateway = std::ranges::find(status.gateways, guest.gateway, &api::GatewayView::id);
   if (gateway == status.gateways.end()) return fail("{} joined during the trial", guest.gateway);
   const Attack attack = with_chosen_length(*trial.attack, settings);
   std::unique_ptr<Sender> sender;
@@ -193,7 +195,7 @@ Result<TrialResult> run_attack(const client::Cluster& cluster, const api::Status
 
 Result<TrialResult> run_trial(const client::Cluster& cluster, const LeakSettings& settings,
                               const Trial& trial) {
-  const Result<api::Status> status = arranged_status(cluster, settings);
+  const Result<api::ClusterView> status = arranged_status(cluster, settings);
   TERCET_TRY(status);
   if (status->hosts.size() < (settings.background_rate > 0 || trial.attack->by_guest() ? 6 : 3)) {
     return fail("the attack needs 6 hosts, or 3 for an injected fault with --load 0");

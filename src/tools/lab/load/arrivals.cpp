@@ -26,7 +26,7 @@ std::vector<double> share_out(double total, size_t count, double skew, double ca
   return shares;
 }
 
-Arrivals::Arrivals(Pace pace, RealTime start, uint64_t seed)
+Arrivals::Arrivals(ArrivalRate pace, RealTime start, uint64_t seed)
     : pace_{pace.mean, std::clamp(pace.peak, pace.mean, pace.mean / kBurstShare / 2)},
       random_(seed),
       time_(start) {

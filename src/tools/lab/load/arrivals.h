@@ -8,7 +8,7 @@
 namespace tercet::load {
 
 // In requests per second. If `peak` is higher than `mean`, the traffic comes in bursts.
-struct Pace {
+struct ArrivalRate {
   double mean = 0;
   double peak = 0;
 };
@@ -19,14 +19,14 @@ std::vector<double> share_out(double total, size_t count, double skew, double ca
 
 class Arrivals {
  public:
-  Arrivals(Pace pace, RealTime start, uint64_t seed);
+  Arrivals(ArrivalRate pace, RealTime start, uint64_t seed);
 
   RealTime next();
 
  private:
   void begin_phase(bool bursting);
 
-  Pace pace_;
+  ArrivalRate pace_;
   Random random_;
   RealTime time_;
   RealTime phase_end_;

@@ -13,9 +13,9 @@ using placement::Place;
 
 constexpr size_t kHostsSurveyed = 100;
 
-class Run {
+class PlanRun {
  public:
-  explicit Run(const Scenario& scenario)
+  explicit PlanRun(const Scenario& scenario)
       : scenario_(scenario),
         random_(scenario.seed),
         cluster_(scenario.hosts, scenario.machines ? scenario.machines : scenario.hosts,
@@ -118,6 +118,6 @@ class Run {
 
 }  // namespace
 
-Result<Findings> run(const Scenario& scenario) { return Run(scenario).play(); }
+Result<Findings> run(const Scenario& scenario) { return PlanRun(scenario).play(); }
 
 }  // namespace tercet::plan

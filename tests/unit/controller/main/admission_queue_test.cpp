@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace tercet::node {
+namespace tercet::controller {
 namespace {
 
 using testing::ElementsAre;
@@ -51,4 +51,4 @@ TEST_F(Admissions, TheOperatorsCrowdGivesWayToTenants) {
 }
 
 }  // namespace
-}  // namespace tercet::node
+}  // namespace tercet::controller

@@ -28,7 +28,7 @@ class OutboundCallsTest : public testing::Test {
   sim::Process process{world, "g"};
   const GuestSpec spec{};
   std::map<uint64_t, std::function<void(const Response&)>> under_way;
-  const Options options{
+  const GatewayOptions options{
       .place_call = [this](auto&, uint64_t number, auto&, auto done) { under_way[number] = done; }};
   int wakings = 0;
   std::optional<OutboundCalls> calls{std::in_place, spec, options, process.loop,

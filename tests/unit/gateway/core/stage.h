@@ -70,7 +70,7 @@ class Stage : public testing::Test {
     if (gateway_process) gateway_process->loop.stop();
     gateway.reset();
     gateway_process = std::make_unique<sim::Process>(world, "g");
-    const Options options{.place_call = [this](auto&&...) { ++calls_placed; }};
+    const GatewayOptions options{.place_call = [this](auto&&...) { ++calls_placed; }};
     gateway = std::make_unique<Gateway>(gateway_process->loop, gateway_process->network, options);
     change([](Assignment& next) { ++next.epoch.value; });
   }

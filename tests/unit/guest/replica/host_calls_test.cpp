@@ -6,13 +6,13 @@
 namespace tercet::replica {
 namespace {
 
-using guest::Verdict;
+using guest::MessageVerdict;
 using testing::EndsWith;
 using testing::HasSubstr;
 using testing::SizeIs;
 
-Verdict verdict_of(Driver& driver, const Sent& request) {
-  return static_cast<Verdict>(driver.ask(request).number());
+MessageVerdict verdict_of(Driver& driver, const Sent& request) {
+  return static_cast<MessageVerdict>(driver.ask(request).number());
 }
 
 TEST(Replies, CarryTheGuestsStatusAndHeaders) {
@@ -29,17 +29,18 @@ TEST(Replies, CannotBreakOrReframeTheMessage) {
         "A: b\nC: d\r\n"s, "A: b\r\n folded\r\n"s, "A b: c\r\n"s, ": c\r\n"s, "A: \0\r\n"s,
         "content-LENGTH: 0\r\n"s, "Transfer-Encoding: chunked\r\n"s, "Connection: close\r\n"s,
         "Idempotent-Replayed: true\r\n"s}) {
-    EXPECT_EQ(verdict_of(driver, {"/headers/200", headers}), Verdict::kBadHeaders) << headers;
+    EXPECT_EQ(verdict_of(driver, {"/headers/200", headers}), MessageVerdict::kBadHeaders)
+        << headers;
   }
   for (const char* target : {"/headers/101", "/headers/600", "/headers/65736", "/headers/-1"}) {
-    EXPECT_EQ(verdict_of(driver, {target}), Verdict::kBadStatus) << target;
+    EXPECT_EQ(verdict_of(driver, {target}), MessageVerdict::kBadStatus) << target;
   }
-  EXPECT_EQ(guest::check_reply(204, "", "body"), Verdict::kBadStatus);
+  EXPECT_EQ(guest::check_reply(204, "", "body"), MessageVerdict::kBadStatus);
 }
 
 TEST(Replies, AreLimitedInSizeAndRate) {
   Driver driver("puppet");
-  EXPECT_EQ(verdict_of(driver, {"/large/1048577"}), Verdict::kTooLarge);
+  EXPECT_EQ(verdict_of(driver, {"/large/1048577"}), MessageVerdict::kTooLarge);
   const InputId first = driver.send({"/large/1048576"});
   const Received next = driver.ask({"/count"});
   EXPECT_THAT(driver.reply_to(first).value().body, SizeIs(kMaxBody));
@@ -49,8 +50,8 @@ TEST(Replies, AreLimitedInSizeAndRate) {
 TEST(Replies, GoOnlyToAnOpenRequest) {
   Driver driver("puppet");
   driver.ask({"/count"});
-  EXPECT_EQ(verdict_of(driver, {"/reply-to/1"}), Verdict::kUnknownRequest);
-  EXPECT_EQ(verdict_of(driver, {"/reply-to/99"}), Verdict::kUnknownRequest);
+  EXPECT_EQ(verdict_of(driver, {"/reply-to/1"}), MessageVerdict::kUnknownRequest);
+  EXPECT_EQ(verdict_of(driver, {"/reply-to/99"}), MessageVerdict::kUnknownRequest);
 }
 
 TEST(Requests, AreNumberedWithoutRegardToTheLog) {
@@ -97,11 +98,11 @@ TEST(Calls, StandUntilTheirFirstResultWhichAloneIsDelivered) {
 TEST(Calls, AreCheckedAndLimited) {
   Driver driver("puppet");
   for (const char* url : {"", "file:///etc/passwd", "http://a/ HTTP/1.1\r\nX: y"}) {
-    EXPECT_EQ(verdict_of(driver, {"/call", url}), Verdict::kBadCall) << url;
+    EXPECT_EQ(verdict_of(driver, {"/call", url}), MessageVerdict::kBadCall) << url;
   }
   EXPECT_EQ(verdict_of(driver, {.target = "/call", .body = "http://a/", .headers = "Host: b\r\n"}),
-            Verdict::kBadHeaders);
-  EXPECT_EQ(verdict_of(driver, {"/call/300", "http://a/"}), Verdict::kTooManyCalls);
+            MessageVerdict::kBadHeaders);
+  EXPECT_EQ(verdict_of(driver, {"/call/300", "http://a/"}), MessageVerdict::kTooManyCalls);
   EXPECT_THAT(driver.outputs_of(OutputKind::kCall), SizeIs(256));
 }
 
@@ -110,11 +111,11 @@ TEST(Calls, MayHaveOneKeyOfTheGuestsChoosing) {
   const auto call_with = [&](const char* headers) {
     return verdict_of(driver, {.target = "/call", .body = "http://a/", .headers = headers});
   };
-  EXPECT_EQ(call_with("Idempotency-Key: a\r\nidempotency-KEY: a\r\n"), Verdict::kBadHeaders);
-  EXPECT_EQ(call_with("Idempotency-Key: \t\r\n"), Verdict::kBadHeaders);
+  EXPECT_EQ(call_with("Idempotency-Key: a\r\nidempotency-KEY: a\r\n"), MessageVerdict::kBadHeaders);
+  EXPECT_EQ(call_with("Idempotency-Key: \t\r\n"), MessageVerdict::kBadHeaders);
   call_with("Idempotency-Key: order-17\r\n");
   EXPECT_THAT(driver.outputs_of(OutputKind::kCall), SizeIs(1));
-  EXPECT_EQ(guest::check_reply(200, "Idempotency-Key: a\r\n", ""), Verdict::kBadHeaders);
+  EXPECT_EQ(guest::check_reply(200, "Idempotency-Key: a\r\n", ""), MessageVerdict::kBadHeaders);
 }
 
 TEST(Calls, DoNotStandOnceTheirResultsWaitForABusyGuest) {

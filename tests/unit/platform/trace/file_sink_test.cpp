@@ -21,10 +21,10 @@ class RecordFile : public testing::Test {
     for (Index index = 0; index < count; ++index) sink->record(kGuest, Truncated{index});
   }
 
-  Reading read() const {
+  TraceFileContents read() const {
     std::stringstream contents;
     contents << std::ifstream(path_).rdbuf();
-    Reading reading;
+    TraceFileContents reading;
     read_blocks(contents.str(), reading);
     return reading;
   }
@@ -34,7 +34,7 @@ class RecordFile : public testing::Test {
 
 TEST_F(RecordFile, GivesBackEveryEventInOrder) {
   write(1000);
-  const Reading reading = read();
+  const TraceFileContents reading = read();
   ASSERT_EQ(reading.traces.size(), 1);
   EXPECT_EQ(reading.traces[0].source().node, "h1");
   const auto events = reading.traces[0].events_of(kGuest);
@@ -48,7 +48,7 @@ TEST_F(RecordFile, ATornTailDoesNotHideWhatARestartedNodeAppends) {
   write(10);
   std::filesystem::resize_file(path_, std::filesystem::file_size(path_) - 5);
   write(3);
-  const Reading reading = read();
+  const TraceFileContents reading = read();
   EXPECT_GT(reading.damaged_bytes, 0);
   ASSERT_FALSE(reading.traces.empty());
   EXPECT_EQ(reading.traces.back().events_of(kGuest).size(), 3);
@@ -56,7 +56,7 @@ TEST_F(RecordFile, ATornTailDoesNotHideWhatARestartedNodeAppends) {
 
 // Its Sealed and Decided had other fields.
 TEST_F(RecordFile, OfTheFirstVersionIsSkippedAndNotMisread) {
-  Bytes block = frame(Block{.source = {.node = "h1"}});
+  Bytes block = frame(TraceBlock{.source = {.node = "h1"}});
   block.replace(0, block.find('\n'), "tercet record 1");
   std::ofstream(path_) << block;
   EXPECT_EQ(read().damaged_bytes, block.size());

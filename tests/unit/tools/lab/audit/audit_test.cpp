@@ -10,14 +10,14 @@ constexpr EntryId kId{kBatch, Story::kEpoch};
 const Duration kStart = Story::sealing(kBatch);
 const VirtualTime kAnchor = Story::anchor(kBatch);
 
-Report expect_clean(Story& story) {
-  const Report report = story.audit();
+AuditReport expect_clean(Story& story) {
+  const AuditReport report = story.audit();
   EXPECT_EQ(report.violated(), 0) << describe(report);
   return report;
 }
 
-void expect_broken(Story& story, Promise promise, Options options = {}) {
-  const Report report = story.audit(options);
+void expect_broken(Story& story, Promise promise, AuditOptions options = {}) {
+  const AuditReport report = story.audit(options);
   EXPECT_GT(report.of(promise).violated, 0) << describe(report);
 }
 
@@ -190,7 +190,7 @@ TEST(Audit, CountsWhatALostRecordLeavesUnchecked) {
   Story story;
   story.record_only("a", kStart + 2ms, 100s);
   story.record_only("b", 0s, 10s);
-  const Report report = expect_clean(story);
+  const AuditReport report = expect_clean(story);
   EXPECT_FALSE(report.of(Promise::kSavedBeforeAcknowledged).unchecked.empty());
   EXPECT_FALSE(report.of(Promise::kTwoCopies).unchecked.empty());
 }

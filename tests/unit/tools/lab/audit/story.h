@@ -55,12 +55,12 @@ class Story {
     windows_[node] = {from, until};
   }
 
-  Report audit(Options options = {}) {
+  AuditReport audit(AuditOptions options = {}) {
     std::ranges::stable_sort(lines_, {}, &Line::at);
     std::vector<Trace> traces;
     for (const char* node : {"g", "a", "b", "c", "d"}) {
       const auto [from, until] = windows_.try_emplace(node, 0s, 100s).first->second;
-      Trace& trace = traces.emplace_back(Source{.node = node}, RealTime(from));
+      Trace& trace = traces.emplace_back(TraceSource{.node = node}, RealTime(from));
       for (const Line& line : lines_) {
         if (line.node != node || line.at < from || line.at > until) continue;
         trace.add(RealTime(line.at), GuestId{1}, line.event);

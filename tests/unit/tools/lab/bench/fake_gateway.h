@@ -5,8 +5,8 @@
 
 #include "platform/http/headers.h"
 #include "platform/http/server.h"
-#include "tools/lab/bench/ledger.h"
-#include "tools/lab/load/caller.h"
+#include "tools/lab/bench/payments_model.h"
+#include "tools/lab/load/guest_client.h"
 
 namespace tercet::bench {
 
@@ -42,7 +42,7 @@ class FakeGateway {
 
   struct Remembered {
     Bytes request;
-    Answer answer;
+    PaymentAnswer answer;
   };
 
   static Operation parse(const Request& request) {
@@ -78,7 +78,7 @@ class FakeGateway {
 
     const auto [known, fresh] = keys_.try_emplace(key, Remembered{Bytes(request.body)});
     if (known->second.request != request.body) return responder.send_problem(422, "");
-    Answer& answer = known->second.answer;
+    PaymentAnswer& answer = known->second.answer;
     if (fresh) answer = take(parse(request), now);
     if (now == Defect::kLosesReplies) return responder.send_problem(504, "");
     if (asynchronous) return responder.send({202});
@@ -86,16 +86,16 @@ class FakeGateway {
                     fresh ? "" : "Idempotent-Replayed: true\r\n", answer.body});
   }
 
-  Answer take(const Operation& operation, Defect defect) {
-    if (defect == Defect::kForgetsAnsweredInput) return Ledger(ledger_).apply(operation);
+  PaymentAnswer take(const Operation& operation, Defect defect) {
+    if (defect == Defect::kForgetsAnsweredInput) return PaymentsModel(ledger_).apply(operation);
     if (defect == Defect::kTakesAnInputTwice) ledger_.apply(operation);
-    Answer answer = ledger_.apply(operation);
+    PaymentAnswer answer = ledger_.apply(operation);
     if (defect == Defect::kWrongBalance) answer.body.insert(answer.body.size() - 1, "0");
     return answer;
   }
 
   Defect defect_;
-  Ledger ledger_{Ledger::Settings{}};
+  PaymentsModel ledger_{PaymentsModel::Settings{}};
   std::map<Bytes, Remembered> keys_;
   Bytes ignored_;
   uint64_t requests_ = 0;

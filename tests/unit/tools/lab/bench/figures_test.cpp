@@ -36,7 +36,7 @@ TEST(Figures, OfRunsAtDifferentTimesDoNotMerge) {
 TEST(Verifier, TakesRepliesInAnyOrderButNotAnOrderThatContradictsRealTime) {
   for (const bool sent_after_the_other_reply : {false, true}) {
     Figures figures;
-    Verifier verifier(Ledger({.accounts = 1, .balance = 5}), figures);
+    Verifier verifier(PaymentsModel({.accounts = 1, .balance = 5}), figures);
     verifier.add({Verb::kTotal}, 0, {200, R"({"seq":2,"total":5})"});
     verifier.add({Verb::kTotal}, sent_after_the_other_reply ? verifier.highest_seq() : 0,
                  {200, R"({"seq":1,"total":5})"});

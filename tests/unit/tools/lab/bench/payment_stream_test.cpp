@@ -14,12 +14,13 @@ class Bench : public testing::Test {
     run_.end = RealTime::max();
     options_.caller.accept_refusal = run_.overload;
     gateways_.set({gateway.origin()});
-    PaymentStream stream(loop_, run_, gateways_, bodies_, options_,
-                         {first_origin + "/g/shop", Ledger(Ledger::Settings{}), {5000, 5000}, 1});
+    PaymentStream stream(
+        loop_, run_, gateways_, bodies_, options_,
+        {first_origin + "/g/shop", PaymentsModel(PaymentsModel::Settings{}), {5000, 5000}, 1});
     EXPECT_TRUE(loop_.run_until([&] { return gateway.requests() >= 600; }, 30s));
 
-    std::optional<Stream::Outcome> outcome;
-    stream.finish([&](Stream::Outcome finished) { outcome = std::move(finished); });
+    std::optional<LoadStream::Outcome> outcome;
+    stream.finish([&](LoadStream::Outcome finished) { outcome = std::move(finished); });
     EXPECT_TRUE(loop_.run_until([&] { return outcome.has_value(); }, 60s));
     return outcome.value().figures.counts;
   }
@@ -35,7 +36,7 @@ class Bench : public testing::Test {
   }
 
   net::EventLoop loop_;
-  bench::Run run_;
+  bench::BenchRun run_;
   load::Gateways gateways_;
   Bodies bodies_{BodyProfile::kWide, 1};
   PaymentOptions options_{.duplicates = 0.2, .asynchronous = 0.1, .repeat_within = 10ms};

@@ -1,4 +1,4 @@
-#include "host/storage/log.h"
+#include "host/storage/write_ahead_log.h"
 
 #include <gmock/gmock.h>
 
@@ -10,13 +10,13 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-constexpr Log::Options kSmall{.segment_size = 4096};
+constexpr WriteAheadLog::Options kSmall{.segment_size = 4096};
 
 class LogTest : public testing::Test {
  protected:
-  std::vector<Bytes> reopen(Log::Options options = kSmall) {
+  std::vector<Bytes> reopen(WriteAheadLog::Options options = kSmall) {
     std::vector<Bytes> blocks;
-    log = Log::open(disk, options, [&](Segment, SharedBytes block) {
+    log = WriteAheadLog::open(disk, options, [&](Segment, SharedBytes block) {
             blocks.emplace_back(block.view());
           }).value();
     return blocks;
@@ -31,7 +31,7 @@ class LogTest : public testing::Test {
   }
 
   sim::FakeDisk disk;
-  std::unique_ptr<Log> log;
+  std::unique_ptr<WriteAheadLog> log;
 };
 
 TEST_F(LogTest, ReplaysBlocksOfAnySizeAfterAPowerLoss) {
@@ -108,7 +108,7 @@ TEST_F(LogTest, AnotherFormatVersionIsAClearErrorAndDeletesNothing) {
   Bytes future;
   append_preamble(future, {"TercetLg", 99}, 1, 0);
   disk.restore({{"log-0000000000000001", future}});
-  const auto opened = Log::open(disk, kSmall, [](Segment, SharedBytes) {});
+  const auto opened = WriteAheadLog::open(disk, kSmall, [](Segment, SharedBytes) {});
   ASSERT_FALSE(opened);
   EXPECT_THAT(opened.error().message, HasSubstr("format version 99"));
   EXPECT_EQ(disk.bytes_used(), future.size());
@@ -126,7 +126,7 @@ TEST(LogCrashTest, WhatWasCommittedOrOnceReplayedAlwaysReplays) {
     for (int life = 0; life < 10; ++life) {
       disk.fail_after(random.below(40));
       std::vector<std::pair<Segment, Bytes>> replayed;
-      const auto log = Log::open(disk, kSmall, [&](Segment segment, SharedBytes block) {
+      const auto log = WriteAheadLog::open(disk, kSmall, [&](Segment segment, SharedBytes block) {
         if (segment >= first_needed) replayed.emplace_back(segment, block.view());
       });
       if (log) {

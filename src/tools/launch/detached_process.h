@@ -13,7 +13,7 @@
 namespace tercet::launch {
 
 // A pid alone may come to mean another process, which must never get our signals.
-struct Process {
+struct DetachedProcess {
   enum class State { kRunning, kSuspended, kGone };
 
   int64_t pid = 0;
@@ -21,8 +21,8 @@ struct Process {
   std::string boot;
 
   // Starts `command` in a session of its own, with its output appended to `log`.
-  static Result<Process> spawn(const std::vector<std::string>& command,
-                               const std::filesystem::path& log);
+  static Result<DetachedProcess> spawn(const std::vector<std::string>& command,
+                                       const std::filesystem::path& log);
 
   // It is gone once it holds no file or port, even if nobody has reaped it.
   State state() const;

@@ -1,4 +1,4 @@
-#include "gateway/front/caller.h"
+#include "gateway/front/outbound_caller.h"
 
 #include <algorithm>
 
@@ -58,16 +58,16 @@ void report(const Result<Response>& response, const std::function<void(const Res
 
 }  // namespace
 
-Caller::Caller(net::EventLoop& loop, std::shared_ptr<net::Tls> tls)
+OutboundCaller::OutboundCaller(net::EventLoop& loop, std::shared_ptr<net::Tls> tls)
     : loop_(loop), tls_(tls ? std::move(tls) : net::Tls::for_client({}).value_or(nullptr)) {}
 
-http::Client& Caller::client_of(const std::string& tenant) {
+http::Client& OutboundCaller::client_of(const std::string& tenant) {
   const http::Client::Options options{.tls = tls_, .body = kMaxBody, .idle = kIdle};
   return clients_.try_emplace(tenant, loop_, options).first->second;
 }
 
-void Caller::place(const GuestSpec& spec, uint64_t number, const Call& call,
-                   std::function<void(const Response&)> done) {
+void OutboundCaller::place(const GuestSpec& spec, uint64_t number, const Call& call,
+                           std::function<void(const Response&)> done) {
   const Result<std::string> url = allowed_url(spec, call.request);
   if (!url) {
     return loop_.defer(lifetime_.guard(

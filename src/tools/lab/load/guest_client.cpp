@@ -1,4 +1,4 @@
-#include "tools/lab/load/caller.h"
+#include "tools/lab/load/guest_client.h"
 
 #include <fmt/compile.h>
 
@@ -33,7 +33,8 @@ std::string Gateways::next_after(ByteView failed) {
   return origins_[turn_++ % origins_.size()];
 }
 
-Caller::Caller(net::EventLoop& loop, ByteView guest_url, Gateways& gateways, Options options)
+GuestClient::GuestClient(net::EventLoop& loop, ByteView guest_url, Gateways& gateways,
+                         Options options)
     : loop_(loop),
       gateways_(gateways),
       options_(std::move(options)),
@@ -42,18 +43,18 @@ Caller::Caller(net::EventLoop& loop, ByteView guest_url, Gateways& gateways, Opt
       agenda_(loop),
       client_(loop, options_.http) {}
 
-void Caller::call(std::shared_ptr<const Message> message, Done done) {
+void GuestClient::call(std::shared_ptr<const Message> message, Done done) {
   try_once(
       std::make_shared<Errand>(Errand{std::move(message), std::move(done),
                                       loop_.now() + options_.patience, options_.accept_refusal}));
 }
 
-void Caller::insist(std::shared_ptr<const Message> message, Done done) {
+void GuestClient::insist(std::shared_ptr<const Message> message, Done done) {
   try_once(std::make_shared<Errand>(
       Errand{std::move(message), std::move(done), loop_.now() + options_.patience}));
 }
 
-void Caller::try_once(std::shared_ptr<Errand> errand) {
+void GuestClient::try_once(std::shared_ptr<Errand> errand) {
   const Message& message = *errand->message;
   ++errand->tries;
   errand->route = route_;
@@ -64,7 +65,7 @@ void Caller::try_once(std::shared_ptr<Errand> errand) {
                });
 }
 
-void Caller::on_response(std::shared_ptr<Errand> errand, const Result<Response>& response) {
+void GuestClient::on_response(std::shared_ptr<Errand> errand, const Result<Response>& response) {
   const int status = response ? response->status : 0;
   if (status == 0 || status == 504) {
     errand->maybe_saved = true;
@@ -87,14 +88,14 @@ void Caller::on_response(std::shared_ptr<Errand> errand, const Result<Response>&
   try_again(std::move(errand), at_once);
 }
 
-void Caller::reroute(const Errand& errand, ByteView origin) {
+void GuestClient::reroute(const Errand& errand, ByteView origin) {
   // News from a route that we have already left is stale.
   if (errand.route != route_ || origin.empty()) return;
   origin_ = origin;
   ++route_;
 }
 
-void Caller::try_again(std::shared_ptr<Errand> errand, bool at_once) {
+void GuestClient::try_again(std::shared_ptr<Errand> errand, bool at_once) {
   if (loop_.now() >= errand->deadline) {
     return errand->done(errand->maybe_saved ? Ending::kUnknown : Ending::kRefused, {});
   }

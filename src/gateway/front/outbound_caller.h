@@ -12,14 +12,14 @@
 
 namespace tercet::front {
 
-class Caller {
+class OutboundCaller {
  public:
   static constexpr Duration kLongestTimeout = 60s;
 
   // `tls` is from Tls::for_client(), or null to trust the authorities that the system does.
-  explicit Caller(net::EventLoop& loop, std::shared_ptr<net::Tls> tls = nullptr);
+  explicit OutboundCaller(net::EventLoop& loop, std::shared_ptr<net::Tls> tls = nullptr);
 
-  // Gateway::Options::place_call. A call that is refused, fails or times out ends with status 0.
+  // GatewayOptions::place_call. A call that is refused, fails or times out ends with status 0.
   // If the same call is under way for an earlier epoch, it is not sent again: this `done` takes the
   // other's place. A guest's replica limits how many calls it has open, so there is no limit here.
   void place(const GuestSpec& spec, uint64_t number, const Call& call,

@@ -29,14 +29,14 @@ struct Operation {
   int64_t amount = 0;
 };
 
-struct Answer {
+struct PaymentAnswer {
   int status = 0;
   std::string body;
 
-  bool operator==(const Answer&) const = default;
+  bool operator==(const PaymentAnswer&) const = default;
 };
 
-class Ledger {
+class PaymentsModel {
  public:
   struct Settings {
     uint64_t accounts = 1000;
@@ -51,16 +51,16 @@ class Ledger {
   };
 
   // Of a guest that has taken no request.
-  explicit Ledger(const Settings& settings);
+  explicit PaymentsModel(const Settings& settings);
   // Of one that has taken `seq`. It knows nothing of the payments made so far.
-  Ledger(const Settings& settings, std::vector<Account> accounts, uint64_t seq);
+  PaymentsModel(const Settings& settings, std::vector<Account> accounts, uint64_t seq);
 
   uint64_t accounts() const { return accounts_.size(); }
   uint64_t seq() const { return seq_; }
   // Tells a ledger that does not know it yet the number of the next payment.
   void learn_next_payment(uint64_t payment);
 
-  Answer apply(const Operation& operation);
+  PaymentAnswer apply(const Operation& operation);
 
  private:
   enum class State : uint8_t { kAuthorized, kCaptured, kVoided, kRefunded };
@@ -69,13 +69,13 @@ class Ledger {
     State state = State::kAuthorized;
   };
 
-  Answer transfer(const Operation& operation);
-  Answer authorize(const Operation& operation);
-  Answer settle(const Operation& operation);
-  std::optional<Answer> refuse_to_spend(const Operation& operation) const;
-  Answer error(int status, std::string_view name) const;
-  Answer reply(std::string_view first_name, int64_t first, std::string_view second_name,
-               int64_t second) const;
+  PaymentAnswer transfer(const Operation& operation);
+  PaymentAnswer authorize(const Operation& operation);
+  PaymentAnswer settle(const Operation& operation);
+  std::optional<PaymentAnswer> refuse_to_spend(const Operation& operation) const;
+  PaymentAnswer error(int status, std::string_view name) const;
+  PaymentAnswer reply(std::string_view first_name, int64_t first, std::string_view second_name,
+                      int64_t second) const;
 
   std::vector<Account> accounts_;
   int64_t total_ = 0;

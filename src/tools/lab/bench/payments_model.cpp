@@ -1,4 +1,4 @@
-#include "tools/lab/bench/ledger.h"
+#include "tools/lab/bench/payments_model.h"
 
 #include <absl/strings/numbers.h>
 #include <fmt/compile.h>
@@ -10,7 +10,8 @@ constexpr uint64_t kPaymentsPerMib = 65'536;
 
 }  // namespace
 
-Result<Ledger::Settings> Ledger::Settings::from_environment(const std::vector<std::string>& env) {
+Result<PaymentsModel::Settings> PaymentsModel::Settings::from_environment(
+    const std::vector<std::string>& env) {
   Settings settings;
   for (const std::string& line : env) {
     const auto read = [&](std::string_view name, auto& value) {
@@ -24,23 +25,23 @@ Result<Ledger::Settings> Ledger::Settings::from_environment(const std::vector<st
   return settings;
 }
 
-Ledger::Ledger(const Settings& settings)
-    : Ledger(settings, std::vector<Account>(settings.accounts, {settings.balance, 0}), 0) {
+PaymentsModel::PaymentsModel(const Settings& settings)
+    : PaymentsModel(settings, std::vector<Account>(settings.accounts, {settings.balance, 0}), 0) {
   oldest_payment_ = 1;
 }
 
-Ledger::Ledger(const Settings& settings, std::vector<Account> accounts, uint64_t seq)
+PaymentsModel::PaymentsModel(const Settings& settings, std::vector<Account> accounts, uint64_t seq)
     : accounts_(std::move(accounts)),
       seq_(seq),
       payments_kept_(settings.state_mib * kPaymentsPerMib) {
   for (const Account& account : accounts_) total_ += account.balance + account.held;
 }
 
-void Ledger::learn_next_payment(uint64_t payment) {
+void PaymentsModel::learn_next_payment(uint64_t payment) {
   if (!oldest_payment_) oldest_payment_ = payment;
 }
 
-Answer Ledger::apply(const Operation& operation) {
+PaymentAnswer PaymentsModel::apply(const Operation& operation) {
   ++seq_;
   switch (operation.verb) {
     case Verb::kTransfer:
@@ -63,7 +64,7 @@ Answer Ledger::apply(const Operation& operation) {
   return error(400, "malformed_body");
 }
 
-std::optional<Answer> Ledger::refuse_to_spend(const Operation& operation) const {
+std::optional<PaymentAnswer> PaymentsModel::refuse_to_spend(const Operation& operation) const {
   if (operation.subject >= accounts() || operation.other >= accounts()) {
     return error(404, "unknown_account");
   }
@@ -73,7 +74,7 @@ std::optional<Answer> Ledger::refuse_to_spend(const Operation& operation) const 
   return std::nullopt;
 }
 
-Answer Ledger::transfer(const Operation& operation) {
+PaymentAnswer PaymentsModel::transfer(const Operation& operation) {
   if (auto refusal = refuse_to_spend(operation)) return *refusal;
   Account& from = accounts_[operation.subject];
   Account& to = accounts_[operation.other];
@@ -82,7 +83,7 @@ Answer Ledger::transfer(const Operation& operation) {
   return reply("from_balance", from.balance, "to_balance", to.balance);
 }
 
-Answer Ledger::authorize(const Operation& operation) {
+PaymentAnswer PaymentsModel::authorize(const Operation& operation) {
   if (auto refusal = refuse_to_spend(operation)) return *refusal;
   Account& account = accounts_[operation.subject];
   account.balance -= operation.amount;
@@ -97,7 +98,7 @@ Answer Ledger::authorize(const Operation& operation) {
   return reply("payment", number, "balance", account.balance);
 }
 
-Answer Ledger::settle(const Operation& operation) {
+PaymentAnswer PaymentsModel::settle(const Operation& operation) {
   const uint64_t oldest = oldest_payment_.value_or(1);
   if (operation.subject < oldest || operation.subject - oldest >= payments_.size()) {
     return error(404, "unknown_payment");
@@ -124,12 +125,12 @@ Answer Ledger::settle(const Operation& operation) {
   return reply("balance", account.balance, "merchant_balance", merchant.balance);
 }
 
-Answer Ledger::error(int status, std::string_view name) const {
+PaymentAnswer PaymentsModel::error(int status, std::string_view name) const {
   return {status, fmt::format(R"({{"seq":{},"error":"{}"}})", seq_, name)};
 }
 
-Answer Ledger::reply(std::string_view first_name, int64_t first, std::string_view second_name,
-                     int64_t second) const {
+PaymentAnswer PaymentsModel::reply(std::string_view first_name, int64_t first,
+                                   std::string_view second_name, int64_t second) const {
   return {200, fmt::format(FMT_COMPILE(R"({{"seq":{},"{}":{},"{}":{}}})"), seq_, first_name, first,
                            second_name, second)};
 }

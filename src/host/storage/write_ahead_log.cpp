@@ -1,4 +1,4 @@
-#include "host/storage/log.h"
+#include "host/storage/write_ahead_log.h"
 
 #include <algorithm>
 
@@ -31,10 +31,11 @@ Result<SharedBytes> read_all(File& file) {
 
 }  // namespace
 
-Result<std::unique_ptr<Log>> Log::open(Disk& disk, Options options, const Visitor& visit) {
+Result<std::unique_ptr<WriteAheadLog>> WriteAheadLog::open(Disk& disk, Options options,
+                                                           const Visitor& visit) {
   const auto segments = list_numbers(disk, kPrefix);
   TERCET_TRY(segments);
-  std::unique_ptr<Log> log(new Log(disk, options));
+  std::unique_ptr<WriteAheadLog> log(new WriteAheadLog(disk, options));
   if (segments->empty()) return log;
 
   log->oldest_ = segments->front();
@@ -56,7 +57,7 @@ Result<std::unique_ptr<Log>> Log::open(Disk& disk, Options options, const Visito
 }
 
 // False if `segment` does not begin where the log so far ends.
-Result<bool> Log::replay(Segment segment, const Visitor& visit) {
+Result<bool> WriteAheadLog::replay(Segment segment, const Visitor& visit) {
   auto file = disk_.open(name_of(segment));
   TERCET_TRY(file);
   const auto bytes = read_all(**file);
@@ -84,7 +85,7 @@ Result<bool> Log::replay(Segment segment, const Visitor& visit) {
 
 // The last write may be in the page cache alone, and after a failed sync the kernel even counts it
 // as clean. Only writing it again makes it durable.
-Result<> Log::settle_tail() {
+Result<> WriteAheadLog::settle_tail() {
   TERCET_TRY(file_->truncate(end_));
   TERCET_TRY(file_->write(end_ - buffer_.size(), buffer_));
   TERCET_TRY(file_->sync());
@@ -92,7 +93,7 @@ Result<> Log::settle_tail() {
   return disk_.sync_names();
 }
 
-Result<Segment> Log::commit(ByteView block) {
+Result<Segment> WriteAheadLog::commit(ByteView block) {
   if (!failure_) {
     const Result<> appended = append(block);
     if (appended) return current_;
@@ -101,7 +102,7 @@ Result<Segment> Log::commit(ByteView block) {
   return tl::unexpected(*failure_);
 }
 
-Result<> Log::append(ByteView block) {
+Result<> WriteAheadLog::append(ByteView block) {
   buffer_.clear();
   if (!file_ || end_ + kBlockHeaderSize + block.size() > options_.segment_size) {
     busy_ = file_ != nullptr;
@@ -120,7 +121,7 @@ Result<> Log::append(ByteView block) {
   return file_->sync();
 }
 
-Result<> Log::begin_segment() {
+Result<> WriteAheadLog::begin_segment() {
   auto file = disk_.open(name_of(current_ + 1));
   TERCET_TRY(file);
   const auto size = (*file)->size();
@@ -137,7 +138,7 @@ Result<> Log::begin_segment() {
   return {};
 }
 
-Result<> Log::discard_before(Segment first_needed) {
+Result<> WriteAheadLog::discard_before(Segment first_needed) {
   while (!failure_ && oldest_ < std::min(first_needed, current_)) {
     if (const Result<> discarded = discard_oldest(); !discarded) failure_ = discarded.error();
   }
@@ -146,7 +147,7 @@ Result<> Log::discard_before(Segment first_needed) {
 }
 
 // Each is durable before the next begins: a gap among the names would end the replay.
-Result<> Log::discard_oldest() {
+Result<> WriteAheadLog::discard_oldest() {
   const std::string name = name_of(oldest_++);
   const bool spare = spares_ < (busy_ ? kSparesWhenBusy : kSparesWhenQuiet);
   TERCET_TRY(spare ? disk_.rename(name, name_of(current_ + ++spares_)) : disk_.remove(name));

@@ -7,7 +7,7 @@
 
 namespace tercet::replica {
 
-class Outbox {
+class OutputBuffer {
  public:
   void add(OutputKind kind, uint64_t id, VirtualTime at, ByteView payload) {
     if (buffer_.empty()) buffer_.reserve(kFirstCapacity);

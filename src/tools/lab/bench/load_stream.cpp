@@ -1,4 +1,4 @@
-#include "tools/lab/bench/stream.h"
+#include "tools/lab/bench/load_stream.h"
 
 #include <algorithm>
 
@@ -11,7 +11,7 @@ constexpr int kMaxSendsPerTurn = 256;
 
 }  // namespace
 
-Stream::Stream(Loop& loop, Run& run, load::Pace pace, uint64_t seed)
+LoadStream::LoadStream(Loop& loop, BenchRun& run, load::ArrivalRate pace, uint64_t seed)
     : loop_(loop),
       run_(run),
       arrivals_(pace, std::max(run.start, loop.now()), seed),
@@ -21,7 +21,7 @@ Stream::Stream(Loop& loop, Run& run, load::Pace pace, uint64_t seed)
   timer_->set(next_);
 }
 
-void Stream::send_due() {
+void LoadStream::send_due() {
   const RealTime now = loop_.now();
   for (int sends = 0; next_ <= now && next_ < run_.end.load() && sends < kMaxSendsPerTurn;
        ++sends) {
@@ -39,7 +39,7 @@ void Stream::send_due() {
   if (next_ < run_.end.load()) timer_->set(next_);
 }
 
-void Stream::answered() {
+void LoadStream::answered() {
   const RealTime now = loop_.now();
   if (now >= run_.measured_from) {
     figures_.longest_stall = std::max(figures_.longest_stall, now - owed_since_);
@@ -48,12 +48,12 @@ void Stream::answered() {
   strike_off();
 }
 
-void Stream::strike_off() {
+void LoadStream::strike_off() {
   --unanswered_;
   --run_.unanswered;
 }
 
-void Stream::abandoned(bool refused) {
+void LoadStream::abandoned(bool refused) {
   strike_off();
   if (refused && run_.overload) return void(++figures_.counts.refused);
   figures_.longest_stall = std::max(figures_.longest_stall, loop_.now() - owed_since_);
@@ -61,23 +61,23 @@ void Stream::abandoned(bool refused) {
                                                : "a request was never answered");
 }
 
-void Stream::count_reply() {
+void LoadStream::count_reply() {
   const RealTime now = loop_.now();
   if (!first_reply_) first_reply_ = now;
   figures_.counts.replies += now >= run_.measured_from && now < run_.end.load();
   ++run_.replies;
 }
 
-void Stream::add_time(load::Histogram& histogram, RealTime intended) {
+void LoadStream::add_time(load::Histogram& histogram, RealTime intended) {
   if (intended >= run_.measured_from) histogram.add(loop_.now() - intended);
 }
 
-void Stream::finish(std::function<void(Outcome)> done) {
+void LoadStream::finish(std::function<void(Outcome)> done) {
   on_finished_ = std::move(done);
   timer_->set(loop_.now());
 }
 
-void Stream::poll_for_finish() {
+void LoadStream::poll_for_finish() {
   const auto settled = [this] { return unanswered_ == 0 && holds_.use_count() == 1; };
   if (settled() && !std::exchange(wound_up_, true)) wind_up();
   if (!settled()) return timer_->set(loop_.now() + 5ms);

@@ -1,4 +1,4 @@
-#include "gateway/front/caller.h"
+#include "gateway/front/outbound_caller.h"
 
 #include "platform/http/headers.h"
 #include "platform/http/server.h"
@@ -9,7 +9,7 @@ namespace {
 
 using testing::HasSubstr;
 
-class CallerTest : public test::LoopTest {
+class OutboundCallerTest : public test::LoopTest {
  protected:
   void serve(const Request& request, http::Responder responder) {
     heard.emplace_back(request.headers);
@@ -40,14 +40,14 @@ class CallerTest : public test::LoopTest {
   }
 
   std::vector<Bytes> heard;
-  std::unique_ptr<http::Server> issuer =
-      *http::Server::listen(loop, test::kAnyPort, {}, std::bind_front(&CallerTest::serve, this));
+  std::unique_ptr<http::Server> issuer = *http::Server::listen(
+      loop, test::kAnyPort, {}, std::bind_front(&OutboundCallerTest::serve, this));
   const std::string url = "http://" + issuer->address();
   GuestSpec spec{.id = {42}, .allowed_calls = {url}};
-  Caller caller{loop};
+  OutboundCaller caller{loop};
 };
 
-TEST_F(CallerTest, ARepeatedCallHasTheSameKeyAndNoOtherHas) {
+TEST_F(OutboundCallerTest, ARepeatedCallHasTheSameKeyAndNoOtherHas) {
   const http::OwnedResponse response = place({"POST", url + "/approve"}, 1);
   EXPECT_EQ(response.status, 201);
   EXPECT_EQ(response.body, "approved");
@@ -61,34 +61,34 @@ TEST_F(CallerTest, ARepeatedCallHasTheSameKeyAndNoOtherHas) {
   EXPECT_NE(key_of(0), key_of(3));
 }
 
-TEST_F(CallerTest, AGuestsOwnKeyIsSentAsWrittenInPlaceOfOurs) {
+TEST_F(OutboundCallerTest, AGuestsOwnKeyIsSentAsWrittenInPlaceOfOurs) {
   place({"POST", url, "idempotency-key: Order 17\r\n"}, 1);
   EXPECT_EQ(key_of(0), "Order 17");
   EXPECT_THAT(heard[0], testing::Not(HasSubstr("tercet-")));
 }
 
-TEST_F(CallerTest, AGuestWithTheSameIdInAnotherClusterHasOtherKeys) {
+TEST_F(OutboundCallerTest, AGuestWithTheSameIdInAnotherClusterHasOtherKeys) {
   place({"POST", url}, 1);
   spec.seed = "another";
   place({"POST", url}, 1);
   EXPECT_NE(key_of(0), key_of(1));
 }
 
-TEST_F(CallerTest, AnotherSpellingOfAnOriginOpensNoNewConnection) {
+TEST_F(OutboundCallerTest, AnotherSpellingOfAnOriginOpensNoNewConnection) {
   for (const std::string scheme : {"http", "Http", "hTTP"}) {
     EXPECT_EQ(place({"GET", scheme + "://" + issuer->address() + "/x"}).status, 201);
   }
   EXPECT_EQ(issuer->counters().accepted, 1);
 }
 
-TEST_F(CallerTest, TenantsShareNoConnection) {
+TEST_F(OutboundCallerTest, TenantsShareNoConnection) {
   place({"GET", url});
   spec.tenant = "bob";
   place({"GET", url});
   EXPECT_EQ(issuer->counters().accepted, 2);
 }
 
-TEST_F(CallerTest, NothingGoesToAnOriginThatWasNotAllowed) {
+TEST_F(OutboundCallerTest, NothingGoesToAnOriginThatWasNotAllowed) {
   spec.allowed_calls = {"http://allowed.invalid", "https://" + issuer->address()};
   for (const std::string& target :
        {url, "http://allowed.invalid@" + issuer->address(),
@@ -98,7 +98,7 @@ TEST_F(CallerTest, NothingGoesToAnOriginThatWasNotAllowed) {
   EXPECT_EQ(issuer->counters().accepted, 0);
 }
 
-TEST_F(CallerTest, AGuestCannotSmuggleARequestOrChooseTheHost) {
+TEST_F(OutboundCallerTest, AGuestCannotSmuggleARequestOrChooseTheHost) {
   EXPECT_EQ(place({"GET", url + "/ HTTP/1.1\r\n\r\nGET /"}).status, 0);
   EXPECT_EQ(place({"GET / HTTP/1.1\r\n\r\nGET", url}).status, 0);
   EXPECT_EQ(place({"POST", url, "Host: other\r\nTransfer-Encoding: chunked\r\n", "body"}).status,
@@ -107,25 +107,25 @@ TEST_F(CallerTest, AGuestCannotSmuggleARequestOrChooseTheHost) {
   EXPECT_THAT(heard[0], testing::Not(HasSubstr("other")));
 }
 
-TEST_F(CallerTest, ALateOrOversizedResponseEndsTheCallWithTheReason) {
+TEST_F(OutboundCallerTest, ALateOrOversizedResponseEndsTheCallWithTheReason) {
   EXPECT_EQ(place({"GET", url + "/never"}, 1, 10ms).body, "no response in time");
   const http::OwnedResponse big = place({"GET", url + "/big"});
   EXPECT_EQ(big.status, 0);
   EXPECT_THAT(big.body, HasSubstr("too long"));
 }
 
-TEST_F(CallerTest, OneGuestsStuckCallsLeaveRoomForAnothers) {
+TEST_F(OutboundCallerTest, OneGuestsStuckCallsLeaveRoomForAnothers) {
   place_stuck_calls();
   spec.id = {43};
   EXPECT_EQ(place({"GET", url}).status, 201);
 }
 
-TEST_F(CallerTest, CallsThatAnEarlierEpochLeftUnderWayFailNoNewOne) {
+TEST_F(OutboundCallerTest, CallsThatAnEarlierEpochLeftUnderWayFailNoNewOne) {
   place_stuck_calls();
   EXPECT_EQ(place({"GET", url}, 1000).status, 201);
 }
 
-TEST_F(CallerTest, ANewEpochTakesOverACallThatIsUnderWay) {
+TEST_F(OutboundCallerTest, ANewEpochTakesOverACallThatIsUnderWay) {
   caller.place(spec, 1, {30s, {"POST", url}}, [](const Response&) {});
   EXPECT_EQ(place({"POST", url}, 1).status, 201);
   place({"POST", url}, 2);

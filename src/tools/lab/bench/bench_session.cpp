@@ -1,4 +1,4 @@
-#include "tools/lab/bench/session.h"
+#include "tools/lab/bench/bench_session.h"
 
 #include <sys/resource.h>
 
@@ -28,7 +28,7 @@ size_t threads_for(const Plan& plan, size_t places) {
   return std::clamp<size_t>(plan.threads ? plan.threads : suited, 1, places);
 }
 
-double connections_wanted(load::Pace pace) {
+double connections_wanted(load::ArrivalRate pace) {
   return kFewestConnections + pace.peak * kSecondsUnpipelined;
 }
 
@@ -41,7 +41,7 @@ double connections_allowed() {
 
 }  // namespace
 
-Session::Session(const Plan& plan, size_t places, double skew)
+BenchSession::BenchSession(const Plan& plan, size_t places, double skew)
     : plan_(plan),
       rates_(load::share_out(plan.rate, places, skew, plan.guest_cap)),
       bodies_(plan.bodies, plan.seed),
@@ -60,19 +60,19 @@ Session::Session(const Plan& plan, size_t places, double skew)
   observed_.measured_from = start + plan.warmup;
 }
 
-load::Pace Session::pace_of(size_t place) const {
+load::ArrivalRate BenchSession::pace_of(size_t place) const {
   const double mean = rates_[place];
   return {mean, plan_.bursts ? std::min(mean * kBurstFactor, plan_.guest_cap) : mean};
 }
 
-load::Caller::Options Session::caller_of(size_t place) const {
-  load::Caller::Options options = plan_.payments.caller;
+load::GuestClient::Options BenchSession::caller_of(size_t place) const {
+  load::GuestClient::Options options = plan_.payments.caller;
   options.http.connections = std::clamp<size_t>(
       connections_wanted(pace_of(place)) * connection_share_, 1, options.http.connections);
   return options;
 }
 
-bool Session::wait_until(RealTime time) {
+bool BenchSession::wait_until(RealTime time) {
   while (real_now() < run_.end.load()) {
     if (real_now() >= time) return true;
     const bool interrupted =
@@ -82,7 +82,7 @@ bool Session::wait_until(RealTime time) {
   return false;
 }
 
-Result<Meter> Session::meter(const ReadCounters& read_counters) {
+Result<Meter> BenchSession::meter(const ReadCounters& read_counters) {
   Meter meter;
   if (!plan_.metered) return meter;
   const auto sample = [&] {
@@ -94,7 +94,7 @@ Result<Meter> Session::meter(const ReadCounters& read_counters) {
   return meter;
 }
 
-Result<> Session::watch(const ReadCounters& read_counters, const Task& each_second) {
+Result<> BenchSession::watch(const ReadCounters& read_counters, const Task& each_second) {
   wait_until(run_.measured_from);
   // Sampling waits for nodes that are paused, and must not hold up the rest.
   auto metering = std::async(std::launch::async, [&] { return meter(read_counters); });
@@ -121,7 +121,8 @@ Result<> Session::watch(const ReadCounters& read_counters, const Task& each_seco
   return {};
 }
 
-void Session::add(GuestSummary guest, Stream::Outcome outcome, std::optional<RealTime> started) {
+void BenchSession::add(GuestSummary guest, LoadStream::Outcome outcome,
+                       std::optional<RealTime> started) {
   Figures& figures = outcome.figures;
   for (std::string& failure : figures.failures) failure.insert(0, guest.name + ": ");
   guest.replies = figures.counts.replies;
@@ -137,7 +138,7 @@ void Session::add(GuestSummary guest, Stream::Outcome outcome, std::optional<Rea
   }
 }
 
-void Session::add_failed_start() {
+void BenchSession::add_failed_start() {
   const std::lock_guard lock(mutex_);
   ++observed_.failed_starts;
 }

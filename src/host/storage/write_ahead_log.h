@@ -16,7 +16,7 @@ namespace tercet::storage {
 // Segments are numbered in the order written.
 using Segment = uint64_t;
 
-class Log {
+class WriteAheadLog {
  public:
   struct Options {
     size_t segment_size = 8 << 20;
@@ -25,7 +25,8 @@ class Log {
 
   // Replays the blocks in order, up to the first that is torn or damaged. That one and all after
   // it are gone for good, so a damaged log is merely an old one. All that was replayed is durable.
-  static Result<std::unique_ptr<Log>> open(Disk& disk, Options options, const Visitor& visit);
+  static Result<std::unique_ptr<WriteAheadLog>> open(Disk& disk, Options options,
+                                                     const Visitor& visit);
 
   // Writes one block of any size and syncs it. After one failure, every commit fails.
   Result<Segment> commit(ByteView block);
@@ -37,7 +38,7 @@ class Log {
   Result<> discard_before(Segment first_needed);
 
  private:
-  Log(Disk& disk, Options options) : disk_(disk), options_(options) {}
+  WriteAheadLog(Disk& disk, Options options) : disk_(disk), options_(options) {}
 
   Result<bool> replay(Segment segment, const Visitor& visit);
   Result<> settle_tail();

@@ -1,4 +1,4 @@
-#include "node/core/log.h"
+#include "node/core/logger.h"
 
 #include <fmt/chrono.h>
 #include <spdlog/sinks/stdout_sinks.h>
@@ -42,7 +42,7 @@ class JsonFormatter final : public spdlog::formatter {
 
 }  // namespace
 
-Log::Log(std::string role, std::string node) {
+Logger::Logger(std::string role, std::string node) {
   auto logger =
       std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stderr_sink_mt>());
   logger->set_formatter(
@@ -50,8 +50,8 @@ Log::Log(std::string role, std::string node) {
   spdlog::set_default_logger(std::move(logger));
 }
 
-void Log::info(const std::string& message) const { spdlog::info(message); }
-void Log::warning(const std::string& message) const { spdlog::warn(message); }
-void Log::error(const std::string& message) const { spdlog::error(message); }
+void Logger::info(const std::string& message) const { spdlog::info(message); }
+void Logger::warning(const std::string& message) const { spdlog::warn(message); }
+void Logger::error(const std::string& message) const { spdlog::error(message); }
 
 }  // namespace tercet::node

@@ -43,7 +43,7 @@ enum class Ending {
   kUnknown,
 };
 
-class Caller {
+class GuestClient {
  public:
   struct Options {
     http::Client::Options http = {.connections = 256, .pipeline = 32, .idle = 100s};
@@ -55,7 +55,7 @@ class Caller {
   // The response is empty unless the request was answered. This must not destroy the caller.
   using Done = std::function<void(Ending, const Response&)>;
 
-  Caller(net::EventLoop& loop, ByteView guest_url, Gateways& gateways, Options options);
+  GuestClient(net::EventLoop& loop, ByteView guest_url, Gateways& gateways, Options options);
 
   void call(std::shared_ptr<const Message> message, Done done);
   // Does not take a refusal for an answer, whatever the options say.

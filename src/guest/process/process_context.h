@@ -23,7 +23,7 @@ enum class Phase : uint8_t {
   kHalted,
 };
 
-struct Event {
+struct GuestEvent {
   uint64_t id = 0;    // The number by which the guest knows the request or the call.
   SharedBytes input;  // One encoded Input.
 
@@ -38,7 +38,7 @@ struct ProcessState {
   bool in_main = false;     // The module's start section is behind it.
   bool has_waited = false;  // For an event, ever.
   VirtualTime deadline;
-  std::optional<Event> unread;
+  std::optional<GuestEvent> unread;
   uint64_t random_draws = 0;
   LogLimiter log_limiter;
   std::string halt_reason;
@@ -50,7 +50,7 @@ struct ProcessState {
 // Thrown at a bad pointer, and ends the guest. So it happens once at most.
 struct MemoryFault {};
 
-struct Context {
+struct ProcessContext {
   wasm::Instance instance;
   memory::PagedMemory& memory;
   Outside& outside;

@@ -12,7 +12,7 @@
 namespace tercet::bench {
 
 // What the streams of one run share.
-struct Run {
+struct BenchRun {
   RealTime start;
   RealTime measured_from;
   std::atomic<RealTime> end;  // It may be brought forward.
@@ -23,15 +23,15 @@ struct Run {
   std::atomic<int64_t> unanswered = 0;
 };
 
-class Stream {
+class LoadStream {
  public:
   struct Outcome {
     Figures figures;
     std::optional<RealTime> first_reply;
   };
 
-  Stream(Loop& loop, Run& run, load::Pace pace, uint64_t seed);
-  virtual ~Stream() = default;
+  LoadStream(Loop& loop, BenchRun& run, load::ArrivalRate pace, uint64_t seed);
+  virtual ~LoadStream() = default;
 
   // Sends no more, and calls `done` when all is settled. `done` may destroy the stream.
   void finish(std::function<void(Outcome)> done);
@@ -54,7 +54,7 @@ class Stream {
   std::shared_ptr<void> hold() { return holds_; }
 
   Loop& loop_;
-  Run& run_;
+  BenchRun& run_;
   Figures figures_;
 
  private:

@@ -1,4 +1,4 @@
-#include "tools/launch/process.h"
+#include "tools/launch/detached_process.h"
 
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
@@ -36,8 +36,8 @@ const std::string& this_boot() {
 
 }  // namespace
 
-Result<Process> Process::spawn(const std::vector<std::string>& command,
-                               const std::filesystem::path& log) {
+Result<DetachedProcess> DetachedProcess::spawn(const std::vector<std::string>& command,
+                                               const std::filesystem::path& log) {
   std::vector<char*> arguments;
   for (const std::string& word : command) arguments.push_back(const_cast<char*>(word.c_str()));
   arguments.push_back(nullptr);
@@ -63,17 +63,17 @@ Result<Process> Process::spawn(const std::vector<std::string>& command,
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&files);
   if (error != 0) return fail("cannot start {}: {}", command.front(), std::strerror(error));
-  return Process{pid, read_statistics(pid).value_or(Statistics{}).started, this_boot()};
+  return DetachedProcess{pid, read_statistics(pid).value_or(Statistics{}).started, this_boot()};
 }
 
-Process::State Process::state() const {
+DetachedProcess::State DetachedProcess::state() const {
   const std::optional<Statistics> now = read_statistics(pid);
   if (!now || now->started != started || boot != this_boot()) return State::kGone;
   if ((now->state == 'Z' || now->state == 'X') && now->threads <= 1) return State::kGone;
   return now->state == 'T' ? State::kSuspended : State::kRunning;
 }
 
-void Process::signal(int number) const {
+void DetachedProcess::signal(int number) const {
   if (state() != State::kGone) ::kill(static_cast<pid_t>(pid), number);
 }
 

@@ -6,9 +6,9 @@
 namespace tercet::node {
 
 // Whatever any part of the process then gives to spdlog comes out in this form too.
-class Log {
+class Logger {
  public:
-  Log(std::string role, std::string node);
+  Logger(std::string role, std::string node);
 
   void info(const std::string& message) const;
   void warning(const std::string& message) const;

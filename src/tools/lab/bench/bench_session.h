@@ -8,18 +8,18 @@
 
 namespace tercet::bench {
 
-class Session {
+class BenchSession {
  public:
   using ReadCounters = std::function<Result<std::vector<api::NodeCounters>>()>;
 
   // The run starts in a moment, or when the plan says.
-  Session(const Plan& plan, size_t places, double skew);
+  BenchSession(const Plan& plan, size_t places, double skew);
 
-  Run& run() { return run_; }
+  BenchRun& run() { return run_; }
   Crew& crew() { return crew_; }
   const Bodies& bodies() const { return bodies_; }
-  load::Pace pace_of(size_t place) const;
-  load::Caller::Options caller_of(size_t place) const;
+  load::ArrivalRate pace_of(size_t place) const;
+  load::GuestClient::Options caller_of(size_t place) const;
 
   // Returns at the end of the run. Calls `each_second` meanwhile.
   Result<> watch(const ReadCounters& read_counters, const Task& each_second);
@@ -29,7 +29,7 @@ class Session {
   // False if the run ends first.
   bool wait_until(RealTime time);
   // `started` is when churn asked for the guest, if it did.
-  void add(GuestSummary guest, Stream::Outcome outcome, std::optional<RealTime> started);
+  void add(GuestSummary guest, LoadStream::Outcome outcome, std::optional<RealTime> started);
   void add_failed_start();
 
   Observations take() { return std::move(observed_); }
@@ -41,7 +41,7 @@ class Session {
   const std::vector<double> rates_;
   const Bodies bodies_;
   double connection_share_ = 1;
-  Run run_;
+  BenchRun run_;
   std::mutex mutex_;
   Observations observed_;
   Crew crew_;
