@@ -465,7 +465,7 @@ components:
         id: {type: integer}
         gateway: {type: string}
         epoch: {type: integer}
-        replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}, description: "The seats, then any newcomer."}
+        replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}, description: "The seats, then any learner."}
         requests: {type: integer}
         replies: {type: integer}
         refused: {type: integer}
@@ -485,7 +485,8 @@ components:
         host: {type: string}
         state: {enum: [voting, slow, catching-up, stalled, down]}
         lag_ms: {type: number}
-        newcomer: {type: boolean}
+        learner: {type: boolean, description: "Whether it is under construction beside the seats."}
+        newcomer: {type: boolean, deprecated: true, description: "The old name of `learner`, with the same value."}
 
     Host:
       type: object

@@ -154,7 +154,7 @@ class Cluster:
         return next((guest for guest in self.status()["guests"] if guest["name"] == name), None)
 
     def seats(self, name):
-        return [seat["host"] for seat in self.guest(name)["replicas"] if not seat["newcomer"]]
+        return [seat["host"] for seat in self.guest(name)["replicas"] if not seat["learner"]]
 
     def leader(self):
         return next(node["id"] for node in self.status()["controllers"] if node["leader"])
@@ -193,7 +193,7 @@ class Cluster:
         """Until every guest serves from voting seats, with no replica under construction."""
         def is_whole(guest):
             return guest["state"] == "serving" and all(
-                replica["state"] == "voting" and not replica["newcomer"]
+                replica["state"] == "voting" and not replica["learner"]
                 for replica in guest["replicas"])
         wait_until("every guest is whole", lambda: all(map(is_whole, self.status()["guests"])))
 

@@ -95,15 +95,15 @@ class TwoThingsFail(ClusterTest):
         for host in ("h4", "h5", "h6", "h7"):
             self.cluster.run("inject", host, "--disk-delay=300ms", "--for=3s")
 
-    def await_newcomer(self):
+    def await_learner(self):
         return wait_until("a replica is being built", lambda: next(
             (replica["host"] for replica in self.cluster.guest("load-1")["replicas"]
-             if replica["newcomer"]), None))
+             if replica["learner"]), None))
 
-    def test_the_newcomer_dies_during_its_rebuild(self):
+    def test_the_learner_dies_during_its_rebuild(self):
         self.slow_spares()
         self.cluster.kill("h1")
-        self.cluster.kill(self.await_newcomer())
+        self.cluster.kill(self.await_learner())
         self.cluster.await_whole()
         self.load.await_replies()
         self.verify()
@@ -111,7 +111,7 @@ class TwoThingsFail(ClusterTest):
     def test_a_second_seat_dies_during_a_rebuild(self):
         self.slow_spares()
         self.cluster.kill("h1")
-        self.await_newcomer()
+        self.await_learner()
         self.cluster.kill("h2")
         self.cluster.await_whole()
         self.load.await_replies()
@@ -120,7 +120,7 @@ class TwoThingsFail(ClusterTest):
     def test_the_gateway_dies_during_a_rebuild(self):
         self.slow_spares()
         self.cluster.kill("h1")
-        self.await_newcomer()
+        self.await_learner()
         self.cluster.kill("g1")
         self.load.await_replies(["g2"])
         self.verify()
@@ -128,10 +128,10 @@ class TwoThingsFail(ClusterTest):
     def test_the_gateway_dies_when_a_swap_is_ready_but_not_recorded(self):
         self.slow_spares()
         self.cluster.run("drain", "h1", "--wait=0")
-        newcomer = self.await_newcomer()
+        learner = self.await_learner()
         with faults.paused(self.cluster, "c1"):
-            self.cluster.admin(newcomer, "PUT", "/v1/fault", {})
-            wait_until("the newcomer logs batches", lambda: self.cluster.metrics(newcomer)[
+            self.cluster.admin(learner, "PUT", "/v1/fault", {})
+            wait_until("the learner logs batches", lambda: self.cluster.metrics(learner)[
                 "tercet_host_syncs_total"] > 100)
             self.cluster.kill("g1")
         self.load.await_replies(["g2"])

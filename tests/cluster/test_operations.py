@@ -65,7 +65,7 @@ class Churn(ClusterTest):
             check_placement(status)
             machines = {host["id"]: host["machine"] for host in status["hosts"]}
             for guest in status["guests"]:
-                # A newcomer stands in for a vacated seat, which is not listed.
+                # A learner stands in for a vacated seat, which is not listed.
                 seats = [seat["host"] for seat in guest["replicas"][:3]]
                 self.assertEqual(len({machines[seat] for seat in seats}), 3, guest)
             started = max((guest["id"] for guest in status["guests"]), default=0)

@@ -3,7 +3,7 @@
 import faults
 from harness import ClusterTest, fresh_key, request
 
-# The gateway is strict with three newcomers. On busy cores it may rightly find those starved.
+# The gateway is strict with three learners. On busy cores it may rightly find those starved.
 MOST_GIVEN_UP = 3
 
 
@@ -46,9 +46,9 @@ class SlowBuilds(ClusterTest):
             cluster.run("deploy", "large", module, "--on", "h1,h2,h3")
         self.assertNotIn("did not start it", self.leaders_log())
 
-    def test_a_newcomer_is_kept_while_it_replays_a_slow_request(self):
+    def test_a_learner_is_kept_while_it_replays_a_slow_request(self):
         cluster = self.start(hosts=9)
-        # With these, a newcomer is given seconds of work in one piece.
+        # With these, a learner is given seconds of work in one piece.
         url = cluster.deploy("shop", "payments", "--on", "h1,h2,h3", "--mips=10000", "--tick=50ms")
         slow = {"from": 0, "to": 1, "amount": 1, "work": 10_000_000_000}
         keys = [fresh_key(), fresh_key()]

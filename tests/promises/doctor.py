@@ -171,9 +171,9 @@ def an_approval_counts_twice(record):
 
 
 @forges("share-one-host")
-def a_newcomer_makes_a_second_shared_host(record):
+def a_learner_makes_a_second_shared_host(record):
     first, second = _status(record)["guests"][:2]
-    first["replicas"] += [replica | {"newcomer": True} for replica in second["replicas"][:2]]
+    first["replicas"] += [replica | {"learner": True} for replica in second["replicas"][:2]]
 
 
 @forges("three-machines")
@@ -272,8 +272,8 @@ def a_flipped_bit_is_found_late(record):
     window.update(rebuilt=True, end=window["start"] + 10.1)
 
 
-@forges("newcomer-given-up")
-def a_dead_newcomer_is_waited_for(record):
+@forges("learner-given-up")
+def a_dead_learner_is_waited_for(record):
     window = _window(record, "gives_up", _payment(record))
     window["end"] = window["start"] + 4.1
 

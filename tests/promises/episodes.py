@@ -270,17 +270,17 @@ def failure_during_replacement(faults):
     faults.linger(2)
 
 
-def lost_newcomer(how, faults):
-    """The largest guest's newcomer fails while it is being built, and is needed to end a pause."""
-    def newcomer():
+def lost_learner(how, faults):
+    """The largest guest's learner fails while it is being built, and is needed to end a pause."""
+    def learner():
         now = faults.cluster.manage("/v1/guests/large") or {"replicas": []}
-        return next((each["host"] for each in now["replicas"] if each["newcomer"]), None)
+        return next((each["host"] for each in now["replicas"] if each["learner"]), None)
 
     faults.kill(faults.seat(faults.guests["large"]))
-    if host := wait_for(newcomer, 5, every=0.002):
+    if host := wait_for(learner, 5, every=0.002):
         _strike(faults, host, how)
         with faults.claim("gives_up", ["large"]):
-            wait_for(lambda: newcomer() != host, 10)
+            wait_for(lambda: learner() != host, 10)
         faults.linger(1)
 
 
@@ -351,7 +351,7 @@ AS_STARTED = {
     **_each(one_slow_host, *SLOWDOWNS),
     **_each(two_slow_hosts, "network", "pause"),
     **_each(aimed.after_sealing, *aimed.VICTIMS),
-    **_each(lost_newcomer, "kill", "pause"),
+    **_each(lost_learner, "kill", "pause"),
     **_each(bad_disk, *DISKS),
     **_each(flipped_bit, "idle", "busy"),
     **_each(amnesia, *DISKS),

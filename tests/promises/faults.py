@@ -19,7 +19,7 @@ class Stuck(Exception):
 
 
 def seats(guest):
-    return [replica["host"] for replica in guest["replicas"] if not replica["newcomer"]]
+    return [replica["host"] for replica in guest["replicas"] if not replica["learner"]]
 
 
 def is_whole(guest):

@@ -10,24 +10,24 @@ using namespace trace;
 
 void Admissions::observe(const Machine& machine, GuestId guest, const Event& event) {
   const Instant now = scheduler_.now();
-  Reign& reign = reigns_[{guest, machine.name}];
+  EpochState& state = epochs_[{guest, machine.name}];
   const Overloaded note{
       [&](const Delivered& delivered) { note_progress(machine, guest, delivered.batch.index); },
       [&](const Restarted& restarted) { note_progress(machine, guest, restarted.from - 1); },
       [&](const Seated& seated) {
-        if (seated.epoch != reign.epoch) reign = {seated.epoch};
-        if (seated.learner) reign.away_since.try_emplace(*seated.learner, now);
+        if (seated.epoch != state.epoch) state = {seated.epoch};
+        if (seated.learner) state.away_since.try_emplace(*seated.learner, now);
       },
       [&](const Released& released) {
         if (released.output.kind != OutputKind::kReply) return;
-        const Index before = reign.answered.empty() ? 0 : reign.answered.rbegin()->second;
-        reign.answered[now] = std::max(before, batch_of(released.output.id));
+        const Index before = state.answered.empty() ? 0 : state.answered.rbegin()->second;
+        state.answered[now] = std::max(before, batch_of(released.output.id));
       },
       [&](const Voting& voting) {
         if (!voting.voting) {
-          reign.away_since.try_emplace(voting.host, now);
-        } else if (const auto away = reign.away_since.extract(voting.host)) {
-          check_admission(guest, voting.host, reign, away.mapped());
+          state.away_since.try_emplace(voting.host, now);
+        } else if (const auto away = state.away_since.extract(voting.host)) {
+          check_admission(guest, voting.host, state, away.mapped());
         }
       },
       [](const auto&) {},
@@ -41,14 +41,14 @@ void Admissions::note_progress(const Machine& host, GuestId guest, Index reached
 }
 
 // The gateway may be acting on word from a process that has since died, so any will do.
-void Admissions::check_admission(GuestId guest, const HostId& host, const Reign& reign,
+void Admissions::check_admission(GuestId guest, const HostId& host, const EpochState& state,
                                  Instant away_since) {
   const auto& lives = lives_[{guest, host.value}];
   for (auto life = lives.begin(); life != lives.end(); ++life) {
     const auto next = std::next(life);
     if (next != lives.end() && next->second.started < away_since) continue;
-    const auto later = reign.answered.lower_bound(std::max(away_since, life->second.started));
-    if (later == reign.answered.begin() || life->second.reached >= std::prev(later)->second) return;
+    const auto later = state.answered.lower_bound(std::max(away_since, life->second.started));
+    if (later == state.answered.begin() || life->second.reached >= std::prev(later)->second) return;
   }
   narration_.violation("{} votes for guest {} before it has caught up", host, guest);
 }

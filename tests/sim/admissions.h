@@ -17,7 +17,7 @@ class Admissions {
 
  private:
   // One gateway's epoch.
-  struct Reign {
+  struct EpochState {
     Epoch epoch;
     std::map<Instant, Index> answered;  // The furthest batch, as of each release.
     std::map<HostId, Instant> away_since;
@@ -30,11 +30,12 @@ class Admissions {
   using Key = std::pair<GuestId, std::string>;
 
   void note_progress(const Machine& host, GuestId guest, Index reached);
-  void check_admission(GuestId guest, const HostId& host, const Reign& reign, Instant away_since);
+  void check_admission(GuestId guest, const HostId& host, const EpochState& state,
+                       Instant away_since);
 
   const Scheduler& scheduler_;
   const Narration& narration_;
-  std::map<Key, Reign> reigns_;
+  std::map<Key, EpochState> epochs_;
   std::map<Key, std::map<uint64_t, Life>> lives_;
 };
 

@@ -50,13 +50,14 @@ std::set<GuestId> Retention::kept(const std::function<bool(const Machine&)>& is_
 
 bool Retention::is_settled() {
   const auto is_tombstone = [](const Store::Item& item) {
-    return keys::is_residency(item.key) && parse_record<PlacementRecord>(*item.value)->tombstone;
+    return keys::is_replica_config(item.key) &&
+           parse_record<PlacementRecord>(*item.value)->tombstone;
   };
   const auto keeps = [](const Machine* host) {
     return host->node && host->host()->host().counters().kept_replicas > 0;
   };
   return etcd_.list(keys::kKept).items.empty() &&
-         std::ranges::none_of(etcd_.list(keys::kResidencies).items, is_tombstone) &&
+         std::ranges::none_of(etcd_.list(keys::kReplicaConfigs).items, is_tombstone) &&
          std::ranges::none_of(fleet_.with_role(Role::kHost), keeps);
 }
 

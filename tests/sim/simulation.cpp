@@ -12,7 +12,7 @@ namespace {
 
 // Far more than any run needs, so that a livelock is a failure and not a hang.
 constexpr uint64_t kMaxSteps = 5'000'000;
-constexpr Duration kPoll = 10ms;
+constexpr Duration kRenewOffers = 10ms;
 constexpr Duration kTimeToRecover = 20s;
 
 const Bytes& tally_module() {
@@ -72,9 +72,9 @@ void Simulation::pass(Duration duration) {
 
 void Simulation::await(const char* what, Duration patience,
                        const std::function<bool()>& condition) {
-  for (Duration waited = 0ns; !condition(); waited += kPoll) {
+  for (Duration waited = 0ns; !condition(); waited += kRenewOffers) {
     if (waited < patience) {
-      pass(kPoll);
+      pass(kRenewOffers);
       continue;
     }
     std::string reports;
@@ -161,7 +161,7 @@ void Simulation::demand_progress() {
       if (asked > 1) pass(1s);
       last = &clients.send(guest, kTallyHistory, 0, {.stamps_key = true});
       await("a last reply", kTimeToRecover, [&] { return last->answered || !census.find(guest); });
-      pass(2 * kPoll);
+      pass(2 * kRenewOffers);
     }
     if (last->answered) clients.history_of(guest).check_against(*last);
   }

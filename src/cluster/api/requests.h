@@ -10,8 +10,8 @@
 
 namespace tercet::api {
 
-// A record is downloaded this much at a time. A shorter piece is the last.
-constexpr size_t kRecordPiece = 4 << 20;
+// A trace is downloaded this much at a time. A shorter piece is the last.
+constexpr size_t kTracePiece = 4 << 20;
 
 // Changes to a Timing. A guest's are to its cluster's, and a cluster's to the defaults.
 struct Pacing {

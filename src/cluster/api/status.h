@@ -53,9 +53,10 @@ struct ReplicaView {
   std::string host;
   std::string state;  // "voting", "slow", "catching-up", "stalled" or "down".
   double lag_ms = 0;
-  bool newcomer = false;  // Under construction beside the seats, which are listed first.
+  bool learner = false;   // Under construction beside the seats, which are listed first.
+  bool newcomer = false;  // The old name of `learner`, for those who read it.
 
-  TERCET_FIELDS(host, state, lag_ms, newcomer)
+  TERCET_FIELDS(host, state, lag_ms, learner, newcomer)
 };
 
 // All that a tenant may know: nothing here depends on a host, a neighbour or their load.

@@ -6,13 +6,13 @@
 
 namespace tercet::cluster {
 
-HostAgent::HostAgent(Context context, HostRecord self, SetResidencies set_residencies)
+HostAgent::HostAgent(Context context, HostRecord self, SetReplicaConfigs set_replica_configs)
     : store_(context.loop, context.store, context.max_backoff),
       context_{context.loop,           context.network,     store_,
                std::move(context.log), context.max_backoff, std::move(context.on_rollback)},
-      set_residencies_(std::move(set_residencies)),
-      deed_key_(keys::deed({self.id})),
-      mirror_(context_, keys::residencies({self.id}),
+      set_replica_configs_(std::move(set_replica_configs)),
+      disk_id_key_(keys::disk_id({self.id})),
+      mirror_(context_, keys::replica_configs({self.id}),
               [this](const std::vector<Store::Item>& changes) { follow(changes); }),
       publisher_(context_, {self.id}, mirror_),
       modules_(context_, [this](const std::string& module) { return needs(module); }),
@@ -27,23 +27,23 @@ bool HostAgent::ready() const { return mirror_.revision() != 0 && uplink_.accept
 
 void HostAgent::follow(const std::vector<Store::Item>& changes) {
   for (const Store::Item& item : changes) {
-    if (!keys::is_residency(item.key)) continue;
+    if (!keys::is_replica_config(item.key)) continue;
     placements_.erase(item.key);
     if (auto record = context_.read<PlacementRecord>(item)) placements_[item.key] = *record;
   }
-  std::vector<Residency> residencies;
+  std::vector<ReplicaConfig> configs;
   std::vector<Tombstone> tombstones;
   for (const auto& [key, placement] : placements_) {
-    if (placement.residency) residencies.push_back(*placement.residency);
+    if (placement.config) configs.push_back(*placement.config);
     if (placement.tombstone) tombstones.push_back(*placement.tombstone);
   }
-  set_residencies_(std::move(residencies), std::move(tombstones));
+  set_replica_configs_(std::move(configs), std::move(tombstones));
   publisher_.reconcile();
 }
 
 bool HostAgent::needs(const std::string& module) const {
   return std::ranges::any_of(placements_, [&](const auto& entry) {
-    return entry.second.residency && entry.second.residency->spec.module == module;
+    return entry.second.config && entry.second.config->spec.module == module;
   });
 }
 

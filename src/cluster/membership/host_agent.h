@@ -19,10 +19,10 @@ namespace tercet::cluster {
 class HostAgent {
  public:
   // All of them, each time. The first call comes from a linearizable read.
-  using SetResidencies = std::function<void(std::vector<Residency>, std::vector<Tombstone>)>;
+  using SetReplicaConfigs = std::function<void(std::vector<ReplicaConfig>, std::vector<Tombstone>)>;
 
   // Destroy the agent if the host's disk fails: the controller then knows at once that it is gone.
-  HostAgent(Context context, HostRecord self, SetResidencies set_residencies);
+  HostAgent(Context context, HostRecord self, SetReplicaConfigs set_replica_configs);
 
   // Tries for as long as a guest here needs the module. Calls `done` with verified bytes only.
   void fetch_module(const std::string& hash, std::function<void(Bytes wasm)> done);
@@ -31,10 +31,10 @@ class HostAgent {
   // For Host::Options::on_inventory.
   void publish(InventoryReport report) { publisher_.publish(std::move(report)); }
 
-  // It has its residencies, and the leading controller can place guests on it.
+  // It has its replica configs, and the leading controller can place guests on it.
   bool ready() const;
-  // As of the newest call to `set_residencies`, which is also made when only this has changed.
-  Store::Item deed() const { return mirror_.get(deed_key_); }
+  // As of the newest call to `set_replica_configs`, which is also made when only this has changed.
+  Store::Item disk_id() const { return mirror_.get(disk_id_key_); }
 
  private:
   void follow(const std::vector<Store::Item>& changes);
@@ -42,8 +42,8 @@ class HostAgent {
 
   BackoffStore store_;
   const Context context_;
-  const SetResidencies set_residencies_;
-  const std::string deed_key_;
+  const SetReplicaConfigs set_replica_configs_;
+  const std::string disk_id_key_;
   std::map<std::string, PlacementRecord> placements_;  // By key.
   Mirror mirror_;
   InventoryPublisher publisher_;

@@ -41,7 +41,7 @@ void InventoryPublisher::reconcile() {
 }
 
 // Each write holds only if its key is as the mirror has it, so a late one cannot take away a new
-// residency, or bring back an old report.
+// replica config, or bring back an old report.
 Store::Transaction InventoryPublisher::differences() const {
   Store::Transaction transaction;
   const auto replace = [&](const Store::Item& item, std::optional<Bytes> value) {
@@ -49,7 +49,7 @@ Store::Transaction InventoryPublisher::differences() const {
     transaction.writes.push_back({item.key, std::move(value)});
   };
   for (const Tombstone& tombstone : report_->settled) {
-    const Store::Item item = mirror_.get(keys::residency(host_, tombstone.guest));
+    const Store::Item item = mirror_.get(keys::replica_config(host_, tombstone.guest));
     const bool is_there = item.value == print_record(PlacementRecord{.tombstone = tombstone});
     if (is_there && transaction.writes.size() < kMaxTombstones) replace(item, std::nullopt);
   }

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "cluster/membership/mirror.h"
-#include "common/model/residency.h"
+#include "common/model/replica_config.h"
 
 namespace tercet::cluster {
 

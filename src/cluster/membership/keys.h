@@ -35,20 +35,22 @@ inline const std::pair<Role, std::string> kRegisters[] = {
     {Role::kHost, kHosts}, {Role::kGateway, kGateways}, {Role::kController, kControllers}};
 
 // Each host follows its own. The prefix has nothing to do with tenants.
-inline const std::string kResidencies = "/tercet/tenancies/";
-inline std::string residencies(const HostId& host) { return kResidencies + host.value + "/"; }
-inline std::optional<HostId> host_of_residency(const std::string& key) {
-  if (!key.starts_with(kResidencies)) return std::nullopt;
-  return HostId{key.substr(kResidencies.size(), key.rfind('/') - kResidencies.size())};
+inline const std::string kReplicaConfigs = "/tercet/tenancies/";
+inline std::string replica_configs(const HostId& host) {
+  return kReplicaConfigs + host.value + "/";
 }
-inline std::string residency(const HostId& host, GuestId guest) {
-  return fmt::format("{}{}", residencies(host), guest);
+inline std::optional<HostId> host_of_replica_config(const std::string& key) {
+  if (!key.starts_with(kReplicaConfigs)) return std::nullopt;
+  return HostId{key.substr(kReplicaConfigs.size(), key.rfind('/') - kReplicaConfigs.size())};
 }
-inline bool is_residency(const std::string& key) { return std::isdigit(key.back()) != 0; }
+inline std::string replica_config(const HostId& host, GuestId guest) {
+  return fmt::format("{}{}", replica_configs(host), guest);
+}
+inline bool is_replica_config(const std::string& key) { return std::isdigit(key.back()) != 0; }
 // The host's copy of its record under kKept, which it does not follow.
-inline std::string own_kept(const HostId& host) { return residencies(host) + "kept"; }
+inline std::string own_kept(const HostId& host) { return replica_configs(host) + "kept"; }
 // Written by the host itself: see host/main/disk_identity.h.
-inline std::string deed(const HostId& host) { return residencies(host) + "deed"; }
+inline std::string disk_id(const HostId& host) { return replica_configs(host) + "deed"; }
 
 // Nobody follows these: they are read when needed.
 inline std::string chunk(const std::string& module, size_t number) {

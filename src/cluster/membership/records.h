@@ -8,7 +8,7 @@
 
 #include "common/base/result.h"
 #include "common/model/assignment.h"
-#include "common/model/residency.h"
+#include "common/model/replica_config.h"
 #include "common/model/spec.h"
 
 namespace tercet::cluster {
@@ -74,7 +74,7 @@ struct GuestRecord {
   uint64_t rebuilds_before_epoch = 0;
   // By the operator. The guest is elsewhere only while that one cannot serve it.
   std::optional<GatewayId> chosen_gateway;
-  // See Residency for these.
+  // See ReplicaConfig for these.
   uint64_t epoch_nonce = 0;
   Lineage lineage;
   bool suspended = false;
@@ -85,10 +85,10 @@ struct GuestRecord {
 
 // Of one guest on one host: one or the other. They share a key, so each replaces the other.
 struct PlacementRecord {
-  std::optional<Residency> residency;
+  std::optional<ReplicaConfig> config;
   std::optional<Tombstone> tombstone;
 
-  TERCET_FIELDS(residency, tombstone)
+  TERCET_FIELDS(config, tombstone)
 };
 
 // Written before the module's chunks, so that no chunk is ever unaccounted for.

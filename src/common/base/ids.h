@@ -22,7 +22,7 @@ struct Id {
 
 // One deployment. Never reused, even by an old copy of etcd, so a new guest inherits nothing.
 using GuestId = Id<struct GuestTag, uint64_t>;
-// One gateway's reign over one guest. Taken in etcd; hosts refuse older ones.
+// One gateway's term in charge of one guest. Taken in etcd; hosts refuse older ones.
 using Epoch = Id<struct EpochTag, uint64_t>;
 using HostId = Id<struct HostTag, std::string>;
 using GatewayId = Id<struct GatewayTag, std::string>;

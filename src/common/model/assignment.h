@@ -58,7 +58,7 @@ struct Assignment {
   bool fresh = true;
   // An operator allowed this epoch to recover from whichever seats answer. Data may be lost.
   bool forced = false;
-  // Seats on hosts that an operator has declared gone for good. They hold no residency, and a
+  // Seats on hosts that an operator has declared gone for good. They hold no replica config, and a
   // recovery takes them for empty disks.
   std::vector<HostId> forgotten;
 

@@ -151,7 +151,7 @@ using Event =
     std::variant<Proposed, Delivered, Produced, Restarted, Truncated, Seated, Voting, Sealed,
                  Decided, Acknowledged, CopyArrived, Released, Diverged, Logged, Offered, Saved>;
 
-// One node's record. It is called on the loop, and stamps the time itself.
+// One node's trace. It is called on the loop, and stamps the time itself.
 class Sink {
  public:
   virtual ~Sink() = default;

@@ -22,7 +22,7 @@ class Lifetime {
 
   // For an owner that a callback may destroy: take this before the call, and touch nothing after
   // it if this has expired.
-  std::weak_ptr<char> witness() const { return token_; }
+  std::weak_ptr<char> observe() const { return token_; }
 
   // Voids every callback guarded so far.
   void renew() { token_ = std::make_shared<char>(); }

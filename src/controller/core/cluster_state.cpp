@@ -43,7 +43,7 @@ Lineage lineage_after(const GuestRecord& record, const Assignment& next) {
   return lineage;
 }
 
-Residency residency_of(const GuestRecord& record) {
+ReplicaConfig replica_config_of(const GuestRecord& record) {
   const Assignment& assignment = record.assignment;
   return {record.spec,    assignment.epoch,     assignment.version, record.epoch_nonce,
           record.lineage, seats_of(assignment), record.suspended};
@@ -238,7 +238,7 @@ void ClusterState::write(const GuestRecord* before, const GuestRecord* after) {
   std::vector<Store::Write> writes{
       {keys::kGuests + spec.name, after ? std::optional(print_record(*after)) : std::nullopt}};
   const auto place = [&](const HostId& host, const PlacementRecord& record) {
-    writes.push_back({keys::residency(host, spec.id), print_record(record)});
+    writes.push_back({keys::replica_config(host, spec.id), print_record(record)});
   };
   const Tombstone tombstone =
       after ? Tombstone{spec.id, false, after->assignment.version, after->lineage}
@@ -249,13 +249,13 @@ void ClusterState::write(const GuestRecord* before, const GuestRecord* after) {
   for (const HostId& host : new_hosts) {
     const bool knows = old_hosts.contains(host) && before->lineage == after->lineage &&
                        before->assignment.epoch == after->assignment.epoch;
-    if (!knows) place(host, {.residency = residency_of(*after)});
+    if (!knows) place(host, {.config = replica_config_of(*after)});
   }
   chain_.append(std::move(writes));
 }
 
 void ClusterState::write_tombstone(const HostId& host, const Tombstone& tombstone) {
-  chain_.append({{keys::residency(host, tombstone.guest),
+  chain_.append({{keys::replica_config(host, tombstone.guest),
                   print_record(PlacementRecord{.tombstone = tombstone})}});
 }
 

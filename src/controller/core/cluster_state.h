@@ -1,6 +1,6 @@
 // The leader's picture of the cluster: what etcd holds, plus what is on its way there.
 //
-// Every change to a guest goes through here, so that its record, its hosts' residencies and the
+// Every change to a guest goes through here, so that its record, its hosts' replica configs and the
 // placement's books change together.
 #pragma once
 
@@ -47,7 +47,7 @@ class ClusterState {
   bool is_draining(const HostId& host) const { return draining_.contains(host); }
   void set_draining(const HostId& host, bool draining, bool up);
   void forget_host(const HostId& host);
-  // Gives a forgotten seat its residency again.
+  // Gives a forgotten seat its replica config again.
   void reinstate(GuestId id, const HostId& seat);
 
   const std::map<GatewayId, cluster::GatewayRecord>& gateways() const { return gateways_; }

@@ -1,5 +1,5 @@
 // What the leader does about the replicas that hosts keep without serving them. They are the sign
-// that etcd has been restored from an old copy: see common/model/residency.h.
+// that etcd has been restored from an old copy: see common/model/replica_config.h.
 //
 // If only a guest's epoch is out of date, it gets a higher one and serves on. If its seats have
 // moved since, it is suspended, for those that etcd names may lack acknowledged inputs.

@@ -136,7 +136,7 @@ void Leader::tell_followers(const std::vector<Store::Write>& writes, Store::Revi
   std::optional<News> for_gateways;
   for (const auto& [key, value] : writes) {
     News* news = nullptr;
-    if (const auto host = keys::host_of_residency(key)) {
+    if (const auto host = keys::host_of_replica_config(key)) {
       news = &for_hosts.try_emplace(*host, News{revision}).first->second;
     } else if (key.starts_with(keys::kRoutes)) {
       news = for_gateways ? &*for_gateways : &for_gateways.emplace(News{revision});

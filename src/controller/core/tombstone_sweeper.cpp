@@ -9,7 +9,7 @@ using namespace cluster;
 void TombstoneSweeper::tick() {
   if (context_.loop.now() < next_sweep_) return;
   next_sweep_ = context_.loop.now() + timings::kTombstoneSweep;
-  context_.store.list(keys::kResidencies,
+  context_.store.list(keys::kReplicaConfigs,
                       lifetime_.guard([this](const Result<Store::Listing>& listing) {
                         if (listing) sweep(*listing);
                       }));
@@ -18,8 +18,8 @@ void TombstoneSweeper::tick() {
 // Whatever fails is left to the next sweep.
 void TombstoneSweeper::sweep(const Store::Listing& listing) {
   for (const Store::Item& item : listing.items) {
-    if (!keys::is_residency(item.key)) continue;
-    if (state_.hosts().contains(*keys::host_of_residency(item.key))) continue;
+    if (!keys::is_replica_config(item.key)) continue;
+    if (state_.hosts().contains(*keys::host_of_replica_config(item.key))) continue;
     const auto record = context_.read<PlacementRecord>(item);
     if (!record || !record->tombstone) continue;
     context_.store.commit({{{item.key, item.modified}}, {{item.key, std::nullopt}}},

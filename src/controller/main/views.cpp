@@ -84,8 +84,8 @@ api::GuestView view(const GuestStatus& guest) {
   for (const ReplicaReport& replica : guest.replicas) {
     const bool learner =
         guest.assignment.learner && guest.assignment.learner->member.host == replica.host;
-    status.replicas.push_back(
-        {replica.host.value, name_of(replica.state), to_milliseconds(replica.lag), learner});
+    status.replicas.push_back({replica.host.value, name_of(replica.state),
+                               to_milliseconds(replica.lag), learner, learner});
   }
   const GuestCounters& counters = guest.counters;
   status.requests = counters.requests;

@@ -12,7 +12,7 @@ constexpr size_t kMaxKeptBuffer = 1 << 20;
 constexpr Duration kMaxSegmentAge = 20s;
 
 // Each record is its guest, one of these, and what that says.
-enum class Kind : uint8_t { kOfSeat, kResidency, kErasure };
+enum class Kind : uint8_t { kOfSeat, kConfig, kErasure };
 
 bool replay(std::map<GuestId, GroupLog::Records>& guests, Decoder& decoder,
             protocol::Ticket ticket) {
@@ -22,8 +22,8 @@ bool replay(std::map<GuestId, GroupLog::Records>& guests, Decoder& decoder,
       auto record = decoder.take<protocol::LogRecord>();
       return decoder.ok() && protocol::replay(guests[guest].log, std::move(record), ticket);
     }
-    case Kind::kResidency:
-      guests[guest].residency = decoder.take<Residency>();
+    case Kind::kConfig:
+      guests[guest].config = decoder.take<ReplicaConfig>();
       return decoder.ok();
     case Kind::kErasure:
       guests.erase(guest);
@@ -56,8 +56,8 @@ GroupLog::Ticket GroupLog::write(GuestId guest, const protocol::LogRecord& recor
   return ticket_;
 }
 
-GroupLog::Ticket GroupLog::write_residency(const Residency& residency) {
-  encode_to(block_, residency.spec.id, Kind::kResidency, residency);
+GroupLog::Ticket GroupLog::write_config(const ReplicaConfig& config) {
+  encode_to(block_, config.spec.id, Kind::kConfig, config);
   return ticket_;
 }
 

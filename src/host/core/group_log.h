@@ -6,7 +6,7 @@
 #include <map>
 #include <memory>
 
-#include "common/model/residency.h"
+#include "common/model/replica_config.h"
 #include "common/runtime/lifetime.h"
 #include "common/runtime/loop.h"
 #include "host/storage/write_ahead_log.h"
@@ -25,7 +25,7 @@ class GroupLog {
 
   // What the log holds of one guest.
   struct Records {
-    std::optional<Residency> residency;  // The last that was written.
+    std::optional<ReplicaConfig> config;  // The last that was written.
     protocol::FollowerLog log;
   };
 
@@ -36,7 +36,7 @@ class GroupLog {
   Result<std::map<GuestId, Records>> open(Disk& disk);
 
   Ticket write(GuestId guest, const protocol::LogRecord& record);
-  Ticket write_residency(const Residency& residency);
+  Ticket write_config(const ReplicaConfig& config);
   // Voids all that was written of this guest.
   Ticket write_erasure(GuestId guest);
   // Of the last write so far.

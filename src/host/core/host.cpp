@@ -8,9 +8,9 @@
 namespace tercet::host {
 namespace {
 
-constexpr Duration kPatrolPeriod = 1s;
+constexpr Duration kHousekeepingPeriod = 1s;
 // A gateway that needs a link says something on it every few seconds.
-constexpr unsigned kCloseAfterPatrols = 30;
+constexpr unsigned kCloseAfterSilentPeriods = 30;
 
 // The more gateways there are, the later the last of their frames.
 constexpr Duration kGatherPerLink = 300us;
@@ -46,7 +46,7 @@ Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
         expect_frames(loop_.now());
         poll();
       })),
-      patrol_timer_(loop.make_timer([this] { patrol(); })) {}
+      housekeeping_timer_(loop.make_timer([this] { do_housekeeping(); })) {}
 
 Result<std::unique_ptr<Host>> Host::open(Loop& loop, Network& network, Disk& disk,
                                          Options options) {
@@ -57,16 +57,17 @@ Result<std::unique_ptr<Host>> Host::open(Loop& loop, Network& network, Disk& dis
   TERCET_TRY(listener);
   host->listener_ = std::move(*listener);
   host->address_ = host->listener_->address();
-  host->patrol_timer_->set(loop.now() + kPatrolPeriod);
+  host->housekeeping_timer_->set(loop.now() + kHousekeepingPeriod);
   return host;
 }
 
 // Replicas.
 
-void Host::set_residencies(std::vector<Residency> residencies, std::vector<Tombstone> tombstones) {
+void Host::set_replica_configs(std::vector<ReplicaConfig> configs,
+                               std::vector<Tombstone> tombstones) {
   if (stopped_) return;
   for (const GuestId erased : inventory_.obey(tombstones)) replicas_.erase(erased);
-  residencies_ = std::move(residencies);
+  configs_ = std::move(configs);
   reconcile();
 }
 
@@ -74,10 +75,10 @@ void Host::reconcile() {
   std::set<GuestId> accepted;
   shortest_tick_ = Timing{}.tick;
   awaits_files_ = false;
-  for (const Residency& residency : residencies_) {
-    if (!inventory_.accept(residency)) continue;
-    accepted.insert(residency.spec.id);
-    serve(residency);
+  for (const ReplicaConfig& config : configs_) {
+    if (!inventory_.accept(config)) continue;
+    accepted.insert(config.spec.id);
+    serve(config);
   }
   for (const GuestId guest : inventory_.guests()) {
     if (accepted.contains(guest)) continue;
@@ -89,20 +90,20 @@ void Host::reconcile() {
   request_poll();
 }
 
-void Host::serve(const Residency& residency) {
-  const GuestSpec& spec = residency.spec;
+void Host::serve(const ReplicaConfig& config) {
+  const GuestSpec& spec = config.spec;
   if (!replicas_.contains(spec.id)) {
     std::optional<Inventory::Files> files = inventory_.take(spec.id);
     awaits_files_ |= !files;
     if (!files) return;
     replicas_[spec.id] = std::make_unique<HostedReplica>(
-        context_, spec, residency.epoch, std::move(files->log), std::move(files->snapshots));
+        context_, spec, config.epoch, std::move(files->log), std::move(files->snapshots));
     replica_of(spec.id)->follower().tracer().set_trace_sink(sink_);
   }
   shortest_tick_ = std::min(shortest_tick_, spec.timing.tick);
   protocol::Follower& follower = replica_of(spec.id)->follower();
-  follower.promise(residency.epoch);
-  follower.note_residency(residency.version);
+  follower.promise(config.epoch);
+  follower.note_config_version(config.version);
 }
 
 void Host::report_inventory() {
@@ -135,7 +136,7 @@ void Host::accept(std::unique_ptr<Link> link) {
 }
 
 void Host::on_message(Connections::iterator connection, const SharedBytes& message) {
-  connection->silent_patrols = 0;
+  connection->silent_periods = 0;
   connection->heard_at = loop_.now();
   if (connection->upload) return connection->upload->on_part_taken();
   const bool understood =
@@ -261,20 +262,20 @@ void Host::commit() {
     }
     oldest_needed = std::min(oldest_needed, follower.oldest_ticket().value_or(oldest_needed));
   }
-  inventory_.rewrite_residencies(log_.first_retained(oldest_needed));
+  inventory_.rewrite_configs(log_.first_retained(oldest_needed));
   log_.commit(oldest_needed);
 }
 
-void Host::patrol() {
+void Host::do_housekeeping() {
   const RealTime now = loop_.now();
   if (awaits_files_ && !stopped_) reconcile();
-  for (auto& [id, hosted] : replicas_) hosted->patrol(now);
+  for (auto& [id, hosted] : replicas_) hosted->do_housekeeping(now);
   for (auto next = connections_.begin(); next != connections_.end();) {
     const auto connection = next++;
-    if (++connection->silent_patrols > kCloseAfterPatrols) close(connection);
+    if (++connection->silent_periods > kCloseAfterSilentPeriods) close(connection);
   }
   poll();
-  patrol_timer_->set(now + kPatrolPeriod);
+  housekeeping_timer_->set(now + kHousekeepingPeriod);
 }
 
 // After a failed write nothing on the disk can be vouched for, so the replicas must move.

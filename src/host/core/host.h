@@ -41,11 +41,11 @@ class Host {
     std::function<void(const Error&)> on_failure;
     // Something that the operator should know of, though the host goes on.
     std::function<void(const std::string&)> on_warning;
-    // After the first set_residencies(), and whenever the report has changed.
+    // After the first set_replica_configs(), and whenever the report has changed.
     std::function<void(const InventoryReport&)> on_inventory;
   };
 
-  // Reads the disk, and listens. It serves no guest until set_residencies().
+  // Reads the disk, and listens. It serves no guest until set_replica_configs().
   static Result<std::unique_ptr<Host>> open(Loop& loop, Network& network, Disk& disk,
                                             Options options);
 
@@ -54,7 +54,8 @@ class Host {
   // All of both that etcd holds. Whatever else the disk holds is kept, and served to nobody. The
   // first call must come from a linearizable read made after this process started, for that is what
   // fences old gateways.
-  void set_residencies(std::vector<Residency> residencies, std::vector<Tombstone> tombstones = {});
+  void set_replica_configs(std::vector<ReplicaConfig> configs,
+                           std::vector<Tombstone> tombstones = {});
 
   // Null to stop recording.
   void set_trace_sink(trace::Sink* sink);
@@ -70,13 +71,13 @@ class Host {
     std::optional<GatewayLink> gateway;
     std::optional<Upload> upload;
     RealTime heard_at;
-    unsigned silent_patrols = 0;
+    unsigned silent_periods = 0;
   };
   using Connections = std::list<Connection>;
 
   Host(Loop& loop, Network& network, Disk& disk, Options options);
   void reconcile();
-  void serve(const Residency& residency);
+  void serve(const ReplicaConfig& config);
   void report_inventory();
   HostedReplica* replica_of(GuestId guest) const;
 
@@ -90,7 +91,7 @@ class Host {
   void poll();
   void expect_frames(RealTime now);
   void commit();
-  void patrol();
+  void do_housekeeping();
   void stop(const Error& error);
   void warn(const std::string& message) const;
 
@@ -101,7 +102,7 @@ class Host {
   const HostContext context_;
 
   Inventory inventory_;
-  std::vector<Residency> residencies_;
+  std::vector<ReplicaConfig> configs_;
   std::optional<InventoryReport> reported_;  // Empty until etcd has spoken.
   bool awaits_files_ = false;                // Some guest may serve, and does not yet.
   std::map<GuestId, std::unique_ptr<HostedReplica>> replicas_;
@@ -116,7 +117,7 @@ class Host {
   bool stopped_ = false;
   std::unique_ptr<Timer> report_timer_;
   std::optional<RealTime> report_timer_set_for_;
-  std::unique_ptr<Timer> patrol_timer_;
+  std::unique_ptr<Timer> housekeeping_timer_;
   trace::Sink* sink_ = nullptr;
   HostCounters counters_;
   Lifetime lifetime_;

@@ -112,7 +112,7 @@ void HostedReplica::schedule_scrub(RealTime now, Duration at_least_every) {
   order_.scrub_fraction = std::min(kMaxScrubFraction, order_.scrub_fraction + owed);
 }
 
-void HostedReplica::patrol(RealTime now) { schedule_scrub(now, kIdleScrubStep); }
+void HostedReplica::do_housekeeping(RealTime now) { schedule_scrub(now, kIdleScrubStep); }
 
 bool HostedReplica::corrupt(uint64_t entropy) {
   if (executor_) order_.corrupt_with = entropy;

@@ -43,7 +43,7 @@ class HostedReplica final : private protocol::Follower::Effects {
   // Reports and runs whatever is due. Returns when it is next to be called, at the latest.
   std::optional<RealTime> poll(RealTime now);
   // Has the memory of a replica that nothing else wakes looked at too.
-  void patrol(RealTime now);
+  void do_housekeeping(RealTime now);
   // The snapshot on disk proved to be damaged.
   void lose_snapshot(const Error& error);
   bool corrupt(uint64_t entropy);

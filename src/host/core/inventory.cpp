@@ -22,7 +22,7 @@ Result<> Inventory::read_disk() {
   }
   for (auto& [guest, records] : *found) {
     Replica& replica = find_or_add(guest);
-    replica.residency = std::move(records.residency);
+    replica.config = std::move(records.config);
     replica.log = std::move(records.log);
   }
   return {};
@@ -52,8 +52,8 @@ std::vector<GuestId> Inventory::obey(const std::vector<Tombstone>& tombstones) {
   for (const Tombstone& tombstone : tombstones) {
     const auto [at, is_new] = erasures_.try_emplace(tombstone.guest, Erasure{tombstone});
     if (!is_new) continue;
-    const std::optional<Residency>& residency = find_or_add(tombstone.guest).residency;
-    if (residency && !tombstone.ends(*residency)) {
+    const std::optional<ReplicaConfig>& config = find_or_add(tombstone.guest).config;
+    if (config && !tombstone.ends(*config)) {
       TERCET_PROBE("host: ignored the tombstone of an earlier replica");
       continue;
     }
@@ -79,16 +79,16 @@ protocol::Ticket Inventory::erase(GuestId guest, Task on_snapshot_erased) {
 
 // Serving, or keeping.
 
-bool Inventory::accept(const Residency& residency) {
-  if (residency.suspended) return false;
-  Replica& replica = find_or_add(residency.spec.id);
-  if (replica.residency && !residency.follows(*replica.residency)) {
+bool Inventory::accept(const ReplicaConfig& config) {
+  if (config.suspended) return false;
+  Replica& replica = find_or_add(config.spec.id);
+  if (replica.config && !config.follows(*replica.config)) {
     TERCET_PROBE("host: etcd is older than a replica");
     return false;
   }
-  if (!replica.residency || encode(*replica.residency) != encode(residency)) {
-    replica.residency = residency;
-    replica.residency_written = log_.write_residency(residency);
+  if (!replica.config || encode(*replica.config) != encode(config)) {
+    replica.config = config;
+    replica.config_written = log_.write_config(config);
   }
   return replica.accepted = true;
 }
@@ -145,10 +145,10 @@ protocol::Ticket Inventory::rewrite_logs(protocol::Ticket overdue) {
   return oldest_needed;
 }
 
-void Inventory::rewrite_residencies(protocol::Ticket first_retained) {
+void Inventory::rewrite_configs(protocol::Ticket first_retained) {
   for (auto& [guest, replica] : replicas_) {
-    if (replica.residency && replica.residency_written < first_retained) {
-      replica.residency_written = log_.write_residency(*replica.residency);
+    if (replica.config && replica.config_written < first_retained) {
+      replica.config_written = log_.write_config(*replica.config);
     }
   }
 }
@@ -157,7 +157,7 @@ InventoryReport Inventory::report() const {
   InventoryReport report;
   for (const auto& [guest, replica] : replicas_) {
     if (replica.accepted) continue;
-    const Residency last = replica.residency.value_or(Residency{});
+    const ReplicaConfig last = replica.config.value_or(ReplicaConfig{});
     report.kept.push_back({guest, last.spec.name, last.epoch, last.version, last.lineage});
   }
   for (const auto& [guest, erasure] : erasures_) {

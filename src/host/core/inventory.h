@@ -1,4 +1,4 @@
-// Which guests this host's disk holds, and under which residency each last served.
+// Which guests this host's disk holds, and under which replica config each last served.
 //
 // It alone deletes a replica, and only for a tombstone. A replica that may not serve is *kept*: its
 // snapshot stays, and its log stays here in memory, to be written again as segments are reused.
@@ -9,7 +9,7 @@
 #include <optional>
 #include <vector>
 
-#include "common/model/residency.h"
+#include "common/model/replica_config.h"
 #include "host/core/group_log.h"
 #include "host/core/snapshot_store.h"
 
@@ -35,8 +35,8 @@ class Inventory {
 
   // Takes all that etcd holds now. Returns the guests whose replicas it has just begun to delete.
   std::vector<GuestId> obey(const std::vector<Tombstone>& tombstones);
-  // Whether the guest may serve under `residency`. If so, that goes to the disk.
-  bool accept(const Residency& residency);
+  // Whether the guest may serve under `config`. If so, that goes to the disk.
+  bool accept(const ReplicaConfig& config);
   // For a guest that is accepted and does not run. Empty while a replica that was kept a moment ago
   // is still being written: ask again.
   std::optional<Files> take(GuestId guest);
@@ -48,16 +48,16 @@ class Inventory {
   size_t log_weight() const;
   // Writes again what is older than `overdue`, and returns the oldest write that is still needed.
   protocol::Ticket rewrite_logs(protocol::Ticket overdue);
-  // Writes again the residencies that are older than `first_retained`.
-  void rewrite_residencies(protocol::Ticket first_retained);
+  // Writes again the replica configs that are older than `first_retained`.
+  void rewrite_configs(protocol::Ticket first_retained);
 
   bool has_tombstones() const { return !erasures_.empty(); }
   InventoryReport report() const;
 
  private:
   struct Replica {
-    std::optional<Residency> residency;  // Empty if the log was damaged.
-    protocol::Ticket residency_written = 0;
+    std::optional<ReplicaConfig> config;  // Empty if the log was damaged.
+    protocol::Ticket config_written = 0;
     std::shared_ptr<SnapshotStore> snapshots;
     bool accepted = false;
 

@@ -8,7 +8,9 @@ namespace {
 
 constexpr Duration kRetry = 250ms;
 
-Bytes with_checksum(ByteView deed) { return fmt::format("{} {:016x}\n", deed, checksum(deed)); }
+Bytes with_checksum(ByteView disk_id) {
+  return fmt::format("{} {:016x}\n", disk_id, checksum(disk_id));
+}
 
 }  // namespace
 
@@ -18,8 +20,8 @@ DiskIdentity::DiskIdentity(cluster::Context context, const std::filesystem::path
       file_(data_dir / "deed"),
       retry_(context_.loop.make_timer([this] { register_new(); })) {
   const Bytes line = read_file(file_).value_or("");
-  const Bytes deed = line.substr(0, line.find(' '));
-  if (line == with_checksum(deed)) held_ = deed;
+  const Bytes disk_id = line.substr(0, line.find(' '));
+  if (line == with_checksum(disk_id)) held_ = disk_id;
 }
 
 Result<bool> DiskIdentity::matches(const Store::Item& recorded) {
@@ -43,7 +45,7 @@ Result<bool> DiskIdentity::matches(const Store::Item& recorded) {
   return true;
 }
 
-// Win or lose, whichever deed is in etcd comes back through matches().
+// Win or lose, whichever disk id is in etcd comes back through matches().
 void DiskIdentity::register_new() {
   if (!held_.empty() || std::exchange(registering_, true)) return;
   store_.commit({{{key_, 0}}, {{key_, to_hex(context_.loop.random_bytes(16))}}},

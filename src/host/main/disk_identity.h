@@ -16,8 +16,8 @@ class DiskIdentity {
  public:
   DiskIdentity(cluster::Context context, const std::filesystem::path& data_dir);
 
-  // Whether the disk belongs with the etcd that holds `recorded`. False while a new host's deed is
-  // on its way there: ask again when that key changes. An error if it belongs elsewhere.
+  // Whether the disk belongs with the etcd that holds `recorded`. False while a new host's disk id
+  // is on its way there: ask again when that key changes. An error if it belongs elsewhere.
   Result<bool> matches(const Store::Item& recorded);
 
  private:

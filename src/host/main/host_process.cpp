@@ -40,7 +40,7 @@ class HostRole final : public node::NodeRole {
     recording_.emplace(node_, [this](trace::Sink* to) { host_->set_trace_sink(to); });
     cluster::Context context = node_.context();
     context.max_backoff = options_.etcd_backoff;
-    deed_.emplace(context, options_.data_dir);
+    disk_identity_.emplace(context, options_.data_dir);
     agent_.emplace(context, self(), std::bind_front(&HostRole::adopt, this));
     return {};
   }
@@ -84,12 +84,12 @@ class HostRole final : public node::NodeRole {
     return record;
   }
 
-  void adopt(std::vector<Residency> residencies, std::vector<Tombstone> tombstones) {
-    const Result<bool> ours = deed_->matches(agent_->deed());
+  void adopt(std::vector<ReplicaConfig> configs, std::vector<Tombstone> tombstones) {
+    const Result<bool> ours = disk_identity_->matches(agent_->disk_id());
     if (!ours) return node_.give_up(ours.error());
     if (!*ours) return;
     adopted_ = true;
-    host_->set_residencies(std::move(residencies), std::move(tombstones));
+    host_->set_replica_configs(std::move(configs), std::move(tombstones));
   }
 
   node::Node& node_;
@@ -98,7 +98,7 @@ class HostRole final : public node::NodeRole {
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<Host> host_;
   std::optional<node::Recording> recording_;
-  std::optional<DiskIdentity> deed_;
+  std::optional<DiskIdentity> disk_identity_;
   std::optional<cluster::HostAgent> agent_;
   bool adopted_ = false;
 };

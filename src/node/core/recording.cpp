@@ -88,7 +88,7 @@ void Recording::send_piece(const Exchange& exchange) {
   uint64_t offset = 0;
   if (!absl::SimpleAtoi(exchange.name, &offset)) return exchange.refuse(400, "give an offset");
   const auto read = [offset, path = file_] {
-    Bytes piece(api::kRecordPiece, '\0');
+    Bytes piece(api::kTracePiece, '\0');
     std::ifstream file(path, std::ios::binary);
     file.seekg(static_cast<std::streamoff>(offset)).read(piece.data(), std::ssize(piece));
     piece.resize(file.gcount());

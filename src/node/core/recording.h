@@ -1,4 +1,4 @@
-// Switches a node's record on and off, and hands it out. A marker file says that it is on, so that
+// Switches a node's trace on and off, and hands it out. A marker file says that it is on, so that
 // a node which is killed in the middle of an audited run goes on recording when it is back.
 #pragma once
 

@@ -38,7 +38,7 @@ class Watches::Watch final : public Store::Watch {
 
  private:
   void read(ByteView piece) {
-    const auto alive = lifetime_.witness();
+    const auto alive = lifetime_.observe();
     const auto handler = handler_;
     for (size_t end; (end = piece.find('\n')) != ByteView::npos; piece.remove_prefix(end + 1)) {
       breaker_->cancel();

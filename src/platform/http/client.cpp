@@ -36,7 +36,7 @@ class StreamedDownload final : public Client::Download, private ClientConnection
   }
 
   void on_response() override {
-    const auto alive = lifetime().witness();
+    const auto alive = lifetime().observe();
     on_part();
     if (!alive.expired()) end({});
   }

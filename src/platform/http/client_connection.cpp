@@ -31,7 +31,7 @@ void ClientConnection::write(ByteView head, ByteView body) {
 }
 
 void ClientConnection::on_bytes(ByteView bytes) {
-  const auto alive = lifetime().witness();
+  const auto alive = lifetime().observe();
   for (bool more = true; more && !alive.expired();) {
     const Parser::Step step = parser_.advance(bytes);
     more = !bytes.empty() || step == Parser::Step::kHead;
@@ -46,7 +46,7 @@ void ClientConnection::on_bytes(ByteView bytes) {
 }
 
 void ClientConnection::on_end() {
-  const auto alive = lifetime().witness();
+  const auto alive = lifetime().observe();
   if (parser_.finish() == Parser::Step::kMessage) on_response();
   if (!alive.expired()) on_error("the server closed the connection");
 }

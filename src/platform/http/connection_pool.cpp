@@ -86,7 +86,7 @@ class ConnectionPool::Connection final : public ClientConnection {
     // The response lies in this connection, which must outlast the callback.
     retired_ = true;
     pool_.full_.splice(pool_.full_.end(), *std::exchange(list_, &pool_.full_), place);
-    const auto alive = lifetime().witness();
+    const auto alive = lifetime().observe();
     if (done) done(response);
     if (alive.expired()) return;
     if (!parser().keeps_alive()) return on_failure("the server closed the connection");
@@ -102,7 +102,7 @@ class ConnectionPool::Connection final : public ClientConnection {
     list_->erase(place);
     pool.serve_waiting();
 
-    const auto alive = pool.lifetime_.witness();
+    const auto alive = pool.lifetime_.observe();
     for (const Call& call : lost) {
       if (call.done && !alive.expired()) call.done(failure);
     }

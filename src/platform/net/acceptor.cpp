@@ -72,7 +72,7 @@ void Acceptor::rest(Duration length) {
 
 void Acceptor::on_ready(bool, bool) {
   watch_.rearm();
-  const auto alive = lifetime_.witness();
+  const auto alive = lifetime_.observe();
   for (int taken = 0; taken < kAcceptsPerTurn && !alive.expired(); ++taken) {
     Descriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket) {

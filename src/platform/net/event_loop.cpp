@@ -10,13 +10,13 @@
 #include <optional>
 
 #include "common/base/check.h"
-#include "platform/net/deputy.h"
 #include "platform/net/mailbox.h"
 #include "platform/net/poller.h"
 #include "platform/net/process_limits.h"
 #include "platform/net/real_stopwatch.h"
 #include "platform/net/resolver.h"
 #include "platform/net/signal_watch.h"
+#include "platform/net/standby_thread.h"
 #include "platform/net/thread_cpu_meter.h"
 #include "platform/net/timer_queue.h"
 #include "platform/net/worker_pool.h"
@@ -80,14 +80,14 @@ struct EventLoop::Parts {
   }
 
   void lend_thread(WorkerPool& borrower, RealTime deadline) {
-    if (!deputy) deputy.emplace(poller, [this] { return take_turn_as_deputy(); });
+    if (!standby) standby.emplace(poller, [this] { return take_turn_on_standby(); });
     poller.set_alarm(deadline);
-    deputy->stand_in_during([&] { borrower.work_as_borrowed(); });
+    standby->stand_in_during([&] { borrower.work_as_borrowed(); });
     borrower.give_back();
     if (!stopping) catch_up();
   }
 
-  bool take_turn_as_deputy() {
+  bool take_turn_on_standby() {
     if (stopping) return false;
     turn(real_now());
     poller.set_alarm(prepare_to_sleep(real_now()));
@@ -109,7 +109,7 @@ struct EventLoop::Parts {
   std::vector<Task> running;
   RealTime doze_until;
   std::atomic<bool> stopping = false;
-  std::optional<Deputy> deputy;
+  std::optional<StandbyThread> standby;
 };
 
 EventLoop::EventLoop(Options options) : parts_(std::make_unique<Parts>(options)) {

@@ -53,7 +53,7 @@ class TcpLink final : public Link, private Stream::Reader {
 
  private:
   void on_bytes(ByteView bytes) override {
-    const auto alive = lifetime_.witness();
+    const auto alive = lifetime_.observe();
     const std::shared_ptr<const Handler> handler = handler_;
     while (fill(length_, sizeof(uint32_t), bytes)) {
       uint32_t length;

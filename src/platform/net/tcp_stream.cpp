@@ -120,7 +120,7 @@ class TcpStream final : public Stream, private Poller::Watcher {
       update_watch();
     }
     if (writable && backlog() > 0 && send_backlog()) {
-      const auto alive = lifetime_.witness();
+      const auto alive = lifetime_.observe();
       reader_->on_drained();
       if (alive.expired()) return;
     }

@@ -162,7 +162,7 @@ class TlsStream final : public Stream, private Stream::Reader {
     Task done = lifetime_.guard([this] { on_stepped(); });
     if (!queue_)
       return loop_.offload_handshake(Priority::kUrgent, std::move(work), std::move(done));
-    HandshakeQueue::Step step{lifetime_.witness(), std::move(work), std::move(done),
+    HandshakeQueue::Step step{lifetime_.observe(), std::move(work), std::move(done),
                               [this] { on_error("too many handshakes are waiting"); }};
     begun_ ? queue_->resume(std::move(step)) : queue_->begin(std::move(step));
   }
@@ -182,7 +182,7 @@ class TlsStream final : public Stream, private Stream::Reader {
     begun_ = begun_ || !session_->ciphertext.out.empty();
     if (!closing_) send_ciphertext();
     if (!session_->failure.empty()) return on_error(Bytes(session_->failure));
-    const auto alive = lifetime_.witness();
+    const auto alive = lifetime_.observe();
     if (SSL_is_init_finished(ssl())) {
       established_ = true;
       if (!closing_) write(std::exchange(early_, {}), {});
@@ -206,7 +206,7 @@ class TlsStream final : public Stream, private Stream::Reader {
     send_ciphertext();
 
     failed_ = !failure.empty();
-    const auto alive = lifetime_.witness();
+    const auto alive = lifetime_.observe();
     if (!plaintext.empty()) reader_->on_bytes(plaintext);
     if (alive.expired()) return;
     if (failed_) return reader_->on_error(failure);

@@ -2,7 +2,7 @@
 //
 // Waking a thread costs more than most jobs do. So a turn's jobs are handed over together to one
 // thread, which reports them together, and another joins in only when a job has waited too long.
-// If the loop has nothing else to do, that first thread is its own: see Deputy.
+// If the loop has nothing else to do, that first thread is its own: see StandbyThread.
 #pragma once
 
 #include <semaphore.h>

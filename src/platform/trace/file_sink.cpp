@@ -11,7 +11,7 @@
 namespace tercet::trace {
 namespace {
 
-// A killed node loses at most this much of its record.
+// A killed node loses at most this much of its trace.
 constexpr Duration kWritePeriod = 100ms;
 
 std::string first_line(const char* path) {

@@ -1,4 +1,4 @@
-// Writes a node's record to a file without ever making the loop wait for the disk.
+// Writes a node's trace to a file without ever making the loop wait for the disk.
 #pragma once
 
 #include <condition_variable>

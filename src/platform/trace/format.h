@@ -1,4 +1,4 @@
-// A record file is a run of blocks, each the magic, a checksum and an encoded TraceBlock. Any block
+// A trace file is a run of blocks, each the magic, a checksum and an encoded TraceBlock. Any block
 // can be read without the others, so files may be torn, appended to and joined with `cat`.
 #pragma once
 

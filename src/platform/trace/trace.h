@@ -1,4 +1,4 @@
-// An unbroken stretch of one node's record. Whatever the node did between `from` and `until` is
+// An unbroken stretch of one node's trace. Whatever the node did between `from` and `until` is
 // in it, so within that time an event that is missing did not happen.
 #pragma once
 

@@ -9,7 +9,7 @@
 //                      <-       Progress...
 //                      <-       Work...       until it is admitted
 //   Admit              ->       it has caught up, and counts
-//   Poll               ->       after a lull, for a Progress with a new offer
+//   RenewOffer         ->       after a lull, for a Progress with a new offer
 //
 // Each Fence opens a session, which ends with the link, with Lost, or with the next Fence. Within a
 // session nothing is lost or reordered.
@@ -34,7 +34,7 @@ struct Session {
 };
 
 struct Fence {
-  uint64_t named_in = 0;  // Of a learner. An older residency must not answer.
+  uint64_t named_in = 0;  // Of a learner. An older replica config must not answer.
 
   TERCET_FIELDS(named_in)
 };
@@ -84,13 +84,13 @@ struct Rewind {
 };
 
 // Inputs are waiting. The seat has been sent the whole log.
-struct Poll {
+struct RenewOffer {
   VirtualTime anchor;  // Of this tick.
 
   TERCET_FIELDS(anchor)
 };
 
-using ToFollower = std::variant<Fence, Fetch, Rebuild, Follow, Append, Admit, Rewind, Poll>;
+using ToFollower = std::variant<Fence, Fetch, Rebuild, Follow, Append, Admit, Rewind, RenewOffer>;
 
 // A guest's virtual time, as a host's monotonic clock has carried it on from one epoch's gateway.
 struct ClockReading {

@@ -1,4 +1,4 @@
-// One guest's line to its node's record, which is usually switched off.
+// One guest's line to its node's trace, which is usually switched off.
 #pragma once
 
 #include "common/base/hash.h"

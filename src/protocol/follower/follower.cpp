@@ -55,7 +55,7 @@ std::optional<Lost> Follower::refusal(Session session, const ToFollower& message
     return Lost{Lost::Cause::kDeposed};
   }
   const Fence* fence = std::get_if<Fence>(&message);
-  const bool in_order = fence ? session > session_ && fence->named_in <= residency_version_
+  const bool in_order = fence ? session > session_ && fence->named_in <= config_version_
                               : session == session_ && stage_ != Stage::kAlone;
   if (!in_order) return Lost{Lost::Cause::kUnknown};
   return std::nullopt;
@@ -155,8 +155,8 @@ void Follower::handle(const Admit& admit, const Arrival& arrival) {
 
 void Follower::handle(Rewind, const Arrival&) { on_memory_corrupt(); }
 
-void Follower::handle(const Poll& poll, const Arrival&) {
-  proposer_.on_poll(poll.anchor);
+void Follower::handle(const RenewOffer& renewal, const Arrival&) {
+  proposer_.renew_offer_after(renewal.anchor);
   timer_.report_by(kAtOnce);
 }
 

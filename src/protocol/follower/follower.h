@@ -60,7 +60,7 @@ class Follower {
 
   // From the gateway.
   void promise(Epoch epoch);
-  void note_residency(uint64_t version) { residency_version_ = version; }
+  void note_config_version(uint64_t version) { config_version_ = version; }
   // Why a message of this session is refused, if it is.
   std::optional<Lost> refusal(Session session, const ToFollower& message) const;
   void receive(Session session, ToFollower message, const Arrival& arrival);
@@ -105,7 +105,7 @@ class Follower {
   void handle(Append& append, const Arrival& arrival);
   void handle(const Admit& admit, const Arrival& arrival);
   void handle(Rewind, const Arrival&);
-  void handle(const Poll& poll, const Arrival&);
+  void handle(const RenewOffer& renewal, const Arrival&);
   void give_up_session(Lost::Cause cause);
 
   void start_from(const Checkpoint& checkpoint);
@@ -126,7 +126,7 @@ class Follower {
   Tracer tracer_;
 
   Session session_;  // Its epoch is the one promised.
-  uint64_t residency_version_ = 0;
+  uint64_t config_version_ = 0;
   Stage stage_ = Stage::kAlone;
   ReportTimer timer_;
   // The epoch that it last followed, and how far that epoch's clock was ahead of this host's.

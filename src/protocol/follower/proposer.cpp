@@ -22,7 +22,7 @@ void Proposer::start(Index first_undecided, VirtualTime last_decision, const Pos
 void Proposer::stop() {
   active_ = false;
   unsent_.clear();
-  polled_ = {};
+  renewed_after_ = {};
   offer_.reset();
 }
 
@@ -31,8 +31,8 @@ void Proposer::on_appended(const Position& position) {
   if (active_ && index >= first_batch_) propose_for(index, position);
 }
 
-void Proposer::on_poll(VirtualTime anchor) {
-  polled_ = anchor;
+void Proposer::renew_offer_after(VirtualTime anchor) {
+  renewed_after_ = anchor;
   repeats_offer_ = true;
 }
 
@@ -82,7 +82,7 @@ std::vector<Proposal> Proposer::take_synced_proposals() {
 std::optional<VirtualTime> Proposer::renew_offer(const Position& position) {
   const FollowerLog& entries = log_.entries();
   if (!active_ || !takes_offers(timing_) || entries.empty()) return std::nullopt;
-  const VirtualTime next = std::max(polled_, entries[entries.last()].anchor) + timing_.tick;
+  const VirtualTime next = std::max(renewed_after_, entries[entries.last()].anchor) + timing_.tick;
   const std::optional<Index> unfinished = first_unfinished(position);
   const VirtualTime reached = unfinished ? entries[*unfinished].anchor : next;
   const VirtualTime until = reached + timing_.grace;

@@ -32,7 +32,7 @@ class Proposer {
 
   void on_appended(const Position& position);
   // The sequencer has forgotten the last offer, and inputs wait on the tick of this anchor.
-  void on_poll(VirtualTime anchor);
+  void renew_offer_after(VirtualTime anchor);
 
   // A proposal may be sent only once it is synced.
   bool has_synced_proposals() const;
@@ -58,7 +58,7 @@ class Proposer {
   VirtualTime floor_;  // Proposals never decrease.
   std::deque<Unsent> unsent_;
 
-  VirtualTime polled_;
+  VirtualTime renewed_after_;
   std::optional<VirtualTime> offer_;
   bool repeats_offer_ = false;
 };

@@ -12,8 +12,8 @@ class Cadence {
  public:
   enum class Step {
     kSeal,
-    kWait,  // A batch costs the same frames and syncs however little it holds.
-    kPoll,  // Each batch renews the seats' offers, so after a lull there are none.
+    kWait,         // A batch costs the same frames and syncs however little it holds.
+    kRenewOffers,  // Each batch renews the seats' offers, so after a lull there are none.
   };
 
   struct Waiting {

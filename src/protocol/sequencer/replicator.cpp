@@ -166,8 +166,8 @@ void Replicator::feed(RealTime now) {
   }
 }
 
-void Replicator::poll(VirtualTime anchor) {
-  if (is_admitted() && sent_ == shared_.log.last()) send(Poll{anchor});
+void Replicator::ask_for_offer(VirtualTime anchor) {
+  if (is_admitted() && sent_ == shared_.log.last()) send(RenewOffer{anchor});
 }
 
 bool Replicator::admit(const Admit& admit, RealTime now) {

@@ -202,9 +202,9 @@ void Sequencer::seal_if_needed(RealTime now) {
 
 bool Sequencer::takes_inputs(const Cadence::Waiting& waiting, RealTime now) {
   const Cadence::Step step = cadence_.step(round_down(now, timing_.tick), waiting);
-  if (step != Cadence::Step::kPoll) return step == Cadence::Step::kSeal;
+  if (step != Cadence::Step::kRenewOffers) return step == Cadence::Step::kSeal;
   decider_.forget_offers();
-  for (const Slot slot : tracker_.slots()) tracker_[slot].poll(clock_.anchor(now));
+  for (const Slot slot : tracker_.slots()) tracker_[slot].ask_for_offer(clock_.anchor(now));
   return false;
 }
 

@@ -67,7 +67,7 @@ class Sequencer {
   // Whether this tick has no entry yet.
   bool tick_is_free(RealTime now) const { return clock_.anchor(now) > log_[log_.last()].anchor; }
   // Call it once on a tick on which inputs are due, if can_seal(). If false, they wait for the
-  // next, and the seats are polled meanwhile if need be.
+  // next, and the seats are asked for new offers meanwhile if need be.
   bool takes_inputs(const Cadence::Waiting& waiting, RealTime now);
   // Seals this tick's entry. It must be free, and can_seal().
   const Entry& seal(Inputs inputs, RealTime now);

@@ -29,9 +29,8 @@ Result<> show(const Result<audit::AuditReport>& report, bool json) {
 Result<> run_on(const client::Cluster& cluster, const AuditArguments& arguments) {
   if (arguments.start) {
     TERCET_TRY(cluster.set_recording(true, arguments.sample));
-    fmt::print("{}\n", arguments.json
-                           ? R"({"recording": true})"
-                           : "Recording. `tercet audit` ends it and checks the records.");
+    fmt::print("{}\n", arguments.json ? R"({"recording": true})"
+                                      : "Recording. `tercet audit` ends it and checks the traces.");
     return {};
   }
   if (!arguments.go_on) stop_recording(cluster);
@@ -41,16 +40,16 @@ Result<> run_on(const client::Cluster& cluster, const AuditArguments& arguments)
 }  // namespace
 
 void add_audit(Command root) {
-  Command command = root.subcommand("audit", "Check the nodes' own records against the promises");
+  Command command = root.subcommand("audit", "Check the nodes' own traces against the promises");
   auto& arguments = command.keep<AuditArguments>();
-  command.flag("--start", arguments.start, "Discard the old records and begin recording");
+  command.flag("--start", arguments.start, "Discard the old traces and begin recording");
   command
       .option("--one-in", &arguments.sample.one_in,
               "With --start: record only one guest in so many, for a large cluster")
       .between(1, 1e6);
   command.flag("--go-on", arguments.go_on, "Check without ending the recording");
-  command.option("--save", &arguments.save, "Keep the records in this folder").value_name("DIR");
-  command.option("FILES", &arguments.files, "Check these saved records, and ask no cluster");
+  command.option("--save", &arguments.save, "Keep the traces in this folder").value_name("DIR");
+  command.option("FILES", &arguments.files, "Check these saved traces, and ask no cluster");
   command.option("--max-pause", &arguments.max_pause,
                  "Count a longer inbound pause as a violation: 2s, if a host was always free");
   command.option("--skew", &arguments.skew, "How far apart the machines' calendars may be");

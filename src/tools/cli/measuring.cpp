@@ -31,7 +31,7 @@ std::set<std::string> find_silent(const client::Cluster& cluster,
   return silent;
 }
 
-// The record of a dead node can still be read, if it ran on this machine.
+// The trace of a dead node can still be read, if it ran on this machine.
 bool copy_local_record(const client::Cluster& cluster, const fs::path& into) {
   const fs::path local = cluster.file().record_dir;
   std::error_code ignored;
@@ -56,7 +56,7 @@ Result<std::vector<std::string>> gather_records(const client::Cluster& cluster,
     if (downloaded || copy_local_record(cluster, file)) {
       files[at] = file;
     } else {
-      show_progress(fmt::format("No record from {}: {}", node.id, downloaded.error().message));
+      show_progress(fmt::format("No trace from {}: {}", node.id, downloaded.error().message));
     }
     return {};
   };

@@ -11,9 +11,9 @@ Result<Bytes> example_guest(const std::string& name, const std::string& folder);
 
 void show_progress(const std::string& line);
 
-// A node that does not answer is only mentioned: its record can be checked all the same.
+// A node that does not answer is only mentioned: its trace can be checked all the same.
 void stop_recording(const client::Cluster& cluster);
-// Checks the nodes' records as they stand. They are copied into `folder`, if one is given.
+// Checks the nodes' traces as they stand. They are copied into `folder`, if one is given.
 Result<audit::AuditReport> audit_cluster(const client::Cluster& cluster,
                                          const audit::AuditOptions& options,
                                          const std::string& folder);

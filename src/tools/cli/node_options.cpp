@@ -28,7 +28,7 @@ void add_node_options(Command command, node::NodeOptions& options, const std::st
 void add_record_option(Command command, node::NodeOptions& options) {
   command
       .option("--record-dir", &options.record_dir,
-              "Where to keep its record for `tercet audit`, when asked to")
+              "Where to keep its trace for `tercet audit`, when asked to")
       .value_name("DIR");
 }
 

@@ -29,7 +29,7 @@ void print_table(const Table& table) {
 std::string describe_replicas(const api::GuestView& guest) {
   std::vector<std::string> words;
   for (const api::ReplicaView& replica : guest.replicas) {
-    std::string& word = words.emplace_back((replica.newcomer ? "+" : "") + replica.host);
+    std::string& word = words.emplace_back((replica.learner ? "+" : "") + replica.host);
     if (replica.state == "slow") {
       word += fmt::format("(slow, {:.0f} ms)", replica.lag_ms);
     } else if (replica.state != "voting") {

@@ -226,7 +226,7 @@ Result<> Cluster::set_recording(bool on, api::Sample sample) const {
     }
     return {};
   };
-  // The hosts' records enclose the gateways', so that they can bear out all that those say.
+  // The hosts' traces enclose the gateways', so that they can bear out all that those say.
   TERCET_TRY(on ? tell(nodes->hosts) : tell(nodes->gateways));
   return on ? tell(nodes->gateways) : tell(nodes->hosts);
 }
@@ -242,7 +242,7 @@ Result<> Cluster::download_record(const api::NodeView& node,
     TERCET_TRY(piece);
     file.write(piece->data(), std::ssize(*piece)).flush();
     offset += piece->size();
-    if (file && piece->size() < api::kRecordPiece) return {};
+    if (file && piece->size() < api::kTracePiece) return {};
   }
   return fail("cannot write {}", into.string());
 }

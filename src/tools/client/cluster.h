@@ -66,10 +66,10 @@ class Cluster {
   // Of every process that answers, etcd's members included. They are asked side by side.
   Result<std::vector<api::NodeCounters>> counters() const;
 
-  // For every host and gateway that is up. Switching on discards their earlier records. A node that
+  // For every host and gateway that is up. Switching on discards their earlier traces. A node that
   // restarts goes on recording.
   Result<> set_recording(bool on, api::Sample sample = {}) const;
-  // Copies a host's or gateway's record, as it stands, to the file `into`.
+  // Copies a host's or gateway's trace, as it stands, to the file `into`.
   Result<> download_record(const api::NodeView& node, const std::filesystem::path& into) const;
 
  private:

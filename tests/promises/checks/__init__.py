@@ -6,5 +6,5 @@ ALL = [*answers.CHECKS, *deliveries.CHECKS, *operator.CHECKS, *sharing.CHECKS, *
 
 # A machine too busy to run the cluster breaks these, so they count only when asked for.
 TIMED_RULES = {"short-pause", "rebuilt-in-time", "unshifted", "stops-at-once", "sheds",
-               "spares-the-quiet", "newcomer-given-up", "repair-not-delayed", "pinned-stays",
+               "spares-the-quiet", "learner-given-up", "repair-not-delayed", "pinned-stays",
                "quiet-hardly-waits"}

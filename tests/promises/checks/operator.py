@@ -16,7 +16,7 @@ def placement(record):
             if len(set(used[first]) & set(used[second])) > 1:
                 yield "share-one-host", f"{when}: {first} {used[first]}, {second} {used[second]}"
         for guest in status["guests"]:
-            # A vacated seat leaves the status, and a newcomer stands for it (placement.md).
+            # A vacated seat leaves the status, and a learner stands for it (placement.md).
             held = seats(guest) if len(seats(guest)) == 3 else used[guest["name"]]
             machines = [hosts[host]["machine"] for host in held]
             if len(machines) != 3 or len(set(machines)) != 3:

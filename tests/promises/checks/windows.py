@@ -7,7 +7,7 @@ from statistics import median, quantiles
 
 LONGEST_PAUSE = 2.0
 LONGEST_REBUILD = 10.0
-LONGEST_NEWCOMER = 4.0
+LONGEST_LEARNER = 4.0
 LONGEST_REPAIR_DELAY = 0.6  # Four calls, each made of the next member after 150 ms.
 LARGEST_SHIFT_MS = 1  # A fifth of a tick, which is the finest step by which a delivery can move.
 GRACE_MS = 25
@@ -127,8 +127,8 @@ def cluster_mends(record):
         elif (seconds := window["end"] - window["start"]) > LONGEST_REBUILD:
             yield "rebuilt-in-time", f"{seconds:.1f} s: {window['guests']}, {label(window)}"
     for window in record.windows("gives_up"):
-        if (seconds := window["end"] - window["start"]) > LONGEST_NEWCOMER:
-            yield "newcomer-given-up", f"{seconds:.1f} s: {window['guests']}, {label(window)}"
+        if (seconds := window["end"] - window["start"]) > LONGEST_LEARNER:
+            yield "learner-given-up", f"{seconds:.1f} s: {window['guests']}, {label(window)}"
 
 
 def _offsets(record, claim):

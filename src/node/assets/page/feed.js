@@ -5,7 +5,7 @@ const MOST_ENTRIES = 100;
 
 const nodesOf = ({ hosts, gateways, controllers }) => [...hosts, ...gateways, ...controllers];
 const indexed = (items) => new Map(items.map((item) => [item.id, item]));
-const seatsOf = ({ replicas }) => replicas.filter(({ newcomer }) => !newcomer).map(({ host }) => host);
+const seatsOf = ({ replicas }) => replicas.filter(({ learner }) => !learner).map(({ host }) => host);
 
 function* guestChanges(was, guest) {
   const { name, state, reason } = guest;

@@ -63,7 +63,7 @@ export class HostMap {
     const triangle = (guest) => {
       const kind = guest === watched ? "watched" : sitsOn(guest, chosenHost) ? "near" : "";
       if (!kind && !this.#layout.drawsAll) return [];
-      const seats = guest.replicas.filter(({ host, newcomer }) => !newcomer && this.#places.has(host));
+      const seats = guest.replicas.filter(({ host, learner }) => !learner && this.#places.has(host));
       return svg("polygon", { class: kind, points: seats.map(({ host }) => this.#places.get(host)).join(" ") });
     };
     byId("triangles").replaceChildren(...guests.flatMap(triangle));

@@ -21,10 +21,10 @@ function matches(guest, word) {
 }
 
 function row(guest, isWatched, bounds) {
-  const chip = ({ host, state, newcomer }) =>
-    html("span", { class: `pill chip ${state}`, title: state }, newcomer ? `+${host}` : host);
+  const chip = ({ host, state, learner }) =>
+    html("span", { class: `pill chip ${state}`, title: state }, learner ? `+${host}` : host);
   const number = (text, tone = "") => html("td", { class: `number ${tone}` }, text);
-  const lag = Math.max(0, ...guest.replicas.map(({ lag_ms, newcomer }) => (newcomer ? 0 : lag_ms)));
+  const lag = Math.max(0, ...guest.replicas.map(({ lag_ms, learner }) => (learner ? 0 : lag_ms)));
   return html("tr", { class: isWatched ? "watched" : "", "data-guest": guest.name },
     html("td", {}, html("a", { href: `#${guest.name}` }, guest.name)),
     html("td", { class: guest.state, title: guest.reason }, guest.state),

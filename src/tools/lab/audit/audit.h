@@ -1,6 +1,6 @@
 // Checks the promises against what the nodes recorded. It shares no code with the protocol.
 //
-// Records are incomplete: recording starts mid-run, and a killed node loses its tail. So that an
+// Traces are incomplete: recording starts mid-run, and a killed node loses its tail. So that an
 // event is missing counts against a node only where its trace covers the time in question.
 // Whatever could not be checked is counted, with the reason.
 #pragma once
@@ -55,7 +55,7 @@ struct AuditReport {
 struct AuditOptions {
   // How far apart two machines' calendars may be.
   Duration skew = 250ms;
-  // The records cannot tell whether a host was free to take a replica, so a long pause is a
+  // The traces cannot tell whether a host was free to take a replica, so a long pause is a
   // violation only for a caller who knows that one was.
   std::optional<Duration> max_pause;
 };

@@ -9,7 +9,7 @@ namespace {
 
 using namespace trace;
 
-constexpr const char* kNoSeats = "the record that named the seats is lost";
+constexpr const char* kNoSeats = "the event that named the seats is lost";
 constexpr const char* kNotRecording = "a host was not recording";
 
 // The median of three, if these proposals are enough to know it.
@@ -162,7 +162,7 @@ class DecisionChecker {
   void check_pause(EntryId batch) {
     constexpr Promise kPromise = Promise::kBoundedPause;
     const auto sealed = history_.sealed_when(batch);
-    if (!sealed) return tally_.unchecked(kPromise, "the batch's sealing is not on record");
+    if (!sealed) return tally_.unchecked(kPromise, "the batch's sealing is not in the trace");
     const Duration pause = now_.time - sealed->time;
     tally_.report().longest_pause = std::max(tally_.report().longest_pause, pause);
     if (pause <= options_.max_pause.value_or(2s)) return tally_.held(kPromise);

@@ -90,7 +90,7 @@ class DeliveryChecker {
     if (batch.decisions.empty()) return;
     if (std::ranges::count(batch.decisions, delivery.time, &Batch::Decision::time) > 0) return;
     if (!surely_stood(batch.decisions.back(), delivery)) {
-      return tally_.unchecked(Promise::kMedian, "the gateway that decided it left no record");
+      return tally_.unchecked(Promise::kMedian, "the gateway that decided it left no trace");
     }
     tally_.violated(Promise::kMedian, "{} was decided at {} ms, but delivered at {} ms",
                     name_of(delivery.batch), milliseconds(batch.decisions.back().time),

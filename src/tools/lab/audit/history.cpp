@@ -116,7 +116,7 @@ bool has_two_of(const std::set<HostId>& hosts, const std::vector<HostId>& seats)
          2;
 }
 
-// Whether what these hosts have logged must survive. Any two will do, unless the record shows that
+// Whether what these hosts have logged must survive. Any two will do, unless the trace shows that
 // they were never a quorum: one was a learner, or was about to lose its seat.
 bool are_a_quorum(const std::set<HostId>& hosts, std::span<const Seated> seatings) {
   if (seatings.empty()) return hosts.size() >= 2;
@@ -132,7 +132,7 @@ bool were_read_at_recovery(const std::set<HostId>& hosts, Epoch epoch, const His
   return next != history.seatings.end() && has_two_of(hosts, next->second.front().seats);
 }
 
-// As far as the gateway's record tells.
+// As far as the gateway's trace tells.
 bool is_as_decided(const Delivered& delivery, const History& history) {
   const auto found = history.batches.find(delivery.batch);
   if (found == history.batches.end()) return true;

@@ -23,7 +23,7 @@ inline OutputCopy output_copy(const trace::Produced& output) {
   return {output.kind, output.id, output.at.time_since_epoch().count(), output.payload_checksum};
 }
 
-// One replica's execution, between restarts and gaps in the record.
+// One replica's execution, between restarts and gaps in the trace.
 struct ReplicaRun {
   struct Delivery : trace::Delivered {
     size_t outputs_before = 0;
@@ -51,7 +51,7 @@ struct HostHistory {
   absl::flat_hash_map<OutputCopy, Moment> produced;
 };
 
-// One unbroken record of a gateway.
+// One unbroken trace of a gateway.
 struct GatewayRun {
   struct Act {
     Moment when;

@@ -28,7 +28,7 @@ class Timeline {
   bool surely_before(Moment first, Moment second) const {
     return first.time + (first.clock == second.clock ? 0ns : skew_) < second.time;
   }
-  // Whether all that `host` did from `from` to `until` is on record.
+  // Whether all that `host` did from `from` to `until` is in the trace.
   bool observed(const HostId& host, Moment from, Moment until) const;
 
  private:

@@ -25,7 +25,7 @@ TEST_F(Failover, ADeadGatewaysGuestsMoveAtOnce) {
   kill("g1");
   EXPECT_TRUE(reaches("g2", 150ms));
   wait(10ms);
-  EXPECT_EQ(hosts.at("h1").residencies.at(0).epoch.value, 2u);
+  EXPECT_EQ(hosts.at("h1").configs.at(0).epoch.value, 2u);
 }
 
 TEST_F(Failover, APausedGatewayLosesItsGuestsAndLetsGoWhenItWakes) {

@@ -46,14 +46,14 @@ TEST_F(Seats, ALostHostsReplicasAreRebuiltInParallel) {
   EXPECT_EQ(record("0").assignment.epoch.value, 1u);
 }
 
-TEST_F(Seats, ALearnerAndItsResidencyTellOfTheVersionThatNamedIt) {
+TEST_F(Seats, ALearnerAndItsReplicaConfigTellOfTheVersionThatNamedIt) {
   crowd_first_host(1, 1);
   swaps_held = true;
   kill("h1");
   ASSERT_TRUE(gets_learner());
   wait(100ms);
   EXPECT_EQ(learner()->named_in, record("0").assignment.version);
-  EXPECT_EQ(hosts.at("h4").residencies.at(0).version, learner()->named_in);
+  EXPECT_EQ(hosts.at("h4").configs.at(0).version, learner()->named_in);
 }
 
 TEST_F(Seats, OneSpareHostTakesThemOneAfterTheOther) {
@@ -160,7 +160,7 @@ TEST_F(Seats, OnlyANodeThatIsDownCanBeForgotten) {
   EXPECT_EQ(leader().status()->hosts.size(), 3u);
   start_host("h1");
   wait(1s);
-  EXPECT_TRUE(hosts.at("h1").residencies.empty());
+  EXPECT_TRUE(hosts.at("h1").configs.empty());
 }
 
 TEST_F(Seats, AForgottenHostThatComesBackAfterAllTakesItsSeatAgain) {
@@ -300,7 +300,7 @@ TEST_F(Seats, AReturningHostIsToldThatItsReplicasAreStale) {
   ASSERT_TRUE(all_leave_first_host());
   start_host("h1");
   ASSERT_TRUE(eventually([&] { return hosts.at("h1").updates > 0; }));
-  EXPECT_TRUE(hosts.at("h1").residencies.empty());
+  EXPECT_TRUE(hosts.at("h1").configs.empty());
 }
 
 TEST_F(Seats, AHostThatReturnsAtAnotherAddressIsFoundThere) {

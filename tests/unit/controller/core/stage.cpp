@@ -10,7 +10,7 @@ namespace tercet::controller {
 using namespace cluster;
 
 bool Stage::Host::hosts(GuestId guest) const {
-  return std::ranges::any_of(residencies, [&](const auto& one) { return one.spec.id == guest; });
+  return std::ranges::any_of(configs, [&](const auto& one) { return one.spec.id == guest; });
 }
 
 Stage::Stage() { world.etcd.on_revision = std::bind_front(&Stage::check_revision, this); }
@@ -30,12 +30,11 @@ void Stage::start_host(const std::string& id, uint32_t slots, const std::string&
   HostRecord self{{.id = id, .machine = machine}, id + ":" + port};
   self.slots = slots;
   referee_.add_host(id, machine, slots);
-  host.agent.emplace(host.context(), self,
-                     [&host](const auto& residencies, const auto& tombstones) {
-                       host.residencies = residencies;
-                       ++host.updates;
-                       host.agent->publish({.settled = tombstones});
-                     });
+  host.agent.emplace(host.context(), self, [&host](const auto& configs, const auto& tombstones) {
+    host.configs = configs;
+    ++host.updates;
+    host.agent->publish({.settled = tombstones});
+  });
 }
 
 void Stage::start_gateway(const std::string& id) {

@@ -27,7 +27,7 @@ class Stage : public testing::Test {
     using Node::Node;
     bool hosts(GuestId guest) const;
 
-    std::vector<Residency> residencies;
+    std::vector<ReplicaConfig> configs;
     size_t updates = 0;
     bool slow = false;
     std::optional<cluster::HostAgent> agent;

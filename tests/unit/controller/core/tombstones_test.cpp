@@ -14,15 +14,15 @@ TEST_F(Tombstones, WaitForAHostThatIsAwayUnlessItIsForgotten) {
   kill("h2");
   ASSERT_TRUE(stop("shop"));
   wait(5s);
-  EXPECT_EQ(count_keys(cluster::keys::kResidencies), 2);
+  EXPECT_EQ(count_keys(cluster::keys::kReplicaConfigs), 2);
 
   ASSERT_TRUE(ask([&](auto done) { leader().forget("h1", done); }));
   wait(timings::kTombstoneSweep);
-  EXPECT_EQ(count_keys(cluster::keys::residencies({"h1"})), 0);
-  EXPECT_EQ(count_keys(cluster::keys::residencies({"h2"})), 1);
+  EXPECT_EQ(count_keys(cluster::keys::replica_configs({"h1"})), 0);
+  EXPECT_EQ(count_keys(cluster::keys::replica_configs({"h2"})), 1);
 
   start_host("h2");
-  EXPECT_TRUE(eventually([&] { return count_keys(cluster::keys::kResidencies) == 0; }));
+  EXPECT_TRUE(eventually([&] { return count_keys(cluster::keys::kReplicaConfigs) == 0; }));
 }
 
 TEST(Tombstone, OfAFormerSeatDoesNotEndALaterOneOnTheSameHost) {

@@ -53,23 +53,23 @@ TEST_F(Learners, AreNotBuiltOnAReplicaThatItsHostIsYetToDelete) {
   const auto name = [&](uint64_t version) {
     change([&](Assignment& next) { next.learner = {member(3), member(0).host, version}; });
   };
-  machines[3].host->set_residencies({{spec, assignment.epoch, 5}});
+  machines[3].host->set_replica_configs({{spec, assignment.epoch, 5}});
   name(5);
   time_to_build();
   name(7);
   world.scheduler.run_for(300ms);
   EXPECT_FALSE(report().wants_swap);
 
-  machines[3].host->set_residencies({});
-  machines[3].host->set_residencies({{spec, assignment.epoch, 7}});
+  machines[3].host->set_replica_configs({});
+  machines[3].host->set_replica_configs({{spec, assignment.epoch, 7}});
   EXPECT_TRUE(comes_to([](const GuestReport& now) { return now.wants_swap; }));
 }
 
-// The swap also ends the leaver's residency, and its host may hear of that first.
+// The swap also ends the leaver's replica config, and its host may hear of that first.
 TEST_F(Learners, TakeOverWithNoPauseFromALeaverThatHasAlreadyGone) {
   change([](Assignment& next) { next.learner = {member(3), member(0).host}; });
   time_to_build();
-  machines[0].host->set_residencies({});
+  machines[0].host->set_replica_configs({});
   call();
   call();
   EXPECT_EQ(report().state, GuestState::kServing);
@@ -78,7 +78,7 @@ TEST_F(Learners, TakeOverWithNoPauseFromALeaverThatHasAlreadyGone) {
 TEST_F(Learners, ThatAreGivenUpLeaveALeaverThatHasGoneToBeFoundOut) {
   change([](Assignment& next) { next.learner = {member(3), member(0).host}; });
   time_to_build();
-  machines[0].host->set_residencies({});
+  machines[0].host->set_replica_configs({});
   call();
   change([](Assignment& next) { next.learner.reset(); });
   send();

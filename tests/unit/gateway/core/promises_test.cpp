@@ -137,7 +137,7 @@ TEST_F(Promises, OnePausedHostDelaysNothing) {
       SCOPED_TRACE(fmt::format("host {}, call {}", host, i));
       EXPECT_EQ(paused[i].taken_at, usual[i].taken_at + (host + 1) * kRound);
       EXPECT_LT(abs(paused[i].wait - usual[i].wait), 1ms);
-      // The first waits for a poll, and the second may wait for an even tick.
+      // The first waits for new offers, and the second may wait for an even tick.
       EXPECT_LT(paused[i].wait, (i < 2 ? 3 : 2) * spec.timing.tick + 1ms);
     }
   }

@@ -55,7 +55,7 @@ class Stage : public testing::Test {
     machine.host = host::Host::open(process.loop, process.network, machine.disk,
                                     {member(host).host, member(host).address, 64 << 10, fetch})
                        .value();
-    machine.host->set_residencies({{spec, assignment.epoch}});
+    machine.host->set_replica_configs({{spec, assignment.epoch}});
   }
   void kill_host(size_t host) {
     Machine& machine = machines[host];

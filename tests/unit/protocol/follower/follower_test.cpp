@@ -82,7 +82,7 @@ class SeatStuckPastACheckpoint : public FencedSeat {
 };
 
 TEST_F(SeatStuckPastACheckpoint, MakesNoOffer) {
-  seat.receive(kSession, Poll{at(kLater)}, {});
+  seat.receive(kSession, RenewOffer{at(kLater)}, {});
   EXPECT_EQ(report_later().offer, std::nullopt);
 }
 

@@ -14,17 +14,17 @@ Cadence::Step step(Cadence& cadence, Duration tick, size_t inputs, Duration wait
   return cadence.step(RealTime(tick), {inputs, RealTime(tick - waited)});
 }
 
-TEST(Cadence, PollsOnlyAfterALull) {
+TEST(Cadence, RenewsOffersOnlyAfterALull) {
   Cadence cadence(kTiming);
-  EXPECT_EQ(step(cadence, 100ms, kMany), kPoll);
+  EXPECT_EQ(step(cadence, 100ms, kMany), kRenewOffers);
   EXPECT_EQ(step(cadence, 105ms, kMany), kSeal);
   EXPECT_EQ(step(cadence, 125ms, kMany), kSeal);
-  EXPECT_EQ(step(cadence, 150ms, kMany), kPoll);
+  EXPECT_EQ(step(cadence, 150ms, kMany), kRenewOffers);
 }
 
 TEST(Cadence, KeepsAFewNewInputsForAnEvenTick) {
   Cadence cadence(kTiming);
-  EXPECT_EQ(step(cadence, 95ms, 1), kPoll);
+  EXPECT_EQ(step(cadence, 95ms, 1), kRenewOffers);
   EXPECT_EQ(step(cadence, 100ms, 1), kSeal);
   EXPECT_EQ(step(cadence, 105ms, 1), kWait);
   EXPECT_EQ(step(cadence, 110ms, 1), kSeal);
@@ -32,16 +32,16 @@ TEST(Cadence, KeepsAFewNewInputsForAnEvenTick) {
   EXPECT_EQ(step(cadence, 120ms, 1), kSeal);
 }
 
-TEST(Cadence, PollsRatherThanWaitUntilTheOffersHaveLapsed) {
+TEST(Cadence, RenewsOffersRatherThanWaitUntilTheyHaveLapsed) {
   Cadence cadence(kTiming);
-  EXPECT_EQ(step(cadence, 100ms, 1), kPoll);
+  EXPECT_EQ(step(cadence, 100ms, 1), kRenewOffers);
   EXPECT_EQ(step(cadence, 105ms, 1), kSeal);
-  EXPECT_EQ(step(cadence, 125ms, 1), kPoll);
+  EXPECT_EQ(step(cadence, 125ms, 1), kRenewOffers);
 }
 
 TEST(Cadence, PutsNoInputOffTwiceHoweverLateTheGatewayIs) {
   Cadence cadence(kTiming);
-  EXPECT_EQ(step(cadence, 100ms, 1), kPoll);
+  EXPECT_EQ(step(cadence, 100ms, 1), kRenewOffers);
   EXPECT_EQ(step(cadence, 205ms, 1), kSeal);
   EXPECT_EQ(step(cadence, 215ms, 1), kWait);
   EXPECT_EQ(step(cadence, 305ms, 1), kSeal);

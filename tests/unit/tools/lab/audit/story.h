@@ -1,4 +1,4 @@
-// The records of a faultless run, for a test to doctor.
+// The traces of a faultless run, for a test to doctor.
 #pragma once
 
 #include <algorithm>

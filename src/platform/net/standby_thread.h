@@ -1,6 +1,7 @@
 // Handing a job to another thread and hearing back from it costs two wake-ups on cold cores, which
 // is more than most jobs cost. So a loop with nothing else to do runs the job on its own thread,
-// and a sleeping deputy stands in for it if anything happens meanwhile. Usually nothing does.
+// and a sleeping standby thread stands in for it if anything happens meanwhile. Usually nothing
+// does.
 #pragma once
 
 #include <atomic>
@@ -13,13 +14,13 @@
 
 namespace tercet::net {
 
-class Deputy {
+class StandbyThread {
  public:
   // `take_turn` must not block. It returns false to be called no more during this absence.
-  Deputy(Poller& poller, std::function<bool()> take_turn);
-  ~Deputy();
+  StandbyThread(Poller& poller, std::function<bool()> take_turn);
+  ~StandbyThread();
 
-  // Runs `work` on the caller's thread. Meanwhile, and never after, the deputy takes a turn
+  // Runs `work` on the caller's thread. Meanwhile, and never after, the standby thread takes a turn
   // whenever the poller has something.
   void stand_in_during(const Task& work);
 

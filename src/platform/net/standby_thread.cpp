@@ -1,4 +1,4 @@
-#include "platform/net/deputy.h"
+#include "platform/net/standby_thread.h"
 
 #include <pthread.h>
 
@@ -6,14 +6,14 @@
 
 namespace tercet::net {
 
-Deputy::Deputy(Poller& poller, std::function<bool()> take_turn)
+StandbyThread::StandbyThread(Poller& poller, std::function<bool()> take_turn)
     : poller_(poller), take_turn_(std::move(take_turn)), post_(epoll_create1(EPOLL_CLOEXEC)) {
   epoll_event nothing{};
   TERCET_CHECK(epoll_ctl(post_.get(), EPOLL_CTL_ADD, poller_.descriptor(), &nothing) == 0);
   thread_ = std::thread([this] { serve(); });
 }
 
-Deputy::~Deputy() {
+StandbyThread::~StandbyThread() {
   {
     const std::lock_guard lock(loop_);
     dismissed_ = true;
@@ -23,20 +23,20 @@ Deputy::~Deputy() {
   thread_.join();
 }
 
-void Deputy::stand_in_during(const Task& work) {
+void StandbyThread::stand_in_during(const Task& work) {
   {
     const std::lock_guard lock(loop_);
     in_charge_ = true;
     listen(true);
   }
   work();
-  in_charge_ = false;  // Before the lock, which a busy deputy might otherwise keep taking.
+  in_charge_ = false;  // Before the lock, which a busy standby thread might otherwise keep taking.
   const std::lock_guard lock(loop_);
   listen(false);
 }
 
-void Deputy::serve() {
-  pthread_setname_np(pthread_self(), "deputy");
+void StandbyThread::serve() {
+  pthread_setname_np(pthread_self(), "standby");
   while (true) {
     if (epoll_event event; epoll_wait(post_.get(), &event, 1, -1) != 1) continue;
     const std::lock_guard lock(loop_);
@@ -45,7 +45,7 @@ void Deputy::serve() {
   }
 }
 
-void Deputy::listen(bool listening) {
+void StandbyThread::listen(bool listening) {
   epoll_event event{.events = listening ? EPOLLIN | EPOLLONESHOT : 0u};
   TERCET_CHECK(epoll_ctl(post_.get(), EPOLL_CTL_MOD, poller_.descriptor(), &event) == 0);
 }

@@ -2,7 +2,7 @@
 //
 // etcd may have been restored from an old copy. It then lacks the newer guests, names former seats,
 // and hands out epochs and versions for a second time. So a host deletes a replica only for a
-// Tombstone, and serves it only under a Residency that follows on from the last that it served
+// Tombstone, and serves it only under a ReplicaConfig that follows on from the last that it served
 // under. That one is on its disk. docs/guarantees.md says what this promises.
 #pragma once
 
@@ -36,7 +36,7 @@ struct Lineage {
 };
 
 // All that a host is told of one of its guests, whether it has a seat or a learner.
-struct Residency {
+struct ReplicaConfig {
   GuestSpec spec;
   Epoch epoch;
   uint64_t version = 0;      // The assignment's, when this was written.
@@ -46,7 +46,7 @@ struct Residency {
   bool suspended = false;     // Some host has a later replica than etcd knows of: serve nothing.
 
   // Whether a replica that has served under `earlier` may serve under this.
-  bool follows(const Residency& earlier) const {
+  bool follows(const ReplicaConfig& earlier) const {
     const bool same_epoch = epoch == earlier.epoch && epoch_nonce == earlier.epoch_nonce;
     return lineage.continues(earlier.lineage) &&
            (epoch > earlier.epoch || (same_epoch && version >= earlier.version));
@@ -55,17 +55,18 @@ struct Residency {
   TERCET_FIELDS(spec, epoch, version, epoch_nonce, lineage, seats, suspended)
 };
 
-// The word to delete a replica. It takes the residency's place in etcd until the host has acted.
+// The word to delete a replica. It takes the replica config's place in etcd until the host has
+// acted.
 struct Tombstone {
   GuestId guest;
   bool stopped = false;  // The guest is gone for good. Otherwise it goes on without this host,
   uint64_t version = 0;  // as of this version of its assignment,
   Lineage lineage;       // and this lineage.
 
-  // Whether it speaks of the replica that has served under `residency`, and not of an earlier one.
-  bool ends(const Residency& residency) const {
-    return stopped || (lineage.continues(residency.lineage) &&
-                       (lineage != residency.lineage || version > residency.version));
+  // Whether it speaks of the replica that has served under `config`, and not of an earlier one.
+  bool ends(const ReplicaConfig& config) const {
+    return stopped || (lineage.continues(config.lineage) &&
+                       (lineage != config.lineage || version > config.version));
   }
 
   bool operator==(const Tombstone&) const = default;
@@ -75,7 +76,7 @@ struct Tombstone {
 // A replica that its host may neither serve nor delete, and what it last served under.
 struct KeptReplica {
   GuestId guest;
-  std::string name;  // Empty if the disk has lost its residency, and so is the rest.
+  std::string name;  // Empty if the disk has lost its replica config, and so is the rest.
   Epoch epoch;
   uint64_t version = 0;
   Lineage lineage;
