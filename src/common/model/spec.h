@@ -7,6 +7,7 @@
 
 #include "common/base/bytes.h"
 #include "common/base/ids.h"
+#include "common/base/replication.h"
 #include "common/base/time.h"
 
 namespace tercet {
@@ -30,7 +31,7 @@ struct Timing {
   Duration grace = 25ms;   // How far behind a replica may be and still propose the anchor.
   Duration hold = 10ms;    // See ReleaseRule::kScheduled.
 
-  size_t seats() const { return rule == TimingRule::kNone ? 1 : 3; }
+  size_t seats() const { return rule == TimingRule::kNone ? 1 : kSeats; }
   TERCET_FIELDS(rule, release, tick, delay, grace, hold)
 };
 

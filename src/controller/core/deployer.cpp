@@ -99,7 +99,7 @@ Outcome<std::vector<placement::Place>> Deployer::find_seats(const Deployment& de
     seats.push_back(*fleet.find(host));
   }
   // So that one command line serves for a guest and for its single-copy control.
-  if (seats.size() == 3) seats.resize(start.seats);
+  if (seats.size() == kSeats) seats.resize(start.seats);
   if (const Result<> allowed = check_seats(fleet, start, seats); !allowed) {
     return refuse(Kind::kNoRoom, "cannot place {}: {}", name, allowed.error().message);
   }

@@ -4,10 +4,13 @@
 #include <limits>
 #include <span>
 
+#include "common/base/replication.h"
 #include "controller/placement/small_cluster.h"
 
 namespace tercet::placement {
 namespace {
+
+static_assert(kSeats == 3, "the search lists triples, and counts their machines case by case");
 
 // In a large fleet, three compatible hosts are nearly always among the few emptiest.
 constexpr size_t kShortList = 24;
@@ -15,7 +18,7 @@ constexpr size_t kAll = std::numeric_limits<size_t>::max();
 
 // With two machines the rule asks nothing, but it is still better to use both.
 std::vector<size_t> machine_counts_to_try(const Fleet& fleet) {
-  if (fleet.machines() >= 3) return {3};
+  if (fleet.machines() >= kSeats) return {kSeats};
   if (fleet.machines() == 2) return {2, 1};
   return {1};
 }
@@ -26,7 +29,7 @@ size_t count_machines(const Fleet& fleet, std::span<const Place> places) {
   for (const Place place : places) {
     const auto beside = [&](Place other) { return fleet.share_machine(place, other); };
     if (std::ranges::none_of(distinct, beside)) distinct.push_back(place);
-    if (distinct.size() == 3) break;
+    if (distinct.size() == kSeats) break;
   }
   return distinct.size();
 }
@@ -52,7 +55,7 @@ std::vector<Triple> list_triples(const Fleet& fleet, const std::vector<Place>& p
     std::vector<Place> rest;
     std::copy_if(chosen + 1, end, std::back_inserter(rest), [&](Place other) {
       return !fleet.are_partners(*chosen, other) &&
-             (machines < 3 || !fleet.share_machine(*chosen, other));
+             (machines < kSeats || !fleet.share_machine(*chosen, other));
     });
     return rest;
   };
@@ -98,7 +101,7 @@ size_t machines_after_swap(const Fleet& fleet, const Replacement& replacement, P
   std::erase(seats, replacement.leaving);
   const auto beside = [&](Place seat) { return fleet.share_machine(seat, learner); };
   // Two staying seats on one machine are no fault of this learner's: they move next.
-  if (std::ranges::none_of(seats, beside)) return 3;
+  if (std::ranges::none_of(seats, beside)) return kSeats;
   return std::ranges::all_of(seats, beside) ? 1 : 2;
 }
 
@@ -192,7 +195,7 @@ Result<> check_seats(const Fleet& fleet, const Start& start, const std::vector<P
             "most one host: choose other hosts, or leave out --on",
             other, id);
       }
-      if (fleet.machines() >= 3 && fleet.share_machine(earlier, *seat)) {
+      if (fleet.machines() >= kSeats && fleet.share_machine(earlier, *seat)) {
         return fail("{} and {} are on one machine: the placement rule wants three", other, id);
       }
     }
@@ -201,7 +204,7 @@ Result<> check_seats(const Fleet& fleet, const Start& start, const std::vector<P
 }
 
 bool spreads_after_swap(const Fleet& fleet, const Replacement& replacement, Place learner) {
-  return fleet.machines() < 3 || machines_after_swap(fleet, replacement, learner) == 3;
+  return fleet.machines() < kSeats || machines_after_swap(fleet, replacement, learner) == kSeats;
 }
 
 bool can_be_learner(const Fleet& fleet, const Replacement& replacement, Place place) {
@@ -256,7 +259,7 @@ std::optional<Place> choose_best_learner(const Fleet& fleet, const Replacement& 
 }
 
 std::optional<Place> find_crowded_seat(const Fleet& fleet, GuestId guest) {
-  if (fleet.machines() < 3) return std::nullopt;
+  if (fleet.machines() < kSeats) return std::nullopt;
   const std::vector<Place>& seats = fleet.footprint(guest).seats;
   for (size_t count = 2; count <= seats.size(); ++count) {
     if (count_machines(fleet, std::span(seats).first(count)) < count) return seats[count - 1];

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "common/base/replication.h"
 #include "common/base/result.h"
 #include "controller/placement/fleet.h"
 
@@ -23,7 +24,7 @@ using Ranking = std::function<Penalty(Place)>;
 
 struct Start {
   Demand demand;
-  size_t seats = 3;  // Or 1.
+  size_t seats = kSeats;  // Or 1.
 };
 
 // `leaving` is empty if the seat to be filled is on no host any more.

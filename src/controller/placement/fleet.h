@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "common/base/ids.h"
+#include "common/base/replication.h"
 
 namespace tercet::placement {
 
@@ -92,7 +93,7 @@ class Fleet {
   size_t members() const { return members_; }
   size_t machines() const { return hosts_by_machine_.size(); }
   // With three machines, each guest needs them all.
-  bool can_spare_a_machine() const { return machines() > 3; }
+  bool can_spare_a_machine() const { return machines() > kSeats; }
   size_t learners() const { return learners_; }
   size_t learners_on(const std::string& machine) const;
 

@@ -6,9 +6,12 @@
 #include <cstdint>
 #include <vector>
 
+#include "common/base/replication.h"
+
 namespace tercet::placement {
 
-using Triple = std::array<uint32_t, 3>;
+static_assert(kSeats == 3, "another number of seats needs another kind of block design");
+using Triple = std::array<uint32_t, kSeats>;
 
 // Triples of the points below `points`, no two with a pair in common. Every pair is used if
 // `points` is 1 or 3 modulo 6; otherwise this is what is left of the next larger system.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/base/check.h"
+#include "common/base/replication.h"
 #include "protocol/core/limits.h"
 
 namespace tercet::protocol {
@@ -18,13 +20,15 @@ bool takes_offers(const Timing& timing) {
 }
 
 std::optional<VirtualTime> median(const Timing& timing, std::span<const VirtualTime> heard) {
-  if (heard.size() == 3) {
+  static_assert(kSeats == 3, "the median of more seats needs other rules than these");
+  TERCET_CHECK(heard.size() <= timing.seats());
+  if (heard.size() == kSeats) {
     const auto [low, high] = std::minmax(heard[0], heard[1]);
     return std::clamp(heard[2], low, high);
   }
   if (heard.size() == timing.seats()) return heard[0];
   // Whatever the third seat says, it is on one side of an equal pair.
-  const bool equal_pair = heard.size() == 2 && heard[0] == heard[1];
+  const bool equal_pair = heard.size() == kQuorum && heard[0] == heard[1];
   if (equal_pair && timing.rule == TimingRule::kAnchored) return heard[0];
   return std::nullopt;
 }

@@ -15,7 +15,8 @@ VirtualTime propose(const Timing& timing, VirtualTime anchor, VirtualTime now, D
 // Whether seats propose in advance. A shorter grace would not outlast the offer's own journey.
 bool takes_offers(const Timing& timing);
 
-// The median of all the seats' proposals, if those heard so far determine it.
+// The median of all the seats' proposals, if those heard so far determine it. There is at most
+// one from each seat, and none from a learner.
 std::optional<VirtualTime> median(const Timing& timing, std::span<const VirtualTime> heard);
 
 // When replicas send an output that the guest made at `made`.

@@ -7,12 +7,13 @@
 #include <optional>
 
 #include "common/base/ids.h"
+#include "common/base/replication.h"
 
 namespace tercet::protocol {
 
 // A gateway's own number for each replica of a guest: three seats and a learner, in no order.
 using Slot = size_t;
-constexpr size_t kSlots = 4;
+constexpr size_t kSlots = kSeats + kMaxLearners;
 using Slots = std::bitset<kSlots>;
 
 template <class T>

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/probe.h"
+#include "common/base/replication.h"
 #include "protocol/sequencer/log_comparison.h"
 
 namespace tercet::protocol {
@@ -45,8 +46,8 @@ bool Recovery::may_adopt(const Assignment& assignment, RealTime now) {
   if (heard.size() < seats && now < *adopt_at_) return false;
 
   if (!safe) TERCET_PROBE("recovery: forced");
-  if (std::ranges::count_if(heard, &LogStatus::intact) < 2)
-    TERCET_PROBE("recovery: from all seats");
+  const size_t intact = std::ranges::count_if(heard, &LogStatus::intact);
+  if (intact < kQuorum) TERCET_PROBE("recovery: from all seats");
   return true;
 }
 

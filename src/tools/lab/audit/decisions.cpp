@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "common/base/overloaded.h"
+#include "common/base/replication.h"
 #include "tools/lab/audit/checks.h"
 
 namespace tercet::audit {
@@ -18,8 +19,9 @@ std::optional<VirtualTime> median_of(std::vector<HeardProposal> heard, TimingRul
   if (rule == TimingRule::kNone) {
     return heard.size() == 1 ? std::optional(heard[0].time) : std::nullopt;
   }
-  const bool equal_pair = heard.size() == 2 && heard[0].time == heard[1].time;
-  if (heard.size() == 3 || (equal_pair && rule == TimingRule::kAnchored)) return heard[1].time;
+  static_assert(kSeats == 3, "only of three is the second earliest the median");
+  const bool equal_pair = heard.size() == kQuorum && heard[0].time == heard[1].time;
+  if (heard.size() == kSeats || (equal_pair && rule == TimingRule::kAnchored)) return heard[1].time;
   return std::nullopt;
 }
 

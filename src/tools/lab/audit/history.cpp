@@ -4,6 +4,7 @@
 #include <span>
 
 #include "common/base/overloaded.h"
+#include "common/base/replication.h"
 
 namespace tercet::audit {
 namespace {
@@ -111,25 +112,26 @@ std::span<const Seated> seatings_for(const Delivered& delivery, const History& h
   return std::span(known->second).subspan(made == decisions.end() ? 0 : made->seating);
 }
 
-bool has_two_of(const std::set<HostId>& hosts, const std::vector<HostId>& seats) {
-  return std::ranges::count_if(seats, [&](const HostId& seat) { return hosts.contains(seat); }) >=
-         2;
+bool has_quorum_of(const std::set<HostId>& hosts, const std::vector<HostId>& seats) {
+  const size_t present =
+      std::ranges::count_if(seats, [&](const HostId& seat) { return hosts.contains(seat); });
+  return present >= kQuorum;
 }
 
 // Whether what these hosts have logged must survive. Any two will do, unless the trace shows that
 // they were never a quorum: one was a learner, or was about to lose its seat.
 bool are_a_quorum(const std::set<HostId>& hosts, std::span<const Seated> seatings) {
-  if (seatings.empty()) return hosts.size() >= 2;
+  if (seatings.empty()) return hosts.size() >= kQuorum;
   return std::ranges::any_of(seatings, [&](const Seated& seated) {
-    return has_two_of(hosts, seated.seats) &&
-           (seated.next_seats.empty() || has_two_of(hosts, seated.next_seats));
+    return has_quorum_of(hosts, seated.seats) &&
+           (seated.next_seats.empty() || has_quorum_of(hosts, seated.next_seats));
   });
 }
 
 // A recovery reads two seats' logs, so it cannot miss what two of them have.
 bool were_read_at_recovery(const std::set<HostId>& hosts, Epoch epoch, const History& history) {
   const auto next = history.seatings.find(Epoch{epoch.value + 1});
-  return next != history.seatings.end() && has_two_of(hosts, next->second.front().seats);
+  return next != history.seatings.end() && has_quorum_of(hosts, next->second.front().seats);
 }
 
 // As far as the gateway's trace tells.

@@ -9,6 +9,7 @@
 #include <tuple>
 #include <vector>
 
+#include "common/base/replication.h"
 #include "common/model/trace.h"
 #include "tools/lab/audit/timeline.h"
 
@@ -86,7 +87,7 @@ struct History {
   uint64_t doubtful_deliveries = 0;
 
   // How many logs, proposals or copies make a majority.
-  size_t quorum() const { return timing && timing->rule == TimingRule::kNone ? 1 : 2; }
+  size_t quorum() const { return timing && timing->rule == TimingRule::kNone ? 1 : kQuorum; }
   std::optional<Moment> sealed_when(trace::EntryId batch) const;
 };
 

@@ -11,10 +11,10 @@ namespace {
 using namespace placement;
 
 // Times its own life.
-class Stopwatch {
+class ScopedTiming {
  public:
-  explicit Stopwatch(std::vector<Duration>& times) : times_(times) {}
-  ~Stopwatch() { times_.push_back(real_now() - began_); }
+  explicit ScopedTiming(std::vector<Duration>& times) : times_(times) {}
+  ~ScopedTiming() { times_.push_back(real_now() - began_); }
 
  private:
   std::vector<Duration>& times_;
@@ -35,7 +35,7 @@ PaperCluster::PaperCluster(size_t hosts, size_t machines, Capacity capacity, Dem
 
 Result<> PaperCluster::start(std::vector<Duration>& times) {
   const auto seats = [&] {
-    const Stopwatch stopwatch(times);
+    const ScopedTiming timing(times);
     const auto direct = choose_seats(fleet_, start_);
     return direct || !make_room(start_) ? direct : choose_seats(fleet_, start_);
   }();
@@ -74,7 +74,7 @@ size_t PaperCluster::repair(std::vector<Duration>& times) {
     for (const Replacement& seat : paused) {
       for (const bool vacates : {false, true}) {
         const auto place =
-            (Stopwatch(times), choose_learner(fleet_, {seat.guest, seat.leaving, vacates}));
+            (ScopedTiming(times), choose_learner(fleet_, {seat.guest, seat.leaving, vacates}));
         if (!place) continue;
         add_learner(wave.emplace_back(Move{seat.guest, *seat.leaving, *place}), vacates);
         break;
@@ -84,7 +84,7 @@ size_t PaperCluster::repair(std::vector<Duration>& times) {
     tally_.replacements += wave.size();
 
     const auto is_helped = [&](const Replacement& seat) {
-      return (Stopwatch(times), make_room(seat));
+      return (ScopedTiming(times), make_room(seat));
     };
     if (wave.empty() && std::ranges::none_of(paused, is_helped)) return waves;
     ++waves;

@@ -6,6 +6,8 @@
 
 #include "tools/lab/plan/paper_cluster.h"
 
+#include "common/base/replication.h"
+
 namespace tercet::plan {
 namespace {
 
@@ -93,7 +95,8 @@ class PlanRun {
   }
 
   Findings sum_up() {
-    findings_.utilisation = 3 * findings_.mean_guests / scenario_.hosts / scenario_.capacity.slots;
+    findings_.utilisation =
+        kSeats * findings_.mean_guests / scenario_.hosts / scenario_.capacity.slots;
     findings_.moves = cluster_.tally().moves;
     findings_.replacements = cluster_.tally().replacements;
     findings_.steps_checked = cluster_.tally().steps;

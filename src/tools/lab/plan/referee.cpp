@@ -1,5 +1,7 @@
 #include "tools/lab/plan/referee.h"
 
+#include "common/base/replication.h"
+
 namespace tercet::plan {
 
 void Referee::add_host(const std::string& host, const std::string& machine, size_t slots) {
@@ -27,7 +29,7 @@ Result<> Referee::place(uint64_t guest, const std::vector<std::string>& seats,
 
   std::set<std::string> machines;
   for (const std::string& seat : seats) machines.insert(hosts_.at(seat).machine);
-  if (machines_.size() >= 3 && machines.size() < seats.size()) {
+  if (machines_.size() >= kSeats && machines.size() < seats.size()) {
     return fail("guest {} has two seats on one machine", guest);
   }
   return {};

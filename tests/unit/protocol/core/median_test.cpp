@@ -49,6 +49,17 @@ TEST(Median, ByThePapersRuleWaitsForAllThree) {
   EXPECT_FALSE(median(kPaper, std::array{at(5ms), at(5ms)}));
 }
 
+TEST(Median, OfAnUnprotectedGuestIsItsOneProposal) {
+  EXPECT_EQ(median({.rule = TimingRule::kNone}, std::array{at(5ms)}), at(5ms));
+}
+
+TEST(MedianDeathTest, OfMoreProposalsThanSeatsStopsTheProcess) {
+  const std::array five{at(1ms), at(2ms), at(3ms), at(4ms), at(5ms)};
+  EXPECT_DEATH(median(kAnchored, five), "seats");
+  EXPECT_DEATH(median(kAnchored, std::span(five).first(kSeats + 1)), "seats");
+  EXPECT_DEATH(median({.rule = TimingRule::kNone}, std::span(five).first(kSeats)), "seats");
+}
+
 TEST(OutputTick, IsTheTickAfterTheOutputsVirtualTime) {
   EXPECT_EQ(output_tick(kAnchored, at(104ms)), at(106ms));
   EXPECT_EQ(output_tick(kAnchored, at(105'999us)), at(106ms));
