@@ -145,21 +145,21 @@ TEST_F(ProposerTest, OffersAGraceBeyondTheNextTickAndSaysSoOnce) {
   EXPECT_EQ(offer(), at(135ms));
 }
 
-TEST_F(ProposerTest, OffersAgainWhenPolledOrRestarted) {
+TEST_F(ProposerTest, OffersAgainWhenAskedOrRestarted) {
   start(2);
   EXPECT_EQ(offer(), at(130ms));
-  proposer.on_poll(at(100ms));
+  proposer.renew_offer_after(at(100ms));
   EXPECT_EQ(offer(), at(130ms));
   proposer.stop();
   start(2);
   EXPECT_EQ(offer(), at(130ms));
 }
 
-TEST_F(ProposerTest, AfterALullItOffersOnlyFromAPoll) {
+TEST_F(ProposerTest, AfterALullItOffersOnlyWhenAskedToRenew) {
   start(2);
   clock = at(900ms);
   EXPECT_EQ(offer(), std::nullopt);
-  proposer.on_poll(clock);
+  proposer.renew_offer_after(clock);
   EXPECT_EQ(offer(), at(930ms));
 }
 

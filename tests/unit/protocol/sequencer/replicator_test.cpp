@@ -137,16 +137,16 @@ TEST_F(ReplicatorTest, SendsAtMostAWindowMoreThanTheReplicaHasRun) {
   EXPECT_THAT(appended(), ElementsAre(5));
 }
 
-TEST_F(ReplicatorTest, PollsOnlyAnAdmittedFollowerThatWasSentTheWholeLog) {
+TEST_F(ReplicatorTest, AsksForAnOfferOnlyAnAdmittedFollowerThatWasSentTheWholeLog) {
   ASSERT_TRUE(follow_from(intact_log(0)));
-  replicator.poll({});
+  replicator.ask_for_offer({});
   replicator.admit({}, now);
   seal(1);
-  replicator.poll({});
-  EXPECT_THAT(transport.take<Poll>("a"), IsEmpty());
+  replicator.ask_for_offer({});
+  EXPECT_THAT(transport.take<RenewOffer>("a"), IsEmpty());
   replicator.feed(now);
-  replicator.poll({});
-  EXPECT_THAT(transport.take<Poll>("a"), SizeIs(1));
+  replicator.ask_for_offer({});
+  EXPECT_THAT(transport.take<RenewOffer>("a"), SizeIs(1));
 }
 
 TEST_F(ReplicatorTest, GivesUpOnAnAdmittedFollowerPastTheBound) {
