@@ -323,7 +323,7 @@ paths:
 
   /v1/recording:
     put:
-      summary: Begin a new record for an audit. Needs --record-dir.
+      summary: Begin a new trace for an audit. Needs --record-dir.
       operationId: startRecording
       tags: [gateway, host]
       requestBody:
@@ -347,7 +347,7 @@ paths:
   /v1/record/{offset}:
     parameters: [{name: offset, in: path, required: true, schema: {type: integer}}]
     get:
-      summary: Up to 4 MiB of the record.
+      summary: Up to 4 MiB of the trace.
       operationId: getRecord
       tags: [gateway, host]
       responses:

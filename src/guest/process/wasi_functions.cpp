@@ -14,7 +14,7 @@ namespace {
 using wasm::Value;
 
 enum Errno : uint16_t { kSuccess = 0, kBadFile = 8, kInvalid = 28, kNoSuchCall = 52, kPipe = 70 };
-enum File : uint32_t { kStdin, kStdout, kStderr };
+enum StandardFile : uint32_t { kStdin, kStdout, kStderr };
 enum ClockId : uint32_t { kRealtime, kMonotonic, kProcessTime, kThreadTime };
 
 // No single call may take long. Callers of fd_write carry on after a short write.
