@@ -82,7 +82,7 @@ void Printer::print_arrival(const HostId& to, const ToFollower& message) {
                    say("sessions", admit.proposes ? "Admit" : "Admit: but do not propose");
                  },
                  [&](const Rewind&) { say("sessions", "Rewind"); },
-                 [&](const Poll&) { say("offers", "Poll"); },
+                 [&](const RenewOffer&) { say("offers", "RenewOffer"); },
              },
              message);
 }

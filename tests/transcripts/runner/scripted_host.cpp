@@ -34,7 +34,7 @@ void ScriptedHost::wipe() {
 void ScriptedHost::reassign(const Assignment& assignment) {
   if (!is_up()) return;
   follower_->promise(assignment.epoch);
-  follower_->note_residency(assignment.version);
+  follower_->note_config_version(assignment.version);
 }
 
 void ScriptedHost::receive(Session session, ToFollower message, RealTime now) {

@@ -43,7 +43,7 @@ Result<std::unique_ptr<DeployedGuest>> DeployedGuest::deploy(const client::Clust
 std::vector<std::string> seats_of(const api::GuestView& guest) {
   std::vector<std::string> seats;
   for (const api::ReplicaView& replica : guest.replicas) {
-    if (!replica.newcomer) seats.push_back(replica.host);
+    if (!replica.learner) seats.push_back(replica.host);
   }
   return seats;
 }
