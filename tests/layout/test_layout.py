@@ -22,7 +22,7 @@ METHOD = r"^(?:[^\s/#][^(\n=]*[ &*])?([A-Z]\w*)(?:<[^(\n]*>)?::(?:\w+::)*(?:~?\w
 
 def drawn():
     """Each folder of the map, in order, with those that it is said to use."""
-    rows = re.findall(r"^\| `([\w/]+)` \|[^|\n]+\|([^|\n]+)\|$", PAGE, re.MULTILINE)
+    rows = re.findall(r"^\| `(?!src/)([\w/]+)` \|[^|\n]+\|([^|\n]+)\|$", PAGE, re.MULTILINE)
     return {folder: set(re.findall(r"[\w/]+", uses)) for folder, uses in rows}
 
 
