@@ -27,10 +27,12 @@ std::string_view describe(Cause cause) {
 }  // namespace
 
 GatewayReconciler::GatewayReconciler(const cluster::Context& context, ClusterState& state,
-                                     const Health& health, FailureDetector& links)
-    : context_(context), state_(state), health_(health), links_(links), rebalancer_([&context] {
-        return checksum(context.loop.random_bytes(8));
-      }) {}
+                                     const Health& health, FailureDetector& detector)
+    : context_(context),
+      state_(state),
+      health_(health),
+      detector_(detector),
+      rebalancer_([&context] { return checksum(context.loop.random_bytes(8)); }) {}
 
 void GatewayReconciler::on_gateway_changed(const GatewayId& id) {
   place_orphans_at_ = context_.loop.now();
@@ -44,8 +46,8 @@ void GatewayReconciler::review(const Guest& guest) {
 void GatewayReconciler::move(const Guest& guest, const GatewayId& to) {
   const Assignment& assignment = guest.assignment();
   moves_[guest.id()] = {to, assignment.epoch, context_.loop.now() + timings::kQuiesceLimit};
-  links_.send(Role::kGateway, assignment.gateway.value,
-              cluster::Quiesce{guest.id(), assignment.epoch});
+  detector_.send(Role::kGateway, assignment.gateway.value,
+                 cluster::Quiesce{guest.id(), assignment.epoch});
 }
 
 // Whoever asked for it, a quiesced guest needs a new epoch.

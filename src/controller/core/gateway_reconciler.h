@@ -14,7 +14,7 @@ namespace tercet::controller {
 class GatewayReconciler {
  public:
   GatewayReconciler(const cluster::Context& context, ClusterState& state, const Health& health,
-                    FailureDetector& links);
+                    FailureDetector& detector);
 
   // Its record or its liveness has changed.
   void on_gateway_changed(const GatewayId& id);
@@ -38,7 +38,7 @@ class GatewayReconciler {
   const cluster::Context& context_;
   ClusterState& state_;
   const Health& health_;
-  FailureDetector& links_;
+  FailureDetector& detector_;
   GatewayRebalancer rebalancer_;
   RealTime place_orphans_at_;
   std::map<GuestId, PendingMove> moves_;
