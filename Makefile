@@ -34,7 +34,7 @@ tsan: export GTEST_FILTER = -FaultsTest.DeniedCpu*:FaultsTest.APause*
 sanitized: configure-tests
 	cmake --build $(BUILD) --target all tests
 	tools/fail-on-reports ctest --test-dir $(BUILD) --output-on-failure --parallel $(TEST_JOBS) \
-	  --tests-regex '^(unit|sanitized)\.|^(spec|differential)$$'
+	  --tests-regex '^(unit|sanitized)\.|^(spec|differential|transcripts|golden)$$'
 
 fuzz:
 	$(MAKE) configure-tests PRESET=fuzz
@@ -46,10 +46,11 @@ planted-bugs: configure-tests
 	cmake --build $(BUILD) --target simulate
 	tests/sim/planted/run --build $(BUILD)
 
-# Writes what the code does now into the transcripts. Read the difference before you commit it.
+# Writes what the code does now into the transcripts and the golden files. Read the difference.
 rewrite-expected: configure-tests
-	cmake --build $(BUILD) --target transcripts_test
-	TERCET_REWRITE_EXPECTED=1 ctest --test-dir $(BUILD) --output-on-failure --tests-regex '^transcripts$$'
+	cmake --build $(BUILD) --target transcripts_test golden_test
+	TERCET_REWRITE_EXPECTED=1 ctest --test-dir $(BUILD) --output-on-failure \
+	  --tests-regex '^(transcripts|golden)$$'
 
 configure-tests:
 	@tools/install-packages packages.txt tests/packages.txt

@@ -1,0 +1,33 @@
+// What goes into etcd. It is JSON, so its golden file is too.
+#include "cluster/membership/records.h"
+#include "golden/checker/listing.h"
+#include "support/expected_file.h"
+
+namespace tercet::golden {
+namespace {
+
+using namespace cluster;
+
+template <class... Records>
+void check_records(const std::string& path) {
+  const json::Object written = {
+      {name_of(typeid(Records)), json::parse_value(print_record(sample<Records>())).value()}...};
+  test::expect_file(path, json::print_value({written}, true) + "\n",
+                    advice("kFormat in src/cluster/membership/records.cpp"));
+  if (testing::Test::HasFailure()) return;
+
+  const json::Value golden = json::parse_value(test::read_text(path)).value();
+  const auto check_reading = [&]<class Record>(const Record& expected) {
+    const Bytes stored = json::print_value(*golden.find(name_of(typeid(Record))), false);
+    EXPECT_EQ(print_record(parse_record<Record>(stored).value()), print_record(expected));
+  };
+  (check_reading(sample<Records>()), ...);
+}
+
+TEST(Golden, TheRecordsInEtcd) {
+  check_records<HostRecord, GatewayRecord, ControllerRecord, KeptRecord, PulseRecord, GuestRecord,
+                PlacementRecord, ModuleRecord, TenantRecord>(GOLDEN_FILES "/etcd_records.json");
+}
+
+}  // namespace
+}  // namespace tercet::golden
