@@ -42,7 +42,17 @@ class Loop {
   virtual WallTime wall_time() const = 0;
   virtual Bytes random_bytes(size_t count) = 0;
 
+  // When the machine received the last of the bytes that this callback is for, however long they
+  // then waited for the loop. In any other callback, and for links, it is now().
+  virtual RealTime received_at() const { return now(); }
+  // Whether all that the machine had received by `time` has been passed to its callbacks.
+  virtual bool has_read_until(RealTime) const { return true; }
+
   virtual std::unique_ptr<Timer> make_timer(Task on_fire) = 0;
+  // For what outsiders can time. It goes before all other work, and none is begun just before it.
+  virtual std::unique_ptr<Timer> make_punctual_timer(Task on_fire) {
+    return make_timer(std::move(on_fire));
+  }
 
   // Runs `task` after the events that are ready now: the place to batch their effects.
   virtual void defer(Task task) = 0;

@@ -11,7 +11,8 @@ struct GatewayCounters {
   uint64_t proposal_frames = 0;  // Received frames that carried a proposal or an offer.
   uint64_t bytes_sent = 0;
   uint64_t bytes_received = 0;
-  uint64_t shed = 0;  // Requests that the gateway had no time for.
+  uint64_t shed = 0;         // Requests that the gateway had no time for.
+  uint64_t late_inputs = 0;  // Read too late for the tick before which they had arrived.
 };
 
 }  // namespace tercet::gateway

@@ -6,6 +6,9 @@ namespace tercet::gateway {
 namespace {
 
 constexpr Duration kDoze = 500us;
+// How long a tick waits for the sockets to be read. They are read in fair shares, so what is left
+// by then belongs to whoever asks for more than a share.
+constexpr Duration kReadingPatience = 1ms;
 constexpr size_t kRememberedReleases = 1 << 14;
 
 }  // namespace
@@ -61,6 +64,7 @@ void Gateway::release(GuestId guest) {
   schedule(guest, node.mapped(), std::nullopt);
   if (released_.size() == kRememberedReleases) released_.erase(released_.begin());
   released_[guest] = node.mapped().frontend->epoch();
+  released_late_inputs_ += node.mapped().frontend->late_inputs();
   released_latencies_.add(node.mapped().frontend->latencies());
   node.mapped().frontend->close("the guest has stopped or moved");
 }
@@ -94,7 +98,7 @@ void Gateway::quiesce(GuestId guest, Task drained) {
 void Gateway::request_poll(GuestId guest) {
   const auto found = guests_.find(guest);
   if (found == guests_.end() || std::exchange(found->second.poll_requested, true)) return;
-  if (to_poll_.empty()) loop_.defer([this] { poll_requested_guests(); });
+  if (to_poll_.empty()) loop_.defer([this] { follow_up(); });
   to_poll_.push_back(guest);
 }
 
@@ -110,6 +114,10 @@ void Gateway::poll_requested_guests() {
     if (guest.next_tick && *guest.next_tick <= now.real) next = guest.next_tick;
     schedule(id, guest, next);
   }
+}
+
+void Gateway::follow_up() {
+  poll_requested_guests();
   links_->flush();
   if (!ticks_.empty() && (!timer_set_for_ || ticks_.begin()->first < *timer_set_for_)) {
     timer_set_for_ = ticks_.begin()->first;
@@ -117,17 +125,41 @@ void Gateway::poll_requested_guests() {
   }
 }
 
+bool Gateway::waits_for_reading(RealTime now) {
+  if (ticks_.empty() || ticks_.begin()->first > now) return false;
+  const Duration length = guests_.at(ticks_.begin()->second).frontend->tick_length();
+  const RealTime tick = round_down(now, length);
+  if (loop_.has_read_until(tick)) return false;
+  // To wait into the next tick would move everybody's inputs.
+  if (!read_by_) read_by_ = std::min(now + kReadingPatience, now + (tick + length - now) / 2);
+  return now < *read_by_;
+}
+
 void Gateway::on_tick() {
   timer_set_for_.reset();
+  poll_requested_guests();
   const RealTime now = loop_.now();
+  if (waits_for_reading(now)) return follow_up();
+  read_by_.reset();
   while (!ticks_.empty() && ticks_.begin()->first <= now) {
     const GuestId id = ticks_.begin()->second;
     Guest& guest = guests_.at(id);
     schedule(id, guest, std::nullopt);
-    guest.frontend->tick(now);
-    request_poll(id);
+    if (guest.frontend->has_bulk_waiting()) {
+      // The others' frames leave first.
+      loop_.defer([this, id] { tick(id, loop_.now()); });
+    } else {
+      tick(id, now);
+    }
   }
-  poll_requested_guests();
+  follow_up();
+}
+
+void Gateway::tick(GuestId guest, RealTime now) {
+  GuestFrontend* frontend = frontend_of(guest);
+  if (!frontend) return;
+  frontend->tick(now);
+  request_poll(guest);
 }
 
 void Gateway::schedule(GuestId id, Guest& guest, std::optional<RealTime> when) {
@@ -162,6 +194,8 @@ void Gateway::set_trace_sink(trace::Sink* sink) {
 GatewayCounters Gateway::counters() const {
   GatewayCounters counters = links_->counters();
   counters.shed = shed_;
+  counters.late_inputs = released_late_inputs_;
+  for (const auto& [id, guest] : guests_) counters.late_inputs += guest.frontend->late_inputs();
   return counters;
 }
 

@@ -32,7 +32,8 @@ class Gateway {
 
   // Asked first, so that a refusal costs little.
   bool admits(GuestId guest, LoadShedder::Queue queue, RealTime now);
-  // Copies `input`. Calls `respond` exactly once, perhaps before returning.
+  // Copies `input`. Calls `respond` exactly once, perhaps before returning. The input's tick
+  // follows from Loop::received_at().
   void submit(GuestId guest, const ClientInput& input, Await await, Respond respond);
 
   // Holds a guest's new inputs back, to be refused as not saved, and calls `drained` when no
@@ -63,7 +64,11 @@ class Gateway {
   GuestFrontend* frontend_of(GuestId guest) const;
   void request_poll(GuestId guest);
   void poll_requested_guests();
+  void follow_up();
+  // Whether the tick that is due should wait, since inputs that came before it may be unread.
+  bool waits_for_reading(RealTime now);
   void on_tick();
+  void tick(GuestId guest, RealTime now);
   void schedule(GuestId id, Guest& guest, std::optional<RealTime> when);
 
   Loop& loop_;
@@ -73,6 +78,7 @@ class Gateway {
   // A sequencer's memory is part of its epoch, so one that is gone must not be made again.
   std::map<GuestId, Epoch> released_;
   Latencies released_latencies_;
+  uint64_t released_late_inputs_ = 0;
   trace::Sink* sink_ = nullptr;
 
   uint64_t shed_ = 0;
@@ -81,6 +87,7 @@ class Gateway {
   std::set<std::pair<RealTime, GuestId>> ticks_;
   std::unique_ptr<Timer> timer_;
   std::optional<RealTime> timer_set_for_;
+  std::optional<RealTime> read_by_;  // While a tick waits.
 };
 
 }  // namespace tercet::gateway

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kUnsealedPatience = 2s;
 // A guest may put its replies off for long, and its new inputs wait meanwhile.
 constexpr Duration kDrainPatience = 500ms;
+constexpr size_t kBulkBytes = 64 << 10;
 constexpr size_t kMaxLogBytes = 256 << 10;
 
 }  // namespace
@@ -26,7 +27,10 @@ GuestFrontend::GuestFrontend(const GuestSpec& spec, const Assignment& assignment
       request_poll_(std::move(request_poll)),
       sequencer_(spec, assignment, options.checkpoint_age, *this),
       rate_limit_(spec.rate_limit),
-      calls_(spec_, options, loop, request_poll_) {
+      calls_(spec_, options, [this] {
+        request_poll_();
+        return note_arrival();
+      }) {
   set_members(assignment.members());
 }
 
@@ -70,29 +74,44 @@ void GuestFrontend::submit(const ClientInput& input, Await await, Respond respon
   if (const auto why = sequencer_.congestion(now)) return refuse(Verdict::kUnavailable, *why);
   if (!rate_limit_.take(now)) return refuse(Verdict::kRateLimited, "over the guest's rate limit");
 
-  if (!pending_.has_unsealed()) request_poll_();
-  pending_.add(input, await, std::move(respond), now);
+  const RealTime arrived = note_arrival();
+  if (!pending_.has_unsealed() || arrived < round_down(now, spec_.timing.tick)) request_poll_();
+  pending_.add(input, await, std::move(respond), arrived);
 }
 
-protocol::Cadence::Waiting GuestFrontend::waiting() const {
-  const auto requests = quiescing_ ? protocol::Cadence::Waiting{} : pending_.next_batch();
-  const auto results = calls_.waiting();
+// When the input in hand counts as having arrived. One that was read too late for its tick must not
+// seem to have waited since for a recovery.
+RealTime GuestFrontend::note_arrival() {
+  const RealTime received = loop_.received_at();
+  const RealTime previous_tick = round_down(loop_.now(), spec_.timing.tick) - spec_.timing.tick;
+  late_inputs_ += received < std::max(last_tick_, previous_tick);
+  return std::max(received, previous_tick - 1ns);
+}
+
+bool GuestFrontend::has_bulk_waiting() const {
+  return pending_.next_batch_bytes() + calls_.waiting_bytes() > kBulkBytes;
+}
+
+protocol::Cadence::Waiting GuestFrontend::arrived_before(RealTime tick) const {
+  const auto requests = quiescing_ ? protocol::Cadence::Waiting{} : pending_.arrived_before(tick);
+  const auto results = calls_.arrived_before(tick);
   return {requests.inputs + results.inputs, std::min(requests.since, results.since)};
 }
 
 void GuestFrontend::seal(RealTime now) {
   // What else wakes this frontend may depend on a host. So it must not bring an input's tick
   // forward.
-  const protocol::Cadence::Waiting inputs = waiting();
-  const bool due = inputs.since < round_down(now, spec_.timing.tick);
-  if (!due || !sequencer_.can_seal() || !sequencer_.tick_is_free(now) ||
+  const RealTime tick = round_down(now, spec_.timing.tick);
+  const protocol::Cadence::Waiting inputs = arrived_before(tick);
+  if (inputs.inputs == 0 || !sequencer_.can_seal() || !sequencer_.tick_is_free(now) ||
       !sequencer_.takes_inputs(inputs, now)) {
     return sequencer_.seal_if_needed(now);
   }
-  const OutboundCalls::Results results = calls_.take_results();
+  const OutboundCalls::Results results = calls_.take_results(tick);
   // Those who are already in may be waiting for these results.
   if (quiescing_) pending_.hold_back();
-  pending_.sealed_as(sequencer_.seal(pending_.take_batch(results.inputs, results.count), now), now);
+  auto batch = pending_.take_batch(tick, results.inputs, results.count);
+  pending_.sealed_as(sequencer_.seal(std::move(batch), now), now);
 }
 
 void GuestFrontend::quiesce(Task drained) {
@@ -120,6 +139,8 @@ VirtualTime GuestFrontend::scheduled_time(VirtualTime made) const {
 }
 
 void GuestFrontend::tick(RealTime now) {
+  const RealTime tick = round_down(now, spec_.timing.tick);
+  if (std::exchange(last_tick_, tick) == tick) return;
   const VirtualTime clock = sequencer_.clock().virtual_time(now);
   while (!held_.empty() && scheduled_time(held_.front().output.at) <= clock) {
     const Held held = std::move(held_.front());
@@ -155,9 +176,13 @@ std::optional<RealTime> GuestFrontend::poll(protocol::Sequencer::Now now) {
 }
 
 std::optional<RealTime> GuestFrontend::next_tick(RealTime now) const {
+  // An input may have been read only after the tick for which it came in time.
+  const RealTime tick = round_down(now, spec_.timing.tick);
+  if (last_tick_ < tick && arrived_before(tick).inputs > 0) return tick;
+
   RealTime next = sequencer_.next_wake(now).value_or(RealTime::max());
   const auto by = [&](RealTime time) { next = std::min(next, time); };
-  if (pending_.has_unsealed() || calls_.waiting().inputs > 0) by(now);
+  if (pending_.has_unsealed() || calls_.has_results()) by(now);
   if (const auto anchor = pending_.next_acknowledgement())
     by(sequencer_.clock().real_time(scheduled_time(*anchor)));
   if (!held_.empty()) by(sequencer_.clock().real_time(scheduled_time(held_.front().output.at)));

@@ -33,12 +33,16 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   // Answers everybody who still waits.
   void close(ByteView reason);
 
+  Duration tick_length() const { return spec_.timing.tick; }
+  // Whether its next sealing is long enough to hold up another guest's.
+  bool has_bulk_waiting() const;
   // Does what is due on the tick schedule: seals, acknowledges, releases.
   void tick(RealTime now);
   // Follows up on whatever has happened. Returns when tick() is next needed.
   std::optional<RealTime> poll(protocol::Sequencer::Now now);
 
   GuestReport report(RealTime now) const;
+  uint64_t late_inputs() const { return late_inputs_; }
   const Latencies& latencies() const { return latencies_; }
   const std::deque<Output>& log() const { return log_; }
 
@@ -58,7 +62,8 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   protocol::CalendarVote calendar_vote(const Assignment& assignment) const override;
 
   void set_members(std::vector<Member> members);
-  protocol::Cadence::Waiting waiting() const;
+  RealTime note_arrival();
+  protocol::Cadence::Waiting arrived_before(RealTime tick) const;
   void seal(RealTime now);
   void notice_halt();
   void release(const Output& output, const PendingRequests::Asker& asker);
@@ -80,6 +85,9 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   PendingRequests pending_;
   OutboundCalls calls_;
   std::deque<Held> held_;
+
+  RealTime last_tick_;
+  uint64_t late_inputs_ = 0;
 
   bool quiescing_ = false;
   Task drained_;

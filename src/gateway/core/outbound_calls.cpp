@@ -10,9 +10,9 @@ constexpr size_t kMaxResultBytesPerBatch = 1 << 20;
 
 }  // namespace
 
-OutboundCalls::OutboundCalls(const GuestSpec& spec, const GatewayOptions& options, Loop& loop,
-                             Task on_result)
-    : spec_(spec), options_(options), loop_(loop), on_result_(std::move(on_result)) {}
+OutboundCalls::OutboundCalls(const GuestSpec& spec, const GatewayOptions& options,
+                             std::function<RealTime()> on_result)
+    : spec_(spec), options_(options), on_result_(std::move(on_result)) {}
 
 void OutboundCalls::note_logged(ByteView inputs) {
   for (const uint64_t number : calls_answered_in(inputs)) settled_.insert(number);
@@ -29,24 +29,25 @@ void OutboundCalls::place(uint64_t number, ByteView encoded_call) {
 }
 
 void OutboundCalls::add_result(uint64_t number, const Response& response) {
-  if (results_.empty()) results_since_ = loop_.now();
-  results_.push_back(encode(Input(CallResult{number, response})));
-  on_result_();
+  const RealTime arrived = on_result_();
+  const auto result = results_.emplace(arrived, encode(Input(CallResult{number, response})));
+  waiting_bytes_ += result->second.size();
 }
 
-protocol::Cadence::Waiting OutboundCalls::waiting() const {
-  if (results_.empty()) return {};
-  return {results_.size(), results_since_};
+protocol::Cadence::Waiting OutboundCalls::arrived_before(RealTime tick) const {
+  const size_t count = std::distance(results_.begin(), results_.lower_bound(tick));
+  if (count == 0) return {};
+  return {count, results_.begin()->first};
 }
 
-OutboundCalls::Results OutboundCalls::take_results() {
+OutboundCalls::Results OutboundCalls::take_results(RealTime tick) {
   Results taken;
-  while (!results_.empty() && taken.count < kMaxResultsPerBatch &&
+  while (!results_.empty() && results_.begin()->first < tick && taken.count < kMaxResultsPerBatch &&
          taken.inputs.size() < kMaxResultBytesPerBatch) {
-    taken.inputs += results_.front();
+    taken.inputs += results_.extract(results_.begin()).mapped();
     ++taken.count;
-    results_.pop_front();
   }
+  waiting_bytes_ -= taken.inputs.size();
   return taken;
 }
 

@@ -6,10 +6,10 @@
 // results that are logged but not yet delivered, which are read from the adopted log.
 #pragma once
 
-#include <deque>
+#include <functional>
+#include <map>
 
 #include "common/runtime/lifetime.h"
-#include "common/runtime/loop.h"
 #include "gateway/core/number_set.h"
 #include "gateway/core/options.h"
 #include "protocol/sequencer/cadence.h"
@@ -24,8 +24,9 @@ class OutboundCalls {
     size_t count = 0;
   };
 
-  // `spec` and `options` must outlive it. `on_result` is called when a result begins to wait.
-  OutboundCalls(const GuestSpec& spec, const GatewayOptions& options, Loop& loop, Task on_result);
+  // `spec` and `options` must outlive it. `on_result` is called when a result begins to wait, and
+  // says when that arrived.
+  OutboundCalls(const GuestSpec& spec, const GatewayOptions& options, std::function<RealTime()> on_result);
 
   // A batch that an earlier epoch sealed.
   void note_logged(ByteView inputs);
@@ -35,23 +36,24 @@ class OutboundCalls {
   // When a voted call is due to leave.
   void place(uint64_t number, ByteView encoded_call);
 
-  protocol::Cadence::Waiting waiting() const;
-  // The oldest, and no more than one batch should carry.
-  Results take_results();
+  bool has_results() const { return !results_.empty(); }
+  size_t waiting_bytes() const { return waiting_bytes_; }
+  protocol::Cadence::Waiting arrived_before(RealTime tick) const;
+  // The oldest of those, and no more than one batch should carry.
+  Results take_results(RealTime tick);
 
  private:
   void add_result(uint64_t number, const Response& response);
 
   const GuestSpec& spec_;
   const GatewayOptions& options_;
-  Loop& loop_;
-  const Task on_result_;
+  const std::function<RealTime()> on_result_;
 
   // Voted in this epoch, or answered in the log. Calls are numbered in order, and every gap borders
   // on a call that is open, or was when the adopted log begins. A replica bounds those.
   NumberSet settled_;
-  std::deque<Bytes> results_;  // At most one for each open call.
-  RealTime results_since_;
+  std::multimap<RealTime, Bytes> results_;  // By arrival. At most one for each open call.
+  size_t waiting_bytes_ = 0;
   Lifetime lifetime_;
 };
 

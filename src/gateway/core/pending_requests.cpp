@@ -14,19 +14,65 @@ constexpr size_t kMaxReserve = 64 << 10;
 
 }  // namespace
 
-void PendingRequests::add(const ClientInput& input, Await await, Respond respond, RealTime now) {
+void PendingRequests::Batch::enter(Client client, size_t offset) {
+  since = clients.empty() ? client.arrived : std::min(since, client.arrived);
+  acknowledges |= client.await == Await::kSaved;
+  client.offset = offset;
+  client.size = inputs.size() - offset;
+  clients.push_back(std::move(client));
+  ++waiting;
+}
+
+void PendingRequests::Batch::sort_by_arrival() {
+  if (std::ranges::is_sorted(clients, {}, &Client::arrived)) return;
+  std::ranges::stable_sort(clients, {}, &Client::arrived);
+  Bytes sorted;
+  sorted.reserve(inputs.size());
+  for (Client& client : clients) {
+    sorted.append(inputs, std::exchange(client.offset, sorted.size()), client.size);
+  }
+  inputs = std::move(sorted);
+}
+
+PendingRequests::Batch PendingRequests::Batch::split_off(RealTime tick) {
+  Batch later;
+  const auto first = std::ranges::lower_bound(clients, tick, {}, &Client::arrived);
+  if (first == clients.end()) return later;
+  const size_t kept_bytes = first->offset;
+  later.inputs.reserve(std::min(kMaxReserve, inputs.capacity()));
+  later.clients.reserve(clients.capacity());
+  for (Client& client : std::ranges::subrange(first, clients.end())) {
+    const size_t offset = later.inputs.size();
+    later.inputs.append(inputs, client.offset, client.size);
+    later.enter(std::move(client), offset);
+  }
+  inputs.resize(kept_bytes);
+  clients.erase(first, clients.end());
+  waiting = clients.size();
+  acknowledges = std::ranges::count(clients, Await::kSaved, &Client::await) > 0;
+  return later;
+}
+
+void PendingRequests::add(const ClientInput& input, Await await, Respond respond,
+                          RealTime arrived) {
   if (unsealed_.empty() || unsealed_.back().inputs.size() >= kFullBatchBytes ||
       unsealed_.back().clients.size() == kMaxBatchClients) {
-    unsealed_.push_back({.since = now});
+    unsealed_.emplace_back();
     unsealed_.back().inputs.reserve(usual_bytes_);
     unsealed_.back().clients.reserve(usual_clients_);
   }
   if (!acknowledging_) await = Await::kReply;
   Batch& batch = unsealed_.back();
+  const size_t offset = batch.inputs.size();
   encode_to(batch.inputs, Input(input));
-  batch.clients.push_back({std::move(respond), await, now});
-  ++batch.waiting;
-  batch.acknowledges |= await == Await::kSaved;
+  batch.enter({std::move(respond), await, arrived}, offset);
+}
+
+protocol::Cadence::Waiting PendingRequests::arrived_before(RealTime tick) const {
+  if (unsealed_.empty() || unsealed_.front().since >= tick) return {};
+  const auto in_time = [tick](const Client& client) { return client.arrived < tick; };
+  const size_t count = std::ranges::count_if(unsealed_.front().clients, in_time);
+  return {count, unsealed_.front().since};
 }
 
 void PendingRequests::answer_all(Batch batch, const Answer& answer) {
@@ -43,8 +89,13 @@ void PendingRequests::refuse_unsealed(RealTime arrived_before, ByteView reason) 
   }
 }
 
-protocol::Sequencer::Inputs PendingRequests::take_batch(ByteView extra, size_t extra_count) {
+protocol::Sequencer::Inputs PendingRequests::take_batch(RealTime tick, ByteView extra,
+                                                        size_t extra_count) {
   if (unsealed_.empty()) unsealed_.emplace_back();
+  unsealed_.front().sort_by_arrival();
+  if (Batch later = unsealed_.front().split_off(tick); !later.clients.empty()) {
+    unsealed_.insert(unsealed_.begin() + 1, std::move(later));
+  }
   Batch& batch = unsealed_.front();
   batch.inputs += extra;
   usual_bytes_ = std::min(kMaxReserve, batch.inputs.size() * 5 / 4);

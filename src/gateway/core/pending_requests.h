@@ -20,19 +20,21 @@ class PendingRequests {
   };
 
   // Inputs that no host has seen. They can still be refused as not saved.
-  void add(const ClientInput& input, Await await, Respond respond, RealTime now);
+  void add(const ClientInput& input, Await await, Respond respond, RealTime arrived);
   bool has_unsealed() const { return !unsealed_.empty(); }
-  protocol::Cadence::Waiting next_batch() const {
-    if (unsealed_.empty()) return {};
-    return {unsealed_.front().clients.size(), unsealed_.front().since};
+  // Those of the next batch.
+  protocol::Cadence::Waiting arrived_before(RealTime tick) const;
+  size_t next_batch_bytes() const {
+    return unsealed_.empty() ? 0 : unsealed_.front().inputs.size();
   }
   bool full() const { return unsealed_.size() > kMaxUnsealedBatches; }
   void refuse_unsealed(RealTime arrived_before, ByteView reason);
 
   // Puts a batch with no clients ahead of those that wait.
   void hold_back() { unsealed_.emplace_front(); }
-  // The next batch, with `extra` after the clients' inputs. Followed by sealed_as().
-  protocol::Sequencer::Inputs take_batch(ByteView extra, size_t extra_count);
+  // The inputs that arrived_before() counts, in the order of their arrival and not of their
+  // reading, and then `extra`. Followed by sealed_as().
+  protocol::Sequencer::Inputs take_batch(RealTime tick, ByteView extra, size_t extra_count);
   void sealed_as(const protocol::Entry& entry, RealTime now);
 
   bool has_sealed() const { return !sealed_.empty(); }
@@ -62,6 +64,8 @@ class PendingRequests {
     Respond respond;  // Null once answered.
     Await await;
     RealTime arrived;
+    uint32_t offset = 0;  // Of its input in the batch's, until that is sealed.
+    uint32_t size = 0;
     bool has_reply = false;  // It was voted, though the client does not await it.
   };
   struct Batch {
@@ -72,6 +76,12 @@ class PendingRequests {
     bool acknowledges = false;  // Some client awaits only its saving.
     trace::EntryId id;
     VirtualTime anchor;
+
+    // Its input must just have been appended to `inputs`.
+    void enter(Client client, size_t offset);
+    void sort_by_arrival();
+    // Removes the last clients, which must be all that arrived from `tick` on.
+    Batch split_off(RealTime tick);
   };
 
   const Batch* find(Index batch) const;

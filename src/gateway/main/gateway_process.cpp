@@ -104,6 +104,7 @@ class GatewayRole final : public node::NodeRole, front::Directory {
     count("http_evicted", "Connections closed to make room.", clients.evicted);
     count("http_timed_out", "Connections closed for slowness.", clients.timed_out);
     count("shed", "Requests refused because the gateway was overloaded.", own.shed);
+    count("late_inputs", "Inputs that were read too late for their tick.", own.late_inputs);
     metrics.gauge("tercet_gateway_http_connections", "Clients connected.", clients.connections);
     metrics.gauge("tercet_gateway_queue_seconds",
                   "The longest that a request now waits to be read.",

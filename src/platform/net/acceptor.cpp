@@ -34,7 +34,7 @@ Result<std::unique_ptr<Acceptor>> Acceptor::open(EventLoop& loop, const Address&
   TERCET_TRY(endpoints);
 
   const Endpoint& endpoint = endpoints->front();
-  Descriptor socket = open_socket(endpoint.storage.ss_family);
+  Descriptor socket = open_socket(endpoint.storage.ss_family, options.priority);
   if (!socket || ::bind(socket.get(), endpoint.get(), endpoint.size) != 0 ||
       ::listen(socket.get(), SOMAXCONN) != 0) {
     return fail("cannot listen on {}: {}. Choose another address or port", address, error_text());
@@ -85,6 +85,7 @@ void Acceptor::on_ready(bool, bool) {
       stream = secure_as_server(loop_, std::move(stream), *options_.tls, handshakes_);
     on_accept_(std::move(stream));
   }
+  if (!alive.expired()) watch_.expect_bytes();
 }
 
 }  // namespace tercet::net

@@ -29,6 +29,10 @@ namespace {
 constexpr unsigned kMaxGuestThreads = 8;
 // A small part of a tick, and several times what a guest needs for a batch of payments.
 constexpr Duration kGuestPatience = 1ms;
+// No work is begun this soon before a punctual timer. Most pieces of work are shorter.
+constexpr Duration kClearance = 40us;
+// A punctual timer that is later than this has nothing more to lose by waiting for the sockets.
+constexpr Duration kPunctuality = 500us;
 
 unsigned guest_threads(const EventLoop::Options& options) {
   if (options.guest_threads > 0) return options.guest_threads;
@@ -55,22 +59,37 @@ struct EventLoop::Parts {
 
   // Hands out the jobs that were offloaded, and returns when the next turn is due at the latest.
   RealTime prepare_to_sleep(RealTime now) {
-    RealTime deadline = timers.earliest();
+    RealTime deadline = std::min(timers.earliest(), punctual_timers.earliest());
     for (WorkerPool* pool : pools()) deadline = std::min(deadline, pool->dispatch(now));
     return deferred.empty() && mailbox.prepare_to_sleep() ? deadline : now;
   }
 
   void turn(RealTime deadline) {
     poller.doze(std::min(deadline, doze_until));
-    poller.wait(deadline);
+    const RealTime punctual = punctual_timers.earliest();
+    const bool clear = punctual != RealTime::max() && real_now() < punctual + kPunctuality;
+    poller.wait(deadline, clear ? punctual - kClearance : RealTime::max());
     catch_up();
   }
 
+  void fire_punctual_timers() {
+    const RealTime next = punctual_timers.earliest();
+    if (next == RealTime::max()) return;
+    RealTime now = real_now();
+    if (now + kClearance < next) return;
+    while (now < next) now = real_now();  // To sleep and wake would take longer.
+    punctual_timers.fire_due(now);
+  }
+
   void catch_up() {
+    fire_punctual_timers();
     mailbox.deliver();
     timers.fire_due(real_now());
     running.swap(deferred);
-    for (Task& task : running) std::exchange(task, nullptr)();
+    for (Task& task : running) {
+      fire_punctual_timers();
+      std::exchange(task, nullptr)();
+    }
     running.clear();
   }
 
@@ -96,6 +115,7 @@ struct EventLoop::Parts {
 
   Poller poller;
   TimerQueue timers;
+  TimerQueue punctual_timers;
   Mailbox mailbox{poller};
   WorkerPool log;
   WorkerPool guest;
@@ -166,6 +186,20 @@ Bytes EventLoop::random_bytes(size_t count) {
   Bytes bytes(count, '\0');
   TERCET_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), count) == 1);
   return bytes;
+}
+
+RealTime EventLoop::received_at() const {
+  const std::optional<WallTime> stamp = parts_->poller.receive_stamp;
+  if (!stamp) return now();
+  // The kernel stamps by the calendar, which may have been stepped back since.
+  const Duration age = std::max(0ns, wall_time() - *stamp);
+  return now() - age;
+}
+
+bool EventLoop::has_read_until(RealTime time) const { return parts_->poller.has_read_until(time); }
+
+std::unique_ptr<Timer> EventLoop::make_punctual_timer(Task on_fire) {
+  return parts_->punctual_timers.make_timer(std::move(on_fire));
 }
 
 std::unique_ptr<Timer> EventLoop::make_timer(Task on_fire) {

@@ -48,7 +48,10 @@ class EventLoop final : public Loop {
   RealTime now() const override;
   WallTime wall_time() const override;
   Bytes random_bytes(size_t count) override;
+  RealTime received_at() const override;
+  bool has_read_until(RealTime time) const override;
   std::unique_ptr<Timer> make_timer(Task on_fire) override;
+  std::unique_ptr<Timer> make_punctual_timer(Task on_fire) override;
   void defer(Task task) override;
   void doze_until(RealTime when) override;
   void offload(Lane lane, Task work, Task done) override;

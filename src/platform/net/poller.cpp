@@ -12,10 +12,9 @@
 namespace tercet::net {
 namespace {
 
-// Sockets get at least this long at a time, however overdue the timers are.
-constexpr Duration kShortestSpell = 250us;
-// After this long we look for newly ready sockets, which may be due before the rest.
-constexpr Duration kLongestSpell = 1ms;
+// Sockets get this long at a time, however overdue the timers are. Then we look for newly ready
+// ones, which may be due before the rest.
+constexpr Duration kSpell = 250us;
 constexpr size_t kCrowd = 32;
 
 }  // namespace
@@ -31,6 +30,11 @@ void Poller::Watch::want(bool read, bool write) {
 
 void Poller::Watch::rearm() {
   if (wanted_ != 0) poller_.change(EPOLL_CTL_MOD, descriptor_, wanted_, this);
+}
+
+void Poller::Watch::expect_bytes() {
+  reported_ |= EPOLLIN;
+  line_up(real_now());
 }
 
 void Poller::Watch::note(uint32_t events, RealTime now) {
@@ -54,20 +58,21 @@ Poller::Poller()
       bell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       alarm_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)) {
   // Each ring is an edge, so they never have to be read.
-  change(EPOLL_CTL_ADD, alarm_.get(), EPOLLIN, nullptr);
+  change(EPOLL_CTL_ADD, alarm_.get(), EPOLLIN, &alarm_);
   change(EPOLL_CTL_ADD, bell_.get(), EPOLLIN, nullptr);
 }
 
-void Poller::change(int how, int descriptor, uint32_t events, Watch* watch) {
-  epoll_event event{.events = events | EPOLLET, .data = {.ptr = watch}};
+void Poller::change(int how, int descriptor, uint32_t events, void* tag) {
+  epoll_event event{.events = events | EPOLLET, .data = {.ptr = tag}};
   TERCET_CHECK(epoll_ctl(set_.get(), how, descriptor, &event) == 0);
 }
 
-void Poller::wait(RealTime deadline) {
+void Poller::wait(RealTime deadline, RealTime curfew) {
   RealTime now = collect(deadline);
-  const RealTime latest = std::clamp(deadline, now + kShortestSpell, now + kLongestSpell);
+  const RealTime latest = std::min(now + kSpell, curfew);
   while (has_undelivered() && now < latest) {
     static_cast<Watch&>(queue_.take()).deliver();
+    receive_stamp.reset();
     const RealTime began = std::exchange(now, real_now());
     queue_.charge(now - began);
   }
@@ -80,7 +85,8 @@ void Poller::doze(RealTime until) const {
 }
 
 RealTime Poller::collect(RealTime deadline) {
-  bool sleep = !has_undelivered() && deadline > real_now();
+  collected_until_ = real_now();
+  bool sleep = !has_undelivered() && deadline > collected_until_;
   if (sleep) set_alarm(deadline);
   for (;; sleep = false) {
     const int outcome = epoll_wait(set_.get(), events_.data(), events_.size(), sleep ? -1 : 0);
@@ -88,7 +94,11 @@ RealTime Poller::collect(RealTime deadline) {
     const size_t count = std::max(outcome, 0);
     const RealTime now = real_now();
     for (const epoll_event& event : std::span(events_).first(count)) {
-      if (event.data.ptr) static_cast<Watch*>(event.data.ptr)->note(event.events, now);
+      if (event.data.ptr == &alarm_) {
+        collected_until_ = std::max(collected_until_, std::min(alarm_at_, now));
+      } else if (event.data.ptr) {
+        static_cast<Watch*>(event.data.ptr)->note(event.events, now);
+      }
     }
     crowded_ = queue_.size() >= kCrowd;
     if (count < events_.size()) return now;

@@ -8,6 +8,7 @@
 #include <sys/epoll.h>
 
 #include <array>
+#include <optional>
 #include <span>
 
 #include "common/base/time.h"
@@ -42,6 +43,9 @@ class Poller {
     void want(bool read, bool write);
     // Asks for another call, if what it wants is still ready.
     void rearm();
+    // Asks for another call as readable, without asking the kernel: there are likely to be bytes,
+    // and has_read_until() must not overlook them.
+    void expect_bytes();
     using Member::join;
 
    private:
@@ -61,8 +65,9 @@ class Poller {
   Poller();
 
   // Sleeps until something is ready, wake() is called or `deadline` comes, and calls the watchers.
-  // If they run for long or past the deadline, the rest are left for the next call.
-  void wait(RealTime deadline);
+  // If they run for long or past the deadline, the rest are left for the next call. Some are called
+  // even if the deadline has passed, but none from `curfew` on.
+  void wait(RealTime deadline, RealTime curfew = RealTime::max());
   // Sleeps whatever becomes ready, unless the last wait found a crowd or left something
   // undelivered.
   void doze(RealTime until) const;
@@ -74,13 +79,18 @@ class Poller {
   int descriptor() const { return set_.get(); }
   void set_alarm(RealTime deadline);
   bool has_undelivered() const { return queue_.size() > 0; }
+  bool has_read_until(RealTime time) const {
+    return collected_until_ >= time && !has_undelivered();
+  }
   FairQueue& queue() { return queue_; }
 
   // Every socket reads into this, so that an idle one has no buffer.
   std::span<char> read_buffer() { return buffer_; }
+  // The kernel's, for the bytes that a watcher has read. It lasts until that watcher returns.
+  std::optional<WallTime> receive_stamp;
 
  private:
-  void change(int how, int descriptor, uint32_t events, Watch* watch);
+  void change(int how, int descriptor, uint32_t events, void* tag);
   // Lines up all that is ready, and returns the time.
   RealTime collect(RealTime deadline);
 
@@ -88,6 +98,7 @@ class Poller {
   Descriptor bell_;
   Descriptor alarm_;
   RealTime alarm_at_ = RealTime::max();
+  RealTime collected_until_;  // What was ready by then has been lined up.
   FairQueue queue_;
   bool crowded_ = false;
   std::array<epoll_event, 256> events_;

@@ -9,6 +9,7 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <cstring>
 #include <optional>
 
 #include "common/runtime/lifetime.h"
@@ -32,9 +33,28 @@ bool is_of_reserve(const Descriptor& descriptor) {
          static_cast<rlim_t>(descriptor.get()) >= files.rlim_cur - kReserve;
 }
 
+// Like recv(). Sets `stamp` to when the kernel received the last byte, if it says. Packets that
+// wait in a socket are merged, and then all have the stamp of the newest.
+ssize_t receive_stamped(const Descriptor& socket, std::span<char> buffer,
+                        std::optional<WallTime>& stamp) {
+  iovec part{buffer.data(), buffer.size()};
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(timespec))];
+  msghdr message{
+      .msg_iov = &part, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
+  const ssize_t size = ::recvmsg(socket.get(), &message, 0);
+  const cmsghdr* header = size > 0 ? CMSG_FIRSTHDR(&message) : nullptr;
+  if (header && header->cmsg_type == SCM_TIMESTAMPNS) {
+    timespec time;
+    std::memcpy(&time, CMSG_DATA(header), sizeof time);
+    stamp = WallTime(time.tv_sec * 1s + time.tv_nsec * 1ns);
+  }
+  return size;
+}
+
 class TcpStream final : public Stream, private Poller::Watcher {
  public:
-  TcpStream(EventLoop& loop, Priority priority) : loop_(loop), party_(party_of(priority)) {}
+  TcpStream(EventLoop& loop, Priority priority)
+      : loop_(loop), priority_(priority), party_(party_of(priority)) {}
 
   void adopt(Descriptor socket, bool connected) {
     watch_.reset();
@@ -42,6 +62,7 @@ class TcpStream final : public Stream, private Poller::Watcher {
     watch_.emplace(loop_.poller(), socket_.get(), static_cast<Watcher&>(*this), party_);
     connected_ = connected;
     update_watch();
+    if (connected) watch_->expect_bytes();
   }
 
   void dial(const HostPort& server) {
@@ -98,7 +119,7 @@ class TcpStream final : public Stream, private Poller::Watcher {
     while (!untried_.empty()) {
       const Endpoint endpoint = untried_.back();
       untried_.pop_back();
-      Descriptor socket = open_socket(endpoint.storage.ss_family);
+      Descriptor socket = open_socket(endpoint.storage.ss_family, priority_);
       if (socket &&
           (::connect(socket.get(), endpoint.get(), endpoint.size) == 0 || errno == EINPROGRESS)) {
         return adopt(std::move(socket), false);
@@ -157,11 +178,14 @@ class TcpStream final : public Stream, private Poller::Watcher {
   void receive() {
     std::span<char> buffer = loop_.poller().read_buffer();
     if (party_ == Party::kUnidentified) buffer = buffer.first(unidentified_read_);
-    const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
+    const ssize_t size = priority_ == Priority::kUrgent
+                             ? ::recv(socket_.get(), buffer.data(), buffer.size(), 0)
+                             : receive_stamped(socket_, buffer, loop_.poller().receive_stamp);
     const bool filled = size == std::ssize(buffer);
     if (filled)
       unidentified_read_ = std::min(2 * unidentified_read_, loop_.poller().read_buffer().size());
-    if (filled || write_error_) watch_->rearm();
+    if (filled) watch_->expect_bytes();
+    if (write_error_) watch_->rearm();
     if (size > 0) return reader_->on_bytes({buffer.data(), static_cast<size_t>(size)});
     if (write_error_) return fail_now(error_text(write_error_));
     if (size == 0) {
@@ -185,6 +209,7 @@ class TcpStream final : public Stream, private Poller::Watcher {
   }
 
   EventLoop& loop_;
+  const Priority priority_;
   Party party_;
   Descriptor socket_;
   std::optional<Poller::Watch> watch_;
@@ -224,7 +249,7 @@ std::unique_ptr<Stream> adopt_socket(EventLoop& loop, Descriptor socket, Priorit
   return stream;
 }
 
-Descriptor open_socket(int family) {
+Descriptor open_socket(int family, Priority priority) {
   Descriptor socket(::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (socket && is_of_reserve(socket)) {
     socket = Descriptor();
@@ -235,6 +260,7 @@ Descriptor open_socket(int family) {
     ::setsockopt(socket.get(), level, option, &value, sizeof value);
   };
   set(IPPROTO_TCP, TCP_NODELAY, 1);
+  if (priority == Priority::kOrdinary) set(SOL_SOCKET, SO_TIMESTAMPNS, 1);
   // On a dialled socket too, or its lingering port could keep a restarted node from listening.
   set(SOL_SOCKET, SO_REUSEADDR, 1);
   // Failures are noticed far sooner by the layers above. This only frees what a machine that lost
