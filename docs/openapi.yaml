@@ -429,6 +429,7 @@ components:
         mips: {type: integer, default: 200, description: "Million instructions per virtual second."}
         memory_mib: {type: integer, default: 128}
         rate_limit: {type: integer, default: 10000, description: "Requests per second."}
+        bandwidth_mib: {type: integer, default: 16, description: "MiB per second of large requests, and as much of outputs. More wait."}
         key_limit: {type: integer, default: 300000, description: "How many idempotency keys are remembered."}
         key_lifetime_s: {type: number, default: 86400}
         tenant: {type: string, description: "The operator's."}

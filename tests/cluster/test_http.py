@@ -141,6 +141,14 @@ class Calling(ClusterTest):
         self.assertEqual(self.cluster.insist("limited", "GET", "/total").json["seq"],
                          len(replies) - len(refused) + 1)
 
+    def test_large_requests_over_the_allowance_of_bytes_wait_and_are_all_served(self):
+        narrow = self.deploy("narrow", "probe", "--bandwidth-mib=2")
+        began = time.monotonic()
+        with concurrent.futures.ThreadPoolExecutor(6) as pool:
+            replies = list(pool.map(lambda _: request("POST", narrow, "x" * 2**20), range(6)))
+        self.assertEqual([reply.status for reply in replies], [200] * 6)
+        self.assertGreater(time.monotonic() - began, 2, "two pass at once, and then two a second")
+
     def test_a_payment_is_authorized_captured_refunded_or_voided(self):
         url = self.deploy("small", "payments", "--env", "ACCOUNTS=3", "--env", "BALANCE=50")
         hold = {"account": 0, "merchant": 2, "amount": 30, "note": ["ignored"]}

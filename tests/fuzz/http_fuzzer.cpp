@@ -70,6 +70,11 @@ class Session final : http::ConnectionOwner, front::Directory {
     is_head_.push_back(request.method == "HEAD");
     front_.handle(request, std::move(responder));
   }
+  std::optional<RealTime> pace(const Request& head, size_t,
+                               const http::Responder& responder) override {
+    front_.identify(head, responder);
+    return RealTime::min();
+  }
   void note_buffered(size_t, size_t) override {}
   void note_malformed() override { is_head_.push_back(false); }
   void forget(http::ServerConnection&) override { closed_ = true; }

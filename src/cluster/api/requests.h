@@ -36,6 +36,7 @@ struct DeployRequest : Pacing {
   uint32_t mips = GuestSpec{}.mips;
   uint32_t memory_mib = GuestSpec{}.memory_mib;
   uint32_t rate_limit = GuestSpec{}.rate_limit;
+  uint32_t bandwidth_mib = GuestSpec{}.bandwidth_mib;
   uint32_t key_limit = GuestSpec{}.key_limit;
   double key_lifetime_s = to_seconds(GuestSpec{}.key_lifetime);
   std::vector<std::string> allowed_calls;
@@ -45,7 +46,7 @@ struct DeployRequest : Pacing {
 
   TERCET_FIELDS(name, tenant, env, on, gateway, timing, release, tick_ms, delay_ms, grace_ms,
                 hold_ms, mips, memory_mib, rate_limit, key_limit, key_lifetime_s, allowed_calls,
-                caller_token, credential_headers, ignored_headers)
+                caller_token, credential_headers, ignored_headers, bandwidth_mib)
 };
 
 // Beside a DeployRequest's members, in the same object.

@@ -36,6 +36,8 @@ struct Timing {
 };
 
 struct GuestSpec {
+  static constexpr uint32_t kUsualBandwidthMib = 16;
+
   GuestId id;
   std::string name;
   std::string tenant;
@@ -48,18 +50,19 @@ struct GuestSpec {
   Timing timing;
   uint32_t mips = 200;  // Million instructions per virtual second.
   uint32_t memory_mib = 128;
-  uint32_t rate_limit = 10'000;            // Requests per second.
-  uint32_t key_limit = 300'000;            // How many idempotency keys are remembered,
-  Duration key_lifetime = 24h;             // and for how long.
-  std::vector<std::string> allowed_calls;  // Origins that it may call, as "https://host:port".
-  std::string caller_token_hash;           // SHA-256 in hex. Empty if anyone may call it.
+  uint32_t rate_limit = 10'000;                 // Requests per second.
+  uint32_t bandwidth_mib = kUsualBandwidthMib;  // A second, in and out each.
+  uint32_t key_limit = 300'000;                 // How many idempotency keys are remembered,
+  Duration key_lifetime = 24h;                  // and for how long.
+  std::vector<std::string> allowed_calls;       // Origins that it may call, as "https://host:port".
+  std::string caller_token_hash;                // SHA-256 in hex. Empty if anyone may call it.
   // A repeated key must come with the same credentials. Beside the usual headers,
   std::vector<std::string> credential_headers;  // these hold credentials,
   std::vector<std::string> ignored_headers;     // and these do not.
 
   TERCET_FIELDS(id, name, tenant, module, module_size, program_size, env, seed, born, timing, mips,
                 memory_mib, rate_limit, key_limit, key_lifetime, allowed_calls, caller_token_hash,
-                credential_headers, ignored_headers)
+                credential_headers, ignored_headers, bandwidth_mib)
 };
 
 }  // namespace tercet

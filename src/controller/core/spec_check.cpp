@@ -36,8 +36,8 @@ Result<> check_spec(const GuestSpec& spec) {
       return fail("--env takes KEY=VALUE, and \"{:.40}\" is not of that form", setting);
     }
   }
-  if (spec.mips == 0 || spec.memory_mib == 0 || spec.rate_limit == 0) {
-    return fail("--mips, --memory-mib and --rate-limit must each be at least 1");
+  if (spec.mips == 0 || spec.memory_mib == 0 || spec.rate_limit == 0 || spec.bandwidth_mib == 0) {
+    return fail("--mips, --memory-mib, --rate-limit and --bandwidth-mib must each be at least 1");
   }
   if (encode(spec).size() > kMaxSpecSize) {
     return fail("its settings take more than {} KiB: shorten --env", kMaxSpecSize >> 10);

@@ -35,7 +35,8 @@ Result<> check_tenant_may(const api::DeployRequest& asked, const Applicant& appl
       {"change the timing", asked.timing != usual.timing || asked.changes_anything()},
       {"raise a limit above its default",
        asked.mips > usual.mips || asked.memory_mib > usual.memory_mib ||
-           asked.rate_limit > usual.rate_limit || asked.key_limit > usual.key_limit},
+           asked.rate_limit > usual.rate_limit || asked.key_limit > usual.key_limit ||
+           asked.bandwidth_mib > usual.bandwidth_mib},
   };
   for (const auto& [what, wanted] : privileges) {
     if (wanted) return fail("only the cluster's operator may {}: ask them to deploy it", what);
@@ -74,6 +75,7 @@ Result<GuestSpec> make_spec(const api::DeployRequest& asked, const Timing& usual
                  .mips = asked.mips,
                  .memory_mib = asked.memory_mib,
                  .rate_limit = asked.rate_limit,
+                 .bandwidth_mib = asked.bandwidth_mib,
                  .key_limit = asked.key_limit,
                  .allowed_calls = asked.allowed_calls,
                  .credential_headers = asked.credential_headers,

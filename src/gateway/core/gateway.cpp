@@ -139,7 +139,10 @@ void Gateway::on_tick() {
   timer_set_for_.reset();
   poll_requested_guests();
   const RealTime now = loop_.now();
-  if (waits_for_reading(now)) return follow_up();
+  if (waits_for_reading(now)) {
+    timer_set_for_ = now + 1us;  // After the loop's next turn.
+    return timer_->set(*timer_set_for_);
+  }
   read_by_.reset();
   while (!ticks_.empty() && ticks_.begin()->first <= now) {
     const GuestId id = ticks_.begin()->second;

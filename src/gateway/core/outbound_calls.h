@@ -26,7 +26,8 @@ class OutboundCalls {
 
   // `spec` and `options` must outlive it. `on_result` is called when a result begins to wait, and
   // says when that arrived.
-  OutboundCalls(const GuestSpec& spec, const GatewayOptions& options, std::function<RealTime()> on_result);
+  OutboundCalls(const GuestSpec& spec, const GatewayOptions& options,
+                std::function<RealTime()> on_result);
 
   // A batch that an earlier epoch sealed.
   void note_logged(ByteView inputs);

@@ -80,24 +80,41 @@ void send_answer(const http::Responder& responder, const gateway::Answer& answer
   }
 }
 
+struct Route {
+  Directory::Location location;
+  const GuestSpec* guest = nullptr;  // If it is here, and the caller may call it.
+  ByteView rest;                     // Of the target, after the guest's name.
+};
+
+// Only those who may call a guest can use up its share of the gateway.
+Route route_and_join(const Directory& directory, const Request& request,
+                     const http::Responder& responder) {
+  Route route{Directory::Unknown{}};
+  if (request.target.starts_with(kPrefix)) {
+    const ByteView path = request.target.substr(kPrefix.size());
+    const ByteView name = path.substr(0, path.find_first_of("/?#"));
+    route = {.location = directory.locate(name), .rest = path.substr(name.size())};
+  }
+  const auto* here = std::get_if<Directory::Here>(&route.location);
+  if (here && is_allowed(*here->spec, request.headers)) route.guest = here->spec;
+  responder.join(route.guest ? net::party_of(route.guest->id) : net::Party::kStrays);
+  return route;
+}
+
 }  // namespace
 
-void Front::handle(const Request& request, http::Responder responder) {
-  const bool for_guest = request.target.starts_with(kPrefix);
-  ByteView rest = request.target.substr(for_guest ? kPrefix.size() : 0);
-  const ByteView name = rest.substr(0, rest.find_first_of("/?#"));
-  rest.remove_prefix(name.size());
-  const Directory::Location location = for_guest ? directory_.locate(name) : Directory::Unknown{};
+const GuestSpec* Front::identify(const Request& head, const http::Responder& responder) const {
+  return route_and_join(directory_, head, responder).guest;
+}
 
-  // Only those who may call a guest can use up its share of the gateway.
-  const auto* here = std::get_if<Directory::Here>(&location);
-  if (here && is_allowed(*here->spec, request.headers)) {
-    responder.join(net::party_of(here->spec->id));
+void Front::handle(const Request& request, http::Responder responder) {
+  auto [location, guest, rest] = route_and_join(directory_, request, responder);
+  if (guest) {
     if (!rest.starts_with('/')) rest = target_.assign("/").append(rest);
-    return submit(*here->spec, {request.method, rest, request.headers, request.body},
+    return submit(*guest, {request.method, rest, request.headers, request.body},
                   std::move(responder));
   }
-  responder.join(net::Party::kStrays);
+  const bool for_guest = request.target.starts_with(kPrefix);
   std::visit(Overloaded{
                  [&](Directory::Here) {
                    responder.send_problem(401, "This guest needs its callers' bearer token",

@@ -42,6 +42,9 @@ class Front {
 
   // An http::Server::Handler. Whatever is not under /g/ gets 404.
   void handle(const Request& request, http::Responder responder);
+  // The guest that handle() will submit a request with this head to, or null. The client's
+  // connection counts as that guest's from now on.
+  const GuestSpec* identify(const Request& head, const http::Responder& responder) const;
 
  private:
   // `request.target` is now below the guest's URL.

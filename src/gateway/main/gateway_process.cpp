@@ -8,6 +8,7 @@
 #include "gateway/core/gateway.h"
 #include "gateway/front/front.h"
 #include "gateway/front/outbound_caller.h"
+#include "gateway/front/upload_pacer.h"
 #include "node/core/node.h"
 #include "node/core/recording.h"
 #include "platform/net/poller.h"
@@ -154,6 +155,7 @@ class GatewayRole final : public node::NodeRole, front::Directory {
             .release =
                 [this](GuestId guest) {
                   names_.erase(guest);
+                  uploads_.forget(guest);
                   gateway_.release(guest);
                 },
             .quiesce = std::bind_front(&Gateway::quiesce, &gateway_),
@@ -181,7 +183,10 @@ class GatewayRole final : public node::NodeRole, front::Directory {
           net::Tls::for_server({.certificate = options_.tls_certificate, .key = options_.tls_key});
     }
     TERCET_TRY(tls);
-    auto server = http::Server::listen(node_.loop(), options_.listen, {.tls = *tls},
+    const auto pace = [this](const Request& head, size_t bytes, const http::Responder& client) {
+      return uploads_.take(front_.identify(head, client), bytes, node_.loop().now());
+    };
+    auto server = http::Server::listen(node_.loop(), options_.listen, {.tls = *tls, .pace = pace},
                                        std::bind_front(&front::Front::handle, &front_));
     TERCET_TRY(server);
     server_ = std::move(*server);
@@ -217,6 +222,7 @@ class GatewayRole final : public node::NodeRole, front::Directory {
   node::Recording recording_;
   front::Front front_;
   std::optional<front::OutboundCaller> caller_;
+  front::UploadPacer uploads_;
   std::unique_ptr<http::Server> server_;
   std::optional<cluster::GatewayAgent> agent_;
   std::unique_ptr<Timer> last_replies_;

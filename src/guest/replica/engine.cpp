@@ -50,6 +50,7 @@ Result<std::unique_ptr<Engine>> Engine::open(const guest::Executable& executable
 
 Engine::Engine(const GuestSpec& spec, Memories& memories, Core core)
     : hasher_(memories.hasher),
+      bandwidth_mib_(spec.bandwidth_mib),
       key_hasher_(spec),
       inbox_(core.inbox),
       requests_(core.requests),
@@ -232,6 +233,9 @@ void Engine::emit(OutputKind kind, uint64_t id, VirtualTime at, ByteView payload
        process_->instructions());
   outputs_.add(kind, id, at, payload);
   process_->charge(cost::of_output(payload.size()));
+  // Beyond its allowance a guest waits, as on a full pipe. That is done here, on its own clock, so
+  // that a flood is never even sent to the gateway.
+  process_->jump_to(plain_.allowance.take(payload.size(), bandwidth_mib_, at));
 }
 
 }  // namespace tercet::replica

@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/base/byte_allowance.h"
 #include "guest/process/process.h"
 #include "guest/replica/inbox.h"
 #include "guest/replica/key_table.h"
@@ -54,12 +55,13 @@ class Engine final : private guest::Outside {
     OpenCalls calls;
     Owed owed;
     uint64_t log_writes = 0;
+    ByteAllowance<VirtualTime> allowance;  // For outputs.
     std::optional<Output> halt;
     // Two digests, as how deliveries and outputs interleave depends on real time.
     Digest deliveries;
     Digest outputs;
 
-    TERCET_FIELDS(calls, owed, log_writes, halt, deliveries, outputs)
+    TERCET_FIELDS(calls, owed, log_writes, allowance, halt, deliveries, outputs)
   };
   struct Core;
 
@@ -85,6 +87,7 @@ class Engine final : private guest::Outside {
   void emit(OutputKind kind, uint64_t id, VirtualTime at, ByteView payload);
 
   const memory::PageHasher& hasher_;
+  const uint32_t bandwidth_mib_;
   KeyHasher key_hasher_;
   std::unique_ptr<guest::Process> process_;
   Inbox inbox_;

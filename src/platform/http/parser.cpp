@@ -81,6 +81,12 @@ ByteView Parser::method() const {
   return llhttp_method_name(static_cast<llhttp_method_t>(state_.method));
 }
 
+size_t Parser::expected_size(size_t in_hand) const {
+  // llhttp counts the length down.
+  const size_t to_come = (state_.flags & F_CHUNKED) ? in_hand : state_.content_length;
+  return head_size_ + body().size() + to_come;
+}
+
 void Parser::drop_body() {
   body_in_input_ = {};
   if (!body_.empty()) Bytes().swap(body_);

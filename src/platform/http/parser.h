@@ -46,6 +46,10 @@ class Parser {
   void drop_body();
 
   bool is_inside_message() const { return inside_message_; }
+  bool is_inside_body() const { return inside_body_; }
+  // From kHead on: the least that the message's size will be once `in_hand` more bytes are parsed,
+  // if they all belong to it.
+  size_t expected_size(size_t in_hand) const;
   const Fault& fault() const { return fault_; }
   size_t buffered() const { return (head_.empty() ? 0 : head_.capacity()) + body_.size(); }
   // Frees the latest message, which must be complete.

@@ -7,6 +7,7 @@
 
 #include "platform/http/server_connection.h"
 #include "platform/net/acceptor.h"
+#include "platform/net/sliced_stream.h"
 
 namespace tercet::http {
 namespace {
@@ -26,9 +27,10 @@ Limits within_descriptor_limit(Limits limits) {
 
 class TcpServer final : public Server, private ConnectionOwner {
  public:
-  TcpServer(net::EventLoop& loop, const Limits& limits, Handler handler)
+  TcpServer(net::EventLoop& loop, const Limits& limits, Server::Pace pace, Handler handler)
       : loop_(loop),
         limits_(within_descriptor_limit(limits)),
+        pace_(std::move(pace)),
         handler_(std::move(handler)),
         sweep_(loop.make_timer([this] { sweep(); })) {}
 
@@ -67,6 +69,7 @@ class TcpServer final : public Server, private ConnectionOwner {
     if (connections_.size() >= limits_.connections) evict_idlest();
     if (connections_.empty()) schedule_sweep();
     ConnectionOwner& owner = *this;
+    stream = std::make_unique<net::SlicedStream>(loop_, std::move(stream));
     connections_.push_back(
         std::make_shared<ServerConnection>(loop_, owner, limits_, std::move(stream)));
     connections_.back()->place = std::prev(connections_.end());
@@ -75,6 +78,11 @@ class TcpServer final : public Server, private ConnectionOwner {
   void handle(const Request& request, Responder responder) override {
     ++counters_.requests;
     handler_(request, std::move(responder));
+  }
+
+  std::optional<RealTime> pace(const Request& head, size_t bytes,
+                               const Responder& responder) override {
+    return pace_ ? pace_(head, bytes, responder) : RealTime::min();
   }
 
   void note_buffered(size_t before, size_t now) override {
@@ -143,6 +151,7 @@ class TcpServer final : public Server, private ConnectionOwner {
 
   net::EventLoop& loop_;
   const Limits limits_;
+  const Pace pace_;
   Handler handler_;
   std::unique_ptr<Timer> sweep_;
   std::unique_ptr<net::Acceptor> acceptor_;
@@ -156,7 +165,8 @@ class TcpServer final : public Server, private ConnectionOwner {
 
 Result<std::unique_ptr<Server>> Server::listen(net::EventLoop& loop, const Address& address,
                                                Options options, Handler handler) {
-  auto server = std::make_unique<TcpServer>(loop, options.limits, std::move(handler));
+  auto server = std::make_unique<TcpServer>(loop, options.limits, std::move(options.pace),
+                                            std::move(handler));
   TERCET_TRY(server->open(address, std::move(options.tls)));
   return server;
 }

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "common/base/ids.h"
 #include "common/base/result.h"
@@ -66,9 +67,17 @@ class Server {
   // The request's views last only for the call. Its body is whole, however it was sent.
   using Handler = std::function<void(const Request&, Responder)>;
 
+  // Asked before more of a large request is read: when `bytes` more of it may be, or empty to
+  // refuse it with 429. `head` has no body, and the responder is only there to be joined.
+  using Pace =
+      std::function<std::optional<RealTime>(const Request& head, size_t bytes, const Responder&)>;
+  // A request is large beyond this, with its head.
+  static constexpr size_t kUnpacedBytes = 4 << 10;
+
   struct Options {
     Limits limits;
     std::shared_ptr<net::Tls> tls;  // From Tls::for_server(), or null for plain HTTP.
+    Pace pace;                      // If null, nothing waits.
   };
 
   static Result<std::unique_ptr<Server>> listen(net::EventLoop& loop, const Address& address,

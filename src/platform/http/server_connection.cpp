@@ -107,13 +107,17 @@ void ServerConnection::on_error(ByteView) { close(); }
 
 void ServerConnection::take_requests(ByteView& input) {
   parsing_ = true;
-  for (bool more = !input.empty(); more && phase_ == Phase::kOpen;) {
+  for (bool more = !input.empty() || parser_.is_inside_body(); more && phase_ == Phase::kOpen;) {
+    if (parser_.is_inside_body() && !may_read_on(input.size())) break;
     const bool between_requests = !parser_.is_inside_message();
     if (between_requests && !has_room()) break;
 
     const Parser::Step step = parser_.advance(input);
     if (between_requests && parser_.is_inside_message()) waiting_since_ = loop_.now();
-    if (step == Parser::Step::kError) refuse(parser_.fault());
+    if (step == Parser::Step::kError) {
+      owner_.note_malformed();
+      refuse(parser_.fault());
+    }
     if (step == Parser::Step::kMessage) take_request();
     if (step == Parser::Step::kHead && input.empty() && !parser_.is_version_1_0()) {
       owes_continue_ =
@@ -125,25 +129,49 @@ void ServerConnection::take_requests(ByteView& input) {
   parsing_ = false;
 }
 
-void ServerConnection::take_request() {
-  const ByteView method = parser_.method();
-  owes_continue_ = false;
-  exchanges_.push_back({method == "HEAD", parser_.keeps_alive(), parser_.is_version_1_0()});
-  if (!parser_.keeps_alive()) phase_ = Phase::kClosing;
+bool ServerConnection::may_read_on(size_t in_hand) {
+  if (turn_) return false;
+  const size_t size = parser_.expected_size(in_hand);
+  if (size <= paced_bytes_ + Server::kUnpacedBytes) return true;
+  const std::optional<RealTime> turn =
+      owner_.pace(request_in_hand(), size - std::exchange(paced_bytes_, size),
+                  {weak_from_this(), requests_taken()});
+  if (!turn) {
+    refuse({429, "Too many large requests are waiting for their turn"}, "Retry-After: 1\r\n");
+    return false;
+  }
+  if (*turn <= loop_.now()) return true;
+  turn_ = loop_.make_timer([this] {
+    settle_soon();
+    turn_.reset();
+  });
+  turn_->set(*turn);
+  return false;
+}
 
+Request ServerConnection::request_in_hand() const {
   ByteView target = parser_.target();
   if (!target.starts_with('/')) target = net::split_url(target).target;
-  owner_.handle({method, target, parser_.headers(), parser_.body()},
-                {weak_from_this(), requests_taken() - 1});
+  return {parser_.method(), target, parser_.headers(), parser_.body()};
+}
+
+void ServerConnection::take_request() {
+  const Request request = request_in_hand();
+  owes_continue_ = false;
+  paced_bytes_ = 0;
+  exchanges_.push_back({request.method == "HEAD", parser_.keeps_alive(), parser_.is_version_1_0()});
+  if (!parser_.keeps_alive()) phase_ = Phase::kClosing;
+
+  owner_.handle(request, {weak_from_this(), requests_taken() - 1});
   parser_.drop_message();
 }
 
-void ServerConnection::refuse(const Parser::Fault& fault) {
-  owner_.note_malformed();
+void ServerConnection::refuse(const Parser::Fault& fault, ByteView headers) {
   phase_ = Phase::kClosing;
   parser_.drop_message();
   exchanges_.push_back({});
-  Responder(weak_from_this(), requests_taken() - 1).send_problem(fault.status, fault.reason);
+  Responder(weak_from_this(), requests_taken() - 1)
+      .send_problem(fault.status, fault.reason, headers);
 }
 
 bool ServerConnection::has_room() const {
@@ -214,7 +242,8 @@ void ServerConnection::settle() {
   }
   if (!gathered_.empty()) write_gathered();
 
-  if (phase_ == Phase::kOpen && client_ended_ && unparsed_.empty()) phase_ = Phase::kClosing;
+  const bool wants_bytes = unparsed_.empty() && !turn_;
+  if (phase_ == Phase::kOpen && client_ended_ && wants_bytes) phase_ = Phase::kClosing;
   if (phase_ == Phase::kClosing && !awaits_answers() && stream_->backlog() == 0) {
     phase_ = Phase::kLingering;
     waiting_since_ = loop_.now();
@@ -222,8 +251,8 @@ void ServerConnection::settle() {
   }
   if (phase_ == Phase::kLingering && client_ended_) return close();
 
-  if (reading_ != unparsed_.empty()) stream_->set_reading(reading_ = unparsed_.empty());
-  if (!unparsed_.empty() && has_room()) settle_soon();
+  if (reading_ != wants_bytes) stream_->set_reading(reading_ = wants_bytes);
+  if (!unparsed_.empty() && !turn_ && has_room()) settle_soon();
 
   const size_t buffered =
       parser_.buffered() + unparsed_.size() + out_of_turn_bytes_ + stream_->backlog();
@@ -235,6 +264,7 @@ void ServerConnection::settle() {
 void ServerConnection::wind_down() {
   if (phase_ != Phase::kOpen) return;
   phase_ = Phase::kClosing;
+  turn_.reset();
   if (awaits_answers()) exchanges_.back().keep_alive = false;
   settle_soon();
 }
@@ -242,6 +272,7 @@ void ServerConnection::wind_down() {
 void ServerConnection::close() {
   if (std::exchange(phase_, Phase::kClosed) == Phase::kClosed) return;
   stream_.reset();
+  turn_.reset();
   owner_.forget(*this);
 }
 

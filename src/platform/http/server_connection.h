@@ -16,6 +16,9 @@ namespace tercet::http {
 class ConnectionOwner {
  public:
   virtual void handle(const Request& request, Responder responder) = 0;
+  // See Server::Pace.
+  virtual std::optional<RealTime> pace(const Request& head, size_t bytes,
+                                       const Responder& responder) = 0;
 
   // May close any connection.
   virtual void note_buffered(size_t before, size_t now) = 0;
@@ -73,8 +76,11 @@ class ServerConnection final : public std::enable_shared_from_this<ServerConnect
 
   // Leaves in `input` what must wait for room.
   void take_requests(ByteView& input);
+  // False if the rest of this request must wait for its turn, or has been refused.
+  bool may_read_on(size_t in_hand);
+  Request request_in_hand() const;
   void take_request();
-  void refuse(const Parser::Fault& fault);
+  void refuse(const Parser::Fault& fault, ByteView headers = {});
   uint64_t requests_taken() const { return first_number_ + exchanges_.size(); }
   bool has_room() const;
   void finish_exchange();
@@ -97,6 +103,9 @@ class ServerConnection final : public std::enable_shared_from_this<ServerConnect
   size_t out_of_turn_bytes_ = 0;
   size_t buffered_ = 0;  // As last told to the owner.
   uint64_t written_ = 0;
+
+  size_t paced_bytes_ = 0;       // Of the request that is being read.
+  std::unique_ptr<Timer> turn_;  // While that waits.
 
   RealTime waiting_since_;  // For the client: to begin a request, to end it, or to go.
   RealTime buffering_since_;

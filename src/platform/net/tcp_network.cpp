@@ -10,6 +10,7 @@
 
 #include "common/base/check.h"
 #include "platform/net/acceptor.h"
+#include "platform/net/sliced_stream.h"
 #include "platform/net/tcp_stream.h"
 #include "platform/net/tls_stream.h"
 
@@ -24,7 +25,8 @@ constexpr size_t kMaxStrangers = 1024;
 
 class TcpLink final : public Link, private Stream::Reader {
  public:
-  explicit TcpLink(std::unique_ptr<Stream> stream) : stream_(std::move(stream)) {
+  TcpLink(Loop& loop, std::unique_ptr<Stream> stream)
+      : stream_(std::make_unique<SlicedStream>(loop, std::move(stream))) {
     stream_->start(*this);
   }
 
@@ -35,7 +37,8 @@ class TcpLink final : public Link, private Stream::Reader {
   void send(Bytes message) override {
     TERCET_CHECK(message.size() <= kMaxMessage);
     const uint32_t length = htole32(message.size());
-    if (stream_) stream_->write({reinterpret_cast<const char*>(&length), sizeof length}, message);
+    const ByteView head(reinterpret_cast<const char*>(&length), sizeof length);
+    if (stream_) stream_->write_owned(head, std::move(message));
   }
 
   size_t backlog() const override { return stream_ ? stream_->backlog() : 0; }
@@ -83,7 +86,7 @@ class TcpLink final : public Link, private Stream::Reader {
     if (handler->on_close) handler->on_close();
   }
 
-  std::unique_ptr<Stream> stream_;
+  std::unique_ptr<SlicedStream> stream_;
   std::shared_ptr<const Handler> handler_;  // Shared, to outlive a call that destroys the link.
   Bytes length_;
   Bytes message_;
@@ -149,7 +152,7 @@ class TcpListener final : public Listener {
     strangers_.erase(stranger.place);
     if (faults_)
       stream = faults_->afflict(std::move(name), std::move(stream), std::exchange(unread, {}));
-    auto link = std::make_unique<TcpLink>(std::move(stream));
+    auto link = std::make_unique<TcpLink>(loop_, std::move(stream));
     link->receive_soon(loop_, std::move(unread));
     const Network::OnAccept outlives_listener = on_accept_;
     outlives_listener(std::move(link));
@@ -179,7 +182,7 @@ std::unique_ptr<Link> TcpNetwork::connect(const Address& address) {
   std::unique_ptr<Stream> stream =
       options_.faults ? options_.faults->afflict(address, open) : open();
   stream->write(fmt::format("{}{}\n", kGreeting, options_.name));
-  return std::make_unique<TcpLink>(std::move(stream));
+  return std::make_unique<TcpLink>(loop_, std::move(stream));
 }
 
 }  // namespace tercet::net

@@ -185,7 +185,10 @@ class TlsStream final : public Stream, private Stream::Reader {
     const auto alive = lifetime_.observe();
     if (SSL_is_init_finished(ssl())) {
       established_ = true;
+      const bool had_backlog = !early_.empty();
       if (!closing_) write(std::exchange(early_, {}), {});
+      if (had_backlog && backlog() == 0) reader_->on_drained();
+      if (alive.expired()) return;
       on_bytes(std::exchange(session_->unread, {}) + take_arrived());
     } else if (!arrived_.empty()) {
       return step_handshake();

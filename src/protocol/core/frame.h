@@ -60,6 +60,10 @@ class FrameWriter {
   template <class Message>
   void add(GuestId guest, Session session, const Message& message) {
     if (frame_.empty()) frame_.reserve(usual_size_);
+    if constexpr (std::is_same_v<Message, ToFollower>) {
+      // Or the bytes after a large batch would have it copied again.
+      if (const auto* append = std::get_if<Append>(&message)) make_room(append->entry.weight());
+    }
     encode_to(frame_, guest, session, message);
   }
   bool empty() const { return frame_.empty(); }
@@ -68,6 +72,11 @@ class FrameWriter {
   Bytes finish(const FrameHeader& header);
 
  private:
+  void make_room(size_t size) {
+    constexpr size_t kSpare = 4 << 10;
+    if (frame_.size() + size > frame_.capacity()) frame_.reserve(frame_.size() + size + kSpare);
+  }
+
   Bytes frame_;
   size_t usual_size_ = 0;
 };

@@ -92,6 +92,7 @@ void add_limit_options(Command command, api::DeployRequest& guest) {
   command.option("--mips", &guest.mips, "Million instructions per virtual second");
   command.option("--memory-mib", &guest.memory_mib, "The most memory that a guest may have");
   command.option("--rate-limit", &guest.rate_limit, "Requests per second; more get 429");
+  command.option("--bandwidth-mib", &guest.bandwidth_mib, "MiB per second, each way; more wait");
   command.option("--key-limit", &guest.key_limit, "How many idempotency keys are remembered");
   command.option("--key-lifetime", Command::Units{&guest.key_lifetime_s, 1s}, "And for how long");
 }

@@ -160,6 +160,14 @@ void FakeLoop::compute(Duration cost, CpuAccount account, Task then) {
   });
 }
 
+void FakeLoop::receive(Duration busy_for, Task read) {
+  after(busy_for, [this, arrival = unread_.insert(now()), read = std::move(read)] {
+    in_hand_ = unread_.extract(arrival).value();
+    read();
+    in_hand_.reset();
+  });
+}
+
 void FakeLoop::pause_for(Duration duration) {
   owner_.paused_until = std::max(owner_.paused_until, scheduler_.now() + duration);
 }

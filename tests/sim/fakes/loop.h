@@ -4,6 +4,8 @@
 #include <array>
 #include <deque>
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 
 #include "common/runtime/cpu_meter.h"
@@ -36,6 +38,10 @@ class FakeLoop final : public Loop {
 
   RealTime now() const override;
   WallTime wall_time() const override;
+  RealTime received_at() const override { return in_hand_.value_or(now()); }
+  bool has_read_until(RealTime time) const override {
+    return unread_.empty() || *unread_.begin() >= time;
+  }
   Bytes random_bytes(size_t count) override { return random_.bytes(count); }
   std::unique_ptr<Timer> make_timer(Task on_fire) override;
   void defer(Task task) override { after(0ns, std::move(task)); }
@@ -45,6 +51,8 @@ class FakeLoop final : public Loop {
 
   // Runs `task` as an event of this process: late if it is paused, never if it is stopped.
   Scheduler::Handle after(Duration delay, Task task);
+  // Bytes arrive now, and `read` is called for them once the loop has got round to it.
+  void receive(Duration busy_for, Task read);
   Duration reaction_time() { return draw(pace.reaction); }
 
   void pause_for(Duration duration);
@@ -88,6 +96,9 @@ class FakeLoop final : public Loop {
   Scheduler::Owner owner_;
   bool stopped_ = false;
   std::array<Pool, 3> pools_{{{1}, {2}, {2}}};  // By Lane.
+
+  std::multiset<RealTime> unread_;
+  std::optional<RealTime> in_hand_;  // When the bytes that are being read arrived.
 
   RealTime reading_;  // What the clock showed at `read_at_`.
   Instant read_at_;

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "common/base/codec.h"
-#include "sim/fakes/world.h"
 
 namespace tercet::gateway {
 namespace {
@@ -24,15 +23,15 @@ class OutboundCallsTest : public testing::Test {
  protected:
   void place(uint64_t number) { calls->place(number, encode(Call{1s, {"GET", "http://a/"}})); }
 
-  sim::World world;
-  sim::Process process{world, "g"};
   const GuestSpec spec{};
   std::map<uint64_t, std::function<void(const Response&)>> under_way;
   const GatewayOptions options{
       .place_call = [this](auto&, uint64_t number, auto&, auto done) { under_way[number] = done; }};
   int wakings = 0;
-  std::optional<OutboundCalls> calls{std::in_place, spec, options, process.loop,
-                                     [this] { ++wakings; }};
+  RealTime arrival;
+  const RealTime tick{5ms};
+  std::optional<OutboundCalls> calls{std::in_place, spec, options,
+                                     [this] { return ++wakings, arrival; }};
 };
 
 TEST_F(OutboundCallsTest, AnOldCallIsAwaitedHoweverManyLaterOnesHaveGone) {
@@ -55,10 +54,20 @@ TEST_F(OutboundCallsTest, ResultsAreSealedInTheOrderOfTheirArrivalAndABatchAtATi
   under_way[1]({200, "", Bytes(kMaxBody, 'x')});
   under_way[2]({200});
   EXPECT_EQ(wakings, 3);
-  EXPECT_EQ(calls->waiting().inputs, 3u);
-  EXPECT_THAT(calls_answered_in(calls->take_results().inputs), ElementsAre(3, 1));
-  EXPECT_THAT(calls_answered_in(calls->take_results().inputs), ElementsAre(2));
-  EXPECT_EQ(calls->waiting().inputs, 0u);
+  EXPECT_EQ(calls->arrived_before(tick).inputs, 3u);
+  EXPECT_THAT(calls_answered_in(calls->take_results(tick).inputs), ElementsAre(3, 1));
+  EXPECT_THAT(calls_answered_in(calls->take_results(tick).inputs), ElementsAre(2));
+  EXPECT_EQ(calls->arrived_before(tick).inputs, 0u);
+}
+
+TEST_F(OutboundCallsTest, AResultGoesByWhenItArrivedAndNotByWhenItWasRead) {
+  for (const auto& [number, time] : {std::pair(1, 6ms), {2, 4ms}, {3, 3ms}}) {
+    place(number);
+    arrival = RealTime(time);
+    under_way[number]({200});
+  }
+  EXPECT_THAT(calls_answered_in(calls->take_results(tick).inputs), ElementsAre(3, 2));
+  EXPECT_THAT(calls_answered_in(calls->take_results(tick + 5ms).inputs), ElementsAre(1));
 }
 
 TEST_F(OutboundCallsTest, AResultThatOutlivesItsEpochIsDropped) {

@@ -53,6 +53,22 @@ TEST(Clock, ACorrectionMovesTheCalendarAlone) {
   EXPECT_THAT(driver.ask({"/now"}).number(), a_little_after(now));
 }
 
+TEST(Clock, AGuestThatOutrunsItsAllowanceOfBytesWaitsAlsoAfterARestore) {
+  GuestSpec spec = usual_spec();
+  spec.bandwidth_mib = 1;
+  Driver driver("puppet", spec);
+  std::vector<InputId> inputs;
+  while (inputs.size() < 10) inputs.push_back(driver.send({"/large/1048576"}));
+  driver.run_for(4500ms);
+  driver.restore();
+  driver.run_for(4s);
+  // The burst is two of them, and the guest waits after a reply, not before it.
+  for (size_t each = 0; each < inputs.size(); ++each) {
+    const double expected = std::max<double>(each, 2) - 2;
+    EXPECT_NEAR(to_seconds(driver.reply_to(inputs[each])->at.time_since_epoch()), expected, 0.1);
+  }
+}
+
 TEST(Clock, SleepIsVirtualAndHoldsInputsBack) {
   Driver driver("puppet");
   const InputId sleep = driver.send({"/sleep/900000000"});

@@ -23,7 +23,8 @@ class ServerTest : public test::LoopTest {
  protected:
   void serve(Limits limits = {}) {
     server = *Server::listen(
-        loop, test::kAnyPort, {limits}, [this](const Request& request, Responder responder) {
+        loop, test::kAnyPort, {.limits = limits, .pace = pace},
+        [this](const Request& request, Responder responder) {
           if (request.target == "/later") return unanswered.push_back(responder);
           if (request.target == "/big")
             return responder.send({.status = 200, .body = Bytes(1 << 20, 'x')});
@@ -56,10 +57,61 @@ class ServerTest : public test::LoopTest {
     return eventually([&] { return unanswered.size() == count; });
   }
 
+  Server::Pace pace;
   std::unique_ptr<Server> server;
   std::vector<Responder> unanswered;
   std::deque<RawPeer> clients;
 };
+
+Bytes post(size_t size) {
+  return fmt::format("POST /later HTTP/1.1\r\nContent-Length: {}\r\n\r\n", size) + Bytes(size, 'x');
+}
+
+TEST_F(ServerTest, ALargeRequestWaitsUnreadForItsTurnWhileSmallOnesPass) {
+  std::vector<size_t> asked;
+  pace = [&](const Request&, size_t bytes, const Responder&) {
+    asked.push_back(bytes);
+    return RealTime::max();
+  };
+  serve();
+  client(post(1 << 20));
+  ASSERT_TRUE(eventually([&] { return !asked.empty(); }));
+  client(post(1000));
+  ASSERT_TRUE(await_unanswered(1));
+  run_for(50ms);
+  EXPECT_EQ(unanswered.size(), 1u);
+  EXPECT_THAT(asked, testing::ElementsAre(testing::Gt(1u << 20)));
+  EXPECT_LT(server->counters().buffered_bytes, 70'000u);
+}
+
+TEST_F(ServerTest, NoFormOfLargeRequestEscapesItsTurn) {
+  size_t paced = 0;
+  RealTime turn;
+  pace = [&](const Request&, size_t bytes, const Responder&) {
+    paced += bytes;
+    return turn = loop.now() + 2ms;
+  };
+  serve();
+  const Bytes filler(0x3000, 'x');
+  const Bytes chunk = "3000\r\n" + filler + "\r\n";
+  for (const Bytes& request :
+       {post(filler.size()), "GET /later HTTP/1.1\r\nFiller: " + filler + "\r\n\r\n",
+        "POST /later HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + chunk + "0\r\n\r\n"}) {
+    paced = 0;
+    unanswered.clear();
+    client(request + request).stream->finish();
+    ASSERT_TRUE(await_unanswered(2));
+    EXPECT_GE(loop.now(), turn);
+    EXPECT_GE(paced, 2 * (filler.size() - Server::kUnpacedBytes));
+  }
+}
+
+TEST_F(ServerTest, ALargeRequestWhoseTurnIsTooFarOffGets429) {
+  pace = [](auto&&...) { return std::nullopt; };
+  serve();
+  EXPECT_THAT(converse(post(1 << 20)), StartsWith("HTTP/1.1 429"));
+  EXPECT_TRUE(unanswered.empty());
+}
 
 TEST_F(ServerTest, ARequestMayComeAByteAtATime) {
   serve();

@@ -13,6 +13,18 @@ namespace {
 using testing::ElementsAre;
 using EventLoopTest = test::LoopTest;
 
+TEST_F(EventLoopTest, APunctualTimerGoesBeforeWorkThatWasAskedForEarlier) {
+  std::vector<int> order;
+  const auto punctual = loop.make_punctual_timer([&] { order.push_back(2); });
+  loop.defer([&] {
+    order.push_back(1);
+    punctual->set(loop.now());
+  });
+  loop.defer([&] { order.push_back(3); });
+  ASSERT_TRUE(eventually([&] { return order.size() == 3; }));
+  EXPECT_THAT(order, ElementsAre(1, 2, 3));
+}
+
 TEST_F(EventLoopTest, TimersFireInOrderAndNeverEarly) {
   std::vector<int> fired;
   std::vector<std::unique_ptr<Timer>> timers;
