@@ -41,3 +41,17 @@ regular expressions renamed a CMake function, a test's own `Seat`, and the "stan
   references to all four, and been the sequencer under another name. So `sequencer.cpp` is still about 450 lines, of which most join parts.
 - **`ApplyBatch`** for what a replica is given to run. A batch is already an entry that holds inputs, so it became `ApplyPlan`.
 - **Three libraries for the protocol**, not one. The gateway's side and the host's side now cannot include each other.
+
+## One name for each class
+
+A script then listed the top-level classes, structs and enums of all namespaces. About forty names stood for two or more, and `Options` stood for ten. Namespaces kept the compiler
+content, but a search for `Status` or `Log` did not lead to one place. Each now has a name of its own, and `tests/layout` keeps it so.
+
+- **Which side to rename.** The class that is nearer the centre kept the short name, such as `Decision` and `Proposal` in the protocol. The management API's JSON objects became `…View` and `…Request`.
+- **`Poll`** was both a message and the loop's step. The step has the usual meaning of the word, so the message became `RenewOffer`.
+- **`newcomer`** stays in the status beside `learner`, and the file `deed` keeps its name, because scripts and disks outside the project know them.
+- **A median for any number of seats** was weighed against an assertion. The placement's triples and the audit are written for three as well, so a general median would
+  only have hidden that. The number is `kSeats`, the code that needs three has a `static_assert`, and `median` stops the process if it is given more proposals than there are seats.
+
+The test's pattern is a little wider than the script's, and at once found a clash that the script had missed: a plain `enum File` beside the disk's `File`.
+The fingerprint of 600 seeds was `f5a7274e1a313084` before and after.

@@ -219,11 +219,11 @@ def no_control_plane(how, faults):
 def amnesia(how, faults):
     """Inputs are saved on two seats. One forgets them, and the other is away for the takeover."""
     guest = faults.victim()
-    behind, forgetful, witness = faults.random.sample(seats(guest), 3)
+    behind, forgetful, absent = faults.random.sample(seats(guest), 3)
     faults.keep_disk(forgetful)
     faults.pause(*faults.cluster.controllers, behind)
     faults.linger(0.5, 1.5)
-    faults.pause(witness)
+    faults.pause(absent)
     faults.kill(guest["gateway"], forgetful, *faults.random.choice(([], [behind])))
     faults.spoil_disk(forgetful, how)
     faults.resume(*faults.cluster.controllers, behind)

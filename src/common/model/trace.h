@@ -1,4 +1,5 @@
-// What each node can trace to. `tercet audit` and the simulator check the promises from these.
+// The events that make up a node's trace. `tercet audit` and the simulator check the promises from
+// these.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// Runs one replica through plans of its log, a slice at a time, off the loop. Slices end by
+// Runs one replica through its apply plans, a slice at a time, off the loop. Slices end by
 // real time and queue behind each other, so replicas get equal shares of the cores, however slow
 // their instructions are. Where a slice ends has no effect on the replica.
 #pragma once

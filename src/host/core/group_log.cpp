@@ -12,13 +12,13 @@ constexpr size_t kMaxKeptBuffer = 1 << 20;
 constexpr Duration kMaxSegmentAge = 20s;
 
 // Each record is its guest, one of these, and what that says.
-enum class Kind : uint8_t { kOfSeat, kConfig, kErasure };
+enum class Kind : uint8_t { kOfFollower, kConfig, kErasure };
 
 bool replay(std::map<GuestId, GroupLog::Records>& guests, Decoder& decoder,
             protocol::Ticket ticket) {
   const auto guest = decoder.take<GuestId>();
   switch (decoder.take<Kind>()) {
-    case Kind::kOfSeat: {
+    case Kind::kOfFollower: {
       auto record = decoder.take<protocol::LogRecord>();
       return decoder.ok() && protocol::replay(guests[guest].log, std::move(record), ticket);
     }
@@ -52,7 +52,7 @@ Result<std::map<GuestId, GroupLog::Records>> GroupLog::open(Disk& disk) {
 }
 
 GroupLog::Ticket GroupLog::write(GuestId guest, const protocol::LogRecord& record) {
-  encode_to(block_, guest, Kind::kOfSeat, record);
+  encode_to(block_, guest, Kind::kOfFollower, record);
   return ticket_;
 }
 

@@ -1,4 +1,4 @@
-// The log that all of a host's seats share: one sync for whatever is waiting.
+// The log that all of a host's followers share: one sync for whatever is waiting.
 #pragma once
 
 #include <deque>
@@ -49,7 +49,7 @@ class GroupLog {
   // The oldest write that such a commit would leave on the disk.
   Ticket first_retained(Ticket oldest_needed) const;
 
-  // Writes older than this pin far more of the disk than the `live_bytes` that the seats need.
+  // Writes older than this pin far more of the disk than the `live_bytes` that the followers need.
   Ticket overdue_before(size_t live_bytes) const;
 
   uint64_t syncs() const { return syncs_; }

@@ -65,7 +65,7 @@ class Host {
   bool corrupt(GuestId guest);
 
  private:
-  // After its Hello it is a gateway's link or an upload.
+  // After its HostHello it is a gateway's link or an upload.
   struct Connection {
     std::unique_ptr<Link> link;
     std::optional<GatewayLink> gateway;

@@ -1,5 +1,5 @@
-// All that a host does for one guest. It joins the guest's seat to the log, to its replica on the
-// worker threads, and to its snapshot on disk.
+// All that a host does for one guest. It joins the guest's follower to the log, to its replica on
+// the worker threads, and to its snapshot on disk.
 #pragma once
 
 #include <deque>

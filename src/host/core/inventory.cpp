@@ -93,7 +93,7 @@ bool Inventory::accept(const ReplicaConfig& config) {
   return replica.accepted = true;
 }
 
-// A seat takes all that it starts with for durable.
+// A follower takes all that it starts with for durable.
 std::optional<Inventory::Files> Inventory::take(GuestId guest) {
   Replica& replica = replicas_.at(guest);
   const bool was_running = replica.log_through != 0;

@@ -40,7 +40,7 @@ class Inventory {
   // For a guest that is accepted and does not run. Empty while a replica that was kept a moment ago
   // is still being written: ask again.
   std::optional<Files> take(GuestId guest);
-  // The guest may not serve. `log` is its seat's, if it was running.
+  // The guest may not serve. `log` is its follower's, if it was running.
   void keep(GuestId guest, std::optional<protocol::FollowerLog> log = std::nullopt);
   std::vector<GuestId> guests() const;
 
@@ -61,7 +61,7 @@ class Inventory {
     std::shared_ptr<SnapshotStore> snapshots;
     bool accepted = false;
 
-    std::optional<protocol::FollowerLog> log;  // Empty while its seat has it.
+    std::optional<protocol::FollowerLog> log;  // Empty while its follower has it.
     protocol::Ticket log_from = 0;             // No older write is needed,
     protocol::Ticket log_through = 0;          // and no later one was made.
   };

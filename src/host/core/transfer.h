@@ -1,8 +1,8 @@
 // A snapshot's way from one host's disk to another's. It never touches the supplier's replica, so
 // the supplier's timing is not disturbed.
 //
-// After the receiver's Hello, the supplier sends a header, then the parts of each piece, then an
-// empty message. The receiver sends an empty message for each part that it has dealt with.
+// After the receiver's HostHello, the supplier sends a header, then the parts of each piece, then
+// an empty message. The receiver sends an empty message for each part that it has dealt with.
 #pragma once
 
 #include <deque>

@@ -14,7 +14,7 @@ class WorkReporter {
   // `measure` gives all the work that was ever done for the replica here. It never falls.
   explicit WorkReporter(std::function<protocol::Work()> measure) : measure_(std::move(measure)) {}
 
-  // Reports through `seat` if that is due. Returns when it is next to be called, at the latest.
+  // Reports through `follower` if that is due. Returns when it is next to be called, at the latest.
   std::optional<RealTime> poll(protocol::Follower& follower, RealTime now);
 
  private:

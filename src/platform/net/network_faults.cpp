@@ -39,8 +39,8 @@ struct InFlight {
 
 }  // namespace
 
-// A stream's way through the network_faults. If its owner closes it during a fault it stays behind,
-// an orphan, so that the peer hears of the close no sooner than of anything else.
+// A stream's way through the injected faults. If its owner closes it during a fault it stays
+// behind, an orphan, so that the peer hears of the close no sooner than of anything else.
 class NetworkFaults::Pipe final : private Stream::Reader {
  public:
   Pipe(NetworkFaults& network_faults, std::string peer)

@@ -1,7 +1,6 @@
 // Handing a job to another thread and hearing back from it costs two wake-ups on cold cores, which
 // is more than most jobs cost. So a loop with nothing else to do runs the job on its own thread,
-// and a sleeping standby thread stands in for it if anything happens meanwhile. Usually nothing
-// does.
+// and a sleeping thread stands in for it if anything happens meanwhile. Usually nothing does.
 #pragma once
 
 #include <atomic>

@@ -13,7 +13,7 @@ namespace tercet::trace {
 
 struct TraceSource {
   std::string node;    // The host's or gateway's id.
-  std::string clock;   // Sources that name the same clock have comparable RealTimes.
+  std::string clock;   // Traces that name the same clock have comparable RealTimes.
   WallTime wall_zero;  // The calendar time at which that clock read zero.
 
   bool operator==(const TraceSource&) const = default;

@@ -40,7 +40,7 @@ class DurableLog {
   void append(Entry entry, RealTime arrived);
   Ticket write_proposal(const Proposal& proposal);
   void on_synced(Ticket ticket);
-  // The log now has all that this seat ever said it had. A restart forgets that.
+  // The log now has all that this follower ever said it had. A restart forgets that.
   void mark_intact() { intact_ = true; }
 
   // Cuts the log at a snapshot that is on the disk, or empties it if it has no such entry.

@@ -1,4 +1,4 @@
-// A seat's log and its own proposals, as they are written to the host's disk and read back.
+// A follower's log and its own proposals, as they are written to the host's disk and read back.
 #pragma once
 
 #include <functional>
@@ -35,13 +35,13 @@ struct FollowerNote {
 };
 
 struct FollowerLog : EntryLog<FollowerNote> {
-  // As far as the seat knows, its log and snapshot cover all that it ever had. An empty disk does
-  // not, until it has been filled again to where the log ended when the filling began.
+  // As far as the follower knows, its log and snapshot cover all that it ever had. An empty disk
+  // does not, until it has been filled again to where the log ended when the filling began.
   bool whole = false;
 };
 
-// Applies one record that was read back. The disk's oldest records may be gone. False if no seat
-// can have written it.
+// Applies one record that was read back. The disk's oldest records may be gone. False if no
+// follower can have written it.
 [[nodiscard]] bool replay(FollowerLog& log, LogRecord record, Ticket ticket);
 
 // Writes the records that replay to `log`, whatever came before them. Returns their ticket.

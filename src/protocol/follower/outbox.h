@@ -1,4 +1,4 @@
-// A seat's outputs: held until their tick, and kept a while after it, in case the link breaks.
+// A follower's outputs: held until their tick, and kept a while after it, in case the link breaks.
 #pragma once
 
 #include <deque>

@@ -12,7 +12,7 @@ using testing::HasSubstr;
 
 constexpr WriteAheadLog::Options kSmall{.segment_size = 4096};
 
-class LogTest : public testing::Test {
+class WriteAheadLogTest : public testing::Test {
  protected:
   std::vector<Bytes> reopen(WriteAheadLog::Options options = kSmall) {
     std::vector<Bytes> blocks;
@@ -34,7 +34,7 @@ class LogTest : public testing::Test {
   std::unique_ptr<WriteAheadLog> log;
 };
 
-TEST_F(LogTest, ReplaysBlocksOfAnySizeAfterAPowerLoss) {
+TEST_F(WriteAheadLogTest, ReplaysBlocksOfAnySizeAfterAPowerLoss) {
   reopen();
   const Bytes large(20'000, 'x');
   for (const Bytes& block : {Bytes("one"), Bytes(), large, Bytes("two")})
@@ -43,14 +43,14 @@ TEST_F(LogTest, ReplaysBlocksOfAnySizeAfterAPowerLoss) {
   EXPECT_THAT(reopen(), ElementsAre("one", "", large, "two"));
 }
 
-TEST_F(LogTest, AnIdleHostClaimsLittle) {
+TEST_F(WriteAheadLogTest, AnIdleHostClaimsLittle) {
   reopen({});
   EXPECT_EQ(disk.bytes_used(), 0);
   log->commit("one").value();
   EXPECT_LE(disk.bytes_used(), 64 << 10);
 }
 
-TEST_F(LogTest, DiscardingBoundsTheDiskAndReusedFilesReplayNothingOld) {
+TEST_F(WriteAheadLogTest, DiscardingBoundsTheDiskAndReusedFilesReplayNothingOld) {
   reopen();
   Segment last = 0;
   for (int count = 0; count < 300; ++count) {
@@ -63,7 +63,7 @@ TEST_F(LogTest, DiscardingBoundsTheDiskAndReusedFilesReplayNothingOld) {
   EXPECT_THAT(reopen(), ElementsAre(Bytes(500, 'a')));
 }
 
-TEST_F(LogTest, SegmentsEndedEarlyReplayInOrderAndKeepAQuietLogSmall) {
+TEST_F(WriteAheadLogTest, SegmentsEndedEarlyReplayInOrderAndKeepAQuietLogSmall) {
   reopen({});
   for (int count = 0; count < 100; ++count) {
     log->end_segment();
@@ -74,7 +74,7 @@ TEST_F(LogTest, SegmentsEndedEarlyReplayInOrderAndKeepAQuietLogSmall) {
   EXPECT_THAT(reopen({}), ElementsAre(Bytes(10'000, 'a'), Bytes(10'000, 'b')));
 }
 
-TEST_F(LogTest, WhatFollowsDamageStaysGoneEvenIfTheDamagedBlockIsWrittenAgain) {
+TEST_F(WriteAheadLogTest, WhatFollowsDamageStaysGoneEvenIfTheDamagedBlockIsWrittenAgain) {
   reopen();
   for (const Bytes& block : {Bytes("one"), Bytes("two"), Bytes("three"), Bytes(5000, 'x')}) {
     log->commit(block).value();
@@ -86,7 +86,7 @@ TEST_F(LogTest, WhatFollowsDamageStaysGoneEvenIfTheDamagedBlockIsWrittenAgain) {
   EXPECT_THAT(reopen(), ElementsAre("one", "two"));
 }
 
-TEST_F(LogTest, DamageToASegmentsLastBlockEndsTheReplay) {
+TEST_F(WriteAheadLogTest, DamageToASegmentsLastBlockEndsTheReplay) {
   reopen();
   for (const Bytes& block : {Bytes("one"), Bytes("two"), Bytes(5000, 'x')}) {
     log->commit(block).value();
@@ -95,7 +95,7 @@ TEST_F(LogTest, DamageToASegmentsLastBlockEndsTheReplay) {
   EXPECT_THAT(reopen(), ElementsAre("one"));
 }
 
-TEST_F(LogTest, AfterOneFailureEveryCommitFails) {
+TEST_F(WriteAheadLogTest, AfterOneFailureEveryCommitFails) {
   reopen();
   log->commit("one").value();
   disk.fail_after(1);
@@ -104,7 +104,7 @@ TEST_F(LogTest, AfterOneFailureEveryCommitFails) {
   EXPECT_FALSE(log->commit("three"));
 }
 
-TEST_F(LogTest, AnotherFormatVersionIsAClearErrorAndDeletesNothing) {
+TEST_F(WriteAheadLogTest, AnotherFormatVersionIsAClearErrorAndDeletesNothing) {
   Bytes future;
   append_preamble(future, {"TercetLg", 99}, 1, 0);
   disk.restore({{"log-0000000000000001", future}});
@@ -115,7 +115,7 @@ TEST_F(LogTest, AnotherFormatVersionIsAClearErrorAndDeletesNothing) {
 }
 
 // Each life ends at a random step of a commit, a discard or the opening itself.
-TEST(LogCrashTest, WhatWasCommittedOrOnceReplayedAlwaysReplays) {
+TEST(WriteAheadLogCrashTest, WhatWasCommittedOrOnceReplayedAlwaysReplays) {
   for (uint64_t seed = 0; seed < 300; ++seed) {
     sim::Random random(seed);
     sim::FakeDisk disk(random.fork());

@@ -12,9 +12,9 @@ namespace {
 
 constexpr GuestId kGuest{7};
 
-class RecordFile : public testing::Test {
+class TraceFile : public testing::Test {
  protected:
-  ~RecordFile() override { std::filesystem::remove(path_); }
+  ~TraceFile() override { std::filesystem::remove(path_); }
 
   void write(Index count, FileSink::Limits limits = {}) {
     const auto sink = FileSink::open(path_, "h1", limits).value();
@@ -32,7 +32,7 @@ class RecordFile : public testing::Test {
   const std::filesystem::path path_ = testing::TempDir() + "record-" + std::to_string(getpid());
 };
 
-TEST_F(RecordFile, GivesBackEveryEventInOrder) {
+TEST_F(TraceFile, GivesBackEveryEventInOrder) {
   write(1000);
   const TraceFileContents reading = read();
   ASSERT_EQ(reading.traces.size(), 1);
@@ -44,7 +44,7 @@ TEST_F(RecordFile, GivesBackEveryEventInOrder) {
   }
 }
 
-TEST_F(RecordFile, ATornTailDoesNotHideWhatARestartedNodeAppends) {
+TEST_F(TraceFile, ATornTailDoesNotHideWhatARestartedNodeAppends) {
   write(10);
   std::filesystem::resize_file(path_, std::filesystem::file_size(path_) - 5);
   write(3);
@@ -55,7 +55,7 @@ TEST_F(RecordFile, ATornTailDoesNotHideWhatARestartedNodeAppends) {
 }
 
 // Its Sealed and Decided had other fields.
-TEST_F(RecordFile, OfTheFirstVersionIsSkippedAndNotMisread) {
+TEST_F(TraceFile, OfTheFirstVersionIsSkippedAndNotMisread) {
   Bytes block = frame(TraceBlock{.source = {.node = "h1"}});
   block.replace(0, block.find('\n'), "tercet record 1");
   std::ofstream(path_) << block;
@@ -63,7 +63,7 @@ TEST_F(RecordFile, OfTheFirstVersionIsSkippedAndNotMisread) {
   EXPECT_TRUE(read().traces.empty());
 }
 
-TEST_F(RecordFile, NoTraceSpansDroppedEvents) {
+TEST_F(TraceFile, NoTraceSpansDroppedEvents) {
   write(1'000'000, {.buffer = 100});
   size_t kept = 0;
   for (const Trace& trace : read().traces) {

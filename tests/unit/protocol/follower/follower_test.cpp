@@ -8,11 +8,11 @@ namespace tercet::protocol {
 namespace {
 
 // A new seat that has just given its status.
-class FencedSeat : public testing::Test, private Follower::Effects {
+class FencedFollower : public testing::Test, private Follower::Effects {
  protected:
   static constexpr Session kSession{{1}, 1};
 
-  FencedSeat() { seat.receive(kSession, Fence{}, {}); }
+  FencedFollower() { seat.receive(kSession, Fence{}, {}); }
 
   bool has_given_up() const {
     return std::holds_alternative<Lost>(sent.back()) && seat.refusal(kSession, Append{});
@@ -31,18 +31,18 @@ class FencedSeat : public testing::Test, private Follower::Effects {
   void repeat_open_outputs() override {}
 };
 
-TEST_F(FencedSeat, FollowsFromTheEndOfItsLog) {
+TEST_F(FencedFollower, FollowsFromTheEndOfItsLog) {
   seat.receive(kSession, Follow{.keep = 0}, {});
   EXPECT_FALSE(has_given_up());
   EXPECT_TRUE(seat.next_report());
 }
 
-TEST_F(FencedSeat, DoesNotFollowFromAnEntryThatItLacks) {
+TEST_F(FencedFollower, DoesNotFollowFromAnEntryThatItLacks) {
   seat.receive(kSession, Follow{.keep = 1, .end = 1}, {});
   EXPECT_TRUE(has_given_up());
 }
 
-TEST_F(FencedSeat, DoesNotFollowOnceItHasGivenUpItsSnapshot) {
+TEST_F(FencedFollower, DoesNotFollowOnceItHasGivenUpItsSnapshot) {
   seat.receive(kSession, Rebuild{}, {});
   seat.receive(kSession, Follow{.keep = 0}, {});
   EXPECT_TRUE(has_given_up());
@@ -50,12 +50,12 @@ TEST_F(FencedSeat, DoesNotFollowOnceItHasGivenUpItsSnapshot) {
 
 // Its replica is stuck in a plan, just past a checkpoint that the others have agreed on. So the
 // log has been cut beyond the last entry that the replica finished.
-class SeatStuckPastACheckpoint : public FencedSeat {
+class FollowerStuckPastACheckpoint : public FencedFollower {
  protected:
   static constexpr Checkpoint kAgreed{.index = 3, .epoch = kSession.epoch};
   static constexpr Duration kLater = 100ms;
 
-  SeatStuckPastACheckpoint() {
+  FollowerStuckPastACheckpoint() {
     seat.on_replica_ready();
     seat.receive(kSession, Follow{}, {});
     append({.index = 1});
@@ -81,12 +81,12 @@ class SeatStuckPastACheckpoint : public FencedSeat {
   }
 };
 
-TEST_F(SeatStuckPastACheckpoint, MakesNoOffer) {
+TEST_F(FollowerStuckPastACheckpoint, MakesNoOffer) {
   seat.receive(kSession, RenewOffer{at(kLater)}, {});
   EXPECT_EQ(report_later().offer, std::nullopt);
 }
 
-TEST_F(SeatStuckPastACheckpoint, ProposesLaterThanTheAnchor) {
+TEST_F(FollowerStuckPastACheckpoint, ProposesLaterThanTheAnchor) {
   append({.index = 5, .anchor = at(kLater), .inputs = SharedBytes(Bytes("input"))});
   EXPECT_GT(report_later().proposals.at(0).time, at(kLater));
 }
