@@ -44,7 +44,7 @@ paths:
         "410": {$ref: "#/components/responses/Problem", description: The key is a UUIDv7 older than those remembered.}
         "413": {$ref: "#/components/responses/Problem", description: The body is too long.}
         "422": {$ref: "#/components/responses/Problem", description: The key was used with another request or with other credentials.}
-        "429": {$ref: "#/components/responses/Problem", description: Over the rate limit. Not saved. See `Retry-After`.}
+        "429": {$ref: "#/components/responses/Problem", description: Over the rate limit or the allowance of bytes. Not saved. See `Retry-After`.}
         "502": {$ref: "#/components/responses/Problem", description: The guest gave no reply that HTTP allows.}
         "503": {$ref: "#/components/responses/Problem", description: Not saved. See `Retry-After`.}
         "504": {$ref: "#/components/responses/Problem", description: The outcome is unknown. Repeat with the same key.}
@@ -465,6 +465,7 @@ components:
         release: {enum: [second-copy, scheduled]}
         id: {type: integer}
         gateway: {type: string}
+        displaced: {type: boolean, description: "Its tenant has a dedicated gateway, but it is on a shared one."}
         epoch: {type: integer}
         replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}, description: "The seats, then any learner."}
         requests: {type: integer}
@@ -520,6 +521,7 @@ components:
         state: {enum: [up, down]}
         url: {type: string}
         guests: {type: integer}
+        tenant: {type: string, description: "If not empty, it serves only this tenant's guests."}
 
     Controller:
       type: object

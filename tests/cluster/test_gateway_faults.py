@@ -113,3 +113,25 @@ class OutboundCalls(ClusterTest):
         self.deploy_checkout()
         self.assertEqual(self.cluster.insist("till", "POST", "/charge", self.CHARGE).status, 502)
         self.assertEqual(self.issuer.calls, [])
+
+
+class Dedicated(ClusterTest):
+    def whereabouts(self, name):
+        guest = self.cluster.guest(name)
+        return guest["gateway"], guest["state"], guest["displaced"]
+
+    def test_a_tenants_gateway_serves_it_alone_and_a_failover_to_a_shared_one_is_shown(self):
+        self.start(hosts=7, gateway_for="bank")
+        self.deploy("vault", "payments", "--tenant=bank")
+        self.deploy("shop", "payments", "--tenant=acme")
+        self.assertEqual(self.whereabouts("vault"), ("g2", "serving", False))
+        self.assertEqual(self.whereabouts("shop"), ("g1", "serving", False))
+        self.assertRefused(self.cluster.run("move", "shop", "g2", check=False),
+                           "dedicated")
+
+        self.cluster.kill("g2")
+        wait_until("it fails over", lambda: self.whereabouts("vault") == ("g1", "serving", True))
+        self.assertIn("vault shares gateway g1", self.cluster.run("status").stdout)
+        self.cluster.up()
+        wait_until("it is back", lambda: self.whereabouts("vault") == ("g2", "serving", False))
+        self.assertEqual(self.cluster.insist("vault", "GET", "/total").status, 200)

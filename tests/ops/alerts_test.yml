@@ -80,6 +80,18 @@ tests:
           - exp_labels: {job: tercet, severity: warning}
             exp_annotations: {summary: 4 guests have a seat that no other host could take over. Add hosts.}
 
+  - name: a guest stays away from its tenant's own gateway
+    interval: 1m
+    input_series:
+      - {series: 'tercet_guests_displaced{job="tercet", node="c1"}', values: 0 2 0 2 2 2}
+    alert_rule_test:
+      - {alertname: TercetGuestDisplaced, eval_time: 2m}
+      - alertname: TercetGuestDisplaced
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: tercet, severity: warning}
+            exp_annotations: {summary: "2 guests share a gateway, though their tenant has one of its own."}
+
   - name: a healthy cluster raises nothing, and then everything goes wrong
     interval: 30s
     input_series:

@@ -39,8 +39,9 @@ struct HostView : NodeView {
 struct GatewayView : NodeView {
   std::string url;
   uint32_t guests = 0;
+  std::string tenant;  // To which it is dedicated, if any.
 
-  TERCET_FIELDS(id, machine, pid, state, admin_url, url, guests)
+  TERCET_FIELDS(id, machine, pid, state, admin_url, url, guests, tenant)
 };
 
 struct ControllerView : NodeView {
@@ -76,6 +77,7 @@ struct TenantGuestView {
 struct GuestView : TenantGuestView {
   uint64_t id = 0;  // It tells of the cluster's other deployments, so it is not for tenants.
   std::string gateway;
+  bool displaced = false;  // Its tenant has a dedicated gateway, but it is on a shared one.
   uint64_t epoch = 0;
   std::vector<ReplicaView> replicas;
   uint64_t requests = 0;
@@ -91,9 +93,9 @@ struct GuestView : TenantGuestView {
   std::vector<uint64_t> latencies;  // Replies in each bucket of ClusterView::latency_bounds_ms.
   double counted_for_ms = 0;
 
-  TERCET_FIELDS(name, id, tenant, url, state, reason, timing, release, gateway, epoch, replicas,
-                requests, replies, refused, batches, late_medians, missed_ticks, divergences,
-                last_diverged, rebuilds, longest_pause_ms, latencies, counted_for_ms)
+  TERCET_FIELDS(name, id, tenant, url, state, reason, timing, release, gateway, displaced, epoch,
+                replicas, requests, replies, refused, batches, late_medians, missed_ticks,
+                divergences, last_diverged, rebuilds, longest_pause_ms, latencies, counted_for_ms)
 };
 
 struct ClusterView {

@@ -38,9 +38,11 @@ struct HostRecord : NodeRecord {
 };
 
 struct GatewayRecord : NodeRecord {
-  std::string url;  // Where clients reach it, as "http://host:port".
+  std::string url;     // Where clients reach it, as "http://host:port".
+  std::string tenant;  // If not empty, it is dedicated to this tenant's guests.
 
-  TERCET_FIELDS(id, machine, pid, admin, incarnation, started, url)
+  bool may_serve(const std::string& owner) const { return tenant.empty() || tenant == owner; }
+  TERCET_FIELDS(id, machine, pid, admin, incarnation, started, url, tenant)
 };
 
 // The leader's is also kept under keys::kLeader.

@@ -40,6 +40,9 @@ void CommandHandler::move(const std::string& name, const GatewayId& gateway,
   if (!parts_.state.observe(parts_.health).takes_guests(gateway)) {
     return done(refuse(Kind::kNotFound, "no gateway {} is up: see `tercet status`", gateway));
   }
+  if (!parts_.state.gateways().at(gateway).may_serve(guest.tenant())) {
+    return done(dedicated_to_another(gateway));
+  }
   parts_.state.choose_gateway(guest.id(), gateway);
   if (guest.assignment().gateway == gateway)
     return parts_.waiters.add(guest.id(), {}, std::move(done));

@@ -124,12 +124,16 @@ void Deployer::place(const std::string& name) {
   for (const placement::Place seat : *seats) {
     assignment.seats.push_back(state_.member_on(seen.fleet.host(seat).id));
   }
-  const auto gateway =
-      deployment.gateway ? deployment.gateway : choose_gateway(seen, assignment.seats);
+  const auto gateway = deployment.gateway
+                           ? deployment.gateway
+                           : choose_gateway(seen, deployment.spec.tenant, assignment.seats);
   if (!gateway || !seen.takes_guests(*gateway)) {
     if (may_wait && detector_.awaits(Role::kGateway)) return;
     return finish(name, refuse(Kind::kNoRoom, "cannot place {}: {} gateway is up: start one", name,
                                gateway ? "no such" : "no"));
+  }
+  if (!seen.takes_guests_of(*gateway, deployment.spec.tenant)) {
+    return finish(name, dedicated_to_another(*gateway));
   }
 
   GuestSpec spec = deployment.spec;

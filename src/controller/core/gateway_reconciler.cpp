@@ -54,8 +54,9 @@ void GatewayReconciler::move(const Guest& guest, const GatewayId& to) {
 void GatewayReconciler::on_quiesced(const Guest& guest) {
   const Observation seen = state_.observe(health_);
   const auto move = moves_.extract(guest.id());
-  const bool as_planned = move && seen.takes_guests(move.mapped().to);
-  const auto to = as_planned ? move.mapped().to : choose_gateway(seen, guest.assignment().seats);
+  const bool as_planned = move && seen.takes_guests_of(move.mapped().to, guest.tenant());
+  const auto to = as_planned ? move.mapped().to
+                             : choose_gateway(seen, guest.tenant(), guest.assignment().seats);
   if (to) apply({guest.id(), *to, Cause::kPlanned});
 }
 

@@ -66,6 +66,7 @@ struct GuestStatus {
   Assignment assignment;
   std::string gateway_url;
   Address gateway_admin;
+  bool displaced = false;  // Its tenant has a dedicated gateway, but it is on a shared one.
   GuestState state = GuestState::kRecovering;
   std::string reason;                   // It may name hosts, so it is not for tenants,
   std::string halt_reason;              // but this is: why the guest trapped or exited.
@@ -92,6 +93,11 @@ template <class... Arguments>
 // Also for another tenant's guest, which must not be told from one that does not exist.
 [[nodiscard]] inline tl::unexpected<Refusal> no_such_guest(const std::string& name) {
   return refuse(Refusal::Kind::kNotFound, "there is no guest named {}: see `tercet status`", name);
+}
+
+inline tl::unexpected<Refusal> dedicated_to_another(const GatewayId& gateway) {
+  return refuse(Refusal::Kind::kConflict, "{} is dedicated to another tenant: see `tercet status`",
+                gateway);
 }
 
 }  // namespace tercet::controller

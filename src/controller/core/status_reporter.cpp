@@ -15,6 +15,10 @@ GuestStatus StatusReporter::describe(const Guest& guest) const {
   if (gateway != state_.gateways().end()) {
     status.gateway_url = gateway->second.url;
     status.gateway_admin = gateway->second.admin;
+    status.displaced = !guest.tenant().empty() && gateway->second.tenant.empty() &&
+                       std::ranges::any_of(state_.gateways(), [&](const auto& entry) {
+                         return entry.second.tenant == guest.tenant();
+                       });
   }
 
   GuestReport report{.reason = fmt::format("waiting to hear from gateway {}", assignment.gateway)};

@@ -57,7 +57,8 @@ api::HostView view(const HostStatus& host) {
 }
 
 api::GatewayView view(const GatewayStatus& gateway) {
-  return {view_node(gateway.record, gateway.up), gateway.record.url, gateway.guests};
+  return {view_node(gateway.record, gateway.up), gateway.record.url, gateway.guests,
+          gateway.record.tenant};
 }
 
 api::ControllerView view(const ControllerStatus& controller) {
@@ -80,6 +81,7 @@ api::GuestView view(const GuestStatus& guest) {
   if (status.reason.empty()) status.reason = guest.reason;
   status.id = guest.spec.id.value;
   status.gateway = guest.assignment.gateway.value;
+  status.displaced = guest.displaced;
   status.epoch = guest.assignment.epoch.value;
   for (const ReplicaReport& replica : guest.replicas) {
     const bool learner =

@@ -85,9 +85,12 @@ std::vector<GatewayId> keep_off_seats(const Observation& seen, std::vector<Gatew
   return gateways;
 }
 
-std::optional<GatewayId> choose_gateway(const Observation& seen, const std::vector<Member>& seats,
+std::optional<GatewayId> choose_gateway(const Observation& seen, const Tenant& tenant,
+                                        const std::vector<Member>& seats,
                                         const std::optional<GatewayId>& except) {
-  std::vector<GatewayId> gateways = seen.available_gateways();
+  std::vector<GatewayId> gateways = seen.gateways_of(tenant);
+  std::erase(gateways, except);
+  if (gateways.empty()) gateways = seen.shared_gateways();
   std::erase(gateways, except);
   return choose_among(seen, Forecast(seen), gateways, seats);
 }
@@ -99,8 +102,9 @@ std::optional<Handover> review_gateway(const Observation& seen, const Guest& gue
   const Assignment& assignment = guest.assignment();
   const bool deposed = guest.is(GuestState::kDeposed);
   if (!deposed && !seen.health.is_cut_off(guest)) return std::nullopt;
-  const auto to = deposed ? choose_gateway(seen, assignment.seats)
-                          : choose_gateway(seen, assignment.seats, assignment.gateway);
+  const auto to = deposed
+                      ? choose_gateway(seen, guest.tenant(), assignment.seats)
+                      : choose_gateway(seen, guest.tenant(), assignment.seats, assignment.gateway);
   if (!to) return std::nullopt;
   return Handover{guest.id(), *to, deposed ? Cause::kDeposed : Cause::kCutOff};
 }
@@ -109,19 +113,23 @@ std::optional<Handover> review_gateway(const Observation& seen, const Guest& gue
 // one has been up for a while, none is given too many, and those that have registered are awaited.
 OrphanPlan place_orphans(const Observation& seen) {
   OrphanPlan plan;
-  std::vector<GatewayId> open = seen.available_gateways();
-  if (open.empty()) return plan;
-  const auto up_since = [&](const GatewayId& id) { return seen.health.up_since(id); };
-  const RealTime settled_at =
-      up_since(std::ranges::min(open, {}, up_since)) + timings::kSettlingTime;
+  RealTime settled_at = RealTime::max();
+  for (const auto& [id, record] : seen.gateways) {
+    if (!seen.takes_guests(id)) continue;
+    settled_at = std::min(settled_at, seen.health.up_since(id) + timings::kSettlingTime);
+  }
+  if (settled_at == RealTime::max()) return plan;
   const bool settling = seen.now < settled_at;
   if (settling) plan.ask_again_at = settled_at;
 
-  const uint64_t share = share_of(seen.guests.size(), seen.gateways.size());
+  const size_t shared = std::ranges::count_if(
+      seen.gateways, [](const auto& entry) { return entry.second.tenant.empty(); });
+  const uint64_t share = share_of(seen.guests_that_share(), std::max<size_t>(shared, 1));
+  std::vector<GatewayId> open = seen.shared_gateways();
   Forecast forecast(seen);
   for (const Guest* guest : list_orphans(seen)) {
     const GatewayId& own = guest->assignment().gateway;
-    if (seen.takes_guests(own)) {
+    if (seen.takes_guests_of(own, guest->tenant())) {
       plan.handovers.push_back({guest->id(), own, Cause::kGatewayRestarted});
       continue;
     }
@@ -129,7 +137,10 @@ OrphanPlan place_orphans(const Observation& seen) {
     std::erase_if(open, [&](const GatewayId& id) {
       return settling && has_too_many(forecast.load_of(id).guests, share);
     });
-    if (const auto to = choose_among(seen, forecast, open, guest->assignment().seats)) {
+    const auto dedicated =
+        guest->tenant().empty() ? std::vector<GatewayId>{} : seen.gateways_of(guest->tenant());
+    if (const auto to = choose_among(seen, forecast, dedicated.empty() ? open : dedicated,
+                                     guest->assignment().seats)) {
       plan.handovers.push_back({guest->id(), *to, Cause::kGatewayGone});
       forecast.move(*guest, *to);
     }

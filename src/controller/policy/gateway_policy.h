@@ -35,8 +35,10 @@ struct OrphanPlan {
 std::vector<GatewayId> keep_off_seats(const Observation& seen, std::vector<GatewayId> gateways,
                                       const std::vector<Member>& seats);
 
-// Empty if no gateway takes guests.
-std::optional<GatewayId> choose_gateway(const Observation& seen, const std::vector<Member>& seats,
+// One of the tenant's own, or else a shared one, and never another tenant's. Empty if there is
+// none.
+std::optional<GatewayId> choose_gateway(const Observation& seen, const Tenant& tenant,
+                                        const std::vector<Member>& seats,
                                         const std::optional<GatewayId>& except = {});
 
 // By the guest's latest report.

@@ -10,11 +10,19 @@ namespace {
 
 constexpr size_t kMaxMovesUnderWay = 32;
 
+bool is_on_a_shared_gateway(const Observation& seen, const Guest& guest) {
+  const auto gateway = seen.gateways.find(guest.assignment().gateway);
+  return gateway != seen.gateways.end() && gateway->second.tenant.empty();
+}
+
 // Guests start, stop and lose their gateways while a plan waits.
 bool still_helps(const Observation& seen, const Guest& guest, const GatewayId& to) {
   const GatewayId& from = guest.assignment().gateway;
+  if (!seen.takes_guests_of(to, guest.tenant())) return false;
   if (guest.record.chosen_gateway) return guest.record.chosen_gateway == to && from != to;
-  return seen.load_of(from).guests > seen.load_of(to).guests + 1;
+  if (!seen.gateways.at(to).tenant.empty()) return is_on_a_shared_gateway(seen, guest);
+  return is_on_a_shared_gateway(seen, guest) &&
+         seen.load_of(from).guests > seen.load_of(to).guests + 1;
 }
 
 }  // namespace
@@ -23,7 +31,8 @@ void GatewayRebalancer::on_gateway_changed(const Observation& seen, const Gatewa
   arrivals_.erase(id);
   std::erase_if(plans_, [&](const auto& entry) { return entry.second.to == id; });
   if (!seen.takes_guests(id)) return;
-  arrivals_[id] = {seen.now + timings::kSettlingTime, seen.load_of(id).guests, seen.guests.size()};
+  arrivals_[id] = {seen.now + timings::kSettlingTime, seen.load_of(id).guests,
+                   seen.guests_that_share()};
 }
 
 std::vector<GatewayRebalancer::Move> GatewayRebalancer::poll(const Observation& seen,
@@ -45,11 +54,16 @@ void GatewayRebalancer::welcome_next_arrival(const Observation& seen) {
   if (settled == arrivals_.end()) return;
   const auto [id, arrival] = *settled;
   arrivals_.erase(settled);
+  const Tenant& tenant = seen.gateways.at(id).tenant;
   for (const auto& [number, guest] : seen.guests) {
-    const bool belongs_there = guest.record.chosen_gateway == id;
+    const bool belongs_there =
+        guest.record.chosen_gateway
+            ? guest.record.chosen_gateway == id
+            : !tenant.empty() && guest.tenant() == tenant && is_on_a_shared_gateway(seen, guest);
     if (belongs_there && guest.assignment().gateway != id) plan(seen, number, id);
   }
-  const uint64_t share = share_of(arrival.all_guests, seen.available_gateways().size());
+  if (!tenant.empty()) return;
+  const uint64_t share = share_of(arrival.all_guests, seen.shared_gateways().size());
   if (has_too_few(arrival.its_guests, share)) fill(seen, id);
 }
 
@@ -60,7 +74,7 @@ void GatewayRebalancer::fill(const Observation& seen, const GatewayId& id) {
     std::vector<GuestId> movable;
   };
   std::map<GatewayId, Holding> holdings;
-  for (const GatewayId& gateway : seen.available_gateways()) holdings[gateway];
+  for (const GatewayId& gateway : seen.shared_gateways()) holdings[gateway];
   for (const auto& [number, guest] : seen.guests) {
     const auto planned = plans_.find(number);
     const auto holding =
@@ -72,7 +86,7 @@ void GatewayRebalancer::fill(const Observation& seen, const GatewayId& id) {
   const auto can_give = [](const auto& entry) {
     return entry.second.movable.empty() ? 0 : entry.second.guests;
   };
-  const uint64_t share = share_of(seen.guests.size(), holdings.size());
+  const uint64_t share = share_of(seen.guests_that_share(), holdings.size());
   for (size_t has = holdings.at(id).guests; has < share; ++has) {
     auto& fullest = *std::ranges::max_element(holdings, {}, can_give);
     if (can_give(fullest) <= has + 1) return;
@@ -111,7 +125,7 @@ std::optional<GatewayRebalancer::Move> GatewayRebalancer::take_due_plan(const Ob
 
 std::vector<GatewayRebalancer::Move> GatewayRebalancer::shed_load(const Observation& seen,
                                                                   size_t most) {
-  const std::vector<GatewayId> gateways = seen.available_gateways();
+  const std::vector<GatewayId> gateways = seen.shared_gateways();
   if (gateways.size() < 2) return {};
   const auto requests = [&](const GatewayId& id) { return seen.load_of(id).requests; };
   const auto [idlest, busiest] = std::ranges::minmax(gateways, {}, requests);

@@ -1,5 +1,6 @@
 // The moves that no failure forces, which bring gateways towards their share: one that is new or
-// back is filled up, and one that is too busy sheds guests.
+// back is filled up, and one that is too busy sheds guests. A dedicated gateway has no share: when
+// it comes, it takes its tenant's guests from the shared ones.
 //
 // A guest can feel that it is moved. So whom a gateway is filled up with, and when, follows only
 // from which gateways came and how many guests each has. No rate, lag or seat counts there: a

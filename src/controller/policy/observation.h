@@ -39,12 +39,26 @@ struct Observation {
   bool takes_guests(const GatewayId& gateway) const {
     return gateways.contains(gateway) && health.is_available(gateway);
   }
-  std::vector<GatewayId> available_gateways() const {
+  bool takes_guests_of(const GatewayId& gateway, const Tenant& tenant) const {
+    return takes_guests(gateway) && gateways.at(gateway).may_serve(tenant);
+  }
+  // Of those that take guests, the ones that are dedicated to this tenant.
+  std::vector<GatewayId> gateways_of(const Tenant& tenant) const {
     std::vector<GatewayId> ids;
     for (const auto& [id, record] : gateways) {
-      if (health.is_available(id)) ids.push_back(id);
+      if (record.tenant == tenant && health.is_available(id)) ids.push_back(id);
     }
     return ids;
+  }
+  // And those that are dedicated to nobody.
+  std::vector<GatewayId> shared_gateways() const { return gateways_of({}); }
+  // The guests that are on no dedicated gateway.
+  size_t guests_that_share() const {
+    size_t count = guests.size();
+    for (const auto& [id, record] : gateways) {
+      if (!record.tenant.empty()) count -= load_of(id).guests;
+    }
+    return count;
   }
 };
 

@@ -57,6 +57,7 @@ class GatewayRole final : public node::NodeRole, front::Directory {
                std::bind_front(&GatewayRole::admits, this)) {}
 
   Result<> start() {
+    if (!options_.tenant.empty()) TERCET_TRY(cluster::check_name("tenant", options_.tenant));
     TERCET_TRY(prepare_calls());
     TERCET_TRY(listen_for_clients());
     agent_.emplace(node_.context(), self(), agent_handler());
@@ -196,6 +197,7 @@ class GatewayRole final : public node::NodeRole, front::Directory {
   cluster::GatewayRecord self() const {
     cluster::GatewayRecord record;
     node_.describe(record);
+    record.tenant = options_.tenant;
     record.url = options_.url;
     if (record.url.empty()) {
       record.url = (serves_tls() ? "https://" : "http://") + node_.advertised(server_->address());

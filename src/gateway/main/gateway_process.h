@@ -9,7 +9,8 @@
 namespace tercet::gateway {
 
 struct GatewayProcessOptions : node::NodeOptions {
-  std::string url;  // Empty to derive it.
+  std::string url;     // Empty to derive it.
+  std::string tenant;  // Empty if it is shared.
   std::string tls_certificate;
   std::string tls_key;
   std::string call_authority;

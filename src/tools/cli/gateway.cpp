@@ -11,6 +11,8 @@ void add_gateway(Command root) {
   add_node_options(command, options, "For clients");
   command.option("--url", &options.url, "Where clients reach it, if not at --listen")
       .value_name("ORIGIN");
+  command.option("--tenant", &options.tenant, "Serve this tenant's guests, and nobody else's")
+      .value_name("NAME");
   command.option("--tls-cert", &options.tls_certificate, "Serve HTTPS with this PEM certificate")
       .value_name("FILE");
   command.option("--tls-key", &options.tls_key, "And this key").value_name("FILE");

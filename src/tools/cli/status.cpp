@@ -50,7 +50,8 @@ void print_nodes(const api::ClusterView& status) {
   }
   for (const auto& node : status.gateways) {
     add(node, "gateway",
-        fmt::format("{} at {}", counted(node.guests, "guest", "guests"), node.url));
+        fmt::format("{} at {}{}", counted(node.guests, "guest", "guests"), node.url,
+                    node.tenant.empty() ? "" : ", only for " + node.tenant));
   }
   for (const auto& node : status.hosts) {
     add(node, "host", fmt::format("{} of {} slots", node.replicas, node.slots));
@@ -73,6 +74,10 @@ void print_guests(const api::ClusterView& status) {
 
   for (const api::GuestView& guest : status.guests) {
     if (!guest.reason.empty()) fmt::print("{} is {}: {}\n", guest.name, guest.state, guest.reason);
+    if (guest.displaced) {
+      fmt::print("{} shares gateway {} with other tenants, though {} has one of its own.\n",
+                 guest.name, guest.gateway, guest.tenant);
+    }
     if (!guest.last_diverged.empty()) {
       fmt::print("{} last diverged on {}, and was outvoted.\n", guest.name, guest.last_diverged);
     }

@@ -24,7 +24,8 @@ void announce(const UpArguments& options, const launch::LocalCluster& cluster,
   if (options.json) return print_json(status);
   fmt::print("The cluster is up, with {}.\n", counted(status.hosts.size(), "host", "hosts"));
   for (const api::GatewayView& gateway : status.gateways) {
-    fmt::print("Gateway {} is at {}\n", gateway.id, gateway.url);
+    fmt::print("Gateway {} is at {}{}\n", gateway.id, gateway.url,
+               gateway.tenant.empty() ? "" : ", only for " + gateway.tenant);
   }
   fmt::print("\n  export TERCET_CLUSTER={}\n", cluster.cluster_file().string());
   fmt::print("  tercet deploy shop build/guests/payments.wasm\n");
@@ -84,6 +85,10 @@ void add_up(Command root) {
   count("hosts", options.size.hosts, launch::kDefaultSize.hosts);
   count("gateways", options.size.gateways, launch::kDefaultSize.gateways);
   count("controllers", options.size.controllers, launch::kDefaultSize.controllers);
+  command
+      .option("--gateway-for", &options.size.dedicated_to,
+              "Add a gateway that serves only this tenant")
+      .value_name("TENANT");
   command.flag("--detach", options.detach, "Return once all are ready, and leave them running");
   add_json_flag(command, options.json);
 

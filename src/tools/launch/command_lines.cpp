@@ -96,6 +96,7 @@ CommandLine for_node(const fs::path& folder, const Layout& layout, const Place& 
     return line;
   }
   line.add("record-dir", (folder / "records").string());
+  if (!place.tenant.empty()) line.add("tenant", place.tenant);
   if (place.role == "host") {
     line.add("data-dir", (folder / "hosts" / place.id()).string());
     line.add("slots", settings.slots);

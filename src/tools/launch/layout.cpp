@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/membership/records.h"
 #include "tools/launch/ports.h"
 
 namespace tercet::launch {
@@ -13,16 +14,26 @@ std::vector<Place> Layout::all(std::string_view role) const {
   return those;
 }
 
-Result<> Layout::grow_to(Size size, const std::filesystem::path& folder) {
+Result<> Layout::grow_to(const Size& size, const std::filesystem::path& folder) {
   std::vector<Place> added;
-  const auto grow = [&](const char* role, uint32_t wanted, uint32_t usual) {
-    auto count = static_cast<uint32_t>(all(role).size());
+  const auto grow = [&](const char* role, uint32_t wanted, uint32_t usual,
+                        const std::string& tenant = {}) {
+    std::vector<Place> those = all(role);
+    std::ranges::copy_if(added, std::back_inserter(those),
+                         [&](const Place& place) { return place.role == role; });
+    auto number = static_cast<uint32_t>(those.size());
+    uint32_t count = std::ranges::count(those, tenant, &Place::tenant);
     if (count == 0 && wanted == 0) wanted = usual;
-    while (count < wanted) added.push_back({role, ++count});
+    for (; count < wanted; ++count)
+      added.push_back({.role = role, .number = ++number, .tenant = tenant});
   };
   grow("etcd", settings.etcd_members, 1);
   grow("controller", size.controllers, kDefaultSize.controllers);
   grow("gateway", size.gateways, kDefaultSize.gateways);
+  for (const std::string& tenant : size.dedicated_to) {
+    TERCET_TRY(cluster::check_name("tenant", tenant));
+    grow("gateway", 1, 1, tenant);
+  }
   grow("host", size.hosts, kDefaultSize.hosts);
   if (added.empty()) return {};
 

@@ -35,17 +35,19 @@ struct Size {
   uint32_t hosts = 0;
   uint32_t gateways = 0;
   uint32_t controllers = 0;
+  std::vector<std::string> dedicated_to;  // Beside `gateways`, each of these tenants has one.
 };
-constexpr Size kDefaultSize = {.hosts = 9, .gateways = 1, .controllers = 1};
+inline const Size kDefaultSize = {.hosts = 9, .gateways = 1, .controllers = 1};
 
 struct Place {
   std::string role;  // "etcd", "controller", "gateway" or "host".
   uint32_t number = 0;
   uint16_t port = 0;
   uint16_t admin_port = 0;  // For etcd, the one for its peers.
+  std::string tenant;       // Of a dedicated gateway.
 
   std::string id() const { return role.front() + std::to_string(number); }
-  TERCET_FIELDS(role, number, port, admin_port)
+  TERCET_FIELDS(role, number, port, admin_port, tenant)
 };
 
 struct Layout {
@@ -53,7 +55,7 @@ struct Layout {
   std::vector<Place> places;
 
   // Adds places, on ports reserved for `folder`, until there are at least this many.
-  Result<> grow_to(Size size, const std::filesystem::path& folder);
+  Result<> grow_to(const Size& size, const std::filesystem::path& folder);
   std::vector<Place> all(std::string_view role) const;
 
   TERCET_FIELDS(settings, places)

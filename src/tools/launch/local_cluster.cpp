@@ -69,7 +69,7 @@ Result<LocalCluster> LocalCluster::find(const fs::path& folder) {
 }
 
 Result<LocalCluster> LocalCluster::prepare(const fs::path& folder, const ClusterSettings& settings,
-                                           Size size) {
+                                           const Size& size) {
   TERCET_TRY(controller::paced({}, settings.pacing));
   for (const char* part : {"logs", "run", "hosts", "etcd", "records"}) {
     TERCET_TRY(make_private_folder(folder / part));

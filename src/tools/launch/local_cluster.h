@@ -19,7 +19,7 @@ class LocalCluster {
  public:
   // Makes the folder a cluster with `settings` unless it is one, and grows that to `size`.
   static Result<LocalCluster> prepare(const std::filesystem::path& folder,
-                                      const ClusterSettings& settings, Size size);
+                                      const ClusterSettings& settings, const Size& size);
   static Result<LocalCluster> find(const std::filesystem::path& folder);
 
   std::filesystem::path cluster_file() const { return folder_ / "cluster.json"; }

@@ -49,6 +49,13 @@ groups:
         annotations:
           summary: "{{ $value }} guests have a seat that no other host could take over. Add hosts."
 
+      - alert: TercetGuestDisplaced
+        expr: max by (job) (tercet_guests_displaced) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} guests share a gateway, though their tenant has one of its own."
+
       # No gateway speaks for a guest whose own is down, so TercetGuestPaused cannot see this.
       - alert: TercetNoGateway
         expr: max by (job) (tercet_gateways{state="up"}) == 0

@@ -21,8 +21,10 @@ class Gateways : public testing::Test, protected PaperCluster {
           requests_per_second;
     }
   }
-  std::string chosen() {
-    return choose_gateway(observe(), {{host(1)}, {host(2)}, {host(3)}}).value_or(GatewayId{}).value;
+  std::string chosen(const Tenant& tenant = "acme") {
+    return choose_gateway(observe(), tenant, {{host(1)}, {host(2)}, {host(3)}})
+        .value_or(GatewayId{})
+        .value;
   }
   std::vector<size_t> counts() {
     const Observation seen = observe();
@@ -131,6 +133,53 @@ TEST_F(Gateways, OneThatStaysTooBusyShedsGuestsToTheIdlest) {
   EXPECT_EQ(rebalance_for(4s), 0u);
   rebalance_for(10s);
   EXPECT_THAT(counts(), ElementsAre(4, 1, 4));
+}
+
+TEST_F(Gateways, ADedicatedOneGetsItsTenantsGuestsHoweverBusyItIsAndNeverAnothers) {
+  dedicate_gateway(3, "bank");
+  add_guest({4, 5, 6}, "bank", 3).requests_per_second = 50'000;
+  EXPECT_EQ(chosen("bank"), "g3");
+  add_guests(1, 3);
+  for (const int number : {1, 2}) status_of(gateway(number)).liveness = Liveness::kDown;
+  EXPECT_EQ(chosen("acme"), "");
+  EXPECT_EQ(chosen(""), "");
+  hand_over_orphans();
+  EXPECT_THAT(counts(), ElementsAre(3, 0, 1));
+}
+
+TEST_F(Gateways, ADedicatedOneIsNeitherFilledUpNorShedToNorEmptied) {
+  dedicate_gateway(2, "idle");
+  dedicate_gateway(3, "bank");
+  add_guests(1, 8, 5000);
+  for (const int first : {100, 103, 106})
+    add_guest({first, first + 1, first + 2}, "bank", 3).requests_per_second = 30'000;
+  for (const int number : {1, 2, 3}) rebalancer.on_gateway_changed(observe(), gateway(number));
+  EXPECT_EQ(rebalance_for(20s), 0u);
+}
+
+TEST_F(Gateways, ATenantsGuestsShareOnlyWhileNoneOfItsOwnIsUp) {
+  for (const int number : {2, 3}) dedicate_gateway(number, "bank");
+  add_guests(1, 1, 1000);
+  const Guest& guest = add_guest({1, 2, 3}, "bank", 3);
+  for (const int number : {3, 2}) {
+    status_of(gateway(number)).liveness = Liveness::kDown;
+    hand_over_orphans();
+    EXPECT_EQ(guest.assignment().gateway, gateway(number - 1));
+  }
+  status_of(gateway(3)).liveness = Liveness::kUp;
+  rebalancer.on_gateway_changed(observe(), gateway(3));
+  rebalance_for(10s);
+  EXPECT_THAT(counts(), ElementsAre(1, 0, 1));
+}
+
+TEST_F(Gateways, OneThatComesBackDedicatedLosesOtherTenantsGuestsThoughTheOperatorChoseIt) {
+  add_guest({1, 2, 3}, "acme", 1).record.chosen_gateway = gateway(1);
+  dedicate_gateway(1, "bank");
+  ++status_of(gateway(1)).incarnation;
+  hand_over_orphans();
+  rebalancer.on_gateway_changed(observe(), gateway(1));
+  rebalance_for(10s);
+  EXPECT_THAT(counts(), ElementsAre(0, 1, 0));
 }
 
 TEST_F(Gateways, NoGuestIsShedToAGatewayBesideOneOfItsSeats) {

@@ -22,6 +22,9 @@ class PaperCluster {
   // On the machine named like it, unless another is given.
   void set_host(int number, uint32_t slots, const std::string& machine = {});
   void set_gateway(int number, const std::string& machine = {});
+  void dedicate_gateway(int number, const Tenant& tenant) {
+    gateways_.at(gateway(number)).tenant = tenant;
+  }
   void kill_host(int number);
   NodeStatus& status_of(const HostId& id) { return nodes_.at(id.value); }
   NodeStatus& status_of(const GatewayId& id) { return nodes_.at(id.value); }
