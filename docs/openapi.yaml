@@ -425,7 +425,7 @@ components:
         caller_token: {type: string, description: "Callers must then present it."}
         credential_headers: {type: array, items: {type: string}, description: "Further headers that a repeated key must bring unchanged."}
         ignored_headers: {type: array, items: {type: string}, description: "Headers that look like credentials, but may change on a retry."}
-        release: {enum: [second-copy, scheduled], default: second-copy}
+        release: {enum: [scheduled, at-once, second-copy], default: scheduled, description: "`second-copy` is the old name of `at-once`."}
         mips: {type: integer, default: 200, description: "Million instructions per virtual second."}
         memory_mib: {type: integer, default: 128}
         rate_limit: {type: integer, default: 10000, description: "Requests per second."}
@@ -439,7 +439,9 @@ components:
         tick_ms: {type: [number, "null"], description: "The operator's. By default, the cluster's."}
         delay_ms: {type: [number, "null"], description: "The operator's. By default, the cluster's."}
         grace_ms: {type: [number, "null"], description: "The operator's. By default, the cluster's."}
-        hold_ms: {type: [number, "null"], description: "The operator's. By default, the cluster's."}
+        deadline_ms: {type: [number, "null"], description: "The operator's. By default, the cluster's."}
+        slip_burst: {type: [integer, "null"], description: "The operator's. By default, the cluster's."}
+        slip_refill_ms: {type: [number, "null"], description: "The operator's. By default, the cluster's."}
 
     TenantGuest:
       type: object
@@ -450,7 +452,7 @@ components:
         state: {enum: [starting, recovering, serving, paused, halted]}
         reason: {type: string, description: "Why it is not serving."}
         timing: {enum: [anchored, paper, none]}
-        release: {enum: [second-copy, scheduled]}
+        release: {enum: [scheduled, at-once]}
 
     Guest:
       type: object
@@ -462,7 +464,7 @@ components:
         state: {enum: [starting, recovering, serving, paused, halted]}
         reason: {type: string, description: "Why it is not serving."}
         timing: {enum: [anchored, paper, none]}
-        release: {enum: [second-copy, scheduled]}
+        release: {enum: [scheduled, at-once]}
         id: {type: integer}
         gateway: {type: string}
         displaced: {type: boolean, description: "Its tenant has a dedicated gateway, but it is on a shared one."}
@@ -473,7 +475,9 @@ components:
         refused: {type: integer}
         batches: {type: integer}
         late_medians: {type: integer, description: "Decisions later than their anchor."}
-        missed_ticks: {type: integer, description: "Outputs whose second copy missed its tick."}
+        missed_ticks: {type: integer, description: "Outputs whose second copy missed its tick, or its deadline."}
+        slips: {type: integer, description: "Times that the guest's schedule could not be kept."}
+        rung: {type: integer, description: "Each rung of the ladder doubles its deadline."}
         divergences: {type: integer}
         last_diverged: {type: string, description: "The host."}
         rebuilds: {type: integer}

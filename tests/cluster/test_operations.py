@@ -100,12 +100,12 @@ class OnASlowNetwork(ClusterTest):
             self.assertEqual({one["anchor_ns"] % (tick_ms * 10**6) for one in decisions}, {0})
 
     def test_a_cluster_holds_outputs_for_no_longer_than_it_was_told(self):
-        cluster = self.start(hosts=3, tick="200ms", delay="100ms", hold="10ms")
+        cluster = self.start(hosts=3, tick="200ms", delay="100ms", deadline="210ms")
         url = cluster.deploy("held", "probe", "--release=scheduled")
 
         def ticks_between_requests():
             first, second = (request("GET", url + "/").json["now_ns"] for _ in range(2))
             return round((second - first) / 200e6)
 
-        # A reply is due 310 ms after its sealing, so it leaves two ticks after that.
-        wait_until("the next request is sealed on the third", lambda: ticks_between_requests() == 3)
+        # A reply leaves 310 ms after its sealing, plus at most 70 for the guest's place in the tick.
+        wait_until("the next request is sealed on the second", lambda: ticks_between_requests() == 2)

@@ -20,7 +20,7 @@ Simulation::Setup draw_setup(uint64_t seed) {
   Timing& timing = setup.spec.timing;
   timing.tick = random.percent(50) ? 2ms : 5ms;
   timing.delay = random.percent(60) ? 0ms : random.percent(50) ? 1ms : 2 * timing.tick;
-  timing.release = random.percent(80) ? ReleaseRule::kSecondCopy : ReleaseRule::kScheduled;
+  timing.release = random.percent(20) ? ReleaseRule::kAtOnce : ReleaseRule::kScheduled;
   setup.spec.mips = random.percent(50) ? 200 : 2;
   setup.spec.memory_mib = 1;
   setup.spec.key_limit = 10'000;

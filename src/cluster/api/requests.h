@@ -18,10 +18,14 @@ struct Pacing {
   std::optional<double> tick_ms;
   std::optional<double> delay_ms;
   std::optional<double> grace_ms;
-  std::optional<double> hold_ms;
+  std::optional<double> deadline_ms;
+  std::optional<uint32_t> slip_burst;
+  std::optional<double> slip_refill_ms;
 
-  bool changes_anything() const { return tick_ms || delay_ms || grace_ms || hold_ms; }
-  TERCET_FIELDS(tick_ms, delay_ms, grace_ms, hold_ms)
+  bool changes_anything() const {
+    return tick_ms || delay_ms || grace_ms || deadline_ms || slip_burst || slip_refill_ms;
+  }
+  TERCET_FIELDS(tick_ms, delay_ms, grace_ms, deadline_ms, slip_burst, slip_refill_ms)
 };
 
 // A GuestSpec as its tenant writes it.
@@ -29,10 +33,10 @@ struct DeployRequest : Pacing {
   std::string name;
   std::string tenant;  // Only the operator may choose.
   std::vector<std::string> env;
-  std::vector<std::string> on;          // Hosts. Only the operator may choose.
-  std::string gateway;                  // Likewise.
-  std::string timing = "anchored";      // Or "paper" or "none".
-  std::string release = "second-copy";  // Or "scheduled".
+  std::vector<std::string> on;        // Hosts. Only the operator may choose.
+  std::string gateway;                // Likewise.
+  std::string timing = "anchored";    // Or "paper" or "none".
+  std::string release = "scheduled";  // Or "at-once".
   uint32_t mips = GuestSpec{}.mips;
   uint32_t memory_mib = GuestSpec{}.memory_mib;
   uint32_t rate_limit = GuestSpec{}.rate_limit;
@@ -45,8 +49,9 @@ struct DeployRequest : Pacing {
   std::vector<std::string> ignored_headers;
 
   TERCET_FIELDS(name, tenant, env, on, gateway, timing, release, tick_ms, delay_ms, grace_ms,
-                hold_ms, mips, memory_mib, rate_limit, key_limit, key_lifetime_s, allowed_calls,
-                caller_token, credential_headers, ignored_headers, bandwidth_mib)
+                deadline_ms, slip_burst, slip_refill_ms, mips, memory_mib, rate_limit, key_limit,
+                key_lifetime_s, allowed_calls, caller_token, credential_headers, ignored_headers,
+                bandwidth_mib)
 };
 
 // Beside a DeployRequest's members, in the same object.

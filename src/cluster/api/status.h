@@ -86,6 +86,8 @@ struct GuestView : TenantGuestView {
   uint64_t batches = 0;
   uint64_t late_medians = 0;
   uint64_t missed_ticks = 0;
+  uint64_t slips = 0;
+  unsigned rung = 0;
   uint64_t divergences = 0;
   std::string last_diverged;  // The host.
   uint64_t rebuilds = 0;
@@ -94,8 +96,9 @@ struct GuestView : TenantGuestView {
   double counted_for_ms = 0;
 
   TERCET_FIELDS(name, id, tenant, url, state, reason, timing, release, gateway, displaced, epoch,
-                replicas, requests, replies, refused, batches, late_medians, missed_ticks,
-                divergences, last_diverged, rebuilds, longest_pause_ms, latencies, counted_for_ms)
+                replicas, requests, replies, refused, batches, late_medians, missed_ticks, slips,
+                rung, divergences, last_diverged, rebuilds, longest_pause_ms, latencies,
+                counted_for_ms)
 };
 
 struct ClusterView {

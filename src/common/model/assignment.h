@@ -107,6 +107,7 @@ struct GuestCounters {
   uint64_t batches = 0;
   uint64_t late_medians = 0;  // Decisions later than their anchor.
   uint64_t missed_ticks = 0;  // Outputs whose second copy came after the tick that it was due in.
+  uint64_t slips = 0;         // But for the one with which a new guest starts.
   uint64_t divergences = 0;
   HostId last_diverged;
   uint64_t rebuilds = 0;  // Replicas rebuilt in place or swapped.
@@ -114,7 +115,7 @@ struct GuestCounters {
   Latencies latencies;
   Duration counted_for{};  // With this, two reports give a rate however late they were read.
 
-  TERCET_FIELDS(requests, replies, refused, batches, late_medians, missed_ticks, divergences,
+  TERCET_FIELDS(requests, replies, refused, batches, late_medians, missed_ticks, slips, divergences,
                 last_diverged, rebuilds, longest_pause, latencies, counted_for)
 };
 
@@ -129,9 +130,12 @@ struct GuestReport {
   // Everything saved is on two of the seats that the swap would leave, and will be from now on.
   // The controller may give the learner its seat if the assignment still has this version.
   bool wants_swap = false;
+  unsigned rung = 0;
+  Duration slip_debt{};  // How long its slips will yet take to pay off.
   GuestCounters counters;
 
-  TERCET_FIELDS(guest, version, state, lifecycle, reason, replicas, wants_swap, counters)
+  TERCET_FIELDS(guest, version, state, lifecycle, reason, replicas, wants_swap, rung, slip_debt,
+                counters)
 };
 
 }  // namespace tercet

@@ -19,20 +19,31 @@ enum class TimingRule : uint8_t {
 };
 
 enum class ReleaseRule : uint8_t {
-  kSecondCopy,  // An output leaves when its second identical copy arrives.
-  kScheduled,   // And not before the gateway's first tick that is `hold` after its own.
+  kAtOnce,     // An output leaves at the very moment that its second identical copy arrives.
+  kScheduled,  // Copies count as arriving at their step's deadline, or else on a later rung.
 };
 
 struct Timing {
   TimingRule rule = TimingRule::kAnchored;
-  ReleaseRule release = ReleaseRule::kSecondCopy;
-  Duration tick = 5ms;     // How often inputs are sealed and outputs sent. Whole milliseconds.
+  ReleaseRule release = ReleaseRule::kScheduled;
+  Duration tick = 5ms;     // How often inputs are sealed. Whole milliseconds.
   Duration delay = 750us;  // From a batch's sealing to its anchor: slack for a slow network.
-  Duration grace = 25ms;   // How far behind a replica may be and still propose the anchor.
-  Duration hold = 10ms;    // See ReleaseRule::kScheduled.
+  Duration grace = 25ms;   // How late a seat may be in logging, and still propose the anchor.
+  // From a step to its outputs' release: for the way down, the sync, the run and the way up.
+  Duration deadline = 10ms;
+  uint32_t slip_burst = 128;   // How many slips a guest may owe before it climbs the ladder,
+  Duration slip_refill = 30s;  // and how long each takes to pay off.
 
+  // The other rules are controls for measurement, and hide nothing.
+  bool is_scheduled() const {
+    return rule == TimingRule::kAnchored && release == ReleaseRule::kScheduled;
+  }
+  // Whether seats propose in advance. A shorter grace would not outlast the offer's own journey.
+  bool takes_offers() const { return rule == TimingRule::kAnchored && grace >= 2 * tick; }
+  // Time to run a whole step, and first to decide its batch if no offer can.
+  Duration usual_deadline() const { return (takes_offers() ? 2 : 4) * tick; }
   size_t seats() const { return rule == TimingRule::kNone ? 1 : kSeats; }
-  TERCET_FIELDS(rule, release, tick, delay, grace, hold)
+  TERCET_FIELDS(rule, release, tick, delay, grace, deadline, slip_burst, slip_refill)
 };
 
 struct GuestSpec {
@@ -48,7 +59,8 @@ struct GuestSpec {
   std::string seed;              // Secret, in hex: keys the guest's randomness and hashes.
   WallTime born;                 // By the controller's calendar: see ClockSetting.
   Timing timing;
-  uint32_t mips = 200;  // Million instructions per virtual second.
+  Duration slip_debt{};  // How long the slips that it inherits take to pay off.
+  uint32_t mips = 200;   // Million instructions per virtual second.
   uint32_t memory_mib = 128;
   uint32_t rate_limit = 10'000;                 // Requests per second.
   uint32_t bandwidth_mib = kUsualBandwidthMib;  // A second, in and out each.
@@ -60,9 +72,9 @@ struct GuestSpec {
   std::vector<std::string> credential_headers;  // these hold credentials,
   std::vector<std::string> ignored_headers;     // and these do not.
 
-  TERCET_FIELDS(id, name, tenant, module, module_size, program_size, env, seed, born, timing, mips,
-                memory_mib, rate_limit, key_limit, key_lifetime, allowed_calls, caller_token_hash,
-                credential_headers, ignored_headers, bandwidth_mib)
+  TERCET_FIELDS(id, name, tenant, module, module_size, program_size, env, seed, born, timing,
+                slip_debt, mips, memory_mib, rate_limit, key_limit, key_lifetime, allowed_calls,
+                caller_token_hash, credential_headers, ignored_headers, bandwidth_mib)
 };
 
 }  // namespace tercet

@@ -72,6 +72,8 @@ struct GuestStatus {
   std::string halt_reason;              // but this is: why the guest trapped or exited.
   std::vector<ReplicaReport> replicas;  // The seats that count, in order, then any learner.
   GuestCounters counters;               // `rebuilds` counts from the deployment, not the epoch.
+  unsigned rung = 0;
+  Duration slip_debt{};
 };
 
 struct Status {

@@ -34,6 +34,8 @@ GuestStatus StatusReporter::describe(const Guest& guest) const {
     status.reason += (status.reason.empty() ? "" : "; ") + obstacle;
   }
   if (guest.record.suspended) status.reason = kept_.explain_suspension(guest);
+  status.rung = report.rung;
+  status.slip_debt = report.slip_debt;
   status.counters = report.counters;
   status.counters.rebuilds = guest.record.rebuilds;
   for (const Member& member : assignment.members()) {

@@ -81,7 +81,9 @@ Result<GuestSpec> make_spec(const api::DeployRequest& asked, const Timing& usual
                  .credential_headers = asked.credential_headers,
                  .ignored_headers = asked.ignored_headers};
   TERCET_TRY(choose(spec.timing.rule, asked.timing, api::kTimingRules));
-  TERCET_TRY(choose(spec.timing.release, asked.release, api::kReleaseRules));
+  TERCET_TRY(choose(spec.timing.release,
+                    asked.release == api::kOldNameOfAtOnce ? api::kReleaseRules[0] : asked.release,
+                    api::kReleaseRules));
   TERCET_TRY(convert(spec.key_lifetime, "the keys' lifetime", asked.key_lifetime_s * 1000));
   for (const std::string& origin : asked.allowed_calls) TERCET_TRY(net::parse_origin(origin));
   if (!asked.caller_token.empty()) spec.caller_token_hash = node::hash_token(asked.caller_token);
@@ -106,7 +108,15 @@ Result<Timing> paced(Timing timing, const api::Pacing& pacing) {
   if (pacing.tick_ms) TERCET_TRY(convert(timing.tick, "the tick", *pacing.tick_ms));
   if (pacing.delay_ms) TERCET_TRY(convert(timing.delay, "the delay", *pacing.delay_ms));
   if (pacing.grace_ms) TERCET_TRY(convert(timing.grace, "the grace", *pacing.grace_ms));
-  if (pacing.hold_ms) TERCET_TRY(convert(timing.hold, "the hold", *pacing.hold_ms));
+  if (pacing.deadline_ms) {
+    TERCET_TRY(convert(timing.deadline, "the deadline", *pacing.deadline_ms));
+  } else if (pacing.tick_ms || pacing.grace_ms) {
+    timing.deadline = std::max(timing.deadline, timing.usual_deadline());
+  }
+  timing.slip_burst = pacing.slip_burst.value_or(timing.slip_burst);
+  if (pacing.slip_refill_ms) {
+    TERCET_TRY(convert(timing.slip_refill, "the refill of slips", *pacing.slip_refill_ms));
+  }
   TERCET_TRY(check_timing(timing));
   return timing;
 }

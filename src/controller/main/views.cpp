@@ -96,6 +96,8 @@ api::GuestView view(const GuestStatus& guest) {
   status.batches = counters.batches;
   status.late_medians = counters.late_medians;
   status.missed_ticks = counters.missed_ticks;
+  status.slips = counters.slips;
+  status.rung = guest.rung;
   status.divergences = counters.divergences;
   status.last_diverged = counters.last_diverged.value;
   status.rebuilds = counters.rebuilds;

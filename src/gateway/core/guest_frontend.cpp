@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "protocol/core/median.h"
+#include "common/base/codec.h"
+#include "common/base/hash.h"
 
 namespace tercet::gateway {
 namespace {
@@ -13,6 +14,11 @@ constexpr Duration kUnsealedPatience = 2s;
 constexpr Duration kDrainPatience = 500ms;
 constexpr size_t kBulkBytes = 64 << 10;
 constexpr size_t kMaxLogBytes = 256 << 10;
+
+// One of eight, in the first two fifths of a tick.
+Duration place_in_tick(const GuestSpec& spec) {
+  return static_cast<int64_t>(checksum(encode(spec.id)) % 8) * spec.timing.tick / 20;
+}
 
 }  // namespace
 
@@ -32,6 +38,11 @@ GuestFrontend::GuestFrontend(const GuestSpec& spec, const Assignment& assignment
         return note_arrival();
       }) {
   set_members(assignment.members());
+  if (!spec.timing.is_scheduled()) return;
+  egress_.emplace(
+      spec.timing, place_in_tick(spec), loop, sequencer_, pending_,
+      Egress::Handler{[this](const Output& output) { release(output); },
+                      [this](VirtualTime anchor) { acknowledge_before(anchor); }, request_poll_});
 }
 
 GuestFrontend::~GuestFrontend() { set_members({}); }
@@ -71,8 +82,11 @@ void GuestFrontend::submit(const ClientInput& input, Await await, Respond respon
   ++requests_;
   if (sequencer_.deposed()) return refuse(Verdict::kUnavailable, "the guest has moved");
   if (pending_.full()) return refuse(Verdict::kUnavailable, "too many inputs are waiting");
-  if (const auto why = sequencer_.congestion(now)) return refuse(Verdict::kUnavailable, *why);
-  if (!rate_limit_.take(now)) return refuse(Verdict::kRateLimited, "over the guest's rate limit");
+  if (const auto why = sequencer_.congestion(now)) {
+    return refuse(Verdict::kUnavailable, explain(*why));
+  }
+  if (!rate_limit_.take(now, 1u << sequencer_.slowdown(now)))
+    return refuse(Verdict::kRateLimited, "over the guest's rate limit");
 
   const RealTime arrived = note_arrival();
   if (!pending_.has_unsealed() || arrived < round_down(now, spec_.timing.tick)) request_poll_();
@@ -123,48 +137,45 @@ void GuestFrontend::quiesce(Task drained) {
 void GuestFrontend::close(ByteView reason) {
   pending_.refuse_unsealed(RealTime::max(), reason);
   pending_.abandon_sealed(RealTime::max(), reason);
-  for (const Held& held : std::exchange(held_, {})) {
-    if (held.asker.respond) held.asker.respond({.verdict = Verdict::kUnknown, .reason = reason});
-  }
 }
 
 // The schedule.
 
-Duration GuestFrontend::hold() const {
-  return spec_.timing.release == ReleaseRule::kScheduled ? spec_.timing.hold : 0ns;
+void GuestFrontend::acknowledge_before(VirtualTime anchor) {
+  notice_halt();
+  const auto trace = [&](const trace::Acknowledged& event) { sequencer_.tracer().trace(event); };
+  while (pending_.first_to_acknowledge_after(0).value_or(anchor) < anchor &&
+         pending_.acknowledge_next(sequencer_.commit_index(), trace)) {
+  }
 }
 
-VirtualTime GuestFrontend::scheduled_time(VirtualTime made) const {
-  return protocol::output_tick(spec_.timing, made) + hold();
+// A guest on a high rung gets as much longer as its replies are held.
+Duration GuestFrontend::reply_timeout(RealTime now) {
+  if (!egress_) return options_.reply_timeout;
+  return options_.reply_timeout + sequencer_.schedule()->delay(sequencer_.clock().anchor(now));
 }
 
 void GuestFrontend::tick(RealTime now) {
   const RealTime tick = round_down(now, spec_.timing.tick);
   if (std::exchange(last_tick_, tick) == tick) return;
-  const VirtualTime clock = sequencer_.clock().virtual_time(now);
-  while (!held_.empty() && scheduled_time(held_.front().output.at) <= clock) {
-    const Held held = std::move(held_.front());
-    held_.pop_front();
-    release(held.output, held.asker);
-  }
-  notice_halt();
-  // Acknowledgements leave on the schedule, so that they do not tell which disks were fast.
-  for (auto anchor = pending_.next_acknowledgement(); anchor && scheduled_time(*anchor) <= clock;
-       anchor = pending_.next_acknowledgement()) {
-    const auto trace = [&](const trace::Acknowledged& event) { sequencer_.tracer().trace(event); };
-    if (!pending_.acknowledge_next(sequencer_.commit_index(), trace)) break;
+  sequencer_.on_tick(now);
+  // Acknowledgements leave on a tick in any case, so that they do not tell which disks were fast.
+  if (!egress_) {
+    acknowledge_before(round_down(sequencer_.clock().virtual_time(now), spec_.timing.tick));
   }
   seal(now);
   pending_.refuse_unsealed(now - kUnsealedPatience, quiescing_
                                                         ? "the guest is moving"
                                                         : "too few of the guest's replicas are up");
-  pending_.abandon_sealed(now - options_.reply_timeout, "the guest has not answered in time");
+  pending_.abandon_sealed(now - reply_timeout(now), "the guest has not answered in time");
 }
 
 std::optional<RealTime> GuestFrontend::poll(protocol::Sequencer::Now now) {
   sequencer_.poll(now);
   if (sequencer_.deposed()) close("the guest has moved");
-  if (drained_ && ((!pending_.has_sealed() && held_.empty()) || now.real >= drain_until_)) {
+  if (egress_) egress_->set_timer();
+  if (drained_ &&
+      ((!pending_.has_sealed() && (!egress_ || egress_->is_empty())) || now.real >= drain_until_)) {
     loop_.defer(std::exchange(drained_, {}));
   }
 
@@ -175,7 +186,7 @@ std::optional<RealTime> GuestFrontend::poll(protocol::Sequencer::Now now) {
   return next_tick(now.real);
 }
 
-std::optional<RealTime> GuestFrontend::next_tick(RealTime now) const {
+std::optional<RealTime> GuestFrontend::next_tick(RealTime now) {
   // An input may have been read only after the tick for which it came in time.
   const RealTime tick = round_down(now, spec_.timing.tick);
   if (last_tick_ < tick && arrived_before(tick).inputs > 0) return tick;
@@ -183,11 +194,11 @@ std::optional<RealTime> GuestFrontend::next_tick(RealTime now) const {
   RealTime next = sequencer_.next_wake(now).value_or(RealTime::max());
   const auto by = [&](RealTime time) { next = std::min(next, time); };
   if (pending_.has_unsealed() || calls_.has_results()) by(now);
-  if (const auto anchor = pending_.next_acknowledgement())
-    by(sequencer_.clock().real_time(scheduled_time(*anchor)));
-  if (!held_.empty()) by(sequencer_.clock().real_time(scheduled_time(held_.front().output.at)));
+  if (const auto anchor = egress_ ? std::nullopt : pending_.first_to_acknowledge_after(0)) {
+    by(sequencer_.clock().real_time(*anchor + spec_.timing.tick));
+  }
   if (drained_) by(drain_until_);
-  if (const auto sealed = pending_.oldest_sealed()) by(*sealed + options_.reply_timeout);
+  if (const auto sealed = pending_.oldest_sealed()) by(*sealed + reply_timeout(now));
   if (next == RealTime::max()) return std::nullopt;
   return round_up(std::max(next, now + 1ns), spec_.timing.tick);
 }
@@ -214,15 +225,11 @@ void GuestFrontend::notice_halt() {
 }
 
 void GuestFrontend::on_voted(Output output) {
-  PendingRequests::Asker asker;
   switch (output.kind) {
     case OutputKind::kReply:
       notice_halt();
-      if (auto taken = pending_.take(output.id)) {
-        asker = std::move(*taken);
-        break;
-      }
-      return;
+      if (!pending_.note_reply(output.id)) return;
+      break;
     case OutputKind::kCall:
       calls_.note_voted(output.id);
       break;
@@ -233,31 +240,39 @@ void GuestFrontend::on_voted(Output output) {
       halt_voted_ = true;
       break;
   }
-  if (spec_.timing.release == ReleaseRule::kScheduled) {
-    held_.push_back({std::move(output), std::move(asker)});
-  } else {
-    release(output, asker);
+  egress_ ? egress_->hold(std::move(output)) : release(output);
+}
+
+void GuestFrontend::release(const Output& output) {
+  const protocol::Tracer& tracer = sequencer_.tracer();
+  if (tracer.enabled() && !(output.kind == OutputKind::kReply && output.payload.empty())) {
+    tracer.trace(trace::Released{protocol::describe(output)});
+  }
+  switch (output.kind) {
+    case OutputKind::kReply:
+      return reply(output);
+    case OutputKind::kCall:
+      return calls_.place(output.id, output.payload.view());
+    case OutputKind::kLog:
+      return keep_in_log(output);
+    case OutputKind::kHalt:
+      halt_reason_ = output.payload.view();
   }
 }
 
-void GuestFrontend::release(const Output& output, const PendingRequests::Asker& asker) {
-  const protocol::Tracer& tracer = sequencer_.tracer();
-  if (tracer.enabled()) tracer.trace(trace::Released{protocol::describe(output)});
-
-  if (output.kind == OutputKind::kReply) {
-    const Respond& respond = asker.respond;
-    const auto reply = decode<Reply>(output.payload.view());
-    if (!reply) return respond({.verdict = Verdict::kUnknown, .reason = "the reply is malformed"});
-    ++replies_;
-    latencies_.add(loop_.now() - asker.arrived);
-    respond({.verdict = Verdict::kReplied, .reply = *reply});
-  } else if (output.kind == OutputKind::kCall) {
-    calls_.place(output.id, output.payload.view());
-  } else if (output.kind == OutputKind::kLog) {
-    keep_in_log(output);
-  } else {
-    halt_reason_ = output.payload.view();
+void GuestFrontend::reply(const Output& output) {
+  const auto asker = pending_.take(output.id);
+  if (!asker) return;
+  const auto reply = decode<Reply>(output.payload.view());
+  if (!reply) {
+    return asker->respond({.verdict = Verdict::kUnknown,
+                           .reason = output.payload.empty()
+                                         ? "too many replies were waiting to leave"
+                                         : "the reply is malformed"});
   }
+  ++replies_;
+  latencies_.add(loop_.now() - asker->arrived);
+  asker->respond({.verdict = Verdict::kReplied, .reply = *reply});
 }
 
 void GuestFrontend::keep_in_log(const Output& output) {

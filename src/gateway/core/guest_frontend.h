@@ -7,6 +7,7 @@
 #include <string>
 
 #include "common/base/token_bucket.h"
+#include "gateway/core/egress.h"
 #include "gateway/core/host_links.h"
 #include "gateway/core/options.h"
 #include "gateway/core/outbound_calls.h"
@@ -36,7 +37,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   Duration tick_length() const { return spec_.timing.tick; }
   // Whether its next sealing is long enough to hold up another guest's.
   bool has_bulk_waiting() const;
-  // Does what is due on the tick schedule: seals, acknowledges, releases.
+  // Does what is due on the tick schedule: seals, and gives up on those who have waited too long.
   void tick(RealTime now);
   // Follows up on whatever has happened. Returns when tick() is next needed.
   std::optional<RealTime> poll(protocol::Sequencer::Now now);
@@ -47,12 +48,6 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   const std::deque<Output>& log() const { return log_; }
 
  private:
-  // A voted output that waits for its scheduled time.
-  struct Held {
-    Output output;
-    PendingRequests::Asker asker;
-  };
-
   void send(const Member& to, protocol::Session session,
             const protocol::ToFollower& message) override;
   bool awaits(OutputKind kind, uint64_t id) const override;
@@ -66,11 +61,12 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   protocol::Cadence::Waiting arrived_before(RealTime tick) const;
   void seal(RealTime now);
   void notice_halt();
-  void release(const Output& output, const PendingRequests::Asker& asker);
+  void release(const Output& output);
+  void reply(const Output& output);
+  void acknowledge_before(VirtualTime anchor);
   void keep_in_log(const Output& output);
-  VirtualTime scheduled_time(VirtualTime made) const;
-  Duration hold() const;
-  std::optional<RealTime> next_tick(RealTime now) const;
+  Duration reply_timeout(RealTime now);
+  std::optional<RealTime> next_tick(RealTime now);
 
   const GuestSpec spec_;
   const Epoch epoch_;
@@ -84,7 +80,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   TokenBucket rate_limit_;
   PendingRequests pending_;
   OutboundCalls calls_;
-  std::deque<Held> held_;
+  std::optional<Egress> egress_;  // Unless its outputs leave at once.
 
   RealTime last_tick_;
   uint64_t late_inputs_ = 0;

@@ -132,20 +132,26 @@ InputId PendingRequests::first_awaited() const {
   return input_id(sealed_.empty() ? last_sealed_ + 1 : sealed_.front().id.index, 0);
 }
 
-std::optional<PendingRequests::Asker> PendingRequests::take(InputId input) {
-  Batch& batch = *find(batch_of(input));
-  Client& client = batch.clients[place_of(input)];
+bool PendingRequests::note_reply(InputId input) {
+  Client& client = find(batch_of(input))->clients[place_of(input)];
   client.has_reply = true;
-  if (client.await == Await::kSaved) return std::nullopt;
+  return client.await == Await::kReply;
+}
+
+std::optional<PendingRequests::Asker> PendingRequests::take(InputId input) {
+  Batch* batch = find(batch_of(input));
+  if (!batch) return std::nullopt;
+  Client& client = batch->clients[place_of(input)];
   Asker asker{std::exchange(client.respond, nullptr), client.arrived};
-  --batch.waiting;
+  --batch->waiting;
   drop_answered();
   return asker;
 }
 
-std::optional<VirtualTime> PendingRequests::next_acknowledgement() const {
-  if (unacknowledged_.empty()) return std::nullopt;
-  return find(unacknowledged_.front())->anchor;
+std::optional<VirtualTime> PendingRequests::first_to_acknowledge_after(Index batch) const {
+  const auto first = std::ranges::upper_bound(unacknowledged_, batch);
+  if (first == unacknowledged_.end()) return std::nullopt;
+  return find(*first)->anchor;
 }
 
 bool PendingRequests::acknowledge_next(

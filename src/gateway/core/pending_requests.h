@@ -40,12 +40,14 @@ class PendingRequests {
   bool has_sealed() const { return !sealed_.empty(); }
   bool awaits_reply(InputId input) const;
   InputId first_awaited() const;
-  // Empty if the client is only to hear that its input is saved.
+  // The reply has been voted. False if its client is only to hear that the input is saved.
+  bool note_reply(InputId input);
+  // When the reply leaves. Empty if the client has been told meanwhile that there is none in time.
   std::optional<Asker> take(InputId input);
 
-  // The anchor of the oldest batch whose clients want to hear that it is saved.
-  std::optional<VirtualTime> next_acknowledgement() const;
-  // Tells them, if that batch is saved, calling `trace` first for each.
+  // The anchor of the oldest batch after this one whose clients want to hear that it is saved.
+  std::optional<VirtualTime> first_to_acknowledge_after(Index batch) const;
+  // Tells the clients of the oldest such batch, if it is saved, calling `trace` first for each.
   bool acknowledge_next(Index saved, const std::function<void(const trace::Acknowledged&)>& trace);
 
   // The guest has halted, so that an input is saved no longer means that it will be delivered.
@@ -66,7 +68,7 @@ class PendingRequests {
     RealTime arrived;
     uint32_t offset = 0;  // Of its input in the batch's, until that is sealed.
     uint32_t size = 0;
-    bool has_reply = false;  // It was voted, though the client does not await it.
+    bool has_reply = false;  // It was voted.
   };
   struct Batch {
     RealTime since;

@@ -37,6 +37,13 @@ class Clock {
     base_time_ = time;
   }
 
+  void set_speed(uint64_t count, uint32_t mips) {
+    if (mips == mips_) return;
+    base_time_ = at(count);
+    base_count_ = count;
+    mips_ = mips;
+  }
+
   TERCET_FIELDS(mips_, base_count_, base_time_)
 
  private:

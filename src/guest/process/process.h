@@ -41,6 +41,7 @@ class Process {
 
   // Does nothing if it is already that late.
   void jump_to(VirtualTime time) { context_.state.clock.jump(instructions(), time); }
+  void set_speed(uint32_t mips) { context_.state.clock.set_speed(instructions(), mips); }
   void set_calendar_origin(WallTime origin) { context_.state.calendar_origin = origin; }
   // For work that is done on the guest's behalf.
   void charge(uint64_t instructions) { context_.instance.charge(instructions); }

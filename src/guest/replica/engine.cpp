@@ -49,7 +49,8 @@ Result<std::unique_ptr<Engine>> Engine::open(const guest::Executable& executable
 }
 
 Engine::Engine(const GuestSpec& spec, Memories& memories, Core core)
-    : hasher_(memories.hasher),
+    : mips_(spec.mips),
+      hasher_(memories.hasher),
       bandwidth_mib_(spec.bandwidth_mib),
       key_hasher_(spec),
       inbox_(core.inbox),
@@ -81,6 +82,7 @@ bool Engine::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outp
 
 void Engine::set_clocks(const ClockSetting& clocks) {
   process_->set_calendar_origin(clocks.calendar_origin);
+  process_->set_speed(std::max(1u, mips_ >> std::min(clocks.slowdown, 31u)));
   keys_.set_clocks(clocks);
 }
 

@@ -86,6 +86,7 @@ class Engine final : private guest::Outside {
   void replay(InputId id, ByteView response, VirtualTime at);
   void emit(OutputKind kind, uint64_t id, VirtualTime at, ByteView payload);
 
+  const uint32_t mips_;
   const memory::PageHasher& hasher_;
   const uint32_t bandwidth_mib_;
   KeyHasher key_hasher_;

@@ -14,6 +14,14 @@ void Inbox::add(Batch batch) {
   batches_.push_back(std::move(batch));
 }
 
+size_t Inbox::bytes_before(VirtualTime time) const {
+  size_t bytes = bytes_;
+  for (auto batch = batches_.rbegin(); batch != batches_.rend() && batch->time >= time; ++batch) {
+    bytes -= batch->rest.size();
+  }
+  return bytes;
+}
+
 std::optional<Inbox::Taken> Inbox::take() {
   Batch& batch = batches_.front();
   Decoder decoder(batch.rest.view());

@@ -31,7 +31,8 @@ class Inbox {
 
   void add(Batch batch);
   bool empty() const { return batches_.empty(); }
-  size_t bytes() const { return bytes_; }
+  // Of the batches whose time is before this.
+  size_t bytes_before(VirtualTime time) const;
 
   // These need an inbox that is not empty.
   VirtualTime next_time() const { return batches_.front().time; }

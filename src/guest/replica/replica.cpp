@@ -146,7 +146,9 @@ std::optional<VirtualTime> Replica::next_activity() const {
   return next == guest::kNever ? std::nullopt : std::optional(next);
 }
 
-size_t Replica::backlog() const { return parts_->engine->inbox().bytes(); }
+size_t Replica::backlog(VirtualTime before) const {
+  return parts_->engine->inbox().bytes_before(before);
+}
 
 std::optional<VirtualTime> Replica::oldest_waiting() const {
   const Inbox& inbox = parts_->engine->inbox();

@@ -55,8 +55,8 @@ class Replica {
   // When it next has something to do, given no more deliveries. Empty if never.
   std::optional<VirtualTime> next_activity() const;
 
-  // Bytes of delivered inputs that the guest has not taken.
-  size_t backlog() const;
+  // Bytes of delivered inputs that the guest has not taken, of those due before this time.
+  size_t backlog(VirtualTime before = VirtualTime::max()) const;
   // When the first of those was delivered. Empty if there is none.
   std::optional<VirtualTime> oldest_waiting() const;
 

@@ -34,7 +34,7 @@ Executor::Slice Executor::run(Order order) {
   }
   if (plan_ && play(slice)) {
     slice.outcome.executed = plan_->through;
-    slice.outcome.demand = demand(plan_->horizon);
+    slice.outcome.demand = demand();
     plan_.reset();
   }
   slice.unfinished = plan_.has_value();
@@ -81,6 +81,10 @@ bool Executor::take(protocol::Delivery& delivery, Slice&) {
 
 bool Executor::run_to(VirtualTime time, Slice& slice) {
   has_run_ = has_run_ || replica_->next_activity().value_or(time) < time;
+  return sample_backlog(time, slice) && execute(time, slice);
+}
+
+bool Executor::execute(VirtualTime time, Slice& slice) {
   return repeat([&] { return replica_->run(time, kInstructionsAtOnce, slice.outcome.outputs); });
 }
 
@@ -95,11 +99,24 @@ void Executor::scrub(double fraction, Slice& slice) {
   });
 }
 
-protocol::GuestDemand Executor::demand(VirtualTime horizon) const {
-  const auto oldest = replica_->oldest_waiting();
-  return {.next_activity = replica_->next_activity(),
-          .backlogged = replica_->backlog() > protocol::kMaxUntakenBytes ||
-                        (oldest && horizon - *oldest > protocol::kMaxInputAge),
+// At fixed virtual times, so that when a guest's inputs are refused depends on the guest alone.
+bool Executor::sample_backlog(VirtualTime time, Slice& slice) {
+  const VirtualTime at = round_down(time, protocol::kBacklogSamplePeriod);
+  if (at <= backlog_.at) return true;
+  if (!execute(at, slice)) return false;
+  backlog_ = {at, replica_->backlog(at) > protocol::kMaxUntakenBytes ||
+                      at - replica_->oldest_waiting().value_or(at) > protocol::kMaxInputAge};
+  return true;
+}
+
+protocol::GuestDemand Executor::demand() const {
+  std::optional<VirtualTime> next = replica_->next_activity();
+  if (backlog_.is_full || replica_->oldest_waiting()) {
+    const VirtualTime next_sample = backlog_.at + protocol::kBacklogSamplePeriod - 1ns;
+    next = std::min(next.value_or(next_sample), next_sample);
+  }
+  return {.next_activity = next,
+          .backlog = backlog_,
           .has_run = has_run_,
           .lifecycle = replica_->lifecycle()};
 }

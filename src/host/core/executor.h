@@ -45,18 +45,21 @@ class Executor {
   bool take(const protocol::Mark& mark, Slice& slice);
   bool take(protocol::Delivery& delivery, Slice& slice);
   bool run_to(VirtualTime time, Slice& slice);
+  bool execute(VirtualTime time, Slice& slice);
+  bool sample_backlog(VirtualTime time, Slice& slice);
 
   // Calls `piece` until it returns true, and at least once. False if the slice ran out first.
   template <class Piece>
   bool repeat(Piece piece);
   void scrub(double fraction, Slice& slice);
 
-  protocol::GuestDemand demand(VirtualTime horizon) const;
+  protocol::GuestDemand demand() const;
 
   std::unique_ptr<replica::Replica> replica_;
   const std::unique_ptr<Stopwatch> stopwatch_;
   std::optional<protocol::ApplyPlan> plan_;
   size_t next_step_ = 0;
+  protocol::BacklogSample backlog_;
   bool has_run_ = false;  // Since the last snapshot.
 };
 

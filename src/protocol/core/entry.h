@@ -8,6 +8,7 @@
 #include "common/base/ids.h"
 #include "common/base/time.h"
 #include "common/model/clock_setting.h"
+#include "common/model/ladder.h"
 #include "common/model/snapshot.h"
 #include "common/model/trace.h"
 
@@ -42,6 +43,7 @@ struct Entry {
   bool checkpoint = false;             // Replicas hash their state at the anchor.
   std::optional<Checkpoint> agreed;    // Two replicas gave an earlier checkpoint this hash.
   std::optional<ClockSetting> clocks;  // It holds from the anchor on.
+  LadderState ladder;
 
   bool is_batch() const { return !inputs.empty(); }
   bool decides_itself() const { return !decisions.empty() && decisions.back().batch == index; }
@@ -49,7 +51,7 @@ struct Entry {
   // Roughly the memory that it takes.
   size_t weight() const { return sizeof(Entry) + inputs.size(); }
 
-  TERCET_FIELDS(index, epoch, anchor, inputs, decisions, skips, checkpoint, agreed, clocks)
+  TERCET_FIELDS(index, epoch, anchor, inputs, decisions, skips, checkpoint, agreed, clocks, ladder)
 };
 
 }  // namespace tercet::protocol

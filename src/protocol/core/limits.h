@@ -19,6 +19,7 @@ constexpr Duration kMaxQuorumLag = 1s;
 // or the guest has left an input untaken for this long, or this much of them,
 constexpr Duration kMaxInputAge = 2s;
 constexpr size_t kMaxUntakenBytes = 16 << 20;
+constexpr Duration kBacklogSamplePeriod = 100ms;
 // or the gateway holds this much log that no checkpoint covers.
 constexpr size_t kMaxTailBytes = 96 << 20;
 

@@ -8,15 +8,17 @@
 
 namespace tercet::protocol {
 
-VirtualTime propose(const Timing& timing, VirtualTime anchor, VirtualTime now, Duration run_lag) {
-  const VirtualTime sealed = anchor - anchor_delay(timing);
-  const Duration behind = std::max({0ns, now - sealed, std::min(run_lag, kMaxGap)});
-  if (timing.rule != TimingRule::kAnchored) return anchor + behind;
-  return behind <= timing.grace ? anchor : round_up(anchor + behind, timing.tick);
-}
+// A late proposal is rounded up to a grid that is about as coarse as the seat is late. So a late
+// median is one of a few values, and the batches that follow it get the same one.
+VirtualTime propose(const Timing& timing, const Lateness& seat) {
+  const VirtualTime sealed = seat.anchor - anchor_delay(timing);
+  const Duration behind = std::max({0ns, seat.now - sealed, std::min(seat.lag, kMaxGap)});
+  if (timing.rule != TimingRule::kAnchored) return seat.anchor + behind;
+  if (behind <= grace_on(timing, seat.rung)) return seat.anchor;
 
-bool takes_offers(const Timing& timing) {
-  return timing.rule == TimingRule::kAnchored && timing.grace >= 2 * timing.tick;
+  Duration grid = timing.tick;
+  while (2 * grid <= std::min(behind, kLongestLadderStep)) grid *= 2;
+  return round_up(seat.anchor + behind, grid);
 }
 
 std::optional<VirtualTime> median(const Timing& timing, std::span<const VirtualTime> heard) {

@@ -4,22 +4,25 @@
 #include <optional>
 #include <span>
 
-#include "common/model/spec.h"
+#include "common/model/ladder.h"
 
 namespace tercet::protocol {
 
-// What a replica proposes for a batch that it takes at `now`, by the guest's clock, while decided
-// work has been waiting `run_lag` for it.
-VirtualTime propose(const Timing& timing, VirtualTime anchor, VirtualTime now, Duration run_lag);
+// How a seat stands when it takes a batch.
+struct Lateness {
+  VirtualTime anchor;  // The batch's.
+  VirtualTime now;     // By the guest's clock.
+  Duration lag{};      // How long the oldest entry has waited that the seat has yet to deal with.
+  Rung rung = 0;
+};
 
-// Whether seats propose in advance. A shorter grace would not outlast the offer's own journey.
-bool takes_offers(const Timing& timing);
+VirtualTime propose(const Timing& timing, const Lateness& seat);
 
 // The median of all the seats' proposals, if those heard so far determine it. There is at most
 // one from each seat, and none from a learner.
 std::optional<VirtualTime> median(const Timing& timing, std::span<const VirtualTime> heard);
 
-// When replicas send an output that the guest made at `made`.
+// When replicas send an output that the guest made at `made`, if it is to be released at once.
 VirtualTime output_tick(const Timing& timing, VirtualTime made);
 
 // From a batch's sealing to its anchor.

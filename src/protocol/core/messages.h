@@ -119,14 +119,22 @@ struct Fetched {
   TERCET_FIELDS(entries)
 };
 
+// Whether the guest was leaving its inputs untaken, at the last multiple of kBacklogSamplePeriod.
+struct BacklogSample {
+  VirtualTime at;
+  bool is_full = false;
+
+  TERCET_FIELDS(at, is_full)
+};
+
 // How the guest stood at some horizon. It is the same on every replica that is right.
 struct GuestDemand {
   std::optional<VirtualTime> next_activity;  // When it needs its horizon moved.
-  bool backlogged = false;                   // It is not taking the inputs that it has.
-  bool has_run = false;                      // Since its last checkpoint.
+  BacklogSample backlog;
+  bool has_run = false;  // Since its last checkpoint.
   Lifecycle lifecycle = Lifecycle::kStartingUp;
 
-  TERCET_FIELDS(next_activity, backlogged, has_run, lifecycle)
+  TERCET_FIELDS(next_activity, backlog, has_run, lifecycle)
 };
 
 // Whatever it carries rests on synced entries alone, but for the offer. That need not outlive the

@@ -232,14 +232,15 @@ void Follower::on_outcome(Outcome outcome) {
   outbox_.trim(admitted());
 
   if (outcome.executed) {
-    // The gateway must hear at once that the guest needs time sooner than it thought. All else can
-    // ride with the outputs.
+    // The gateway must hear at once that the guest needs time sooner than it thought, or that a
+    // step on its schedule is complete. All else can ride with the outputs.
     constexpr VirtualTime kNever = VirtualTime::max();
     const bool sooner =
         outcome.demand.next_activity.value_or(kNever) < demand_.next_activity.value_or(kNever);
     executed_ = *outcome.executed;
     demand_ = outcome.demand;
-    const bool can_wait = !sooner && admitted() && log().contains(executed_);
+    const bool can_wait =
+        !sooner && !timing_.is_scheduled() && admitted() && log().contains(executed_);
     timer_.report_by(can_wait ? tick_of(executed_) : kAtOnce);
   }
   if (!outcome.hashes.empty()) {

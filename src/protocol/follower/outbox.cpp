@@ -20,8 +20,8 @@ void Outbox::add(Output output) {
 
 std::optional<VirtualTime> Outbox::next_due() const {
   if (sent_ == outputs_.size()) return std::nullopt;
-  // An unprotected guest has no reason to wait.
-  if (timing_.rule == TimingRule::kNone) return VirtualTime{};
+  // On a schedule, outputs wait at the gateway. An unprotected guest's have no reason to wait.
+  if (timing_.is_scheduled() || timing_.rule == TimingRule::kNone) return VirtualTime{};
   return output_tick(timing_, outputs_[sent_].at);
 }
 

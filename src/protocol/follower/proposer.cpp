@@ -36,9 +36,13 @@ void Proposer::renew_offer_after(VirtualTime anchor) {
   repeats_offer_ = true;
 }
 
-// The log can be cut at a checkpoint that the replica has passed in the middle of a plan.
+// A proposal speaks of the host: of how soon it logs an entry, and not of how long the guest then
+// takes to run. A guest could otherwise make its own seats late, and read real time off the median.
+// The controls, which do not hide that, go by the replica.
 std::optional<Index> Proposer::first_unfinished(const Position& position) const {
-  const Index index = std::max(position.executed + 1, log_.entries().first());
+  const Index done = timing_.rule == TimingRule::kAnchored ? log_.synced() : position.executed;
+  // The log can be cut at a checkpoint that the replica has passed in the middle of a plan.
+  const Index index = std::max(done + 1, log_.entries().first());
   return log_.entries().contains(index) ? std::optional(index) : std::nullopt;
 }
 
@@ -54,8 +58,8 @@ void Proposer::propose_for(Index batch, const Position& position) {
     TERCET_PROBE("follower: repeated a proposal");
   } else {
     const std::optional<Index> unfinished = first_unfinished(position);
-    const Duration run_lag = unfinished ? position.now - entries.note(*unfinished).arrived : 0ns;
-    time = propose(timing_, entry.anchor, position.clock, run_lag);
+    const Duration lag = unfinished ? position.now - entries.note(*unfinished).arrived : 0ns;
+    time = propose(timing_, {entry.anchor, position.clock, lag, entry.ladder.rung});
   }
   floor_ = std::max(floor_, *time);
   const Proposal proposal{batch, floor_};
@@ -77,11 +81,11 @@ std::vector<Proposal> Proposer::take_synced_proposals() {
   return proposals;
 }
 
-// A replica that has run all that was sealed before some tick is, until `grace` after that tick, at
+// A seat that has logged all that was sealed before some tick is, until `grace` after that tick, at
 // most `grace` behind, whatever happens to its host. So it can propose for what is sealed by then.
 std::optional<VirtualTime> Proposer::renew_offer(const Position& position) {
   const FollowerLog& entries = log_.entries();
-  if (!active_ || !takes_offers(timing_) || entries.empty()) return std::nullopt;
+  if (!active_ || !timing_.takes_offers() || entries.empty()) return std::nullopt;
   const VirtualTime next = std::max(renewed_after_, entries[entries.last()].anchor) + timing_.tick;
   const std::optional<Index> unfinished = first_unfinished(position);
   const VirtualTime reached = unfinished ? entries[*unfinished].anchor : next;

@@ -22,6 +22,13 @@ class ActivityForecast {
     }
   }
 
+  // Takes the guest for busy from this entry on, until a replica has run it and says otherwise. A
+  // guest on a schedule cannot wait for that word: its next step would start a tick late.
+  void expect_work(Index entry, VirtualTime anchor) {
+    as_of_ = std::max(as_of_, entry - 1);
+    next_ = std::min(next_.value_or(anchor), anchor);
+  }
+
   // Empty if never, unless it gets an input.
   std::optional<VirtualTime> next() const { return next_; }
 

@@ -1,5 +1,6 @@
-// When a guest takes no more inputs. It goes by the second-fastest replica, never by the slowest:
-// a neighbour that could slow one host could otherwise signal through the refusals.
+// Whether a guest is given more than it or its hosts can take. It goes by the second-fastest
+// replica, never by the slowest: a neighbour that could slow one host could otherwise signal
+// through the refusals.
 #pragma once
 
 #include <optional>
@@ -8,6 +9,19 @@
 #include "protocol/sequencer/progress_tracker.h"
 
 namespace tercet::protocol {
+
+// In all of these but the last, new inputs are refused.
+enum class Congestion {
+  kLogFull,
+  kBacklog,    // The guest is not taking the inputs that it has.
+  kCannotRun,  // Its hosts log its entries, but do not keep up with running them.
+  kCannotLog,
+  kSuspended,  // It is on the ladder's top rung.
+  kLongPause,  // Delivery has been paused for so long that the guest is given no more time.
+};
+
+// For the client that is refused.
+ByteView explain(Congestion congestion);
 
 class Backpressure {
  public:
@@ -19,14 +33,18 @@ class Backpressure {
   // Call it whenever a replica has reported.
   void observe(Index commit_index, RealTime now);
 
-  // Why no new input should be taken just now, if none should.
-  std::optional<ByteView> reason_to_refuse(RealTime now) const;
+  // Whether a bound on what waits for the hosts has been passed.
+  std::optional<Congestion> past_a_bound(RealTime now) const;
+  // Likewise, but also for a shorter queue that has stood for a while, and for the guest's own
+  // backlog. That follows every change at once, which a guest on a schedule must not see.
+  std::optional<Congestion> at_present(RealTime now) const;
   bool quorum_is_behind(RealTime now) const;
 
  private:
   const SequencerLog& log_;
   const ProgressTracker& tracker_;
   Index epoch_start_ = 0;
+  Duration run_queue_{};
   Overload overload_;
 };
 

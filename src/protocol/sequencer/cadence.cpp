@@ -19,7 +19,7 @@ Cadence::Step Cadence::step(RealTime tick, const Waiting& waiting) {
 }
 
 Cadence::Step Cadence::choose(RealTime tick, const Waiting& waiting) const {
-  if (last_ != Step::kSeal || !takes_offers(timing_)) return Step::kSeal;
+  if (last_ != Step::kSeal || !timing_.takes_offers()) return Step::kSeal;
   const bool can_wait = tick.time_since_epoch() / timing_.tick % 2 == 1 &&
                         waiting.inputs < kWorthABatch && waiting.since >= tick - timing_.tick;
   if ((can_wait ? tick + timing_.tick : tick) > renewed_until_) return Step::kRenewOffers;

@@ -81,6 +81,22 @@ Index ProgressTracker::reached(const Quorum& quorum, Index (Replicator::*measure
   return quorum.reached(points);
 }
 
+// They differ only if one is wrong. The guest is given time for the earliest plan that any of them
+// reports, so waiting for the latest cannot be in vain.
+const GuestDemand& ProgressTracker::demand_at(Index executed) const {
+  const GuestDemand* latest = nullptr;
+  const auto plan_of = [](const GuestDemand& demand) {
+    return demand.next_activity.value_or(VirtualTime::max());
+  };
+  for (const Slot slot : order_) {
+    const Replicator& follower = (*this)[slot];
+    if (!follower.is_admitted() || follower.executed() != executed) continue;
+    if (!latest || plan_of(follower.demand()) > plan_of(*latest)) latest = &follower.demand();
+  }
+  TERCET_CHECK(latest);
+  return *latest;
+}
+
 Index ProgressTracker::first_needed(RealTime now) const {
   const SequencerLog& log = shared_.log;
   Index first = reached(quorum_, &Replicator::stored);

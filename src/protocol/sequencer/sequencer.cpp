@@ -47,9 +47,11 @@ Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, Durati
       timekeeper_(spec.born),
       cadence_(spec.timing),
       backpressure_(log_, tracker_),
+      is_first_epoch_(assignment.fresh),
       decider_(spec.timing),
       checkpointer_(spec.id, checkpoint_age) {
   tracker_.apply(assignment);
+  if (timing_.is_scheduled()) schedule_.emplace(timing_, VirtualTime(spec.slip_debt));
 }
 
 void Sequencer::reassign(const Assignment& assignment, RealTime now) {
@@ -79,6 +81,7 @@ void Sequencer::reassign(const Assignment& assignment, RealTime now) {
     TERCET_PROBE("sequencer: an output passed when the seats changed");
     count_copy(slot, copy, now);
   }
+  advance_schedule();
 }
 
 void Sequencer::receive(const HostId& from, Session session, ToSequencer message, RealTime now) {
@@ -111,7 +114,8 @@ void Sequencer::poll(Now now) {
   for (const Slot slot : tracker_.slots()) supervise(slot, now.real);
   tracker_.monitor_catch_ups(now.real);
   if (tracker_.prepare_swap()) tracker_.trace_seats(timing_, tracer_);
-  decide();
+  notice_quorum(now.real);
+  decide(now.real);
 
   if (state() == GuestState::kPaused) {
     paused_since_ = paused_since_.value_or(now.real);
@@ -126,8 +130,11 @@ void Sequencer::poll(Now now) {
 
 std::optional<RealTime> Sequencer::next_wake(RealTime now) const {
   if (deposed_) return std::nullopt;
-  const RealTime wake =
-      std::min(tracker_.next_wake(now), next_entry_due(now).value_or(RealTime::max()));
+  RealTime wake = std::min(tracker_.next_wake(now), next_entry_due(now).value_or(RealTime::max()));
+  if (schedule_ && has_sealed_) {
+    const auto tick = schedule_->next_tick(cause_for_a_hold(now), clock_.anchor(now));
+    if (tick) wake = std::min(wake, clock_.tick_for(*tick));
+  }
   return wake == RealTime::max() ? std::nullopt : std::optional(wake);
 }
 
@@ -138,6 +145,7 @@ void Sequencer::begin_epoch(Now now) {
     decider_.note(log_[index]);
     checkpointer_.note(log_[index]);
     timekeeper_.note(log_[index]);
+    if (schedule_) schedule_->note(log_[index]);
     effects_.on_adopted(log_[index].inputs.view());
   }
   if (decider_.first_undecided()) TERCET_PROBE("recovery: adopted an undecided batch");
@@ -154,8 +162,9 @@ void Sequencer::begin_epoch(Now now) {
                      now.real);
     first.anchor = clock_.anchor(now.real);
     first.skips = first.anchor - horizon > kMaxGap;
-    timekeeper_.set_clocks(first, vote, clock_.offset());
+    timekeeper_.set_clocks(first, vote, clock_.offset(), slowdown(now.real));
   }
+  if (schedule_) schedule_->begin_epoch(first);
   epoch_start_ = append(std::move(first), {now.real}).index;
   backpressure_.begin_epoch(epoch_start_);
   recovery_.reset();
@@ -167,16 +176,42 @@ bool Sequencer::can_seal() const {
   return !deposed_ && !assignment_.fresh && tracker_.quorum().met_by(tracker_.admitted());
 }
 
-std::optional<ByteView> Sequencer::congestion(RealTime now) const {
-  return can_seal() ? backpressure_.reason_to_refuse(now) : std::nullopt;
+void Sequencer::notice_quorum(RealTime now) {
+  if (std::exchange(could_seal_, can_seal()) || !could_seal_) return;
+  has_sealed_ = true;
+  if (schedule_) schedule_->on_sealing_resumed(clock_.anchor(now));
+}
+
+void Sequencer::on_tick(RealTime now) {
+  notice_quorum(now);
+  if (schedule_ && has_sealed_) schedule_->on_tick(cause_for_a_hold(now), clock_.anchor(now));
+}
+
+bool Sequencer::has_long_been_paused(RealTime now) const {
+  const Decider::Batch* undecided = decider_.first_undecided();
+  return undecided && clock_.virtual_time(now) - undecided->anchor > kMaxGap;
+}
+
+std::optional<Congestion> Sequencer::cause_for_a_hold(RealTime now) const {
+  if (!can_seal()) return std::nullopt;
+  if (const auto congestion = backpressure_.past_a_bound(now)) return congestion;
+  return has_long_been_paused(now) ? std::optional(Congestion::kLongPause) : std::nullopt;
+}
+
+std::optional<Congestion> Sequencer::congestion(RealTime now) const {
+  if (schedule_ && has_sealed_) return schedule_->congestion(clock_.anchor(now));
+  return can_seal() ? backpressure_.at_present(now) : std::nullopt;
+}
+
+unsigned Sequencer::slowdown(RealTime now) const {
+  return schedule_ ? schedule_->slowdown(clock_.anchor(now)) : 0;
 }
 
 // A guest that its hosts cannot run, or that has long been paused, gets no more time for now.
 // Otherwise it would pile up a debt of computation that it could never repay.
 bool Sequencer::time_is_withheld(RealTime now) const {
-  const Decider::Batch* undecided = decider_.first_undecided();
-  return backpressure_.quorum_is_behind(now) ||
-         (undecided && clock_.virtual_time(now) - undecided->anchor > kMaxGap);
+  if (schedule_) return schedule_->withholds_time(clock_.anchor(now));
+  return backpressure_.quorum_is_behind(now) || has_long_been_paused(now);
 }
 
 std::optional<RealTime> Sequencer::next_entry_due(RealTime now) const {
@@ -185,7 +220,8 @@ std::optional<RealTime> Sequencer::next_entry_due(RealTime now) const {
     return round_up(log_.note(index).when + 1ns, timing_.tick);
   };
   if (!unannounced_.empty()) return tick_after(unannounced_.front().batch);
-  if (checkpointer_.unannounced()) return tick_after(log_.last());
+  if (checkpointer_.unannounced() || (schedule_ && schedule_->has_news()))
+    return tick_after(log_.last());
 
   std::optional<VirtualTime> anchor = checkpointer_.due();
   if (const auto activity = forecast_.next(); activity && !time_is_withheld(now)) {
@@ -201,6 +237,7 @@ void Sequencer::seal_if_needed(RealTime now) {
 }
 
 bool Sequencer::takes_inputs(const Cadence::Waiting& waiting, RealTime now) {
+  if (congestion(now) == Congestion::kSuspended) return false;
   const Cadence::Step step = cadence_.step(round_down(now, timing_.tick), waiting);
   if (step != Cadence::Step::kRenewOffers) return step == Cadence::Step::kSeal;
   decider_.forget_offers();
@@ -212,7 +249,7 @@ const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
   TERCET_CHECK(can_seal() && tick_is_free(now));
   Entry entry = next_entry(clock_.anchor(now));
   entry.inputs = std::move(inputs.bytes);
-  decide();
+  decide(now);
   if (entry.is_batch()) {
     ++counters_.batches;
     if (tracer_.enabled()) {
@@ -220,7 +257,8 @@ const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
                                   checksum(entry.inputs.view())});
     }
     if (tracker_.all_seats_vote()) {
-      if (const auto* batch = decider_.decide_ahead(entry.id(), entry.anchor)) announce(*batch);
+      if (const auto* batch = decider_.decide_ahead(entry.id(), entry.anchor))
+        announce(*batch, now);
     }
   }
 
@@ -228,11 +266,14 @@ const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
   entry.skips =
       activity && entry.anchor - std::max(*activity, log_[log_.last()].anchor) > kMaxTimeOwed;
   entry.decisions = std::exchange(unannounced_, {});
+  if (schedule_ && !entry.decisions.empty()) forecast_.expect_work(entry.index, entry.anchor);
   entry.agreed = checkpointer_.unannounced();
   entry.checkpoint = checkpointer_.due() && *checkpointer_.due() <= entry.anchor;
   // The log may come to start here, and whoever adopts it must know the last decision.
   if (entry.checkpoint && entry.decisions.empty()) entry.decisions = {decider_.last_decision()};
-  timekeeper_.set_clocks(entry, effects_.calendar_vote(assignment_), clock_.offset());
+  if (schedule_) schedule_->stamp(entry);
+  timekeeper_.set_clocks(entry, effects_.calendar_vote(assignment_), clock_.offset(),
+                         slowdown(now));
   return append(std::move(entry), {now, inputs.prompt});
 }
 
@@ -243,19 +284,23 @@ Entry Sequencer::next_entry(VirtualTime anchor) const {
 const Entry& Sequencer::append(Entry entry, Sealing sealing) {
   decider_.note(entry);
   checkpointer_.note(entry);
+  if (schedule_) schedule_->note(entry);
   log_.append(std::move(entry), sealing);
   for (const Slot slot : tracker_.slots()) tracker_[slot].feed(sealing.when);
   return log_[log_.last()];
 }
 
-void Sequencer::decide() {
+void Sequencer::decide(RealTime now) {
   if (!tracker_.all_seats_vote()) return;
-  while (const Decider::Batch* batch = decider_.decide_next()) announce(*batch);
+  while (const Decider::Batch* batch = decider_.decide_next()) announce(*batch, now);
 }
 
-void Sequencer::announce(const Decider::Batch& batch) {
+void Sequencer::announce(const Decider::Batch& batch, RealTime now) {
   unannounced_.push_back({batch.id.index, batch.time});
-  if (keeps_schedule() && batch.time > batch.anchor) ++counters_.late_medians;
+  if (is_anchored() && batch.time > batch.anchor) {
+    ++counters_.late_medians;
+    if (schedule_) schedule_->on_late_median(batch.time, clock_.anchor(now));
+  }
   if (tracer_.enabled()) tracer_.trace(batch.describe());
 }
 
@@ -277,7 +322,15 @@ void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
 
   if (!hear_proposals(slot, progress, now)) return convict(slot, now);
   for (Output& copy : progress.outputs) count_copy(slot, copy, now);
+  advance_schedule();
   hear_hashes(slot, progress, now);
+}
+
+// A follower sends an entry's outputs no later than the word that it has executed that entry.
+void Sequencer::advance_schedule() {
+  if (!schedule_) return;
+  const Index executed = tracker_.reached(tracker_.quorum(), &Replicator::executed);
+  if (executed != 0) schedule_->on_executed(executed, tracker_.demand_at(executed));
 }
 
 void Sequencer::advance_commit_index() {
@@ -322,9 +375,9 @@ void Sequencer::count_copy(Slot slot, Output& copy, RealTime now) {
   if (tally.disputed) checkpointer_.hurry();
   if (!tally.passed) return;
 
-  if (keeps_schedule() && clock_.virtual_time(now) >= output_tick(timing_, copy.at) + kMissedBy) {
-    ++counters_.missed_ticks;
-  }
+  const VirtualTime missed_from = schedule_ ? round_down(copy.at, timing_.tick) + timing_.deadline
+                                            : output_tick(timing_, copy.at) + kMissedBy;
+  if (is_anchored() && clock_.virtual_time(now) >= missed_from) ++counters_.missed_ticks;
   effects_.on_voted(std::move(copy));
   for (const Slot other : tracker_.slots()) {
     if (!tally.outvoted[other] || !tracker_[other].is_admitted()) continue;
@@ -465,6 +518,12 @@ GuestReport Sequencer::report(RealTime now) const {
   for (const Slot slot : tracker_.slots()) {
     report.replicas.push_back(
         {tracker_[slot].member().host, tracker_.state(slot, now), tracker_.lag(slot, now)});
+  }
+  if (schedule_ && !recovery_) {
+    const SlipBudget& budget = schedule_->budget();
+    report.rung = budget.rung(clock_.anchor(now));
+    report.slip_debt = std::max(0ns, budget.paid_at() - clock_.anchor(now));
+    report.counters.slips = budget.slips() - is_first_epoch_;
   }
   return report;
 }

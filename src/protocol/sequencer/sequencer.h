@@ -15,6 +15,7 @@
 #include "protocol/sequencer/epoch_clock.h"
 #include "protocol/sequencer/progress_tracker.h"
 #include "protocol/sequencer/recovery.h"
+#include "protocol/sequencer/schedule.h"
 #include "protocol/sequencer/timekeeper.h"
 #include "protocol/sequencer/vote.h"
 
@@ -62,8 +63,12 @@ class Sequencer {
 
   // Whether two seats can log an entry.
   bool can_seal() const;
+  // Whether it has been able to at any time in this epoch.
+  bool has_sealed() const { return has_sealed_; }
+  // Call it first, on every tick that next_wake() asks for.
+  void on_tick(RealTime now);
   // Why no new input should be taken just now, if none should.
-  std::optional<ByteView> congestion(RealTime now) const;
+  std::optional<Congestion> congestion(RealTime now) const;
   // Whether this tick has no entry yet.
   bool tick_is_free(RealTime now) const { return clock_.anchor(now) > log_[log_.last()].anchor; }
   // Call it once on a tick on which inputs are due, if can_seal(). If false, they wait for the
@@ -78,6 +83,10 @@ class Sequencer {
   Index commit_index() const { return commit_index_; }
   bool deposed() const { return deposed_; }
   const EpochClock& clock() const { return clock_; }
+  // Null unless the guest's releases are scheduled.
+  Schedule* schedule() { return schedule_ ? &*schedule_ : nullptr; }
+  // See Schedule.
+  unsigned slowdown(RealTime now) const;
 
   GuestState state() const;
   // The furthest that two replicas have said. No input counts as saved before they have said it.
@@ -94,16 +103,20 @@ class Sequencer {
   void begin_epoch(Now now);
 
   // Under the other rules nothing is due on a tick, so nothing can be late.
-  bool keeps_schedule() const { return timing_.rule == TimingRule::kAnchored; }
+  bool is_anchored() const { return timing_.rule == TimingRule::kAnchored; }
+  void notice_quorum(RealTime now);
+  bool has_long_been_paused(RealTime now) const;
+  std::optional<Congestion> cause_for_a_hold(RealTime now) const;
   bool time_is_withheld(RealTime now) const;
   std::optional<RealTime> next_entry_due(RealTime now) const;
   Entry next_entry(VirtualTime anchor) const;
   const Entry& append(Entry entry, Sealing sealing);
-  void decide();
-  void announce(const Decider::Batch& batch);
+  void decide(RealTime now);
+  void announce(const Decider::Batch& batch, RealTime now);
 
   void on_progress(Slot slot, Progress& progress, RealTime now);
   void advance_commit_index();
+  void advance_schedule();
   void hear_demand(const Progress& progress);
   // False if no honest seat could have made them.
   bool hear_proposals(Slot slot, const Progress& progress, RealTime now);
@@ -138,6 +151,10 @@ class Sequencer {
   Cadence cadence_;
   ActivityForecast forecast_;
   Backpressure backpressure_;
+  std::optional<Schedule> schedule_;
+  bool could_seal_ = false;  // When it last looked.
+  bool has_sealed_ = false;
+  const bool is_first_epoch_;
 
   Decider decider_;
   std::vector<Decision> unannounced_;

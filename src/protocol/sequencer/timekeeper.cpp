@@ -28,8 +28,10 @@ VirtualTime Timekeeper::resume(VirtualTime earliest, std::vector<VirtualTime> re
   return credible ? std::max(earliest, measured + ahead) : measured;
 }
 
-void Timekeeper::set_clocks(Entry& entry, const CalendarVote& vote, Duration clock_offset) {
+void Timekeeper::set_clocks(Entry& entry, const CalendarVote& vote, Duration clock_offset,
+                            unsigned slowdown) {
   const ClockSetting before = setting_;
+  setting_.slowdown = slowdown;
   if (const auto measured = std::exchange(measured_until_, std::nullopt)) {
     setting_.unmeasured += std::max(0ns, entry.anchor - *measured);
   }

@@ -35,7 +35,8 @@ class Timekeeper {
 
   // The last step in making an entry: adds a setting if one is due. `clock_offset` is the guest's
   // virtual time less the gateway's real time.
-  void set_clocks(Entry& entry, const CalendarVote& vote, Duration clock_offset);
+  void set_clocks(Entry& entry, const CalendarVote& vote, Duration clock_offset,
+                  unsigned slowdown = 0);
 
  private:
   ClockSetting setting_;

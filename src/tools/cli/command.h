@@ -50,8 +50,8 @@ class Command {
   };
   // A duration is written with its unit, as in 250ms, 1.5s, 10m or 24h; a bare number is seconds.
   // A list takes one value each time that its option is given.
-  using Target = std::variant<std::string*, int*, uint32_t*, uint64_t*, double*, Duration*, Units,
-                              Milliseconds, std::vector<std::string>*>;
+  using Target = std::variant<std::string*, int*, uint32_t*, std::optional<uint32_t>*, uint64_t*,
+                              double*, Duration*, Units, Milliseconds, std::vector<std::string>*>;
 
   Command subcommand(const std::string& name, const std::string& description);
 

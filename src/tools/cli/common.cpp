@@ -58,7 +58,7 @@ void add_timing_options(Command command, api::DeployRequest& guest) {
   command.option("--timing", &guest.timing, "paper and none leak: they are for measurement")
       .one_of(api::kTimingRules);
   command.option("--release", &guest.release, "When a voted output leaves")
-      .one_of(api::kReleaseRules);
+      .one_of({api::kReleaseRules[0], api::kReleaseRules[1], api::kOldNameOfAtOnce});
   add_pacing_options(command, guest);
 }
 
@@ -69,11 +69,19 @@ void add_pacing_options(Command command, api::Pacing& pacing) {
                    fmt::format("{}: the cluster's, or else {}ms", help, to_milliseconds(usual)));
   };
   const Timing usual;
-  add("--tick", pacing.tick_ms, usual.tick, "How often inputs are sealed and outputs sent");
+  add("--tick", pacing.tick_ms, usual.tick, "How often inputs are sealed");
   add("--delay", pacing.delay_ms, usual.delay, "From a batch's sealing to its anchor");
   add("--grace", pacing.grace_ms, usual.grace,
-      "How far behind a replica may still propose the anchor");
-  add("--hold", pacing.hold_ms, usual.hold, "How long scheduled release holds an output");
+      "How late a seat may be in logging, and still propose the anchor");
+  add("--deadline", pacing.deadline_ms, usual.deadline,
+      "From a step to the release of its outputs");
+  command.option(
+      "--slip-burst", &pacing.slip_burst,
+      fmt::format(
+          "How many slips a guest may owe before it climbs the ladder: the cluster's, or else {}",
+          usual.slip_burst));
+  add("--slip-refill", pacing.slip_refill_ms, usual.slip_refill,
+      "How long a slip takes to pay off");
 }
 
 void add_credential_options(Command command, std::vector<std::string>& credential_headers,

@@ -31,7 +31,7 @@ void cluster_action(Command command, std::function<Result<>(const client::Cluste
 // Likewise, with --json too. `run` returns a summary for report_done().
 void cluster_order(Command command, std::function<Result<std::string>(const client::Cluster&)> run);
 
-// --tick, --delay, --grace and --hold.
+// --tick, --delay, --grace, --deadline and the budget of slips.
 void add_pacing_options(Command command, api::Pacing& pacing);
 // Those, with --timing and --release.
 void add_timing_options(Command command, api::DeployRequest& guest);

@@ -92,7 +92,9 @@ CommandLine for_node(const fs::path& folder, const Layout& layout, const Place& 
     line.add_milliseconds("tick", settings.pacing.tick_ms);
     line.add_milliseconds("delay", settings.pacing.delay_ms);
     line.add_milliseconds("grace", settings.pacing.grace_ms);
-    line.add_milliseconds("hold", settings.pacing.hold_ms);
+    line.add_milliseconds("deadline", settings.pacing.deadline_ms);
+    if (settings.pacing.slip_burst) line.add("slip-burst", *settings.pacing.slip_burst);
+    line.add_milliseconds("slip-refill", settings.pacing.slip_refill_ms);
     return line;
   }
   line.add("record-dir", (folder / "records").string());

@@ -102,7 +102,7 @@ TEST(Golden, TheNumbersOfEnumerators) {
   ADD(TimingRule::kAnchored);
   ADD(TimingRule::kPaper);
   ADD(TimingRule::kNone);
-  ADD(ReleaseRule::kSecondCopy);
+  ADD(ReleaseRule::kAtOnce);
   ADD(ReleaseRule::kScheduled);
   ADD(ReplicaState::kVoting);
   ADD(ReplicaState::kSlow);

@@ -66,6 +66,7 @@ void ScriptedGateway::poll(RealTime now) {
 }
 
 void ScriptedGateway::seal(RealTime now) {
+  sequencer_.on_tick(now);
   const RealTime tick = round_down(now, tick_);
   const bool due = waiting_ && waiting_->since < tick && sequencer_.can_seal() &&
                    sequencer_.tick_is_free(now) && std::exchange(asked_on_, tick) != tick;

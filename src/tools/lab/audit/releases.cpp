@@ -141,13 +141,11 @@ class ReleaseChecker {
     if (!first_anchor_) return tally_.unchecked(kPromise, "the gateway's clock is not known yet");
     const Timing& timing = *history_.timing;
     const Duration tolerance = std::min<Duration>(timing.tick, 2ms);
-    if (timing.release == ReleaseRule::kScheduled) {
+    if (timing.is_scheduled()) {
       // Sealing is stamped a little after its tick, which makes `due` a little late.
       if (seals_ < kSealsToLearnClock) return tally_.unchecked(kPromise, "too few batches yet");
-      const VirtualTime sent = timing.rule == TimingRule::kAnchored
-                                   ? round_down(output.at, timing.tick) + timing.tick
-                                   : output.at;
-      const WallTime due = virtual_zero_ + sent.time_since_epoch() + timing.hold;
+      const VirtualTime step = round_down(output.at, timing.tick);
+      const WallTime due = virtual_zero_ + step.time_since_epoch() + timing.deadline;
       if (now_.time + tolerance >= due) return tally_.held(kPromise);
       return tally_.violated(kPromise, "{} left {:.1f} ms before its schedule", name_of(output),
                              to_milliseconds(due - now_.time));

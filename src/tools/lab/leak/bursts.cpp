@@ -15,7 +15,7 @@ Steering steering_for(const Listening& listening) {
 }  // namespace
 
 Bursts::Bursts(ProbeClient& client, const Listening& listening, Duration tick,
-               const Schedule& schedule, std::vector<ChannelReading>& lateness)
+               const SymbolSchedule& schedule, std::vector<ChannelReading>& lateness)
     : client_(client),
       listening_(listening),
       tick_(tick),

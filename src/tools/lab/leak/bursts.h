@@ -11,8 +11,8 @@ namespace tercet::leak {
 class Bursts {
  public:
   // Begins at once, in step with the schedule's symbols. Each burst adds to `lateness`.
-  Bursts(ProbeClient& client, const Listening& listening, Duration tick, const Schedule& schedule,
-         std::vector<ChannelReading>& lateness);
+  Bursts(ProbeClient& client, const Listening& listening, Duration tick,
+         const SymbolSchedule& schedule, std::vector<ChannelReading>& lateness);
 
   // Tells it of a request that asked for no work. Those show what is on time.
   void note_plain(RealTime sent, const SpyReply& reply);

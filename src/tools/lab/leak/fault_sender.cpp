@@ -33,7 +33,7 @@ void FaultSender::follow() {
   }
 }
 
-Result<> FaultSender::send(const Schedule& schedule) {
+Result<> FaultSender::send(const SymbolSchedule& schedule) {
   for (size_t symbol = 0; symbol < schedule.bits.size(); ++symbol) {
     const RealTime start = schedule.start_of(symbol);
     TERCET_TRY(load::wait_until(start - kTimeToLook));

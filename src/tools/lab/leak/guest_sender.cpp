@@ -40,8 +40,8 @@ Result<> GuestSender::prepare() {
   return {};
 }
 
-Result<> GuestSender::send(const Schedule& schedule) {
-  Schedule all_ones = schedule;
+Result<> GuestSender::send(const SymbolSchedule& schedule) {
+  SymbolSchedule all_ones = schedule;
   all_ones.bits.assign(schedule.bits.size(), true);
   while (real_now() < schedule.end()) {
     for (Post& post : posts_) {

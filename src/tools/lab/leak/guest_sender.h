@@ -13,7 +13,7 @@ class GuestSender final : public Sender {
               const LeakSettings& settings, const Attack& attack, const api::GuestView& probe);
 
   Result<> prepare() override;
-  Result<> send(const Schedule& schedule) override;
+  Result<> send(const SymbolSchedule& schedule) override;
   uint64_t missed() const override { return missed_; }
 
  private:

@@ -88,7 +88,7 @@ Neighbour::~Neighbour() {
   thread_.join();
 }
 
-void Neighbour::play(Schedule schedule) {
+void Neighbour::play(SymbolSchedule schedule) {
   loop_.post([this, schedule = std::move(schedule)] {
     schedule_ = schedule;
     const Duration since = loop_.now() - schedule_.start;

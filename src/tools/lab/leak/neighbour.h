@@ -29,7 +29,7 @@ class Neighbour {
   const std::string& name() const { return guest_->status().name; }
 
   // Returns at once. It joins the schedule at the next symbol.
-  void play(Schedule schedule);
+  void play(SymbolSchedule schedule);
   // The 1s of which the guest has answered at least one request.
   uint64_t ones_sent() const { return ones_sent_; }
 
@@ -52,7 +52,7 @@ class Neighbour {
   const std::unique_ptr<DeployedGuest> guest_;
   const std::unique_ptr<DeployedGuest> decoy_;  // May be null.
   const Traffic traffic_;
-  Schedule schedule_;
+  SymbolSchedule schedule_;
   std::array<size_t, 2> unanswered_{};  // For each bit.
   std::optional<size_t> last_sent_;
   std::atomic<uint64_t> ones_sent_ = 0;

@@ -105,7 +105,7 @@ void remove_drift(std::vector<ChannelReading>& readings) {
 }
 
 std::vector<Symbol> sort_into_symbols(std::vector<ChannelReading> readings,
-                                      const Schedule& schedule) {
+                                      const SymbolSchedule& schedule) {
   std::ranges::sort(readings, {}, &ChannelReading::sent);
   std::vector<Symbol> symbols;
   for (const bool bit : schedule.bits) symbols.push_back({.bit = bit});

@@ -13,7 +13,7 @@ struct ChannelReading {
 };
 
 std::vector<Symbol> sort_into_symbols(std::vector<ChannelReading> readings,
-                                      const Schedule& schedule);
+                                      const SymbolSchedule& schedule);
 
 // The guest's clock has another zero than ours, and on another machine another rate. Both are taken
 // from the lower quartile at either end, where interference has the least effect.

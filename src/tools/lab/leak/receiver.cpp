@@ -40,7 +40,7 @@ std::vector<std::string> Receiver::guest_env() const {
 
 Result<ChannelReadings> Receiver::listen(const std::string& url,
                                          const std::string& gateway_admin_url,
-                                         const Schedule& schedule) {
+                                         const SymbolSchedule& schedule) {
   end_ = schedule.end();
   const double rate = std::min(options_.rate, 0.9 * kNotes / to_seconds(end_ - loop_.now()));
   auto blind = std::async(std::launch::async, [&] { return send_blind(url, rate); });

@@ -26,7 +26,7 @@ class Receiver {
   // Calls the guest, and probes its gateway, from now until the schedule ends. It does not look at
   // the schedule's bits.
   Result<ChannelReadings> listen(const std::string& url, const std::string& gateway_admin_url,
-                                 const Schedule& schedule);
+                                 const SymbolSchedule& schedule);
 
   // Where the steering ended: cache misses or bytes in each burst.
   double burst_size() const { return bursts_ ? bursts_->amount() : 0; }

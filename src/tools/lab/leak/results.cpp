@@ -41,7 +41,8 @@ ChannelResult analyse(std::string name, std::span<const Symbol> symbols, Duratio
   return result;
 }
 
-void analyse(ChannelReadings readings, const Schedule& schedule, double ones, TrialResult& into) {
+void analyse(ChannelReadings readings, const SymbolSchedule& schedule, double ones,
+             TrialResult& into) {
   std::array<std::vector<Symbol>, kChannels> seen;
   for (size_t channel = 0; channel < kChannels; ++channel) {
     seen[channel] = sort_into_symbols(std::move(readings[channel]), schedule);

@@ -50,6 +50,7 @@ ChannelResult analyse(std::string name, std::span<const Symbol> symbols, Duratio
                       double ones = 0.5);
 
 // Fills in `channels` and `together`.
-void analyse(ChannelReadings readings, const Schedule& schedule, double ones, TrialResult& into);
+void analyse(ChannelReadings readings, const SymbolSchedule& schedule, double ones,
+             TrialResult& into);
 
 }  // namespace tercet::leak

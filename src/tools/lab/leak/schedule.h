@@ -7,7 +7,7 @@
 
 namespace tercet::leak {
 
-struct Schedule {
+struct SymbolSchedule {
   RealTime start;
   Duration active;  // For how long the sender of a 1 interferes.
   Duration period;  // That and a rest, in which the interference dies down.

@@ -13,7 +13,7 @@ class Sender {
   // Takes up its position.
   virtual Result<> prepare() = 0;
   // Returns when the schedule ends.
-  virtual Result<> send(const Schedule& schedule) = 0;
+  virtual Result<> send(const SymbolSchedule& schedule) = 0;
   // Symbols that it could not send, or not on time.
   virtual uint64_t missed() const = 0;
 };

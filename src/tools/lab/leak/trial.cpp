@@ -76,7 +76,7 @@ Result<api::DeployRequest> receiver_deployment(const client::Cluster& cluster,
 
 // One payments guest beside each of the probe's replicas, if there are hosts enough.
 bench::Plan background_plan(const LeakSettings& settings, const client::Cluster& cluster,
-                            const api::ClusterView& status, const Schedule& schedule) {
+                            const api::ClusterView& status, const SymbolSchedule& schedule) {
   bench::Plan plan{.guests = 3, .wasm = settings.payments_wasm, .rate = settings.background_rate};
   plan.seed = load::Random::fresh_seed();
   plan.deployment.name = fmt::format("leak-load-{:06x}", plan.seed >> 40);
@@ -109,7 +109,8 @@ Attack with_chosen_length(Attack attack, const LeakSettings& settings) {
   return attack;
 }
 
-Schedule draw_schedule(const Attack& attack, const LeakSettings& settings, const Trial& trial) {
+SymbolSchedule draw_schedule(const Attack& attack, const LeakSettings& settings,
+                             const Trial& trial) {
   const Duration period = attack.active + attack.rest;
   size_t symbols = settings.symbols ? settings.symbols : attack.length / period;
   if (trial.variant == "none" && attack.by_guest()) {
@@ -166,7 +167,7 @@ Result<TrialResult> run_attack(const client::Cluster& cluster, const api::Cluste
   }
   TERCET_TRY(sender->prepare());
 
-  const Schedule schedule = draw_schedule(attack, settings, trial);
+  const SymbolSchedule schedule = draw_schedule(attack, settings, trial);
   TrialResult result{.sender = std::string(attack.name),
                      .variant = trial.variant,
                      .symbols = schedule.bits.size(),

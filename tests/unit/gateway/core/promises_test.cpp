@@ -5,16 +5,23 @@
 namespace tercet::gateway {
 namespace {
 
-using Promises = Stage;
+// Each holds under both rules of release.
+class Promises : public Stage, public testing::WithParamInterface<ReleaseRule> {
+ protected:
+  Promises() { spec.timing.release = GetParam(); }
+};
 
-TEST_F(Promises, RequestsAreAnsweredInOrderAtTheirAnchors) {
+const auto kRules = testing::Values(ReleaseRule::kScheduled, ReleaseRule::kAtOnce);
+INSTANTIATE_TEST_SUITE_P(, Promises, kRules);
+
+TEST_P(Promises, RequestsAreAnsweredInOrderAtTheirAnchors) {
   EXPECT_EQ(call().field("seq"), 1);
   EXPECT_EQ(call().field("seq"), 2);
   EXPECT_EQ(report().counters.late_medians, 0u);
   EXPECT_EQ(report().counters.missed_ticks, 0u);
 }
 
-TEST_F(Promises, AnIdleGuestCostsNoSyncs) {
+TEST_P(Promises, AnIdleGuestCostsNoSyncs) {
   call();
   pass_a_checkpoint();
   const uint64_t syncs = machines[0].host->counters().syncs;
@@ -22,7 +29,7 @@ TEST_F(Promises, AnIdleGuestCostsNoSyncs) {
   EXPECT_EQ(machines[0].host->counters().syncs, syncs);
 }
 
-TEST_F(Promises, DeliveryIsAtTheMiddleOfThreeDifferentProposals) {
+TEST_P(Promises, DeliveryIsAtTheMiddleOfThreeDifferentProposals) {
   world.fabric.slow_down("h0", {60ms, 0ms});
   world.fabric.slow_down("h1", {120ms, 0ms});
   const Heard& heard = call();
@@ -38,7 +45,7 @@ TEST_F(Promises, DeliveryIsAtTheMiddleOfThreeDifferentProposals) {
   EXPECT_LT(seen, decided.proposals[2].time);
 }
 
-TEST_F(Promises, ABatchTakesOneSyncAndCarriesItsOwnDecision) {
+TEST_P(Promises, ABatchTakesOneSyncAndCarriesItsOwnDecision) {
   call();
   const uint64_t syncs = machines[0].host->counters().syncs;
   for (int i = 0; i < 20; ++i) call();
@@ -46,7 +53,7 @@ TEST_F(Promises, ABatchTakesOneSyncAndCarriesItsOwnDecision) {
   for (const auto& decided : gateway->decisions_of(spec.id)) EXPECT_TRUE(decided.ahead);
 }
 
-TEST_F(Promises, EveryBatchIsDecidedAheadWhateverTheLullBeforeIt) {
+TEST_P(Promises, EveryBatchIsDecidedAheadWhateverTheLullBeforeIt) {
   machines[2].process->loop.pause_for(1800ms);
   for (Duration lull = 0ms; lull < 2 * spec.timing.grace; lull += 2ms) {
     send();
@@ -59,7 +66,7 @@ TEST_F(Promises, EveryBatchIsDecidedAheadWhateverTheLullBeforeIt) {
   EXPECT_EQ(report().counters.missed_ticks, 0u);
 }
 
-TEST_F(Promises, OffersLapseSoThatTwoPausedHostsMoveTheMedian) {
+TEST_P(Promises, OffersLapseSoThatTwoPausedHostsMoveTheMedian) {
   call();
   for (const size_t host : {0, 1}) machines[host].process->loop.pause_for(100ms);
   world.scheduler.run_for(spec.timing.grace + spec.timing.tick);
@@ -69,7 +76,7 @@ TEST_F(Promises, OffersLapseSoThatTwoPausedHostsMoveTheMedian) {
   EXPECT_GT(decided.time, decided.anchor + 50ms);
 }
 
-TEST_F(Promises, TwoHostsBehindASlowNetworkMoveTheMedianOfASteadyGuest) {
+TEST_P(Promises, TwoHostsBehindASlowNetworkMoveTheMedianOfASteadyGuest) {
   for (const char* host : {"h0", "h1"}) world.fabric.slow_down(host, {40ms, 0ms});
   for (int i = 0; i < 100; ++i) {
     send();
@@ -80,17 +87,28 @@ TEST_F(Promises, TwoHostsBehindASlowNetworkMoveTheMedianOfASteadyGuest) {
   EXPECT_GE(decided.time, decided.anchor + 40ms);
 }
 
-TEST_F(Promises, TwoHostsThatTakeBatchesButDoNotRunThemMoveTheMedian) {
-  machines[0].process->loop.pace.guest = machines[1].process->loop.pace.guest = 2s;
+TEST_P(Promises, HostsThatLogBatchesButDoNotRunThemLeaveTheMedianAlone) {
+  for (const size_t host : {0, 1, 2}) machines[host].process->loop.pace.guest = 2s;
+  for (int i = 0; i < 100; ++i) {
+    send();
+    world.scheduler.run_for(spec.timing.tick);
+  }
+  EXPECT_GT(gateway->decisions_of(spec.id).size(), 40u);
+  EXPECT_EQ(report().counters.late_medians, 0u);
+}
+
+TEST_P(Promises, TwoHostsThatTakeBatchesButLogThemLateMoveTheMedian) {
+  machines[0].process->loop.pace.log = machines[1].process->loop.pace.log = 200ms;
   for (int i = 0; i < 20; ++i) {
     send();
     world.scheduler.run_for(spec.timing.tick);
   }
+  ASSERT_TRUE(is_answered(answers.back(), 2s));
   const trace::Decided decided = gateway->decisions_of(spec.id).back();
   EXPECT_GT(decided.time, decided.anchor + spec.timing.grace);
 }
 
-TEST_F(Promises, AGatewayThatIsLateForEveryTickStillSeals) {
+TEST_P(Promises, AGatewayThatIsLateForEveryTickStillSeals) {
   const Heard& heard = send();
   for (int i = 0; i < 10 && !heard.verdict; ++i) {
     gateway_process->loop.pause_for(2 * spec.timing.grace);
@@ -99,7 +117,7 @@ TEST_F(Promises, AGatewayThatIsLateForEveryTickStillSeals) {
   EXPECT_EQ(heard.verdict, Verdict::kReplied);
 }
 
-TEST_F(Promises, ALearnerOffersAsSoonAsItIsSeated) {
+TEST_P(Promises, ALearnerOffersAsSoonAsItIsSeated) {
   change([](Assignment& next) { next.learner = {member(3), member(0).host}; });
   ASSERT_TRUE(comes_to([](const GuestReport& now) { return now.wants_swap; }));
   machines[1].process->loop.pause_for(1s);
@@ -109,7 +127,7 @@ TEST_F(Promises, ALearnerOffersAsSoonAsItIsSeated) {
   EXPECT_TRUE(gateway->decisions_of(spec.id).back().ahead);
 }
 
-TEST_F(Promises, OnePausedHostDelaysNothing) {
+TEST_P(Promises, OnePausedHostDelaysNothing) {
   struct Call {
     Duration wait;
     Duration taken_at;  // By the guest's clock.
@@ -136,6 +154,11 @@ TEST_F(Promises, OnePausedHostDelaysNothing) {
     for (size_t i = 0; i < paused.size(); ++i) {
       SCOPED_TRACE(fmt::format("host {}, call {}", host, i));
       EXPECT_EQ(paused[i].taken_at, usual[i].taken_at + (host + 1) * kRound);
+      if (spec.timing.is_scheduled()) {
+        EXPECT_EQ(paused[i].wait, usual[i].wait);
+        EXPECT_LE(paused[i].wait, 2 * spec.timing.tick + spec.timing.deadline + 2500us);
+        continue;
+      }
       EXPECT_LT(abs(paused[i].wait - usual[i].wait), 1ms);
       // The first waits for new offers, and the second may wait for an even tick.
       EXPECT_LT(paused[i].wait, (i < 2 ? 3 : 2) * spec.timing.tick + 1ms);
@@ -145,7 +168,7 @@ TEST_F(Promises, OnePausedHostDelaysNothing) {
   EXPECT_EQ(report().counters.missed_ticks, 0u);
 }
 
-TEST_F(Promises, NoInputIsAcknowledgedOnOneLog) {
+TEST_P(Promises, NoInputIsAcknowledgedOnOneLog) {
   machines[0].process->loop.pace.log = machines[1].process->loop.pace.log = 2s;
   const Heard& heard = send("key", Await::kSaved);
   EXPECT_FALSE(is_answered(heard, 490ms));
@@ -153,7 +176,7 @@ TEST_F(Promises, NoInputIsAcknowledgedOnOneLog) {
   EXPECT_EQ(heard.verdict, Verdict::kSaved);
 }
 
-TEST_F(Promises, NoOutputLeavesOnOneCopy) {
+TEST_P(Promises, NoOutputLeavesOnOneCopy) {
   machines[0].process->loop.pace.guest = machines[1].process->loop.pace.guest = 2s;
   const Heard& heard = send();
   EXPECT_FALSE(is_answered(heard, 490ms));
@@ -161,12 +184,13 @@ TEST_F(Promises, NoOutputLeavesOnOneCopy) {
   EXPECT_EQ(heard.verdict, Verdict::kReplied);
 }
 
-class PromisesOfCalls : public Stage {
+class PromisesOfCalls : public Promises {
  protected:
   PromisesOfCalls() { spec.env = {"CALL_URL=http://outside/"}; }
 };
+INSTANTIATE_TEST_SUITE_P(, PromisesOfCalls, kRules);
 
-TEST_F(PromisesOfCalls, NoneLeavesOnOneCopy) {
+TEST_P(PromisesOfCalls, NoneLeavesOnOneCopy) {
   machines[0].process->loop.pace.guest = machines[1].process->loop.pace.guest = 2s;
   send();
   const auto has_left = [&] { return calls_placed > 0; };
@@ -174,12 +198,13 @@ TEST_F(PromisesOfCalls, NoneLeavesOnOneCopy) {
   EXPECT_TRUE(world.scheduler.run_until(has_left, 8s));
 }
 
-class PromisesOfLogLines : public Stage {
+class PromisesOfLogLines : public Promises {
  protected:
   PromisesOfLogLines() { spec.name = "hello"; }
 };
+INSTANTIATE_TEST_SUITE_P(, PromisesOfLogLines, kRules);
 
-TEST_F(PromisesOfLogLines, NoneLeavesOnOneCopy) {
+TEST_P(PromisesOfLogLines, NoneLeavesOnOneCopy) {
   machines[0].process->loop.pace.guest = machines[1].process->loop.pace.guest = 2s;
   send();
   const auto has_left = [&] { return !gateway->log_of(spec.id).empty(); };
@@ -187,7 +212,7 @@ TEST_F(PromisesOfLogLines, NoneLeavesOnOneCopy) {
   EXPECT_TRUE(world.scheduler.run_until(has_left, 8s));
 }
 
-TEST_F(Promises, WhileAReplicaIsDownInputsAreSavedButNotDelivered) {
+TEST_P(Promises, WhileAReplicaIsDownInputsAreSavedButNotDelivered) {
   kill_host(2);
   ASSERT_TRUE(reaches(GuestState::kPaused));
   const Heard& saved = send("key", Await::kSaved);
@@ -200,7 +225,7 @@ TEST_F(Promises, WhileAReplicaIsDownInputsAreSavedButNotDelivered) {
   EXPECT_EQ(replied.field("seq"), 2);
 }
 
-TEST_F(Promises, ALearnerIsBuiltFromASnapshotAndSeatedWithNoPause) {
+TEST_P(Promises, ALearnerIsBuiltFromASnapshotAndSeatedWithNoPause) {
   call();
   pass_a_checkpoint();
   call();
@@ -216,7 +241,7 @@ TEST_F(Promises, ALearnerIsBuiltFromASnapshotAndSeatedWithNoPause) {
   EXPECT_GT(machines[1].host->counters().snapshot_bytes_supplied, 0u);
 }
 
-TEST_F(Promises, ASavedInputIsDeliveredOnceAfterEverythingLosesPower) {
+TEST_P(Promises, ASavedInputIsDeliveredOnceAfterEverythingLosesPower) {
   call();
   pass_a_checkpoint();
   ASSERT_TRUE(is_answered(send("key", Await::kSaved)));
@@ -234,7 +259,7 @@ TEST_F(Promises, ASavedInputIsDeliveredOnceAfterEverythingLosesPower) {
   EXPECT_EQ(call().field("seq"), 3);
 }
 
-TEST_F(Promises, AWipedHostCatchesUpBeforeItVotes) {
+TEST_P(Promises, AWipedHostCatchesUpBeforeItVotes) {
   call();
   pass_a_checkpoint();
   kill_host(0);
@@ -246,7 +271,7 @@ TEST_F(Promises, AWipedHostCatchesUpBeforeItVotes) {
   EXPECT_EQ(call().field("seq"), 2);
 }
 
-TEST_F(Promises, AFlippedBitInAnIdleReplicaIsFoundAndTheReplicaRebuilt) {
+TEST_P(Promises, AFlippedBitInAnIdleReplicaIsFoundAndTheReplicaRebuilt) {
   call();
   pass_a_checkpoint();
   ASSERT_TRUE(machines[1].host->corrupt(spec.id));
@@ -254,14 +279,14 @@ TEST_F(Promises, AFlippedBitInAnIdleReplicaIsFoundAndTheReplicaRebuilt) {
   EXPECT_EQ(call().field("seq"), 2);
 }
 
-TEST_F(Promises, AGuestThatWasNeverCalledHasItsMemoryHashedToo) {
+TEST_P(Promises, AGuestThatWasNeverCalledHasItsMemoryHashedToo) {
   pass_a_checkpoint();
   for (size_t host = 0; host < 3; ++host) {
     EXPECT_EQ(storage::SnapshotFile::list(machines[host].disk)->size(), 1u);
   }
 }
 
-TEST_F(Promises, AHostsDiskUseIsBounded) {
+TEST_P(Promises, AHostsDiskUseIsBounded) {
   const std::string long_key(200, 'k');
   uint64_t after_warming_up = 0;
   for (int round = 0; round < 12; ++round) {
@@ -272,7 +297,7 @@ TEST_F(Promises, AHostsDiskUseIsBounded) {
 }
 
 // Or it would go on whichever tick a host's news happened to wake the frontend.
-TEST_F(Promises, WhatOverflowsABatchIsSealedOnTheNextTick) {
+TEST_P(Promises, WhatOverflowsABatchIsSealedOnTheNextTick) {
   for (size_t i = 0; i < kMaxBatchInputs / 2; ++i) send();
   call();
   const auto batches = gateway->decisions_of(spec.id);
@@ -280,7 +305,7 @@ TEST_F(Promises, WhatOverflowsABatchIsSealedOnTheNextTick) {
   EXPECT_EQ(batches[1].anchor - batches[0].anchor, spec.timing.tick);
 }
 
-TEST_F(Promises, AReplicaWaitsRatherThanPileUpSnapshotsThatItsDiskCannotTake) {
+TEST_P(Promises, AReplicaWaitsRatherThanPileUpSnapshotsThatItsDiskCannotTake) {
   call();
   machines[0].process->loop.pace.bulk = 100h;
   for (int round = 0; round < 10 && report().state == GuestState::kServing; ++round) {

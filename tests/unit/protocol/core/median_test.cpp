@@ -14,22 +14,29 @@ constexpr Timing kAnchored{.tick = 2ms, .delay = 4ms, .grace = 25ms};
 constexpr Timing kPaper{.rule = TimingRule::kPaper, .tick = 2ms, .delay = 4ms};
 
 TEST(Proposal, IsTheAnchorUpToGraceBehind) {
-  EXPECT_EQ(propose(kAnchored, at(104ms), at(100ms), 0ms), at(104ms));
-  EXPECT_EQ(propose(kAnchored, at(104ms), at(125ms), 25ms), at(104ms));
+  EXPECT_EQ(propose(kAnchored, {at(104ms), at(100ms), 0ms}), at(104ms));
+  EXPECT_EQ(propose(kAnchored, {at(104ms), at(125ms), 25ms}), at(104ms));
 }
 
-TEST(Proposal, BeyondGraceIsTheFirstTickThatCanBeMet) {
-  EXPECT_EQ(propose(kAnchored, at(104ms), at(127ms), 0ms), at(132ms));
-  EXPECT_EQ(propose(kAnchored, at(104ms), at(100ms), 41ms), at(146ms));
+TEST(Proposal, BeyondGraceIsTheFirstTimeThatCanBeMetOnAGridAsCoarseAsItIsLate) {
+  EXPECT_EQ(propose(kAnchored, {at(104ms), at(127ms), 0ms}), at(144ms));
+  EXPECT_EQ(propose(kAnchored, {at(104ms), at(100ms), 41ms}), at(160ms));
+  EXPECT_EQ(propose(kAnchored, {at(104ms), at(100ms), 56ms}), at(160ms));
+  EXPECT_EQ(propose(kAnchored, {at(104ms), at(60s), 0ms}), at(60'160ms));
+}
+
+TEST(Proposal, HasTwiceTheGraceOnEachRung) {
+  EXPECT_EQ(propose(kAnchored, {at(104ms), at(200ms), 0ms, 2}), at(104ms));
+  EXPECT_GT(propose(kAnchored, {at(104ms), at(201ms), 0ms, 2}), at(201ms));
 }
 
 TEST(Proposal, IsNeverBeforeTheAnchorWhateverTheClockSays) {
-  EXPECT_EQ(propose(kAnchored, at(104ms), at(-1h), 0ms), at(104ms));
-  EXPECT_EQ(propose(kPaper, at(104ms), at(-1h), 0ms), at(104ms));
+  EXPECT_EQ(propose(kAnchored, {at(104ms), at(-1h), 0ms}), at(104ms));
+  EXPECT_EQ(propose(kPaper, {at(104ms), at(-1h), 0ms}), at(104ms));
 }
 
 TEST(Proposal, ByThePapersRuleIsOwnTimePlusAConstant) {
-  EXPECT_EQ(propose(kPaper, at(104ms), at(100'123us), 0ms), at(104'123us));
+  EXPECT_EQ(propose(kPaper, {at(104ms), at(100'123us), 0ms}), at(104'123us));
 }
 
 TEST(Median, IsTheMiddleOfThreeInEveryOrder) {

@@ -81,14 +81,14 @@ class FollowerStuckPastACheckpoint : public FencedFollower {
   }
 };
 
-TEST_F(FollowerStuckPastACheckpoint, MakesNoOffer) {
+TEST_F(FollowerStuckPastACheckpoint, StillOffersSinceItsLogIsUpToDate) {
   seat.receive(kSession, RenewOffer{at(kLater)}, {});
-  EXPECT_EQ(report_later().offer, std::nullopt);
+  EXPECT_EQ(report_later().offer, at(kLater + Timing{}.tick + Timing{}.grace));
 }
 
-TEST_F(FollowerStuckPastACheckpoint, ProposesLaterThanTheAnchor) {
+TEST_F(FollowerStuckPastACheckpoint, StillProposesTheAnchor) {
   append({.index = 5, .anchor = at(kLater), .inputs = SharedBytes(Bytes("input"))});
-  EXPECT_GT(report_later().proposals.at(0).time, at(kLater));
+  EXPECT_EQ(report_later().proposals.at(0).time, at(kLater));
 }
 
 }  // namespace

@@ -9,7 +9,10 @@ class BackpressureTest : public WithThreeSeats {
  protected:
   BackpressureTest() { admit({"a", "b", "c"}); }
 
-  ByteView refusal() const { return backpressure.reason_to_refuse(now).value_or(""); }
+  ByteView refusal() const {
+    const auto congestion = backpressure.at_present(now);
+    return congestion ? explain(*congestion) : "";
+  }
 
   // For a while, two replicas run each entry 200 ms after its sealing.
   void run_late(Duration time, Index saved_ahead) {
@@ -52,9 +55,9 @@ TEST_F(BackpressureTest, DoesNotHoldAdoptedEntriesAgainstTheHosts) {
 }
 
 TEST_F(BackpressureTest, RefusesOnlyWhenTwoReplicasSayThatTheGuestIsBacklogged) {
-  report("a", {.demand = {.backlogged = true}});
+  report("a", {.demand = {.backlog = {.is_full = true}}});
   EXPECT_EQ(refusal(), "");
-  report("c", {.demand = {.backlogged = true}});
+  report("c", {.demand = {.backlog = {.is_full = true}}});
   EXPECT_EQ(refusal(), "it is not taking its requests");
 }
 

@@ -33,8 +33,9 @@ TEST_F(ProgressTrackerTest, ASeatCountsOnlyOnceItIsAdmitted) {
   admit({"a", "c"});
   fence("b", intact_log(10));
   ASSERT_TRUE(follower("b").start_following(0ns, now));
-  for (const char* host : {"a", "b"}) report(host, {.synced = 9, .demand = {.backlogged = true}});
-  const auto backlogged = [](const GuestDemand& demand) { return demand.backlogged; };
+  for (const char* host : {"a", "b"})
+    report(host, {.synced = 9, .demand = {.backlog = {.is_full = true}}});
+  const auto backlogged = [](const GuestDemand& demand) { return demand.backlog.is_full; };
   EXPECT_EQ(saved(), 0u);
   EXPECT_FALSE(tracker.seats_agree(backlogged));
   EXPECT_FALSE(tracker.all_seats_vote());

@@ -36,7 +36,7 @@ Story spread_and_decided_at(Duration lateness) {
 
 TEST(Audit, ChecksEveryPromiseOfAFaultlessRunUnderEachRule) {
   for (const TimingRule rule : {TimingRule::kAnchored, TimingRule::kPaper, TimingRule::kNone}) {
-    Story story({.rule = rule});
+    Story story({.rule = rule, .release = ReleaseRule::kAtOnce});
     for (const Finding& finding : expect_clean(story).findings) {
       EXPECT_GE(finding.checked, Story::kBatches) << finding.promise;
       EXPECT_TRUE(finding.unchecked.empty()) << finding.promise;
@@ -162,7 +162,7 @@ TEST(Audit, CatchesAnOutputThatWaitsForMoreThanItsSecondCopy) {
 }
 
 TEST(Audit, CatchesAnOutputThatLeavesBeforeItsSchedule) {
-  Story story({.release = ReleaseRule::kScheduled});
+  Story story({.release = ReleaseRule::kScheduled, .deadline = 15ms});
   expect_clean(story);
   story.doctor<Released>("g", kBatch, [](auto&, auto& at) { at -= 8ms; });
   expect_broken(story, Promise::kReleaseTime);
@@ -225,8 +225,9 @@ Story lost_beside_a_learner(std::string_view hosts, Duration joint_from) {
   constexpr EntryId kStood{kLost.index, Epoch{2}};
   const std::vector<HostId> seats = {{"a"}, {"b"}, {"c"}};
   Story story;
-  story.add("g", 45s, Seated{Story::kEpoch, {}, seats, HostId{"d"}});
-  story.add("g", joint_from, Seated{Story::kEpoch, {}, seats, HostId{"d"}, {{"d"}, {"b"}, {"c"}}});
+  story.add("g", 45s, Seated{Story::kEpoch, Story::kTiming, seats, HostId{"d"}});
+  story.add("g", joint_from,
+            Seated{Story::kEpoch, Story::kTiming, seats, HostId{"d"}, {{"d"}, {"b"}, {"c"}}});
   story.add("g", 50s, Sealed{kLost, Story::anchor(50), 1, 0});
   Decided decided{kLost, Story::anchor(50), Story::anchor(50), {}, /*ahead=*/true};
   for (const char* host : {"b", "c"}) {
@@ -259,7 +260,7 @@ TEST(Audit, ExcusesALostBatchOnlyIfThoseWhoHadItWereNeverAQuorum) {
 TEST(Audit, ExcusesALostBatchOnlyIfTheNextGatewayCouldHaveMissedIt) {
   const auto recovered_from = [](std::vector<HostId> seats, std::string_view hosts) {
     Story story = lost_beside_a_learner(hosts, kBeforeDeciding);
-    story.add("g", 55s, Seated{Epoch{2}, {}, std::move(seats)});
+    story.add("g", 55s, Seated{Epoch{2}, Story::kTiming, std::move(seats)});
     return story;
   };
   Story not_swapped = recovered_from({{"a"}, {"b"}, {"c"}}, "ab");
@@ -281,7 +282,7 @@ TEST(Audit, ExcusesALostBatchOnlyIfItWasDeliveredOnceAndAsDecided) {
   const auto lost = [] {
     Story story = lost_beside_a_learner("bd", kBeforeDeciding);
     story.erase<Delivered>("c", 60);
-    story.add("g", 55s, Seated{Epoch{2}, {}, {{"a"}, {"b"}, {"c"}}});
+    story.add("g", 55s, Seated{Epoch{2}, Story::kTiming, {{"a"}, {"b"}, {"c"}}});
     return story;
   };
   Story faithful = lost();
@@ -305,7 +306,7 @@ TEST(Audit, ExcusesALostBatchOnlyIfItWasDeliveredOnceAndAsDecided) {
 TEST(Audit, ExcusesALoneDeliveryOnlyIfItWasAsDecided) {
   Story story;
   story.doctor<Delivered>("c", Story::kBatches, [](auto& event, auto&) { event.time += 2ms; });
-  story.add("g", 55s, Seated{Epoch{2}, {}, {{"a"}, {"b"}, {"c"}}});
+  story.add("g", 55s, Seated{Epoch{2}, Story::kTiming, {{"a"}, {"b"}, {"c"}}});
   expect_broken(story, Promise::kSameDelivery);
 }
 
@@ -315,7 +316,7 @@ TEST(Audit, CountsALearnerOnlyOnceItHasASeat) {
   story.doctor<Decided>("g", kBatch, [](auto& event, auto&) { event.proposals[1].host = {"d"}; });
   expect_broken(story, Promise::kMedian);
 
-  story.add("g", kStart - 1ms, Seated{Story::kEpoch, {}, {{"a"}, {"b"}, {"d"}}});
+  story.add("g", kStart - 1ms, Seated{Story::kEpoch, Story::kTiming, {{"a"}, {"b"}, {"d"}}});
   story.add("g", kStart - 1ms, Voting{{"d"}, true});
   expect_clean(story);
 }

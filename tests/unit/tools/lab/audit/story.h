@@ -15,6 +15,7 @@ class Story {
  public:
   static constexpr Index kBatches = 40;
   static constexpr Epoch kEpoch{1};
+  static constexpr Timing kTiming{.release = ReleaseRule::kAtOnce};
 
   struct Line {
     std::string node;
@@ -28,7 +29,7 @@ class Story {
     return {OutputKind::kReply, input_id(batch, 0), anchor(batch), batch * 31};
   }
 
-  explicit Story(Timing timing = {}) {
+  explicit Story(Timing timing = kTiming) {
     std::vector<HostId> seats = {{"a"}, {"b"}, {"c"}};
     seats.resize(timing.seats());
     add("g", 1ms, Seated{kEpoch, timing, seats});
@@ -95,8 +96,8 @@ class Story {
     }
     add("g", start + 2ms, decided);
     add("g", start + 2ms, Acknowledged{id, input_id(batch, 0)});
-    const bool held = timing.release == ReleaseRule::kScheduled;
-    add("g", start + 6ms + (held ? timing.hold : 0ms), Released{reply(batch)});
+    const bool held = timing.is_scheduled();
+    add("g", held ? start + timing.delay + timing.deadline : start + 6ms, Released{reply(batch)});
   }
 
   std::vector<Line> lines_;

@@ -1,0 +1,44 @@
+#include "common/model/ladder.h"
+
+#include <cmath>
+
+namespace tercet {
+namespace {
+
+// How many different slips can begin on one tick.
+double count_kinds_of_slip(const Timing& timing) {
+  const double rungs = top_rung(timing) + 1;
+  const double doublings = std::log2(std::max(1.0, 1.0 * kLongestLadderStep / timing.tick));
+  const double lengths = 2 + std::ceil(doublings) + timing.slip_refill / kLongestLadderStep;
+  // Outputs and acknowledgements each slip by some length, onto some rung. So does sealing that
+  // resumes. Four causes of congestion have a length, and so has a late median, whose grid is twice
+  // as fine. A jump of the clock and a reply that is not kept have no size.
+  return 3 * lengths * rungs + 4 * lengths + 2 * lengths + 2;
+}
+
+}  // namespace
+
+Duration deadline_on(const Timing& timing, Rung rung) { return timing.deadline * (1ll << rung); }
+
+Duration grace_on(const Timing& timing, Rung rung) { return timing.grace * (1ll << rung); }
+
+// The first rungs are for machines that are a little too slow for the deadline, which a slower
+// guest would not help.
+unsigned slowdown_on(Rung rung) { return rung == 0 ? 0 : (rung - 1) / 2; }
+
+Rung top_rung(const Timing& timing) {
+  Rung rung = 1;
+  while (deadline_on(timing, rung) < timing.slip_refill) ++rung;
+  return rung;
+}
+
+// There are at most (e (T + n) K / n)^n histories of up to n slips, of K kinds, in T ticks. The
+// logarithm of that is concave in n and T, so it lies under its tangent at the budget's own rate.
+LeakBound leak_bound(const Timing& timing) {
+  const double ticks_a_slip = 1.0 * timing.slip_refill / timing.tick;
+  const double bits_a_slip = std::log2(M_E * (ticks_a_slip + 1) * count_kinds_of_slip(timing));
+  const double burst = timing.slip_burst + top_rung(timing);
+  return {burst * bits_a_slip, bits_a_slip / to_seconds(timing.slip_refill)};
+}
+
+}  // namespace tercet

@@ -1,0 +1,57 @@
+// Holds one guest's voted outputs and its acknowledgements until the schedule lets them leave.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "common/runtime/loop.h"
+#include "gateway/core/pending_requests.h"
+#include "protocol/sequencer/sequencer.h"
+
+namespace tercet::gateway {
+
+class Egress {
+ public:
+  // A reply that would take the guest beyond this is not kept. Its client is told to ask again.
+  static constexpr size_t kMaxHeldBytes = 64 << 20;
+
+  struct Handler {
+    // A reply that was not kept has an empty payload.
+    std::function<void(const Output&)> release;
+    // Acknowledges the batches that have an anchor before this.
+    std::function<void(VirtualTime)> acknowledge_before;
+    Task on_done;
+  };
+
+  // `place` is how long after their deadline this guest's releases happen, so that they do not
+  // queue behind a neighbour's.
+  Egress(const Timing& timing, Duration place, Loop& loop, protocol::Sequencer& sequencer,
+         const PendingRequests& pending, Handler handler);
+
+  void hold(Output output);
+  // Call it whenever something may have become due sooner.
+  void set_timer();
+  bool is_empty() const { return held_.empty(); }
+
+ private:
+  VirtualTime tick_at(RealTime now) const;
+  VirtualTime oldest_held() const;
+  protocol::ReleaseGate::Backlog acknowledgements() const;
+  void on_timer();
+
+  const Duration tick_;
+  const Duration phase_;  // Of its releases, after the start of a step.
+  Loop& loop_;
+  protocol::Sequencer& sequencer_;
+  const PendingRequests& pending_;
+  const Handler handler_;
+
+  std::deque<Output> held_;  // In the order in which they were made.
+  size_t held_bytes_ = 0;
+  bool overflowing_ = false;
+  const std::unique_ptr<Timer> timer_;
+  std::optional<VirtualTime> timer_set_for_;
+};
+
+}  // namespace tercet::gateway

@@ -1,0 +1,66 @@
+// Says on which tick the things that a guest made in each step may leave.
+//
+// A step's outputs leave together, one deadline after it began, provided that all of them are in.
+// If they are not, that is a slip: nothing leaves until a later try, at twice the deadline, four
+// times, and so on. The first try that finds the step in ends the slip. If later steps are still
+// behind, the guest then spends a moment on the lowest rung that they can meet.
+//
+// So all that the times of release say of the hosts is on which tick each slip began, how many
+// tries it took, and on which rung it ended. Every time here is a whole number of ticks.
+#pragma once
+
+#include <optional>
+
+#include "protocol/sequencer/slip_budget.h"
+
+namespace tercet::protocol {
+
+class ReleaseGate {
+ public:
+  struct Backlog {
+    // All that was made before this is in. VirtualTime::max() if nothing more is expected.
+    VirtualTime settled = VirtualTime::max();
+    // When the oldest thing that waits at the gate was made.
+    VirtualTime oldest_held = VirtualTime::max();
+  };
+
+  ReleaseGate(const Timing& timing, SlipBudget& budget) : timing_(timing), budget_(budget) {}
+
+  // Whatever was made before the time that this returns is to leave now.
+  VirtualTime advance(VirtualTime now, const Backlog& backlog);
+  // The tick on which advance() is next needed, unless the backlog changes.
+  std::optional<VirtualTime> next_try(VirtualTime now, const Backlog& backlog) const;
+
+  // Begins a slip that lasts until this tick's step is in. The caller has charged it.
+  void wait_for(VirtualTime now) { begin_slip(now, now); }
+
+  // Whether it is slipping, or is resting on a higher rung than its budget puts it on.
+  bool is_behind(VirtualTime now) const { return slip_ || rung(now) > budget_.rung(now); }
+  // From a step to its release, at present.
+  Duration delay(VirtualTime now) const { return delay_on(rung(now)); }
+
+ private:
+  struct Slip {
+    VirtualTime step;  // The oldest that had not left.
+    VirtualTime charged_at;
+    VirtualTime next_try;
+    Duration wait;  // Until the try after that.
+  };
+
+  Rung rung(VirtualTime now) const;
+  Duration delay_on(Rung rung) const;
+  VirtualTime first_step(const Backlog& backlog) const;
+  VirtualTime due_before(VirtualTime now, Rung rung) const;
+  void begin_slip(VirtualTime step, VirtualTime now);
+  VirtualTime try_again(VirtualTime now, const Backlog& backlog);
+
+  const Timing timing_;
+  SlipBudget& budget_;
+  std::optional<Slip> slip_;
+  Rung last_rung_ = 0;
+  // The rung on which the last slip ended, and until when the guest stays there.
+  Rung resting_rung_ = 0;
+  VirtualTime resting_until_;
+};
+
+}  // namespace tercet::protocol

@@ -1,0 +1,133 @@
+#include "protocol/sequencer/schedule.h"
+
+#include <algorithm>
+
+#include "common/base/probe.h"
+
+namespace tercet::protocol {
+namespace {
+
+constexpr VirtualTime kNever = VirtualTime::max();
+constexpr unsigned kMostHalvings = 10;
+
+Timing without_burst(Timing timing) {
+  timing.slip_burst = 0;
+  return timing;
+}
+
+}  // namespace
+
+Schedule::Schedule(const Timing& timing, VirtualTime paid_at)
+    : timing_(timing),
+      budget_(timing, paid_at),
+      overruns_(without_burst(timing), VirtualTime{}),
+      outputs_(timing, budget_),
+      acknowledgements_(timing, budget_) {}
+
+void Schedule::note(const Entry& entry) {
+  logged_ = entry.ladder;
+  budget_.owe_at_least(entry.ladder.paid_at);
+  if (entry.is_batch()) undelivered_.push_back({entry.index, entry.anchor});
+  for (const Decision& decision : entry.decisions) {
+    const auto batch =
+        std::ranges::lower_bound(undelivered_, decision.batch, {}, &Undelivered::batch);
+    if (batch == undelivered_.end() || batch->batch != decision.batch) continue;
+    batch->decided_in = batch->decided_in.value_or(entry.index);
+  }
+}
+
+void Schedule::begin_epoch(Entry& first) {
+  budget_.charge(first.anchor);
+  resumption_is_paid_ = jump_is_paid_ = true;
+  stamp(first);
+}
+
+// Inputs that have waited are sealed now, and the clock may jump to now: all of it is one slip.
+void Schedule::on_sealing_resumed(VirtualTime now) {
+  if (!std::exchange(resumption_is_paid_, false)) budget_.charge(now);
+  outputs_.wait_for(now);
+  jump_is_paid_ = true;
+}
+
+void Schedule::on_executed(Index executed, const GuestDemand& demand) {
+  if (executed < executed_) return;
+  executed_ = executed;
+  next_activity_ = demand.next_activity.value_or(kNever);
+  while (!undelivered_.empty() &&
+         undelivered_.front().decided_in.value_or(executed + 1) <= executed) {
+    undelivered_.pop_front();
+  }
+  const BacklogSample& sample = demand.backlog;
+  if (sample.at <= last_sample_.at) return;
+  if (sample.is_full != last_sample_.is_full) samples_.push_back(sample);
+  last_sample_ = sample;
+}
+
+// The batches after a late one get the same time, until the anchors have caught up with it.
+void Schedule::on_late_median(VirtualTime time, VirtualTime now) {
+  if (std::exchange(last_late_median_, time) != time) budget_.charge(now);
+}
+
+// A congestion lasts a whole number of fixed steps. Only a guest that is already slipping has one,
+// for on a high rung its hosts may rightly be far behind.
+void Schedule::on_tick(std::optional<Congestion> cause, VirtualTime now) {
+  if (hold_ ? now < hold_->until : next_tick(cause, now) != now) return;
+  if (!cause) {
+    jump_is_paid_ = true;
+    return hold_.reset();
+  }
+  if (!hold_ || hold_->cause != cause || now - hold_->charged_at >= timing_.slip_refill) {
+    TERCET_PROBE("schedule: congested");
+    budget_.charge(now);
+    if (cause == Congestion::kCannotRun) overruns_.charge(now);
+    hold_ = {.cause = *cause, .charged_at = now};
+  }
+  hold_->until = round_up(now + kLongestLadderStep, timing_.tick);
+}
+
+std::optional<VirtualTime> Schedule::next_tick(std::optional<Congestion> cause,
+                                               VirtualTime now) const {
+  if (budget_.is_suspended(now)) return budget_.next_descent(now);
+  if (hold_) return hold_->until;
+  if (cause == Congestion::kLogFull || (cause && outputs_.is_behind(now))) return now;
+  return std::nullopt;
+}
+
+void Schedule::stamp(Entry& entry) {
+  if (entry.skips && !jump_is_paid_) budget_.charge(entry.anchor);
+  jump_is_paid_ = false;
+  entry.ladder = {budget_.paid_at(), budget_.rung(entry.anchor)};
+}
+
+ReleaseGate::Backlog Schedule::backlog(VirtualTime oldest_held) const {
+  return {std::min(next_activity_, undelivered_.empty() ? kNever : undelivered_.front().anchor),
+          std::min(oldest_held, samples_.empty() ? kNever : samples_.front().at - 1ns)};
+}
+
+VirtualTime Schedule::release_outputs(VirtualTime now, VirtualTime oldest_held) {
+  const VirtualTime due = outputs_.advance(now, backlog(oldest_held));
+  for (; !samples_.empty() && samples_.front().at <= due; samples_.pop_front()) {
+    backlogged_ = samples_.front().is_full;
+  }
+  return due;
+}
+
+std::optional<VirtualTime> Schedule::next_release(VirtualTime now, VirtualTime oldest_held) const {
+  return outputs_.next_try(now, backlog(oldest_held));
+}
+
+std::optional<Congestion> Schedule::congestion(VirtualTime now) const {
+  if (budget_.is_suspended(now)) return Congestion::kSuspended;
+  if (hold_ && hold_->cause != Congestion::kLongPause) return hold_->cause;
+  return backlogged_ ? std::optional(Congestion::kBacklog) : std::nullopt;
+}
+
+bool Schedule::withholds_time(VirtualTime now) const {
+  return budget_.is_suspended(now) || (hold_ && hold_->cause != Congestion::kLogFull);
+}
+
+unsigned Schedule::slowdown(VirtualTime now) const {
+  return std::min(slowdown_on(budget_.rung(now)) + overruns_.rung(now), kMostHalvings);
+}
+
+}  // namespace tercet::protocol

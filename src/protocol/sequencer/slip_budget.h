@@ -1,0 +1,51 @@
+// Counts a guest's slips, and turns those beyond its budget into rungs of the ladder.
+//
+// Each slip takes `slip_refill` to pay off, one after another. A guest may owe `slip_burst` of
+// them, and stands one rung up for each one more. So the whole state is one instant, the one by
+// which all are paid, and the way down is a timetable that nobody can hurry.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "common/model/ladder.h"
+
+namespace tercet::protocol {
+
+class SlipBudget {
+ public:
+  SlipBudget(const Timing& timing, VirtualTime paid_at) : timing_(timing), paid_at_(paid_at) {}
+
+  void charge(VirtualTime now) {
+    now = round_down(now, timing_.tick);
+    // Nothing is observed of a guest that is suspended, so it need not climb any further.
+    if (!is_suspended(now)) paid_at_ = std::max(paid_at_, now) + timing_.slip_refill;
+    ++slips_;
+  }
+  void owe_at_least(VirtualTime paid_at) { paid_at_ = std::max(paid_at_, paid_at); }
+
+  // Since this object was made.
+  uint64_t slips() const { return slips_; }
+  VirtualTime paid_at() const { return paid_at_; }
+
+  Rung rung(VirtualTime now) const {
+    return std::clamp<int64_t>(owed(now) - timing_.slip_burst, 0, top_rung(timing_));
+  }
+  bool is_suspended(VirtualTime now) const { return rung(now) == top_rung(timing_); }
+  // When the guest next owes one slip fewer, if that may bring it down a rung.
+  std::optional<VirtualTime> next_descent(VirtualTime now) const {
+    if (owed(now) <= timing_.slip_burst) return std::nullopt;
+    return paid_at_ - (owed(now) - 1) * timing_.slip_refill;
+  }
+
+ private:
+  int64_t owed(VirtualTime now) const {
+    return paid_at_ <= now ? 0 : (paid_at_ - now - 1ns) / timing_.slip_refill + 1;
+  }
+
+  Timing timing_;
+  VirtualTime paid_at_;
+  uint64_t slips_ = 0;
+};
+
+}  // namespace tercet::protocol

@@ -1,0 +1,134 @@
+#include "protocol/sequencer/release_gate.h"
+
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <map>
+#include <random>
+
+namespace tercet::protocol {
+namespace {
+
+constexpr VirtualTime at(Duration time) { return VirtualTime(time); }
+
+// A guest that makes one output in every step.
+class BusyGuest {
+ public:
+  // When the second copy of what a step made is in. Later steps are in no sooner.
+  using Arrival = std::function<VirtualTime(VirtualTime step)>;
+
+  explicit BusyGuest(const Timing& timing) : budget(timing, {}), timing_(timing) {}
+
+  // The gate is asked only on the ticks that it names, as a gateway would.
+  void run_for(Duration span, const Arrival& arrival) {
+    for (const VirtualTime end = now + span; now < end; now += timing_.tick) {
+      while (arrival(settled_) <= now) settled_ += timing_.tick;
+      const ReleaseGate::Backlog backlog{settled_, unreleased_};
+      if (gate_.next_try(now - timing_.tick, backlog) > now) continue;
+      const VirtualTime due = gate_.advance(now, backlog);
+      EXPECT_LE(due, settled_) << "only what is in may leave";
+      for (; unreleased_ < due; unreleased_ += timing_.tick) waits[unreleased_] = now - unreleased_;
+    }
+  }
+  Duration last_wait() const { return waits.rbegin()->second; }
+
+  VirtualTime now;
+  SlipBudget budget;
+  std::map<VirtualTime, Duration> waits;  // From each step to its release.
+
+ private:
+  Timing timing_;
+  ReleaseGate gate_{timing_, budget};
+  VirtualTime settled_;
+  VirtualTime unreleased_;
+};
+
+BusyGuest::Arrival after(Duration delay) {
+  return [=](VirtualTime step) { return step + delay; };
+}
+
+BusyGuest::Arrival stalling(VirtualTime from, Duration span) {
+  return [=](VirtualTime step) {
+    return step < from ? step + 3ms : std::max(step + 3ms, from + span);
+  };
+}
+
+TEST(ReleaseGate, ReleasesAtTheDeadlineHoweverEarlyTheCopiesAre) {
+  for (const Duration delay : {1ms, 4ms, 10ms}) {
+    BusyGuest guest({});
+    guest.run_for(1s, after(delay));
+    for (const auto& [step, wait] : guest.waits) ASSERT_EQ(wait, 10ms);
+    EXPECT_EQ(guest.budget.slips(), 0u);
+  }
+}
+
+TEST(ReleaseGate, MakesALateStepWaitForTheNextRung) {
+  const std::map<Duration, Duration> waits = {{11ms, 20ms},   {20ms, 20ms},   {21ms, 40ms},
+                                              {300ms, 320ms}, {321ms, 640ms}, {1900ms, 1920ms}};
+  for (const auto& [stall, wait] : waits) {
+    BusyGuest guest({});
+    guest.run_for(4s, stalling(at(1s), stall));
+    EXPECT_EQ(guest.waits.at(at(1s)), wait);
+    EXPECT_EQ(guest.budget.slips(), 1u) << "one stall is one slip";
+    EXPECT_EQ(guest.waits.at(at(1s + wait)), 10ms) << "and then it is back at once";
+  }
+}
+
+TEST(ReleaseGate, ShowsNothingOfWhenCopiesCameBetweenTwoTries) {
+  BusyGuest one({});
+  BusyGuest other({});
+  one.run_for(2s, stalling(at(1s), 161ms));
+  other.run_for(2s, stalling(at(1s), 319ms));
+  EXPECT_EQ(one.waits, other.waits);
+}
+
+TEST(ReleaseGate, SettlesOnTheRungThatSlowHostsCanMeetAndThenSlipsOnlyByTheTimetable) {
+  const Timing timing{.slip_burst = 10};
+  BusyGuest guest(timing);
+  guest.run_for(10min, after(35ms));
+  EXPECT_EQ(guest.last_wait(), 40ms);
+  EXPECT_LE(guest.budget.slips(), 10 + 2 + 10min / timing.slip_refill);
+}
+
+TEST(ReleaseGate, ComesDownOneRungInEachRefill) {
+  const Timing timing{.slip_burst = 0};
+  BusyGuest guest(timing);
+  for (int slip = 0; slip < 3; ++slip) guest.budget.charge(guest.now);
+  for (const Duration wait : {80ms, 40ms, 20ms, 10ms}) {
+    guest.run_for(timing.slip_refill, after(1ms));
+    EXPECT_EQ(guest.last_wait(), wait);
+  }
+}
+
+TEST(ReleaseGate, ReleasesNothingOnTheTopRung) {
+  const Timing timing{.slip_burst = 0, .slip_refill = 1s};
+  BusyGuest guest(timing);
+  for (int slip = 0; slip < 100; ++slip) guest.budget.charge(guest.now);
+  guest.run_for(1s, after(1ms));
+  EXPECT_TRUE(guest.waits.empty());
+  guest.run_for(top_rung(timing) * timing.slip_refill, after(1ms));
+  EXPECT_EQ(guest.last_wait(), 10ms);
+}
+
+TEST(ReleaseGate, KeepsAnyAttackerWithinTheBudget) {
+  const Timing timing{.slip_burst = 5, .slip_refill = 2s};
+  for (unsigned seed = 0; seed < 20; ++seed) {
+    std::minstd_rand random(seed);
+    BusyGuest guest(timing);
+    VirtualTime seen_by;
+    uint64_t slips_seen = 0;
+    while (guest.now < at(1min)) {
+      const Duration stall = 1ms * (1 << random() % (3 + seed % 9));
+      guest.run_for(stall + 5ms * (random() % 8), stalling(guest.now, stall));
+      if (guest.budget.is_suspended(guest.now)) continue;
+      seen_by = guest.now;
+      slips_seen = guest.budget.slips();
+    }
+    EXPECT_LE(slips_seen, 5 + top_rung(timing) + seen_by.time_since_epoch() / timing.slip_refill);
+  }
+}
+
+TEST(LeakBound, IsUnderOneBitASecondByDefault) { EXPECT_LT(leak_bound({}).bits_per_second, 1); }
+
+}  // namespace
+}  // namespace tercet::protocol
