@@ -3,6 +3,7 @@
 #include <ctime>
 
 #include "common/base/check.h"
+#include "common/base/clock.h"
 #include "common/base/codec.h"
 #include "common/base/files.h"
 
@@ -17,12 +18,6 @@ constexpr uint64_t kBalance = 1'000'000'000;
 
 std::shared_ptr<const replica::Program> load_guest(const std::string& name) {
   return read_file(GUESTS "/" + name + ".wasm").and_then(replica::load_program).value();
-}
-
-Duration thread_cpu_time() {
-  timespec time;
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return 1s * time.tv_sec + 1ns * time.tv_nsec;
 }
 
 Shop::Shop(int state_mib)

@@ -11,7 +11,6 @@
 namespace tercet::benchmark {
 
 std::shared_ptr<const replica::Program> load_guest(const std::string& name);
-Duration thread_cpu_time();
 
 class Shop {
  public:

@@ -5,9 +5,12 @@
 #include <wabt/cast.h>
 #include <wabt/ir.h>
 
+#include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "common/base/check.h"
+#include "guest/wasm/cycles.h"
 #include "wasm_kit/text.h"
 
 namespace tercet::wasm::differential {
@@ -35,17 +38,34 @@ void canonicalize_after(ExprList& list, ExprList::iterator& place) {
       list.insert(place, std::make_unique<BinaryExpr>(widens ? Opcode::F64Mul : Opcode::F32Mul));
 }
 
-void count_each(ExprList& list, const Var& counter) {
+// The instructions since the last `loop`, `else` or `end`, by the rule of
+// docs/instruction-clock.md.
+struct Stretch {
+  uint64_t count() const { return std::max(instructions, cycles / 4); }
+  // Returns what that adds to the count.
+  uint64_t add(const Expr& instruction) {
+    const uint64_t before = count();
+    ++instructions;
+    cycles += cycles_of(instruction);
+    return count() - before;
+  }
+
+  uint64_t instructions = 0;
+  uint64_t cycles = 0;
+};
+
+void count_each(ExprList& list, const Var& counter, Stretch stretch = {}) {
   for (auto it = list.begin(); it != list.end(); ++it) {
     if (auto* block = dyn_cast<BlockExpr>(&*it)) {
-      count_each(block->block.exprs, counter);
+      count_each(block->block.exprs, counter, std::exchange(stretch, {}));
     } else if (auto* loop = dyn_cast<LoopExpr>(&*it)) {
       count_each(loop->block.exprs, counter);
+      stretch = {};
     } else {
-      count_before(list, it, counter, 1);
+      count_before(list, it, counter, stretch.add(*it));
     }
     if (auto* choice = dyn_cast<IfExpr>(&*it)) {
-      count_each(choice->true_.exprs, counter);
+      count_each(choice->true_.exprs, counter, std::exchange(stretch, {}));
       count_each(choice->false_, counter);
     }
     canonicalize_after(list, it);

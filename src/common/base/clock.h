@@ -23,6 +23,12 @@ inline RealTime real_now() {
   return RealTime(std::chrono::steady_clock::now().time_since_epoch() + real_time_lead());
 }
 
+inline Duration thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return 1s * time.tv_sec + 1ns * time.tv_nsec;
+}
+
 // For system calls that take a time of CLOCK_MONOTONIC.
 inline timespec to_timespec(RealTime time) {
   const Duration since = time.time_since_epoch() - real_time_lead();

@@ -12,8 +12,8 @@ namespace tercet::guest::cost {
 // In instructions, so that a budget of instructions bounds the host's real time.
 constexpr uint64_t kHostCall = 50;
 constexpr uint64_t kInput = 500;
-constexpr uint64_t kRandomCall = 200;
 constexpr uint64_t of_bytes(size_t size) { return size / 4; }
+constexpr uint64_t of_random(size_t size) { return 200 + size / 8; }
 
 // In time, so that no `mips` lets a guest send faster than a link and a gateway can bear.
 constexpr Duration of_output(size_t size) { return 1us + 16ns * size; }

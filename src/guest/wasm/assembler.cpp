@@ -1,5 +1,7 @@
 #include "guest/wasm/assembler.h"
 
+#include <algorithm>
+
 #include "guest/wasm/costs.h"
 #include "guest/wasm/fusion.h"
 
@@ -18,7 +20,15 @@ void Assembler::begin_function(Slot parameters, Slot locals, uint32_t signature)
   const uint32_t prologue = add_cell({.prologue = {parameters, locals, 0, signature, 0}});
   code_.prologues.push_back(prologue);
   code_.cells[prologue].prologue.safe_point = add_safe_point(locals, false);
-  count((locals - parameters) / costs::kLocalsPerInstruction);
+  position_ = static_cast<int32_t>((locals - parameters) / costs::kLocalsPerInstruction);
+  begin_stretch();
+}
+
+void Assembler::count(int32_t instructions, int32_t cycles) {
+  stretch_.instructions += instructions;
+  stretch_.cycles += cycles;
+  position_ = stretch_.start +
+              std::max(stretch_.instructions, stretch_.cycles / costs::kCyclesPerInstruction);
 }
 
 void Assembler::end_function(uint32_t frame_size) {

@@ -21,7 +21,11 @@ class Assembler {
   Code finish() &&;
 
   int32_t position() const { return position_; }
-  void count(int32_t instructions) { position_ += instructions; }
+  // Moves the position past instructions that take `cycles` in all. A stretch of code counts as its
+  // number of instructions or as its cycles' worth, whichever is more.
+  void count(int32_t instructions, int32_t cycles);
+  // Where ways may join, so that the cycles left over on one of them pay for nothing on another.
+  void begin_stretch() { stretch_ = {.start = position_}; }
 
   void add_step(const Step& step);
 
@@ -40,12 +44,19 @@ class Assembler {
     uint32_t callee;
   };
 
+  struct Stretch {
+    int32_t start = 0;
+    int32_t instructions = 0;
+    int32_t cycles = 0;
+  };
+
   uint32_t add_cell(const Cell& cell);
   uint32_t add_safe_point(Slot height, bool follows_call);
   void resolve(uint32_t step, uint32_t edge, uint32_t safe_point);
 
   Code code_;
   int32_t position_ = 0;
+  Stretch stretch_;
   std::vector<uint32_t> steps_;  // Of the current function.
   std::vector<DirectCall> direct_calls_;
 };

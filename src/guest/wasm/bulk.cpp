@@ -147,7 +147,9 @@ Outcome table_init(Machine& machine, Value* operands, Indices indices) {
   for (uint32_t i = 0; i < init.count; ++i) {
     table.entries[init.to + i] = machine.evaluate(elements[init.from + i]);
   }
-  return wrote_entries(table, init.count);
+  Outcome outcome = wrote_entries(table, init.count);
+  outcome.cost += init.count * costs::kInstructionsPerElement;
+  return outcome;
 }
 
 Outcome element_drop(Machine& machine, Value*, Indices indices) {

@@ -22,6 +22,7 @@ BlockStack::Block& ControlTranslator::open_block(const wabt::ExprList& body, siz
 void ControlTranslator::open_loop(const wabt::Block& loop) {
   Block& block = open_block(loop.exprs, loop.decl.GetNumParams(), loop.decl.GetNumResults());
   block.is_loop = true;
+  assembler_.begin_stretch();
   bind(block.label);
 }
 
@@ -38,6 +39,7 @@ void ControlTranslator::close_block() {
   const bool is_body = blocks_.size() == 1;
   if (reachable_ && is_body) return_from_function();
   if (reachable_) stack_.settle();
+  assembler_.begin_stretch();
 
   if (const wabt::ExprList* alternative = std::exchange(block.alternative, nullptr)) {
     if (reachable_) jump(block.label);

@@ -13,7 +13,7 @@ namespace tercet::wasm {
 namespace {
 
 // Raise it when the translation numbers safe points differently, or a cost changes.
-constexpr uint32_t kVersion = 1;
+constexpr uint32_t kVersion = 2;
 
 struct Core {
   uint32_t version = kVersion;

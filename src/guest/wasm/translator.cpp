@@ -4,6 +4,7 @@
 
 #include "common/base/check.h"
 #include "guest/wasm/call_steps.h"
+#include "guest/wasm/cycles.h"
 #include "guest/wasm/limits.h"
 #include "guest/wasm/steps.h"
 
@@ -51,7 +52,7 @@ Result<> Translator::translate() {
   // An import gets a body that calls it, so that it can be exported and put in tables.
   if (function_ < definition_.imported_functions) {
     for (Slot slot = 0; slot < parameters; ++slot) stack_.push(Operand::in(slot));
-    assembler_.count(parameters + 1);
+    assembler_.count(parameters + 1, 0);
     control_.call(function_);
   }
 
@@ -73,7 +74,7 @@ Result<> Translator::translate() {
 
 void Translator::translate(const wabt::Expr& it) {
   using Kind = wabt::ExprType;
-  if (it.type() != Kind::Block && it.type() != Kind::Loop) assembler_.count(1);
+  if (it.type() != Kind::Block && it.type() != Kind::Loop) assembler_.count(1, cycles_of(it));
 
   switch (it.type()) {
     case Kind::Nop:

@@ -23,6 +23,18 @@ TEST(Clock, CountsOnlyTheInstructionsThatRan) {
   EXPECT_EQ(guest.instance.instructions(), 2 + 40 + 5 + 15 + 50);
 }
 
+TEST(Clock, ChargesSlowInstructionsWhatTheirNeighboursDoNotPayFor) {
+  const auto count = [](const std::string& body) {
+    Started guest(R"((func (export "main") (local f64) )" + body + ")");
+    guest.results();
+    return guest.instance.instructions();
+  };
+  const std::string root = "(drop (f64.sqrt (local.get 0)))";  // 26 cycles.
+  EXPECT_EQ(count(repeat(root, 100)), 650);
+  EXPECT_EQ(count(repeat("nop ", 8) + root), 8 + 3);
+  EXPECT_EQ(count(repeat("nop ", 8) + "(loop " + root + ")"), 8 + 6);
+}
+
 TEST(Clock, ChargesBulkOperationsBySize) {
   Started guest(R"((memory 64) (table 1000 funcref)
     (func (export "main")
@@ -63,8 +75,8 @@ TEST(Limit, HidesAHostCallOrATrapThatComesAtOrAfterIt) {
 
   instance.charge(100);
   instance.finish_host_call(0xffffffff00000000);
-  EXPECT_EQ(instance.run(104), Stop::kLimit);
-  ASSERT_EQ(instance.run(105), Stop::kTrapped);
+  EXPECT_EQ(instance.run(106), Stop::kLimit);
+  ASSERT_EQ(instance.run(107), Stop::kTrapped);
   EXPECT_EQ(instance.trap(), Trap::kDivideByZero);
 }
 
@@ -83,7 +95,7 @@ TEST(Determinism, RecursionEndsAtTheFixedDepth) {
   Started guest(R"((func $main (export "main") (call $main)))");
   ASSERT_EQ(guest.instance.run(kForEver), Stop::kTrapped);
   EXPECT_EQ(guest.instance.trap(), Trap::kStackExhausted);
-  EXPECT_EQ(guest.instance.instructions(), limits::kCallDepth + 1);
+  EXPECT_EQ(guest.instance.instructions(), 2 * (limits::kCallDepth + 1));
 }
 
 TEST(Determinism, GrowthEndsAtTheFixedLimits) {

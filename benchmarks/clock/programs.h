@@ -1,0 +1,18 @@
+// The slowest guests that we could write: each tries to spend much real time on few instructions.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+namespace tercet::benchmark {
+
+struct SlowProgram {
+  std::string name;
+  // WebAssembly text. The guest prepares itself, waits once, and then loops for ever.
+  std::function<std::string()> text;
+};
+
+std::vector<SlowProgram> slow_programs();
+
+}  // namespace tercet::benchmark

@@ -1,0 +1,77 @@
+#include "guest/wasm/cycles.h"
+
+#include <wabt/cast.h>
+
+namespace tercet::wasm {
+namespace {
+
+// These only tell the translator where an operand is.
+constexpr int32_t kOperand = 1;
+constexpr int32_t kSimple = 2;
+constexpr int32_t kStore = 4;
+// With a miss in the first translation buffer, which the cache model does not see.
+constexpr int32_t kLoad = 10;
+constexpr int32_t kCall = 8;
+// One that is mispredicted half the time, which is the worst that two ways allow.
+constexpr int32_t kTwoWayBranch = 10;
+constexpr int32_t kManyWayBranch = 24;
+// Floats are kept in integer registers, and have to be moved there and back.
+constexpr int32_t kFloat = 12;
+constexpr int32_t kOutOfLine = 12;
+constexpr int32_t kIntegerDivision = 16;
+constexpr int32_t kFloatDivision = 24;
+constexpr int32_t kTableGrowth = 40;
+// Each is one step, with no operand to pay for it if the jump to that step is mispredicted.
+constexpr int32_t kBitCount = 16;
+
+// A br_table with more targets than this may have to read its choice from main memory.
+constexpr size_t kLongestCachedTable = 1024;
+constexpr int32_t kUncachedBranch = 640;
+
+bool is_float(wabt::Type type) { return type == wabt::Type::F32 || type == wabt::Type::F64; }
+
+int32_t cycles_of(wabt::Opcode opcode) {
+  using enum wabt::Opcode::Enum;
+  // clang-format off
+  switch (opcode) {
+    case I32DivS: case I32DivU: case I32RemS: case I32RemU:
+    case I64DivS: case I64DivU: case I64RemS: case I64RemU: return kIntegerDivision;
+    case F32Div: case F64Div: case F32Sqrt: case F64Sqrt:   return kFloatDivision;
+    case I32Clz: case I32Ctz: case I32Popcnt:
+    case I64Clz: case I64Ctz: case I64Popcnt:               return kBitCount;
+    default:
+      return is_float(opcode.GetResultType()) || is_float(opcode.GetParamType1()) ? kFloat : kSimple;
+  }
+  // clang-format on
+}
+
+}  // namespace
+
+int32_t cycles_of(const wabt::Expr& instruction) {
+  using enum wabt::ExprType;
+  // clang-format off
+  switch (instruction.type()) {
+    case Nop: case Drop: case Const: case RefNull: case LocalGet: case LocalSet: case LocalTee:
+      return kOperand;
+    case GlobalGet: case GlobalSet: case Select: case RefIsNull: case Br: case Return:
+    case Unreachable:
+      return kSimple;
+    case Unary:   return cycles_of(wabt::cast<wabt::UnaryExpr>(&instruction)->opcode);
+    case Convert: return cycles_of(wabt::cast<wabt::ConvertExpr>(&instruction)->opcode);
+    case Binary:  return cycles_of(wabt::cast<wabt::BinaryExpr>(&instruction)->opcode);
+    case Compare: return cycles_of(wabt::cast<wabt::CompareExpr>(&instruction)->opcode);
+    case Load:                       return kLoad;
+    case Store:                      return kStore;
+    case Call:                       return kCall;
+    case If: case BrIf:              return kTwoWayBranch;
+    case CallIndirect:               return kManyWayBranch;
+    case BrTable:
+      return wabt::cast<wabt::BrTableExpr>(&instruction)->targets.size() > kLongestCachedTable
+                 ? kUncachedBranch : kManyWayBranch;
+    case TableGrow:                  return kTableGrowth;
+    default:                         return kOutOfLine;
+  }
+  // clang-format on
+}
+
+}  // namespace tercet::wasm
