@@ -68,7 +68,8 @@ void compare(const Program& program, const std::vector<kit::Invocation>& plan,
       ASSERT_EQ(Observation(event.what, event.values), expected);
     }
     if (program.uses_bulk_memory) continue;
-    ASSERT_EQ(ours.events()[next - 1].instructions, theirs.global("count"));
+    const kit::Event& last = ours.events()[next - 1];
+    ASSERT_EQ(last.instructions - last.surcharges, theirs.global("count"));
   }
   ASSERT_TRUE(ours.memory() == theirs.memory("memory"));
 }

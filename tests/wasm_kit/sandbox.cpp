@@ -87,7 +87,10 @@ void Sandbox::migrate() {
 Bytes Sandbox::fingerprint() { return encode(instance_->save(), memory_->commit(history_)); }
 
 void Sandbox::note(std::string what, std::span<const Value> values) {
-  events_.push_back({std::move(what), {values.begin(), values.end()}, instance_->instructions()});
+  events_.push_back({std::move(what),
+                     {values.begin(), values.end()},
+                     instance_->instructions(),
+                     instance_->surcharges()});
 }
 
 void Sandbox::begin_next() {

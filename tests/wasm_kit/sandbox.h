@@ -22,6 +22,7 @@ struct Event {
   std::string what;  // "return", "trap" or "import N".
   std::vector<Value> values;
   uint64_t instructions = 0;
+  uint64_t surcharges = 0;
 
   bool operator==(const Event&) const = default;
 };

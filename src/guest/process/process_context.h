@@ -1,6 +1,7 @@
 // All that a host function can reach. Nothing in it comes from the host machine.
 #pragma once
 
+#include <algorithm>
 #include <cstring>
 #include <optional>
 #include <string>
@@ -70,14 +71,16 @@ struct ProcessContext {
     state.halt_reason = std::move(reason);
   }
 
-  // Free of charge: the caller has yet to decide how much of it to look at.
-  ByteView view(uint64_t address, uint64_t size) const {
+  // Charges for the first byte alone: the caller has yet to decide how much of it to look at.
+  ByteView view(uint64_t address, uint64_t size) {
     if (!memory.contains(address, size)) throw MemoryFault{};
+    instance.charge_for_access(address, std::min<uint64_t>(size, 1));
     return memory.read(address, size);
   }
   char* writable(uint64_t address, uint64_t size) {
     if (!memory.contains(address, size)) throw MemoryFault{};
     instance.charge(cost::of_bytes(size));
+    instance.charge_for_access(address, size);
     return memory.write(address, size);
   }
 

@@ -4,6 +4,7 @@
 
 #include "guest/wasm/costs.h"
 #include "guest/wasm/fusion.h"
+#include "guest/wasm/steps.h"
 
 namespace tercet::wasm {
 namespace {
@@ -22,6 +23,7 @@ void Assembler::begin_function(Slot parameters, Slot locals, uint32_t signature)
   code_.cells[prologue].prologue.safe_point = add_safe_point(locals, false);
   position_ = static_cast<int32_t>((locals - parameters) / costs::kLocalsPerInstruction);
   begin_stretch();
+  add_fetch();
 }
 
 void Assembler::count(int32_t instructions, int32_t cycles) {
@@ -68,7 +70,18 @@ void Assembler::add_call_edge(Slot height, std::optional<uint32_t> callee) {
 void Assembler::bind(Label& label, Slot height) {
   label.safe_point = add_safe_point(height, false);
   for (const auto& [step, edge] : label.waiting) resolve(step, edge, *label.safe_point);
+  // The first to wait is the furthest.
+  if (!label.waiting.empty() &&
+      distance(label.waiting.front().first, code_.cells.size()) > int64_t{costs::kCodeLineSize}) {
+    add_fetch();
+  }
   label.waiting.clear();
+}
+
+void Assembler::add_fetch() {
+  const auto offset = static_cast<uint32_t>(code_.cells.size() * sizeof(Cell));
+  if (offset < costs::kCachedCodeBytes) return;
+  add_step({steps::handler<steps::FetchCode>, 0, 0, offset / costs::kCodeLineSize});
 }
 
 uint32_t Assembler::add_cell(const Cell& cell) {

@@ -52,6 +52,8 @@ class Assembler {
 
   uint32_t add_cell(const Cell& cell);
   uint32_t add_safe_point(Slot height, bool follows_call);
+  // Comes where control may arrive from far away.
+  void add_fetch();
   void resolve(uint32_t step, uint32_t edge, uint32_t safe_point);
 
   Code code_;

@@ -23,18 +23,25 @@ struct Transfer {
   bool fits_source(size_t size) const { return uint64_t{from} + count <= size; }
   uint32_t piece() const { return std::min(count, costs::kBytesBetweenSafePoints); }
 
-  // Leaves the rest as the operands, with `to` and `from` moved on as given.
-  Outcome finish_piece(Value* operands, uint32_t to_step, uint32_t from_step) const {
+  // Leaves the rest as the operands, with `to` and `from` moved on as given. `misses` is
+  // what the cache model charged.
+  Outcome finish_piece(Value* operands, uint32_t to_step, uint32_t from_step,
+                       uint64_t misses) const {
     operands[0] = to + to_step;
     operands[1] = from + from_step;
     operands[2] = count - piece();
-    return {.cost = piece() / costs::kBytesPerInstruction, .unfinished = count > piece()};
+    return {.cost = static_cast<uint32_t>(misses) + piece() / costs::kBytesPerInstruction,
+            .unfinished = count > piece()};
   }
 
   uint32_t to;
   uint32_t from;
   uint32_t count;
 };
+
+uint64_t charge_misses(Machine& machine, uint64_t address, uint64_t size) {
+  return machine.surcharge(machine.cache.access(address, size));
+}
 
 Outcome wrote_entries(Table& table, uint32_t count) {
   table.modified = true;
@@ -65,7 +72,8 @@ Outcome memory_fill(Machine& machine, Value* operands, Indices) {
   const Transfer fill(operands);
   if (!fill.fits_target(machine.memory_size)) return kOutsideMemory;
   std::memset(machine.memory.write(fill.to, fill.piece()), fill.from & 0xff, fill.piece());
-  return fill.finish_piece(operands, fill.piece(), 0);
+  return fill.finish_piece(operands, fill.piece(), 0,
+                           charge_misses(machine, fill.to, fill.piece()));
 }
 
 Outcome memory_copy(Machine& machine, Value* operands, Indices) {
@@ -78,7 +86,9 @@ Outcome memory_copy(Machine& machine, Value* operands, Indices) {
   const size_t skip = upwards ? copy.count - copy.piece() : 0;
   machine.memory.write(copy.to + skip, machine.memory.read(copy.from + skip, copy.piece()));
   const uint32_t step = upwards ? 0 : copy.piece();
-  return copy.finish_piece(operands, step, step);
+  const uint64_t reading = charge_misses(machine, copy.from + skip, copy.piece());
+  const uint64_t writing = charge_misses(machine, copy.to + skip, copy.piece());
+  return copy.finish_piece(operands, step, step, reading + writing);
 }
 
 Outcome memory_init(Machine& machine, Value* operands, Indices indices) {
@@ -89,7 +99,8 @@ Outcome memory_init(Machine& machine, Value* operands, Indices indices) {
     return kOutsideMemory;
   }
   machine.memory.write(init.to, bytes.substr(init.from, init.piece()));
-  return init.finish_piece(operands, init.piece(), init.piece());
+  return init.finish_piece(operands, init.piece(), init.piece(),
+                           charge_misses(machine, init.to, init.piece()));
 }
 
 Outcome data_drop(Machine& machine, Value*, Indices indices) {

@@ -28,9 +28,11 @@ struct Core {
   std::vector<std::optional<std::vector<Reference>>> modified_tables;
   std::vector<uint32_t> dropped_elements;
   std::vector<uint32_t> dropped_data;
+  uint64_t surcharges = 0;
+  CacheModel::Saved cache;
 
   TERCET_FIELDS(version, instructions, status, detail, result_count, calls, stack, globals,
-                memory_size, modified_tables, dropped_elements, dropped_data)
+                memory_size, modified_tables, dropped_elements, dropped_data, surcharges, cache)
 };
 
 bool has_frames(Stop status) { return status == Stop::kLimit || status == Stop::kHostCall; }
@@ -110,6 +112,7 @@ bool restore_execution(Machine& machine, const Core& core) {
   if (core.status > Stop::kTrapped || core.result_count > limits::kResults) return false;
   machine.status = core.status;
   machine.instructions = core.instructions;
+  machine.surcharges = core.surcharges;
   machine.result_count = core.result_count;
   machine.reserve_stack(core.result_count, 0);
   if (has_frames(core.status) && !restore_frames(machine, core)) return false;
@@ -134,7 +137,9 @@ Bytes save_core(const Machine& machine) {
             .globals = machine.own_globals,
             .memory_size = machine.memory.size(),
             .dropped_elements = indices_of(machine.dropped_elements),
-            .dropped_data = indices_of(machine.dropped_data)};
+            .dropped_data = indices_of(machine.dropped_data),
+            .surcharges = machine.surcharges,
+            .cache = machine.cache.save()};
   if (machine.status == Stop::kHostCall) core.detail = machine.host_function;
   if (machine.status == Stop::kTrapped) core.detail = static_cast<uint32_t>(machine.trap);
   if (has_frames(machine.status)) {
@@ -159,7 +164,7 @@ Result<> restore_core(Machine& machine, ByteView bytes) {
                     restore_globals(machine, *core) && restore_tables(machine, *core) &&
                     restore_flags(machine.dropped_elements, core->dropped_elements) &&
                     restore_flags(machine.dropped_data, core->dropped_data) &&
-                    restore_execution(machine, *core);
+                    machine.cache.restore(core->cache) && restore_execution(machine, *core);
   if (!fits) return fail("the saved machine does not fit the module or its limits");
   return {};
 }

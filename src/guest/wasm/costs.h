@@ -15,7 +15,23 @@ constexpr uint32_t kTableEntriesPerInstruction = 2;
 constexpr uint32_t kInstructionsPerElement = 1;  // That table.init evaluates.
 constexpr uint32_t kLocalsPerInstruction = 8;
 
-constexpr uint32_t kBytesBetweenSafePoints = 64 << 10;
+// More, for arithmetic on or to a subnormal float, which some processors do in microcode.
+constexpr uint32_t kSubnormal = 48;
+
+// An access that misses the first level of the CacheModel, in instructions.
+constexpr uint32_t kSecondLevelHit = 4;
+constexpr uint32_t kMiss = 192;
+constexpr uint32_t kNeighbouringMiss = 48;  // Next to a recent miss,
+constexpr uint32_t kPrefetchedMiss = 8;     // and after this many such in a row.
+constexpr uint32_t kLinesToLearnAStream = 16;
+constexpr uint32_t kFirstTouch = 2000;  // More, for the kernel's work on a page's first use.
+
+// So much of a module's translated code is taken to stay in the cache, and goes unchecked.
+constexpr uint32_t kCachedCodeBytes = 512 << 10;
+// Code is read in order, so this much of it counts as one line.
+constexpr uint32_t kCodeLineSize = 256;
+
+constexpr uint32_t kBytesBetweenSafePoints = 8 << 10;
 constexpr int32_t kInstructionsBetweenSafePoints = 1'000;
 
 }  // namespace tercet::wasm::costs

@@ -10,19 +10,19 @@ constexpr int32_t kOperand = 1;
 constexpr int32_t kSimple = 2;
 constexpr int32_t kStore = 4;
 // With a miss in the first translation buffer, which the cache model does not see.
-constexpr int32_t kLoad = 10;
-constexpr int32_t kCall = 8;
+constexpr int32_t kLoad = 12;
+constexpr int32_t kCall = 10;
 // One that is mispredicted half the time, which is the worst that two ways allow.
-constexpr int32_t kTwoWayBranch = 10;
+constexpr int32_t kTwoWayBranch = 12;
 constexpr int32_t kManyWayBranch = 24;
 // Floats are kept in integer registers, and have to be moved there and back.
 constexpr int32_t kFloat = 12;
 constexpr int32_t kOutOfLine = 12;
 constexpr int32_t kIntegerDivision = 16;
 constexpr int32_t kFloatDivision = 24;
-constexpr int32_t kTableGrowth = 40;
+constexpr int32_t kTableGrowth = 52;
 // Each is one step, with no operand to pay for it if the jump to that step is mispredicted.
-constexpr int32_t kBitCount = 16;
+constexpr int32_t kUnary = 12;
 
 // A br_table with more targets than this may have to read its choice from main memory.
 constexpr size_t kLongestCachedTable = 1024;
@@ -37,10 +37,11 @@ int32_t cycles_of(wabt::Opcode opcode) {
     case I32DivS: case I32DivU: case I32RemS: case I32RemU:
     case I64DivS: case I64DivU: case I64RemS: case I64RemU: return kIntegerDivision;
     case F32Div: case F64Div: case F32Sqrt: case F64Sqrt:   return kFloatDivision;
-    case I32Clz: case I32Ctz: case I32Popcnt:
-    case I64Clz: case I64Ctz: case I64Popcnt:               return kBitCount;
+    case I32Eqz: case I64Eqz: case I64ExtendI32U:
+    case I32WrapI64:                                        return kSimple;  // Too common to weigh.
     default:
-      return is_float(opcode.GetResultType()) || is_float(opcode.GetParamType1()) ? kFloat : kSimple;
+      if (opcode.GetParamType2() == wabt::Type::Void) return kUnary;
+      return is_float(opcode.GetParamType1()) ? kFloat : kSimple;
   }
   // clang-format on
 }

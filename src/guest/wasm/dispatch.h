@@ -57,6 +57,21 @@ TERCET_INLINE T read(Registers r, uint32_t field) {
 [[gnu::noinline]] void stop_with_trap(const Cell* cell, Value*, Value trap, int64_t fuel, char*,
                                       Machine* machine);
 
+// For a step that has had no effect yet: charges for the address, and begins the step again.
+// The address is worked out anew here, since keeping it would cost the common path a register.
+template <uint64_t (*kAddress)(Registers)>
+[[gnu::noinline]] void charge_miss(const Cell* cell, Value* frame, Value last, int64_t fuel,
+                                   char* memory, Machine* machine) {
+  Registers r{cell, frame, last, fuel, memory, machine};
+  r.fuel -= machine->surcharge(machine->cache.access(kAddress(r)));
+  return Dispatch::run(r);
+}
+
+template <uint64_t (*kAddress)(Registers)>
+TERCET_INLINE void miss(Registers r) {
+  return charge_miss<kAddress>(r.cell, r.frame, r.last, r.fuel, r.memory, r.machine);
+}
+
 TERCET_INLINE void stop(Registers r, uint32_t safe_point) {
   return stop_at(r.cell, r.frame, safe_point, r.fuel, r.memory, r.machine);
 }

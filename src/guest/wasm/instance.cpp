@@ -81,7 +81,13 @@ Stop Instance::run(uint64_t limit) {
 
 uint64_t Instance::instructions() const { return machine_->instructions; }
 
+uint64_t Instance::surcharges() const { return machine_->surcharges; }
+
 void Instance::charge(uint64_t instructions) { machine_->instructions += instructions; }
+
+void Instance::charge_for_access(uint64_t address, uint64_t size) {
+  charge(machine_->surcharge(machine_->cache.access(address, size)));
+}
 
 HostCall Instance::host_call() const {
   const Machine& machine = *machine_;

@@ -1,6 +1,6 @@
 // A running module that counts its instructions, stops on request and can be saved when stopped.
 //
-// It stops only at safe points: taken branches, calls, returns, every 64 KiB of a bulk operation
+// It stops only at safe points: taken branches, calls, returns, every 8 KiB of a bulk operation
 // and every 1,000 instructions of straight code. Those depend on the program alone, so run(N) ends
 // in the same state, bit for bit, however the running before it was sliced, saved or restored.
 //
@@ -55,8 +55,12 @@ class Instance {
 
   // Since creation. See docs/instruction-clock.md for what counts.
   uint64_t instructions() const;
+  // The part of that which depends on the data: for cache misses and subnormal floats.
+  uint64_t surcharges() const;
   // Adds the cost of work that the host did for the guest.
   void charge(uint64_t instructions);
+  // The same for the cache misses of its use of this range, which must lie within the memory.
+  void charge_for_access(uint64_t address, uint64_t size);
 
   // After kHostCall. `result` is ignored if the import has none.
   HostCall host_call() const;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "guest/memory/paged_memory.h"
+#include "guest/wasm/cache_model.h"
 #include "guest/wasm/definition.h"
 #include "guest/wasm/linkage.h"
 #include "guest/wasm/module.h"
@@ -38,6 +39,12 @@ struct Machine {
   void stop_at(uint32_t point, const Value* top_frame, int64_t fuel);
   void stop_with_trap(Trap reason, const Cell* cell, int64_t fuel);
   void stop_with_results(int64_t fuel);
+
+  // Notes a cost that depends on the data, and returns it for the caller to count.
+  uint64_t surcharge(uint64_t cost) {
+    surcharges += cost;
+    return cost;
+  }
 
   const SafePoint& place() const { return definition.code.safe_points[safe_point]; }
   // The call that returns to `point`.
@@ -75,6 +82,9 @@ struct Machine {
   uint32_t host_function = 0;
   uint32_t host_signature = 0;
   Trap trap = Trap::kUnreachable;
+
+  uint64_t surcharges = 0;
+  CacheModel cache;
 };
 
 }  // namespace tercet::wasm

@@ -61,6 +61,13 @@ T canonical(T number) {
   return number;
 }
 
+template <class T>
+bool is_subnormal(T number) {
+  constexpr auto kSmallestNormal = std::bit_cast<BitsOf<T>>(std::numeric_limits<T>::min());
+  const BitsOf<T> magnitude = std::bit_cast<BitsOf<T>>(number) & ~kSignBit<BitsOf<T>>;
+  return magnitude - 1 < kSmallestNormal - 1;
+}
+
 // clang-format off
 template <class T> u32 equal(T a, T b) { return a == b; }
 template <class T> u32 unequal(T a, T b) { return a != b; }

@@ -47,11 +47,23 @@ struct MoveSlots {
   }
 };
 
+// Only arithmetic from floats to a float is concerned.
+template <class... Numbers>
+TERCET_INLINE void charge_for_subnormals(Registers& r, Numbers... numbers) {
+  if constexpr ((std::floating_point<Numbers> && ...)) {
+    if ((numeric::is_subnormal(numbers) || ...)) [[unlikely]]
+      r.fuel -= r.machine->surcharge(costs::kSubnormal);
+  }
+}
+
 template <auto kFunction, Source kLeft>
 struct Unary {
   template <class Next>
   TERCET_INLINE static void run(Registers r) {
-    return produce<Next>(r, kFunction(read<OperandOf<kFunction>, kLeft>(r, r.cell->step.left)));
+    const auto operand = read<OperandOf<kFunction>, kLeft>(r, r.cell->step.left);
+    const auto result = kFunction(operand);
+    charge_for_subnormals(r, operand, result);
+    return produce<Next>(r, result);
   }
 };
 
@@ -62,15 +74,19 @@ struct Binary {
   static constexpr bool kIsWide = kRight == Source::kImmediate && sizeof(T) == 8;
   static constexpr size_t kCells = kIsWide ? 2 : 1;
 
-  TERCET_INLINE static auto evaluate(Registers r) {
+  TERCET_INLINE static auto evaluate(Registers& r) {
     const T right = kIsWide ? numeric::from_value<T>(r.cell[1].constant)
                             : read<T, kRight>(r, r.cell->step.right);
-    return kFunction(read<T, kLeft>(r, r.cell->step.left), right);
+    const T left = read<T, kLeft>(r, r.cell->step.left);
+    const auto result = kFunction(left, right);
+    charge_for_subnormals(r, left, right, result);
+    return result;
   }
 
   template <class Next>
   TERCET_INLINE static void run(Registers r) {
-    return produce<Next, kCells>(r, evaluate(r));
+    const auto result = evaluate(r);
+    return produce<Next, kCells>(r, result);
   }
 };
 
@@ -111,6 +127,11 @@ TERCET_INLINE uint64_t address(Registers r) {
   return uint64_t{read<u32, kLeft>(r, r.cell->step.left)} + r.cell->step.right;
 }
 
+template <class Stored, Source kLeft>
+uint64_t last_byte_of(Registers r) {
+  return address<kLeft>(r) + (sizeof(Stored) - 1);
+}
+
 // target = memory[left + right].
 template <class Stored, class Extended, Source kLeft>
 struct MemoryLoad {
@@ -121,6 +142,10 @@ struct MemoryLoad {
     const uint64_t last_byte = address<kLeft>(r) + (sizeof(Stored) - 1);
     if (last_byte >= r.machine->memory_size) [[unlikely]]
       return raise(r, Trap::kMemoryOutOfBounds);
+    if (!r.machine->cache.hits(last_byte)) [[unlikely]] {
+      if constexpr (kLeft != Source::kLast) r.last = 0;  // Unused, so its register is free.
+      return miss<last_byte_of<Stored, kLeft>>(r);
+    }
     const char* place = r.memory + last_byte - (sizeof(Stored) - 1);
     return produce<Next>(r, static_cast<Extended>(*reinterpret_cast<const Unaligned*>(place)));
   }
@@ -137,11 +162,28 @@ struct MemoryStore {
     const uint64_t last_byte = first_byte + (sizeof(Stored) - 1);
     if (last_byte >= r.machine->memory_size) [[unlikely]]
       return raise(r, Trap::kMemoryOutOfBounds);
+    if (!r.machine->cache.hits(last_byte)) [[unlikely]]
+      return miss<last_byte_of<Stored, kLeft>>(r);
     *reinterpret_cast<Unaligned*>(r.memory + first_byte) =
         static_cast<Stored>(read<Value, kValue>(r, r.cell->step.target));
     uint8_t* dirty_map = r.machine->dirty_map;
     dirty_map[first_byte / kPageSize] = 1;
     dirty_map[last_byte / kPageSize] = 1;
+    ++r.cell;
+    return Next::run(r);
+  }
+};
+
+// Charges for reaching this code from afar. `right` is its line among all the code's.
+struct FetchCode {
+  static uint64_t code_address(Registers r) {
+    return CacheModel::kCodeBase + r.cell->step.right * CacheModel::kLineSize;
+  }
+
+  template <class Next>
+  TERCET_INLINE static void run(Registers r) {
+    if (!r.machine->cache.hits(code_address(r))) [[unlikely]]
+      return miss<code_address>(r);
     ++r.cell;
     return Next::run(r);
   }

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "fixture.h"
+#include "guest/wasm/costs.h"
 #include "guest/wasm/limits.h"
 
 namespace tercet::wasm {
@@ -35,6 +36,18 @@ TEST(Clock, ChargesSlowInstructionsWhatTheirNeighboursDoNotPayFor) {
   EXPECT_EQ(count(repeat("nop ", 8) + "(loop " + root + ")"), 8 + 6);
 }
 
+TEST(Clock, ChargesForSubnormalOperandsAndResults) {
+  const auto surcharges = [](const std::string& value) {
+    Started guest(R"((func (export "main") (drop ()" + value + ")))");
+    guest.results();
+    return guest.instance.surcharges();
+  };
+  EXPECT_EQ(surcharges("f64.mul (f64.const 0x1p-1022) (f64.const -0)"), 0);
+  EXPECT_EQ(surcharges("f64.mul (f64.const 0x1p-1022) (f64.const -0.5)"), costs::kSubnormal);
+  EXPECT_EQ(surcharges("f32.div (f32.const 1) (f32.const 0x1p-149)"), costs::kSubnormal);
+  EXPECT_EQ(surcharges("f64.sqrt (f64.const 0x1p-1074)"), costs::kSubnormal);
+}
+
 TEST(Clock, ChargesBulkOperationsBySize) {
   Started guest(R"((memory 64) (table 1000 funcref)
     (func (export "main")
@@ -42,7 +55,8 @@ TEST(Clock, ChargesBulkOperationsBySize) {
       (memory.copy (i32.const 1) (i32.const 0) (i32.const 80000))
       (table.fill 0 (i32.const 0) (ref.null func) (i32.const 1000))))");
   guest.results();
-  EXPECT_EQ(guest.instance.instructions(), 12 + 100'000 + 10'000 + 500);
+  EXPECT_EQ(guest.instance.instructions() - guest.instance.surcharges(),
+            12 + 100'000 + 10'000 + 500);
 }
 
 TEST(Limit, IsNeverOverrunByMuchWhateverTheGuestDoes) {
@@ -75,8 +89,8 @@ TEST(Limit, HidesAHostCallOrATrapThatComesAtOrAfterIt) {
 
   instance.charge(100);
   instance.finish_host_call(0xffffffff00000000);
-  EXPECT_EQ(instance.run(106), Stop::kLimit);
-  ASSERT_EQ(instance.run(107), Stop::kTrapped);
+  EXPECT_EQ(instance.run(107), Stop::kLimit);
+  ASSERT_EQ(instance.run(108), Stop::kTrapped);
   EXPECT_EQ(instance.trap(), Trap::kDivideByZero);
 }
 
