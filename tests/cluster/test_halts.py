@@ -3,7 +3,7 @@
 from harness import ClusterTest, fresh_key, request, wait_until, wasm
 
 ASYNC = {"Prefer": "respond-async"}
-WORK = "--env=WORK=20000000"  # A tenth of a second.
+WORK = "--env=WORK=80000000"  # A tenth of a second.
 
 
 class Halts(ClusterTest):

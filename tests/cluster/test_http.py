@@ -59,7 +59,7 @@ class Calling(ClusterTest):
     def test_a_repeat_waits_for_the_first_reply(self):
         key = fresh_key()
         with concurrent.futures.ThreadPoolExecutor(8) as pool:
-            replies = list(pool.map(lambda _: self.transfer(key, work=20_000_000), range(8)))
+            replies = list(pool.map(lambda _: self.transfer(key, work=80_000_000), range(8)))
         self.assertEqual({(reply.status, reply.json["seq"]) for reply in replies}, {(200, 1)})
         self.assertEqual(sum("Idempotent-Replayed" in reply.headers for reply in replies), 7)
 

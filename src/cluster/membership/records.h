@@ -32,9 +32,10 @@ struct HostRecord : NodeRecord {
   // Budgets for the sums of its guests' limits. Zero for no budget.
   uint32_t memory_mib = 0;
   uint32_t mips = 0;
+  uint32_t cores = 0;  // On which it runs guests. Zero if unknown.
 
   TERCET_FIELDS(id, machine, pid, admin, incarnation, started, address, data_dir, slots, memory_mib,
-                mips)
+                mips, cores)
 };
 
 struct GatewayRecord : NodeRecord {

@@ -12,6 +12,10 @@
 
 namespace tercet {
 
+// The fastest clock that one core keeps up with, whatever the guest does, but for the exceptions in
+// docs/instruction-clock.md.
+constexpr uint32_t kMipsPerCore = 800;
+
 enum class TimingRule : uint8_t {
   kAnchored,  // Healthy replicas propose the gateway's anchor.
   kPaper,     // StopWatch's rule: own time plus a constant, and wait for all three. A control.
@@ -59,8 +63,8 @@ struct GuestSpec {
   std::string seed;              // Secret, in hex: keys the guest's randomness and hashes.
   WallTime born;                 // By the controller's calendar: see ClockSetting.
   Timing timing;
-  Duration slip_debt{};  // How long the slips that it inherits take to pay off.
-  uint32_t mips = 200;   // Million instructions per virtual second.
+  Duration slip_debt{};          // How long the slips that it inherits take to pay off.
+  uint32_t mips = kMipsPerCore;  // Million instructions per virtual second.
   uint32_t memory_mib = 128;
   uint32_t rate_limit = 10'000;                 // Requests per second.
   uint32_t bandwidth_mib = kUsualBandwidthMib;  // A second, in and out each.

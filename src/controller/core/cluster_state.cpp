@@ -267,7 +267,9 @@ void ClusterState::set_host(const HostId& host, std::optional<HostRecord> record
     hosts_.erase(host);
     return fleet_.set_host(place, std::nullopt, false);
   }
-  fleet_.set_host(place, {{record->machine, record->slots, record->memory_mib, record->mips}},
+  fleet_.set_host(place,
+                  {{record->machine, record->slots, record->memory_mib, record->mips,
+                    record->cores * kMipsPerCore}},
                   up && !is_draining(host));
   hosts_[host] = *record;
 

@@ -9,6 +9,8 @@ namespace {
 
 // A host whose every slot takes this many requests a second has a load of 1.
 constexpr double kBusyGuest = 5000;
+// Outweighs a full budget and a full load together.
+constexpr double kFullyReserved = 2;
 
 bool within(uint64_t sum, uint32_t budget) { return budget == 0 || sum <= budget; }
 double share(double sum, double budget) { return budget == 0 ? 0 : sum / budget; }
@@ -39,11 +41,14 @@ bool Fleet::Host::fits_instead(const Demand& demand, const Demand& leaving) cons
          within(mips - leaving.mips + demand.mips, capacity->mips);
 }
 
+bool Fleet::Host::is_fully_reserved() const { return share(mips, capacity->reservable_mips) >= 1; }
+
 double Fleet::Host::pressure() const {
   if (!capacity) return 0;
   return std::max({share(guests.size(), capacity->slots), share(memory_mib, capacity->memory_mib),
                    share(mips, capacity->mips)}) +
-         share(requests_per_second, capacity->slots * kBusyGuest);
+         share(requests_per_second, capacity->slots * kBusyGuest) +
+         (is_fully_reserved() ? kFullyReserved : 0);
 }
 
 Place Fleet::place_of(const HostId& host) {

@@ -28,6 +28,9 @@ struct Capacity {
   // Zero for no budget.
   uint32_t memory_mib = 0;
   uint32_t mips = 0;
+  // What its cores keep up with. Unlike a budget, it is exceeded when no other host will do. Zero
+  // if unknown.
+  uint32_t reservable_mips = 0;
 };
 
 // What each of a guest's replicas takes, beside a slot.
@@ -64,7 +67,9 @@ class Fleet {
     bool fits(const Demand& demand) const;
     // If a replica that takes `leaving` were gone.
     bool fits_instead(const Demand& demand, const Demand& leaving) const;
-    // The fullest of its budgets plus its measured load, each from 0 to about 1.
+    bool is_fully_reserved() const;
+    // The fullest of its budgets plus its measured load, each from 0 to about 1. A host with no
+    // core left to reserve has more than any that has one.
     double pressure() const;
   };
 

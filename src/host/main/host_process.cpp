@@ -63,6 +63,9 @@ class HostRole final : public node::NodeRole {
     metrics.gauge("tercet_host_replicas", "Replicas here, learners included.", counters.replicas);
     metrics.gauge("tercet_host_kept_replicas", "Replicas on the disk that etcd does not let serve.",
                   counters.kept_replicas);
+    metrics.gauge("tercet_host_cores", "Threads for guest code.", cores_);
+    metrics.gauge("tercet_host_reserved_cores", "Cores that its replicas could keep busy.",
+                  reserved_cores_);
     metrics.counter("tercet_host_frames_sent_total", "Frames sent.", counters.frames_sent);
     metrics.counter("tercet_host_frames_received_total", "Frames received.",
                     counters.frames_received);
@@ -81,6 +84,7 @@ class HostRole final : public node::NodeRole {
     record.slots = options_.slots;
     record.memory_mib = options_.memory_mib;
     record.mips = options_.mips;
+    record.cores = cores_;
     return record;
   }
 
@@ -89,6 +93,10 @@ class HostRole final : public node::NodeRole {
     if (!ours) return node_.give_up(ours.error());
     if (!*ours) return;
     adopted_ = true;
+    reserved_cores_ = 0;
+    for (const ReplicaConfig& config : configs) {
+      reserved_cores_ += static_cast<double>(config.spec.mips) / kMipsPerCore;
+    }
     host_->set_replica_configs(std::move(configs), std::move(tombstones));
   }
 
@@ -101,6 +109,8 @@ class HostRole final : public node::NodeRole {
   std::optional<DiskIdentity> disk_identity_;
   std::optional<cluster::HostAgent> agent_;
   bool adopted_ = false;
+  const unsigned cores_ = net::EventLoop::guest_threads({.guest_threads = options_.threads});
+  double reserved_cores_ = 0;
 };
 
 }  // namespace

@@ -34,14 +34,14 @@ constexpr Duration kClearance = 40us;
 // A punctual timer that is later than this has nothing more to lose by waiting for the sockets.
 constexpr Duration kPunctuality = 500us;
 
-unsigned guest_threads(const EventLoop::Options& options) {
+}  // namespace
+
+unsigned EventLoop::guest_threads(const Options& options) {
   if (options.guest_threads > 0) return options.guest_threads;
   cpu_set_t cores;
   if (sched_getaffinity(0, sizeof cores, &cores) != 0) return kMaxGuestThreads;
   return std::min<unsigned>(CPU_COUNT(&cores), kMaxGuestThreads);
 }
-
-}  // namespace
 
 struct EventLoop::Parts {
   explicit Parts(const Options& options)

@@ -23,6 +23,9 @@ class EventLoop final : public Loop {
     unsigned bulk_threads = 4;
   };
 
+  // How many threads the guests' lane has with these options.
+  static unsigned guest_threads(const Options& options);
+
   EventLoop() : EventLoop(Options{}) {}
   explicit EventLoop(Options options);
   ~EventLoop() override;

@@ -15,11 +15,13 @@ void add_host(Command root) {
   command.option("--slots", &options.slots, "How many replicas it takes").between(1, 1000);
   command.option("--memory-mib", &options.memory_mib,
                  "Budget for all that its replicas can take; 0 for none");
-  command.option("--mips", &options.mips, "Budget for its guests' --mips; 0 for none");
+  command.option("--mips", &options.mips,
+                 "Budget for its guests' --mips: 800 a core forbids overcommitting; 0 for none");
   command.option(
       "--etcd-backoff", &options.etcd_backoff,
       "The longest wait after etcd timed out; give 1s for every 40 hosts, if that is more");
-  command.option("--threads", &options.threads, "For guest code; 0 for one per core, up to 8");
+  command.option("--threads", &options.threads,
+                 "Cores for guest code, which placement reserves; 0 for all, up to 8");
   add_record_option(command, options);
   command.action([&] { return host::run_host(options); });
 }

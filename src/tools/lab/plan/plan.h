@@ -15,7 +15,7 @@ struct Scenario {
   uint32_t hosts = 600;
   uint32_t machines = 0;  // Zero for one a host.
   placement::Capacity capacity{.slots = 12};
-  placement::Demand demand{.memory_mib = 128, .mips = 200};
+  placement::Demand demand{.memory_mib = 128, .mips = 800};
   uint32_t guests = 2000;  // As many as this are wanted at all times.
 
   Duration duration = 1h;

@@ -101,6 +101,25 @@ TEST(Choice, PrefersHostsWithLessMeasuredLoad) {
   EXPECT_EQ(choose_seats(fleet, {.seats = 1})->front() % 2, 0u);
 }
 
+TEST(Choice, ReservesEveryCoreBeforeItOvercommitsOne) {
+  Fleet fleet;
+  const auto add_host = [&](const std::string& name, uint32_t cores) {
+    const Place place = fleet.place_of({name});
+    fleet.set_host(place, {{.machine = name, .slots = 12, .reservable_mips = cores * 800}}, true);
+    return place;
+  };
+  const Place small = add_host("small", 1), large = add_host("large", 8);
+  const Start start{.demand = {.mips = 800}, .seats = 1};
+  for (uint64_t guest = 1; guest <= 24; ++guest) {
+    const auto seats = choose_seats(fleet, start);
+    ASSERT_TRUE(seats) << guest;
+    fleet.put({guest}, {start.demand, *seats});
+    if (guest != 9) continue;
+    EXPECT_EQ(fleet.host(small).guests.size(), 1);
+    EXPECT_EQ(fleet.host(large).guests.size(), 8);
+  }
+}
+
 TEST(Choice, NamesTheLimitThatWasHit) {
   const auto refusal = [](size_t hosts, Capacity capacity) {
     Fleet fleet = make_fleet(hosts, 1, capacity);

@@ -25,7 +25,7 @@ TEST(Clock, FindsTheFirstInstructionOfAnyTime) {
 TEST(Clock, AdvancesWithInstructionsAtTheGuestsRate) {
   GuestSpec slow = usual_spec();
   slow.mips = 50;
-  EXPECT_NEAR(Driver("puppet").ask({"/burn/2000000"}).number(), 10e6, 2e6);
+  EXPECT_NEAR(Driver("puppet").ask({"/burn/2000000"}).number(), 2.5e6, 0.5e6);
   EXPECT_NEAR(Driver("puppet", slow).ask({"/burn/2000000"}).number(), 40e6, 8e6);
 }
 
@@ -116,7 +116,7 @@ TEST(Clock, AnEndlessLoopStopsAtItsBudgetAndAtItsHorizon) {
   Driver driver("spinner");
   Replica& replica = driver.replica();
   std::vector<Output> outputs;
-  EXPECT_FALSE(replica.run(VirtualTime(1h), 200'000, outputs));
+  EXPECT_FALSE(replica.run(VirtualTime(1h), 800'000, outputs));
   EXPECT_THAT(replica.next_activity()->time_since_epoch().count(), a_little_after(1ms));
   EXPECT_TRUE(replica.run(VirtualTime(5ms), UINT64_MAX, outputs));
   EXPECT_THAT(replica.next_activity()->time_since_epoch().count(), a_little_after(5ms));

@@ -9,7 +9,7 @@ using testing::MatchesRegex;
 using testing::SizeIs;
 
 TEST(Probe, TellsWhenItTookTheRequestHoweverLongItThenWorks) {
-  Driver driver("probe", usual_spec({"WORK=2000000"}));
+  Driver driver("probe", usual_spec({"WORK=8000000"}));
   driver.run_for(1s);
   const Received reply = driver.ask({"/anything"});
   EXPECT_THAT(reply.body, MatchesRegex(R"(\{"seq":1,"now_ns":10000[0-9]{5}\})"));
