@@ -39,7 +39,7 @@ void GatewayNode::open(cluster::GatewayRecord self, gateway::GatewayOptions opti
   agent_ = std::make_unique<cluster::GatewayAgent>(
       context_, std::move(self),
       cluster::GatewayAgent::Handler{std::bind_front(&Gateway::assign, gateway_.get()),
-                                     std::bind_front(&Gateway::release, gateway_.get()),
+                                     std::bind_front(&Gateway::unassign, gateway_.get()),
                                      std::bind_front(&Gateway::quiesce, gateway_.get()),
                                      std::bind_front(&Gateway::reports, gateway_.get())});
 }

@@ -106,7 +106,7 @@ struct GuestCounters {
   uint64_t refused = 0;
   uint64_t batches = 0;
   uint64_t late_medians = 0;  // Decisions later than their anchor.
-  uint64_t missed_ticks = 0;  // Outputs whose second copy came after the tick that it was due in.
+  uint64_t missed_ticks = 0;  // Outputs whose second copy came after its deadline, or its tick.
   uint64_t slips = 0;         // But for the one with which a new guest starts.
   uint64_t divergences = 0;
   HostId last_diverged;

@@ -40,7 +40,7 @@ VirtualTime Egress::tick_at(RealTime now) const {
 
 VirtualTime Egress::oldest_held() const { return held_.empty() ? kNever : held_.front().at; }
 
-protocol::ReleaseGate::Backlog Egress::acknowledgements() const {
+protocol::ReleaseGate::Watermarks Egress::acknowledgements() const {
   return {
       .settled = pending_.first_to_acknowledge_after(sequencer_.commit_index()).value_or(kNever),
       .oldest_held = pending_.first_to_acknowledge_after(0).value_or(kNever)};

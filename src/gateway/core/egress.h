@@ -37,7 +37,7 @@ class Egress {
  private:
   VirtualTime tick_at(RealTime now) const;
   VirtualTime oldest_held() const;
-  protocol::ReleaseGate::Backlog acknowledgements() const;
+  protocol::ReleaseGate::Watermarks acknowledgements() const;
   void on_timer();
 
   const Duration tick_;

@@ -9,7 +9,7 @@ constexpr Duration kDoze = 500us;
 // How long a tick waits for the sockets to be read. They are read in fair shares, so what is left
 // by then belongs to whoever asks for more than a share.
 constexpr Duration kReadingPatience = 1ms;
-constexpr size_t kRememberedReleases = 1 << 14;
+constexpr size_t kRememberedUnassigned = 1 << 14;
 
 }  // namespace
 
@@ -45,11 +45,11 @@ void Gateway::assign(const GuestSpec& spec, const Assignment& assignment) {
       frontend->reassign(assignment);
       return request_poll(id);
     }
-    release(id);
+    unassign(id);
   }
-  if (const auto old = released_.find(id); old != released_.end()) {
+  if (const auto old = unassigned_.find(id); old != unassigned_.end()) {
     if (assignment.epoch <= old->second) return;
-    released_.erase(old);
+    unassigned_.erase(old);
   }
   auto frontend = std::make_unique<GuestFrontend>(spec, assignment, options_, loop_, *links_,
                                                   [this, id] { request_poll(id); });
@@ -58,14 +58,14 @@ void Gateway::assign(const GuestSpec& spec, const Assignment& assignment) {
   request_poll(id);
 }
 
-void Gateway::release(GuestId guest) {
+void Gateway::unassign(GuestId guest) {
   auto node = guests_.extract(guest);
   if (!node) return;
-  schedule(guest, node.mapped(), std::nullopt);
-  if (released_.size() == kRememberedReleases) released_.erase(released_.begin());
-  released_[guest] = node.mapped().frontend->epoch();
-  released_late_inputs_ += node.mapped().frontend->late_inputs();
-  released_latencies_.add(node.mapped().frontend->latencies());
+  set_next_tick(guest, node.mapped(), std::nullopt);
+  if (unassigned_.size() == kRememberedUnassigned) unassigned_.erase(unassigned_.begin());
+  unassigned_[guest] = node.mapped().frontend->epoch();
+  unassigned_late_inputs_ += node.mapped().frontend->late_inputs();
+  unassigned_latencies_.add(node.mapped().frontend->latencies());
   node.mapped().frontend->close("the guest has stopped or moved");
 }
 
@@ -112,7 +112,7 @@ void Gateway::poll_requested_guests() {
     std::optional<RealTime> next = guest.frontend->poll(now);
     // A tick that is already due must not be put off to the next.
     if (guest.next_tick && *guest.next_tick <= now.real) next = guest.next_tick;
-    schedule(id, guest, next);
+    set_next_tick(id, guest, next);
   }
 }
 
@@ -147,7 +147,7 @@ void Gateway::on_tick() {
   while (!ticks_.empty() && ticks_.begin()->first <= now) {
     const GuestId id = ticks_.begin()->second;
     Guest& guest = guests_.at(id);
-    schedule(id, guest, std::nullopt);
+    set_next_tick(id, guest, std::nullopt);
     if (guest.frontend->has_bulk_waiting()) {
       // The others' frames leave first.
       loop_.defer([this, id] { tick(id, loop_.now()); });
@@ -165,7 +165,7 @@ void Gateway::tick(GuestId guest, RealTime now) {
   request_poll(guest);
 }
 
-void Gateway::schedule(GuestId id, Guest& guest, std::optional<RealTime> when) {
+void Gateway::set_next_tick(GuestId id, Guest& guest, std::optional<RealTime> when) {
   if (when == guest.next_tick) return;
   if (guest.next_tick) ticks_.erase({*guest.next_tick, id});
   if (when) ticks_.emplace(*when, id);
@@ -180,7 +180,7 @@ std::vector<GuestReport> Gateway::reports() const {
 
 std::vector<Output> Gateway::log_of(GuestId guest) const {
   const GuestFrontend* frontend = frontend_of(guest);
-  return frontend ? std::vector(frontend->log().begin(), frontend->log().end())
+  return frontend ? std::vector(frontend->log_lines().begin(), frontend->log_lines().end())
                   : std::vector<Output>{};
 }
 
@@ -197,13 +197,13 @@ void Gateway::set_trace_sink(trace::Sink* sink) {
 GatewayCounters Gateway::counters() const {
   GatewayCounters counters = links_->counters();
   counters.shed = shed_;
-  counters.late_inputs = released_late_inputs_;
+  counters.late_inputs = unassigned_late_inputs_;
   for (const auto& [id, guest] : guests_) counters.late_inputs += guest.frontend->late_inputs();
   return counters;
 }
 
 Latencies Gateway::latencies() const {
-  Latencies all = released_latencies_;
+  Latencies all = unassigned_latencies_;
   for (const auto& [id, guest] : guests_) all.add(guest.frontend->latencies());
   return all;
 }

@@ -28,7 +28,7 @@ class Gateway {
   // Takes a guest that etcd gives to this very process, or a change to its assignment.
   void assign(const GuestSpec& spec, const Assignment& assignment);
   // The guest was stopped or given to another. Whoever still waits for it is told so.
-  void release(GuestId guest);
+  void unassign(GuestId guest);
 
   // Asked first, so that a refusal costs little.
   bool admits(GuestId guest, LoadShedder::Queue queue, RealTime now);
@@ -69,16 +69,16 @@ class Gateway {
   bool waits_for_reading(RealTime now);
   void on_tick();
   void tick(GuestId guest, RealTime now);
-  void schedule(GuestId id, Guest& guest, std::optional<RealTime> when);
+  void set_next_tick(GuestId id, Guest& guest, std::optional<RealTime> when);
 
   Loop& loop_;
   const GatewayOptions options_;
   std::unique_ptr<HostLinks> links_;
   std::map<GuestId, Guest> guests_;
   // A sequencer's memory is part of its epoch, so one that is gone must not be made again.
-  std::map<GuestId, Epoch> released_;
-  Latencies released_latencies_;
-  uint64_t released_late_inputs_ = 0;
+  std::map<GuestId, Epoch> unassigned_;
+  Latencies unassigned_latencies_;
+  uint64_t unassigned_late_inputs_ = 0;
   trace::Sink* sink_ = nullptr;
 
   uint64_t shed_ = 0;

@@ -118,7 +118,7 @@ void GuestFrontend::seal(RealTime now) {
   const RealTime tick = round_down(now, spec_.timing.tick);
   const protocol::Cadence::Waiting inputs = arrived_before(tick);
   if (inputs.inputs == 0 || !sequencer_.can_seal() || !sequencer_.tick_is_free(now) ||
-      !sequencer_.takes_inputs(inputs, now)) {
+      !sequencer_.prepare_to_seal(inputs, now)) {
     return sequencer_.seal_if_needed(now);
   }
   const OutboundCalls::Results results = calls_.take_results(tick);
@@ -139,7 +139,7 @@ void GuestFrontend::close(ByteView reason) {
   pending_.abandon_sealed(RealTime::max(), reason);
 }
 
-// The schedule.
+// The tick.
 
 void GuestFrontend::acknowledge_before(VirtualTime anchor) {
   notice_halt();
@@ -254,7 +254,7 @@ void GuestFrontend::release(const Output& output) {
     case OutputKind::kCall:
       return calls_.place(output.id, output.payload.view());
     case OutputKind::kLog:
-      return keep_in_log(output);
+      return keep_log_line(output);
     case OutputKind::kHalt:
       halt_reason_ = output.payload.view();
   }
@@ -275,12 +275,13 @@ void GuestFrontend::reply(const Output& output) {
   asker->respond({.verdict = Verdict::kReplied, .reply = *reply});
 }
 
-void GuestFrontend::keep_in_log(const Output& output) {
+void GuestFrontend::keep_log_line(const Output& output) {
   // A copy, so that a line does not keep its whole frame alive.
-  log_.push_back({output.kind, output.id, output.at, SharedBytes(Bytes(output.payload.view()))});
+  log_lines_.push_back(
+      {output.kind, output.id, output.at, SharedBytes(Bytes(output.payload.view()))});
   log_bytes_ += sizeof(Output) + output.payload.size();
-  for (; log_bytes_ > kMaxLogBytes; log_.pop_front()) {
-    log_bytes_ -= sizeof(Output) + log_.front().payload.size();
+  for (; log_bytes_ > kMaxLogBytes; log_lines_.pop_front()) {
+    log_bytes_ -= sizeof(Output) + log_lines_.front().payload.size();
   }
 }
 

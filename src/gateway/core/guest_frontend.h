@@ -1,5 +1,5 @@
 // All that a gateway does for one guest: takes its inputs, has them sealed on the tick, and lets
-// its voted outputs go to clients, to the outside, and to its log.
+// its voted outputs go to clients, to the outside, and to its kept log lines.
 #pragma once
 
 #include <deque>
@@ -37,7 +37,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   Duration tick_length() const { return spec_.timing.tick; }
   // Whether its next sealing is long enough to hold up another guest's.
   bool has_bulk_waiting() const;
-  // Does what is due on the tick schedule: seals, and gives up on those who have waited too long.
+  // Does what is due on a tick: seals, and gives up on those who have waited too long.
   void tick(RealTime now);
   // Follows up on whatever has happened. Returns when tick() is next needed.
   std::optional<RealTime> poll(protocol::Sequencer::Now now);
@@ -45,7 +45,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   GuestReport report(RealTime now) const;
   uint64_t late_inputs() const { return late_inputs_; }
   const Latencies& latencies() const { return latencies_; }
-  const std::deque<Output>& log() const { return log_; }
+  const std::deque<Output>& log_lines() const { return log_lines_; }
 
  private:
   void send(const Member& to, protocol::Session session,
@@ -64,7 +64,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void release(const Output& output);
   void reply(const Output& output);
   void acknowledge_before(VirtualTime anchor);
-  void keep_in_log(const Output& output);
+  void keep_log_line(const Output& output);
   Duration reply_timeout(RealTime now);
   std::optional<RealTime> next_tick(RealTime now);
 
@@ -89,7 +89,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   Task drained_;
   RealTime drain_until_;
 
-  std::deque<Output> log_;
+  std::deque<Output> log_lines_;
   size_t log_bytes_ = 0;
   std::optional<uint64_t> last_log_line_;
   bool halt_voted_ = false;

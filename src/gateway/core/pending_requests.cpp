@@ -89,18 +89,18 @@ void PendingRequests::refuse_unsealed(RealTime arrived_before, ByteView reason) 
   }
 }
 
-protocol::Sequencer::Inputs PendingRequests::take_batch(RealTime tick, ByteView extra,
-                                                        size_t extra_count) {
+protocol::Sequencer::Inputs PendingRequests::take_batch(RealTime tick, ByteView results,
+                                                        size_t result_count) {
   if (unsealed_.empty()) unsealed_.emplace_back();
   unsealed_.front().sort_by_arrival();
   if (Batch later = unsealed_.front().split_off(tick); !later.clients.empty()) {
     unsealed_.insert(unsealed_.begin() + 1, std::move(later));
   }
   Batch& batch = unsealed_.front();
-  batch.inputs += extra;
+  batch.inputs += results;
   usual_bytes_ = std::min(kMaxReserve, batch.inputs.size() * 5 / 4);
   usual_clients_ = batch.clients.size() * 5 / 4;
-  return {SharedBytes(std::move(batch.inputs)), batch.clients.size() + extra_count,
+  return {SharedBytes(std::move(batch.inputs)), batch.clients.size() + result_count,
           batch.acknowledges};
 }
 

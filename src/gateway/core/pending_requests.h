@@ -33,8 +33,8 @@ class PendingRequests {
   // Puts a batch with no clients ahead of those that wait.
   void hold_back() { unsealed_.emplace_front(); }
   // The inputs that arrived_before() counts, in the order of their arrival and not of their
-  // reading, and then `extra`. Followed by sealed_as().
-  protocol::Sequencer::Inputs take_batch(RealTime tick, ByteView extra, size_t extra_count);
+  // reading, and then the `results` of calls. Followed by sealed_as().
+  protocol::Sequencer::Inputs take_batch(RealTime tick, ByteView results, size_t result_count);
   void sealed_as(const protocol::Entry& entry, RealTime now);
 
   bool has_sealed() const { return !sealed_.empty(); }

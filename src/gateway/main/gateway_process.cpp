@@ -157,7 +157,7 @@ class GatewayRole final : public node::NodeRole, front::Directory {
                 [this](GuestId guest) {
                   names_.erase(guest);
                   uploads_.forget(guest);
-                  gateway_.release(guest);
+                  gateway_.unassign(guest);
                 },
             .quiesce = std::bind_front(&Gateway::quiesce, &gateway_),
             .reports = std::bind_front(&Gateway::reports, &gateway_)};

@@ -14,7 +14,7 @@ namespace cost = guest::cost;
 // An encoded Reply is this many bytes of `replayed`, and then its Response.
 constexpr size_t kFlagSize = 1;
 
-uint64_t ticks_of(VirtualTime time) { return time.time_since_epoch().count(); }
+uint64_t nanoseconds_of(VirtualTime time) { return time.time_since_epoch().count(); }
 
 template <class... Numbers>
 void fold(const memory::PageHasher& hasher, Digest& digest, ByteView bytes, Numbers... numbers) {
@@ -65,7 +65,7 @@ Bytes Engine::save() const {
 
 void Engine::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
   if (inputs.empty()) return;
-  fold(hasher_, plain_.deliveries, inputs.view(), batch, ticks_of(time));
+  fold(hasher_, plain_.deliveries, inputs.view(), batch, nanoseconds_of(time));
   inbox_.add({input_id(batch, 0), time, std::move(inputs)});
 }
 
@@ -231,7 +231,7 @@ void Engine::replay(InputId id, ByteView response, VirtualTime at) {
 }
 
 void Engine::emit(OutputKind kind, uint64_t id, VirtualTime at, ByteView payload) {
-  fold(hasher_, plain_.outputs, payload, static_cast<uint64_t>(kind), id, ticks_of(at),
+  fold(hasher_, plain_.outputs, payload, static_cast<uint64_t>(kind), id, nanoseconds_of(at),
        process_->instructions());
   outputs_.add(kind, id, at, payload);
   process_->charge(cost::of_output(payload.size()));

@@ -30,7 +30,7 @@ Executor::Slice Executor::run(Order order) {
   if (order.repeat_open_outputs) slice.outcome.outputs = replica_->open_outputs();
   if (order.plan) {
     plan_ = std::move(order.plan);
-    next_step_ = 0;
+    next_action_ = 0;
   }
   if (plan_ && play(slice)) {
     slice.outcome.executed = plan_->through;
@@ -44,8 +44,9 @@ Executor::Slice Executor::run(Order order) {
 }
 
 bool Executor::play(Slice& slice) {
-  for (; next_step_ < plan_->steps.size(); ++next_step_) {
-    if (!std::visit([&](auto& step) { return take(step, slice); }, plan_->steps[next_step_])) {
+  for (; next_action_ < plan_->actions.size(); ++next_action_) {
+    if (!std::visit([&](auto& action) { return take(action, slice); },
+                    plan_->actions[next_action_])) {
       return false;
     }
   }

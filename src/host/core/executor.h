@@ -58,7 +58,7 @@ class Executor {
   std::unique_ptr<replica::Replica> replica_;
   const std::unique_ptr<Stopwatch> stopwatch_;
   std::optional<protocol::ApplyPlan> plan_;
-  size_t next_step_ = 0;
+  size_t next_action_ = 0;
   protocol::BacklogSample backlog_;
   bool has_run_ = false;  // Since the last snapshot.
 };

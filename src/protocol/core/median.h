@@ -22,7 +22,7 @@ VirtualTime propose(const Timing& timing, const Lateness& seat);
 // one from each seat, and none from a learner.
 std::optional<VirtualTime> median(const Timing& timing, std::span<const VirtualTime> heard);
 
-// When replicas send an output that the guest made at `made`, if it is to be released at once.
+// When replicas send an output that the guest made at `made`, under `--release at-once`.
 VirtualTime output_tick(const Timing& timing, VirtualTime made);
 
 // From a batch's sealing to its anchor.

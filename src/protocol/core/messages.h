@@ -10,6 +10,7 @@
 //                      <-       Work...       until it is admitted
 //   Admit              ->       it has caught up, and counts
 //   RenewOffer         ->       after a lull, for a Progress with a new offer
+//   Rewind             ->       its replica is wrong, and starts over
 //
 // Each Fence opens a session, which ends with the link, with Lost, or with the next Fence. Within a
 // session nothing is lost or reordered.
@@ -78,7 +79,7 @@ struct Admit {
   TERCET_FIELDS(proposes, first_undecided, last_decision)
 };
 
-// No two replicas agree: start over from the last checkpoint on which two did.
+// Its output was outvoted, or no two replicas agree: start over from the last agreed checkpoint.
 struct Rewind {
   TERCET_FIELDS()
 };

@@ -13,9 +13,9 @@ void ApplyCursor::gather_decisions(const Entry& entry) {
 bool ApplyCursor::play(const Entry& entry, ApplyPlan& plan) {
   if (begun_ < entry.index) {
     begun_ = entry.index;
-    if (entry.skips) plan.steps.push_back(Skip{horizon_, entry.anchor});
-    if (entry.clocks) plan.steps.push_back(SetClocks{entry.anchor, *entry.clocks});
-    if (entry.checkpoint) plan.steps.push_back(Mark{entry.id(), entry.anchor});
+    if (entry.skips) plan.actions.push_back(Skip{horizon_, entry.anchor});
+    if (entry.clocks) plan.actions.push_back(SetClocks{entry.anchor, *entry.clocks});
+    if (entry.checkpoint) plan.actions.push_back(Mark{entry.id(), entry.anchor});
   }
   horizon_ = entry.anchor;
   if (entry.is_batch()) {
@@ -23,7 +23,7 @@ bool ApplyCursor::play(const Entry& entry, ApplyPlan& plan) {
     const auto [decision, in] = decisions_.front();
     decisions_.pop_front();
     TERCET_CHECK(decision.batch == entry.index);
-    plan.steps.push_back(Delivery{entry.id(), decision.time, entry.inputs, in});
+    plan.actions.push_back(Delivery{entry.id(), decision.time, entry.inputs, in});
   }
   horizon_ += tick_;
   return true;

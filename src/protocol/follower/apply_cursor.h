@@ -34,11 +34,11 @@ struct Delivery {
   trace::EntryId decided_in;
 };
 
-using Step = std::variant<Skip, SetClocks, Mark, Delivery>;
+using Action = std::variant<Skip, SetClocks, Mark, Delivery>;
 
-// Take the steps in order, then run to the horizon.
+// Take the actions in order, then run to the horizon.
 struct ApplyPlan {
-  std::vector<Step> steps;
+  std::vector<Action> actions;
   // The earliest time that an undecided or a future batch could get.
   VirtualTime horizon;
   Index through = 0;  // The last entry read.

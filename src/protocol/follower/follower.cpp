@@ -13,8 +13,8 @@ constexpr VirtualTime kAtOnce = ReportTimer::kAtOnce;
 constexpr Index kMaxPlanEntries = 64;
 
 void trace_deliveries(const ApplyPlan& plan, const Tracer& tracer) {
-  for (const Step& step : plan.steps) {
-    if (const auto* delivery = std::get_if<Delivery>(&step)) {
+  for (const Action& action : plan.actions) {
+    if (const auto* delivery = std::get_if<Delivery>(&action)) {
       tracer.trace(trace::Delivered{delivery->batch, delivery->time,
                                     checksum(delivery->inputs.view()), delivery->decided_in});
     }
@@ -214,7 +214,7 @@ std::optional<ApplyPlan> Follower::next_plan() {
     ApplyPlan plan =
         cursor_->read_to(std::min(log_.synced(), cursor_->read() + kMaxPlanEntries), log());
     const bool idle = demand_.next_activity.value_or(plan.horizon) >= plan.horizon;
-    if (executed_ == 0 || !idle || !plan.steps.empty()) {
+    if (executed_ == 0 || !idle || !plan.actions.empty()) {
       if (tracer_.enabled()) trace_deliveries(plan, tracer_);
       return plan;
     }

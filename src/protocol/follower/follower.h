@@ -1,5 +1,5 @@
 // The host's side of the protocol, for one guest. It follows the sequencer's session, and joins the
-// parts that log entries, propose, tell the replica what to run, verify its checkpoints and pace
+// parts that log entries, propose, tell the replica what to run, verify its checkpoints and send
 // its outputs. It does no I/O and reads no clock.
 //
 // The replica is given synced entries only, so two copies of anything that it makes prove that the

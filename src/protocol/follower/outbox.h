@@ -1,4 +1,5 @@
-// A follower's outputs: held until their tick, and kept a while after it, in case the link breaks.
+// A follower's outputs, from their making until a while after they are sent, in case the link
+// breaks. They are sent at once. Only where the gateway will not hold them do they wait for a tick.
 #pragma once
 
 #include <deque>

@@ -10,7 +10,7 @@ namespace tercet::protocol {
 
 class Cadence {
  public:
-  enum class Step {
+  enum class Choice {
     kSeal,
     kWait,         // A batch costs the same frames and syncs however little it holds.
     kRenewOffers,  // Each batch renews the seats' offers, so after a lull there are none.
@@ -24,14 +24,14 @@ class Cadence {
   explicit Cadence(const Timing& timing) : timing_(timing) {}
 
   // For each tick on which inputs are due.
-  Step step(RealTime tick, const Waiting& waiting);
+  Choice on_tick(RealTime tick, const Waiting& waiting);
 
  private:
-  Step choose(RealTime tick, const Waiting& waiting) const;
+  Choice choose(RealTime tick, const Waiting& waiting) const;
 
   Timing timing_;
   RealTime renewed_until_ = RealTime::min();
-  Step last_ = Step::kSeal;
+  Choice last_ = Choice::kSeal;
 };
 
 }  // namespace tercet::protocol

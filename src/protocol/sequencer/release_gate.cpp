@@ -24,8 +24,8 @@ Duration ReleaseGate::delay_on(Rung rung) const {
   return round_up(VirtualTime(delay), timing_.tick).time_since_epoch();
 }
 
-VirtualTime ReleaseGate::first_step(const Backlog& backlog) const {
-  const VirtualTime first = std::min(backlog.settled, backlog.oldest_held);
+VirtualTime ReleaseGate::first_step(const Watermarks& watermarks) const {
+  const VirtualTime first = std::min(watermarks.settled, watermarks.oldest_held);
   return first == kNever ? kNever : round_down(first, timing_.tick);
 }
 
@@ -33,29 +33,29 @@ VirtualTime ReleaseGate::due_before(VirtualTime now, Rung rung) const {
   return now - delay_on(rung) + timing_.tick;
 }
 
-VirtualTime ReleaseGate::advance(VirtualTime now, const Backlog& backlog) {
+VirtualTime ReleaseGate::advance(VirtualTime now, const Watermarks& watermarks) {
   const Rung before = std::exchange(last_rung_, rung(now));
   if (budget_.is_suspended(now)) return kNothing;
-  if (slip_) return now < slip_->next_try ? kNothing : try_again(now, backlog);
+  if (slip_) return now < slip_->next_try ? kNothing : try_again(now, watermarks);
 
   const VirtualTime due = due_before(now, last_rung_);
-  const VirtualTime step = first_step(backlog);
+  const VirtualTime step = first_step(watermarks);
   // The gateway itself was away, or a dispute between copies held up one of them.
   const bool overdue = step < due_before(now, std::max(before, last_rung_)) - timing_.tick;
-  if (backlog.settled >= due && !overdue) return due;
+  if (watermarks.settled >= due && !overdue) return due;
 
   TERCET_PROBE("gate: slipped");
   begin_slip(step, now);
   budget_.charge(now);
-  return try_again(now, backlog);
+  return try_again(now, watermarks);
 }
 
 void ReleaseGate::begin_slip(VirtualTime step, VirtualTime now) {
   slip_ = {step, now, now, std::max(delay(now), timing_.tick)};
 }
 
-VirtualTime ReleaseGate::try_again(VirtualTime now, const Backlog& backlog) {
-  if (backlog.settled < slip_->step + timing_.tick) {
+VirtualTime ReleaseGate::try_again(VirtualTime now, const Watermarks& watermarks) {
+  if (watermarks.settled < slip_->step + timing_.tick) {
     // A slip's length is told in a bounded number of tries, so a long one counts as several.
     if (now - slip_->charged_at >= timing_.slip_refill) budget_.charge(slip_->charged_at = now);
     const Duration longest =
@@ -66,7 +66,7 @@ VirtualTime ReleaseGate::try_again(VirtualTime now, const Backlog& backlog) {
   }
   slip_.reset();
   resting_rung_ = 0;
-  while (backlog.settled < due_before(now, resting_rung_) && resting_rung_ < top_rung(timing_)) {
+  while (watermarks.settled < due_before(now, resting_rung_) && resting_rung_ < top_rung(timing_)) {
     ++resting_rung_;
   }
   resting_until_ = now + delay_on(std::max(resting_rung_, kShortestRest));
@@ -74,13 +74,14 @@ VirtualTime ReleaseGate::try_again(VirtualTime now, const Backlog& backlog) {
   return budget_.is_suspended(now) ? kNothing : due_before(now, last_rung_);
 }
 
-std::optional<VirtualTime> ReleaseGate::next_try(VirtualTime now, const Backlog& backlog) const {
-  if (!slip_ && first_step(backlog) == kNever) return std::nullopt;
+std::optional<VirtualTime> ReleaseGate::next_try(VirtualTime now,
+                                                 const Watermarks& watermarks) const {
+  if (!slip_ && first_step(watermarks) == kNever) return std::nullopt;
   VirtualTime next = budget_.next_descent(now).value_or(kNever);
   if (budget_.is_suspended(now)) return round_up(next, timing_.tick);
   if (slip_) return slip_->next_try;
   if (now < resting_until_ && resting_rung_ > 0) next = std::min(next, resting_until_);
-  return round_up(std::min(next, first_step(backlog) + delay(now)), timing_.tick);
+  return round_up(std::min(next, first_step(watermarks) + delay(now)), timing_.tick);
 }
 
 }  // namespace tercet::protocol

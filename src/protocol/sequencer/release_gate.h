@@ -1,9 +1,10 @@
 // Says on which tick the things that a guest made in each step may leave.
 //
-// A step's outputs leave together, one deadline after it began, provided that all of them are in.
-// If they are not, that is a slip: nothing leaves until a later try, at twice the deadline, four
-// times, and so on. The first try that finds the step in ends the slip. If later steps are still
-// behind, the guest then spends a moment on the lowest rung that they can meet.
+// A step's outputs leave together, one deadline after it began, provided that it is complete: two
+// replicas have run it and sent all that they made in it. If it is not, that is a slip: nothing
+// leaves until a later try, at twice the deadline, four times, and so on. The first try that finds
+// the step complete ends the slip. If later steps are still behind, the guest then spends a moment
+// on the lowest rung that they can meet.
 //
 // So all that the times of release say of the hosts is on which tick each slip began, how many
 // tries it took, and on which rung it ended. Every time here is a whole number of ticks.
@@ -17,8 +18,8 @@ namespace tercet::protocol {
 
 class ReleaseGate {
  public:
-  struct Backlog {
-    // All that was made before this is in. VirtualTime::max() if nothing more is expected.
+  struct Watermarks {
+    // All that was made before this has come. VirtualTime::max() if nothing more is expected.
     VirtualTime settled = VirtualTime::max();
     // When the oldest thing that waits at the gate was made.
     VirtualTime oldest_held = VirtualTime::max();
@@ -27,11 +28,11 @@ class ReleaseGate {
   ReleaseGate(const Timing& timing, SlipBudget& budget) : timing_(timing), budget_(budget) {}
 
   // Whatever was made before the time that this returns is to leave now.
-  VirtualTime advance(VirtualTime now, const Backlog& backlog);
-  // The tick on which advance() is next needed, unless the backlog changes.
-  std::optional<VirtualTime> next_try(VirtualTime now, const Backlog& backlog) const;
+  VirtualTime advance(VirtualTime now, const Watermarks& watermarks);
+  // The tick on which advance() is next needed, unless the watermarks move.
+  std::optional<VirtualTime> next_try(VirtualTime now, const Watermarks& watermarks) const;
 
-  // Begins a slip that lasts until this tick's step is in. The caller has charged it.
+  // Begins a slip that lasts until this tick's step is complete. The caller has charged it.
   void wait_for(VirtualTime now) { begin_slip(now, now); }
 
   // Whether it is slipping, or is resting on a higher rung than its budget puts it on.
@@ -49,10 +50,10 @@ class ReleaseGate {
 
   Rung rung(VirtualTime now) const;
   Duration delay_on(Rung rung) const;
-  VirtualTime first_step(const Backlog& backlog) const;
+  VirtualTime first_step(const Watermarks& watermarks) const;
   VirtualTime due_before(VirtualTime now, Rung rung) const;
   void begin_slip(VirtualTime step, VirtualTime now);
-  VirtualTime try_again(VirtualTime now, const Backlog& backlog);
+  VirtualTime try_again(VirtualTime now, const Watermarks& watermarks);
 
   const Timing timing_;
   SlipBudget& budget_;

@@ -71,24 +71,25 @@ void Schedule::on_late_median(VirtualTime time, VirtualTime now) {
 // A congestion lasts a whole number of fixed steps. Only a guest that is already slipping has one,
 // for on a high rung its hosts may rightly be far behind.
 void Schedule::on_tick(std::optional<Congestion> cause, VirtualTime now) {
-  if (hold_ ? now < hold_->until : next_tick(cause, now) != now) return;
+  if (congested_ ? now < congested_->until : next_tick(cause, now) != now) return;
   if (!cause) {
     jump_is_paid_ = true;
-    return hold_.reset();
+    return congested_.reset();
   }
-  if (!hold_ || hold_->cause != cause || now - hold_->charged_at >= timing_.slip_refill) {
+  if (!congested_ || congested_->cause != cause ||
+      now - congested_->charged_at >= timing_.slip_refill) {
     TERCET_PROBE("schedule: congested");
     budget_.charge(now);
     if (cause == Congestion::kCannotRun) overruns_.charge(now);
-    hold_ = {.cause = *cause, .charged_at = now};
+    congested_ = {.cause = *cause, .charged_at = now};
   }
-  hold_->until = round_up(now + kLongestLadderStep, timing_.tick);
+  congested_->until = round_up(now + kLongestLadderStep, timing_.tick);
 }
 
 std::optional<VirtualTime> Schedule::next_tick(std::optional<Congestion> cause,
                                                VirtualTime now) const {
   if (budget_.is_suspended(now)) return budget_.next_descent(now);
-  if (hold_) return hold_->until;
+  if (congested_) return congested_->until;
   if (cause == Congestion::kLogFull || (cause && outputs_.is_behind(now))) return now;
   return std::nullopt;
 }
@@ -99,13 +100,13 @@ void Schedule::stamp(Entry& entry) {
   entry.ladder = {budget_.paid_at(), budget_.rung(entry.anchor)};
 }
 
-ReleaseGate::Backlog Schedule::backlog(VirtualTime oldest_held) const {
+ReleaseGate::Watermarks Schedule::watermarks(VirtualTime oldest_held) const {
   return {std::min(next_activity_, undelivered_.empty() ? kNever : undelivered_.front().anchor),
           std::min(oldest_held, samples_.empty() ? kNever : samples_.front().at - 1ns)};
 }
 
 VirtualTime Schedule::release_outputs(VirtualTime now, VirtualTime oldest_held) {
-  const VirtualTime due = outputs_.advance(now, backlog(oldest_held));
+  const VirtualTime due = outputs_.advance(now, watermarks(oldest_held));
   for (; !samples_.empty() && samples_.front().at <= due; samples_.pop_front()) {
     backlogged_ = samples_.front().is_full;
   }
@@ -113,17 +114,17 @@ VirtualTime Schedule::release_outputs(VirtualTime now, VirtualTime oldest_held) 
 }
 
 std::optional<VirtualTime> Schedule::next_release(VirtualTime now, VirtualTime oldest_held) const {
-  return outputs_.next_try(now, backlog(oldest_held));
+  return outputs_.next_try(now, watermarks(oldest_held));
 }
 
 std::optional<Congestion> Schedule::congestion(VirtualTime now) const {
   if (budget_.is_suspended(now)) return Congestion::kSuspended;
-  if (hold_ && hold_->cause != Congestion::kLongPause) return hold_->cause;
+  if (congested_ && congested_->cause != Congestion::kLongPause) return congested_->cause;
   return backlogged_ ? std::optional(Congestion::kBacklog) : std::nullopt;
 }
 
 bool Schedule::withholds_time(VirtualTime now) const {
-  return budget_.is_suspended(now) || (hold_ && hold_->cause != Congestion::kLogFull);
+  return budget_.is_suspended(now) || (congested_ && congested_->cause != Congestion::kLogFull);
 }
 
 unsigned Schedule::slowdown(VirtualTime now) const {

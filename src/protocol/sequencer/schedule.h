@@ -57,13 +57,13 @@ class Schedule {
     VirtualTime anchor;
     std::optional<Index> decided_in;
   };
-  struct Hold {
+  struct Congested {
     Congestion cause;
     VirtualTime until;
     VirtualTime charged_at;
   };
 
-  ReleaseGate::Backlog backlog(VirtualTime oldest_held) const;
+  ReleaseGate::Watermarks watermarks(VirtualTime oldest_held) const;
 
   const Timing timing_;
   SlipBudget budget_;
@@ -84,7 +84,7 @@ class Schedule {
   bool backlogged_ = false;
 
   std::optional<VirtualTime> last_late_median_;
-  std::optional<Hold> hold_;
+  std::optional<Congested> congested_;
   bool resumption_is_paid_ = false;
   bool jump_is_paid_ = false;  // The next entry may skip without a slip of its own.
 };

@@ -11,7 +11,7 @@ namespace tercet::protocol {
 namespace {
 
 constexpr Duration kPrunePeriod = 1s;
-// An output has missed its tick if its second copy arrives this long after it.
+// An output that leaves at once has missed its tick if its second copy is this long after it.
 constexpr Duration kMissedBy = 2ms;
 // A guest that was kept from running for longer than this finds that its clock has jumped.
 constexpr Duration kMaxTimeOwed = 250ms;
@@ -132,7 +132,7 @@ std::optional<RealTime> Sequencer::next_wake(RealTime now) const {
   if (deposed_) return std::nullopt;
   RealTime wake = std::min(tracker_.next_wake(now), next_entry_due(now).value_or(RealTime::max()));
   if (schedule_ && has_sealed_) {
-    const auto tick = schedule_->next_tick(cause_for_a_hold(now), clock_.anchor(now));
+    const auto tick = schedule_->next_tick(cause_of_congestion(now), clock_.anchor(now));
     if (tick) wake = std::min(wake, clock_.tick_for(*tick));
   }
   return wake == RealTime::max() ? std::nullopt : std::optional(wake);
@@ -177,14 +177,16 @@ bool Sequencer::can_seal() const {
 }
 
 void Sequencer::notice_quorum(RealTime now) {
-  if (std::exchange(could_seal_, can_seal()) || !could_seal_) return;
+  const bool resumes = can_seal() && !could_seal_;
+  could_seal_ = can_seal();
+  if (!resumes) return;
   has_sealed_ = true;
   if (schedule_) schedule_->on_sealing_resumed(clock_.anchor(now));
 }
 
 void Sequencer::on_tick(RealTime now) {
   notice_quorum(now);
-  if (schedule_ && has_sealed_) schedule_->on_tick(cause_for_a_hold(now), clock_.anchor(now));
+  if (schedule_ && has_sealed_) schedule_->on_tick(cause_of_congestion(now), clock_.anchor(now));
 }
 
 bool Sequencer::has_long_been_paused(RealTime now) const {
@@ -192,7 +194,7 @@ bool Sequencer::has_long_been_paused(RealTime now) const {
   return undecided && clock_.virtual_time(now) - undecided->anchor > kMaxGap;
 }
 
-std::optional<Congestion> Sequencer::cause_for_a_hold(RealTime now) const {
+std::optional<Congestion> Sequencer::cause_of_congestion(RealTime now) const {
   if (!can_seal()) return std::nullopt;
   if (const auto congestion = backpressure_.past_a_bound(now)) return congestion;
   return has_long_been_paused(now) ? std::optional(Congestion::kLongPause) : std::nullopt;
@@ -236,10 +238,10 @@ void Sequencer::seal_if_needed(RealTime now) {
   if (due && *due <= now && tick_is_free(now)) seal({}, now);
 }
 
-bool Sequencer::takes_inputs(const Cadence::Waiting& waiting, RealTime now) {
+bool Sequencer::prepare_to_seal(const Cadence::Waiting& waiting, RealTime now) {
   if (congestion(now) == Congestion::kSuspended) return false;
-  const Cadence::Step step = cadence_.step(round_down(now, timing_.tick), waiting);
-  if (step != Cadence::Step::kRenewOffers) return step == Cadence::Step::kSeal;
+  const Cadence::Choice choice = cadence_.on_tick(round_down(now, timing_.tick), waiting);
+  if (choice != Cadence::Choice::kRenewOffers) return choice == Cadence::Choice::kSeal;
   decider_.forget_offers();
   for (const Slot slot : tracker_.slots()) tracker_[slot].ask_for_offer(clock_.anchor(now));
   return false;
@@ -375,15 +377,18 @@ void Sequencer::count_copy(Slot slot, Output& copy, RealTime now) {
   if (tally.disputed) checkpointer_.hurry();
   if (!tally.passed) return;
 
-  const VirtualTime missed_from = schedule_ ? round_down(copy.at, timing_.tick) + timing_.deadline
-                                            : output_tick(timing_, copy.at) + kMissedBy;
-  if (is_anchored() && clock_.virtual_time(now) >= missed_from) ++counters_.missed_ticks;
+  if (is_anchored() && clock_.virtual_time(now) >= late_from(copy)) ++counters_.missed_ticks;
   effects_.on_voted(std::move(copy));
   for (const Slot other : tracker_.slots()) {
     if (!tally.outvoted[other] || !tracker_[other].is_admitted()) continue;
     TERCET_PROBE("sequencer: an output was outvoted");
     rewind(other, now);
   }
+}
+
+VirtualTime Sequencer::late_from(const Output& output) const {
+  return schedule_ ? round_down(output.at, timing_.tick) + timing_.deadline
+                   : output_tick(timing_, output.at) + kMissedBy;
 }
 
 void Sequencer::hear_hashes(Slot slot, const Progress& progress, RealTime now) {
@@ -523,6 +528,7 @@ GuestReport Sequencer::report(RealTime now) const {
     const SlipBudget& budget = schedule_->budget();
     report.rung = budget.rung(clock_.anchor(now));
     report.slip_debt = std::max(0ns, budget.paid_at() - clock_.anchor(now));
+    // A guest's start is charged to its budget, but is no sign of trouble.
     report.counters.slips = budget.slips() - is_first_epoch_;
   }
   return report;

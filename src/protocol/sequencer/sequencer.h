@@ -45,7 +45,7 @@ class Sequencer {
   struct Inputs {
     SharedBytes bytes;
     size_t count = 0;
-    bool prompt = false;  // See Append.
+    bool prompt = false;  // Some client waits only to hear that it is saved.
   };
 
   Sequencer(const GuestSpec& spec, const Assignment& assignment, Duration checkpoint_age,
@@ -73,7 +73,7 @@ class Sequencer {
   bool tick_is_free(RealTime now) const { return clock_.anchor(now) > log_[log_.last()].anchor; }
   // Call it once on a tick on which inputs are due, if can_seal(). If false, they wait for the
   // next, and the seats are asked for new offers meanwhile if need be.
-  bool takes_inputs(const Cadence::Waiting& waiting, RealTime now);
+  bool prepare_to_seal(const Cadence::Waiting& waiting, RealTime now);
   // Seals this tick's entry. It must be free, and can_seal().
   const Entry& seal(Inputs inputs, RealTime now);
   // Seals an entry with no inputs if there is something to say, or the guest needs time.
@@ -85,7 +85,7 @@ class Sequencer {
   const EpochClock& clock() const { return clock_; }
   // Null unless the guest's releases are scheduled.
   Schedule* schedule() { return schedule_ ? &*schedule_ : nullptr; }
-  // See Schedule.
+  // How often the guest's speed and its admitted rate are halved just now.
   unsigned slowdown(RealTime now) const;
 
   GuestState state() const;
@@ -106,7 +106,7 @@ class Sequencer {
   bool is_anchored() const { return timing_.rule == TimingRule::kAnchored; }
   void notice_quorum(RealTime now);
   bool has_long_been_paused(RealTime now) const;
-  std::optional<Congestion> cause_for_a_hold(RealTime now) const;
+  std::optional<Congestion> cause_of_congestion(RealTime now) const;
   bool time_is_withheld(RealTime now) const;
   std::optional<RealTime> next_entry_due(RealTime now) const;
   Entry next_entry(VirtualTime anchor) const;
@@ -121,15 +121,18 @@ class Sequencer {
   // False if no honest seat could have made them.
   bool hear_proposals(Slot slot, const Progress& progress, RealTime now);
   void count_copy(Slot slot, Output& copy, RealTime now);
+  // An output whose second copy comes then or later counts in `missed_ticks`.
+  VirtualTime late_from(const Output& output) const;
   void hear_hashes(Slot slot, const Progress& progress, RealTime now);
   void on_lost(Slot slot, Lost::Cause cause, RealTime now);
 
   void supervise(Slot slot, RealTime now);
   void admit(Slot slot, RealTime now);
   // Each of these does what the one before does, and more.
-  void dismiss(Slot slot, RealTime now);    // It counts for nothing until it is admitted again.
-  void convict(Slot slot, RealTime now);    // It was wrong, so its votes are void.
-  void rewind(Slot slot, RealTime now);     // It does not know that, and must start over.
+  void dismiss(Slot slot, RealTime now);  // It counts for nothing until it is admitted again.
+  void convict(Slot slot, RealTime now);  // It was wrong, so its votes are void.
+  void rewind(Slot slot, RealTime now);   // It does not know that, and must start over.
+
   void mark_down(Slot slot, RealTime now);  // Dismisses it, and has it replaced.
   void forget_votes(Slot slot);
 

@@ -1,4 +1,5 @@
-// The vote on outputs: one passes when its second identical copy arrives.
+// The vote on outputs: one passes when its second identical copy arrives. When it then leaves is
+// up to the gateway: see ReleaseGate.
 #pragma once
 
 #include <absl/container/node_hash_map.h>

@@ -90,9 +90,10 @@ void ScriptedHost::apply(const ApplyPlan& plan) {
       outcome.outputs.push_back(reply);
     }
   };
-  for (const Step& step : plan.steps) {
-    if (const auto* delivery = std::get_if<Delivery>(&step)) replica_->waiting.push_back(*delivery);
-    if (const auto* mark = std::get_if<Mark>(&step)) {
+  for (const Action& action : plan.actions) {
+    if (const auto* delivery = std::get_if<Delivery>(&action))
+      replica_->waiting.push_back(*delivery);
+    if (const auto* mark = std::get_if<Mark>(&action)) {
       run_to(mark->time);
       taken_[mark->entry.index] = *replica_;
       outcome.hashes.push_back({mark->entry.index, mark->entry.epoch, {replica_->total}});

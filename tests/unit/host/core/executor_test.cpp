@@ -60,7 +60,7 @@ TEST(Executor, SpreadsALargeSnapshotOverSlicesWithoutChangingIt) {
     Executor executor = executor_of(kFillMemory, per_reading);
     const VirtualTime end(1s);
     play(executor, {.horizon = end});
-    return play(executor, {.steps = {protocol::Mark{.time = end}}, .horizon = end});
+    return play(executor, {.actions = {protocol::Mark{.time = end}}, .horizon = end});
   };
   const Played slow = snapshot(kSlowMachine), instant = snapshot(kInstantMachine);
   EXPECT_GT(slow.slices, 10);
@@ -73,7 +73,7 @@ TEST(Executor, SpreadsALargeSnapshotOverSlicesWithoutChangingIt) {
 TEST(Executor, SpreadsRereadingOverSlicesAndStillFindsAFlippedBit) {
   Executor executor = executor_of(kFillMemory, kSlowMachine);
   const VirtualTime end(1s);
-  play(executor, {.steps = {protocol::Mark{.time = end}}, .horizon = end});
+  play(executor, {.actions = {protocol::Mark{.time = end}}, .horizon = end});
 
   constexpr uint64_t kLastBit = (uint64_t{16} << 23) - 1;
   Executor::Slice slice = executor.run({.scrub_fraction = 1, .corrupt_with = kLastBit});

@@ -19,11 +19,11 @@ TEST(ApplyCursor, TheHorizonWaitsAtTheAnchorOfAnUndecidedBatch) {
   EXPECT_EQ(cursor.read_to(1, log).horizon, at(2ms));
   const ApplyPlan waiting = cursor.read_to(3, log);
   EXPECT_EQ(waiting.horizon, at(10ms));
-  EXPECT_TRUE(waiting.steps.empty());
+  EXPECT_TRUE(waiting.actions.empty());
 
   const ApplyPlan decided = cursor.read_to(4, log);
   EXPECT_EQ(decided.horizon, at(16ms));
-  EXPECT_EQ(std::get<Delivery>(decided.steps.at(0)).time, at(40ms));
+  EXPECT_EQ(std::get<Delivery>(decided.actions.at(0)).time, at(40ms));
 }
 
 }  // namespace

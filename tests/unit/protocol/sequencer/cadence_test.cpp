@@ -5,13 +5,13 @@
 namespace tercet::protocol {
 namespace {
 
-using enum Cadence::Step;
+using enum Cadence::Choice;
 
 constexpr Timing kTiming{.tick = 5ms, .grace = 25ms};
 constexpr size_t kMany = 100;
 
-Cadence::Step step(Cadence& cadence, Duration tick, size_t inputs, Duration waited = 1ms) {
-  return cadence.step(RealTime(tick), {inputs, RealTime(tick - waited)});
+Cadence::Choice step(Cadence& cadence, Duration tick, size_t inputs, Duration waited = 1ms) {
+  return cadence.on_tick(RealTime(tick), {inputs, RealTime(tick - waited)});
 }
 
 TEST(Cadence, RenewsOffersOnlyAfterALull) {

@@ -23,7 +23,7 @@ class BusyGuest {
   void run_for(Duration span, const Arrival& arrival) {
     for (const VirtualTime end = now + span; now < end; now += timing_.tick) {
       while (arrival(settled_) <= now) settled_ += timing_.tick;
-      const ReleaseGate::Backlog backlog{settled_, unreleased_};
+      const ReleaseGate::Watermarks backlog{settled_, unreleased_};
       if (gate_.next_try(now - timing_.tick, backlog) > now) continue;
       const VirtualTime due = gate_.advance(now, backlog);
       EXPECT_LE(due, settled_) << "only what is in may leave";
