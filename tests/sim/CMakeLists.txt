@@ -11,7 +11,8 @@ set_property(SOURCE simulation.cpp PROPERTY COMPILE_DEFINITIONS
 add_dependencies(simulate tally_wasm)
 add_dependencies(tests simulate)
 
-add_test(NAME sim.seeds COMMAND simulate --seeds 2000 --probes)
+# As many seeds as the stories have shares, so that a new story takes none from the others.
+add_test(NAME sim.seeds COMMAND simulate --seeds 2220 --probes)
 foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
               wrong-calendar all-calendars-wrong etcd-restored)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)

@@ -174,7 +174,11 @@ bool Simulation::disks_are_tidy() {
   const auto is_expected = [&](const Machine& host) {
     return may_keep_replicas || custody.has_damaged(host);
   };
-  for (const GuestId guest : retention.kept(is_expected)) retention.discard(guest);
+  // A discard reaches every host, so it must not tidy away what another has kept without cause.
+  const std::set<GuestId> unexplained = retention.kept(std::not_fn(is_expected));
+  for (const GuestId guest : retention.kept(is_expected)) {
+    if (!unexplained.contains(guest)) retention.discard(guest);
+  }
   if (!retention.is_settled()) return false;
   for (Machine* host : fleet.with_role(Role::kHost)) {
     const std::vector<GuestId> guests = storage::SnapshotFile::list(host->disk).value();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 #include <set>
 
 #include "common/base/probe.h"
@@ -314,6 +315,8 @@ constexpr uint64_t kShares = [] {
   for (const Story& each : kStories) sum += each.share;
   return sum;
 }();
+constexpr uint64_t kStride = 773;
+static_assert(std::gcd(kStride, kShares) == 1, "or some stories would never be told");
 
 }  // namespace
 
@@ -321,7 +324,7 @@ std::span<const Story> stories() { return kStories; }
 
 // The stride shuffles the stories, so that a few seeds already tell most of them.
 const Story& story_of(uint64_t seed) {
-  uint64_t place = seed * 773 % kShares;
+  uint64_t place = seed * kStride % kShares;
   const Story* story = kStories.data();
   for (; place >= story->share; ++story) place -= story->share;
   return *story;

@@ -158,8 +158,15 @@ TEST_F(Starting, ATokenWorksOnEveryControllerUntilItIsRevoked) {
 }
 
 TEST(Records, AnotherFormatIsAClearError) {
-  const auto record = cluster::parse_record<cluster::PulseRecord>(R"({"format": 99})");
-  EXPECT_THAT(record.error().message, HasSubstr("format 99"));
+  const auto parse = [](int format) {
+    return cluster::parse_record<cluster::PulseRecord>(fmt::format(R"({{"format": {}}})", format));
+  };
+  int taken = 0;
+  for (int format = 1; format < 100; ++format) {
+    const auto record = parse(format);
+    taken += record || record.error().message.find(fmt::format("format {}", format)) == Bytes::npos;
+  }
+  EXPECT_EQ(taken, 1) << "every format but ours, older or newer, is refused by its number";
 }
 
 }  // namespace

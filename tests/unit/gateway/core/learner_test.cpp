@@ -15,10 +15,13 @@ class Learners : public Stage {
     kill_host(0);
     change([](Assignment& next) { next.learner = {member(3), member(0).host}; });
   }
-  // The learner must never seem stalled meanwhile.
+  // The learner must never seem slow or stalled meanwhile.
   Duration time_to_build() {
     const sim::Instant began = world.scheduler.now();
-    const auto ends = [&] { return report().wants_swap || learner_is_stalled(); };
+    const auto ends = [&] {
+      return report().wants_swap || learner_is_stalled() ||
+             report().replicas.at(3).state == ReplicaState::kSlow;
+    };
     world.scheduler.run_until(ends, 10s);
     EXPECT_TRUE(report().wants_swap);
     return world.scheduler.now() - began;

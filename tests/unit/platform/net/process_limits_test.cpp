@@ -38,7 +38,7 @@ TEST(ConfinedProcessDeathTest, GetsMoreMemoryOnlyWhenAllowed) {
 
 TEST(ConfinedProcessDeathTest, DiesOfADeepStack) {
   EXPECT_EXIT((confine(), use_stack(256), _exit(0)), testing::ExitedWithCode(0), "");
-  EXPECT_DEATH((confine(), use_stack(2048), _exit(0)), "");
+  EXPECT_EXIT((confine(), use_stack(2048), _exit(0)), testing::KilledBySignal(SIGSEGV), "");
 }
 
 TEST(ConfinedProcessDeathTest, DiesOfAnEndlessLoop) {

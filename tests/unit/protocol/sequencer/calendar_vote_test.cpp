@@ -17,6 +17,12 @@ TEST(CalendarVote, OneMachineCanNeitherMoveTheCalendarNorKeepItWrong) {
   }
 }
 
+TEST(CalendarVote, AGatewayOnAMachineOfItsOwnCannotMoveItThoughASeatIsSilent) {
+  const CalendarVote vote{{"g", kAhead}, {{"a", kRight}, {"b", kRight + 1s}, {"c", std::nullopt}}};
+  EXPECT_EQ(vote.outcome(kRight), kRight);
+  EXPECT_LE(vote.outcome(kBehind), kRight + 1s);
+}
+
 TEST(CalendarVote, HostsThatShareAMachineShareItsVote) {
   const CalendarVote vote{{"c", kRight}, {{"a", kAhead}, {"a", kAhead}, {"b", kRight}}};
   EXPECT_EQ(vote.outcome(kAhead), kRight);

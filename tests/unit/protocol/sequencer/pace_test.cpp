@@ -17,5 +17,13 @@ TEST(Pace, AReplicaIsSlowByTheMeasureOfTheWorkThatItLagsIn) {
   EXPECT_FALSE(pace.is_slow(2, now + 1h));
 }
 
+TEST(Pace, WorkOfUpTo600MillisecondsAllowsNoMoreThanTheUsualLag) {
+  const RealTime now;
+  Pace pace;
+  pace.advance(1, /*took=*/600ms, now);
+  EXPECT_FALSE(pace.is_slow(0, now + 150ms));
+  EXPECT_TRUE(pace.is_slow(0, now + 151ms));
+}
+
 }  // namespace
 }  // namespace tercet::protocol
