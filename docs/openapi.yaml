@@ -484,6 +484,15 @@ components:
         longest_pause_ms: {type: number}
         latencies: {type: array, items: {type: integer}, description: "Replies in each bucket of the status's latency_bounds_ms."}
         counted_for_ms: {type: number}
+        yields: {$ref: "#/components/schemas/Yields"}
+
+    Yields:
+      type: object
+      description: Where placement has had to yield in keeping tenants apart. All are empty if it has not.
+      properties:
+        meets_own_on: {type: array, items: {type: string}, description: "Hosts that have another guest of its tenant."}
+        covered_by: {type: array, items: {type: string}, description: "Other tenants with guests on two of its hosts."}
+        shares_gateway_on: {type: array, items: {type: string}, description: "Hosts with another tenant's guest of its gateway."}
 
     Replica:
       type: object

@@ -37,6 +37,7 @@ before any code.
 ## Placement and control
 
 - [Small clusters](placement-in-small-clusters.md): filled after a Steiner system, looking one failure ahead.
+- [Keeping tenants apart](keeping-tenants-apart.md): greedy choice is enough up to 25 guests on 600 hosts; yielding least made failovers slower.
 - [Vacating a dead seat](vacating-a-dead-seat.md): it is cut off, not deleted, when the rule leaves no other way.
 - [Neighbours on one gateway](neighbours-on-one-gateway.md): together or apart, both measured.
 - [Sharing guests among gateways](sharing-guests-among-gateways.md): the first to come back got them all; moves that no host can cause.

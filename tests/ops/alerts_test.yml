@@ -92,6 +92,19 @@ tests:
           - exp_labels: {job: tercet, severity: warning}
             exp_annotations: {summary: "2 guests share a gateway, though their tenant has one of its own."}
 
+  - name: only a lasting yield on hosts is raised
+    interval: 1m
+    input_series:
+      - {series: 'tercet_placement_yields{job="tercet", rule="covered"}', values: 2x20}
+      - {series: 'tercet_placement_yields{job="tercet", rule="meets-own"}', values: 0x9 2 0x9}
+      - {series: 'tercet_placement_yields{job="tercet", rule="shares-gateway"}', values: 9x20}
+    alert_rule_test:
+      - alertname: TercetTenantsNotApart
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: tercet, rule: covered, severity: warning}
+            exp_annotations: {summary: "Placement cannot keep tenants apart for 2 guests. `tercet status` names them."}
+
   - name: a healthy cluster raises nothing, and then everything goes wrong
     interval: 30s
     input_series:

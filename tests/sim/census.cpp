@@ -3,11 +3,31 @@
 #include <algorithm>
 
 #include "cluster/membership/keys.h"
+#include "common/base/probe.h"
 #include "sim/describe.h"
 
 namespace tercet::sim {
 
 using cluster::GuestRecord;
+
+namespace {
+
+// The members that have a replica which is not cut off.
+std::vector<HostId> running_on(const Assignment& assignment) {
+  std::vector<HostId> hosts = members_of(assignment);
+  for (const Member& seat : assignment.seats) {
+    if (seat.is_vacated()) std::erase(hosts, seat.host);
+  }
+  for (const HostId& gone : assignment.forgotten) std::erase(hosts, gone);
+  return hosts;
+}
+
+bool is_swapped_for(const Assignment& assignment, const HostId& one, const HostId& other) {
+  return assignment.learner && assignment.learner->member.host == one &&
+         assignment.learner->replaces == other;
+}
+
+}  // namespace
 
 std::vector<HostId> members_of(const Assignment& assignment) {
   std::vector<HostId> members;
@@ -145,6 +165,63 @@ void Census::check_placement() {
         narration_.violation("guests {} and {} share both {} and {}", pairs[{one, other}], guest,
                              one, other);
       }
+    }
+  }
+}
+
+controller::GuestYields Census::yields_of(const GuestRecord& record) const {
+  const Assignment& own = record.assignment;
+  const auto has = [&](const HostId& host, const auto& condition) {
+    return std::ranges::any_of(guests_, [&](const auto& entry) {
+      return entry.first != record.spec.id && condition(entry.second) &&
+             std::ranges::count(running_on(entry.second.assignment), host) != 0;
+    });
+  };
+  const auto has_tenant = [&](const HostId& host, const std::string& tenant) {
+    return !tenant.empty() &&
+           has(host, [&](const GuestRecord& other) { return other.spec.tenant == tenant; });
+  };
+  const auto shares_gateway = [&](const GuestRecord& other) {
+    return other.spec.tenant != record.spec.tenant && other.assignment.gateway == own.gateway;
+  };
+  controller::GuestYields yields;
+  std::set<std::string> covering;
+  for (const HostId& one : running_on(own)) {
+    if (has_tenant(one, record.spec.tenant)) yields.meets_own_on.push_back(one);
+    if (has(one, shares_gateway)) yields.shares_gateway_on.push_back(one);
+    for (const HostId& other : running_on(own)) {
+      if (one == other || is_swapped_for(own, one, other) || is_swapped_for(own, other, one))
+        continue;
+      for (const auto& [guest, each] : guests_) {
+        const std::string& tenant = each.spec.tenant;
+        if (tenant != record.spec.tenant && has_tenant(one, tenant) && has_tenant(other, tenant)) {
+          covering.insert(tenant);
+        }
+      }
+    }
+  }
+  yields.covered_by.assign(covering.begin(), covering.end());
+  return yields;
+}
+
+void Census::check_yields() {
+  const auto is_the_operators = [](const auto& entry) { return entry.second.spec.tenant.empty(); };
+  if (std::ranges::all_of(guests_, is_the_operators) || !fleet_.leader()) return;
+  const auto status = fleet_.leader()->controller()->controller().status();
+  const auto is_as_in_etcd = [&](const controller::GuestStatus& guest) {
+    return find(guest.spec.id) && find(guest.spec.id)->assignment == guest.assignment;
+  };
+  if (!status || status->guests.size() != guests_.size() ||
+      !std::ranges::all_of(status->guests, is_as_in_etcd)) {
+    return;
+  }
+  for (const controller::GuestStatus& guest : status->guests) {
+    const controller::GuestYields truth = yields_of(*find(guest.spec.id));
+    if (!truth.meets_own_on.empty()) TERCET_PROBE("census: a tenant's guests met");
+    if (!truth.covered_by.empty()) TERCET_PROBE("census: a guest was covered");
+    if (!truth.shares_gateway_on.empty()) TERCET_PROBE("census: tenants shared a gateway");
+    if (guest.yields != truth) {
+      narration_.violation("the leader misreports the yields of guest {}", guest.spec.id);
     }
   }
 }

@@ -28,6 +28,10 @@ class Census {
   using Hosts = std::vector<HostId>;
   std::function<void(GuestId, const Hosts& before, const Hosts& after)> on_members;
 
+  // The leader must report just those yields of the rules that keep tenants apart that there are.
+  // Does nothing while the leader is ahead of etcd, or behind it.
+  void check_yields();
+
   // etcd has been restored from a copy: takes it as it now is.
   void recount();
 
@@ -37,6 +41,7 @@ class Census {
   void check_spread(const cluster::GuestRecord& record);
   void check_change(const cluster::GuestRecord& before, const cluster::GuestRecord& after);
   void check_placement();
+  controller::GuestYields yields_of(const cluster::GuestRecord& record) const;
 
   const Etcd& etcd_;
   const Narration& narration_;

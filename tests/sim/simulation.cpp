@@ -68,6 +68,7 @@ void Simulation::pass(Duration duration) {
   if (scheduler.run_until([&] { return scheduler.steps() > kMaxSteps; }, duration)) {
     narration.violation("the cluster never comes to rest");
   }
+  census.check_yields();
 }
 
 void Simulation::await(const char* what, Duration patience,

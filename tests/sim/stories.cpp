@@ -8,6 +8,7 @@
 #include "common/base/probe.h"
 #include "sim/calls_story.h"
 #include "sim/etcd_restored.h"
+#include "sim/many_tenants.h"
 #include "sim/noisy_neighbour.h"
 #include "sim/scenes.h"
 #include "sim/slow_guests.h"
@@ -305,6 +306,7 @@ constexpr std::array kStories = {
     Story{"calls", 100, calls_across_restarts},
     Story{"wrong-calendar", 0, one_wrong_calendar},
     Story{"all-calendars-wrong", 0, all_calendars_wrong},
+    Story{"many-tenants", 0, many_tenants},
     Story{"etcd-restored", 0, etcd_restored},
     Story{"learner-stalls", 0, learner_stalls},
     Story{"learners-unreachable", 0, learners_unreachable},

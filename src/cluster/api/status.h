@@ -73,6 +73,15 @@ struct TenantGuestView {
   TERCET_FIELDS(name, tenant, url, state, reason, timing, release)
 };
 
+// Where placement has had to yield in keeping tenants apart. All are empty if it has not.
+struct YieldsView {
+  std::vector<std::string> meets_own_on;       // Hosts that have another guest of its tenant.
+  std::vector<std::string> covered_by;         // Other tenants with guests on two of its hosts.
+  std::vector<std::string> shares_gateway_on;  // Hosts with another tenant's guest of its gateway.
+
+  TERCET_FIELDS(meets_own_on, covered_by, shares_gateway_on)
+};
+
 // The counts, but for `rebuilds`, start again with each epoch. See GuestCounters.
 struct GuestView : TenantGuestView {
   uint64_t id = 0;  // It tells of the cluster's other deployments, so it is not for tenants.
@@ -94,11 +103,12 @@ struct GuestView : TenantGuestView {
   double longest_pause_ms = 0;
   std::vector<uint64_t> latencies;  // Replies in each bucket of ClusterView::latency_bounds_ms.
   double counted_for_ms = 0;
+  YieldsView yields;
 
   TERCET_FIELDS(name, id, tenant, url, state, reason, timing, release, gateway, displaced, epoch,
                 replicas, requests, replies, refused, batches, late_medians, missed_ticks, slips,
                 rung, divergences, last_diverged, rebuilds, longest_pause_ms, latencies,
-                counted_for_ms)
+                counted_for_ms, yields)
 };
 
 struct ClusterView {

@@ -77,13 +77,14 @@ struct GuestRecord {
   uint64_t rebuilds_before_epoch = 0;
   // By the operator. The guest is elsewhere only while that one cannot serve it.
   std::optional<GatewayId> chosen_gateway;
+  bool chosen_hosts = false;  // By the operator.
   // See ReplicaConfig for these.
   uint64_t epoch_nonce = 0;
   Lineage lineage;
   bool suspended = false;
 
-  TERCET_FIELDS(spec, assignment, rebuilds, rebuilds_before_epoch, chosen_gateway, epoch_nonce,
-                lineage, suspended)
+  TERCET_FIELDS(spec, assignment, rebuilds, rebuilds_before_epoch, chosen_gateway, chosen_hosts,
+                epoch_nonce, lineage, suspended)
 };
 
 // Of one guest on one host: one or the other. They share a key, so each replaces the other.

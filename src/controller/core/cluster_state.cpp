@@ -5,7 +5,7 @@
 
 #include "cluster/membership/keys.h"
 #include "common/base/hash.h"
-#include "common/model/replica_memory.h"
+#include "controller/policy/footprint.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
@@ -51,10 +51,6 @@ ReplicaConfig replica_config_of(const GuestRecord& record) {
 
 }  // namespace
 
-placement::Start start_of(const GuestSpec& spec) {
-  return {{ReplicaMemory(spec).total_mib(), spec.mips}, spec.timing.seats()};
-}
-
 ClusterState::ClusterState(const Context& context, const Mirror& mirror, CommitChain& chain)
     : context_(context), chain_(chain) {
   for (const Store::Item& item : mirror.under(keys::kDrains)) {
@@ -91,12 +87,13 @@ Guest& ClusterState::admit(GuestRecord record) {
 }
 
 const Guest& ClusterState::add(GuestSpec spec, Assignment assignment,
-                               std::optional<GatewayId> chosen_gateway) {
+                               std::optional<GatewayId> chosen_gateway, bool chosen_hosts) {
   spec.id = chain_.take_guest_id();
   assignment.version = 1;
   const Guest& guest = admit({.spec = std::move(spec),
                               .assignment = std::move(assignment),
                               .chosen_gateway = std::move(chosen_gateway),
+                              .chosen_hosts = chosen_hosts,
                               .epoch_nonce = draw_nonce()});
   write(nullptr, &guest.record);
   return guest;
@@ -197,15 +194,8 @@ void ClusterState::sample_rate(Guest& guest) {
 }
 
 void ClusterState::enter(const Guest& guest) {
-  const Assignment& assignment = guest.assignment();
-  placement::Footprint footprint{.demand = start_of(guest.record.spec).demand,
-                                 .requests_per_second = guest.requests_per_second};
-  for (const Member& seat : assignment.seats) {
-    if (!guest.has_forgotten(seat.host)) footprint.seats.push_back(fleet_.place_of(seat.host));
-  }
-  if (assignment.learner) footprint.learner = fleet_.place_of(assignment.learner->member.host);
-  fleet_.put(guest.id(), std::move(footprint));
-  GatewayLoad& load = loads_[assignment.gateway];
+  fleet_.put(guest.id(), footprint_of(guest, fleet_));
+  GatewayLoad& load = loads_[guest.assignment().gateway];
   ++load.guests;
   load.requests += guest.load();
 }

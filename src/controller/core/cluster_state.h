@@ -28,7 +28,8 @@ class ClusterState {
   const Guest* find(const std::string& name) const;
   bool uses_module(const std::string& hash) const { return module_users_.contains(hash); }
 
-  const Guest& add(GuestSpec spec, Assignment assignment, std::optional<GatewayId> chosen_gateway);
+  const Guest& add(GuestSpec spec, Assignment assignment, std::optional<GatewayId> chosen_gateway,
+                   bool chosen_hosts);
   void choose_gateway(GuestId id, const GatewayId& gateway);
   // Gives `assignment` the next version.
   void reassign(GuestId id, Assignment assignment);
@@ -80,7 +81,5 @@ class ClusterState {
   std::map<std::string, size_t> module_users_;
   placement::Fleet fleet_;
 };
-
-placement::Start start_of(const GuestSpec& spec);
 
 }  // namespace tercet::controller

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/base/probe.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
@@ -10,7 +11,8 @@ bool Defragmenter::work_towards(const Tenant& tenant, const placement::Goal& goa
   if (plans_.contains(tenant)) return true;
   const std::vector<placement::Move> moves = placement::make_room(
       state_.fleet(), goal, [this](GuestId id) { return is_movable(id); }, ++searches_);
-  Plan plan{{moves.begin(), moves.end()}, context_.loop.now() + timings::kRoomLimit};
+  Plan plan{
+      {moves.begin(), moves.end()}, context_.loop.now() + timings::kRoomLimit, "to make room"};
   if (!advance(plan)) return false;
   plans_.emplace(tenant, std::move(plan));
   return true;
@@ -26,6 +28,7 @@ void Defragmenter::tick() {
   }
   if (!asked_.empty() && context_.loop.now() >= next_turn_at_) serve_next_in_turn();
   asked_.clear();
+  separate_tenants();
 }
 
 void Defragmenter::serve_next_in_turn() {
@@ -36,6 +39,31 @@ void Defragmenter::serve_next_in_turn() {
   next_turn_at_ = context_.loop.now() + timings::kRoomSearchGap;
   const Guest* guest = state_.find(replacement.guest);
   if (guest && !guest->assignment().learner) work_towards(tenant, replacement);
+}
+
+void Defragmenter::separate_tenants() {
+  if (advance(separation_)) return;
+  separation_.moves.clear();
+  const RealTime now = context_.loop.now();
+  if (now < next_separation_at_) return;
+  next_separation_at_ = now + timings::kSeparationGap;
+  const auto move =
+      separator_.next_move(state_.fleet(), std::bind_front(&Defragmenter::may_separate, this));
+  if (!move) return;
+  TERCET_PROBE("controller: separated tenants");
+  separation_ = {{*move}, now + timings::kRoomLimit, "to keep tenants apart"};
+  advance(separation_);
+}
+
+// An operator who names hosts may well mean guests to meet there, as for a measurement.
+bool Defragmenter::may_separate(const placement::Move& move) const {
+  const auto was_put_there = [this](GuestId id) {
+    return state_.find(id)->is_where_the_operator_put_it();
+  };
+  return is_movable(move.guest) &&
+         std::ranges::none_of(state_.fleet().host(move.from).guests, was_put_there) &&
+         health_.suspicion(move.to, state_.find(move.guest)->tenant(), context_.loop.now()) ==
+             Health::Suspicion::kNone;
 }
 
 bool Defragmenter::is_movable(GuestId id) const {
@@ -62,8 +90,8 @@ bool Defragmenter::advance(Plan& plan) {
 
     Assignment assignment = guest->assignment();
     assignment.learner = {state_.member_on(to), fleet.host(move.from).id};
-    context_.log(fmt::format("{}: moving a replica from {} to {}, to make room", guest->name(),
-                             fleet.host(move.from).id, to));
+    context_.log(fmt::format("{}: moving a replica from {} to {}, {}", guest->name(),
+                             fleet.host(move.from).id, to, plan.purpose));
     state_.reassign(move.guest, std::move(assignment));
     return true;
   }

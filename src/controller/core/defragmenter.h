@@ -1,12 +1,15 @@
 // Carries out the moves of controller/placement/room.h, one at a time. Each tenant has one plan at
 // most, and tenants take turns at searching, so that one with many stuck guests holds up no other.
+// Beside those it makes the moves of controller/placement/separator.h, also one at a time.
 #pragma once
 
 #include <deque>
 #include <map>
+#include <string_view>
 
 #include "controller/core/cluster_state.h"
 #include "controller/placement/room.h"
+#include "controller/placement/separator.h"
 #include "controller/policy/health.h"
 
 namespace tercet::controller {
@@ -26,9 +29,12 @@ class Defragmenter {
   struct Plan {
     std::deque<placement::Move> moves;
     RealTime deadline;
+    std::string_view purpose;
   };
 
   void serve_next_in_turn();
+  void separate_tenants();
+  bool may_separate(const placement::Move& move) const;
   // False once the plan is done, or has failed.
   bool advance(Plan& plan);
   bool is_movable(GuestId id) const;
@@ -41,6 +47,9 @@ class Defragmenter {
   Tenant last_served_;
   RealTime next_turn_at_;
   uint64_t searches_ = 0;
+  placement::Separator separator_;
+  Plan separation_;
+  RealTime next_separation_at_;
 };
 
 }  // namespace tercet::controller

@@ -5,6 +5,7 @@
 #include "common/runtime/offload.h"
 #include "controller/core/fair_share.h"
 #include "controller/core/spec_check.h"
+#include "controller/policy/footprint.h"
 #include "controller/policy/gateway_policy.h"
 #include "controller/policy/host_ranking.h"
 #include "controller/policy/timings.h"
@@ -140,7 +141,10 @@ void Deployer::place(const std::string& name) {
   spec.born = context_.loop.wall_time();
   if (spec.seed.empty()) spec.seed = to_hex(context_.loop.random_bytes(32));
   assignment = state_.handed_to(*gateway, std::move(assignment));
-  finish(name, state_.add(std::move(spec), std::move(assignment), deployment.gateway).id());
+  finish(
+      name,
+      state_.add(std::move(spec), std::move(assignment), deployment.gateway, !deployment.on.empty())
+          .id());
 }
 
 void Deployer::finish(const std::string& name, Outcome<GuestId> outcome) {

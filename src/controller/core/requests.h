@@ -61,6 +61,15 @@ struct ControllerStatus {
   bool leader = false;
 };
 
+// Where the rules that keep tenants apart do not hold for a guest: see placement/tenant_rules.h.
+struct GuestYields {
+  std::vector<HostId> meets_own_on;
+  std::vector<std::string> covered_by;
+  std::vector<HostId> shares_gateway_on;
+
+  bool operator==(const GuestYields&) const = default;
+};
+
 struct GuestStatus {
   GuestSpec spec;  // Its seed is secret: show it to nobody.
   Assignment assignment;
@@ -74,6 +83,7 @@ struct GuestStatus {
   GuestCounters counters;               // `rebuilds` counts from the deployment, not the epoch.
   unsigned rung = 0;
   Duration slip_debt{};
+  GuestYields yields;
 };
 
 struct Status {

@@ -166,7 +166,7 @@ std::string SeatReconciler::obstacle(const Guest& guest) const {
   if (found == unplaced_.end()) return {};
   const SeatNeed& wanted = found->second;
   const placement::Replacement replacement = last_resort(state_.observe(health_), guest, wanted);
-  if (choose_learner(state_.fleet(), replacement)) return {};
+  if (can_replace(state_.fleet(), replacement)) return {};
   return fmt::format("no host can take over from {}: {}", wanted.seat,
                      explain(state_.fleet(), replacement));
 }

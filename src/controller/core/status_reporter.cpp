@@ -3,14 +3,31 @@
 #include <algorithm>
 
 #include "cluster/membership/keys.h"
+#include "controller/placement/tenant_rules.h"
 
 namespace tercet::controller {
+namespace {
 
 using namespace cluster;
 
+GuestYields yields_of(const placement::Fleet& fleet, GuestId guest) {
+  const auto named = [&](const std::vector<placement::Place>& places) {
+    std::vector<HostId> hosts;
+    hosts.reserve(places.size());
+    for (const placement::Place place : places) hosts.push_back(fleet.host(place).id);
+    return hosts;
+  };
+  const placement::Yields yields = find_yields(fleet, guest);
+  return {named(yields.meets_own_on), yields.covered_by, named(yields.shares_gateway_on)};
+}
+
+}  // namespace
+
 GuestStatus StatusReporter::describe(const Guest& guest) const {
   const Assignment& assignment = guest.assignment();
-  GuestStatus status{.spec = guest.record.spec, .assignment = assignment};
+  GuestStatus status{.spec = guest.record.spec,
+                     .assignment = assignment,
+                     .yields = yields_of(state_.fleet(), guest.id())};
   const auto gateway = state_.gateways().find(assignment.gateway);
   if (gateway != state_.gateways().end()) {
     status.gateway_url = gateway->second.url;

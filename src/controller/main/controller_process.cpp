@@ -21,6 +21,18 @@ void measure_states(node::Metrics& metrics, const char* name, const char* help,
   }
 }
 
+void measure_yields(node::Metrics& metrics, const std::vector<api::GuestView>& guests) {
+  const auto measure = [&](const char* rule, std::vector<std::string> api::YieldsView::*where) {
+    const auto yields = [&](const api::GuestView& guest) { return !(guest.yields.*where).empty(); };
+    metrics.gauge("tercet_placement_yields",
+                  "Guests for which a rule that keeps tenants apart does not hold.",
+                  std::ranges::count_if(guests, yields), {{"rule", rule}});
+  };
+  measure("meets-own", &api::YieldsView::meets_own_on);
+  measure("covered", &api::YieldsView::covered_by);
+  measure("shares-gateway", &api::YieldsView::shares_gateway_on);
+}
+
 class ControllerRole final : public node::NodeRole {
  public:
   ControllerRole(node::Node& node, const ControllerProcessOptions& options)
@@ -64,6 +76,7 @@ class ControllerRole final : public node::NodeRole {
     metrics.gauge("tercet_guests_displaced",
                   "Guests on a shared gateway instead of their tenant's own.",
                   std::ranges::count(status->guests, true, &api::GuestView::displaced));
+    measure_yields(metrics, status->guests);
   }
 
  private:

@@ -30,6 +30,13 @@ api::NodeView view_node(const cluster::NodeRecord& record, bool up) {
   return {record.id, record.machine, record.pid, up ? "up" : "down", record.admin};
 }
 
+std::vector<std::string> names_of(const std::vector<HostId>& hosts) {
+  std::vector<std::string> names;
+  names.reserve(hosts.size());
+  for (const HostId& host : hosts) names.push_back(host.value);
+  return names;
+}
+
 template <class T>
 auto view_all(const std::vector<T>& items) {
   std::vector<decltype(view(items.front()))> views;
@@ -104,6 +111,8 @@ api::GuestView view(const GuestStatus& guest) {
   status.longest_pause_ms = to_milliseconds(counters.longest_pause);
   status.latencies = counters.latencies.counts;
   status.counted_for_ms = to_milliseconds(counters.counted_for);
+  status.yields = {names_of(guest.yields.meets_own_on), guest.yields.covered_by,
+                   names_of(guest.yields.shares_gateway_on)};
   return status;
 }
 

@@ -6,6 +6,7 @@
 
 #include "common/base/replication.h"
 #include "controller/placement/small_cluster.h"
+#include "controller/placement/triples.h"
 
 namespace tercet::placement {
 namespace {
@@ -23,17 +24,6 @@ std::vector<size_t> machine_counts_to_try(const Fleet& fleet) {
   return {1};
 }
 
-// Counts no further than three.
-size_t count_machines(const Fleet& fleet, std::span<const Place> places) {
-  std::vector<Place> distinct;
-  for (const Place place : places) {
-    const auto beside = [&](Place other) { return fleet.share_machine(place, other); };
-    if (std::ranges::none_of(distinct, beside)) distinct.push_back(place);
-    if (distinct.size() == kSeats) break;
-  }
-  return distinct.size();
-}
-
 // Emptiest first.
 std::vector<Place> list_fitting(const Fleet& fleet, const Demand& demand, const Avoid& avoid,
                                 size_t limit) {
@@ -44,34 +34,6 @@ std::vector<Place> list_fitting(const Fleet& fleet, const Demand& demand, const 
     if (places.size() == limit) break;
   }
   return places;
-}
-
-// The first `limit` triples of `places`, in their order, that obey the rule.
-std::vector<Triple> list_triples(const Fleet& fleet, const std::vector<Place>& places,
-                                 size_t machines, size_t limit) {
-  std::vector<Triple> found;
-  if (count_machines(fleet, places) < machines) return found;
-  const auto narrow = [&](auto chosen, auto end) {
-    std::vector<Place> rest;
-    std::copy_if(chosen + 1, end, std::back_inserter(rest), [&](Place other) {
-      return !fleet.are_partners(*chosen, other) &&
-             (machines < kSeats || !fleet.share_machine(*chosen, other));
-    });
-    return rest;
-  };
-  for (auto first = places.begin(); first != places.end(); ++first) {
-    const std::vector<Place> seconds = narrow(first, places.end());
-    if (count_machines(fleet, seconds) + 1 < machines) continue;
-    for (auto second = seconds.begin(); second != seconds.end(); ++second) {
-      for (const Place third : narrow(second, seconds.end())) {
-        const Triple triple{*first, *second, third};
-        if (count_machines(fleet, triple) < machines) continue;
-        found.push_back(triple);
-        if (found.size() == limit) return found;
-      }
-    }
-  }
-  return found;
 }
 
 std::optional<Triple> first_triple(const Fleet& fleet, const Demand& demand, const Avoid& avoid,
@@ -85,15 +47,37 @@ std::optional<Triple> first_triple(const Fleet& fleet, const Demand& demand, con
   return std::nullopt;
 }
 
-std::optional<Triple> best_small_triple(const Fleet& fleet, const Demand& demand,
-                                        const Avoid& avoid, size_t machines) {
+std::optional<Triple> best_large_triple(const Fleet& fleet, const Start& start, const Avoid& avoid,
+                                        size_t machines) {
+  const std::optional<Triple> emptiest = first_triple(fleet, start.demand, avoid, machines);
+  const TenantCost cost(fleet, start.tenant);
+  if (!emptiest || cost_of(cost, *emptiest) == 0) return emptiest;
+  std::vector<Place> places = list_fitting(fleet, start.demand, avoid, kAll);
+  const Triple cheapest = cheapest_triple(fleet, places, machines, cost, *emptiest);
+  if (cost_of(cost, cheapest) == 0) return cheapest;
+  // See kUnevenCost.
+  std::erase_if(places, [&, median = fleet.median_pressure()](Place place) {
+    return fleet.host(place).pressure() > median;
+  });
+  return cheapest_triple(fleet, places, machines, cost, *emptiest);
+}
+
+std::optional<Triple> best_small_triple(const Fleet& fleet, const Start& start, const Avoid& avoid,
+                                        size_t machines) {
   constexpr size_t kCompared = 256;
   const SmallCluster cluster(fleet);
-  const std::vector<Place> places = list_fitting(fleet, demand, avoid, kAll);
+  const std::vector<Place> places = list_fitting(fleet, start.demand, avoid, kAll);
   std::vector<Triple> triples = cluster.free_triples_of_blueprint(places);
   std::erase_if(triples, [&](const Triple& one) { return count_machines(fleet, one) < machines; });
   if (triples.empty()) triples = list_triples(fleet, places, machines, kCompared);
-  return cluster.safest(triples);
+  return cluster.safest(triples, TenantCost(fleet, start.tenant));
+}
+
+std::optional<Place> best_single_seat(const Fleet& fleet, const Start& start, const Avoid& avoid) {
+  const std::vector<Place> places = list_fitting(fleet, start.demand, avoid, kAll);
+  if (places.empty()) return std::nullopt;
+  const TenantCost cost(fleet, start.tenant);
+  return std::ranges::min(places, {}, [&](Place place) { return cost.of_host(place); });
 }
 
 size_t machines_after_swap(const Fleet& fleet, const Replacement& replacement, Place learner) {
@@ -161,12 +145,13 @@ constexpr std::string_view kTooFewMachines =
 std::optional<std::vector<Place>> choose_seats(const Fleet& fleet, const Start& start,
                                                const Avoid& avoid) {
   if (start.seats == 1) {
-    std::vector<Place> emptiest = list_fitting(fleet, start.demand, avoid, 1);
-    return emptiest.empty() ? std::nullopt : std::optional(std::move(emptiest));
+    const std::optional<Place> seat = best_single_seat(fleet, start, avoid);
+    return seat ? std::optional(std::vector{*seat}) : std::nullopt;
   }
-  const auto choose = fleet.members() <= SmallCluster::kMaxHosts ? best_small_triple : first_triple;
+  const auto choose =
+      fleet.members() <= SmallCluster::kMaxHosts ? best_small_triple : best_large_triple;
   for (const size_t machines : machine_counts_to_try(fleet)) {
-    if (const auto triple = choose(fleet, start.demand, avoid, machines)) {
+    if (const auto triple = choose(fleet, start, avoid, machines)) {
       return std::vector(triple->begin(), triple->end());
     }
   }
@@ -240,22 +225,49 @@ std::optional<Place> choose_learner(const Fleet& fleet, const Replacement& repla
 
 std::optional<Place> choose_best_learner(const Fleet& fleet, const Replacement& replacement,
                                          const Ranking& ranking) {
-  // The penalty, and then whether a machine would go unused.
-  using Score = std::pair<unsigned, bool>;
+  struct Score {
+    unsigned penalty = 0;
+    bool leaves_a_machine_unused = false;
+    unsigned tenant_cost = 0;
+    unsigned gateway_sharers = 0;
+
+    auto operator<=>(const Score&) const = default;
+  };
+  const Footprint& footprint = fleet.footprint(replacement.guest);
+  const TenantCost cost(fleet, replacement.guest);
   const size_t machines = machine_counts_to_try(fleet).front();
+  const double median = fleet.has_tenants() ? fleet.median_pressure() : 0;
   std::optional<Place> best;
   Score best_score;
+  size_t nearly_perfect = 0;
   for (const auto& [pressure, scrambled, place] : fleet.vacancies()) {
+    // The cheapest test first: most hosts fail it.
+    if (best && Score{.tenant_cost = cost.of_host(place)} >= best_score) continue;
     if (!can_be_learner(fleet, replacement, place)) continue;
     const Penalty penalty = ranking(place);
     if (!penalty) continue;
-    const Score score{*penalty, machines_after_swap(fleet, replacement, place) < machines};
-    if (score == Score{}) return place;
+    Score score{*penalty, machines_after_swap(fleet, replacement, place) < machines,
+                cost.of_seat(place, footprint.seats, replacement.leaving)};
+    if (score.tenant_cost > 0 && pressure > median) score.tenant_cost = kUnevenCost;
     if (best && score >= best_score) continue;
-    best = place;
-    best_score = score;
+    nearly_perfect += score == Score{};
+    score.gateway_sharers =
+        count_gateway_sharers(fleet, footprint.tenant, footprint.gateway, place);
+    if (!best || score < best_score) {
+      best = place;
+      best_score = score;
+    }
+    // With few gateways every host has sharers, and no search should go through them all for that.
+    if (best_score == Score{} || nearly_perfect == kShortList) break;
   }
   return best;
+}
+
+bool can_replace(const Fleet& fleet, const Replacement& replacement, const Avoid& avoid) {
+  return std::ranges::any_of(fleet.vacancies(), [&](const Fleet::Rank& rank) {
+    const Place place = std::get<Place>(rank);
+    return !(avoid && avoid(place)) && can_be_learner(fleet, replacement, place);
+  });
 }
 
 std::optional<Place> find_crowded_seat(const Fleet& fleet, GuestId guest) {
@@ -267,10 +279,10 @@ std::optional<Place> find_crowded_seat(const Fleet& fleet, GuestId guest) {
   return std::nullopt;
 }
 
-bool has_spare(const Fleet& fleet, GuestId guest) {
+bool has_spare(const Fleet& fleet, GuestId guest, const Avoid& avoid) {
   const Footprint& footprint = fleet.footprint(guest);
   return footprint.learner || std::ranges::all_of(footprint.seats, [&](Place seat) {
-           return choose_learner(fleet, {guest, seat, true}).has_value();
+           return can_replace(fleet, {guest, seat, true}, avoid);
          });
 }
 

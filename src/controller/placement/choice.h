@@ -1,7 +1,8 @@
 // Choosing hosts under the rule: any two guests share at most one host, learners included, and a
 // guest's seats are on different machines wherever the cluster has three.
 //
-// Every search here is complete: it finds hosts whenever the rule and the budgets allow any.
+// Every search here is complete: it finds hosts whenever the rule and the budgets allow any. Among
+// those it takes hosts that keep tenants apart (tenant_rules.h), and among those the emptiest.
 #pragma once
 
 #include <functional>
@@ -25,6 +26,7 @@ using Ranking = std::function<Penalty(Place)>;
 struct Start {
   Demand demand;
   size_t seats = kSeats;  // Or 1.
+  std::string tenant;
 };
 
 // `leaving` is empty if the seat to be filled is on no host any more.
@@ -46,9 +48,12 @@ Result<> check_seats(const Fleet& fleet, const Start& start, const std::vector<P
 // Never the guest's present learner, which the one chosen is to supersede.
 std::optional<Place> choose_learner(const Fleet& fleet, const Replacement& replacement,
                                     const Avoid& avoid = {});
-// The emptiest of those with the least penalty, in one pass that ends at the first with none.
+// One of those with the least penalty, in one pass that ends at the first that has nothing against
+// it.
 std::optional<Place> choose_best_learner(const Fleet& fleet, const Replacement& replacement,
                                          const Ranking& ranking);
+// Quicker than choosing well.
+bool can_replace(const Fleet& fleet, const Replacement& replacement, const Avoid& avoid = {});
 bool can_be_learner(const Fleet& fleet, const Replacement& replacement, Place place);
 // The hosts that could take the learner if `other` gave up its own, of those that this affects.
 std::vector<Place> freed_by(const Fleet& fleet, const Replacement& replacement, GuestId other);
@@ -58,7 +63,7 @@ bool spreads_after_swap(const Fleet& fleet, const Replacement& replacement, Plac
 // A seat that must move because the cluster has grown to three machines.
 std::optional<Place> find_crowded_seat(const Fleet& fleet, GuestId guest);
 // Each of its seats could be replaced, if it went down now.
-bool has_spare(const Fleet& fleet, GuestId guest);
+bool has_spare(const Fleet& fleet, GuestId guest, const Avoid& avoid = {});
 
 // After a search that failed: which limit was hit, and what would help.
 std::string explain(const Fleet& fleet, const Start& start);

@@ -1,6 +1,7 @@
 #include "controller/placement/fleet.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "common/base/hash.h"
 
@@ -124,6 +125,7 @@ void Fleet::put(GuestId guest, Footprint footprint) {
       host.requests_per_second += footprint.requests_per_second;
     });
   }
+  if (!footprint.tenant.empty()) add_to_tenant(footprint);
   guests_.emplace(guest, std::move(footprint));
 }
 
@@ -144,6 +146,38 @@ void Fleet::erase(GuestId guest) {
       host.requests_per_second -= footprint.requests_per_second;
     });
   }
+  if (!footprint.tenant.empty()) take_from_tenant(footprint);
+}
+
+void Fleet::add_to_tenant(const Footprint& footprint) {
+  TenantReplicas& replicas = tenants_[footprint.tenant];
+  if (replicas.guests++ == 0) replicas.number = ++last_tenant_;
+  for (const Place place : footprint.places()) {
+    replicas.places.push_back(place);
+    std::vector<TenantNumber>& tenants = hosts_[place].tenants;
+    tenants.insert(std::ranges::lower_bound(tenants, replicas.number), replicas.number);
+  }
+}
+
+void Fleet::take_from_tenant(const Footprint& footprint) {
+  TenantReplicas& replicas = tenants_.at(footprint.tenant);
+  for (const Place place : footprint.places()) {
+    replicas.places.erase(std::ranges::find(replicas.places, place));
+    std::vector<TenantNumber>& tenants = hosts_[place].tenants;
+    tenants.erase(std::ranges::find(tenants, replicas.number));
+  }
+  if (--replicas.guests == 0) tenants_.erase(footprint.tenant);
+}
+
+const Fleet::TenantReplicas* Fleet::replicas_of(const std::string& tenant) const {
+  const auto found = tenants_.find(tenant);
+  return found == tenants_.end() ? nullptr : &found->second;
+}
+
+double Fleet::median_pressure() const {
+  const size_t middle = members_ / 2;
+  return middle < vacancies_.size() ? std::get<double>(*std::next(vacancies_.begin(), middle))
+                                    : std::numeric_limits<double>::infinity();
 }
 
 size_t Fleet::learners_on(const std::string& machine) const {

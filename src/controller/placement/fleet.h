@@ -45,17 +45,35 @@ struct Footprint {
   std::optional<Place> learner;  // It counts like a seat, for the rule and for capacity.
   uint32_t requests_per_second = 0;
 
+  // For tenant_rules.h:
+  std::string tenant;  // Empty for the operator's own guests.
+  GatewayId gateway;
+  std::optional<Place> leaving;  // The seat that the learner replaces.
+  bool vacated = false;          // That seat is cut off.
+
   std::vector<Place> places() const;
+  // Of one of its places.
+  bool runs_on(Place place) const { return !vacated || place != leaving; }
 };
 
 class Fleet {
  public:
+  // Stands for a tenant's name for as long as it has a guest.
+  using TenantNumber = uint64_t;
+
+  struct TenantReplicas {
+    TenantNumber number = 0;
+    size_t guests = 0;
+    std::vector<Place> places;  // One for each replica.
+  };
+
   struct Host {
     HostId id;
     std::optional<Capacity> capacity;  // Empty unless it is a member of the cluster.
     bool open = false;                 // It may be given replicas.
     std::vector<GuestId> guests;
     std::vector<Place> partners;
+    std::vector<TenantNumber> tenants;  // In order, and one for each replica that has a tenant.
     size_t learners = 0;
     uint64_t memory_mib = 0;
     uint64_t mips = 0;
@@ -92,8 +110,13 @@ class Fleet {
   std::vector<GuestId> guests_on(const HostId& id) const;
   const Footprint& footprint(GuestId guest) const { return guests_.at(guest); }
   const std::unordered_map<GuestId, Footprint>& guests() const { return guests_; }
+  bool has_tenants() const { return !tenants_.empty(); }
+  // Null for the operator, and for a tenant with no guest.
+  const TenantReplicas* replicas_of(const std::string& tenant) const;
   // The open hosts that have a free slot, emptiest first.
   const std::set<Rank>& vacancies() const { return vacancies_; }
+  // Half of the members are no fuller than this.
+  double median_pressure() const;
   // Of the cluster's members, up or not.
   size_t members() const { return members_; }
   size_t machines() const { return hosts_by_machine_.size(); }
@@ -109,10 +132,14 @@ class Fleet {
   Rank rank(Place place) const;
   template <class Change>
   void change_host(Place place, Change change);
+  void add_to_tenant(const Footprint& footprint);
+  void take_from_tenant(const Footprint& footprint);
 
   std::vector<Host> hosts_;
   std::unordered_map<HostId, Place> places_;
   std::unordered_map<GuestId, Footprint> guests_;
+  std::unordered_map<std::string, TenantReplicas> tenants_;
+  TenantNumber last_tenant_ = 0;
   std::set<Rank> vacancies_;
   std::map<std::string, size_t> hosts_by_machine_;
   std::map<std::string, size_t> learners_by_machine_;

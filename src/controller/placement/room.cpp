@@ -12,10 +12,9 @@ constexpr size_t kMaxMoves = 3;
 constexpr size_t kWalksOfEachLength = 48;
 
 bool is_possible(const Fleet& fleet, const Goal& goal) {
-  return std::visit(
-      Overloaded{[&](const Start& start) { return can_start(fleet, start); },
-                 [&](const Replacement& seat) { return choose_learner(fleet, seat).has_value(); }},
-      goal);
+  return std::visit(Overloaded{[&](const Start& start) { return can_start(fleet, start); },
+                               [&](const Replacement& seat) { return can_replace(fleet, seat); }},
+                    goal);
 }
 
 // Moves shift free slots about, and make no more of them.

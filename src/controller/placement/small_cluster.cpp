@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "controller/placement/triples.h"
+
 namespace tercet::placement {
 
 template <class Places>
@@ -41,7 +43,15 @@ std::vector<Triple> SmallCluster::free_triples_of_blueprint(
   return triples;
 }
 
-std::optional<Triple> SmallCluster::safest(const std::vector<Triple>& triples) const {
+bool SmallCluster::is_in_blueprint(const std::vector<Place>& seats) const {
+  return std::ranges::any_of(steiner_triples(members_.size()), [&](const Triple& points) {
+    return set_of(Triple{members_[points[0]], members_[points[1]], members_[points[2]]}) ==
+           set_of(seats);
+  });
+}
+
+std::optional<Triple> SmallCluster::safest(const std::vector<Triple>& triples,
+                                           const TenantCost& cost) const {
   Set vacant = 0, last_slot = 0, empty = 0;
   for (const auto& [pressure, scrambled, place] : fleet_.vacancies()) {
     const Fleet::Host& host = fleet_.host(place);
@@ -57,6 +67,7 @@ std::optional<Triple> SmallCluster::safest(const std::vector<Triple>& triples) c
     guests.push_back({set_of(footprint.seats), vacant & ~reach_of(footprint.seats)});
   }
 
+  const double median = fleet_.median_pressure();
   const auto risk = [&](const Triple& triple) {
     const Set taken = set_of(triple);
     size_t stranded = (vacant & ~reach_of({triple.begin(), triple.end()})) == 0;
@@ -64,11 +75,13 @@ std::optional<Triple> SmallCluster::safest(const std::vector<Triple>& triples) c
       const Set lost = (guest.hosts & taken) != 0 ? taken : taken & last_slot;
       stranded += (guest.spares & ~lost) == 0;
     }
+    unsigned tenant_cost = cost_of(cost, triple);
     double pressure = 0;
     for (const Place place : triple) {
+      if (tenant_cost > 0 && fleet_.host(place).pressure() > median) tenant_cost = kUnevenCost;
       pressure += fleet_.host(place).pressure() * fleet_.host(place).pressure();
     }
-    return std::tuple(stranded, (empty & ~taken) == 0, pressure, triple);
+    return std::tuple(stranded, (empty & ~taken) == 0, tenant_cost, pressure, triple);
   };
   std::vector<decltype(risk({}))> risks;
   std::ranges::transform(triples, std::back_inserter(risks), risk);

@@ -9,6 +9,7 @@
 
 #include "controller/placement/fleet.h"
 #include "controller/placement/steiner.h"
+#include "controller/placement/tenant_rules.h"
 
 namespace tercet::placement {
 
@@ -22,8 +23,10 @@ class SmallCluster {
   // The triples of a Steiner system that lie within `places` and have no pair in use.
   std::vector<Triple> free_triples_of_blueprint(const std::vector<Place>& places) const;
   // The one that leaves the fewest guests without a spare host; among those, one that leaves some
-  // host empty, since that is a spare for everybody; among those, the emptiest.
-  std::optional<Triple> safest(const std::vector<Triple>& triples) const;
+  // host empty, since that is a spare for everybody; among those, the one that best keeps tenants
+  // apart; and then the emptiest.
+  std::optional<Triple> safest(const std::vector<Triple>& triples, const TenantCost& cost) const;
+  bool is_in_blueprint(const std::vector<Place>& seats) const;
 
  private:
   using Set = uint64_t;  // One bit for each member.

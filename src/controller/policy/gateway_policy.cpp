@@ -1,6 +1,7 @@
 #include "controller/policy/gateway_policy.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "controller/policy/timings.h"
 
@@ -35,24 +36,62 @@ class Forecast {
   std::map<GuestId, GatewayId> gateways_;
 };
 
-// The idlest, or one that is nearly as idle and has more of the guest's neighbours: guests that
-// share a host and a gateway share their frames.
+// The guests that a gateway has on some hosts.
+struct Neighbours {
+  int of_same_tenant = 0;
+  int of_others = 0;
+};
+
+std::map<GatewayId, Neighbours> count_neighbours(const Observation& seen, const Forecast& forecast,
+                                                 const Tenant& tenant,
+                                                 const std::vector<Member>& seats) {
+  std::map<GatewayId, Neighbours> counts;
+  for (const Member& seat : seats) {
+    for (const GuestId guest : seen.fleet.guests_on(seat.host)) {
+      Neighbours& count = counts[forecast.gateway_of(guest)];
+      ++(seen.guests.at(guest).tenant() == tenant ? count.of_same_tenant : count.of_others);
+    }
+  }
+  return counts;
+}
+
+// Whether one more guest on `id` would give the rebalancer nothing to undo.
+bool can_take_more(const Forecast& forecast, const std::vector<GatewayId>& gateways,
+                   const GatewayId& id) {
+  size_t guests = 1, fewest = SIZE_MAX;
+  for (const GatewayId& each : gateways) {
+    guests += forecast.load_of(each).guests;
+    fewest = std::min(fewest, forecast.load_of(each).guests);
+  }
+  const uint64_t share = share_of(guests, gateways.size());
+  const GatewayLoad load = forecast.load_of(id);
+  return is_far_from_busy(load.requests) && !has_too_many(load.guests, share) &&
+         !has_too_few(fewest, share);
+}
+
+// First, as few neighbours of other tenants as the loads allow: see placement/tenant_rules.h. Then
+// the idlest, or one that is nearly as idle and has more neighbours of the guest's own tenant:
+// guests that share a host and a gateway share their frames.
 std::optional<GatewayId> choose_among(const Observation& seen, const Forecast& forecast,
                                       const std::vector<GatewayId>& candidates,
-                                      const std::vector<Member>& seats) {
+                                      const Tenant& tenant, const std::vector<Member>& seats) {
   if (candidates.empty()) return std::nullopt;
   const std::vector<GatewayId> gateways = keep_off_seats(seen, candidates, seats);
   const auto requests = [&](const GatewayId& id) { return forecast.load_of(id).requests; };
-  std::map<GatewayId, int> neighbours;
-  for (const Member& seat : seats) {
-    for (const GuestId guest : seen.fleet.guests_on(seat.host)) {
-      ++neighbours[forecast.gateway_of(guest)];
-    }
-  }
-  GatewayId best = std::ranges::min(gateways, {}, requests);
-  const uint64_t nearly_as_idle = requests(best) * 11 / 10 + Guest::kIdleLoad;
+  std::map<GatewayId, Neighbours> neighbours = count_neighbours(seen, forecast, tenant, seats);
+  const GatewayId idlest = std::ranges::min(gateways, {}, requests);
+  const uint64_t nearly_as_idle = requests(idlest) * 11 / 10 + Guest::kIdleLoad;
+  const auto rank = [&](const GatewayId& id) {
+    const bool busier = requests(id) > nearly_as_idle;
+    return std::tuple(neighbours[id].of_others, busier ? requests(id) : 0,
+                      -neighbours[id].of_same_tenant);
+  };
+  GatewayId best = idlest;
   for (const GatewayId& id : gateways) {
-    if (requests(id) <= nearly_as_idle && neighbours[id] > neighbours[best]) best = id;
+    if (rank(id) < rank(best) &&
+        (requests(id) <= nearly_as_idle || can_take_more(forecast, candidates, id))) {
+      best = id;
+    }
   }
   return best;
 }
@@ -92,7 +131,7 @@ std::optional<GatewayId> choose_gateway(const Observation& seen, const Tenant& t
   std::erase(gateways, except);
   if (gateways.empty()) gateways = seen.shared_gateways();
   std::erase(gateways, except);
-  return choose_among(seen, Forecast(seen), gateways, seats);
+  return choose_among(seen, Forecast(seen), gateways, tenant, seats);
 }
 
 std::optional<Handover> review_gateway(const Observation& seen, const Guest& guest) {
@@ -140,7 +179,7 @@ OrphanPlan place_orphans(const Observation& seen) {
     const auto dedicated =
         guest->tenant().empty() ? std::vector<GatewayId>{} : seen.gateways_of(guest->tenant());
     if (const auto to = choose_among(seen, forecast, dedicated.empty() ? open : dedicated,
-                                     guest->assignment().seats)) {
+                                     guest->tenant(), guest->assignment().seats)) {
       plan.handovers.push_back({guest->id(), *to, Cause::kGatewayGone});
       forecast.move(*guest, *to);
     }

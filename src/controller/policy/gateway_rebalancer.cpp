@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/placement/tenant_rules.h"
 #include "controller/policy/gateway_policy.h"
 #include "controller/policy/timings.h"
 
@@ -23,6 +24,13 @@ bool still_helps(const Observation& seen, const Guest& guest, const GatewayId& t
   if (!seen.gateways.at(to).tenant.empty()) return is_on_a_shared_gateway(seen, guest);
   return is_on_a_shared_gateway(seen, guest) &&
          seen.load_of(from).guests > seen.load_of(to).guests + 1;
+}
+
+bool would_be_apart(const Observation& seen, const Guest& guest, const GatewayId& on) {
+  return std::ranges::all_of(
+      seen.fleet.footprint(guest.id()).places(), [&](placement::Place place) {
+        return count_gateway_sharers(seen.fleet, guest.tenant(), on, place) == 0;
+      });
 }
 
 }  // namespace
@@ -143,6 +151,11 @@ std::vector<GatewayRebalancer::Move> GatewayRebalancer::shed_load(const Observat
     }
   }
   std::ranges::stable_sort(movable, std::greater(), &Guest::requests_per_second);
+  // First those that would meet no other tenant there, unless they have under half the mean load.
+  const GatewayLoad all = seen.load_of(busiest);
+  std::ranges::stable_partition(movable, [&, &to = idlest](const Guest* guest) {
+    return 2 * guest->load() * all.guests >= all.requests && would_be_apart(seen, *guest, to);
+  });
   std::vector<Move> moves;
   uint64_t excess = requests(busiest) - share;
   for (const Guest* guest : movable) {

@@ -26,10 +26,14 @@ constexpr bool has_too_many(size_t guests, uint64_t share) {
   return guests >= std::max(2 * share, kFewGuests);
 }
 
+// Below a rate that a gateway feels, no load is worth a move.
+constexpr uint64_t kBusyGateway = 30'000;
+
+constexpr bool is_far_from_busy(uint64_t requests) { return 2 * requests <= kBusyGateway; }
+
 // A fifth over its share of what it and the idlest gateway carry, which is half as much again as
-// that one has. Below a rate that a gateway feels, no load is worth a move.
+// that one has.
 constexpr bool is_too_busy(uint64_t requests, uint64_t share) {
-  constexpr uint64_t kBusyGateway = 30'000;
   return requests > kBusyGateway && 5 * requests > 6 * share;
 }
 

@@ -43,6 +43,9 @@ struct Guest {
   const GuestReport* current_report() const {
     return report && report->version == assignment().version ? &*report : nullptr;
   }
+  bool is_where_the_operator_put_it() const {
+    return record.chosen_hosts && record.lineage.swaps == 0;
+  }
   bool has_forgotten(const HostId& seat) const {
     return std::ranges::count(assignment().forgotten, seat) != 0;
   }

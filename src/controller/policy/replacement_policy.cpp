@@ -198,7 +198,7 @@ std::optional<placement::Replacement> room_to_make(const Observation& seen, cons
   }
   // A host that would do is only a suspect, and may soon be cleared.
   const placement::Replacement goal = last_resort(seen, guest, wanted);
-  return choose_learner(seen.fleet, goal) ? std::nullopt : std::optional(goal);
+  return can_replace(seen.fleet, goal) ? std::nullopt : std::optional(goal);
 }
 
 }  // namespace tercet::controller

@@ -74,6 +74,8 @@ constexpr Duration kReplacementGap = 100ms;
 constexpr Duration kRoomSearchGap = 200ms;
 // For three moves, one after the other. A deployment waits as long for them.
 constexpr Duration kRoomLimit = 10s;
+// Between two looks for a seat to move away from another tenant. Ten of them cover 600 hosts.
+constexpr Duration kSeparationGap = 200ms;
 
 // ---- Moving guests between gateways
 

@@ -8,6 +8,31 @@
 namespace tercet::cli {
 namespace {
 
+void print(const plan::TenantFindings& found) {
+  if (found.most_meeting + found.most_covered == 0) {
+    fmt::print(
+        "tenants     kept apart after each step: no two guests of one met, and none touched two "
+        "hosts of another's guest\n");
+    return;
+  }
+  fmt::print(
+      "tenants     yielded for {} starts and {} replacements, {} replicas moved to put that "
+      "right\n",
+      found.yielding_starts, found.yielding_replacements, found.separations);
+  fmt::print("            not apart for {} s in all, and at most {} s in a row\n",
+             found.seconds_yielding, found.longest_yielding);
+  fmt::print(
+      "            guests that met one of their own tenant's: at most {}, {:.2f} on average\n",
+      found.most_meeting, found.mean_meeting);
+  fmt::print(
+      "            guests with another tenant on two of their hosts: at most {}, {:.2f} on "
+      "average\n",
+      found.most_covered, found.mean_covered);
+  fmt::print(
+      "            at the end, a tenant touched two hosts of {:.2f}% of the others' guests\n",
+      100 * found.cover);
+}
+
 void print(const plan::Scenario& scenario, const plan::Findings& found) {
   fmt::print(
       "guests      {} wanted, {} placed from empty, then at least {} and {:.1f} on average\n",
@@ -29,6 +54,7 @@ void print(const plan::Scenario& scenario, const plan::Findings& found) {
   fmt::print("decisions   p50 {:.1f} us, p99 {:.1f} us, longest {:.0f} us\n", found.decision_p50_us,
              found.decision_p99_us, found.decision_max_us);
   fmt::print("the rule    held after each of {} steps\n", found.steps_checked);
+  if (scenario.tenants > 0) print(found.tenants);
 }
 
 }  // namespace
@@ -47,6 +73,10 @@ void add_plan(Command root) {
   command.option("--host-memory-mib", &scenario.capacity.memory_mib, "A host's budget; 0 for none");
   command.option("--host-mips", &scenario.capacity.mips, "A host's budget; 0 for none");
   command.option("--guests", &scenario.guests, "How many guests are wanted at all times");
+  command.option("--tenants", &scenario.tenants, "How many tenants they belong to; 0 for none")
+      .between(0, 1'000'000);
+  command.option("--tenant-limit", &scenario.tenant_limit,
+                 "The most guests that one tenant has, if that is more than an equal share");
   command.option("--memory-mib", &guest.memory_mib, "Each guest's memory limit");
   command.option("--key-limit", &guest.key_limit, "How many idempotency keys each remembers");
   command.option("--program-mib", &program_mib, "What its module takes once it is translated");

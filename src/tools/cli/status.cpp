@@ -89,6 +89,32 @@ void print_guests(const api::ClusterView& status) {
   }
 }
 
+// Such as "Placement has yielded for 2 guests on a host with ...: shop (on h1), till (on h1)."
+void print_yields(const api::ClusterView& status, std::vector<std::string> api::YieldsView::*where,
+                  std::string_view what, std::string_view preposition) {
+  constexpr size_t kMostNamed = 5;
+  std::vector<std::string> named;
+  size_t count = 0;
+  for (const api::GuestView& guest : status.guests) {
+    const std::vector<std::string>& names = guest.yields.*where;
+    if (names.empty()) continue;
+    if (++count > kMostNamed) continue;
+    named.push_back(fmt::format("{} ({}{})", guest.name, preposition, fmt::join(names, " ")));
+  }
+  if (count == 0) return;
+  if (count > kMostNamed) named.emplace_back("and more in --json");
+  fmt::print("Placement has yielded for {} {}: {}.\n", counted(count, "guest", "guests"), what,
+             fmt::join(named, ", "));
+}
+
+void print_yields(const api::ClusterView& status) {
+  print_yields(status, &api::YieldsView::meets_own_on, "on a host with another of the same tenant",
+               "on ");
+  print_yields(status, &api::YieldsView::covered_by, "with another tenant on two hosts", "tenant ");
+  print_yields(status, &api::YieldsView::shares_gateway_on,
+               "with another tenant on both a host and the gateway", "on ");
+}
+
 void print_kept_replicas(const api::ClusterView& status) {
   std::map<uint64_t, std::vector<std::string>> rows;
   for (const api::HostView& host : status.hosts) {
@@ -122,6 +148,7 @@ void add_status(Command root) {
     if (!json) {
       print_nodes(*status);
       print_guests(*status);
+      print_yields(*status);
       print_kept_replicas(*status);
     } else if (status->is_for_tenant()) {
       print_json(api::TenantView{{status->guests.begin(), status->guests.end()}});

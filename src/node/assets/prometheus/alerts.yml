@@ -56,6 +56,15 @@ groups:
         annotations:
           summary: "{{ $value }} guests share a gateway, though their tenant has one of its own."
 
+      # A failover's yields are put right within seconds. The gateway rule is left out, since few
+      # clusters have the gateways for it.
+      - alert: TercetTenantsNotApart
+        expr: max by (job, rule) (tercet_placement_yields{rule!="shares-gateway"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Placement cannot keep tenants apart for {{ $value }} guests. `tercet status` names them."
+
       # No gateway speaks for a guest whose own is down, so TercetGuestPaused cannot see this.
       - alert: TercetNoGateway
         expr: max by (job) (tercet_gateways{state="up"}) == 0

@@ -10,6 +10,15 @@ namespace {
 
 using namespace placement;
 
+// As the controller looks for them five times a second, and each takes a moment.
+constexpr int kSeparationSearches = 5;
+constexpr int kMostSeparations = 2;
+
+std::string name_tenant(uint32_t number) { return number == 0 ? "" : std::to_string(number); }
+uint32_t tenant_of(const Footprint& guest) {
+  return guest.tenant.empty() ? 0 : std::stoul(guest.tenant);
+}
+
 // Times its own life.
 class ScopedTiming {
  public:
@@ -33,22 +42,29 @@ PaperCluster::PaperCluster(size_t hosts, size_t machines, Capacity capacity, Dem
   }
 }
 
-Result<> PaperCluster::start(std::vector<Duration>& times) {
+Result<> PaperCluster::start(uint32_t tenant, std::vector<Duration>& times) {
+  start_.tenant = name_tenant(tenant);
   const auto seats = [&] {
     const ScopedTiming timing(times);
     const auto direct = choose_seats(fleet_, start_);
     return direct || !make_room(start_) ? direct : choose_seats(fleet_, start_);
   }();
   if (!seats) return fail("{}", explain(fleet_, start_));
-  record(running_.emplace_back(GuestId{++last_guest_}), {start_.demand, *seats});
+  const size_t faulted = faulted_guests();
+  record(running_.emplace_back(GuestId{++last_guest_}),
+         {.demand = start_.demand, .seats = *seats, .tenant = start_.tenant});
+  tally_.yielding_starts += faulted_guests() > faulted;
   return {};
 }
 
-void PaperCluster::stop(uint64_t draw) {
+uint32_t PaperCluster::stop(uint64_t draw) {
   std::swap(running_[draw % running_.size()], running_.back());
+  const uint32_t tenant = tenant_of(fleet_.footprint(running_.back()));
   fleet_.erase(running_.back());
   referee_.remove(running_.back().value);
+  tenant_referee_.remove(running_.back().value);
   running_.pop_back();
+  return tenant;
 }
 
 void PaperCluster::set_up(Place host, bool up) {
@@ -76,7 +92,9 @@ size_t PaperCluster::repair(std::vector<Duration>& times) {
         const auto place =
             (ScopedTiming(times), choose_learner(fleet_, {seat.guest, seat.leaving, vacates}));
         if (!place) continue;
+        const size_t faulted = faulted_guests();
         add_learner(wave.emplace_back(Move{seat.guest, *seat.leaving, *place}), vacates);
+        tally_.yielding_replacements += faulted_guests() > faulted;
         break;
       }
     }
@@ -91,12 +109,27 @@ size_t PaperCluster::repair(std::vector<Duration>& times) {
   }
 }
 
+bool PaperCluster::serves(GuestId guest) const {
+  return std::ranges::none_of(fleet_.footprint(guest).seats,
+                              [this](Place seat) { return down_.contains(seat); });
+}
+
+void PaperCluster::separate() {
+  const auto permit = [this](const Move& move) { return serves(move.guest); };
+  for (int search = 0, moves = 0;
+       search < kSeparationSearches && moves < kMostSeparations && faulted_guests() > 0; ++search) {
+    const std::optional<Move> move = separator_.next_move(fleet_, permit);
+    if (!move) continue;
+    add_learner(*move, false);
+    swap(*move);
+    ++moves;
+    ++tally_.separations;
+  }
+}
+
 bool PaperCluster::make_room(const Goal& goal) {
-  const auto serves = [this](GuestId guest) {
-    return std::ranges::none_of(fleet_.footprint(guest).seats,
-                                [this](Place seat) { return down_.contains(seat); });
-  };
-  const std::vector<Move> moves = placement::make_room(fleet_, goal, serves, ++searches_);
+  const std::vector<Move> moves =
+      placement::make_room(fleet_, goal, std::bind_front(&PaperCluster::serves, this), ++searches_);
   for (const Move& move : moves) {
     add_learner(move, false);
     swap(move);
@@ -108,26 +141,43 @@ bool PaperCluster::make_room(const Goal& goal) {
 void PaperCluster::add_learner(const Move& move, bool vacates) {
   Footprint footprint = fleet_.footprint(move.guest);
   footprint.learner = move.to;
-  record(move.guest, std::move(footprint), vacates ? std::optional(move.from) : std::nullopt);
+  footprint.leaving = move.from;
+  footprint.vacated = vacates;
+  record(move.guest, std::move(footprint));
 }
 
 void PaperCluster::swap(const Move& move) {
   Footprint footprint = fleet_.footprint(move.guest);
   std::ranges::replace(footprint.seats, move.from, move.to);
-  footprint.learner.reset();
+  footprint.learner = footprint.leaving = std::nullopt;
+  footprint.vacated = false;
   record(move.guest, std::move(footprint));
 }
 
-void PaperCluster::record(GuestId guest, Footprint footprint, std::optional<Place> vacated) {
+void PaperCluster::record(GuestId guest, Footprint footprint) {
   std::vector<std::string> seats;
   for (const Place seat : footprint.seats) {
-    if (seat != vacated) seats.push_back(fleet_.host(seat).id.value);
+    if (footprint.runs_on(seat)) seats.push_back(fleet_.host(seat).id.value);
   }
   const std::string learner = footprint.learner ? fleet_.host(*footprint.learner).id.value : "";
   const Result<> verdict = referee_.place(guest.value, seats, learner);
   if (!verdict && !tally_.violation) tally_.violation = verdict.error();
   ++tally_.steps;
+  if (!footprint.tenant.empty()) judge_tenants(guest, footprint);
   fleet_.put(guest, std::move(footprint));
+}
+
+void PaperCluster::judge_tenants(GuestId guest, const Footprint& footprint) {
+  TenantReferee::Guest judged{.tenant = tenant_of(footprint), .hosts = footprint.seats};
+  if (footprint.vacated) std::erase(judged.hosts, footprint.leaving);
+  judged.votes.push_back(judged.hosts);
+  if (footprint.learner) {
+    judged.hosts.push_back(*footprint.learner);
+    std::erase(judged.votes.emplace_back(judged.hosts), footprint.leaving);
+  }
+  tenant_referee_.place(guest.value, std::move(judged));
+  tally_.most_meeting = std::max<uint64_t>(tally_.most_meeting, tenant_referee_.meeting().size());
+  tally_.most_covered = std::max<uint64_t>(tally_.most_covered, tenant_referee_.covered().size());
 }
 
 }  // namespace tercet::plan

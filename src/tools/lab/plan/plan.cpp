@@ -21,7 +21,8 @@ class PlanRun {
       : scenario_(scenario),
         random_(scenario.seed),
         cluster_(scenario.hosts, scenario.machines ? scenario.machines : scenario.hosts,
-                 scenario.capacity, scenario.demand) {}
+                 scenario.capacity, scenario.demand),
+        guests_by_tenant_(scenario.tenants + 1) {}
 
   Result<Findings> play() {
     fill();
@@ -29,13 +30,15 @@ class PlanRun {
     const int64_t seconds = scenario_.duration / 1s;
     double guest_seconds = cluster_.guests();
     for (int64_t second = 1; second <= seconds; ++second) {
+      cluster_.separate();
       fail_and_repair(second, second == (seconds + 1) / 2 ? scenario_.lose : 0);
       for (size_t stops = draw(scenario_.churn / 60); stops > 0 && cluster_.guests() > 0; --stops) {
-        cluster_.stop(random_());
+        --guests_by_tenant_[cluster_.stop(random_())];
       }
       fill();
       findings_.fewest_guests = std::min<uint64_t>(findings_.fewest_guests, cluster_.guests());
       guest_seconds += cluster_.guests();
+      count_yields(seconds);
     }
     if (const auto& violation = cluster_.tally().violation) {
       return fail("the placement rule was broken: {}", violation->message);
@@ -49,14 +52,35 @@ class PlanRun {
     return mean > 0 ? std::poisson_distribution<size_t>(mean)(random_) : 0;
   }
 
+  uint32_t draw_tenant() {
+    if (scenario_.tenants == 0) return 0;
+    const uint32_t share = (scenario_.guests + scenario_.tenants - 1) / scenario_.tenants;
+    while (true) {
+      const uint32_t tenant = 1 + random_() % scenario_.tenants;
+      if (guests_by_tenant_[tenant] < std::max(share, scenario_.tenant_limit)) return tenant;
+    }
+  }
+
+  void count_yields(int64_t seconds) {
+    TenantFindings& found = findings_.tenants;
+    const TenantReferee& referee = cluster_.tenant_referee();
+    found.mean_meeting += static_cast<double>(referee.meeting().size()) / seconds;
+    found.mean_covered += static_cast<double>(referee.covered().size()) / seconds;
+    yielding_for_ = cluster_.faulted_guests() > 0 ? yielding_for_ + 1 : 0;
+    found.seconds_yielding += yielding_for_ > 0;
+    found.longest_yielding = std::max(found.longest_yielding, yielding_for_);
+  }
+
   void fill() {
     while (cluster_.guests() < scenario_.guests) {
-      if (const Result<> started = cluster_.start(times_); !started) {
+      const uint32_t tenant = draw_tenant();
+      if (const Result<> started = cluster_.start(tenant, times_); !started) {
         ++findings_.refusals;
         findings_.last_refusal = started.error().message;
         return;
       }
       ++findings_.starts;
+      ++guests_by_tenant_[tenant];
     }
   }
 
@@ -94,7 +118,19 @@ class PlanRun {
     return static_cast<double>(survived) / tried;
   }
 
+  void sum_up_tenants() {
+    TenantFindings& found = findings_.tenants;
+    const PaperCluster::Tally& tally = cluster_.tally();
+    found.yielding_starts = tally.yielding_starts;
+    found.yielding_replacements = tally.yielding_replacements;
+    found.separations = tally.separations;
+    found.most_meeting = tally.most_meeting;
+    found.most_covered = tally.most_covered;
+    found.cover = cluster_.tenant_referee().mean_cover(scenario_.tenants);
+  }
+
   Findings sum_up() {
+    sum_up_tenants();
     findings_.utilisation =
         kSeats * findings_.mean_guests / scenario_.hosts / scenario_.capacity.slots;
     findings_.moves = cluster_.tally().moves;
@@ -114,6 +150,8 @@ class PlanRun {
   const Scenario& scenario_;
   std::mt19937_64 random_;
   PaperCluster cluster_;
+  std::vector<uint32_t> guests_by_tenant_;
+  uint64_t yielding_for_ = 0;         // Seconds.
   std::map<Place, int64_t> back_at_;  // Of the hosts that are down.
   std::vector<Duration> times_;
   Findings findings_;

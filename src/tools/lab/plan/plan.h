@@ -17,6 +17,9 @@ struct Scenario {
   placement::Capacity capacity{.slots = 12};
   placement::Demand demand{.memory_mib = 128, .mips = 800};
   uint32_t guests = 2000;  // As many as this are wanted at all times.
+  // Each start is for a tenant drawn at random from those that have fewer guests than the limit.
+  uint32_t tenants = 0;       // Zero if all guests are the operator's.
+  uint32_t tenant_limit = 0;  // Zero for an equal share.
 
   Duration duration = 1h;
   double churn = 200;  // Guests that stop each minute, at random. Others start in their place.
@@ -24,6 +27,27 @@ struct Scenario {
   Duration outage = 10min;
   uint32_t lose = 0;  // Hosts that are lost at once and for good, halfway through.
   uint64_t seed = 1;
+};
+
+// Where the rules that keep tenants apart had to yield.
+struct TenantFindings {
+  // The choices that left more guests meeting or covered than there were before.
+  uint64_t yielding_starts = 0;
+  uint64_t yielding_replacements = 0;
+  uint64_t separations = 0;  // Replicas moved to put that right.
+  // Guests that meet another of their tenant's, and guests of whose hosts another tenant touches
+  // two: the most after any step, and the mean over the seconds.
+  uint64_t most_meeting = 0;
+  uint64_t most_covered = 0;
+  double mean_meeting = 0;
+  double mean_covered = 0;
+  uint64_t seconds_yielding = 0;  // That ended with any such guest.
+  uint64_t longest_yielding = 0;  // Of those, the most in a row.
+  double cover =
+      0;  // At the end: the share of the others' guests that a tenant covers, on average.
+
+  TERCET_FIELDS(yielding_starts, yielding_replacements, separations, most_meeting, most_covered,
+                mean_meeting, mean_covered, seconds_yielding, longest_yielding, cover)
 };
 
 struct Findings {
@@ -45,13 +69,15 @@ struct Findings {
   // At the end: the share of hosts, of at most 100 tried, whose loss would leave no guest paused.
   double survivable = 0;
 
+  TenantFindings tenants;
+
   uint64_t steps_checked = 0;
   double decision_p50_us = 0;
   double decision_p99_us = 0;
   double decision_max_us = 0;
 
   TERCET_FIELDS(filled, fewest_guests, mean_guests, utilisation, starts, refusals, last_refusal,
-                moves, hosts_failed, replacements, most_waves, most_paused, survivable,
+                moves, hosts_failed, replacements, most_waves, most_paused, survivable, tenants,
                 steps_checked, decision_p50_us, decision_p99_us, decision_max_us)
 };
 

@@ -74,6 +74,46 @@ TEST_F(Gateways, TheIdlestIsChosenUnlessOneNearlyAsIdleHasMoreNeighbours) {
   EXPECT_EQ(chosen(), "g2");
 }
 
+TEST_F(Gateways, OneWithNoOtherTenantsGuestOnTheSeatsIsChosenThoughItIsBusier) {
+  add_guest({1, 5, 6}, "rival", 1);
+  add_guest({2, 7, 8}, "", 2);
+  add_guests(3, 3, 1000);
+  EXPECT_EQ(chosen(), "g3");
+}
+
+TEST_F(Gateways, TenantsShareOneRatherThanMakeAnotherBusy) {
+  add_guest({1, 5, 6}, "rival", 1);
+  add_guest({2, 7, 8}, "other", 1);
+  add_guest({3, 4, 9}, "third", 2);
+  add_guests(3, 2, 10'000);
+  EXPECT_EQ(chosen(), "g2");
+}
+
+TEST_F(Gateways, TenantsShareOneRatherThanLeaveItToBeFilledUp) {
+  add_guest({1, 5, 6}, "rival", 1);
+  add_guests(2, 4);
+  add_guests(3, 4);
+  EXPECT_EQ(chosen(), "g1");
+}
+
+TEST_F(Gateways, OrphansOfTwoTenantsThatShareAHostPartWays) {
+  const Guest& one = add_guest({1, 2, 3}, "acme");
+  const Guest& other = add_guest({1, 4, 5}, "rival");
+  status_of(gateway(1)).liveness = Liveness::kDown;
+  hand_over_orphans();
+  EXPECT_NE(one.assignment().gateway, other.assignment().gateway);
+}
+
+TEST_F(Gateways, AGuestThatWouldMeetAnotherTenantThereIsShedLast) {
+  Guest& busiest = add_guest({1, 2, 3});
+  busiest.requests_per_second = 6000;
+  add_guest({1, 4, 5}, "rival", 3);
+  add_guests(1, 7, 5000);
+  add_guests(2, 1, 5000);
+  EXPECT_GT(rebalance_for(10s), 0u);
+  EXPECT_NE(busiest.assignment().gateway, gateway(3));
+}
+
 TEST_F(Gateways, ThoseBesideASeatAreLeftOutUnlessTheyAreMost) {
   set_gateway(1, "h1");
   EXPECT_EQ(chosen(), "g2");

@@ -1,5 +1,7 @@
 #include "unit/controller/policy/paper_cluster.h"
 
+#include "controller/policy/footprint.h"
+
 namespace tercet::controller {
 
 PaperCluster::PaperCluster(int hosts, uint32_t slots)
@@ -53,15 +55,10 @@ void PaperCluster::report(Guest& guest, int on, ReplicaState state, Duration las
 
 void PaperCluster::move(GuestId guest, const GatewayId& to) {
   guests.at(guest).record.assignment.gateway = to;
+  book(guests.at(guest));
 }
 
-void PaperCluster::book(const Guest& guest) {
-  const Assignment& assignment = guest.assignment();
-  placement::Footprint footprint;
-  for (const Member& seat : assignment.seats) footprint.seats.push_back(fleet.place_of(seat.host));
-  if (assignment.learner) footprint.learner = fleet.place_of(assignment.learner->member.host);
-  fleet.put(guest.id(), footprint);
-}
+void PaperCluster::book(const Guest& guest) { fleet.put(guest.id(), footprint_of(guest, fleet)); }
 
 Observation PaperCluster::observe() {
   loads_.clear();

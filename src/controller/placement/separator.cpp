@@ -1,0 +1,59 @@
+#include "controller/placement/separator.h"
+
+#include <algorithm>
+
+#include "controller/placement/small_cluster.h"
+#include "controller/placement/tenant_rules.h"
+
+namespace tercet::placement {
+namespace {
+
+// A call ends after this many hosts, or after the host on which it reached this many searches.
+constexpr size_t kHostsEachCall = 64;
+constexpr size_t kSearchesEachCall = 8;
+
+bool follows_blueprint(const Fleet& fleet, const Footprint& footprint) {
+  return fleet.members() <= SmallCluster::kMaxHosts &&
+         SmallCluster(fleet).is_in_blueprint(footprint.seats);
+}
+
+bool is_a_last_spare(const Fleet& fleet, Place place) {
+  return std::ranges::any_of(fleet.guests(), [&](const auto& entry) {
+    return !has_spare(fleet, entry.first, [&](Place other) { return other == place; }) &&
+           has_spare(fleet, entry.first);
+  });
+}
+
+std::optional<Move> find_move(const Fleet& fleet, GuestId guest, Place from, const TenantCost& cost,
+                              const Separator::Permit& permit) {
+  const Footprint& footprint = fleet.footprint(guest);
+  if (follows_blueprint(fleet, footprint)) return std::nullopt;
+  const std::optional<Place> to = choose_learner(fleet, {guest, from}, [&](Place place) {
+    return cost.of_seat(place, footprint.seats, from) > 0 || !permit({guest, from, place});
+  });
+  if (!to || is_a_last_spare(fleet, *to)) return std::nullopt;
+  return Move{guest, from, *to};
+}
+
+}  // namespace
+
+std::optional<Move> Separator::next_move(const Fleet& fleet, const Permit& permit) {
+  if (!fleet.has_tenants()) return std::nullopt;
+  size_t searches = 0;
+  for (size_t hosts = std::min(kHostsEachCall, fleet.hosts().size());
+       hosts > 0 && searches < kSearchesEachCall; --hosts) {
+    cursor_ = (cursor_ + 1) % fleet.hosts().size();
+    if (!fleet.host(cursor_).open) continue;
+    for (const GuestId guest : fleet.host(cursor_).guests) {
+      const Footprint& footprint = fleet.footprint(guest);
+      if (footprint.learner) continue;
+      const TenantCost cost(fleet, guest);
+      if (cost.of_seat(cursor_, footprint.seats, cursor_) == 0) continue;
+      ++searches;
+      if (const auto move = find_move(fleet, guest, cursor_, cost, permit)) return move;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace tercet::placement

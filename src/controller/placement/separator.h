@@ -1,0 +1,26 @@
+// Finds the moves that keep tenants apart again, after the rules of tenant_rules.h have had to
+// yield to a failure or a crowd. Each is an ordinary swap, which its guest cannot see.
+#pragma once
+
+#include <optional>
+
+#include "controller/placement/choice.h"
+#include "controller/placement/room.h"
+
+namespace tercet::placement {
+
+class Separator {
+ public:
+  // Whether a move may be made, for reasons that placement does not know of.
+  using Permit = std::function<bool(const Move&)>;
+
+  // Looks at the next few hosts for a seat that breaks a rule on hosts, and can go where it breaks
+  // none. So every move leaves fewer yields, and a cluster that is too small is left in peace.
+  // No move takes a guest's last spare host, or a triple of a small cluster's blueprint apart.
+  std::optional<Move> next_move(const Fleet& fleet, const Permit& permit);
+
+ private:
+  Place cursor_ = 0;
+};
+
+}  // namespace tercet::placement

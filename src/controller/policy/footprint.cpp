@@ -1,0 +1,29 @@
+#include "controller/policy/footprint.h"
+
+#include "common/model/replica_memory.h"
+
+namespace tercet::controller {
+
+placement::Start start_of(const GuestSpec& spec) {
+  return {{ReplicaMemory(spec).total_mib(), spec.mips}, spec.timing.seats(), spec.tenant};
+}
+
+placement::Footprint footprint_of(const Guest& guest, placement::Fleet& fleet) {
+  const Assignment& assignment = guest.assignment();
+  placement::Footprint footprint{.demand = start_of(guest.record.spec).demand,
+                                 .requests_per_second = guest.requests_per_second,
+                                 .tenant = guest.tenant(),
+                                 .gateway = assignment.gateway};
+  for (const Member& seat : assignment.seats) {
+    if (guest.has_forgotten(seat.host)) continue;
+    footprint.seats.push_back(fleet.place_of(seat.host));
+    if (assignment.learner && assignment.learner->replaces == seat.host) {
+      footprint.leaving = footprint.seats.back();
+      footprint.vacated = seat.is_vacated();
+    }
+  }
+  if (assignment.learner) footprint.learner = fleet.place_of(assignment.learner->member.host);
+  return footprint;
+}
+
+}  // namespace tercet::controller
