@@ -28,3 +28,5 @@ Together. The gain is small because each guest has three hosts, and no split of 
 gateway. But apart buys little. A gateway has just as many guests either way, so its crash touches as many, and as many can
 watch each other through it. Apart only makes it rarer that one neighbour has both a host and a gateway in common with a guest.
 We did not measure whether such a neighbour learns more than one with only the gateway.
+
+Later, "together" was kept only for guests of one tenant: see [keeping tenants apart](keeping-tenants-apart.md).

@@ -54,7 +54,13 @@ void print(const plan::Scenario& scenario, const plan::Findings& found) {
   fmt::print("decisions   p50 {:.1f} us, p99 {:.1f} us, longest {:.0f} us\n", found.decision_p50_us,
              found.decision_p99_us, found.decision_max_us);
   fmt::print("the rule    held after each of {} steps\n", found.steps_checked);
-  if (scenario.tenants > 0) print(found.tenants);
+  if (scenario.tenants == 0) return;
+  print(found.tenants);
+  if (scenario.gateways > 0) {
+    fmt::print(
+        "gateways    at the end, {} guests shared both a host and a gateway with another tenant\n",
+        found.tenants.sharing_a_gateway);
+  }
 }
 
 }  // namespace
@@ -69,6 +75,8 @@ void add_plan(Command root) {
   auto& json = command.keep<bool>();
   command.option("--hosts", &scenario.hosts, "How many hosts").between(1, 100'000);
   command.option("--machines", &scenario.machines, "How many machines they are on; 0 for one each");
+  command.option("--gateways", &scenario.gateways, "How many gateways; 0 to leave them out")
+      .between(0, 10'000);
   command.option("--slots", &scenario.capacity.slots, "Replicas a host can take").between(1, 1000);
   command.option("--host-memory-mib", &scenario.capacity.memory_mib, "A host's budget; 0 for none");
   command.option("--host-mips", &scenario.capacity.mips, "A host's budget; 0 for none");

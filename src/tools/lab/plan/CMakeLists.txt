@@ -1,1 +1,1 @@
-tercet_library(tercet::controller::placement)
+tercet_library(tercet::controller::policy)

@@ -10,7 +10,7 @@ namespace {
 
 using namespace placement;
 
-// As the controller looks for them five times a second, and each takes a moment.
+// In one second. The controller looks five times, and each move takes a moment.
 constexpr int kSeparationSearches = 5;
 constexpr int kMostSeparations = 2;
 
@@ -32,8 +32,9 @@ class ScopedTiming {
 
 }  // namespace
 
-PaperCluster::PaperCluster(size_t hosts, size_t machines, Capacity capacity, Demand demand)
-    : start_{demand} {
+PaperCluster::PaperCluster(size_t hosts, size_t machines, size_t gateways, Capacity capacity,
+                           Demand demand)
+    : start_{demand}, gateways_(gateways) {
   for (size_t number = 0; number < hosts; ++number) {
     const HostId host{fmt::format("h{}", number + 1)};
     capacity.machine = fmt::format("m{}", number % machines + 1);
@@ -50,10 +51,12 @@ Result<> PaperCluster::start(uint32_t tenant, std::vector<Duration>& times) {
     return direct || !make_room(start_) ? direct : choose_seats(fleet_, start_);
   }();
   if (!seats) return fail("{}", explain(fleet_, start_));
-  const size_t faulted = faulted_guests();
-  record(running_.emplace_back(GuestId{++last_guest_}),
-         {.demand = start_.demand, .seats = *seats, .tenant = start_.tenant});
-  tally_.yielding_starts += faulted_guests() > faulted;
+  const size_t faults = tenant_referee_.faults();
+  const GuestId guest = running_.emplace_back(GuestId{++last_guest_});
+  Footprint footprint{.demand = start_.demand, .seats = *seats, .tenant = start_.tenant};
+  footprint.gateway = gateways_.assign(guest, footprint, fleet_);
+  record(guest, std::move(footprint));
+  tally_.yielding_starts += tenant_referee_.faults() > faults;
   return {};
 }
 
@@ -61,6 +64,7 @@ uint32_t PaperCluster::stop(uint64_t draw) {
   std::swap(running_[draw % running_.size()], running_.back());
   const uint32_t tenant = tenant_of(fleet_.footprint(running_.back()));
   fleet_.erase(running_.back());
+  gateways_.remove(running_.back());
   referee_.remove(running_.back().value);
   tenant_referee_.remove(running_.back().value);
   running_.pop_back();
@@ -92,9 +96,9 @@ size_t PaperCluster::repair(std::vector<Duration>& times) {
         const auto place =
             (ScopedTiming(times), choose_learner(fleet_, {seat.guest, seat.leaving, vacates}));
         if (!place) continue;
-        const size_t faulted = faulted_guests();
+        const size_t faults = tenant_referee_.faults();
         add_learner(wave.emplace_back(Move{seat.guest, *seat.leaving, *place}), vacates);
-        tally_.yielding_replacements += faulted_guests() > faulted;
+        tally_.yielding_replacements += tenant_referee_.faults() > faults;
         break;
       }
     }
@@ -117,7 +121,8 @@ bool PaperCluster::serves(GuestId guest) const {
 void PaperCluster::separate() {
   const auto permit = [this](const Move& move) { return serves(move.guest); };
   for (int search = 0, moves = 0;
-       search < kSeparationSearches && moves < kMostSeparations && faulted_guests() > 0; ++search) {
+       search < kSeparationSearches && moves < kMostSeparations && tenant_referee_.faults() > 0;
+       ++search) {
     const std::optional<Move> move = separator_.next_move(fleet_, permit);
     if (!move) continue;
     add_learner(*move, false);
@@ -168,7 +173,8 @@ void PaperCluster::record(GuestId guest, Footprint footprint) {
 }
 
 void PaperCluster::judge_tenants(GuestId guest, const Footprint& footprint) {
-  TenantReferee::Guest judged{.tenant = tenant_of(footprint), .hosts = footprint.seats};
+  TenantReferee::Guest judged{
+      .tenant = tenant_of(footprint), .hosts = footprint.seats, .gateway = footprint.gateway.value};
   if (footprint.vacated) std::erase(judged.hosts, footprint.leaving);
   judged.votes.push_back(judged.hosts);
   if (footprint.learner) {

@@ -11,6 +11,7 @@
 #include "common/base/time.h"
 #include "controller/placement/room.h"
 #include "controller/placement/separator.h"
+#include "tools/lab/plan/paper_gateways.h"
 #include "tools/lab/plan/referee.h"
 #include "tools/lab/plan/tenant_referee.h"
 
@@ -24,7 +25,7 @@ class PaperCluster {
     uint64_t moves = 0;  // Made only to make room.
     std::optional<Error> violation;
 
-    // The choices after which the tenants' referee found fault with a guest that it had not before.
+    // The choices after which the tenants' referee counted more faults than before.
     uint64_t yielding_starts = 0;
     uint64_t yielding_replacements = 0;
     uint64_t separations = 0;  // Moves made only to keep tenants apart.
@@ -34,7 +35,7 @@ class PaperCluster {
   };
 
   // Hosts are dealt out to the machines in turn. `capacity.machine` is ignored.
-  PaperCluster(size_t hosts, size_t machines, placement::Capacity capacity,
+  PaperCluster(size_t hosts, size_t machines, size_t gateways, placement::Capacity capacity,
                placement::Demand demand);
 
   // The time that each decision takes is appended to `times`. Tenants are numbered from 1,
@@ -54,9 +55,6 @@ class PaperCluster {
   size_t paused() const { return list_paused().size(); }
   const placement::Fleet& fleet() const { return fleet_; }
   const TenantReferee& tenant_referee() const { return tenant_referee_; }
-  size_t faulted_guests() const {
-    return tenant_referee_.meeting().size() + tenant_referee_.covered().size();
-  }
   const Tally& tally() const { return tally_; }
 
  private:
@@ -71,6 +69,7 @@ class PaperCluster {
   placement::Start start_;
   placement::Fleet fleet_;
   placement::Separator separator_;
+  PaperGateways gateways_;
   Referee referee_;
   TenantReferee tenant_referee_;
   std::vector<GuestId> running_;

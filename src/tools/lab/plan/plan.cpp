@@ -21,7 +21,7 @@ class PlanRun {
       : scenario_(scenario),
         random_(scenario.seed),
         cluster_(scenario.hosts, scenario.machines ? scenario.machines : scenario.hosts,
-                 scenario.capacity, scenario.demand),
+                 scenario.gateways, scenario.capacity, scenario.demand),
         guests_by_tenant_(scenario.tenants + 1) {}
 
   Result<Findings> play() {
@@ -66,7 +66,7 @@ class PlanRun {
     const TenantReferee& referee = cluster_.tenant_referee();
     found.mean_meeting += static_cast<double>(referee.meeting().size()) / seconds;
     found.mean_covered += static_cast<double>(referee.covered().size()) / seconds;
-    yielding_for_ = cluster_.faulted_guests() > 0 ? yielding_for_ + 1 : 0;
+    yielding_for_ = referee.faults() > 0 ? yielding_for_ + 1 : 0;
     found.seconds_yielding += yielding_for_ > 0;
     found.longest_yielding = std::max(found.longest_yielding, yielding_for_);
   }
@@ -126,6 +126,7 @@ class PlanRun {
     found.separations = tally.separations;
     found.most_meeting = tally.most_meeting;
     found.most_covered = tally.most_covered;
+    found.sharing_a_gateway = cluster_.tenant_referee().count_sharing_a_gateway();
     found.cover = cluster_.tenant_referee().mean_cover(scenario_.tenants);
   }
 

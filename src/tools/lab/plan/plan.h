@@ -14,6 +14,7 @@ namespace tercet::plan {
 struct Scenario {
   uint32_t hosts = 600;
   uint32_t machines = 0;  // Zero for one a host.
+  uint32_t gateways = 0;  // Zero to leave them out.
   placement::Capacity capacity{.slots = 12};
   placement::Demand demand{.memory_mib = 128, .mips = 800};
   uint32_t guests = 2000;  // As many as this are wanted at all times.
@@ -31,7 +32,7 @@ struct Scenario {
 
 // Where the rules that keep tenants apart had to yield.
 struct TenantFindings {
-  // The choices that left more guests meeting or covered than there were before.
+  // The choices that added to the meetings and covers below.
   uint64_t yielding_starts = 0;
   uint64_t yielding_replacements = 0;
   uint64_t separations = 0;  // Replicas moved to put that right.
@@ -45,9 +46,12 @@ struct TenantFindings {
   uint64_t longest_yielding = 0;  // Of those, the most in a row.
   double cover =
       0;  // At the end: the share of the others' guests that a tenant covers, on average.
+  // At the end: the guests that share both a host and a gateway with another tenant's.
+  uint64_t sharing_a_gateway = 0;
 
   TERCET_FIELDS(yielding_starts, yielding_replacements, separations, most_meeting, most_covered,
-                mean_meeting, mean_covered, seconds_yielding, longest_yielding, cover)
+                mean_meeting, mean_covered, seconds_yielding, longest_yielding, cover,
+                sharing_a_gateway)
 };
 
 struct Findings {

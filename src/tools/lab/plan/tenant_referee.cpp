@@ -19,8 +19,7 @@ void TenantReferee::remove(uint64_t id) {
   for (const uint32_t host : entry.mapped().hosts) {
     std::erase_if(hosts_[host], [&](const Replica& replica) { return replica.guest == id; });
   }
-  meeting_.erase(id);
-  covered_.erase(id);
+  acquit(id);
   judge_guests_on(entry.mapped().hosts);
 }
 
@@ -41,19 +40,40 @@ std::set<uint32_t> TenantReferee::covering(const Guest& guest) const {
   return tenants;
 }
 
+void TenantReferee::acquit(uint64_t id) {
+  meeting_.erase(id);
+  covered_.erase(id);
+  if (const auto entry = faults_by_guest_.extract(id)) faults_ -= entry.mapped();
+}
+
 void TenantReferee::judge_guests_on(const std::vector<uint32_t>& hosts) {
   for (const uint32_t host : hosts) {
-    for (const auto& [id, tenant] : hosts_[host]) {
-      const Guest& guest = guests_.at(id);
-      const bool meets = std::ranges::any_of(guest.hosts, [&](uint32_t own) {
+    for (const Replica& replica : hosts_[host]) {
+      const Guest& guest = guests_.at(replica.guest);
+      const size_t meetings = std::ranges::count_if(guest.hosts, [&](uint32_t own) {
         return std::ranges::count(hosts_[own], guest.tenant, &Replica::tenant) > 1;
       });
-      meeting_.erase(id);
-      covered_.erase(id);
-      if (meets) meeting_.insert(id);
-      if (!covering(guest).empty()) covered_.insert(id);
+      const size_t covers = covering(guest).size();
+      acquit(replica.guest);
+      if (meetings > 0) meeting_.insert(replica.guest);
+      if (covers > 0) covered_.insert(replica.guest);
+      if (meetings + covers > 0) faults_ += faults_by_guest_[replica.guest] = meetings + covers;
     }
   }
+}
+
+size_t TenantReferee::count_sharing_a_gateway() const {
+  std::set<uint64_t> sharing;
+  for (const std::vector<Replica>& host : hosts_) {
+    for (const Replica& one : host) {
+      const std::string& gateway = guests_.at(one.guest).gateway;
+      const auto shares = [&](const Replica& other) {
+        return other.tenant != one.tenant && guests_.at(other.guest).gateway == gateway;
+      };
+      if (!gateway.empty() && std::ranges::any_of(host, shares)) sharing.insert(one.guest);
+    }
+  }
+  return sharing.size();
 }
 
 double TenantReferee::mean_cover(uint32_t tenants) const {

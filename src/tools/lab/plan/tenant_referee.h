@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <set>
+#include <string>
 #include <vector>
 
 namespace tercet::plan {
@@ -17,6 +18,7 @@ class TenantReferee {
     // The sets of hosts that vote together: its seats, and with a learner, its seats after the
     // swap.
     std::vector<std::vector<uint32_t>> votes;
+    std::string gateway;  // Empty if there are none.
   };
 
   void place(uint64_t id, Guest guest);
@@ -26,6 +28,10 @@ class TenantReferee {
   const std::set<uint64_t>& meeting() const { return meeting_; }
   // The guests of whose hosts another tenant touches two.
   const std::set<uint64_t>& covered() const { return covered_; }
+  // The sum of the hosts on which each guest meets another, and of the tenants that cover it.
+  size_t faults() const { return faults_; }
+  // The guests that share both a host and a gateway with another tenant's. It looks at all of them.
+  size_t count_sharing_a_gateway() const;
   // Over all tenants, the mean share of the others' guests that one covers.
   double mean_cover(uint32_t tenants) const;
 
@@ -36,12 +42,15 @@ class TenantReferee {
   };
 
   std::set<uint32_t> covering(const Guest& guest) const;
+  void acquit(uint64_t id);
   void judge_guests_on(const std::vector<uint32_t>& hosts);
 
   std::map<uint64_t, Guest> guests_;
   std::vector<std::vector<Replica>> hosts_;
   std::set<uint64_t> meeting_;
   std::set<uint64_t> covered_;
+  std::map<uint64_t, size_t> faults_by_guest_;
+  size_t faults_ = 0;
 };
 
 }  // namespace tercet::plan

@@ -89,6 +89,16 @@ TEST(Plan, KeepsAHundredTenantsOfTwentyGuestsApartOnSixHundredHostsUnderChurn) {
   }
 }
 
+TEST(Plan, TenantsShareAHostAndAGatewayOnlyIfGatewaysAreFew) {
+  const auto sharing = [](uint32_t gateways) {
+    const Scenario scenario{
+        .hosts = 100, .gateways = gateways, .guests = 100, .tenants = 25, .duration = 1min};
+    return run(scenario)->tenants.sharing_a_gateway;
+  };
+  EXPECT_GT(sharing(2), 0u);
+  EXPECT_EQ(sharing(10), 0u);
+}
+
 TEST(Plan, TenantsAreSoonApartAgainAfterALossForcesThemTogether) {
   const Findings found =
       run({.capacity{.slots = 11}, .tenants = 100, .duration = 2min, .lose = 40}).value();
