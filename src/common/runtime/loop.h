@@ -49,7 +49,7 @@ class Loop {
   virtual bool has_read_until(RealTime) const { return true; }
 
   virtual std::unique_ptr<Timer> make_timer(Task on_fire) = 0;
-  // For what outsiders can time. It goes before all other work, and none is begun just before it.
+  // For what outsiders can time. It waits only for the callback that is running.
   virtual std::unique_ptr<Timer> make_punctual_timer(Task on_fire) {
     return make_timer(std::move(on_fire));
   }

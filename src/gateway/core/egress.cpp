@@ -9,15 +9,16 @@ constexpr VirtualTime kNever = VirtualTime::max();
 
 }  // namespace
 
-Egress::Egress(const Timing& timing, Duration place, Loop& loop, protocol::Sequencer& sequencer,
+Egress::Egress(const GuestSpec& spec, Loop& loop, protocol::Sequencer& sequencer,
                const PendingRequests& pending, Handler handler)
-    : tick_(timing.tick),
-      phase_(timing.deadline % timing.tick + place),
+    : tick_(spec.timing.tick),
+      phase_(spec.timing.deadline % tick_),
+      places_(spec),
       loop_(loop),
       sequencer_(sequencer),
       pending_(pending),
       handler_(std::move(handler)),
-      timer_(loop.make_timer([this] { on_timer(); })) {}
+      timer_(loop.make_punctual_timer([this] { on_timer(); })) {}
 
 void Egress::hold(Output output) {
   // How much is held at any moment depends on when copies come, so what it causes is a slip.
@@ -34,8 +35,10 @@ void Egress::hold(Output output) {
   held_.insert(place, std::move(output));
 }
 
-VirtualTime Egress::tick_at(RealTime now) const {
-  return round_down(sequencer_.clock().virtual_time(now) - phase_, tick_);
+VirtualTime Egress::tick_at(RealTime now) {
+  const VirtualTime time = sequencer_.clock().virtual_time(now) - phase_;
+  const VirtualTime step = round_down(time, tick_);
+  return time - step >= places_.width() || time - step >= places_.at(step) ? step : step - tick_;
 }
 
 VirtualTime Egress::oldest_held() const { return held_.empty() ? kNever : held_.front().at; }
@@ -58,7 +61,7 @@ void Egress::set_timer() {
   const VirtualTime tick = std::max(next, now + tick_);
   if (tick >= timer_set_for_.value_or(kNever)) return;
   timer_set_for_ = tick;
-  timer_->set(sequencer_.clock().real_time(tick + phase_));
+  timer_->set(sequencer_.clock().real_time(tick + phase_ + places_.at(tick)));
 }
 
 void Egress::on_timer() {

@@ -7,6 +7,7 @@
 
 #include "common/runtime/loop.h"
 #include "gateway/core/pending_requests.h"
+#include "gateway/core/release_places.h"
 #include "protocol/sequencer/sequencer.h"
 
 namespace tercet::gateway {
@@ -24,9 +25,7 @@ class Egress {
     Task on_done;
   };
 
-  // `place` is how long after their deadline this guest's releases happen, so that they do not
-  // queue behind a neighbour's.
-  Egress(const Timing& timing, Duration place, Loop& loop, protocol::Sequencer& sequencer,
+  Egress(const GuestSpec& spec, Loop& loop, protocol::Sequencer& sequencer,
          const PendingRequests& pending, Handler handler);
 
   void hold(Output output);
@@ -35,13 +34,15 @@ class Egress {
   bool is_empty() const { return held_.empty(); }
 
  private:
-  VirtualTime tick_at(RealTime now) const;
+  // The latest step whose place has come.
+  VirtualTime tick_at(RealTime now);
   VirtualTime oldest_held() const;
   protocol::ReleaseGate::Watermarks acknowledgements() const;
   void on_timer();
 
   const Duration tick_;
-  const Duration phase_;  // Of its releases, after the start of a step.
+  const Duration phase_;  // Of its deadlines, after the start of a step.
+  ReleasePlaces places_;
   Loop& loop_;
   protocol::Sequencer& sequencer_;
   const PendingRequests& pending_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/base/codec.h"
-#include "common/base/hash.h"
 
 namespace tercet::gateway {
 namespace {
@@ -14,11 +13,6 @@ constexpr Duration kUnsealedPatience = 2s;
 constexpr Duration kDrainPatience = 500ms;
 constexpr size_t kBulkBytes = 64 << 10;
 constexpr size_t kMaxLogBytes = 256 << 10;
-
-// One of eight, in the first two fifths of a tick.
-Duration place_in_tick(const GuestSpec& spec) {
-  return static_cast<int64_t>(checksum(encode(spec.id)) % 8) * spec.timing.tick / 20;
-}
 
 }  // namespace
 
@@ -40,7 +34,7 @@ GuestFrontend::GuestFrontend(const GuestSpec& spec, const Assignment& assignment
   set_members(assignment.members());
   if (!spec.timing.is_scheduled()) return;
   egress_.emplace(
-      spec.timing, place_in_tick(spec), loop, sequencer_, pending_,
+      spec, loop, sequencer_, pending_,
       Egress::Handler{[this](const Output& output) { release(output); },
                       [this](VirtualTime anchor) { acknowledge_before(anchor); }, request_poll_});
 }

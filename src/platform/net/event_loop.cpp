@@ -29,8 +29,6 @@ namespace {
 constexpr unsigned kMaxGuestThreads = 8;
 // A small part of a tick, and several times what a guest needs for a batch of payments.
 constexpr Duration kGuestPatience = 1ms;
-// No work is begun this soon before a punctual timer. Most pieces of work are shorter.
-constexpr Duration kClearance = 40us;
 // A punctual timer that is later than this has nothing more to lose by waiting for the sockets.
 constexpr Duration kPunctuality = 500us;
 
@@ -67,18 +65,13 @@ struct EventLoop::Parts {
   void turn(RealTime deadline) {
     poller.doze(std::min(deadline, doze_until));
     const RealTime punctual = punctual_timers.earliest();
-    const bool clear = punctual != RealTime::max() && real_now() < punctual + kPunctuality;
-    poller.wait(deadline, clear ? punctual - kClearance : RealTime::max());
+    const bool in_time = punctual != RealTime::max() && real_now() < punctual + kPunctuality;
+    poller.wait(deadline, in_time ? punctual : RealTime::max());
     catch_up();
   }
 
   void fire_punctual_timers() {
-    const RealTime next = punctual_timers.earliest();
-    if (next == RealTime::max()) return;
-    RealTime now = real_now();
-    if (now + kClearance < next) return;
-    while (now < next) now = real_now();  // To sleep and wake would take longer.
-    punctual_timers.fire_due(now);
+    if (punctual_timers.earliest() != RealTime::max()) punctual_timers.fire_due(real_now());
   }
 
   void catch_up() {

@@ -124,6 +124,12 @@ std::vector<Attack> by_guests() {
        .burden = Burden::kLargeBodies,
        .active = 30ms,
        .rest = 60100us},
+      // One body for each 1, which stays inside the sender's allowance of bytes.
+      {.name = "same-gateway-paced",
+       .sharing = Sharing::kGateway,
+       .burden = Burden::kLargeBodies,
+       .active = 2400us,
+       .rest = 17700us},
       {.name = "same-gateway-requests",
        .sharing = Sharing::kGateway,
        .burden = Burden::kSmallRequests,

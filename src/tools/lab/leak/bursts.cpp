@@ -7,9 +7,11 @@ constexpr size_t kUsualOf = 256;
 // A guest on a long deadline has many under way. More than this is a backlog, which tells nothing.
 constexpr size_t kMaxUnanswered = 16;
 
-Steering steering_for(const Listening& listening) {
-  if (listening.burden == Burden::kLargeBodies) return {4096, 4 * kMaxBody, listening.overruns};
-  return {1000, 1e7, listening.overruns};
+Steering steering_for(const Listening& listening, Duration spacing) {
+  if (listening.burden != Burden::kLargeBodies) return {1000, 1e7, listening.overruns};
+  // Beyond its allowance of bytes, a receiver would time nothing but its own queue.
+  const double allowed = 0.9 * (GuestSpec::kUsualBandwidthMib << 20) * to_seconds(spacing);
+  return {4096, std::min<double>(4 * kMaxBody, allowed), listening.overruns};
 }
 
 }  // namespace
@@ -21,7 +23,7 @@ Bursts::Bursts(ProbeClient& client, const Listening& listening, Duration tick,
       tick_(tick),
       spacing_(schedule.period / listening.bursts),
       lateness_(lateness),
-      steering_(steering_for(listening)) {
+      steering_(steering_for(listening, spacing_)) {
   // Well into each symbol, so that the sender's work is ahead of ours in the host's queue.
   const Duration offset = std::max(schedule.active / 2, tick * 3 / 2);
   const RealTime first = schedule.start - spacing_ * ((schedule.start - client.now()) / spacing_);

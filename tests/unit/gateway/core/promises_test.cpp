@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "gateway/core/release_places.h"
 #include "stage.h"
 
 namespace tercet::gateway {
@@ -131,7 +132,9 @@ TEST_P(Promises, OnePausedHostDelaysNothing) {
   struct Call {
     Duration wait;
     Duration taken_at;  // By the guest's clock.
+    Duration left_at;   // In its round, less the place that was drawn for its step.
   };
+  ReleasePlaces places(spec);
   // Every round starts at the same phase of the ticks, with every host caught up.
   static constexpr Duration kRound = 2s;
   const auto time_calls = [&] {
@@ -140,7 +143,10 @@ TEST_P(Promises, OnePausedHostDelaysNothing) {
     for (int i = 0; i < 52; ++i) {
       const sim::Instant sent = world.scheduler.now();
       const Heard& heard = call();
-      calls.push_back({heard.when - sent, Duration(heard.field("now_ns"))});
+      const Duration taken_at(heard.field("now_ns"));
+      const VirtualTime step =
+          round_down(VirtualTime(taken_at), spec.timing.tick) + spec.timing.deadline;
+      calls.push_back({heard.when - sent, taken_at, heard.when - (end - kRound) - places.at(step)});
     }
     world.scheduler.run_for(end - world.scheduler.now());
     return calls;
@@ -155,7 +161,7 @@ TEST_P(Promises, OnePausedHostDelaysNothing) {
       SCOPED_TRACE(fmt::format("host {}, call {}", host, i));
       EXPECT_EQ(paused[i].taken_at, usual[i].taken_at + (host + 1) * kRound);
       if (spec.timing.is_scheduled()) {
-        EXPECT_EQ(paused[i].wait, usual[i].wait);
+        EXPECT_EQ(paused[i].left_at, usual[i].left_at);
         EXPECT_LE(paused[i].wait, 2 * spec.timing.tick + spec.timing.deadline + 2500us);
         continue;
       }

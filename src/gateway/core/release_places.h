@@ -1,0 +1,38 @@
+// Where in each tick one guest's outputs leave.
+//
+// A release is late by some tens of microseconds if the loop was in the middle of a neighbour's
+// work, or early if that work kept it awake. At a fixed place a client would see so much at once.
+// So the place is drawn afresh for every step, by a secret, and the shift is lost in the draw. It
+// depends on nothing but the guest and the step.
+#pragma once
+
+#include <array>
+
+#include "common/model/spec.h"
+
+namespace tercet::gateway {
+
+class ReleasePlaces {
+ public:
+  explicit ReleasePlaces(const GuestSpec& spec);
+
+  // Every place is before this.
+  Duration width() const { return width_; }
+  // How long after its deadline the release on this step happens.
+  Duration at(VirtualTime step);
+
+ private:
+  struct Drawn {
+    VirtualTime step = VirtualTime::min();
+    Duration place{};
+  };
+
+  Duration draw(VirtualTime step) const;
+
+  const Bytes secret_;
+  const Duration tick_;
+  const Duration width_;
+  std::array<Drawn, 4> recent_;  // Each is asked for many times.
+};
+
+}  // namespace tercet::gateway
