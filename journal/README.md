@@ -28,6 +28,7 @@ before any code.
 
 - [The interpreter](interpreter.md): a register machine that counts only when it jumps.
 - [Superinstructions](superinstructions.md): 58% fewer jumps bought 9%, so the guess about the bottleneck was wrong.
+- [Charging for locality](charging-for-locality.md): the slowest guest went from 159 times its clock to 2.7, for a tenth of the interpreter's speed.
 - [Paged memory](paged-memory.md): state is hashed and saved by dirty page.
 - [A replica's steps](replica-steps.md): why no horizon, budget or restore leaves a trace.
 - [The key table](key-table.md): 300,000 idempotency keys inside the replicated state.
