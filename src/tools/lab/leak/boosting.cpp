@@ -7,17 +7,17 @@
 namespace tercet::leak {
 namespace {
 
-constexpr size_t kTrees = 120;
+constexpr size_t kTrees = 210;
 constexpr int kDepth = 4;
-constexpr size_t kFeatureStride = 3;  // Each tree sees one feature in this many.
-constexpr float kLearningRate = 0.15f;
+constexpr size_t kFeatureStride = 2;  // Each tree sees one feature in this many.
+constexpr float kLearningRate = 0.07f;
 constexpr float kRidge = 1;
-constexpr float kLeastGain = 9;  // About a chi-squared statistic.
-constexpr size_t kBins = 80;
+constexpr float kLeastGain = 6;  // About a chi-squared statistic.
+constexpr size_t kBins = 200;
 
 // The bins narrow towards both ends, since one slip among thousands of symbols must not be lost.
 uint8_t bin_of(float rank) {
-  const float stretched = 4 * std::log((1 + rank) / (1 - rank)) + kBins / 2.0f;
+  const float stretched = 10 * std::log((1 + rank) / (1 - rank)) + kBins / 2.0f;
   return static_cast<uint8_t>(std::clamp(stretched, 0.0f, kBins - 1.0f));
 }
 

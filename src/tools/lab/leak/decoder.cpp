@@ -11,7 +11,7 @@ constexpr size_t kFolds = 4;
 constexpr size_t kDealtTogether = 5;
 constexpr size_t kEarlierBits = 2;
 
-constexpr int kSweeps = 12;
+constexpr int kSweeps = 2;
 constexpr float kRidge = 4;
 constexpr float kLeastZScore = 2;
 
