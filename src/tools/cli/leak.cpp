@@ -84,6 +84,8 @@ Result<> run_on(const client::Cluster& cluster, Arguments& arguments) {
   }
   if (arguments.releases.empty()) arguments.releases = {"second-copy", "scheduled"};
 
+  // Reports keep the rule's first name.
+  std::ranges::replace(arguments.releases, std::string("at-once"), std::string("second-copy"));
   if (arguments.part > arguments.parts) return fail("--part must be at most --parts");
   if (const size_t hosts = settings.deployment.on.size(); hosts != 0 && hosts != 3) {
     return fail("--on takes three hosts");
@@ -110,7 +112,7 @@ void add_leak(Command root) {
       .one_of(names);
   command.option("--release", &arguments.releases, "The rules to attack. The default is both")
       .comma_separated()
-      .one_of({"second-copy", "scheduled"});
+      .one_of({"scheduled", "at-once", "second-copy"});
   command
       .option("--symbols", &settings.symbols, "Bits in each trial, if not the sender's own number")
       .between(20, 1e5);

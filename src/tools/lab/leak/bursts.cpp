@@ -8,10 +8,10 @@ constexpr size_t kUsualOf = 256;
 constexpr size_t kMaxUnanswered = 16;
 
 Steering steering_for(const Listening& listening, Duration spacing) {
-  if (listening.burden != Burden::kLargeBodies) return {1000, 1e7, listening.overruns};
-  // Beyond its allowance of bytes, a receiver would time nothing but its own queue.
-  const double allowed = 0.9 * (GuestSpec::kUsualBandwidthMib << 20) * to_seconds(spacing);
-  return {4096, std::min<double>(4 * kMaxBody, allowed), listening.overruns};
+  if (listening.burden == Burden::kLargeBodies) {
+    return {4096, std::clamp<double>(allowed_bytes(spacing), 4096, kMaxBody), listening.overruns};
+  }
+  return {1000, 1e7, listening.overruns};
 }
 
 }  // namespace
@@ -57,12 +57,8 @@ void Bursts::send(RealTime due) {
   if (!usual_) return;
   if (unanswered_ >= kMaxUnanswered) return lateness_.push_back({due});
   ++unanswered_;
-  const auto total = static_cast<size_t>(amount());
-  const bool bodies = listening_.burden == Burden::kLargeBodies;
-  const size_t requests = bodies ? (total + kMaxBody - 1) / kMaxBody : 1;
-  for (size_t more = 1; more < requests; ++more)
-    client_.send(large_body(total / requests), [](const Response&) {});
-  client_.ask(bodies ? large_body(total / requests) : cache_misses(total),
+  const auto size = static_cast<size_t>(amount());
+  client_.ask(listening_.burden == Burden::kLargeBodies ? large_body(size) : cache_misses(size),
               [=, this](const std::optional<SpyReply>& reply) {
                 --unanswered_;
                 lateness_.push_back({due});

@@ -26,8 +26,11 @@ Neighbour::Traffic Neighbour::traffic_for(const Attack& attack, double misses_pe
     return Traffic{both, both, spacing, together, window};
   };
   switch (attack.burden) {
-    case Burden::kLargeBodies:
-      return always(large_body(kBodyBytes), 2500us, 1, 5);
+    case Burden::kLargeBodies: {
+      const size_t bytes = allowed_bytes(attack.active + attack.rest);
+      const size_t bodies = bytes / kBodyBytes + 1;
+      return always(large_body(bytes / bodies), attack.active / bodies + 1ns, 1, 5);
+    }
     case Burden::kSmallRequests:
       return always({.path = "/"}, 1ms, 48, 1024);
     case Burden::kPayments:

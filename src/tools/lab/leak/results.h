@@ -30,8 +30,8 @@ struct TrialResult {
   uint64_t batches = 0;
   uint64_t late_medians = 0;
   uint64_t missed_ticks = 0;
-  std::optional<uint64_t> slips;  // These two are there if the cluster reports them.
-  std::optional<uint64_t> highest_rung;
+  uint64_t slips = 0;
+  unsigned highest_rung = 0;
   uint64_t refused = 0;
   double longest_pause_ms = 0;
   double burst_size = 0;                // Cache misses or bytes, where the steering ended.

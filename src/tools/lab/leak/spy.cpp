@@ -12,6 +12,10 @@ constexpr int kTimings = 11;
 
 }  // namespace
 
+size_t allowed_bytes(Duration time) {
+  return static_cast<size_t>(0.95 * (GuestSpec{}.bandwidth_mib << 20) * to_seconds(time));
+}
+
 load::Message cache_misses(size_t loads) { return {.path = fmt::format("/miss/{}", loads)}; }
 
 load::Message large_body(size_t bytes) {

@@ -9,6 +9,9 @@ namespace tercet::leak {
 // Larger than a processor's share of any cache.
 constexpr const char* kCycleSetting = "CYCLE_MIB=64";
 
+// What a tenant's guest may take in this time. More would wait, and blur the symbols that follow.
+size_t allowed_bytes(Duration time);
+
 load::Message cache_misses(size_t loads);
 load::Message large_body(size_t bytes);
 

@@ -2,7 +2,6 @@
 
 #include <future>
 
-#include "common/base/json.h"
 #include "tools/lab/bench/bench.h"
 #include "tools/lab/leak/fault_sender.h"
 #include "tools/lab/leak/guest_sender.h"
@@ -121,14 +120,6 @@ SymbolSchedule draw_schedule(const Attack& attack, const LeakSettings& settings,
           draw_bits(std::max<size_t>(symbols, 20), load::Random::fresh_seed(), attack.ones)};
 }
 
-// Members of a guest's status, if it has them.
-struct SlipFigures {
-  std::optional<uint64_t> slips;
-  std::optional<uint64_t> rung;
-
-  TERCET_FIELDS(slips, rung)
-};
-
 // Keeps what the operator sees of the receiver up to date in `result`, until `end`.
 Result<> watch(const client::Cluster& cluster, const api::GuestView& guest, RealTime end,
                TrialResult& result) {
@@ -145,10 +136,8 @@ Result<> watch(const client::Cluster& cluster, const api::GuestView& guest, Real
     result.missed_ticks = now->missed_ticks;
     result.refused = now->refused;
     result.longest_pause_ms = now->longest_pause_ms;
-    SlipFigures figures;
-    TERCET_TRY(json::from_value(json::to_value(*now), figures));
-    result.slips = figures.slips;
-    result.highest_rung = std::max(result.highest_rung, figures.rung);
+    result.slips = now->slips;
+    result.highest_rung = std::max(result.highest_rung, now->rung);
   }
   return {};
 }
