@@ -58,7 +58,7 @@ struct Attack {
   Duration rest = 40ms;
   double ones = 0.5;  // The share of 1s. A rare one tells more, which suits a budget of slips.
   // A bound on bits per second narrows with a trial's length, whatever its symbols' length. Six
-  // minutes bring it to about 0.04 when nothing leaks.
+  // minutes bring it under 0.1 when nothing leaks.
   Duration length = 6min;
   Listening listening;
 

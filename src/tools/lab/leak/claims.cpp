@@ -98,7 +98,8 @@ std::string describe(const TrialResult& trial) {
       trial.sender, trial.variant, trial.symbols, trial.symbol_ms, trial.missed_symbols,
       trial.moves, trial.batches, trial.late_medians, trial.missed_ticks, trial.refused,
       trial.longest_pause_ms);
-  text += fmt::format("; {} slips, up to rung {}", trial.slips, trial.highest_rung);
+  text += fmt::format("; {} slips, up to rung {}, and the sender up to {}", trial.slips,
+                      trial.highest_rung, trial.senders_highest_rung);
   if (trial.burst_size > 0) text += fmt::format("; bursts of {:.0f}", trial.burst_size);
   text += '\n';
   for (const ChannelResult& channel : decodings(trial)) {

@@ -71,10 +71,11 @@ Result<bool> GuestSender::follow() {
   return undisturbed;
 }
 
-bool GuestSender::in_place(const Post& post, const std::vector<std::string>& receivers) const {
+bool GuestSender::in_place(const Post& post, const std::vector<std::string>& receivers) {
   if (!post.neighbour) return false;
   const Result<api::GuestView> guest = cluster_.guest(post.neighbour->name());
   if (!guest) return true;
+  highest_rung_ = std::max(highest_rung_, guest->rung);
   std::vector<std::string> common = seats_of(*guest);
   std::erase_if(common, [&](const std::string& host) { return !among(receivers, host); });
   return shares_a_host(post.attack) ? among(common, post.host) : common.empty();

@@ -15,6 +15,7 @@ class GuestSender final : public Sender {
   Result<> prepare() override;
   Result<> send(const SymbolSchedule& schedule) override;
   uint64_t missed() const override { return missed_; }
+  unsigned highest_rung() const override { return highest_rung_; }
 
  private:
   // One of the attacker's guests. The first signals. A second keeps another host busy throughout.
@@ -28,7 +29,7 @@ class GuestSender final : public Sender {
   // Deploys again any guest that no longer shares with the receiver what it should.
   // True if none had to be.
   Result<bool> follow();
-  bool in_place(const Post& post, const std::vector<std::string>& receivers) const;
+  bool in_place(const Post& post, const std::vector<std::string>& receivers);
   Result<> settle(Post& post, const api::GuestView& probe);
 
   const client::Cluster& cluster_;
@@ -38,6 +39,7 @@ class GuestSender final : public Sender {
   std::vector<Post> posts_;
   uint64_t ones_sent_ = 0;  // By the first post's earlier guests.
   uint64_t missed_ = 0;
+  unsigned highest_rung_ = 0;
 };
 
 // The hosts in order of how fast they miss the cache. Slowing the slowest of three changes little,

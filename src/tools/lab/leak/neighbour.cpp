@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kLongestComputation = 11ms;
 constexpr size_t kBodyBytes = 512 << 10;
+// Small, so that benchmarks/leak/machine can have hosts that take senders but not the receiver.
+constexpr uint32_t kKeyLimit = 1000;
 constexpr uint32_t kMemoryMib = 80;
 constexpr uint32_t kDecoyMemoryMib = 24;
 
@@ -55,8 +57,10 @@ Result<std::unique_ptr<Neighbour>> Neighbour::deploy(const client::Cluster& clus
   const bool computes = attack.burden == Burden::kCacheMisses;
   const Bytes& wasm =
       attack.burden == Burden::kPayments ? settings.payments_wasm : settings.spy_wasm;
-  api::DeployRequest deployment{
-      .on = position.hosts, .gateway = position.gateway, .memory_mib = kMemoryMib};
+  api::DeployRequest deployment{.on = position.hosts,
+                                .gateway = position.gateway,
+                                .memory_mib = kMemoryMib,
+                                .key_limit = kKeyLimit};
   if (computes) deployment.env = {kCycleSetting};
   auto guest = DeployedGuest::deploy(cluster, named_afresh(deployment, "sender"), wasm);
   TERCET_TRY(guest);
@@ -69,7 +73,8 @@ Result<std::unique_ptr<Neighbour>> Neighbour::deploy(const client::Cluster& clus
     const api::DeployRequest single{.on = {position.hosts.back()},
                                     .gateway = position.decoy_gateway,
                                     .timing = "none",
-                                    .memory_mib = kDecoyMemoryMib};
+                                    .memory_mib = kDecoyMemoryMib,
+                                    .key_limit = kKeyLimit};
     decoy = DeployedGuest::deploy(cluster, named_afresh(single, "decoy"), wasm);
   }
   TERCET_TRY(miss_rate);

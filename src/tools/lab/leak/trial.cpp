@@ -176,6 +176,7 @@ Result<TrialResult> run_attack(const client::Cluster& cluster, const api::Cluste
   TERCET_TRY(watching.get());
 
   result.missed_symbols = sender->missed();
+  result.senders_highest_rung = sender->highest_rung();
   result.burst_size = std::round(receiver.burst_size());
   analyse(std::move(*readings), schedule, attack.ones, result);
   return result;
