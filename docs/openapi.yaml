@@ -227,6 +227,17 @@ paths:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/tenants/{tenant}/quota:
+    parameters: [{name: tenant, in: path, required: true, schema: {type: string}}]
+    put:
+      summary: Set how many guests a tenant may run at once, which is its number of shares of slips.
+      operationId: setQuota
+      tags: [controller]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/QuotaChange"}}}}
+      responses:
+        "204": {description: "Done. Guests that are running stay, even if they are more."}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/etcd:
     get:
       summary: What etcd's members have spent.
@@ -425,7 +436,7 @@ components:
         caller_token: {type: string, description: "Callers must then present it."}
         credential_headers: {type: array, items: {type: string}, description: "Further headers that a repeated key must bring unchanged."}
         ignored_headers: {type: array, items: {type: string}, description: "Headers that look like credentials, but may change on a retry."}
-        release: {enum: [scheduled, at-once, second-copy], default: scheduled, description: "`second-copy` is the old name of `at-once`."}
+        release: {enum: [scheduled, at-once, second-copy], default: scheduled, description: "The operator's. `second-copy` is the old name of `at-once`."}
         mips: {type: integer, default: 800, description: "Million instructions per virtual second."}
         memory_mib: {type: integer, default: 128}
         rate_limit: {type: integer, default: 10000, description: "Requests per second."}
@@ -449,20 +460,20 @@ components:
         name: {type: string}
         tenant: {type: string}
         url: {type: string}
-        state: {enum: [starting, recovering, serving, paused, halted]}
-        reason: {type: string, description: "Why it is not serving."}
+        state: {enum: [starting, serving, halted], description: "A pause would tell of hosts, so it is not shown."}
+        reason: {type: string, description: "Why it halted."}
         timing: {enum: [anchored, paper, none]}
         release: {enum: [scheduled, at-once]}
 
     Guest:
       type: object
-      description: The counts, but for rebuilds, start again with each epoch.
+      description: The counts, but for slips and rebuilds, start again with each epoch.
       properties:
         name: {type: string}
         tenant: {type: string}
         url: {type: string}
         state: {enum: [starting, recovering, serving, paused, halted]}
-        reason: {type: string, description: "Why it is not serving."}
+        reason: {type: string, description: "Why it is not serving, or refuses requests."}
         timing: {enum: [anchored, paper, none]}
         release: {enum: [scheduled, at-once]}
         id: {type: integer}
@@ -477,7 +488,14 @@ components:
         late_medians: {type: integer, description: "Decisions later than their anchor."}
         missed_ticks: {type: integer, description: "Outputs whose second copy missed its tick, or its deadline."}
         slips: {type: integer, description: "Times that the guest's schedule could not be kept."}
+        slips_by_kind: {type: array, items: {$ref: "#/components/schemas/SlipCount"}, description: "In this epoch. Kinds with none are left out."}
+        slips_left: {type: integer, description: "How many more it may have now before it climbs the ladder."}
+        slip_budget: {type: integer, description: "How many it has left when it owes none."}
         rung: {type: integer, description: "Each rung of the ladder doubles its deadline."}
+        suspended: {type: boolean, description: "Whether it is on the top rung, where it is refused everything."}
+        leak_bound:
+          oneOf: [$ref: "#/components/schemas/LeakBound", type: "null"]
+          description: Null for a guest whose outputs are on no schedule. It has no bound.
         divergences: {type: integer}
         last_diverged: {type: string, description: "The host."}
         rebuilds: {type: integer}
@@ -493,6 +511,35 @@ components:
         meets_own_on: {type: array, items: {type: string}, description: "Hosts that have another guest of its tenant."}
         covered_by: {type: array, items: {type: string}, description: "Other tenants with guests on two of its hosts."}
         shares_gateway_on: {type: array, items: {type: string}, description: "Hosts with another tenant's guest of its gateway."}
+
+    SlipCount:
+      type: object
+      properties:
+        kind: {enum: [late-step, late-save, resumption, late-median, congestion, clock-jump, overflow]}
+        slips: {type: integer}
+
+    LeakBound:
+      type: object
+      description: In t seconds, slips tell anybody at most burst_bits + bits_per_second * t.
+      properties:
+        burst_bits: {type: number}
+        bits_per_second: {type: number}
+
+    Quota:
+      type: object
+      properties:
+        tenant: {type: string}
+        guests: {type: integer}
+        max_guests: {type: integer}
+        free_shares_in_debt: {type: integer, description: "Shares whose last guest left slips that are not yet paid off."}
+        leak_bound:
+          oneOf: [$ref: "#/components/schemas/LeakBound", type: "null"]
+          description: The sum over all its shares. Null if one of its guests has no bound.
+
+    QuotaChange:
+      type: object
+      properties:
+        max_guests: {type: integer, maximum: 10000}
 
     Replica:
       type: object
@@ -553,6 +600,7 @@ components:
         gateways: {type: array, items: {$ref: "#/components/schemas/Gateway"}}
         controllers: {type: array, items: {$ref: "#/components/schemas/Controller"}}
         guests: {type: array, items: {$ref: "#/components/schemas/Guest"}}
+        quotas: {type: array, items: {$ref: "#/components/schemas/Quota"}, description: "Of the tenants that have guests, debts or a quota of their own."}
         guests_without_spare: {type: integer, description: "With a seat that no other host could take over now."}
         latency_bounds_ms: {type: array, items: {type: number}, description: "The last bucket has no bound."}
 

@@ -16,7 +16,8 @@ GATEWAY_ROUTES = ["GET /v1/hosted/1/logs", "GET /v1/hosted/1/decisions"]
 OPERATOR_ROUTES = [
     "GET /v1/etcd", "GET /v1/guests/anns/decisions", "POST /v1/guests/anns/move",
     "POST /v1/guests/anns/recover", "PUT /v1/hosts/h1/drain", "DELETE /v1/hosts/h1/drain",
-    "DELETE /v1/nodes/h1", "POST /v1/tenants/bob/token", "DELETE /v1/tenants/bob/token"]
+    "DELETE /v1/nodes/h1", "POST /v1/tenants/bob/token", "DELETE /v1/tenants/bob/token",
+    "PUT /v1/tenants/bob/quota"]
 GUEST_ROUTES = ["GET /v1/guests/anns", "GET /v1/guests/anns/logs", "DELETE /v1/guests/anns"]
 TENANT_ROUTES = ["GET /v1/leader", "GET /v1/status", "POST /v1/guests", *GUEST_ROUTES]
 ROUTES = {"h1": NODE_ROUTES + RECORD_ROUTES, "g1": NODE_ROUTES + RECORD_ROUTES + GATEWAY_ROUTES,

@@ -127,3 +127,30 @@ tests:
           - {labels: '{alertname="TercetNodeDown"}', value: 2}
           - {labels: '{alertname="TercetKeptReplicas"}', value: 1}
           - {labels: '{alertname="TercetSlowReplies"}', value: 1}
+
+  - name: a guest that runs out of slips is warned of first, and then said to be on the ladder
+    interval: 1m
+    input_series:
+      - {series: 'tercet_guest_slip_budget{guest="shop"}', values: 128x5}
+      - {series: 'tercet_guest_slips_left{guest="shop"}', values: 127 32 31 0 0 40}
+      - {series: 'tercet_guest_rung{guest="shop"}', values: 0 0 0 3 0 0}
+      - {series: 'tercet_guest_slip_budget{guest="strict"}', values: 0x5}
+      - {series: 'tercet_guest_slips_left{guest="strict"}', values: 0x5}
+      - {series: 'tercet_guest_rung{guest="strict"}', values: 0x5}
+    alert_rule_test:
+      - {alertname: TercetSlipBudgetLow, eval_time: 1m}
+      - alertname: TercetSlipBudgetLow
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {guest: shop, severity: warning}
+            exp_annotations: {summary: "shop has 31 slips left. Beyond those, each one doubles its deadline."}
+      - {alertname: TercetGuestOnLadder, eval_time: 2m}
+      - {alertname: TercetSlipBudgetLow, eval_time: 3m}
+      - alertname: TercetGuestOnLadder
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {guest: shop, severity: warning}
+            exp_annotations:
+              summary: shop has spent its slips and is on rung 3. Its hosts are too slow for its deadline, or somebody is signalling.
+      - {alertname: TercetGuestOnLadder, eval_time: 4m}
+      - {alertname: TercetSlipBudgetLow, eval_time: 5m}

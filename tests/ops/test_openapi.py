@@ -143,6 +143,7 @@ class Description(ClusterTest):
         self.call("undrainHost", 204, host="h7")
         self.call("forgetNode", 409, id="h7")
         self.call("issueToken", 200, tenant="bob")
+        self.call("setQuota", 204, {"max_guests": 3}, tenant="bob")
         self.call("revokeToken", 204, tenant="bob")
         self.call("forceRecovery", 409, guest="shop")
         self.call("moveGuest", 200, {"gateway": "g2"}, guest="shop")

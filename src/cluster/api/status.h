@@ -2,10 +2,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "common/base/fields.h"
+#include "common/model/ladder.h"
 
 namespace tercet::api {
 
@@ -65,7 +67,8 @@ struct TenantGuestView {
   std::string name;
   std::string tenant;
   std::string url;
-  std::string state;  // "starting", "recovering", "serving", "paused" or "halted".
+  // "starting", "serving" or "halted". The operator is also told "recovering" and "paused".
+  std::string state;
   std::string reason;
   std::string timing;
   std::string release;
@@ -82,7 +85,14 @@ struct YieldsView {
   TERCET_FIELDS(meets_own_on, covered_by, shares_gateway_on)
 };
 
-// The counts, but for `rebuilds`, start again with each epoch. See GuestCounters.
+struct SlipCountView {
+  std::string kind;
+  uint64_t slips = 0;
+
+  TERCET_FIELDS(kind, slips)
+};
+
+// The counts, but for `slips` and `rebuilds`, start again with each epoch. See GuestCounters.
 struct GuestView : TenantGuestView {
   uint64_t id = 0;  // It tells of the cluster's other deployments, so it is not for tenants.
   std::string gateway;
@@ -96,7 +106,12 @@ struct GuestView : TenantGuestView {
   uint64_t late_medians = 0;
   uint64_t missed_ticks = 0;
   uint64_t slips = 0;
+  std::vector<SlipCountView> slips_by_kind;  // Those of which it has had any.
+  uint32_t slips_left = 0;                   // Before it climbs the ladder,
+  uint32_t slip_budget = 0;                  // of this many.
   unsigned rung = 0;
+  bool suspended = false;               // It is on the top rung.
+  std::optional<LeakBound> leak_bound;  // Empty if it has no schedule, and so no bound.
   uint64_t divergences = 0;
   std::string last_diverged;  // The host.
   uint64_t rebuilds = 0;
@@ -107,8 +122,19 @@ struct GuestView : TenantGuestView {
 
   TERCET_FIELDS(name, id, tenant, url, state, reason, timing, release, gateway, displaced, epoch,
                 replicas, requests, replies, refused, batches, late_medians, missed_ticks, slips,
-                rung, divergences, last_diverged, rebuilds, longest_pause_ms, latencies,
-                counted_for_ms, yields)
+                slips_by_kind, slips_left, slip_budget, rung, suspended, leak_bound, divergences,
+                last_diverged, rebuilds, longest_pause_ms, latencies, counted_for_ms, yields)
+};
+
+// A tenant has one share of slips for each guest that it may run.
+struct QuotaView {
+  std::string tenant;
+  uint32_t guests = 0;
+  uint32_t max_guests = 0;
+  uint32_t free_shares_in_debt = 0;
+  std::optional<LeakBound> leak_bound;  // Of all its shares. Empty if one of its guests has none.
+
+  TERCET_FIELDS(tenant, guests, max_guests, free_shares_in_debt, leak_bound)
 };
 
 struct ClusterView {
@@ -116,13 +142,15 @@ struct ClusterView {
   std::vector<GatewayView> gateways;
   std::vector<ControllerView> controllers;  // The leader is always among them.
   std::vector<GuestView> guests;
+  std::vector<QuotaView> quotas;  // Of the tenants that have guests, debts or a quota of their own.
   uint32_t guests_without_spare = 0;      // With a seat that no other host could take over now.
   std::vector<double> latency_bounds_ms;  // The last bucket has no bound.
 
   // It was read from a TenantView.
   bool is_for_tenant() const { return controllers.empty(); }
 
-  TERCET_FIELDS(hosts, gateways, controllers, guests, guests_without_spare, latency_bounds_ms)
+  TERCET_FIELDS(hosts, gateways, controllers, guests, quotas, guests_without_spare,
+                latency_bounds_ms)
 };
 
 struct TenantView {

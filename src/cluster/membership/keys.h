@@ -23,6 +23,7 @@ inline const std::string kDrains = kState + "drains/";
 inline const std::string kModules = kState + "modules/";
 inline const std::string kKept = kState + "kept/";  // Each host writes its own.
 inline const std::string kTenants = kState + "tenants/";
+inline const std::string kShares = kState + "shares/";
 
 // Gateways follow this part of it.
 inline const std::string kRoutes = kState + "routes/";

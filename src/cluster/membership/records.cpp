@@ -53,6 +53,7 @@ TERCET_RECORD(PlacementRecord)
 TERCET_RECORD(KeptRecord)
 TERCET_RECORD(ModuleRecord)
 TERCET_RECORD(TenantRecord)
+TERCET_RECORD(SharesRecord)
 #undef TERCET_RECORD
 
 Result<> check_name(std::string_view what, std::string_view name) {

@@ -110,6 +110,15 @@ struct TenantRecord {
   TERCET_FIELDS(token_hash)
 };
 
+// A tenant has one share of slips for each guest that it may run. See
+// controller/core/slip_shares.h.
+struct SharesRecord {
+  std::optional<uint32_t> max_guests;  // Empty for the default.
+  std::vector<Duration> debts;         // What its free shares owed when this was written.
+
+  TERCET_FIELDS(max_guests, debts)
+};
+
 // Both exist for each record above. Parsing refuses a format that this program
 // does not know.
 template <class Record>

@@ -8,6 +8,7 @@
 
 #include "common/base/ids.h"
 #include "common/base/time.h"
+#include "common/model/ladder.h"
 #include "common/model/latency.h"
 #include "common/model/lifecycle.h"
 #include "common/model/spec.h"
@@ -108,6 +109,7 @@ struct GuestCounters {
   uint64_t late_medians = 0;  // Decisions later than their anchor.
   uint64_t missed_ticks = 0;  // Outputs whose second copy came after its deadline, or its tick.
   uint64_t slips = 0;         // But for the one with which a new guest starts.
+  std::vector<uint64_t> slips_by_kind = std::vector<uint64_t>(kSlipKinds);
   uint64_t divergences = 0;
   HostId last_diverged;
   uint64_t rebuilds = 0;  // Replicas rebuilt in place or swapped.
@@ -115,8 +117,9 @@ struct GuestCounters {
   Latencies latencies;
   Duration counted_for{};  // With this, two reports give a rate however late they were read.
 
-  TERCET_FIELDS(requests, replies, refused, batches, late_medians, missed_ticks, slips, divergences,
-                last_diverged, rebuilds, longest_pause, latencies, counted_for)
+  TERCET_FIELDS(requests, replies, refused, batches, late_medians, missed_ticks, slips,
+                slips_by_kind, divergences, last_diverged, rebuilds, longest_pause, latencies,
+                counted_for)
 };
 
 // A gateway's view of one of its guests. It states facts, not events, so any may be lost.
@@ -125,17 +128,20 @@ struct GuestReport {
   uint64_t version = 0;  // Of the assignment that this speaks of.
   GuestState state = GuestState::kRecovering;
   Lifecycle lifecycle = Lifecycle::kReady;
-  std::string reason;                   // For a person: why it is not serving.
+  std::string reason;       // For the operator: why it is not serving, or refuses requests.
+  std::string halt_reason;  // Once that has been released, whatever the state.
   std::vector<ReplicaReport> replicas;  // The seats in order, then any learner.
   // Everything saved is on two of the seats that the swap would leave, and will be from now on.
   // The controller may give the learner its seat if the assignment still has this version.
   bool wants_swap = false;
+  // These three are known only once the gateway has the log.
+  uint64_t slips = 0;  // Since it was deployed, but for its start.
   unsigned rung = 0;
   Duration slip_debt{};  // How long its slips will yet take to pay off.
   GuestCounters counters;
 
-  TERCET_FIELDS(guest, version, state, lifecycle, reason, replicas, wants_swap, rung, slip_debt,
-                counters)
+  TERCET_FIELDS(guest, version, state, lifecycle, reason, halt_reason, replicas, wants_swap, slips,
+                rung, slip_debt, counters)
 };
 
 }  // namespace tercet

@@ -1,5 +1,6 @@
 #include "common/model/ladder.h"
 
+#include <algorithm>
 #include <cmath>
 
 namespace tercet {
@@ -17,6 +18,18 @@ double count_kinds_of_slip(const Timing& timing) {
 }
 
 }  // namespace
+
+int64_t slips_owed(const Timing& timing, Duration debt) {
+  return debt <= 0ns ? 0 : (debt - 1ns) / timing.slip_refill + 1;
+}
+
+uint32_t slips_left(const Timing& timing, Duration debt) {
+  return std::max<int64_t>(0, timing.slip_burst - slips_owed(timing, debt));
+}
+
+Rung rung_for(const Timing& timing, Duration debt) {
+  return std::clamp<int64_t>(slips_owed(timing, debt) - timing.slip_burst, 0, top_rung(timing));
+}
 
 Duration deadline_on(const Timing& timing, Rung rung) { return timing.deadline * (1ll << rung); }
 

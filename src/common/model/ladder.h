@@ -15,9 +15,27 @@ using Rung = unsigned;
 struct LadderState {
   VirtualTime paid_at;  // When all of its slips so far will have been paid off.
   Rung rung = 0;
+  uint64_t slips = 0;  // Since it was deployed, its start included.
 
-  TERCET_FIELDS(paid_at, rung)
+  TERCET_FIELDS(paid_at, rung, slips)
 };
+
+// As in the table of docs/schedule.md.
+enum class SlipKind : uint8_t {
+  kLateStep,
+  kLateSave,
+  kResumption,  // A change of gateway, or a quorum that returns.
+  kLateMedian,
+  kCongestion,
+  kClockJump,
+  kOverflow,
+};
+constexpr size_t kSlipKinds = 7;
+
+// How many slips take `debt` to pay off, and what that many mean for a guest.
+int64_t slips_owed(const Timing& timing, Duration debt);
+uint32_t slips_left(const Timing& timing, Duration debt);
+Rung rung_for(const Timing& timing, Duration debt);
 
 // From the start of a step to the release of what the guest made in it.
 Duration deadline_on(const Timing& timing, Rung rung);
@@ -37,6 +55,8 @@ constexpr Duration kLongestLadderStep = 320ms;
 struct LeakBound {
   double burst_bits = 0;
   double bits_per_second = 0;
+
+  TERCET_FIELDS(burst_bits, bits_per_second)
 };
 LeakBound leak_bound(const Timing& timing);
 

@@ -90,11 +90,12 @@ const Guest& ClusterState::add(GuestSpec spec, Assignment assignment,
                                std::optional<GatewayId> chosen_gateway, bool chosen_hosts) {
   spec.id = chain_.take_guest_id();
   assignment.version = 1;
-  const Guest& guest = admit({.spec = std::move(spec),
-                              .assignment = std::move(assignment),
-                              .chosen_gateway = std::move(chosen_gateway),
-                              .chosen_hosts = chosen_hosts,
-                              .epoch_nonce = draw_nonce()});
+  Guest& guest = admit({.spec = std::move(spec),
+                        .assignment = std::move(assignment),
+                        .chosen_gateway = std::move(chosen_gateway),
+                        .chosen_hosts = chosen_hosts,
+                        .epoch_nonce = draw_nonce()});
+  guest.ladder = {.paid_at = context_.loop.now() + guest.record.spec.slip_debt};
   write(nullptr, &guest.record);
   return guest;
 }
@@ -167,6 +168,14 @@ bool ClusterState::take(const GuestReport& report) {
   guest.replicas = std::move(replicas);
   guest.report = report;
   sample_rate(guest);
+  if (report.state != GuestState::kRecovering && report.state != GuestState::kDeposed) {
+    if (guest.record.spec.timing.is_scheduled()) {
+      guest.ladder = {report.slips, context_.loop.now() + report.slip_debt};
+    }
+    // A new gateway hears of a halt again, unless a forced recovery has gone back before it.
+    const bool runs = report.state == GuestState::kServing && report.lifecycle == Lifecycle::kReady;
+    if (runs || !report.halt_reason.empty()) guest.halt_reason = report.halt_reason;
+  }
 
   const uint64_t rebuilds = guest.record.rebuilds_before_epoch + report.counters.rebuilds;
   if (rebuilds > guest.record.rebuilds) {

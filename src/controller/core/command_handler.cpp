@@ -13,7 +13,7 @@ void CommandHandler::deploy(Deployment deployment, Done<GuestStatus> done) {
   const Guest* namesake = parts_.state.find(deployment.spec.name);
   if (namesake && namesake->tenant() == deployment.spec.tenant && namesake->report &&
       namesake->report->lifecycle == Lifecycle::kFailedToStart) {
-    parts_.state.remove(namesake->id());
+    remove(*namesake);
   }
   parts_.deployer.start(std::move(deployment), [this, done](const Outcome<GuestId>& guest) {
     guest ? parts_.waiters.add(*guest, {}, done, timings::kStartUpPatience)
@@ -28,8 +28,13 @@ void CommandHandler::stop(const std::string& name, const std::optional<std::stri
   if (!guest || (tenant && *tenant != guest->tenant())) {
     return done(no_such_guest(name));
   }
-  parts_.state.remove(guest->id());
+  remove(*guest);
   parts_.chain.when_committed(std::move(done));
+}
+
+void CommandHandler::remove(const Guest& guest) {
+  parts_.shares.give_back(guest);
+  parts_.state.remove(guest.id());
 }
 
 void CommandHandler::move(const std::string& name, const GatewayId& gateway,
@@ -109,6 +114,11 @@ void CommandHandler::set_token(const std::string& tenant, const std::string& tok
   Store::Write write{keys::kTenants + tenant};
   if (!token_hash.empty()) write.value = print_record(TenantRecord{token_hash});
   parts_.chain.append({std::move(write)});
+  parts_.chain.when_committed(std::move(done));
+}
+
+void CommandHandler::set_quota(const std::string& tenant, uint32_t max_guests, Done<> done) {
+  if (const Outcome<> set = parts_.shares.set_quota(tenant, max_guests); !set) return done(set);
   parts_.chain.when_committed(std::move(done));
 }
 

@@ -25,6 +25,7 @@ class CommandHandler {
     GatewayReconciler& gateways;
     Deployer& deployer;
     KeptReplicas& kept;
+    SlipShares& shares;
     ServingWaiters& waiters;
   };
 
@@ -39,8 +40,11 @@ class CommandHandler {
   void forget(const std::string& node, Done<> done);
   void discard(GuestId guest, Done<> done);
   void set_token(const std::string& tenant, const std::string& token_hash, Done<> done);
+  void set_quota(const std::string& tenant, uint32_t max_guests, Done<> done);
 
  private:
+  void remove(const Guest& guest);
+
   const cluster::Context& context_;
   const Parts parts_;
 };

@@ -155,6 +155,10 @@ void Controller::set_token(const std::string& tenant, const std::string& token_h
                                 });
 }
 
+void Controller::set_quota(const std::string& tenant, uint32_t max_guests, Done<> done) {
+  if (takes_command(done)) leader_->commands().set_quota(tenant, max_guests, std::move(done));
+}
+
 void Controller::note_token(const std::string& tenant, const std::string& token_hash) {
   std::erase_if(tenants_, [&](const auto& entry) { return entry.second == tenant; });
   if (!token_hash.empty()) tenants_[token_hash] = tenant;

@@ -58,6 +58,8 @@ class Controller {
 
   // An empty hash revokes the tenant's token.
   void set_token(const std::string& tenant, const std::string& token_hash, Done<> done);
+  // How many guests the tenant may run at once, and so how many shares of slips it has.
+  void set_quota(const std::string& tenant, uint32_t max_guests, Done<> done);
 
  private:
   Controller(cluster::Context context, cluster::ControllerRecord self);

@@ -22,12 +22,13 @@ constexpr size_t kMaxPendingBytes = 512 << 20;
 }  // namespace
 
 Deployer::Deployer(const cluster::Context& context, const FailureDetector& detector,
-                   ClusterState& state, ModuleStore& modules, const Health& health,
-                   Defragmenter& defragmenter)
+                   ClusterState& state, ModuleStore& modules, SlipShares& shares,
+                   const Health& health, Defragmenter& defragmenter)
     : context_(context),
       detector_(detector),
       state_(state),
       modules_(modules),
+      shares_(shares),
       health_(health),
       defragmenter_(defragmenter) {}
 
@@ -44,6 +45,7 @@ Outcome<> Deployer::check(const Deployment& deployment) const {
     return refuse(Kind::kConflict,
                   "a guest named {} already exists: stop it, or choose another name", spec.name);
   }
+  TERCET_TRY(shares_.debt_for(spec));
   size_t own = 1, own_bytes = deployment.wasm.size(), all_bytes = own_bytes;
   for (const auto& [name, pending] : pending_) {
     all_bytes += pending.module_size;
@@ -111,6 +113,8 @@ void Deployer::place(const std::string& name) {
   const Pending& pending = pending_.at(name);
   const Deployment& deployment = pending.deployment;
   const bool may_wait = context_.loop.now() < *pending.deadline;
+  const Outcome<Duration> debt = shares_.debt_for(deployment.spec);
+  if (!debt) return finish(name, tl::unexpected(debt.error()));
   const auto seats = find_seats(deployment);
   if (!seats) {
     if (may_wait && detector_.awaits(Role::kHost)) return;
@@ -139,12 +143,13 @@ void Deployer::place(const std::string& name) {
 
   GuestSpec spec = deployment.spec;
   spec.born = context_.loop.wall_time();
+  spec.slip_debt = *debt;
   if (spec.seed.empty()) spec.seed = to_hex(context_.loop.random_bytes(32));
   assignment = state_.handed_to(*gateway, std::move(assignment));
-  finish(
-      name,
-      state_.add(std::move(spec), std::move(assignment), deployment.gateway, !deployment.on.empty())
-          .id());
+  const Guest& guest = state_.add(std::move(spec), std::move(assignment), deployment.gateway,
+                                  !deployment.on.empty());
+  shares_.take(guest);
+  finish(name, guest.id());
 }
 
 void Deployer::finish(const std::string& name, Outcome<GuestId> outcome) {

@@ -10,6 +10,7 @@
 #include "controller/core/defragmenter.h"
 #include "controller/core/failure_detector.h"
 #include "controller/core/module_store.h"
+#include "controller/core/slip_shares.h"
 #include "controller/policy/health.h"
 
 namespace tercet::controller {
@@ -17,7 +18,8 @@ namespace tercet::controller {
 class Deployer {
  public:
   Deployer(const cluster::Context& context, const FailureDetector& detector, ClusterState& state,
-           ModuleStore& modules, const Health& health, Defragmenter& defragmenter);
+           ModuleStore& modules, SlipShares& shares, const Health& health,
+           Defragmenter& defragmenter);
 
   // Done once the guest is in the cluster's state.
   void start(Deployment deployment, Done<GuestId> done);
@@ -44,6 +46,7 @@ class Deployer {
   const FailureDetector& detector_;
   ClusterState& state_;
   ModuleStore& modules_;
+  SlipShares& shares_;
   const Health& health_;
   Defragmenter& defragmenter_;
   std::map<std::string, Pending> pending_;

@@ -26,13 +26,14 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       seats_(context, state_, health_, defragmenter_),
       gateways_(context, state_, health_, detector),
       modules_(context, mirror, chain_, state_, term),
-      deployer_(context, detector, state_, modules_, health_, defragmenter_),
+      shares_(context, mirror, chain_, state_),
+      deployer_(context, detector, state_, modules_, shares_, health_, defragmenter_),
       kept_(context, mirror, state_),
       sweeper_(context, state_),
-      reporter_(context, mirror, detector, state_, health_, seats_, kept_),
+      reporter_(context, mirror, detector, state_, health_, seats_, kept_, shares_),
       waiters_(context.loop, state_, reporter_),
       commands_(context, {mirror, detector, chain_, state_, health_, seats_, gateways_, deployer_,
-                          kept_, waiters_}) {
+                          kept_, shares_, waiters_}) {
   detector.begin_term(term, {.on_change = std::bind_front(&Leader::follow_node, this),
                              .on_reports = std::bind_front(&Leader::take_reports, this),
                              .on_quiesced = std::bind_front(&Leader::take_quiesced, this)});
@@ -86,6 +87,7 @@ void Leader::tick() {
     deployer_.tick();
     defragmenter_.tick();
     modules_.tick();
+    shares_.tick();
     sweeper_.tick();
   } else if (chain_.stuck()) {
     deployer_.cancel_all(check_writable().error());

@@ -60,6 +60,7 @@ class Leader {
   SeatReconciler seats_;
   GatewayReconciler gateways_;
   ModuleStore modules_;
+  SlipShares shares_;
   Deployer deployer_;
   KeptReplicas kept_;
   TombstoneSweeper sweeper_;

@@ -80,10 +80,16 @@ struct GuestStatus {
   std::string reason;                   // It may name hosts, so it is not for tenants,
   std::string halt_reason;              // but this is: why the guest trapped or exited.
   std::vector<ReplicaReport> replicas;  // The seats that count, in order, then any learner.
-  GuestCounters counters;               // `rebuilds` counts from the deployment, not the epoch.
+  GuestCounters counters;  // `slips` and `rebuilds` count from the deployment, not the epoch.
   unsigned rung = 0;
   Duration slip_debt{};
   GuestYields yields;
+};
+
+struct QuotaStatus {
+  std::string tenant;
+  uint32_t max_guests = 0;
+  uint32_t free_shares_in_debt = 0;
 };
 
 struct Status {
@@ -91,6 +97,7 @@ struct Status {
   std::vector<GatewayStatus> gateways;
   std::vector<ControllerStatus> controllers;
   std::vector<GuestStatus> guests;  // By name.
+  std::vector<QuotaStatus> quotas;
   // Guests with a seat that no host could take over now. Above zero, the cluster lacks spare room.
   uint32_t guests_without_spare = 0;
 };

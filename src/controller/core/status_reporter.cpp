@@ -46,15 +46,18 @@ GuestStatus StatusReporter::describe(const Guest& guest) const {
   }
   status.state = report.state;
   status.reason = report.reason;
-  if (report.state == GuestState::kHalted) status.halt_reason = report.reason;
+  status.halt_reason = guest.halt_reason;
   if (const std::string obstacle = seats_.obstacle(guest); !obstacle.empty()) {
     status.reason += (status.reason.empty() ? "" : "; ") + obstacle;
   }
   if (guest.record.suspended) status.reason = kept_.explain_suspension(guest);
-  status.rung = report.rung;
-  status.slip_debt = report.slip_debt;
   status.counters = report.counters;
   status.counters.rebuilds = guest.record.rebuilds;
+  if (guest.ladder && status.spec.timing.is_scheduled()) {
+    status.counters.slips = guest.ladder->slips;
+    status.slip_debt = std::max(0ns, guest.ladder->paid_at - context_.loop.now());
+    status.rung = rung_for(status.spec.timing, status.slip_debt);
+  }
   for (const Member& member : assignment.members()) {
     if (member.is_vacated() || guest.has_forgotten(member.host)) continue;
     const auto replica = std::ranges::find(report.replicas, member.host, &ReplicaReport::host);
@@ -74,7 +77,7 @@ bool StatusReporter::is_up(Role role, const std::string& id) const {
 }
 
 Status StatusReporter::status(const ControllerRecord& self) const {
-  Status status;
+  Status status{.quotas = shares_.status()};
   std::map<GatewayId, uint32_t> owned;
   for (const auto& [id, guest] : state_.guests()) {
     status.guests.push_back(describe(guest));

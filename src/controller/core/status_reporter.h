@@ -7,6 +7,7 @@
 #include "controller/core/failure_detector.h"
 #include "controller/core/kept_replicas.h"
 #include "controller/core/seat_reconciler.h"
+#include "controller/core/slip_shares.h"
 
 namespace tercet::controller {
 
@@ -14,14 +15,15 @@ class StatusReporter {
  public:
   StatusReporter(const cluster::Context& context, const cluster::Mirror& mirror,
                  const FailureDetector& detector, const ClusterState& state, const Health& health,
-                 const SeatReconciler& seats, const KeptReplicas& kept)
+                 const SeatReconciler& seats, const KeptReplicas& kept, const SlipShares& shares)
       : context_(context),
         mirror_(mirror),
         detector_(detector),
         state_(state),
         health_(health),
         seats_(seats),
-        kept_(kept) {}
+        kept_(kept),
+        shares_(shares) {}
 
   Status status(const cluster::ControllerRecord& self) const;
   Outcome<GuestStatus> guest_status(const std::string& name) const;
@@ -37,6 +39,7 @@ class StatusReporter {
   const Health& health_;
   const SeatReconciler& seats_;
   const KeptReplicas& kept_;
+  const SlipShares& shares_;
 };
 
 }  // namespace tercet::controller

@@ -33,6 +33,7 @@ Result<> check_tenant_may(const api::DeployRequest& asked, const Applicant& appl
       {"choose hosts", !asked.on.empty()},
       {"choose a gateway", !asked.gateway.empty()},
       {"change the timing", asked.timing != usual.timing || asked.changes_anything()},
+      {"release outputs at once, which has no bound on its leak", asked.release != usual.release},
       {"raise a limit above its default",
        asked.mips > usual.mips || asked.memory_mib > usual.memory_mib ||
            asked.rate_limit > usual.rate_limit || asked.key_limit > usual.key_limit ||

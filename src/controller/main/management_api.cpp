@@ -92,6 +92,11 @@ void ManagementApi::add_operator_routes() {
   });
   route("POST", "/v1/tenants/*/token",
         [this](const node::Exchange& exchange) { issue_token(exchange); });
+  route("PUT", "/v1/tenants/*/quota", [this](const node::Exchange& exchange) {
+    if (const auto quota = exchange.parse_body<api::Quota>()) {
+      controller_.set_quota(exchange.name, quota->max_guests, when_done(exchange));
+    }
+  });
   route("DELETE", "/v1/tenants/*/token", [this](const node::Exchange& exchange) {
     controller_.set_token(exchange.name, "", when_done(exchange));
   });
@@ -136,9 +141,11 @@ void ManagementApi::print_status() {
   printing_status_ = true;
   node_.loop().offload(
       Lane::kBulk,
-      [texts, status = std::move(*status)] {
+      [texts, status = std::move(*status), unanswered = pacer_.unanswered(),
+       usual = rules_.timing] {
         for (auto& [tenant, text] : *texts) {
-          text = tenant ? json::print(tenant_view(status, *tenant)) : json::print(view(status));
+          text = tenant ? json::print(tenant_view(status, *tenant, unanswered))
+                        : json::print(view(status, usual));
         }
       },
       [this, texts, callers] {
@@ -168,8 +175,20 @@ void ManagementApi::check_and_deploy(const node::Exchange& exchange) {
           Outcome<Deployment> admitted) {
         admissions_.finish(exchange.tenant);
         if (!admitted) return refuse(exchange, admitted.error());
-        controller_.deploy(std::move(*admitted), when_serving(exchange));
+        Done<GuestStatus> done = when_deployed(exchange, admitted->spec.name);
+        controller_.deploy(std::move(*admitted), std::move(done));
       });
+}
+
+Done<GuestStatus> ManagementApi::when_deployed(const node::Exchange& exchange,
+                                               const std::string& name) {
+  if (!exchange.tenant) return when_serving(exchange);
+  OpenDeployment open{*exchange.tenant};
+  if (const auto namesake = controller_.guest_status(name)) open.namesake = namesake->spec.id;
+  return [later = pacer_.begin(name, std::move(open)),
+          answer = when_serving(exchange)](Outcome<GuestStatus> outcome) {
+    later([answer, outcome = std::move(outcome)] { answer(outcome); });
+  };
 }
 
 void ManagementApi::issue_token(const node::Exchange& exchange) {
@@ -212,7 +231,8 @@ Done<> ManagementApi::when_done(const node::Exchange& exchange) const {
 Done<GuestStatus> ManagementApi::when_serving(const node::Exchange& exchange) const {
   return [this, exchange](Outcome<GuestStatus> guest) {
     if (!guest) return refuse(exchange, guest.error());
-    exchange.tenant ? exchange.reply(tenant_view(*guest)) : exchange.reply(view(*guest));
+    exchange.tenant ? exchange.reply(tenant_view(*guest, pacer_.unanswered()))
+                    : exchange.reply(view(*guest));
   };
 }
 

@@ -10,6 +10,7 @@
 #include "controller/core/controller.h"
 #include "controller/main/admission.h"
 #include "controller/main/admission_queue.h"
+#include "controller/main/answer_pacer.h"
 #include "node/core/node.h"
 #include "platform/http/client.h"
 
@@ -33,6 +34,8 @@ class ManagementApi {
   void print_status();
   void deploy(const node::Exchange& exchange);
   void check_and_deploy(const node::Exchange& exchange);
+  // Answers a tenant only at one of the pacer's times.
+  Done<GuestStatus> when_deployed(const node::Exchange& exchange, const std::string& name);
   void issue_token(const node::Exchange& exchange);
   // Passes on what the guest's gateway knows of it.
   void relay(const node::Exchange& exchange, const char* topic);
@@ -49,6 +52,7 @@ class ManagementApi {
   const HouseRules rules_;
   http::Client gateways_;
   AdmissionQueue admissions_;
+  AnswerPacer pacer_{node_.loop()};
   std::map<std::string, TokenBucket> allowances_;
   std::vector<node::Exchange> status_callers_;
   bool printing_status_ = false;

@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <map>
 
 #include "cluster/api/names.h"
 #include "cluster/api/views.h"
@@ -53,6 +54,49 @@ std::vector<View> in_natural_order(std::vector<View> nodes) {
   return nodes;
 }
 
+void show_slips(const GuestStatus& guest, api::GuestView& view) {
+  const Timing& timing = guest.spec.timing;
+  if (!timing.is_scheduled()) return;
+  view.slips = guest.counters.slips;
+  for (size_t kind = 0; kind < std::min(kSlipKinds, guest.counters.slips_by_kind.size()); ++kind) {
+    const uint64_t slips = guest.counters.slips_by_kind[kind];
+    if (slips > 0) view.slips_by_kind.push_back({api::kSlipNames[kind], slips});
+  }
+  view.slips_left = slips_left(timing, guest.slip_debt);
+  view.slip_budget = timing.slip_burst;
+  view.rung = guest.rung;
+  view.suspended = guest.rung == top_rung(timing);
+  view.leak_bound = leak_bound(timing);
+}
+
+void add_shares(api::QuotaView& quota, const Timing& timing, uint32_t shares) {
+  if (!timing.is_scheduled()) quota.leak_bound.reset();
+  if (!quota.leak_bound) return;
+  const LeakBound each = leak_bound(timing);
+  quota.leak_bound->burst_bits += shares * each.burst_bits;
+  quota.leak_bound->bits_per_second += shares * each.bits_per_second;
+}
+
+std::vector<api::QuotaView> view_quotas(const Status& status, const Timing& usual) {
+  std::map<std::string, api::QuotaView> by_tenant;
+  for (const QuotaStatus& quota : status.quotas) {
+    by_tenant[quota.tenant] = {quota.tenant, 0, quota.max_guests, quota.free_shares_in_debt,
+                               LeakBound{}};
+  }
+  for (const GuestStatus& guest : status.guests) {
+    const auto quota = by_tenant.find(guest.spec.tenant);
+    if (quota == by_tenant.end()) continue;
+    ++quota->second.guests;
+    add_shares(quota->second, guest.spec.timing, 1);
+  }
+  std::vector<api::QuotaView> views;
+  for (auto& [tenant, quota] : by_tenant) {
+    add_shares(quota, usual, quota.max_guests - std::min(quota.max_guests, quota.guests));
+    views.push_back(std::move(quota));
+  }
+  return views;
+}
+
 }  // namespace
 
 api::HostView view(const HostStatus& host) {
@@ -72,20 +116,25 @@ api::ControllerView view(const ControllerStatus& controller) {
   return {view_node(controller.record, controller.up), controller.leader};
 }
 
-api::TenantGuestView tenant_view(const GuestStatus& guest) {
+api::TenantGuestView tenant_view(const GuestStatus& guest, const OpenDeployments& unanswered) {
   const GuestSpec& spec = guest.spec;
+  const bool starting = guest.assignment.fresh || is_among(unanswered, spec);
+  const bool halted = !starting && !guest.halt_reason.empty();
   return {.name = spec.name,
           .tenant = spec.tenant,
           .url = fmt::format("{}/g/{}", guest.gateway_url, spec.name),
-          .state = api::name_of(guest.state),
-          .reason = guest.halt_reason,
+          .state = api::name_of(starting ? GuestState::kStarted
+                                : halted ? GuestState::kHalted
+                                         : GuestState::kServing),
+          .reason = halted ? guest.halt_reason : "",
           .timing = std::string(api::kTimingRules[static_cast<size_t>(spec.timing.rule)]),
           .release = std::string(api::kReleaseRules[static_cast<size_t>(spec.timing.release)])};
 }
 
 api::GuestView view(const GuestStatus& guest) {
-  api::GuestView status{tenant_view(guest)};
-  if (status.reason.empty()) status.reason = guest.reason;
+  api::GuestView status{tenant_view(guest, {})};
+  status.state = api::name_of(guest.state);
+  status.reason = guest.state == GuestState::kHalted ? guest.halt_reason : guest.reason;
   status.id = guest.spec.id.value;
   status.gateway = guest.assignment.gateway.value;
   status.displaced = guest.displaced;
@@ -103,8 +152,7 @@ api::GuestView view(const GuestStatus& guest) {
   status.batches = counters.batches;
   status.late_medians = counters.late_medians;
   status.missed_ticks = counters.missed_ticks;
-  status.slips = counters.slips;
-  status.rung = guest.rung;
+  show_slips(guest, status);
   status.divergences = counters.divergences;
   status.last_diverged = counters.last_diverged.value;
   status.rebuilds = counters.rebuilds;
@@ -116,13 +164,14 @@ api::GuestView view(const GuestStatus& guest) {
   return status;
 }
 
-api::ClusterView view(const Status& status) {
+api::ClusterView view(const Status& status, const Timing& usual) {
   std::vector<double> bounds;
   for (const Duration bound : kLatencyBounds) bounds.push_back(to_milliseconds(bound));
   return {in_natural_order(view_all(status.hosts)),
           in_natural_order(view_all(status.gateways)),
           in_natural_order(view_all(status.controllers)),
           view_all(status.guests),
+          view_quotas(status, usual),
           status.guests_without_spare,
           bounds};
 }
@@ -143,10 +192,11 @@ std::vector<api::ScrapeTarget> scrape_targets(const Status& status) {
   return targets;
 }
 
-api::TenantView tenant_view(const Status& status, const std::string& tenant) {
+api::TenantView tenant_view(const Status& status, const std::string& tenant,
+                            const OpenDeployments& unanswered) {
   api::TenantView visible;
   for (const GuestStatus& guest : status.guests) {
-    if (guest.spec.tenant == tenant) visible.guests.push_back(tenant_view(guest));
+    if (guest.spec.tenant == tenant) visible.guests.push_back(tenant_view(guest, unanswered));
   }
   return visible;
 }

@@ -6,6 +6,7 @@
 
 #include "cluster/api/status.h"
 #include "controller/core/requests.h"
+#include "controller/main/answer_pacer.h"
 
 namespace tercet::controller {
 
@@ -13,11 +14,15 @@ api::HostView view(const HostStatus& host);
 api::GatewayView view(const GatewayStatus& gateway);
 api::ControllerView view(const ControllerStatus& controller);
 api::GuestView view(const GuestStatus& guest);
-api::ClusterView view(const Status& status);
+// `usual` is the timing that a tenant's new guests get.
+api::ClusterView view(const Status& status, const Timing& usual = {});
 
 std::vector<api::ScrapeTarget> scrape_targets(const Status& status);
 
-api::TenantGuestView tenant_view(const GuestStatus& guest);
-api::TenantView tenant_view(const Status& status, const std::string& tenant);
+// One host can pause a guest, or make it slow to start. So a tenant is told of no pause, and its
+// guest is "starting" for as long as its deployment is `unanswered`.
+api::TenantGuestView tenant_view(const GuestStatus& guest, const OpenDeployments& unanswered);
+api::TenantView tenant_view(const Status& status, const std::string& tenant,
+                            const OpenDeployments& unanswered);
 
 }  // namespace tercet::controller

@@ -18,6 +18,12 @@ struct Guest {
     RealTime since;
   };
 
+  // As the last gateway that had the guest's log reported it.
+  struct Ladder {
+    uint64_t slips = 0;
+    RealTime paid_at;
+  };
+
   // So that idle guests, too, are spread over the gateways.
   static constexpr uint64_t kIdleLoad = 50;
 
@@ -28,6 +34,8 @@ struct Guest {
   uint64_t epoch_version = 0;                // Older reports speak of another epoch.
   std::optional<GuestReport> report;         // The latest of this epoch.
   std::map<HostId, ReplicaStatus> replicas;  // How long each has been as that report says.
+  std::optional<Ladder> ladder;              // These two outlast an epoch.
+  std::string halt_reason;
   uint32_t requests_per_second = 0;
   uint64_t sampled_requests = 0;
   std::optional<RealTime> sampled_at;

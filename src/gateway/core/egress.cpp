@@ -25,7 +25,7 @@ void Egress::hold(Output output) {
   if (output.kind == OutputKind::kReply && held_bytes_ + output.payload.size() > kMaxHeldBytes) {
     output.payload = {};
     if (!std::exchange(overflowing_, true)) {
-      sequencer_.schedule()->budget().charge(tick_at(loop_.now()));
+      sequencer_.schedule()->budget().charge(tick_at(loop_.now()), SlipKind::kOverflow);
     }
   }
   held_bytes_ += output.payload.size();

@@ -14,6 +14,14 @@ constexpr Duration kDrainPatience = 500ms;
 constexpr size_t kBulkBytes = 64 << 10;
 constexpr size_t kMaxLogBytes = 256 << 10;
 
+// Whatever the hosts have to do with a refusal, its words are the same.
+constexpr ByteView kNotNow = "the guest cannot take requests just now";
+
+ByteView tell_client(protocol::Congestion why) {
+  using enum protocol::Congestion;
+  return why == kBacklog || why == kSuspended ? explain(why) : kNotNow;
+}
+
 }  // namespace
 
 GuestFrontend::GuestFrontend(const GuestSpec& spec, const Assignment& assignment,
@@ -77,7 +85,7 @@ void GuestFrontend::submit(const ClientInput& input, Await await, Respond respon
   if (sequencer_.deposed()) return refuse(Verdict::kUnavailable, "the guest has moved");
   if (pending_.full()) return refuse(Verdict::kUnavailable, "too many inputs are waiting");
   if (const auto why = sequencer_.congestion(now)) {
-    return refuse(Verdict::kUnavailable, explain(*why));
+    return refuse(Verdict::kUnavailable, tell_client(*why));
   }
   if (!rate_limit_.take(now, 1u << sequencer_.slowdown(now)))
     return refuse(Verdict::kRateLimited, "over the guest's rate limit");
@@ -158,9 +166,7 @@ void GuestFrontend::tick(RealTime now) {
     acknowledge_before(round_down(sequencer_.clock().virtual_time(now), spec_.timing.tick));
   }
   seal(now);
-  pending_.refuse_unsealed(now - kUnsealedPatience, quiescing_
-                                                        ? "the guest is moving"
-                                                        : "too few of the guest's replicas are up");
+  pending_.refuse_unsealed(now - kUnsealedPatience, quiescing_ ? "the guest is moving" : kNotNow);
   pending_.abandon_sealed(now - reply_timeout(now), "the guest has not answered in time");
 }
 
@@ -173,7 +179,9 @@ std::optional<RealTime> GuestFrontend::poll(protocol::Sequencer::Now now) {
     loop_.defer(std::exchange(drained_, {}));
   }
 
-  const uint64_t signature = sequencer_.report_signature(now.real) << 1 | halt_reason_.has_value();
+  // A slip is reported at once, so that a guest cannot be stopped before its share knows of it.
+  const Signature signature{sequencer_.report_signature(now.real), halt_reason_.has_value(),
+                            egress_ ? sequencer_.schedule()->slips() : 0};
   if (std::exchange(reported_, signature) != signature && options_.on_report) {
     options_.on_report(report(now.real));
   }
@@ -281,6 +289,7 @@ void GuestFrontend::keep_log_line(const Output& output) {
 
 GuestReport GuestFrontend::report(RealTime now) const {
   GuestReport report = sequencer_.report(now);
+  report.halt_reason = halt_reason_.value_or("");
   if (halt_reason_ && report.state == GuestState::kServing) {
     report.state = GuestState::kHalted;
     report.reason = *halt_reason_;

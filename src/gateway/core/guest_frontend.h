@@ -5,6 +5,7 @@
 #include <deque>
 #include <memory>
 #include <string>
+#include <tuple>
 
 #include "common/base/token_bucket.h"
 #include "gateway/core/egress.h"
@@ -95,7 +96,8 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   bool halt_voted_ = false;
   std::optional<std::string> halt_reason_;  // Once released, and so after its last log lines.
 
-  std::optional<uint64_t> reported_;
+  using Signature = std::tuple<uint64_t, bool, uint64_t>;
+  std::optional<Signature> reported_;
   uint64_t requests_ = 0;
   uint64_t replies_ = 0;
   uint64_t refused_ = 0;

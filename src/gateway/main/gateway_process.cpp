@@ -3,6 +3,9 @@
 
 #include <absl/strings/numbers.h>
 
+#include <limits>
+
+#include "cluster/api/names.h"
 #include "cluster/api/views.h"
 #include "cluster/membership/gateway_agent.h"
 #include "gateway/core/gateway.h"
@@ -43,6 +46,28 @@ void measure_guest(node::Metrics& metrics, const std::string& name, const GuestR
   for (const ReplicaReport& replica : report.replicas) {
     metrics.gauge("tercet_replica_lag_seconds", "How far the replica is behind.",
                   to_seconds(replica.lag), {{"guest", name}, {"host", replica.host.value}});
+  }
+}
+
+void measure_leak(node::Metrics& metrics, const GuestSpec& spec, const GuestReport& report) {
+  const auto gauge = [&](const char* what, const char* help, double value) {
+    metrics.gauge(fmt::format("tercet_guest_{}", what), help, value, {{"guest", spec.name}});
+  };
+  const Timing& timing = spec.timing;
+  constexpr double kNone = std::numeric_limits<double>::infinity();
+  const LeakBound bound = timing.is_scheduled() ? leak_bound(timing) : LeakBound{kNone, kNone};
+  gauge("leak_bound_burst", "The bits that its slips can tell at once.", bound.burst_bits);
+  gauge("leak_bound_rate", "The bits a second that they can tell beside.", bound.bits_per_second);
+  if (!timing.is_scheduled() || report.state == GuestState::kRecovering) return;
+
+  gauge("slip_budget", "The slips that it may owe.", timing.slip_burst);
+  gauge("slips_left", "The slips left before it climbs.", slips_left(timing, report.slip_debt));
+  gauge("rung", "Its rung of the ladder.", report.rung);
+  gauge("suspended", "1 if that is the top rung.", report.rung == top_rung(timing));
+  for (size_t kind = 0; kind < kSlipKinds; ++kind) {
+    metrics.counter("tercet_guest_slips_total", "Times that its schedule could not be kept.",
+                    report.counters.slips_by_kind[kind],
+                    {{"guest", spec.name}, {"kind", api::kSlipNames[kind]}});
   }
 }
 
@@ -116,7 +141,10 @@ class GatewayRole final : public node::NodeRole, front::Directory {
 
     for (const GuestReport& report : gateway_.reports()) {
       const auto name = names_.find(report.guest);
-      if (name != names_.end()) measure_guest(metrics, name->second, report);
+      if (name == names_.end()) continue;
+      measure_guest(metrics, name->second, report);
+      if (const GuestSpec* spec = agent_->find(name->second).spec)
+        measure_leak(metrics, *spec, report);
     }
   }
 

@@ -20,7 +20,7 @@ enum class Congestion {
   kLongPause,  // Delivery has been paused for so long that the guest is given no more time.
 };
 
-// For the client that is refused.
+// For the operator.
 ByteView explain(Congestion congestion);
 
 class Backpressure {

@@ -46,7 +46,7 @@ VirtualTime ReleaseGate::advance(VirtualTime now, const Watermarks& watermarks) 
 
   TERCET_PROBE("gate: slipped");
   begin_slip(step, now);
-  budget_.charge(now);
+  budget_.charge(now, kind_);
   return try_again(now, watermarks);
 }
 
@@ -57,7 +57,8 @@ void ReleaseGate::begin_slip(VirtualTime step, VirtualTime now) {
 VirtualTime ReleaseGate::try_again(VirtualTime now, const Watermarks& watermarks) {
   if (watermarks.settled < slip_->step + timing_.tick) {
     // A slip's length is told in a bounded number of tries, so a long one counts as several.
-    if (now - slip_->charged_at >= timing_.slip_refill) budget_.charge(slip_->charged_at = now);
+    if (now - slip_->charged_at >= timing_.slip_refill)
+      budget_.charge(slip_->charged_at = now, kind_);
     const Duration longest =
         round_up(VirtualTime(kLongestLadderStep), timing_.tick) - VirtualTime{};
     slip_->next_try = now + std::min(slip_->wait, longest);

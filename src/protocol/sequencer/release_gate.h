@@ -25,7 +25,8 @@ class ReleaseGate {
     VirtualTime oldest_held = VirtualTime::max();
   };
 
-  ReleaseGate(const Timing& timing, SlipBudget& budget) : timing_(timing), budget_(budget) {}
+  ReleaseGate(const Timing& timing, SlipBudget& budget, SlipKind kind = SlipKind::kLateStep)
+      : timing_(timing), budget_(budget), kind_(kind) {}
 
   // Whatever was made before the time that this returns is to leave now.
   VirtualTime advance(VirtualTime now, const Watermarks& watermarks);
@@ -57,6 +58,7 @@ class ReleaseGate {
 
   const Timing timing_;
   SlipBudget& budget_;
+  const SlipKind kind_;
   std::optional<Slip> slip_;
   Rung last_rung_ = 0;
   // The rung on which the last slip ended, and until when the guest stays there.

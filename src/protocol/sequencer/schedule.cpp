@@ -22,7 +22,7 @@ Schedule::Schedule(const Timing& timing, VirtualTime paid_at)
       budget_(timing, paid_at),
       overruns_(without_burst(timing), VirtualTime{}),
       outputs_(timing, budget_),
-      acknowledgements_(timing, budget_) {}
+      acknowledgements_(timing, budget_, SlipKind::kLateSave) {}
 
 void Schedule::note(const Entry& entry) {
   logged_ = entry.ladder;
@@ -37,14 +37,15 @@ void Schedule::note(const Entry& entry) {
 }
 
 void Schedule::begin_epoch(Entry& first) {
-  budget_.charge(first.anchor);
+  slips_before_epoch_ = logged_.slips;
+  budget_.charge(first.anchor, SlipKind::kResumption);
   resumption_is_paid_ = jump_is_paid_ = true;
   stamp(first);
 }
 
 // Inputs that have waited are sealed now, and the clock may jump to now: all of it is one slip.
 void Schedule::on_sealing_resumed(VirtualTime now) {
-  if (!std::exchange(resumption_is_paid_, false)) budget_.charge(now);
+  if (!std::exchange(resumption_is_paid_, false)) budget_.charge(now, SlipKind::kResumption);
   outputs_.wait_for(now);
   jump_is_paid_ = true;
 }
@@ -65,7 +66,7 @@ void Schedule::on_executed(Index executed, const GuestDemand& demand) {
 
 // The batches after a late one get the same time, until the anchors have caught up with it.
 void Schedule::on_late_median(VirtualTime time, VirtualTime now) {
-  if (std::exchange(last_late_median_, time) != time) budget_.charge(now);
+  if (std::exchange(last_late_median_, time) != time) budget_.charge(now, SlipKind::kLateMedian);
 }
 
 // A congestion lasts a whole number of fixed steps. Only a guest that is already slipping has one,
@@ -79,7 +80,7 @@ void Schedule::on_tick(std::optional<Congestion> cause, VirtualTime now) {
   if (!congested_ || congested_->cause != cause ||
       now - congested_->charged_at >= timing_.slip_refill) {
     TERCET_PROBE("schedule: congested");
-    budget_.charge(now);
+    budget_.charge(now, SlipKind::kCongestion);
     if (cause == Congestion::kCannotRun) overruns_.charge(now);
     congested_ = {.cause = *cause, .charged_at = now};
   }
@@ -95,9 +96,9 @@ std::optional<VirtualTime> Schedule::next_tick(std::optional<Congestion> cause,
 }
 
 void Schedule::stamp(Entry& entry) {
-  if (entry.skips && !jump_is_paid_) budget_.charge(entry.anchor);
+  if (entry.skips && !jump_is_paid_) budget_.charge(entry.anchor, SlipKind::kClockJump);
   jump_is_paid_ = false;
-  entry.ladder = {budget_.paid_at(), budget_.rung(entry.anchor)};
+  entry.ladder = {budget_.paid_at(), budget_.rung(entry.anchor), slips()};
 }
 
 ReleaseGate::Watermarks Schedule::watermarks(VirtualTime oldest_held) const {

@@ -48,6 +48,8 @@ class Schedule {
   bool withholds_time(VirtualTime now) const;
   // How often the guest's speed and its admitted rate are halved.
   unsigned slowdown(VirtualTime now) const;
+  // Since the guest was deployed, its start included.
+  uint64_t slips() const { return slips_before_epoch_ + budget_.slips(); }
   SlipBudget& budget() { return budget_; }
   const SlipBudget& budget() const { return budget_; }
 
@@ -69,6 +71,7 @@ class Schedule {
   SlipBudget budget_;
   SlipBudget overruns_;  // Times that its hosts could not run it. Each halves its speed.
   LadderState logged_;
+  uint64_t slips_before_epoch_ = 0;
   ReleaseGate outputs_;
   ReleaseGate acknowledgements_;
 

@@ -1,5 +1,7 @@
 #include "protocol/sequencer/sequencer.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "common/base/overloaded.h"
@@ -530,6 +532,12 @@ GuestReport Sequencer::report(RealTime now) const {
     report.slip_debt = std::max(0ns, budget.paid_at() - clock_.anchor(now));
     // A guest's start is charged to its budget, but is no sign of trouble.
     report.counters.slips = budget.slips() - is_first_epoch_;
+    std::ranges::copy(budget.slips_by_kind(), report.counters.slips_by_kind.begin());
+    report.counters.slips_by_kind[static_cast<size_t>(SlipKind::kResumption)] -= is_first_epoch_;
+    report.slips = schedule_->slips() - 1;
+  }
+  if (const auto why = congestion(now); why && report.state == GuestState::kServing) {
+    report.reason = fmt::format("it refuses requests, because {}", explain(*why));
   }
   return report;
 }

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <optional>
 
 #include "common/model/ladder.h"
@@ -16,21 +17,21 @@ class SlipBudget {
  public:
   SlipBudget(const Timing& timing, VirtualTime paid_at) : timing_(timing), paid_at_(paid_at) {}
 
-  void charge(VirtualTime now) {
+  void charge(VirtualTime now, SlipKind kind = SlipKind::kLateStep) {
     now = round_down(now, timing_.tick);
     // Nothing is observed of a guest that is suspended, so it need not climb any further.
     if (!is_suspended(now)) paid_at_ = std::max(paid_at_, now) + timing_.slip_refill;
     ++slips_;
+    ++by_kind_[static_cast<size_t>(kind)];
   }
   void owe_at_least(VirtualTime paid_at) { paid_at_ = std::max(paid_at_, paid_at); }
 
   // Since this object was made.
   uint64_t slips() const { return slips_; }
+  const std::array<uint64_t, kSlipKinds>& slips_by_kind() const { return by_kind_; }
   VirtualTime paid_at() const { return paid_at_; }
 
-  Rung rung(VirtualTime now) const {
-    return std::clamp<int64_t>(owed(now) - timing_.slip_burst, 0, top_rung(timing_));
-  }
+  Rung rung(VirtualTime now) const { return rung_for(timing_, paid_at_ - now); }
   bool is_suspended(VirtualTime now) const { return rung(now) == top_rung(timing_); }
   // When the guest next owes one slip fewer, if that may bring it down a rung.
   std::optional<VirtualTime> next_descent(VirtualTime now) const {
@@ -39,13 +40,12 @@ class SlipBudget {
   }
 
  private:
-  int64_t owed(VirtualTime now) const {
-    return paid_at_ <= now ? 0 : (paid_at_ - now - 1ns) / timing_.slip_refill + 1;
-  }
+  int64_t owed(VirtualTime now) const { return slips_owed(timing_, paid_at_ - now); }
 
   Timing timing_;
   VirtualTime paid_at_;
   uint64_t slips_ = 0;
+  std::array<uint64_t, kSlipKinds> by_kind_{};
 };
 
 }  // namespace tercet::protocol

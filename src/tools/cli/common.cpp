@@ -19,6 +19,19 @@ void add_json_flag(Command command, bool& json) {
   command.flag("--json", json, "Report in JSON, for programs");
 }
 
+void print_table(const Table& table) {
+  if (table.size() < 2) return;
+  std::vector<size_t> widths(table.front().size());
+  for (const auto& row : table) {
+    for (size_t at = 0; at < row.size(); ++at) widths[at] = std::max(widths[at], row[at].size());
+  }
+  for (const auto& row : table) {
+    for (size_t at = 0; at + 1 < row.size(); ++at) fmt::print("{:{}}  ", row[at], widths[at]);
+    fmt::print("{}\n", row.back());
+  }
+  fmt::print("\n");
+}
+
 std::string counted(size_t count, std::string_view one, std::string_view many) {
   return fmt::format("{} {}", count, count == 1 ? one : many);
 }

@@ -16,6 +16,10 @@ void print_json(const T& report) {
   fmt::print("{}\n", json::print_indented(report));
 }
 
+using Table = std::vector<std::vector<std::string>>;
+// The first row is the heading. A table with nothing under it is left out.
+void print_table(const Table& table);
+
 // "1 host", or "2 hosts".
 std::string counted(size_t count, std::string_view one, std::string_view many);
 

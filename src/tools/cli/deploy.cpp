@@ -62,7 +62,7 @@ void add_deploy(Command root) {
       .comma_separated()
       .value_name("HOST,HOST,HOST");
   privileged.option("--gateway", &guest.gateway, "Its gateway, whenever that one is up");
-  add_timing_options(command.group("Timing (tenants may choose only --release)"), guest);
+  add_timing_options(command.group("Timing, for the operator"), guest);
   cluster_action(command, [&](const client::Cluster& cluster) { return deploy(cluster, options); });
 }
 

@@ -3,27 +3,12 @@
 #include <algorithm>
 #include <map>
 
+#include "cluster/api/names.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/common.h"
 
 namespace tercet::cli {
 namespace {
-
-using Table = std::vector<std::vector<std::string>>;
-
-// The first row is the heading. A table with nothing under it is left out.
-void print_table(const Table& table) {
-  if (table.size() < 2) return;
-  std::vector<size_t> widths(table.front().size());
-  for (const auto& row : table) {
-    for (size_t at = 0; at < row.size(); ++at) widths[at] = std::max(widths[at], row[at].size());
-  }
-  for (const auto& row : table) {
-    for (size_t at = 0; at + 1 < row.size(); ++at) fmt::print("{:{}}  ", row[at], widths[at]);
-    fmt::print("{}\n", row.back());
-  }
-  fmt::print("\n");
-}
 
 // Such as "h1 h2(slow, 140 ms) h3 +h7(catching-up)".
 std::string describe_replicas(const api::GuestView& guest) {
@@ -59,6 +44,39 @@ void print_nodes(const api::ClusterView& status) {
   print_table(table);
 }
 
+std::string describe(const std::optional<LeakBound>& bound) {
+  if (!bound) return "no bound";
+  return fmt::format("{:.0f} bits + {:.3g} bit/s", bound->burst_bits, bound->bits_per_second);
+}
+
+void print_leaks(const api::ClusterView& status) {
+  Table guests = {{"GUEST", "SLIPS", "LEFT", "RUNG", "LEAKS AT MOST", "SLIPS ON THIS GATEWAY"}};
+  for (const api::GuestView& guest : status.guests) {
+    if (!guest.leak_bound) {
+      const bool control = guest.timing != api::kTimingRules.front();
+      guests.push_back({guest.name, "-", "-", "-", describe(guest.leak_bound),
+                        control ? "it has --timing " + guest.timing : "it has --release at-once"});
+      continue;
+    }
+    std::vector<std::string> kinds;
+    for (const auto& [kind, slips] : guest.slips_by_kind) {
+      kinds.push_back(fmt::format("{} {}", slips, kind));
+    }
+    guests.push_back({guest.name, std::to_string(guest.slips),
+                      fmt::format("{} of {}", guest.slips_left, guest.slip_budget),
+                      fmt::format("{}{}", guest.rung, guest.suspended ? ", suspended" : ""),
+                      describe(guest.leak_bound), fmt::to_string(fmt::join(kinds, ", "))});
+  }
+  print_table(guests);
+
+  Table tenants = {{"TENANT", "GUESTS", "FREE SHARES IN DEBT", "LEAKS AT MOST"}};
+  for (const api::QuotaView& quota : status.quotas) {
+    tenants.push_back({quota.tenant, fmt::format("{} of {}", quota.guests, quota.max_guests),
+                       std::to_string(quota.free_shares_in_debt), describe(quota.leak_bound)});
+  }
+  print_table(tenants);
+}
+
 void print_guests(const api::ClusterView& status) {
   Table table = {
       {"GUEST", "STATE", "REPLICAS", "REPLIES", "LATE MEDIANS", "MISSED TICKS", "REBUILDS", "URL"}};
@@ -71,6 +89,7 @@ void print_guests(const api::ClusterView& status) {
     for_tenant.push_back({guest.name, guest.state, guest.url});
   }
   print_table(status.is_for_tenant() ? for_tenant : table);
+  if (!status.is_for_tenant()) print_leaks(status);
 
   for (const api::GuestView& guest : status.guests) {
     if (!guest.reason.empty()) fmt::print("{} is {}: {}\n", guest.name, guest.state, guest.reason);

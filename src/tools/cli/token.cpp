@@ -9,16 +9,30 @@ void add_token(Command root) {
   struct Options {
     std::string tenant;
     std::string out;
+    std::optional<uint32_t> max_guests;
+    bool keep = false;
     bool revoke = false;
     bool json = false;
   };
   auto& options = command.keep<Options>();
   command.option("TENANT", &options.tenant, "Any earlier token of theirs stops working").required();
   command.option("--out", &options.out, "Write it here, not to stdout").value_name("FILE");
+  command.option("--max-guests", &options.max_guests,
+                 "How many may run at once, each with a share of slips: as before, at first 100");
+  command.flag("--keep", options.keep, "Make none, and let the present one work on");
   command.flag("--revoke", options.revoke, "Make none. Their guests keep running");
   add_json_flag(command, options.json);
 
   cluster_action(command, [&](const client::Cluster& cluster) -> Result<> {
+    if (options.keep && (options.revoke || !options.max_guests)) {
+      return fail("--keep goes with --max-guests, and not with --revoke");
+    }
+    if (options.max_guests) TERCET_TRY(cluster.set_quota(options.tenant, {*options.max_guests}));
+    if (options.keep) {
+      report_done(options.json, fmt::format("{} may run {}.", options.tenant,
+                                            counted(*options.max_guests, "guest", "guests")));
+      return {};
+    }
     if (options.revoke) {
       TERCET_TRY(cluster.revoke_token(options.tenant));
       report_done(options.json, fmt::format("Revoked the token of {}.", options.tenant));

@@ -177,6 +177,11 @@ Result<> Cluster::revoke_token(const std::string& tenant) const {
   return ask_leader("DELETE", path_of("tenants", tenant, "/token")).and_then(discard);
 }
 
+Result<> Cluster::set_quota(const std::string& tenant, api::Quota quota) const {
+  return ask_leader("PUT", path_of("tenants", tenant, "/quota"), json::print(quota))
+      .and_then(discard);
+}
+
 std::vector<Readiness> Cluster::health(const std::vector<std::string>& admin_urls) const {
   std::vector<Question> questions;
   for (const std::string& url : admin_urls) questions.push_back({"GET", url + "/health"});
@@ -196,16 +201,14 @@ Result<> Cluster::inject(const api::NodeView& node, const api::FaultRequest& fau
       .and_then(discard);
 }
 
-Result<std::vector<api::NodeCounters>> Cluster::counters() const {
-  const Result<api::ClusterView> nodes = status();
-  TERCET_TRY(nodes);
+Result<std::vector<api::NodeCounters>> Cluster::counters(const api::ClusterView& nodes) const {
   auto all = ask_leader("GET", "/v1/etcd").and_then(json::parse<std::vector<api::NodeCounters>>);
   TERCET_TRY(all);
 
   std::vector<Question> questions;
-  add_questions(questions, nodes->hosts, "GET", "/v1/counters");
-  add_questions(questions, nodes->gateways, "GET", "/v1/counters");
-  add_questions(questions, nodes->controllers, "GET", "/v1/counters");
+  add_questions(questions, nodes.hosts, "GET", "/v1/counters");
+  add_questions(questions, nodes.gateways, "GET", "/v1/counters");
+  add_questions(questions, nodes.controllers, "GET", "/v1/counters");
   for (const Result<ApiResponse>& answer : messenger_.converse().ask_all(questions, kNodeTimeout)) {
     auto one = answer.and_then(&ApiResponse::outcome).and_then(json::parse<api::NodeCounters>);
     if (one) all->push_back(std::move(*one));

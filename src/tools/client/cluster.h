@@ -57,6 +57,7 @@ class Cluster {
   // Any earlier token of that tenant stops working.
   Result<std::string> issue_token(const std::string& tenant) const;
   Result<> revoke_token(const std::string& tenant) const;
+  Result<> set_quota(const std::string& tenant, api::Quota quota) const;
 
   // These ask nodes directly. Take them from status().
 
@@ -64,7 +65,7 @@ class Cluster {
   Result<> inject(const api::NodeView& node, const api::FaultRequest& fault) const;
 
   // Of every process that answers, etcd's members included. They are asked side by side.
-  Result<std::vector<api::NodeCounters>> counters() const;
+  Result<std::vector<api::NodeCounters>> counters(const api::ClusterView& nodes) const;
 
   // For every host and gateway that is up. Switching on discards their earlier traces. A node that
   // restarts goes on recording.

@@ -1,6 +1,6 @@
 // Turns the totals in successive statuses into what happened in between.
 
-const IDLE = { replies: 0, lateMedians: 0, latencies: [] };
+const IDLE = { replies: 0, lateMedians: 0, slips: 0, latencies: [] };
 
 // Reports come once a second, at no fixed point of our polling, so each has its own clock.
 function rateBetween(before, now) {
@@ -8,6 +8,7 @@ function rateBetween(before, now) {
   return {
     replies: (now.replies - before.replies) / seconds,
     lateMedians: (now.late_medians - before.late_medians) / seconds,
+    slips: (now.slips - before.slips) / seconds,
     latencies: now.latencies.map((count, at) => (count - before.latencies[at]) / seconds),
   };
 }

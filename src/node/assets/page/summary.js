@@ -10,6 +10,8 @@ function verdict({ guests, hosts, gateways, controllers, guests_without_spare })
   const down = [...hosts, ...gateways, ...controllers].filter(({ state }) => state === "down").length;
   const serving = guests.filter(({ state }) => state === "serving").length;
   if (waiting) return ["bad", `${counted(waiting, "guest")} waiting for replicas`];
+  const climbed = guests.filter(({ rung }) => rung > 0).length;
+  if (climbed) return ["bad", `${counted(climbed, "guest")} out of slips`];
   if (down) return ["warn", `${counted(down, "node")} down`];
   const words = `${counted(serving, "guest")} serving`;
   if (guests_without_spare) return ["warn", `${words}, ${whole(guests_without_spare)} with no spare host`];

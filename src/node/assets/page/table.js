@@ -5,9 +5,9 @@ import { quantile } from "./rates.js";
 const MOST_ROWS = 50;
 const { compare } = new Intl.Collator("en", { numeric: true });
 
-function trouble({ state, replicas }) {
-  if (state === "paused" || state === "recovering") return 3;
-  if (replicas.some((replica) => replica.state !== "voting")) return 2;
+function trouble({ state, replicas, rung, suspended }) {
+  if (state === "paused" || state === "recovering" || suspended) return 3;
+  if (rung > 0 || replicas.some((replica) => replica.state !== "voting")) return 2;
   return state === "serving" ? 0 : 1;
 }
 
@@ -20,6 +20,19 @@ function matches(guest, word) {
     guest.replicas.some(({ host, state }) => host === word || state === word);
 }
 
+// The slips, the budget that is left, and the bound.
+function leakCells({ slips, slips_by_kind, slips_left, slip_budget, rung, leak_bound: bound, rate }) {
+  const cell = (text, tone = "", title = "") => html("td", { class: `number ${tone}`, title }, text);
+  if (!bound) return [cell("–"), cell("–"), cell("no bound", "warn", "Its outputs are on no schedule.")];
+  const kinds = slips_by_kind.map(({ kind, slips: count }) => `${count} ${kind}`).join(", ");
+  return [
+    cell(whole(slips), rate.slips ? "warn" : "", kinds),
+    rung > 0 ? cell(`rung ${rung}`, "bad")
+      : cell(`${slips_left} of ${slip_budget}`, slips_left < slip_budget / 4 ? "warn" : ""),
+    cell(`${whole(bound.burst_bits)} + ${bound.bits_per_second.toPrecision(2)}/s`),
+  ];
+}
+
 function row(guest, isWatched, bounds) {
   const chip = ({ host, state, learner }) =>
     html("span", { class: `pill chip ${state}`, title: state }, learner ? `+${host}` : host);
@@ -27,13 +40,15 @@ function row(guest, isWatched, bounds) {
   const lag = Math.max(0, ...guest.replicas.map(({ lag_ms, learner }) => (learner ? 0 : lag_ms)));
   return html("tr", { class: isWatched ? "watched" : "", "data-guest": guest.name },
     html("td", {}, html("a", { href: `#${guest.name}` }, guest.name)),
-    html("td", { class: guest.state, title: guest.reason }, guest.state),
+    html("td", { class: guest.suspended ? "bad" : guest.state, title: guest.reason },
+      guest.suspended ? "suspended" : guest.state),
     html("td", {}, ...guest.replicas.map(chip)),
-    number(duration(lag), trouble(guest) > 1 ? "warn" : ""),
+    number(duration(lag), guest.replicas.some(({ state }) => state !== "voting") ? "warn" : ""),
     number(whole(guest.rate.replies)),
     number(duration(quantile(0.99, guest.rate.latencies, bounds))),
     number(whole(guest.late_medians), guest.rate.lateMedians ? "warn" : ""),
-    number(whole(guest.rebuilds)));
+    number(whole(guest.rebuilds)),
+    ...leakCells(guest));
 }
 
 export function showTable({ guests, latency_bounds_ms }, watched, filter) {

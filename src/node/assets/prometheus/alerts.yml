@@ -33,6 +33,20 @@ groups:
         annotations:
           summary: "Two hosts of {{ $labels.guest }} are slow at once: they moved {{ $value | humanizePercentage }} of its delivery times."
 
+      # A guest that is on the ladder has the next alert instead.
+      - alert: TercetSlipBudgetLow
+        expr: tercet_guest_slips_left < tercet_guest_slip_budget / 4 unless tercet_guest_rung > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.guest }} has {{ $value }} slips left. Beyond those, each one doubles its deadline."
+
+      # Not critical, since a tenant can spend its own guest's budget.
+      - alert: TercetGuestOnLadder
+        expr: tercet_guest_rung > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.guest }} has spent its slips and is on rung {{ $value }}. Its hosts are too slow for its deadline, or somebody is signalling."
+
       # The second half is for a count that was not zero even when it was first scraped.
       - alert: TercetDivergence
         expr: >

@@ -42,8 +42,8 @@ class GuestPool {
     for (size_t place = 0; place < places_.size(); ++place) start_stream(session, place);
 
     std::jthread churner([&] { churn(session); });
-    TERCET_TRY(session.watch([this] { return cluster_.counters(); },
-                             [this] { renew_gateways_if_wanted(); }));
+    TERCET_TRY(
+        session.watch([this] { return read_counters(); }, [this] { renew_gateways_if_wanted(); }));
     churner.join();
 
     std::vector<std::future<LoadStream::Outcome>> outcomes(places_.size());
@@ -53,7 +53,9 @@ class GuestPool {
     for (size_t place = 0; place < places_.size(); ++place) {
       if (outcomes[place].valid()) collect(session, place, std::move(outcomes[place]));
     }
-    return session.take();
+    Observations observed = session.take();
+    observed.schedule = slips_.figures();
+    return observed;
   }
 
  private:
@@ -63,6 +65,13 @@ class GuestPool {
     std::optional<PaymentsModel> ledger;  // Until the stream takes it.
     std::optional<RealTime> started;      // By churn.
   };
+
+  Result<std::vector<api::NodeCounters>> read_counters() {
+    return cluster_.status().and_then([this](const api::ClusterView& status) {
+      slips_.sample(status.guests);
+      return cluster_.counters(status);
+    });
+  }
 
   Result<> find_gateways() {
     return cluster_.status().map([this](const api::ClusterView& status) {
@@ -99,6 +108,7 @@ class GuestPool {
     auto ledger = survey(guest->url, settings_, gateways_, plan_.payments.caller);
     TERCET_TRY(ledger);
     places_[place].guest = *guest;
+    slips_.enter(*guest);
     places_[place].ledger = std::move(*ledger);
     return {};
   }
@@ -112,6 +122,7 @@ class GuestPool {
     const auto guest = cluster_.deploy(deployment, plan_.wasm);
     TERCET_TRY(guest);
     places_[place].guest = *guest;
+    slips_.enter(*guest);
     places_[place].ledger.emplace(settings_);
     return {};
   }
@@ -153,6 +164,9 @@ class GuestPool {
     const std::lock_guard lock(place.churning);
     if (place.guest) {
       collect(session, index, session.crew().finish(index));
+      if (plan_.metered && slips_.figures()) {
+        if (const auto last = cluster_.guest(place.guest->name)) slips_.sample({*last});
+      }
       const Result<> stopped = cluster_.stop(std::exchange(place.guest, {})->name);
       if (!stopped) plan_.on_progress("A stop failed: " + stopped.error().message);
     }
@@ -168,6 +182,7 @@ class GuestPool {
   const PaymentsModel::Settings settings_;
   std::vector<Place> places_;
   load::Gateways gateways_;
+  SlipTally slips_;
   std::atomic<uint64_t> deployed_ = 0;
   std::atomic<uint64_t> streams_ = 0;
 };

@@ -30,6 +30,7 @@ Result<Observations> merge(std::span<const Observations> runs) {
     all.start_to_first_reply.add(run.start_to_first_reply);
     all.failed_starts += run.failed_starts;
     all.generator_cpu_seconds += run.generator_cpu_seconds;
+    if (run.schedule) (all.schedule ? *all.schedule : all.schedule.emplace()).add(*run.schedule);
     // Each run that metered the cluster metered all of it.
     if (run.cost.cpu_seconds() > all.cost.cpu_seconds()) all.cost = run.cost;
     all.resident_bytes = std::max(all.resident_bytes, run.resident_bytes);
@@ -81,6 +82,9 @@ std::string Summary::describe() const {
                    p99_ms, p999_ms, to_milliseconds(observed.figures.latency.longest)));
   line("worst guest's p99", fmt::format("{:.1f} ms  ({})", worst_guest_p99_ms, worst_guest));
   line("longest stall", fmt::format("{:.1f} ms", longest_stall_ms));
+  if (const auto& schedule = observed.schedule) {
+    line("slips", fmt::format("{}, highest rung {}", schedule->slips, schedule->highest_rung));
+  }
   line("messages per request", fmt::format("{:.3f}, of which {:.3f} carry proposals",
                                            messages_per_request, proposal_messages_per_request));
   if (const uint64_t starts = observed.start_to_first_reply.count();

@@ -6,6 +6,7 @@
 #include "common/base/result.h"
 #include "tools/lab/bench/figures.h"
 #include "tools/lab/bench/meter.h"
+#include "tools/lab/bench/slip_tally.h"
 
 namespace tercet::bench {
 
@@ -33,9 +34,10 @@ struct Observations {
   Cost cost;
   uint64_t resident_bytes = 0;  // Of all the system's processes, at the end.
   double generator_cpu_seconds = 0;
+  std::optional<SlipSummary> schedule;  // Empty if unmetered, or if no guest has one.
 
   TERCET_FIELDS(seeds, measured_from, duration, figures, guests, start_to_first_reply,
-                failed_starts, cost, resident_bytes, generator_cpu_seconds)
+                failed_starts, cost, resident_bytes, generator_cpu_seconds, schedule)
 };
 
 // Of runs made at the same time on one cluster.

@@ -40,7 +40,8 @@ void Stage::start_host(const std::string& id, uint32_t slots, const std::string&
 void Stage::start_gateway(const std::string& id) {
   Gateway& gateway = gateways.try_emplace(id, world, id).first->second;
   GatewayAgent::Handler handler;
-  handler.assign = [&gateway](const GuestSpec& spec, const Assignment& assignment) {
+  handler.assign = [this, &gateway](const GuestSpec& spec, const Assignment& assignment) {
+    slip_debts.try_emplace(spec.id, spec.slip_debt + spec.timing.slip_refill);
     if (gateway.guests[spec.id].epoch != assignment.epoch) gateway.reports.erase(spec.id);
     gateway.guests[spec.id] = assignment;
   };
@@ -142,6 +143,7 @@ void Stage::play_gateway(Gateway& gateway) {
       report.replicas.push_back({learner->member.host, state});
       report.wants_swap = state == ReplicaState::kVoting && !swaps_held;
     }
+    if (report.state != GuestState::kRecovering) report.slip_debt = slip_debts[guest];
     report.counters.rebuilds += last.wants_swap && !assignment.learner;
     gateway.reports[guest] = report;
     if (encode(report) != encode(last)) gateway.agent->report(report);

@@ -94,6 +94,7 @@ class Stage : public testing::Test {
   std::map<std::string, Gateway> gateways;
   std::map<std::string, Chief> controllers;
   std::map<GuestId, Ailment> ailments;
+  std::map<GuestId, Duration> slip_debts;         // At first, what it was born with and its start.
   std::map<std::string, std::string> machine_of;  // A node that is not here has its own.
   bool swaps_held = false;                        // Learners never become ready.
   bool recoveries_held = false;                   // No later epoch gets the log.

@@ -1,1 +1,1 @@
-tercet_unit_test(controller_main tercet::controller::main)
+tercet_unit_test(controller_main tercet::controller::main tercet::fakes)

@@ -1,0 +1,108 @@
+"""The operator sees each guest's slips, budget and bound. A tenant sees nothing of hosts."""
+
+import json
+import signal
+import time
+
+from harness import ClusterTest, request, tercet, wait_until, wasm
+
+
+class LeakMeter(ClusterTest):
+    SHARED = {"hosts": 3, "gateways": 2}
+
+    def admit(self, tenant, *flags):
+        """Returns a function that runs a command as that tenant."""
+        file = self.cluster.folder / f"{tenant}.json"
+        self.cluster.run("token", tenant, "--out", file, *flags)
+        self.addCleanup(self.cluster.run, "stop", "shop", check=False)
+        return lambda *words, check=True: tercet(*words, "--cluster", file, check=check)
+
+    def stall_two_hosts(self, url):
+        self.cluster.send(signal.SIGSTOP, "h1", "h2")
+        try:
+            with self.assertRaises(TimeoutError):
+                request("GET", url, timeout=0.2)
+        finally:
+            self.cluster.send(signal.SIGCONT, "h1", "h2")
+
+    def test_slips_count_from_the_deployment_whatever_the_gateway(self):
+        url = self.deploy("shop", "probe", "--gateway=g1", "--slip-refill=1h")
+        self.stall_two_hosts(url)
+        self.cluster.insist("shop", "GET", "/")
+        before = wait_until("it has slipped", lambda: (g := self.cluster.guest("shop"))["slips"] and g)
+        self.assertIn("late-step", [count["kind"] for count in before["slips_by_kind"]])
+        metrics = self.cluster.metrics("g1")
+        self.assertGreater(metrics['tercet_guest_slips_total{guest="shop",kind="late-step"}'], 0)
+        self.assertLess(metrics['tercet_guest_slips_left{guest="shop"}'], 127)
+
+        self.cluster.run("move", "shop", "g2")
+        after = self.cluster.guest("shop")
+        self.assertGreater(after["slips"], before["slips"])
+        self.assertEqual(after["slips_left"], after["slip_budget"] - after["slips"] - 1)
+        self.assertLess(after["leak_bound"]["bits_per_second"], 0.02)
+        self.assertIn(" of 128", self.cluster.run("status").stdout)
+
+    def test_a_guest_with_no_schedule_is_said_to_have_no_bound(self):
+        for flag in ("--release=at-once", "--timing=paper", "--timing=none"):
+            self.deploy("raw", "probe", flag, "--gateway=g1", "--tenant=dan")
+            status = self.cluster.status()
+            self.assertIsNone(status["guests"][0]["leak_bound"])
+            self.assertEqual([q["leak_bound"] for q in status["quotas"] if q["tenant"] == "dan"], [None])
+            self.assertRegex(self.cluster.run("status").stdout, r"raw .* no bound")
+            self.assertEqual(self.cluster.metrics("g1")['tercet_guest_leak_bound_rate{guest="raw"}'],
+                             float("inf"))
+            self.cluster.run("stop", "raw")
+
+    def test_the_operator_is_told_why_a_guest_is_suspended(self):
+        # Its start is its one slip, and its first rung is the top.
+        url = self.deploy("shop", "probe", "--slip-burst=0", "--deadline=2s", "--slip-refill=4s")
+        guest = self.cluster.guest("shop")
+        self.assertEqual((guest["suspended"], guest["rung"], guest["slips_left"]), (True, 1, 0))
+        self.assertIn("refuses requests, because it is suspended", guest["reason"])
+        self.assertProblem(request("GET", url), 503)
+
+    def test_redeploying_earns_a_tenant_nothing(self):
+        ann = self.admit("ann", "--max-guests=1")
+        ann("deploy", "shop", wasm("probe"))
+        self.assertRefused(ann("deploy", "more", wasm("probe"), check=False), "quota")
+        for _ in range(3):
+            self.stall_two_hosts(self.cluster.guest("shop")["url"])
+            self.cluster.insist("shop", "GET", "/")
+        left = self.cluster.guest("shop")["slips_left"]
+        ann("stop", "shop")
+        ann("deploy", "shop", wasm("probe"))
+        self.assertLess(self.cluster.guest("shop")["slips_left"], left)
+
+        self.cluster.run("token", "ann", "--keep", "--max-guests=3")
+        ann("status")
+        status = self.cluster.status()
+        [quota] = [quota for quota in status["quotas"] if quota["tenant"] == "ann"]
+        self.assertAlmostEqual(quota["leak_bound"]["bits_per_second"],
+                               3 * status["guests"][0]["leak_bound"]["bits_per_second"])
+
+    def test_a_tenant_may_not_give_up_the_schedule(self):
+        eve = self.admit("eve")
+        self.assertRefused(eve("deploy", "shop", wasm("probe"), "--release=second-copy", check=False),
+                           "operator")
+
+    def test_a_tenants_deployment_is_not_answered_as_soon_as_its_hosts_are_ready(self):
+        bob = self.admit("bob")
+        began = time.monotonic()
+        self.assertEqual(json.loads(bob("deploy", "shop", wasm("probe"), "--json").stdout)["state"],
+                         "serving")
+        self.assertGreater(time.monotonic() - began, 0.25)
+
+    def test_a_tenants_status_is_the_same_while_a_host_is_down(self):
+        cat = self.admit("cat")
+        cat("deploy", "shop", wasm("mortal"))
+        for state in ("serving", "halted"):
+            wait_until(state, lambda: self.cluster.guest("shop")["state"] == state)
+            before = cat("status", "--json").stdout
+            self.cluster.kill("h3")
+            wait_until("it is paused", lambda: self.cluster.guest("shop")["state"] == "paused")
+            during = cat("status", "--json").stdout
+            self.cluster.up()
+            self.assertEqual(during, before)
+            self.assertIn(state, during)
+            if state == "serving":
+                self.cluster.insist("shop", "POST", "/trap")
