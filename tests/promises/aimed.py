@@ -28,9 +28,9 @@ _numbers = itertools.count(1)
 
 
 @asynccontextmanager
-async def own_probe(faults, kind, *options):
-    """Yields its client. A last request shows how many inputs the probe has taken in all."""
-    guest = Guest(f"{kind}-{next(_numbers)}", "probe", 0)
+async def own_guest(faults, kind, module, *options, **settings):
+    """Yields its client."""
+    guest = Guest(f"{kind}-{next(_numbers)}", module, 0, **settings)
     faults.cluster.deploy(guest, *options)
     client = Client(guest, [faults.nodes[each]["url"] for each in faults.cluster.gateways],
                     Writer(faults.cluster.folder.parent / f"{guest.name}.jsonl"), faults.random)
@@ -38,7 +38,6 @@ async def own_probe(faults, kind, *options):
     try:
         async with asyncio.timeout(4 * RECOVERY_SECONDS):
             yield client
-            await client.insist(*_make(client, 1))
     except TimeoutError:
         raise Stuck(faults.episode) from None  # The record shows what went unanswered.
     finally:
@@ -46,7 +45,15 @@ async def own_probe(faults, kind, *options):
     wait_for(lambda: faults.operate("stop", guest.name), 60)
 
 
-def _make(client, count, **more):
+@asynccontextmanager
+async def own_probe(faults, kind, *options, **settings):
+    """Yields its client. A last request shows how many inputs the probe has taken in all."""
+    async with own_guest(faults, kind, "probe", *options, **settings) as client:
+        yield client
+        await client.insist(*make(client, 1))
+
+
+def make(client, count, **more):
     return [client.make(client.uuid7(), "GET", "/", **more) for _ in range(count)]
 
 
@@ -67,7 +74,7 @@ def once_whole(faults, client):
 async def _lone(client, port):
     """One request after a lull. Returns once it is confirmed, or somewhere on its way there."""
     await asyncio.sleep(client.random.uniform(0.05, 0.06))
-    requests = _make(client, 1)
+    requests = make(client, 1)
     sending = asyncio.create_task(client.pipeline(requests, port, client.random.random() < 0.3))
     await asyncio.wait([sending], timeout=client.random.uniform(1, 4) * TICK_SECONDS)
     return requests, [sending]
@@ -77,7 +84,7 @@ async def _steady(client, port):
     """A full batch for every tick. Returns with the last few at each stage of their way."""
     requests, sending = [], []
     for _ in range(12):
-        batch = _make(client, FULL_BATCH)
+        batch = make(client, FULL_BATCH)
         requests += batch
         sending.append(asyncio.create_task(
             client.pipeline(batch, port, client.random.random() < 0.3)))
@@ -96,7 +103,7 @@ def after_sealing(how, faults):
             for pace in (_lone, _steady):
                 guest, port = once_whole(faults, client)
                 hosts = faults.random.sample(seats(guest), seat_count)
-                [earlier] = _make(client, 1)
+                [earlier] = make(client, 1)
                 await client.insist(earlier, gateway=port)
                 requests, sending = await pace(client, port)
                 faults.kill(*[guest["gateway"]] * with_gateway, *hosts)
@@ -113,7 +120,7 @@ async def flood(client, port, connections=FLOOD_CONNECTIONS, depth=FLOOD_DEPTH):
     async def on_one_connection():
         refused = []
         while monotonic() < until:
-            requests = _make(client, depth, persistent=False)
+            requests = make(client, depth, persistent=False)
             exchanges = await client.pipeline(requests, port, client.random.random() < 0.1)
             refused += [each for each, exchange in zip(requests, exchanges) if exchange.denies]
         return refused[:2]
@@ -137,7 +144,7 @@ def overload(faults):
                 refused = await flood(client, port)
             faults.heal()
             with faults.claim("spared", [client.guest.name]):
-                await client.pipeline(_make(client, FLOOD_DEPTH, persistent=False), port)
+                await client.pipeline(make(client, FLOOD_DEPTH, persistent=False), port)
             await asyncio.gather(*map(client.insist, refused))
 
     asyncio.run(play())

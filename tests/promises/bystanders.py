@@ -24,13 +24,6 @@ def watch(cluster, guests, writer, stop):
 def churn(cluster, random, writer, stop):
     """Deploys, calls and stops a guest, always under one name and with one key."""
     name = "visitor"
-
-    def is_gone():
-        if cluster.tercet("stop", name).returncode == 0:
-            return True
-        status = cluster.status()
-        return status and all(guest["name"] != name for guest in status["guests"])
-
     while not stop.wait(0.2):
         options = []
         if random.random() < 0.3 and (status := cluster.status()):
@@ -49,11 +42,15 @@ def churn(cluster, random, writer, stop):
             except OSError:
                 pass  # A fault came between.
             stop.wait(0.3)
-        wait_for(lambda: is_gone() or stop.is_set(), 120)
+        wait_for(lambda: cluster.stop(name) or stop.is_set(), 120)
 
 
 def issuer(writer):
-    """The server that the checkout guest calls. It declines odd amounts."""
+    """The server that the checkout guests call. It declines odd amounts.
+
+    At /flaky it fails the first time that it sees a card.
+    """
+    seen = set()
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_POST(self):
@@ -61,7 +58,9 @@ def issuer(writer):
             writer.write("call", {"time": monotonic(), "card": charge["card"],
                                   "key": self.headers["Idempotency-Key"]})
             time.sleep(charge["amount"] / 10_000)  # So that faults find calls under way.
-            self.send_response(402 if charge["amount"] % 2 else 200)
+            fails = self.path == "/flaky" and charge["card"] not in seen
+            seen.add(charge["card"])
+            self.send_response(500 if fails else 402 if charge["amount"] % 2 else 200)
             self.send_header("Content-Length", "0")
             self.end_headers()
 

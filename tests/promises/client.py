@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 from record import Request
 from wire import Wire
 
-PASSING = {429, 503, 504}
+PASSING = {404, 429, 503, 504}  # A guest that is newer than etcd is not found for a while.
 LONG_PATIENCE = 30
 QUIET_SECONDS = 0.1  # After this long with no reply, the owner is no longer preferred.
 
@@ -81,7 +81,8 @@ class Client:
     def _message(self, request, respond_async):
         body = request.body + " " * request.padding
         lines = [f"{request.method} /g/{self.guest.name}{request.path} HTTP/1.1", "Host: promises",
-                 f"Content-Length: {len(body)}"]
+                 f"Content-Length: {len(body)}", f"X-API-Key: caller-{request.caller}",
+                 f"X-Trace-Id: {self.random.getrandbits(32)}"]
         if request.key:
             quote = self.random.choice(("", '"'))
             lines.append(f"Idempotency-Key: {quote}{request.key}{quote}")

@@ -6,15 +6,18 @@ import os
 import random
 import signal
 import ssl
+import struct
 import subprocess
 import time
 from pathlib import Path
 from urllib.parse import urlsplit
 from urllib.request import Request, urlopen
 
+from record import Guest
+
 HOSTS = [f"h{number}" for number in range(1, 16)]
 ETCD = ["e1", "e2", "e3"]
-MACHINES = 5
+MACHINES = [f"m{number}" for number in range(1, 6)]
 
 
 def wait_for(condition, seconds, every=0.05):
@@ -35,6 +38,10 @@ class Cluster:
         self.address = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
         self.gateways = ["g1", "g2", "g3"]
         self.controllers = ["c1", "c2"]
+        self._calendars = folder.parent / "calendars"
+        self._environment = os.environ | {
+            "LD_PRELOAD": str(build / "tests" / "promises" / "libpromises_calendar.so"),
+            "PROMISES_CALENDARS": str(self._calendars)}
 
     @property
     def nodes(self):
@@ -43,19 +50,25 @@ class Cluster:
     def command(self, *arguments):
         return [str(self.build / "tercet"), *map(str, arguments)]
 
-    def tercet(self, *arguments, check=False):
-        environment = os.environ | {"TERCET_CLUSTER": str(self.folder / "cluster.json")}
+    def tercet(self, *arguments, check=False, access=None):
+        access = access or self.folder / "cluster.json"
+        environment = self._environment | {"TERCET_CLUSTER": str(access)}
         result = subprocess.run(self.command(*arguments), env=environment, text=True,
                                 capture_output=True, timeout=300)
         if check and result.returncode:
             raise RuntimeError(f"tercet {arguments[0]} failed: {result.stderr}")
         return result
 
-    def create(self):
+    def create(self, *options):
+        if not Path(self._environment["LD_PRELOAD"]).exists():
+            raise RuntimeError(f"Run: cmake --build {self.build} --target promises_calendar")
+        self._calendars.mkdir()
+        for machine in MACHINES:
+            (self._calendars / machine).write_bytes(struct.pack("q", 0))
         self.tercet("up", "--dir", self.folder, "--detach", "--port", 0, "--hosts", len(HOSTS),
                     "--gateways", len(self.gateways), "--controllers", len(self.controllers),
-                    "--etcd-members", len(ETCD), "--machines", MACHINES,
-                    "--bind", self.address, check=True)
+                    "--etcd-members", len(ETCD), "--machines", len(MACHINES),
+                    "--bind", self.address, *options, check=True)
 
     def grow(self, gateways, controllers):
         """Adds nodes until there are at least so many."""
@@ -68,26 +81,43 @@ class Cluster:
         """Begins to start whatever is not running. The process ends when all nodes are ready."""
         with open(self.folder / "restarts.log", "a") as log:
             return subprocess.Popen(self.command("up", "--dir", self.folder, "--detach"),
-                                    stdout=log, stderr=log)
+                                    env=self._environment, stdout=log, stderr=log)
 
     def destroy(self):
         self.signal(self.nodes, signal.SIGCONT)
         self.tercet("down", "--dir", self.folder)
 
     def module(self, name):
-        return self.build / "guests" / f"{name}.wasm"
+        """An example guest's, or else the name is a file's."""
+        return Path(name) if "/" in name else self.build / "guests" / f"{name}.wasm"
 
     def deploy(self, guest, *more):
-        options = ["--key-limit", guest.key_limit, "--rate-limit", guest.rate_limit,
-                   "--release", guest.release, *more]
+        options = list(more)
+        for name, unit in {"key_limit": "", "rate_limit": "", "caller_token": "", "release": "",
+                           "grace": "", "slip_burst": "", "slip_refill": "s"}.items():
+            if (value := getattr(guest, name)) != getattr(Guest, name):
+                options += ["--" + name.replace("_", "-"), f"{value}{unit}"]
         for name, value in guest.env.items():
             options += ["--env", f"{name}={value}"]
-        if guest.grace:
-            options += ["--grace", guest.grace]
-        if guest.caller_token:
-            options += ["--caller-token", guest.caller_token]
         return json.loads(self.tercet("deploy", guest.name, self.module(guest.module), "--json",
                                       *options, check=True).stdout)
+
+    def stop(self, name):
+        """Whether the guest is gone, now or already."""
+        if self.tercet("stop", name).returncode == 0:
+            return True
+        status = self.status()
+        return status and all(guest["name"] != name for guest in status["guests"])
+
+    def token(self, tenant):
+        """The tenant's `access`."""
+        file = self.folder.parent / f"{tenant}.json"
+        wait_for(lambda: self.tercet("token", tenant, "--out", file).returncode == 0, 60)
+        return file
+
+    def set_calendar_error(self, machine, seconds):
+        with open(self._calendars / machine, "r+b") as file:  # In place, for nodes have it mapped.
+            file.write(struct.pack("q", seconds))
 
     def disk(self, host):
         return self.folder / "hosts" / host

@@ -1,8 +1,10 @@
-"""Episodes in which the control plane is hit just when a repair needs it."""
+"""Episodes in which the control plane is hit just when a repair needs it, or forgets."""
+
+import shutil
 
 from cluster import ETCD, wait_for
 from faults import RECOVERY_SECONDS, Stuck, seats
-from sharing import await_return
+from sharing import await_return, lodgers
 
 
 def _leaders(faults):
@@ -62,3 +64,57 @@ def frozen_member(victim, faults):
                 faults.kill(node)
                 faults.linger(2.5)
             faults.heal()
+
+
+def _swap_etcd(faults, keep_as, put_back):
+    faults.kill(*ETCD)
+    data = faults.cluster.folder / "etcd"
+    data.rename(data.with_name(keep_as))
+    data.with_name(put_back).rename(data)
+    faults.restart()
+
+
+def _members(faults):
+    guests = wait_for(faults.cluster.status, RECOVERY_SECONDS)["guests"]
+    return {guest["name"]: {each["host"] for each in guest["replicas"]} for guest in guests}
+
+
+def _recover(faults, names):
+    """Their seats moved under the old copy, so the newest is old to them (G9)."""
+    def are_serving():
+        guests = {name: faults.cluster.manage(f"/v1/guests/{name}") or {} for name in names}
+        for name, guest in guests.items():
+            if "etcd is older" in guest.get("reason", ""):
+                faults.operate("recover", name, "--force")
+        return all(guest.get("state") == "serving" for guest in guests.values())
+
+    faults.linger(3)
+    wait_for(are_serving, RECOVERY_SECONDS, every=0.5)
+
+
+def old_etcd(how, faults):
+    """Under running nodes, etcd goes back to a copy, and later to its newest data.
+
+    Since the copy, one guest was deployed, and another has left a seat whose host is still away.
+    That host comes back under the old etcd, with a stale ledger.
+    """
+    data = faults.cluster.folder / "etcd"
+    faults.kill(*ETCD)
+    copied = {name: set(seats(guest)) for name, guest in faults.guests.items()}
+    shutil.copytree(data, data.with_name("etcd-old"))
+    faults.heal()
+    with lodgers(faults, 1) as newer:
+        faults.kill(faults.seat(faults.guests["busy"]))
+        faults.linger(3)
+        with faults.claim("unlisted", newer):
+            _swap_etcd(faults, "etcd-newest", "etcd-old")
+            faults.linger(6)
+            if how == "with-repair":
+                faults.kill(faults.seat(faults.guests["large"]))
+            faults.linger(2)
+            members = _members(faults)
+            _swap_etcd(faults, "etcd-old", "etcd-newest")
+            shutil.rmtree(data.with_name("etcd-old"))
+            _recover(faults, [name for name in copied if members[name] != copied[name]])
+            faults.heal()
+        faults.linger(1)

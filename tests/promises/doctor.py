@@ -1,14 +1,17 @@
 """Shows that no check is blind: for each rule, a real record is falsified, and must be caught."""
 
+import inspect
 import json
 import pickle
 from copy import deepcopy
 from dataclasses import replace
+from math import inf
 
 import checks
 from record import Exchange, Record, Request
 
 FORGERIES = []
+SMALL_GUESTS = ("guarded", "clock", "till", "teller")
 
 
 def forges(rule, of=None):
@@ -119,6 +122,27 @@ def a_fresh_key_gets_410(record):
     request.exchanges = [_refusal(request.reply, 410)]
 
 
+@forges("one-request-a-key")
+def a_stranger_gets_the_first_callers_reply(record):
+    request = _payment(record)
+    record.guests["guarded"].requests.insert(0, replace(
+        request, made=0, caller=1, exchanges=[replace(request.reply, replayed=True)]))
+
+
+@forges("422-tells-nothing")
+def a_refusal_quotes_the_first_reply(record):
+    request = _payment(record)
+    request.exchanges.append(replace(_refusal(request.reply, 422), body=request.reply.body))
+
+
+@forges("key-remembered")
+def a_wrong_calendar_ages_a_key(record):
+    request = _plain(record.guests["clock"])[0]
+    _window(record, "calendar_is_wrong", request).update(guests=["clock"], end=inf)
+    later = request.reply.ended + 1
+    request.exchanges.append(replace(_refusal(request.reply, 410), sent=later, ended=later))
+
+
 @forges("one-order")
 def two_inputs_get_one_seq(record):
     _rewrite(_payment(record).reply, "seq", lambda seq: 1)
@@ -168,6 +192,38 @@ def a_call_is_repeated_with_a_new_key(record):
 @forges("call-result-once")
 def an_approval_counts_twice(record):
     _rewrite(record.guests["till"].requests[-1].reply, "approved", lambda cents: cents + 2)
+
+
+@forges("guests-own-key")
+def a_guests_key_is_replaced(record):
+    for call in record.events["call"]:
+        call["key"] = f'"tercet-{call["card"]}"'
+
+
+@forges("no-invented-failure")
+def a_restart_fails_a_call(record):
+    _plain(record.guests["till"])[0].reply.status = 502
+
+
+def _call_again(record, delay):
+    """Sends a charge's call once more, so long after its reply."""
+    request = _plain(record.guests["till"])[0]
+    card = json.loads(request.body)["card"]
+    call = next(each for each in record.events["call"] if each["card"] == card)
+    record.events["call"].append(call | {"time": request.reply.ended + delay})
+
+
+@forges("not-sent-again")
+def a_finished_call_is_sent_again(record):
+    record.events["window"] = []
+    _call_again(record, 60)
+
+
+@forges("one-copy-an-epoch")
+def one_gateway_sends_a_call_twice(record):
+    first = _status(record)
+    record.events["status"] = [first, first | {"time": inf}]
+    _call_again(record, -0.001)
 
 
 @forges("share-one-host")
@@ -425,13 +481,106 @@ def two_slow_hosts_stay_within_their_offers(record):
     _shift(record, "shifted", 1, 24_000_000)
 
 
+@forges("release-unshifted")
+def a_slow_host_moves_releases_by_two_milliseconds(record):
+    _shift(record, "unshifted", 100, 0)
+    for request in record.guests["clock"].requests[100:]:
+        request.reply.ended += 0.002
+
+
+@forges("not-before-deadline")
+def a_reply_leaves_with_its_second_copy(record):
+    reply = _plain(record.guests["clock"])[0].reply
+    reply.ended = reply.sent + 0.009
+
+
+def _put_on_rung(record, rung, **more):
+    """In the first status only."""
+    view = next(each for each in _status(record)["guests"] if each["name"] == "clock")
+    view.update(state="serving", rung=rung, **more)
+
+
+@forges("rung-needs-slips")
+def a_guest_climbs_within_its_budget(record):
+    _put_on_rung(record, 1, epoch=1, slips=1)
+
+
+@forges("no-hurried-descent")
+def a_new_gateway_forgives_the_debt(record):
+    first = _status(record)
+    record.events["status"] = [first, deepcopy(first) | {"time": first["time"] + 1}]
+    _put_on_rung(record, 12)
+    for view in record.events["status"][1]["guests"]:
+        view.update(state="serving", rung=10)
+
+
+def _climb(record, **outcome):
+    _window(record, "climbs", _payment(record)).update(
+        {"guests": ["clock"], "climbed": True, "descended": True} | outcome)
+
+
+@forges("rung-delays")
+def a_high_rung_keeps_the_first_deadline(record):
+    _climb(record)
+    _put_on_rung(record, 12)
+
+
+@forges("slips-climb")
+def slips_cost_nothing(record):
+    _climb(record, climbed=False)
+
+
+@forges("comes-down")
+def a_guest_stays_on_its_rung(record):
+    _climb(record, descended=False)
+
+
+@forges("no-node-dies")
+def a_module_kills_a_controller(record):
+    record.events["died"].append({"nodes": ["forged"]})
+
+
+@forges("hostile-refused")
+def a_guest_that_dies_while_it_starts_is_deployed(record):
+    _window(record, "refuses", _payment(record))["admitted"] = 1
+
+
+@forges("others-deploy")
+def a_deployment_waits_for_another_tenants(record):
+    window = _window(record, "deploys", _payment(record))
+    window.update(error="", end=window["start"] + 3.1)
+
+
+@forges("left-with-no-pause")
+def a_paused_host_is_left_only_once_it_is_down(record):
+    _silence(record, "no_pause", 0.6)
+
+
+@forges("learner-finishes")
+def no_learner_ever_catches_up(record):
+    _window(record, "builds", _payment(record)).update(built=False, learners=[])
+
+
+@forges("learner-kept")
+def a_busy_learner_is_given_up(record):
+    _window(record, "builds", _payment(record)).update(built=True, learners=["h1", "h2"])
+
+
+@forges("halted-gives-no-202")
+def a_halted_guest_acknowledges(record):
+    request = _payment(record)
+    _window(record, "halted", request)
+    request.reply.status = 202
+
+
 def _shift(record, claim, count, nanoseconds):
     """Repeats the probe's first replies later on, with its clock further ahead."""
     guest = record.guests["clock"]
     guest.requests = _plain(guest)[:count]
     start, later = guest.requests[0].made, 1000
     for request in list(guest.requests):
-        reply = replace(request.reply, sent=request.reply.sent + later)
+        reply = replace(request.reply, sent=request.reply.sent + later,
+                        ended=request.reply.ended + later)
         _rewrite(reply, "now_ns", lambda now: now + later * 10**9 + nanoseconds)
         guest.requests.append(replace(request, made=request.made + later, exchanges=[reply]))
     record.events["window"].append({
@@ -439,20 +588,21 @@ def _shift(record, claim, count, nanoseconds):
         "start": start, "slowed": start + later, "end": start + 2 * later})
 
 
-def _findings(record):
-    return {finding for check in checks.ALL for finding in check(record)}
+def _findings(record, rule):
+    """Only the checks that name the rule are run, to be quick."""
+    return {evidence for check in checks.ALL if f'"{rule}"' in inspect.getsource(check)
+            for found, evidence in check(record) if found == rule}
 
 
 def outcomes(record):
     """(name, whether it adds a finding under its rule) for each forgery that the record allows."""
     # Only the small guests are used, to be quick.
-    small = Record({name: record.guests[name] for name in ("guarded", "clock", "till")},
+    small = Record({name: record.guests[name] for name in SMALL_GUESTS},
                    record.events | {kind: record.events[kind][:20]
                                     for kind in ("status", "decisions")})
     clock = small.guests["clock"]
     small.guests["clock"] = replace(clock, requests=clock.requests[:1000])
     original = pickle.dumps(small)
-    honest = _findings(small)
     for rule, of, forgery in FORGERIES:
         forged = pickle.loads(original)
         if not of:
@@ -462,4 +612,4 @@ def outcomes(record):
             forgery(forged.guests[name])
         else:
             continue
-        yield forgery.__name__, any(found == rule for found, _ in _findings(forged) - honest)
+        yield forgery.__name__, bool(_findings(forged, rule) - _findings(small, rule))

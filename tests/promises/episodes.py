@@ -10,8 +10,10 @@ from time import monotonic
 from urllib.request import urlopen
 
 import aimed
+import clocks
 import control
 import sharing
+import tenants
 from cluster import ETCD, HOSTS, wait_for
 from faults import seats
 from record import Guest
@@ -90,7 +92,7 @@ def two_slow_hosts(how, faults):
         faults.pause(*faults.cluster.controllers)
         window["slowed"] = monotonic()
         if how == "network":
-            faults.inject_directly(*hosts, delay_ms=80)
+            faults.inject_directly(*hosts, delay_ms=55 + 25 * 2**guest["rung"])  # Beyond the grace.
             faults.linger(2)
         else:
             for _ in range(4):
@@ -357,10 +359,14 @@ AS_STARTED = {
     **_each(amnesia, *DISKS),
     **_each(blackout, "intact", *DISKS),
     **_each(no_control_plane, "kill", "pause"),
+    **_each(clocks.one_wrong_calendar, "ahead", "behind"),
+    **_each(control.old_etcd, "quiet", "with-repair"),
     **{episode.__name__: episode for episode in (
         flipped_bit_and_failures, stranded, reply_under_way, two_paused_seats, two_gateways,
         blackout_during_recovery, failure_during_replacement, every_seat_in_turn, maintenance,
-        planned_handover, slow_syncs, right_after_a_kill, aimed.overload, storm)},
+        planned_handover, slow_syncs, right_after_a_kill, aimed.overload, storm,
+        clocks.all_calendars_wrong, clocks.ladder, tenants.hostile_modules,
+        tenants.slow_tenant, tenants.nearly_full, tenants.slow_learner, tenants.halted_guest)},
 }
 # These come last in a long run, for some add nodes, which then stay.
 GROWING = {
@@ -374,6 +380,6 @@ GROWING = {
 ALL = AS_STARTED | GROWING
 SHORT = ["one_slow_host:cpu", "one_host:kill", "one_gateway:pause", "flipped_bit:idle",
          "stranded", "amnesia:old", "blackout:wiped", "two_slow_hosts:network", "slow_syncs",
-         "after_sealing:two-seats", "overload"]
+         "after_sealing:two-seats", "overload", "one_wrong_calendar:ahead"]
 LONG = [*AS_STARTED, "storm", "storm", "failure_during_replacement", "two_gateways"]
 FINALE = [*GROWING, *["worst_machine:kill", "worst_machine:pause"] * 2]

@@ -20,10 +20,12 @@ def _guests(rate, issuer_url):
         Guest("busy", "payments", rate * 0.7, ledger),
         Guest("large", "payments", rate * 0.2, ledger | {"STATE_MIB": 32 if rate > 500 else 4}),
         Guest("guarded", "payments", 50, ledger, rate_limit=80, caller_token="sesame",
-              release="scheduled"),
+              release="at-once"),
         Guest("clock", "probe", max(50, rate * 0.2)),
         Guest("forgetful", "probe", 50, key_limit=100, grace="9ms"),  # So its seats make no offers.
-        Guest("till", "checkout", 30, {"ISSUER_URL": issuer_url}),
+        Guest("till", "checkout", 30, {"ISSUER_URL": issuer_url, "TIMEOUT_MS": 60_000}),
+        Guest("teller", "checkout", 10,
+              {"ISSUER_URL": issuer_url + "flaky", "TIMEOUT_MS": 60_000, "ATTEMPTS": 10}),
         Guest("sleeper", "payments", 0, ledger),
     ]
 
@@ -38,7 +40,7 @@ def _attack(faults, names):
             faults.heal()
 
 
-def run(build, folder, seed, names, rate):
+def run(build, folder, seed, names, rate, cluster_options):
     cluster = Cluster(build, folder / "cluster")
     writer = Writer(folder / "events.jsonl")
     writer.write("calendar", time.time() - time.monotonic())
@@ -50,7 +52,7 @@ def run(build, folder, seed, names, rate):
     threading.Thread(target=issuer.serve_forever, daemon=True).start()
     started = []
     try:
-        cluster.create()
+        cluster.create(*cluster_options)
         for guest in guests:
             cluster.deploy(guest, "--allow-call", origin)
             writer.write("guest", asdict(guest))

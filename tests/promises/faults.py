@@ -5,7 +5,7 @@ import shutil
 import signal
 import time
 from collections import Counter
-from contextlib import contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager, nullcontext
 from pathlib import Path
 from time import monotonic
 
@@ -56,6 +56,8 @@ class Faults:
         self.is_healed = False
         self.writer = writer
         self._injected = set()
+        self._doomed = set()  # The nodes that have been given cause to die since the last healing.
+        self._held_up = ExitStack()
         self._restarts = []
 
     def note(self, *words):
@@ -98,6 +100,7 @@ class Faults:
 
     def pause(self, *nodes):
         self.note("pause", *nodes)
+        self._hold_up(nodes)
         self.cluster.signal(nodes, signal.SIGSTOP)
 
     def resume(self, *nodes):
@@ -111,6 +114,9 @@ class Faults:
 
     def inject(self, node, *options):
         self._injected.add(node)
+        self._hold_up([node])
+        if {"--disk-fail", "--disk-full"} & set(options):
+            self._doomed.add(node)
         return self.operate("inject", node, *options)
 
     def inject_directly(self, *nodes, **fault):
@@ -119,6 +125,11 @@ class Faults:
         self._injected.update(nodes)
         for node in nodes:
             self.cluster.put_fault(self.nodes[node]["admin_url"], fault)
+
+    def step_calendars(self, machines, error_seconds):
+        self.note("calendar", *machines, error_seconds)
+        for machine in machines:
+            self.cluster.set_calendar_error(machine, error_seconds)
 
     def grow(self, gateways=0, controllers=0):
         self.note("grow", gateways, controllers)
@@ -159,6 +170,8 @@ class Faults:
             self.cluster.signal(self.cluster.nodes, signal.SIGCONT)
             self.await_restarts()
             window["recovered"] = bool(wait_for(self._mend, RECOVERY_SECONDS))
+        self._doomed.clear()
+        self._held_up.close()
         if not window["recovered"]:
             raise Stuck(self.episode)
         self.is_healed = True
@@ -178,13 +191,21 @@ class Faults:
         self.guests, self.has_spares = guests, status["guests_without_spare"] == 0
         return True
 
+    def _hold_up(self, nodes):
+        if set(nodes) & set(self.cluster.gateways):
+            self._held_up.enter_context(self.claim("gateway_held_up", []))
+
     def _end(self, nodes, how):
         self.note(how.name, *nodes)
+        self._doomed.update(nodes)
         pids = self.cluster.signal(nodes, how)
         wait_for(lambda: all(map(_has_exited, pids)), 30, every=0.0005)
 
     def _mend(self):
-        if not all(map(self.cluster.pid, self.cluster.nodes)):
+        if dead := {node for node in self.cluster.nodes if not self.cluster.pid(node)}:
+            if unasked := sorted(node for node in dead - self._doomed if self._stays_dead(node)):
+                self.writer.write("died", {"time": monotonic(), "episode": self.episode,
+                                           "nodes": unasked})
             self.cluster.restart().wait()
         self._injected = {node for node in self._injected
                           if not self.operate("inject", node, "--clear")}
@@ -193,6 +214,10 @@ class Faults:
         # A status may be a little old, and so show a seat voting that has just lost its disk.
         time.sleep(1.2)
         return self.look()
+
+    def _stays_dead(self, node):
+        """One that finds etcd restored starts itself again, and has no command line meanwhile."""
+        return not wait_for(lambda: self.cluster.pid(node), 1)
 
     def _old_disk(self):
         return self.cluster.folder.parent / "old-disk"

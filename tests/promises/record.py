@@ -60,11 +60,16 @@ class Request:
     marker: int | None = None  # An account that loses a cent each time this input is delivered.
     persistent: bool = True  # The client repeats it until it has a final answer.
     must_get: int | None = None  # It is faulty on purpose, and this is the documented refusal.
+    caller: int = 0  # Whose credentials it comes with.
     exchanges: list = field(default_factory=list)
 
     @property
     def reply(self):
         return next((each for each in self.exchanges if each.is_reply), None)
+
+    @property
+    def has_uuid(self):
+        return len(self.key or "") == 36
 
     def got(self, refusal):
         return next((each for each in self.exchanges if each.problem and each.status == refusal),
@@ -76,7 +81,7 @@ class Request:
     @property
     def confirmed_at(self):
         """A 202 says that the input is saved. Its key is judged later, and may still be refused."""
-        if not self.reply and (self.got(410) or self.got(422)):
+        if not self.reply and (self.got(400) or self.got(410) or self.got(422)):
             return None
         return min((each.ended for each in self.exchanges if each.confirms), default=None)
 
@@ -92,11 +97,14 @@ class Guest:
     module: str
     rate: float  # Of new requests a second.
     env: dict = field(default_factory=dict)
+    # These are the documented defaults. One that is left as it is is not passed to `deploy`.
     key_limit: int = 300_000
     rate_limit: int = 10_000
     caller_token: str = ""
-    release: str = "second-copy"
+    release: str = "scheduled"
     grace: str = ""
+    slip_burst: int = 128
+    slip_refill: int = 30  # In seconds.
     requests: list = field(default_factory=list)
 
     def deliveries(self):
@@ -110,13 +118,17 @@ class Guest:
 @dataclass
 class Record:
     guests: dict
-    events: dict  # Lists, by kind: calendar, status, decisions, window, call, churn, fault.
+    events: dict  # Lists, by kind: calendar, status, decisions, window, call, churn, fault, died.
 
     def running(self, *modules):
         return [guest for guest in self.guests.values() if guest.module in modules]
 
     def windows(self, claim):
         return [window for window in self.events["window"] if window["claim"] == claim]
+
+    def is_within(self, claim, guest, exchange):
+        return any(window["start"] < exchange.ended and exchange.sent < window["end"]
+                   for window in self.windows(claim) if guest.name in window["guests"])
 
 
 class Writer:
@@ -144,6 +156,16 @@ def _lines(path):
         yield from map(json.loads, file)
 
 
+def _discount_acknowledgements(record):
+    """A wrong calendar may refuse a UUIDv7 after its 202, and take its repeat once it is right."""
+    for window in record.windows("calendar_is_wrong"):
+        requests = (each for name in window["guests"] for each in record.guests[name].requests)
+        for exchange in (exchange for each in requests if each.has_uuid
+                         for exchange in each.exchanges):
+            if exchange.status == 202 and window["start"] < exchange.ended < window["end"]:
+                exchange.status = SILENCE
+
+
 def load(folder: Path):
     events = defaultdict(list)
     for kind, value in _lines(folder / "events.jsonl"):
@@ -155,4 +177,6 @@ def load(folder: Path):
                 guest.requests.append(Request(*values))
             else:
                 guest.requests[values[0]].exchanges.append(Exchange(*values))
-    return Record(guests, events)
+    record = Record(guests, events)
+    _discount_acknowledgements(record)
+    return record

@@ -29,6 +29,7 @@ def parse_arguments():
     parser.add_argument("--episodes", nargs="+", choices=episodes.ALL, metavar="NAME",
                         help="only these, of: " + ", ".join(episodes.ALL))
     parser.add_argument("--rate", type=int, help="requests a second: 300, or 2500 with --long")
+    parser.add_argument("--slots", type=int, default=12, help="on each host")
     parser.add_argument("--keep", type=Path, help="a new folder for the record and the nodes' logs")
     parser.add_argument("--check", type=Path, help="check a kept record again, with no cluster")
     return parser.parse_args()
@@ -49,8 +50,11 @@ def make_record(arguments, folder):
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is stopped.
+    options = ["--slots", arguments.slots]
+    if not arguments.timed:  # A busy machine would spend the usual budget, and suspend the guests.
+        options += ["--slip-burst", 100_000]
     experiment.run(arguments.build.resolve(), folder, arguments.seed, names,
-                   arguments.rate or (2500 if arguments.long else 300))
+                   arguments.rate or (2500 if arguments.long else 300), options)
 
 
 def summarize(record):
@@ -64,6 +68,9 @@ def summarize(record):
         print(f"longest pause {seconds:.2f} s: {where}")
     for milliseconds, where in sorted(checks.windows.shifts(record))[-1:]:
         print(f"largest shift {milliseconds:.2f} ms: {where}")
+    for milliseconds, where in sorted(checks.schedule.release_shifts(record))[-1:]:
+        print(f"largest shift of releases {milliseconds:.2f} ms: {where}")
+    print("highest rungs:", checks.schedule.highest_rungs(record))
     for seconds, where in sorted(checks.windows.repair_delays(record))[-1:]:
         print(f"longest delay of a repair {seconds:.2f} s: {where}")
     for seconds, where in sorted(checks.sharing.quiet_waits(record))[-1:]:

@@ -27,7 +27,7 @@ def _port(faults, gateway):
 
 
 @contextmanager
-def _lodgers(faults, count, *options):
+def lodgers(faults, count, *options):
     """Deploys payments guests, which have clients of every habit meanwhile. Yields their names."""
     ledger = {"ACCOUNTS": 2_000, "BALANCE": 20_000, "STATE_MIB": 1}
     guests = [Guest(f"lodger-{next(_numbers)}", "payments", 30, ledger) for _ in range(count)]
@@ -56,7 +56,7 @@ def _lodgers(faults, count, *options):
 @contextmanager
 def _pinned(faults, gateway):
     """One guest that was deployed to the gateway, and one that was moved there."""
-    with _lodgers(faults, 1, "--gateway", gateway) as deployed, _lodgers(faults, 1) as moved:
+    with lodgers(faults, 1, "--gateway", gateway) as deployed, lodgers(faults, 1) as moved:
         wait_for(lambda: faults.operate("move", *moved, gateway), 60)
         _await_gateway(faults, moved, gateway)
         faults.linger(1)
@@ -93,7 +93,7 @@ def gateway_comes(how, faults):
         faults.grow(gateways=4)
         faults.heal()
     with ExitStack() as stack:
-        movable = stack.enter_context(_lodgers(faults, 6))
+        movable = stack.enter_context(lodgers(faults, 6))
         pinned = stack.enter_context(_pinned(faults, "g1"))
         stack.enter_context(faults.claim("short_pause", faults.names + movable + pinned))
         stack.enter_context(_served_by(faults, "stays", pinned, "g1"))
@@ -159,5 +159,5 @@ def quiet_beside_flood(shape, faults):
             await asyncio.gather(*map(client.insist, refused))
 
     gateway = faults.random.choice(faults.cluster.gateways)
-    with _lodgers(faults, 1, "--gateway", gateway) as quiet:
+    with lodgers(faults, 1, "--gateway", gateway) as quiet:
         asyncio.run(play(gateway, quiet))

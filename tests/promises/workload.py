@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import itertools
 import json
 import random as random_module
 import time
@@ -72,7 +73,8 @@ class Payments(Workload):
         self.newest_payment = 1
         self.free_markers = deque(range(TRADING_ACCOUNTS, client.guest.env["ACCOUNTS"] - 1, 2))
         self.spent_markers = []
-        self.habits |= {self.ask_once: 6, self.reuse_key: 1, self.race_for_key: 1,
+        self.strangers = itertools.count(1)
+        self.habits |= {self.ask_once: 6, self.reuse_key: 2, self.race_for_key: 2,
                         self.ask_badly: 0.3}
 
     def account(self):
@@ -99,18 +101,24 @@ class Payments(Workload):
     def learn(self, reply):
         self.newest_payment = max(self.newest_payment, reply.get("payment", 0))
 
-    async def ask_once(self):
+    async def ask_once(self, key=None, must_get=None):
         """Never repeats: only the marker's last balance tells what became of the request."""
         if not self.free_markers:
             return
         marker = self.free_markers.popleft()
-        key = self.random.choice((None, self.key()))
+        key = key or self.random.choice((None, self.key()))
         body = json.dumps({"from": marker, "to": marker + 1, "amount": 1})
-        request = self.client.make(key, "POST", "/transfer", body, marker=marker, persistent=False)
-        exchange = await self.client.send(request, bool(key) and self.random.random() < 0.2)
+        request = self.client.make(key, "POST", "/transfer", body, marker=marker, persistent=False,
+                                   must_get=must_get)
+        respond_async = bool(key) and not must_get and self.random.random() < 0.2
+        exchange = await self.client.send(request, respond_async)
         (self.free_markers if exchange.is_reply else self.spent_markers).append(marker)
 
     def rival(self, first, **more):
+        """Has the same key, and either another body or another caller's credentials."""
+        if self.random.random() < 0.5:
+            return self.client.make(first.key, first.method, first.path, first.body,
+                                    padding=first.padding, caller=next(self.strangers), **more)
         body = json.dumps({"from": 0, "to": 1, "amount": 1, "rival": self.random.getrandbits(60)})
         return self.client.make(first.key, "POST", "/transfer", body, **more)
 
@@ -128,8 +136,11 @@ class Payments(Workload):
         if self.client.guest.caller_token:
             faults.append((401, self.key(), 0))
         status, key, padding = self.random.choice(faults)
-        await self.client.send(self.client.make(key, *self.content(), padding=padding,
-                                                persistent=False, must_get=status))
+        if status == 400:  # A guest whose calendar is ahead does take it.
+            await self.ask_once(key, must_get=400)
+        else:
+            await self.client.send(self.client.make(key, *self.content(), padding=padding,
+                                                    persistent=False, must_get=status))
 
     async def close(self):
         accounts = deque([*range(TRADING_ACCOUNTS), *self.spent_markers])

@@ -14,7 +14,8 @@ def _requests(record):
 def documented_answers(record):
     for guest, request in _requests(record):
         for exchange in request.exchanges:
-            if not _is_documented(request, exchange):
+            if not (_is_documented(request, exchange)
+                    or _is_documented_for(record, guest, request, exchange)):
                 yield "documented-answer", f"{guest.name}: {exchange} to {request.describe()}"
 
 
@@ -28,15 +29,32 @@ def _is_documented(request, exchange):
     return exchange.status in REFUSALS or exchange.status == 504
 
 
+def _is_documented_for(record, guest, request, exchange):
+    """For a guest that has halted, that is newer than etcd, or whose calendar is wrong."""
+    if exchange.status == 404:
+        return record.is_within("unlisted", guest, exchange)
+    if exchange.status in (502, 503):
+        return any(guest.name in window["guests"] for window in record.windows("halted"))
+    return exchange.status == 400 and _is_misjudged(record, guest, request, exchange)
+
+
+def _is_misjudged(record, guest, request, refusal):
+    """A wrong calendar may refuse a fresh UUIDv7, but never a key that has had its reply."""
+    is_fresh = not request.reply or request.reply.ended > refusal.sent
+    return is_fresh and request.has_uuid and record.is_within("calendar_is_wrong", guest, refusal)
+
+
 def faulty_requests_are_refused(record):
     for guest, request in _requests(record):
-        if request.must_get and request.confirmed_at:
+        if request.must_get and request.confirmed_at and not (
+                request.must_get == 400
+                and record.is_within("calendar_is_wrong", guest, request.exchanges[-1])):
             yield "faulty-refused", f"{guest.name}: wanted {request.must_get} for {request}"
 
 
 def all_are_answered(record):
     for guest, request in _requests(record):
-        is_final = request.reply or request.got(410) or request.got(422)
+        is_final = request.reply or request.got(400) or request.got(410) or request.got(422)
         if request.persistent and not is_final:
             yield "answered", f"{guest.name}: no final answer to {request.describe()}"
 
@@ -71,6 +89,12 @@ def one_request_for_each_key(record):
                     yield "422-has-rival", f"{guest.name}: {rivals}"
 
 
+def refusals_tell_nothing(record):
+    for guest, request in _requests(record):
+        if (refusal := request.got(422)) and ("seq" in refusal.body or "caller-" in refusal.body):
+            yield "422-tells-nothing", f"{guest.name}: {refusal}"
+
+
 def keys_are_remembered(record):
     """A 410 needs `key_limit` other keys answered since this one was made."""
     for guest in record.guests.values():
@@ -78,7 +102,7 @@ def keys_are_remembered(record):
         answered = sorted(request.reply.ended if request.reply else inf
                           for request in guest.requests if request.offered_at)
         for request in guest.requests:
-            if gone := request.got(410):
+            if (gone := request.got(410)) and not _is_misjudged(record, guest, request, gone):
                 key_time = int(request.key.replace("-", "")[:12], 16) / 1000
                 key_made = key_time - record.events["calendar"][0] - 0.01
                 since = bisect_right(made, gone.ended) - bisect_left(answered, key_made)
@@ -87,4 +111,5 @@ def keys_are_remembered(record):
 
 
 CHECKS = [documented_answers, faulty_requests_are_refused, all_are_answered,
-          repeats_get_the_first_reply, one_request_for_each_key, keys_are_remembered]
+          repeats_get_the_first_reply, one_request_for_each_key, refusals_tell_nothing,
+          keys_are_remembered]

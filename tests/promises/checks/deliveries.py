@@ -1,7 +1,7 @@
 """What the guests were given, by their replies: which inputs, how often, in what order."""
 
 import json
-from collections import Counter, defaultdict
+from collections import Counter
 from itertools import pairwise
 
 from ledger import Ledger
@@ -90,27 +90,5 @@ def clocks_go_forward(record):
                 yield "clock-goes-forward", f"{guest.name}: {earlier.body}, then {later.body}"
 
 
-def calls_happen_once(record):
-    keys = defaultdict(set)
-    for call in record.events["call"]:
-        keys[call["card"]].add(call["key"])
-    if any(len(each) > 1 for each in keys.values()) or len(set().union(*keys.values())) < len(keys):
-        yield "one-key-a-call", "the issuer saw a charge with two keys, or a key on two charges"
-    for guest in record.running("checkout"):
-        approved = 0
-        for request in guest.requests:
-            if request.path == "/charge" and request.reply and request.reply.status != 502:
-                charge = json.loads(request.body)
-                verdict = 402 if charge["amount"] % 2 else 200
-                approved += charge["amount"] * (verdict == 200)
-                if request.reply.status != verdict or charge["card"] not in keys:
-                    yield "call-result-once", f"not what the issuer said: {request}"
-        last = guest.requests[-1]
-        if last.path != "/approved" or not last.reply:
-            yield "answered", f"{guest.name}: its sum could not be read"
-        elif json.loads(last.reply.body)["approved"] != approved:
-            yield "call-result-once", f"clients saw {approved}, the guest {last.reply.body}"
-
-
 CHECKS = [one_order, replies_are_right, unanswered_inputs, probes_take_each_input_once,
-          clocks_go_forward, calls_happen_once]
+          clocks_go_forward]

@@ -75,7 +75,7 @@ def overload_is_shed(record):
                 yield rule, f"{guest.name}, {label(window)}: {refused} of {len(requests)} got 503"
 
 
-def _longest_pause(window, requests):
+def longest_pause(window, requests):
     """For how long the guest answered nothing, though it was asked."""
     asked = [request.made for request in requests]
     replies = sorted(request.reply.ended for request in requests if request.reply)
@@ -91,7 +91,7 @@ def pauses(record):
     """(seconds, where): each guest's longest, wherever it must be short."""
     for claim in ("short_pause", "serves"):
         for window, guest, requests in claims(record, claim):
-            yield _longest_pause(window, requests), f"{guest.name}, {label(window)}"
+            yield longest_pause(window, requests), f"{guest.name}, {label(window)}"
 
 
 def pauses_are_short(record):
@@ -104,7 +104,7 @@ def repair_delays(record):
     """(seconds, where): a pause while a follower in etcd is frozen, less the last one without."""
     usual = 0
     for window, guest, requests in claims(record, "repairs"):
-        pause = _longest_pause(window, requests)
+        pause = longest_pause(window, requests)
         if window["frozen"]:
             yield pause - usual, f"{guest.name}, {window['frozen']} frozen, {label(window)}"
         else:

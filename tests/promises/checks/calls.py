@@ -1,0 +1,87 @@
+"""What the issuer saw of the checkout guests' calls, beside what their clients were told."""
+
+import json
+import re
+from bisect import bisect_left
+from collections import defaultdict
+
+GUESTS_OWN_KEY = re.compile(r'"[0-9a-f]{32}"')  # As guests/checkout makes them.
+STATUS_AGE = 1.5
+
+
+def _calls(record):
+    calls = defaultdict(list)
+    for call in record.events["call"]:
+        calls[call["card"]].append(call)
+    return calls
+
+
+def _charges(guest):
+    return [(request, json.loads(request.body)) for request in guest.requests
+            if request.path == "/charge" and request.reply]
+
+
+def _retries(guest):
+    return guest.env.get("ATTEMPTS", 1) > 1
+
+
+def each_call_has_one_key(record):
+    calls = _calls(record)
+    keys = [{call["key"] for call in copies} for copies in calls.values()]
+    if any(len(each) > 1 for each in keys) or len(set().union(*keys)) < len(keys):
+        yield "one-key-a-call", "the issuer saw a charge with two keys, or a key on two charges"
+    for guest in filter(_retries, record.running("checkout")):
+        for _, charge in _charges(guest):
+            for call in calls[charge["card"]]:
+                if not GUESTS_OWN_KEY.fullmatch(call["key"]):
+                    yield "guests-own-key", f"{guest.name}: {call}"
+
+
+def each_call_has_one_result(record):
+    """The issuer answers in the end and the guests wait a minute, so a 502 is Tercet's making."""
+    calls = _calls(record)
+    for guest in record.running("checkout"):
+        approved = 0
+        for request, charge in _charges(guest):
+            verdict = 402 if charge["amount"] % 2 else 200
+            if request.reply.status == 502:
+                # After a long pause, the guest may be given more charges than it may have calls.
+                if "cannot_call_issuer" not in request.reply.body:
+                    yield "no-invented-failure", f"{guest.name}: {request}"
+                continue
+            approved += charge["amount"] * (verdict == 200)
+            if request.reply.status != verdict or not calls[charge["card"]]:
+                yield "call-result-once", f"not what the issuer said: {request}"
+        last = guest.requests[-1]
+        if last.path != "/approved" or not last.reply:
+            yield "answered", f"{guest.name}: its sum could not be read"
+        elif json.loads(last.reply.body)["approved"] != approved:
+            yield "call-result-once", f"clients saw {approved}, the guest {last.reply.body}"
+
+
+def _gateway_was_held_up(record, request):
+    """Then it may have been replaced without knowing, and may send its copy late (G2)."""
+    return any(window["start"] < request.reply.ended and request.made < window["end"]
+               for window in record.windows("gateway_held_up"))
+
+
+def no_call_is_sent_again(record):
+    """A reply shows that the result was logged. Until then, each epoch may send one copy."""
+    calls = _calls(record)
+    for guest in record.running("checkout"):
+        epochs = [(status["time"], view["epoch"]) for status in record.events["status"]
+                  for view in status["guests"] if view["name"] == guest.name]
+        for request, charge in _charges(guest):
+            copies = calls[charge["card"]]
+            late = sum(call["time"] > request.reply.ended for call in copies)
+            if len(copies) > 1 and late > _gateway_was_held_up(record, request):
+                yield "not-sent-again", f"{guest.name}: {copies} for {request}"
+            first = max(bisect_left(epochs, (request.made,)) - 1, 0)
+            last = bisect_left(epochs, (request.reply.ended + STATUS_AGE,))
+            seen = [epoch for _, epoch in epochs[first:last + 1]]
+            if not _retries(guest) and last < len(epochs) and \
+                    len(copies) > 1 + max(seen) - min(seen):
+                yield "one-copy-an-epoch", f"{guest.name}, epochs {set(seen)}: {copies}"
+
+
+CHECKS = [each_call_has_one_key, each_call_has_one_result, no_call_is_sent_again]

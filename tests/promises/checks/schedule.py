@@ -1,0 +1,109 @@
+"""What can be seen from outside of docs/schedule.md: when replies leave, and the ladder."""
+
+import cmath
+import json
+from collections import defaultdict
+from itertools import pairwise
+from math import inf, tau
+
+from .windows import LARGEST_SHIFT_MS, claims, label
+
+DEADLINE = 0.010
+TICK_MS = 5
+STATUS_AGE = 1.5  # A status may be so many seconds old.
+
+
+def _scheduled(record):
+    return [guest for guest in record.guests.values() if guest.release == "scheduled"]
+
+
+def _views(record):
+    """By name, (time, view) for each status in which a guest was serving."""
+    views = defaultdict(list)
+    for status in record.events["status"]:
+        for view in status["guests"]:
+            if view["state"] == "serving":
+                views[view["name"]].append((status["time"], view))
+    return views
+
+
+def _first_answers(guest):
+    """(request, seconds from its first sending to its first 202 or reply)."""
+    return [(request, request.confirmed_at - request.offered_at)
+            for request in guest.requests if request.confirmed_at]
+
+
+def nothing_leaves_early(record):
+    """An input's step begins after it was sent, so no answer can come within a deadline of that."""
+    for guest in _scheduled(record):
+        for request, seconds in _first_answers(guest):
+            if seconds < DEADLINE:
+                yield "not-before-deadline", f"{guest.name}: {seconds * 1e3:.2f} ms: {request}"
+
+
+def each_rung_doubles_the_deadline(record):
+    """A guest comes down a rung in each refill, so a status also tells of the moments around it."""
+    views = _views(record)
+    for window, guest, _ in claims(record, "climbs"):
+        for request, seconds in _first_answers(guest):
+            rung = max((view["rung"] - 1 - int((request.confirmed_at - time + STATUS_AGE)
+                                               / guest.slip_refill)
+                        for time, view in views[guest.name] if time < request.made), default=0)
+            if seconds < DEADLINE * 2**max(rung, 0):
+                yield "rung-delays", (f"{guest.name}, {label(window)}: {seconds * 1e3:.0f} ms "
+                                      f"on rung {rung}: {request}")
+
+
+def the_ladder_is_kept(record):
+    views = _views(record)
+    # A new epoch after a blackout goes by the calendars, and an old etcd has older epochs.
+    leaps = [(each["start"], each["end"]) for each in record.windows("calendar_is_wrong")]
+    for guest in record.guests.values():
+        for time, view in views[guest.name]:
+            is_first = view["epoch"] == 1  # Its start is owed too, though the status leaves it out.
+            if view["rung"] and (guest.release != "scheduled"
+                                 or is_first and view["slips"] + 1 <= guest.slip_burst):
+                yield "rung-needs-slips", f"{guest.name} at {time:.3f}: {view}"
+        for (then, before), (now, after) in pairwise(views[guest.name]):
+            most = 1 + (now - then + STATUS_AGE) / guest.slip_refill
+            if before["rung"] - after["rung"] > most and \
+                    not any(start < now and then < end for start, end in leaps):
+                yield "no-hurried-descent", (f"{guest.name} at {now:.3f}: from rung "
+                                             f"{before['rung']} to {after['rung']}")
+    for window in record.windows("climbs"):
+        if not window["climbed"]:
+            yield "slips-climb", label(window)
+        if not window["descended"]:
+            yield "comes-down", label(window)
+
+
+def highest_rungs(record):
+    views = _views(record)
+    return {guest.name: max((view["rung"] for _, view in views[guest.name]), default=0)
+            for guest in _scheduled(record) if guest.rate and "-" not in guest.name}
+
+
+def release_shifts(record):
+    """(ms, where): how far a slow host moved the mean place in the tick at which replies come.
+
+    Slips and rungs are whole ticks, so they do not move it.
+    """
+    for window, guest, requests in claims(record, "unshifted"):
+        places = {True: 0, False: 0}
+        for reply in (request.reply for request in requests if request.reply):
+            if not reply.replayed:
+                step = json.loads(reply.body)["now_ns"] // 10**6 // TICK_MS * TICK_MS
+                turns = (reply.ended * 1e3 - step) / TICK_MS
+                places[reply.sent < window["slowed"]] += cmath.exp(1j * tau * turns)
+        moved = abs(cmath.phase(places[False] / places[True])) if all(places.values()) else inf
+        yield moved / tau * TICK_MS, f"{guest.name}, {label(window)}"
+
+
+def one_slow_host_moves_no_release(record):
+    for milliseconds, where in release_shifts(record):
+        if milliseconds > LARGEST_SHIFT_MS:
+            yield "release-unshifted", f"by {milliseconds:.2f} ms: {where}"
+
+
+CHECKS = [nothing_leaves_early, each_rung_doubles_the_deadline, the_ladder_is_kept,
+          one_slow_host_moves_no_release]

@@ -1,0 +1,84 @@
+"""Episodes about time: calendars that are wrong, and a guest that cannot keep its schedule."""
+
+import asyncio
+
+import aimed
+from cluster import MACHINES, wait_for
+from faults import RECOVERY_SECONDS, seats
+
+DAY = 86_400
+SLIP_BURST = 2
+SLIP_REFILL = 2  # In seconds.
+
+
+def one_wrong_calendar(how, faults):
+    """A guest is moved to a gateway on that machine, which then dies. So does the next one."""
+    gateway = faults.random.choice(faults.cluster.gateways)
+    machine = faults.nodes[gateway]["machine"]
+    hosts = [name for name, node in faults.nodes.items() if node["machine"] == machine]
+    name = faults.random.choice(faults.seated_on(hosts, 1) or faults.names)
+    with faults.short_pause():
+        faults.step_calendars([machine], faults.random.randint(2, 400) * DAY
+                              * (1 if how == "ahead" else -1))
+        faults.linger(1)
+        wait_for(lambda: faults.operate("move", name, gateway), 60)
+        faults.linger(2)
+        faults.kill(gateway)
+        faults.linger(2)
+        faults.heal()
+    faults.kill(*faults.cluster.nodes)
+    faults.heal()
+    faults.step_calendars([machine], 0)
+
+
+def all_calendars_wrong(faults):
+    """They outvote the truth, through a blackout too. Fresh UUIDv7s may be refused meanwhile."""
+    with faults.claim("calendar_is_wrong"):
+        faults.step_calendars(MACHINES, faults.random.randint(2, 400) * DAY)
+        faults.linger(2)
+        faults.kill(*faults.cluster.nodes)
+        faults.heal()
+        faults.step_calendars(MACHINES, 0)
+        faults.linger(3)
+
+
+def ladder(faults):
+    """A probe with a small budget is made to slip until it climbs, and is left to come down."""
+    def view(name):
+        return wait_for(lambda: faults.cluster.manage(f"/v1/guests/{name}"), RECOVERY_SECONDS)
+
+    async def ask(client, until):
+        while not until.is_set():
+            await client.insist(*aimed.make(client, 1))
+
+    def climb(name):
+        for _ in range(30):
+            guest = view(name)
+            if guest["rung"] >= 3:
+                return True
+            faults.pause(*seats(guest)[:2])
+            faults.linger(0.15)  # Longer than the deadline of any rung below.
+            faults.resume(*seats(guest)[:2])
+            faults.linger(0.25)
+        return False
+
+    def drive(name):
+        with faults.claim("climbs", [name]) as window:
+            window["climbed"] = climb(name)
+            faults.kill(view(name)["gateway"])
+            faults.heal()
+            top = view(name)["rung"]
+            window["descended"] = bool(wait_for(lambda: view(name)["rung"] < max(top, 1),
+                                                RECOVERY_SECONDS))
+
+    async def play():
+        async with aimed.own_probe(faults, "climber", slip_burst=SLIP_BURST,
+                                   slip_refill=SLIP_REFILL) as client:
+            aimed.once_whole(faults, client)
+            done = asyncio.Event()
+            asking = asyncio.create_task(ask(client, done))
+            await asyncio.to_thread(drive, client.guest.name)
+            done.set()
+            await asking
+
+    asyncio.run(play())
