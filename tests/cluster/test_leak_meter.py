@@ -33,14 +33,14 @@ class LeakMeter(ClusterTest):
         self.assertIn("late-step", [count["kind"] for count in before["slips_by_kind"]])
         metrics = self.cluster.metrics("g1")
         self.assertGreater(metrics['tercet_guest_slips_total{guest="shop",kind="late-step"}'], 0)
-        self.assertLess(metrics['tercet_guest_slips_left{guest="shop"}'], 127)
+        self.assertLess(metrics['tercet_guest_slips_left{guest="shop"}'], 499)
 
         self.cluster.run("move", "shop", "g2")
         after = self.cluster.guest("shop")
         self.assertGreater(after["slips"], before["slips"])
         self.assertEqual(after["slips_left"], after["slip_budget"] - after["slips"] - 1)
         self.assertLess(after["leak_bound"]["bits_per_second"], 0.02)
-        self.assertIn(" of 128", self.cluster.run("status").stdout)
+        self.assertIn(" of 500", self.cluster.run("status").stdout)
 
     def test_a_guest_with_no_schedule_is_said_to_have_no_bound(self):
         for flag in ("--release=at-once", "--timing=paper", "--timing=none"):

@@ -151,6 +151,6 @@ tests:
         exp_alerts:
           - exp_labels: {guest: shop, severity: warning}
             exp_annotations:
-              summary: shop has spent its slips and is on rung 3. Its hosts are too slow for its deadline, or somebody is signalling.
+              summary: shop keeps slipping, and is on rung 3. Its hosts are too slow for its deadline, or somebody is signalling.
       - {alertname: TercetGuestOnLadder, eval_time: 4m}
       - {alertname: TercetSlipBudgetLow, eval_time: 5m}

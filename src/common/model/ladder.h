@@ -15,9 +15,10 @@ using Rung = unsigned;
 struct LadderState {
   VirtualTime paid_at;  // When all of its slips so far will have been paid off.
   Rung rung = 0;
-  uint64_t slips = 0;  // Since it was deployed, its start included.
+  uint64_t slips = 0;           // Since it was deployed, its start included.
+  VirtualTime hiccups_paid_at;  // See protocol::Hiccups.
 
-  TERCET_FIELDS(paid_at, rung, slips)
+  TERCET_FIELDS(paid_at, rung, slips, hiccups_paid_at)
 };
 
 // As in the table of docs/schedule.md.
@@ -41,7 +42,7 @@ Rung rung_for(const Timing& timing, Duration debt);
 Duration deadline_on(const Timing& timing, Rung rung);
 // How late a seat may be in logging a batch, and still propose its anchor.
 Duration grace_on(const Timing& timing, Rung rung);
-// How often the guest's speed and its admitted rate are halved.
+// How often the guest's speed and its admitted rate are halved, this far beyond its budget.
 unsigned slowdown_on(Rung rung);
 // On this rung a guest is suspended, so that nothing more can slip until it comes down.
 Rung top_rung(const Timing& timing);

@@ -35,7 +35,7 @@ struct Timing {
   Duration grace = 25ms;   // How late a seat may be in logging, and still propose the anchor.
   // From a step to its outputs' release: for the way down, the sync, the run and the way up.
   Duration deadline = 10ms;
-  uint32_t slip_burst = 128;   // How many slips a guest may owe before it climbs the ladder,
+  uint32_t slip_burst = 500;   // How many slips a guest may owe before it climbs the ladder,
   Duration slip_refill = 30s;  // and how long each takes to pay off.
 
   // The other rules are controls for measurement, and hide nothing.

@@ -6,6 +6,13 @@
 
 namespace tercet::protocol {
 
+namespace {
+
+// A guest whose next instruction is this near its horizon was not waiting for anything.
+constexpr Duration kBusyWithin = 1ms;
+
+}  // namespace
+
 ByteView explain(Congestion congestion) {
   switch (congestion) {
     case Congestion::kLogFull:
@@ -31,16 +38,26 @@ void Backpressure::observe(Index commit_index, RealTime now) {
 std::optional<Congestion> Backpressure::past_a_bound(RealTime now) const {
   if (log_.weight() > kMaxTailBytes) return Congestion::kLogFull;
   if (!quorum_is_behind(now)) return std::nullopt;
-  return run_queue_ > kMaxQuorumLag / 2 ? Congestion::kCannotRun : Congestion::kCannotLog;
+  const bool overruns = run_queue_ > kMaxQuorumLag / 2 && is_computing();
+  return overruns ? Congestion::kCannotRun : Congestion::kHostsBehind;
 }
 
 std::optional<Congestion> Backpressure::at_present(RealTime now) const {
   if (const auto congestion = past_a_bound(now)) return congestion;
-  if (overload_.should_refuse(now)) return Congestion::kCannotRun;
+  if (overload_.should_refuse(now)) return Congestion::kHostsBehind;
   if (tracker_.seats_agree([](const GuestDemand& demand) { return demand.backlog.is_full; })) {
     return Congestion::kBacklog;
   }
   return std::nullopt;
+}
+
+// A slower clock takes work only from a guest that has work of its own. One that merely answers
+// requests would do all the same work, and fall behind with those as well.
+bool Backpressure::is_computing() const {
+  const Index executed = tracker_.reached(tracker_.quorum(), &Replicator::executed);
+  if (executed == 0 || !log_.contains(executed + 1)) return false;
+  const auto next_activity = tracker_.demand_at(executed).next_activity;
+  return next_activity && *next_activity <= log_[executed + 1].anchor + kBusyWithin;
 }
 
 bool Backpressure::quorum_is_behind(RealTime now) const {

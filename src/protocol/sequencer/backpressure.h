@@ -13,11 +13,11 @@ namespace tercet::protocol {
 // In all of these but the last, new inputs are refused.
 enum class Congestion {
   kLogFull,
-  kBacklog,    // The guest is not taking the inputs that it has.
-  kCannotRun,  // Its hosts log its entries, but do not keep up with running them.
-  kCannotLog,
-  kSuspended,  // It is on the ladder's top rung.
-  kLongPause,  // Delivery has been paused for so long that the guest is given no more time.
+  kBacklog,      // The guest is not taking the inputs that it has.
+  kCannotRun,    // Its hosts log its entries, but do not keep up with its computing.
+  kHostsBehind,  // For any other reason.
+  kSuspended,    // It is on the ladder's top rung.
+  kLongPause,    // Delivery has been paused for so long that the guest is given no more time.
 };
 
 // For the operator.
@@ -41,6 +41,8 @@ class Backpressure {
   bool quorum_is_behind(RealTime now) const;
 
  private:
+  bool is_computing() const;
+
   const SequencerLog& log_;
   const ProgressTracker& tracker_;
   Index epoch_start_ = 0;

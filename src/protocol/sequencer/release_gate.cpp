@@ -46,6 +46,7 @@ VirtualTime ReleaseGate::advance(VirtualTime now, const Watermarks& watermarks) 
 
   TERCET_PROBE("gate: slipped");
   begin_slip(step, now);
+  slip_->was_late = true;
   budget_.charge(now, kind_);
   return try_again(now, watermarks);
 }
@@ -65,6 +66,7 @@ VirtualTime ReleaseGate::try_again(VirtualTime now, const Watermarks& watermarks
     slip_->wait = std::min(2 * slip_->wait, longest);
     return kNothing;
   }
+  if (slip_->was_late) budget_.hiccups().note(now - slip_->step, now);
   slip_.reset();
   resting_rung_ = 0;
   while (watermarks.settled < due_before(now, resting_rung_) && resting_rung_ < top_rung(timing_)) {

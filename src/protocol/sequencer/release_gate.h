@@ -46,7 +46,8 @@ class ReleaseGate {
     VirtualTime step;  // The oldest that had not left.
     VirtualTime charged_at;
     VirtualTime next_try;
-    Duration wait;  // Until the try after that.
+    Duration wait;          // Until the try after that.
+    bool was_late = false;  // It began with a missed deadline, and not with wait_for().
   };
 
   Rung rung(VirtualTime now) const;

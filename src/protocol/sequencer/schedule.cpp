@@ -27,6 +27,7 @@ Schedule::Schedule(const Timing& timing, VirtualTime paid_at)
 void Schedule::note(const Entry& entry) {
   logged_ = entry.ladder;
   budget_.owe_at_least(entry.ladder.paid_at);
+  budget_.hiccups().owe_at_least(entry.ladder.hiccups_paid_at);
   if (entry.is_batch()) undelivered_.push_back({entry.index, entry.anchor});
   for (const Decision& decision : entry.decisions) {
     const auto batch =
@@ -98,7 +99,8 @@ std::optional<VirtualTime> Schedule::next_tick(std::optional<Congestion> cause,
 void Schedule::stamp(Entry& entry) {
   if (entry.skips && !jump_is_paid_) budget_.charge(entry.anchor, SlipKind::kClockJump);
   jump_is_paid_ = false;
-  entry.ladder = {budget_.paid_at(), budget_.rung(entry.anchor), slips()};
+  entry.ladder = {budget_.paid_at(), budget_.rung(entry.anchor), slips(),
+                  budget_.hiccups().paid_at()};
 }
 
 ReleaseGate::Watermarks Schedule::watermarks(VirtualTime oldest_held) const {
@@ -129,7 +131,7 @@ bool Schedule::withholds_time(VirtualTime now) const {
 }
 
 unsigned Schedule::slowdown(VirtualTime now) const {
-  return std::min(slowdown_on(budget_.rung(now)) + overruns_.rung(now), kMostHalvings);
+  return std::min(slowdown_on(budget_.overdraft(now)) + overruns_.overdraft(now), kMostHalvings);
 }
 
 }  // namespace tercet::protocol

@@ -1,7 +1,7 @@
 // Counts a guest's slips, and turns those beyond its budget into rungs of the ladder.
 //
 // Each slip takes `slip_refill` to pay off, one after another. A guest may owe `slip_burst` of
-// them, and stands one rung up for each one more. So the whole state is one instant, the one by
+// them, and stands one rung up for each one more. So its debt is one instant, the one by
 // which all are paid, and the way down is a timetable that nobody can hurry.
 #pragma once
 
@@ -10,12 +10,14 @@
 #include <optional>
 
 #include "common/model/ladder.h"
+#include "protocol/sequencer/hiccups.h"
 
 namespace tercet::protocol {
 
 class SlipBudget {
  public:
-  SlipBudget(const Timing& timing, VirtualTime paid_at) : timing_(timing), paid_at_(paid_at) {}
+  SlipBudget(const Timing& timing, VirtualTime paid_at)
+      : timing_(timing), hiccups_(timing), paid_at_(paid_at) {}
 
   void charge(VirtualTime now, SlipKind kind = SlipKind::kLateStep) {
     now = round_down(now, timing_.tick);
@@ -31,11 +33,15 @@ class SlipBudget {
   const std::array<uint64_t, kSlipKinds>& slips_by_kind() const { return by_kind_; }
   VirtualTime paid_at() const { return paid_at_; }
 
-  Rung rung(VirtualTime now) const { return rung_for(timing_, paid_at_ - now); }
+  Hiccups& hiccups() { return hiccups_; }
+
+  // The rung that its debt alone puts it on.
+  Rung overdraft(VirtualTime now) const { return rung_for(timing_, paid_at_ - now); }
+  Rung rung(VirtualTime now) const { return std::max(overdraft(now), hiccups_.rung(now)); }
   bool is_suspended(VirtualTime now) const { return rung(now) == top_rung(timing_); }
   // When the guest next owes one slip fewer, if that may bring it down a rung.
   std::optional<VirtualTime> next_descent(VirtualTime now) const {
-    if (owed(now) <= timing_.slip_burst) return std::nullopt;
+    if (overdraft(now) <= hiccups_.rung(now)) return hiccups_.next_descent(now);
     return paid_at_ - (owed(now) - 1) * timing_.slip_refill;
   }
 
@@ -43,6 +49,7 @@ class SlipBudget {
   int64_t owed(VirtualTime now) const { return slips_owed(timing_, paid_at_ - now); }
 
   Timing timing_;
+  Hiccups hiccups_;
   VirtualTime paid_at_;
   uint64_t slips_ = 0;
   std::array<uint64_t, kSlipKinds> by_kind_{};

@@ -45,7 +45,7 @@ groups:
         expr: tercet_guest_rung > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.guest }} has spent its slips and is on rung {{ $value }}. Its hosts are too slow for its deadline, or somebody is signalling."
+          summary: "{{ $labels.guest }} keeps slipping, and is on rung {{ $value }}. Its hosts are too slow for its deadline, or somebody is signalling."
 
       # The second half is for a count that was not zero even when it was first scraped.
       - alert: TercetDivergence

@@ -45,6 +45,17 @@ TEST_F(BackpressureTest, RefusesWhileTheSecondFastestIsFarBehind) {
   EXPECT_EQ(refusal(), "");
 }
 
+TEST_F(BackpressureTest, BlamesAGuestsComputingOnlyIfItWasNotWaiting) {
+  for (int entry = 0; entry < 150; ++entry, now += 10ms) seal(1);
+  for (const char* host : {"a", "b"}) report(host, {.executed = 1});
+  backpressure.observe(log.last(), now);
+  EXPECT_EQ(backpressure.past_a_bound(now), Congestion::kHostsBehind);
+  for (const char* host : {"a", "b"}) {
+    report(host, {.executed = 1, .demand = {.next_activity = log[2].anchor}});
+  }
+  EXPECT_EQ(backpressure.past_a_bound(now), Congestion::kCannotRun);
+}
+
 TEST_F(BackpressureTest, DoesNotHoldAdoptedEntriesAgainstTheHosts) {
   seal(5);
   now += 1min;

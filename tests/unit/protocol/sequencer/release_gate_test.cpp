@@ -90,6 +90,21 @@ TEST(ReleaseGate, SettlesOnTheRungThatSlowHostsCanMeetAndThenSlipsOnlyByTheTimet
   EXPECT_LE(guest.budget.slips(), 10 + 2 + 10min / timing.slip_refill);
 }
 
+TEST(ReleaseGate, LengthensTheDeadlineForHiccupsBeforeTheyHaveSpentTheBudget) {
+  const Timing timing;
+  BusyGuest guest(timing);
+  for (int second = 0; second < 1200; ++second) guest.run_for(1s, stalling(guest.now, 35ms));
+  EXPECT_EQ(guest.last_wait(), 40ms);
+  EXPECT_GT(slips_left(timing, guest.budget.paid_at() - guest.now), timing.slip_burst * 7 / 8);
+  EXPECT_EQ(guest.budget.overdraft(guest.now), 0u);
+}
+
+TEST(ReleaseGate, KeepsTheDeadlineThroughOutagesWhileTheBudgetLasts) {
+  BusyGuest guest({});
+  for (int outage = 0; outage < 400; ++outage) guest.run_for(1s, stalling(guest.now, 300ms));
+  EXPECT_EQ(guest.last_wait(), 10ms);
+}
+
 TEST(ReleaseGate, ComesDownOneRungInEachRefill) {
   const Timing timing{.slip_burst = 0};
   BusyGuest guest(timing);
