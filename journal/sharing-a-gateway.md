@@ -12,12 +12,12 @@ show that something leaks, and are weak evidence that it does not.
 
 ## Receive times
 
-The kernel stamps each packet, and `recvmsg` returns the stamp of the last byte read. `Loop::received_at()` gives that to whatever callback is running, so TLS, the HTTP server and client, and the front needed no new parameter.
+The kernel stamps each packet, and `recvmsg` returns the stamp of the last byte read. `Loop::received_at()` gives that to whatever callback is running, so TLS and the HTTP client needed no new parameter.
 
-The stamp alone was not enough. A tick must also wait until the sockets have been read: without that, the test that replays the same arrivals under a busy loop fails. And the order of reading is not the order of arrival, so a batch is sorted.
+The stamp alone was not enough. A tick must also wait until the sockets have been read: without that, the test that replays the same arrivals under a busy loop fails. And the order of reading depends on the load, so a batch is sorted.
 
 We had hoped that reading a request at a time would give each its own stamp. It does not. Of three writes 50 ms apart, read four bytes at a time, all had the time of the third, with `SO_TIMESTAMPNS` and with `SO_TIMESTAMPING`. The kernel merges
-what waits in a socket. So a client that pipelines can still learn when the loop read it. We have no cure, and have not measured an attack on it.
+what waits in a socket. [That leaves a channel](#pipelining-is-not-solved).
 
 ## The allowance
 
@@ -49,6 +49,20 @@ The draw does not remove the shift: small requests still moved the median by 90 
 0.9 bit/s, so a better decoder on a quieter machine may well find more than this one did.
 
 A first version also kept the loop idle for 40 microseconds before each release, and spun until it was due. We took that out unmeasured: it would make a busy loop more punctual than a sleeping one, which is a signal too.
+
+## Pipelining is not solved
+
+`tercet leak` does not try to exploit the merging, so we wrote two attacks by hand. In both, a 1 is two small requests to the neighbour, after which the loop dozes for up to 500 microseconds.
+
+- **On the order.** The receiver sends on connection A, then on B, then on A again. If A's two are merged, B's comes first by time. At first we sorted batches by time, and 93% of 600 symbols were decoded, at 43 a second.
+  Batches are now sorted by connection, and the order was the same in all 600.
+- **On the tick.** The receiver sends one request 200 microseconds before a tick, and another on the same connection just after it. If they are merged, the guest gets both on one tick. With the second 0, 10 and 25 microseconds after the tick,
+  95%, 96.5% and 83.5% of 200 symbols were decoded, at 33 a second. That is **25 bit/s**, and it is still there.
+
+Not to doze would only make the sender use a large body instead. Every rule that we could think of, such as holding back a connection that sends near a tick, has an edge of its own at which a third request does the same. What may work is a thread that does
+nothing but read, or to count each such pair as a slip, for guests that promise not to pipeline. We have built neither.
+
+Sorting by time had a second fault, which we found by reading. A request that had waited for room counted as arriving later than one behind it that had waited in the kernel, so a connection's requests could change places. A connection's times now never decrease.
 
 ## What is answered at once
 

@@ -35,7 +35,7 @@ class Session final : http::ConnectionOwner, front::Directory {
     const Wire& client = *wire;
     ConnectionOwner& owner = *this;
     const auto connection =
-        std::make_shared<http::ServerConnection>(loop(), owner, kLimits, std::move(wire));
+        std::make_shared<http::ServerConnection>(loop(), owner, kLimits, 1, std::move(wire));
 
     while (!bytes.empty()) {
       // On the heap, so that the sanitizer sees any view that is kept too long.
@@ -84,7 +84,8 @@ class Session final : http::ConnectionOwner, front::Directory {
     return Here{&spec_};
   }
 
-  void submit(GuestId, const ClientInput& input, gateway::Await, gateway::Respond respond) {
+  void submit(GuestId, const ClientInput& input, gateway::Await, gateway::Respond respond,
+              Arrival) {
     const Request& request = input.request;
     TERCET_CHECK(input.key.size() <= kMaxKey && request.target.starts_with('/'));
     TERCET_CHECK(request.body.size() <= kLimits.body);

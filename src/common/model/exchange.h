@@ -96,4 +96,11 @@ struct Output {
   TERCET_FIELDS(kind, id, at, payload)
 };
 
+// Where and when a client's request came in. No guest sees it.
+struct Arrival {
+  uint64_t connection = 0;  // In the order of their acceptance.
+  // When the kernel received its last byte, if that is known. On one connection it never decreases.
+  RealTime time = RealTime::max();
+};
+
 }  // namespace tercet

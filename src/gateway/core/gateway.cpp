@@ -77,11 +77,12 @@ bool Gateway::admits(GuestId guest, LoadShedder::Queue queue, RealTime now) {
   return false;
 }
 
-void Gateway::submit(GuestId guest, const ClientInput& input, Await await, Respond respond) {
+void Gateway::submit(GuestId guest, const ClientInput& input, Await await, Respond respond,
+                     Arrival arrival) {
   GuestFrontend* frontend = frontend_of(guest);
   if (!frontend)
     return respond({.verdict = Verdict::kUnavailable, .reason = "the guest is not here"});
-  frontend->submit(input, await, std::move(respond));
+  frontend->submit(input, await, std::move(respond), arrival);
 
   // Inputs wait for the tick anyway, so a busy gateway takes them a few at a time.
   const RealTime now = loop_.now();

@@ -32,9 +32,9 @@ class Gateway {
 
   // Asked first, so that a refusal costs little.
   bool admits(GuestId guest, LoadShedder::Queue queue, RealTime now);
-  // Copies `input`. Calls `respond` exactly once, perhaps before returning. The input's tick
-  // follows from Loop::received_at().
-  void submit(GuestId guest, const ClientInput& input, Await await, Respond respond);
+  // Copies `input`. Calls `respond` exactly once, perhaps before returning.
+  void submit(GuestId guest, const ClientInput& input, Await await, Respond respond,
+              Arrival arrival = {});
 
   // Holds a guest's new inputs back, to be refused as not saved, and calls `drained` when no
   // client waits on a sealed one: then it can move, or the gateway stop, with no outcome unknown.

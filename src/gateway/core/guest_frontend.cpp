@@ -37,7 +37,7 @@ GuestFrontend::GuestFrontend(const GuestSpec& spec, const Assignment& assignment
       rate_limit_(spec.rate_limit),
       calls_(spec_, options, [this] {
         request_poll_();
-        return note_arrival();
+        return note_arrival(loop_.received_at());
       }) {
   set_members(assignment.members());
   if (!spec.timing.is_scheduled()) return;
@@ -75,7 +75,8 @@ protocol::CalendarVote GuestFrontend::calendar_vote(const Assignment& assignment
 
 // Inbound.
 
-void GuestFrontend::submit(const ClientInput& input, Await await, Respond respond) {
+void GuestFrontend::submit(const ClientInput& input, Await await, Respond respond,
+                           Arrival arrival) {
   const RealTime now = loop_.now();
   const auto refuse = [&](Verdict verdict, ByteView reason) {
     ++refused_;
@@ -90,15 +91,15 @@ void GuestFrontend::submit(const ClientInput& input, Await await, Respond respon
   if (!rate_limit_.take(now, 1u << sequencer_.slowdown(now)))
     return refuse(Verdict::kRateLimited, "over the guest's rate limit");
 
-  const RealTime arrived = note_arrival();
-  if (!pending_.has_unsealed() || arrived < round_down(now, spec_.timing.tick)) request_poll_();
-  pending_.add(input, await, std::move(respond), arrived);
+  arrival.time = note_arrival(std::min(arrival.time, now));
+  if (!pending_.has_unsealed() || arrival.time < round_down(now, spec_.timing.tick))
+    request_poll_();
+  pending_.add(input, await, std::move(respond), arrival);
 }
 
-// When the input in hand counts as having arrived. One that was read too late for its tick must not
+// When an input counts as having arrived. One that was read too late for its tick must not
 // seem to have waited since for a recovery.
-RealTime GuestFrontend::note_arrival() {
-  const RealTime received = loop_.received_at();
+RealTime GuestFrontend::note_arrival(RealTime received) {
   const RealTime previous_tick = round_down(loop_.now(), spec_.timing.tick) - spec_.timing.tick;
   late_inputs_ += received < std::max(last_tick_, previous_tick);
   return std::max(received, previous_tick - 1ns);

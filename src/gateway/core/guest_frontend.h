@@ -29,7 +29,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   const protocol::Sequencer& sequencer() const { return sequencer_; }
   void reassign(const Assignment& assignment);
 
-  void submit(const ClientInput& input, Await await, Respond respond);
+  void submit(const ClientInput& input, Await await, Respond respond, Arrival arrival);
   void count_refusal() { ++requests_, ++refused_; }
   void quiesce(Task drained);
   // Answers everybody who still waits.
@@ -58,7 +58,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   protocol::CalendarVote calendar_vote(const Assignment& assignment) const override;
 
   void set_members(std::vector<Member> members);
-  RealTime note_arrival();
+  RealTime note_arrival(RealTime received);
   protocol::Cadence::Waiting arrived_before(RealTime tick) const;
   void seal(RealTime now);
   void notice_halt();

@@ -1,6 +1,7 @@
 #include "gateway/core/pending_requests.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "common/base/codec.h"
 
@@ -23,9 +24,14 @@ void PendingRequests::Batch::enter(Client client, size_t offset) {
   ++waiting;
 }
 
-void PendingRequests::Batch::sort_by_arrival() {
-  if (std::ranges::is_sorted(clients, {}, &Client::arrived)) return;
-  std::ranges::stable_sort(clients, {}, &Client::arrived);
+// Not by time. The kernel gives all that waits in a socket the time of the newest, so that order
+// would show the guest how soon the loop had read.
+void PendingRequests::Batch::sort(RealTime tick) {
+  const auto key = [tick](const Client& client) {
+    return std::tuple(client.arrived >= tick, client.connection, client.offset);
+  };
+  if (std::ranges::is_sorted(clients, {}, key)) return;
+  std::ranges::sort(clients, {}, key);
   Bytes sorted;
   sorted.reserve(inputs.size());
   for (Client& client : clients) {
@@ -36,7 +42,8 @@ void PendingRequests::Batch::sort_by_arrival() {
 
 PendingRequests::Batch PendingRequests::Batch::split_off(RealTime tick) {
   Batch later;
-  const auto first = std::ranges::lower_bound(clients, tick, {}, &Client::arrived);
+  const auto first = std::ranges::partition_point(
+      clients, [tick](const Client& client) { return client.arrived < tick; });
   if (first == clients.end()) return later;
   const size_t kept_bytes = first->offset;
   later.inputs.reserve(std::min(kMaxReserve, inputs.capacity()));
@@ -53,8 +60,7 @@ PendingRequests::Batch PendingRequests::Batch::split_off(RealTime tick) {
   return later;
 }
 
-void PendingRequests::add(const ClientInput& input, Await await, Respond respond,
-                          RealTime arrived) {
+void PendingRequests::add(const ClientInput& input, Await await, Respond respond, Arrival arrival) {
   if (unsealed_.empty() || unsealed_.back().inputs.size() >= kFullBatchBytes ||
       unsealed_.back().clients.size() == kMaxBatchClients) {
     unsealed_.emplace_back();
@@ -65,7 +71,7 @@ void PendingRequests::add(const ClientInput& input, Await await, Respond respond
   Batch& batch = unsealed_.back();
   const size_t offset = batch.inputs.size();
   encode_to(batch.inputs, Input(input));
-  batch.enter({std::move(respond), await, arrived}, offset);
+  batch.enter({std::move(respond), await, arrival.time, arrival.connection}, offset);
 }
 
 protocol::Cadence::Waiting PendingRequests::arrived_before(RealTime tick) const {
@@ -92,7 +98,7 @@ void PendingRequests::refuse_unsealed(RealTime arrived_before, ByteView reason) 
 protocol::Sequencer::Inputs PendingRequests::take_batch(RealTime tick, ByteView results,
                                                         size_t result_count) {
   if (unsealed_.empty()) unsealed_.emplace_back();
-  unsealed_.front().sort_by_arrival();
+  unsealed_.front().sort(tick);
   if (Batch later = unsealed_.front().split_off(tick); !later.clients.empty()) {
     unsealed_.insert(unsealed_.begin() + 1, std::move(later));
   }

@@ -20,7 +20,7 @@ class PendingRequests {
   };
 
   // Inputs that no host has seen. They can still be refused as not saved.
-  void add(const ClientInput& input, Await await, Respond respond, RealTime arrived);
+  void add(const ClientInput& input, Await await, Respond respond, Arrival arrival);
   bool has_unsealed() const { return !unsealed_.empty(); }
   // Those of the next batch.
   protocol::Cadence::Waiting arrived_before(RealTime tick) const;
@@ -32,8 +32,7 @@ class PendingRequests {
 
   // Puts a batch with no clients ahead of those that wait.
   void hold_back() { unsealed_.emplace_front(); }
-  // The inputs that arrived_before() counts, in the order of their arrival and not of their
-  // reading, and then the `results` of calls. Followed by sealed_as().
+  // The inputs that arrived_before() counts, and then `extra`. Followed by sealed_as().
   protocol::Sequencer::Inputs take_batch(RealTime tick, ByteView results, size_t result_count);
   void sealed_as(const protocol::Entry& entry, RealTime now);
 
@@ -66,6 +65,7 @@ class PendingRequests {
     Respond respond;  // Null once answered.
     Await await;
     RealTime arrived;
+    uint64_t connection = 0;
     uint32_t offset = 0;  // Of its input in the batch's, until that is sealed.
     uint32_t size = 0;
     bool has_reply = false;  // It was voted.
@@ -81,8 +81,9 @@ class PendingRequests {
 
     // Its input must just have been appended to `inputs`.
     void enter(Client client, size_t offset);
-    void sort_by_arrival();
-    // Removes the last clients, which must be all that arrived from `tick` on.
+    // By connection, with those that arrived from `tick` on at the end.
+    void sort(RealTime tick);
+    // Removes those last.
     Batch split_off(RealTime tick);
   };
 

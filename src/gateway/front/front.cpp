@@ -148,11 +148,14 @@ void Front::submit(const GuestSpec& spec, const Request& request, http::Responde
                           spec.caller_token_hash.empty() ? nullptr : is_callers_token);
   // Without a key the reply could never be fetched, so the preference is not applied.
   const bool early = wishes->respond_async && !wishes->key.empty();
-  submit_(spec.id, {wishes->key, {request.method, request.target, headers_, request.body}},
-          early ? gateway::Await::kSaved : gateway::Await::kReply,
-          [responder = std::move(responder)](const gateway::Answer& answer) {
-            send_answer(responder, answer);
-          });
+  const Arrival arrival = responder.arrival();
+  submit_(
+      spec.id, {wishes->key, {request.method, request.target, headers_, request.body}},
+      early ? gateway::Await::kSaved : gateway::Await::kReply,
+      [responder = std::move(responder)](const gateway::Answer& answer) {
+        send_answer(responder, answer);
+      },
+      arrival);
 }
 
 }  // namespace tercet::front

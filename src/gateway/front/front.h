@@ -32,7 +32,8 @@ class Directory {
 class Front {
  public:
   // Gateway::submit, or whatever stands in for a gateway.
-  using Submit = std::function<void(GuestId, const ClientInput&, gateway::Await, gateway::Respond)>;
+  using Submit =
+      std::function<void(GuestId, const ClientInput&, gateway::Await, gateway::Respond, Arrival)>;
 
   // Whether there is time for one more request to this guest. If null, there always is.
   using Admit = std::function<bool(GuestId)>;

@@ -70,8 +70,8 @@ class TcpServer final : public Server, private ConnectionOwner {
     if (connections_.empty()) schedule_sweep();
     ConnectionOwner& owner = *this;
     stream = std::make_unique<net::SlicedStream>(loop_, std::move(stream));
-    connections_.push_back(
-        std::make_shared<ServerConnection>(loop_, owner, limits_, std::move(stream)));
+    connections_.push_back(std::make_shared<ServerConnection>(
+        loop_, owner, limits_, counters_.accepted, std::move(stream)));
     connections_.back()->place = std::prev(connections_.end());
   }
 

@@ -32,6 +32,8 @@ class Responder {
   void send_problem(uint16_t status, ByteView detail, ByteView headers = {}) const;
   // From the handler: whose share of a busy loop this client's next requests are read in.
   void join(net::Party party) const;
+  // From the handler. A request that had to wait for room or for its turn arrives when it has them.
+  Arrival arrival() const;
 
  private:
   std::weak_ptr<ServerConnection> connection_;

@@ -72,13 +72,19 @@ void Responder::join(net::Party party) const {
   if (const auto connection = connection_.lock()) connection->join(party);
 }
 
+Arrival Responder::arrival() const {
+  const auto connection = connection_.lock();
+  return connection ? connection->arrival() : Arrival{};
+}
+
 ServerConnection::ServerConnection(Loop& loop, ConnectionOwner& owner, const Limits& limits,
-                                   std::unique_ptr<net::Stream> stream)
+                                   uint64_t number, std::unique_ptr<net::Stream> stream)
     : loop_(loop),
       owner_(owner),
       limits_(limits),
       stream_(std::move(stream)),
       parser_(Parser::Side::kRequests, limits.head, limits.body),
+      arrival_{number, RealTime::min()},
       waiting_since_(loop.now()),
       stalled_since_(waiting_since_) {
   stream_->start(*this);
@@ -91,6 +97,7 @@ void ServerConnection::join(net::Party party) {
 void ServerConnection::on_bytes(ByteView bytes) {
   if (phase_ != Phase::kOpen) return;
   const auto self = shared_from_this();
+  arrive_at(loop_.received_at());
   if (unparsed_.empty()) take_requests(bytes);
   unparsed_.append(bytes);
   settle();
@@ -141,6 +148,7 @@ bool ServerConnection::may_read_on(size_t in_hand) {
     return false;
   }
   if (*turn <= loop_.now()) return true;
+  arrive_at(*turn);
   turn_ = loop_.make_timer([this] {
     settle_soon();
     turn_.reset();
@@ -229,6 +237,7 @@ void ServerConnection::settle_soon() {
     self->settling_soon_ = false;
     Bytes waiting = std::exchange(self->unparsed_, {});
     ByteView input = waiting;
+    if (!input.empty()) self->arrive_at(self->loop_.now());
     self->take_requests(input);
     self->unparsed_ = input;
     self->settle();

@@ -1,6 +1,7 @@
 // One client of a Server.
 #pragma once
 
+#include <algorithm>
 #include <list>
 #include <memory>
 #include <optional>
@@ -32,11 +33,12 @@ class ConnectionOwner {
 class ServerConnection final : public std::enable_shared_from_this<ServerConnection>,
                                private net::Stream::Reader {
  public:
-  ServerConnection(Loop& loop, ConnectionOwner& owner, const Limits& limits,
+  ServerConnection(Loop& loop, ConnectionOwner& owner, const Limits& limits, uint64_t number,
                    std::unique_ptr<net::Stream> stream);
 
   void respond(uint64_t number, const Response& response);
   void join(net::Party party);
+  Arrival arrival() const { return arrival_; }
 
   // Takes no new request, and closes once those that it has are answered.
   void wind_down();
@@ -80,6 +82,7 @@ class ServerConnection final : public std::enable_shared_from_this<ServerConnect
   bool may_read_on(size_t in_hand);
   Request request_in_hand() const;
   void take_request();
+  void arrive_at(RealTime time) { arrival_.time = std::max(arrival_.time, time); }
   void refuse(const Parser::Fault& fault, ByteView headers = {});
   uint64_t requests_taken() const { return first_number_ + exchanges_.size(); }
   bool has_room() const;
@@ -94,6 +97,7 @@ class ServerConnection final : public std::enable_shared_from_this<ServerConnect
   const Limits& limits_;
   std::unique_ptr<net::Stream> stream_;
   Parser parser_;
+  Arrival arrival_;  // Of the bytes that are being parsed.
   Phase phase_ = Phase::kOpen;
 
   SmallQueue<Exchange> exchanges_;

@@ -21,8 +21,8 @@ SoloGuest::SoloGuest(net::EventLoop& loop, GuestSpec spec,
       origin_(loop.now()),
       replica_(std::move(replica)),
       observer_(std::move(observer)),
-      front_(*this, [this](GuestId, const ClientInput& input, gateway::Await await,
-                           auto respond) { submit(input, await, std::move(respond)); }),
+      front_(*this, [this](GuestId, const ClientInput& input, gateway::Await await, auto respond,
+                           Arrival) { submit(input, await, std::move(respond)); }),
       caller_(loop),
       timer_(loop.make_timer([this] { advance(); })) {
   timer_->set(origin_);

@@ -23,7 +23,7 @@ class Arrivals : public Stage {
     for (size_t each = 0; each < heard.size(); ++each) {
       const Duration longest_gap = std::array<Duration, 3>{40ms, 3ms, 200us}[each / 50 % 3];
       world.scheduler.run_for(arrivals.between(1us, longest_gap));
-      loop().receive(busy_for(), [&, each] { heard[each] = &send(); });
+      loop().receive(busy_for(), [&, each] { heard[each] = &send("", Await::kReply, {}, each); });
     }
     world.scheduler.run_for(100ms);
 
@@ -53,6 +53,24 @@ TEST_F(Arrivals, AnInputThatCameAfterATickIsNotInItsBatchThoughItWasReadFirst) {
   loop().receive(0ns, [&] { after = &send(); });
   world.scheduler.run_for(100ms);
   EXPECT_GT(after->field("now_ns") - before->field("now_ns"), Duration(4ms).count());
+}
+
+TEST_F(Arrivals, TheOrderInABatchDoesNotShowWhetherTheKernelMergedTwoRequests) {
+  for (const bool merged : {false, true}) {
+    run_until(round_up(loop().now(), spec.timing.tick) + 1ms);
+    const auto send_on = [&](uint64_t connection) {
+      return &send("", Await::kReply, {}, connection);
+    };
+    const Heard* first = merged ? nullptr : send_on(1);
+    world.scheduler.run_for(100us);
+    const Heard* other = send_on(2);
+    world.scheduler.run_for(100us);
+    if (merged) first = send_on(1);
+    const Heard* second = send_on(1);
+    world.scheduler.run_for(100ms);
+    EXPECT_EQ(second->field("seq"), first->field("seq") + 1);
+    EXPECT_EQ(other->field("seq"), first->field("seq") + 2);
+  }
 }
 
 TEST_F(Arrivals, AnInputThatIsReadTooLateForItsTickIsServedAndCounted) {

@@ -80,13 +80,15 @@ class Stage : public testing::Test {
     gateway->assign(spec, assignment);
   }
 
-  const Heard& send(const std::string& key = "", Await await = Await::kReply, ByteView body = {}) {
+  const Heard& send(const std::string& key = "", Await await = Await::kReply, ByteView body = {},
+                    uint64_t connection = 0) {
     Heard& heard = answers.emplace_back();
     gateway->submit(spec.id, {key, {.method = "GET", .target = "/", .body = body}}, await,
                     [this, &heard](const Answer& answer) {
                       heard = {answer.verdict, Bytes(answer.reply.response.body),
                                answer.reply.replayed, world.scheduler.now()};
-                    });
+                    },
+                    {connection, gateway_process->loop.received_at()});
     return heard;
   }
   bool is_answered(const Heard& heard, Duration within = 1s) {

@@ -45,7 +45,7 @@ class FrontTest : public test::LoopTest, private Directory {
   std::optional<Submitted> submitted;
 
   Front front{*this,
-              [this](GuestId, const ClientInput& input, Await await, auto respond) {
+              [this](GuestId, const ClientInput& input, Await await, auto respond, Arrival) {
                 const Request& request = input.request;
                 submitted = {Bytes(input.key), Bytes(request.target), Bytes(request.headers),
                              Bytes(request.body), await};

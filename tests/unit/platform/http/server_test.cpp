@@ -25,6 +25,7 @@ class ServerTest : public test::LoopTest {
     server = *Server::listen(
         loop, test::kAnyPort, {.limits = limits, .pace = pace},
         [this](const Request& request, Responder responder) {
+          arrivals.push_back(responder.arrival());
           if (request.target == "/later") return unanswered.push_back(responder);
           if (request.target == "/big")
             return responder.send({.status = 200, .body = Bytes(1 << 20, 'x')});
@@ -58,6 +59,7 @@ class ServerTest : public test::LoopTest {
   }
 
   Server::Pace pace;
+  std::vector<Arrival> arrivals;
   std::unique_ptr<Server> server;
   std::vector<Responder> unanswered;
   std::deque<RawPeer> clients;
@@ -104,6 +106,22 @@ TEST_F(ServerTest, NoFormOfLargeRequestEscapesItsTurn) {
     EXPECT_GE(loop.now(), turn);
     EXPECT_GE(paced, 2 * (filler.size() - Server::kUnpacedBytes));
   }
+}
+
+TEST_F(ServerTest, ARequestNeverSeemsToHaveArrivedBeforeOneAheadOfItThatHadToWait) {
+  serve({.pipeline = 1});
+  RawPeer& peer = client(Bytes(kGetLater) + kGet);
+  ASSERT_TRUE(await_unanswered(1));
+  run_for(20ms);
+  peer.stream->write(kGet);
+  run_for(20ms);
+  unanswered[0].send({200});
+  ASSERT_TRUE(eventually([&] { return arrivals.size() == 3; }));
+  EXPECT_TRUE(std::ranges::is_sorted(arrivals, {}, &Arrival::time));
+
+  converse(kGet);
+  EXPECT_EQ(arrivals[2].connection, arrivals[0].connection);
+  EXPECT_GT(arrivals[3].connection, arrivals[0].connection);
 }
 
 TEST_F(ServerTest, ALargeRequestWhoseTurnIsTooFarOffGets429) {
