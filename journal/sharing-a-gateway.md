@@ -44,6 +44,8 @@ These are bits a second, with 95% upper bounds.
 | `same-gateway-requests` | together | **3.60** (4.97) | 0.00 (0.09) |
 | | release times alone | **3.39** (4.82) | 0.00 (0.14) |
 
+A later run of the drawn place, at 100 s a trial, gave 0.03 (0.17), 0.01 (0.12) and 0.00 (0.10) for the three senders, on the guest's channels together. With the sender on another gateway process, as with a dedicated one, nothing was decoded on any channel.
+
 At a fixed place, the paced sender moved the median release by 26 microseconds, and that was enough. (In that build every guest had the same fixed place, which the small requests may have profited from. The paced sender releases next to nothing.)
 The draw does not remove the shift: small requests still moved the median by 90 microseconds. It buries it. By a rough calculation from the draw's Fisher information, a shift of 50 microseconds in 200 releases a second could carry about
 0.9 bit/s, so a better decoder on a quieter machine may well find more than this one did.
@@ -77,8 +79,9 @@ Ten guests at 10,000 requests/s on one gateway, not pipelined, in pairs side by 
 | --- | --- | --- |
 | receive times, the allowance and slices | 11,949; 12,016; 11,834 | 11,782; 11,632; 11,444 |
 | a drawn place instead of one fixed place | 12,091; 11,720; 13,121 | 12,016; 11,824; 13,398 |
+| sorting by connection instead of by time | 11,234; 10,634; 10,569 | 11,170; 10,721; 10,584 |
 
-So the first costs 1 to 3%, and the second nothing that shows.
+So the first costs 1 to 3%, and the others nothing that shows.
 
 ## A dedicated gateway
 
