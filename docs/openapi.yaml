@@ -144,6 +144,19 @@ paths:
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Decision"}}}}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/guests/{guest}/deadlines:
+    parameters: [$ref: "#/components/parameters/guest"]
+    get:
+      summary: How often a guest would have slipped at other deadlines, and without each of its hosts.
+      operationId: getDeadlines
+      tags: [controller]
+      security: [operator: [], viewer: []]
+      responses:
+        "200":
+          description: Totals for this epoch. `tercet deadline` compares two of them.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DeadlineTrials"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/guests/{guest}/move:
     parameters: [$ref: "#/components/parameters/guest"]
     post:
@@ -391,6 +404,18 @@ paths:
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Decision"}}}}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/hosted/{id}/deadlines:
+    parameters: [{name: id, in: path, required: true, schema: {type: integer}}]
+    get:
+      summary: Its slips at other deadlines, likewise.
+      operationId: getHostedDeadlines
+      tags: [gateway]
+      responses:
+        "200":
+          description: Totals for this epoch.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DeadlineTrials"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
 components:
   securitySchemes:
     operator: {type: http, scheme: bearer, description: The token in the cluster's cluster.json.}
@@ -517,6 +542,28 @@ components:
       properties:
         kind: {enum: [late-step, late-save, resumption, late-median, congestion, clock-jump, overflow]}
         slips: {type: integer}
+
+    DeadlineTrials:
+      type: object
+      description: All counts are zero for a guest with no schedule.
+      properties:
+        tick_ms: {type: number}
+        delay_ms: {type: number}
+        deadline_ms: {type: number}
+        slip_refill_ms: {type: number}
+        epoch: {type: integer}
+        counted_for_ms: {type: number}
+        steps: {type: integer}
+        late_steps: {type: integer, description: "The slips of that kind that it really had."}
+        deadlines_ms: {type: array, items: {type: number}}
+        as_it_was: {type: array, items: {type: integer}, description: "The slips that it would have had at each of deadlines_ms."}
+        without: {type: array, items: {$ref: "#/components/schemas/SlipsWithoutHost"}, description: "The same for each seat, had it been silent."}
+
+    SlipsWithoutHost:
+      type: object
+      properties:
+        host: {type: string}
+        slips: {type: array, items: {type: integer}}
 
     LeakBound:
       type: object

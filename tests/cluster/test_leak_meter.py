@@ -3,6 +3,7 @@
 import json
 import signal
 import time
+from xml.etree import ElementTree
 
 from harness import ClusterTest, request, tercet, wait_until, wasm
 
@@ -106,3 +107,33 @@ class LeakMeter(ClusterTest):
             self.assertIn(state, during)
             if state == "serving":
                 self.cluster.insist("shop", "POST", "/trap")
+
+
+class Deadlines(ClusterTest):
+    SHARED = {"hosts": 3}
+
+    def test_the_curve_shows_a_slow_host_that_no_guest_can_feel(self):
+        self.addCleanup(self.cluster.run, "stop", "load-1")
+        self.start_load(["h1,h2,h3"], "--deadline=200ms", "--grace=400ms", rate=200)
+        self.cluster.run("inject", "h2", "--disk-delay=70ms")
+        self.addCleanup(self.cluster.admin, "h2", "PUT", "/v1/fault", "{}")
+        curve = self.cluster.report("deadline", "--duration=2s")
+        [point] = [point for point in curve["points"] if point["deadline_ms"] == 60]
+        self.assertGreater(point["one_host_silent"]["slips_per_hour"],
+                           point["as_it_was"]["slips_per_hour"])
+        self.assertIn(point["one_host_silent"]["silent_host"], ("h1", "h3"))
+        self.assertNotIn(curve["recommended_deadline_ms"], range(61))
+
+    def test_it_brings_a_probe_and_takes_it_away(self):
+        self.assertRefused(self.cluster.run("deadline", check=False), "--probes")
+        plot = self.cluster.folder / "curve.svg"
+        done = self.cluster.run("deadline", "--probes=1", "--rate=200", "--duration=1s", "--plot", plot)
+        self.assertIn("too short", done.stdout)
+        self.assertTrue(ElementTree.parse(plot).findall(".//{*}polyline"))
+        self.assertEqual(self.cluster.status()["guests"], [])
+
+    def test_the_bench_tells_of_slips_and_rungs(self):
+        def bench(*flags):
+            return self.cluster.run("bench", "--rate=100", "--duration=1s", "--warmup=0", *flags).stdout
+        self.assertRegex(bench("--slip-burst=0"), r"slips +\d+, highest rung [1-9]")
+        self.assertNotIn("slips", bench("--release=at-once"))

@@ -123,7 +123,7 @@ class Description(ClusterTest):
         self.call("getGuest", 404, guest="none")
         self.call("findLeader", 204)
         for name in ("getLogs", "getDecisions", "getHostedLogs", "getHostedDecisions",
-                     "getEtcdCounters", "getTargets"):
+                     "getDeadlines", "getHostedDeadlines", "getEtcdCounters", "getTargets"):
             wait_until(f"{name} lists something",
                        lambda: self.call(name, 200, guest="shop", id=guest["id"]).json)
         self.call("getPage", 200, file="index.html")

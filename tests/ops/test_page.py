@@ -99,6 +99,9 @@ class Page(ClusterTest):
         self.await_text("#verdict", "1 guest serving")
         wait_until("it shows throughput", lambda: self.read("#throughput strong") != ["0"])
         self.await_text("#latency strong", "ms")
+        guest = cluster.guest("load-1")
+        self.await_text("#rows", f"of {guest['slip_budget']:,}")
+        self.await_text("#rows", f"{guest['leak_bound']['burst_bits']:,.0f} + ")
 
         cluster.run("inject", "h2", "--disk-delay=600ms")
 

@@ -201,6 +201,31 @@ struct DecisionView {
   TERCET_FIELDS(batch, anchor_ns, time_ns, proposals)
 };
 
+// The slips that a guest would have had in this epoch, at each of `deadlines_ms`.
+struct DeadlineTrialsView {
+  struct Without {
+    std::string host;
+    std::vector<uint64_t> slips;
+
+    TERCET_FIELDS(host, slips)
+  };
+
+  double tick_ms = 0;
+  double delay_ms = 0;
+  double deadline_ms = 0;
+  double slip_refill_ms = 0;
+  uint64_t epoch = 0;
+  double counted_for_ms = 0;
+  uint64_t steps = 0;
+  uint64_t late_steps = 0;  // The slips of that kind that it really had.
+  std::vector<double> deadlines_ms;
+  std::vector<uint64_t> as_it_was;
+  std::vector<Without> without;  // For each seat, had it been silent.
+
+  TERCET_FIELDS(tick_ms, delay_ms, deadline_ms, slip_refill_ms, epoch, counted_for_ms, steps,
+                late_steps, deadlines_ms, as_it_was, without)
+};
+
 // One process's totals since it started. What does not apply to its role is zero.
 struct NodeCounters {
   std::string id;

@@ -37,4 +37,23 @@ DecisionView view(const trace::Decided& decided) {
   return decision;
 }
 
+DeadlineTrialsView view(const DeadlineTrials& trials) {
+  DeadlineTrialsView shown{.tick_ms = to_milliseconds(trials.timing.tick),
+                           .delay_ms = to_milliseconds(trials.timing.delay),
+                           .deadline_ms = to_milliseconds(trials.timing.deadline),
+                           .slip_refill_ms = to_milliseconds(trials.timing.slip_refill),
+                           .epoch = trials.epoch.value,
+                           .counted_for_ms = to_milliseconds(trials.counted_for),
+                           .steps = trials.steps,
+                           .late_steps = trials.late_steps,
+                           .as_it_was = {trials.as_it_was.begin(), trials.as_it_was.end()}};
+  for (const Duration deadline : kTrialDeadlines) {
+    shown.deadlines_ms.push_back(to_milliseconds(deadline));
+  }
+  for (const auto& [host, slips] : trials.without) {
+    shown.without.push_back({host.value, {slips.begin(), slips.end()}});
+  }
+  return shown;
+}
+
 }  // namespace tercet::api

@@ -7,6 +7,7 @@
 #include "cluster/api/status.h"
 #include "common/model/assignment.h"
 #include "common/model/trace.h"
+#include "common/model/trial_deadlines.h"
 
 namespace tercet::api {
 
@@ -14,6 +15,7 @@ std::string name_of(GuestState state);
 
 LogEntry view(const Output& log);
 DecisionView view(const trace::Decided& decided);
+DeadlineTrialsView view(const DeadlineTrials& trials);
 
 template <class T>
 auto view_all(const std::vector<T>& items) {

@@ -54,4 +54,10 @@ LeakBound leak_bound(const Timing& timing) {
   return {burst * bits_a_slip, bits_a_slip / to_seconds(timing.slip_refill)};
 }
 
+double leak_at(const Timing& timing, double slips_per_second) {
+  if (slips_per_second <= 0) return 0;
+  const double ticks_a_slip = 1 / slips_per_second / to_seconds(timing.tick);
+  return slips_per_second * std::log2(M_E * (ticks_a_slip + 1) * count_kinds_of_slip(timing));
+}
+
 }  // namespace tercet

@@ -60,5 +60,7 @@ struct LeakBound {
   TERCET_FIELDS(burst_bits, bits_per_second)
 };
 LeakBound leak_bound(const Timing& timing);
+// The bits a second that slips can tell if they come at this rate. The budget is left aside.
+double leak_at(const Timing& timing, double slips_per_second);
 
 }  // namespace tercet

@@ -38,6 +38,8 @@ void ManagementApi::add_viewer_routes() {
       [this](const node::Exchange& exchange) { status(exchange); });
   add("GET", "/v1/guests/*/decisions", node::Audience::kViewersToo,
       [this](const node::Exchange& exchange) { relay(exchange, "decisions"); });
+  add("GET", "/v1/guests/*/deadlines", node::Audience::kViewersToo,
+      [this](const node::Exchange& exchange) { relay(exchange, "deadlines"); });
   add("GET", "/v1/targets", node::Audience::kViewersToo, [this](const node::Exchange& exchange) {
     const Outcome<Status> status = controller_.status();
     status ? exchange.reply(scrape_targets(*status)) : refuse(exchange, status.error());

@@ -190,6 +190,14 @@ std::vector<trace::Decided> Gateway::decisions_of(GuestId guest) const {
   return frontend ? frontend->sequencer().recent_decisions() : std::vector<trace::Decided>{};
 }
 
+DeadlineTrials Gateway::deadline_trials_of(GuestId guest) const {
+  const GuestFrontend* frontend = frontend_of(guest);
+  if (!frontend) return {};
+  DeadlineTrials trials = frontend->sequencer().deadline_trials();
+  trials.counted_for = frontend->report(loop_.now()).counters.counted_for;
+  return trials;
+}
+
 void Gateway::set_trace_sink(trace::Sink* sink) {
   sink_ = sink;
   for (auto& [id, guest] : guests_) guest.frontend->sequencer().set_trace_sink(sink);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/model/trace.h"
+#include "common/model/trial_deadlines.h"
 #include "common/runtime/loop.h"
 #include "common/runtime/network.h"
 #include "gateway/core/answer.h"
@@ -46,6 +47,7 @@ class Gateway {
   std::vector<Output> log_of(GuestId guest) const;
   // The guest's newest decisions, oldest first, each with every proposal heard so far.
   std::vector<trace::Decided> decisions_of(GuestId guest) const;
+  DeadlineTrials deadline_trials_of(GuestId guest) const;
 
   // Null to stop recording.
   void set_trace_sink(trace::Sink* sink);

@@ -93,6 +93,10 @@ class GatewayRole final : public node::NodeRole, front::Directory {
                     [this](GuestId guest, const node::Exchange& exchange) {
                       exchange.reply(api::view_all(gateway_.decisions_of(guest)));
                     });
+    add_guest_route("/v1/hosted/*/deadlines",
+                    [this](GuestId guest, const node::Exchange& exchange) {
+                      exchange.reply(api::view(gateway_.deadline_trials_of(guest)));
+                    });
     return {};
   }
 

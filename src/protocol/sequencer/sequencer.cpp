@@ -65,6 +65,7 @@ void Sequencer::reassign(const Assignment& assignment, RealTime now) {
   for (Slot slot = 0; slot < kSlots; ++slot) {
     if (!change.left[slot]) continue;
     decider_.close(slot);
+    deadline_meter_.forget(slot);
     forget_votes(slot);
   }
   for (const Slot slot : tracker_.slots()) {
@@ -270,6 +271,7 @@ const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
   entry.skips =
       activity && entry.anchor - std::max(*activity, log_[log_.last()].anchor) > kMaxTimeOwed;
   entry.decisions = std::exchange(unannounced_, {});
+  if (schedule_) meter_step(entry, now);
   if (schedule_ && !entry.decisions.empty()) forecast_.expect_work(entry.index, entry.anchor);
   entry.agreed = checkpointer_.unannounced();
   entry.checkpoint = checkpointer_.due() && *checkpointer_.due() <= entry.anchor;
@@ -279,6 +281,17 @@ const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
   timekeeper_.set_clocks(entry, effects_.calendar_vote(assignment_), clock_.offset(),
                          slowdown(now));
   return append(std::move(entry), {now, inputs.prompt});
+}
+
+// A batch's step needs the entry that holds its decision, which may be a later one.
+void Sequencer::meter_step(const Entry& entry, RealTime now) {
+  if (!entry.decisions.empty()) {
+    const Index batch = entry.decisions.front().batch;
+    deadline_meter_.add_step(entry.index, log_.contains(batch) ? log_[batch].anchor : entry.anchor);
+  } else if (const auto next = forecast_.next(); next && *next < entry.anchor + timing_.tick) {
+    deadline_meter_.add_step(entry.index, entry.anchor);
+  }
+  deadline_meter_.count(tracker_.quorum().seats, clock_.virtual_time(now));
 }
 
 Entry Sequencer::next_entry(VirtualTime anchor) const {
@@ -320,6 +333,7 @@ void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
 
   advance_commit_index();
   tracker_.measure_pace(now);
+  deadline_meter_.on_executed(slot, progress.executed, clock_.virtual_time(now));
   backpressure_.observe(commit_index_, now);
   hear_demand(progress);
   log_.drop_before(tracker_.first_needed(now));
@@ -549,6 +563,20 @@ std::vector<trace::Decided> Sequencer::recent_decisions() const {
     if (batch.id.index <= commit_index_) decisions.push_back(batch.describe());
   }
   return decisions;
+}
+
+DeadlineTrials Sequencer::deadline_trials() const {
+  DeadlineTrials trials{.timing = timing_,
+                        .epoch = assignment_.epoch,
+                        .steps = deadline_meter_.steps(),
+                        .as_it_was = deadline_meter_.as_it_was()};
+  if (!schedule_) return trials;
+  trials.late_steps = schedule_->budget().slips_by_kind()[static_cast<size_t>(SlipKind::kLateStep)];
+  for (const Slot slot : tracker_.slots()) {
+    if (!tracker_.is_seat(slot)) continue;
+    trials.without.push_back({tracker_[slot].member().host, deadline_meter_.without(slot)});
+  }
+  return trials;
 }
 
 void Sequencer::set_trace_sink(trace::Sink* sink) {

@@ -11,6 +11,7 @@
 #include "protocol/sequencer/backpressure.h"
 #include "protocol/sequencer/cadence.h"
 #include "protocol/sequencer/checkpointer.h"
+#include "protocol/sequencer/deadline_meter.h"
 #include "protocol/sequencer/decider.h"
 #include "protocol/sequencer/epoch_clock.h"
 #include "protocol/sequencer/progress_tracker.h"
@@ -95,6 +96,7 @@ class Sequencer {
   uint64_t report_signature(RealTime now) const;
   GuestReport report(RealTime now) const;
   std::vector<trace::Decided> recent_decisions() const;
+  DeadlineTrials deadline_trials() const;
 
   void set_trace_sink(trace::Sink* sink);
   const Tracer& tracer() const { return tracer_; }
@@ -111,6 +113,7 @@ class Sequencer {
   std::optional<RealTime> next_entry_due(RealTime now) const;
   Entry next_entry(VirtualTime anchor) const;
   const Entry& append(Entry entry, Sealing sealing);
+  void meter_step(const Entry& entry, RealTime now);
   void decide(RealTime now);
   void announce(const Decider::Batch& batch, RealTime now);
 
@@ -155,7 +158,8 @@ class Sequencer {
   ActivityForecast forecast_;
   Backpressure backpressure_;
   std::optional<Schedule> schedule_;
-  bool could_seal_ = false;  // When it last looked.
+  DeadlineMeter deadline_meter_;  // Only on a schedule do followers report each step at once.
+  bool could_seal_ = false;       // When it last looked.
   bool has_sealed_ = false;
   const bool is_first_epoch_;
 

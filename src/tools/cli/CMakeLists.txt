@@ -6,6 +6,7 @@ tercet_library(
   tercet::tools::client
   tercet::tools::lab::audit
   tercet::tools::lab::bench
+  tercet::tools::lab::deadline
   tercet::tools::lab::leak
   tercet::tools::lab::plan
   tercet::tools::launch

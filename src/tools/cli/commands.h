@@ -36,5 +36,6 @@ void add_plan(Command root);
 void add_bench(Command root);
 void add_audit(Command root);
 void add_leak(Command root);
+void add_deadline(Command root);
 
 }  // namespace tercet::cli

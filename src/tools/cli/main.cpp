@@ -39,6 +39,7 @@ void add_commands(Command root) {
   add_bench(root);
   add_audit(root);
   add_leak(root);
+  add_deadline(root);
 }
 
 }  // namespace

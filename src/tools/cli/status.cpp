@@ -77,12 +77,16 @@ void print_leaks(const api::ClusterView& status) {
   print_table(tenants);
 }
 
+std::string state_of(const api::GuestView& guest) {
+  return guest.suspended && guest.state == "serving" ? "suspended" : guest.state;
+}
+
 void print_guests(const api::ClusterView& status) {
   Table table = {
       {"GUEST", "STATE", "REPLICAS", "REPLIES", "LATE MEDIANS", "MISSED TICKS", "REBUILDS", "URL"}};
   Table for_tenant = {{"GUEST", "STATE", "URL"}};
   for (const api::GuestView& guest : status.guests) {
-    table.push_back({guest.name, guest.state, describe_replicas(guest),
+    table.push_back({guest.name, state_of(guest), describe_replicas(guest),
                      std::to_string(guest.replies), std::to_string(guest.late_medians),
                      std::to_string(guest.missed_ticks), std::to_string(guest.rebuilds),
                      guest.url});
@@ -92,7 +96,8 @@ void print_guests(const api::ClusterView& status) {
   if (!status.is_for_tenant()) print_leaks(status);
 
   for (const api::GuestView& guest : status.guests) {
-    if (!guest.reason.empty()) fmt::print("{} is {}: {}\n", guest.name, guest.state, guest.reason);
+    if (!guest.reason.empty())
+      fmt::print("{} is {}: {}\n", guest.name, state_of(guest), guest.reason);
     if (guest.displaced) {
       fmt::print("{} shares gateway {} with other tenants, though {} has one of its own.\n",
                  guest.name, guest.gateway, guest.tenant);

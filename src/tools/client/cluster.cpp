@@ -144,6 +144,11 @@ Result<std::string> Cluster::leader_for_operator() const {
   return find_leader(conversation);
 }
 
+Result<api::DeadlineTrialsView> Cluster::deadline_trials(const std::string& name) const {
+  return ask_leader("GET", path_of("guests", name, "/deadlines"))
+      .and_then(json::parse<api::DeadlineTrialsView>);
+}
+
 Result<api::GuestView> Cluster::move(const std::string& name, const std::string& gateway) const {
   return ask_leader("POST", path_of("guests", name, "/move"),
                     json::print(api::MoveRequest{gateway}))

@@ -49,6 +49,7 @@ class Cluster {
 
   // The leading controller's admin URL.
   Result<std::string> leader_for_operator() const;
+  Result<api::DeadlineTrialsView> deadline_trials(const std::string& name) const;
   Result<api::GuestView> move(const std::string& name, const std::string& gateway) const;
   Result<> force_recovery(const std::string& name) const;
   Result<> set_draining(const std::string& host, bool draining) const;
