@@ -514,7 +514,7 @@ components:
         missed_ticks: {type: integer, description: "Outputs whose second copy missed its tick, or its deadline."}
         slips: {type: integer, description: "Times that the guest's schedule could not be kept."}
         slips_by_kind: {type: array, items: {$ref: "#/components/schemas/SlipCount"}, description: "In this epoch. Kinds with none are left out."}
-        slips_left: {type: integer, description: "How many more it may have now before it climbs the ladder."}
+        slips_left: {type: integer, description: "How many more it may have now before it is beyond its budget."}
         slip_budget: {type: integer, description: "How many it has left when it owes none."}
         rung: {type: integer, description: "Each rung of the ladder doubles its deadline."}
         suspended: {type: boolean, description: "Whether it is on the top rung, where it is refused everything."}

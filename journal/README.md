@@ -81,6 +81,9 @@ before any code.
 - [Reading as an attacker](reading-as-an-attacker.md): four holes, found and closed.
 - [Whose word counts](whose-word-counts.md): one tenant's slow guests kept another's on a paused host.
 - [Telling of a dead guest](telling-of-a-dead-guest.md): when a guest has started, and why a halted one gives no 202.
+- [Shares of slips](shares-of-slips.md): why redeploying earns nothing, and which share a new guest takes.
+- [What a tenant could still see](what-a-tenant-could-still-see.md): a pause, a deployment's length, and a flag that gave up the schedule.
+- [Measuring a deadline](measuring-a-deadline.md): counting the slips that would have been, and how well that predicts.
 - [The live page](live-page.md): showing the operator what no tenant may see.
 
 ## Knowing that it works

@@ -107,7 +107,7 @@ struct GuestView : TenantGuestView {
   uint64_t missed_ticks = 0;
   uint64_t slips = 0;
   std::vector<SlipCountView> slips_by_kind;  // Those of which it has had any.
-  uint32_t slips_left = 0;                   // Before it climbs the ladder,
+  uint32_t slips_left = 0;                   // Before it is beyond its budget,
   uint32_t slip_budget = 0;                  // of this many.
   unsigned rung = 0;
   bool suspended = false;               // It is on the top rung.

@@ -10,9 +10,11 @@ function verdict({ guests, hosts, gateways, controllers, guests_without_spare })
   const down = [...hosts, ...gateways, ...controllers].filter(({ state }) => state === "down").length;
   const serving = guests.filter(({ state }) => state === "serving").length;
   if (waiting) return ["bad", `${counted(waiting, "guest")} waiting for replicas`];
-  const climbed = guests.filter(({ rung }) => rung > 0).length;
-  if (climbed) return ["bad", `${counted(climbed, "guest")} out of slips`];
+  const climbed = guests.filter(({ rung }) => rung > 0);
+  const spent = climbed.filter(({ slips_left }) => slips_left === 0).length;
+  if (spent) return ["bad", `${counted(spent, "guest")} out of slips`];
   if (down) return ["warn", `${counted(down, "node")} down`];
+  if (climbed.length) return ["warn", `${counted(climbed.length, "guest")} on a longer deadline`];
   const words = `${counted(serving, "guest")} serving`;
   if (guests_without_spare) return ["warn", `${words}, ${whole(guests_without_spare)} with no spare host`];
   return ["good", words];

@@ -20,15 +20,15 @@ function matches(guest, word) {
     guest.replicas.some(({ host, state }) => host === word || state === word);
 }
 
-// The slips, the budget that is left, and the bound.
+// The slips, the budget that is left, the rung and the bound.
 function leakCells({ slips, slips_by_kind, slips_left, slip_budget, rung, leak_bound: bound, rate }) {
   const cell = (text, tone = "", title = "") => html("td", { class: `number ${tone}`, title }, text);
-  if (!bound) return [cell("–"), cell("–"), cell("no bound", "warn", "Its outputs are on no schedule.")];
+  if (!bound) return [cell("–"), cell("–"), cell("–"), cell("no bound", "warn", "Its outputs are on no schedule.")];
   const kinds = slips_by_kind.map(({ kind, slips: count }) => `${count} ${kind}`).join(", ");
   return [
     cell(whole(slips), rate.slips ? "warn" : "", kinds),
-    rung > 0 ? cell(`rung ${rung}`, "bad")
-      : cell(`${slips_left} of ${slip_budget}`, slips_left < slip_budget / 4 ? "warn" : ""),
+    cell(`${whole(slips_left)} of ${whole(slip_budget)}`, slips_left < slip_budget / 4 ? "warn" : ""),
+    cell(whole(rung), rung === 0 ? "" : slips_left > 0 ? "warn" : "bad"),
     cell(`${whole(bound.burst_bits)} + ${bound.bits_per_second.toPrecision(2)}/s`),
   ];
 }

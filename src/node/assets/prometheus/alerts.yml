@@ -33,9 +33,11 @@ groups:
         annotations:
           summary: "Two hosts of {{ $labels.guest }} are slow at once: they moved {{ $value | humanizePercentage }} of its delivery times."
 
-      # A guest that is on the ladder has the next alert instead.
+      # A guest that is beyond its budget has the next alert instead.
       - alert: TercetSlipBudgetLow
-        expr: tercet_guest_slips_left < tercet_guest_slip_budget / 4 unless tercet_guest_rung > 0
+        expr: >
+          tercet_guest_slips_left < tercet_guest_slip_budget / 4
+          unless (tercet_guest_slips_left == 0 and tercet_guest_rung > 0)
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.guest }} has {{ $value }} slips left. Beyond those, each one doubles its deadline."
