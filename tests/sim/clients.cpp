@@ -138,6 +138,7 @@ void Clients::hear(Client& client, const gateway::Answer& answer) {
   narration_.say("client hears of {:x}: verdict {} {}", errand.order.token,
                  static_cast<int>(answer.verdict), answer.reason);
   narration_.fold(answer.reply.response.body);
+  if (on_answer) on_answer(errand, answer);
   const uint16_t status = answer.reply.response.status;
   if (status == 400 || status == 410) return hear_key_refused(client, status);
   const bool saved = answer.verdict == Verdict::kReplied || answer.verdict == Verdict::kSaved;

@@ -42,6 +42,7 @@ class Clients {
 
   // A client has heard for the first time that its request is saved.
   std::function<void(GuestId, const Errand&)> on_acknowledged;
+  std::function<void(const Errand&, const gateway::Answer&)> on_answer;
   bool makes_calls = true;
   // When the outside answers the call that an errand led to. If set, it says the same each time.
   // If not, both are drawn anew for each attempt.

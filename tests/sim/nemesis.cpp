@@ -163,6 +163,12 @@ void Nemesis::slow_cpu(Machine& machine, Duration lasts) {
   slow(machine, pace, lasts);
 }
 
+void Nemesis::stall_guests(Machine& host, Duration lasts) {
+  FakeLoop::Pace pace = fleet_.plan().pace;
+  pace.guest = random_.spread(2ms, 1s);
+  slow(host, pace, lasts);
+}
+
 void Nemesis::upset_clock(Machine& machine, Duration) {
   if (!machine.node) return;
   FakeLoop& loop = machine.node->process.loop;

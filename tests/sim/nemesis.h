@@ -33,6 +33,8 @@ class Nemesis {
   void isolate(Machine& machine, Duration lasts);
   void cut(const std::string& from, const std::string& to, Duration lasts);
   void slow_cpu(Machine& machine, Duration lasts);
+  // It goes on logging.
+  void stall_guests(Machine& host, Duration lasts);
   void slow_disk(Machine& host, Duration lasts);
   void slow_network(Machine& machine, Duration lasts);
   void retire(Machine& gateway, Duration lasts);

@@ -11,6 +11,7 @@ namespace {
 struct Observed {
   std::vector<Bytes> histories;  // By the guests.
   std::vector<Instant> answers;  // By their clients: when each request was first answered.
+  bool is_scheduled = false;
 };
 
 // With the short tick, healthy hosts miss one now and then, and a third may be what hides that.
@@ -44,13 +45,13 @@ Observed collect(Simulation& run, GuestId guest, size_t noisy_hosts) {
     lasts.push_back(&run.clients.send(id, kTallyHistory, 0, {}));
   }
   run.pass(500ms);
-  Observed observed;
+  Observed observed{.is_scheduled = run.timing().is_scheduled()};
   for (const Errand* last : lasts) {
     if (!last->answered) run.narration.violation("{} noisy hosts hold up a reply", noisy_hosts);
     observed.histories.push_back(last->reply);
   }
   for (const Errand& errand : run.clients.history_of(guest).errands()) {
-    if (has_time_to_spare(run.timing()))
+    if (observed.is_scheduled || has_time_to_spare(run.timing()))
       observed.answers.push_back(errand.acknowledged.value_or(Instant{}));
   }
   return observed;
@@ -108,6 +109,9 @@ uint64_t compare_neighbours(Calls calls, uint64_t seed, bool tracing) {
   const Observed noisy = beside(1);
   if (noisy.histories != quiet.histories) {
     narration.violation("one noisy host changed what a guest observed");
+  }
+  if (quiet.is_scheduled && noisy.answers != quiet.answers) {
+    narration.violation("one noisy host moved a scheduled answer");
   }
   // The second copy's arrival carries the network's jitter, which is well under a tick.
   const auto on_one_tick = [](Instant one, Instant other) { return abs(one - other) < 2ms; };

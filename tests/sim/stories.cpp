@@ -11,6 +11,7 @@
 #include "sim/many_tenants.h"
 #include "sim/noisy_neighbour.h"
 #include "sim/scenes.h"
+#include "sim/schedule_stories.h"
 #include "sim/slow_guests.h"
 #include "sim/wrong_calendars.h"
 
@@ -303,6 +304,10 @@ constexpr std::array kStories = {
     Story{"slow-tenant", 10, slow_tenant},
     Story{"noisy-neighbour", 100, noisy_neighbour},
     Story{"noisy-neighbour-calls", 0, noisy_neighbour_with_calls},
+    Story{"one-slow-host", 0, one_slow_host},
+    Story{"slow-replicas", 0, slow_replicas},
+    Story{"same-slips", 0, same_slips},
+    Story{"ladder-outlives", 0, ladder_outlives},
     Story{"calls", 100, calls_across_restarts},
     Story{"wrong-calendar", 0, one_wrong_calendar},
     Story{"all-calendars-wrong", 0, all_calendars_wrong},

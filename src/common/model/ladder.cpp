@@ -12,9 +12,13 @@ double count_kinds_of_slip(const Timing& timing) {
   const double doublings = std::log2(std::max(1.0, 1.0 * kLongestLadderStep / timing.tick));
   const double lengths = 2 + std::ceil(doublings) + timing.slip_refill / kLongestLadderStep;
   // Outputs and acknowledgements each slip by some length, onto some rung. So does sealing that
-  // resumes. Four causes of congestion have a length, and so has a late median, whose grid is twice
-  // as fine. A jump of the clock and a reply that is not kept have no size.
-  return 3 * lengths * rungs + 4 * lengths + 2 * lengths + 2;
+  // resumes: with a jump of the clock or without, or on one of a new gateway's first ticks.
+  const double with_a_rung = 2 + 2 + (kTicksToResume + 1);
+  // A congestion has one of four causes, and a late median's grid is up to three times as fine.
+  const double with_a_length = 4 + 3;
+  // A lost quorum, a slow new gateway, a jump of the clock and an overflow.
+  const double with_no_size = 4;
+  return (with_a_rung * rungs + with_a_length) * lengths + with_no_size;
 }
 
 }  // namespace

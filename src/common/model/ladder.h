@@ -25,7 +25,7 @@ struct LadderState {
 enum class SlipKind : uint8_t {
   kLateStep,
   kLateSave,
-  kResumption,  // A change of gateway, or a quorum that returns.
+  kResumption,  // A change of gateway, or a quorum that is lost or returns.
   kLateMedian,
   kCongestion,
   kClockJump,
@@ -50,6 +50,9 @@ Rung top_rung(const Timing& timing);
 // What is late waits twice as long, then four times, and so on. But a wait that doubled for ever
 // would double every outage, so from this length on it grows in equal steps.
 constexpr Duration kLongestLadderStep = 320ms;
+
+// A change of gateway is one slip if sealing resumes within this many ticks of the log's recovery.
+constexpr int kTicksToResume = 4;
 
 // The most that a guest's slips can tell anybody in a time t is `burst_bits + bits_per_second * t`.
 // That holds even against an attacker who chooses the moment and the size of each.

@@ -10,7 +10,7 @@
 #include "common/base/ids.h"
 #include "common/base/time.h"
 #include "common/model/exchange.h"
-#include "common/model/spec.h"
+#include "common/model/ladder.h"
 
 namespace tercet::trace {
 
@@ -148,9 +148,27 @@ struct Diverged {
   TERCET_FIELDS(host)
 };
 
-using Event =
-    std::variant<Proposed, Delivered, Produced, Restarted, Truncated, Seated, Voting, Sealed,
-                 Decided, Acknowledged, CopyArrived, Released, Diverged, Logged, Offered, Saved>;
+// By a gateway: a slip was charged on this tick.
+struct Slipped {
+  SlipKind kind = SlipKind::kLateStep;
+  VirtualTime at;
+  uint8_t cause = 0;  // Of a congestion.
+  TERCET_FIELDS(kind, at, cause)
+};
+
+// By a gateway: the size of the last slip of this kind. These two events are all that a guest and
+// its clients can learn of the hosts.
+struct SlipEnded {
+  SlipKind kind = SlipKind::kLateStep;
+  VirtualTime at;
+  // The rung that a gate rests on, or how many ticks late a median was.
+  uint32_t size = 0;
+  TERCET_FIELDS(kind, at, size)
+};
+
+using Event = std::variant<Proposed, Delivered, Produced, Restarted, Truncated, Seated, Voting,
+                           Sealed, Decided, Acknowledged, CopyArrived, Released, Diverged, Logged,
+                           Offered, Saved, Slipped, SlipEnded>;
 
 // One node's trace. It is called on the loop, and stamps the time itself.
 class Sink {

@@ -7,6 +7,8 @@ namespace {
 
 constexpr VirtualTime kNever = VirtualTime::max();
 
+size_t weight_of(const Output& output) { return sizeof(Output) + output.payload.size(); }
+
 }  // namespace
 
 Egress::Egress(const GuestSpec& spec, Loop& loop, protocol::Sequencer& sequencer,
@@ -20,15 +22,34 @@ Egress::Egress(const GuestSpec& spec, Loop& loop, protocol::Sequencer& sequencer
       handler_(std::move(handler)),
       timer_(loop.make_punctual_timer([this] { on_timer(); })) {}
 
-void Egress::hold(Output output) {
-  // How much is held at any moment depends on when copies come, so what it causes is a slip.
-  if (output.kind == OutputKind::kReply && held_bytes_ + output.payload.size() > kMaxHeldBytes) {
-    output.payload = {};
-    if (!std::exchange(overflowing_, true)) {
-      sequencer_.schedule()->budget().charge(tick_at(loop_.now()), SlipKind::kOverflow);
-    }
+// How much is held at any moment depends on when copies come, so an overflow is a slip. It takes
+// whole steps, for a fixed time, so that it tells nothing but the first of them.
+void Egress::overflow_at(VirtualTime step) {
+  sequencer_.schedule()->on_overflow(step);
+  overflows_until_ = step + kLongestLadderStep;
+  const auto first = std::ranges::lower_bound(held_, step, {}, &Output::at);
+  std::vector<Output> recent(first, held_.end());
+  held_.erase(first, held_.end());
+  for (Output& output : recent) {
+    held_bytes_ -= weight_of(output);
+    keep(std::move(output));
   }
-  held_bytes_ += output.payload.size();
+}
+
+void Egress::hold(Output output) {
+  if (output.at >= overflows_until_ && held_bytes_ + weight_of(output) > kMaxHeldBytes) {
+    overflow_at(round_down(output.at, tick_));
+  }
+  keep(std::move(output));
+}
+
+// A guest can have only so many calls open, so those need no bound here.
+void Egress::keep(Output output) {
+  if (output.at < overflows_until_) {
+    if (output.kind == OutputKind::kLog) return;
+    if (output.kind == OutputKind::kReply) output.payload = {};
+  }
+  held_bytes_ += weight_of(output);
   const bool in_order = held_.empty() || held_.back().at <= output.at;
   const auto place =
       in_order ? held_.end() : std::ranges::upper_bound(held_, output.at, {}, &Output::at);
@@ -50,8 +71,8 @@ protocol::ReleaseGate::Watermarks Egress::acknowledgements() const {
 }
 
 void Egress::set_timer() {
-  if (!sequencer_.has_sealed()) return;
   protocol::Schedule& schedule = *sequencer_.schedule();
+  if (!schedule.has_sealed()) return;
   const VirtualTime now = tick_at(loop_.now());
   const VirtualTime next =
       std::min(schedule.next_release(now, oldest_held()).value_or(kNever),
@@ -73,8 +94,7 @@ void Egress::on_timer() {
   while (oldest_held() < due) {
     const Output output = std::move(held_.front());
     held_.pop_front();
-    held_bytes_ -= output.payload.size();
-    overflowing_ = false;
+    held_bytes_ -= weight_of(output);
     handler_.release(output);
   }
   handler_.acknowledge_before(schedule.acknowledgements().advance(now, acknowledgements()));

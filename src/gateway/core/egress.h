@@ -14,7 +14,7 @@ namespace tercet::gateway {
 
 class Egress {
  public:
-  // A reply that would take the guest beyond this is not kept. Its client is told to ask again.
+  // Beyond this, log lines and replies are not kept. The clients are told to ask again.
   static constexpr size_t kMaxHeldBytes = 64 << 20;
 
   struct Handler {
@@ -34,6 +34,8 @@ class Egress {
   bool is_empty() const { return held_.empty(); }
 
  private:
+  void overflow_at(VirtualTime step);
+  void keep(Output output);
   // The latest step whose place has come.
   VirtualTime tick_at(RealTime now);
   VirtualTime oldest_held() const;
@@ -50,7 +52,7 @@ class Egress {
 
   std::deque<Output> held_;  // In the order in which they were made.
   size_t held_bytes_ = 0;
-  bool overflowing_ = false;
+  VirtualTime overflows_until_;
   const std::unique_ptr<Timer> timer_;
   std::optional<VirtualTime> timer_set_for_;
 };

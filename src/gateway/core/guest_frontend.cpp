@@ -201,7 +201,14 @@ std::optional<RealTime> GuestFrontend::next_tick(RealTime now) {
     by(sequencer_.clock().real_time(*anchor + spec_.timing.tick));
   }
   if (drained_) by(drain_until_);
-  if (const auto sealed = pending_.oldest_sealed()) by(*sealed + reply_timeout(now));
+  if (const auto sealed = pending_.oldest_sealed()) {
+    by(*sealed + reply_timeout(now));
+    // Otherwise some host's news would decide when a shorter timeout is noticed.
+    const protocol::EpochClock& clock = sequencer_.clock();
+    const auto shorter =
+        egress_ ? sequencer_.schedule()->next_shorter_delay(clock.anchor(now)) : std::nullopt;
+    if (shorter) by(clock.tick_for(*shorter));
+  }
   if (next == RealTime::max()) return std::nullopt;
   return round_up(std::max(next, now + 1ns), spec_.timing.tick);
 }

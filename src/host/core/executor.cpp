@@ -101,20 +101,28 @@ void Executor::scrub(double fraction, Slice& slice) {
 }
 
 // At fixed virtual times, so that when a guest's inputs are refused depends on the guest alone.
+// None that a report can hold is left out, however far one plan goes.
+std::optional<VirtualTime> Executor::next_sample(VirtualTime up_to) const {
+  constexpr Duration kPeriod = protocol::kBacklogSamplePeriod;
+  const VirtualTime last = round_down(up_to, kPeriod);
+  if (last <= backlog_.at) return std::nullopt;
+  return std::max(backlog_.at + kPeriod, last - protocol::BacklogSample::kKept * kPeriod);
+}
+
 bool Executor::sample_backlog(VirtualTime time, Slice& slice) {
-  const VirtualTime at = round_down(time, protocol::kBacklogSamplePeriod);
-  if (at <= backlog_.at) return true;
-  if (!execute(at, slice)) return false;
-  backlog_ = {at, replica_->backlog(at) > protocol::kMaxUntakenBytes ||
-                      at - replica_->oldest_waiting().value_or(at) > protocol::kMaxInputAge};
+  while (const auto at = next_sample(time)) {
+    if (!execute(*at, slice)) return false;
+    backlog_.add(*at, replica_->backlog(*at) > protocol::kMaxUntakenBytes ||
+                          *at - replica_->oldest_waiting().value_or(*at) > protocol::kMaxInputAge);
+  }
   return true;
 }
 
 protocol::GuestDemand Executor::demand() const {
   std::optional<VirtualTime> next = replica_->next_activity();
   if (backlog_.is_full || replica_->oldest_waiting()) {
-    const VirtualTime next_sample = backlog_.at + protocol::kBacklogSamplePeriod - 1ns;
-    next = std::min(next.value_or(next_sample), next_sample);
+    const VirtualTime sample = backlog_.at + protocol::kBacklogSamplePeriod - 1ns;
+    next = std::min(next.value_or(sample), sample);
   }
   return {.next_activity = next,
           .backlog = backlog_,

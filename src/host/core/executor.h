@@ -46,6 +46,7 @@ class Executor {
   bool take(protocol::Delivery& delivery, Slice& slice);
   bool run_to(VirtualTime time, Slice& slice);
   bool execute(VirtualTime time, Slice& slice);
+  std::optional<VirtualTime> next_sample(VirtualTime up_to) const;
   bool sample_backlog(VirtualTime time, Slice& slice);
 
   // Calls `piece` until it returns true, and at least once. False if the slice ran out first.

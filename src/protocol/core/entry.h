@@ -40,6 +40,7 @@ struct Entry {
   SharedBytes inputs;                  // An entry that has any is a batch, and needs a decision.
   std::vector<Decision> decisions;     // In order, and at most up to its own. One may be repeated.
   bool skips = false;                  // The clock jumps to the anchor, and the guest does not run.
+  bool withholds = false;              // It jumps to the end of this entry's own tick.
   bool checkpoint = false;             // Replicas hash their state at the anchor.
   std::optional<Checkpoint> agreed;    // Two replicas gave an earlier checkpoint this hash.
   std::optional<ClockSetting> clocks;  // It holds from the anchor on.
@@ -51,7 +52,8 @@ struct Entry {
   // Roughly the memory that it takes.
   size_t weight() const { return sizeof(Entry) + inputs.size(); }
 
-  TERCET_FIELDS(index, epoch, anchor, inputs, decisions, skips, checkpoint, agreed, clocks, ladder)
+  TERCET_FIELDS(index, epoch, anchor, inputs, decisions, skips, withholds, checkpoint, agreed,
+                clocks, ladder)
 };
 
 }  // namespace tercet::protocol

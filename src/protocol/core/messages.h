@@ -122,10 +122,17 @@ struct Fetched {
 
 // Whether the guest was leaving its inputs untaken, at the last multiple of kBacklogSamplePeriod.
 struct BacklogSample {
+  static constexpr int64_t kKept = 64;
+
   VirtualTime at;
   bool is_full = false;
+  uint64_t earlier = 0;  // One bit for each sample before, the newest lowest.
 
-  TERCET_FIELDS(at, is_full)
+  void add(VirtualTime time, bool full) { *this = {time, full, earlier << 1 | (is_full ? 1 : 0)}; }
+  bool was_full(int64_t periods_ago) const {
+    return periods_ago == 0 ? is_full : (earlier >> (periods_ago - 1) & 1) != 0;
+  }
+  TERCET_FIELDS(at, is_full, earlier)
 };
 
 // How the guest stood at some horizon. It is the same on every replica that is right.
@@ -150,8 +157,9 @@ struct Progress {
   std::optional<VirtualTime> offer;
   std::vector<Output> outputs;
   std::vector<Checkpoint> hashes;
+  bool owes_outputs = false;  // Some that it has made up to `executed` are yet to be sent.
 
-  TERCET_FIELDS(synced, executed, stored, demand, proposals, offer, outputs, hashes)
+  TERCET_FIELDS(synced, executed, stored, demand, proposals, offer, outputs, hashes, owes_outputs)
 };
 
 // What a host has done towards a replica since that was last admitted. See CatchUpMonitor.

@@ -13,7 +13,9 @@ void ApplyCursor::gather_decisions(const Entry& entry) {
 bool ApplyCursor::play(const Entry& entry, ApplyPlan& plan) {
   if (begun_ < entry.index) {
     begun_ = entry.index;
-    if (entry.skips) plan.actions.push_back(Skip{horizon_, entry.anchor});
+    if (entry.skips || entry.withholds) {
+      plan.actions.push_back(Skip{horizon_, entry.anchor + (entry.withholds ? tick_ : 0ns)});
+    }
     if (entry.clocks) plan.actions.push_back(SetClocks{entry.anchor, *entry.clocks});
     if (entry.checkpoint) plan.actions.push_back(Mark{entry.id(), entry.anchor});
   }

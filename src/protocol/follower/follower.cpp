@@ -192,6 +192,7 @@ void Follower::report(RealTime now) {
     progress.outputs = outbox_.take_due(std::max(kAtOnce, timer_.virtual_time(now)));
     progress.hashes = verifier_.take_unsent();
   }
+  progress.owes_outputs = !admitted() || outbox_.next_due();
   timer_.on_reported();
   effects_.send(session_, std::move(progress));
 }

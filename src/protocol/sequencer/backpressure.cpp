@@ -54,10 +54,10 @@ std::optional<Congestion> Backpressure::at_present(RealTime now) const {
 // A slower clock takes work only from a guest that has work of its own. One that merely answers
 // requests would do all the same work, and fall behind with those as well.
 bool Backpressure::is_computing() const {
-  const Index executed = tracker_.reached(tracker_.quorum(), &Replicator::executed);
-  if (executed == 0 || !log_.contains(executed + 1)) return false;
-  const auto next_activity = tracker_.demand_at(executed).next_activity;
-  return next_activity && *next_activity <= log_[executed + 1].anchor + kBusyWithin;
+  const Index settled = tracker_.reached(tracker_.quorum(), &Replicator::settled);
+  if (settled == 0 || !log_.contains(settled + 1)) return false;
+  const auto next_activity = tracker_.demand_at(settled).next_activity;
+  return next_activity && *next_activity <= log_[settled + 1].anchor + kBusyWithin;
 }
 
 bool Backpressure::quorum_is_behind(RealTime now) const {

@@ -83,15 +83,16 @@ Index ProgressTracker::reached(const Quorum& quorum, Index (Replicator::*measure
 
 // They differ only if one is wrong. The guest is given time for the earliest plan that any of them
 // reports, so waiting for the latest cannot be in vain.
-const GuestDemand& ProgressTracker::demand_at(Index executed) const {
+const GuestDemand& ProgressTracker::demand_at(Index settled) const {
   const GuestDemand* latest = nullptr;
   const auto plan_of = [](const GuestDemand& demand) {
     return demand.next_activity.value_or(VirtualTime::max());
   };
   for (const Slot slot : order_) {
     const Replicator& follower = (*this)[slot];
-    if (!follower.is_admitted() || follower.executed() != executed) continue;
-    if (!latest || plan_of(follower.demand()) > plan_of(*latest)) latest = &follower.demand();
+    if (!follower.is_admitted() || follower.settled() != settled) continue;
+    const GuestDemand& demand = follower.settled_demand();
+    if (!latest || plan_of(demand) > plan_of(*latest)) latest = &demand;
   }
   TERCET_CHECK(latest);
   return *latest;

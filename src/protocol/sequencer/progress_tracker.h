@@ -44,7 +44,7 @@ class ProgressTracker {
   // The furthest that the admitted members of `quorum` have come, by one measure.
   Index reached(const Quorum& quorum, Index (Replicator::*measure)() const) const;
   // What an admitted follower says of the guest at this entry, which it must have executed last.
-  const GuestDemand& demand_at(Index executed) const;
+  const GuestDemand& demand_at(Index settled) const;
   // Whether two admitted seats say something of the guest.
   template <class Predicate>
   bool seats_agree(Predicate holds) const {

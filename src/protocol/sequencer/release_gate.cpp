@@ -33,20 +33,25 @@ VirtualTime ReleaseGate::due_before(VirtualTime now, Rung rung) const {
   return now - delay_on(rung) + timing_.tick;
 }
 
+// The gateway itself was away, or a dispute between copies held up one of them. What has waited
+// out a suspension is not overdue, or the guest would be suspended for that again, and for ever.
+bool ReleaseGate::is_overdue(VirtualTime step, VirtualTime now) const {
+  const VirtualTime last_tick = now - timing_.tick;
+  if (budget_.is_suspended(last_tick)) return false;
+  return step < due_before(last_tick, std::max(rung(last_tick), rung(now)));
+}
+
 VirtualTime ReleaseGate::advance(VirtualTime now, const Watermarks& watermarks) {
-  const Rung before = std::exchange(last_rung_, rung(now));
   if (budget_.is_suspended(now)) return kNothing;
   if (slip_) return now < slip_->next_try ? kNothing : try_again(now, watermarks);
 
-  const VirtualTime due = due_before(now, last_rung_);
+  const VirtualTime due = due_before(now, rung(now));
   const VirtualTime step = first_step(watermarks);
-  // The gateway itself was away, or a dispute between copies held up one of them.
-  const bool overdue = step < due_before(now, std::max(before, last_rung_)) - timing_.tick;
-  if (watermarks.settled >= due && !overdue) return due;
+  if (watermarks.settled >= due && !is_overdue(step, now)) return due;
 
   TERCET_PROBE("gate: slipped");
   begin_slip(step, now);
-  slip_->was_late = true;
+  slip_->missed = now - delay(now);
   budget_.charge(now, kind_);
   return try_again(now, watermarks);
 }
@@ -56,7 +61,9 @@ void ReleaseGate::begin_slip(VirtualTime step, VirtualTime now) {
 }
 
 VirtualTime ReleaseGate::try_again(VirtualTime now, const Watermarks& watermarks) {
-  if (watermarks.settled < slip_->step + timing_.tick) {
+  // Unless some rung can be met, what left now would show how far the hosts have got.
+  if (watermarks.settled <
+      std::max(slip_->step + timing_.tick, due_before(now, top_rung(timing_)))) {
     // A slip's length is told in a bounded number of tries, so a long one counts as several.
     if (now - slip_->charged_at >= timing_.slip_refill)
       budget_.charge(slip_->charged_at = now, kind_);
@@ -66,25 +73,28 @@ VirtualTime ReleaseGate::try_again(VirtualTime now, const Watermarks& watermarks
     slip_->wait = std::min(2 * slip_->wait, longest);
     return kNothing;
   }
-  if (slip_->was_late) budget_.hiccups().note(now - slip_->step, now);
+  if (slip_->missed) budget_.hiccups().note(now - *slip_->missed, now);
   slip_.reset();
   resting_rung_ = 0;
-  while (watermarks.settled < due_before(now, resting_rung_) && resting_rung_ < top_rung(timing_)) {
-    ++resting_rung_;
-  }
+  while (watermarks.settled < due_before(now, resting_rung_)) ++resting_rung_;
+  budget_.trace_end(kind_, now, resting_rung_);
   resting_until_ = now + delay_on(std::max(resting_rung_, kShortestRest));
-  last_rung_ = rung(now);
-  return budget_.is_suspended(now) ? kNothing : due_before(now, last_rung_);
+  return budget_.is_suspended(now) ? kNothing : due_before(now, rung(now));
 }
 
 std::optional<VirtualTime> ReleaseGate::next_try(VirtualTime now,
                                                  const Watermarks& watermarks) const {
   if (!slip_ && first_step(watermarks) == kNever) return std::nullopt;
-  VirtualTime next = budget_.next_descent(now).value_or(kNever);
-  if (budget_.is_suspended(now)) return round_up(next, timing_.tick);
+  if (budget_.is_suspended(now)) return round_up(budget_.next_descent(now).value(), timing_.tick);
   if (slip_) return slip_->next_try;
-  if (now < resting_until_ && resting_rung_ > 0) next = std::min(next, resting_until_);
+  const VirtualTime next = next_shorter_delay(now).value_or(kNever);
   return round_up(std::min(next, first_step(watermarks) + delay(now)), timing_.tick);
+}
+
+std::optional<VirtualTime> ReleaseGate::next_shorter_delay(VirtualTime now) const {
+  const std::optional<VirtualTime> descent = budget_.next_descent(now);
+  if (now >= resting_until_ || resting_rung_ == 0) return descent;
+  return std::min(descent.value_or(kNever), resting_until_);
 }
 
 }  // namespace tercet::protocol

@@ -40,20 +40,25 @@ class ReleaseGate {
   bool is_behind(VirtualTime now) const { return slip_ || rung(now) > budget_.rung(now); }
   // From a step to its release, at present.
   Duration delay(VirtualTime now) const { return delay_on(rung(now)); }
+  // When that next falls by itself.
+  std::optional<VirtualTime> next_shorter_delay(VirtualTime now) const;
 
  private:
   struct Slip {
     VirtualTime step;  // The oldest that had not left.
     VirtualTime charged_at;
     VirtualTime next_try;
-    Duration wait;          // Until the try after that.
-    bool was_late = false;  // It began with a missed deadline, and not with wait_for().
+    Duration wait;  // Until the try after that.
+    // The step that was due when it began, unless wait_for() began it. Unlike `step`, which says
+    // how far the hosts had got, this may have effects that are seen.
+    std::optional<VirtualTime> missed;
   };
 
   Rung rung(VirtualTime now) const;
   Duration delay_on(Rung rung) const;
   VirtualTime first_step(const Watermarks& watermarks) const;
   VirtualTime due_before(VirtualTime now, Rung rung) const;
+  bool is_overdue(VirtualTime step, VirtualTime now) const;
   void begin_slip(VirtualTime step, VirtualTime now);
   VirtualTime try_again(VirtualTime now, const Watermarks& watermarks);
 
@@ -61,7 +66,6 @@ class ReleaseGate {
   SlipBudget& budget_;
   const SlipKind kind_;
   std::optional<Slip> slip_;
-  Rung last_rung_ = 0;
   // The rung on which the last slip ended, and until when the guest stays there.
   Rung resting_rung_ = 0;
   VirtualTime resting_until_;

@@ -53,6 +53,10 @@ void Replicator::on_progress(const Progress& progress, VirtualTime horizon, Real
   executed_ = progress.executed;
   stored_ = progress.stored;
   demand_ = progress.demand;
+  if (!progress.owes_outputs) {
+    settled_ = executed_;
+    settled_demand_ = demand_;
+  }
   feed(now);
 }
 
@@ -181,7 +185,7 @@ bool Replicator::admit(const Admit& admit, RealTime now) {
 
 void Replicator::close_session(RealTime now) {
   session_ = 0;
-  sent_ = synced_ = executed_ = 0;
+  sent_ = synced_ = executed_ = settled_ = 0;
   enter(Stage::kWaiting, now);
   retry_at_ = now + std::min(kLongestRetry, kFirstRetry * (1 << std::min(failures_++, 8u)));
 }

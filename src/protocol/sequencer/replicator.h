@@ -96,6 +96,9 @@ class Replicator {
   Index executed() const { return executed_; }
   Index stored() const { return stored_; }
   const GuestDemand& demand() const { return demand_; }
+  // The last entry of which it has sent every output, and how the guest stood there.
+  Index settled() const { return settled_; }
+  const GuestDemand& settled_demand() const { return settled_demand_; }
   CatchUpMonitor& catch_up() { return catch_up_; }
 
  private:
@@ -128,6 +131,8 @@ class Replicator {
   Index executed_ = 0;
   Index stored_ = 0;
   GuestDemand demand_;
+  Index settled_ = 0;
+  GuestDemand settled_demand_;
 };
 
 }  // namespace tercet::protocol

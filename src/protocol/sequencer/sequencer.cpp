@@ -53,7 +53,7 @@ Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, Durati
       decider_(spec.timing),
       checkpointer_(spec.id, checkpoint_age) {
   tracker_.apply(assignment);
-  if (timing_.is_scheduled()) schedule_.emplace(timing_, VirtualTime(spec.slip_debt));
+  if (timing_.is_scheduled()) schedule_.emplace(timing_, VirtualTime(spec.slip_debt), &tracer_);
 }
 
 void Sequencer::reassign(const Assignment& assignment, RealTime now) {
@@ -117,8 +117,7 @@ void Sequencer::poll(Now now) {
   for (const Slot slot : tracker_.slots()) supervise(slot, now.real);
   tracker_.monitor_catch_ups(now.real);
   if (tracker_.prepare_swap()) tracker_.trace_seats(timing_, tracer_);
-  notice_quorum(now.real);
-  decide(now.real);
+  decide();
 
   if (state() == GuestState::kPaused) {
     paused_since_ = paused_since_.value_or(now.real);
@@ -134,8 +133,8 @@ void Sequencer::poll(Now now) {
 std::optional<RealTime> Sequencer::next_wake(RealTime now) const {
   if (deposed_) return std::nullopt;
   RealTime wake = std::min(tracker_.next_wake(now), next_entry_due(now).value_or(RealTime::max()));
-  if (schedule_ && has_sealed_) {
-    const auto tick = schedule_->next_tick(cause_of_congestion(now), clock_.anchor(now));
+  if (schedule_ && !recovery_) {
+    const auto tick = schedule_->next_tick(look_at_hosts(now), clock_.anchor(now));
     if (tick) wake = std::min(wake, clock_.tick_for(*tick));
   }
   return wake == RealTime::max() ? std::nullopt : std::optional(wake);
@@ -179,17 +178,8 @@ bool Sequencer::can_seal() const {
   return !deposed_ && !assignment_.fresh && tracker_.quorum().met_by(tracker_.admitted());
 }
 
-void Sequencer::notice_quorum(RealTime now) {
-  const bool resumes = can_seal() && !could_seal_;
-  could_seal_ = can_seal();
-  if (!resumes) return;
-  has_sealed_ = true;
-  if (schedule_) schedule_->on_sealing_resumed(clock_.anchor(now));
-}
-
 void Sequencer::on_tick(RealTime now) {
-  notice_quorum(now);
-  if (schedule_ && has_sealed_) schedule_->on_tick(cause_of_congestion(now), clock_.anchor(now));
+  if (schedule_ && !recovery_) schedule_->on_tick(look_at_hosts(now), clock_.anchor(now));
 }
 
 bool Sequencer::has_long_been_paused(RealTime now) const {
@@ -197,14 +187,15 @@ bool Sequencer::has_long_been_paused(RealTime now) const {
   return undecided && clock_.virtual_time(now) - undecided->anchor > kMaxGap;
 }
 
-std::optional<Congestion> Sequencer::cause_of_congestion(RealTime now) const {
-  if (!can_seal()) return std::nullopt;
-  if (const auto congestion = backpressure_.past_a_bound(now)) return congestion;
-  return has_long_been_paused(now) ? std::optional(Congestion::kLongPause) : std::nullopt;
+Schedule::Hosts Sequencer::look_at_hosts(RealTime now) const {
+  if (!can_seal()) return {};
+  std::optional<Congestion> congestion = backpressure_.past_a_bound(now);
+  if (!congestion && has_long_been_paused(now)) congestion = Congestion::kLongPause;
+  return {.can_seal = true, .congestion = congestion};
 }
 
 std::optional<Congestion> Sequencer::congestion(RealTime now) const {
-  if (schedule_ && has_sealed_) return schedule_->congestion(clock_.anchor(now));
+  if (schedule_ && !recovery_) return schedule_->congestion(clock_.anchor(now));
   return can_seal() ? backpressure_.at_present(now) : std::nullopt;
 }
 
@@ -254,7 +245,7 @@ const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
   TERCET_CHECK(can_seal() && tick_is_free(now));
   Entry entry = next_entry(clock_.anchor(now));
   entry.inputs = std::move(inputs.bytes);
-  decide(now);
+  decide();
   if (entry.is_batch()) {
     ++counters_.batches;
     if (tracer_.enabled()) {
@@ -262,8 +253,7 @@ const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
                                   checksum(entry.inputs.view())});
     }
     if (tracker_.all_seats_vote()) {
-      if (const auto* batch = decider_.decide_ahead(entry.id(), entry.anchor))
-        announce(*batch, now);
+      if (const auto* batch = decider_.decide_ahead(entry.id(), entry.anchor)) announce(*batch);
     }
   }
 
@@ -307,16 +297,16 @@ const Entry& Sequencer::append(Entry entry, Sealing sealing) {
   return log_[log_.last()];
 }
 
-void Sequencer::decide(RealTime now) {
+void Sequencer::decide() {
   if (!tracker_.all_seats_vote()) return;
-  while (const Decider::Batch* batch = decider_.decide_next()) announce(*batch, now);
+  while (const Decider::Batch* batch = decider_.decide_next()) announce(*batch);
 }
 
-void Sequencer::announce(const Decider::Batch& batch, RealTime now) {
+void Sequencer::announce(const Decider::Batch& batch) {
   unannounced_.push_back({batch.id.index, batch.time});
   if (is_anchored() && batch.time > batch.anchor) {
     ++counters_.late_medians;
-    if (schedule_) schedule_->on_late_median(batch.time, clock_.anchor(now));
+    if (schedule_) schedule_->on_late_median(batch.anchor, batch.time);
   }
   if (tracer_.enabled()) tracer_.trace(batch.describe());
 }
@@ -344,11 +334,10 @@ void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
   hear_hashes(slot, progress, now);
 }
 
-// A follower sends an entry's outputs no later than the word that it has executed that entry.
 void Sequencer::advance_schedule() {
   if (!schedule_) return;
-  const Index executed = tracker_.reached(tracker_.quorum(), &Replicator::executed);
-  if (executed != 0) schedule_->on_executed(executed, tracker_.demand_at(executed));
+  const Index settled = tracker_.reached(tracker_.quorum(), &Replicator::settled);
+  if (settled != 0) schedule_->on_executed(settled, tracker_.demand_at(settled));
 }
 
 void Sequencer::advance_commit_index() {

@@ -64,8 +64,6 @@ class Sequencer {
 
   // Whether two seats can log an entry.
   bool can_seal() const;
-  // Whether it has been able to at any time in this epoch.
-  bool has_sealed() const { return has_sealed_; }
   // Call it first, on every tick that next_wake() asks for.
   void on_tick(RealTime now);
   // Why no new input should be taken just now, if none should.
@@ -106,16 +104,15 @@ class Sequencer {
 
   // Under the other rules nothing is due on a tick, so nothing can be late.
   bool is_anchored() const { return timing_.rule == TimingRule::kAnchored; }
-  void notice_quorum(RealTime now);
   bool has_long_been_paused(RealTime now) const;
-  std::optional<Congestion> cause_of_congestion(RealTime now) const;
+  Schedule::Hosts look_at_hosts(RealTime now) const;
   bool time_is_withheld(RealTime now) const;
   std::optional<RealTime> next_entry_due(RealTime now) const;
   Entry next_entry(VirtualTime anchor) const;
   const Entry& append(Entry entry, Sealing sealing);
   void meter_step(const Entry& entry, RealTime now);
-  void decide(RealTime now);
-  void announce(const Decider::Batch& batch, RealTime now);
+  void decide();
+  void announce(const Decider::Batch& batch);
 
   void on_progress(Slot slot, Progress& progress, RealTime now);
   void advance_commit_index();
@@ -159,8 +156,6 @@ class Sequencer {
   Backpressure backpressure_;
   std::optional<Schedule> schedule_;
   DeadlineMeter deadline_meter_;  // Only on a schedule do followers report each step at once.
-  bool could_seal_ = false;       // When it last looked.
-  bool has_sealed_ = false;
   const bool is_first_epoch_;
 
   Decider decider_;

@@ -10,21 +10,26 @@
 #include <optional>
 
 #include "common/model/ladder.h"
+#include "protocol/core/tracer.h"
 #include "protocol/sequencer/hiccups.h"
 
 namespace tercet::protocol {
 
 class SlipBudget {
  public:
-  SlipBudget(const Timing& timing, VirtualTime paid_at)
-      : timing_(timing), hiccups_(timing), paid_at_(paid_at) {}
+  SlipBudget(const Timing& timing, VirtualTime paid_at, const Tracer* tracer = nullptr)
+      : timing_(timing), hiccups_(timing), paid_at_(paid_at), tracer_(tracer) {}
 
-  void charge(VirtualTime now, SlipKind kind = SlipKind::kLateStep) {
+  void charge(VirtualTime now, SlipKind kind = SlipKind::kLateStep, uint8_t cause = 0) {
     now = round_down(now, timing_.tick);
     // Nothing is observed of a guest that is suspended, so it need not climb any further.
     if (!is_suspended(now)) paid_at_ = std::max(paid_at_, now) + timing_.slip_refill;
     ++slips_;
     ++by_kind_[static_cast<size_t>(kind)];
+    if (tracer_) tracer_->trace(trace::Slipped{kind, now, cause});
+  }
+  void trace_end(SlipKind kind, VirtualTime at, uint32_t size = 0) const {
+    if (tracer_) tracer_->trace(trace::SlipEnded{kind, at, size});
   }
   void owe_at_least(VirtualTime paid_at) { paid_at_ = std::max(paid_at_, paid_at); }
 
@@ -51,6 +56,7 @@ class SlipBudget {
   Timing timing_;
   Hiccups hiccups_;
   VirtualTime paid_at_;
+  const Tracer* tracer_;
   uint64_t slips_ = 0;
   std::array<uint64_t, kSlipKinds> by_kind_{};
 };

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "common/base/codec.h"
 #include "wasm_kit/text.h"
 
 namespace tercet::host {
@@ -53,6 +54,26 @@ TEST(Executor, EndsASliceByTimeAndNotByInstructions) {
   Executor instant = executor_of("(loop (br 0))", kInstantMachine);
   EXPECT_GT(play(slow, {.horizon = VirtualTime(500us)}).slices, 1);
   EXPECT_EQ(play(instant, {.horizon = VirtualTime(20ms)}).slices, 1);
+}
+
+TEST(Executor, SamplesTheBacklogAtTheSameTimesHoweverItsPlansAreCut) {
+  const auto sample = [](Duration plan_length) {
+    Executor executor = executor_of("(loop (br 0))", kInstantMachine);
+    const protocol::Delivery request{
+        {1}, VirtualTime(1ms), SharedBytes(encode(Input(ClientInput{})))};
+    // It never takes the request. Skipping spares the test seconds of spinning.
+    Played played = play(executor, {.actions = {request}, .horizon = VirtualTime(1ms)});
+    for (VirtualTime end(plan_length); end <= VirtualTime(2400ms); end += plan_length) {
+      played = play(executor, {.actions = {protocol::Skip{{}, end}}, .horizon = end});
+    }
+    return played.last.outcome.demand.backlog;
+  };
+  for (const Duration plan_length : {5ms, 800ms, 2400ms}) {
+    const protocol::BacklogSample last = sample(plan_length);
+    EXPECT_EQ(last.at, VirtualTime(2400ms));
+    EXPECT_TRUE(last.is_full);
+    EXPECT_EQ(last.earlier, 0b111u) << "the request was two seconds old from 2.1 s on";
+  }
 }
 
 TEST(Executor, SpreadsALargeSnapshotOverSlicesWithoutChangingIt) {

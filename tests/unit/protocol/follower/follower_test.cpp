@@ -91,5 +91,12 @@ TEST_F(FollowerStuckPastACheckpoint, StillProposesTheAnchor) {
   EXPECT_EQ(report_later().proposals.at(0).time, at(kLater));
 }
 
+TEST_F(FollowerStuckPastACheckpoint, SaysSoIfItsOutputsDoNotFitInOneReport) {
+  const SharedBytes line(Bytes(3 << 20, 'x'));
+  seat.on_outcome({.outputs = std::vector(3, Output{OutputKind::kLog, 1, at(5ms), line})});
+  EXPECT_TRUE(report_later().owes_outputs);
+  EXPECT_FALSE(report_later().owes_outputs);
+}
+
 }  // namespace
 }  // namespace tercet::protocol

@@ -1,0 +1,270 @@
+#include "sim/schedule_stories.h"
+
+#include <algorithm>
+#include <array>
+
+#include "common/base/probe.h"
+#include "sim/observer.h"
+#include "sim/scenes.h"
+
+namespace tercet::sim {
+namespace {
+
+Simulation::Setup draw_scheduled_setup(uint64_t seed) {
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  Timing& timing = setup.spec.timing;
+  timing.release = ReleaseRule::kScheduled;
+  if (Random(seed).percent(20)) timing.grace = 2 * timing.tick - 1ms;
+  timing.deadline = std::max(timing.deadline, timing.usual_deadline());
+  return setup;
+}
+
+// One telling of a seed.
+struct Telling {
+  Telling(uint64_t seed, bool tracing, const Simulation::Setup& setup)
+      : run(seed, tracing, setup), nemesis(run), observer(run) {}
+
+  void send_traffic(Duration span) {
+    send_burst(run, 6, 30ms);
+    run.send_traffic(span);
+  }
+
+  Simulation run;
+  Nemesis nemesis;
+  Observer observer;
+  const GuestId guest = run.census.guests().begin()->first;
+  const std::vector<Machine*> seats = seats_of(run, guest);
+  Random delays = run.random.fork();  // So that the clients do not depend on what is drawn here.
+};
+
+// Compares the tellings of one seed.
+class Comparison {
+ public:
+  Comparison(uint64_t seed, bool tracing) : narration(timeless_, seed, tracing) {}
+
+  Observation conclude(Telling& telling, Duration patience) {
+    Observation seen = telling.observer.conclude(patience);
+    fingerprint += telling.run.narration.fingerprint();
+    return seen;
+  }
+
+  void demand_alike(const Observation& one, const Observation& other, Instant before) const {
+    const auto difference = first_difference(one.outside, other.outside);
+    if (!difference || difference->when >= before) return;
+    narration.violation("the hosts' pace shows at {} ms, with no slip to account for it, in {}",
+                        to_milliseconds(difference->when), difference->what);
+  }
+
+ private:
+  const Scheduler timeless_;
+
+ public:
+  const Narration narration;
+  uint64_t fingerprint = 0;
+};
+
+Instant when_slips_differ(const Observation& one, const Observation& other) {
+  const auto difference = first_difference(one.slips, other.slips);
+  return std::min({difference ? difference->when : Instant::max(),
+                   one.gateway_changed.value_or(Instant::max()),
+                   other.gateway_changed.value_or(Instant::max())});
+}
+
+// `variant` moves the end of each delay a little, and the pace of the hosts that are not delayed.
+void delay_hosts(Telling& telling, Duration longest, Random& variant) {
+  Random& random = telling.delays;
+  const Duration usual = random.spread(10ms, longest);
+  const uint64_t how = random.below(10);
+  const size_t first = random.below(kSeats);
+  for (size_t count = random.between(2, 3); count > 0; --count) {
+    Machine& host = *telling.seats[(first + count) % kSeats];
+    const Duration lasts = usual + variant.between(0ns, std::min<Duration>(usual / 8, 40ms));
+    if (how < 5) telling.nemesis.pause(host, lasts);
+    if (how == 5) telling.nemesis.slow_cpu(host, lasts);
+    if (how == 6) telling.nemesis.slow_disk(host, lasts);
+    if (how == 7) telling.nemesis.slow_network(host, lasts);
+    if (how == 8) telling.nemesis.stall_guests(host, lasts);
+    if (how == 9 && count == 1) telling.nemesis.kill(host, lasts);
+  }
+}
+
+// Timers that run through any delay, and now and then so much work that inputs are refused.
+void keep_guest_busy(Telling& telling, uint32_t mips) {
+  Simulation& run = telling.run;
+  run.clients.send(telling.guest, kTallyTick, run.random.spread(20ms, 900ms) / 1us, {});
+  if (mips < 10 && run.random.percent(20))
+    run.clients.send(telling.guest, kTallyCompute, 400'000, {});
+}
+
+void demand_within_budget(const Simulation& run, const Observation& seen) {
+  const Timing& timing = run.timing();
+  const auto& charges = seen.charges;
+  for (size_t first = 0; first < charges.size() && !seen.gateway_changed; ++first) {
+    for (size_t last = first; last < charges.size(); ++last) {
+      // The gates' ticks and the anchors are a little apart.
+      const Duration span = charges[last].at - charges[first].at + timing.delay + 2 * timing.tick;
+      const size_t allowed = timing.slip_burst + top_rung(timing) + span / timing.slip_refill;
+      if (last - first < allowed + (first > 0)) continue;
+      run.narration.violation("{} slips in {} s", last - first + 1, to_seconds(span));
+    }
+  }
+}
+
+}  // namespace
+
+uint64_t one_slow_host(uint64_t seed, bool tracing) {
+  Comparison comparison(seed, tracing);
+  const auto observe = [&](std::optional<size_t> slow_seat) {
+    comparison.narration.say("WITH SEAT {} SLOW", slow_seat ? std::to_string(*slow_seat) : "none");
+    // With no host to move to, a replica that falls past the bound rightly pauses delivery.
+    Simulation::Setup setup = draw_scheduled_setup(seed);
+    const bool has_spare = seed % 3 != 0;
+    if (!has_spare) setup.fleet.hosts = 3;
+    Telling telling(seed, tracing, setup);
+    constexpr std::array kDelays = {&Nemesis::pause, &Nemesis::slow_cpu, &Nemesis::slow_disk,
+                                    &Nemesis::slow_network, &Nemesis::stall_guests};
+    for (int round = 0; round < 3; ++round) {
+      const Duration lasts = telling.delays.spread(10ms, has_spare ? 3s : 400ms);
+      if (slow_seat)
+        (telling.nemesis.*telling.delays.pick(kDelays))(*telling.seats[*slow_seat], lasts);
+      const Duration span = telling.run.random.spread(300ms, 1s);
+      telling.observer.start_closed_loop(10);
+      telling.run.clients.send(telling.guest, kTallyCall, 0, {});
+      telling.run.clients.send(telling.guest, kTallyPrint, 0, {.asks_saved = true});
+      telling.send_traffic(span);
+      telling.run.pass(span);
+    }
+    Observation seen = comparison.conclude(telling, 500ms);
+    if (!seen.charges.empty()) {
+      comparison.narration.violation("two hosts met every deadline, but {}",
+                                     seen.slips.back().what);
+    }
+    const Timing& timing = setup.spec.timing;
+    if (seen.shortest_wait < timing.deadline ||
+        seen.longest_wait > timing.deadline + timing.tick / 2) {
+      comparison.narration.violation("outputs left from {} to {} ms after their steps",
+                                     to_milliseconds(seen.shortest_wait),
+                                     to_milliseconds(seen.longest_wait));
+    }
+    return seen;
+  };
+  const Observation quiet = observe(std::nullopt);
+  for (size_t seat = 0; seat < kSeats; ++seat) {
+    comparison.demand_alike(quiet, observe(seat), Instant::max());
+  }
+  return comparison.fingerprint;
+}
+
+uint64_t slow_replicas(uint64_t seed, bool tracing) {
+  Comparison comparison(seed, tracing);
+  const auto observe = [&](bool is_slow) {
+    comparison.narration.say("WITH {} REPLICAS", is_slow ? "SLOW" : "QUICK");
+    Simulation::Setup setup = draw_scheduled_setup(seed);
+    setup.fleet.hosts = 3;
+    setup.fleet.gateway.reply_timeout = 10s;
+    Telling telling(seed, tracing, setup);
+    // Their arrivals must not follow from the answers.
+    telling.run.clients.makes_calls = telling.run.clients.repeats = false;
+    for (int round = 0; round < 3; ++round) {
+      const Duration span = telling.run.random.spread(100ms, 1s);
+      keep_guest_busy(telling, 200);
+      telling.send_traffic(span);
+      const Duration slice = telling.delays.spread(200us, 1500ms);
+      for (Machine* host : telling.seats) {
+        if (is_slow) host->node->process.loop.pace.guest = slice;
+      }
+      telling.run.pass(span);
+    }
+    for (Machine* host : telling.seats) host->node->process.loop.pace = setup.fleet.pace;
+    telling.run.pass(3s);
+    return comparison.conclude(telling, 1s);
+  };
+  const Observation quick = observe(false);
+  const Observation slow = observe(true);
+  comparison.demand_alike(quick, slow, when_slips_differ(quick, slow));
+
+  VirtualTime alike_until = VirtualTime::max();
+  for (const trace::Slipped& slip : slow.charges) {
+    if (slip.kind == SlipKind::kLateStep) continue;
+    if (slip.kind != SlipKind::kCongestion && alike_until == VirtualTime::max()) {
+      comparison.narration.violation("slow replicas made a slip of kind {}",
+                                     static_cast<int>(slip.kind));
+    }
+    alike_until = std::min(alike_until, slip.at);
+  }
+  const auto [entry, other] =
+      std::ranges::mismatch(quick.history, slow.history, {}, &TallyEntry::hash, &TallyEntry::hash);
+  if (entry != quick.history.end() && VirtualTime(Duration(entry->now)) < alike_until) {
+    comparison.narration.violation("slow replicas changed what the guest observed at {} ns",
+                                   entry->now);
+  }
+  return comparison.fingerprint;
+}
+
+uint64_t same_slips(uint64_t seed, bool tracing) {
+  Comparison comparison(seed, tracing);
+  const auto observe = [&](Random variant) {
+    comparison.narration.say("ONE WAY OF DELAYING HOSTS");
+    Simulation::Setup setup = draw_scheduled_setup(seed);
+    setup.spec.timing.slip_burst = std::array{0, 0, 16, 500}[seed % 4];
+    setup.spec.timing.slip_refill = 1s;
+    if (seed % 5 < 2) setup.fleet.hosts = 3;
+    Telling telling(seed, tracing, setup);
+    for (int round = 0; round < 4; ++round) {
+      const Duration span = telling.run.random.spread(100ms, 3s);
+      keep_guest_busy(telling, setup.spec.mips);
+      telling.observer.start_closed_loop(10);
+      telling.send_traffic(span);
+      telling.run.pass(telling.run.random.between(0ms, 50ms));
+      delay_hosts(telling, 3s, variant);
+      telling.run.pass(span);
+    }
+    telling.run.pass(3s);
+    Observation seen = comparison.conclude(telling, 30s);
+    demand_within_budget(telling.run, seen);
+    return seen;
+  };
+  const Observation one = observe(Random(2 * seed));
+  const Observation other = observe(Random(2 * seed + 1));
+  const Instant alike_until = when_slips_differ(one, other);
+  comparison.demand_alike(one, other, alike_until);
+  if (alike_until == Instant::max() && one.charges.size() > 3) {
+    TERCET_PROBE("story: two runs had the same slips to the end");
+  }
+  return comparison.fingerprint;
+}
+
+uint64_t ladder_outlives(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_scheduled_setup(seed);
+  setup.spec.timing.slip_burst = 0;
+  setup.spec.timing.slip_refill = 1h;
+  setup.fleet.gateway.reply_timeout = 10s;
+  Telling telling(seed, tracing, setup);
+  Simulation& run = telling.run;
+  for (Machine* host : telling.seats) telling.nemesis.pause(*host, 100ms);
+  run.clients.send(telling.guest, kTallyCount, 0, {});
+  run.pass(run.random.spread(500ms, 5s));
+  const GuestReport before = run.report_of(telling.guest).value();
+  if (before.rung < 2)
+    run.narration.violation("a start and a stall left it on rung {}", before.rung);
+
+  const std::string gateway = run.census.find(telling.guest)->assignment.gateway.value;
+  for (Machine& machine : run.fleet.machines()) {
+    if (seed % 2 == 0 || machine.name == gateway) telling.nemesis.cut_power(machine, 500ms);
+  }
+  run.pass(600ms);
+  run.await("the guest to serve again", 10s, [&] { return run.healthy(telling.guest); });
+  const GuestReport after = run.report_of(telling.guest).value();
+  if (after.rung <= before.rung || after.slip_debt < before.slip_debt + 59min) {
+    run.narration.violation("a new gateway took it from rung {} to {}", before.rung, after.rung);
+  }
+  const Errand& errand = run.clients.send(telling.guest, kTallyCount, 0, {});
+  run.await("a reply", 20s, [&] { return errand.answered.has_value(); });
+  if (*errand.answered - errand.first_sent < deadline_on(run.timing(), after.rung)) {
+    run.narration.violation("a reply came too soon for rung {}", after.rung);
+  }
+  run.audit();
+  return run.narration.fingerprint();
+}
+
+}  // namespace tercet::sim

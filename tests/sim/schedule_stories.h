@@ -1,0 +1,20 @@
+// The promises of docs/schedule.md. Most of these tell one seed several times, with the same
+// clients and other delays of the hosts, and compare what was seen.
+#pragma once
+
+#include <cstdint>
+
+namespace tercet::sim {
+
+// Each seat in turn is slowed. Nothing that is seen moves by a nanosecond, and nothing slips.
+uint64_t one_slow_host(uint64_t seed, bool tracing);
+// All three replicas run slowly. Nothing that is seen moves before the first slip, and late steps
+// alone do not change what the guest observes.
+uint64_t slow_replicas(uint64_t seed, bool tracing);
+// Any hosts are delayed, in two slightly different ways, under a small budget. The runs look alike
+// for as long as their slips are alike, neither has more than the budget allows, and both recover.
+uint64_t same_slips(uint64_t seed, bool tracing);
+// The guest is no lower on the ladder for losing its gateway, or every machine's power.
+uint64_t ladder_outlives(uint64_t seed, bool tracing);
+
+}  // namespace tercet::sim

@@ -1,0 +1,148 @@
+// The ladder, with the real gateway and hosts, over minutes and days of simulated time.
+#include <random>
+
+#include "stage.h"
+
+namespace tercet::gateway {
+namespace {
+
+class Ladder : public Stage {
+ protected:
+  sim::Instant now() const { return world.scheduler.now(); }
+
+  Duration time_a_call() {
+    const sim::Instant start = now();
+    const Heard& heard = send();
+    EXPECT_TRUE(is_answered(heard, 24h));
+    return heard.verdict == Verdict::kReplied ? now() - start : Duration::max();
+  }
+  // Up to two ticks until it is sealed, the anchor's delay, and the guest's place in the tick.
+  Duration latency_on(Rung rung) const {
+    return deadline_on(spec.timing, rung) + 3 * spec.timing.tick;
+  }
+  void pause_two_hosts(Duration span) {
+    for (const size_t host : {0, 1}) machines[host].process->loop.pause_for(span);
+  }
+  void send_steadily(Duration span) {
+    for (const sim::Instant end = now() + span; now() < end; world.scheduler.run_for(2ms)) send();
+  }
+  void stall_under_load(Duration span) {
+    send_steadily(100ms);
+    pause_two_hosts(span);
+    send_steadily(span);
+  }
+};
+
+TEST_F(Ladder, AfterAStallOfTwoSecondsAGuestWithBudgetIsBackWithinHalfASecond) {
+  stall_under_load(2s);
+  send_steadily(500ms);
+  EXPECT_LE(time_a_call(), latency_on(0));
+  EXPECT_EQ(report().counters.slips, 3u) << "a late step, a congestion and a late median";
+}
+
+TEST_F(Ladder, AStallWithinGraceIsOneSlip) {
+  stall_under_load(20ms);
+  send_steadily(500ms);
+  EXPECT_EQ(report().counters.slips, 1u);
+}
+
+TEST_F(Ladder, AChangeOfGatewayIsOneSlip) {
+  send_steadily(100ms);
+  start_gateway();
+  send_steadily(500ms);
+  EXPECT_EQ(report().counters.slips, 1u);
+}
+
+class LadderWithNoBurst : public Ladder {
+ protected:
+  LadderWithNoBurst() { spec.timing.slip_burst = 0; }
+};
+
+TEST_F(LadderWithNoBurst, AfterAStallOfTwoSecondsAGuestIsBackWithinThreeRefills) {
+  world.scheduler.run_for(spec.timing.slip_refill);  // Its start is paid off.
+  stall_under_load(2s);
+  world.scheduler.run_for(1s);
+  EXPECT_GT(time_a_call(), latency_on(2));
+  world.scheduler.run_for(3 * spec.timing.slip_refill - 3s);
+  EXPECT_LE(time_a_call(), latency_on(0));
+}
+
+class SuspendedGuest : public Ladder {
+ protected:
+  SuspendedGuest() {
+    spec.timing.slip_burst = 0;
+    spec.timing.slip_refill = 2s;
+  }
+};
+
+TEST_F(SuspendedGuest, ComesDownAgainAndAnswersWhatItHeld) {
+  for (; report().rung + 1 < top_rung(spec.timing); world.scheduler.run_for(50ms)) start_gateway();
+  const Heard& held = send();
+  pause_two_hosts(2 * deadline_on(spec.timing, top_rung(spec.timing)));
+  ASSERT_TRUE(
+      comes_to([&](const GuestReport& guest) { return guest.rung == top_rung(spec.timing); }));
+  EXPECT_EQ(send().verdict, Verdict::kUnavailable);
+  ASSERT_TRUE(is_answered(held, 15s));
+  EXPECT_EQ(held.verdict, Verdict::kReplied);
+  world.scheduler.run_for(top_rung(spec.timing) * spec.timing.slip_refill);
+  EXPECT_LE(time_a_call(), latency_on(0));
+}
+
+class StrictBudget : public Ladder {
+ protected:
+  StrictBudget() {
+    spec.timing.slip_burst = 1;
+    spec.timing.slip_refill = 3h;
+  }
+
+  struct Day {
+    uint64_t slips = 0;
+    Rung highest = 0;
+    int unanswered = 0;
+  };
+
+  // The attacker knows the guest's rung, and delays two hosts just enough to make a slip if he can.
+  // So he climbs as slowly as can be, and gets the most slips.
+  Day attack_for_a_day(Duration longest_delay) {
+    std::minstd_rand random;
+    Day day;
+    for (const sim::Instant end = now() + 24h; now() < end;) {
+      const Duration enough = latency_on(report().rung) + 1ms * (random() % 5);
+      pause_two_hosts(std::min(longest_delay, enough));
+      day.unanswered += time_a_call() == Duration::max();
+      day.highest = std::max(day.highest, report().rung);
+      world.scheduler.run_for(longest_delay + 1ms * (random() % 240'000));
+    }
+    day.slips = report().counters.slips + 1;
+    return day;
+  }
+  uint64_t slips_allowed_up_to(Rung rung) const {
+    return spec.timing.slip_burst + rung + now() / spec.timing.slip_refill;
+  }
+};
+
+TEST_F(StrictBudget, IsBoundToUnderSixtyBitsAnHourOverADay) {
+  const LeakBound bound = leak_bound(spec.timing);
+  EXPECT_LT((bound.burst_bits + bound.bits_per_second * to_seconds(24h)) / 24, 60);
+}
+
+TEST_F(StrictBudget, SuspendsAGuestRatherThanLetDelaysOfAnyLengthSayMore) {
+  const Day day = attack_for_a_day(10s);
+  EXPECT_EQ(day.highest, top_rung(spec.timing));
+  EXPECT_LE(day.slips, slips_allowed_up_to(day.highest));
+}
+
+class StrictBudgetAgainstDelays : public StrictBudget, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(OfMilliseconds, StrictBudgetAgainstDelays, testing::Values(30, 300, 2000));
+
+TEST_P(StrictBudgetAgainstDelays, ServesAllDayOnARungJustAboveThem) {
+  const Duration longest_delay = 1ms * GetParam();
+  const Day day = attack_for_a_day(longest_delay);
+  EXPECT_GT(day.highest, 1u);
+  EXPECT_LE(day.slips, slips_allowed_up_to(day.highest));
+  EXPECT_LE(deadline_on(spec.timing, day.highest), 4 * longest_delay);
+  EXPECT_EQ(day.unanswered, 0);
+}
+
+}  // namespace
+}  // namespace tercet::gateway
