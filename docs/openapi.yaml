@@ -462,7 +462,7 @@ components:
         credential_headers: {type: array, items: {type: string}, description: "Further headers that a repeated key must bring unchanged."}
         ignored_headers: {type: array, items: {type: string}, description: "Headers that look like credentials, but may change on a retry."}
         release: {enum: [scheduled, at-once, second-copy], default: scheduled, description: "The operator's. `second-copy` is the old name of `at-once`."}
-        mips: {type: integer, default: 800, description: "Million instructions per virtual second."}
+        mips: {type: integer, default: 832, description: "Million instructions per virtual second."}
         memory_mib: {type: integer, default: 128}
         rate_limit: {type: integer, default: 10000, description: "Requests per second."}
         bandwidth_mib: {type: integer, default: 16, description: "MiB per second of large requests, and as much of outputs. More wait."}

@@ -119,3 +119,5 @@ until half a millisecond of real time has passed. Over 700 ms of virtual time wi
 0.70 ms for shuffled code and 1.18 ms for `random_get` of 1 MiB. Saving a replica's core and queuing a plan's batches are still done in one piece.
 
 The stopwatch comes from the runtime. The simulator's advances by a fixed step at each reading, so its runs stay reproducible.
+
+The kernels' 0.1 to 3% left ordinary code at 776 to 799 million instructions a virtual second, just under the 800 that was wanted. So the default became 832. The figures above were taken at 800.

@@ -13,8 +13,8 @@
 namespace tercet {
 
 // The fastest clock that one core keeps up with, whatever the guest does, but for the exceptions in
-// docs/instruction-clock.md.
-constexpr uint32_t kMipsPerCore = 800;
+// docs/instruction-clock.md. Ordinary code counts up to 3% high, and so gets 800 million a second.
+constexpr uint32_t kMipsPerCore = 832;
 
 enum class TimingRule : uint8_t {
   kAnchored,  // Healthy replicas propose the gateway's anchor.

@@ -6,8 +6,8 @@
 
 namespace tercet::wasm::costs {
 
-// What the clock allows an instruction: 1.25 ns at 800 mips, on a core of 3.2 GHz. Most take less,
-// and what they leave pays for the slow ones near them. See Assembler::count().
+// What the clock allows an instruction: 1.2 ns at the default speed, on a core of 3.2 GHz. Most
+// take less, and what they leave pays for the slow ones near them. See Assembler::count().
 constexpr int32_t kCyclesPerInstruction = 4;
 
 constexpr uint32_t kBytesPerInstruction = 8;

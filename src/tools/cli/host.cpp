@@ -16,7 +16,7 @@ void add_host(Command root) {
   command.option("--memory-mib", &options.memory_mib,
                  "Budget for all that its replicas can take; 0 for none");
   command.option("--mips", &options.mips,
-                 "Budget for its guests' --mips: 800 a core forbids overcommitting; 0 for none");
+                 "Budget for its guests' --mips: 832 a core forbids overcommitting; 0 for none");
   command.option(
       "--etcd-backoff", &options.etcd_backoff,
       "The longest wait after etcd timed out; give 1s for every 40 hosts, if that is more");

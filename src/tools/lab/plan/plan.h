@@ -16,7 +16,7 @@ struct Scenario {
   uint32_t machines = 0;  // Zero for one a host.
   uint32_t gateways = 0;  // Zero to leave them out.
   placement::Capacity capacity{.slots = 12};
-  placement::Demand demand{.memory_mib = 128, .mips = 800};
+  placement::Demand demand{.memory_mib = 128, .mips = 832};
   uint32_t guests = 2000;  // As many as this are wanted at all times.
   // Each start is for a tenant drawn at random from those that have fewer guests than the limit.
   uint32_t tenants = 0;       // Zero if all guests are the operator's.

@@ -116,7 +116,7 @@ TEST(Clock, AnEndlessLoopStopsAtItsBudgetAndAtItsHorizon) {
   Driver driver("spinner");
   Replica& replica = driver.replica();
   std::vector<Output> outputs;
-  EXPECT_FALSE(replica.run(VirtualTime(1h), 800'000, outputs));
+  EXPECT_FALSE(replica.run(VirtualTime(1h), 832'000, outputs));
   EXPECT_THAT(replica.next_activity()->time_since_epoch().count(), a_little_after(1ms));
   EXPECT_TRUE(replica.run(VirtualTime(5ms), UINT64_MAX, outputs));
   EXPECT_THAT(replica.next_activity()->time_since_epoch().count(), a_little_after(5ms));
