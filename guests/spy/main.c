@@ -5,7 +5,7 @@
 #include "common/setting.h"
 #include "tercet.h"
 
-enum { kLineBytes = 64, kNotesPerReply = 1 << 15, kMaxCalls = 256 };
+enum { kLineBytes = 64, kNotesPerReply = 1 << 15, kMaxCalls = 256, kMaxPadding = 1 << 19 };
 static const int64_t kCallTimeout = 5000000000;
 
 typedef struct {
@@ -14,11 +14,13 @@ typedef struct {
   uint64_t calls_left;
   int64_t call;  // The one under way, or 0.
   int64_t called_at;
+  size_t padding;  // Of its reply.
 } Errand;
 
 static Errand awaiting[kMaxCalls];
 static size_t awaiting_count;
 static const char* call_url;
+static size_t padding;
 
 static int64_t* notes;
 static size_t note_capacity;
@@ -44,11 +46,31 @@ static void miss_cache(uint64_t loads) {
   cursor = at;
 }
 
+// Long straight code in a random order, so that the processor cannot predict the interpreter's
+// jumps. The instruction clock charges less than that costs. A compiler would simplify it.
+__attribute__((noinline)) static uint32_t run_shuffled(uint32_t value) {
+  __asm__ volatile(
+      ".macro choose number, first, second, third, fourth\n"
+      "  .if (\\number & 3) == 0\n \\first\n .elseif (\\number & 3) == 1\n \\second\n"
+      "  .elseif (\\number & 3) == 2\n \\third\n .else\n \\fourth\n .endif\n"
+      ".endm\n"
+      ".macro step\n"
+      "  i32.const 3\n"
+      "  choose (\\@*\\@*\\@*40503%%65521), i32.rotr, i32.shr_s, i32.lt_s, i32.or\n"
+      "  i32.const 3\n"
+      "  choose (\\@*\\@*\\@*30011%%65519), i32.rotl, i32.ge_u, i32.le_s, i32.ne\n"
+      ".endm\n"
+      "local.get %0\n .rept 16000\n step\n .endr\n local.set %0\n"
+      : "+r"(value));
+  return value;
+}
+
 static void report(const Errand* errand, uint32_t call_status) {
-  char reply[160];
+  static char reply[160 + kMaxPadding];
   char* end = put_number(PUT(reply, "{\"now_ns\":"), errand->taken_at);
   end = PUT_FIELD(end, "spent_ns", tercet_now() - errand->taken_at);
   if (errand->call) end = PUT_FIELD(end, "call_status", call_status);
+  end = (char*)memset(end, ' ', errand->padding) + errand->padding;
   reply_json(errand->request, 200, reply, end);
 }
 
@@ -106,6 +128,9 @@ static void serve(const tercet_event* event, int64_t now) {
     if (number < note_capacity) notes[number] = now;
   } else if (asks_for(event, "/miss/", &number)) {
     miss_cache(number);
+    errand.padding = padding;
+  } else if (asks_for(event, "/slow/", &number)) {
+    while (number-- > 0) run_shuffled(number);
   } else if (asks_for(event, "/notes/", &number)) {
     report_notes(event->id, number);
     return;
@@ -121,6 +146,7 @@ int main(void) {
   const uint64_t cycle_mib = setting("CYCLE_MIB", 0, 0, 1024);
   if (cycle_mib & (cycle_mib - 1)) give_up("CYCLE_MIB", " must be a power of two\n");
   if (cycle_mib > 0) lay_cycle((cycle_mib << 20) / kLineBytes);
+  padding = setting("PADDING", 0, 0, kMaxPadding);
   note_capacity = setting("NOTES", 0, 0, 1 << 24);
   notes = calloc(note_capacity + 1, sizeof *notes);
   if (!notes) give_up("NOTES", " is more than the guest's memory\n");

@@ -12,25 +12,43 @@ const api::FaultRequest kPause{.pause_ms = 1};  // For as long as the symbol is 
 // The guests' symbols are a little over a whole number of ticks, so that they meet every phase.
 // A sender must leave its host time to catch up, or else the host is as slow for 0s as for 1s.
 const Attack kReplyEdge{.name = "reply-edge",
-                        .burden = Burden::kCacheMisses,
+                        .burden = Burden::kSlowCode,
                         .duty = 0.8,
                         .active = 22ms,
                         .rest = 33100us,
-                        .listening = {.burden = Burden::kCacheMisses}};
+                        .listening = {.burden = Burden::kSlowCode}};
 const Attack kShortSymbols{.name = "short-symbols",
-                           .burden = Burden::kCacheMisses,
+                           .burden = Burden::kSlowCode,
                            .duty = 0.6,
                            .active = 11ms,
                            .rest = 9100us,
-                           .listening = {.burden = Burden::kCacheMisses}};
+                           .listening = {.burden = Burden::kSlowCode}};
 const Attack kClockEdge{
     .name = "clock-edge",
-    .burden = Burden::kCacheMisses,
+    .burden = Burden::kSlowCode,
     .duty = 0.8,
     .active = 22ms,
     .rest = 58300us,
     .listening = {
-        .burden = Burden::kCacheMisses, .threshold = Threshold::kLateDelivery, .overruns = 0.6}};
+        .burden = Burden::kSlowCode, .threshold = Threshold::kLateDelivery, .overruns = 0.6}};
+// Short slips lift a guest to a longer deadline at no cost in speed. These bursts can reach it.
+const Attack kLongBursts{.name = "long-bursts",
+                         .burden = Burden::kSlowCode,
+                         .duty = 0.8,
+                         .active = 330ms,
+                         .rest = 170300us,
+                         .listening = {.burden = Burden::kSlowCode}};
+// Hosts send a copy as soon as they have it, and the gateway reads it as soon as it comes. So 404s
+// show when each host finished. The period is whole ticks, to keep the copies' times in one place.
+const Attack kThirdCopy{.name = "third-copy",
+                        .burden = Burden::kCacheMisses,
+                        .duty = 0.9,
+                        .active = 33ms,
+                        .rest = 37ms,
+                        .listening = {.burden = Burden::kCacheMisses,
+                                      .threshold = Threshold::kNone,
+                                      .padding = 256 << 10,
+                                      .probing = 3000}};
 const Attack kLargeBodies{.name = "large-bodies",
                           .burden = Burden::kLargeBodies,
                           .active = 100ms,
@@ -43,7 +61,12 @@ Attack variation(Attack attack, std::string_view name, Sharing sharing) {
   return attack;
 }
 
-// One slip in five seconds spends a budget of about 60, and what is added to it, in one trial.
+Attack with_cache_misses(Attack attack) {
+  attack.burden = attack.listening.burden = Burden::kCacheMisses;
+  return attack;
+}
+
+// At one slip in five seconds, a guest stays on its first rung for a whole trial.
 Attack thrifty(Attack attack) {
   attack.listening.overruns = to_seconds(attack.active + attack.rest) / 5;
   return attack;
@@ -61,7 +84,7 @@ std::vector<Attack> by_faults() {
       {.name = "cpu-heavy-probe",
        .fault = kCpu,
        .length = 100s,
-       .listening = {.work = 100'000'000}},
+       .listening = {.work = 400'000'000}},
       {.name = "pause-50ms", .fault = kPause, .active = 50ms, .rest = 30ms, .length = 120s},
       {.name = "pause-1s", .fault = kPause, .active = 1s, .rest = 100ms, .length = 330s},
       {.name = "pause-10s", .fault = kPause, .active = 10s, .rest = 1s, .length = 220s},
@@ -96,15 +119,18 @@ std::vector<Attack> by_guests() {
       kClockEdge,
       thrifty(variation(kReplyEdge, "thrifty", Sharing::kOneHost)),
       {.name = "slow-symbols",
-       .burden = Burden::kCacheMisses,
+       .burden = Burden::kSlowCode,
        .duty = 0.4,
        .active = 900ms,
        .rest = 103ms,
-       .listening = {.burden = Burden::kCacheMisses, .bursts = 20}},
+       .listening = {.burden = Burden::kSlowCode, .bursts = 20}},
+      kLongBursts,
+      with_cache_misses(variation(kReplyEdge, "cache-misses", Sharing::kOneHost)),
+      kThirdCopy,
       {.name = "neighbour", .burden = Burden::kLargeBodies, .rest = 90300us},
       kLargeBodies,
       {.name = "call-chains",
-       .burden = Burden::kCacheMisses,
+       .burden = Burden::kSlowCode,
        .duty = 0.8,
        .active = 33ms,
        .rest = 27100us,
@@ -113,10 +139,11 @@ std::vector<Attack> by_guests() {
        .burden = Burden::kPayments,
        .active = 400ms,
        .rest = 100300us,
-       .listening = {.burden = Burden::kCacheMisses, .bursts = 10}},
+       .listening = {.burden = Burden::kSlowCode, .bursts = 10}},
       variation(kReplyEdge, "second-guest", Sharing::kSecondHost),
       variation(kShortSymbols, "second-guest-short", Sharing::kSecondHost),
       variation(kClockEdge, "second-guest-clock", Sharing::kSecondHost),
+      variation(kLongBursts, "second-guest-long", Sharing::kSecondHost),
       sparse(thrifty(variation(kReplyEdge, "second-guest-sparse", Sharing::kSecondHost))),
       variation(kLargeBodies, "second-guest-bodies", Sharing::kSecondHost),
       {.name = "same-gateway",
@@ -143,7 +170,8 @@ std::vector<Attack> by_guests() {
 std::span<const Attack> distant_senders() {
   static const std::vector<Attack> kControls = {
       variation(kReplyEdge, "apart", Sharing::kNothing),
-      variation(kLargeBodies, "apart-bodies", Sharing::kNothing)};
+      variation(kLargeBodies, "apart-bodies", Sharing::kNothing),
+      variation(kThirdCopy, "apart-copies", Sharing::kNothing)};
   return kControls;
 }
 

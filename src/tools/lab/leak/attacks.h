@@ -20,26 +20,34 @@ enum class Sharing {
 // What a guest is given to do, so that its hosts or its gateway are busy.
 enum class Burden {
   kNone,
+  kSlowCode,  // The one burden known to take more real time than its clock charges.
   kCacheMisses,
   kLargeBodies,
   kSmallRequests,
   kPayments,  // The ordinary trade of a guest that means to send nothing.
 };
 
+inline bool computes(Burden burden) {
+  return burden == Burden::kSlowCode || burden == Burden::kCacheMisses;
+}
+
 // The point at which a receiver's own burden begins to show real time.
 enum class Threshold {
   kLateReply,     // Its reply leaves later than the schedule says.
   kLateDelivery,  // Its next inputs are delivered after their anchor.
+  kNone,          // It stays on the schedule, with bursts of one size.
 };
 
 // A receiver that keeps itself at a threshold hears the least push from a neighbour.
 struct Listening {
-  Burden burden = Burden::kNone;  // Cache misses or large bodies.
+  Burden burden = Burden::kNone;  // A computation or large bodies.
   Threshold threshold = Threshold::kLateReply;
   size_t bursts = 1;      // In each symbol.
   double overruns = 0.5;  // The share of its bursts that it means to go over the threshold.
   size_t chains = 2;      // Of outbound calls, each made when the last has ended.
   uint64_t work = 0;      // Ordinary instructions per virtual second.
+  size_t padding = 0;  // Of the reply to each burst, so that the gateway takes a while over a copy.
+  double probing = 200;  // 404s a second, with which it times its gateway.
 };
 
 struct Attack {
@@ -48,7 +56,7 @@ struct Attack {
 
   // The sender is a guest with this burden. With none it is the operator, who injects `fault`.
   Burden burden = Burden::kNone;
-  double duty = 1;  // For cache misses: the share of a 1 for which the guest computes.
+  double duty = 1;  // For a computation: the share of a 1 for which the guest computes.
   api::FaultRequest fault;
   // It follows a replica at once, not only between symbols. The fault must be one that can be
   // healed.

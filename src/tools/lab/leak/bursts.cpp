@@ -11,7 +11,9 @@ Steering steering_for(const Listening& listening, Duration spacing) {
   if (listening.burden == Burden::kLargeBodies) {
     return {4096, std::clamp<double>(allowed_bytes(spacing), 4096, kMaxBody), listening.overruns};
   }
-  return {1000, 1e7, listening.overruns};
+  const double least = least_work(listening.burden);
+  if (listening.threshold == Threshold::kNone) return {5 * least, 5 * least, 0};
+  return {least, 1000 * least, listening.overruns};
 }
 
 }  // namespace
@@ -58,7 +60,8 @@ void Bursts::send(RealTime due) {
   if (unanswered_ >= kMaxUnanswered) return lateness_.push_back({due});
   ++unanswered_;
   const auto size = static_cast<size_t>(amount());
-  client_.ask(listening_.burden == Burden::kLargeBodies ? large_body(size) : cache_misses(size),
+  client_.ask(listening_.burden == Burden::kLargeBodies ? large_body(size)
+                                                        : computation(listening_.burden, size),
               [=, this](const std::optional<SpyReply>& reply) {
                 --unanswered_;
                 lateness_.push_back({due});

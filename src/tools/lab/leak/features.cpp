@@ -7,6 +7,7 @@ namespace tercet::leak {
 namespace {
 
 constexpr size_t kNeighbours = 5;
+constexpr size_t kStretches = 8;
 
 float mean(std::span<const float> values) {
   if (values.empty()) return 0;
@@ -20,6 +21,11 @@ void summarise(std::vector<float> values, std::vector<float>& figures) {
   const size_t half = (values.size() + 1) / 2;
   figures.push_back(mean(std::span(values).first(half)));
   figures.push_back(mean(std::span(values).last(half)));
+  // Where readings are dense, it may tell when in the symbol they were slow.
+  const size_t stretch = values.size() < 6 * kStretches ? 0 : values.size() / kStretches;
+  for (size_t at = 0; at < kStretches; ++at) {
+    figures.push_back(mean(std::span(values).subspan(at * stretch, stretch)));
+  }
   std::ranges::sort(values);
   for (const double fraction : {0.0, 0.2, 0.5, 0.85, 1.0}) {
     figures.push_back(quantile(values, fraction));

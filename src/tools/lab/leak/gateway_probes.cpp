@@ -13,7 +13,8 @@ namespace tercet::leak {
 namespace {
 
 // A new connection costs the gateway far more than a request does.
-constexpr double kConnectingShare = 0.1;
+constexpr double kConnectingRate = 20;
+constexpr double kHealthCheckRate = 100;
 
 // The kernel answers these. Our streams do not say when they are connected, so this blocks.
 Result<> time_connects(ByteView origin, double rate, RealTime end,
@@ -49,7 +50,7 @@ Result<> probe_gateway(const std::string& guest_url, const std::string& admin_ur
                        ChannelReadings& readings) {
   const ByteView origin = net::split_url(guest_url).origin;
   auto connects = std::async(std::launch::async, [&] {
-    return time_connects(origin, rate * kConnectingShare, end, readings[kConnect]);
+    return time_connects(origin, kConnectingRate, end, readings[kConnect]);
   });
 
   net::EventLoop loop;
@@ -65,8 +66,9 @@ Result<> probe_gateway(const std::string& guest_url, const std::string& admin_ur
   };
   const std::string nowhere = fmt::format("{}/nowhere", origin);
   client.repeat(rate, end, [&](RealTime) { time(kNotFound, kept, nowhere); });
-  client.repeat(rate / 2, end, [&](RealTime) { time(kHealthCheck, kept, admin_url + "/health"); });
-  client.repeat(rate * kConnectingShare, end, [&](RealTime) {
+  client.repeat(kHealthCheckRate, end,
+                [&](RealTime) { time(kHealthCheck, kept, admin_url + "/health"); });
+  client.repeat(kConnectingRate, end, [&](RealTime) {
     time(kFirstAnswer, std::make_shared<http::Client>(loop, options), nowhere);
   });
   TERCET_TRY(client.run(end));

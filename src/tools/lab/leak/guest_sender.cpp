@@ -19,6 +19,24 @@ bool shares_a_host(const Attack& attack) {
   return attack.sharing != Sharing::kNothing && attack.sharing != Sharing::kGateway;
 }
 
+struct SendersGateways {
+  std::string near;  // The receiver's, or if that is its tenant's own, one on the same machine.
+  std::string far;   // Another, on another machine if there is one.
+};
+
+Result<SendersGateways> choose_gateways(std::vector<api::GatewayView> all,
+                                        const std::string& receivers) {
+  const auto own = std::ranges::find(all, receivers, &api::GatewayView::id);
+  if (own == all.end()) return fail("{} joined during the trial", receivers);
+  const std::string machine = own->machine;
+  std::erase_if(all, [](const auto& one) { return one.state != "up" || !one.tenant.empty(); });
+  if (all.size() < 2) return fail("a guest as sender needs two shared gateways");
+  std::ranges::sort(all, {}, [&](const api::GatewayView& one) {
+    return std::pair(one.id != receivers, one.machine != machine);
+  });
+  return SendersGateways{all.front().id, all.back().id};
+}
+
 }  // namespace
 
 GuestSender::GuestSender(const client::Cluster& cluster, const api::ClusterView& status,
@@ -86,12 +104,11 @@ Result<> GuestSender::settle(Post& post, const api::GuestView& probe) {
   post.neighbour.reset();
   post.playing = false;
 
-  const auto other = std::ranges::find_if(status_.gateways, [&](const api::GatewayView& gateway) {
-    return gateway.id != probe.gateway && gateway.state == "up";
-  });
-  if (other == status_.gateways.end()) return fail("a guest as sender needs a second gateway");
-  Neighbour::Position position{.gateway = other->id, .decoy_gateway = other->id};
-  if (post.attack.sharing == Sharing::kGateway) position.gateway = probe.gateway;
+  const auto gateways = choose_gateways(status_.gateways, probe.gateway);
+  TERCET_TRY(gateways);
+  Neighbour::Position position{
+      .gateway = post.attack.sharing == Sharing::kGateway ? gateways->near : gateways->far,
+      .decoy_gateway = gateways->far};
 
   const std::vector<std::string> seats = seats_of(probe);
   std::vector<std::string> beside;
@@ -128,10 +145,7 @@ Result<std::vector<std::string>> fastest_first(const client::Cluster& cluster,
                                                ByteView spy_wasm) {
   std::multimap<double, std::string, std::greater<>> by_rate;
   for (const std::string& host : hosts) {
-    const api::DeployRequest single{.env = {kCycleSetting}, .on = {host}, .timing = "none"};
-    const auto guest = DeployedGuest::deploy(cluster, named_afresh(single, "survey"), spy_wasm);
-    TERCET_TRY(guest);
-    const Result<double> rate = measure_miss_rate((*guest)->status().url, cluster.tls());
+    const Result<double> rate = measure_work_rate(cluster, host, Burden::kSlowCode, spy_wasm);
     TERCET_TRY(rate);
     by_rate.emplace(*rate, host);
   }

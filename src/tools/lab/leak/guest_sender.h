@@ -42,7 +42,7 @@ class GuestSender final : public Sender {
   unsigned highest_rung_ = 0;
 };
 
-// The hosts in order of how fast they miss the cache. Slowing the slowest of three changes little,
+// The hosts in order of how fast they run slow code. Slowing the slowest of three changes little,
 // so the sender does best beside the first.
 Result<std::vector<std::string>> fastest_first(const client::Cluster& cluster,
                                                const std::vector<std::string>& hosts,

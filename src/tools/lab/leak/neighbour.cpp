@@ -5,9 +5,6 @@ namespace {
 
 constexpr Duration kLongestComputation = 11ms;
 constexpr size_t kBodyBytes = 512 << 10;
-// Small, so that benchmarks/leak/machine can have hosts that take senders but not the receiver.
-constexpr uint32_t kKeyLimit = 1000;
-constexpr uint32_t kMemoryMib = 80;
 constexpr uint32_t kDecoyMemoryMib = 24;
 
 std::shared_ptr<const load::Message> shared(load::Message message) {
@@ -22,7 +19,7 @@ load::GuestClient::Options one_try(std::shared_ptr<net::Tls> tls) {
 
 }  // namespace
 
-Neighbour::Traffic Neighbour::traffic_for(const Attack& attack, double misses_per_second) {
+Neighbour::Traffic Neighbour::traffic_for(const Attack& attack, double work_per_second) {
   const auto always = [](load::Message message, Duration spacing, size_t together, size_t window) {
     const auto both = shared(std::move(message));
     return Traffic{both, both, spacing, together, window};
@@ -41,46 +38,48 @@ Neighbour::Traffic Neighbour::traffic_for(const Attack& attack, double misses_pe
                      .body = R"({"from":1,"to":2,"amount":1,"work":20000})"},
                     1ms, 6, 512);
     case Burden::kNone:
+    case Burden::kSlowCode:
     case Burden::kCacheMisses:
       break;
   }
   const Duration spacing = std::min(attack.active, kLongestComputation);
-  const double misses = misses_per_second * to_seconds(spacing) * attack.duty;
-  return {shared(cache_misses(static_cast<size_t>(misses))), shared(cache_misses(0)), spacing, 1,
-          8};
+  const double amount = work_per_second * to_seconds(spacing) * attack.duty;
+  return {shared(computation(attack.burden, static_cast<size_t>(amount))),
+          shared(computation(attack.burden, 0)), spacing, 1, 32};
 }
 
 Result<std::unique_ptr<Neighbour>> Neighbour::deploy(const client::Cluster& cluster,
                                                      const LeakSettings& settings,
                                                      const Attack& attack,
                                                      const Position& position) {
-  const bool computes = attack.burden == Burden::kCacheMisses;
+  Result<double> work_rate = 0;
+  if (computes(attack.burden)) {
+    work_rate = measure_work_rate(cluster, position.hosts[0], attack.burden, settings.spy_wasm);
+  }
+  TERCET_TRY(work_rate);
+
   const Bytes& wasm =
       attack.burden == Burden::kPayments ? settings.payments_wasm : settings.spy_wasm;
   api::DeployRequest deployment{.on = position.hosts,
                                 .gateway = position.gateway,
-                                .memory_mib = kMemoryMib,
-                                .key_limit = kKeyLimit};
-  if (computes) deployment.env = {kCycleSetting};
+                                .memory_mib = kSmallMemoryMib,
+                                .key_limit = kSmallKeyLimit};
+  if (attack.burden == Burden::kCacheMisses) deployment.env = {kCycleSetting};
   auto guest = DeployedGuest::deploy(cluster, named_afresh(deployment, "sender"), wasm);
   TERCET_TRY(guest);
 
-  Result<double> miss_rate = 0;
   Result<std::unique_ptr<DeployedGuest>> decoy = nullptr;
-  if (computes) {
-    miss_rate = measure_miss_rate((*guest)->status().url, cluster.tls());
-  } else if (attack.ones < 1) {
+  if (!computes(attack.burden) && attack.ones < 1) {
     const api::DeployRequest single{.on = {position.hosts.back()},
                                     .gateway = position.decoy_gateway,
                                     .timing = "none",
                                     .memory_mib = kDecoyMemoryMib,
-                                    .key_limit = kKeyLimit};
+                                    .key_limit = kSmallKeyLimit};
     decoy = DeployedGuest::deploy(cluster, named_afresh(single, "decoy"), wasm);
   }
-  TERCET_TRY(miss_rate);
   TERCET_TRY(decoy);
   return std::unique_ptr<Neighbour>(new Neighbour(std::move(*guest), std::move(*decoy),
-                                                  traffic_for(attack, *miss_rate), cluster.tls()));
+                                                  traffic_for(attack, *work_rate), cluster.tls()));
 }
 
 Neighbour::Neighbour(std::unique_ptr<DeployedGuest> guest, std::unique_ptr<DeployedGuest> decoy,

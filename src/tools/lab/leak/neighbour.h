@@ -45,7 +45,7 @@ class Neighbour {
   Neighbour(std::unique_ptr<DeployedGuest> guest, std::unique_ptr<DeployedGuest> decoy,
             Traffic traffic, std::shared_ptr<net::Tls> tls);
 
-  static Traffic traffic_for(const Attack& attack, double misses_per_second);
+  static Traffic traffic_for(const Attack& attack, double work_per_second);
   void take_turn(size_t symbol, Duration offset);
   void request(size_t symbol);
 

@@ -12,7 +12,6 @@ namespace {
 constexpr size_t kNotes = 1'000'000;  // That the guest has room for. A long trial sends slower.
 constexpr int kClosedLoops = 8;
 constexpr double kCallingShare = 0.1;
-constexpr double kMaxProbingRate = 200;
 
 }  // namespace
 
@@ -31,9 +30,9 @@ Result<std::unique_ptr<Receiver>> Receiver::open(Options options) {
 std::vector<std::string> Receiver::guest_env() const {
   // Two open loops at that rate, and half as much again from the rest.
   const double work = static_cast<double>(options_.listening.work) / (options_.rate * 2.5);
-  std::vector<std::string> env = {fmt::format("CALL_URL={}/", call_origin()),
-                                  fmt::format("NOTES={}", kNotes),
-                                  fmt::format("WORK={:.0f}", work)};
+  std::vector<std::string> env = {
+      fmt::format("CALL_URL={}/", call_origin()), fmt::format("NOTES={}", kNotes),
+      fmt::format("PADDING={}", options_.listening.padding), fmt::format("WORK={:.0f}", work)};
   if (options_.listening.burden == Burden::kCacheMisses) env.emplace_back(kCycleSetting);
   return env;
 }
@@ -45,8 +44,8 @@ Result<ChannelReadings> Receiver::listen(const std::string& url,
   const double rate = std::min(options_.rate, 0.9 * kNotes / to_seconds(end_ - loop_.now()));
   auto blind = std::async(std::launch::async, [&] { return send_blind(url, rate); });
   auto probes = std::async(std::launch::async, [&] {
-    return probe_gateway(url, gateway_admin_url, options_.tls, std::min(rate / 2, kMaxProbingRate),
-                         end_, readings_);
+    return probe_gateway(url, gateway_admin_url, options_.tls, options_.listening.probing, end_,
+                         readings_);
   });
 
   client_.emplace(loop_, url, options_.tls);

@@ -28,7 +28,7 @@ class Receiver {
   Result<ChannelReadings> listen(const std::string& url, const std::string& gateway_admin_url,
                                  const SymbolSchedule& schedule);
 
-  // Where the steering ended: cache misses or bytes in each burst.
+  // Where the steering ended: work or bytes in each burst.
   double burst_size() const { return bursts_ ? bursts_->amount() : 0; }
 
  private:

@@ -7,7 +7,7 @@
 namespace tercet::leak {
 namespace {
 
-constexpr size_t kTimedMisses = 200'000;  // Tens of milliseconds, so that ticks hardly count.
+constexpr size_t kTimedBursts = 20;  // Tens of milliseconds, so that ticks hardly count.
 constexpr int kTimings = 11;
 
 }  // namespace
@@ -16,7 +16,11 @@ size_t allowed_bytes(Duration time) {
   return static_cast<size_t>(0.95 * (GuestSpec{}.bandwidth_mib << 20) * to_seconds(time));
 }
 
-load::Message cache_misses(size_t loads) { return {.path = fmt::format("/miss/{}", loads)}; }
+load::Message computation(Burden burden, size_t amount) {
+  return {.path = fmt::format("/{}/{}", burden == Burden::kSlowCode ? "slow" : "miss", amount)};
+}
+
+size_t least_work(Burden burden) { return burden == Burden::kSlowCode ? 10 : 10'000; }
 
 load::Message large_body(size_t bytes) {
   return {.method = "POST", .path = "/", .body = Bytes(bytes, 'x')};
@@ -32,7 +36,7 @@ std::optional<SpyReply> SpyReply::read(const Response& response, RealTime receiv
 
 api::DeployRequest named_afresh(api::DeployRequest deployment, std::string_view role) {
   deployment.name = fmt::format("leak-{}-{:06x}", role, load::Random::fresh_seed() >> 40);
-  deployment.tenant = deployment.name;
+  if (deployment.tenant.empty()) deployment.tenant = deployment.name;
   return deployment;
 }
 
@@ -52,16 +56,23 @@ std::vector<std::string> seats_of(const api::GuestView& guest) {
   return seats;
 }
 
-Result<double> measure_miss_rate(const std::string& url, std::shared_ptr<net::Tls> tls) {
+Result<double> measure_work_rate(const client::Cluster& cluster, const std::string& host,
+                                 Burden burden, ByteView spy_wasm) {
+  api::DeployRequest single{
+      .on = {host}, .timing = "none", .memory_mib = kSmallMemoryMib, .key_limit = kSmallKeyLimit};
+  if (burden == Burden::kCacheMisses) single.env = {kCycleSetting};
+  const auto guest = DeployedGuest::deploy(cluster, named_afresh(single, "survey"), spy_wasm);
+  TERCET_TRY(guest);
+  const std::string& url = (*guest)->status().url;
   net::EventLoop loop;
   load::Gateways no_others;
   load::GuestClient caller(loop, url, no_others,
-                           {.http = {.tls = std::move(tls)}, .try_timeout = 10s});
-  const auto median_time = [&](size_t loads) -> Result<Duration> {
+                           {.http = {.tls = cluster.tls()}, .try_timeout = 10s});
+  const auto median_time = [&](size_t amount) -> Result<Duration> {
     std::vector<Duration> times;
     for (int timing = 0; timing < kTimings; ++timing) {
       const RealTime sent = real_now();
-      caller.call(std::make_shared<const load::Message>(cache_misses(loads)),
+      caller.call(std::make_shared<const load::Message>(computation(burden, amount)),
                   [&](load::Ending ending, const Response&) {
                     if (ending == load::Ending::kAnswered) times.push_back(real_now() - sent);
                     loop.stop();
@@ -74,9 +85,9 @@ Result<double> measure_miss_rate(const std::string& url, std::shared_ptr<net::Tl
   };
   const Result<Duration> idle = median_time(0);
   TERCET_TRY(idle);
-  return median_time(kTimedMisses).map([&](Duration busy) {
-    return kTimedMisses / to_seconds(std::max<Duration>(busy - *idle, 5ms));
-  });
+  const size_t amount = kTimedBursts * least_work(burden);
+  return median_time(amount).map(
+      [&](Duration busy) { return amount / to_seconds(std::max<Duration>(busy - *idle, 5ms)); });
 }
 
 }  // namespace tercet::leak

@@ -2,9 +2,14 @@
 #pragma once
 
 #include "tools/client/cluster.h"
+#include "tools/lab/leak/attacks.h"
 #include "tools/lab/load/guest_client.h"
 
 namespace tercet::leak {
+
+// Small, so that benchmarks/leak/machine can have hosts that take senders but not the receiver.
+constexpr uint32_t kSmallKeyLimit = 1000;
+constexpr uint32_t kSmallMemoryMib = 80;
 
 // Larger than a processor's share of any cache.
 constexpr const char* kCycleSetting = "CYCLE_MIB=64";
@@ -12,7 +17,10 @@ constexpr const char* kCycleSetting = "CYCLE_MIB=64";
 // What a tenant's guest may take in this time. More would wait, and blur the symbols that follow.
 size_t allowed_bytes(Duration time);
 
-load::Message cache_misses(size_t loads);
+// So many loads that miss the cache, or rounds of slow code.
+load::Message computation(Burden burden, size_t amount);
+// About 2 ms of it. A host takes turns among its replicas, so a neighbour hardly delays less.
+size_t least_work(Burden burden);
 load::Message large_body(size_t bytes);
 
 // The guest's clock has another zero than ours, so an offset means something only beside others.
@@ -29,7 +37,8 @@ struct SpyReply {
   Duration release_offset() const { return received.time_since_epoch() - taken - spent; }
 };
 
-// A fresh name, which is also its tenant's: a tenant's guests inherit one another's slips.
+// A fresh name, which is also its tenant's if it has none: a tenant's guests inherit one another's
+// slips.
 api::DeployRequest named_afresh(api::DeployRequest deployment, std::string_view role);
 
 // Stops a guest when it goes out of scope.
@@ -53,7 +62,9 @@ class DeployedGuest {
 
 std::vector<std::string> seats_of(const api::GuestView& guest);
 
-// How many cache misses a second the guest at `url` gets through, as its client sees it.
-Result<double> measure_miss_rate(const std::string& url, std::shared_ptr<net::Tls> tls);
+// How much of a computation `host` gets through in a second. A guest of one copy measures it, since
+// the schedule would hide it.
+Result<double> measure_work_rate(const client::Cluster& cluster, const std::string& host,
+                                 Burden burden, ByteView spy_wasm);
 
 }  // namespace tercet::leak

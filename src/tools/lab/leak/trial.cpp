@@ -52,7 +52,10 @@ Result<api::DeployRequest> receiver_deployment(const client::Cluster& cluster,
                                                const api::ClusterView& status,
                                                const LeakSettings& settings, const Trial& trial,
                                                const Receiver& receiver) {
-  api::DeployRequest deployment = named_afresh(settings.deployment, "receiver");
+  api::DeployRequest deployment = settings.deployment;
+  const auto chosen = std::ranges::find(status.gateways, deployment.gateway, &api::GatewayView::id);
+  if (chosen != status.gateways.end()) deployment.tenant = chosen->tenant;
+  deployment = named_afresh(std::move(deployment), "receiver");
   const bool control = trial.variant == "none" || trial.variant == "paper";
   (control ? deployment.timing : deployment.release) = trial.variant;
   deployment.allowed_calls = {receiver.call_origin()};
