@@ -5,7 +5,7 @@
 #include "common/setting.h"
 #include "tercet.h"
 
-enum { kLineBytes = 64, kNotesPerReply = 1 << 15, kMaxCalls = 256, kMaxPadding = 1 << 19 };
+enum { kLineBytes = 64, kNotesPerReply = 1 << 15, kMaxCalls = 256, kMaxPadding = 1000000 };
 static const int64_t kCallTimeout = 5000000000;
 
 typedef struct {

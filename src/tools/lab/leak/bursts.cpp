@@ -11,9 +11,10 @@ Steering steering_for(const Listening& listening, Duration spacing) {
   if (listening.burden == Burden::kLargeBodies) {
     return {4096, std::clamp<double>(allowed_bytes(spacing), 4096, kMaxBody), listening.overruns};
   }
-  const double least = least_work(listening.burden);
-  if (listening.threshold == Threshold::kNone) return {5 * least, 5 * least, 0};
-  return {least, 1000 * least, listening.overruns};
+  const auto work = [&](Duration time) { return work_in(listening.burden, time); };
+  if (listening.threshold == Threshold::kNone) return {work(spacing / 5), work(spacing / 5), 0};
+  // A long deadline hides a backlog until it is large, so the bursts must leave time to catch up.
+  return {work(1ms), work(spacing / 2), listening.overruns};
 }
 
 }  // namespace
@@ -27,7 +28,7 @@ Bursts::Bursts(ProbeClient& client, const Listening& listening, Duration tick,
       lateness_(lateness),
       steering_(steering_for(listening, spacing_)) {
   // Well into each symbol, so that the sender's work is ahead of ours in the host's queue.
-  const Duration offset = std::max(schedule.active / 2, tick * 3 / 2);
+  const Duration offset = std::max(schedule.active / 4, tick);
   const RealTime first = schedule.start - spacing_ * ((schedule.start - client.now()) / spacing_);
   client_.repeat_from(first + offset, spacing_, schedule.end(),
                       [this](RealTime due) { send(due); });

@@ -7,7 +7,7 @@
 namespace tercet::leak {
 namespace {
 
-constexpr size_t kTimedBursts = 20;  // Tens of milliseconds, so that ticks hardly count.
+constexpr Duration kTimedWork = 40ms;  // So that ticks hardly count.
 constexpr int kTimings = 11;
 
 }  // namespace
@@ -20,7 +20,9 @@ load::Message computation(Burden burden, size_t amount) {
   return {.path = fmt::format("/{}/{}", burden == Burden::kSlowCode ? "slow" : "miss", amount)};
 }
 
-size_t least_work(Burden burden) { return burden == Burden::kSlowCode ? 10 : 10'000; }
+double work_in(Burden burden, Duration time) {
+  return to_milliseconds(time) * (burden == Burden::kSlowCode ? 5 : 4000);
+}
 
 load::Message large_body(size_t bytes) {
   return {.method = "POST", .path = "/", .body = Bytes(bytes, 'x')};
@@ -85,7 +87,7 @@ Result<double> measure_work_rate(const client::Cluster& cluster, const std::stri
   };
   const Result<Duration> idle = median_time(0);
   TERCET_TRY(idle);
-  const size_t amount = kTimedBursts * least_work(burden);
+  const auto amount = static_cast<size_t>(work_in(burden, kTimedWork));
   return median_time(amount).map(
       [&](Duration busy) { return amount / to_seconds(std::max<Duration>(busy - *idle, 5ms)); });
 }

@@ -19,8 +19,8 @@ size_t allowed_bytes(Duration time);
 
 // So many loads that miss the cache, or rounds of slow code.
 load::Message computation(Burden burden, size_t amount);
-// About 2 ms of it. A host takes turns among its replicas, so a neighbour hardly delays less.
-size_t least_work(Burden burden);
+// About as much as a host gets through in this time.
+double work_in(Burden burden, Duration time);
 load::Message large_body(size_t bytes);
 
 // The guest's clock has another zero than ours, so an offset means something only beside others.

@@ -198,8 +198,11 @@ Result<TrialResult> run_trial(const client::Cluster& cluster, const LeakSettings
       from_milliseconds(settings.deployment.tick_ms.value_or(to_milliseconds(Timing{}.tick)));
   const double usual_rate = trial.attack->by_guest() ? kRateBesideGuest : kRateBesideFault;
   const double rate = settings.rate > 0 ? settings.rate : usual_rate;
-  const auto receiver =
-      Receiver::open({trial.attack->listening, rate, settings.address, tick, cluster.tls()});
+  // One copy has no threshold to find. A host takes turns among its replicas, so there a neighbour
+  // shows in proportion to the receiver's own work.
+  Listening listening = trial.attack->listening;
+  if (trial.variant == "none" && computes(listening.burden)) listening.threshold = Threshold::kNone;
+  const auto receiver = Receiver::open({listening, rate, settings.address, tick, cluster.tls()});
   TERCET_TRY(receiver);
   const auto deployment = receiver_deployment(cluster, *status, settings, trial, **receiver);
   TERCET_TRY(deployment);
