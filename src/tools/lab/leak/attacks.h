@@ -35,7 +35,7 @@ inline bool computes(Burden burden) {
 enum class Threshold {
   kLateReply,     // Its reply leaves later than the schedule says.
   kLateDelivery,  // Its next inputs are delivered after their anchor.
-  kNone,          // It does not steer, and computes for a fifth of the time.
+  kNone,          // It does not steer, and computes for a quarter of the time.
 };
 
 // A receiver that keeps itself at a threshold hears the least push from a neighbour.

@@ -12,7 +12,7 @@ Steering steering_for(const Listening& listening, Duration spacing) {
     return {4096, std::clamp<double>(allowed_bytes(spacing), 4096, kMaxBody), listening.overruns};
   }
   const auto work = [&](Duration time) { return work_in(listening.burden, time); };
-  if (listening.threshold == Threshold::kNone) return {work(spacing / 5), work(spacing / 5), 0};
+  if (listening.threshold == Threshold::kNone) return {work(spacing / 4), work(spacing / 4), 0};
   // A long deadline hides a backlog until it is large, so the bursts must leave time to catch up.
   return {work(1ms), work(spacing / 2), listening.overruns};
 }
