@@ -76,9 +76,9 @@ class Instruments(ClusterTest):
 class GuestsAsSenders(ClusterTest):
     def test_a_second_guest_and_a_steered_receiver_are_read_on_every_channel(self):
         cluster = self.start(hosts=6, gateways=2)
-        # The first two parts are the controls. So short a trial bounds nothing.
-        done = cluster.run("leak", "--senders=second-guest", "--release=scheduled", "--parts=3",
-                           "--part=3", "--duration=3s", "--json",
+        # The first three parts are the controls. So short a trial bounds nothing.
+        done = cluster.run("leak", "--senders=second-guest", "--release=scheduled", "--parts=4",
+                           "--part=4", "--duration=3s", "--json",
                            "--out", cluster.folder / "leak", check=False)
         report = json.loads(done.stdout)
         self.assertEqual(report["failures"], [])
