@@ -502,7 +502,12 @@ def _put_on_rung(record, rung, **more):
 
 @forges("rung-needs-slips")
 def a_guest_climbs_within_its_budget(record):
-    _put_on_rung(record, 1, epoch=1, slips=1)
+    _put_on_rung(record, 1, slips=61)
+
+
+@forges("rung-needs-slips")
+def hiccups_lift_a_guest_too_high(record):
+    _put_on_rung(record, 5, slips=400)
 
 
 @forges("no-hurried-descent")

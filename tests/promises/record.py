@@ -103,7 +103,7 @@ class Guest:
     caller_token: str = ""
     release: str = "scheduled"
     grace: str = ""
-    slip_burst: int = 128
+    slip_burst: int = 500
     slip_refill: int = 30  # In seconds.
     requests: list = field(default_factory=list)
 

@@ -70,7 +70,7 @@ def summarize(record):
         print(f"largest shift {milliseconds:.2f} ms: {where}")
     for milliseconds, where in sorted(checks.schedule.release_shifts(record))[-1:]:
         print(f"largest shift of releases {milliseconds:.2f} ms: {where}")
-    print("highest rungs:", checks.schedule.highest_rungs(record))
+    print("highest rungs (fewest slips left):", ", ".join(checks.schedule.worst_standings(record)))
     for seconds, where in sorted(checks.windows.repair_delays(record))[-1:]:
         print(f"longest delay of a repair {seconds:.2f} s: {where}")
     for seconds, where in sorted(checks.sharing.quiet_waits(record))[-1:]:

@@ -10,6 +10,7 @@ from .windows import LARGEST_SHIFT_MS, claims, label
 
 DEADLINE = 0.010
 TICK_MS = 5
+HICCUPS_RUNG = 4
 STATUS_AGE = 1.5  # A status may be so many seconds old.
 
 
@@ -54,15 +55,19 @@ def each_rung_doubles_the_deadline(record):
                                       f"on rung {rung}: {request}")
 
 
+def _highest_rung_after(guest, slips):
+    """If all were hiccups, and none had been paid off. The status leaves out the guest's start."""
+    owed = slips + 1 if guest.release == "scheduled" else 0
+    return max(owed - guest.slip_burst, min(owed - guest.slip_burst // 8, HICCUPS_RUNG), 0)
+
+
 def the_ladder_is_kept(record):
     views = _views(record)
     # A new epoch after a blackout goes by the calendars, and an old etcd has older epochs.
     leaps = [(each["start"], each["end"]) for each in record.windows("calendar_is_wrong")]
     for guest in record.guests.values():
         for time, view in views[guest.name]:
-            is_first = view["epoch"] == 1  # Its start is owed too, though the status leaves it out.
-            if view["rung"] and (guest.release != "scheduled"
-                                 or is_first and view["slips"] + 1 <= guest.slip_burst):
+            if view["rung"] > _highest_rung_after(guest, view["slips"]):
                 yield "rung-needs-slips", f"{guest.name} at {time:.3f}: {view}"
         for (then, before), (now, after) in pairwise(views[guest.name]):
             most = 1 + (now - then + STATUS_AGE) / guest.slip_refill
@@ -77,10 +82,14 @@ def the_ladder_is_kept(record):
             yield "comes-down", label(window)
 
 
-def highest_rungs(record):
+def worst_standings(record):
+    """For each lasting guest under load, its highest rung and the fewest slips that it had left."""
     views = _views(record)
-    return {guest.name: max((view["rung"] for _, view in views[guest.name]), default=0)
-            for guest in _scheduled(record) if guest.rate and "-" not in guest.name}
+    for guest in _scheduled(record):
+        if guest.rate and "-" not in guest.name and views[guest.name]:
+            rung = max(view["rung"] for _, view in views[guest.name])
+            left = min(view["slips_left"] for _, view in views[guest.name])
+            yield f"{guest.name} {rung} ({left})"
 
 
 def release_shifts(record):
