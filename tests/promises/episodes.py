@@ -89,15 +89,16 @@ def two_slow_hosts(how, faults):
         wait_for(faults.look, 60)
         guest = faults.guests["clock"]
         hosts = faults.random.sample(seats(guest), 2)
+        more_grace = 0.025 * (2**guest["rung"] - 1)  # Each rung doubles it.
         faults.pause(*faults.cluster.controllers)
         window["slowed"] = monotonic()
         if how == "network":
-            faults.inject_directly(*hosts, delay_ms=55 + 25 * 2**guest["rung"])  # Beyond the grace.
+            faults.inject_directly(*hosts, delay_ms=80 + 1000 * more_grace)
             faults.linger(2)
         else:
             for _ in range(4):
                 faults.pause(*hosts)
-                faults.linger(0.4)
+                faults.linger(0.4 + 2 * more_grace)
                 faults.resume(*hosts)
                 faults.linger(0.05)
         faults.resume(*faults.cluster.controllers)
