@@ -650,6 +650,7 @@ components:
         quotas: {type: array, items: {$ref: "#/components/schemas/Quota"}, description: "Of the tenants that have guests, debts or a quota of their own."}
         guests_without_spare: {type: integer, description: "With a seat that no other host could take over now."}
         latency_bounds_ms: {type: array, items: {type: number}, description: "The last bucket has no bound."}
+        etcd_silence_ms: {type: number, description: "Since etcd last confirmed a write of the leader's. The leader writes four times a second."}
 
     TenantStatus:
       type: object

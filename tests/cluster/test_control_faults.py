@@ -44,6 +44,13 @@ class ControlFails(ClusterTest):
         self.load.await_replies()
         self.verify()
 
+    def test_up_returns_only_once_the_leader_can_write_to_the_etcd_that_it_has_started(self):
+        cluster = self.start(hosts=3)
+        with faults.killed(cluster, "e1"):
+            wait_until("the leader gives up on etcd", lambda: "etcd does not answer" in cluster.run(
+                "drain", "h1", "--undo", check=False).stderr)
+        cluster.deploy("shop")
+
     def test_a_host_or_gateway_that_restarts_serves_nothing_until_etcd_is_back(self):
         cluster = self.start(hosts=3)  # None is spare, so the guest needs the one that restarts.
         self.start_load(["h1,h2,h3"], rate=300)

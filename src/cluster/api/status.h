@@ -145,12 +145,13 @@ struct ClusterView {
   std::vector<QuotaView> quotas;  // Of the tenants that have guests, debts or a quota of their own.
   uint32_t guests_without_spare = 0;      // With a seat that no other host could take over now.
   std::vector<double> latency_bounds_ms;  // The last bucket has no bound.
+  double etcd_silence_ms = 0;             // Since etcd last confirmed a write of the leader's.
 
   // It was read from a TenantView.
   bool is_for_tenant() const { return controllers.empty(); }
 
   TERCET_FIELDS(hosts, gateways, controllers, guests, quotas, guests_without_spare,
-                latency_bounds_ms)
+                latency_bounds_ms, etcd_silence_ms)
 };
 
 struct TenantView {

@@ -41,6 +41,8 @@ class CommitChain {
   bool stalled() const;
   // And for so long that callers should wait no more.
   bool stuck() const;
+  // Since etcd last confirmed a commit. While all is well, it confirms one with every pulse.
+  Duration silence() const { return context_.loop.now() - confirmed_at_; }
 
  private:
   struct Step {
@@ -62,6 +64,7 @@ class CommitChain {
   std::optional<Store::Transaction> in_flight_;
   size_t steps_in_flight_ = 0;
   RealTime sent_at_;
+  RealTime confirmed_at_;
   std::unique_ptr<Timer> retry_;
   Lifetime lifetime_;
 };

@@ -30,7 +30,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       deployer_(context, detector, state_, modules_, shares_, health_, defragmenter_),
       kept_(context, mirror, state_),
       sweeper_(context, state_),
-      reporter_(context, mirror, detector, state_, health_, seats_, kept_, shares_),
+      reporter_(context, mirror, detector, chain_, state_, health_, seats_, kept_, shares_),
       waiters_(context.loop, state_, reporter_),
       commands_(context, {mirror, detector, chain_, state_, health_, seats_, gateways_, deployer_,
                           kept_, shares_, waiters_}) {

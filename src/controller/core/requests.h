@@ -100,6 +100,7 @@ struct Status {
   std::vector<QuotaStatus> quotas;
   // Guests with a seat that no host could take over now. Above zero, the cluster lacks spare room.
   uint32_t guests_without_spare = 0;
+  Duration etcd_silence{};  // See CommitChain::silence().
 };
 
 template <class... Arguments>

@@ -77,7 +77,7 @@ bool StatusReporter::is_up(Role role, const std::string& id) const {
 }
 
 Status StatusReporter::status(const ControllerRecord& self) const {
-  Status status{.quotas = shares_.status()};
+  Status status{.quotas = shares_.status(), .etcd_silence = chain_.silence()};
   std::map<GatewayId, uint32_t> owned;
   for (const auto& [id, guest] : state_.guests()) {
     status.guests.push_back(describe(guest));

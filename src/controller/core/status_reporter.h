@@ -14,11 +14,13 @@ namespace tercet::controller {
 class StatusReporter {
  public:
   StatusReporter(const cluster::Context& context, const cluster::Mirror& mirror,
-                 const FailureDetector& detector, const ClusterState& state, const Health& health,
-                 const SeatReconciler& seats, const KeptReplicas& kept, const SlipShares& shares)
+                 const FailureDetector& detector, const CommitChain& chain,
+                 const ClusterState& state, const Health& health, const SeatReconciler& seats,
+                 const KeptReplicas& kept, const SlipShares& shares)
       : context_(context),
         mirror_(mirror),
         detector_(detector),
+        chain_(chain),
         state_(state),
         health_(health),
         seats_(seats),
@@ -35,6 +37,7 @@ class StatusReporter {
   const cluster::Context& context_;
   const cluster::Mirror& mirror_;
   const FailureDetector& detector_;
+  const CommitChain& chain_;
   const ClusterState& state_;
   const Health& health_;
   const SeatReconciler& seats_;

@@ -173,7 +173,8 @@ api::ClusterView view(const Status& status, const Timing& usual) {
           view_all(status.guests),
           view_quotas(status, usual),
           status.guests_without_spare,
-          bounds};
+          bounds,
+          to_milliseconds(status.etcd_silence)};
 }
 
 // Nodes that are down are listed too, so that Prometheus misses them.

@@ -163,13 +163,17 @@ Result<api::ClusterView> LocalCluster::await_ready(std::vector<Member>& members)
   const Result<client::Cluster> cluster = client::Cluster::open(cluster_file());
   TERCET_TRY(cluster);
   std::set<int64_t> answering;
+  std::optional<RealTime> etcd_started;
   for (RealTime progress = real_now();; std::this_thread::sleep_for(kPollPeriod)) {
     std::vector<const Member*> asked;
     std::vector<std::string> urls;
     for (Member& member : members) {
       const bool was_started = member.started_now;
       TERCET_TRY(revive(member));
-      if (member.started_now != was_started) progress = real_now();
+      if (member.started_now != was_started) {
+        progress = real_now();
+        if (member.place.role == "etcd") etcd_started = progress;
+      }
       if (member.place.role == "etcd" || answering.contains(member.process.pid)) continue;
       if (!member.started_now && member.process.state() == State::kSuspended) continue;
       asked.push_back(&member);
@@ -189,6 +193,7 @@ Result<api::ClusterView> LocalCluster::await_ready(std::vector<Member>& members)
       }
     }
     if (!awaited) {
+      const RealTime asked_at = real_now();
       Result<api::ClusterView> status = cluster->status();
       const std::set<int64_t> known = status.map(joined).value_or(std::set<int64_t>{});
       for (const Member& member : members) {
@@ -197,7 +202,11 @@ Result<api::ClusterView> LocalCluster::await_ready(std::vector<Member>& members)
       }
       const bool early = status && awaits_guests(members, *status);
       if (!awaited && early && real_now() - progress < kRecoveryPatience) continue;
-      if (!awaited && (status || real_now() - progress > kStartPatience)) return status;
+      // A leader that has outlived etcd answers from memory, and can change nothing yet.
+      const bool takes_commands =
+          status &&
+          (!etcd_started || asked_at - from_milliseconds(status->etcd_silence_ms) > *etcd_started);
+      if (!awaited && (takes_commands || real_now() - progress > kStartPatience)) return status;
     }
     if (awaited && real_now() - progress > kStartPatience) {
       return fail("{} {} did not become ready. See {} and the logs beside it", awaited->place.role,
