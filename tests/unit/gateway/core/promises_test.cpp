@@ -318,6 +318,7 @@ TEST_P(Promises, AReplicaWaitsRatherThanPileUpSnapshotsThatItsDiskCannotTake) {
     for (int i = 0; i < 4000; ++i) send(fmt::format("{} of {}", i, round));
     pass_a_checkpoint();
   }
+  EXPECT_EQ(report().state, GuestState::kPaused);
   // Just after it has fallen behind, it is given a moment to catch up.
   world.scheduler.run_for(1s);
   EXPECT_EQ(report().replicas[0].state, ReplicaState::kDown);

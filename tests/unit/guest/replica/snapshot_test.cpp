@@ -6,15 +6,21 @@ namespace {
 const Sent kTransfer{"/transfer", R"({"from":1,"to":2,"amount":5})", "key"};
 
 TEST(Snapshot, CostsWhatChangedAndNotWhatTheGuestHolds) {
-  Driver driver("payments", usual_spec({"STATE_MIB=8"}));
-  driver.run_for(1s);
-  driver.snapshot();
-  EXPECT_GT(driver.deltas().back().data.size(), 8 << 20);
-  driver.ask(kTransfer);
-  driver.snapshot();
-  EXPECT_LT(driver.deltas().back().pages.size(), 10);
+  const auto core_size_holding = [](size_t mebibytes) {
+    Driver driver("payments", usual_spec({fmt::format("STATE_MIB={}", mebibytes)}));
+    driver.run_for(1s);
+    driver.snapshot();
+    EXPECT_GT(driver.deltas().back().data.size(), mebibytes << 20);
+    driver.ask(kTransfer);
+    driver.snapshot();
+    EXPECT_LT(driver.deltas().back().pages.size(), 10);
+    return driver.deltas().back().core.size();
+  };
+  // Both guests fill the cache model, which also has a bit for each page that was ever touched.
   constexpr size_t kFullCacheModel = 10'000;
-  EXPECT_LT(driver.deltas().back().core.size(), 2000 + kFullCacheModel);
+  const size_t large = core_size_holding(8);
+  EXPECT_LT(large, 2000 + kFullCacheModel);
+  EXPECT_LT(large, core_size_holding(2) + 1000);
 }
 
 TEST(Snapshot, OfAnIdleGuestDoesNotChangeWithTime) {

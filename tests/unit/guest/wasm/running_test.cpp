@@ -57,6 +57,12 @@ TEST(Clock, ChargesBulkOperationsBySize) {
   guest.results();
   EXPECT_EQ(guest.instance.instructions() - guest.instance.surcharges(),
             12 + 100'000 + 10'000 + 500);
+  // The fill touches 196 pages for the first time, and the copy's two ranges lie in 20 of them.
+  // Each range is done in pieces, so it may miss twice in a page: at its start and at a piece's
+  // end.
+  EXPECT_GE(guest.instance.surcharges(), 196 * costs::kFirstTouch);
+  EXPECT_LE(guest.instance.surcharges(),
+            196 * costs::kFirstTouch + 2 * (196 + 2 * 20) * costs::kMiss);
 }
 
 TEST(Limit, IsNeverOverrunByMuchWhateverTheGuestDoes) {
