@@ -127,6 +127,24 @@ class OldEtcd(ClusterTest):
         self.cluster.await_whole()
         self.assertEqual(self.cluster.insist("older", "GET", "/total").status, 200)
 
+    def test_a_guest_that_went_on_under_the_old_copy_is_recovered_by_the_command_it_names(self):
+        def reason():
+            return wait_until("it says why", lambda: "etcd is older" in (
+                said := self.cluster.guest("older")["reason"]) and said)
+
+        self.cluster.run("drain", "h1")
+        self.restore_etcd("old")
+        reason()
+        self.cluster.run("recover", "older", "--force")
+        self.cluster.await_whole()
+        self.cluster.run("drain", "h1")
+        self.pay("older")
+        self.restore_etcd("before-old")
+        advice = reason()
+        self.cluster.run("recover", "older", "--force")
+        self.pay("older")
+        self.assertIn("`tercet recover older --force`", advice)
+
     def test_the_word_to_delete_waits_for_a_host_that_is_away(self):
         guest = self.cluster.guest("older")["id"]
         wait_until("it has snapshots", lambda: len(self.snapshots(guest)) == 3)

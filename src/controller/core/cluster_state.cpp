@@ -120,6 +120,15 @@ void ClusterState::set_suspended(GuestId id, bool suspended) {
   advance(guest, std::move(record), std::move(assignment));
 }
 
+void ClusterState::force_recovery(GuestId id, uint64_t earlier) {
+  Guest& guest = guests_.at(id);
+  GuestRecord record = guest.record;
+  record.lineage.forced_recoveries = std::max(record.lineage.forced_recoveries, earlier);
+  Assignment assignment = handed_to(record.assignment.gateway, record.assignment);
+  assignment.forced = true;
+  advance(guest, std::move(record), std::move(assignment));
+}
+
 uint64_t ClusterState::draw_nonce() const { return checksum(context_.loop.random_bytes(8)); }
 
 void ClusterState::advance(Guest& guest, GuestRecord record, Assignment assignment) {

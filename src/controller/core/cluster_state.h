@@ -35,6 +35,9 @@ class ClusterState {
   void reassign(GuestId id, Assignment assignment);
   // Either way the guest begins a new epoch.
   void set_suspended(GuestId id, bool suspended);
+  // Begins a lineage that supersedes its own, and any other with up to `earlier` forced recoveries:
+  // those that were forced under another copy of etcd count too.
+  void force_recovery(GuestId id, uint64_t earlier);
   void remove(GuestId id);
   // For a host on which the guest is not placed.
   void write_tombstone(const HostId& host, const Tombstone& tombstone);

@@ -68,9 +68,7 @@ void CommandHandler::force_recovery(const std::string& name, Done<> done) {
         refuse(Kind::kConflict, "{} is not waiting for its hosts, so there is no need", name));
   }
   context_.log(fmt::format("{}: an operator forces its recovery", name));
-  Assignment assignment = parts_.state.handed_to(guest.assignment().gateway, guest.assignment());
-  assignment.forced = true;
-  parts_.state.reassign(guest.id(), std::move(assignment));
+  parts_.state.force_recovery(guest.id(), parts_.kept.most_forced_recoveries(guest.id()));
   parts_.chain.when_committed(std::move(done));
 }
 

@@ -97,11 +97,24 @@ std::string KeptReplicas::explain_suspension(const Guest& guest) const {
       if (is_ahead(replica, guest)) hosts.push_back(host.value);
     }
   }
+  std::vector<std::string> seats;
+  for (const Member& seat : guest.assignment().seats) seats.push_back(seat.host.value);
   return fmt::format(
-      "etcd is older than its replicas on {}, and its seats have moved since. Put back the newest "
-      "copy of etcd. If that is lost, `tercet recover` goes on from the former seats, which may "
-      "lack acknowledged inputs",
-      fmt::join(hosts, ", "));
+      "etcd is older than its replicas on {}: its seats moved under another copy of etcd. If you "
+      "have a copy that you have not tried, and that is newer, put it back. Otherwise start "
+      "whichever of {} are down, and `tercet recover {} --force` goes on from those former seats, "
+      "which may lack acknowledged inputs",
+      fmt::join(hosts, ", "), fmt::join(seats, ", "), guest.name());
+}
+
+uint64_t KeptReplicas::most_forced_recoveries(GuestId guest) const {
+  uint64_t most = 0;
+  if (const auto kept = kept_.find(guest); kept != kept_.end()) {
+    for (const auto& [host, replica] : kept->second) {
+      most = std::max(most, replica.lineage.forced_recoveries);
+    }
+  }
+  return most;
 }
 
 Outcome<> KeptReplicas::discard(GuestId id) {

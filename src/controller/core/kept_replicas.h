@@ -22,6 +22,8 @@ class KeptReplicas {
   std::vector<KeptReplica> on(const HostId& host) const;
   // For the operator: why a suspended guest does not serve, and what to do.
   std::string explain_suspension(const Guest& guest) const;
+  // In the lineage of any replica of it that is kept.
+  uint64_t most_forced_recoveries(GuestId guest) const;
   // Has it deleted wherever it is kept and etcd does not place it.
   Outcome<> discard(GuestId guest);
 

@@ -156,7 +156,7 @@ void print_kept_replicas(const api::ClusterView& status) {
   print_table(table);
   fmt::print(
       "etcd does not list these replicas, or is older than they are. If etcd was restored from a "
-      "copy, put back the newest one. `tercet discard ID` deletes them.\n");
+      "copy and you have a newer one, put that back. `tercet discard ID` deletes them.\n");
 }
 
 }  // namespace
