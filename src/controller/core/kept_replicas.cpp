@@ -100,10 +100,10 @@ std::string KeptReplicas::explain_suspension(const Guest& guest) const {
   std::vector<std::string> seats;
   for (const Member& seat : guest.assignment().seats) seats.push_back(seat.host.value);
   return fmt::format(
-      "etcd is older than its replicas on {}: its seats moved under another copy of etcd. If you "
-      "have a copy that you have not tried, and that is newer, put it back. Otherwise start "
-      "whichever of {} are down, and `tercet recover {} --force` goes on from those former seats, "
-      "which may lack acknowledged inputs",
+      "etcd is older than its replicas on {}: its seats moved under another copy of etcd. Put "
+      "back etcd's data as it was when this guest last served. If that is lost, or other guests "
+      "need the present copy, start whichever of {} are down and run `tercet recover {} --force`. "
+      "That goes on from those former seats, which may lack acknowledged inputs",
       fmt::join(hosts, ", "), fmt::join(seats, ", "), guest.name());
 }
 
