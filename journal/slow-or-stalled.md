@@ -69,3 +69,9 @@ With the first newcomer on a host at 5%, the Go guest paused for 4.2 s before an
 that earns it time, and is found out only when the load begins.
 
 The later version also admits modules in a child process, and waits for the guest's start-up before it answers.
+
+## What 100,000 seeds then found
+
+The monitor starts no clock while no replica is ready, since nothing then says that another host would do better. Seed 76355 had a guest whose only snapshot was on a
+seat that had been vacated for a learner. That host was back, but was sent nothing. The learner could never stall, so it was never given up, and the guest waited for ever.
+The old fixed limit had hidden this. The controller now neither vacates such a seat nor leaves it vacated while no seat votes.

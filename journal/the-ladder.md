@@ -52,3 +52,10 @@ the bound's burst, which rose from 3,660 bits to over 13,000. Its rate is unchan
 
 Halving the speed of a guest that its hosts cannot run had the same flaw in small: a guest that merely answers requests does no less work for it. It now applies only to one that
 was computing.
+
+## Two more faults under load
+
+- **A rest doubled an outage.** A gateway froze for 0.93 s. On waking it found the first late step in and the later ones not, so the guest rested on the rung of 1.28 s, for
+  1.28 s, though its hosts had caught up within milliseconds. The long promise check saw a pause of 2.2 s. A rest now lasts 320 ms at most.
+- **A late gateway charged its guests.** Releasing a tick late counted as a slip even when every copy had come in time. No rung prevents that, so on a saturated machine
+  guests went to rung 4 for nothing, and a gateway that was starved for 4 s cost a bystander 90 slips. Only a copy that comes late is now a slip.

@@ -36,7 +36,8 @@ class EchoGateway final : public front::Directory {
 
   Location locate(ByteView) const override { return Here{&spec_}; }
 
-  void submit(GuestId, const ClientInput& input, gateway::Await, gateway::Respond respond) {
+  void submit(GuestId, const ClientInput& input, gateway::Await, gateway::Respond respond,
+              Arrival) {
     if (refuse_) return respond({.verdict = gateway::Verdict::kRateLimited, .reason = "Too many"});
     if (waiting_.empty()) tick_->set(round_up(loop_.now(), spec_.timing.tick));
     waiting_.emplace_back(input.request.body.substr(0, kEchoed), std::move(respond));

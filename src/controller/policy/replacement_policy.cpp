@@ -60,11 +60,24 @@ std::optional<HostId> find_seat_to_reinstate(const Observation& seen, const Gues
   return std::nullopt;
 }
 
+// With no seat voting, one whose host is running may have the only snapshot that is left.
+bool may_be_the_last_copy(const Observation& seen, const Guest& guest, const HostId& seat) {
+  const auto votes = [&](const Member& each) {
+    const ReplicaState state = guest.replica_on(each.host).state;
+    return state == ReplicaState::kVoting || state == ReplicaState::kSlow;
+  };
+  const auto place = seen.fleet.find(seat);
+  return place && seen.fleet.host(*place).open &&
+         std::ranges::none_of(guest.assignment().seats, votes);
+}
+
 // A recovery that does not finish may be waiting for all three seats.
 bool needs_its_vacated_seat(const Observation& seen, const Guest& guest) {
-  return guest.is(GuestState::kRecovering) && guest.assignment().learner &&
-         std::ranges::any_of(guest.assignment().seats, &Member::is_vacated) &&
-         seen.now - guest.epoch_since > timings::kFirstContact;
+  const auto& seats = guest.assignment().seats;
+  const auto vacated = std::ranges::find_if(seats, &Member::is_vacated);
+  if (!guest.assignment().learner || vacated == seats.end()) return false;
+  if (has_its_log(guest)) return may_be_the_last_copy(seen, guest, vacated->host);
+  return guest.is(GuestState::kRecovering) && seen.now - guest.epoch_since > timings::kFirstContact;
 }
 
 bool has_vacated_a_host_that_is_back(const Observation& seen, const Guest& guest) {
@@ -77,7 +90,8 @@ bool has_vacated_a_host_that_is_back(const Observation& seen, const Guest& guest
 std::optional<AddLearner> place_learner(const Observation& seen, const Guest& guest,
                                         const SeatNeed& wanted) {
   auto place = find_host(seen, guest, seen.replacing(guest, wanted.seat), wanted.is_urgent());
-  const bool vacates = !place && wanted.need == Need::kDown;
+  const bool vacates =
+      !place && wanted.need == Need::kDown && !may_be_the_last_copy(seen, guest, wanted.seat);
   if (vacates) place = find_host(seen, guest, last_resort(seen, guest, wanted), true);
   if (!place) return std::nullopt;
   return AddLearner{seen.fleet.host(*place).id, wanted, vacates};

@@ -37,6 +37,7 @@ void Egress::overflow_at(VirtualTime step) {
 }
 
 void Egress::hold(Output output) {
+  sequencer_.schedule()->on_voted(output.at, tick_at(loop_.now()));
   if (output.at >= overflows_until_ && held_bytes_ + weight_of(output) > kMaxHeldBytes) {
     overflow_at(round_down(output.at, tick_));
   }

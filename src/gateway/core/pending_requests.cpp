@@ -1,6 +1,7 @@
 #include "gateway/core/pending_requests.h"
 
 #include <algorithm>
+#include <span>
 #include <tuple>
 
 #include "common/base/codec.h"
@@ -48,7 +49,7 @@ PendingRequests::Batch PendingRequests::Batch::split_off(RealTime tick) {
   const size_t kept_bytes = first->offset;
   later.inputs.reserve(std::min(kMaxReserve, inputs.capacity()));
   later.clients.reserve(clients.capacity());
-  for (Client& client : std::ranges::subrange(first, clients.end())) {
+  for (Client& client : std::span(first, clients.end())) {
     const size_t offset = later.inputs.size();
     later.inputs.append(inputs, client.offset, client.size);
     later.enter(std::move(client), offset);

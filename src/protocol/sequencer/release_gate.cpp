@@ -1,6 +1,7 @@
 #include "protocol/sequencer/release_gate.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/base/probe.h"
 
@@ -9,7 +10,8 @@ namespace {
 
 constexpr VirtualTime kNothing = VirtualTime::min();
 constexpr VirtualTime kNever = VirtualTime::max();
-// A rest lasts for its rung's deadline, but is never shorter than this rung's.
+// A rest lasts for its rung's deadline, but no longer than a step of the ladder: the hosts may have
+// caught up long before. It is never shorter than this rung's deadline.
 constexpr Rung kShortestRest = 3;
 
 }  // namespace
@@ -33,8 +35,12 @@ VirtualTime ReleaseGate::due_before(VirtualTime now, Rung rung) const {
   return now - delay_on(rung) + timing_.tick;
 }
 
-// The gateway itself was away, or a dispute between copies held up one of them. What has waited
-// out a suspension is not overdue, or the guest would be suspended for that again, and for ever.
+void ReleaseGate::note_arrival(VirtualTime made, VirtualTime now) {
+  has_latecomer_ = has_latecomer_ || made < due_before(now, rung(now));
+}
+
+// What has waited out a suspension is not overdue, or the guest would be suspended for that again,
+// and for ever.
 bool ReleaseGate::is_overdue(VirtualTime step, VirtualTime now) const {
   const VirtualTime last_tick = now - timing_.tick;
   if (budget_.is_suspended(last_tick)) return false;
@@ -42,12 +48,15 @@ bool ReleaseGate::is_overdue(VirtualTime step, VirtualTime now) const {
 }
 
 VirtualTime ReleaseGate::advance(VirtualTime now, const Watermarks& watermarks) {
+  const bool had_latecomer = std::exchange(has_latecomer_, false);
   if (budget_.is_suspended(now)) return kNothing;
   if (slip_) return now < slip_->next_try ? kNothing : try_again(now, watermarks);
 
   const VirtualTime due = due_before(now, rung(now));
   const VirtualTime step = first_step(watermarks);
-  if (watermarks.settled >= due && !is_overdue(step, now)) return due;
+  // A gateway that is itself late with what came in time says nothing of the hosts, and no rung
+  // would help it.
+  if (watermarks.settled >= due && !(had_latecomer && is_overdue(step, now))) return due;
 
   TERCET_PROBE("gate: slipped");
   begin_slip(step, now);
@@ -61,14 +70,13 @@ void ReleaseGate::begin_slip(VirtualTime step, VirtualTime now) {
 }
 
 VirtualTime ReleaseGate::try_again(VirtualTime now, const Watermarks& watermarks) {
+  const Duration longest = round_up(VirtualTime(kLongestLadderStep), timing_.tick) - VirtualTime{};
   // Unless some rung can be met, what left now would show how far the hosts have got.
   if (watermarks.settled <
       std::max(slip_->step + timing_.tick, due_before(now, top_rung(timing_)))) {
     // A slip's length is told in a bounded number of tries, so a long one counts as several.
     if (now - slip_->charged_at >= timing_.slip_refill)
       budget_.charge(slip_->charged_at = now, kind_);
-    const Duration longest =
-        round_up(VirtualTime(kLongestLadderStep), timing_.tick) - VirtualTime{};
     slip_->next_try = now + std::min(slip_->wait, longest);
     slip_->wait = std::min(2 * slip_->wait, longest);
     return kNothing;
@@ -78,7 +86,8 @@ VirtualTime ReleaseGate::try_again(VirtualTime now, const Watermarks& watermarks
   resting_rung_ = 0;
   while (watermarks.settled < due_before(now, resting_rung_)) ++resting_rung_;
   budget_.trace_end(kind_, now, resting_rung_);
-  resting_until_ = now + delay_on(std::max(resting_rung_, kShortestRest));
+  resting_until_ =
+      now + std::max(delay_on(kShortestRest), std::min(delay_on(resting_rung_), longest));
   return budget_.is_suspended(now) ? kNothing : due_before(now, rung(now));
 }
 

@@ -28,6 +28,9 @@ class ReleaseGate {
   ReleaseGate(const Timing& timing, SlipBudget& budget, SlipKind kind = SlipKind::kLateStep)
       : timing_(timing), budget_(budget), kind_(kind) {}
 
+  // Something has come to wait at the gate. It can be late even though its step was settled, as
+  // when a dispute between copies held it up.
+  void note_arrival(VirtualTime made, VirtualTime now);
   // Whatever was made before the time that this returns is to leave now.
   VirtualTime advance(VirtualTime now, const Watermarks& watermarks);
   // The tick on which advance() is next needed, unless the watermarks move.
@@ -65,6 +68,7 @@ class ReleaseGate {
   const Timing timing_;
   SlipBudget& budget_;
   const SlipKind kind_;
+  bool has_latecomer_ = false;  // Since the last advance().
   std::optional<Slip> slip_;
   // The rung on which the last slip ended, and until when the guest stays there.
   Rung resting_rung_ = 0;

@@ -46,6 +46,7 @@ class Schedule {
   // Whether a slip has been charged since the last entry, so that a new gateway would not know.
   bool has_news() const { return budget_.paid_at() != logged_.paid_at; }
 
+  void on_voted(VirtualTime made, VirtualTime now) { outputs_.note_arrival(made, now); }
   // Outputs that were made before the time returned are to leave now.
   VirtualTime release_outputs(VirtualTime now, VirtualTime oldest_held);
   std::optional<VirtualTime> next_release(VirtualTime now, VirtualTime oldest_held) const;

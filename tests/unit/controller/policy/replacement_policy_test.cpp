@@ -99,6 +99,7 @@ TEST(ReplacementPolicy, AddsALearnerByHowBadASeatIs) {
       {"two on one machine",  "h4 for planned h2", [](Shop& s) { s.set_host(2, 4, "h1"); }},
       {"no spare host",       "room for down h1",  [](Shop& s) { s.seat(1, kDown); s.kill_host(4); s.kill_host(5); }},
       {"only a partner",      "h4 for down h1, vacated", [](Shop& s) { s.seat(1, kDown); s.kill_host(5); s.add_guest({1, 4, 6}); }},
+      {"and no seat votes",   "room for down h1",  [](Shop& s) { s.seat(1, kDown); s.seat(2, kCatchingUp); s.seat(3, kCatchingUp); s.kill_host(5); s.add_guest({1, 4, 6}); }},
       {"slow, only a partner", "room for slow h1", [](Shop& s) { s.seat(1, kSlow, 1s); s.kill_host(5); s.add_guest({1, 4, 6}); }},
   });
 }
@@ -133,6 +134,7 @@ TEST(ReplacementPolicy, SeesALearnerThroughOrGivesItUp) {
       {"stalled, not needed", "drop",              [](Shop& s) { s.learner(kStalled); }},
       {"its host drains",     "h5 for down h1",    [](Shop& s) { s.seat(1, kDown); s.learner(kCatchingUp); s.draining = {s.host(4)}; }},
       {"another is worse",    "retarget to h2",    [](Shop& s) { s.seat(1, kSlow, 1s); s.seat(2, kDown); s.learner(kCatchingUp); }},
+      {"it has the last copy", "drop",             [](Shop& s) { s.vacate_h1(); s.learner(kCatchingUp); s.seat(1, kDown); s.seat(2, kCatchingUp); s.seat(3, kCatchingUp); }},
       {"a recovery waits",    "drop",              [](Shop& s) { s.vacate_h1(); s.learner(kCatchingUp); s.guest.report->state = GuestState::kRecovering; }},
   });
 }

@@ -82,6 +82,24 @@ TEST(ReleaseGate, ShowsNothingOfWhenCopiesCameBetweenTwoTries) {
   EXPECT_EQ(one.waits, other.waits);
 }
 
+TEST(ReleaseGate, RestsOnlyBrieflyIfTheHostsCatchUpJustAfterATry) {
+  BusyGuest guest({});
+  guest.run_for(4s, [](VirtualTime step) {
+    if (step < at(1s)) return step + 3ms;
+    return step == at(1s) ? at(1900ms) : std::max(step + 3ms, at(1970ms));
+  });
+  for (const auto& [step, wait] : guest.waits) ASSERT_LE(wait, 960ms + kLongestLadderStep);
+  EXPECT_EQ(guest.waits.at(at(2300ms)), 10ms);
+}
+
+TEST(ReleaseGate, ChargesNothingForAGatewayThatIsLateWhenAllIsIn) {
+  SlipBudget budget({}, {});
+  ReleaseGate gate({}, budget);
+  EXPECT_EQ(gate.advance(at(10ms), {.oldest_held = at(0ms)}), at(5ms));
+  EXPECT_EQ(gate.advance(at(50ms), {.oldest_held = at(5ms)}), at(45ms));
+  EXPECT_EQ(budget.slips(), 0u);
+}
+
 TEST(ReleaseGate, SettlesOnTheRungThatSlowHostsCanMeetAndThenSlipsOnlyByTheTimetable) {
   const Timing timing{.slip_burst = 10};
   BusyGuest guest(timing);
