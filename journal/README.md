@@ -23,6 +23,7 @@ before any code.
 - [Tick, delay and grace](tick-delay-and-grace.md): latency against leak, in seven settings.
 - [Measuring the leak](measuring-the-leak.md): an attack built to find a leak, not to pass.
 - [Attacking with guests](attacking-with-guests.md): receivers that steer, a figure that counts rare slips, and what they found.
+- [Attacking the schedule](attacking-the-schedule.md): the third copy shows in a gateway's 404s, and one host can decide a slip.
 - [The ladder](the-ladder.md): how a slip ends, and how the first ladder collapsed under load.
 - [A replacement could be seen](a-replacement-could-be-seen.md): no median moved, and the guest read 85% of the bits.
 

@@ -75,6 +75,6 @@ and the leak through one host is the difference between the other two, so it dep
 ## Not explained
 
 Once misses were charged for and release was scheduled, one copy was decoded at only 70% to 86% together against the senders that miss the cache. It was still 92% to 95% against large bodies and payments.
-The sender is subject to the schedule too: on one busy machine it had used 61 slips within ten seconds. Reports now give its rung, but the cause was not isolated.
+The sender is subject to the schedule too: on one busy machine it had used 61 slips within ten seconds. Reports now give its rung, but the cause was not isolated then. [It was the hosts' short slices](attacking-the-schedule.md).
 
 With `neighbour`, a new connection to the receiver's gateway was decoded at 60% (0.24 bit/s), also against one copy. That may be the client's own machine, although `apart-bodies` did not show it.
