@@ -60,7 +60,7 @@ The children's memory is not in those figures. With more hostile tenants than pl
 The mutator now edits at the edges of instructions, repairs sizes, and can give an instruction operands of the right types. Linked with the old
 parser and started with no corpus, it crashed in all of eight runs, after 7 to 33,509 inputs. In 140,000 inputs it had found all three crashes.
 With the mended parser, 3.5 million inputs found nothing. Five minutes against a real cluster tried 45,122 modules, of which 7,973 were
-admitted, and neither a node nor a child crashed.
+admitted, and neither a node nor a child crashed. An hour of each then found nothing either: 9.8 million inputs to the parser, and 531,461 modules against a cluster, of which 91,533 were admitted.
 
 Our first test for the second bug closed its `loop`, and the old parser refused that properly. We saw it only by running the module against the old program.
 

@@ -59,3 +59,14 @@ was computing.
   1.28 s, though its hosts had caught up within milliseconds. The long promise check saw a pause of 2.2 s. A rest now lasts 320 ms at most.
 - **A late gateway charged its guests.** Releasing a tick late counted as a slip even when every copy had come in time. No rung prevents that, so on a saturated machine
   guests went to rung 4 for nothing, and a gateway that was starved for 4 s cost a bystander 90 slips. Only a copy that comes late is now a slip.
+
+The same three alternate runs, after each change:
+
+| p99, ms | baseline | two ledgers | and those two mends |
+| --- | --- | --- | --- |
+| `small` | 12.6-13.0 | 17.9 | 17.9-18.1 |
+| `uneven` | 25-39 | 183, 350, 379 | 92, 150, 195 |
+| `busy` | 32-44 | 169, 187, 193 | 86, 87, 89 |
+
+No guest collapses any more, but a machine that is full cannot keep a deadline of 10 ms, and doubling is a coarse way to find the one that it can keep. One more set of runs,
+with two ledgers, was taken while other work held up the machine's processors. There the baseline's `uneven` had a p99 of 43 ms to 4 s, and the ladder's 0.6 to 17 s.
