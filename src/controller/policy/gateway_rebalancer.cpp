@@ -10,6 +10,8 @@ namespace tercet::controller {
 namespace {
 
 constexpr size_t kMaxMovesUnderWay = 32;
+// Where guests stop all the time, filling must still end: new guests go by load, not by count.
+constexpr int kMaxRefills = 5;
 
 bool is_on_a_shared_gateway(const Observation& seen, const Guest& guest) {
   const auto gateway = seen.gateways.find(guest.assignment().gateway);
@@ -37,6 +39,7 @@ bool would_be_apart(const Observation& seen, const Guest& guest, const GatewayId
 
 void GatewayRebalancer::on_gateway_changed(const Observation& seen, const GatewayId& id) {
   arrivals_.erase(id);
+  fillings_.erase(id);
   std::erase_if(plans_, [&](const auto& entry) { return entry.second.to == id; });
   if (!seen.takes_guests(id)) return;
   arrivals_[id] = {seen.now + timings::kSettlingTime, seen.load_of(id).guests,
@@ -51,6 +54,7 @@ std::vector<GatewayRebalancer::Move> GatewayRebalancer::poll(const Observation& 
     moves = shed_load(seen, kMaxMovesUnderWay - std::min(moves_under_way, kMaxMovesUnderWay));
   }
   welcome_next_arrival(seen);
+  review_next_filling(seen);
   if (const auto due = take_due_plan(seen)) moves.push_back(*due);
   return moves;
 }
@@ -72,38 +76,59 @@ void GatewayRebalancer::welcome_next_arrival(const Observation& seen) {
   }
   if (!tenant.empty()) return;
   const uint64_t share = share_of(arrival.all_guests, seen.shared_gateways().size());
-  if (has_too_few(arrival.its_guests, share)) fill(seen, id);
+  if (has_too_few(arrival.its_guests, share)) fill(seen, id, SIZE_MAX);
+}
+
+// Only guests that have stopped are made up for. One that has left may have done so because the
+// gateway is too busy or cut off from hosts, and then another would only follow it.
+void GatewayRebalancer::review_next_filling(const Observation& seen) {
+  const auto due = std::ranges::find_if(
+      fillings_, [&](const auto& entry) { return entry.second.review_at <= seen.now; });
+  if (due == fillings_.end()) return;
+  auto& [id, filling] = *due;
+  const size_t stopped =
+      std::ranges::count_if(filling.counted, [&](GuestId guest) { return !seen.find(guest); });
+  if (stopped > 0 && ++filling.refills <= kMaxRefills && seen.takes_guests_of(id, {})) {
+    fill(seen, id, stopped);
+  } else {
+    fillings_.erase(due);
+  }
 }
 
 // Draws guests by lot from whichever gateway would have most, once all that is planned is done.
-void GatewayRebalancer::fill(const Observation& seen, const GatewayId& id) {
+void GatewayRebalancer::fill(const Observation& seen, const GatewayId& id, size_t most) {
   struct Holding {
     size_t guests = 0;
     std::vector<GuestId> movable;
   };
   std::map<GatewayId, Holding> holdings;
   for (const GatewayId& gateway : seen.shared_gateways()) holdings[gateway];
+  Filling& filling = fillings_[id];
+  filling.counted.clear();
   for (const auto& [number, guest] : seen.guests) {
     const auto planned = plans_.find(number);
     const auto holding =
         holdings.find(planned == plans_.end() ? guest.assignment().gateway : planned->second.to);
     if (holding == holdings.end()) continue;
     ++holding->second.guests;
+    if (holding->first == id) filling.counted.push_back(number);
     if (!guest.record.chosen_gateway) holding->second.movable.push_back(number);
   }
   const auto can_give = [](const auto& entry) {
     return entry.second.movable.empty() ? 0 : entry.second.guests;
   };
   const uint64_t share = share_of(seen.guests_that_share(), holdings.size());
-  for (size_t has = holdings.at(id).guests; has < share; ++has) {
+  for (size_t has = holdings.at(id).guests; has < share && most > 0; ++has, --most) {
     auto& fullest = *std::ranges::max_element(holdings, {}, can_give);
-    if (can_give(fullest) <= has + 1) return;
+    if (can_give(fullest) <= has + 1) break;
     std::vector<GuestId>& movable = fullest.second.movable;
     std::swap(movable[random_() % movable.size()], movable.back());
     plan(seen, movable.back(), id);
+    filling.counted.push_back(movable.back());
     movable.pop_back();
     --fullest.second.guests;
   }
+  filling.review_at = std::max(last_planned_for_, seen.now) + timings::kSettlingTime;
 }
 
 void GatewayRebalancer::plan(const Observation& seen, GuestId guest, const GatewayId& to) {

@@ -40,19 +40,27 @@ class GatewayRebalancer {
     size_t its_guests = 0;
     size_t all_guests = 0;
   };
+  // A guest that stops just after it was counted would leave the gateway short for good.
+  struct Filling {
+    RealTime review_at;
+    std::vector<GuestId> counted;  // Towards its share: those that it had, and those drawn for it.
+    int refills = 0;
+  };
   struct Plan {
     GatewayId to;
     RealTime at;
   };
 
   void welcome_next_arrival(const Observation& seen);
-  void fill(const Observation& seen, const GatewayId& id);
+  void review_next_filling(const Observation& seen);
+  void fill(const Observation& seen, const GatewayId& id, size_t most);
   void plan(const Observation& seen, GuestId guest, const GatewayId& to);
   std::optional<Move> take_due_plan(const Observation& seen);
   std::vector<Move> shed_load(const Observation& seen, size_t most);
 
   const Random random_;
   std::map<GatewayId, Arrival> arrivals_;
+  std::map<GatewayId, Filling> fillings_;
   std::map<GuestId, Plan> plans_;
   RealTime last_planned_for_;
   RealTime next_round_at_;

@@ -32,6 +32,16 @@ class Gateways : public testing::Test, protected PaperCluster {
     for (const auto& [id, record] : seen.gateways) all.push_back(seen.load_of(id).guests);
     return all;
   }
+  GuestId first_guest_on(int on) const {
+    for (const auto& [id, guest] : guests) {
+      if (guest.assignment().gateway == gateway(on)) return id;
+    }
+    return {};
+  }
+  void stop(GuestId guest) {
+    fleet.erase(guest);
+    guests.erase(guest);
+  }
   RealTime hand_over_orphans() {
     const OrphanPlan plan = place_orphans(observe());
     for (const Handover& handover : plan.handovers) move(handover.guest, handover.to);
@@ -165,6 +175,38 @@ TEST_F(Gateways, OneThatComesWithTooFewIsFilledUpOnceItHasStayed) {
   EXPECT_EQ(rebalance_for(525ms), 10u);
   rebalance_for(1s);
   EXPECT_THAT(counts(), ElementsAre(20, 20, 20));
+}
+
+TEST_F(Gateways, AGuestThatStartsOnOneThatHasComeAndSoonStopsIsMadeUpFor) {
+  add_guests(1, 6);
+  add_guests(2, 6);
+  rebalancer.on_gateway_changed(observe(), gateway(3));
+  add_guests(3, 1);
+  const GuestId visitor = first_guest_on(3);
+  EXPECT_EQ(rebalance_for(6s), 3u);
+  stop(visitor);
+  rebalance_for(1min);
+  EXPECT_THAT(counts(), ElementsAre(4, 4, 4));
+}
+
+TEST_F(Gateways, DrawnGuestsThatSoonStopAreMadeUpForButNotForEver) {
+  add_guests(1, 60);
+  add_guests(2, 60);
+  rebalancer.on_gateway_changed(observe(), gateway(3));
+  EXPECT_EQ(rebalance_for(8s), 40u);
+  for (int round = 0; round < 7; ++round) {
+    for (int n = 0; n < 3; ++n) stop(first_guest_on(3));
+    EXPECT_EQ(rebalance_for(5200ms), round < 5 ? 2u : 0u) << round;
+  }
+}
+
+TEST_F(Gateways, AGuestThatLeavesOneThatWasFilledUpIsNotMadeUpFor) {
+  add_guests(1, 6);
+  add_guests(2, 6);
+  rebalancer.on_gateway_changed(observe(), gateway(3));
+  EXPECT_EQ(rebalance_for(6s), 4u);
+  move(first_guest_on(3), gateway(1));
+  EXPECT_EQ(rebalance_for(1min), 0u);
 }
 
 TEST_F(Gateways, OneThatStaysTooBusyShedsGuestsToTheIdlest) {
