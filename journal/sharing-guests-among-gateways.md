@@ -55,7 +55,8 @@ a request waited 795 to 800 ms in five tries, against 25 to 45 ms with none paus
 It is one more reason to move guests only when a gateway comes. Passing over guests with a slow seat would spare them the wait, but then a neighbour would decide who moves.
 
 Filling up once was too little. The long check of the promises twice found a gateway left with 3 of 16 guests, beside another with 5. A guest that lived for a third of a second had counted
-towards its share: once it had started there, and once it was drawn. Now the gateway is looked at again 5 s later, and guests that have stopped are made up for, at most five times over.
+towards its share: once it had started there, and once it was drawn. Now the gateway is looked at every second for 5 s, and guests that have stopped are made up for, at most five times over.
+Our first repair looked only once, after the 5 s, and the check failed again: it had stopped watching by then.
 We ruled out by argument topping it up whatever the reason: a gateway that is cut off from hosts, or too busy, would be given guests and lose them again and again.
 
 None of this has been run on the fleet.

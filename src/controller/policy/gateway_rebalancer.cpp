@@ -88,7 +88,9 @@ void GatewayRebalancer::review_next_filling(const Observation& seen) {
   auto& [id, filling] = *due;
   const size_t stopped =
       std::ranges::count_if(filling.counted, [&](GuestId guest) { return !seen.find(guest); });
-  if (stopped > 0 && ++filling.refills <= kMaxRefills && seen.takes_guests_of(id, {})) {
+  if (stopped == 0 && seen.now < filling.settled_at) {
+    filling.review_at = seen.now + timings::kBalanceRound;
+  } else if (stopped > 0 && ++filling.refills <= kMaxRefills && seen.takes_guests_of(id, {})) {
     fill(seen, id, stopped);
   } else {
     fillings_.erase(due);
@@ -128,7 +130,9 @@ void GatewayRebalancer::fill(const Observation& seen, const GatewayId& id, size_
     movable.pop_back();
     --fullest.second.guests;
   }
-  filling.review_at = std::max(last_planned_for_, seen.now) + timings::kSettlingTime;
+  const RealTime last_move_at = std::max(last_planned_for_, seen.now);
+  filling.review_at = last_move_at + timings::kBalanceRound;
+  filling.settled_at = last_move_at + timings::kSettlingTime;
 }
 
 void GatewayRebalancer::plan(const Observation& seen, GuestId guest, const GatewayId& to) {

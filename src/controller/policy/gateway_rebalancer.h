@@ -43,6 +43,7 @@ class GatewayRebalancer {
   // A guest that stops just after it was counted would leave the gateway short for good.
   struct Filling {
     RealTime review_at;
+    RealTime settled_at;
     std::vector<GuestId> counted;  // Towards its share: those that it had, and those drawn for it.
     int refills = 0;
   };

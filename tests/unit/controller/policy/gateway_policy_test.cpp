@@ -185,7 +185,7 @@ TEST_F(Gateways, AGuestThatStartsOnOneThatHasComeAndSoonStopsIsMadeUpFor) {
   const GuestId visitor = first_guest_on(3);
   EXPECT_EQ(rebalance_for(6s), 3u);
   stop(visitor);
-  rebalance_for(1min);
+  rebalance_for(1100ms);
   EXPECT_THAT(counts(), ElementsAre(4, 4, 4));
 }
 
@@ -193,10 +193,10 @@ TEST_F(Gateways, DrawnGuestsThatSoonStopAreMadeUpForButNotForEver) {
   add_guests(1, 60);
   add_guests(2, 60);
   rebalancer.on_gateway_changed(observe(), gateway(3));
-  EXPECT_EQ(rebalance_for(8s), 40u);
+  EXPECT_EQ(rebalance_for(11s), 40u);
   for (int round = 0; round < 7; ++round) {
     for (int n = 0; n < 3; ++n) stop(first_guest_on(3));
-    EXPECT_EQ(rebalance_for(5200ms), round < 5 ? 2u : 0u) << round;
+    EXPECT_EQ(rebalance_for(2s), round < 5 ? 2u : 0u) << round;
   }
 }
 
