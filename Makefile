@@ -2,8 +2,9 @@
 SHELL := bash
 PRESET ?= release
 BUILD := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
-# Cluster tests start a dozen processes each, so tests get a quarter of the cores.
-TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+# Cluster tests start a dozen processes each, so tests get a quarter of the cores. They mostly
+# wait, so even two cores take two at once.
+TEST_JOBS ?= $(shell echo $$(( $$(nproc) < 8 ? 2 : $$(nproc) / 4 )))
 
 .PHONY: all demo test lint asan tsan sanitized fuzz planted-bugs configure-tests
 .PHONY: rewrite-expected package format check-format clean

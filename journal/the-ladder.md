@@ -70,3 +70,14 @@ The same three alternate runs, after each change:
 
 No guest collapses any more, but a machine that is full cannot keep a deadline of 10 ms, and doubling is a coarse way to find the one that it can keep. One more set of runs,
 with two ledgers, was taken while other work held up the machine's processors. There the baseline's `uneven` had a p99 of 43 ms to 4 s, and the ladder's 0.6 to 17 s.
+
+## What the long promise check then said
+
+It made 2.5 million requests through 555 faults with the default settings. No answer was wrong, the longest pause was 1.45 s, and no guest went above rung 4 or had under 302 slips left. Four rules broke.
+
+| rule | cause |
+| --- | --- |
+| One slow host shifts nothing | The rule was wrong. The probe changed gateway during the quiet time that it was compared with. Measured from that change, the shift was 0.18 ms and not 2.64. |
+| A quiet guest is not refused beside a flood | A planned move fell in the flood, and requests that waited for it got 503. Not mended: they should be redirected. |
+| A quiet guest hardly waits beside a flood | On a gateway with 5% of a core its p90 was 0.33 s. Copies that the gateway reads late count as late. Not mended: frames should be dated by the kernel, as inputs are. |
+| A gateway that comes is given its share | See [sharing guests among gateways](sharing-guests-among-gateways.md). |

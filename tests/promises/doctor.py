@@ -476,6 +476,11 @@ def a_slow_host_moves_deliveries_by_two_milliseconds(record):
     _shift(record, "unshifted", 100, 2_000_000)
 
 
+@forges("unshifted")
+def a_slow_host_moves_the_guest_and_so_its_clock(record):
+    _shift(record, "unshifted", 100, 2_000_000, moves=True)
+
+
 @forges("two-move-the-median")
 def two_slow_hosts_stay_within_their_offers(record):
     _shift(record, "shifted", 1, 24_000_000)
@@ -578,14 +583,15 @@ def a_halted_guest_acknowledges(record):
     request.reply.status = 202
 
 
-def _shift(record, claim, count, nanoseconds):
+def _shift(record, claim, count, nanoseconds, moves=False):
     """Repeats the probe's first replies later on, with its clock further ahead."""
     guest = record.guests["clock"]
     guest.requests = _plain(guest)[:count]
     start, later = guest.requests[0].made, 1000
     for request in list(guest.requests):
+        request.reply.gateway = 1
         reply = replace(request.reply, sent=request.reply.sent + later,
-                        ended=request.reply.ended + later)
+                        ended=request.reply.ended + later, gateway=2 if moves else 1)
         _rewrite(reply, "now_ns", lambda now: now + later * 10**9 + nanoseconds)
         guest.requests.append(replace(request, made=request.made + later, exchanges=[reply]))
     record.events["window"].append({

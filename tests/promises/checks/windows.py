@@ -132,20 +132,26 @@ def cluster_mends(record):
 
 
 def _offsets(record, claim):
-    """A probe's clock less the time of sending, in ms, before and after hosts were slowed."""
+    """A probe's clock less the time of sending, in ms, before and after hosts were slowed.
+
+    A new gateway sets the clock anew. So the quiet time begins again if the guest moves before any
+    host is slowed. A move after that counts against the system like any other shift.
+    """
     for window, guest, requests in claims(record, claim):
-        quiet, slowed = [], []
-        for request in requests:
-            if request.reply and not request.reply.replayed:
-                offset = json.loads(request.reply.body)["now_ns"] / 1e6 - request.reply.sent * 1e3
-                (quiet if request.reply.sent < window["slowed"] else slowed).append(offset)
+        quiet, slowed, gateway = [], [], None
+        replies = [each.reply for each in requests if each.reply and not each.reply.replayed]
+        for reply in sorted(replies, key=lambda each: each.sent):
+            if reply.ended < window["slowed"] and reply.gateway != gateway:
+                quiet, gateway = [], reply.gateway
+            offset = json.loads(reply.body)["now_ns"] / 1e6 - reply.sent * 1e3
+            (quiet if reply.sent < window["slowed"] else slowed).append(offset)
         yield quiet, slowed, f"{guest.name}, {label(window)}"
 
 
 def shifts(record):
     """(ms, where): how far the offsets' quartiles moved."""
     for quiet, slowed, where in _offsets(record, "unshifted"):
-        if min(len(quiet), len(slowed)) < 20:
+        if min(len(quiet), len(slowed)) < max(20, len(slowed) / 4):
             yield inf, where
         else:
             yield max(abs(a - b) for a, b in zip(quantiles(quiet), quantiles(slowed))), where
