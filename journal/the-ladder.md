@@ -81,3 +81,5 @@ It made 2.5 million requests through 555 faults with the default settings. No an
 | A quiet guest is not refused beside a flood | A planned move fell in the flood, and requests that waited for it got 503. Not mended: they should be redirected. |
 | A quiet guest hardly waits beside a flood | On a gateway with 5% of a core its p90 was 0.33 s. Copies that the gateway reads late count as late. Not mended: frames should be dated by the kernel, as inputs are. |
 | A gateway that comes is given its share | See [sharing guests among gateways](sharing-guests-among-gateways.md). |
+
+With the first and the last mended, the same seed passed. The other two causes are still there, so that pass is partly luck.
