@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import pathlib
+import re
 import shutil
 import socket
 import ssl
@@ -106,8 +107,10 @@ class EtcdPeers(EtcdMembers):
 
     def owner_of(self, port):
         """The member that calls from this port."""
-        rows = map(str.split, pathlib.Path("/proc/net/tcp").read_text().splitlines())
-        sockets = {f"socket:[{row[9]}]" for row in rows if row[1].endswith(f":{port:04X}")}
+        # Other tests leave very many sockets. Splitting every line would hold up all the relays.
+        table = pathlib.Path("/proc/net/tcp").read_text()
+        rows = map(str.split, re.findall(rf":{port:04X} .*", table))
+        sockets = {f"socket:[{row[8]}]" for row in rows if ":" in row[1]}
 
         def owns(member):
             files = pathlib.Path(f"/proc/{self.cluster.pid(member)}/fd").iterdir()
