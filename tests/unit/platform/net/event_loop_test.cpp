@@ -169,6 +169,7 @@ TEST_F(EventLoopTest, CallbacksNeverOverlapAndLogJobsNeitherWhoeverRunsThem) {
   });
   timer->set(loop.now());
   loop.run();
+  loop.abandon_work();  // A log job may still be using `in_log`.
 }
 
 TEST_F(EventLoopTest, GuestsAndBulkWorkYieldToTheLoopAndTheLog) {
