@@ -290,8 +290,9 @@ paths:
   /health:
     get:
       summary: Find out whether the node is ready for work.
+      description: On a client port it is for load balancers. It needs no token there, and fails only while the gateway starts or stops.
       operationId: getHealth
-      tags: [controller, gateway, host]
+      tags: [controller, gateway, host, client]
       security: [operator: [], viewer: []]
       responses:
         "200":
@@ -448,6 +449,12 @@ components:
         title: {type: string}
         status: {type: integer}
         detail: {type: string, description: "For a person."}
+        error:
+          type: object
+          description: The same again, where payment SDKs look for it.
+          properties:
+            type: {enum: [invalid_request_error, authentication_error, idempotency_error, rate_limit_error, api_error]}
+            message: {type: string}
 
     Deployment:
       type: object

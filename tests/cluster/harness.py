@@ -328,3 +328,4 @@ class ClusterTest(unittest.TestCase):
         self.assertEqual((reply.status, reply.headers["Content-Type"]),
                          (status, "application/problem+json"), reply.body)
         self.assertEqual(reply.json["status"], status)
+        self.assertEqual(reply.json["error"]["message"], reply.json["detail"])

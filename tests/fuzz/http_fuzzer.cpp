@@ -77,7 +77,7 @@ class Session final : http::ConnectionOwner, front::Directory {
   }
   void note_buffered(size_t, size_t) override {}
   void note_malformed() override { is_head_.push_back(false); }
-  void forget(http::ServerConnection&) override { closed_ = true; }
+  void forget(http::Connection&) override { closed_ = true; }
 
   Location locate(ByteView name) const override {
     if (name.size() > 1) return Elsewhere{"http://other"};

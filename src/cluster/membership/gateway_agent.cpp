@@ -103,6 +103,7 @@ void GatewayAgent::quiesce(const Quiesce& order) {
 }
 
 void GatewayAgent::leave(Task done) {
+  leaving_ = true;
   on_left_ = std::move(done);
   leave_timer_->set(context_.loop.now() + kLeaveLimit);
   uplink_.announce_leaving();

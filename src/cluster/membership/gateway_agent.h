@@ -46,6 +46,7 @@ class GatewayAgent {
   // For a clean shutdown: finishes what is in flight and hands the guests to other gateways.
   // Calls `done` when no client waits any more, or after a few seconds at most.
   void leave(Task done);
+  bool is_leaving() const { return leaving_; }
 
  private:
   enum class Phase { kServing, kDraining, kDrained };
@@ -70,6 +71,7 @@ class GatewayAgent {
   Mirror mirror_;
   Uplink uplink_;
   std::unique_ptr<Timer> report_timer_;
+  bool leaving_ = false;
   Task on_left_;
   std::unique_ptr<Timer> leave_timer_;
   Lifetime lifetime_;

@@ -13,6 +13,7 @@ namespace {
 using gateway::Verdict;
 
 constexpr ByteView kPrefix = "/g/";
+constexpr ByteView kHealth = "/health";
 constexpr ByteView kRetrySoon = "Retry-After: 1\r\n";
 
 // What a request's headers ask of the gateway.
@@ -80,6 +81,11 @@ void send_answer(const http::Responder& responder, const gateway::Answer& answer
   }
 }
 
+void send_health(const http::Responder& responder, bool healthy) {
+  if (healthy) return responder.send({200, "Content-Type: text/plain\r\n", "ready\n"});
+  responder.send_problem(503, "The gateway is starting or stopping", kRetrySoon);
+}
+
 struct Route {
   Directory::Location location;
   const GuestSpec* guest = nullptr;  // If it is here, and the caller may call it.
@@ -114,6 +120,7 @@ void Front::handle(const Request& request, http::Responder responder) {
     return submit(*guest, {request.method, rest, request.headers, request.body},
                   std::move(responder));
   }
+  if (request.target == kHealth) return send_health(responder, directory_.is_healthy());
   const bool for_guest = request.target.starts_with(kPrefix);
   std::visit(Overloaded{
                  [&](Directory::Here) {

@@ -27,6 +27,8 @@ class Directory {
   virtual ~Directory() = default;
   // What it points to need last only until the request has been submitted.
   virtual Location locate(ByteView name) const = 0;
+  // Whether a load balancer should send clients here.
+  virtual bool is_healthy() const { return true; }
 };
 
 class Front {
@@ -41,7 +43,7 @@ class Front {
   Front(const Directory& directory, Submit submit, Admit admit = nullptr)
       : directory_(directory), submit_(std::move(submit)), admit_(std::move(admit)) {}
 
-  // An http::Server::Handler. Whatever is not under /g/ gets 404.
+  // An http::Server::Handler. Whatever is neither under /g/ nor /health gets 404.
   void handle(const Request& request, http::Responder responder);
   // The guest that handle() will submit a request with this head to, or null. The client's
   // connection counts as that guest's from now on.

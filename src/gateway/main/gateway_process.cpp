@@ -160,6 +160,10 @@ class GatewayRole final : public node::NodeRole, front::Directory {
     return route.owner_url.empty() ? Location(Unsure{}) : Elsewhere{route.owner_url};
   }
 
+  // It needs neither etcd nor a controller once it has started. If it did, their loss would take
+  // every gateway out of its load balancer at once.
+  bool is_healthy() const override { return agent_->knows_routes() && !agent_->is_leaving(); }
+
   bool admits(GuestId guest) {
     net::FairQueue& queue = node_.loop().poller().queue();
     const net::Party party = net::party_of(guest);

@@ -1,39 +1,42 @@
-// The answers that a replica gives in the guest's stead, as RFC 9457 problems.
+// The answers that a replica gives in the guest's stead, in the form of platform/http/problem.h.
 #pragma once
 
 #include "common/model/exchange.h"
 
 namespace tercet::replica::problem {
 
-#define TERCET_PROBLEM(status, title, detail)                                          \
-  {                                                                                    \
-    status, "Content-Type: application/problem+json\r\n",                              \
-        R"({"title":")" title R"(","status":)" #status R"(,"detail":")" detail "\"}\n" \
+#define TERCET_PROBLEM(status, title, type, detail)                            \
+  {                                                                            \
+    status, "Content-Type: application/problem+json\r\n",                      \
+        R"({"title":")" title R"(","status":)" #status R"(,"detail":")" detail \
+        R"(","error":{"type":")" type R"(","message":")" detail "\"}}\n"       \
   }
 
 constexpr Response kKeyTooNew = TERCET_PROBLEM(
-    400, "Bad Request",
+    400, "Bad Request", "idempotency_error",
     "The Idempotency-Key is a UUIDv7 from over five minutes in the future. Check your clock.");
-constexpr Response kTooManyRepeats = TERCET_PROBLEM(
-    409, "Conflict", "The first request with this key is still unanswered. Repeat it later.");
+constexpr Response kTooManyRepeats =
+    TERCET_PROBLEM(409, "Conflict", "idempotency_error",
+                   "The first request with this key is still unanswered. Repeat it later.");
 constexpr Response kKeyTooOld = TERCET_PROBLEM(
-    410, "Gone",
+    410, "Gone", "idempotency_error",
     "The Idempotency-Key is older than the keys that are remembered, so this request was not "
     "carried out now. It may have been before.");
 constexpr Response kOtherRequest = TERCET_PROBLEM(
-    422, "Unprocessable Content",
+    422, "Unprocessable Content", "idempotency_error",
     "The Idempotency-Key was used with another method, path or body. Use a new key.");
 constexpr Response kOtherCaller = TERCET_PROBLEM(
-    422, "Unprocessable Content",
+    422, "Unprocessable Content", "idempotency_error",
     "The Idempotency-Key was used with other credentials, so this request was not carried out now. "
     "If that use was yours, repeat it with the credentials that it had, or look up its outcome: a "
     "new key could carry it out twice. If it was not yours, use a new key.");
-constexpr Response kAbandoned =
-    TERCET_PROBLEM(502, "Bad Gateway", "The guest took the request, but left too many unanswered.");
-constexpr Response kHaltedOnIt = TERCET_PROBLEM(
-    502, "Bad Gateway", "The guest took the request, but trapped or exited before it answered.");
+constexpr Response kAbandoned = TERCET_PROBLEM(
+    502, "Bad Gateway", "api_error", "The guest took the request, but left too many unanswered.");
+constexpr Response kHaltedOnIt =
+    TERCET_PROBLEM(502, "Bad Gateway", "api_error",
+                   "The guest took the request, but trapped or exited before it answered.");
 constexpr Response kHalted = TERCET_PROBLEM(
-    503, "Service Unavailable",
+    503, "Service Unavailable", "api_error",
     "The guest has trapped or exited, and did not see the request. It must be deployed again.");
 
 #undef TERCET_PROBLEM

@@ -12,7 +12,7 @@
 namespace tercet::http {
 namespace {
 
-using Connections = std::list<std::shared_ptr<ServerConnection>>;
+using Connections = std::list<std::shared_ptr<Connection>>;
 
 constexpr int kMaxUnsentInKernel = 128 << 10;
 constexpr Duration kDrainPoll = 5ms;
@@ -92,14 +92,14 @@ class TcpServer final : public Server, private ConnectionOwner {
 
   void note_malformed() override { ++counters_.malformed; }
 
-  void forget(ServerConnection& connection) override {
+  void forget(Connection& connection) override {
     counters_.buffered_bytes -= connection.buffered();
     connections_.erase(connection.place);
   }
 
   // Those that wait for us go last. It makes some room to spare, so that the search is rare.
   void evict_idlest() {
-    std::vector<std::shared_ptr<ServerConnection>> all(connections_.begin(), connections_.end());
+    std::vector<std::shared_ptr<Connection>> all(connections_.begin(), connections_.end());
     const auto spared = all.begin() + 1 + all.size() / 64;
     std::ranges::nth_element(all, spared - 1, {}, [](const auto& each) {
       return std::pair(each->awaits_answers(), each->waiting_since());
@@ -112,7 +112,7 @@ class TcpServer final : public Server, private ConnectionOwner {
   // the search is rare.
   void evict_hoarders() {
     const RealTime now = loop_.now();
-    std::vector<std::shared_ptr<ServerConnection>> holders;
+    std::vector<std::shared_ptr<Connection>> holders;
     for (const auto& connection : connections_) {
       if (connection->buffered() > 0) holders.push_back(connection);
     }
@@ -135,7 +135,7 @@ class TcpServer final : public Server, private ConnectionOwner {
       ++counters_.timed_out;
       close(connection);
     }
-    if (drained_ && std::ranges::all_of(connections_, &ServerConnection::is_finished)) {
+    if (drained_ && std::ranges::all_of(connections_, &Connection::is_finished)) {
       loop_.defer(std::exchange(drained_, nullptr));
     }
     if (!connections_.empty()) schedule_sweep();
@@ -147,7 +147,7 @@ class TcpServer final : public Server, private ConnectionOwner {
   }
 
   // By value, to outlive its place in the list.
-  static void close(std::shared_ptr<ServerConnection> connection) { connection->close(); }
+  static void close(std::shared_ptr<Connection> connection) { connection->close(); }
 
   net::EventLoop& loop_;
   const Limits limits_;

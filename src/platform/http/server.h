@@ -16,13 +16,13 @@
 
 namespace tercet::http {
 
-class ServerConnection;
+class Connection;
 
 // The way back to one client. Copy it freely, on the loop. Only the first answer counts, and it is
 // dropped if the client or the server has gone. An answer must come, or the connection stays.
 class Responder {
  public:
-  Responder(std::weak_ptr<ServerConnection> connection, uint64_t number)
+  Responder(std::weak_ptr<Connection> connection, uint64_t number)
       : connection_(std::move(connection)), number_(number) {}
 
   // The server adds Date, Content-Length and Connection, and leaves out the body where HTTP says
@@ -36,7 +36,7 @@ class Responder {
   Arrival arrival() const;
 
  private:
-  std::weak_ptr<ServerConnection> connection_;
+  std::weak_ptr<Connection> connection_;
   uint64_t number_;
 };
 

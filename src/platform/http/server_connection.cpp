@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <ctime>
 
-#include "common/base/json.h"
 #include "platform/http/headers.h"
+#include "platform/http/problem.h"
 #include "platform/http/text.h"
 #include "platform/net/address.h"
 #include "platform/net/shared_buffer.h"
@@ -60,9 +60,7 @@ void Responder::send_problem(uint16_t status, ByteView detail, ByteView headers)
   if (status != last.status || detail != last.detail) {
     last.status = status;
     last.detail = detail;
-    last.body = fmt::format(R"({{"title":"{}","status":{},"detail":{}}})"
-                            "\n",
-                            reason_phrase(status), status, json::print(last.detail));
+    last.body = print_problem(status, detail);
   }
   last.headers.assign("Content-Type: application/problem+json\r\n").append(headers);
   send({status, last.headers, last.body});

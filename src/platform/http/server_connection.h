@@ -1,61 +1,37 @@
-// One client of a Server.
+// One client of a Server that speaks HTTP/1.
 #pragma once
 
 #include <algorithm>
-#include <list>
 #include <memory>
 #include <optional>
 
+#include "platform/http/connection.h"
 #include "platform/http/parser.h"
-#include "platform/http/server.h"
 #include "platform/http/small_queue.h"
 #include "platform/net/stream.h"
 
 namespace tercet::http {
 
-// What a connection needs of its server.
-class ConnectionOwner {
- public:
-  virtual void handle(const Request& request, Responder responder) = 0;
-  // See Server::Pace.
-  virtual std::optional<RealTime> pace(const Request& head, size_t bytes,
-                                       const Responder& responder) = 0;
-
-  // May close any connection.
-  virtual void note_buffered(size_t before, size_t now) = 0;
-  virtual void note_malformed() = 0;
-  virtual void forget(ServerConnection& connection) = 0;
-
- protected:
-  ~ConnectionOwner() = default;
-};
-
-class ServerConnection final : public std::enable_shared_from_this<ServerConnection>,
+class ServerConnection final : public Connection,
+                               public std::enable_shared_from_this<ServerConnection>,
                                private net::Stream::Reader {
  public:
   ServerConnection(Loop& loop, ConnectionOwner& owner, const Limits& limits, uint64_t number,
                    std::unique_ptr<net::Stream> stream);
 
-  void respond(uint64_t number, const Response& response);
-  void join(net::Party party);
-  Arrival arrival() const { return arrival_; }
+  void respond(uint64_t number, const Response& response) override;
+  void join(net::Party party) override;
+  Arrival arrival() const override { return arrival_; }
 
-  // Takes no new request, and closes once those that it has are answered.
-  void wind_down();
-  void close();
-  // To be called now and then. True if the client has let a deadline pass.
-  bool is_overdue(RealTime now);
+  void wind_down() override;
+  void close() override;
+  bool is_overdue(RealTime now) override;
 
-  bool awaits_answers() const { return !exchanges_.empty(); }
-  // It takes no more requests, and the kernel has every reply.
-  bool is_finished() const { return phase_ >= Phase::kLingering; }
-  // When it last began a request, or was left with none.
-  RealTime waiting_since() const { return waiting_since_; }
-  size_t buffered() const { return buffered_; }
-  // Since when it has held buffers without a break.
-  RealTime buffering_since() const { return buffering_since_; }
-
-  std::list<std::shared_ptr<ServerConnection>>::iterator place;  // The owner's to use.
+  bool awaits_answers() const override { return !exchanges_.empty(); }
+  bool is_finished() const override { return phase_ >= Phase::kLingering; }
+  RealTime waiting_since() const override { return waiting_since_; }
+  size_t buffered() const override { return buffered_; }
+  RealTime buffering_since() const override { return buffering_since_; }
 
  private:
   enum class Phase {

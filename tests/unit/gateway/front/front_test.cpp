@@ -39,7 +39,10 @@ class FrontTest : public test::LoopTest, private Directory {
     return Unknown{};
   }
 
+  bool is_healthy() const override { return healthy; }
+
   GuestSpec spec;
+  bool healthy = true;
   gateway::Answer answer{Verdict::kReplied, {false, {200, {}, "reply"}}};
   bool has_time = true;
   std::optional<Submitted> submitted;
@@ -72,6 +75,12 @@ TEST_F(FrontTest, OtherGuestsAreRedirectedOrRefused) {
   EXPECT_EQ(http::find_header(redirect.headers, "location"), "http://g2:8080/g/far/a?b");
   EXPECT_EQ(call("/g/moving/a").status, 503);
   for (const char* target : {"/g/shops/a", "/g/", "/shop"}) EXPECT_EQ(call(target).status, 404);
+}
+
+TEST_F(FrontTest, TheHealthCheckSaysWhetherToSendClients) {
+  EXPECT_EQ(call("/health").status, 200);
+  healthy = false;
+  EXPECT_EQ(call("/health").status, 503);
 }
 
 TEST_F(FrontTest, WhatThereIsNoTimeForIsRefusedAndNotSubmitted) {

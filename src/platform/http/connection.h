@@ -1,0 +1,57 @@
+// One client of a Server, whichever version of HTTP it speaks.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "platform/http/server.h"
+#include "platform/net/stream.h"
+
+namespace tercet::http {
+
+class Connection {
+ public:
+  virtual ~Connection() = default;
+
+  // For the Responder of the request with this number.
+  virtual void respond(uint64_t number, const Response& response) = 0;
+  virtual void join(net::Party party) = 0;
+  virtual Arrival arrival() const = 0;
+
+  // Takes no new request, and closes once those that it has are answered.
+  virtual void wind_down() = 0;
+  virtual void close() = 0;
+  // To be called now and then. True if the client has let a deadline pass.
+  virtual bool is_overdue(RealTime now) = 0;
+
+  virtual bool awaits_answers() const = 0;
+  // It takes no more requests, and the kernel has every reply.
+  virtual bool is_finished() const = 0;
+  // When it last began a request, or was left with none.
+  virtual RealTime waiting_since() const = 0;
+  virtual size_t buffered() const = 0;
+  // Since when it has held buffers without a break.
+  virtual RealTime buffering_since() const = 0;
+
+  std::list<std::shared_ptr<Connection>>::iterator place;  // The owner's to use.
+};
+
+// What a connection needs of its server.
+class ConnectionOwner {
+ public:
+  virtual void handle(const Request& request, Responder responder) = 0;
+  // See Server::Pace.
+  virtual std::optional<RealTime> pace(const Request& head, size_t bytes,
+                                       const Responder& responder) = 0;
+
+  // May close any connection.
+  virtual void note_buffered(size_t before, size_t now) = 0;
+  virtual void note_malformed() = 0;
+  virtual void forget(Connection& connection) = 0;
+
+ protected:
+  ~ConnectionOwner() = default;
+};
+
+}  // namespace tercet::http
