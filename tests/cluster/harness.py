@@ -23,9 +23,13 @@ import uuid
 
 BUILD = pathlib.Path(os.environ.get("TERCET_BUILD", pathlib.Path(__file__).parents[2] / "build"))
 TERCET = BUILD / "tercet"
+# Clusters may be of another build than the commands that drive them, to compare the two.
+NODES_BUILD = pathlib.Path(os.environ.get("TERCET_NODES_BUILD", BUILD))
 
 # Only ever reached by a test that is failing.
 PATIENCE = 60
+# For `tercet bench`: requests still go out at their times while a fault holds up the replies.
+PIPELINED = ["--connections=256", "--pipeline=32"]
 
 
 def wasm(guest):
@@ -45,7 +49,8 @@ def wait_until(what, condition, patience=PATIENCE):
 
 
 def tercet(*arguments, check=True, **options):
-    command = [str(word) for word in (TERCET, *arguments)]
+    program = NODES_BUILD / "tercet" if arguments[:1] in (("up",), ("down",)) else TERCET
+    command = [str(word) for word in (program, *arguments)]
     done = subprocess.run(command, capture_output=True, text=True, timeout=600, **options)
     if check and done.returncode != 0:
         raise AssertionError(f"{' '.join(command)} failed:\n{done.stdout}{done.stderr}")
@@ -240,7 +245,8 @@ class Load:
         self.process = subprocess.Popen(
             [TERCET, "bench", "--cluster", cluster.file, "--use", ",".join(self.guests),
              f"--rate={rate}", "--duration=1h", "--warmup=0", "--try-timeout=500ms",
-             f"--patience={PATIENCE}", "--env=ACCOUNTS=50", "--unmetered", "--quiet", "--json"],
+             f"--patience={PATIENCE}", "--env=ACCOUNTS=50", "--unmetered", "--quiet", "--json",
+             *PIPELINED],
             stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
 
     def await_replies(self, gateways=None, count=100):

@@ -5,7 +5,7 @@ import signal
 import subprocess
 
 import faults
-from harness import ClusterTest, PATIENCE, TERCET, request, wait_until
+from harness import ClusterTest, PATIENCE, PIPELINED, TERCET, request, wait_until
 
 
 class Overload(ClusterTest):
@@ -19,7 +19,7 @@ class Overload(ClusterTest):
         bench = subprocess.Popen(
             [TERCET, "bench", "--cluster", self.cluster.file, "--use=loud", "--rate=10000",
              "--bodies=500", "--overload", "--duration=1h", "--warmup=0", "--unmetered", "--quiet",
-             f"--try-timeout={PATIENCE}", f"--patience={PATIENCE}", "--json"],
+             f"--try-timeout={PATIENCE}", f"--patience={PATIENCE}", "--json", *PIPELINED],
             stdout=subprocess.PIPE, text=True)
         self.addCleanup(bench.kill)
         wait_until("the load has begun", lambda: self.cluster.metrics("g1")[

@@ -4,7 +4,7 @@ import json
 import signal
 import subprocess
 
-from harness import TERCET, ClusterTest, check_placement, request, wait_until, wasm
+from harness import PIPELINED, TERCET, ClusterTest, check_placement, request, wait_until, wasm
 
 
 class UnderLoad(ClusterTest):
@@ -55,7 +55,8 @@ class Churn(ClusterTest):
         cluster = self.start(hosts=21, gateways=2, machines=7)
         bench = subprocess.Popen(
             [TERCET, "bench", "--cluster", cluster.file, "--guests=24", "--rate=240",
-             "--spread=even", "--churn=200", "--duration=12s", "--audit", "--quiet", "--json"],
+             "--spread=even", "--churn=200", "--duration=12s", "--audit", "--quiet", "--json",
+             *PIPELINED],
             stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
         self.addCleanup(bench.kill)
         victims = {30: "h1", 42: "h9", 54: "h17"}  # By how many guests have been started.

@@ -15,8 +15,8 @@ struct BenchArguments {
   std::string bodies = "wide";
   std::string guests_dir;
   double start_at = 0;
-  uint64_t connections = plan.payments.caller.http.connections;
-  uint64_t pipeline = plan.payments.caller.http.pipeline;
+  uint64_t connections = 1024;
+  uint64_t pipeline = 1;
   uint32_t guests = 0;
   bool unmetered = false;
   bool audit = false;
@@ -34,7 +34,9 @@ bench::Plan complete_plan(const BenchArguments& arguments) {
     plan.deployment.name = fmt::format("bench-{:06x}", load::Random::fresh_seed() >> 40);
   }
   plan.skew = arguments.spread == "zipf" ? 1 : 0;
-  plan.bodies = arguments.bodies == "wide" ? bench::BodyProfile::kWide : bench::BodyProfile::kFixed;
+  plan.bodies = arguments.bodies == "wide"    ? bench::BodyProfile::kWide
+                : arguments.bodies == "large" ? bench::BodyProfile::kLarge
+                                              : bench::BodyProfile::kFixed;
   plan.metered = !arguments.unmetered;
   plan.payments.caller.http.connections = arguments.connections;
   plan.payments.caller.http.pipeline = arguments.pipeline;
@@ -111,7 +113,10 @@ void add_guest_options(Command command, BenchArguments& arguments) {
   command.option("--use", &plan.existing, "Load these guests instead. Nobody else may call them")
       .comma_separated();
   command.option("--name", &plan.deployment.name, "Call the guests NAME-1, NAME-2, ...");
-  command.option("--on", &plan.placements, "HOST,HOST,HOST of the next guest, the busiest first");
+  command.option("--on", &plan.placements,
+                 "HOST,HOST,HOST[@GATEWAY] of the next guest, the busiest first");
+  command.option("--guests-per-tenant", &plan.guests_per_tenant,
+                 "0 leaves them all the operator's");
   command.option("--gateway", &plan.deployment.gateway, "Put all the guests on this gateway");
   command.option("--env", &plan.deployment.env, "K=V for the guests, such as STATE_MIB=64");
   add_timing_options(command, plan.deployment);
@@ -132,8 +137,9 @@ void add_load_options(Command command, BenchArguments& arguments) {
   command.flag("--bursts", plan.bursts, "Send at 8 times a guest's rate for 4% of the time");
   command.option("--churn", &plan.churn, "Stop this many guests a minute, and start as many")
       .between(0, 1e5);
-  command.option("--bodies", &arguments.bodies, "200 bytes to 48 KiB, or about 500 bytes")
-      .one_of({"wide", "500"});
+  command
+      .option("--bodies", &arguments.bodies, "200 bytes to 48 KiB, about 500 bytes, or 2 to 8 KiB")
+      .one_of({"wide", "500", "large"});
   command.option("--duplicates", &plan.payments.duplicates, "The share of requests sent twice")
       .between(0, 1);
   command.option("--async", &plan.payments.asynchronous, "The share sent with respond-async")
@@ -144,6 +150,10 @@ void add_load_options(Command command, BenchArguments& arguments) {
   command.option("--connections", &arguments.connections, "To each guest, at most").between(1, 1e5);
   command.option("--pipeline", &arguments.pipeline, "Requests per connection once all are busy")
       .between(1, 128);
+  command
+      .option("--new-connections", &caller.new_connections,
+              "The share of requests that open a connection, and close it")
+      .between(0, 1);
   command.option("--threads", &plan.threads, "Of the generator; 0 to suit the rate");
   command.option("--seed", &plan.seed, "0 for a fresh one");
 }

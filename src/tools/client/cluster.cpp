@@ -39,6 +39,19 @@ void add_questions(std::vector<Question>& questions, const Nodes& nodes, const s
   }
 }
 
+// What was not chosen is left to the cluster, whose version may have other defaults.
+json::Value choices_of(const api::DeployRequest& deployment) {
+  const auto usual = std::get<json::Object>(json::to_value(api::DeployRequest{}).held);
+  json::Value choices = json::to_value(deployment);
+  std::erase_if(std::get<json::Object>(choices.held), [&](const auto& member) {
+    return std::ranges::any_of(usual, [&](const auto& other) {
+      return other.first == member.first &&
+             json::print_value(other.second, false) == json::print_value(member.second, false);
+    });
+  });
+  return choices;
+}
+
 }  // namespace
 
 Result<> ClusterFile::write(const std::filesystem::path& path) const {
@@ -122,7 +135,7 @@ Result<api::GuestView> Cluster::guest(const std::string& name) const {
 }
 
 Result<api::GuestView> Cluster::deploy(const api::DeployRequest& deployment, ByteView wasm) const {
-  json::Value body = json::to_value(deployment);
+  json::Value body = choices_of(deployment);
   std::get<json::Object>(body.held).emplace_back(
       "wasm", json::to_value(absl::Base64Escape({wasm.data(), wasm.size()})));
   return ask_leader("POST", "/v1/guests", json::print_value(body, false))

@@ -113,13 +113,26 @@ class GuestPool {
     return {};
   }
 
+  api::DeployRequest next_deployment(size_t place) {
+    api::DeployRequest deployment = plan_.deployment;
+    if (plan_.guests_per_tenant > 0) {
+      // Dealt round, so that no tenant has all of the busiest guests.
+      const size_t tenants = (places_.size() - 1) / plan_.guests_per_tenant + 1;
+      deployment.tenant = fmt::format("{}-t{}", deployment.name, place % tenants + 1);
+    }
+    deployment.name += fmt::format("-{}", ++deployed_);
+    if (place < plan_.placements.size()) {
+      const std::pair<std::string, std::string> where =
+          absl::StrSplit(plan_.placements[place], '@');
+      deployment.on = absl::StrSplit(where.first, ',');
+      if (!where.second.empty()) deployment.gateway = where.second;
+    }
+    return deployment;
+  }
+
   Result<> deploy(size_t place) {
     TERCET_TRY(load::wait_until(real_now()));
-    api::DeployRequest deployment = plan_.deployment;
-    deployment.name += fmt::format("-{}", ++deployed_);
-    if (place < plan_.placements.size())
-      deployment.on = absl::StrSplit(plan_.placements[place], ',');
-    const auto guest = cluster_.deploy(deployment, plan_.wasm);
+    const auto guest = cluster_.deploy(next_deployment(place), plan_.wasm);
     TERCET_TRY(guest);
     places_[place].guest = *guest;
     slips_.enter(*guest);
@@ -132,6 +145,7 @@ class GuestPool {
                          session.pace_of(place), plan_.seed + ++streams_};
     PaymentOptions options = plan_.payments;
     options.caller = session.caller_of(place);
+    options.opened_ahead = session.usual_connections_of(place);
     session.crew().start(
         place, [this, &session, options, target = std::move(target)](net::EventLoop& loop) {
           return std::make_unique<PaymentStream>(loop, session.run(), gateways_, session.bodies(),

@@ -13,7 +13,8 @@ struct Plan {
   uint32_t guests = 4;
   std::vector<std::string> existing;    // Guests to use, instead of deploying any.
   api::DeployRequest deployment;        // Its name is the start of the guests' names.
-  std::vector<std::string> placements;  // For the first guests: "host,host,host".
+  std::vector<std::string> placements;  // For the first guests: "host,host,host[@gateway]".
+  uint32_t guests_per_tenant = 0;       // 0 if the guests have no tenant.
   Bytes wasm;
   bool keep = false;  // Leave the guests running.
 

@@ -14,7 +14,9 @@ namespace {
 
 constexpr double kRatePerThread = 10'000;
 // A guest has a connection for each request that it could be sent in this many seconds.
-constexpr double kSecondsUnpipelined = 0.025;
+constexpr double kUsualSeconds = 0.025;
+// If it may not pipeline, it opens up to this many times as many while replies are late.
+constexpr double kMostGrowth = 8;
 constexpr double kFewestConnections = 4;
 constexpr double kBurstFactor = 8;
 constexpr Duration kSamplePeriod = 5s;
@@ -29,7 +31,7 @@ size_t threads_for(const Plan& plan, size_t places) {
 }
 
 double connections_wanted(load::ArrivalRate pace) {
-  return kFewestConnections + pace.peak * kSecondsUnpipelined;
+  return kFewestConnections + pace.peak * kUsualSeconds;
 }
 
 // Half are left for guests that move to another gateway, and for everything else.
@@ -48,7 +50,7 @@ BenchSession::BenchSession(const Plan& plan, size_t places, double skew)
       crew_(threads_for(plan, places), rates_) {
   double wanted = 0;
   for (size_t place = 0; place < places; ++place) wanted += connections_wanted(pace_of(place));
-  connection_share_ = std::min(1.0, connections_allowed() / wanted);
+  connection_supply_ = connections_allowed() / wanted;
 
   const WallTime wall = wall_now();
   const WallTime start = std::max(wall + kTimeToSetUp, plan.start_at.value_or(wall));
@@ -67,9 +69,14 @@ load::ArrivalRate BenchSession::pace_of(size_t place) const {
 
 load::GuestClient::Options BenchSession::caller_of(size_t place) const {
   load::GuestClient::Options options = plan_.payments.caller;
-  options.http.connections = std::clamp<size_t>(
-      connections_wanted(pace_of(place)) * connection_share_, 1, options.http.connections);
+  const double growth = std::min(options.http.pipeline > 1 ? 1 : kMostGrowth, connection_supply_);
+  options.http.connections =
+      std::clamp<size_t>(connections_wanted(pace_of(place)) * growth, 1, options.http.connections);
   return options;
+}
+
+size_t BenchSession::usual_connections_of(size_t place) const {
+  return std::min<size_t>(connections_wanted(pace_of(place)), caller_of(place).http.connections);
 }
 
 bool BenchSession::wait_until(RealTime time) {

@@ -20,6 +20,8 @@ class BenchSession {
   const Bodies& bodies() const { return bodies_; }
   load::ArrivalRate pace_of(size_t place) const;
   load::GuestClient::Options caller_of(size_t place) const;
+  // How many connections its load needs while nothing stalls.
+  size_t usual_connections_of(size_t place) const;
 
   // Returns at the end of the run. Calls `each_second` meanwhile.
   Result<> watch(const ReadCounters& read_counters, const Task& each_second);
@@ -40,7 +42,7 @@ class BenchSession {
   const Plan& plan_;
   const std::vector<double> rates_;
   const Bodies bodies_;
-  double connection_share_ = 1;
+  double connection_supply_ = 1;  // The connections that may be opened, over those wanted.
   BenchRun run_;
   std::mutex mutex_;
   Observations observed_;

@@ -39,6 +39,7 @@ Bodies::Bodies(BodyProfile profile, uint64_t seed) : profile_(profile) {
 
 size_t Bodies::draw_length(load::Random& random) const {
   if (profile_ == BodyProfile::kFixed) return 450 + random.below(101);
+  if (profile_ == BodyProfile::kLarge) return random.log_uniform(2 << 10, 8 << 10);
   const double draw = random.fraction();
   if (draw < 0.9) return random.log_uniform(200, 1000);
   if (draw < 0.99) return random.log_uniform(1000, 4000);

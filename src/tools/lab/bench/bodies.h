@@ -11,6 +11,7 @@ namespace tercet::bench {
 enum class BodyProfile {
   kWide,   // From 200 bytes to 48 KiB, most of them short.
   kFixed,  // 450 to 550 bytes.
+  kLarge,  // 2 to 8 KiB.
 };
 
 // Immutable, so threads share it.

@@ -25,7 +25,7 @@ PaymentStream::PaymentStream(net::EventLoop& loop, BenchRun& run, load::Gateways
       caller_(loop, target.url, gateways, options.caller) {
   // Opens the connections now, so that a hiccup in mid-run is not made worse by opening them then.
   if (loop.now() >= run.start) return;
-  for (size_t opened = 0; opened < options.caller.http.connections; ++opened) {
+  for (size_t opened = 0; opened < options.opened_ahead; ++opened) {
     repeat(begin({Verb::kBalance}, loop.now()), false);
   }
 }

@@ -12,6 +12,7 @@ struct PaymentOptions {
   double duplicates = 0.01;    // The share of requests that are sent twice.
   double asynchronous = 0.01;  // The share that ask only to be saved, and are collected later.
   Duration repeat_within = 1s;
+  size_t opened_ahead = 0;  // Connections to open before the run starts.
 };
 
 struct PaymentTarget {

@@ -18,6 +18,11 @@ bool is_problem(const Response& response) {
   return http::find_header(response.headers, "Content-Type") == "application/problem+json";
 }
 
+http::Client::Options unpipelined(http::Client::Options options) {
+  options.pipeline = 1;
+  return options;
+}
+
 }  // namespace
 
 void Gateways::set(std::vector<std::string> origins) {
@@ -41,7 +46,8 @@ GuestClient::GuestClient(net::EventLoop& loop, ByteView guest_url, Gateways& gat
       origin_(net::split_url(guest_url).origin),
       prefix_(net::split_url(guest_url).target),
       agenda_(loop),
-      client_(loop, options_.http) {}
+      client_(loop, options_.http),
+      one_shot_client_(loop, unpipelined(options_.http)) {}
 
 void GuestClient::call(std::shared_ptr<const Message> message, Done done) {
   try_once(
@@ -59,10 +65,16 @@ void GuestClient::try_once(std::shared_ptr<Errand> errand) {
   ++errand->tries;
   errand->route = route_;
   url_.assign(origin_).append(prefix_).append(message.path);
+  auto done = [this, errand = std::move(errand)](const Result<Response>& response) {
+    on_response(errand, response);
+  };
+  if (random_.chance(options_.new_connections)) {
+    const Bytes headers = message.headers + "Connection: close\r\n";
+    return one_shot_client_.send({message.method, url_, headers, message.body},
+                                 options_.try_timeout, std::move(done));
+  }
   client_.send({message.method, url_, message.headers, message.body}, options_.try_timeout,
-               [this, errand = std::move(errand)](const Result<Response>& response) {
-                 on_response(errand, response);
-               });
+               std::move(done));
 }
 
 void GuestClient::on_response(std::shared_ptr<Errand> errand, const Result<Response>& response) {

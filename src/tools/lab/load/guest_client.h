@@ -51,6 +51,7 @@ class GuestClient {
     Duration patience = 30s;  // For all tries together.
     // Give up at a 429 or 503, unless an earlier try may have counted.
     bool accept_refusal = false;
+    double new_connections = 0;  // The share of tries that have a connection to themselves.
   };
   // The response is empty unless the request was answered. This must not destroy the caller.
   using Done = std::function<void(Ending, const Response&)>;
@@ -90,6 +91,7 @@ class GuestClient {
   Random random_{Random::fresh_seed()};
   Agenda agenda_;
   http::Client client_;
+  http::Client one_shot_client_;  // The server closes each of its connections after one reply.
 };
 
 // The header line of a fresh idempotency key: a UUIDv7, which can never be charged twice.
