@@ -524,6 +524,7 @@ components:
         slips_left: {type: integer, description: "How many more it may have now before it is beyond its budget."}
         slip_budget: {type: integer, description: "How many it has left when it owes none."}
         rung: {type: integer, description: "Each rung of the ladder doubles its deadline."}
+        slowdown: {type: integer, description: "How often its speed is halved."}
         suspended: {type: boolean, description: "Whether it is on the top rung, where it is refused everything."}
         leak_bound:
           oneOf: [$ref: "#/components/schemas/LeakBound", type: "null"]

@@ -110,6 +110,7 @@ struct GuestView : TenantGuestView {
   uint32_t slips_left = 0;                   // Before it is beyond its budget,
   uint32_t slip_budget = 0;                  // of this many.
   unsigned rung = 0;
+  unsigned slowdown = 0;                // How often its speed is halved.
   bool suspended = false;               // It is on the top rung.
   std::optional<LeakBound> leak_bound;  // Empty if it has no schedule, and so no bound.
   uint64_t divergences = 0;
@@ -122,8 +123,9 @@ struct GuestView : TenantGuestView {
 
   TERCET_FIELDS(name, id, tenant, url, state, reason, timing, release, gateway, displaced, epoch,
                 replicas, requests, replies, refused, batches, late_medians, missed_ticks, slips,
-                slips_by_kind, slips_left, slip_budget, rung, suspended, leak_bound, divergences,
-                last_diverged, rebuilds, longest_pause_ms, latencies, counted_for_ms, yields)
+                slips_by_kind, slips_left, slip_budget, rung, slowdown, suspended, leak_bound,
+                divergences, last_diverged, rebuilds, longest_pause_ms, latencies, counted_for_ms,
+                yields)
 };
 
 // A tenant has one share of slips for each guest that it may run.

@@ -134,14 +134,15 @@ struct GuestReport {
   // Everything saved is on two of the seats that the swap would leave, and will be from now on.
   // The controller may give the learner its seat if the assignment still has this version.
   bool wants_swap = false;
-  // These three are known only once the gateway has the log.
+  // These four are known only once the gateway has the log.
   uint64_t slips = 0;  // Since it was deployed, but for its start.
   unsigned rung = 0;
-  Duration slip_debt{};  // How long its slips will yet take to pay off.
+  unsigned slowdown = 0;  // How often its speed is halved.
+  Duration slip_debt{};   // How long its slips will yet take to pay off.
   GuestCounters counters;
 
   TERCET_FIELDS(guest, version, state, lifecycle, reason, halt_reason, replicas, wants_swap, slips,
-                rung, slip_debt, counters)
+                rung, slowdown, slip_debt, counters)
 };
 
 }  // namespace tercet

@@ -11,9 +11,10 @@ double count_kinds_of_slip(const Timing& timing) {
   const double rungs = top_rung(timing) + 1;
   const double doublings = std::log2(std::max(1.0, 1.0 * kLongestLadderStep / timing.tick));
   const double lengths = 2 + std::ceil(doublings) + timing.slip_refill / kLongestLadderStep;
-  // Outputs and acknowledgements each slip by some length, onto some rung. So does sealing that
-  // resumes: with a jump of the clock or without, or on one of a new gateway's first ticks.
-  const double with_a_rung = 2 + 2 + (kTicksToResume + 1);
+  // Outputs slip by some length, onto some rung, with an overrun or without. Acknowledgements do
+  // too. So does sealing that resumes: with a jump of the clock or without, or on one of a new
+  // gateway's first ticks.
+  const double with_a_rung = 3 + 2 + (kTicksToResume + 1);
   // A congestion has one of four causes, and a late median's grid is up to three times as fine.
   const double with_a_length = 4 + 3;
   // A lost quorum, a slow new gateway, a jump of the clock and an overflow.
@@ -23,17 +24,16 @@ double count_kinds_of_slip(const Timing& timing) {
 
 }  // namespace
 
-int64_t slips_owed(const Timing& timing, Duration debt) {
-  return debt <= 0ns ? 0 : (debt - 1ns) / timing.slip_refill + 1;
+Debt::Terms slip_terms(const Timing& timing) {
+  return {
+      .refill = timing.slip_refill, .allowed = timing.slip_burst, .top_level = top_rung(timing)};
 }
 
 uint32_t slips_left(const Timing& timing, Duration debt) {
-  return std::max<int64_t>(0, timing.slip_burst - slips_owed(timing, debt));
+  return std::max<int64_t>(0, timing.slip_burst - slip_terms(timing).owed(debt));
 }
 
-Rung rung_for(const Timing& timing, Duration debt) {
-  return std::clamp<int64_t>(slips_owed(timing, debt) - timing.slip_burst, 0, top_rung(timing));
-}
+Rung rung_for(const Timing& timing, Duration debt) { return slip_terms(timing).level(debt); }
 
 Duration deadline_on(const Timing& timing, Rung rung) { return timing.deadline * (1ll << rung); }
 

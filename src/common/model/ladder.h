@@ -5,6 +5,7 @@
 // docs/schedule.md has the argument.
 #pragma once
 
+#include "common/model/debt.h"
 #include "common/model/spec.h"
 
 namespace tercet {
@@ -16,9 +17,10 @@ struct LadderState {
   VirtualTime paid_at;  // When all of its slips so far will have been paid off.
   Rung rung = 0;
   uint64_t slips = 0;           // Since it was deployed, its start included.
-  VirtualTime hiccups_paid_at;  // See protocol::Hiccups.
+  VirtualTime hiccups_paid_at;  // See protocol::SlipBudget.
+  VirtualTime overruns_paid_at;
 
-  TERCET_FIELDS(paid_at, rung, slips, hiccups_paid_at)
+  TERCET_FIELDS(paid_at, rung, slips, hiccups_paid_at, overruns_paid_at)
 };
 
 // As in the table of docs/schedule.md.
@@ -33,8 +35,9 @@ enum class SlipKind : uint8_t {
 };
 constexpr size_t kSlipKinds = 7;
 
-// How many slips take `debt` to pay off, and what that many mean for a guest.
-int64_t slips_owed(const Timing& timing, Duration debt);
+// A guest's budget of slips. Its levels are the rungs.
+Debt::Terms slip_terms(const Timing& timing);
+// What it means for a guest that its slips take `debt` to pay off.
 uint32_t slips_left(const Timing& timing, Duration debt);
 Rung rung_for(const Timing& timing, Duration debt);
 

@@ -163,7 +163,8 @@ struct SlipEnded {
   VirtualTime at;
   // The rung that a gate rests on, or how many ticks late a median was.
   uint32_t size = 0;
-  TERCET_FIELDS(kind, at, size)
+  bool overran = false;  // The guest's own code made the step late.
+  TERCET_FIELDS(kind, at, size, overran)
 };
 
 using Event = std::variant<Proposed, Delivered, Produced, Restarted, Truncated, Seated, Voting,

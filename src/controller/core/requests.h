@@ -82,6 +82,7 @@ struct GuestStatus {
   std::vector<ReplicaReport> replicas;  // The seats that count, in order, then any learner.
   GuestCounters counters;  // `slips` and `rebuilds` count from the deployment, not the epoch.
   unsigned rung = 0;
+  unsigned slowdown = 0;
   Duration slip_debt{};
   GuestYields yields;
 };

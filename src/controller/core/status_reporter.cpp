@@ -57,6 +57,7 @@ GuestStatus StatusReporter::describe(const Guest& guest) const {
     status.counters.slips = guest.ladder->slips;
     status.slip_debt = std::max(0ns, guest.ladder->paid_at - context_.loop.now());
     status.rung = std::max(report.rung, rung_for(status.spec.timing, status.slip_debt));
+    status.slowdown = report.slowdown;
   }
   for (const Member& member : assignment.members()) {
     if (member.is_vacated() || guest.has_forgotten(member.host)) continue;

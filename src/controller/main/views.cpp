@@ -65,6 +65,7 @@ void show_slips(const GuestStatus& guest, api::GuestView& view) {
   view.slips_left = slips_left(timing, guest.slip_debt);
   view.slip_budget = timing.slip_burst;
   view.rung = guest.rung;
+  view.slowdown = guest.slowdown;
   view.suspended = guest.rung == top_rung(timing);
   view.leak_bound = leak_bound(timing);
 }

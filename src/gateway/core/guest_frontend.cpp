@@ -88,7 +88,7 @@ void GuestFrontend::submit(const ClientInput& input, Await await, Respond respon
   if (const auto why = sequencer_.congestion(now)) {
     return refuse(Verdict::kUnavailable, tell_client(*why));
   }
-  if (!rate_limit_.take(now, 1u << sequencer_.slowdown(now)))
+  if (!rate_limit_.take(now, 1u << sequencer_.rate_halvings(now)))
     return refuse(Verdict::kRateLimited, "over the guest's rate limit");
 
   arrival.time = note_arrival(std::min(arrival.time, now));

@@ -63,6 +63,7 @@ void measure_leak(node::Metrics& metrics, const GuestSpec& spec, const GuestRepo
   gauge("slip_budget", "The slips that it may owe.", timing.slip_burst);
   gauge("slips_left", "The slips left of that budget.", slips_left(timing, report.slip_debt));
   gauge("rung", "Its rung of the ladder.", report.rung);
+  gauge("slowdown", "How often its speed is halved.", report.slowdown);
   gauge("suspended", "1 if that is the top rung.", report.rung == top_rung(timing));
   for (size_t kind = 0; kind < kSlipKinds; ++kind) {
     metrics.counter("tercet_guest_slips_total", "Times that its schedule could not be kept.",

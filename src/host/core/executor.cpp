@@ -8,7 +8,6 @@
 namespace tercet::host {
 namespace {
 
-constexpr Duration kSlice = 500us;
 // The work between two readings of the stopwatch. Each usually takes a small part of a slice.
 constexpr uint64_t kInstructionsAtOnce = 20'000;
 constexpr double kScrubbedBytesAtOnce = 1 << 20;
@@ -32,7 +31,9 @@ Executor::Slice Executor::run(Order order) {
     plan_ = std::move(order.plan);
     next_action_ = 0;
   }
-  if (plan_ && play(slice)) {
+  const bool is_played = plan_ && play(slice);
+  if (plan_) meter(slice);
+  if (is_played) {
     slice.outcome.executed = plan_->through;
     slice.outcome.demand = demand();
     plan_.reset();
@@ -53,6 +54,13 @@ bool Executor::play(Slice& slice) {
   return run_to(plan_->horizon, slice);
 }
 
+// A snapshot is the host's work, and a slower guest would not make it cheaper.
+void Executor::meter(Slice& slice) {
+  const Duration took = std::exchange(snapshotting_, false) ? 0ns : stopwatch_->elapsed();
+  const VirtualTime reached = replica_->next_activity().value_or(plan_->horizon);
+  slice.outcome.overrun = overrun_.note(took, std::min(reached, plan_->horizon));
+}
+
 bool Executor::take(const protocol::Skip& skip, Slice& slice) {
   if (!run_to(skip.from, slice)) return false;
   replica_->skip_to(skip.to);
@@ -66,8 +74,9 @@ bool Executor::take(const protocol::SetClocks& order, Slice& slice) {
 }
 
 bool Executor::take(const protocol::Mark& mark, Slice& slice) {
-  if (!run_to(mark.time, slice) || !repeat([&] { return replica_->prepare_snapshot(); }))
-    return false;
+  if (!run_to(mark.time, slice)) return false;
+  snapshotting_ = true;
+  if (!repeat([&] { return replica_->prepare_snapshot(); })) return false;
   auto [hash, delta] = replica_->snapshot();
   has_run_ = false;
   slice.outcome.hashes.push_back({mark.entry.index, mark.entry.epoch, hash});

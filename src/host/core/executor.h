@@ -9,12 +9,15 @@
 
 #include "common/runtime/stopwatch.h"
 #include "guest/replica/replica.h"
+#include "host/core/overrun_meter.h"
 #include "protocol/follower/follower.h"
 
 namespace tercet::host {
 
 class Executor {
  public:
+  static constexpr Duration kSlice = 500us;
+
   struct Order {
     std::optional<protocol::ApplyPlan> plan;  // Only once the last one is finished.
     bool repeat_open_outputs = false;
@@ -52,6 +55,7 @@ class Executor {
   // Calls `piece` until it returns true, and at least once. False if the slice ran out first.
   template <class Piece>
   bool repeat(Piece piece);
+  void meter(Slice& slice);
   void scrub(double fraction, Slice& slice);
 
   protocol::GuestDemand demand() const;
@@ -61,7 +65,9 @@ class Executor {
   std::optional<protocol::ApplyPlan> plan_;
   size_t next_action_ = 0;
   protocol::BacklogSample backlog_;
-  bool has_run_ = false;  // Since the last snapshot.
+  OverrunMeter overrun_{kSlice};
+  bool snapshotting_ = false;  // In this slice.
+  bool has_run_ = false;       // Since the last snapshot.
 };
 
 }  // namespace tercet::host

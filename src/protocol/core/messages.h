@@ -158,8 +158,11 @@ struct Progress {
   std::vector<Output> outputs;
   std::vector<Checkpoint> hashes;
   bool owes_outputs = false;  // Some that it has made up to `executed` are yet to be sent.
+  // The furthest that the guest's own code has put the replica behind, since the last report.
+  Duration overrun{};
 
-  TERCET_FIELDS(synced, executed, stored, demand, proposals, offer, outputs, hashes, owes_outputs)
+  TERCET_FIELDS(synced, executed, stored, demand, proposals, offer, outputs, hashes, owes_outputs,
+                overrun)
 };
 
 // What a host has done towards a replica since that was last admitted. See CatchUpMonitor.

@@ -193,6 +193,7 @@ void Follower::report(RealTime now) {
     progress.hashes = verifier_.take_unsent();
   }
   progress.owes_outputs = !admitted() || outbox_.next_due();
+  progress.overrun = std::exchange(overrun_, 0ns);
   timer_.on_reported();
   effects_.send(session_, std::move(progress));
 }
@@ -231,6 +232,7 @@ void Follower::on_outcome(Outcome outcome) {
     outbox_.add(std::move(output));
   }
   outbox_.trim(admitted());
+  overrun_ = std::max(overrun_, outcome.overrun);
 
   if (outcome.executed) {
     // The gateway must hear at once that the guest needs time sooner than it thought, or that a

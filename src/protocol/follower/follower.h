@@ -52,6 +52,7 @@ class Follower {
     std::vector<Checkpoint> hashes;
     std::optional<Index> executed;  // Set once it has reached the plan's horizon.
     GuestDemand demand;
+    Duration overrun{};  // See Progress.
   };
 
   // `found` and `stored` are what the disk holds, which may be old. `promised` is from etcd.
@@ -140,6 +141,7 @@ class Follower {
   std::optional<ApplyCursor> cursor_;  // Empty while there is no replica.
   Index executed_ = 0;
   GuestDemand demand_;
+  Duration overrun_{};
   Outbox outbox_;
   CheckpointVerifier verifier_;
 };

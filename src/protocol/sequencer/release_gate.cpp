@@ -39,6 +39,12 @@ void ReleaseGate::note_arrival(VirtualTime made, VirtualTime now) {
   has_latecomer_ = has_latecomer_ || made < due_before(now, rung(now));
 }
 
+// One replica's word is enough: a guest could choose code that only its slowest host overruns. That
+// host alone can cause no slip, and it is only at a slip's end that this has any effect.
+void ReleaseGate::note_overrun(Duration behind, VirtualTime now) {
+  if (behind >= deadline_on(timing_, budget_.rung(now)) / 2) overran_at_ = now;
+}
+
 // What has waited out a suspension is not overdue, or the guest would be suspended for that again,
 // and for ever.
 bool ReleaseGate::is_overdue(VirtualTime step, VirtualTime now) const {
@@ -81,11 +87,12 @@ VirtualTime ReleaseGate::try_again(VirtualTime now, const Watermarks& watermarks
     slip_->wait = std::min(2 * slip_->wait, longest);
     return kNothing;
   }
-  if (slip_->missed) budget_.hiccups().note(now - *slip_->missed, now);
+  const bool overran = slip_->missed && overran_at_ > *slip_->missed;
+  if (slip_->missed) budget_.note_late_step(now - *slip_->missed, overran, now);
   slip_.reset();
   resting_rung_ = 0;
   while (watermarks.settled < due_before(now, resting_rung_)) ++resting_rung_;
-  budget_.trace_end(kind_, now, resting_rung_);
+  budget_.trace_end(kind_, now, resting_rung_, overran);
   resting_until_ =
       now + std::max(delay_on(kShortestRest), std::min(delay_on(resting_rung_), longest));
   return budget_.is_suspended(now) ? kNothing : due_before(now, rung(now));

@@ -7,7 +7,8 @@
 // on the lowest rung that they can meet.
 //
 // So all that the times of release say of the hosts is on which tick each slip began, how many
-// tries it took, and on which rung it ended. Every time here is a whole number of ticks.
+// tries it took, on which rung it ended, and whether it was an overrun. Every time here is a whole
+// number of ticks.
 #pragma once
 
 #include <optional>
@@ -31,6 +32,8 @@ class ReleaseGate {
   // Something has come to wait at the gate. It can be late even though its step was settled, as
   // when a dispute between copies held it up.
   void note_arrival(VirtualTime made, VirtualTime now);
+  // A replica has said that the guest's own code puts it so far behind.
+  void note_overrun(Duration behind, VirtualTime now);
   // Whatever was made before the time that this returns is to leave now.
   VirtualTime advance(VirtualTime now, const Watermarks& watermarks);
   // The tick on which advance() is next needed, unless the watermarks move.
@@ -70,6 +73,7 @@ class ReleaseGate {
   const SlipKind kind_;
   bool has_latecomer_ = false;  // Since the last advance().
   std::optional<Slip> slip_;
+  VirtualTime overran_at_ = VirtualTime::min();
   // The rung on which the last slip ended, and until when the guest stays there.
   Rung resting_rung_ = 0;
   VirtualTime resting_until_;

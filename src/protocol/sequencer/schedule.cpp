@@ -9,26 +9,18 @@ namespace tercet::protocol {
 namespace {
 
 constexpr VirtualTime kNever = VirtualTime::max();
-constexpr unsigned kMostHalvings = 10;
-
-Timing without_burst(Timing timing) {
-  timing.slip_burst = 0;
-  return timing;
-}
 
 }  // namespace
 
 Schedule::Schedule(const Timing& timing, VirtualTime paid_at, const Tracer* tracer)
     : timing_(timing),
       budget_(timing, paid_at, tracer),
-      overruns_(without_burst(timing), VirtualTime{}),
       outputs_(timing, budget_),
       acknowledgements_(timing, budget_, SlipKind::kLateSave) {}
 
 void Schedule::note(const Entry& entry) {
   logged_ = entry.ladder;
-  budget_.owe_at_least(entry.ladder.paid_at);
-  budget_.hiccups().owe_at_least(entry.ladder.hiccups_paid_at);
+  budget_.owe_at_least(entry.ladder);
   const VirtualTime from = std::exchange(horizon_, entry.anchor + timing_.tick);
   if (entry.skips || entry.withholds) {
     gaps_.push_back({entry.index, from, entry.withholds ? horizon_ : entry.anchor});
@@ -128,7 +120,7 @@ void Schedule::notice_congestion(std::optional<Congestion> cause, VirtualTime no
   if (!congested_) {
     TERCET_PROBE("schedule: congested");
     budget_.charge(now, SlipKind::kCongestion, static_cast<uint8_t>(*cause));
-    if (cause == Congestion::kCannotRun) overruns_.charge(now);
+    if (cause == Congestion::kCannotRun) budget_.halve_speed(now);
     congested_ = {.cause = *cause, .charged_at = now};
   }
   congested_->until = round_up(now + kLongestLadderStep, timing_.tick);
@@ -148,8 +140,7 @@ void Schedule::stamp(Entry& entry) {
   const bool is_paid = std::exchange(jump_is_paid_, false) || withheld_ || entry.withholds;
   if (entry.skips && !is_paid) budget_.charge(entry.anchor, SlipKind::kClockJump);
   entry.skips |= withheld_;
-  entry.ladder = {budget_.paid_at(), budget_.rung(entry.anchor), slips(),
-                  budget_.hiccups().paid_at()};
+  entry.ladder = budget_.state(entry.anchor, slips());
 }
 
 // A guest makes nothing while it is given no time, so no step in a gap can be late.
@@ -196,10 +187,6 @@ std::optional<Congestion> Schedule::congestion(VirtualTime now) const {
 
 bool Schedule::withholds_time(VirtualTime now) const {
   return budget_.is_suspended(now) || (congested_ && congested_->cause != Congestion::kLogFull);
-}
-
-unsigned Schedule::slowdown(VirtualTime now) const {
-  return std::min(slowdown_on(budget_.overdraft(now)) + overruns_.overdraft(now), kMostHalvings);
 }
 
 }  // namespace tercet::protocol

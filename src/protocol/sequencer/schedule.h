@@ -32,6 +32,7 @@ class Schedule {
   void begin_epoch(Entry& first);
   // A quorum has sent all that it made up to this entry's horizon, where the guest stood so.
   void on_executed(Index executed, const GuestDemand& demand);
+  void on_overrun(Duration behind, VirtualTime now) { outputs_.note_overrun(behind, now); }
   void on_late_median(VirtualTime anchor, VirtualTime time);
   // The replies and log lines of this step, and of some after it, are not kept.
   void on_overflow(VirtualTime step);
@@ -59,8 +60,6 @@ class Schedule {
 
   std::optional<Congestion> congestion(VirtualTime now) const;
   bool withholds_time(VirtualTime now) const;
-  // How often the guest's speed and its admitted rate are halved.
-  unsigned slowdown(VirtualTime now) const;
   // Since the guest was deployed, its start included.
   uint64_t slips() const { return slips_before_epoch_ + budget_.slips(); }
   SlipBudget& budget() { return budget_; }
@@ -99,7 +98,6 @@ class Schedule {
 
   const Timing timing_;
   SlipBudget budget_;
-  SlipBudget overruns_;  // Times that its hosts could not run it. Each halves its speed.
   LadderState logged_;
   uint64_t slips_before_epoch_ = 0;
   ReleaseGate outputs_;

@@ -199,8 +199,12 @@ std::optional<Congestion> Sequencer::congestion(RealTime now) const {
   return can_seal() ? backpressure_.at_present(now) : std::nullopt;
 }
 
+unsigned Sequencer::rate_halvings(RealTime now) const {
+  return schedule_ ? schedule_->budget().rate_halvings(clock_.anchor(now)) : 0;
+}
+
 unsigned Sequencer::slowdown(RealTime now) const {
-  return schedule_ ? schedule_->slowdown(clock_.anchor(now)) : 0;
+  return schedule_ ? schedule_->budget().speed_halvings(clock_.anchor(now)) : 0;
 }
 
 // A guest that its hosts cannot run, or that has long been paused, gets no more time for now.
@@ -326,6 +330,9 @@ void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
   deadline_meter_.on_executed(slot, progress.executed, clock_.virtual_time(now));
   backpressure_.observe(commit_index_, now);
   hear_demand(progress);
+  if (schedule_ && progress.overrun > 0ns) {
+    schedule_->on_overrun(progress.overrun, clock_.virtual_time(now));
+  }
   log_.drop_before(tracker_.first_needed(now));
 
   if (!hear_proposals(slot, progress, now)) return convict(slot, now);
@@ -532,6 +539,7 @@ GuestReport Sequencer::report(RealTime now) const {
   if (schedule_ && !recovery_) {
     const SlipBudget& budget = schedule_->budget();
     report.rung = budget.rung(clock_.anchor(now));
+    report.slowdown = slowdown(now);
     report.slip_debt = std::max(0ns, budget.paid_at() - clock_.anchor(now));
     // A guest's start is charged to its budget, but is no sign of trouble.
     report.counters.slips = budget.slips() - is_first_epoch_;

@@ -84,7 +84,8 @@ class Sequencer {
   const EpochClock& clock() const { return clock_; }
   // Null unless the guest's releases are scheduled.
   Schedule* schedule() { return schedule_ ? &*schedule_ : nullptr; }
-  // How often the guest's speed and its admitted rate are halved just now.
+  // How often the guest's admitted rate is halved just now, and how often its speed.
+  unsigned rate_halvings(RealTime now) const;
   unsigned slowdown(RealTime now) const;
 
   GuestState state() const;

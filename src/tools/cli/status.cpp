@@ -62,9 +62,14 @@ void print_leaks(const api::ClusterView& status) {
     for (const auto& [kind, slips] : guest.slips_by_kind) {
       kinds.push_back(fmt::format("{} {}", slips, kind));
     }
+    std::string rung = std::to_string(guest.rung);
+    if (guest.suspended) {
+      rung += ", suspended";
+    } else if (guest.slowdown > 0) {
+      rung += fmt::format(", at 1/{} speed", 1u << std::min(guest.slowdown, 31u));
+    }
     guests.push_back({guest.name, std::to_string(guest.slips),
-                      fmt::format("{} of {}", guest.slips_left, guest.slip_budget),
-                      fmt::format("{}{}", guest.rung, guest.suspended ? ", suspended" : ""),
+                      fmt::format("{} of {}", guest.slips_left, guest.slip_budget), rung,
                       describe(guest.leak_bound), fmt::to_string(fmt::join(kinds, ", "))});
   }
   print_table(guests);

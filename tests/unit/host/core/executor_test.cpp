@@ -56,6 +56,20 @@ TEST(Executor, EndsASliceByTimeAndNotByInstructions) {
   EXPECT_EQ(play(instant, {.horizon = VirtualTime(20ms)}).slices, 1);
 }
 
+TEST(Executor, SaysHowFarTheGuestsOwnCodePutsItBehindUntilItHasCaughtUp) {
+  const std::string_view count_down = R"((local $left i32) (local.set $left (i32.const 1000000))
+      (loop (br_if 0 (local.tee $left (i32.sub (local.get $left) (i32.const 1))))))";
+  Executor fast = executor_of(count_down, 10us), slow = executor_of(count_down, 100us);
+  EXPECT_EQ(play(fast, {.horizon = VirtualTime(4ms)}).last.outcome.overrun, 0ns);
+  EXPECT_GT(play(slow, {.horizon = VirtualTime(4ms)}).last.outcome.overrun, 8ms);
+  EXPECT_EQ(play(slow, {.horizon = VirtualTime(1s)}).last.outcome.overrun, 0ns);
+}
+
+TEST(OverrunMeter, DoesNotBlameTheGuestForASliceThatItsMachineHeldUp) {
+  OverrunMeter meter(Executor::kSlice);
+  EXPECT_EQ(meter.note(2s, VirtualTime(1ms)), 0ns);
+}
+
 TEST(Executor, SamplesTheBacklogAtTheSameTimesHoweverItsPlansAreCut) {
   const auto sample = [](Duration plan_length) {
     Executor executor = executor_of("(loop (br 0))", kInstantMachine);

@@ -30,6 +30,7 @@ class BusyGuest {
       for (; unreleased_ < due; unreleased_ += timing_.tick) waits[unreleased_] = now - unreleased_;
     }
   }
+  void report_overrun(Duration behind) { gate_.note_overrun(behind, now); }
   Duration last_wait() const { return waits.rbegin()->second; }
 
   VirtualTime now;
@@ -115,6 +116,41 @@ TEST(ReleaseGate, LengthensTheDeadlineForHiccupsBeforeTheyHaveSpentTheBudget) {
   EXPECT_EQ(guest.last_wait(), 40ms);
   EXPECT_GT(slips_left(timing, guest.budget.paid_at() - guest.now), timing.slip_burst * 7 / 8);
   EXPECT_EQ(guest.budget.overdraft(guest.now), 0u);
+}
+
+// Its hosts are 300 ms late, and say that the guest's own code accounts for `behind` of that.
+void be_late(BusyGuest& guest, Duration behind) {
+  const BusyGuest::Arrival late = stalling(guest.now, 300ms);
+  guest.run_for(100ms, late);
+  guest.report_overrun(behind);
+  guest.run_for(900ms, late);
+}
+
+TEST(ReleaseGate, HalvesTheSpeedOfAGuestWhoseOwnCodeKeepsMakingItLate) {
+  BusyGuest guest({});
+  for (const unsigned halvings : {0, 0, 1, 2}) {
+    be_late(guest, 100ms);
+    EXPECT_EQ(guest.budget.speed_halvings(guest.now), halvings);
+  }
+  EXPECT_EQ(guest.budget.rate_halvings(guest.now), 0u);
+  guest.run_for(2 * Timing{}.slip_refill, after(1ms));
+  EXPECT_EQ(guest.budget.speed_halvings(guest.now), 0u);
+}
+
+TEST(ReleaseGate, KeepsTheSpeedOfAGuestWhoseHostsAreLateForOtherReasons) {
+  BusyGuest guest({});
+  for (int outage = 0; outage < 20; ++outage) be_late(guest, 1ms);
+  EXPECT_EQ(guest.budget.speed_halvings(guest.now), 0u);
+}
+
+TEST(ReleaseGate, LetsOneHostsOverrunChangeNothingWithoutASlip) {
+  BusyGuest guest({});
+  for (int report = 0; report < 20; ++report) {
+    guest.report_overrun(1s);
+    guest.run_for(100ms, after(1ms));
+    be_late(guest, 0ms);
+  }
+  EXPECT_EQ(guest.budget.speed_halvings(guest.now), 0u);
 }
 
 TEST(ReleaseGate, KeepsTheDeadlineThroughOutagesWhileTheBudgetLasts) {

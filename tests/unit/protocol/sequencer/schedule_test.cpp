@@ -35,6 +35,15 @@ TEST(SlipBudget, NeverSuspendsForLongerThanOneRefill) {
   EXPECT_FALSE(budget.is_suspended(at(1s) + timing.slip_refill));
 }
 
+TEST(SlipBudget, HalvesTheSpeedForOneRefillAndHandsThatOnInTheLog) {
+  const Timing timing;
+  SlipBudget budget(timing, {}), successor(timing, {});
+  budget.halve_speed(at(1s));
+  successor.owe_at_least(budget.state(at(1s), 0));
+  EXPECT_EQ(successor.speed_halvings(at(1s) + timing.slip_refill - 1ns), 1u);
+  EXPECT_EQ(successor.speed_halvings(at(1s) + timing.slip_refill), 0u);
+}
+
 // The guest began at time zero, and its hosts have just run an entry at one second.
 class ScheduleTest : public testing::Test {
  protected:
