@@ -28,6 +28,7 @@ class LeakMeter(ClusterTest):
 
     def test_slips_count_from_the_deployment_whatever_the_gateway(self):
         url = self.deploy("shop", "probe", "--gateway=g1", "--slip-refill=1h")
+        self.cluster.insist("shop", "GET", "/")  # Or the stall may only lengthen the start's slip.
         self.stall_two_hosts(url)
         self.cluster.insist("shop", "GET", "/")
         before = wait_until("it has slipped", lambda: (g := self.cluster.guest("shop"))["slips"] and g)

@@ -80,6 +80,10 @@ Observed observe_beside(size_t noisy_hosts, Calls calls, uint64_t seed, bool tra
   for (int round = 0; round < 4; ++round) {
     send_burst(run, 6, 30ms);
     if (calls == Calls::kMany) run.clients.send(guest, kTallyCall, 0, {});
+    // By the second of these, the offers of a paused host have lapsed.
+    for (const Duration later : {0ms, 45ms}) {
+      run.world.scheduler.after(later, [&] { run.clients.send(guest, kTallyCount, 0, {}); });
+    }
     Machine& host = *seats[0];
     if (noisy_hosts == 1)
       (nemesis.*noise.pick(kNoises))(host, noise.spread(10ms, has_spare ? 3s : 400ms));

@@ -18,7 +18,7 @@ Simulation::Setup draw_setup(uint64_t seed) {
   setup.latency = {random.spread(20us, 400us), random.spread(20us, 400us)};
 
   Timing& timing = setup.spec.timing;
-  timing.tick = random.percent(50) ? 2ms : 5ms;
+  timing.tick = std::array<Duration, 3>{2ms, 5ms, Timing{}.tick}[random.below(3)];
   timing.delay = random.percent(60) ? 0ms : random.percent(50) ? 1ms : 2 * timing.tick;
   timing.release = random.percent(20) ? ReleaseRule::kAtOnce : ReleaseRule::kScheduled;
   setup.spec.mips = random.percent(50) ? 200 : 2;

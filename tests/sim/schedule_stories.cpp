@@ -241,6 +241,7 @@ uint64_t ladder_outlives(uint64_t seed, bool tracing) {
   setup.fleet.gateway.reply_timeout = 10s;
   Telling telling(seed, tracing, setup);
   Simulation& run = telling.run;
+  run.pass(100ms);  // Or the stall would only lengthen the slip of the start.
   for (Machine* host : telling.seats) telling.nemesis.pause(*host, 100ms);
   run.clients.send(telling.guest, kTallyCount, 0, {});
   run.pass(run.random.spread(500ms, 5s));

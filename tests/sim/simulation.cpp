@@ -12,7 +12,7 @@ namespace {
 
 // Far more than any run needs, so that a livelock is a failure and not a hang.
 constexpr uint64_t kMaxSteps = 5'000'000;
-constexpr Duration kRenewOffers = 10ms;
+constexpr Duration kPollPeriod = 10ms;
 constexpr Duration kTimeToRecover = 20s;
 
 const Bytes& tally_module() {
@@ -73,9 +73,9 @@ void Simulation::pass(Duration duration) {
 
 void Simulation::await(const char* what, Duration patience,
                        const std::function<bool()>& condition) {
-  for (Duration waited = 0ns; !condition(); waited += kRenewOffers) {
+  for (Duration waited = 0ns; !condition(); waited += kPollPeriod) {
     if (waited < patience) {
-      pass(kRenewOffers);
+      pass(kPollPeriod);
       continue;
     }
     std::string reports;
@@ -162,7 +162,7 @@ void Simulation::demand_progress() {
       if (asked > 1) pass(1s);
       last = &clients.send(guest, kTallyHistory, 0, {.stamps_key = true});
       await("a last reply", kTimeToRecover, [&] { return last->answered || !census.find(guest); });
-      pass(2 * kRenewOffers);
+      pass(2 * kPollPeriod);
     }
     if (last->answered) clients.history_of(guest).check_against(*last);
   }

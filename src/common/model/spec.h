@@ -30,8 +30,8 @@ enum class ReleaseRule : uint8_t {
 struct Timing {
   TimingRule rule = TimingRule::kAnchored;
   ReleaseRule release = ReleaseRule::kScheduled;
-  Duration tick = 5ms;     // How often inputs are sealed. Whole milliseconds.
-  Duration delay = 750us;  // From a batch's sealing to its anchor: slack for a slow network.
+  Duration tick = 8ms;     // How often inputs are sealed. Whole milliseconds.
+  Duration delay = 250us;  // From a batch's sealing to its anchor: slack for a slow network.
   Duration grace = 25ms;   // How late a seat may be in logging, and still propose the anchor.
   // From a step to its outputs' release: for the way down, the sync, the run and the way up.
   Duration deadline = 10ms;
@@ -45,7 +45,7 @@ struct Timing {
   // Whether seats propose in advance. A shorter grace would not outlast the offer's own journey.
   bool takes_offers() const { return rule == TimingRule::kAnchored && grace >= 2 * tick; }
   // Time to run a whole step, and first to decide its batch if no offer can.
-  Duration usual_deadline() const { return (takes_offers() ? 2 : 4) * tick; }
+  Duration usual_deadline() const { return (takes_offers() ? 1 : 3) * tick + 2ms; }
   size_t seats() const { return rule == TimingRule::kNone ? 1 : kSeats; }
   TERCET_FIELDS(rule, release, tick, delay, grace, deadline, slip_burst, slip_refill)
 };

@@ -36,11 +36,12 @@ struct Proposed {
   TERCET_FIELDS(batch, time)
 };
 
-// By a host: it proposes the anchor in advance, for any batch whose anchor is in this span.
+// By a host: it proposes the anchor in advance, from this one on, and until `grace` after the entry
+// that follows the one that it has synced.
 struct Offered {
+  EntryId synced;
   VirtualTime from;
-  VirtualTime until;
-  TERCET_FIELDS(from, until)
+  TERCET_FIELDS(synced, from)
 };
 
 // By a host: its replica was given the batch. Again whenever the replica replays it.

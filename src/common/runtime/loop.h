@@ -40,6 +40,8 @@ class Loop {
 
   virtual RealTime now() const = 0;
   virtual WallTime wall_time() const = 0;
+  // Calls `task` whenever wall_time() has been stepped. It replaces any earlier one.
+  virtual void on_calendar_step(Task task) = 0;
   virtual Bytes random_bytes(size_t count) = 0;
 
   // When the machine received the last of the bytes that this callback is for, however long they

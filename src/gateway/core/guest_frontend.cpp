@@ -109,21 +109,16 @@ bool GuestFrontend::has_bulk_waiting() const {
   return pending_.next_batch_bytes() + calls_.waiting_bytes() > kBulkBytes;
 }
 
-protocol::Cadence::Waiting GuestFrontend::arrived_before(RealTime tick) const {
-  const auto requests = quiescing_ ? protocol::Cadence::Waiting{} : pending_.arrived_before(tick);
-  const auto results = calls_.arrived_before(tick);
-  return {requests.inputs + results.inputs, std::min(requests.since, results.since)};
+bool GuestFrontend::has_inputs_for(RealTime tick) const {
+  return (!quiescing_ && pending_.has_inputs_for(tick)) || calls_.has_results_for(tick);
 }
 
 void GuestFrontend::seal(RealTime now) {
   // What else wakes this frontend may depend on a host. So it must not bring an input's tick
   // forward.
   const RealTime tick = round_down(now, spec_.timing.tick);
-  const protocol::Cadence::Waiting inputs = arrived_before(tick);
-  if (inputs.inputs == 0 || !sequencer_.can_seal() || !sequencer_.tick_is_free(now) ||
-      !sequencer_.prepare_to_seal(inputs, now)) {
-    return sequencer_.seal_if_needed(now);
-  }
+  if (!has_inputs_for(tick) || !sequencer_.takes_batch(now)) return sequencer_.seal_if_needed(now);
+
   const OutboundCalls::Results results = calls_.take_results(tick);
   // Those who are already in may be waiting for these results.
   if (quiescing_) pending_.hold_back();
@@ -192,7 +187,7 @@ std::optional<RealTime> GuestFrontend::poll(protocol::Sequencer::Now now) {
 std::optional<RealTime> GuestFrontend::next_tick(RealTime now) {
   // An input may have been read only after the tick for which it came in time.
   const RealTime tick = round_down(now, spec_.timing.tick);
-  if (last_tick_ < tick && arrived_before(tick).inputs > 0) return tick;
+  if (last_tick_ < tick && has_inputs_for(tick)) return tick;
 
   RealTime next = sequencer_.next_wake(now).value_or(RealTime::max());
   const auto by = [&](RealTime time) { next = std::min(next, time); };

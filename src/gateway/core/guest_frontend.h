@@ -59,7 +59,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
 
   void set_members(std::vector<Member> members);
   RealTime note_arrival(RealTime received);
-  protocol::Cadence::Waiting arrived_before(RealTime tick) const;
+  bool has_inputs_for(RealTime tick) const;
   void seal(RealTime now);
   void notice_halt();
   void release(const Output& output);

@@ -9,7 +9,8 @@ namespace {
 
 // Silence is counted in sweeps, not in time, so that a gateway that was paused blames nobody.
 constexpr Duration kSweepPeriod = 500ms;
-constexpr unsigned kPingAfterSweeps = 2;
+// So a host has 2.5 s to answer a ping, which is clear of the bound on its replicas' gap.
+constexpr unsigned kPingAfterSweeps = 1;
 constexpr unsigned kCloseAfterSweeps = 6;
 
 }  // namespace

@@ -34,12 +34,6 @@ void OutboundCalls::add_result(uint64_t number, const Response& response) {
   waiting_bytes_ += result->second.size();
 }
 
-protocol::Cadence::Waiting OutboundCalls::arrived_before(RealTime tick) const {
-  const size_t count = std::distance(results_.begin(), results_.lower_bound(tick));
-  if (count == 0) return {};
-  return {count, results_.begin()->first};
-}
-
 OutboundCalls::Results OutboundCalls::take_results(RealTime tick) {
   Results taken;
   while (!results_.empty() && results_.begin()->first < tick && taken.count < kMaxResultsPerBatch &&

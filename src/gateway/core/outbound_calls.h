@@ -12,7 +12,6 @@
 #include "common/runtime/lifetime.h"
 #include "gateway/core/number_set.h"
 #include "gateway/core/options.h"
-#include "protocol/sequencer/cadence.h"
 
 namespace tercet::gateway {
 
@@ -39,7 +38,10 @@ class OutboundCalls {
 
   bool has_results() const { return !results_.empty(); }
   size_t waiting_bytes() const { return waiting_bytes_; }
-  protocol::Cadence::Waiting arrived_before(RealTime tick) const;
+  // Whether any arrived before this tick.
+  bool has_results_for(RealTime tick) const {
+    return has_results() && results_.begin()->first < tick;
+  }
   // The oldest of those, and no more than one batch should carry.
   Results take_results(RealTime tick);
 

@@ -75,13 +75,6 @@ void PendingRequests::add(const ClientInput& input, Await await, Respond respond
   batch.enter({std::move(respond), await, arrival.time, arrival.connection}, offset);
 }
 
-protocol::Cadence::Waiting PendingRequests::arrived_before(RealTime tick) const {
-  if (unsealed_.empty() || unsealed_.front().since >= tick) return {};
-  const auto in_time = [tick](const Client& client) { return client.arrived < tick; };
-  const size_t count = std::ranges::count_if(unsealed_.front().clients, in_time);
-  return {count, unsealed_.front().since};
-}
-
 void PendingRequests::answer_all(Batch batch, const Answer& answer) {
   for (const Client& client : batch.clients) {
     if (client.respond) client.respond(answer);

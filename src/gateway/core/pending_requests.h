@@ -22,8 +22,10 @@ class PendingRequests {
   // Inputs that no host has seen. They can still be refused as not saved.
   void add(const ClientInput& input, Await await, Respond respond, Arrival arrival);
   bool has_unsealed() const { return !unsealed_.empty(); }
-  // Those of the next batch.
-  protocol::Cadence::Waiting arrived_before(RealTime tick) const;
+  // Whether any arrived before this tick.
+  bool has_inputs_for(RealTime tick) const {
+    return has_unsealed() && unsealed_.front().since < tick;
+  }
   size_t next_batch_bytes() const {
     return unsealed_.empty() ? 0 : unsealed_.front().inputs.size();
   }
@@ -32,7 +34,7 @@ class PendingRequests {
 
   // Puts a batch with no clients ahead of those that wait.
   void hold_back() { unsealed_.emplace_front(); }
-  // The inputs that arrived_before() counts, and then `extra`. Followed by sealed_as().
+  // The inputs that arrived before `tick`, and then `extra`. Followed by sealed_as().
   protocol::Sequencer::Inputs take_batch(RealTime tick, ByteView results, size_t result_count);
   void sealed_as(const protocol::Entry& entry, RealTime now);
 

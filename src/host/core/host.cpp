@@ -46,7 +46,9 @@ Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
         expect_frames(loop_.now());
         poll();
       })),
-      housekeeping_timer_(loop.make_timer([this] { do_housekeeping(); })) {}
+      housekeeping_timer_(loop.make_timer([this] { do_housekeeping(); })) {
+  loop.on_calendar_step(lifetime_.guard([this] { announce_calendar(); }));
+}
 
 Result<std::unique_ptr<Host>> Host::open(Loop& loop, Network& network, Disk& disk,
                                          Options options) {
@@ -201,6 +203,13 @@ void Host::close(Connections::iterator connection) {
     for (auto& [id, hosted] : replicas_) hosted->on_gateway_closed(*connection->gateway);
   }
   connections_.erase(connection);
+}
+
+// Every frame carries it. An idle guest's next batch would otherwise be dated by an old vote.
+void Host::announce_calendar() {
+  for (Connection& connection : connections_) {
+    if (connection.gateway) connection.gateway->send_frame();
+  }
 }
 
 // The round.

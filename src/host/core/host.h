@@ -86,6 +86,7 @@ class Host {
   bool greet(Connections::iterator connection, const SharedBytes& message);
   bool on_frame(GatewayLink& gateway, const SharedBytes& frame);
   void close(Connections::iterator connection);
+  void announce_calendar();
 
   void request_poll();
   void poll();

@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "common/base/check.h"
+#include "platform/net/calendar_watch.h"
 #include "platform/net/mailbox.h"
 #include "platform/net/poller.h"
 #include "platform/net/process_limits.h"
@@ -118,6 +119,7 @@ struct EventLoop::Parts {
   WorkerPool welcomes;  // Handshakes with clients.
   Resolver resolver{names};
   std::optional<SignalWatch> signals;
+  std::optional<CalendarWatch> calendar;
   std::vector<Task> deferred;
   std::vector<Task> running;
   RealTime doze_until;
@@ -174,6 +176,10 @@ void EventLoop::abandon_work() {
 
 RealTime EventLoop::now() const { return real_now(); }
 WallTime EventLoop::wall_time() const { return wall_now(); }
+
+void EventLoop::on_calendar_step(Task task) {
+  parts_->calendar.emplace(parts_->poller, std::move(task));
+}
 
 Bytes EventLoop::random_bytes(size_t count) {
   Bytes bytes(count, '\0');

@@ -50,6 +50,7 @@ class EventLoop final : public Loop {
 
   RealTime now() const override;
   WallTime wall_time() const override;
+  void on_calendar_step(Task task) override;
   Bytes random_bytes(size_t count) override;
   RealTime received_at() const override;
   bool has_read_until(RealTime time) const override;

@@ -9,7 +9,6 @@
 //                      <-       Progress...
 //                      <-       Work...       until it is admitted
 //   Admit              ->       it has caught up, and counts
-//   RenewOffer         ->       after a lull, for a Progress with a new offer
 //   Rewind             ->       its replica is wrong, and starts over
 //
 // Each Fence opens a session, which ends with the link, with Lost, or with the next Fence. Within a
@@ -84,14 +83,7 @@ struct Rewind {
   TERCET_FIELDS()
 };
 
-// Inputs are waiting. The seat has been sent the whole log.
-struct RenewOffer {
-  VirtualTime anchor;  // Of this tick.
-
-  TERCET_FIELDS(anchor)
-};
-
-using ToFollower = std::variant<Fence, Fetch, Rebuild, Follow, Append, Admit, Rewind, RenewOffer>;
+using ToFollower = std::variant<Fence, Fetch, Rebuild, Follow, Append, Admit, Rewind>;
 
 // A guest's virtual time, as a host's monotonic clock has carried it on from one epoch's gateway.
 struct ClockReading {
@@ -153,7 +145,8 @@ struct Progress {
   Index stored = 0;    // The checkpoint on its disk.
   GuestDemand demand;  // As of `executed`.
   std::vector<Proposal> proposals;
-  // It proposes the anchor for any batch that is decided at its sealing, with an anchor up to this.
+  // It proposes the anchor for any batch that is decided at its sealing, from this anchor on, and
+  // until `grace` after the entry that follows `synced`. So an idle guest's offers stand.
   std::optional<VirtualTime> offer;
   std::vector<Output> outputs;
   std::vector<Checkpoint> hashes;

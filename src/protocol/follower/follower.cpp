@@ -155,11 +155,6 @@ void Follower::handle(const Admit& admit, const Arrival& arrival) {
 
 void Follower::handle(Rewind, const Arrival&) { on_memory_corrupt(); }
 
-void Follower::handle(const RenewOffer& renewal, const Arrival&) {
-  proposer_.renew_offer_after(renewal.anchor);
-  timer_.report_by(kAtOnce);
-}
-
 // What the sequencer is told.
 
 void Follower::on_synced(Ticket ticket) {
@@ -187,7 +182,7 @@ void Follower::report(RealTime now) {
                     .stored = log_.snapshot()->index,
                     .demand = demand_,
                     .proposals = proposer_.take_synced_proposals(),
-                    .offer = proposer_.renew_offer(position(now))};
+                    .offer = proposer_.renew_offer()};
   if (admitted()) {
     progress.outputs = outbox_.take_due(std::max(kAtOnce, timer_.virtual_time(now)));
     progress.hashes = verifier_.take_unsent();

@@ -106,7 +106,6 @@ class Follower {
   void handle(Append& append, const Arrival& arrival);
   void handle(const Admit& admit, const Arrival& arrival);
   void handle(Rewind, const Arrival&);
-  void handle(const RenewOffer& renewal, const Arrival&);
   void give_up_session(Lost::Cause cause);
 
   void start_from(const Checkpoint& checkpoint);

@@ -22,18 +22,13 @@ void Proposer::start(Index first_undecided, VirtualTime last_decision, const Pos
 void Proposer::stop() {
   active_ = false;
   unsent_.clear();
-  renewed_after_ = {};
   offer_.reset();
 }
 
 void Proposer::on_appended(const Position& position) {
   const Index index = log_.entries().last();
+  if (offer_) offer_->note(log_.entries()[index], timing_);
   if (active_ && index >= first_batch_) propose_for(index, position);
-}
-
-void Proposer::renew_offer_after(VirtualTime anchor) {
-  renewed_after_ = anchor;
-  repeats_offer_ = true;
 }
 
 // A proposal speaks of the host: of how soon it logs an entry, and not of how long the guest then
@@ -49,7 +44,8 @@ std::optional<Index> Proposer::first_unfinished(const Position& position) const 
 void Proposer::propose_for(Index batch, const Position& position) {
   const FollowerLog& entries = log_.entries();
   const Entry& entry = entries[batch];
-  if (!entry.is_batch() || (entry.decides_itself() && offer_ >= entry.anchor)) return;
+  if (!entry.is_batch() || (entry.decides_itself() && offer_ && offer_->covers(entry.anchor)))
+    return;
 
   // A proposal that is on disk stands, so that a batch gets the median that it would have had
   // under the gateway that sealed it. Only one made by a broken clock does not.
@@ -81,19 +77,17 @@ std::vector<Proposal> Proposer::take_synced_proposals() {
   return proposals;
 }
 
-// A seat that has logged all that was sealed before some tick is, until `grace` after that tick, at
-// most `grace` behind, whatever happens to its host. So it can propose for what is sealed by then.
-std::optional<VirtualTime> Proposer::renew_offer(const Position& position) {
+std::optional<VirtualTime> Proposer::renew_offer() {
   const FollowerLog& entries = log_.entries();
   if (!active_ || !timing_.takes_offers() || entries.empty()) return std::nullopt;
-  const VirtualTime next = std::max(renewed_after_, entries[entries.last()].anchor) + timing_.tick;
-  const std::optional<Index> unfinished = first_unfinished(position);
-  const VirtualTime reached = unfinished ? entries[*unfinished].anchor : next;
-  const VirtualTime until = reached + timing_.grace;
-  const bool is_news = std::exchange(repeats_offer_, false) || offer_ < until;
-  if (!is_news || floor_ > next || until < position.clock) return std::nullopt;
-  tracer_.trace(trace::Offered{reached, until});
-  return offer_ = until;
+  const Index synced = log_.synced();
+  if (offer_ && offer_->from == floor_ && offered_after_ == synced) return std::nullopt;
+
+  offer_ = Offer{floor_};
+  offered_after_ = synced;
+  if (entries.contains(synced + 1)) offer_->note(entries[synced + 1], timing_);
+  tracer_.trace(trace::Offered{{synced, entries[entries.last()].epoch}, floor_});
+  return floor_;
 }
 
 }  // namespace tercet::protocol

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/model/spec.h"
+#include "protocol/core/offer.h"
 #include "protocol/core/tracer.h"
 #include "protocol/follower/durable_log.h"
 
@@ -31,14 +32,12 @@ class Proposer {
   bool is_active() const { return active_; }
 
   void on_appended(const Position& position);
-  // The sequencer has forgotten the last offer, and inputs wait on the tick of this anchor.
-  void renew_offer_after(VirtualTime anchor);
 
   // A proposal may be sent only once it is synced.
   bool has_synced_proposals() const;
   std::vector<Proposal> take_synced_proposals();
-  // The last anchor that the seat now offers, if that is news.
-  std::optional<VirtualTime> renew_offer(const Position& position);
+  // The first anchor that the seat now offers, if its offer is news. See Progress::offer.
+  std::optional<VirtualTime> renew_offer();
 
  private:
   struct Unsent {
@@ -58,9 +57,8 @@ class Proposer {
   VirtualTime floor_;  // Proposals never decrease.
   std::deque<Unsent> unsent_;
 
-  VirtualTime renewed_after_;
-  std::optional<VirtualTime> offer_;
-  bool repeats_offer_ = false;
+  std::optional<Offer> offer_;
+  Index offered_after_ = 0;
 };
 
 }  // namespace tercet::protocol

@@ -27,6 +27,9 @@ trace::Decided Decider::Batch::describe() const {
 }
 
 void Decider::note(const Entry& entry) {
+  for (std::optional<Offer>& offer : offers_) {
+    if (offer) offer->note(entry, timing_);
+  }
   if (!entry.decisions.empty() && entry.decisions.back().batch > last_.batch) {
     last_ = entry.decisions.back();
     while (!undecided_.empty() && undecided_.front().id.index <= last_.batch)
@@ -67,7 +70,8 @@ const Decider::Batch* Decider::decide_ahead(trace::EntryId id, VirtualTime ancho
   if (!undecided_.empty() || anchor < last_.time) return nullptr;
   Batch batch{.id = id, .anchor = anchor, .ahead = true};
   for (Slot slot = 0; slot < kSlots; ++slot) {
-    if (offers_[slot] >= anchor && floors_[slot] <= anchor) batch.proposals[slot] = anchor;
+    const std::optional<Offer>& offer = offers_[slot];
+    if (offer && offer->covers(anchor) && floors_[slot] <= anchor) batch.proposals[slot] = anchor;
   }
   return decide(batch);
 }

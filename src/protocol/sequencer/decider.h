@@ -7,6 +7,7 @@
 
 #include "common/model/spec.h"
 #include "protocol/core/entry.h"
+#include "protocol/core/offer.h"
 #include "protocol/core/quorum.h"
 
 namespace tercet::protocol {
@@ -37,8 +38,7 @@ class Decider {
   void close(Slot slot);
   // False if no honest seat could have said it.
   [[nodiscard]] bool hear(Slot slot, const Proposal& proposal);
-  void hear_offer(Slot slot, VirtualTime until) { offers_[slot] = until; }
-  void forget_offers() { offers_ = {}; }
+  void hear_offer(Slot slot, const Offer& offer) { offers_[slot] = offer; }
 
   // Decides the oldest undecided batch, if its median is known.
   const Batch* decide_next();
@@ -61,7 +61,7 @@ class Decider {
   std::shared_ptr<const PerSlot<HostId>> hosts_ = std::make_shared<PerSlot<HostId>>();
   Decision last_;
   PerSlot<VirtualTime> floors_{};
-  PerSlot<std::optional<VirtualTime>> offers_;
+  PerSlot<std::optional<Offer>> offers_;
 };
 
 }  // namespace tercet::protocol

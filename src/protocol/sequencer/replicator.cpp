@@ -170,10 +170,6 @@ void Replicator::feed(RealTime now) {
   }
 }
 
-void Replicator::ask_for_offer(VirtualTime anchor) {
-  if (is_admitted() && sent_ == shared_.log.last()) send(RenewOffer{anchor});
-}
-
 bool Replicator::admit(const Admit& admit, RealTime now) {
   enter(Stage::kAdmitted, now);
   down_ = false;

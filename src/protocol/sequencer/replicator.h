@@ -76,7 +76,6 @@ class Replicator {
   // The order is repeated, with whoever can supply by then, until the follower has a snapshot.
   void order_rebuild(const Rebuild& order, RealTime now);
   void feed(RealTime now);
-  void ask_for_offer(VirtualTime anchor);
   // True if this ends a rebuild.
   bool admit(const Admit& admit, RealTime now);
   // It will be fenced again, after a wait that grows with each session that came to nothing.

@@ -47,7 +47,6 @@ Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, Durati
       recovery_(std::in_place, tracker_, log_),
       clock_(spec.timing),
       timekeeper_(spec.born),
-      cadence_(spec.timing),
       backpressure_(log_, tracker_),
       is_first_epoch_(assignment.fresh),
       decider_(spec.timing),
@@ -236,13 +235,8 @@ void Sequencer::seal_if_needed(RealTime now) {
   if (due && *due <= now && tick_is_free(now)) seal({}, now);
 }
 
-bool Sequencer::prepare_to_seal(const Cadence::Waiting& waiting, RealTime now) {
-  if (congestion(now) == Congestion::kSuspended) return false;
-  const Cadence::Choice choice = cadence_.on_tick(round_down(now, timing_.tick), waiting);
-  if (choice != Cadence::Choice::kRenewOffers) return choice == Cadence::Choice::kSeal;
-  decider_.forget_offers();
-  for (const Slot slot : tracker_.slots()) tracker_[slot].ask_for_offer(clock_.anchor(now));
-  return false;
+bool Sequencer::takes_batch(RealTime now) const {
+  return can_seal() && tick_is_free(now) && congestion(now) != Congestion::kSuspended;
 }
 
 const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
@@ -376,8 +370,16 @@ bool Sequencer::hear_proposals(Slot slot, const Progress& progress, RealTime now
       return false;
     }
   }
-  if (progress.offer && tracker_.is_seat(slot)) decider_.hear_offer(slot, *progress.offer);
+  if (progress.offer && tracker_.is_seat(slot)) hear_offer(slot, progress);
   return true;
+}
+
+void Sequencer::hear_offer(Slot slot, const Progress& progress) {
+  const Index unsynced = progress.synced + 1;
+  if (unsynced < log_.first()) return;
+  Offer offer{*progress.offer};
+  if (log_.contains(unsynced)) offer.note(log_[unsynced], timing_);
+  decider_.hear_offer(slot, offer);
 }
 
 void Sequencer::count_copy(Slot slot, Output& copy, RealTime now) {

@@ -9,7 +9,6 @@
 #include "protocol/core/tracer.h"
 #include "protocol/sequencer/activity_forecast.h"
 #include "protocol/sequencer/backpressure.h"
-#include "protocol/sequencer/cadence.h"
 #include "protocol/sequencer/checkpointer.h"
 #include "protocol/sequencer/deadline_meter.h"
 #include "protocol/sequencer/decider.h"
@@ -70,9 +69,8 @@ class Sequencer {
   std::optional<Congestion> congestion(RealTime now) const;
   // Whether this tick has no entry yet.
   bool tick_is_free(RealTime now) const { return clock_.anchor(now) > log_[log_.last()].anchor; }
-  // Call it once on a tick on which inputs are due, if can_seal(). If false, they wait for the
-  // next, and the seats are asked for new offers meanwhile if need be.
-  bool prepare_to_seal(const Cadence::Waiting& waiting, RealTime now);
+  // Whether waiting inputs may be sealed now. Otherwise they wait for a later tick.
+  bool takes_batch(RealTime now) const;
   // Seals this tick's entry. It must be free, and can_seal().
   const Entry& seal(Inputs inputs, RealTime now);
   // Seals an entry with no inputs if there is something to say, or the guest needs time.
@@ -121,6 +119,7 @@ class Sequencer {
   void hear_demand(const Progress& progress);
   // False if no honest seat could have made them.
   bool hear_proposals(Slot slot, const Progress& progress, RealTime now);
+  void hear_offer(Slot slot, const Progress& progress);
   void count_copy(Slot slot, Output& copy, RealTime now);
   // An output whose second copy comes then or later counts in `missed_ticks`.
   VirtualTime late_from(const Output& output) const;
@@ -152,7 +151,6 @@ class Sequencer {
 
   EpochClock clock_;
   Timekeeper timekeeper_;
-  Cadence cadence_;
   ActivityForecast forecast_;
   Backpressure backpressure_;
   std::optional<Schedule> schedule_;

@@ -38,6 +38,7 @@ class FakeLoop final : public Loop {
 
   RealTime now() const override;
   WallTime wall_time() const override;
+  void on_calendar_step(Task task) override { on_calendar_step_ = std::move(task); }
   RealTime received_at() const override { return in_hand_.value_or(now()); }
   bool has_read_until(RealTime time) const override {
     return unread_.empty() || *unread_.begin() >= time;
@@ -65,7 +66,10 @@ class FakeLoop final : public Loop {
   void set_drift(int64_t parts_per_million);
   // The monotonic clock leaps forward, as a virtual machine's may.
   void leap(Duration forward) { reading_ += forward; }
-  void step_wall_clock(Duration by) { wall_error_ += by; }
+  void step_wall_clock(Duration by) {
+    wall_error_ += by;
+    if (on_calendar_step_) defer(on_calendar_step_);
+  }
 
   Pace pace;
 
@@ -104,6 +108,7 @@ class FakeLoop final : public Loop {
   Instant read_at_;
   int64_t drift_ = 0;
   Duration wall_error_{};
+  Task on_calendar_step_;
 };
 
 }  // namespace tercet::sim

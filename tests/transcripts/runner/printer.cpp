@@ -82,7 +82,6 @@ void Printer::print_arrival(const HostId& to, const ToFollower& message) {
                    say("sessions", admit.proposes ? "Admit" : "Admit: but do not propose");
                  },
                  [&](const Rewind&) { say("sessions", "Rewind"); },
-                 [&](const RenewOffer&) { say("offers", "RenewOffer"); },
              },
              message);
 }
@@ -128,7 +127,7 @@ std::string Printer::describe(const HostId& from, const Progress& progress) cons
   for (const Checkpoint& hash : progress.hashes) {
     add("hashes", fmt::format("checkpoint {} has hash {}", hash.index, hash.hash.low));
   }
-  if (progress.offer) add("offers", "offers anchors up to " + text_of(*progress.offer));
+  if (progress.offer) add("offers", "offers the next anchors");
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 

@@ -47,7 +47,7 @@ class Scenario {
   Printer printer_;
   RealTime now_;
   Duration clock_offset_{};
-  GuestSpec spec_;
+  GuestSpec spec_{.timing = {.tick = 5ms, .delay = 750us}};  // Times that are easy to read.
   Duration checkpoint_age_ = protocol::kCheckpointAge;
   Assignment assignment_{.epoch = {1}};
   std::optional<ScriptedGateway> gateway_;

@@ -68,9 +68,7 @@ void ScriptedGateway::poll(RealTime now) {
 void ScriptedGateway::seal(RealTime now) {
   sequencer_.on_tick(now);
   const RealTime tick = round_down(now, tick_);
-  const bool due = waiting_ && waiting_->since < tick && sequencer_.can_seal() &&
-                   sequencer_.tick_is_free(now) && std::exchange(asked_on_, tick) != tick;
-  if (!due || !sequencer_.prepare_to_seal({1, waiting_->since}, now)) {
+  if (!waiting_ || waiting_->since >= tick || !sequencer_.takes_batch(now)) {
     return sequencer_.seal_if_needed(now);
   }
   const Entry& batch = sequencer_.seal({SharedBytes(waiting_->number), 1}, now);

@@ -51,7 +51,6 @@ class ScriptedGateway final : protocol::Sequencer::Effects, trace::Sink {
   Printer& printer_;
   std::map<HostId, Mail> mail_;
   std::optional<WaitingInput> waiting_;
-  RealTime asked_on_;  // The last tick on which the sequencer was asked to take that input.
   std::set<InputId> awaited_;
   Index last_sealed_ = 0;
   std::map<std::string, std::string> said_;

@@ -74,20 +74,35 @@ class DecisionChecker {
     });
   }
 
-  // Whether `host` had by now offered to take a batch at this anchor. No offer outlasts `grace`.
-  bool offered(const HostId& host, VirtualTime anchor, Duration grace) const {
+  // The last batch of the same epoch that is over `grace` older than this one. A seat's offer has
+  // lapsed unless it has synced that.
+  std::optional<EntryId> last_beyond_grace(const Decided& decided, Duration grace) const {
+    const auto& batches = history_.batches;
+    for (auto at = std::reverse_iterator(batches.lower_bound(decided.batch)); at != batches.rend();
+         ++at) {
+      const auto& [id, batch] = *at;
+      if (id.epoch != decided.batch.epoch || !batch.sealed) continue;
+      if (batch.sealed->anchor + grace < decided.anchor) return id;
+    }
+    return std::nullopt;
+  }
+
+  // Whether `host` had by now offered to take this batch at its anchor, having synced `since`.
+  bool offered(const HostId& host, const Decided& decided, EntryId since) const {
     const auto past = history_.hosts.find(host);
     if (past == history_.hosts.end()) return false;
     const auto& offers = past->second.offers;
-    return std::any_of(offers.lower_bound(anchor), offers.end(), [&](const auto& offer) {
-      const auto& [from, when] = offer.second;
-      return from <= anchor && anchor <= from + grace && !timeline_.surely_before(now_, when);
-    });
+    return std::any_of(
+        offers.lower_bound(since), offers.lower_bound(decided.batch), [&](const auto& each) {
+          const auto& [synced, offer] = each;
+          return synced.epoch == decided.batch.epoch && offer.from <= decided.anchor &&
+                 !timeline_.surely_before(now_, offer.when);
+        });
   }
 
-  bool observed_since_sealing(const HostId& host, EntryId batch, Duration earlier = 0ns) const {
+  bool observed_since_sealing(const HostId& host, EntryId batch) const {
     const auto sealed = history_.sealed_when(batch);
-    return sealed && timeline_.observed(host, {sealed->time - earlier, sealed->clock}, now_);
+    return sealed && timeline_.observed(host, *sealed, now_);
   }
 
   std::set<HostId> seats_since(std::optional<Moment> since) const {
@@ -144,13 +159,16 @@ class DecisionChecker {
       return tally_.violated(kPromise, "{} {}", name_of(decided.batch), *fault);
     }
     bool confirmed = true;
-    const Duration offers_last = decided.ahead ? seated.timing.grace + seated.timing.tick : 0ns;
+    // Whatever a host had to say about this batch, it said after that one was sealed.
+    const EntryId since = decided.ahead
+                              ? last_beyond_grace(decided, seated.timing.grace).value_or(EntryId{})
+                              : decided.batch;
     for (const auto& [host, time] : decided.proposals) {
-      if (decided.ahead ? time == decided.anchor && offered(host, time, seated.timing.grace)
+      if (decided.ahead ? time == decided.anchor && offered(host, decided, since)
                         : logged(host, decided.batch, time)) {
         continue;
       }
-      if (observed_since_sealing(host, decided.batch, offers_last)) {
+      if (observed_since_sealing(host, since)) {
         return tally_.violated(kPromise, "{} counts a proposal of {} ms that {} had not {}",
                                name_of(decided.batch), milliseconds(time), host,
                                decided.ahead ? "offered" : "logged");

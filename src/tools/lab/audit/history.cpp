@@ -34,7 +34,7 @@ class Clerk {
     host().logged.try_emplace(logged.batch, when);
   }
   void file_one(Moment when, const Offered& offered) {
-    host().offers.insert({offered.until, {offered.from, when}});
+    host().offers.insert({offered.synced, {offered.from, when}});
   }
   void file_one(Moment, const Delivered& delivered) {
     saw(delivered.decided_in.epoch);

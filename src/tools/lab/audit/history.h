@@ -48,7 +48,7 @@ struct HostHistory {
   // When each was first recorded. Void ones stay, for the gateway may have heard them.
   std::map<trace::EntryId, std::map<VirtualTime, Moment>> proposals;
   std::map<trace::EntryId, Moment> logged;
-  std::multimap<VirtualTime, Offer> offers;  // By their ends.
+  std::multimap<trace::EntryId, Offer> offers;  // By what it had synced.
   absl::flat_hash_map<OutputCopy, Moment> produced;
 };
 

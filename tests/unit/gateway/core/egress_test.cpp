@@ -40,7 +40,7 @@ class EgressTest : public testing::Test, private protocol::Sequencer::Effects {
   sim::World world;
   sim::Process process{world, "g"};
   const VirtualTime start{2000h};
-  const GuestSpec spec{};
+  const GuestSpec spec{.timing = {.tick = 5ms}};
   const SharedBytes large{Bytes(Egress::kMaxHeldBytes / 4, 'x')};
   protocol::Sequencer sequencer{spec, {}, 1s, *this};
   protocol::Schedule& schedule = *sequencer.schedule();

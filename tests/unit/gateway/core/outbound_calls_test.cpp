@@ -54,10 +54,10 @@ TEST_F(OutboundCallsTest, ResultsAreSealedInTheOrderOfTheirArrivalAndABatchAtATi
   under_way[1]({200, "", Bytes(kMaxBody, 'x')});
   under_way[2]({200});
   EXPECT_EQ(wakings, 3);
-  EXPECT_EQ(calls->arrived_before(tick).inputs, 3u);
+  EXPECT_TRUE(calls->has_results_for(tick));
   EXPECT_THAT(calls_answered_in(calls->take_results(tick).inputs), ElementsAre(3, 1));
   EXPECT_THAT(calls_answered_in(calls->take_results(tick).inputs), ElementsAre(2));
-  EXPECT_EQ(calls->arrived_before(tick).inputs, 0u);
+  EXPECT_FALSE(calls->has_results_for(tick));
 }
 
 TEST_F(OutboundCallsTest, AResultGoesByWhenItArrivedAndNotByWhenItWasRead) {

@@ -33,9 +33,11 @@ TEST_P(Promises, AnIdleGuestCostsNoSyncs) {
 TEST_P(Promises, DeliveryIsAtTheMiddleOfThreeDifferentProposals) {
   world.fabric.slow_down("h0", {60ms, 0ms});
   world.fabric.slow_down("h1", {120ms, 0ms});
+  send();
+  world.scheduler.run_for(spec.timing.grace + 2 * spec.timing.tick);  // Until their offers lapse.
   const Heard& heard = call();
 
-  trace::Decided decided = gateway->decisions_of(spec.id).at(0);
+  trace::Decided decided = gateway->decisions_of(spec.id).at(1);
   std::ranges::sort(decided.proposals, {}, &trace::HeardProposal::time);
   ASSERT_EQ(decided.proposals.size(), 3u);
   EXPECT_EQ(decided.proposals[0].time, decided.anchor);
@@ -70,6 +72,7 @@ TEST_P(Promises, EveryBatchIsDecidedAheadWhateverTheLullBeforeIt) {
 TEST_P(Promises, OffersLapseSoThatTwoPausedHostsMoveTheMedian) {
   call();
   for (const size_t host : {0, 1}) machines[host].process->loop.pause_for(100ms);
+  send();
   world.scheduler.run_for(spec.timing.grace + spec.timing.tick);
   call();
   const trace::Decided decided = gateway->decisions_of(spec.id).back();
@@ -145,7 +148,8 @@ TEST_P(Promises, OnePausedHostDelaysNothing) {
       const Heard& heard = call();
       const Duration taken_at(heard.field("now_ns"));
       const VirtualTime step =
-          round_down(VirtualTime(taken_at), spec.timing.tick) + spec.timing.deadline;
+          round_down(round_down(VirtualTime(taken_at), spec.timing.tick) + spec.timing.deadline,
+                     spec.timing.tick);
       calls.push_back({heard.when - sent, taken_at, heard.when - (end - kRound) - places.at(step)});
     }
     world.scheduler.run_for(end - world.scheduler.now());
@@ -162,12 +166,11 @@ TEST_P(Promises, OnePausedHostDelaysNothing) {
       EXPECT_EQ(paused[i].taken_at, usual[i].taken_at + (host + 1) * kRound);
       if (spec.timing.is_scheduled()) {
         EXPECT_EQ(paused[i].left_at, usual[i].left_at);
-        EXPECT_LE(paused[i].wait, 2 * spec.timing.tick + spec.timing.deadline + 2500us);
+        EXPECT_LE(paused[i].wait, spec.timing.tick + spec.timing.deadline + 2500us);
         continue;
       }
       EXPECT_LT(abs(paused[i].wait - usual[i].wait), 1ms);
-      // The first waits for new offers, and the second may wait for an even tick.
-      EXPECT_LT(paused[i].wait, (i < 2 ? 3 : 2) * spec.timing.tick + 1ms);
+      EXPECT_LT(paused[i].wait, 2 * spec.timing.tick + 1ms);
     }
   }
   EXPECT_EQ(report().counters.late_medians, 0u);

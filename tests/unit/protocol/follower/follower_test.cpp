@@ -82,8 +82,9 @@ class FollowerStuckPastACheckpoint : public FencedFollower {
 };
 
 TEST_F(FollowerStuckPastACheckpoint, StillOffersSinceItsLogIsUpToDate) {
-  seat.receive(kSession, RenewOffer{at(kLater)}, {});
-  EXPECT_EQ(report_later().offer, at(kLater + Timing{}.tick + Timing{}.grace));
+  const Progress progress = report_later();
+  EXPECT_EQ(progress.synced, 4);
+  EXPECT_EQ(progress.offer, VirtualTime{});
 }
 
 TEST_F(FollowerStuckPastACheckpoint, StillProposesTheAnchor) {

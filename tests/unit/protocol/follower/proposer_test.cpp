@@ -49,7 +49,7 @@ class ProposerTest : public testing::Test {
     sync();
     return proposer.take_synced_proposals();
   }
-  std::optional<VirtualTime> offer() { return proposer.renew_offer(position()); }
+  std::optional<VirtualTime> offer() { return proposer.renew_offer(); }
 
   VirtualTime clock;
   FakeDisk disk;
@@ -100,7 +100,7 @@ TEST_F(ProposerTest, ProposesNothingBeforeTheLastDecision) {
   start(2, 200ms);
   append(batch(105ms));
   EXPECT_THAT(proposals(), ElementsAre(FieldsAre(2, at(200ms))));
-  EXPECT_EQ(offer(), std::nullopt);
+  EXPECT_EQ(offer(), at(200ms));
 }
 
 TEST_F(ProposerTest, ItsProposalsNeverDecrease) {
@@ -136,45 +136,46 @@ TEST_F(ProposerTest, DropsAProposalWhoseBatchACheckpointHasCut) {
   EXPECT_THAT(proposals(), IsEmpty());
 }
 
-TEST_F(ProposerTest, OffersAGraceBeyondTheNextTickAndSaysSoOnce) {
+TEST_F(ProposerTest, OffersOnceForEachEntryThatItHasSynced) {
   start(2);
-  EXPECT_EQ(offer(), at(130ms));
-  EXPECT_EQ(offer(), std::nullopt);
+  EXPECT_TRUE(offer());
+  EXPECT_FALSE(offer());
   append({.anchor = at(105ms)});
+  EXPECT_FALSE(offer());
   sync();
-  EXPECT_EQ(offer(), at(135ms));
+  EXPECT_TRUE(offer());
 }
 
-TEST_F(ProposerTest, OffersAgainWhenAskedOrRestarted) {
+TEST_F(ProposerTest, OffersAgainWhenRestarted) {
   start(2);
-  EXPECT_EQ(offer(), at(130ms));
-  proposer.renew_offer_after(at(100ms));
-  EXPECT_EQ(offer(), at(130ms));
+  EXPECT_TRUE(offer());
   proposer.stop();
+  EXPECT_FALSE(offer());
   start(2);
-  EXPECT_EQ(offer(), at(130ms));
+  EXPECT_TRUE(offer());
 }
 
-TEST_F(ProposerTest, AfterALullItOffersOnlyWhenAskedToRenew) {
+TEST_F(ProposerTest, OffersNoAnchorBeforeItsLastProposal) {
   start(2);
-  clock = at(900ms);
-  EXPECT_EQ(offer(), std::nullopt);
-  proposer.renew_offer_after(clock);
-  EXPECT_EQ(offer(), at(930ms));
+  append(batch(105ms), /*late=*/100ms);
+  const VirtualTime proposed = proposals().at(0).time;
+  EXPECT_GT(proposed, at(200ms));
+  EXPECT_EQ(offer(), proposed);
 }
 
 TEST_F(ProposerTest, ProposesForADecidedBatchOnlyIfItsOfferDidNotCoverIt) {
   start(2);
-  ASSERT_EQ(offer(), at(130ms));
-  append_decided(2, 130ms);
-  append_decided(3, 135ms);
-  EXPECT_THAT(proposals(), ElementsAre(FieldsAre(3, at(135ms))));
+  ASSERT_TRUE(offer());
+  append_decided(2, 900ms);
+  append_decided(3, 925ms);
+  append_decided(4, 930ms);
+  EXPECT_THAT(proposals(), ElementsAre(testing::Field(&Proposal::batch, 4)));
 }
 
 TEST_F(ProposerTest, MakesNoOfferWithAGraceUnderTwoTicks) {
   Proposer strict({.tick = 5ms, .grace = 9ms}, log, tracer);
   strict.start(2, {}, position());
-  EXPECT_EQ(strict.renew_offer(position()), std::nullopt);
+  EXPECT_EQ(strict.renew_offer(), std::nullopt);
 }
 
 }  // namespace

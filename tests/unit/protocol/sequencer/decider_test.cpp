@@ -38,5 +38,17 @@ TEST(Decider, ANewSeatMayNotProposeBeforeTheLastDecision) {
   EXPECT_FALSE(decider.hear(1, {2, at(12ms)}));
 }
 
+TEST(Decider, AnOfferStandsUntilAGraceAfterTheNextEntry) {
+  Decider decider(kAnchored);
+  decider.hear_offer(0, {});
+  EXPECT_FALSE(decider.decide_ahead({1}, at(9s)));
+  decider.hear_offer(1, {});
+  EXPECT_TRUE(decider.decide_ahead({1}, at(9s)));
+  decider.note({.index = 1, .anchor = at(9s)});
+  EXPECT_TRUE(decider.decide_ahead({2}, at(9s + kAnchored.grace)));
+  decider.note({.index = 2, .anchor = at(9s + kAnchored.grace)});
+  EXPECT_FALSE(decider.decide_ahead({3}, at(9s + kAnchored.grace + kAnchored.tick)));
+}
+
 }  // namespace
 }  // namespace tercet::protocol

@@ -56,7 +56,7 @@ BusyGuest::Arrival stalling(VirtualTime from, Duration span) {
 
 TEST(ReleaseGate, ReleasesAtTheDeadlineHoweverEarlyTheCopiesAre) {
   for (const Duration delay : {1ms, 4ms, 10ms}) {
-    BusyGuest guest({});
+    BusyGuest guest({.tick = 5ms});
     guest.run_for(1s, after(delay));
     for (const auto& [step, wait] : guest.waits) ASSERT_EQ(wait, 10ms);
     EXPECT_EQ(guest.budget.slips(), 0u);
@@ -67,7 +67,7 @@ TEST(ReleaseGate, MakesALateStepWaitForTheNextRung) {
   const std::map<Duration, Duration> waits = {{11ms, 20ms},   {20ms, 20ms},   {21ms, 40ms},
                                               {300ms, 320ms}, {321ms, 640ms}, {1900ms, 1920ms}};
   for (const auto& [stall, wait] : waits) {
-    BusyGuest guest({});
+    BusyGuest guest({.tick = 5ms});
     guest.run_for(4s, stalling(at(1s), stall));
     EXPECT_EQ(guest.waits.at(at(1s)), wait);
     EXPECT_EQ(guest.budget.slips(), 1u) << "one stall is one slip";
@@ -76,15 +76,15 @@ TEST(ReleaseGate, MakesALateStepWaitForTheNextRung) {
 }
 
 TEST(ReleaseGate, ShowsNothingOfWhenCopiesCameBetweenTwoTries) {
-  BusyGuest one({});
-  BusyGuest other({});
+  BusyGuest one({.tick = 5ms});
+  BusyGuest other({.tick = 5ms});
   one.run_for(2s, stalling(at(1s), 161ms));
   other.run_for(2s, stalling(at(1s), 319ms));
   EXPECT_EQ(one.waits, other.waits);
 }
 
 TEST(ReleaseGate, RestsOnlyBrieflyIfTheHostsCatchUpJustAfterATry) {
-  BusyGuest guest({});
+  BusyGuest guest({.tick = 5ms});
   guest.run_for(4s, [](VirtualTime step) {
     if (step < at(1s)) return step + 3ms;
     return step == at(1s) ? at(1900ms) : std::max(step + 3ms, at(1970ms));
@@ -95,14 +95,14 @@ TEST(ReleaseGate, RestsOnlyBrieflyIfTheHostsCatchUpJustAfterATry) {
 
 TEST(ReleaseGate, ChargesNothingForAGatewayThatIsLateWhenAllIsIn) {
   SlipBudget budget({}, {});
-  ReleaseGate gate({}, budget);
+  ReleaseGate gate({.tick = 5ms}, budget);
   EXPECT_EQ(gate.advance(at(10ms), {.oldest_held = at(0ms)}), at(5ms));
   EXPECT_EQ(gate.advance(at(50ms), {.oldest_held = at(5ms)}), at(45ms));
   EXPECT_EQ(budget.slips(), 0u);
 }
 
 TEST(ReleaseGate, SettlesOnTheRungThatSlowHostsCanMeetAndThenSlipsOnlyByTheTimetable) {
-  const Timing timing{.slip_burst = 10};
+  const Timing timing{.tick = 5ms, .slip_burst = 10};
   BusyGuest guest(timing);
   guest.run_for(10min, after(35ms));
   EXPECT_EQ(guest.last_wait(), 40ms);
@@ -110,7 +110,7 @@ TEST(ReleaseGate, SettlesOnTheRungThatSlowHostsCanMeetAndThenSlipsOnlyByTheTimet
 }
 
 TEST(ReleaseGate, LengthensTheDeadlineForHiccupsBeforeTheyHaveSpentTheBudget) {
-  const Timing timing;
+  const Timing timing{.tick = 5ms};
   BusyGuest guest(timing);
   for (int second = 0; second < 1200; ++second) guest.run_for(1s, stalling(guest.now, 35ms));
   EXPECT_EQ(guest.last_wait(), 40ms);
@@ -154,13 +154,13 @@ TEST(ReleaseGate, LetsOneHostsOverrunChangeNothingWithoutASlip) {
 }
 
 TEST(ReleaseGate, KeepsTheDeadlineThroughOutagesWhileTheBudgetLasts) {
-  BusyGuest guest({});
+  BusyGuest guest({.tick = 5ms});
   for (int outage = 0; outage < 400; ++outage) guest.run_for(1s, stalling(guest.now, 300ms));
   EXPECT_EQ(guest.last_wait(), 10ms);
 }
 
 TEST(ReleaseGate, ComesDownOneRungInEachRefill) {
-  const Timing timing{.slip_burst = 0};
+  const Timing timing{.tick = 5ms, .slip_burst = 0};
   BusyGuest guest(timing);
   for (int slip = 0; slip < 3; ++slip) guest.budget.charge(guest.now);
   for (const Duration wait : {80ms, 40ms, 20ms, 10ms}) {
@@ -170,7 +170,7 @@ TEST(ReleaseGate, ComesDownOneRungInEachRefill) {
 }
 
 TEST(ReleaseGate, ReleasesNothingOnTheTopRung) {
-  const Timing timing{.slip_burst = 0, .slip_refill = 1s};
+  const Timing timing{.tick = 5ms, .slip_burst = 0, .slip_refill = 1s};
   BusyGuest guest(timing);
   for (int slip = 0; slip < 100; ++slip) guest.budget.charge(guest.now);
   guest.run_for(1s, after(1ms));
@@ -180,7 +180,7 @@ TEST(ReleaseGate, ReleasesNothingOnTheTopRung) {
 }
 
 TEST(ReleaseGate, KeepsAnyAttackerWithinTheBudget) {
-  const Timing timing{.slip_burst = 5, .slip_refill = 2s};
+  const Timing timing{.tick = 5ms, .slip_burst = 5, .slip_refill = 2s};
   for (unsigned seed = 0; seed < 20; ++seed) {
     std::minstd_rand random(seed);
     BusyGuest guest(timing);

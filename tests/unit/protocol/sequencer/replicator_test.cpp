@@ -137,18 +137,6 @@ TEST_F(ReplicatorTest, SendsAtMostAWindowMoreThanTheReplicaHasRun) {
   EXPECT_THAT(appended(), ElementsAre(5));
 }
 
-TEST_F(ReplicatorTest, AsksForAnOfferOnlyAnAdmittedFollowerThatWasSentTheWholeLog) {
-  ASSERT_TRUE(follow_from(intact_log(0)));
-  replicator.ask_for_offer({});
-  replicator.admit({}, now);
-  seal(1);
-  replicator.ask_for_offer({});
-  EXPECT_THAT(transport.take<RenewOffer>("a"), IsEmpty());
-  replicator.feed(now);
-  replicator.ask_for_offer({});
-  EXPECT_THAT(transport.take<RenewOffer>("a"), SizeIs(1));
-}
-
 TEST_F(ReplicatorTest, GivesUpOnAnAdmittedFollowerPastTheBound) {
   admit();
   EXPECT_EQ(supervise(kMaxGap), Due::kNothing);

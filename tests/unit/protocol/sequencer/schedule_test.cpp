@@ -28,7 +28,7 @@ TEST(SlipBudget, SavesUpNoMoreThanItsBurst) {
 }
 
 TEST(SlipBudget, NeverSuspendsForLongerThanOneRefill) {
-  const Timing timing{.slip_burst = 0};
+  const Timing timing{.tick = 5ms, .slip_burst = 0};
   SlipBudget budget(timing, {});
   for (int slip = 0; slip < 1000; ++slip) budget.charge(at(1s));
   EXPECT_TRUE(budget.is_suspended(at(1s) + timing.slip_refill - 1ns));
@@ -67,7 +67,7 @@ class ScheduleTest : public testing::Test {
     while (!schedule.budget().is_suspended(now)) schedule.budget().charge(now);
   }
 
-  const Timing timing;
+  const Timing timing{.tick = 5ms};
   Schedule schedule{timing, {}};
   Index last = 0;
 };
@@ -101,7 +101,7 @@ TEST_F(ScheduleTest, ChargesBothTheLossOfAQuorumAndItsReturn) {
 
 TEST(Schedule, CountsAChangeOfGatewayAsOneSlipOnlyIfSealingResumesPromptly) {
   for (const auto& [wait, slips] : {std::pair{20ms, 1u}, {25ms, 2u}}) {
-    Schedule schedule({}, {});
+    Schedule schedule({.tick = 5ms}, {});
     Entry first{.index = 7, .anchor = at(1s)};
     schedule.begin_epoch(first);
     schedule.on_tick({.can_seal = true}, at(1s + wait));

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Index kBatch = 25;
 constexpr EntryId kId{kBatch, Story::kEpoch};
+constexpr EntryId kPrevious{kBatch - 1, Story::kEpoch};
 const Duration kStart = Story::sealing(kBatch);
 const VirtualTime kAnchor = Story::anchor(kBatch);
 
@@ -83,26 +84,29 @@ TEST(Audit, CatchesAProposalThatItsHostNeverMade) {
   expect_broken(story, Promise::kMedian);
 }
 
-TEST(Audit, CatchesAnOfferThatWasNotMadeOrHadLapsed) {
-  const auto with_offer_of_b = [](Duration when, VirtualTime until) {
-    Story story;
-    story.doctor<Decided>("g", kBatch, [](auto& event, auto&) { event.ahead = true; });
-    story.add("a", kStart - 4ms, Offered{kAnchor, kAnchor + 25ms});
-    story.add("b", when, Offered{until - 25ms, until});
-    return story;
-  };
-  Story honest = with_offer_of_b(kStart - 20ms, kAnchor);
-  expect_clean(honest);
-  Story lapsed = with_offer_of_b(kStart - 20ms, kAnchor - 5ms);
-  expect_broken(lapsed, Promise::kMedian);
-  Story too_late = with_offer_of_b(kStart + 3ms, kAnchor);
+// The batch is decided at its sealing, a second after the one before, on offers of a and b.
+Story with_offer_of_b(Duration when, Offered offer) {
+  Story story;
+  story.doctor<Decided>("g", kBatch, [](auto& event, auto&) { event.ahead = true; });
+  story.add("a", kStart - 900ms, Offered{kPrevious});
+  story.add("b", when, offer);
+  return story;
+}
+
+TEST(Audit, AcceptsAnOfferThatStoodWhileTheGuestWasIdle) {
+  Story story = with_offer_of_b(kStart - 900ms, {kPrevious, kAnchor});
+  expect_clean(story);
+}
+
+TEST(Audit, CatchesAnOfferThatCameTooLateOrWasForLaterAnchors) {
+  Story too_late = with_offer_of_b(kStart + 3ms, {kPrevious});
   expect_broken(too_late, Promise::kMedian);
+  Story for_later = with_offer_of_b(kStart - 900ms, {kPrevious, kAnchor + 1ns});
+  expect_broken(for_later, Promise::kMedian);
 }
 
 TEST(Audit, CatchesAnOfferThatOutlastsTheGrace) {
-  Story story;
-  story.doctor<Decided>("g", kBatch, [](auto& event, auto&) { event.ahead = true; });
-  for (const char* host : {"a", "b"}) story.add(host, kStart - 1s, Offered{kAnchor - 1s, kAnchor});
+  Story story = with_offer_of_b(kStart - 1ms, {{kBatch - 2, Story::kEpoch}});
   expect_broken(story, Promise::kMedian);
 }
 
@@ -231,7 +235,7 @@ Story lost_beside_a_learner(std::string_view hosts, Duration joint_from) {
   story.add("g", 50s, Sealed{kLost, Story::anchor(50), 1, 0});
   Decided decided{kLost, Story::anchor(50), Story::anchor(50), {}, /*ahead=*/true};
   for (const char* host : {"b", "c"}) {
-    story.add(host, 50s - 4ms, Offered{Story::anchor(50), Story::anchor(50) + 20ms});
+    story.add(host, 50s - 4ms, Offered{{kLost.index - 1, kLost.epoch}});
     decided.proposals.push_back({{host}, Story::anchor(50)});
   }
   story.add("g", 50s + 1ms, decided);

@@ -8,7 +8,7 @@
 namespace tercet::deadline {
 namespace {
 
-// An hour of a guest with the default timing. The slips are at 4, 10, 20 and 40 ms.
+// An hour of a guest with a tick of 5 ms. The slips are at 4, 10, 20 and 40 ms.
 GuestSamples hour_of(const std::string& guest, const std::vector<uint64_t>& without_h1) {
   const std::vector<uint64_t> none(4);
   const api::DeadlineTrialsView before{.tick_ms = 5,
@@ -35,7 +35,8 @@ TEST(Curves, RecommendTheShortestDeadlineAtWhichTheWorstGuestKeepsHalfOfItsBudge
   EXPECT_EQ(worst.guest + " " + worst.silent_host, "shop h1");
   EXPECT_FALSE(worst.within_budget);
   EXPECT_GT(worst.bits_per_second, curve.bound_bits_per_second);
-  EXPECT_NEAR(leak_at({}, curve.budget_per_hour / 3600), curve.bound_bits_per_second, 1e-9);
+  EXPECT_NEAR(leak_at({.tick = 5ms}, curve.budget_per_hour / 3600), curve.bound_bits_per_second,
+              1e-9);
   EXPECT_LT(curve.points.back().one_host_silent.bits_per_second, 0.03);
 }
 
