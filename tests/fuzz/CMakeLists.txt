@@ -32,6 +32,7 @@ add_dependencies(tests mutate_modules)
 
 tercet_fuzzer(wasm module_mutator tercet::guest::replica)
 tercet_fuzzer(http tercet::gateway::front)
+tercet_fuzzer(http2 tercet::platform::http)
 tercet_fuzzer(log tercet::host::storage tercet::fakes)
 tercet_fuzzer(snapshot tercet::host::storage tercet::fakes)
 tercet_fuzzer(frame tercet::protocol::follower)

@@ -75,6 +75,11 @@ class Session final : http::ConnectionOwner, front::Directory {
     front_.identify(head, responder);
     return RealTime::min();
   }
+  void switch_to_http2(http::Connection& from, std::unique_ptr<net::Stream> stream,
+                       ByteView) override {
+    abandoned_ = std::move(stream);
+    from.close();
+  }
   void note_buffered(size_t, size_t) override {}
   void note_malformed() override { is_head_.push_back(false); }
   void forget(http::Connection&) override { closed_ = true; }
@@ -130,6 +135,7 @@ class Session final : http::ConnectionOwner, front::Directory {
   std::vector<Task> unanswered_;
   std::vector<bool> is_head_;  // For each response that is due.
   Bytes sent_;
+  std::unique_ptr<net::Stream> abandoned_;  // HTTP/2 has a fuzzer of its own.
   bool closed_ = false;
 };
 

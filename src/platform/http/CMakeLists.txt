@@ -7,4 +7,4 @@ target_compile_options(llhttp PRIVATE -w)
 # Otherwise it lets control characters into URLs, and any two bytes end a chunk.
 target_compile_definitions(llhttp PUBLIC LLHTTP_STRICT_MODE=1)
 
-tercet_library(absl::strings llhttp tercet::common::model tercet::platform::net)
+tercet_library(absl::strings llhttp PkgConfig::nghttp2 tercet::common::model tercet::platform::net)

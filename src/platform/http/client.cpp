@@ -4,6 +4,7 @@
 
 #include "platform/http/client_connection.h"
 #include "platform/http/connection_pool.h"
+#include "platform/http/http2_pool.h"
 #include "platform/net/tcp_stream.h"
 #include "platform/net/tls_stream.h"
 
@@ -57,33 +58,39 @@ struct Client::Parts {
   Parts(net::EventLoop& loop, Options options)
       : loop(loop), options(std::move(options)), tidying(loop.make_timer([this] { tidy(); })) {}
 
-  ConnectionPool::Dial dialler(ByteView origin_text) {
+  OriginPool::Dial dialler(ByteView origin_text, ByteView protocol = {}) {
     const Result<net::Origin> origin = net::parse_origin(origin_text);
     if (origin && origin->secure && !options.tls) {
       options.tls = net::Tls::for_client({}).value_or(nullptr);
     }
-    ConnectionPool::Dial dial = [&loop = loop, origin, tls = options.tls,
-                                 priority = options.priority] {
+    OriginPool::Dial dial = [&loop = loop, origin, protocol, tls = options.tls,
+                             priority = options.priority] {
       if (!origin) return net::failed_stream(loop, origin.error());
       if (!origin->secure) return net::dial(loop, origin->server, priority);
       if (!tls) return net::failed_stream(loop, {"cannot set up TLS"});
       return net::secure_as_client(loop, net::dial(loop, origin->server, priority), *tls,
-                                   origin->server.host);
+                                   origin->server.host, protocol);
     };
     if (!options.faults) return dial;
     return [this, dial] { return options.faults->afflict(options.peer, dial); };
   }
 
-  ConnectionPool& pool_for(ByteView origin) {
-    if (const auto found = pools.find(origin); found != pools.end()) return found->second;
+  OriginPool& pool_for(ByteView origin) {
+    if (const auto found = pools.find(origin); found != pools.end()) return *found->second;
     if (pools.empty()) tidying->set(loop.now() + options.idle / 2);
-    return pools.try_emplace(std::string(origin), loop, options, dialler(origin)).first->second;
+    std::unique_ptr<OriginPool>& pool = pools[std::string(origin)];
+    if (options.http2) {
+      pool = std::make_unique<Http2Pool>(loop, options, dialler(origin, "h2"));
+    } else {
+      pool = std::make_unique<ConnectionPool>(loop, options, dialler(origin));
+    }
+    return *pool;
   }
 
   void tidy() {
     const RealTime now = loop.now();
     for (auto pool = pools.begin(); pool != pools.end();) {
-      pool = pool->second.tidy(now) ? pools.erase(pool) : std::next(pool);
+      pool = pool->second->tidy(now) ? pools.erase(pool) : std::next(pool);
     }
     if (!pools.empty()) tidying->set(now + options.idle / 2);
   }
@@ -91,7 +98,7 @@ struct Client::Parts {
   net::EventLoop& loop;
   Options options;
   std::unique_ptr<Timer> tidying;
-  std::map<std::string, ConnectionPool, std::less<>> pools;
+  std::map<std::string, std::unique_ptr<OriginPool>, std::less<>> pools;
 };
 
 Client::Client(net::EventLoop& loop, Options options)

@@ -1,4 +1,4 @@
-// An HTTP/1.1 client that keeps a pool of connections to each origin. It follows no redirect and
+// An HTTP client that keeps a pool of connections to each origin. It follows no redirect and
 // repeats no request.
 #pragma once
 
@@ -29,6 +29,9 @@ class Client {
     size_t waiting = 100'000;  // Requests waiting for a connection to an origin. More fail.
     size_t body = 64 << 20;    // A longer response fails.
     Duration idle = 30s;       // An unused connection is closed after this long.
+    // By prior knowledge, for send() alone. The server then says how many requests share a
+    // connection.
+    bool http2 = false;
 
     net::Faults* faults = nullptr;
     std::string peer;  // What `faults` knows the servers as.

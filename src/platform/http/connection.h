@@ -12,6 +12,11 @@ namespace tercet::http {
 
 class Connection {
  public:
+  // With this much unsent, a client's next request waits until it has read its replies.
+  static constexpr size_t kMaxUnsent = 256 << 10;
+  // How long a client that has been told everything has to close its end.
+  static constexpr Duration kLinger = 2s;
+
   virtual ~Connection() = default;
 
   // For the Responder of the request with this number.
@@ -44,6 +49,10 @@ class ConnectionOwner {
   // See Server::Pace.
   virtual std::optional<RealTime> pace(const Request& head, size_t bytes,
                                        const Responder& responder) = 0;
+
+  // The client began with HTTP/2's preface. `from` is to be closed, and another to take its stream.
+  virtual void switch_to_http2(Connection& from, std::unique_ptr<net::Stream> stream,
+                               ByteView heard) = 0;
 
   // May close any connection.
   virtual void note_buffered(size_t before, size_t now) = 0;

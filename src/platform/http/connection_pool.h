@@ -12,16 +12,24 @@
 namespace tercet::http {
 
 // Destroying it is allowed inside its callbacks.
-class ConnectionPool {
+class OriginPool {
  public:
   using Dial = std::function<std::unique_ptr<net::Stream>()>;
 
-  ConnectionPool(Loop& loop, const Client::Options& options, Dial dial);
-  ~ConnectionPool();
-
-  void send(const Request& request, Duration timeout, Client::Done done);
+  virtual ~OriginPool() = default;
+  virtual void send(const Request& request, Duration timeout, Client::Done done) = 0;
   // Closes the connections that have been unused for too long. True if nothing is left.
-  bool tidy(RealTime now);
+  virtual bool tidy(RealTime now) = 0;
+};
+
+// For HTTP/1.1.
+class ConnectionPool final : public OriginPool {
+ public:
+  ConnectionPool(Loop& loop, const Client::Options& options, Dial dial);
+  ~ConnectionPool() override;
+
+  void send(const Request& request, Duration timeout, Client::Done done) override;
+  bool tidy(RealTime now) override;
 
  private:
   class Connection;

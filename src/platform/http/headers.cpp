@@ -2,10 +2,12 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <fmt/chrono.h>
 #include <llhttp.h>
 
 #include <algorithm>
 #include <array>
+#include <ctime>
 
 #include "platform/http/text.h"
 
@@ -117,6 +119,16 @@ void append_end_to_end(Bytes& out, ByteView headers, bool (*also_drop)(const Hea
         (named && lists_token(*named, header->name)) || (also_drop && also_drop(*header));
     if (!drop) append_header(out, header->name, header->value);
   }
+}
+
+ByteView date_line() {
+  thread_local std::time_t second = 0;
+  thread_local std::string line;
+  if (const std::time_t now = std::time(nullptr); now != second) {
+    second = now;
+    line = fmt::format("Date: {:%a, %d %b %Y %H:%M:%S} GMT\r\n", fmt::gmtime(now));
+  }
+  return line;
 }
 
 ByteView reason_phrase(uint16_t status) {

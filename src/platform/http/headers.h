@@ -34,5 +34,8 @@ bool is_token(ByteView text);
 void append_end_to_end(Bytes& out, ByteView headers, bool (*also_drop)(const Header&) = nullptr);
 
 ByteView reason_phrase(uint16_t status);
+inline bool can_have_body(uint16_t status) { return status != 204 && status != 304; }
+// "Date: ...\r\n", for now.
+ByteView date_line();
 
 }  // namespace tercet::http

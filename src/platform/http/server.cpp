@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "platform/http/http2_connection.h"
 #include "platform/http/server_connection.h"
 #include "platform/net/acceptor.h"
 #include "platform/net/sliced_stream.h"
@@ -73,6 +74,16 @@ class TcpServer final : public Server, private ConnectionOwner {
     connections_.push_back(std::make_shared<ServerConnection>(
         loop_, owner, limits_, counters_.accepted, std::move(stream)));
     connections_.back()->place = std::prev(connections_.end());
+  }
+
+  void switch_to_http2(Connection& from, std::unique_ptr<net::Stream> stream,
+                       ByteView heard) override {
+    ConnectionOwner& owner = *this;
+    const auto successor = std::make_shared<Http2Connection>(
+        loop_, owner, limits_, from.arrival().connection, std::move(stream));
+    successor->place = connections_.insert(from.place, successor);
+    from.close();
+    successor->on_bytes(heard);
   }
 
   void handle(const Request& request, Responder responder) override {

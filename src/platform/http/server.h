@@ -1,5 +1,5 @@
-// An HTTP/1.1 server whose handler may answer later. Replies leave in the order of the requests.
-// No client can take more than its share of it: see Limits.
+// A server of HTTP/1.1 and HTTP/2 whose handler may answer later. In HTTP/1.1 replies leave in the
+// order of the requests. No client can take more than its share of it: see Limits.
 #pragma once
 
 #include <cstdint>

@@ -1,12 +1,11 @@
 #include "platform/http/server_connection.h"
 
-#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ctime>
 
 #include "platform/http/headers.h"
+#include "platform/http/http2_session.h"
 #include "platform/http/problem.h"
 #include "platform/http/text.h"
 #include "platform/net/address.h"
@@ -15,24 +14,9 @@
 namespace tercet::http {
 namespace {
 
-// With this much unsent, a client's next request waits until it has read its replies.
-constexpr size_t kMaxUnsent = 256 << 10;
 constexpr size_t kLongestCopiedBody = 4096;
-constexpr Duration kLinger = 2s;
 
 thread_local net::SharedBuffer replies;
-
-ByteView date_line() {
-  thread_local std::time_t second = 0;
-  thread_local std::string line;
-  if (const std::time_t now = std::time(nullptr); now != second) {
-    second = now;
-    line = fmt::format("Date: {:%a, %d %b %Y %H:%M:%S} GMT\r\n", fmt::gmtime(now));
-  }
-  return line;
-}
-
-bool can_have_body(uint16_t status) { return status != 204 && status != 304; }
 
 void append_head(Bytes& out, const Response& response, bool keep_alive, bool version_1_0) {
   append_all(out, "HTTP/1.1 ", Digits(response.status), " ", reason_phrase(response.status), "\r\n",
@@ -95,10 +79,24 @@ void ServerConnection::join(net::Party party) {
 void ServerConnection::on_bytes(ByteView bytes) {
   if (phase_ != Phase::kOpen) return;
   const auto self = shared_from_this();
+  if (preface_heard_ && switches_to_http2(bytes)) return;
   arrive_at(loop_.received_at());
   if (unparsed_.empty()) take_requests(bytes);
   unparsed_.append(bytes);
   settle();
+}
+
+// No request of HTTP/1 has the preface's method. Less than that is harmless to the parser.
+bool ServerConnection::switches_to_http2(ByteView bytes) {
+  const size_t heard = *std::exchange(preface_heard_, std::nullopt);
+  const ByteView awaited = kHttp2Preface.substr(heard, ByteView("PRI ").size() - heard);
+  if (bytes.starts_with(awaited)) {
+    owner_.switch_to_http2(*this, std::move(stream_),
+                           Bytes(kHttp2Preface.substr(0, heard)).append(bytes));
+    return true;
+  }
+  if (awaited.starts_with(bytes)) preface_heard_ = heard + bytes.size();
+  return false;
 }
 
 void ServerConnection::on_drained() { settle_soon(); }

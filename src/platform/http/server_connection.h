@@ -52,6 +52,7 @@ class ServerConnection final : public Connection,
   void on_end() override;
   void on_error(ByteView reason) override;
 
+  bool switches_to_http2(ByteView bytes);
   // Leaves in `input` what must wait for room.
   void take_requests(ByteView& input);
   // False if the rest of this request must wait for its turn, or has been refused.
@@ -92,6 +93,7 @@ class ServerConnection final : public Connection,
   RealTime stalled_since_;
   uint64_t taken_by_then_ = 0;
 
+  std::optional<uint8_t> preface_heard_ = 0;  // How much of it, while this may yet be HTTP/2.
   bool reading_ = true;
   bool parsing_ = false;
   bool settling_soon_ = false;

@@ -41,6 +41,19 @@ Result<Context> load(const TlsFiles& files) {
   return context;
 }
 
+// A client that offers neither gets no answer, and may still speak either.
+int choose_protocol(SSL*, const uint8_t** chosen, uint8_t* size, const uint8_t* offered,
+                    unsigned offered_size, void*) {
+  static constexpr uint8_t kSpoken[] = "\2h2\10http/1.1";
+  uint8_t* match = nullptr;
+  if (offered_size == 0 || SSL_select_next_proto(&match, size, kSpoken, sizeof kSpoken - 1, offered,
+                                                 offered_size) != OPENSSL_NPN_NEGOTIATED) {
+    return SSL_TLSEXT_ERR_NOACK;
+  }
+  *chosen = match;
+  return SSL_TLSEXT_ERR_OK;
+}
+
 void require_certificate(const Context& context) {
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
 }
@@ -52,6 +65,7 @@ Result<std::shared_ptr<Tls>> Tls::for_server(const TlsFiles& files) {
   const Result<Context> context = load(files);
   TERCET_TRY(context);
   if (!files.authority.empty()) require_certificate(*context);
+  SSL_CTX_set_alpn_select_cb(context->get(), choose_protocol, nullptr);
   return std::make_shared<Tls>(*context, false);
 }
 

@@ -102,8 +102,12 @@ class TlsStream final : public Stream, private Stream::Reader {
     SSL_set_accept_state(ssl());
   }
 
-  void connect(const std::string& host, bool check_host) {
+  void connect(const std::string& host, bool check_host, ByteView protocol) {
     SSL* session = ssl();
+    if (!protocol.empty()) {
+      const Bytes list = static_cast<char>(protocol.size()) + Bytes(protocol);
+      SSL_set_alpn_protos(session, reinterpret_cast<const uint8_t*>(list.data()), list.size());
+    }
     if (check_host && X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), host.c_str()) != 1) {
       TERCET_CHECK(SSL_set1_host(session, host.c_str()) == 1);
       SSL_set_tlsext_host_name(session, host.c_str());
@@ -299,9 +303,10 @@ std::unique_ptr<Stream> secure_as_server(EventLoop& loop, std::unique_ptr<Stream
 }
 
 std::unique_ptr<Stream> secure_as_client(EventLoop& loop, std::unique_ptr<Stream> plain,
-                                         const Tls& tls, const std::string& host) {
+                                         const Tls& tls, const std::string& host,
+                                         ByteView protocol) {
   auto stream = std::make_unique<TlsStream>(loop, std::move(plain), tls);
-  stream->connect(host, tls.checks_host());
+  stream->connect(host, tls.checks_host(), protocol);
   return stream;
 }
 

@@ -1,0 +1,371 @@
+#include "platform/http/http2_connection.h"
+
+#include "platform/http/text.h"
+#include "platform/net/shared_buffer.h"
+#include "platform/net/sliced_stream.h"
+
+namespace tercet::http {
+namespace {
+
+// A client that minds the advertised limit counts 32 bytes for each field, and may not send a head
+// that HTTP/1.1 would take. So the limit that is advertised is wider, and beyond it a head is taken
+// for a compression bomb.
+constexpr size_t kBombFactor = 3;
+// A client may have a window's worth under way on a stream that has been refused.
+constexpr int64_t kIgnoredBytesPerWasted = 16;
+
+thread_local net::SharedBuffer frames;
+
+}  // namespace
+
+Http2Connection::Http2Connection(Loop& loop, ConnectionOwner& owner, const Limits& limits,
+                                 uint64_t number, std::unique_ptr<net::Stream> stream)
+    : loop_(loop),
+      owner_(owner),
+      limits_(limits),
+      stream_(std::move(stream)),
+      session_(Http2Session::Side::kServer, *this, limits.pipeline, kBombFactor * limits.head),
+      allowance_(loop.now()),
+      arrival_{number, RealTime::min()},
+      waiting_since_(loop.now()),
+      stalled_since_(waiting_since_) {
+  stream_->start(*this);
+  // A server's settings come before any other frame, even a farewell.
+  write_frames();
+}
+
+void Http2Connection::join(net::Party party) {
+  if (stream_) stream_->join(party);
+}
+
+Http2Connection::Exchange* Http2Connection::find(StreamId stream) {
+  const auto found = exchanges_.find(stream);
+  return found == exchanges_.end() ? nullptr : &found->second;
+}
+
+void Http2Connection::change_request(Exchange& exchange, auto change) {
+  request_bytes_ -= exchange.request.buffered();
+  change(exchange.request);
+  request_bytes_ += exchange.request.buffered();
+}
+
+void Http2Connection::erase(StreamId stream) {
+  const auto node = exchanges_.extract(stream);
+  request_bytes_ -= node.mapped().request.buffered();
+  reply_bytes_ -= node.mapped().reply.size();
+  changed_.erase(stream);
+  if (exchanges_.empty()) waiting_since_ = loop_.now();
+}
+
+// What the client sends.
+
+void Http2Connection::on_bytes(ByteView bytes) {
+  if (is_finished()) return;
+  const auto self = shared_from_this();
+  allowance_.refill(loop_.now());
+  unaccounted_ += std::ssize(bytes);
+  const bool understood = session_.receive(bytes);
+  if (unaccounted_ >= kIgnoredBytesPerWasted) {
+    allowance_.take_waste(unaccounted_ / kIgnoredBytesPerWasted);
+    unaccounted_ %= kIgnoredBytesPerWasted;
+  }
+  if (allowance_.is_overdrawn()) {
+    owner_.note_malformed();
+    say_farewell(Http2Error::kEnhanceYourCalm, "Too much was sent that is part of no request");
+  } else if (!understood) {
+    owner_.note_malformed();
+    say_farewell(Http2Error::kProtocol, "This is not HTTP/2");
+  }
+  settle();
+}
+
+void Http2Connection::on_end() {
+  client_ended_ = true;
+  wind_down();
+  settle_soon();
+}
+
+bool Http2Connection::on_frame_begun(size_t size) {
+  unaccounted_ -= static_cast<int64_t>(size);
+  return allowance_.take_frame();
+}
+
+void Http2Connection::on_request_begun(StreamId stream) {
+  if (phase_ != Phase::kOpen || exchanges_.size() >= limits_.pipeline) {
+    return session_.reset(stream, Http2Error::kRefusedStream);
+  }
+  had_request_ = true;
+  waiting_since_ = loop_.now();
+  exchanges_.try_emplace(stream, limits_, waiting_since_);
+}
+
+bool Http2Connection::on_field(StreamId stream, const Header& field) {
+  Exchange* exchange = find(stream);
+  if (!exchange) return allowance_.take_waste(field.name.size() + field.value.size());
+  if (field.name == ":method") exchange->head_only = field.value == "HEAD";
+  if (field.name == "expect") exchange->owes_continue = lists_token(field.value, "100-continue");
+  change_request(*exchange, [&](Http2Request& request) { request.add_field(field); });
+  const size_t size = exchange->request.head_size();
+  return size <= kBombFactor * limits_.head || allowance_.forfeit();
+}
+
+void Http2Connection::on_fields_ended(StreamId stream) {
+  Exchange* exchange = find(stream);
+  if (!exchange) return;
+  change_request(*exchange, [](Http2Request& request) { request.end_head(); });
+  changed_.insert(stream);
+}
+
+void Http2Connection::on_data(StreamId stream, ByteView bytes) {
+  Exchange* exchange = find(stream);
+  if (!exchange) return;
+  allowance_.note_body(bytes.size());
+  change_request(*exchange, [&](Http2Request& request) { request.add_to_body(bytes); });
+  changed_.insert(stream);
+}
+
+void Http2Connection::on_message_ended(StreamId stream) {
+  Exchange* exchange = find(stream);
+  if (!exchange) return;
+  exchange->is_whole = true;
+  exchange->arrived = std::max(exchange->arrived, loop_.received_at());
+  changed_.insert(stream);
+}
+
+void Http2Connection::on_stream_closed(StreamId stream, Http2Error) {
+  Exchange* exchange = find(stream);
+  if (!exchange) return;
+  if (exchange->stage == Stage::kUnanswered) {
+    exchange->is_cancelled = true;
+    return;
+  }
+  // A few bytes can stand for a long head, which was then unpacked for nothing.
+  if (exchange->stage == Stage::kReading && exchange->request.head_size() > Server::kUnpacedBytes) {
+    allowance_.take_waste(exchange->request.head_size());
+  }
+  erase(stream);
+}
+
+// Requests.
+
+bool Http2Connection::attend_to(StreamId stream, Exchange& exchange) {
+  if (exchange.stage != Stage::kReading || !exchange.request.has_head()) return true;
+  if (const auto& fault = exchange.request.fault()) {
+    owner_.note_malformed();
+    refuse(stream, exchange, *fault);
+    return true;
+  }
+  if (!has_its_turn(stream, exchange)) return true;
+  if (!exchange.is_whole) {
+    if (std::exchange(exchange.owes_continue, false)) session_.send_continue(stream);
+    session_.grant(
+        stream, std::max(exchange.request.stated_bytes_to_come(), Http2Session::kUsualWindow / 2));
+    return true;
+  }
+  if (!has_room()) {
+    exchange.arrived = RealTime::max();
+    return false;
+  }
+  arrival_.time = std::max(arrival_.time, std::min(exchange.arrived, loop_.now()));
+  owner_.handle(exchange.request.view(), await_answer(stream, exchange));
+  change_request(exchange, [](Http2Request& request) { request.drop(); });
+  return true;
+}
+
+// While a request waits its window stays shut, so most of a large body stays with its client.
+bool Http2Connection::has_its_turn(StreamId stream, Exchange& exchange) {
+  if (exchange.turn) return false;
+  const size_t size = exchange.request.expected_size();
+  if (size <= exchange.paced_bytes + Server::kUnpacedBytes) return true;
+  const std::optional<RealTime> turn =
+      owner_.pace(exchange.request.view(), size - std::exchange(exchange.paced_bytes, size),
+                  {weak_from_this(), static_cast<uint64_t>(stream)});
+  if (!turn) {
+    refuse(stream, exchange, {429, "Too many large requests are waiting for their turn"},
+           "Retry-After: 1\r\n");
+    return false;
+  }
+  if (*turn <= loop_.now()) return true;
+  exchange.arrived = *turn;
+  exchange.turn = loop_.make_timer([this, stream, &exchange] {
+    changed_.insert(stream);
+    settle_soon();
+    exchange.turn.reset();
+  });
+  exchange.turn->set(*turn);
+  return false;
+}
+
+Responder Http2Connection::await_answer(StreamId stream, Exchange& exchange) {
+  exchange.stage = Stage::kUnanswered;
+  ++unanswered_;
+  return {weak_from_this(), static_cast<uint64_t>(stream)};
+}
+
+void Http2Connection::refuse(StreamId stream, Exchange& exchange, Parser::Fault fault,
+                             ByteView headers) {
+  exchange.turn.reset();
+  change_request(exchange, [](Http2Request& request) { request.drop(); });
+  await_answer(stream, exchange).send_problem(fault.status, fault.reason, headers);
+}
+
+bool Http2Connection::has_room() const { return reply_bytes_ + stream_->backlog() < kMaxUnsent; }
+
+// Replies.
+
+void Http2Connection::respond(uint64_t number, const Response& response) {
+  const auto stream = static_cast<StreamId>(number);
+  Exchange* exchange = find(stream);
+  if (is_finished() || !exchange || exchange->stage != Stage::kUnanswered) return;
+  exchange->stage = Stage::kAnswered;
+  --unanswered_;
+  allowance_.note_answer();
+  if (exchange->is_cancelled) {
+    erase(stream);
+    return settle_soon();
+  }
+
+  if (!exchange->head_only && can_have_body(response.status)) exchange->reply = response.body;
+  exchange->unsent = exchange->reply;
+  exchange->since = loop_.now();
+  reply_bytes_ += exchange->reply.size();
+  thread_local Bytes headers;
+  headers.assign(date_line()).append(response.headers);
+  if (can_have_body(response.status)) {
+    append_header(headers, "content-length", Digits(response.body.size()));
+  }
+  session_.send_response(stream, {{":status", Digits(response.status)}}, headers,
+                         !exchange->reply.empty());
+  // With more answers due, those of this turn share a write. And the next request must not reach
+  // the handler from inside this call.
+  settling_ || awaits_answers() || !changed_.empty() ? settle_soon() : settle();
+}
+
+ByteView* Http2Connection::unsent_body(StreamId stream) {
+  Exchange* exchange = find(stream);
+  return exchange ? &exchange->unsent : nullptr;
+}
+
+void Http2Connection::on_data_sent(StreamId stream, size_t bytes) {
+  allowance_.note_body(bytes);
+  if (Exchange* exchange = find(stream)) exchange->since = loop_.now();
+}
+
+// The connection.
+
+void Http2Connection::settle_soon() {
+  if (settling_ || std::exchange(settling_soon_, true)) return;
+  loop_.defer([weak = weak_from_this()] {
+    const auto self = weak.lock();
+    if (!self) return;
+    self->settling_soon_ = false;
+    self->settle();
+  });
+}
+
+void Http2Connection::settle() {
+  settling_ = true;
+  for (auto next = changed_.begin(); next != changed_.end() && !is_finished();) {
+    next = attend_to(*next, exchanges_.at(*next)) ? changed_.erase(next) : std::next(next);
+  }
+  settling_ = false;
+  if (!is_finished()) write_frames();
+  if (!is_finished() && session_.is_over() && stream_->backlog() == 0) linger();
+  if (phase_ == Phase::kLingering && client_ended_) close();
+  if (phase_ == Phase::kClosed) return;
+  if (!is_finished() && !changed_.empty() && has_room()) settle_soon();
+
+  const size_t buffered = request_bytes_ + reply_bytes_ + stream_->backlog();
+  if (buffered == buffered_) return;
+  if (buffered_ == 0) buffering_since_ = loop_.now();
+  owner_.note_buffered(std::exchange(buffered_, buffered), buffered);
+}
+
+// A slice at a time, and only into an empty stream, so that a small reply can pass a large one.
+void Http2Connection::write_frames() {
+  constexpr size_t kEnough = net::SlicedStream::kSlice * 3 / 4;
+  if (stream_->backlog() > 0) return;
+  Bytes out;
+  frames.lend(out);
+  session_.take_output(out, kEnough);
+  written_ += out.size();
+  if (!out.empty()) stream_->write(out);
+  if (out.size() >= kEnough) settle_soon();
+  frames.take_back(out);
+}
+
+void Http2Connection::say_farewell(Http2Error error, ByteView reason) {
+  stream_->write(session_.farewell(error, reason));
+  linger();
+}
+
+// Closing with bytes unread could destroy the last frames in flight.
+void Http2Connection::linger() {
+  phase_ = Phase::kLingering;
+  while (!exchanges_.empty()) erase(exchanges_.begin()->first);
+  unanswered_ = 0;
+  waiting_since_ = loop_.now();
+  stream_->finish();
+}
+
+void Http2Connection::wind_down() {
+  if (phase_ != Phase::kOpen) return;
+  phase_ = Phase::kClosing;
+  for (auto next = exchanges_.begin(); next != exchanges_.end();) {
+    const auto& [stream, exchange] = *next++;
+    if (exchange.stage != Stage::kReading) continue;
+    session_.reset(stream, Http2Error::kRefusedStream);
+    erase(stream);
+  }
+  session_.go_away();
+  settle_soon();
+}
+
+void Http2Connection::close() {
+  const Phase before = std::exchange(phase_, Phase::kClosed);
+  if (before == Phase::kClosed) return;
+  if (before != Phase::kLingering) stream_->write(session_.farewell(Http2Error::kNone, ""));
+  stream_.reset();
+  for (auto& [stream, exchange] : exchanges_) exchange.turn.reset();
+  owner_.forget(*this);
+}
+
+bool Http2Connection::is_overdue(RealTime now) {
+  const size_t backlog = stream_->backlog();
+  if (backlog == 0 || written_ - backlog != taken_by_then_) stalled_since_ = now;
+  taken_by_then_ = written_ - backlog;
+  if (now - stalled_since_ > limits_.reply) return true;
+
+  const Duration waited = now - waiting_since_;
+  if (phase_ == Phase::kLingering) return waited > kLinger;
+  if (const ByteView slowness = find_slowness(now); !slowness.empty()) {
+    say_farewell(Http2Error::kEnhanceYourCalm, slowness);
+    return true;
+  }
+  if (!exchanges_.empty() || backlog > 0) return false;
+  return waited > (had_request_ ? limits_.idle : std::min(limits_.request, limits_.idle));
+}
+
+ByteView Http2Connection::find_slowness(RealTime now) {
+  for (auto& [stream, exchange] : exchanges_) {
+    const Duration waited = now - exchange.since;
+    if (exchange.stage == Stage::kAnswered && !exchange.is_whole && exchange.unsent.empty()) {
+      // Not at once, as RFC 9113 suggests: curl would then throw the refusal away.
+      if (waited > std::min(kLinger, limits_.request)) session_.reset(stream, Http2Error::kNone);
+      settle_soon();
+    } else if (exchange.stage == Stage::kAnswered && waited > limits_.reply) {
+      return "A reply has been given no window for too long";
+    }
+    if (exchange.stage != Stage::kReading || exchange.is_whole || waited <= limits_.request)
+      continue;
+    if (!exchange.request.has_head()) return "A request's headers have taken too long";
+    change_request(exchange, [](Http2Request& request) {
+      request.refuse(408, "The request has taken too long to arrive");
+    });
+    changed_.insert(stream);
+    settle_soon();
+  }
+  return {};
+}
+
+}  // namespace tercet::http

@@ -1,0 +1,130 @@
+// One client of a Server that speaks HTTP/2. It has the limits of HTTP/1.1, with a stream where
+// that has a pipelined request, and a FrameAllowance beside.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "platform/http/connection.h"
+#include "platform/http/frame_allowance.h"
+#include "platform/http/http2_request.h"
+#include "platform/http/http2_session.h"
+
+namespace tercet::http {
+
+// No handler runs inside nghttp2: its events only change exchanges, and settle() then acts on them.
+class Http2Connection final : public Connection,
+                              public std::enable_shared_from_this<Http2Connection>,
+                              private net::Stream::Reader,
+                              private Http2Session::Events {
+ public:
+  Http2Connection(Loop& loop, ConnectionOwner& owner, const Limits& limits, uint64_t number,
+                  std::unique_ptr<net::Stream> stream);
+
+  // Also for the bytes by which the client was recognised.
+  void on_bytes(ByteView bytes) override;
+
+  void respond(uint64_t number, const Response& response) override;
+  void join(net::Party party) override;
+  Arrival arrival() const override { return arrival_; }
+
+  void wind_down() override;
+  void close() override;
+  bool is_overdue(RealTime now) override;
+
+  bool awaits_answers() const override { return unanswered_ > 0; }
+  bool is_finished() const override { return phase_ >= Phase::kLingering; }
+  RealTime waiting_since() const override { return waiting_since_; }
+  size_t buffered() const override { return buffered_; }
+  RealTime buffering_since() const override { return buffering_since_; }
+
+ private:
+  enum class Phase { kOpen, kClosing, kLingering, kClosed };
+  enum class Stage { kReading, kUnanswered, kAnswered };
+
+  struct Exchange {
+    Exchange(const Limits& limits, RealTime now) : request(limits), since(now) {}
+
+    Http2Request request;
+    Stage stage = Stage::kReading;
+    RealTime since;  // It began, or its reply last moved.
+    RealTime arrived = RealTime::min();
+    size_t paced_bytes = 0;
+    std::unique_ptr<Timer> turn;  // While it waits for that.
+    Bytes reply;
+    ByteView unsent;  // Of `reply`.
+    bool head_only = false;
+    bool owes_continue = false;
+    bool is_whole = false;
+    // It still counts until it is answered, or resets would get round the limit on streams.
+    bool is_cancelled = false;
+  };
+  using Exchanges = std::map<StreamId, Exchange>;
+
+  void on_drained() override { settle_soon(); }
+  void on_end() override;
+  void on_error(ByteView) override { close(); }
+
+  bool on_frame_begun(size_t size) override;
+  void on_request_begun(StreamId stream) override;
+  bool on_field(StreamId stream, const Header& field) override;
+  void on_fields_ended(StreamId stream) override;
+  void on_data(StreamId stream, ByteView bytes) override;
+  void on_message_ended(StreamId stream) override;
+  void on_stream_closed(StreamId stream, Http2Error error) override;
+  void on_malformed() override { owner_.note_malformed(); }
+  ByteView* unsent_body(StreamId stream) override;
+  void on_data_sent(StreamId stream, size_t bytes) override;
+
+  Exchange* find(StreamId stream);
+  // Calls `change`, and counts what that does to the request's memory.
+  void change_request(Exchange& exchange, auto change);
+  void erase(StreamId stream);
+
+  // False if the request is whole, but must wait until the client has taken some replies.
+  bool attend_to(StreamId stream, Exchange& exchange);
+  bool has_its_turn(StreamId stream, Exchange& exchange);
+  Responder await_answer(StreamId stream, Exchange& exchange);
+  void refuse(StreamId stream, Exchange& exchange, Parser::Fault fault, ByteView headers = {});
+  bool has_room() const;
+
+  void settle_soon();
+  void settle();
+  void write_frames();
+  void say_farewell(Http2Error error, ByteView reason);
+  void linger();
+  // Why the client is too slow, or empty.
+  ByteView find_slowness(RealTime now);
+
+  Loop& loop_;
+  ConnectionOwner& owner_;
+  const Limits& limits_;
+  std::unique_ptr<net::Stream> stream_;
+  Http2Session session_;
+  FrameAllowance allowance_;
+  Arrival arrival_;  // Of the request that is being handled.
+  Phase phase_ = Phase::kOpen;
+
+  Exchanges exchanges_;
+  std::set<StreamId> changed_;  // Requests that settle() has yet to look at.
+  size_t unanswered_ = 0;
+  size_t request_bytes_ = 0;
+  size_t reply_bytes_ = 0;
+  size_t buffered_ = 0;  // As last told to the owner.
+  // Bytes received beyond the frames that nghttp2 has told of. It tells of none that it ignores.
+  int64_t unaccounted_ = -std::ssize(kHttp2Preface);
+  uint64_t written_ = 0;
+
+  RealTime waiting_since_;
+  RealTime buffering_since_;
+  RealTime stalled_since_;
+  uint64_t taken_by_then_ = 0;
+
+  bool settling_ = false;
+  bool settling_soon_ = false;
+  bool client_ended_ = false;
+  bool had_request_ = false;
+};
+
+}  // namespace tercet::http

@@ -1,0 +1,34 @@
+// A Client's HTTP/2 connections to one origin.
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "platform/http/connection_pool.h"
+
+namespace tercet::http {
+
+// It opens another connection when the server allows no more streams on those that it has. With as
+// many as it may have, requests wait in the emptiest. Destroying it is allowed inside its
+// callbacks.
+class Http2Pool final : public OriginPool {
+ public:
+  Http2Pool(Loop& loop, const Client::Options& options, Dial dial);
+  ~Http2Pool() override;
+
+  void send(const Request& request, Duration timeout, Client::Done done) override;
+  bool tidy(RealTime now) override;
+
+ private:
+  class Channel;
+
+  Channel& choose_channel();
+
+  Loop& loop_;
+  const Client::Options& options_;
+  Dial dial_;
+  std::list<Channel> channels_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tercet::http
