@@ -1,19 +1,23 @@
 // What a replica costs: per payment, to start, to restore, and when idle.
 //
 //   ninja -C build replica_benchmark && build/benchmarks/replica/replica_benchmark
+//
+// With the argument `warm` or `cold` it measures only payments, in that state of the caches.
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
+#include <numeric>
 
+#include "cold_host.h"
 #include "common/base/check.h"
+#include "common/base/clock.h"
 #include "common/base/codec.h"
 #include "host/storage/snapshot_file.h"
 #include "platform/net/folder_disk.h"
 #include "shop.h"
-
-#include "common/base/clock.h"
 
 namespace tercet::benchmark {
 namespace {
@@ -48,9 +52,9 @@ void measure_idle_probes() {
   fmt::print("idle probe: {} KiB resident\n", (resident_bytes() - before) / kProbes >> 10);
 }
 
-void measure_payments(int per_batch, bool with_keys) {
+void measure_payments(const bench::Bodies& bodies, int per_batch, bool with_keys) {
   constexpr int kRequests = 50'000;
-  Shop shop(1);
+  Shop shop(load_guest("payments"), bodies);
   shop.start();
   const Shop::Usage filling = shop.serve(shop.spec.key_limit, per_batch, with_keys);
   std::vector<double> nanoseconds;
@@ -65,6 +69,21 @@ void measure_payments(int per_batch, bool with_keys) {
       usage.body_bytes / kRequests, per_batch, with_keys ? "full key table" : "no key",
       spread(nanoseconds), usage.virtual_time.count() / kRequests, shop.spec.key_limit,
       filling.longest_batch / 1us);
+}
+
+void measure_cold_payments(const bench::Bodies& bodies, std::string_view label,
+                           const std::vector<int>& batches) {
+  constexpr int kTurns = 60;
+  ColdHost host(bodies);
+  const int requests = std::accumulate(batches.begin(), batches.end(), 0);
+  std::vector<double> microseconds;
+  for (int i = 0; i < kRepeats; ++i) {
+    Duration cpu{};
+    for (int turn = 0; turn < kTurns; ++turn) cpu += host.take_turn(batches);
+    microseconds.push_back(to_milliseconds(cpu) * 1000 / (kTurns * requests));
+  }
+  fmt::print("cold, {} bodies, batches of {}: {} us of CPU a payment\n", label,
+             fmt::join(batches, "+"), spread(microseconds));
 }
 
 void measure_restore(Shop& shop, storage::SnapshotFile& file, std::string_view label) {
@@ -87,8 +106,8 @@ void measure_restore(Shop& shop, storage::SnapshotFile& file, std::string_view l
   fmt::print("restore of {} MiB, {}: {} ms\n", bytes >> 20, label, spread(milliseconds));
 }
 
-void measure_large_guest(Disk& disk) {
-  Shop shop(64);
+void measure_large_guest(const bench::Bodies& bodies, Disk& disk) {
+  Shop shop(load_guest("payments"), bodies, 64);
   Duration start = thread_cpu_time();
   const VirtualTime ready = shop.start();
   fmt::print("start with 64 MiB: {:.0f} ms virtual, {:.0f} ms of CPU\n",
@@ -110,15 +129,28 @@ void measure_large_guest(Disk& disk) {
 }  // namespace
 }  // namespace tercet::benchmark
 
-int main() {
+int main(int argc, char** argv) {
+  using namespace tercet;
   using namespace tercet::benchmark;
-  measure_idle_probes();
-  measure_payments(10, false);
-  measure_payments(10, true);
-  measure_payments(1, true);
+  const std::string_view only = argc > 1 ? argv[1] : "";
+  if (only.empty()) measure_idle_probes();
+
+  const bench::Bodies fixed(bench::BodyProfile::kFixed, 1), wide(bench::BodyProfile::kWide, 1);
+  if (only != "cold") {
+    measure_payments(fixed, 10, false);
+    measure_payments(fixed, 10, true);
+    measure_payments(fixed, 1, true);
+    measure_payments(wide, 10, true);
+  }
+  if (only != "warm") {
+    measure_cold_payments(fixed, "fixed", {1});
+    measure_cold_payments(wide, "wide", {4, 2, 1, 1});
+    measure_cold_payments(fixed, "fixed", {40});
+  }
+  if (!only.empty()) return 0;
 
   const auto folder =
       std::filesystem::temp_directory_path() / fmt::format("tercet-benchmark-{}", getpid());
-  measure_large_guest(*tercet::net::open_disk(folder).value());
+  measure_large_guest(fixed, *net::open_disk(folder).value());
   std::filesystem::remove_all(folder);
 }

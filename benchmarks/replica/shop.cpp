@@ -10,7 +10,8 @@
 namespace tercet::benchmark {
 namespace {
 
-constexpr Duration kPerRequest = 200us;
+constexpr Duration kPerRequest = 175us;
+constexpr Duration kPerByte = 40ns;
 constexpr uint32_t kAccounts = 1000;
 constexpr uint64_t kBalance = 1'000'000'000;
 
@@ -20,11 +21,22 @@ std::shared_ptr<const replica::Program> load_guest(const std::string& name) {
   return read_file(GUESTS "/" + name + ".wasm").and_then(replica::load_program).value();
 }
 
-Shop::Shop(int state_mib)
-    : program(load_guest("payments")),
+Duration cpu_time_of(const std::function<void()>& work) {
+  thread_cpu_time();
+  const Duration before = thread_cpu_time();
+  const Duration start = thread_cpu_time();
+  work();
+  // Reading this clock is a system call, whose cost is not the work's.
+  return thread_cpu_time() - start - (start - before);
+}
+
+Shop::Shop(std::shared_ptr<const replica::Program> payments, const bench::Bodies& bodies,
+           int state_mib)
+    : program(std::move(payments)),
       spec{.env = {fmt::format("STATE_MIB={}", state_mib), fmt::format("BALANCE={}", kBalance)},
-           .seed = std::to_string(std::random_device{}())},
+           .seed = std::to_string(load::Random::fresh_seed())},
       replica(replica::Replica::start(program, spec).value()),
+      bodies_(bodies),
       balances_(kAccounts, kBalance) {}
 
 VirtualTime Shop::start() {
@@ -36,45 +48,50 @@ VirtualTime Shop::start() {
 
 Shop::Usage Shop::serve(int requests, int per_batch, bool with_keys) {
   Usage usage;
-  std::vector<Output> outputs;
-  std::vector<Bytes> expected;
-  for (int sent = 0; sent < requests; sent += per_batch, outputs.clear(), expected.clear()) {
-    Bytes batch;
-    for (int i = 0; i < per_batch; ++i) expected.push_back(add_transfer(batch, with_keys, usage));
-    SharedBytes inputs(std::move(batch));
-
-    const VirtualTime delivered = std::exchange(now_, now_ + per_batch * kPerRequest);
-    const Duration before = thread_cpu_time();
-    const Duration start = thread_cpu_time();
-    replica->deliver(++last_batch_, delivered, std::move(inputs));
-    replica->run(now_, UINT64_MAX, outputs);
-    // Reading this clock is a system call, whose cost is not the replica's.
-    const Duration cpu = thread_cpu_time() - start - (start - before);
+  for (int sent = 0; sent < requests; sent += per_batch) {
+    prepare_batch(per_batch, with_keys, usage);
+    const Duration cpu = cpu_time_of([this] { run_batch(); });
     usage.cpu += cpu;
     usage.longest_batch = std::max(usage.longest_batch, cpu);
-
-    TERCET_CHECK(outputs.size() == expected.size());
-    for (size_t i = 0; i < outputs.size(); ++i) {
-      TERCET_CHECK(decode<Reply>(outputs[i].payload).value().response.body == expected[i]);
-    }
-    usage.virtual_time += outputs.back().at - delivered;
+    check_batch(usage);
   }
   return usage;
 }
 
+void Shop::prepare_batch(int requests, bool with_keys, Usage& usage) {
+  Bytes batch;
+  for (int i = 0; i < requests; ++i) expected_.push_back(add_transfer(batch, with_keys, usage));
+  const Duration length = requests * kPerRequest + batch.size() * kPerByte;
+  inputs_ = SharedBytes(std::move(batch));
+  delivered_ = std::exchange(now_, now_ + length);
+}
+
+void Shop::run_batch() {
+  replica->deliver(++last_batch_, delivered_, inputs_);
+  replica->run(now_, UINT64_MAX, outputs_);
+}
+
+void Shop::check_batch(Usage& usage) {
+  TERCET_CHECK(outputs_.size() == expected_.size());
+  for (size_t i = 0; i < outputs_.size(); ++i) {
+    TERCET_CHECK(decode<Reply>(outputs_[i].payload).value().response.body == expected_[i]);
+  }
+  usage.virtual_time += outputs_.back().at - delivered_;
+  outputs_.clear();
+  expected_.clear();
+}
+
 Bytes Shop::add_transfer(Bytes& batch, bool with_key, Usage& usage) {
   const uint32_t from = any_account(), to = any_account();
-  const uint64_t amount = 1 + random_() % 5000;
-  const Bytes body = fmt::format(
-      R"({{"from":{},"to":{},"amount":{},"currency":"EUR","reference":"order-{:016x}",)"
-      R"("customer":{{"id":{},"email":"buyer{}@example.com","verified":true}},)"
-      R"("items":[{{"sku":"A-{}","quantity":2}},{{"sku":"B-{}","quantity":1}}],"memo":"{}"}})",
-      from, to, amount, random_(), random_() % 1'000'000, random_() % 10'000, random_() % 1000,
-      random_() % 1000, Bytes(180 + random_() % 200, 'a' + random_() % 26));
+  const uint64_t amount = 1 + random_.below(5000);
+  Bytes body = fmt::format(R"({{"from":{},"to":{},"amount":{},)", from, to, amount);
+  bodies_.finish(body, random_);
   const int64_t stamp = now_.time_since_epoch() / 1ms;
-  const Bytes key =
-      fmt::format("{:08x}-{:04x}-7000-8000-{:012x}", stamp >> 16, stamp & 0xffff, random_() >> 16);
-  const Request request{"POST", "/transfer", "Content-Type: application/json\r\n", body};
+  const Bytes key = fmt::format("{:08x}-{:04x}-7000-8000-{:012x}", stamp >> 16, stamp & 0xffff,
+                                random_.bits() >> 16);
+  const Bytes headers =
+      fmt::format("Content-Type: application/json\r\nIdempotency-Key: {}\r\n", key);
+  const Request request{"POST", "/transfer", headers, body};
   encode_to(batch, Input(ClientInput{with_key ? key : ByteView(), request}));
   usage.body_bytes += body.size();
 
@@ -84,6 +101,6 @@ Bytes Shop::add_transfer(Bytes& batch, bool with_key, Usage& usage) {
                      balances_[to]);
 }
 
-uint32_t Shop::any_account() { return random_() % (1 + random_() % kAccounts); }
+uint32_t Shop::any_account() { return random_.below(1 + random_.below(kAccounts)); }
 
 }  // namespace tercet::benchmark
