@@ -6,9 +6,9 @@ namespace tercet::benchmark {
 namespace {
 
 constexpr int kShops = 10;
-constexpr int kKeysAtFirst = 20'000;
+constexpr int kKeysAtFirst = 2000;
 // More than a core's own caches and its TLB hold.
-constexpr size_t kBallastBytes = 24 << 20;
+constexpr size_t kBallastBytes = 16 << 20;
 constexpr size_t kLineSize = 64;
 
 }  // namespace
@@ -19,7 +19,7 @@ ColdHost::ColdHost(const bench::Bodies& bodies) : ballast_(kBallastBytes) {
   for (int i = 0; i < kShops; ++i) {
     Shop& shop = shops_.emplace_back(payments, bodies);
     shop.start();
-    shop.serve(kKeysAtFirst, 100, true);
+    shop.serve(kKeysAtFirst, 4, true);
   }
 }
 

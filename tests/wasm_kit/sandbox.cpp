@@ -84,6 +84,14 @@ void Sandbox::migrate() {
   instance_ = Instance::restore(module_, *memory_, core).value();
 }
 
+void Sandbox::survey() {
+  memory::GuestLines lines;
+  instance_->add_to(lines);
+  std::move(lines.code).build().prefetch();
+  std::move(lines.data).build().prefetch();
+  instance_->watch();
+}
+
 Bytes Sandbox::fingerprint() { return encode(instance_->save(), memory_->commit(history_)); }
 
 void Sandbox::note(std::string what, std::span<const Value> values) {
@@ -118,6 +126,7 @@ Result<> check_slicing(const Module& module, const std::vector<Invocation>& plan
       const uint64_t slice = 1 + random() % longest_slice;
       done = sliced.run_to(std::min(limit, sliced.instructions() + slice));
       if (random() % stride < slice * kMigrations) sliced.migrate();
+      if (random() % stride < slice * kMigrations) sliced.survey();
     }
     if (sliced.events() != straight.events()) return fail("the events differ by {}", limit);
     if (sliced.fingerprint() != straight.fingerprint())

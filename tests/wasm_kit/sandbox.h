@@ -39,6 +39,8 @@ class Sandbox {
 
   // Goes on in a new instance and memory, made only from the saved core and the deltas so far.
   void migrate();
+  // Concludes any survey, and begins another.
+  void survey();
   // The core and the memory's hash.
   Bytes fingerprint();
   // Whether a write has gone unmarked.
@@ -66,7 +68,7 @@ class Sandbox {
 std::unique_ptr<memory::PagedMemory> fresh_memory(size_t capacity = Sandbox::kMemoryLimit);
 
 // Runs the plan to each of a few random counts below `budget`, in one go and also in random slices
-// with migrations between some. An error says how the two differed.
+// with migrations and surveys between some. An error says how the two differed.
 Result<> check_slicing(const Module& module, const std::vector<Invocation>& plan, uint64_t budget,
                        uint64_t seed);
 

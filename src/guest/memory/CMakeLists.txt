@@ -1,1 +1,1 @@
-tercet_library(tercet::common::model)
+tercet_library(absl::flat_hash_map tercet::common::model)

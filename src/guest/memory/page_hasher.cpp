@@ -5,6 +5,8 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "guest/memory/working_set.h"
+
 namespace tercet::memory {
 namespace {
 
@@ -29,7 +31,7 @@ Digest PageHasher::page(PageId id, const void* content) const {
   return bytes({reinterpret_cast<const char*>(named), sizeof named});
 }
 
-Digest PageHasher::bytes(ByteView content) const {
+TERCET_REQUEST_PATH [[gnu::flatten]] Digest PageHasher::bytes(ByteView content) const {
   const XXH128_hash_t hash =
       XXH3_128bits_withSecret(content.data(), content.size(), secret_.data(), secret_.size());
   return {hash.low64, hash.high64};

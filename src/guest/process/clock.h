@@ -19,6 +19,8 @@ class Clock {
   // The time at this instruction count, which is no earlier than that of the last jump.
   VirtualTime at(uint64_t count) const {
     const uint64_t since = count - base_count_;
+    if (since <= UINT64_MAX / 1000) [[likely]]
+      return base_time_ + Duration(since * 1000 / mips_);
     return base_time_ + Duration(since / mips_ * 1000 + since % mips_ * 1000 / mips_);
   }
 

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "guest/memory/working_set.h"
+
 namespace tercet::guest {
 namespace {
 
@@ -22,20 +24,39 @@ bool same_name(ByteView left, ByteView right) {
   return left.size() == right.size() && strncasecmp(left.data(), right.data(), left.size()) == 0;
 }
 
+// A bit for each character that a token may have. A table in memory would be one more cache miss.
+constexpr __uint128_t kTokenCharacters = [] {
+  __uint128_t bits = 0;
+  for (const char c : ByteView("-!#$%&'*+.^_`|~0123456789")) bits |= __uint128_t{1} << c;
+  for (char c = 'A'; c <= 'Z'; ++c) bits |= __uint128_t{1} << c | __uint128_t{1} << (c | 0x20);
+  return bits;
+}();
+
 bool is_token(ByteView text) {
-  return !text.empty() && std::ranges::all_of(text, [](char c) {
-    return absl::ascii_isalnum(c) || ByteView("-!#$%&'*+.^_`|~").find(c) != ByteView::npos;
+  return !text.empty() && std::ranges::all_of(text, [](unsigned char c) {
+    return c < 0x80 && (kTokenCharacters >> c & 1) != 0;
   });
+}
+
+// A bit for each length that a reserved name has, which clears most names without reading the list.
+constexpr uint64_t kReservedSizes = [] {
+  uint64_t bits = 0;
+  for (const ByteView name : kReservedHeaders) bits |= uint64_t{1} << name.size();
+  return bits;
+}();
+
+bool is_reserved(ByteView name) {
+  return (kReservedSizes >> name.size() % 64 & 1) != 0 &&
+         std::ranges::any_of(kReservedHeaders,
+                             [&](ByteView reserved) { return same_name(name, reserved); });
 }
 
 bool is_allowed_line(ByteView line) {
   const size_t colon = line.find(':');
   const ByteView name = line.substr(0, colon);
-  return colon != ByteView::npos && is_token(name) &&
-         std::ranges::none_of(kReservedHeaders,
-                              [&](ByteView reserved) { return same_name(name, reserved); }) &&
+  return colon != ByteView::npos && is_token(name) && !is_reserved(name) &&
          std::ranges::none_of(line.substr(colon),
-                              [](char c) { return absl::ascii_iscntrl(c) && c != '\t'; });
+                              [](unsigned char c) { return (c < ' ' && c != '\t') || c == 0x7f; });
 }
 
 bool is_key_line(ByteView line) {
@@ -68,7 +89,8 @@ bool is_url(ByteView url) {
 
 }  // namespace
 
-MessageVerdict check_reply(uint32_t status, ByteView headers, ByteView body) {
+TERCET_REQUEST_PATH [[gnu::flatten]] MessageVerdict check_reply(uint32_t status, ByteView headers,
+                                                                ByteView body) {
   const bool bodiless = status == 204 || status == 304;
   if (status < 200 || status > 599 || (bodiless && !body.empty()))
     return MessageVerdict::kBadStatus;

@@ -43,24 +43,16 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
   return process;
 }
 
-void Process::run(VirtualTime horizon, uint64_t limit) {
+TERCET_REQUEST_PATH void Process::run(VirtualTime horizon, uint64_t limit) {
   TERCET_CHECK(phase() == Phase::kRunning);
   const wasm::Stop stop =
       context_.instance.run(std::min(limit, context_.state.clock.count_at(horizon)));
   stopped_at_ = now();
-  switch (stop) {
-    case wasm::Stop::kLimit:
-      return;
-    case wasm::Stop::kHostCall:
-      return serve_host_call();
-    case wasm::Stop::kReturned:
-      return context_.state.in_main ? context_.halt(Bytes(kCleanExit)) : enter_main();
-    case wasm::Stop::kTrapped:
-      return context_.halt(fmt::format("trapped: {}", to_string(context_.instance.trap())));
-  }
+  if (stop == wasm::Stop::kHostCall) return serve_host_call();
+  if (stop != wasm::Stop::kLimit) end_call(stop);
 }
 
-void Process::wake(GuestEvent event) {
+TERCET_REQUEST_PATH void Process::wake(GuestEvent event) {
   TERCET_CHECK(phase() == Phase::kWaiting);
   context_.instance.finish_host_call(buffer_size_for(event));
   context_.state.unread = std::move(event);
@@ -79,21 +71,40 @@ Lifecycle Process::lifecycle() const {
   return has_waited ? Lifecycle::kReady : Lifecycle::kStartingUp;
 }
 
+void Process::add_to(memory::GuestLines& lines) {
+  lines.data.add_object(*this);
+  lines.code.add_object(executable_);
+  lines.code.add_items(executable_.imports);
+  lines.code.add(tercet_functions().data(), tercet_functions().size_bytes());
+  context_.instance.add_to(lines);
+}
+
 Bytes Process::save() const {
   const Bytes machine = context_.instance.save();
   return encode(SavedProcess{machine, context_.state});
 }
 
-void Process::serve_host_call() {
+TERCET_REQUEST_PATH void Process::serve_host_call() {
   const wasm::HostCall call = context_.instance.host_call();
   const HostFunction& function = *executable_.imports[call.function];
   try {
     const wasm::Value result = function.call(context_, call.arguments);
     if (phase() == Phase::kRunning) context_.instance.finish_host_call(result);
   } catch (const MemoryFault&) {
-    context_.halt(fmt::format("trapped: gave {} a pointer outside its memory", function.name));
+    halt_for_fault(function);
   }
   charge(cost::kHostCall);
+}
+
+void Process::halt_for_fault(const HostFunction& function) {
+  context_.halt(fmt::format("trapped: gave {} a pointer outside its memory", function.name));
+}
+
+void Process::end_call(wasm::Stop stop) {
+  if (stop == wasm::Stop::kTrapped) {
+    return context_.halt(fmt::format("trapped: {}", to_string(context_.instance.trap())));
+  }
+  context_.state.in_main ? context_.halt(Bytes(kCleanExit)) : enter_main();
 }
 
 void Process::enter_main() {

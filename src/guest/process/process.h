@@ -47,6 +47,10 @@ class Process {
   void charge(uint64_t instructions) { context_.instance.charge(instructions); }
   void charge(Duration time) { charge(context_.state.clock.worth(time)); }
 
+  // As the Instance's.
+  void watch() { context_.instance.watch(); }
+  void add_to(memory::GuestLines& lines);
+
   // All of its state but the memory's pages.
   Bytes save() const;
 
@@ -55,6 +59,8 @@ class Process {
       : executable_(executable), context_(std::move(context)) {}
 
   void serve_host_call();
+  [[gnu::cold]] void halt_for_fault(const HostFunction& function);
+  [[gnu::cold]] void end_call(wasm::Stop stop);
   void enter_main();
 
   const Executable& executable_;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "guest/memory/paged_memory.h"
+#include "guest/memory/working_set.h"
 
 namespace tercet::replica {
 
@@ -36,10 +37,15 @@ class ByteQueue {
   void read(uint64_t position, void* out, size_t size) const;
   void drop(size_t size);
 
+  // Asks the processor for a few lines: from `position` on, which may be end().
+  void prefetch(uint64_t position) const;
+  void add_to(memory::WorkingSet::Builder& set) const;
+
  private:
   static constexpr size_t kBlockSize = 64 << 10;
 
-  void add_block();
+  [[gnu::noinline]] void add_block();
+  [[gnu::noinline]] void drop_blocks(size_t count);
   void cover_blocks();
   size_t block_index(uint64_t position) const {
     return position / kBlockSize - begin() / kBlockSize;

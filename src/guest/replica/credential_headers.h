@@ -5,6 +5,8 @@
 // since an honest retry has a new trace id, date or signature.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <string>
 #include <vector>
 
@@ -15,16 +17,13 @@ namespace tercet::replica {
 
 class CredentialHeaders {
  public:
-  struct Credential {
-    ByteView header;  // Its name, in the case in which it was sent.
-    ByteView value;
-  };
-
   explicit CredentialHeaders(const GuestSpec& spec)
       : added_(spec.credential_headers), ignored_(spec.ignored_headers) {}
 
   // Each cookie is a credential of its own, however the client has ordered or grouped them.
-  std::vector<Credential> find_in(ByteView headers) const;
+  // A header's name is given in the case in which it was sent.
+  void find_in(ByteView headers,
+               absl::FunctionRef<void(ByteView name, ByteView value)> found) const;
 
  private:
   bool contains(ByteView name) const;

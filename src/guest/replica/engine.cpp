@@ -56,27 +56,33 @@ Engine::Engine(const GuestSpec& spec, Memories& memories, Core core)
       inbox_(core.inbox),
       requests_(core.requests),
       keys_(spec, *memories.keys, std::move(core.keys)),
-      plain_(std::move(core.plain)) {}
+      plain_(std::move(core.plain)) {
+  look_ahead();
+}
 
 Bytes Engine::save() const {
   const Bytes process = process_->save();
   return encode(Core{process, inbox_.state(), requests_.state(), keys_.state(), plain_});
 }
 
-void Engine::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
+TERCET_REQUEST_PATH void Engine::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
   if (inputs.empty()) return;
   fold(hasher_, plain_.deliveries, inputs.view(), batch, nanoseconds_of(time));
+  const bool comes_next = inbox_.empty();
   inbox_.add({input_id(batch, 0), time, std::move(inputs)});
+  if (comes_next) look_ahead();
 }
 
-bool Engine::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outputs) {
+TERCET_REQUEST_PATH bool Engine::run(VirtualTime horizon, uint64_t budget,
+                                     std::vector<Output>& outputs) {
   const uint64_t start = process_->instructions();
   const uint64_t limit = start + std::min(budget, UINT64_MAX - start);
+  outputs_ = &outputs;
   VirtualTime next = next_step();
   for (; next < horizon && process_->instructions() < limit; next = next_step()) {
     step(next, horizon, limit);
   }
-  outputs_.move_to(outputs);
+  outputs_ = nullptr;
   return next >= horizon;
 }
 
@@ -98,7 +104,15 @@ std::vector<Output> Engine::open_outputs() const {
   return outputs;
 }
 
-VirtualTime Engine::next_step() const {
+void Engine::add_to(memory::GuestLines& lines) {
+  lines.data.add_object(*this);
+  lines.data.add_object(hasher_);
+  lines.data.add(payload_.data(), 2 * memory::WorkingSet::kLineSize);
+  keys_.add_to(lines.data);
+  process_->add_to(lines);
+}
+
+TERCET_REQUEST_PATH VirtualTime Engine::next_step() const {
   const VirtualTime now = process_->now();
   if (process_->phase() == Phase::kRunning || has_answers_due()) return now;
   return std::max(now, takes_input_next() ? inbox_.next_time() : process_->deadline());
@@ -114,18 +128,20 @@ bool Engine::takes_input_next() const {
          inbox_.next_time() <= process_->deadline();
 }
 
-void Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
+TERCET_REQUEST_PATH void Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
   if (has_answers_due()) return give_due_answer(time);
   if (process_->phase() != Phase::kRunning) {
     process_->jump_to(time);
     return takes_input_next() ? take_input(time) : process_->time_out();
   }
   process_->run(horizon, limit);
-  if (is_halted()) {
-    const Output& halt = plain_.halt.emplace(
-        Output{OutputKind::kHalt, 0, process_->stopped_at(), SharedBytes(process_->halt_reason())});
-    emit(halt.kind, halt.id, halt.at, halt.payload.view());
-  }
+  if (is_halted()) note_halt();
+}
+
+void Engine::note_halt() {
+  const Output& halt = plain_.halt.emplace(
+      Output{OutputKind::kHalt, 0, process_->stopped_at(), SharedBytes(process_->halt_reason())});
+  emit(halt.kind, halt.id, halt.at, halt.payload.view());
 }
 
 void Engine::give_due_answer(VirtualTime now) {
@@ -139,28 +155,38 @@ void Engine::give_due_answer(VirtualTime now) {
   if (owed.repeats.empty()) owed = {};
 }
 
-void Engine::take_input(VirtualTime now) {
+// The lines that a key needs are far apart, so they are asked for while the guest is still busy
+// with the input before it.
+TERCET_REQUEST_PATH void Engine::look_ahead() {
+  next_key_.reset();
+  const auto* request = std::get_if<ClientInput>(inbox_.peek());
+  if (request == nullptr) return;
+  arena_.prefetch();
+  if (!request->key.empty()) keys_.prefetch(next_key_.emplace(key_hasher_(*request)));
+}
+
+TERCET_REQUEST_PATH void Engine::take_input(VirtualTime now) {
+  const std::optional<Key> key = next_key_;
   auto taken = inbox_.take();
+  look_ahead();
   if (!taken) return;
   process_->charge(cost::kInput + cost::of_bytes(taken->encoded.size()));
-  if (const auto* request = std::get_if<ClientInput>(&taken->input)) {
-    return take_request(taken->id, *request, std::move(taken->encoded), now);
+  if (std::holds_alternative<ClientInput>(taken->input)) {
+    return take_request(taken->id, key, std::move(taken->encoded), now);
   }
   const uint64_t call = std::get<CallResult>(taken->input).call;
   if (plain_.calls.close(call) && !is_halted()) process_->wake({call, std::move(taken->encoded)});
 }
 
-void Engine::take_request(InputId id, const ClientInput& input, SharedBytes encoded,
-                          VirtualTime now) {
-  std::optional<Key> key;
-  if (!input.key.empty()) key = key_hasher_(input);
+TERCET_REQUEST_PATH void Engine::take_request(InputId id, const std::optional<Key>& key,
+                                              SharedBytes encoded, VirtualTime now) {
   if (key && settle_by_key(id, *key, now)) return;
   if (is_halted()) return send(id, problem::kHalted, now);
   process_->wake({requests_.open(id, key), std::move(encoded)});
 }
 
 // False if the key is new, so that the request is the guest's to answer.
-bool Engine::settle_by_key(InputId id, const Key& key, VirtualTime now) {
+TERCET_REQUEST_PATH bool Engine::settle_by_key(InputId id, const Key& key, VirtualTime now) {
   const OpenRequests::Open* unanswered = requests_.find(key);
   Bytes response;
   switch (unanswered ? KeyTable::compare(*unanswered->key, key) : keys_.find(key, now, response)) {
@@ -189,7 +215,7 @@ bool Engine::settle_by_key(InputId id, const Key& key, VirtualTime now) {
   return true;
 }
 
-bool Engine::reply(uint64_t request, const Response& response) {
+TERCET_REQUEST_PATH bool Engine::reply(uint64_t request, const Response& response) {
   return answer(request, response, process_->stopped_at());
 }
 
@@ -205,7 +231,8 @@ void Engine::log(ByteView text) {
   emit(OutputKind::kLog, ++plain_.log_writes, process_->stopped_at(), text);
 }
 
-bool Engine::answer(uint64_t request, const Response& response, VirtualTime at) {
+TERCET_REQUEST_PATH bool Engine::answer(uint64_t request, const Response& response,
+                                        VirtualTime at) {
   auto closed = requests_.close(request);
   if (!closed) return false;
   send(closed->input, response, at);
@@ -217,7 +244,7 @@ bool Engine::answer(uint64_t request, const Response& response, VirtualTime at) 
   return true;
 }
 
-void Engine::send(InputId id, const Response& response, VirtualTime at) {
+TERCET_REQUEST_PATH void Engine::send(InputId id, const Response& response, VirtualTime at) {
   payload_.clear();
   encode_to(payload_, Reply{.replayed = false, .response = response});
   emit(OutputKind::kReply, id, at, payload_);
@@ -230,10 +257,11 @@ void Engine::replay(InputId id, ByteView response, VirtualTime at) {
   emit(OutputKind::kReply, id, at, payload_);
 }
 
-void Engine::emit(OutputKind kind, uint64_t id, VirtualTime at, ByteView payload) {
+TERCET_REQUEST_PATH void Engine::emit(OutputKind kind, uint64_t id, VirtualTime at,
+                                      ByteView payload) {
   fold(hasher_, plain_.outputs, payload, static_cast<uint64_t>(kind), id, nanoseconds_of(at),
        process_->instructions());
-  outputs_.add(kind, id, at, payload);
+  outputs_->push_back({kind, id, at, arena_.copy(payload)});
   process_->charge(cost::of_output(payload.size()));
   // Beyond its allowance a guest waits, as on a full pipe. That is done here, on its own clock, so
   // that a flood is never even sent to the gateway.

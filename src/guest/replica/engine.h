@@ -16,7 +16,7 @@
 #include "guest/replica/memories.h"
 #include "guest/replica/open_calls.h"
 #include "guest/replica/open_requests.h"
-#include "guest/replica/output_buffer.h"
+#include "guest/replica/output_arena.h"
 
 namespace tercet::replica {
 
@@ -39,6 +39,9 @@ class Engine final : private guest::Outside {
   const Inbox& inbox() const { return inbox_; }
   // guest::kNever if there is none, given no more deliveries.
   VirtualTime next_step() const;
+  // As the Process's.
+  void watch() { process_->watch(); }
+  void add_to(memory::GuestLines& lines);
   // All of the state that is not paged.
   Bytes save() const;
 
@@ -77,8 +80,11 @@ class Engine final : private guest::Outside {
 
   void step(VirtualTime time, VirtualTime horizon, uint64_t limit);
   void give_due_answer(VirtualTime now);
+  [[gnu::cold]] void note_halt();
+  void look_ahead();
   void take_input(VirtualTime now);
-  void take_request(InputId id, const ClientInput& input, SharedBytes encoded, VirtualTime now);
+  void take_request(InputId id, const std::optional<Key>& key, SharedBytes encoded,
+                    VirtualTime now);
   bool settle_by_key(InputId id, const Key& key, VirtualTime now);
 
   bool answer(uint64_t request, const Response& response, VirtualTime at);
@@ -96,8 +102,10 @@ class Engine final : private guest::Outside {
   KeyTable keys_;
   Plain plain_;
 
-  OutputBuffer outputs_;
-  Bytes payload_;  // Scratch space: the last Reply that was sent.
+  std::optional<Key> next_key_;  // Of the input that is next in the inbox, if it has one.
+  OutputArena arena_;
+  std::vector<Output>* outputs_ = nullptr;  // During run().
+  Bytes payload_;                           // Scratch space: the last Reply that was sent.
 };
 
 }  // namespace tercet::replica

@@ -1,6 +1,7 @@
 #include "guest/replica/inbox.h"
 
 #include "common/base/codec.h"
+#include "guest/memory/working_set.h"
 
 namespace tercet::replica {
 
@@ -8,36 +9,57 @@ Inbox::Inbox(const State& state) {
   for (const Batch& batch : state) add(batch);
 }
 
-void Inbox::add(Batch batch) {
+Inbox::State Inbox::state() const {
+  if (empty()) return {};
+  State state{{first_.next, first_.time, first_.rest.slice(rest_)}};
+  state.insert(state.end(), later_.begin(), later_.end());
+  return state;
+}
+
+TERCET_REQUEST_PATH void Inbox::add(Batch batch) {
   if (batch.rest.empty()) return;
-  bytes_ += batch.rest.size();
-  batches_.push_back(std::move(batch));
+  if (empty()) return begin(std::move(batch));
+  later_bytes_ += batch.rest.size();
+  later_.push_back(std::move(batch));
 }
 
 size_t Inbox::bytes_before(VirtualTime time) const {
-  size_t bytes = bytes_;
-  for (auto batch = batches_.rbegin(); batch != batches_.rend() && batch->time >= time; ++batch) {
+  if (empty() || first_.time >= time) return 0;
+  size_t bytes = rest_.size() + later_bytes_;
+  for (auto batch = later_.rbegin(); batch != later_.rend() && batch->time >= time; ++batch) {
     bytes -= batch->rest.size();
   }
   return bytes;
 }
 
-std::optional<Inbox::Taken> Inbox::take() {
-  Batch& batch = batches_.front();
-  Decoder decoder(batch.rest.view());
-  const auto input = decoder.take<Input>();
-  const size_t size = batch.rest.size() - decoder.rest().size();
+TERCET_REQUEST_PATH std::optional<Inbox::Taken> Inbox::take() {
   std::optional<Taken> taken;
-  if (decoder.ok()) {
-    taken = {batch.next++, input, batch.rest.slice(batch.rest.view().substr(0, size))};
-  }
-  bytes_ -= size;
-  if (decoder.at_end()) {
-    batches_.pop_front();
+  if (next_size_ > 0)
+    taken = {first_.next++, next_, first_.rest.slice(rest_.substr(0, next_size_))};
+  rest_.remove_prefix(taken ? next_size_ : rest_.size());
+  if (!rest_.empty()) {
+    decode_next();
+  } else if (later_.empty()) {
+    first_.rest = {};
+    next_size_ = 0;
   } else {
-    batch.rest = batch.rest.slice(decoder.rest());
+    later_bytes_ -= later_.front().rest.size();
+    begin(std::move(later_.front()));
+    later_.pop_front();
   }
   return taken;
+}
+
+TERCET_REQUEST_PATH void Inbox::begin(Batch batch) {
+  first_ = std::move(batch);
+  rest_ = first_.rest.view();
+  decode_next();
+}
+
+TERCET_REQUEST_PATH [[gnu::flatten]] void Inbox::decode_next() {
+  Decoder decoder(rest_);
+  decoder.get(next_);
+  next_size_ = decoder.ok() ? rest_.size() - decoder.rest().size() : 0;
 }
 
 }  // namespace tercet::replica

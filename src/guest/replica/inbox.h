@@ -27,21 +27,31 @@ class Inbox {
   };
 
   explicit Inbox(const State& state);
-  State state() const { return {batches_.begin(), batches_.end()}; }
+  State state() const;
 
   void add(Batch batch);
-  bool empty() const { return batches_.empty(); }
+  bool empty() const { return rest_.empty(); }
   // Of the batches whose time is before this.
   size_t bytes_before(VirtualTime time) const;
 
+  // What take() will give. Null if that is nothing.
+  const Input* peek() const { return next_size_ > 0 ? &next_ : nullptr; }
   // These need an inbox that is not empty.
-  VirtualTime next_time() const { return batches_.front().time; }
+  VirtualTime next_time() const { return first_.time; }
   // Empty if the batch is malformed from here on, in which case the rest of it is dropped.
   std::optional<Taken> take();
 
  private:
-  std::deque<Batch> batches_;
-  size_t bytes_ = 0;
+  void begin(Batch batch);
+  void decode_next();
+
+  // There is seldom more than one batch, so the first is kept here, where it costs no allocation.
+  Batch first_;
+  ByteView rest_;  // The part of `first_.rest` that has not been taken.
+  Input next_;
+  size_t next_size_ = 0;  // Zero if there is no next input, or it is malformed.
+  size_t later_bytes_ = 0;
+  std::deque<Batch> later_;
 };
 
 }  // namespace tercet::replica

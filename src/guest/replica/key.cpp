@@ -3,59 +3,63 @@
 #include <absl/strings/ascii.h>
 #include <sodium.h>
 
+#include "guest/memory/working_set.h"
+
 namespace tercet::replica {
 namespace {
 
-const unsigned char* bytes_of(ByteView view) {
-  return reinterpret_cast<const unsigned char*>(view.data());
+// Without a branch or a table, so that a loop over it is done sixteen characters at a time.
+bool is_hex_digit(uint8_t c) {
+  return static_cast<uint8_t>(c - '0') < 10 || static_cast<uint8_t>((c | 0x20) - 'a') < 6;
 }
+
+int value_of_digit(char c) { return (c & 0xf) + 9 * (c >> 6 & 1); }
 
 }  // namespace
 
-Stamp stamp_of(ByteView key) {
-  // T is a digit of the timestamp, V one of the variant, and x any other.
-  constexpr ByteView kForm = "TTTTTTTT-TTTT-7xxx-Vxxx-xxxxxxxxxxxx";
-  if (key.size() != kForm.size()) return kNoStamp;
-  Stamp stamp = 0;
-  bool matches = true;
-#pragma GCC unroll 36
-  for (size_t i = 0; i < kForm.size(); ++i) {
-    const int digit = (key[i] & 0xf) + 9 * (key[i] >> 6 & 1);
-    matches &= absl::ascii_isalpha(kForm[i]) ? absl::ascii_isxdigit(key[i]) : key[i] == kForm[i];
-    if (kForm[i] == 'T') stamp = stamp << 4 | digit;
-    if (kForm[i] == 'V') matches &= digit >> 2 == 0b10;
+// The form is TTTTTTTT-TTTT-7xxx-Vxxx-xxxxxxxxxxxx, where T is the timestamp and V the variant.
+TERCET_REQUEST_PATH Stamp stamp_of(ByteView key) {
+  constexpr size_t kSize = 36, kDashes = 4, kStampEnd = 13;
+  if (key.size() != kSize || key[8] != '-' || key[13] != '-' || key[14] != '7' || key[18] != '-' ||
+      value_of_digit(key[19]) >> 2 != 0b10 || key[23] != '-') {
+    return kNoStamp;
   }
-  return matches ? stamp : kNoStamp;
+  uint8_t digits = 0;
+  for (size_t i = 0; i < 32; ++i) digits += is_hex_digit(key[i]) ? 1 : 0;
+  for (size_t i = 32; i < kSize; ++i) digits += is_hex_digit(key[i]) ? 1 : 0;
+  if (digits != kSize - kDashes) return kNoStamp;
+
+  Stamp stamp = 0;
+  for (size_t i = 0; i < kStampEnd; ++i) {
+    if (i != 8) stamp = stamp << 4 | value_of_digit(key[i]);
+  }
+  return stamp;
 }
 
-Key KeyHasher::operator()(const ClientInput& input) const {
+KeyHasher::KeyHasher(const GuestSpec& spec)
+    : name_secret_(guest::derive_secret(spec.seed, "idempotency keys")),
+      fingerprinter_(guest::derive_secret(spec.seed, "fingerprints")),
+      credential_headers_(spec) {}
+
+TERCET_REQUEST_PATH Key KeyHasher::operator()(const ClientInput& input) const {
   const Request& request = input.request;
-  const uint64_t parts[] = {hash(request.method), hash(request.target), hash(request.body)};
-  Key key{.fingerprint = hash({reinterpret_cast<const char*>(parts), sizeof parts}),
+  Key key{.fingerprint = fingerprinter_({request.method, request.target, request.body}),
           .credentials = hash_credentials(request.headers),
           .stamp = stamp_of(input.key)};
   static_assert(sizeof key.name == crypto_shorthash_siphashx24_BYTES);
-  crypto_shorthash_siphashx24(reinterpret_cast<unsigned char*>(&key.name), bytes_of(input.key),
-                              input.key.size(), secret_.data() + crypto_shorthash_KEYBYTES);
+  crypto_shorthash_siphashx24(reinterpret_cast<unsigned char*>(&key.name),
+                              reinterpret_cast<const unsigned char*>(input.key.data()),
+                              input.key.size(), name_secret_.data());
   return key;
 }
 
 // A sum, so that the order of the headers does not matter.
-uint64_t KeyHasher::hash_credentials(ByteView headers) const {
+TERCET_REQUEST_PATH uint64_t KeyHasher::hash_credentials(ByteView headers) const {
   uint64_t sum = 0;
-  for (const auto& [header, value] : credential_headers_.find_in(headers)) {
-    const uint64_t parts[] = {hash(absl::AsciiStrToLower({header.data(), header.size()})),
-                              hash(value)};
-    sum += hash({reinterpret_cast<const char*>(parts), sizeof parts});
-  }
+  credential_headers_.find_in(headers, [&](ByteView header, ByteView value) {
+    sum += fingerprinter_({absl::AsciiStrToLower({header.data(), header.size()}), value});
+  });
   return sum;
-}
-
-uint64_t KeyHasher::hash(ByteView bytes) const {
-  uint64_t result;
-  crypto_shorthash(reinterpret_cast<unsigned char*>(&result), bytes_of(bytes), bytes.size(),
-                   secret_.data());
-  return result;
 }
 
 }  // namespace tercet::replica

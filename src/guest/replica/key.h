@@ -8,6 +8,7 @@
 #include "common/model/spec.h"
 #include "guest/process/secret.h"
 #include "guest/replica/credential_headers.h"
+#include "guest/replica/fingerprinter.h"
 
 namespace tercet::replica {
 
@@ -27,20 +28,19 @@ struct Key {
   TERCET_FIELDS(name, fingerprint, credentials, stamp)
 };
 
-// Clients choose these bytes, so they are hashed with SipHash under the guest's secret: nobody can
+// Clients choose these bytes, so they are hashed under the guest's secret: nobody can
 // make two keys or two requests collide, or crowd one corner of an index.
 class KeyHasher {
  public:
-  explicit KeyHasher(const GuestSpec& spec)
-      : secret_(guest::derive_secret(spec.seed, "idempotency keys")), credential_headers_(spec) {}
+  explicit KeyHasher(const GuestSpec& spec);
 
   Key operator()(const ClientInput& input) const;
 
  private:
-  uint64_t hash(ByteView bytes) const;
   uint64_t hash_credentials(ByteView headers) const;
 
-  guest::Secret secret_;
+  guest::Secret name_secret_;
+  Fingerprinter fingerprinter_;
   CredentialHeaders credential_headers_;
 };
 

@@ -1,8 +1,10 @@
 #include "guest/replica/key_table.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "common/model/replica_memory.h"
+#include "guest/memory/working_set.h"
 
 namespace tercet::replica {
 
@@ -17,48 +19,73 @@ KeyTable::KeyTable(const GuestSpec& spec, memory::PagedMemory& memory, State sta
       byte_limit_(ReplicaMemory(spec).key_records),
       records_(memory, std::move(state.records)),
       count_(state.count),
-      forgotten_(state.forgotten) {
-  // Abseil adds a byte to each slot, and doubles a table only when over 25/32 of it is in use.
-  static_assert((sizeof(Index::value_type) + 1) * 2 * 32 / 25 <= ReplicaMemory::kIndexBytesPerKey);
-  for (Index& part : index_) part.reserve(count_ / kIndexParts);
+      forgotten_(state.forgotten),
+      index_(count_) {
+  static_assert(KeyIndex::kBytesPerKey <= ReplicaMemory::kIndexBytesPerKey);
+  TERCET_CHECK(byte_limit_ <= std::numeric_limits<KeyIndex::Place>::max());
+  if (count_ > 0) oldest_ = record_at(records_.begin());
   for (uint64_t position = records_.begin(); position < records_.end();) {
     const Record record = record_at(position);
-    index_[part_of(record.key)][record.key.name] = position;
+    index(record.key.name, position);
     position += sizeof record + record.response_size;
   }
 }
 
-KeyTable::Finding KeyTable::find(const Key& key, VirtualTime now, Bytes& response) const {
-  const Index& part = index_[part_of(key)];
-  if (const auto found = part.find(key.name); found != part.end()) {
-    const Record record = record_at(found->second);
-    if (has_expired(record, now)) return key.stamp == kNoStamp ? Finding::kNew : Finding::kTooOld;
-    if (const Finding finding = compare(record.key, key); finding != Finding::kRepeat)
-      return finding;
-    response.resize(record.response_size);
-    records_.read(found->second + sizeof record, response.data(), response.size());
-    return Finding::kRepeat;
-  }
+TERCET_REQUEST_PATH KeyTable::Finding KeyTable::find(const Key& key, VirtualTime now,
+                                                     Bytes& response) const {
+  if (const auto place = place_of(key.name)) return check(position_of(*place), key, now, response);
   if (key.stamp == kNoStamp) return Finding::kNew;
   if (forgotten_.contains(key, stamp_at(now)) || key.stamp < stamp_at(now - lifetime_))
     return Finding::kTooOld;
   return key.stamp > stamp_at(now + kMaxClockLead) ? Finding::kTooNew : Finding::kNew;
 }
 
-void KeyTable::remember(const Key& key, VirtualTime now, ByteView response) {
+KeyTable::Finding KeyTable::check(uint64_t position, const Key& key, VirtualTime now,
+                                  Bytes& response) const {
+  const Record record = record_at(position);
+  if (has_expired(record, now)) return key.stamp == kNoStamp ? Finding::kNew : Finding::kTooOld;
+  if (const Finding finding = compare(record.key, key); finding != Finding::kRepeat) return finding;
+  response.resize(record.response_size);
+  records_.read(position + sizeof record, response.data(), response.size());
+  return Finding::kRepeat;
+}
+
+TERCET_REQUEST_PATH void KeyTable::remember(const Key& key, VirtualTime now, ByteView response) {
   const Record record{key, clocks_.measured(now), response.size()};
   while (count_ >= count_limit_ ||
          records_.size() + sizeof record + response.size() > byte_limit_) {
     forget_oldest(now);
   }
   // Two for one clears expired keys away in time, without a stall after a long idle spell.
-  for (int i = 0; i < 2 && count_ > 0 && has_expired(record_at(records_.begin()), now); ++i) {
-    forget_oldest(now);
-  }
-  index_[part_of(key)][key.name] = records_.end();
+  for (int i = 0; i < 2 && count_ > 0 && has_expired(oldest_, now); ++i) forget_oldest(now);
+  index(key.name, records_.end());
   records_.append(&record, sizeof record);
   records_.append(response.data(), response.size());
-  ++count_;
+  if (count_++ == 0) oldest_ = record;
+}
+
+TERCET_REQUEST_PATH void KeyTable::prefetch(const Key& key) const {
+  index_.prefetch(key.name);
+  records_.prefetch(records_.end());
+  if (count_ < count_limit_) return;
+  index_.prefetch(oldest_.key.name);
+  records_.prefetch(records_.begin() + sizeof oldest_ + oldest_.response_size);
+}
+
+// A place is the low bits of a position. They are enough, since the records are under 4 GiB.
+uint64_t KeyTable::position_of(KeyIndex::Place place) const {
+  return records_.begin() + static_cast<KeyIndex::Place>(place - records_.begin());
+}
+
+TERCET_REQUEST_PATH std::optional<KeyIndex::Place> KeyTable::place_of(const Digest& name) const {
+  return index_.find(
+      name, [&](KeyIndex::Place place) { return record_at(position_of(place)).key.name == name; });
+}
+
+TERCET_REQUEST_PATH void KeyTable::index(const Digest& name, uint64_t position) {
+  // A key that has expired may be used again while its first record is still here.
+  if (const auto earlier = place_of(name)) index_.erase(name, *earlier);
+  index_.insert(name, static_cast<KeyIndex::Place>(position));
 }
 
 KeyTable::Record KeyTable::record_at(uint64_t position) const {
@@ -80,17 +107,13 @@ Stamp KeyTable::stamp_at(VirtualTime time) const {
   return clocks_.calendar(time).time_since_epoch() / 1ms;
 }
 
-void KeyTable::forget_oldest(VirtualTime now) {
-  const Record record = record_at(records_.begin());
-  Index& part = index_[part_of(record.key)];
-  // A key that had expired may have been used again since.
-  const auto found = part.find(record.key.name);
-  if (found != part.end() && found->second == records_.begin()) part.erase(found);
-  if (record.key.stamp != kNoStamp) {
-    forgotten_.add(record.key, stamp_at(now - age_of(record, now) / 2));
+TERCET_REQUEST_PATH void KeyTable::forget_oldest(VirtualTime now) {
+  index_.erase(oldest_.key.name, static_cast<KeyIndex::Place>(records_.begin()));
+  if (oldest_.key.stamp != kNoStamp) {
+    forgotten_.add(oldest_.key, stamp_at(now - age_of(oldest_, now) / 2));
   }
-  records_.drop(sizeof record + record.response_size);
-  --count_;
+  records_.drop(sizeof oldest_ + oldest_.response_size);
+  if (--count_ > 0) oldest_ = record_at(records_.begin());
 }
 
 }  // namespace tercet::replica

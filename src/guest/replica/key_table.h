@@ -4,9 +4,6 @@
 // make every delta as large as the table, so it is rebuilt after a restore instead.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include <array>
 #include <optional>
 
 #include "common/model/clock_setting.h"
@@ -14,6 +11,7 @@
 #include "guest/replica/byte_queue.h"
 #include "guest/replica/forgotten_keys.h"
 #include "guest/replica/key.h"
+#include "guest/replica/key_index.h"
 
 namespace tercet::replica {
 
@@ -54,6 +52,9 @@ class KeyTable {
   Finding find(const Key& key, VirtualTime now, Bytes& response) const;
   // Forgets the oldest keys as the limits demand.
   void remember(const Key& key, VirtualTime now, ByteView response);
+  // Asks the processor for the lines that finding and remembering this key will touch.
+  void prefetch(const Key& key) const;
+  void add_to(memory::WorkingSet::Builder& set) const { records_.add_to(set); }
 
  private:
   // In paged memory, followed by the response.
@@ -62,12 +63,11 @@ class KeyTable {
     Duration answered;  // See ClockSetting::measured().
     uint64_t response_size;
   };
-  using Index = absl::flat_hash_map<Digest, uint64_t, NameHash>;
 
-  // Each part of the index grows by itself, so that no request waits for all of it to be rehashed.
-  static constexpr size_t kIndexParts = 64;
-
-  static size_t part_of(const Key& key) { return key.name.high % kIndexParts; }
+  uint64_t position_of(KeyIndex::Place place) const;
+  std::optional<KeyIndex::Place> place_of(const Digest& name) const;
+  Finding check(uint64_t position, const Key& key, VirtualTime now, Bytes& response) const;
+  void index(const Digest& name, uint64_t position);
   Record record_at(uint64_t position) const;
   Duration age_of(const Record& record, VirtualTime now) const;
   bool has_expired(const Record& record, VirtualTime now) const;
@@ -82,7 +82,8 @@ class KeyTable {
   ByteQueue records_;
   uint64_t count_;
   ForgottenKeys forgotten_;
-  std::array<Index, kIndexParts> index_;
+  Record oldest_{};  // A copy, unless the table is empty. Every request looks at its age.
+  KeyIndex index_;
 };
 
 }  // namespace tercet::replica

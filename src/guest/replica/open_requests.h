@@ -36,8 +36,8 @@ class OpenRequests {
   explicit OpenRequests(const State& state);
   State state() const;
 
-  size_t size() const { return requests_.size(); }
-  uint64_t oldest() const { return requests_.begin()->first; }
+  size_t size() const { return older_.size() + (newest_ ? 1 : 0); }
+  uint64_t oldest() const { return older_.empty() ? newest_->number : older_.begin()->first; }
 
   // Returns the request's number.
   uint64_t open(InputId input, const std::optional<Key>& key);
@@ -50,11 +50,16 @@ class OpenRequests {
   bool add_repeat(uint64_t number, InputId repeat);
 
  private:
-  void insert(Open request);
+  void insert_older(Open request);
+  std::optional<Open> close_older(uint64_t number);
+  const Open* find_older(const Key& key) const;
+  bool is_newest(uint64_t number) const { return newest_ && newest_->number == number; }
 
   uint64_t last_number_;
-  std::map<uint64_t, Open> requests_;
-  absl::flat_hash_map<Digest, uint64_t, NameHash> numbers_;
+  // Most guests answer a request before they take the next, and so never reach the two maps.
+  std::optional<Open> newest_;
+  std::map<uint64_t, Open> older_;
+  absl::flat_hash_map<Digest, uint64_t, NameHash> older_numbers_;
   size_t repeats_ = 0;
 };
 

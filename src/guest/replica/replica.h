@@ -17,6 +17,7 @@
 #include "common/model/lifecycle.h"
 #include "common/model/snapshot.h"
 #include "common/model/spec.h"
+#include "guest/replica/prefetcher.h"
 
 namespace tercet::replica {
 
@@ -93,7 +94,11 @@ class Replica {
                                                const GuestSpec& spec, ByteView core);
   explicit Replica(std::unique_ptr<Parts> parts);
 
+  void survey();
+
   std::unique_ptr<Parts> parts_;
+  Prefetcher prefetcher_;
+  bool is_woken_ = false;  // It has been given a batch, and has not run since.
 };
 
 // Builds a replica from deltas that may come from a damaged disk. It needs the program only at

@@ -35,7 +35,7 @@ void Assembler::count(int32_t instructions, int32_t cycles) {
 
 void Assembler::end_function(uint32_t frame_size) {
   code_.cells[code_.prologues.back()].prologue.frame_size = frame_size;
-  fuse(code_.cells, steps_);
+  fuse(code_, steps_);
 }
 
 Code Assembler::finish() && {
@@ -44,6 +44,7 @@ Code Assembler::finish() && {
   }
   code_.cells.shrink_to_fit();
   code_.positions.shrink_to_fit();
+  code_.spans.shrink_to_fit();
   code_.safe_points.shrink_to_fit();
   return std::move(code_);
 }
@@ -87,6 +88,7 @@ void Assembler::add_fetch() {
 uint32_t Assembler::add_cell(const Cell& cell) {
   code_.cells.push_back(cell);
   code_.positions.push_back(position_);
+  code_.spans.push_back(0);
   return code_.cells.size() - 1;
 }
 

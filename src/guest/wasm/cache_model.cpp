@@ -25,7 +25,7 @@ bool copy_if_it_fits(const std::vector<T>& from, std::array<T, kSize>& to) {
 
 }  // namespace
 
-uint64_t CacheModel::access(uint64_t address, uint64_t size) {
+TERCET_REQUEST_PATH uint64_t CacheModel::access(uint64_t address, uint64_t size) {
   if (size == 0) return 0;
   const uint64_t last = address + size - 1;
   uint64_t cost = 0;
@@ -33,11 +33,11 @@ uint64_t CacheModel::access(uint64_t address, uint64_t size) {
   return cost + access(last);
 }
 
-uint32_t CacheModel::fetch(uint64_t address) {
+TERCET_REQUEST_PATH uint32_t CacheModel::fetch(uint64_t address) {
   return follow_stream(address / kLineSize) + (is_first_touch(address) ? costs::kFirstTouch : 0);
 }
 
-uint32_t CacheModel::follow_stream(uint32_t line) {
+TERCET_REQUEST_PATH uint32_t CacheModel::follow_stream(uint32_t line) {
   const auto found = std::ranges::find_if(streams_, [&](const Stream& stream) {
     return stream.length > 0 && line - stream.line + kLongestStride <= 2 * kLongestStride;
   });
@@ -60,8 +60,30 @@ bool CacheModel::is_first_touch(uint64_t address) {
   return is_first;
 }
 
+void CacheModel::begin_watch() {
+  for (uint32_t& entry : first_level_) entry |= kUnseen;
+}
+
+std::vector<uint32_t> CacheModel::end_watch() {
+  std::vector<uint32_t> seen;
+  for (uint32_t& entry : first_level_) {
+    if ((entry & kUnseen) == 0) seen.push_back(entry);
+    entry &= ~kUnseen;
+  }
+  return seen;
+}
+
+void CacheModel::add_to(memory::WorkingSet::Builder& set) const {
+  set.add_object(first_level_);
+  set.add_object(streams_);
+  set.add_object(touched_pages_);
+  set.add_items(touched_pages_);
+}
+
 CacheModel::Saved CacheModel::save() const {
-  return {trimmed(first_level_), trimmed(second_level_), trimmed(streams_), touched_pages_};
+  auto first_level = first_level_;
+  for (uint32_t& entry : first_level) entry &= ~kUnseen;
+  return {trimmed(first_level), trimmed(second_level_), trimmed(streams_), touched_pages_};
 }
 
 bool CacheModel::restore(const Saved& saved) {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/base/fields.h"
+#include "guest/memory/working_set.h"
 #include "guest/wasm/costs.h"
 
 namespace tercet::wasm {
@@ -47,11 +48,22 @@ class CacheModel {
   }
   // Returns the cost in instructions. Afterwards the address hits.
   uint32_t access(uint64_t address) {
-    if (hits(address)) return 0;
+    const auto line = static_cast<uint32_t>(address / kLineSize);
+    uint32_t& entry = first_level_[scatter(line, kFirstLevelBits)];
+    if ((entry & ~kUnseen) == line) {
+      entry = line;
+      return 0;
+    }
     return promote(address) ? costs::kSecondLevelHit : fetch(address);
   }
   // For a range that is paid for by its size as well: its ends, and a line of each page between.
   uint64_t access(uint64_t address, uint64_t size);
+
+  // Finds out which lines are used from now on. Their first uses take the slow path, at no charge.
+  void begin_watch();
+  // Returns those of them that the first level still has.
+  std::vector<uint32_t> end_watch();
+  void add_to(memory::WorkingSet::Builder& set) const;
 
   Saved save() const;
   // False if it does not fit. Any that does is harmless.
@@ -60,6 +72,8 @@ class CacheModel {
  private:
   static constexpr int kFirstLevelBits = 9;    // 32 KiB.
   static constexpr int kSecondLevelBits = 13;  // 512 KiB.
+  // Marks an entry of the first level that a watch has not seen used. No line has this bit.
+  static constexpr uint32_t kUnseen = 1U << 31;
 
   // Fibonacci hashing.
   static uint32_t scatter(uint32_t number, int bits) { return number * 0x9e3779b1U >> (32 - bits); }

@@ -30,9 +30,9 @@ TERCET_INLINE void enter(Registers r, const Cell* function) {
   }
   r.fuel -= r.cell[1].edge.position;
   r.frame = frame;
-  r.cell = function + 1;
   if (r.fuel <= 0) [[unlikely]]
     return stop(r, callee.safe_point);
+  r.cell = function + 1;
   return Dispatch::run(r);
 }
 
@@ -101,9 +101,9 @@ struct Return {
     const Edge& edge = call[1].edge;
     r.frame -= call->step.left;
     r.fuel += edge.position;
-    r.cell = call + kCallCells;
     if (r.fuel <= edge.position) [[unlikely]]
       return stop(r, edge.safe_point);
+    r.cell = call + kCallCells;
     return Dispatch::run(r);
   }
 };

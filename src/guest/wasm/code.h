@@ -78,6 +78,7 @@ struct SafePoint {
 struct Code {
   std::vector<Cell> cells;
   std::vector<int32_t> positions;  // Of each cell. Read only to date a trap.
+  std::vector<uint8_t> spans;      // Of each step, the cells that its handler covers. For a Survey.
   std::vector<SafePoint> safe_points;
   std::vector<uint32_t> prologues;  // The cell of each function.
 };

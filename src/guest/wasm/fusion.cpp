@@ -1,5 +1,6 @@
 #include "guest/wasm/fusion.h"
 
+#include <algorithm>
 #include <vector>
 
 #include "common/base/check.h"
@@ -32,14 +33,20 @@ const FusionTable::Run* FusionTable::extend(const Run& run, Handler step) const 
 }
 
 // Each step gets the run that leaves the fewest jumps between it and the end of the function.
-void fuse(std::span<Cell> cells, std::span<const uint32_t> steps) {
+void fuse(Code& code, std::span<const uint32_t> steps) {
   static const FusionTable table = make_table();
   static constexpr FusionTable::Run kEmpty;
 
+  std::vector<Cell>& cells = code.cells;
+  const auto cover = [&](size_t first, size_t last) {
+    const size_t end = last + 1 < steps.size() ? steps[last + 1] : cells.size();
+    code.spans[steps[first]] = std::min<size_t>(end - steps[first], UINT8_MAX);
+  };
   std::vector<Handler> chosen(steps.size());
   std::vector<uint32_t> jumps_after(steps.size() + 1);
   for (size_t first = steps.size(); first-- > 0;) {
     chosen[first] = cells[steps[first]].step.handler;
+    cover(first, first);
     jumps_after[first] = 1 + jumps_after[first + 1];
     const FusionTable::Run* run = &kEmpty;
     for (size_t last = first; last < steps.size(); ++last) {
@@ -47,6 +54,7 @@ void fuse(std::span<Cell> cells, std::span<const uint32_t> steps) {
       if (!run) break;
       if (!run->fused || 1 + jumps_after[last + 1] > jumps_after[first]) continue;
       chosen[first] = run->fused;
+      cover(first, last);
       jumps_after[first] = 1 + jumps_after[last + 1];
     }
   }

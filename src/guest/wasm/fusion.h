@@ -11,7 +11,8 @@
 
 namespace tercet::wasm {
 
-// `steps` are the indices of one function's steps among `cells`, in order.
-void fuse(std::span<Cell> cells, std::span<const uint32_t> steps);
+// `steps` are the indices of one function's steps among the cells, in order. That function is the
+// last.
+void fuse(Code& code, std::span<const uint32_t> steps);
 
 }  // namespace tercet::wasm

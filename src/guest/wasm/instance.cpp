@@ -13,12 +13,14 @@ namespace {
 // often bounds the native stack even where one is not.
 constexpr uint64_t kLongestBurst = 16'384;
 
+Value narrowed(Value value, ValueType type) {
+  const bool is_wide = type == ValueType::kI64 || type == ValueType::kF64;
+  return is_wide ? value : static_cast<uint32_t>(value);
+}
+
 void write_values(std::span<const Value> values, std::span<const ValueType> types, Value* slots) {
   TERCET_CHECK(values.size() == types.size());
-  for (size_t i = 0; i < values.size(); ++i) {
-    const bool is_wide = types[i] == ValueType::kI64 || types[i] == ValueType::kF64;
-    slots[i] = is_wide ? values[i] : static_cast<uint32_t>(values[i]);
-  }
+  for (size_t i = 0; i < values.size(); ++i) slots[i] = narrowed(values[i], types[i]);
 }
 
 Result<Instance> instantiate_alone(const Module& module, memory::PagedMemory& memory) {
@@ -50,7 +52,8 @@ Result<Instance> Instance::restore(const Module& module, memory::PagedMemory& me
   return instance;
 }
 
-Instance::Instance(std::unique_ptr<Machine> machine) : machine_(std::move(machine)) {}
+Instance::Instance(std::unique_ptr<Machine> machine)
+    : machine_(std::move(machine)), instructions_(&machine_->instructions) {}
 Instance::Instance(Instance&&) noexcept = default;
 Instance& Instance::operator=(Instance&&) noexcept = default;
 Instance::~Instance() = default;
@@ -70,35 +73,40 @@ void Instance::begin_call(uint32_t function, std::span<const Value> arguments) {
   machine.status = Stop::kLimit;
 }
 
-Stop Instance::run(uint64_t limit) {
+TERCET_REQUEST_PATH Stop Instance::run(uint64_t limit) {
   Machine& machine = *machine_;
   while (machine.instructions < limit) {
     if (machine.status != Stop::kLimit) return machine.status;
-    machine.resume(std::min(limit - machine.instructions, kLongestBurst));
+    if (machine.survey && machine.survey->is_watching()) [[unlikely]] {
+      machine.survey->step(machine);
+    } else {
+      machine.resume(std::min(limit - machine.instructions, kLongestBurst));
+    }
   }
   return Stop::kLimit;
 }
 
-uint64_t Instance::instructions() const { return machine_->instructions; }
-
 uint64_t Instance::surcharges() const { return machine_->surcharges; }
 
-void Instance::charge(uint64_t instructions) { machine_->instructions += instructions; }
-
-void Instance::charge_for_access(uint64_t address, uint64_t size) {
+TERCET_REQUEST_PATH void Instance::charge_for_access(uint64_t address, uint64_t size) {
   charge(machine_->surcharge(machine_->cache.access(address, size)));
 }
 
-HostCall Instance::host_call() const {
+TERCET_REQUEST_PATH HostCall Instance::host_call() const {
   const Machine& machine = *machine_;
   TERCET_CHECK(machine.status == Stop::kHostCall);
-  const Value* stack = machine.stack.data();
-  return {machine.host_function, {stack + machine.host_call_slot(), stack + machine.live_slots()}};
+  const size_t count = machine.definition.signatures[machine.host_signature].parameters.size();
+  return {machine.host_function, {machine.stack.data() + machine.host_call_slot(), count}};
 }
 
-void Instance::finish_host_call(Value result) {
-  const bool has_result = !Linkage::expected_signature(*this).results.empty();
-  finish_host_call(std::span<const Value>(&result, has_result));
+TERCET_REQUEST_PATH void Instance::finish_host_call(Value result) {
+  Machine& machine = *machine_;
+  TERCET_CHECK(machine.status == Stop::kHostCall);
+  const std::vector<ValueType>& types =
+      machine.definition.signatures[machine.host_signature].results;
+  TERCET_CHECK(types.size() <= 1);
+  if (!types.empty()) machine.stack[machine.host_call_slot()] = narrowed(result, types[0]);
+  machine.status = Stop::kLimit;
 }
 
 void Instance::finish_host_call(std::span<const Value> results) {
@@ -115,6 +123,16 @@ std::span<const Value> Instance::results() const {
 Trap Instance::trap() const {
   TERCET_CHECK(machine_->status == Stop::kTrapped);
   return machine_->trap;
+}
+
+void Instance::watch() {
+  if (!machine_->survey) machine_->survey = std::make_unique<Survey>();
+  machine_->survey->watch(*machine_);
+}
+
+void Instance::add_to(memory::GuestLines& lines) {
+  machine_->add_to(lines);
+  if (const auto survey = std::move(machine_->survey)) survey->conclude(*machine_, lines);
 }
 
 Bytes Instance::save() const { return save_core(*machine_); }

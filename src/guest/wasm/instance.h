@@ -14,6 +14,7 @@
 
 #include "common/base/result.h"
 #include "guest/memory/paged_memory.h"
+#include "guest/memory/working_set.h"
 #include "guest/wasm/module.h"
 
 namespace tercet::wasm {
@@ -54,11 +55,11 @@ class Instance {
   Stop run(uint64_t limit);
 
   // Since creation. See docs/instruction-clock.md for what counts.
-  uint64_t instructions() const;
+  uint64_t instructions() const { return *instructions_; }
   // The part of that which depends on the data: for cache misses and subnormal floats.
   uint64_t surcharges() const;
   // Adds the cost of work that the host did for the guest.
-  void charge(uint64_t instructions);
+  void charge(uint64_t instructions) { *instructions_ += instructions; }
   // The same for the cache misses of its use of this range, which must lie within the memory.
   void charge_for_access(uint64_t address, uint64_t size);
 
@@ -70,6 +71,11 @@ class Instance {
   std::span<const Value> results() const;  // After kReturned.
   Trap trap() const;                       // After kTrapped.
 
+  // Has the next short while of running watched, which makes it slower and changes nothing else.
+  void watch();
+  // Adds what running uses, going by the watches since the last call.
+  void add_to(memory::GuestLines& lines);
+
   // All of the state but the memory's pages. Equal states give equal bytes on every machine.
   Bytes save() const;
 
@@ -78,6 +84,7 @@ class Instance {
   explicit Instance(std::unique_ptr<Machine> machine);
 
   std::unique_ptr<Machine> machine_;
+  uint64_t* instructions_;  // The machine's, which its embedder reads at every turn.
 };
 
 }  // namespace tercet::wasm

@@ -17,7 +17,8 @@ Machine::Machine(const Module& module, memory::PagedMemory& memory, const Linkag
       module(module),
       definition(module.definition()),
       memory(memory),
-      imported_references(linkage.functions) {
+      imported_references(linkage.functions),
+      last_step(cells) {
   own_globals.reserve(definition.globals.size());
   for (const Global& global : definition.globals) {
     if (global.initial) globals.push_back(&own_globals.emplace_back(evaluate(*global.initial)));
@@ -101,7 +102,7 @@ bool Machine::reserve_stack(size_t slots, size_t depth) {
   return true;
 }
 
-void Machine::resume(int64_t fuel) {
+TERCET_REQUEST_PATH void Machine::resume(int64_t fuel) {
   const SafePoint& point = place();
   const Cell* cell = cells + point.cell;
   Value* top_frame = stack.data() + frame;
@@ -109,12 +110,6 @@ void Machine::resume(int64_t fuel) {
   instructions += fuel;
   cell->step.handler(cell, top_frame, point.height > 0 ? top_frame[point.height - 1] : 0,
                      fuel + point.position, memory.unchecked_data(), this);
-}
-
-void Machine::stop_at(uint32_t point, const Value* top_frame, int64_t fuel) {
-  safe_point = point;
-  frame = top_frame - stack.data();
-  instructions -= fuel - place().position;
 }
 
 void Machine::stop_with_trap(Trap reason, const Cell* cell, int64_t fuel) {
@@ -140,6 +135,19 @@ size_t Machine::live_slots() const {
       break;
   }
   return 0;
+}
+
+void Machine::add_to(memory::GuestLines& lines) const {
+  lines.data.add(this, reinterpret_cast<const char*>(&cache) - reinterpret_cast<const char*>(this));
+  cache.add_to(lines.data);
+  lines.data.add_object(memory);
+  lines.code.add_object(definition);
+  lines.data.add_items(stack);
+  lines.data.add_items(callers);
+  lines.data.add_items(globals);
+  lines.data.add_items(own_globals);
+  lines.code.add(definition.function_signatures.data(),
+                 definition.imported_functions * sizeof(uint32_t));
 }
 
 }  // namespace tercet::wasm

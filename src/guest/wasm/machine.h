@@ -6,10 +6,12 @@
 #include <vector>
 
 #include "guest/memory/paged_memory.h"
+#include "guest/memory/working_set.h"
 #include "guest/wasm/cache_model.h"
 #include "guest/wasm/definition.h"
 #include "guest/wasm/linkage.h"
 #include "guest/wasm/module.h"
+#include "guest/wasm/survey.h"
 
 namespace tercet::wasm {
 
@@ -36,7 +38,11 @@ struct Machine {
   // Runs from the safe point until `fuel` is spent or something else stops it.
   void resume(int64_t fuel);
   // The ways out of the steps. Each takes `fuel` as the steps keep it: see code.h.
-  void stop_at(uint32_t point, const Value* top_frame, int64_t fuel);
+  void stop_at(uint32_t point, const Value* top_frame, int64_t fuel) {
+    safe_point = point;
+    frame = top_frame - stack.data();
+    instructions -= fuel - place().position;
+  }
   void stop_with_trap(Trap reason, const Cell* cell, int64_t fuel);
   void stop_with_results(int64_t fuel);
 
@@ -53,6 +59,8 @@ struct Machine {
   size_t host_call_slot() const { return frame + call_before(place())->step.left; }
   // The slots of the stack that hold anything, when stopped.
   size_t live_slots() const;
+  // What running uses, beside the code and the memory.
+  void add_to(memory::GuestLines& lines) const;
 
   // What the steps use most comes first, within a byte's offset.
   uint64_t memory_size = 0;
@@ -82,6 +90,9 @@ struct Machine {
   uint32_t host_function = 0;
   uint32_t host_signature = 0;
   Trap trap = Trap::kUnreachable;
+
+  const Cell* last_step;  // The one that last stopped at a safe point.
+  std::unique_ptr<Survey> survey;
 
   uint64_t surcharges = 0;
   CacheModel cache;

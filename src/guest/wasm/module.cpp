@@ -47,9 +47,9 @@ std::optional<uint32_t> Module::start_function() const { return definition_->sta
 size_t Module::size_in_memory() const {
   const Definition& all = *definition_;
   size_t size =
-      capacity_of(all.code.cells, all.code.positions, all.code.safe_points, all.code.prologues,
-                  all.signatures, all.function_signatures, all.tables, all.globals, all.imports,
-                  all.exports, all.element_segments, all.data_segments);
+      capacity_of(all.code.cells, all.code.positions, all.code.spans, all.code.safe_points,
+                  all.code.prologues, all.signatures, all.function_signatures, all.tables,
+                  all.globals, all.imports, all.exports, all.element_segments, all.data_segments);
   for (const Signature& one : all.signatures) size += capacity_of(one.parameters, one.results);
   for (const Import& one : all.imports) size += capacity_of(one.module, one.name);
   for (const Export& one : all.exports) size += capacity_of(one.name);

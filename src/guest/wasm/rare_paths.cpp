@@ -3,7 +3,9 @@
 
 namespace tercet::wasm::steps {
 
-void stop_at(const Cell*, Value* frame, Value safe_point, int64_t fuel, char*, Machine* machine) {
+TERCET_REQUEST_PATH void stop_at(const Cell* cell, Value* frame, Value safe_point, int64_t fuel,
+                                 char*, Machine* machine) {
+  machine->last_step = cell;
   machine->stop_at(safe_point, frame, fuel);
 }
 

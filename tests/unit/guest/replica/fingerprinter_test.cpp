@@ -1,0 +1,54 @@
+#include "guest/replica/fingerprinter.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+namespace tercet::replica {
+namespace {
+
+Fingerprinter keyed_by(ByteView seed) { return Fingerprinter(guest::derive_secret(seed, "test")); }
+
+// Around the ends of a pair of words, of a block, and of the first buffer of compressed blocks.
+constexpr size_t kSizes[] = {1, 15, 16, 17, 255, 256, 257, 700, 16'127, 16'129, 40'000};
+
+TEST(Fingerprinter, DependsOnEveryByte) {
+  const Fingerprinter fingerprint = keyed_by("seed");
+  for (const size_t size : kSizes) {
+    Bytes text(size, '\0');
+    std::set<uint64_t> seen{fingerprint({text})};
+    const size_t stride = size > 1000 ? 61 : 1;
+    for (size_t after = 0; after < size; after += stride) {
+      char& byte = text[size - 1 - after];
+      byte = 1;
+      ASSERT_TRUE(seen.insert(fingerprint({text})).second) << size << " " << after;
+      byte = 0;
+    }
+  }
+}
+
+TEST(Fingerprinter, DependsOnLengthsAndOnWhereTextsAreDivided) {
+  const Fingerprinter fingerprint = keyed_by("seed");
+  std::set<uint64_t> seen;
+  for (size_t first = 0; first < 40; ++first) {
+    for (size_t second = 0; second < 40; ++second) {
+      ASSERT_TRUE(seen.insert(fingerprint({Bytes(first, '\0'), Bytes(second, '\0')})).second);
+    }
+  }
+}
+
+TEST(Fingerprinter, DependsOnTheOrderOfWordsAndOfBlocks) {
+  const Fingerprinter fingerprint = keyed_by("seed");
+  for (const size_t size : {8, 16, 256}) {
+    const Bytes a(size, 'a'), b(size, 'b');
+    EXPECT_NE(fingerprint({a + b}), fingerprint({b + a})) << size;
+  }
+}
+
+TEST(Fingerprinter, DependsOnTheSecret) {
+  EXPECT_EQ(keyed_by("one")({"text"}), keyed_by("one")({"text"}));
+  EXPECT_NE(keyed_by("one")({"text"}), keyed_by("two")({"text"}));
+}
+
+}  // namespace
+}  // namespace tercet::replica
