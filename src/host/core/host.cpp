@@ -12,6 +12,9 @@ constexpr Duration kHousekeepingPeriod = 1s;
 // A gateway that needs a link says something on it every few seconds.
 constexpr unsigned kCloseAfterSilentPeriods = 30;
 
+// To find what the log still needs takes a look at every replica.
+constexpr Duration kReclaimPeriod = 100ms;
+
 // The more gateways there are, the later the last of their frames.
 constexpr Duration kGatherPerLink = 300us;
 constexpr Duration kGatherRest = 1ms;
@@ -25,7 +28,7 @@ Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
       log_(loop, options_.segment_size,
            {.on_synced =
                 [this](protocol::Ticket ticket) {
-                  for (auto& [id, hosted] : replicas_) hosted->follower().on_synced(ticket);
+                  for (HostedReplica* hosted : polled_) hosted->follower().on_synced(ticket);
                   if (inventory_.has_tombstones()) report_inventory();
                   request_poll();
                 },
@@ -35,15 +38,14 @@ Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
                .network = network,
                .log = log_,
                .programs = programs_,
-               .request_poll = [this] { request_poll(); },
+               .request_poll = [this](HostedReplica& hosted) { request_poll(hosted); },
                .on_disk_failure = [this](const Error& error) { stop(error); },
                .warn = [this](const std::string& message) { warn(message); }},
       inventory_(loop, disk, log_,
                  {.on_snapshot_erased = [this] { report_inventory(); },
                   .on_disk_failure = context_.on_disk_failure}),
       report_timer_(loop.make_timer([this] {
-        report_timer_set_for_.reset();
-        expect_frames(loop_.now());
+        report_timer_set_for_ = RealTime::max();
         poll();
       })),
       housekeeping_timer_(loop.make_timer([this] { do_housekeeping(); })) {
@@ -89,7 +91,7 @@ void Host::reconcile() {
                     hosted ? std::optional(hosted.mapped()->follower().log()) : std::nullopt);
   }
   report_inventory();
-  request_poll();
+  poll_all();
 }
 
 void Host::serve(const ReplicaConfig& config) {
@@ -222,6 +224,18 @@ void Host::request_poll() {
   }));
 }
 
+void Host::request_poll(HostedReplica& hosted) {
+  if (std::ranges::find(polled_, &hosted) == polled_.end()) polled_.push_back(&hosted);
+  request_poll();
+}
+
+// Call it whenever a replica may have been destroyed.
+void Host::poll_all() {
+  polled_.clear();
+  for (auto& [id, hosted] : replicas_) polled_.push_back(hosted.get());
+  request_poll();
+}
+
 void Host::poll() {
   if (stopped_) return;
   const RealTime now = loop_.now();
@@ -233,17 +247,27 @@ void Host::poll() {
     commit();
   }
 
-  for (auto& [id, hosted] : replicas_) next = std::min(next, hosted->poll(now).value_or(next));
+  next = std::min(next, poll_replicas(now));
   for (Connection& connection : connections_) {
     if (connection.gateway) connection.gateway->flush();
   }
-  if (next < report_timer_set_for_.value_or(RealTime::max())) {
-    report_timer_set_for_ = next;
-    report_timer_->set(next);
-  }
+  // A report that was due later has usually left with the outputs, and must wake nobody.
+  if (std::exchange(report_timer_set_for_, next) == next) return;
+  next == RealTime::max() ? report_timer_->cancel() : report_timer_->set(next);
 }
 
-// Gateways tick together, and outputs are due at the same moment. So when a host that several of
+RealTime Host::poll_replicas(RealTime now) {
+  RealTime next = RealTime::max();
+  for (HostedReplica*& hosted : polled_) {
+    const std::optional<RealTime> due = hosted->poll(now);
+    next = std::min(next, due.value_or(next));
+    if (!due && !hosted->awaits_sync()) hosted = nullptr;
+  }
+  std::erase(polled_, nullptr);
+  return next;
+}
+
+// Gateways tick together. So when a host that several of
 // them keep busy is woken, their frames are about to come: it lets them gather, and syncs them as
 // one.
 void Host::expect_frames(RealTime now) {
@@ -258,6 +282,13 @@ void Host::expect_frames(RealTime now) {
 }
 
 void Host::commit() {
+  const bool reclaims = log_.has_new_segment() || loop_.now() >= reclaim_at_;
+  log_.commit(reclaims ? reclaim_log() : 0);
+}
+
+// Writes again what pins the oldest segments, and returns the oldest write that is still needed.
+protocol::Ticket Host::reclaim_log() {
+  reclaim_at_ = loop_.now() + kReclaimPeriod;
   size_t live_bytes = inventory_.log_weight();
   for (auto& [id, hosted] : replicas_) live_bytes += hosted->follower().log().weight();
   const protocol::Ticket overdue = log_.overdue_before(live_bytes);
@@ -272,7 +303,7 @@ void Host::commit() {
     oldest_needed = std::min(oldest_needed, follower.oldest_ticket().value_or(oldest_needed));
   }
   inventory_.rewrite_configs(log_.first_retained(oldest_needed));
-  log_.commit(oldest_needed);
+  return oldest_needed;
 }
 
 void Host::do_housekeeping() {
@@ -283,7 +314,7 @@ void Host::do_housekeeping() {
     const auto connection = next++;
     if (++connection->silent_periods > kCloseAfterSilentPeriods) close(connection);
   }
-  poll();
+  poll_all();
   housekeeping_timer_->set(now + kHousekeepingPeriod);
 }
 
@@ -295,6 +326,7 @@ void Host::stop(const Error& error) {
     listener_.reset();
     connections_.clear();
     replicas_.clear();
+    polled_.clear();
     if (options_.on_failure) options_.on_failure(error);
   }));
 }
@@ -319,7 +351,7 @@ HostCounters Host::counters() const {
 
 bool Host::corrupt(GuestId guest) {
   HostedReplica* hosted = replica_of(guest);
-  request_poll();
+  if (hosted) request_poll(*hosted);
   return hosted && hosted->corrupt(checksum(loop_.random_bytes(sizeof(uint64_t))));
 }
 

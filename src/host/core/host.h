@@ -89,9 +89,13 @@ class Host {
   void announce_calendar();
 
   void request_poll();
+  void request_poll(HostedReplica& hosted);
+  void poll_all();
+  RealTime poll_replicas(RealTime now);
   void poll();
   void expect_frames(RealTime now);
   void commit();
+  protocol::Ticket reclaim_log();
   void do_housekeeping();
   void stop(const Error& error);
   void warn(const std::string& message) const;
@@ -107,6 +111,8 @@ class Host {
   std::optional<InventoryReport> reported_;  // Empty until etcd has spoken.
   bool awaits_files_ = false;                // Some guest may serve, and does not yet.
   std::map<GuestId, std::unique_ptr<HostedReplica>> replicas_;
+  // Those that are in the middle of something. The others' memory is cold, and is left so.
+  std::vector<HostedReplica*> polled_;
 
   std::unique_ptr<Listener> listener_;
   Address address_;
@@ -114,10 +120,11 @@ class Host {
 
   Duration shortest_tick_{};
   RealTime gather_until_;
+  RealTime reclaim_at_;
   bool poll_requested_ = false;
   bool stopped_ = false;
   std::unique_ptr<Timer> report_timer_;
-  std::optional<RealTime> report_timer_set_for_;
+  RealTime report_timer_set_for_ = RealTime::max();
   std::unique_ptr<Timer> housekeeping_timer_;
   trace::Sink* sink_ = nullptr;
   HostCounters counters_;

@@ -29,6 +29,7 @@ void HostedReplica::receive(GatewayLink& from, protocol::Session session,
   if (const auto lost = follower_.refusal(session, message))
     return from.send(spec_.id, session, *lost);
   gateway_ = &from;
+  context_.request_poll(*this);
   follower_.receive(session, std::move(message), arrival);
 }
 
@@ -43,7 +44,8 @@ void HostedReplica::send(protocol::Session session, const protocol::ToSequencer&
 }
 
 protocol::Ticket HostedReplica::write(const protocol::LogRecord& record) {
-  return context_.log.write(spec_.id, record);
+  context_.request_poll(*this);
+  return last_write_ = context_.log.write(spec_.id, record);
 }
 
 std::optional<RealTime> HostedReplica::poll(RealTime now) {
@@ -95,7 +97,7 @@ void HostedReplica::on_slice(Executor::Slice slice) {
   running_ = false;
   unfinished_ = slice.unfinished;
   order_.scrub_fraction += slice.unscrubbed;
-  context_.request_poll();
+  context_.request_poll(*this);
   if (slice.memory_corrupt) {
     context_.warn(fmt::format("the memory of guest {} changed by itself", spec_.name));
     return follower_.on_memory_corrupt();
@@ -159,7 +161,7 @@ void HostedReplica::adopt(std::unique_ptr<replica::Replica> replica) {
   executor_ = std::make_shared<Executor>(std::move(replica), context_.loop.make_stopwatch());
   scrubbed_at_ = context_.loop.now();
   follower_.on_replica_ready();
-  context_.request_poll();
+  context_.request_poll(*this);
 }
 
 // Its snapshot.
@@ -176,14 +178,14 @@ void HostedReplica::store(const Checkpoint& checkpoint) {
                       storing_.pop_front();
                       if (!stored) return context_.on_disk_failure(stored.error());
                       follower_.on_stored(checkpoint);
-                      context_.request_poll();
+                      context_.request_poll(*this);
                     }));
 }
 
 void HostedReplica::lose_snapshot(const Error& error) {
   context_.warn(fmt::format("lost the snapshot of guest {}: {}", spec_.name, error.message));
   follower_.on_snapshot_lost();
-  context_.request_poll();
+  context_.request_poll(*this);
 }
 
 void HostedReplica::install_snapshot(const protocol::Rebuild& order) {
@@ -196,7 +198,7 @@ void HostedReplica::install_snapshot(const protocol::Rebuild& order) {
     installing_ = false;
     follower_.on_installed(Checkpoint{});
     restore_replica();
-    context_.request_poll();
+    context_.request_poll(*this);
   }));
 }
 

@@ -16,14 +16,16 @@
 
 namespace tercet::host {
 
+class HostedReplica;
+
 // What a host's replicas share.
 struct HostContext {
   Loop& loop;
   Network& network;
   GroupLog& log;
   Programs& programs;
-  // Asks for a call of HostedReplica::poll() soon.
-  Task request_poll;
+  // Asks for a call of that replica's poll() soon.
+  std::function<void(HostedReplica&)> request_poll;
   std::function<void(const Error&)> on_disk_failure;
   std::function<void(const std::string&)> warn;
 };
@@ -42,6 +44,9 @@ class HostedReplica final : private protocol::Follower::Effects {
 
   // Reports and runs whatever is due. Returns when it is next to be called, at the latest.
   std::optional<RealTime> poll(RealTime now);
+  // If not, and poll() asked for no further call, only an event can give it something to do.
+  bool awaits_sync() const { return !context_.log.is_durable(last_write_); }
+
   // Has the memory of a replica that nothing else wakes looked at too.
   void do_housekeeping(RealTime now);
   // The snapshot on disk proved to be damaged.
@@ -70,6 +75,7 @@ class HostedReplica final : private protocol::Follower::Effects {
   const GuestSpec spec_;
   const std::shared_ptr<SnapshotStore> snapshots_;
   GatewayLink* gateway_ = nullptr;  // Where the session is.
+  protocol::Ticket last_write_ = 0;
   SharedProgram program_;
 
   bool installing_ = false;

@@ -117,7 +117,7 @@ Result<> WriteAheadLog::append(ByteView block) {
     written_ = std::max(end_, std::min<uint64_t>(wanted, options_.segment_size));
     buffer_.resize(written_ - offset);
   }
-  TERCET_TRY(file_->write(offset, buffer_));
+  TERCET_TRY(file_->write_tail(offset, buffer_));
   return file_->sync();
 }
 

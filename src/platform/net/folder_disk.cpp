@@ -8,6 +8,7 @@
 
 #include "common/base/files.h"
 #include "platform/net/descriptor.h"
+#include "platform/net/sector_buffer.h"
 
 namespace tercet::net {
 namespace {
@@ -32,6 +33,7 @@ class FolderFile final : public File {
   }
 
   Result<> read(uint64_t offset, std::span<char> into) override {
+    set_direct(false);
     while (!into.empty()) {
       const ssize_t size =
           TEMP_FAILURE_RETRY(::pread(file_.get(), into.data(), into.size(), offset));
@@ -44,15 +46,22 @@ class FolderFile final : public File {
   }
 
   Result<> write(uint64_t offset, ByteView bytes) override {
-    if (faults_) TERCET_TRY(faults_->before_write());
-    while (!bytes.empty()) {
-      const ssize_t size =
-          TEMP_FAILURE_RETRY(::pwrite(file_.get(), bytes.data(), bytes.size(), offset));
-      TERCET_TRY(check(size > 0, "write", path_));
-      bytes.remove_prefix(size);
-      offset += size;
+    set_direct(false);
+    return write_all(offset, bytes);
+  }
+
+  // Through the page cache, the write and its sync take half as much processor time again.
+  Result<> write_tail(uint64_t offset, ByteView bytes) override {
+    if (!takes_direct_) return write(offset, bytes);
+    Bytes read_back;
+    std::optional<ByteView> before = sectors_.bytes_before(offset);
+    if (!before) {
+      read_back.resize(offset - SectorBuffer::start_of(offset));
+      TERCET_TRY(read(SectorBuffer::start_of(offset), read_back));
+      before = read_back;
     }
-    return {};
+    set_direct(true);
+    return write_all(SectorBuffer::start_of(offset), sectors_.lay_out(offset, *before, bytes));
   }
 
   Result<> trickle(uint64_t offset, ByteView bytes) override {
@@ -67,6 +76,7 @@ class FolderFile final : public File {
   }
 
   Result<> truncate(uint64_t size) override {
+    set_direct(false);
     return check(::ftruncate(file_.get(), size) == 0, "truncate", path_);
   }
 
@@ -76,9 +86,33 @@ class FolderFile final : public File {
   }
 
  private:
+  // Only write_tail() turns it on, so a file that threads share is never changed here.
+  void set_direct(bool direct) {
+    if (direct == is_direct_) return;
+    sectors_.forget();
+    const bool changed = ::fcntl(file_.get(), F_SETFL, direct ? O_DIRECT : 0) == 0;
+    takes_direct_ = changed;
+    is_direct_ = direct && changed;
+  }
+
+  Result<> write_all(uint64_t offset, ByteView bytes) {
+    if (faults_) TERCET_TRY(faults_->before_write());
+    while (!bytes.empty()) {
+      const ssize_t size =
+          TEMP_FAILURE_RETRY(::pwrite(file_.get(), bytes.data(), bytes.size(), offset));
+      TERCET_TRY(check(size > 0, "write", path_));
+      bytes.remove_prefix(size);
+      offset += size;
+    }
+    return {};
+  }
+
   Descriptor file_;
   fs::path path_;
   const Faults* faults_;
+  bool takes_direct_ = true;  // Some file systems refuse.
+  bool is_direct_ = false;
+  SectorBuffer sectors_;
 };
 
 // Files are named relative to the open folder: if that is removed or replaced under a running node,
