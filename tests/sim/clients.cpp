@@ -129,8 +129,15 @@ void Clients::submit(Client& client, GatewayNode& gateway) {
                             answered = std::make_shared<bool>()](const gateway::Answer& answer) {
                              if (std::exchange(*answered, true))
                                narration_.violation("one request got two answers");
-                             if (!loop.stopped()) hear(client, answer);
+                             if (!loop.stopped()) hear_when_due(client, answer, loop);
                            });
+}
+
+// As a gateway's client thread writes it.
+void Clients::hear_when_due(Client& client, const gateway::Answer& answer, FakeLoop& loop) {
+  if (answer.leave_at <= loop.now()) return hear(client, answer);
+  loop.after(answer.leave_at.value() - loop.now(),
+             [this, &client, kept = gateway::KeptAnswer(answer)] { hear(client, kept.answer()); });
 }
 
 void Clients::hear(Client& client, const gateway::Answer& answer) {

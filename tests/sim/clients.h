@@ -65,6 +65,7 @@ class Clients {
   void attempt(Client& client);
   void attempt_after(Duration delay, Client& client);
   void submit(Client& client, GatewayNode& gateway);
+  void hear_when_due(Client& client, const gateway::Answer& answer, FakeLoop& loop);
   void hear(Client& client, const gateway::Answer& answer);
   void hear_key_refused(Client& client, uint16_t status);
   void finish(Client& client);

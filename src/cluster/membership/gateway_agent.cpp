@@ -53,16 +53,22 @@ GatewayAgent::Route GatewayAgent::find(std::string_view name) const {
 }
 
 void GatewayAgent::follow(const std::vector<Store::Item>& changes) {
+  std::vector<std::string> rerouted;
   for (const Store::Item& item : changes) {
     if (item.key.starts_with(keys::kGuests)) {
-      follow_guest(item.key.substr(keys::kGuests.size()), context_.read<GuestRecord>(item));
+      rerouted.push_back(item.key.substr(keys::kGuests.size()));
+      follow_guest(rerouted.back(), context_.read<GuestRecord>(item));
     } else if (item.key.starts_with(keys::kGateways)) {
       const auto gateway = context_.read<GatewayRecord>(item);
       const GatewayId id{item.key.substr(keys::kGateways.size())};
       urls_.erase(id);
       if (gateway) urls_.emplace(id, gateway->url);
+      for (const auto& [name, guest] : guests_) {
+        if (guest.assignment.gateway == id) rerouted.push_back(name);
+      }
     }
   }
+  if (handler_.on_routes) handler_.on_routes(rerouted);
   finish_leaving();
 }
 
@@ -103,7 +109,6 @@ void GatewayAgent::quiesce(const Quiesce& order) {
 }
 
 void GatewayAgent::leave(Task done) {
-  leaving_ = true;
   on_left_ = std::move(done);
   leave_timer_->set(context_.loop.now() + kLeaveLimit);
   uplink_.announce_leaving();

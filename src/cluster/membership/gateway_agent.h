@@ -23,6 +23,8 @@ class GatewayAgent {
     std::function<void(GuestId)> release;
     std::function<void(GuestId, Task drained)> quiesce;
     std::function<std::vector<GuestReport>()> reports;
+    // Optional. The routes are known, and what find() says of these guests may have changed.
+    std::function<void(const std::vector<std::string>& names)> on_routes;
   };
 
   // Valid until control returns to the loop.
@@ -46,7 +48,6 @@ class GatewayAgent {
   // For a clean shutdown: finishes what is in flight and hands the guests to other gateways.
   // Calls `done` when no client waits any more, or after a few seconds at most.
   void leave(Task done);
-  bool is_leaving() const { return leaving_; }
 
  private:
   enum class Phase { kServing, kDraining, kDrained };
@@ -71,7 +72,6 @@ class GatewayAgent {
   Mirror mirror_;
   Uplink uplink_;
   std::unique_ptr<Timer> report_timer_;
-  bool leaving_ = false;
   Task on_left_;
   std::unique_ptr<Timer> leave_timer_;
   Lifetime lifetime_;

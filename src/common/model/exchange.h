@@ -101,6 +101,9 @@ struct Arrival {
   uint64_t connection = 0;  // In the order of their acceptance.
   // When the kernel received its last byte, if that is known. On one connection it never decreases.
   RealTime time = RealTime::max();
+  // More had come behind it when it was read. The kernel keeps only the newest time, so this
+  // request came at some unknown moment before `time`.
+  bool merged = false;
 };
 
 }  // namespace tercet

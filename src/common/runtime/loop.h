@@ -45,7 +45,7 @@ class Loop {
   virtual Bytes random_bytes(size_t count) = 0;
 
   // When the machine received the last of the bytes that this callback is for, however long they
-  // then waited for the loop. In any other callback, and for links, it is now().
+  // then waited for the loop. In any other callback it is now().
   virtual RealTime received_at() const { return now(); }
   // Whether all that the machine had received by `time` has been passed to its callbacks.
   virtual bool has_read_until(RealTime) const { return true; }
@@ -59,7 +59,8 @@ class Loop {
   // Runs `task` after the events that are ready now: the place to batch their effects.
   virtual void defer(Task task) = 0;
 
-  // A hint: until then, let messages gather instead of waking for each. Timers still fire.
+  // A hint: until then, let messages gather instead of waking for each. Timers still fire,
+  // and messages are read before any but a punctual one does.
   virtual void doze_until(RealTime) {}
 
   // Runs `work` on a thread of `lane`, then `done` on the loop. When the loop is torn down, work

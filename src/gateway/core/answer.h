@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "common/model/exchange.h"
 
@@ -22,6 +23,22 @@ struct Answer {
   Verdict verdict = Verdict::kUnknown;
   Reply reply;
   ByteView reason;  // For a person, when there is no reply.
+  // If the schedule has a say, the instant at which it is to be written to its client.
+  std::optional<RealTime> leave_at;
+  const SharedBytes* owner = nullptr;  // If not null, all the views lie in it.
+};
+
+// An answer that lasts. It shares or copies what the views point to.
+class KeptAnswer {
+ public:
+  KeptAnswer() = default;
+  explicit KeptAnswer(const Answer& answer);
+
+  const Answer& answer() const { return answer_; }
+
+ private:
+  Answer answer_;
+  SharedBytes bytes_;
 };
 
 using Respond = std::function<void(const Answer&)>;

@@ -6,6 +6,7 @@ namespace tercet::gateway {
 namespace {
 
 constexpr VirtualTime kNever = VirtualTime::max();
+constexpr Duration kReadingPatience = 2ms;
 
 size_t weight_of(const Output& output) { return sizeof(Output) + output.payload.size(); }
 
@@ -20,7 +21,8 @@ Egress::Egress(const GuestSpec& spec, Loop& loop, protocol::Sequencer& sequencer
       sequencer_(sequencer),
       pending_(pending),
       handler_(std::move(handler)),
-      timer_(loop.make_punctual_timer([this] { on_timer(); })) {}
+      timer_(loop.make_timer([this] { on_timer(); })),
+      call_timer_(loop.make_punctual_timer([this] { release_calls(); })) {}
 
 // How much is held at any moment depends on when copies come, so an overflow is a slip. It takes
 // whole steps, for a fixed time, so that it tells nothing but the first of them.
@@ -37,7 +39,7 @@ void Egress::overflow_at(VirtualTime step) {
 }
 
 void Egress::hold(Output output) {
-  sequencer_.schedule()->on_voted(output.at, tick_at(loop_.now()));
+  sequencer_.schedule()->on_voted(output.at, tick_at(loop_.received_at()));
   if (output.at >= overflows_until_ && held_bytes_ + weight_of(output) > kMaxHeldBytes) {
     overflow_at(round_down(output.at, tick_));
   }
@@ -57,10 +59,8 @@ void Egress::keep(Output output) {
   held_.insert(place, std::move(output));
 }
 
-VirtualTime Egress::tick_at(RealTime now) {
-  const VirtualTime time = sequencer_.clock().virtual_time(now) - phase_;
-  const VirtualTime step = round_down(time, tick_);
-  return time - step >= places_.width() || time - step >= places_.at(step) ? step : step - tick_;
+VirtualTime Egress::tick_at(RealTime now) const {
+  return round_down(sequencer_.clock().virtual_time(now) - phase_, tick_);
 }
 
 VirtualTime Egress::oldest_held() const { return held_.empty() ? kNever : held_.front().at; }
@@ -83,22 +83,60 @@ void Egress::set_timer() {
   const VirtualTime tick = std::max(next, now + tick_);
   if (tick >= timer_set_for_.value_or(kNever)) return;
   timer_set_for_ = tick;
-  timer_->set(sequencer_.clock().real_time(tick + phase_ + places_.at(tick)));
+  timer_->set(sequencer_.clock().real_time(tick + phase_));
+}
+
+// When sealing resumes, the gate is first tried on that very tick. A deadline of whole ticks is
+// judged at about the moment of sealing, and it must not matter which of the two came first.
+void Egress::on_tick(RealTime now) {
+  protocol::Schedule& schedule = *sequencer_.schedule();
+  const VirtualTime tick = tick_at(now);
+  if (tick != sequencer_.clock().anchor(now) || !schedule.has_sealed() ||
+      schedule.next_release(tick, oldest_held()) != tick) {
+    return;
+  }
+  timer_set_for_ = tick;
+  timer_->set(now);
+}
+
+// A copy that has reached this machine is in time, however late the gateway is in reading it.
+bool Egress::waits_for_reading(RealTime now) {
+  if (loop_.has_read_until(sequencer_.clock().real_time(tick_at(now) + phase_))) return false;
+  if (!read_by_) read_by_ = now + kReadingPatience;
+  return now < *read_by_;
 }
 
 void Egress::on_timer() {
+  const RealTime real_now = loop_.now();
+  if (waits_for_reading(real_now)) return timer_->set(real_now + 1us);
+  read_by_.reset();
   timer_set_for_.reset();
   protocol::Schedule& schedule = *sequencer_.schedule();
-  const VirtualTime now = tick_at(loop_.now());
+  const VirtualTime now = tick_at(real_now);
+  const RealTime leave_at = sequencer_.clock().real_time(now + phase_ + places_.at(now));
 
   const VirtualTime due = schedule.release_outputs(now, oldest_held());
   while (oldest_held() < due) {
-    const Output output = std::move(held_.front());
+    Output output = std::move(held_.front());
     held_.pop_front();
     held_bytes_ -= weight_of(output);
-    handler_.release(output);
+    if (output.kind == OutputKind::kCall) {
+      calls_.emplace_back(leave_at, std::move(output));
+    } else {
+      handler_.release(output, leave_at);
+    }
   }
-  handler_.acknowledge_before(schedule.acknowledgements().advance(now, acknowledgements()));
+  if (!calls_.empty()) call_timer_->set(calls_.front().first);
+  handler_.acknowledge_before(schedule.acknowledgements().advance(now, acknowledgements()),
+                              leave_at);
+  handler_.on_done();
+}
+
+void Egress::release_calls() {
+  for (; !calls_.empty() && calls_.front().first <= loop_.now(); calls_.pop_front()) {
+    handler_.release(calls_.front().second, calls_.front().first);
+  }
+  if (!calls_.empty()) call_timer_->set(calls_.front().first);
   handler_.on_done();
 }
 

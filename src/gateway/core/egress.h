@@ -1,4 +1,7 @@
 // Holds one guest's voted outputs and its acknowledgements until the schedule lets them leave.
+//
+// The gates are judged at the deadline itself, so that guests of one timing share a wake-up. What
+// passes is handed on with the instant at which it is to leave: the guest's place after that.
 #pragma once
 
 #include <deque>
@@ -18,10 +21,10 @@ class Egress {
   static constexpr size_t kMaxHeldBytes = 64 << 20;
 
   struct Handler {
-    // A reply that was not kept has an empty payload.
-    std::function<void(const Output&)> release;
+    // A reply that was not kept has an empty payload. A call comes here only when it is to leave.
+    std::function<void(const Output&, RealTime leave_at)> release;
     // Acknowledges the batches that have an anchor before this.
-    std::function<void(VirtualTime)> acknowledge_before;
+    std::function<void(VirtualTime, RealTime leave_at)> acknowledge_before;
     Task on_done;
   };
 
@@ -31,16 +34,20 @@ class Egress {
   void hold(Output output);
   // Call it whenever something may have become due sooner.
   void set_timer();
-  bool is_empty() const { return held_.empty(); }
+  // After the schedule has heard of a tick.
+  void on_tick(RealTime now);
+  bool is_empty() const { return held_.empty() && calls_.empty(); }
 
  private:
   void overflow_at(VirtualTime step);
   void keep(Output output);
-  // The latest step whose place has come.
-  VirtualTime tick_at(RealTime now);
+  // The latest tick on which the gates are due to be judged.
+  VirtualTime tick_at(RealTime now) const;
   VirtualTime oldest_held() const;
   protocol::ReleaseGate::Watermarks acknowledgements() const;
+  bool waits_for_reading(RealTime now);
   void on_timer();
+  void release_calls();
 
   const Duration tick_;
   const Duration phase_;  // Of its deadlines, after the start of a step.
@@ -55,6 +62,10 @@ class Egress {
   VirtualTime overflows_until_;
   const std::unique_ptr<Timer> timer_;
   std::optional<VirtualTime> timer_set_for_;
+  std::optional<RealTime> read_by_;  // While the judging waits.
+
+  std::deque<std::pair<RealTime, Output>> calls_;  // They have passed, and wait for their place.
+  const std::unique_ptr<Timer> call_timer_;
 };
 
 }  // namespace tercet::gateway

@@ -5,10 +5,11 @@
 namespace tercet::gateway {
 namespace {
 
-constexpr Duration kDoze = 500us;
+// The controller, etcd and the admin port wait so long at most.
+constexpr Duration kLongestDoze = 12ms;
 // How long a tick waits for the sockets to be read. They are read in fair shares, so what is left
 // by then belongs to whoever asks for more than a share.
-constexpr Duration kReadingPatience = 1ms;
+constexpr Duration kReadingPatience = 2ms;
 constexpr size_t kRememberedUnassigned = 1 << 14;
 
 }  // namespace
@@ -62,6 +63,7 @@ void Gateway::unassign(GuestId guest) {
   auto node = guests_.extract(guest);
   if (!node) return;
   set_next_tick(guest, node.mapped(), std::nullopt);
+  set_eager(node.mapped(), false);
   if (unassigned_.size() == kRememberedUnassigned) unassigned_.erase(unassigned_.begin());
   unassigned_[guest] = node.mapped().frontend->epoch();
   unassigned_late_inputs_ += node.mapped().frontend->late_inputs();
@@ -69,12 +71,13 @@ void Gateway::unassign(GuestId guest) {
   node.mapped().frontend->close("the guest has stopped or moved");
 }
 
-bool Gateway::admits(GuestId guest, LoadShedder::Queue queue, RealTime now) {
-  const auto found = guests_.find(guest);
-  if (found == guests_.end() || found->second.shedder.admits(queue, now)) return true;
+void Gateway::count_shed(GuestId guest) {
   ++shed_;
-  found->second.frontend->count_refusal();
-  return false;
+  if (GuestFrontend* frontend = frontend_of(guest)) frontend->count_refusal();
+}
+
+void Gateway::on_clients_read() {
+  if (read_by_) timer_->set(*(timer_set_for_ = loop_.now()));
 }
 
 void Gateway::submit(GuestId guest, const ClientInput& input, Await await, Respond respond,
@@ -83,10 +86,6 @@ void Gateway::submit(GuestId guest, const ClientInput& input, Await await, Respo
   if (!frontend)
     return respond({.verdict = Verdict::kUnavailable, .reason = "the guest is not here"});
   frontend->submit(input, await, std::move(respond), arrival);
-
-  // Inputs wait for the tick anyway, so a busy gateway takes them a few at a time.
-  const RealTime now = loop_.now();
-  if (now - std::exchange(last_input_at_, now) < kDoze) loop_.doze_until(round_up(now, kDoze));
 }
 
 void Gateway::quiesce(GuestId guest, Task drained) {
@@ -114,7 +113,14 @@ void Gateway::poll_requested_guests() {
     // A tick that is already due must not be put off to the next.
     if (guest.next_tick && *guest.next_tick <= now.real) next = guest.next_tick;
     set_next_tick(id, guest, next);
+    set_eager(guest, guest.frontend->is_eager());
   }
+}
+
+void Gateway::set_eager(Guest& guest, bool is_eager) {
+  if (std::exchange(guest.is_eager, is_eager) == is_eager) return;
+  is_eager ? ++eager_guests_ : --eager_guests_;
+  if (is_eager) loop_.doze_until({});
 }
 
 void Gateway::follow_up() {
@@ -126,22 +132,27 @@ void Gateway::follow_up() {
   }
 }
 
-bool Gateway::waits_for_reading(RealTime now) {
-  if (ticks_.empty() || ticks_.begin()->first > now) return false;
+std::optional<RealTime> Gateway::wait_for_reading(RealTime now) {
+  if (ticks_.empty() || ticks_.begin()->first > now) return std::nullopt;
   const Duration length = guests_.at(ticks_.begin()->second).frontend->tick_length();
   const RealTime tick = round_down(now, length);
-  if (loop_.has_read_until(tick)) return false;
+  const bool has_read = loop_.has_read_until(tick);
+  if (has_read && (!options_.have_clients_been_read || options_.have_clients_been_read(tick))) {
+    return std::nullopt;
+  }
   // To wait into the next tick would move everybody's inputs.
   if (!read_by_) read_by_ = std::min(now + kReadingPatience, now + (tick + length - now) / 2);
-  return now < *read_by_;
+  if (now >= *read_by_) return std::nullopt;
+  return has_read ? *read_by_ : now + 1us;  // The latter is after the loop's next turn.
 }
 
 void Gateway::on_tick() {
   timer_set_for_.reset();
   poll_requested_guests();
   const RealTime now = loop_.now();
-  if (waits_for_reading(now)) {
-    timer_set_for_ = now + 1us;  // After the loop's next turn.
+  timer_set_for_ = wait_for_reading(now);
+  if (timer_set_for_) {
+    links_->flush();
     return timer_->set(*timer_set_for_);
   }
   read_by_.reset();
@@ -163,6 +174,8 @@ void Gateway::tick(GuestId guest, RealTime now) {
   GuestFrontend* frontend = frontend_of(guest);
   if (!frontend) return;
   frontend->tick(now);
+  // Nothing that the hosts answer is needed before the next tick or deadline.
+  if (eager_guests_ == 0) loop_.doze_until(now + kLongestDoze);
   request_poll(guest);
 }
 

@@ -12,7 +12,6 @@
 #include "common/runtime/network.h"
 #include "gateway/core/answer.h"
 #include "gateway/core/counters.h"
-#include "gateway/core/load_shedder.h"
 #include "gateway/core/options.h"
 
 namespace tercet::gateway {
@@ -31,11 +30,13 @@ class Gateway {
   // The guest was stopped or given to another. Whoever still waits for it is told so.
   void unassign(GuestId guest);
 
-  // Asked first, so that a refusal costs little.
-  bool admits(GuestId guest, LoadShedder::Queue queue, RealTime now);
   // Copies `input`. Calls `respond` exactly once, perhaps before returning.
   void submit(GuestId guest, const ClientInput& input, Await await, Respond respond,
               Arrival arrival = {});
+  // A request was refused before it got here, since the gateway had no time for it.
+  void count_shed(GuestId guest);
+  // See GatewayOptions::have_clients_been_read.
+  void on_clients_read();
 
   // Holds a guest's new inputs back, to be refused as not saved, and calls `drained` when no
   // client waits on a sealed one: then it can move, or the gateway stop, with no outcome unknown.
@@ -58,17 +59,18 @@ class Gateway {
  private:
   struct Guest {
     std::unique_ptr<GuestFrontend> frontend;
-    LoadShedder shedder;
     std::optional<RealTime> next_tick;
     bool poll_requested = false;
+    bool is_eager = false;
   };
 
   GuestFrontend* frontend_of(GuestId guest) const;
   void request_poll(GuestId guest);
   void poll_requested_guests();
   void follow_up();
-  // Whether the tick that is due should wait, since inputs that came before it may be unread.
-  bool waits_for_reading(RealTime now);
+  void set_eager(Guest& guest, bool is_eager);
+  // When to look again, if the tick that is due should wait: inputs before it may be unread.
+  std::optional<RealTime> wait_for_reading(RealTime now);
   void on_tick();
   void tick(GuestId guest, RealTime now);
   void set_next_tick(GuestId id, Guest& guest, std::optional<RealTime> when);
@@ -84,7 +86,7 @@ class Gateway {
   trace::Sink* sink_ = nullptr;
 
   uint64_t shed_ = 0;
-  RealTime last_input_at_;
+  size_t eager_guests_ = 0;
   std::vector<GuestId> to_poll_;
   std::set<std::pair<RealTime, GuestId>> ticks_;
   std::unique_ptr<Timer> timer_;

@@ -43,8 +43,8 @@ GuestFrontend::GuestFrontend(const GuestSpec& spec, const Assignment& assignment
   if (!spec.timing.is_scheduled()) return;
   egress_.emplace(
       spec, loop, sequencer_, pending_,
-      Egress::Handler{[this](const Output& output) { release(output); },
-                      [this](VirtualTime anchor) { acknowledge_before(anchor); }, request_poll_});
+      Egress::Handler{std::bind_front(&GuestFrontend::release, this),
+                      std::bind_front(&GuestFrontend::acknowledge_before, this), request_poll_});
 }
 
 GuestFrontend::~GuestFrontend() { set_members({}); }
@@ -113,6 +113,11 @@ bool GuestFrontend::has_inputs_for(RealTime tick) const {
   return (!quiescing_ && pending_.has_inputs_for(tick)) || calls_.has_results_for(tick);
 }
 
+bool GuestFrontend::is_eager() const {
+  return !egress_ || sequencer_.state() != GuestState::kServing ||
+         members_.size() > spec_.timing.seats();
+}
+
 void GuestFrontend::seal(RealTime now) {
   // What else wakes this frontend may depend on a host. So it must not bring an input's tick
   // forward.
@@ -139,11 +144,11 @@ void GuestFrontend::close(ByteView reason) {
 
 // The tick.
 
-void GuestFrontend::acknowledge_before(VirtualTime anchor) {
+void GuestFrontend::acknowledge_before(VirtualTime anchor, RealTime leave_at) {
   notice_halt();
   const auto trace = [&](const trace::Acknowledged& event) { sequencer_.tracer().trace(event); };
   while (pending_.first_to_acknowledge_after(0).value_or(anchor) < anchor &&
-         pending_.acknowledge_next(sequencer_.commit_index(), trace)) {
+         pending_.acknowledge_next(sequencer_.commit_index(), leave_at, trace)) {
   }
 }
 
@@ -157,9 +162,10 @@ void GuestFrontend::tick(RealTime now) {
   const RealTime tick = round_down(now, spec_.timing.tick);
   if (std::exchange(last_tick_, tick) == tick) return;
   sequencer_.on_tick(now);
+  if (egress_) egress_->on_tick(now);
   // Acknowledgements leave on a tick in any case, so that they do not tell which disks were fast.
   if (!egress_) {
-    acknowledge_before(round_down(sequencer_.clock().virtual_time(now), spec_.timing.tick));
+    acknowledge_before(round_down(sequencer_.clock().virtual_time(now), spec_.timing.tick), now);
   }
   seal(now);
   pending_.refuse_unsealed(now - kUnsealedPatience, quiescing_ ? "the guest is moving" : kNotNow);
@@ -245,17 +251,17 @@ void GuestFrontend::on_voted(Output output) {
       halt_voted_ = true;
       break;
   }
-  egress_ ? egress_->hold(std::move(output)) : release(output);
+  egress_ ? egress_->hold(std::move(output)) : release(output, loop_.now());
 }
 
-void GuestFrontend::release(const Output& output) {
+void GuestFrontend::release(const Output& output, RealTime leave_at) {
   const protocol::Tracer& tracer = sequencer_.tracer();
   if (tracer.enabled() && !(output.kind == OutputKind::kReply && output.payload.empty())) {
     tracer.trace(trace::Released{protocol::describe(output)});
   }
   switch (output.kind) {
     case OutputKind::kReply:
-      return reply(output);
+      return reply(output, leave_at);
     case OutputKind::kCall:
       return calls_.place(output.id, output.payload.view());
     case OutputKind::kLog:
@@ -265,7 +271,7 @@ void GuestFrontend::release(const Output& output) {
   }
 }
 
-void GuestFrontend::reply(const Output& output) {
+void GuestFrontend::reply(const Output& output, RealTime leave_at) {
   const auto asker = pending_.take(output.id);
   if (!asker) return;
   const auto reply = decode<Reply>(output.payload.view());
@@ -273,11 +279,15 @@ void GuestFrontend::reply(const Output& output) {
     return asker->respond({.verdict = Verdict::kUnknown,
                            .reason = output.payload.empty()
                                          ? "too many replies were waiting to leave"
-                                         : "the reply is malformed"});
+                                         : "the reply is malformed",
+                           .leave_at = leave_at});
   }
   ++replies_;
-  latencies_.add(loop_.now() - asker->arrived);
-  asker->respond({.verdict = Verdict::kReplied, .reply = *reply});
+  latencies_.add(leave_at - asker->arrived);
+  asker->respond({.verdict = Verdict::kReplied,
+                  .reply = *reply,
+                  .leave_at = leave_at,
+                  .owner = &output.payload});
 }
 
 void GuestFrontend::keep_log_line(const Output& output) {

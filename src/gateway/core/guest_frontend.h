@@ -38,6 +38,8 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   Duration tick_length() const { return spec_.timing.tick; }
   // Whether its next sealing is long enough to hold up another guest's.
   bool has_bulk_waiting() const;
+  // Whether what its hosts say is needed at once, and not just by the next tick or deadline.
+  bool is_eager() const;
   // Does what is due on a tick: seals, and gives up on those who have waited too long.
   void tick(RealTime now);
   // Follows up on whatever has happened. Returns when tick() is next needed.
@@ -62,9 +64,9 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   bool has_inputs_for(RealTime tick) const;
   void seal(RealTime now);
   void notice_halt();
-  void release(const Output& output);
-  void reply(const Output& output);
-  void acknowledge_before(VirtualTime anchor);
+  void release(const Output& output, RealTime leave_at);
+  void reply(const Output& output, RealTime leave_at);
+  void acknowledge_before(VirtualTime anchor, RealTime leave_at);
   void keep_log_line(const Output& output);
   Duration reply_timeout(RealTime now);
   std::optional<RealTime> next_tick(RealTime now);

@@ -68,7 +68,7 @@ void HostLinks::send_frame(Channel& channel) {
 void HostLinks::on_frame(Channel& channel, const SharedBytes& frame) {
   const auto opened = protocol::open_frame(frame);
   if (!opened) return close(channel);
-  const RealTime now = loop_.now();
+  const RealTime now = loop_.received_at();
   channel.echo = now.time_since_epoch() - opened->first.sent_at;
   channel.calendar = opened->first.calendar;
   channel.silent_sweeps = 0;

@@ -13,6 +13,9 @@ namespace tercet::gateway {
 struct GatewayOptions {
   Duration reply_timeout = 10s;
   Duration checkpoint_age = protocol::kCheckpointAge;
+  // If other threads read the clients: whether they have submitted all that arrived before a tick.
+  // After a false, Gateway::on_clients_read() must follow.
+  std::function<bool(RealTime tick)> have_clients_been_read;
   // A guest's report changed in more than its lags and counters.
   std::function<void(const GuestReport&)> on_report;
   // Makes a voted outbound call, and reports once how it ended. The call's views last only

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <span>
-#include <tuple>
 
 #include "common/base/codec.h"
 
@@ -28,11 +27,13 @@ void PendingRequests::Batch::enter(Client client, size_t offset) {
 // Not by time. The kernel gives all that waits in a socket the time of the newest, so that order
 // would show the guest how soon the loop had read.
 void PendingRequests::Batch::sort(RealTime tick) {
-  const auto key = [tick](const Client& client) {
-    return std::tuple(client.arrived >= tick, client.connection, client.offset);
-  };
-  if (std::ranges::is_sorted(clients, {}, key)) return;
-  std::ranges::sort(clients, {}, key);
+  std::ranges::sort(clients, {}, [](const Client& client) {
+    return std::pair(client.connection, client.offset);
+  });
+  const auto in_time = [tick](const Client& client) { return client.arrived < tick; };
+  if (!std::ranges::is_partitioned(clients, in_time))
+    std::ranges::stable_partition(clients, in_time);
+  if (std::ranges::is_sorted(clients, {}, &Client::offset)) return;
   Bytes sorted;
   sorted.reserve(inputs.size());
   for (Client& client : clients) {
@@ -155,7 +156,7 @@ std::optional<VirtualTime> PendingRequests::first_to_acknowledge_after(Index bat
 }
 
 bool PendingRequests::acknowledge_next(
-    Index saved, const std::function<void(const trace::Acknowledged&)>& trace) {
+    Index saved, RealTime leave_at, const std::function<void(const trace::Acknowledged&)>& trace) {
   if (unacknowledged_.front() > saved) return false;
   Batch& batch = *find(unacknowledged_.front());
   unacknowledged_.pop_front();
@@ -164,7 +165,7 @@ bool PendingRequests::acknowledge_next(
     if (client.await != Await::kSaved) continue;
     trace({batch.id, input_id(batch.id.index, place)});
     --batch.waiting;
-    std::exchange(client.respond, nullptr)({.verdict = Verdict::kSaved});
+    std::exchange(client.respond, nullptr)({.verdict = Verdict::kSaved, .leave_at = leave_at});
   }
   drop_answered();
   return true;

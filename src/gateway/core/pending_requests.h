@@ -49,7 +49,8 @@ class PendingRequests {
   // The anchor of the oldest batch after this one whose clients want to hear that it is saved.
   std::optional<VirtualTime> first_to_acknowledge_after(Index batch) const;
   // Tells the clients of the oldest such batch, if it is saved, calling `trace` first for each.
-  bool acknowledge_next(Index saved, const std::function<void(const trace::Acknowledged&)>& trace);
+  bool acknowledge_next(Index saved, RealTime leave_at,
+                        const std::function<void(const trace::Acknowledged&)>& trace);
 
   // The guest has halted, so that an input is saved no longer means that it will be delivered.
   // From now on clients get the replica's reply instead, unless that has gone by already.

@@ -1,6 +1,7 @@
 #include "gateway/core/release_places.h"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 
 #include "common/base/codec.h"
@@ -16,22 +17,20 @@ constexpr Duration kWidest = 2ms;
 
 ReleasePlaces::ReleasePlaces(const GuestSpec& spec)
     : secret_(sha256("release places " + spec.seed)),
-      tick_(spec.timing.tick),
       width_(std::min(kWidest, spec.timing.tick * 2 / 5)) {}
 
-Duration ReleasePlaces::at(VirtualTime step) {
-  Drawn& drawn = recent_[static_cast<size_t>(step.time_since_epoch() / tick_) % recent_.size()];
-  if (drawn.step != step) drawn = {step, draw(step)};
-  return drawn.place;
+Duration ReleasePlaces::at(VirtualTime step) const {
+  return place_from(sha256(secret_ + encode(step)), width_);
 }
 
 // The mean of three draws. One alone would have sharp edges, and a release just beyond an edge
 // would be proof of a shift.
-Duration ReleasePlaces::draw(VirtualTime step) const {
+Duration place_from(ByteView random, Duration width) {
   std::array<uint32_t, 3> draws;
-  std::memcpy(draws.data(), sha256(secret_ + encode(step)).data(), sizeof draws);
+  static_assert(sizeof draws == kPlaceBytes);
+  std::memcpy(draws.data(), random.data(), sizeof draws);
   const int64_t mean = (int64_t{draws[0]} + draws[1] + draws[2]) / 3;
-  return Duration(mean * width_.count() >> 32);
+  return Duration(mean * width.count() >> 32);
 }
 
 }  // namespace tercet::gateway

@@ -6,11 +6,13 @@
 // depends on nothing but the guest and the step.
 #pragma once
 
-#include <array>
-
 #include "common/model/spec.h"
 
 namespace tercet::gateway {
+
+// A place from 0 to `width`, which is under a second, from the first kPlaceBytes of `random`.
+constexpr size_t kPlaceBytes = 12;
+Duration place_from(ByteView random, Duration width);
 
 class ReleasePlaces {
  public:
@@ -19,20 +21,11 @@ class ReleasePlaces {
   // Every place is before this.
   Duration width() const { return width_; }
   // How long after its deadline the release on this step happens.
-  Duration at(VirtualTime step);
+  Duration at(VirtualTime step) const;
 
  private:
-  struct Drawn {
-    VirtualTime step = VirtualTime::min();
-    Duration place{};
-  };
-
-  Duration draw(VirtualTime step) const;
-
   const Bytes secret_;
-  const Duration tick_;
   const Duration width_;
-  std::array<Drawn, 4> recent_;  // Each is asked for many times.
 };
 
 }  // namespace tercet::gateway

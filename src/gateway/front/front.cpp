@@ -120,35 +120,54 @@ void Front::handle(const Request& request, http::Responder responder) {
     return submit(*guest, {request.method, rest, request.headers, request.body},
                   std::move(responder));
   }
-  if (request.target == kHealth) return send_health(responder, directory_.is_healthy());
+  if (request.target == kHealth) {
+    return answer(responder, [healthy = directory_.is_healthy()](const http::Responder& client) {
+      send_health(client, healthy);
+    });
+  }
   const bool for_guest = request.target.starts_with(kPrefix);
   std::visit(Overloaded{
                  [&](Directory::Here) {
-                   responder.send_problem(401, "This guest needs its callers' bearer token",
-                                          "WWW-Authenticate: Bearer\r\n");
+                   refuse(responder, 401, "This guest needs its callers' bearer token",
+                          "WWW-Authenticate: Bearer\r\n");
                  },
                  [&](Directory::Elsewhere owner) {
                    headers_.assign("Location: ").append(owner.gateway_url).append(request.target);
-                   responder.send({307, headers_.append("\r\n")});
+                   answer(responder, [headers = headers_ + "\r\n"](const http::Responder& client) {
+                     client.send({307, headers});
+                   });
                  },
                  [&](Directory::Unknown) {
-                   responder.send_problem(404, for_guest ? "There is no guest of that name"
-                                                         : "Guests are called at /g/NAME/PATH");
+                   refuse(responder, 404,
+                          for_guest ? "There is no guest of that name"
+                                    : "Guests are called at /g/NAME/PATH");
                  },
                  [&](Directory::Unsure) {
-                   responder.send_problem(503, "The guest's gateway is not known just now",
-                                          kRetrySoon);
+                   refuse(responder, 503, "The guest's gateway is not known just now", kRetrySoon);
                  },
              },
              location);
 }
 
+void Front::answer(http::Responder responder, std::function<void(const http::Responder&)> write) {
+  if (!hold_) return write(responder);
+  const RealTime arrived = responder.arrival().time;
+  hold_(arrived, std::bind_front(std::move(write), std::move(responder)));
+}
+
+void Front::refuse(http::Responder responder, uint16_t status, ByteView detail, ByteView headers) {
+  answer(std::move(responder),
+         [status, detail = Bytes(detail), headers = Bytes(headers)](const http::Responder& client) {
+           client.send_problem(status, detail, headers);
+         });
+}
+
 void Front::submit(const GuestSpec& spec, const Request& request, http::Responder responder) {
   if (admit_ && !admit_(spec.id)) {
-    return responder.send_problem(503, "The gateway is overloaded", kRetrySoon);
+    return refuse(responder, 503, "The gateway is overloaded", kRetrySoon);
   }
   const Result<Wishes> wishes = read_wishes(request.headers, key_);
-  if (!wishes) return responder.send_problem(400, wishes.error().message);
+  if (!wishes) return refuse(responder, 400, wishes.error().message);
 
   headers_.clear();
   http::append_end_to_end(headers_, request.headers,

@@ -40,8 +40,14 @@ class Front {
   // Whether there is time for one more request to this guest. If null, there always is.
   using Admit = std::function<bool(GuestId)>;
 
-  Front(const Directory& directory, Submit submit, Admit admit = nullptr)
-      : directory_(directory), submit_(std::move(submit)), admit_(std::move(admit)) {}
+  // Calls `write` when an answer of the front's own is to leave. If null, those leave at once.
+  using Hold = std::function<void(RealTime arrived, Task write)>;
+
+  Front(const Directory& directory, Submit submit, Admit admit = nullptr, Hold hold = nullptr)
+      : directory_(directory),
+        submit_(std::move(submit)),
+        admit_(std::move(admit)),
+        hold_(std::move(hold)) {}
 
   // An http::Server::Handler. Whatever is neither under /g/ nor /health gets 404.
   void handle(const Request& request, http::Responder responder);
@@ -50,12 +56,16 @@ class Front {
   const GuestSpec* identify(const Request& head, const http::Responder& responder) const;
 
  private:
+  // Every answer that does not come from the gateway goes through here. `write` is called later.
+  void answer(http::Responder responder, std::function<void(const http::Responder&)> write);
+  void refuse(http::Responder responder, uint16_t status, ByteView detail, ByteView headers = {});
   // `request.target` is now below the guest's URL.
   void submit(const GuestSpec& spec, const Request& request, http::Responder responder);
 
   const Directory& directory_;
   Submit submit_;
   Admit admit_;
+  Hold hold_;
   // Scratch space, to spare each request some allocations.
   Bytes key_;
   Bytes target_;

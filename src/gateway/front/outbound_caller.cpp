@@ -76,12 +76,14 @@ void OutboundCaller::place(const GuestSpec& spec, uint64_t number, const Call& c
 
   const CallId id{spec.id, number, checksum(encode(call))};
   if (!under_way_.insert_or_assign(id, std::move(done)).second) return;
+  vigil_.emplace(loop_.poller());
   const Request& request = call.request;
   client_of(spec.tenant)
       .send({request.method, *url, outbound_headers(spec, number, request.headers), request.body},
             std::clamp<Duration>(call.timeout, 0ns, kLongestTimeout),
             [this, id](const Result<Response>& response) {
               report(response, under_way_.extract(id).mapped());
+              if (under_way_.empty()) vigil_.reset();
             });
 }
 

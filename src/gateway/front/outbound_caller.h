@@ -9,6 +9,7 @@
 #include "common/model/spec.h"
 #include "common/runtime/lifetime.h"
 #include "platform/http/client.h"
+#include "platform/net/poller.h"
 
 namespace tercet::front {
 
@@ -43,6 +44,7 @@ class OutboundCaller {
   net::EventLoop& loop_;
   const std::shared_ptr<net::Tls> tls_;
   std::map<CallId, std::function<void(const Response&)>> under_way_;
+  std::optional<net::Poller::Vigil> vigil_;  // While any is.
   // Tenants share no connection, or one could confuse a server into giving it another's response.
   std::unordered_map<std::string, http::Client> clients_;
   Lifetime lifetime_;

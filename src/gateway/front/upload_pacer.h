@@ -2,6 +2,7 @@
 // turn: so a flood stays in its own clients' sockets, and costs the gateway nothing meanwhile.
 #pragma once
 
+#include <mutex>
 #include <optional>
 #include <unordered_map>
 
@@ -10,6 +11,7 @@
 
 namespace tercet::front {
 
+// Any thread may use it.
 class UploadPacer {
  public:
   static constexpr Duration kLongestWait = 10s;
@@ -17,15 +19,20 @@ class UploadPacer {
   // When so many more bytes may be read, or empty if that is too far off. Requests for no guest
   // that is here have one allowance between them: give null.
   std::optional<RealTime> take(const GuestSpec* guest, size_t bytes, RealTime now) {
+    const std::lock_guard lock(mutex_);
     ByteAllowance<RealTime>& allowance = guest ? guests_[guest->id] : strays_;
     const uint32_t rate = guest ? guest->bandwidth_mib : GuestSpec::kUsualBandwidthMib;
     if (allowance.turn_of(bytes, rate, now) > now + kLongestWait) return std::nullopt;
     return allowance.take(bytes, rate, now);
   }
 
-  void forget(GuestId guest) { guests_.erase(guest); }
+  void forget(GuestId guest) {
+    const std::lock_guard lock(mutex_);
+    guests_.erase(guest);
+  }
 
  private:
+  std::mutex mutex_;
   std::unordered_map<GuestId, ByteAllowance<RealTime>> guests_;
   ByteAllowance<RealTime> strays_;
 };

@@ -1,1 +1,1 @@
-tercet_library(tercet::gateway::front tercet::node::core)
+tercet_library(tercet::gateway::threads tercet::node::core)

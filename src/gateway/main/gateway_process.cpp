@@ -9,22 +9,20 @@
 #include "cluster/api/views.h"
 #include "cluster/membership/gateway_agent.h"
 #include "gateway/core/gateway.h"
-#include "gateway/front/front.h"
 #include "gateway/front/outbound_caller.h"
-#include "gateway/front/upload_pacer.h"
+#include "gateway/threads/client_threads.h"
 #include "node/core/node.h"
 #include "node/core/recording.h"
-#include "platform/net/poller.h"
+#include "platform/net/process_limits.h"
 
 namespace tercet::gateway {
 namespace {
 
 // How long clients get to take their last replies when the gateway stops.
 constexpr Duration kLastReplies = 2s;
-// About what a request costs after it has been read. Uncounted, it would seem cheaper than a
-// refusal, and a guest that was refused would fall further behind. It is not measured, since that
-// would bring in the hosts.
-constexpr Duration kCostOfReply = 5us;
+constexpr uint32_t kMaxThreads = 64;
+// The most clients that a server takes, and the links and files beside them.
+constexpr size_t kDescriptors = 1 << 15;
 
 void measure_guest(node::Metrics& metrics, const std::string& name, const GuestReport& report) {
   const auto count = [&](const char* what, const char* help, uint64_t value) {
@@ -72,18 +70,17 @@ void measure_leak(node::Metrics& metrics, const GuestSpec& spec, const GuestRepo
   }
 }
 
-class GatewayRole final : public node::NodeRole, front::Directory {
+class GatewayRole final : public node::NodeRole {
  public:
   GatewayRole(node::Node& node, const GatewayProcessOptions& options)
       : node_(node),
         options_(options),
         gateway_(node.loop(), node.network(), gateway_options()),
-        recording_(node, [this](trace::Sink* to) { gateway_.set_trace_sink(to); }),
-        front_(*this, std::bind_front(&Gateway::submit, &gateway_),
-               std::bind_front(&GatewayRole::admits, this)) {}
+        recording_(node, [this](trace::Sink* to) { gateway_.set_trace_sink(to); }) {}
 
   Result<> start() {
     if (!options_.tenant.empty()) TERCET_TRY(cluster::check_name("tenant", options_.tenant));
+    if (options_.threads > kMaxThreads) return fail("give at most {} threads", kMaxThreads);
     TERCET_TRY(prepare_calls());
     TERCET_TRY(listen_for_clients());
     agent_.emplace(node_.context(), self(), agent_handler());
@@ -104,10 +101,11 @@ class GatewayRole final : public node::NodeRole, front::Directory {
   bool ready() const override { return agent_->ready(); }
 
   void leave(Task done) override {
+    routes_.is_leaving = true;
     agent_->leave([this, done] {
       last_replies_ = node_.loop().make_timer(done);
       last_replies_->set(node_.loop().now() + kLastReplies);
-      server_->drain(done);
+      clients_->drain(done);
     });
   }
 
@@ -130,7 +128,7 @@ class GatewayRole final : public node::NodeRole, front::Directory {
     count("proposal_frames", "Frames that carried a proposal or an offer.", own.proposal_frames);
     count("bytes_sent", "Bytes sent to hosts.", own.bytes_sent);
     count("bytes_received", "Bytes received from hosts.", own.bytes_received);
-    const http::ServerCounters clients = server_->counters();
+    const http::ServerCounters clients = clients_->counters();
     count("http_requests", "Requests from clients.", clients.requests);
     count("http_malformed", "Requests that were not HTTP.", clients.malformed);
     count("http_evicted", "Connections closed to make room.", clients.evicted);
@@ -140,7 +138,9 @@ class GatewayRole final : public node::NodeRole, front::Directory {
     metrics.gauge("tercet_gateway_http_connections", "Clients connected.", clients.connections);
     metrics.gauge("tercet_gateway_queue_seconds",
                   "The longest that a request now waits to be read.",
-                  to_seconds(node_.loop().poller().queue().longest_wait(node_.loop().now())));
+                  to_seconds(clients_->longest_queue()));
+    metrics.gauge("tercet_gateway_client_threads", "Threads that have clients.",
+                  clients_->threads_in_use());
     metrics.histogram("tercet_gateway_latency_seconds", "From a request's arrival to its reply.",
                       gateway_.latencies());
 
@@ -154,28 +154,21 @@ class GatewayRole final : public node::NodeRole, front::Directory {
   }
 
  private:
-  Location locate(ByteView name) const override {
-    const cluster::GatewayAgent::Route route = agent_->find(name);
-    if (!route.spec) return agent_->knows_routes() ? Location(Unknown{}) : Unsure{};
-    if (route.local) return Here{route.spec};
-    return route.owner_url.empty() ? Location(Unsure{}) : Elsewhere{route.owner_url};
-  }
-
-  // It needs neither etcd nor a controller once it has started. If it did, their loss would take
-  // every gateway out of its load balancer at once.
-  bool is_healthy() const override { return agent_->knows_routes() && !agent_->is_leaving(); }
-
-  bool admits(GuestId guest) {
-    net::FairQueue& queue = node_.loop().poller().queue();
-    const net::Party party = net::party_of(guest);
-    const RealTime now = node_.loop().now();
-    if (!gateway_.admits(guest, {queue.wait_of(party, now), queue.size()}, now)) return false;
-    queue.surcharge(party, kCostOfReply);
-    return true;
+  void publish_routes(const std::vector<std::string>& names) {
+    for (const std::string& name : names) {
+      const cluster::GatewayAgent::Route found = agent_->find(name);
+      routes_.set(name, found.spec ? std::make_shared<RouteTable::Route>(RouteTable::Route{
+                                         *found.spec, found.local, std::string(found.owner_url)})
+                                   : nullptr);
+    }
+    routes_.is_complete = true;
   }
 
   GatewayOptions gateway_options() {
     GatewayOptions options;
+    options.have_clients_been_read = [this](RealTime tick) {
+      return clients_->have_been_read(tick);
+    };
     options.on_report = [this](const GuestReport& report) { agent_->report(report); };
     options.place_call = [this](const GuestSpec& spec, uint64_t number, const Call& call,
                                 std::function<void(const Response&)> done) {
@@ -193,11 +186,12 @@ class GatewayRole final : public node::NodeRole, front::Directory {
             .release =
                 [this](GuestId guest) {
                   names_.erase(guest);
-                  uploads_.forget(guest);
+                  clients_->forget(guest);
                   gateway_.unassign(guest);
                 },
             .quiesce = std::bind_front(&Gateway::quiesce, &gateway_),
-            .reports = std::bind_front(&Gateway::reports, &gateway_)};
+            .reports = std::bind_front(&Gateway::reports, &gateway_),
+            .on_routes = std::bind_front(&GatewayRole::publish_routes, this)};
   }
 
   Result<> prepare_calls() {
@@ -221,13 +215,14 @@ class GatewayRole final : public node::NodeRole, front::Directory {
           net::Tls::for_server({.certificate = options_.tls_certificate, .key = options_.tls_key});
     }
     TERCET_TRY(tls);
-    const auto pace = [this](const Request& head, size_t bytes, const http::Responder& client) {
-      return uploads_.take(front_.identify(head, client), bytes, node_.loop().now());
-    };
-    auto server = http::Server::listen(node_.loop(), options_.listen, {.tls = *tls, .pace = pace},
-                                       std::bind_front(&front::Front::handle, &front_));
-    TERCET_TRY(server);
-    server_ = std::move(*server);
+    const unsigned threads =
+        options_.threads > 0 ? options_.threads : net::EventLoop::guest_threads({});
+    auto clients = ClientThreads::start(node_.loop(), routes_, {options_.listen, *tls, threads},
+                                        {std::bind_front(&Gateway::submit, &gateway_),
+                                         std::bind_front(&Gateway::count_shed, &gateway_),
+                                         std::bind_front(&Gateway::on_clients_read, &gateway_)});
+    TERCET_TRY(clients);
+    clients_ = std::move(*clients);
     return {};
   }
 
@@ -237,7 +232,7 @@ class GatewayRole final : public node::NodeRole, front::Directory {
     record.tenant = options_.tenant;
     record.url = options_.url;
     if (record.url.empty()) {
-      record.url = (serves_tls() ? "https://" : "http://") + node_.advertised(server_->address());
+      record.url = (serves_tls() ? "https://" : "http://") + node_.advertised(clients_->address());
     }
     return record;
   }
@@ -259,10 +254,9 @@ class GatewayRole final : public node::NodeRole, front::Directory {
   std::unordered_map<GuestId, std::string> names_;
   Gateway gateway_;
   node::Recording recording_;
-  front::Front front_;
   std::optional<front::OutboundCaller> caller_;
-  front::UploadPacer uploads_;
-  std::unique_ptr<http::Server> server_;
+  RouteTable routes_;
+  std::unique_ptr<ClientThreads> clients_;
   std::optional<cluster::GatewayAgent> agent_;
   std::unique_ptr<Timer> last_replies_;
 };
@@ -270,6 +264,7 @@ class GatewayRole final : public node::NodeRole, front::Directory {
 }  // namespace
 
 Result<> run_gateway(const GatewayProcessOptions& options) {
+  net::reserve_descriptors(kDescriptors);
   // A gateway lists every guest, which takes etcd a while, and no failover waits for that.
   return node::Node::run<GatewayRole>(options, {.role = "gateway", .etcd_hedge_after = 500ms});
 }

@@ -14,6 +14,7 @@ struct GatewayProcessOptions : node::NodeOptions {
   std::string tls_certificate;
   std::string tls_key;
   std::string call_authority;
+  uint32_t threads = 0;  // For clients. 0 for one for each core that it may use, and 8 at most.
 };
 
 // Runs until SIGTERM or SIGINT, or until it cannot go on.

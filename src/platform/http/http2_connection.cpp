@@ -26,7 +26,7 @@ Http2Connection::Http2Connection(Loop& loop, ConnectionOwner& owner, const Limit
       stream_(std::move(stream)),
       session_(Http2Session::Side::kServer, *this, limits.pipeline, kBombFactor * limits.head),
       allowance_(loop.now()),
-      arrival_{number, RealTime::min()},
+      arrival_{number, RealTime::min(), true},
       waiting_since_(loop.now()),
       stalled_since_(waiting_since_) {
   stream_->start(*this);

@@ -1,5 +1,6 @@
 #include "platform/http/server.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -16,45 +17,54 @@ namespace {
 using Connections = std::list<std::shared_ptr<Connection>>;
 
 constexpr int kMaxUnsentInKernel = 128 << 10;
+constexpr size_t kSparedDescriptors = 4000;
 constexpr Duration kDrainPoll = 5ms;
 
 // Clients must leave descriptors for the node's links and files.
 Limits within_descriptor_limit(Limits limits) {
   if (rlimit files; getrlimit(RLIMIT_NOFILE, &files) == 0) {
-    limits.connections = std::min<size_t>(limits.connections, files.rlim_cur / 2);
+    const size_t spared = std::min<size_t>(files.rlim_cur / 2, kSparedDescriptors);
+    limits.connections = std::min<size_t>(limits.connections, files.rlim_cur - spared);
   }
   return limits;
 }
 
 class TcpServer final : public Server, private ConnectionOwner {
  public:
-  TcpServer(net::EventLoop& loop, const Limits& limits, Server::Pace pace, Handler handler)
+  TcpServer(net::EventLoop& loop, SharedPort& port, Options options, Handler handler)
       : loop_(loop),
-        limits_(within_descriptor_limit(limits)),
-        pace_(std::move(pace)),
+        port_(port),
+        limits_(within_descriptor_limit(options.limits)),
+        pace_(std::move(options.pace)),
+        on_accepted_(std::move(options.on_accepted)),
         handler_(std::move(handler)),
-        sweep_(loop.make_timer([this] { sweep(); })) {}
+        sweep_(loop.make_timer([this] { sweep(); })),
+        acceptor_(std::make_unique<net::Acceptor>(
+            loop, net::Descriptor(::fcntl(port.socket.get(), F_DUPFD_CLOEXEC, 0)), port.address,
+            net::Acceptor::Options{.tls = std::move(options.tls)},
+            [this](auto stream) { accept(std::move(stream)); })) {
+    ++port_.servers;
+  }
 
   ~TcpServer() override {
     while (!connections_.empty()) close(connections_.front());
   }
 
-  Result<> open(const Address& address, std::shared_ptr<net::Tls> tls) {
-    auto acceptor = net::Acceptor::open(loop_, address,
-                                        {.tls = std::move(tls), .most_unsent = kMaxUnsentInKernel},
-                                        [this](auto stream) { accept(std::move(stream)); });
-    TERCET_TRY(acceptor);
-    acceptor_ = std::move(*acceptor);
-    address_ = acceptor_->address();
-    return {};
+  // For a server that has the port to itself.
+  void keep(std::unique_ptr<SharedPort> port) {
+    own_port_ = std::move(port);
+    own_port_->socket = net::Descriptor();
   }
 
-  Address address() const override { return address_; }
+  Address address() const override { return port_.address; }
 
   ServerCounters counters() const override {
-    ServerCounters counters = counters_;
-    counters.connections = connections_.size();
-    return counters;
+    return {counters_.connections, counters_.buffered_bytes, counters_.accepted, counters_.requests,
+            counters_.malformed,   counters_.evicted,        counters_.timed_out};
+  }
+
+  void set_accepting(bool accepting) override {
+    if (acceptor_) acceptor_->set_accepting(accepting);
   }
 
   void drain(Task drained) override {
@@ -67,13 +77,15 @@ class TcpServer final : public Server, private ConnectionOwner {
  private:
   void accept(std::unique_ptr<net::Stream> stream) {
     ++counters_.accepted;
-    if (connections_.size() >= limits_.connections) evict_idlest();
+    if (port_.connections++ >= limits_.connections && !connections_.empty()) evict_idlest();
+    ++counters_.connections;
     if (connections_.empty()) schedule_sweep();
     ConnectionOwner& owner = *this;
     stream = std::make_unique<net::SlicedStream>(loop_, std::move(stream));
-    connections_.push_back(std::make_shared<ServerConnection>(
-        loop_, owner, limits_, counters_.accepted, std::move(stream)));
+    connections_.push_back(std::make_shared<ServerConnection>(loop_, owner, limits_,
+                                                              ++port_.accepted, std::move(stream)));
     connections_.back()->place = std::prev(connections_.end());
+    if (on_accepted_) on_accepted_();
   }
 
   void switch_to_http2(Connection& from, std::unique_ptr<net::Stream> stream,
@@ -82,6 +94,8 @@ class TcpServer final : public Server, private ConnectionOwner {
     const auto successor = std::make_shared<Http2Connection>(
         loop_, owner, limits_, from.arrival().connection, std::move(stream));
     successor->place = connections_.insert(from.place, successor);
+    ++counters_.connections;
+    ++port_.connections;
     from.close();
     successor->on_bytes(heard);
   }
@@ -98,13 +112,22 @@ class TcpServer final : public Server, private ConnectionOwner {
 
   void note_buffered(size_t before, size_t now) override {
     counters_.buffered_bytes += now - before;
-    if (counters_.buffered_bytes > limits_.buffered_bytes) evict_hoarders();
+    port_.buffered_bytes += now - before;
+    if (holds_more_than(limits_.buffered_bytes)) evict_hoarders();
+  }
+
+  // One that holds less than its share leaves it to the others to make room.
+  bool holds_more_than(size_t limit) const {
+    return port_.buffered_bytes > limit && counters_.buffered_bytes > limit / port_.servers;
   }
 
   void note_malformed() override { ++counters_.malformed; }
 
   void forget(Connection& connection) override {
     counters_.buffered_bytes -= connection.buffered();
+    port_.buffered_bytes -= connection.buffered();
+    --counters_.connections;
+    --port_.connections;
     connections_.erase(connection.place);
   }
 
@@ -131,7 +154,7 @@ class TcpServer final : public Server, private ConnectionOwner {
       return holder->buffered() * to_seconds(now - holder->buffering_since());
     });
     for (const auto& holder : holders) {
-      if (counters_.buffered_bytes <= limits_.buffered_bytes / 8 * 7) break;
+      if (!holds_more_than(limits_.buffered_bytes / 8 * 7)) break;
       ++counters_.evicted;
       close(holder);
     }
@@ -161,14 +184,19 @@ class TcpServer final : public Server, private ConnectionOwner {
   static void close(std::shared_ptr<Connection> connection) { connection->close(); }
 
   net::EventLoop& loop_;
+  std::unique_ptr<SharedPort> own_port_;
+  SharedPort& port_;
   const Limits limits_;
   const Pace pace_;
+  const Task on_accepted_;
   Handler handler_;
   std::unique_ptr<Timer> sweep_;
   std::unique_ptr<net::Acceptor> acceptor_;
-  Address address_;
   Connections connections_;
-  ServerCounters counters_;
+  struct {
+    std::atomic<uint64_t> connections, buffered_bytes, accepted, requests, malformed, evicted,
+        timed_out;
+  } counters_;
   Task drained_;
 };
 
@@ -176,10 +204,37 @@ class TcpServer final : public Server, private ConnectionOwner {
 
 Result<std::unique_ptr<Server>> Server::listen(net::EventLoop& loop, const Address& address,
                                                Options options, Handler handler) {
-  auto server = std::make_unique<TcpServer>(loop, options.limits, std::move(options.pace),
-                                            std::move(handler));
-  TERCET_TRY(server->open(address, std::move(options.tls)));
+  auto port = SharedPort::open(address);
+  TERCET_TRY(port);
+  auto server = std::make_unique<TcpServer>(loop, **port, std::move(options), std::move(handler));
+  server->keep(std::move(*port));
   return server;
+}
+
+std::unique_ptr<Server> Server::share(net::EventLoop& loop, SharedPort& port, Options options,
+                                      Handler handler) {
+  auto server = std::make_unique<TcpServer>(loop, port, std::move(options), std::move(handler));
+  server->set_accepting(false);
+  return server;
+}
+
+Result<std::unique_ptr<SharedPort>> SharedPort::open(const Address& address) {
+  Result<net::Acceptor::Port> listening = net::Acceptor::listen(address, kMaxUnsentInKernel);
+  TERCET_TRY(listening);
+  auto port = std::make_unique<SharedPort>();
+  port->socket = std::move(listening->socket);
+  port->address = listening->address;
+  return port;
+}
+
+void ServerCounters::operator+=(const ServerCounters& more) {
+  connections += more.connections;
+  buffered_bytes += more.buffered_bytes;
+  accepted += more.accepted;
+  requests += more.requests;
+  malformed += more.malformed;
+  evicted += more.evicted;
+  timed_out += more.timed_out;
 }
 
 }  // namespace tercet::http

@@ -2,6 +2,7 @@
 // order of the requests. No client can take more than its share of it: see Limits.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -10,6 +11,7 @@
 #include "common/base/ids.h"
 #include "common/base/result.h"
 #include "common/model/exchange.h"
+#include "platform/net/descriptor.h"
 #include "platform/net/event_loop.h"
 #include "platform/net/priority.h"
 #include "platform/net/tls.h"
@@ -61,6 +63,20 @@ struct ServerCounters {
   uint64_t malformed = 0;
   uint64_t evicted = 0;
   uint64_t timed_out = 0;
+
+  void operator+=(const ServerCounters& more);
+};
+
+// One port for servers on several threads. The limits on connections and bytes are for them all.
+struct SharedPort {
+  static Result<std::unique_ptr<SharedPort>> open(const Address& address);
+
+  net::Descriptor socket;  // Each server takes a copy. The port is open until the last is closed.
+  Address address;         // With the real port.
+  std::atomic<size_t> servers = 0;
+  std::atomic<uint64_t> accepted = 0;
+  std::atomic<size_t> connections = 0;
+  std::atomic<size_t> buffered_bytes = 0;
 };
 
 // Destroying it closes every connection. That is not allowed inside its handler.
@@ -80,15 +96,21 @@ class Server {
     Limits limits;
     std::shared_ptr<net::Tls> tls;  // From Tls::for_server(), or null for plain HTTP.
     Pace pace;                      // If null, nothing waits.
+    Task on_accepted;               // If not null, it is called after each new connection.
   };
 
   static Result<std::unique_ptr<Server>> listen(net::EventLoop& loop, const Address& address,
                                                 Options options, Handler handler);
+  // `port` must outlive it. It does not accept until it is told to.
+  static std::unique_ptr<Server> share(net::EventLoop& loop, SharedPort& port, Options options,
+                                       Handler handler);
   virtual ~Server() = default;
 
   // With the real port, if port 0 was asked for.
   virtual Address address() const = 0;
+  // Any thread may call this one.
   virtual ServerCounters counters() const = 0;
+  virtual void set_accepting(bool accepting) = 0;
   // Stops listening and reading, and calls `drained` once every request taken has been answered.
   virtual void drain(Task drained) = 0;
 };

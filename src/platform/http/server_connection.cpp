@@ -121,6 +121,7 @@ void ServerConnection::take_requests(ByteView& input) {
       owner_.note_malformed();
       refuse(parser_.fault());
     }
+    arrival_.merged = !input.empty();
     if (step == Parser::Step::kMessage) take_request();
     if (step == Parser::Step::kHead && input.empty() && !parser_.is_version_1_0()) {
       owes_continue_ =

@@ -26,23 +26,29 @@ bool is_exhaustion(int error) {
 
 }  // namespace
 
-Result<std::unique_ptr<Acceptor>> Acceptor::open(EventLoop& loop, const Address& address,
-                                                 Options options, OnAccept on_accept) {
+Result<Acceptor::Port> Acceptor::listen(const Address& address, int most_unsent) {
   Result<HostPort> where = parse_address(address);
   TERCET_TRY(where);
   const Endpoints endpoints = resolve_name(*where);
   TERCET_TRY(endpoints);
 
   const Endpoint& endpoint = endpoints->front();
-  Descriptor socket = open_socket(endpoint.storage.ss_family, options.priority);
+  Descriptor socket = open_socket(endpoint.storage.ss_family);
   if (!socket || ::bind(socket.get(), endpoint.get(), endpoint.size) != 0 ||
       ::listen(socket.get(), SOMAXCONN) != 0) {
     return fail("cannot listen on {}: {}. Choose another address or port", address, error_text());
   }
-  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &options.most_unsent, sizeof(int));
+  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &most_unsent, sizeof(int));
   where->port = local_port(socket);
-  return std::make_unique<Acceptor>(loop, std::move(socket), where->address(), std::move(options),
-                                    std::move(on_accept));
+  return Port{std::move(socket), where->address()};
+}
+
+Result<std::unique_ptr<Acceptor>> Acceptor::open(EventLoop& loop, const Address& address,
+                                                 Options options, OnAccept on_accept) {
+  Result<Port> port = listen(address, 0);
+  TERCET_TRY(port);
+  return std::make_unique<Acceptor>(loop, std::move(port->socket), port->address,
+                                    std::move(options), std::move(on_accept));
 }
 
 Acceptor::Acceptor(EventLoop& loop, Descriptor socket, Address address, Options options,
@@ -53,7 +59,7 @@ Acceptor::Acceptor(EventLoop& loop, Descriptor socket, Address address, Options 
       options_(std::move(options)),
       on_accept_(std::move(on_accept)),
       watch_(loop.poller(), socket_.get(), *this),
-      resume_(loop.make_timer([this] { watch_.want(true, false); })) {
+      resume_(loop.make_timer([this] { watch_.want(accepting_, false); })) {
   watch_.join(party());
   if (options_.priority == Priority::kOrdinary)
     handshakes_ = std::make_shared<HandshakeQueue>(loop);
@@ -65,18 +71,22 @@ Party Acceptor::party() const {
   return options_.priority == Priority::kUrgent ? Party::kUrgent : Party::kUnidentified;
 }
 
+void Acceptor::set_accepting(bool accepting) {
+  watch_.want(accepting_ = accepting, false);
+  if (accepting) watch_.expect_bytes();
+}
+
 void Acceptor::rest(Duration length) {
   watch_.want(false, false);
   resume_->set(loop_.now() + length);
 }
 
 void Acceptor::on_ready(bool, bool) {
-  watch_.rearm();
   const auto alive = lifetime_.observe();
-  for (int taken = 0; taken < kAcceptsPerTurn && !alive.expired(); ++taken) {
+  for (int taken = 0; taken < kAcceptsPerTurn && !alive.expired() && accepting_; ++taken) {
     Descriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket) {
-      if (is_exhaustion(errno)) rest(kRestWhenExhausted);
+      if (errno != EAGAIN) is_exhaustion(errno) ? rest(kRestWhenExhausted) : watch_.rearm();
       return;
     }
     std::unique_ptr<Stream> stream = adopt_socket(loop_, std::move(socket), options_.priority);

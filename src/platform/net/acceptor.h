@@ -23,10 +23,16 @@ class Acceptor final : private Poller::Watcher {
   struct Options {
     std::shared_ptr<Tls> tls;  // If given, a stream carries no bytes until its handshake succeeds.
     Priority priority = Priority::kOrdinary;
-    // How much the kernel may hold for a peer that does not read. 0 leaves it at megabytes.
-    int most_unsent = 0;
   };
 
+  // Several acceptors may share one, each with a descriptor of its own.
+  struct Port {
+    Descriptor socket;
+    Address address;  // With the real port.
+  };
+
+  // `most_unsent` is what the kernel may hold for a peer that does not read. 0 is megabytes.
+  static Result<Port> listen(const Address& address, int most_unsent);
   static Result<std::unique_ptr<Acceptor>> open(EventLoop& loop, const Address& address,
                                                 Options options, OnAccept on_accept);
 
@@ -35,6 +41,8 @@ class Acceptor final : private Poller::Watcher {
 
   // With the real port.
   const Address& address() const { return address_; }
+  // While it does not, connections wait in the kernel, or go to another acceptor.
+  void set_accepting(bool accepting);
 
  private:
   void on_ready(bool readable, bool writable) override;
@@ -47,6 +55,7 @@ class Acceptor final : private Poller::Watcher {
   Options options_;
   OnAccept on_accept_;
   std::shared_ptr<HandshakeQueue> handshakes_;  // Null if they are urgent.
+  bool accepting_ = true;
   Poller::Watch watch_;
   std::unique_ptr<Timer> resume_;
   Lifetime lifetime_;

@@ -64,21 +64,31 @@ struct EventLoop::Parts {
   }
 
   void turn(RealTime deadline) {
-    poller.doze(std::min(deadline, doze_until));
+    RealTime now = real_now();
+    if (now >= doze_until || !poller.may_doze(now)) return look(deadline);
+    if (now < deadline) {
+      poller.doze(std::min(deadline, doze_until));
+      now = real_now();
+    }
+    // An ordinary timer may be a timeout, which must not fire on what lies unread.
+    now < std::min(doze_until, timers.earliest()) ? catch_up(now) : look(now);
+  }
+
+  void look(RealTime deadline) {
     const RealTime punctual = punctual_timers.earliest();
     const bool in_time = punctual != RealTime::max() && real_now() < punctual + kPunctuality;
     poller.wait(deadline, in_time ? punctual : RealTime::max());
-    catch_up();
+    catch_up(real_now());
   }
 
   void fire_punctual_timers() {
     if (punctual_timers.earliest() != RealTime::max()) punctual_timers.fire_due(real_now());
   }
 
-  void catch_up() {
+  void catch_up(RealTime now) {
     fire_punctual_timers();
     mailbox.deliver();
-    timers.fire_due(real_now());
+    timers.fire_due(now);
     running.swap(deferred);
     for (Task& task : running) {
       fire_punctual_timers();
@@ -97,12 +107,12 @@ struct EventLoop::Parts {
     poller.set_alarm(deadline);
     standby->stand_in_during([&] { borrower.work_as_borrowed(); });
     borrower.give_back();
-    if (!stopping) catch_up();
+    if (!stopping) catch_up(real_now());
   }
 
   bool take_turn_on_standby() {
     if (stopping) return false;
-    turn(real_now());
+    look(real_now());
     poller.set_alarm(prepare_to_sleep(real_now()));
     return true;
   }

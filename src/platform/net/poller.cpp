@@ -1,6 +1,8 @@
 #include "platform/net/poller.h"
 
+#include <linux/futex.h>
 #include <sys/eventfd.h>
+#include <sys/syscall.h>
 #include <sys/timerfd.h>
 
 #include <algorithm>
@@ -15,7 +17,8 @@ namespace {
 // Sockets get this long at a time, however overdue the timers are. Then we look for newly ready
 // ones, which may be due before the rest.
 constexpr Duration kSpell = 250us;
-constexpr size_t kCrowd = 32;
+// Several round trips of a distant peer, whose window opens only as we read.
+constexpr Duration kBulkMemory = 100ms;
 
 }  // namespace
 
@@ -78,11 +81,16 @@ void Poller::wait(RealTime deadline, RealTime curfew) {
   }
 }
 
-void Poller::doze(RealTime until) const {
-  if (has_undelivered() || crowded_ || until <= real_now()) return;
-  const timespec at = to_timespec(until);
-  clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &at, nullptr);
+void Poller::doze(RealTime until) {
+  if (sleeper_.exchange(kDozing) != kRung) {
+    const timespec at = to_timespec(until);
+    syscall(SYS_futex, &sleeper_, FUTEX_WAIT_BITSET_PRIVATE, kDozing, &at, nullptr,
+            FUTEX_BITSET_MATCH_ANY);
+  }
+  sleeper_.exchange(kAwake);
 }
+
+void Poller::note_bulk() { watchful_until_ = real_now() + kBulkMemory; }
 
 RealTime Poller::collect(RealTime deadline) {
   collected_until_ = real_now();
@@ -100,7 +108,6 @@ RealTime Poller::collect(RealTime deadline) {
         static_cast<Watch*>(event.data.ptr)->note(event.events, now);
       }
     }
-    crowded_ = queue_.size() >= kCrowd;
     if (count < events_.size()) return now;
   }
 }
@@ -113,6 +120,12 @@ void Poller::set_alarm(RealTime deadline) {
   TERCET_CHECK(timerfd_settime(alarm_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
 }
 
-void Poller::wake() { eventfd_write(bell_.get(), 1); }
+void Poller::wake() {
+  if (sleeper_.exchange(kRung) == kDozing) {
+    syscall(SYS_futex, &sleeper_, FUTEX_WAKE_PRIVATE, 1);
+  } else {
+    eventfd_write(bell_.get(), 1);
+  }
+}
 
 }  // namespace tercet::net

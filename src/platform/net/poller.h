@@ -8,6 +8,7 @@
 #include <sys/epoll.h>
 
 #include <array>
+#include <atomic>
 #include <optional>
 #include <span>
 
@@ -62,16 +63,31 @@ class Poller {
     bool muted_ = false;
   };
 
+  // While one lasts, the loop should not doze: something is under way that takes round trips.
+  class Vigil {
+   public:
+    explicit Vigil(Poller& poller) : poller_(poller) { ++poller_.vigils_; }
+    Vigil(const Vigil&) = delete;
+    ~Vigil() { --poller_.vigils_; }
+
+   private:
+    Poller& poller_;
+  };
+
   Poller();
 
   // Sleeps until something is ready, wake() is called or `deadline` comes, and calls the watchers.
   // If they run for long or past the deadline, the rest are left for the next call. Some are called
   // even if the deadline has passed, but none from `curfew` on.
   void wait(RealTime deadline, RealTime curfew = RealTime::max());
-  // Sleeps whatever becomes ready, unless the last wait found a crowd or left something
-  // undelivered.
-  void doze(RealTime until) const;
-  // Ends the current wait, or else the next. Any thread may call.
+  // Sleeps whatever becomes ready, until then or until wake() is called. It may return sooner.
+  void doze(RealTime until);
+  bool may_doze(RealTime now) const {
+    return !has_undelivered() && vigils_ == 0 && now >= watchful_until_;
+  }
+  // Some socket has more to move than the kernel will hold, so a doze would stall it.
+  void note_bulk();
+  // Ends the current wait or doze, or else the next. Any thread may call.
   void wake();
 
   // For another thread to sleep on. After set_alarm(), it is readable whenever wait(deadline) would
@@ -90,6 +106,8 @@ class Poller {
   std::optional<WallTime> receive_stamp;
 
  private:
+  enum Sleeper : uint32_t { kAwake, kDozing, kRung };
+
   void change(int how, int descriptor, uint32_t events, void* tag);
   // Lines up all that is ready, and returns the time.
   RealTime collect(RealTime deadline);
@@ -100,7 +118,9 @@ class Poller {
   RealTime alarm_at_ = RealTime::max();
   RealTime collected_until_;  // What was ready by then has been lined up.
   FairQueue queue_;
-  bool crowded_ = false;
+  std::atomic<uint32_t> sleeper_ = kAwake;  // A futex.
+  size_t vigils_ = 0;
+  RealTime watchful_until_;
   std::array<epoll_event, 256> events_;
   std::array<char, 64 << 10> buffer_;
 };

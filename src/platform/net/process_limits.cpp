@@ -1,5 +1,6 @@
 #include "platform/net/process_limits.h"
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -50,6 +51,13 @@ void raise_stack_limits() {
 }
 
 void raise_open_file_limit() { set_limit(RLIMIT_NOFILE, RLIM_INFINITY); }
+
+void reserve_descriptors(size_t count) {
+  raise_open_file_limit();
+  const Descriptor any(::open("/", O_PATH | O_CLOEXEC));
+  const int last = static_cast<int>(std::min<rlim_t>(count, limit_of(RLIMIT_NOFILE))) - 1;
+  const Descriptor highest(::fcntl(any.get(), F_DUPFD_CLOEXEC, last));
+}
 
 Result<> confine_this_process(const ProcessLimits& limits) {
   std::ofstream("/proc/self/oom_score_adj") << 1000;

@@ -15,6 +15,9 @@ constexpr size_t kThreadStack = 8 << 20;
 void raise_stack_limits();
 // As far as it may go.
 void raise_open_file_limit();
+// The kernel doubles the table of descriptors when it is full, and every thread that opens one then
+// waits for tens of milliseconds. Call this before any of them has work to do.
+void reserve_descriptors(size_t count);
 
 struct ProcessLimits {
   size_t memory = 0;  // Address space, beyond what the process has already.

@@ -21,6 +21,8 @@ namespace {
 
 // Mostly enough to learn whose client it is, so that the rest is read in that party's time.
 constexpr size_t kUnidentifiedFirstRead = 1024;
+// Nearly the window that a new connection offers.
+constexpr ssize_t kBulkRead = 48 << 10;
 
 bool must_wait(int error) { return error == EAGAIN || error == EINTR; }
 
@@ -87,6 +89,7 @@ class TcpStream final : public Stream, private Poller::Watcher {
       head.remove_prefix(std::min(sent, head.size()));
     }
     if (!write_error_) unsent_.append(head).append(body);
+    loop_.poller().note_bulk();
     update_watch();
   }
 
@@ -119,7 +122,7 @@ class TcpStream final : public Stream, private Poller::Watcher {
     while (!untried_.empty()) {
       const Endpoint endpoint = untried_.back();
       untried_.pop_back();
-      Descriptor socket = open_socket(endpoint.storage.ss_family, priority_);
+      Descriptor socket = open_socket(endpoint.storage.ss_family);
       if (socket &&
           (::connect(socket.get(), endpoint.get(), endpoint.size) == 0 || errno == EINPROGRESS)) {
         return adopt(std::move(socket), false);
@@ -166,6 +169,7 @@ class TcpStream final : public Stream, private Poller::Watcher {
 
   // True if all of it went.
   bool send_backlog() {
+    loop_.poller().note_bulk();
     sent_ += send(ByteView(unsent_).substr(sent_), {});
     if (sent_ >= backlog()) unsent_ = unsent_.substr(std::exchange(sent_, 0));
     if (backlog() > 0) return false;
@@ -178,9 +182,8 @@ class TcpStream final : public Stream, private Poller::Watcher {
   void receive() {
     std::span<char> buffer = loop_.poller().read_buffer();
     if (party_ == Party::kUnidentified) buffer = buffer.first(unidentified_read_);
-    const ssize_t size = priority_ == Priority::kUrgent
-                             ? ::recv(socket_.get(), buffer.data(), buffer.size(), 0)
-                             : receive_stamped(socket_, buffer, loop_.poller().receive_stamp);
+    const ssize_t size = receive_stamped(socket_, buffer, loop_.poller().receive_stamp);
+    if (size >= kBulkRead) loop_.poller().note_bulk();
     const bool filled = size == std::ssize(buffer);
     if (filled)
       unidentified_read_ = std::min(2 * unidentified_read_, loop_.poller().read_buffer().size());
@@ -249,7 +252,7 @@ std::unique_ptr<Stream> adopt_socket(EventLoop& loop, Descriptor socket, Priorit
   return stream;
 }
 
-Descriptor open_socket(int family, Priority priority) {
+Descriptor open_socket(int family) {
   Descriptor socket(::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (socket && is_of_reserve(socket)) {
     socket = Descriptor();
@@ -260,7 +263,7 @@ Descriptor open_socket(int family, Priority priority) {
     ::setsockopt(socket.get(), level, option, &value, sizeof value);
   };
   set(IPPROTO_TCP, TCP_NODELAY, 1);
-  if (priority == Priority::kOrdinary) set(SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  set(SOL_SOCKET, SO_TIMESTAMPNS, 1);
   // On a dialled socket too, or its lingering port could keep a restarted node from listening.
   set(SOL_SOCKET, SO_REUSEADDR, 1);
   // Failures are noticed far sooner by the layers above. This only frees what a machine that lost

@@ -20,6 +20,6 @@ std::unique_ptr<Stream> failed_stream(EventLoop& loop, Error error);
 std::unique_ptr<Stream> adopt_socket(EventLoop& loop, Descriptor socket, Priority priority);
 
 // A TCP socket with our options, which those that it accepts inherit.
-Descriptor open_socket(int family, Priority priority = Priority::kOrdinary);
+Descriptor open_socket(int family);
 
 }  // namespace tercet::net

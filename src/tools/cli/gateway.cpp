@@ -20,6 +20,8 @@ void add_gateway(Command root) {
       .option("--call-authority", &options.call_authority,
               "Trust this PEM certificate for guests' calls, instead of the system's")
       .value_name("FILE");
+  command.option("--threads", &options.threads,
+                 "The most threads that serve clients. 0 is one for each core, up to 8");
   add_record_option(command, options);
   command.action([&] { return gateway::run_gateway(options); });
 }

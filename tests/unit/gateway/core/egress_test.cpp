@@ -30,8 +30,8 @@ class EgressTest : public testing::Test, private protocol::Sequencer::Effects {
     egress.hold({kind, held++, start + 1s + made, large.slice(large.view().substr(0, size))});
     egress.set_timer();
   }
-  void note(const Output& output) {
-    const VirtualTime now = sequencer.clock().virtual_time(process.loop.now());
+  void note(const Output& output, RealTime leave_at) {
+    const VirtualTime now = sequencer.clock().virtual_time(leave_at);
     left.push_back(
         {output.id, output.payload.size(), now - round_down(output.at, spec.timing.tick)});
   }
@@ -49,7 +49,7 @@ class EgressTest : public testing::Test, private protocol::Sequencer::Effects {
                 process.loop,
                 sequencer,
                 pending,
-                {[this](const Output& output) { note(output); }, [](VirtualTime) {},
+                {std::bind_front(&EgressTest::note, this), [](VirtualTime, RealTime) {},
                  [this] { egress.set_timer(); }}};
   uint64_t held = 0;
   std::vector<Left> left;

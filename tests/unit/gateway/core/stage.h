@@ -86,10 +86,14 @@ class Stage : public testing::Test {
     gateway->submit(spec.id, {key, {.method = "GET", .target = "/", .body = body}}, await,
                     [this, &heard](const Answer& answer) {
                       heard = {answer.verdict, Bytes(answer.reply.response.body),
-                               answer.reply.replayed, world.scheduler.now()};
+                               answer.reply.replayed, instant_of(answer)};
                     },
                     {connection, gateway_process->loop.received_at()});
     return heard;
+  }
+  sim::Instant instant_of(const Answer& answer) const {
+    const RealTime now = gateway_process->loop.now();
+    return world.scheduler.now() + (std::max(now, answer.leave_at.value_or(now)) - now);
   }
   bool is_answered(const Heard& heard, Duration within = 1s) {
     return world.scheduler.run_until([&] { return heard.verdict.has_value(); }, within);

@@ -1,0 +1,124 @@
+#include "gateway/threads/client_threads.h"
+
+#include <algorithm>
+
+#include "common/base/codec.h"
+
+namespace tercet::gateway {
+namespace {
+
+// To pass the duty of accepting on costs a wake-up, so it is kept until another thread has fewer
+// connections by this part.
+constexpr size_t kUnevenPart = 32;
+
+}  // namespace
+
+ClientThreads::ClientThreads(net::EventLoop& loop, const Options& options, Core core)
+    : loop_(loop),
+      core_(std::move(core)),
+      connections_to_fill_(options.connections_to_fill_a_thread),
+      workers_(options.threads) {}
+
+Result<std::unique_ptr<ClientThreads>> ClientThreads::start(net::EventLoop& loop,
+                                                            const RouteTable& routes,
+                                                            const Options& options, Core core) {
+  auto port = http::SharedPort::open(options.listen);
+  TERCET_TRY(port);
+  std::unique_ptr<ClientThreads> made(new ClientThreads(loop, options, std::move(core)));
+  ClientThreads& self = *made;
+  self.port_ = std::move(*port);
+  for (Worker& worker : self.workers_) {
+    worker.thread = std::make_unique<ClientThread>(ClientThread::Surroundings{
+        .port = *self.port_,
+        .tls = options.tls,
+        .routes = routes,
+        .uploads = self.uploads_,
+        .wake_core = [&] { loop.post([&] { self.take_requests(worker); }); },
+        .on_accepted = [&] { self.share_out(*worker.thread); }});
+  }
+  self.port_->socket = net::Descriptor();
+  for (Worker& worker : self.workers_) worker.thread->start();
+  self.workers_.front().thread->start_accepting();
+  return made;
+}
+
+// They look at each other, so all stop before any is destroyed.
+ClientThreads::~ClientThreads() {
+  for (Worker& worker : workers_) worker.thread->stop();
+}
+
+bool ClientThreads::have_been_read(RealTime tick) {
+  return std::ranges::all_of(workers_, [tick](const Worker& worker) {
+    return worker.thread->channel().has_taken_until(tick);
+  });
+}
+
+void ClientThreads::take_requests(Worker& worker) {
+  worker.thread->channel().take(parcel_);
+  Decoder inputs(parcel_.inputs);
+  for (const RequestParcel::Item& item : parcel_.items) {
+    // Two words, which a Respond holds without allocating.
+    const auto respond = [this, index = static_cast<uint32_t>(&worker - workers_.data()),
+                          ticket = item.ticket](const Answer& given) {
+      answer(workers_[index], ticket, given);
+    };
+    core_.submit(item.guest, inputs.take<ClientInput>(), item.await, respond, item.arrival);
+  }
+  for (const GuestId guest : parcel_.shed) core_.count_shed(guest);
+  parcel_.clear();
+  core_.on_clients_read();
+}
+
+void ClientThreads::answer(Worker& worker, Ticket ticket, const Answer& answer) {
+  worker.answers.push_back({ticket, KeptAnswer(answer)});
+  if (worker.answers.size() > 1) return;
+  loop_.defer([&worker] {
+    worker.thread->channel().give(worker.answers);
+    worker.thread->wake();
+  });
+}
+
+void ClientThreads::share_out(ClientThread& accepting) {
+  const auto connections_of = [](const Worker& worker) {
+    return worker.thread->counters().connections;
+  };
+  auto best = std::ranges::find_if(workers_, [&](const Worker& worker) {
+    return !worker.thread->is_busy() && connections_of(worker) < connections_to_fill_;
+  });
+  if (best == workers_.end()) {
+    best = std::ranges::min_element(workers_, {}, connections_of);
+    const size_t own = accepting.counters().connections;
+    if (own - own / kUnevenPart <= connections_of(*best)) return;
+  }
+  if (best->thread.get() == &accepting) return;
+  accepting.stop_accepting();
+  best->thread->start_accepting();
+}
+
+void ClientThreads::drain(Task drained) {
+  draining_ = workers_.size();
+  const Task count_down = [this, drained = std::move(drained)] {
+    if (--draining_ == 0) drained();
+  };
+  for (Worker& worker : workers_)
+    worker.thread->drain([this, count_down] { loop_.post(count_down); });
+}
+
+http::ServerCounters ClientThreads::counters() const {
+  http::ServerCounters all;
+  for (const Worker& worker : workers_) all += worker.thread->counters();
+  return all;
+}
+
+size_t ClientThreads::threads_in_use() const {
+  return std::ranges::count_if(
+      workers_, [](const Worker& worker) { return worker.thread->counters().connections > 0; });
+}
+
+Duration ClientThreads::longest_queue() const {
+  Duration longest{};
+  for (const Worker& worker : workers_) longest = std::max(longest, worker.thread->queue());
+  return longest;
+}
+
+}  // namespace tercet::gateway

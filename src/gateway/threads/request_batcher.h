@@ -1,0 +1,53 @@
+// When a client thread reads its sockets, and when it hands what it has read to the core thread.
+//
+// The kernel dates each request, and none is needed before its tick. So a thread that has had
+// requests lately dozes, and reads them all in one pass just after each tick. The moment is drawn
+// in secret: a client that pipelines can tell when its socket was read, and must learn little.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "gateway/threads/core_channel.h"
+#include "gateway/threads/route_cache.h"
+#include "gateway/threads/secret_draws.h"
+
+namespace tercet::gateway {
+
+class RequestBatcher {
+ public:
+  RequestBatcher(Loop& loop, RouteCache& routes, CoreChannel& channel, Task wake_core);
+
+  // Whether so much waits for the core thread that no more should be added.
+  bool is_full() const;
+  void add(const RequestParcel::Item& item, const ClientInput& input);
+  void note_shed(GuestId guest);
+
+ private:
+  void note_activity(RealTime arrived);
+  void plan_pass(RealTime after, size_t expected);
+  void on_timer();
+  void date_merged_requests();
+  void give(RealTime read_until);
+  void pass_on_soon();
+
+  Loop& loop_;
+  RouteCache& routes_;
+  CoreChannel& channel_;
+  const Task wake_core_;
+  SecretDraws draws_;
+  RequestParcel parcel_;
+
+  const std::unique_ptr<Timer> timer_;
+  std::optional<RealTime> tick_;  // That of the next pass. Empty while the thread is idle.
+  RealTime pass_at_;
+  std::optional<RealTime> pass_ends_by_;  // Once it has begun.
+  RealTime read_until_;
+  RealTime last_busy_tick_;
+
+  // Another gateway's guest has its own ticks, and its requests a fixed time to get there.
+  RealTime last_passed_on_ = RealTime::min();
+  bool passes_on_soon_ = false;
+};
+
+}  // namespace tercet::gateway

@@ -1,0 +1,39 @@
+// One client thread's view of the RouteTable. While that does not change, a request takes no lock.
+#pragma once
+
+#include <vector>
+
+#include "gateway/front/front.h"
+#include "gateway/threads/route_table.h"
+
+namespace tercet::gateway {
+
+class RouteCache final : public front::Directory {
+ public:
+  // The longest that a client thread leaves its sockets unread, whatever its guests' ticks.
+  static constexpr Duration kLongestTick = 8ms;
+
+  explicit RouteCache(const RouteTable& table) : table_(table) {}
+
+  // Takes up the table's changes. What locate() gave before is void.
+  void refresh();
+
+  Location locate(ByteView name) const override;
+  bool is_healthy() const override;
+  bool is_local(GuestId guest) const { return local_.contains(guest); }
+
+  // Of any guest of this gateway.
+  RealTime tick_after(RealTime time) const;
+  RealTime tick_until(RealTime time) const;
+  Duration shortest_tick() const { return ticks_.front(); }
+
+ private:
+  const RouteTable& table_;
+  uint64_t version_ = 0;
+  // By views of their own names. It holds only guests that exist, so clients cannot fill it.
+  mutable absl::flat_hash_map<ByteView, std::shared_ptr<const RouteTable::Route>> routes_;
+  RouteTable::LocalGuests local_;
+  std::vector<Duration> ticks_{kLongestTick};  // Each length once, shortest first.
+};
+
+}  // namespace tercet::gateway

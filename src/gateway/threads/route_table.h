@@ -1,0 +1,44 @@
+// Where the guests are, as the core thread tells the client threads.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "common/model/spec.h"
+
+namespace tercet::gateway {
+
+// Any thread may use it. Client threads do so through a RouteCache.
+class RouteTable {
+ public:
+  struct Route {
+    GuestSpec spec;
+    bool local = false;     // This process owns it.
+    std::string owner_url;  // Else its gateway's. Empty while it is between gateways.
+  };
+  // The tick of each guest that this process owns.
+  using LocalGuests = absl::flat_hash_map<GuestId, Duration, std::hash<GuestId>>;
+
+  // Null if there is no longer a guest of that name.
+  void set(const std::string& name, std::shared_ptr<const Route> route);
+  std::shared_ptr<const Route> find(ByteView name) const;
+  LocalGuests local_guests() const;
+  // It changes with every set().
+  uint64_t version() const { return version_; }
+
+  std::atomic<bool> is_complete = false;  // Until then an unknown guest may yet exist.
+  std::atomic<bool> is_leaving = false;
+
+ private:
+  mutable std::mutex mutex_;
+  std::map<std::string, std::shared_ptr<const Route>, std::less<>> routes_;
+  LocalGuests local_;
+  std::atomic<uint64_t> version_ = 0;
+};
+
+}  // namespace tercet::gateway
