@@ -4,16 +4,22 @@ import contextlib
 import json
 import os
 import pathlib
-import re
 import shutil
 import socket
 import ssl
+import struct
 import threading
 from unittest import mock
 
 from harness import request, wait_until
 
 BEHIND = "127.0.0.2"
+
+# Of <linux/netlink.h> and <linux/inet_diag.h>, which Python does not know.
+NETLINK_HEADER = struct.Struct("=IHHII")
+NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST = 4, 20, 1
+ANY_STATE, ANY_INTERFACE, NO_COOKIE = 0xFFFFFFFF, 0, 0xFFFFFFFF
+INODE_OFFSET = 68  # In struct inet_diag_msg.
 
 
 class EtcdMembers:
@@ -84,12 +90,12 @@ class EtcdPeers(EtcdMembers):
     def accept(self, listener, callee):
         with contextlib.suppress(OSError):
             while True:
-                connection, (_, port) = listener.accept()
-                in_background(self.relay, connection, port, callee)
+                connection, _ = listener.accept()
+                in_background(self.relay, connection, callee)
 
-    def relay(self, near, caller_port, callee):
+    def relay(self, near, callee):
         with near, contextlib.suppress(OSError, StopIteration):
-            ends = (self.owner_of(caller_port), callee)
+            ends = (self.owner_of(near), callee)
             with socket.create_connection((BEHIND, self.places[callee]["admin_port"])) as far:
                 back = in_background(self.carry, far, near, ends)
                 self.carry(near, far, ends)
@@ -105,17 +111,32 @@ class EtcdPeers(EtcdMembers):
         with contextlib.suppress(OSError):
             sink.shutdown(socket.SHUT_RDWR)
 
-    def owner_of(self, port):
-        """The member that calls from this port."""
-        # Other tests leave very many sockets. Splitting every line would hold up all the relays.
-        table = pathlib.Path("/proc/net/tcp").read_text()
-        rows = map(str.split, re.findall(rf":{port:04X} .*", table))
-        sockets = {f"socket:[{row[8]}]" for row in rows if ":" in row[1]}
+    def owner_of(self, connection):
+        """The member at the other end of this connection."""
+        its_socket = f"socket:[{inode_of_other_end(connection)}]"
 
         def owns(member):
             files = pathlib.Path(f"/proc/{self.cluster.pid(member)}/fd").iterdir()
-            return any(os.path.basename(os.path.realpath(file)) in sockets for file in files)
+            return any(os.path.basename(os.path.realpath(file)) == its_socket for file in files)
         return next(filter(owns, self.places))
+
+
+def inode_of_other_end(connection):
+    """Asks the kernel for that one socket, as sock_diag(7) describes. Listing all of them can take
+    longer than etcd's election timeout, since other tests leave tens of thousands behind."""
+    (source, source_port), (sink, sink_port) = connection.getpeername(), connection.getsockname()
+    query = struct.pack("=BBxxI", socket.AF_INET, socket.IPPROTO_TCP, ANY_STATE)
+    query += struct.pack("!HH16s16s", source_port, sink_port, *map(socket.inet_aton, (source, sink)))
+    query += struct.pack("=III", ANY_INTERFACE, NO_COOKIE, NO_COOKIE)
+    header = NETLINK_HEADER.pack(NETLINK_HEADER.size + len(query), SOCK_DIAG_BY_FAMILY,
+                                 NLM_F_REQUEST, 0, 0)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, NETLINK_SOCK_DIAG) as kernel:
+        kernel.send(header + query)
+        answer = kernel.recv(4096)
+    if NETLINK_HEADER.unpack_from(answer)[1] != SOCK_DIAG_BY_FAMILY:
+        [error] = struct.unpack_from("=i", answer, NETLINK_HEADER.size)
+        raise OSError(-error, os.strerror(-error))
+    return struct.unpack_from("=I", answer, NETLINK_HEADER.size + INODE_OFFSET)[0]
 
 
 def in_background(function, *arguments):
