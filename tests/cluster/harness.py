@@ -9,6 +9,7 @@ Once a test has failed, clusters' folders are kept, with their logs.
 
 import dataclasses
 import http.client
+import http.server
 import json
 import os
 import pathlib
@@ -16,6 +17,7 @@ import shutil
 import signal
 import subprocess
 import tempfile
+import threading
 import time
 import unittest
 import urllib.parse
@@ -99,6 +101,46 @@ def request(method, url, body=None, headers=None, token=None, tls=None, timeout=
 
 def fresh_key():
     return {"Idempotency-Key": str(uuid.uuid4())}
+
+
+class Outside(http.server.ThreadingHTTPServer):
+    """A service for guests to call, which serves inside a `with`. It answers each POST with an
+    empty 200, but those that `is_held` only once `answering` is set."""
+
+    request_queue_size = 256
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def do_POST(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            [key] = self.headers.get_all("Idempotency-Key")
+            if self.server.is_held(self.path, key, body):
+                self.server.answering.wait(PATIENCE)
+            self.send_response(200)
+            self.send_header("Content-Length", "0")
+            self.end_headers()
+
+        def log_message(self, *_):
+            pass
+
+    def __init__(self, is_held):
+        super().__init__(("127.0.0.1", 0), self.Handler)
+        self.origin = f"http://127.0.0.1:{self.server_port}"
+        self.is_held = is_held
+        self.answering = threading.Event()
+
+    def __enter__(self):
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+        return self
+
+    def __exit__(self, *_):
+        self.answering.set()
+        self.shutdown()
+        self.server_close()
+
+    def handle_error(self, *_):
+        """A dead gateway takes no answer."""
 
 
 class Cluster:

@@ -1,10 +1,7 @@
 """A gateway fails under verified load, and while a guest is calling the outside."""
 
-import http.server
-import threading
-
 import faults
-from harness import ClusterTest, PATIENCE, fresh_key, wait_until
+from harness import ClusterTest, Outside, fresh_key, wait_until
 
 # The 2 s that a failover may take, and the time for which the bench waits on a silent gateway.
 LONGEST_STALL_MS = 2000 + 500
@@ -50,41 +47,18 @@ class Growing(ClusterTest):
         self.verify()
 
 
-class Issuer(http.server.ThreadingHTTPServer):
-    """Approves every charge, but only once `answering` is set."""
-
-    class Handler(http.server.BaseHTTPRequestHandler):
-        def do_POST(self):
-            body = self.rfile.read(int(self.headers["Content-Length"]))
-            self.server.calls.append((self.headers["Idempotency-Key"], body))
-            self.server.answering.wait(PATIENCE)
-            self.send_response(200)
-            self.send_header("Content-Length", "0")
-            self.end_headers()
-
-        def log_message(self, *_):
-            pass
-
-    def __init__(self):
-        super().__init__(("127.0.0.1", 0), self.Handler)
-        self.origin = f"http://127.0.0.1:{self.server_port}"
-        self.calls = []
-        self.answering = threading.Event()
-        threading.Thread(target=self.serve_forever, daemon=True).start()
-
-    def handle_error(self, *_):
-        """A dead gateway takes no answer."""
-
-
 class OutboundCalls(ClusterTest):
     CHARGE = {"card": 4242, "amount": 250}
 
     def setUp(self):
         self.start(hosts=3, gateways=2)
-        self.issuer = Issuer()
-        self.addCleanup(self.issuer.server_close)
-        self.addCleanup(self.issuer.shutdown)
-        self.addCleanup(self.issuer.answering.set)
+        self.calls = []
+        self.issuer = self.enterContext(Outside(is_held=self.note_call))
+
+    def note_call(self, _, key, body):
+        """Holds every call."""
+        self.calls.append((key, body))
+        return True
 
     def deploy_checkout(self, *flags):
         self.cluster.deploy("till", "checkout", f"--env=ISSUER_URL={self.issuer.origin}/approve",
@@ -94,25 +68,25 @@ class OutboundCalls(ClusterTest):
         self.deploy_checkout("--allow-call", self.issuer.origin)
         key = fresh_key()
         self.cluster.insist("till", "POST", "/charge", self.CHARGE, key | {"Prefer": "respond-async"})
-        wait_until("the issuer is called", lambda: self.issuer.calls)
+        wait_until("the issuer is called", lambda: self.calls)
         self.cluster.kill("g1")
-        wait_until("the issuer is called again", lambda: len(self.issuer.calls) == 2)
+        wait_until("the issuer is called again", lambda: len(self.calls) == 2)
         self.issuer.answering.set()
 
         reply = self.cluster.insist("till", "POST", "/charge", self.CHARGE, key)
         self.assertEqual((reply.status, reply.json["outcome"]), (200, "approved"))
         self.assertEqual(self.cluster.insist("till", "GET", "/approved").json["approved"], 250)
-        first, second = self.issuer.calls
+        first, second = self.calls
         self.assertEqual(first, second)
 
         self.cluster.insist("till", "POST", "/charge", self.CHARGE)
-        self.assertEqual(len(self.issuer.calls), 3)
-        self.assertNotEqual(self.issuer.calls[2][0], first[0])
+        self.assertEqual(len(self.calls), 3)
+        self.assertNotEqual(self.calls[2][0], first[0])
 
     def test_a_call_to_an_origin_that_was_not_allowed_never_leaves(self):
         self.deploy_checkout()
         self.assertEqual(self.cluster.insist("till", "POST", "/charge", self.CHARGE).status, 502)
-        self.assertEqual(self.issuer.calls, [])
+        self.assertEqual(self.calls, [])
 
 
 class Dedicated(ClusterTest):
