@@ -56,8 +56,7 @@ struct GuestSpec {
   GuestId id;
   std::string name;
   std::string tenant;
-  std::string module;  // SHA-256 of the WebAssembly file, in hex.
-  uint32_t module_size = 0;
+  std::string module;            // SHA-256 of the WebAssembly file, in hex.
   uint64_t program_size = 0;     // The memory that the module takes once it is translated.
   std::vector<std::string> env;  // "KEY=value".
   std::string seed;              // Secret, in hex: keys the guest's randomness and hashes.
@@ -76,9 +75,9 @@ struct GuestSpec {
   std::vector<std::string> credential_headers;  // these hold credentials,
   std::vector<std::string> ignored_headers;     // and these do not.
 
-  TERCET_FIELDS(id, name, tenant, module, module_size, program_size, env, seed, born, timing,
-                slip_debt, mips, memory_mib, rate_limit, key_limit, key_lifetime, allowed_calls,
-                caller_token_hash, credential_headers, ignored_headers, bandwidth_mib)
+  TERCET_FIELDS(id, name, tenant, module, program_size, env, seed, born, timing, slip_debt, mips,
+                memory_mib, rate_limit, key_limit, key_lifetime, allowed_calls, caller_token_hash,
+                credential_headers, ignored_headers, bandwidth_mib)
 };
 
 }  // namespace tercet

@@ -80,7 +80,6 @@ void Deployer::start(Deployment deployment, Done<GuestId> done) {
       context_.loop, Lane::kBulk, [wasm] { return to_hex(sha256(*wasm)); },
       pending.lifetime.guard([this, wasm, stored, &pending](const std::string& hash) {
         pending.deployment.spec.module = hash;
-        pending.deployment.spec.module_size = pending.module_size;
         modules_.put(pending.deployment.spec.tenant, hash, wasm, stored);
       }));
 }

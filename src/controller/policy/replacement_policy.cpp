@@ -60,15 +60,18 @@ std::optional<HostId> find_seat_to_reinstate(const Observation& seen, const Gues
   return std::nullopt;
 }
 
+bool is_open(const Observation& seen, const HostId& host) {
+  const auto place = seen.fleet.find(host);
+  return place && seen.fleet.host(*place).open;
+}
+
 // With no seat voting, one whose host is running may have the only snapshot that is left.
 bool may_be_the_last_copy(const Observation& seen, const Guest& guest, const HostId& seat) {
   const auto votes = [&](const Member& each) {
     const ReplicaState state = guest.replica_on(each.host).state;
     return state == ReplicaState::kVoting || state == ReplicaState::kSlow;
   };
-  const auto place = seen.fleet.find(seat);
-  return place && seen.fleet.host(*place).open &&
-         std::ranges::none_of(guest.assignment().seats, votes);
+  return is_open(seen, seat) && std::ranges::none_of(guest.assignment().seats, votes);
 }
 
 // A recovery that does not finish may be waiting for all three seats.
@@ -82,8 +85,7 @@ bool needs_its_vacated_seat(const Observation& seen, const Guest& guest) {
 
 bool has_vacated_a_host_that_is_back(const Observation& seen, const Guest& guest) {
   return std::ranges::any_of(guest.assignment().seats, [&](const Member& seat) {
-    const auto place = seen.fleet.find(seat.host);
-    return seat.is_vacated() && place && seen.fleet.host(*place).open;
+    return seat.is_vacated() && is_open(seen, seat.host);
   });
 }
 

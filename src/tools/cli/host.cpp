@@ -1,3 +1,4 @@
+#include "common/model/spec.h"
 #include "host/main/host_process.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/node_options.h"
@@ -15,8 +16,10 @@ void add_host(Command root) {
   command.option("--slots", &options.slots, "How many replicas it takes").between(1, 1000);
   command.option("--memory-mib", &options.memory_mib,
                  "Budget for all that its replicas can take; 0 for none");
-  command.option("--mips", &options.mips,
-                 "Budget for its guests' --mips: 832 a core forbids overcommitting; 0 for none");
+  command.option(
+      "--mips", &options.mips,
+      fmt::format("Budget for its guests' --mips: {} a core forbids overcommitting; 0 for none",
+                  kMipsPerCore));
   command.option(
       "--etcd-backoff", &options.etcd_backoff,
       "The longest wait after etcd timed out; give 1s for every 40 hosts, if that is more");

@@ -7,6 +7,7 @@
 #include "common/base/fields.h"
 #include "common/base/result.h"
 #include "common/base/time.h"
+#include "common/model/spec.h"
 #include "controller/placement/fleet.h"
 
 namespace tercet::plan {
@@ -16,7 +17,7 @@ struct Scenario {
   uint32_t machines = 0;  // Zero for one a host.
   uint32_t gateways = 0;  // Zero to leave them out.
   placement::Capacity capacity{.slots = 12};
-  placement::Demand demand{.memory_mib = 128, .mips = 832};
+  placement::Demand demand{.memory_mib = 128, .mips = kMipsPerCore};
   uint32_t guests = 2000;  // As many as this are wanted at all times.
   // Each start is for a tenant drawn at random from those that have fewer guests than the limit.
   uint32_t tenants = 0;       // Zero if all guests are the operator's.
