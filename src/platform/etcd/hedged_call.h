@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "platform/etcd/members.h"
 
@@ -16,7 +17,7 @@ class HedgedCall : public std::enable_shared_from_this<HedgedCall> {
   struct Plan {
     ByteView path;  // A literal.
     Bytes body;
-    size_t max_copies = 1;
+    size_t max_copies = 1;  // Unanswered at once. One that has failed makes room for another.
     Duration spacing{};
     Duration timeout{};
   };
@@ -30,16 +31,17 @@ class HedgedCall : public std::enable_shared_from_this<HedgedCall> {
   HedgedCall(Loop& loop, Members& members, Plan plan, Done done);
 
   void send_copy();
+  size_t unanswered() const;
   void take_answer(Members::Member from, const Result<ByteView>& body);
 
   Loop& loop_;
   Members& members_;
   const Plan plan_;
   const RealTime deadline_;
-  const Members::Member first_;
+  Members::Member next_;
   Done done_;  // Empty once it has been called.
   size_t sent_ = 0;
-  size_t failed_ = 0;
+  std::vector<size_t> unanswered_;  // By each member.
   std::unique_ptr<Timer> timer_;
 };
 
