@@ -9,6 +9,8 @@
 namespace tercet::test {
 
 constexpr char kAnyPort[] = "127.0.0.1:0";
+// A port that a test has just given up will not do: another test may have it by then.
+constexpr char kClosedPort[] = "127.0.0.1:1";
 
 class LoopTest : public testing::Test {
  protected:

@@ -17,7 +17,7 @@ namespace tercet::etcd {
 class EtcdCluster {
  public:
   EtcdCluster(net::EventLoop& loop, size_t size, bool secure) {
-    if (secure) credentials = *net::issue_certificate(folder_.path(), "etcd", {"127.0.0.1"});
+    if (secure) credentials = *net::issue_certificate(folder_.path(), "etcd", {own_host()});
     const std::vector<Address> addresses = free_addresses(loop, 2 * size);
     std::vector<std::string> peers;
     for (size_t member = 0; member < size; ++member) {
@@ -55,11 +55,17 @@ class EtcdCluster {
   net::TlsFiles credentials;
 
  private:
+  // A loopback address of this process alone, so that no other takes a port before etcd binds it.
+  static std::string own_host() {
+    const pid_t id = getpid();
+    return fmt::format("127.{}.{}.{}", 64 + (id >> 16), (id >> 8) & 255, id & 255);
+  }
+
   static std::vector<Address> free_addresses(net::EventLoop& loop, size_t count) {
     std::vector<std::unique_ptr<net::Acceptor>> held;
     std::vector<Address> addresses;
     while (addresses.size() < count) {
-      held.push_back(*net::Acceptor::open(loop, test::kAnyPort, {}, nullptr));
+      held.push_back(*net::Acceptor::open(loop, own_host() + ":0", {}, nullptr));
       addresses.push_back(held.back()->address());
     }
     return addresses;

@@ -151,10 +151,10 @@ TEST_F(EventLoopTest, CallbacksNeverOverlapAndLogJobsNeitherWhoeverRunsThem) {
   std::atomic<int> in_callback = 0, in_log = 0;
   const auto alone = [](std::atomic<int>& inside) {
     EXPECT_EQ(++inside, 1);
-    std::this_thread::yield();
+    std::this_thread::sleep_for(1us);  // A yield would cost a whole slice on a busy machine.
     --inside;
   };
-  int left = 5000;
+  int to_begin = 5000, left = to_begin;
   std::unique_ptr<Timer> timer;
   timer = loop.make_timer([&] {
     alone(in_callback);
@@ -165,11 +165,10 @@ TEST_F(EventLoopTest, CallbacksNeverOverlapAndLogJobsNeitherWhoeverRunsThem) {
           loop.offload(
               Lane::kGuest, [] {}, [&] { --left == 0 ? loop.stop() : alone(in_callback); });
         });
-    timer->set(loop.now() + left % 50 * 1us);
+    if (--to_begin > 0) timer->set(loop.now() + to_begin % 50 * 1us);
   });
   timer->set(loop.now());
   loop.run();
-  loop.abandon_work();  // A log job may still be using `in_log`.
 }
 
 TEST_F(EventLoopTest, GuestsAndBulkWorkYieldToTheLoopAndTheLog) {

@@ -121,12 +121,14 @@ TEST_F(FaultsTest, DeniedCpuIsDeniedToEveryThread) {
 
 TEST_F(FaultsTest, APauseStopsTheLoopAndThenEnds) {
   EXPECT_FALSE(faults.inject({.kind = FaultKind::kPause}));
+  RealTime last_turn = loop.now();  // The pause may begin before inject() returns.
   ASSERT_TRUE(faults.inject({.kind = FaultKind::kPause, .duration = 400ms}));
-  RealTime last_turn = loop.now();
   Duration longest_gap{};
   ASSERT_TRUE(eventually([&] {
-    longest_gap = std::max(longest_gap, loop.now() - std::exchange(last_turn, loop.now()));
-    return faults.active().empty();
+    const bool is_over = faults.active().empty();
+    const RealTime now = loop.now();
+    longest_gap = std::max(longest_gap, now - std::exchange(last_turn, now));
+    return is_over;
   }));
   EXPECT_GT(longest_gap, 200ms);
 }

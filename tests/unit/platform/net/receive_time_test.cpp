@@ -38,7 +38,17 @@ class ReceiveTime : public test::LoopTest, public testing::WithParamInterface<bo
                              : std::move(stream));
     client->stream->write("!");
     ASSERT_TRUE(eventually([&] { return server && server->heard == 1; }));
-    run_for(50ms);  // The kernel begins to stamp a little after it is asked to.
+    // The kernel begins to stamp a little after it is asked to.
+    ASSERT_TRUE(eventually([&] { return is_stamped(); }));
+    server->heard = 0;
+  }
+
+  bool is_stamped() {
+    const size_t before = server->heard;
+    client->stream->write("!");
+    std::this_thread::sleep_for(1ms);
+    const RealTime unread_at = loop.now();
+    return eventually([&] { return server->heard > before; }) && server->received_at < unread_at;
   }
 
   test::TemporaryFolder folder;
@@ -70,7 +80,7 @@ TEST_P(ReceiveTime, TheLoopSaysThatItHasReadAllOnlyOnceItHas) {
   const RealTime time = loop.now();
   EXPECT_FALSE(loop.has_read_until(time));
   ASSERT_TRUE(eventually([&] { return loop.has_read_until(time); }));
-  EXPECT_EQ(server->heard, 30'001u);
+  EXPECT_EQ(server->heard, 30'000u);
 }
 
 INSTANTIATE_TEST_SUITE_P(PlainAndTls, ReceiveTime, testing::Bool());

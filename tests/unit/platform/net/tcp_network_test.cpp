@@ -70,10 +70,7 @@ TEST_P(EitherLinkTest, ALinkMayBeDestroyedInsideItsOwnCallback) {
 }
 
 TEST_F(LinkTest, AFailureToConnectIsAClose) {
-  listen();
-  const Address vacated = listener->address();
-  listener.reset();
-  for (const Address& address : {vacated, Address("not an address")}) {
+  for (const Address& address : {Address(test::kClosedPort), Address("not an address")}) {
     LinkEnd dialler(TcpNetwork(loop, {}).connect(address));
     dialler.link->send("hello");
     EXPECT_FALSE(dialler.closed);

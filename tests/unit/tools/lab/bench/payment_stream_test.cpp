@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "support/loop_test.h"
 #include "unit/tools/lab/bench/fake_gateway.h"
 
 namespace tercet::bench {
@@ -11,7 +12,8 @@ class Bench : public testing::Test {
  protected:
   Counts load(FakeGateway& gateway, const std::string& first_origin) {
     run_.start = run_.measured_from = loop_.now();
-    run_.end = RealTime::max();
+    // About 700 requests. A load with no end would bury a gateway that is short of CPU.
+    run_.end = run_.start + 140ms;
     options_.caller.accept_refusal = run_.overload;
     gateways_.set({gateway.origin()});
     PaymentStream stream(
@@ -70,8 +72,7 @@ TEST_F(Bench, CountsRefusalsWhenOverloading) {
 
 TEST_F(Bench, FindsAGuestWhoseGatewayIsDead) {
   FakeGateway gateway(loop_, Defect::kNone);
-  const std::string dead = FakeGateway(loop_, Defect::kNone).origin();
-  expect_all_right(load(gateway, dead));
+  expect_all_right(load(gateway, std::string("http://") + test::kClosedPort));
 }
 
 TEST_F(Bench, FollowsARedirect) {
