@@ -45,6 +45,8 @@ before any code.
 - [Vacating a dead seat](vacating-a-dead-seat.md): it is cut off, not deleted, when the rule leaves no other way.
 - [Neighbours on one gateway](neighbours-on-one-gateway.md): together or apart, both measured.
 - [Sharing guests among gateways](sharing-guests-among-gateways.md): the first to come back got them all; moves that no host can cause.
+- [Sharing guests by load](sharing-guests-by-load.md): one standing rule replaced filling up once, and a rest bounds what moves can tell.
+- [Tests that failed now and then](tests-that-failed-now-and-then.md): what repeating them on starved cores found, and one real bug.
 - [Gathering a gateway's guests](gathering-a-gateways-guests.md): a third fewer messages, little gain, and an easier aim for an attacker. Not kept.
 - [Taking the controller apart](taking-the-controller-apart.md): one judge of health, pure policies, one table of timings, and the same simulated runs to the bit.
 - [One key for leadership](one-key-for-leadership.md): the leader's heartbeat, fence and check in one.

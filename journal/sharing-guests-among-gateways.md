@@ -1,5 +1,7 @@
 # Sharing guests among gateways that come back
 
+Filling up once has since been replaced by [a standing rule](sharing-guests-by-load.md).
+
 ## The problem
 
 After the fleet lost its power, six gateways had over 120 guests each, where 20 is the average ([fleet.md](../docs/fleet.md#loss-of-power)). A guest whose gateway was gone

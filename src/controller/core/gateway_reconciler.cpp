@@ -67,10 +67,12 @@ void GatewayReconciler::tick() {
     place_orphans_at_ = plan.ask_again_at;
     for (const Handover& handover : plan.handovers) apply(handover);
   }
-  for (const auto& [guest, to] : rebalancer_.poll(seen, moves_.size())) {
-    move(*state_.find(guest), to);
-  }
   finish_overdue_moves();
+  std::vector<GatewayRebalancer::Move> under_way;
+  under_way.reserve(moves_.size());
+  for (const auto& [guest, pending] : moves_) under_way.push_back({guest, pending.to});
+  if (const auto next = rebalancer_.poll(seen, under_way))
+    move(*state_.find(next->guest), next->to);
 }
 
 void GatewayReconciler::finish_overdue_moves() {
@@ -89,6 +91,7 @@ void GatewayReconciler::apply(const Handover& handover) {
   const Guest& guest = *state_.find(handover.guest);
   context_.log(fmt::format("{}: from {} to {}, {}", guest.name(), guest.assignment().gateway,
                            handover.to, describe(handover.cause)));
+  if (handover.cause == Cause::kCutOff) rebalancer_.on_gateway_cut_off(guest.assignment().gateway);
   state_.reassign(guest.id(), state_.handed_to(handover.to, guest.assignment()));
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "controller/policy/gateway_forecast.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
@@ -10,39 +11,14 @@ namespace {
 
 using Cause = Handover::Cause;
 
-// The gateways' loads and guests as they will be after the handovers that have been decided.
-class Forecast {
- public:
-  explicit Forecast(const Observation& seen) : seen_(seen) {}
-
-  GatewayLoad load_of(const GatewayId& gateway) const {
-    const auto found = loads_.find(gateway);
-    return found == loads_.end() ? seen_.load_of(gateway) : found->second;
-  }
-  const GatewayId& gateway_of(GuestId guest) const {
-    const auto found = gateways_.find(guest);
-    return found == gateways_.end() ? seen_.guests.at(guest).assignment().gateway : found->second;
-  }
-  // The gateway that it leaves takes no guests, so its load no longer matters.
-  void move(const Guest& guest, const GatewayId& to) {
-    const GatewayLoad load = load_of(to);
-    loads_[to] = {load.guests + 1, load.requests + guest.load()};
-    gateways_[guest.id()] = to;
-  }
-
- private:
-  const Observation& seen_;
-  std::map<GatewayId, GatewayLoad> loads_;
-  std::map<GuestId, GatewayId> gateways_;
-};
-
 // The guests that a gateway has on some hosts.
 struct Neighbours {
   int of_same_tenant = 0;
   int of_others = 0;
 };
 
-std::map<GatewayId, Neighbours> count_neighbours(const Observation& seen, const Forecast& forecast,
+std::map<GatewayId, Neighbours> count_neighbours(const Observation& seen,
+                                                 const GatewayForecast& forecast,
                                                  const Tenant& tenant,
                                                  const std::vector<Member>& seats) {
   std::map<GatewayId, Neighbours> counts;
@@ -56,40 +32,42 @@ std::map<GatewayId, Neighbours> count_neighbours(const Observation& seen, const 
 }
 
 // Whether one more guest on `id` would give the rebalancer nothing to undo.
-bool can_take_more(const Forecast& forecast, const std::vector<GatewayId>& gateways,
+bool can_take_more(const GatewayForecast& forecast, const std::vector<GatewayId>& gateways,
                    const GatewayId& id) {
-  size_t guests = 1, fewest = SIZE_MAX;
-  for (const GatewayId& each : gateways) {
-    guests += forecast.load_of(each).guests;
-    fewest = std::min(fewest, forecast.load_of(each).guests);
-  }
-  const uint64_t share = share_of(guests, gateways.size());
+  const GatewayShare share(forecast.load_of(gateways) + GatewayLoad{.guests = 1}, gateways.size());
   const GatewayLoad load = forecast.load_of(id);
-  return is_far_from_busy(load.requests) && !has_too_many(load.guests, share) &&
-         !has_too_few(fewest, share);
+  return is_far_from_busy(load.requests) && !share.has_too_many(load) &&
+         std::ranges::none_of(gateways, [&](const GatewayId& each) {
+           return share.is_too_light(forecast.load_of(each));
+         });
 }
 
 // First, as few neighbours of other tenants as the loads allow: see placement/tenant_rules.h. Then
-// the idlest, or one that is nearly as idle and has more neighbours of the guest's own tenant:
-// guests that share a host and a gateway share their frames.
-std::optional<GatewayId> choose_among(const Observation& seen, const Forecast& forecast,
+// the lightest, or one that is nearly as light and has more neighbours of the guest's own tenant:
+// guests that share a host and a gateway share their frames. Gateways are weighed as the rebalancer
+// weighs them, or the two would undo each other's work.
+std::optional<GatewayId> choose_among(const Observation& seen, const GatewayForecast& forecast,
                                       const std::vector<GatewayId>& candidates,
                                       const Tenant& tenant, const std::vector<Member>& seats) {
   if (candidates.empty()) return std::nullopt;
   const std::vector<GatewayId> gateways = keep_off_seats(seen, candidates, seats);
-  const auto requests = [&](const GatewayId& id) { return forecast.load_of(id).requests; };
+  const GatewayShare share(forecast.load_of(candidates), candidates.size());
+  const auto weight = [&](const GatewayId& id) { return share.weigh(forecast.load_of(id)); };
   std::map<GatewayId, Neighbours> neighbours = count_neighbours(seen, forecast, tenant, seats);
-  const GatewayId idlest = std::ranges::min(gateways, {}, requests);
-  const uint64_t nearly_as_idle = requests(idlest) * 11 / 10 + Guest::kIdleLoad;
+  const GatewayId lightest = std::ranges::min(gateways, {}, [&](const GatewayId& id) {
+    return std::pair(weight(id), forecast.load_of(id).requests);
+  });
+  // One that is left empty would soon be filled up.
+  const size_t nearly_as_light = weight(lightest) == 0 ? 0 : weight(lightest) * 11 / 10 + 1;
   const auto rank = [&](const GatewayId& id) {
-    const bool busier = requests(id) > nearly_as_idle;
-    return std::tuple(neighbours[id].of_others, busier ? requests(id) : 0,
+    const bool heavier = weight(id) > nearly_as_light;
+    return std::tuple(neighbours[id].of_others, heavier ? weight(id) : 0,
                       -neighbours[id].of_same_tenant);
   };
-  GatewayId best = idlest;
+  GatewayId best = lightest;
   for (const GatewayId& id : gateways) {
     if (rank(id) < rank(best) &&
-        (requests(id) <= nearly_as_idle || can_take_more(forecast, candidates, id))) {
+        (weight(id) <= nearly_as_light || can_take_more(forecast, candidates, id))) {
       best = id;
     }
   }
@@ -108,18 +86,19 @@ std::vector<const Guest*> list_orphans(const Observation& seen) {
 
 }  // namespace
 
-// A neighbour that slows a seat's machine would slow a gateway there too, which nothing hides. And
-// if the machine failed, the guest would wait for a gateway and then for a replica.
+bool is_beside_a_seat(const Observation& seen, const GatewayId& id,
+                      const std::vector<Member>& seats) {
+  return std::ranges::any_of(seats, [&](const Member& seat) {
+    const std::string* machine = seen.fleet.machine_of(seat.host);
+    return machine && *machine == seen.gateways.at(id).machine;
+  });
+}
+
 std::vector<GatewayId> keep_off_seats(const Observation& seen, std::vector<GatewayId> gateways,
                                       const std::vector<Member>& seats) {
-  const auto is_beside_a_seat = [&](const GatewayId& id) {
-    return std::ranges::any_of(seats, [&](const Member& seat) {
-      const std::string* machine = seen.fleet.machine_of(seat.host);
-      return machine && *machine == seen.gateways.at(id).machine;
-    });
-  };
-  if (2 * std::ranges::count_if(gateways, is_beside_a_seat) <= std::ssize(gateways)) {
-    std::erase_if(gateways, is_beside_a_seat);
+  const auto is_beside = [&](const GatewayId& id) { return is_beside_a_seat(seen, id, seats); };
+  if (2 * std::ranges::count_if(gateways, is_beside) <= std::ssize(gateways)) {
+    std::erase_if(gateways, is_beside);
   }
   return gateways;
 }
@@ -131,7 +110,7 @@ std::optional<GatewayId> choose_gateway(const Observation& seen, const Tenant& t
   std::erase(gateways, except);
   if (gateways.empty()) gateways = seen.shared_gateways();
   std::erase(gateways, except);
-  return choose_among(seen, Forecast(seen), gateways, tenant, seats);
+  return choose_among(seen, GatewayForecast(seen), gateways, tenant, seats);
 }
 
 std::optional<Handover> review_gateway(const Observation& seen, const Guest& guest) {
@@ -163,9 +142,9 @@ OrphanPlan place_orphans(const Observation& seen) {
 
   const size_t shared = std::ranges::count_if(
       seen.gateways, [](const auto& entry) { return entry.second.tenant.empty(); });
-  const uint64_t share = share_of(seen.guests_that_share(), std::max<size_t>(shared, 1));
+  const GatewayShare share({.guests = seen.guests_that_share()}, std::max<size_t>(shared, 1));
   std::vector<GatewayId> open = seen.shared_gateways();
-  Forecast forecast(seen);
+  GatewayForecast forecast(seen);
   for (const Guest* guest : list_orphans(seen)) {
     const GatewayId& own = guest->assignment().gateway;
     if (seen.takes_guests_of(own, guest->tenant())) {
@@ -174,7 +153,7 @@ OrphanPlan place_orphans(const Observation& seen) {
     }
     if (settling && seen.health.is_expected(own)) continue;
     std::erase_if(open, [&](const GatewayId& id) {
-      return settling && has_too_many(forecast.load_of(id).guests, share);
+      return settling && share.has_too_many(forecast.load_of(id));
     });
     const auto dedicated =
         guest->tenant().empty() ? std::vector<GatewayId>{} : seen.gateways_of(guest->tenant());

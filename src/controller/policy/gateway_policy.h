@@ -31,7 +31,11 @@ struct OrphanPlan {
   RealTime ask_again_at = RealTime::max();  // Or when a gateway changes.
 };
 
-// Those of `gateways` that are on none of the seats' machines, unless that leaves under half.
+// A neighbour that slows a seat's machine would slow a gateway there too, which nothing hides. And
+// if the machine failed, the guest would wait for a gateway and then for a replica.
+bool is_beside_a_seat(const Observation& seen, const GatewayId& id,
+                      const std::vector<Member>& seats);
+// Those of `gateways` that are beside no seat, unless that leaves under half.
 std::vector<GatewayId> keep_off_seats(const Observation& seen, std::vector<GatewayId> gateways,
                                       const std::vector<Member>& seats);
 

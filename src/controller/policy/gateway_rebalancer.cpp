@@ -1,6 +1,8 @@
 #include "controller/policy/gateway_rebalancer.h"
 
 #include <algorithm>
+#include <ranges>
+#include <tuple>
 
 #include "controller/placement/tenant_rules.h"
 #include "controller/policy/gateway_policy.h"
@@ -10,23 +12,13 @@ namespace tercet::controller {
 namespace {
 
 constexpr size_t kMaxMovesUnderWay = 32;
-// Where guests stop all the time, filling must still end: new guests go by load, not by count.
-constexpr int kMaxRefills = 5;
 
-bool is_on_a_shared_gateway(const Observation& seen, const Guest& guest) {
-  const auto gateway = seen.gateways.find(guest.assignment().gateway);
-  return gateway != seen.gateways.end() && gateway->second.tenant.empty();
+// Where guests come and go all the time, a large share is never met exactly for long.
+bool is_about(uint64_t amount, uint64_t share) {
+  return 20 * (std::max(amount, share) - std::min(amount, share)) <= share;
 }
 
-// Guests start, stop and lose their gateways while a plan waits.
-bool still_helps(const Observation& seen, const Guest& guest, const GatewayId& to) {
-  const GatewayId& from = guest.assignment().gateway;
-  if (!seen.takes_guests_of(to, guest.tenant())) return false;
-  if (guest.record.chosen_gateway) return guest.record.chosen_gateway == to && from != to;
-  if (!seen.gateways.at(to).tenant.empty()) return is_on_a_shared_gateway(seen, guest);
-  return is_on_a_shared_gateway(seen, guest) &&
-         seen.load_of(from).guests > seen.load_of(to).guests + 1;
-}
+GatewayLoad load_of(const Guest& guest) { return {1, guest.load()}; }
 
 bool would_be_apart(const Observation& seen, const Guest& guest, const GatewayId& on) {
   return std::ranges::all_of(
@@ -37,163 +29,174 @@ bool would_be_apart(const Observation& seen, const Guest& guest, const GatewayId
 
 }  // namespace
 
+// The gateways, as they will be when the moves under way are over.
+struct GatewayRebalancer::Survey {
+  const Observation& seen;
+  const GatewayForecast& forecast;
+  std::vector<GatewayId> shared;
+  GatewayShare share{forecast.load_of(shared), std::max<size_t>(shared.size(), 1)};
+  std::map<GatewayId, std::vector<const Guest*>> movable;
+  std::map<Tenant, std::vector<GatewayId>> dedicated;
+
+  size_t weight_of(const GatewayId& id) const { return share.weigh(forecast.load_of(id)); }
+  uint64_t requests_of(const GatewayId& id) const { return forecast.load_of(id).requests; }
+};
+
+void GatewayRebalancer::Correction::review(RealTime now, bool is_far_off) {
+  if (!is_far_off || now < until_) return;
+  from_ = now + timings::kSettlingTime;
+  prolong(from_);
+}
+
+void GatewayRebalancer::Correction::prolong(RealTime now) { until_ = now + timings::kSettlingTime; }
+
 void GatewayRebalancer::on_gateway_changed(const Observation& seen, const GatewayId& id) {
-  arrivals_.erase(id);
-  fillings_.erase(id);
-  std::erase_if(plans_, [&](const auto& entry) { return entry.second.to == id; });
-  if (!seen.takes_guests(id)) return;
-  arrivals_[id] = {seen.now + timings::kSettlingTime, seen.load_of(id).guests,
-                   seen.guests_that_share()};
+  gateways_.erase(id);
+  if (seen.takes_guests(id)) gateways_[id].came_at = seen.now;
+  next_look_at_ = seen.now;
 }
 
-std::vector<GatewayRebalancer::Move> GatewayRebalancer::poll(const Observation& seen,
-                                                             size_t moves_under_way) {
-  std::vector<Move> moves;
-  if (seen.now >= next_round_at_) {
-    next_round_at_ = seen.now + timings::kBalanceRound;
-    moves = shed_load(seen, kMaxMovesUnderWay - std::min(moves_under_way, kMaxMovesUnderWay));
+void GatewayRebalancer::on_gateway_cut_off(const GatewayId& id) {
+  if (gateways_.contains(id)) gateways_.at(id).is_cut_off = true;
+}
+
+std::optional<GatewayRebalancer::Move> GatewayRebalancer::poll(const Observation& seen,
+                                                               const std::vector<Move>& under_way) {
+  if (!rates_known_at_) rates_known_at_ = seen.now + timings::kRatesKnown;
+  if (seen.now < std::max(next_look_at_, *rates_known_at_)) return std::nullopt;
+  if (under_way.size() >= kMaxMovesUnderWay) return std::nullopt;
+  std::erase_if(resting_,
+                [&](const auto& entry) { return seen.now - entry.second >= timings::kMoveRest; });
+  const std::optional<Move> move = choose_move(seen, under_way);
+  if (move) resting_[move->guest] = seen.now;
+  next_look_at_ = seen.now + (move ? timings::kMoveGap : timings::kBalanceRound);
+  return move;
+}
+
+std::optional<GatewayRebalancer::Move> GatewayRebalancer::choose_move(
+    const Observation& seen, const std::vector<Move>& under_way) {
+  GatewayForecast forecast(seen);
+  for (const auto& [id, to] : under_way) {
+    if (const Guest* guest = seen.find(id)) forecast.move(*guest, to);
   }
-  welcome_next_arrival(seen);
-  review_next_filling(seen);
-  if (const auto due = take_due_plan(seen)) moves.push_back(*due);
-  return moves;
-}
-
-// One gateway at a time, since each looks at every guest.
-void GatewayRebalancer::welcome_next_arrival(const Observation& seen) {
-  const auto settled = std::ranges::find_if(
-      arrivals_, [&](const auto& entry) { return entry.second.settled_at <= seen.now; });
-  if (settled == arrivals_.end()) return;
-  const auto [id, arrival] = *settled;
-  arrivals_.erase(settled);
-  const Tenant& tenant = seen.gateways.at(id).tenant;
-  for (const auto& [number, guest] : seen.guests) {
-    const bool belongs_there =
-        guest.record.chosen_gateway
-            ? guest.record.chosen_gateway == id
-            : !tenant.empty() && guest.tenant() == tenant && is_on_a_shared_gateway(seen, guest);
-    if (belongs_there && guest.assignment().gateway != id) plan(seen, number, id);
-  }
-  if (!tenant.empty()) return;
-  const uint64_t share = share_of(arrival.all_guests, seen.shared_gateways().size());
-  if (has_too_few(arrival.its_guests, share)) fill(seen, id, SIZE_MAX);
-}
-
-// Only guests that have stopped are made up for. One that has left may have done so because the
-// gateway is too busy or cut off from hosts, and then another would only follow it.
-void GatewayRebalancer::review_next_filling(const Observation& seen) {
-  const auto due = std::ranges::find_if(
-      fillings_, [&](const auto& entry) { return entry.second.review_at <= seen.now; });
-  if (due == fillings_.end()) return;
-  auto& [id, filling] = *due;
-  const size_t stopped =
-      std::ranges::count_if(filling.counted, [&](GuestId guest) { return !seen.find(guest); });
-  if (stopped == 0 && seen.now < filling.settled_at) {
-    filling.review_at = seen.now + timings::kBalanceRound;
-  } else if (stopped > 0 && ++filling.refills <= kMaxRefills && seen.takes_guests_of(id, {})) {
-    fill(seen, id, stopped);
-  } else {
-    fillings_.erase(due);
-  }
-}
-
-// Draws guests by lot from whichever gateway would have most, once all that is planned is done.
-void GatewayRebalancer::fill(const Observation& seen, const GatewayId& id, size_t most) {
-  struct Holding {
-    size_t guests = 0;
-    std::vector<GuestId> movable;
-  };
-  std::map<GatewayId, Holding> holdings;
-  for (const GatewayId& gateway : seen.shared_gateways()) holdings[gateway];
-  Filling& filling = fillings_[id];
-  filling.counted.clear();
-  for (const auto& [number, guest] : seen.guests) {
-    const auto planned = plans_.find(number);
-    const auto holding =
-        holdings.find(planned == plans_.end() ? guest.assignment().gateway : planned->second.to);
-    if (holding == holdings.end()) continue;
-    ++holding->second.guests;
-    if (holding->first == id) filling.counted.push_back(number);
-    if (!guest.record.chosen_gateway) holding->second.movable.push_back(number);
-  }
-  const auto can_give = [](const auto& entry) {
-    return entry.second.movable.empty() ? 0 : entry.second.guests;
-  };
-  const uint64_t share = share_of(seen.guests_that_share(), holdings.size());
-  for (size_t has = holdings.at(id).guests; has < share && most > 0; ++has, --most) {
-    auto& fullest = *std::ranges::max_element(holdings, {}, can_give);
-    if (can_give(fullest) <= has + 1) break;
-    std::vector<GuestId>& movable = fullest.second.movable;
-    std::swap(movable[random_() % movable.size()], movable.back());
-    plan(seen, movable.back(), id);
-    filling.counted.push_back(movable.back());
-    movable.pop_back();
-    --fullest.second.guests;
-  }
-  const RealTime last_move_at = std::max(last_planned_for_, seen.now);
-  filling.review_at = last_move_at + timings::kBalanceRound;
-  filling.settled_at = last_move_at + timings::kSettlingTime;
-}
-
-void GatewayRebalancer::plan(const Observation& seen, GuestId guest, const GatewayId& to) {
-  last_planned_for_ = std::max(last_planned_for_, seen.now) + timings::kMoveGap;
-  plans_[guest] = {to, last_planned_for_};
-}
-
-std::optional<GatewayRebalancer::Move> GatewayRebalancer::take_due_plan(const Observation& seen) {
-  for (auto next = plans_.begin(); next != plans_.end();) {
-    const auto at = next++;
-    if (seen.now < at->second.at) continue;
-    const GatewayId to = at->second.to;
-    const Guest* guest = seen.find(at->first);
-    if (!guest || !still_helps(seen, *guest, to)) {
-      plans_.erase(at);
-    } else if (guest->is(GuestState::kServing) || guest->is(GuestState::kHalted)) {
-      plans_.erase(at);
-      return Move{guest->id(), to};
-    } else {
-      // Its own gateway can recover it with less than another needs. No other guest goes in its
-      // place, or that one would learn of this one's hosts.
-      at->second.at += timings::kSettlingTime;
+  Survey survey{seen, forecast, seen.shared_gateways()};
+  for (const auto& [id, record] : seen.gateways) {
+    if (!seen.takes_guests(id)) continue;
+    Gateway& gateway = gateways_.try_emplace(id, Gateway{seen.now}).first->second;
+    if (!record.tenant.empty()) {
+      survey.dedicated[record.tenant].push_back(id);
+      continue;
     }
+    gateway.filling.review(seen.now, survey.share.is_too_light(forecast.load_of(id)));
+    gateway.shedding.review(seen.now, survey.share.is_too_busy(forecast.load_of(id)));
+    survey.movable[id];
+  }
+  for (const auto& [id, guest] : seen.guests) {
+    // If it does not serve, its own gateway can recover it with less than another needs.
+    if (!guest.is(GuestState::kServing) && !guest.is(GuestState::kHalted)) continue;
+    if (std::ranges::count(under_way, id, &Move::guest) != 0) continue;
+    if (const auto home = find_home(survey, guest)) return Move{id, *home};
+    if (!guest.record.chosen_gateway) survey.movable[guest.assignment().gateway].push_back(&guest);
+  }
+
+  std::ranges::stable_sort(survey.shared, {}, [&](auto& id) { return survey.weight_of(id); });
+  for (const GatewayId& id : survey.shared | std::views::reverse) {
+    if (const auto move = shed(survey, id)) return move;
+  }
+  for (const GatewayId& id : survey.shared) {
+    if (const auto move = fill(survey, id)) return move;
   }
   return std::nullopt;
 }
 
-std::vector<GatewayRebalancer::Move> GatewayRebalancer::shed_load(const Observation& seen,
-                                                                  size_t most) {
-  const std::vector<GatewayId> gateways = seen.shared_gateways();
-  if (gateways.size() < 2) return {};
-  const auto requests = [&](const GatewayId& id) { return seen.load_of(id).requests; };
-  const auto [idlest, busiest] = std::ranges::minmax(gateways, {}, requests);
-  const uint64_t share = share_of(requests(idlest) + requests(busiest), 2);
-  uneven_rounds_ = is_too_busy(requests(busiest), share) ? uneven_rounds_ + 1 : 0;
-  if (uneven_rounds_ * timings::kBalanceRound < timings::kSettlingTime) return {};
+// Where the guest belongs, if it is not there and can go now.
+std::optional<GatewayId> GatewayRebalancer::find_home(const Survey& survey,
+                                                      const Guest& guest) const {
+  const GatewayId& present = guest.assignment().gateway;
+  std::vector<GatewayId> homes;
+  if (guest.record.chosen_gateway) {
+    homes = {*guest.record.chosen_gateway};
+  } else if (survey.dedicated.contains(guest.tenant())) {
+    homes = survey.dedicated.at(guest.tenant());
+  }
+  if (std::ranges::count(homes, present) != 0) return std::nullopt;
+  std::erase_if(homes, [&](const GatewayId& id) { return !may_move(survey.seen, guest, id); });
+  if (homes.empty()) return std::nullopt;
+  return std::ranges::min(homes, {}, [&](auto& id) { return survey.requests_of(id); });
+}
 
-  std::vector<const Guest*> movable;
-  for (const auto& [id, guest] : seen.guests) {
-    const Assignment& assignment = guest.assignment();
-    if (assignment.gateway == busiest && guest.is(GuestState::kServing) &&
-        !guest.record.chosen_gateway &&
-        std::ranges::count(keep_off_seats(seen, gateways, assignment.seats), idlest) != 0) {
-      movable.push_back(&guest);
-    }
+std::optional<GatewayRebalancer::Move> GatewayRebalancer::shed(const Survey& survey,
+                                                               const GatewayId& from) {
+  Correction& shedding = gateways_.at(from).shedding;
+  const GatewayLoad load = survey.forecast.load_of(from);
+  if (!shedding.is_under_way(survey.seen.now) || load.requests <= survey.share.requests()) {
+    return std::nullopt;
   }
-  std::ranges::stable_sort(movable, std::greater(), &Guest::requests_per_second);
-  // First those that would meet no other tenant there, unless they have under half the mean load.
-  const GatewayLoad all = seen.load_of(busiest);
-  std::ranges::stable_partition(movable, [&, &to = idlest](const Guest* guest) {
-    return 2 * guest->load() * all.guests >= all.requests && would_be_apart(seen, *guest, to);
-  });
-  std::vector<Move> moves;
-  uint64_t excess = requests(busiest) - share;
-  for (const Guest* guest : movable) {
-    if (moves.size() == most) break;
-    if (guest->load() > excess) continue;
-    excess -= guest->load();
-    moves.push_back({guest->id(), idlest});
+  std::vector<GatewayId> takers = survey.shared;
+  std::ranges::stable_sort(takers, {}, [&](auto& id) { return survey.requests_of(id); });
+  for (const GatewayId& to : takers) {
+    const auto move = draw(survey, from, to, [&](const Guest& guest) {
+      const bool is_heavy = 2 * guest.load() * load.guests >= load.requests;
+      return is_heavy && survey.requests_of(to) + guest.load() <= load.requests - guest.load() &&
+             std::ranges::count(keep_off_seats(survey.seen, takers, guest.assignment().seats),
+                                to) != 0;
+    });
+    if (!move) continue;
+    if (!is_about(load.requests, survey.share.requests())) shedding.prolong(survey.seen.now);
+    return move;
   }
-  return moves;
+  return std::nullopt;
+}
+
+std::optional<GatewayRebalancer::Move> GatewayRebalancer::fill(const Survey& survey,
+                                                               const GatewayId& to) {
+  Correction& filling = gateways_.at(to).filling;
+  const GatewayShare& share = survey.share;
+  const GatewayLoad load = survey.forecast.load_of(to);
+  if (!filling.is_under_way(survey.seen.now) || share.weigh(load) >= share.guests()) {
+    return std::nullopt;
+  }
+  for (const GatewayId& from : survey.shared | std::views::reverse) {
+    const GatewayLoad theirs = survey.forecast.load_of(from);
+    if (theirs.guests <= load.guests + 1) continue;
+    const auto move = draw(survey, from, to, [&](const Guest& guest) {
+      return share.weigh(load + load_of(guest)) <= share.weigh(theirs - load_of(guest));
+    });
+    if (!move) continue;
+    if (!is_about(share.weigh(load), share.guests())) filling.prolong(survey.seen.now);
+    return move;
+  }
+  return std::nullopt;
+}
+
+// Of the guests whose move `helps`, one that placement's rules would let go there, and then one
+// that makes `from` lightest. Among equals the lot decides.
+std::optional<GatewayRebalancer::Move> GatewayRebalancer::draw(
+    const Survey& survey, const GatewayId& from, const GatewayId& to,
+    const std::function<bool(const Guest&)>& helps) {
+  const Observation& seen = survey.seen;
+  std::map<std::tuple<bool, bool, size_t>, std::vector<GuestId>> ranks;
+  for (const Guest* guest : survey.movable.at(from)) {
+    if (!helps(*guest) || !may_move(seen, *guest, to)) continue;
+    ranks[{is_beside_a_seat(seen, to, guest->assignment().seats), !would_be_apart(seen, *guest, to),
+           survey.share.weigh(survey.forecast.load_of(from) - load_of(*guest))}]
+        .push_back(guest->id());
+  }
+  if (ranks.empty()) return std::nullopt;
+  const std::vector<GuestId>& best = ranks.begin()->second;
+  return Move{best[random_() % best.size()], to};
+}
+
+// A rest does not keep a guest from a gateway that has come since, or a rolling restart would leave
+// the last gateways empty.
+bool GatewayRebalancer::may_move(const Observation& seen, const Guest& guest,
+                                 const GatewayId& to) const {
+  const auto found = gateways_.find(to);
+  if (found == gateways_.end() || !seen.takes_guests_of(to, guest.tenant())) return false;
+  const Gateway& gateway = found->second;
+  const auto moved = resting_.find(guest.id());
+  return !gateway.is_cut_off && seen.now - gateway.came_at >= timings::kSettlingTime &&
+         (moved == resting_.end() || moved->second < gateway.came_at);
 }
 
 }  // namespace tercet::controller

@@ -1,10 +1,9 @@
-// The moves that no failure forces, which bring gateways towards their share: one that is new or
-// back is filled up, and one that is too busy sheds guests. A dedicated gateway has no share: when
-// it comes, it takes its tenant's guests from the shared ones.
+// The moves between gateways that no failure forces. One rule stands at all times: a gateway that
+// gets far from its share, for whatever reason, is brought to it, and is kept there until it has
+// settled. A guest that belongs on a chosen or a dedicated gateway goes there.
 //
-// A guest can feel that it is moved. So whom a gateway is filled up with, and when, follows only
-// from which gateways came and how many guests each has. No rate, lag or seat counts there: a
-// host's speed could sway those.
+// A guest can feel that it is moved, and other tenants' loads have a say in that. So each guest
+// rests after a move, which bounds what they can tell it, and load alone moves only heavy guests.
 #pragma once
 
 #include <functional>
@@ -12,6 +11,7 @@
 #include <optional>
 #include <vector>
 
+#include "controller/policy/gateway_forecast.h"
 #include "controller/policy/observation.h"
 
 namespace tercet::controller {
@@ -30,42 +30,45 @@ class GatewayRebalancer {
 
   // Whenever a gateway begins or ceases to take guests, or is another process.
   void on_gateway_changed(const Observation& seen, const GatewayId& id);
-  // The moves whose time has come. Call it often.
-  std::vector<Move> poll(const Observation& seen, size_t moves_under_way);
+  // It has lost a guest whose hosts it could not reach. It is sent no more until it changes, since
+  // each of them could pause for as long as it takes to find that out.
+  void on_gateway_cut_off(const GatewayId& id);
+  // The move whose time has come, if any. Call it often.
+  std::optional<Move> poll(const Observation& seen, const std::vector<Move>& under_way);
 
  private:
-  struct Arrival {
-    RealTime settled_at;
-    // When it came:
-    size_t its_guests = 0;
-    size_t all_guests = 0;
-  };
-  // A guest that stops just after it was counted would leave the gateway short for good.
-  struct Filling {
-    RealTime review_at;
-    RealTime settled_at;
-    std::vector<GuestId> counted;  // Towards its share: those that it had, and those drawn for it.
-    int refills = 0;
-  };
-  struct Plan {
-    GatewayId to;
-    RealTime at;
-  };
+  // The time for which a gateway is being brought to its share.
+  class Correction {
+   public:
+    void review(RealTime now, bool is_far_off);
+    bool is_under_way(RealTime now) const { return from_ <= now && now < until_; }
+    void prolong(RealTime now);
 
-  void welcome_next_arrival(const Observation& seen);
-  void review_next_filling(const Observation& seen);
-  void fill(const Observation& seen, const GatewayId& id, size_t most);
-  void plan(const Observation& seen, GuestId guest, const GatewayId& to);
-  std::optional<Move> take_due_plan(const Observation& seen);
-  std::vector<Move> shed_load(const Observation& seen, size_t most);
+   private:
+    RealTime from_;
+    RealTime until_;
+  };
+  struct Gateway {
+    RealTime came_at;
+    bool is_cut_off = false;
+    Correction filling;
+    Correction shedding;
+  };
+  struct Survey;
+
+  std::optional<Move> choose_move(const Observation& seen, const std::vector<Move>& under_way);
+  std::optional<GatewayId> find_home(const Survey& survey, const Guest& guest) const;
+  std::optional<Move> shed(const Survey& survey, const GatewayId& from);
+  std::optional<Move> fill(const Survey& survey, const GatewayId& to);
+  std::optional<Move> draw(const Survey& survey, const GatewayId& from, const GatewayId& to,
+                           const std::function<bool(const Guest&)>& helps);
+  bool may_move(const Observation& seen, const Guest& guest, const GatewayId& to) const;
 
   const Random random_;
-  std::map<GatewayId, Arrival> arrivals_;
-  std::map<GatewayId, Filling> fillings_;
-  std::map<GuestId, Plan> plans_;
-  RealTime last_planned_for_;
-  RealTime next_round_at_;
-  int uneven_rounds_ = 0;
+  std::map<GatewayId, Gateway> gateways_;  // Those that take guests.
+  std::map<GuestId, RealTime> resting_;    // When each was moved.
+  RealTime next_look_at_;
+  std::optional<RealTime> rates_known_at_;
 };
 
 }  // namespace tercet::controller

@@ -82,12 +82,17 @@ constexpr Duration kSeparationGap = 200ms;
 // How long a state of affairs must last before guests are moved for it, since each move refuses a
 // guest's requests for a moment: a gateway that has come, one that stays away, an uneven load.
 constexpr Duration kSettlingTime = 5s;
-// Between the moves that fill a gateway up, so that its recoveries do not crowd each other.
+// Between two moves, so that a gateway's recoveries do not crowd each other.
 constexpr Duration kMoveGap = 50ms;
-// Between two comparisons of the gateways' loads. The moves of the last have been made by then.
+// Between two moves of one guest. This is what bounds all that moves can tell it, and what they
+// take of its budget of slips.
+constexpr Duration kMoveRest = 10min;
+// Between two comparisons of the gateways' loads, while no move is wanted.
 constexpr Duration kBalanceRound = 1s;
 // A guest's rate is measured over at least this long, which spans two of its reports.
 constexpr Duration kRateWindow = 1500ms;
+// To a new leader all guests seem idle at first. By then it has measured them.
+constexpr Duration kRatesKnown = 2 * kRateWindow;
 // A gateway finishes what is in flight well within this, unless the request to do so was lost.
 constexpr Duration kQuiesceLimit = 2s;
 // A gateway has this long to recover a guest, or to reach a host that has come back, before it is

@@ -149,7 +149,7 @@ TEST_F(Sharing, GatewaysThatCameBeforeAnyGuestAreOwedNone) {
   EXPECT_EQ(moves(), 0u);
 }
 
-TEST_F(Sharing, AGuestThatIsPausedMovesOnceItServesAndNoOtherInItsPlace) {
+TEST_F(Sharing, AGuestThatIsPausedMovesOnlyOnceItServes) {
   start_cluster(6, 1);
   ASSERT_TRUE(deploy("a", {{"h1"}, {"h2"}, {"h3"}}) && deploy("b", {{"h4"}, {"h5"}, {"h6"}}));
   swaps_held = true;
@@ -159,14 +159,12 @@ TEST_F(Sharing, AGuestThatIsPausedMovesOnceItServesAndNoOtherInItsPlace) {
   wait(20s);
   EXPECT_EQ(moves(), 0u);
 
-  // Whichever was drawn, it is the one that moves, however long the other has served.
   start_host("h1");
   wait(20s);
-  const bool a_was_drawn = moves() == 1;
   start_host("h4");
   wait(20s);
   EXPECT_EQ(moves(), 1u);
-  EXPECT_EQ(record(a_was_drawn ? "a" : "b").assignment.gateway.value, "g2");
+  EXPECT_EQ(record("a").assignment.gateway.value, "g2");
 }
 
 TEST_F(Sharing, GuestsWhoseGatewayWasChosenStayThereAndComeBackToIt) {
