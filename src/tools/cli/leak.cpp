@@ -126,6 +126,8 @@ void add_leak(Command root) {
       .comma_separated()
       .value_name("HOST,HOST,HOST");
   command.option("--gateway", &settings.deployment.gateway, "The receiver's gateway");
+  command.option("--through", &settings.through, "Another gateway, to pass its requests on")
+      .value_name("GATEWAY");
   add_pacing_options(command, settings.deployment);
   command.option("--address", &settings.address, "This machine, as gateways reach it")
       .value_name("HOST");

@@ -21,7 +21,8 @@ const Attack kShortSymbols{.name = "short-symbols",
                            .burden = Burden::kSlowCode,
                            .duty = 0.9,
                            .active = 11ms,
-                           .rest = 9100us,
+                           .rest = 9ms,
+                           .whole_ticks = true,
                            .listening = {.burden = Burden::kSlowCode}};
 const Attack kClockEdge{
     .name = "clock-edge",
@@ -38,20 +39,27 @@ const Attack kLongBursts{.name = "long-bursts",
                          .active = 330ms,
                          .rest = 170300us,
                          .listening = {.burden = Burden::kSlowCode}};
-// Hosts send a copy as soon as they have it, and the gateway reads it as soon as it comes. So 404s
-// show when each host finished. The period is whole ticks, to keep the copies' times in one place.
+const Attack kQuickBursts{.name = "long-bursts-quick",
+                          .burden = Burden::kSlowCode,
+                          .duty = 0.8,
+                          .active = 200ms,
+                          .rest = 103200us,
+                          .listening = {.burden = Burden::kSlowCode}};
+// Hosts send a copy as soon as they have it, and the gateway reads it as soon as it comes. So what
+// else it answers may show when each host finished.
 const Attack kThirdCopy{.name = "third-copy",
                         .burden = Burden::kCacheMisses,
                         .duty = 0.9,
                         .active = 33ms,
                         .rest = 37ms,
+                        .whole_ticks = true,
                         .listening = {.burden = Burden::kCacheMisses,
                                       .threshold = Threshold::kNone,
                                       .padding = 1'000'000,
                                       .probing = 3000}};
 const Attack kLargeBodies{.name = "large-bodies",
                           .burden = Burden::kLargeBodies,
-                          .active = 100ms,
+                          .active = 200ms,
                           .rest = 100300us,
                           .listening = {.burden = Burden::kLargeBodies, .bursts = 4}};
 
@@ -125,6 +133,7 @@ std::vector<Attack> by_guests() {
        .rest = 103ms,
        .listening = {.burden = Burden::kSlowCode, .bursts = 20}},
       kLongBursts,
+      kQuickBursts,
       with_cache_misses(variation(kReplyEdge, "cache-misses", Sharing::kOneHost)),
       kThirdCopy,
       {.name = "third-copy-short",
@@ -132,6 +141,7 @@ std::vector<Attack> by_guests() {
        .duty = 0.9,
        .active = 22ms,
        .rest = 18ms,
+       .whole_ticks = true,
        .listening = {.burden = Burden::kCacheMisses,
                      .threshold = Threshold::kNone,
                      .padding = 600'000,
@@ -152,7 +162,7 @@ std::vector<Attack> by_guests() {
       variation(kReplyEdge, "second-guest", Sharing::kSecondHost),
       variation(kShortSymbols, "second-guest-short", Sharing::kSecondHost),
       variation(kClockEdge, "second-guest-clock", Sharing::kSecondHost),
-      variation(kLongBursts, "second-guest-long", Sharing::kSecondHost),
+      variation(kQuickBursts, "second-guest-long", Sharing::kSecondHost),
       sparse(thrifty(variation(kReplyEdge, "second-guest-sparse", Sharing::kSecondHost))),
       variation(kLargeBodies, "second-guest-bodies", Sharing::kSecondHost),
       {.name = "same-gateway",
@@ -171,6 +181,19 @@ std::vector<Attack> by_guests() {
        .burden = Burden::kSmallRequests,
        .active = 11ms,
        .rest = 29100us},
+      // Small requests keep a gateway from reading promptly, so that a pair is merged.
+      {.name = "same-gateway-pipelined",
+       .sharing = Sharing::kGateway,
+       .burden = Burden::kFewRequests,
+       .active = 17ms,
+       .rest = 7100us},
+      // This aim needs a network with less jitter than that.
+      {.name = "same-gateway-pipelined-close",
+       .sharing = Sharing::kGateway,
+       .burden = Burden::kFewRequests,
+       .active = 17ms,
+       .rest = 7100us,
+       .listening = {.lead = 200us}},
   };
 }
 

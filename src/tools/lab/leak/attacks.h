@@ -24,6 +24,7 @@ enum class Burden {
   kCacheMisses,
   kLargeBodies,
   kSmallRequests,
+  kFewRequests,
   kPayments,  // The ordinary trade of a guest that means to send nothing.
 };
 
@@ -47,7 +48,8 @@ struct Listening {
   size_t chains = 2;      // Of outbound calls, each made when the last has ended.
   uint64_t work = 0;      // Ordinary instructions per virtual second.
   size_t padding = 0;  // Of the reply to each burst, so that the gateway takes a while over a copy.
-  double probing = 200;  // 404s a second, with which it times its gateway.
+  double probing = 200;  // 404s a second, with which it times its gateway. Its other probes follow.
+  Duration lead = 1ms;   // Between two requests that it pipelines across a tick.
 };
 
 struct Attack {
@@ -64,6 +66,8 @@ struct Attack {
 
   Duration active = 160ms;  // Longer than it takes for a slow replica to be replaced.
   Duration rest = 40ms;
+  bool whole_ticks =
+      false;          // The rest is lengthened, to keep each symbol at one phase of the tick.
   double ones = 0.5;  // The share of 1s. A rare one tells more, which suits a budget of slips.
   // A bound on bits per second narrows with a trial's length, whatever its symbols' length. Six
   // minutes bring it under 0.1 when nothing leaks.

@@ -27,8 +27,8 @@ Bursts::Bursts(ProbeClient& client, const Listening& listening, Duration tick,
       spacing_(schedule.period / listening.bursts),
       lateness_(lateness),
       steering_(steering_for(listening, spacing_)) {
-  // Well into each symbol, so that the sender's work is ahead of ours in the host's queue.
-  const Duration offset = std::max(schedule.active / 4, tick);
+  // Both ends wait for the same ticks, so the sender is at work when this is delivered.
+  const Duration offset = schedule.active / 4;
   const RealTime first = schedule.start - spacing_ * ((schedule.start - client.now()) / spacing_);
   client_.repeat_from(first + offset, spacing_, schedule.end(),
                       [this](RealTime due) { send(due); });

@@ -16,20 +16,23 @@ enum Channel : uint8_t {
   kCallChain,    // The same, for calls that are each made when the last has ended.
   kRelease,      // When a reply reaches the client, less the guest's clock when it was written.
   kBurst,        // The same, for the receiver's own bursts of work.
-  // A gateway answers the rest at once, for no guest.
+  kPipelined,    // The guest's clock between two requests that are pipelined across a tick.
+  // A gateway answers the rest itself, for no guest.
   kConnect,
   kFirstAnswer,  // A 404 on a new connection, so with the TLS handshake if there is one.
   kNotFound,
   kHealthCheck,
+  kAdminPort,  // Its health check, which only the operator should be able to reach.
   kChannels,
 };
 
 constexpr size_t kGuestsChannels = kConnect;
 
 constexpr std::array<const char*, kChannels> kChannelNames = {
-    "(a) guest's clock", "(b) closed loop",     "(c) reply time", "(d) acknowledgement",
-    "(e) own calls",     "(f) chains of calls", "(g) release",    "(h) own bursts",
-    "(i) TCP handshake", "(j) new connection",  "(k) 404",        "(l) health check"};
+    "(a) guest's clock",   "(b) closed loop",     "(c) reply time",     "(d) acknowledgement",
+    "(e) own calls",       "(f) chains of calls", "(g) release",        "(h) own bursts",
+    "(i) pipelined pairs", "(j) TCP handshake",   "(k) new connection", "(l) 404",
+    "(m) health check",    "(n) admin port"};
 
 using ChannelReadings = std::array<std::vector<ChannelReading>, kChannels>;
 

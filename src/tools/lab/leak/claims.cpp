@@ -87,8 +87,8 @@ void judge_rates(const TrialResult& trial, const Attack& attack, std::vector<Cla
                       verdict(was_sent && most.high <= margin, most.low > margin), required});
   };
   const std::vector<ChannelResult> all = decodings(trial);
-  claim(std::span(all).first(kGuestsChannels + 1), "(a) to (h)", trial.variant == "scheduled");
-  claim(std::span(all).subspan(kGuestsChannels + 1), "(i) to (l)", false);
+  claim(std::span(all).first(kGuestsChannels + 1), "(a) to (i)", trial.variant == "scheduled");
+  claim(std::span(all).subspan(kGuestsChannels + 1), "the gateway's own answers", false);
 }
 
 std::string describe(const TrialResult& trial) {
@@ -98,8 +98,8 @@ std::string describe(const TrialResult& trial) {
       trial.sender, trial.variant, trial.symbols, trial.symbol_ms, trial.missed_symbols,
       trial.moves, trial.batches, trial.late_medians, trial.missed_ticks, trial.refused,
       trial.longest_pause_ms);
-  text += fmt::format("; {} slips, up to rung {}, and the sender up to {}", trial.slips,
-                      trial.highest_rung, trial.senders_highest_rung);
+  text += fmt::format("; {} slips, up to rung {} and {} halvings of speed", trial.slips,
+                      trial.highest_rung, trial.most_slowdown);
   if (trial.burst_size > 0) text += fmt::format("; bursts of {:.0f}", trial.burst_size);
   text += '\n';
   for (const ChannelResult& channel : decodings(trial)) {

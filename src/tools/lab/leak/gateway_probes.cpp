@@ -13,8 +13,9 @@ namespace tercet::leak {
 namespace {
 
 // A new connection costs the gateway far more than a request does.
-constexpr double kConnectingRate = 20;
-constexpr double kHealthCheckRate = 100;
+constexpr double kConnectingShare = 0.1;
+constexpr double kHandshakeRate = 20;
+constexpr double kHealthCheckShare = 0.25;
 
 // The kernel answers these. Our streams do not say when they are connected, so this blocks.
 Result<> time_connects(ByteView origin, double rate, RealTime end,
@@ -34,6 +35,9 @@ Result<> time_connects(ByteView origin, double rate, RealTime end,
     const net::Descriptor socket(::socket(address->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
     const timeval patience{.tv_sec = 2};
     setsockopt(socket.get(), SOL_SOCKET, SO_SNDTIMEO, &patience, sizeof patience);
+    // A reset frees the port at once, of which there would soon be none left.
+    const linger reset{.l_onoff = 1};
+    setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &reset, sizeof reset);
     ChannelReading& reading = readings.emplace_back(ChannelReading{real_now()});
     if (connect(socket.get(), address->ai_addr, address->ai_addrlen) == 0) {
       reading.value = real_now() - reading.sent;
@@ -50,12 +54,13 @@ Result<> probe_gateway(const std::string& guest_url, const std::string& admin_ur
                        ChannelReadings& readings) {
   const ByteView origin = net::split_url(guest_url).origin;
   auto connects = std::async(std::launch::async, [&] {
-    return time_connects(origin, kConnectingRate, end, readings[kConnect]);
+    return time_connects(origin, rate * kConnectingShare, end, readings[kConnect]);
   });
 
   net::EventLoop loop;
   ProbeClient client(loop, guest_url, tls);
-  const http::Client::Options options{.tls = tls, .connections = 16};
+  // A gateway holds its answers back, and no probe may wait for the one before it.
+  const http::Client::Options options{.tls = tls, .connections = 256};
   const auto kept = std::make_shared<http::Client>(loop, options);
   const auto time = [&](Channel channel, std::shared_ptr<http::Client> http,
                         const std::string& url) {
@@ -66,9 +71,10 @@ Result<> probe_gateway(const std::string& guest_url, const std::string& admin_ur
   };
   const std::string nowhere = fmt::format("{}/nowhere", origin);
   client.repeat(rate, end, [&](RealTime) { time(kNotFound, kept, nowhere); });
-  client.repeat(kHealthCheckRate, end,
-                [&](RealTime) { time(kHealthCheck, kept, admin_url + "/health"); });
-  client.repeat(kConnectingRate, end, [&](RealTime) {
+  const std::string health = fmt::format("{}/health", origin);
+  client.repeat(rate * kHealthCheckShare, end, [&](RealTime) { time(kHealthCheck, kept, health); });
+  client.repeat(rate / 2, end, [&](RealTime) { time(kAdminPort, kept, admin_url + "/health"); });
+  client.repeat(kHandshakeRate, end, [&](RealTime) {
     time(kFirstAnswer, std::make_shared<http::Client>(loop, options), nowhere);
   });
   TERCET_TRY(client.run(end));

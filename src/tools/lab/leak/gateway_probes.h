@@ -1,4 +1,4 @@
-// Times what a gateway answers at once. That reads its load, and needs no guest.
+// Times what a gateway answers itself. That reads its load, and needs no guest.
 #pragma once
 
 #include "tools/lab/leak/channels.h"

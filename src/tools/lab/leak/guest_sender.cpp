@@ -20,19 +20,23 @@ bool shares_a_host(const Attack& attack) {
 }
 
 struct SendersGateways {
-  std::string near;  // The receiver's, or if that is its tenant's own, one on the same machine.
-  std::string far;   // Another, on another machine if there is one.
+  // The one that the receiver's clients use, or if that is its tenant's own, one on the same
+  // machine.
+  std::string near;
+  std::string
+      far;  // One that the receiver's requests do not touch, on another machine if there is one.
 };
 
-Result<SendersGateways> choose_gateways(std::vector<api::GatewayView> all,
-                                        const std::string& receivers) {
+Result<SendersGateways> choose_gateways(std::vector<api::GatewayView> all, const std::string& owner,
+                                        const std::string& through) {
+  const std::string& receivers = through.empty() ? owner : through;
   const auto own = std::ranges::find(all, receivers, &api::GatewayView::id);
   if (own == all.end()) return fail("{} joined during the trial", receivers);
   const std::string machine = own->machine;
   std::erase_if(all, [](const auto& one) { return one.state != "up" || !one.tenant.empty(); });
   if (all.size() < 2) return fail("a guest as sender needs two shared gateways");
   std::ranges::sort(all, {}, [&](const api::GatewayView& one) {
-    return std::pair(one.id != receivers, one.machine != machine);
+    return std::tuple(one.id != receivers, one.machine != machine, one.id != owner);
   });
   return SendersGateways{all.front().id, all.back().id};
 }
@@ -93,7 +97,6 @@ bool GuestSender::in_place(const Post& post, const std::vector<std::string>& rec
   if (!post.neighbour) return false;
   const Result<api::GuestView> guest = cluster_.guest(post.neighbour->name());
   if (!guest) return true;
-  highest_rung_ = std::max(highest_rung_, guest->rung);
   std::vector<std::string> common = seats_of(*guest);
   std::erase_if(common, [&](const std::string& host) { return !among(receivers, host); });
   return shares_a_host(post.attack) ? among(common, post.host) : common.empty();
@@ -104,7 +107,7 @@ Result<> GuestSender::settle(Post& post, const api::GuestView& probe) {
   post.neighbour.reset();
   post.playing = false;
 
-  const auto gateways = choose_gateways(status_.gateways, probe.gateway);
+  const auto gateways = choose_gateways(status_.gateways, probe.gateway, settings_.through);
   TERCET_TRY(gateways);
   Neighbour::Position position{
       .gateway = post.attack.sharing == Sharing::kGateway ? gateways->near : gateways->far,

@@ -15,7 +15,6 @@ class GuestSender final : public Sender {
   Result<> prepare() override;
   Result<> send(const SymbolSchedule& schedule) override;
   uint64_t missed() const override { return missed_; }
-  unsigned highest_rung() const override { return highest_rung_; }
 
  private:
   // One of the attacker's guests. The first signals. A second keeps another host busy throughout.
@@ -39,7 +38,6 @@ class GuestSender final : public Sender {
   std::vector<Post> posts_;
   uint64_t ones_sent_ = 0;  // By the first post's earlier guests.
   uint64_t missed_ = 0;
-  unsigned highest_rung_ = 0;
 };
 
 // The hosts in order of how fast they run slow code. Slowing the slowest of three changes little,

@@ -32,10 +32,12 @@ Neighbour::Traffic Neighbour::traffic_for(const Attack& attack, double work_per_
     }
     case Burden::kSmallRequests:
       return always({.path = "/"}, 1ms, 48, 1024);
+    case Burden::kFewRequests:
+      return always({.path = "/"}, 400us, 2, 1024);
     case Burden::kPayments:
       return always({.method = "POST",
                      .path = "/transfer",
-                     .body = R"({"from":1,"to":2,"amount":1,"work":20000})"},
+                     .body = R"({"from":1,"to":2,"amount":1,"work":100000})"},
                     1ms, 6, 512);
     case Burden::kNone:
     case Burden::kSlowCode:
@@ -65,6 +67,9 @@ Result<std::unique_ptr<Neighbour>> Neighbour::deploy(const client::Cluster& clus
                                 .memory_mib = kSmallMemoryMib,
                                 .key_limit = kSmallKeyLimit};
   if (attack.burden == Burden::kCacheMisses) deployment.env = {kCycleSetting};
+  // A tenant's sender would be slowed for its overruns, and its 1s would spill into its 0s. This
+  // one is spared that, so that the attack is as strong as any could be.
+  if (computes(attack.burden)) deployment.release = "at-once";
   auto guest = DeployedGuest::deploy(cluster, named_afresh(deployment, "sender"), wasm);
   TERCET_TRY(guest);
 

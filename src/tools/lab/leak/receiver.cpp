@@ -5,6 +5,7 @@
 #include <future>
 
 #include "tools/lab/leak/gateway_probes.h"
+#include "tools/lab/leak/pipelined_pairs.h"
 
 namespace tercet::leak {
 namespace {
@@ -47,6 +48,10 @@ Result<ChannelReadings> Receiver::listen(const std::string& url,
     return probe_gateway(url, gateway_admin_url, options_.tls, options_.listening.probing, end_,
                          readings_);
   });
+  auto pairs = std::async(std::launch::async, [&] {
+    return send_pipelined_pairs(url, options_.tls, options_.tick, options_.listening.lead, end_,
+                                readings_[kPipelined]);
+  });
 
   client_.emplace(loop_, url, options_.tls);
   if (options_.listening.burden != Burden::kNone) {
@@ -59,6 +64,7 @@ Result<ChannelReadings> Receiver::listen(const std::string& url,
   TERCET_TRY(client_->run(end_));
   TERCET_TRY(blind.get());
   TERCET_TRY(probes.get());
+  TERCET_TRY(pairs.get());
 
   TERCET_TRY(collect_notes());
   remove_drift(readings_[kGuestClock]);

@@ -52,7 +52,7 @@ void analyse(ChannelReadings readings, const SymbolSchedule& schedule, double on
     for (size_t channel = 0; channel < kGuestsChannels; ++channel) {
       std::ranges::move(features_of(seen[channel]), std::back_inserter(all));
     }
-    into.together = score("(a) to (h) together", all, schedule.bits, schedule.period, ones);
+    into.together = score("(a) to (i) together", all, schedule.bits, schedule.period, ones);
   };
   into.channels.resize(kChannels);
   load::side_by_side(1 + kChannels, 2, [&](size_t job) -> Result<> {

@@ -32,7 +32,7 @@ struct TrialResult {
   uint64_t missed_ticks = 0;
   uint64_t slips = 0;
   unsigned highest_rung = 0;
-  unsigned senders_highest_rung = 0;
+  unsigned most_slowdown = 0;  // Halvings of speed.
   uint64_t refused = 0;
   double longest_pause_ms = 0;
   double burst_size = 0;                // Cache misses or bytes, where the steering ended.
@@ -42,7 +42,7 @@ struct TrialResult {
   // For one that was read from a file.
   bool is_whole() const;
   TERCET_FIELDS(sender, variant, symbols, symbol_ms, ones, missed_symbols, moves, batches,
-                late_medians, missed_ticks, slips, highest_rung, senders_highest_rung, refused,
+                late_medians, missed_ticks, slips, highest_rung, most_slowdown, refused,
                 longest_pause_ms, burst_size, channels, together)
 };
 

@@ -16,8 +16,6 @@ class Sender {
   virtual Result<> send(const SymbolSchedule& schedule) = 0;
   // Symbols that it could not send, or not on time.
   virtual uint64_t missed() const = 0;
-  // Of a sender that is a guest. Its own slips slow it down, and blur what it sends.
-  virtual unsigned highest_rung() const { return 0; }
 };
 
 }  // namespace tercet::leak

@@ -7,6 +7,7 @@ namespace tercet::leak {
 
 struct LeakSettings {
   api::DeployRequest deployment;  // The receiver's, but for its timing and release rules.
+  std::string through;  // If set, its clients use this gateway, which passes their requests on.
   Bytes spy_wasm;
   Bytes payments_wasm;
   uint32_t symbols = 0;  // Zero for as many as fit the length.

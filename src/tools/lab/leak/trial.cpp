@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "platform/net/address.h"
 #include "tools/lab/bench/bench.h"
 #include "tools/lab/leak/fault_sender.h"
 #include "tools/lab/leak/guest_sender.h"
@@ -15,10 +16,11 @@ constexpr Duration kWarmup = 3s;
 constexpr Duration kGuestsWarmup = 8s;
 // One copy is read so well that a short trial shows it.
 constexpr Duration kOneCopyLength = 60s;
-constexpr size_t kOneCopySymbols = 60;
+constexpr size_t kOneCopySymbols = 300;
 // Requests a second. A receiver that has a guest beside it must leave that guest some of the host.
 constexpr double kRateBesideFault = 2000;
 constexpr double kRateBesideGuest = 400;
+constexpr double kRateOfOneCopy = 100;
 
 // Those that are up, one from each machine in turn, so that any three in a row can hold a guest.
 std::vector<api::HostView> interleaved(const std::vector<api::HostView>& hosts) {
@@ -102,11 +104,20 @@ Result<> run_background(const client::Cluster& cluster, const bench::Plan& plan)
   return fail("the background payments went wrong: {}", observed->figures.failures.front());
 }
 
+Duration tick_of(const LeakSettings& settings) {
+  return from_milliseconds(settings.deployment.tick_ms.value_or(to_milliseconds(Timing{}.tick)));
+}
+
 Attack with_chosen_length(Attack attack, const LeakSettings& settings) {
   if (settings.length > 0s) attack.length = settings.length;
   if (settings.active > 0s) {
     attack.rest = attack.rest * (settings.active / 1us) / (attack.active / 1us);
     attack.active = settings.active;
+  }
+  if (attack.whole_ticks) {
+    const VirtualTime period =
+        round_up(VirtualTime(attack.active + attack.rest), tick_of(settings));
+    attack.rest = period.time_since_epoch() - attack.active;
   }
   return attack;
 }
@@ -141,6 +152,7 @@ Result<> watch(const client::Cluster& cluster, const api::GuestView& guest, Real
     result.longest_pause_ms = now->longest_pause_ms;
     result.slips = now->slips;
     result.highest_rung = std::max(result.highest_rung, now->rung);
+    result.most_slowdown = std::max(result.most_slowdown, now->slowdown);
   }
   return {};
 }
@@ -148,8 +160,10 @@ Result<> watch(const client::Cluster& cluster, const api::GuestView& guest, Real
 Result<TrialResult> run_attack(const client::Cluster& cluster, const api::ClusterView& status,
                                const LeakSettings& settings, const Trial& trial,
                                const api::GuestView& guest, Receiver& receiver) {
-  const auto gateway = std::ranges::find(status.gateways, guest.gateway, &api::GatewayView::id);
-  if (gateway == status.gateways.end()) return fail("{} joined during the trial", guest.gateway);
+  const std::string& door = settings.through.empty() ? guest.gateway : settings.through;
+  const auto gateway = std::ranges::find(status.gateways, door, &api::GatewayView::id);
+  if (gateway == status.gateways.end()) return fail("there was no gateway {} at the start", door);
+  const std::string url = gateway->url + guest.url.substr(net::split_url(guest.url).origin.size());
   const Attack attack = with_chosen_length(*trial.attack, settings);
   std::unique_ptr<Sender> sender;
   if (attack.by_guest()) {
@@ -172,14 +186,13 @@ Result<TrialResult> run_attack(const client::Cluster& cluster, const api::Cluste
   auto sending = std::async(std::launch::async, [&] { return sender->send(schedule); });
   auto watching =
       std::async(std::launch::async, [&] { return watch(cluster, guest, schedule.end(), result); });
-  Result<ChannelReadings> readings = receiver.listen(guest.url, gateway->admin_url, schedule);
+  Result<ChannelReadings> readings = receiver.listen(url, gateway->admin_url, schedule);
   TERCET_TRY(readings);
   TERCET_TRY(sending.get());
   TERCET_TRY(background.get());
   TERCET_TRY(watching.get());
 
   result.missed_symbols = sender->missed();
-  result.senders_highest_rung = sender->highest_rung();
   result.burst_size = std::round(receiver.burst_size());
   analyse(std::move(*readings), schedule, attack.ones, result);
   return result;
@@ -194,14 +207,19 @@ Result<TrialResult> run_trial(const client::Cluster& cluster, const LeakSettings
   if (status->hosts.size() < (settings.background_rate > 0 || trial.attack->by_guest() ? 6 : 3)) {
     return fail("the attack needs 6 hosts, or 3 for an injected fault with --load 0");
   }
-  const Duration tick =
-      from_milliseconds(settings.deployment.tick_ms.value_or(to_milliseconds(Timing{}.tick)));
-  const double usual_rate = trial.attack->by_guest() ? kRateBesideGuest : kRateBesideFault;
+  const Duration tick = tick_of(settings);
+  const double beside_guest = trial.variant == "none" ? kRateOfOneCopy : kRateBesideGuest;
+  const double usual_rate = trial.attack->by_guest() ? beside_guest : kRateBesideFault;
   const double rate = settings.rate > 0 ? settings.rate : usual_rate;
   // One copy has no threshold to find. A host takes turns among its replicas, so there a neighbour
-  // shows in proportion to the receiver's own work.
+  // shows in proportion to the receiver's own work, which it spreads over the whole symbol.
   Listening listening = trial.attack->listening;
-  if (trial.variant == "none" && computes(listening.burden)) listening.threshold = Threshold::kNone;
+  if (trial.variant == "none" && listening.burden != Burden::kNone) {
+    listening = {.burden = computes(listening.burden) ? listening.burden : Burden::kSlowCode,
+                 .threshold = Threshold::kNone,
+                 .bursts = std::max<size_t>(4, (trial.attack->active + trial.attack->rest) / 20ms),
+                 .chains = listening.chains};
+  }
   const auto receiver = Receiver::open({listening, rate, settings.address, tick, cluster.tls()});
   TERCET_TRY(receiver);
   const auto deployment = receiver_deployment(cluster, *status, settings, trial, **receiver);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "tools/lab/leak/pipelined_pairs.h"
 #include "tools/lab/load/random.h"
 
 namespace tercet::leak {
@@ -24,6 +25,17 @@ TEST(Steering, FindsAThresholdAndGoesOverItAsOftenAsItMeansTo) {
   overruns_of(steering, 100, 50'000);
   EXPECT_NEAR(steering.amount(), 50'000, 5000);
   EXPECT_NEAR(overruns_of(steering, 1000, 50'000), 500, 20);
+}
+
+TEST(PairAim, FindsTheMomentFromWhichPairsAreSplitAndFollowsIt) {
+  constexpr Duration kTick = 8ms, kLead = 200us;
+  PairAim aim(kTick, kLead);
+  for (const Duration edge : {5ms, 1ms}) {
+    for (int pair = 0; pair < 1000; ++pair) {
+      aim.observe(aim.phase() >= edge && aim.phase() - kLead < edge);
+    }
+    EXPECT_LT(abs(aim.phase() - edge), 10us);
+  }
 }
 
 TEST(Steering, StaysAtTheThresholdOnABudget) {
