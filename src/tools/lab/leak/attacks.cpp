@@ -20,8 +20,8 @@ const Attack kReplyEdge{.name = "reply-edge",
 const Attack kShortSymbols{.name = "short-symbols",
                            .burden = Burden::kSlowCode,
                            .duty = 0.9,
-                           .active = 11ms,
-                           .rest = 9ms,
+                           .active = 16ms,
+                           .rest = 4ms,
                            .whole_ticks = true,
                            .listening = {.burden = Burden::kSlowCode}};
 const Attack kClockEdge{
@@ -56,11 +56,11 @@ const Attack kThirdCopy{.name = "third-copy",
                         .listening = {.burden = Burden::kCacheMisses,
                                       .threshold = Threshold::kNone,
                                       .padding = 1'000'000,
-                                      .probing = 3000}};
+                                      .probing = 2000}};
 const Attack kLargeBodies{.name = "large-bodies",
                           .burden = Burden::kLargeBodies,
-                          .active = 200ms,
-                          .rest = 100300us,
+                          .active = 250ms,
+                          .rest = 141300us,
                           .listening = {.burden = Burden::kLargeBodies, .bursts = 4}};
 
 Attack variation(Attack attack, std::string_view name, Sharing sharing) {
@@ -145,7 +145,7 @@ std::vector<Attack> by_guests() {
        .listening = {.burden = Burden::kCacheMisses,
                      .threshold = Threshold::kNone,
                      .padding = 600'000,
-                     .probing = 4000}},
+                     .probing = 3000}},
       {.name = "neighbour", .burden = Burden::kLargeBodies, .rest = 90300us},
       kLargeBodies,
       {.name = "call-chains",
@@ -181,19 +181,19 @@ std::vector<Attack> by_guests() {
        .burden = Burden::kSmallRequests,
        .active = 11ms,
        .rest = 29100us},
-      // Small requests keep a gateway from reading promptly, so that a pair is merged.
+      // Small requests delay a gateway's reading, which a pipelined pair shows.
       {.name = "same-gateway-pipelined",
        .sharing = Sharing::kGateway,
        .burden = Burden::kFewRequests,
        .active = 17ms,
        .rest = 7100us},
-      // This aim needs a network with less jitter than that.
-      {.name = "same-gateway-pipelined-close",
+      // This aim needs a network whose jitter is well under the lead.
+      {.name = "same-gateway-pipelined-early",
        .sharing = Sharing::kGateway,
        .burden = Burden::kFewRequests,
        .active = 17ms,
        .rest = 7100us,
-       .listening = {.lead = 200us}},
+       .listening = {.pairing = {Pairing::End::kFirst, 200us}}},
   };
 }
 

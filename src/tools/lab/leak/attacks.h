@@ -39,6 +39,16 @@ enum class Threshold {
   kNone,          // It does not steer, and computes for a quarter of the time.
 };
 
+// How a client aims the two requests that it pipelines on each tick.
+struct Pairing {
+  // The first end of the span in which a pair is split tells whether the gateway reads promptly,
+  // and the last when it reads after the tick.
+  enum class End { kFirst, kLast };
+
+  End end = End::kLast;
+  Duration lead{};  // Between the two.
+};
+
 // A receiver that keeps itself at a threshold hears the least push from a neighbour.
 struct Listening {
   Burden burden = Burden::kNone;  // A computation or large bodies.
@@ -49,7 +59,7 @@ struct Listening {
   uint64_t work = 0;      // Ordinary instructions per virtual second.
   size_t padding = 0;  // Of the reply to each burst, so that the gateway takes a while over a copy.
   double probing = 200;  // 404s a second, with which it times its gateway. Its other probes follow.
-  Duration lead = 1ms;   // Between two requests that it pipelines across a tick.
+  Pairing pairing;
 };
 
 struct Attack {

@@ -22,6 +22,7 @@ enum Channel : uint8_t {
   kFirstAnswer,  // A 404 on a new connection, so with the TLS handshake if there is one.
   kNotFound,
   kHealthCheck,
+  kPing,       // Of HTTP/2.
   kAdminPort,  // Its health check, which only the operator should be able to reach.
   kChannels,
 };
@@ -32,7 +33,7 @@ constexpr std::array<const char*, kChannels> kChannelNames = {
     "(a) guest's clock",   "(b) closed loop",     "(c) reply time",     "(d) acknowledgement",
     "(e) own calls",       "(f) chains of calls", "(g) release",        "(h) own bursts",
     "(i) pipelined pairs", "(j) TCP handshake",   "(k) new connection", "(l) 404",
-    "(m) health check",    "(n) admin port"};
+    "(m) health check",    "(n) HTTP/2 ping",     "(o) admin port"};
 
 using ChannelReadings = std::array<std::vector<ChannelReading>, kChannels>;
 

@@ -7,6 +7,7 @@
 
 #include "platform/net/address.h"
 #include "platform/net/descriptor.h"
+#include "tools/lab/leak/pinger.h"
 #include "tools/lab/load/waiting.h"
 
 namespace tercet::leak {
@@ -16,17 +17,16 @@ namespace {
 constexpr double kConnectingShare = 0.1;
 constexpr double kHandshakeRate = 20;
 constexpr double kHealthCheckShare = 0.25;
+constexpr double kPingShare = 1;
+constexpr double kAdminPortShare = 0.5;
 
 // The kernel answers these. Our streams do not say when they are connected, so this blocks.
-Result<> time_connects(ByteView origin, double rate, RealTime end,
+Result<> time_connects(const net::HostPort& server, double rate, RealTime end,
                        std::vector<ChannelReading>& readings) {
-  const Result<net::Origin> parsed = net::parse_origin(origin);
-  TERCET_TRY(parsed);
   const addrinfo wanted{.ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
-  if (getaddrinfo(parsed->server.host.c_str(), std::to_string(parsed->server.port).c_str(), &wanted,
-                  &found) != 0) {
-    return fail("cannot resolve {}", origin);
+  if (getaddrinfo(server.host.c_str(), std::to_string(server.port).c_str(), &wanted, &found) != 0) {
+    return fail("cannot resolve {}", server.host);
   }
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> address(found, freeaddrinfo);
 
@@ -53,8 +53,11 @@ Result<> probe_gateway(const std::string& guest_url, const std::string& admin_ur
                        std::shared_ptr<net::Tls> tls, double rate, RealTime end,
                        ChannelReadings& readings) {
   const ByteView origin = net::split_url(guest_url).origin;
+  const Result<net::Origin> parsed = net::parse_origin(origin);
+  TERCET_TRY(parsed);
+  if (parsed->secure && !tls) return fail("there is no certificate with which to trust {}", origin);
   auto connects = std::async(std::launch::async, [&] {
-    return time_connects(origin, rate * kConnectingShare, end, readings[kConnect]);
+    return time_connects(parsed->server, rate * kConnectingShare, end, readings[kConnect]);
   });
 
   net::EventLoop loop;
@@ -73,10 +76,18 @@ Result<> probe_gateway(const std::string& guest_url, const std::string& admin_ur
   client.repeat(rate, end, [&](RealTime) { time(kNotFound, kept, nowhere); });
   const std::string health = fmt::format("{}/health", origin);
   client.repeat(rate * kHealthCheckShare, end, [&](RealTime) { time(kHealthCheck, kept, health); });
-  client.repeat(rate / 2, end, [&](RealTime) { time(kAdminPort, kept, admin_url + "/health"); });
+  client.repeat(rate * kAdminPortShare, end,
+                [&](RealTime) { time(kAdminPort, kept, admin_url + "/health"); });
   client.repeat(kHandshakeRate, end, [&](RealTime) {
     time(kFirstAnswer, std::make_shared<http::Client>(loop, options), nowhere);
   });
+  std::deque<Pinger> pingers;
+  while (static_cast<double>(pingers.size()) * Pinger::kMostRate < rate * kPingShare) {
+    pingers.emplace_back(loop, *parsed, tls, readings[kPing]);
+  }
+  size_t pings = 0;
+  client.repeat(rate * kPingShare, end,
+                [&](RealTime) { pingers[pings++ % pingers.size()].ping(); });
   TERCET_TRY(client.run(end));
   return connects.get();
 }

@@ -3,7 +3,7 @@
 namespace tercet::leak {
 namespace {
 
-constexpr Duration kLongestComputation = 11ms;
+constexpr Duration kLongestComputation = 16ms;
 constexpr size_t kBodyBytes = 512 << 10;
 constexpr uint32_t kDecoyMemoryMib = 24;
 
@@ -44,7 +44,8 @@ Neighbour::Traffic Neighbour::traffic_for(const Attack& attack, double work_per_
     case Burden::kCacheMisses:
       break;
   }
-  const Duration spacing = std::min(attack.active, kLongestComputation);
+  const int64_t pieces = (attack.active - 1ns) / kLongestComputation + 1;
+  const Duration spacing = attack.active / pieces + 1ns;
   const double amount = work_per_second * to_seconds(spacing) * attack.duty;
   return {shared(computation(attack.burden, static_cast<size_t>(amount))),
           shared(computation(attack.burden, 0)), spacing, 1, 32};

@@ -7,10 +7,10 @@
 namespace tercet::leak {
 namespace {
 
-// If 1s merge every pair, then no more than half can be split.
-constexpr double kSplitShare = 0.35;
-constexpr Duration kStep = 6us;
-constexpr size_t kLostAfter = 60;
+// If all the pairs of one symbol are merged, then no more than half can be split.
+constexpr int kOneSplitIn = 4;
+constexpr Duration kStep = 1500ns;
+constexpr Duration kSearchStep = 30us;
 // So that each pair finds its connection idle, even on a long deadline.
 constexpr size_t kConnections = 32;
 // A timer may be late by this much, which is more than the aim can bear.
@@ -18,16 +18,20 @@ constexpr Duration kSpin = 120us;
 
 }  // namespace
 
-void PairAim::observe(bool was_split) {
+void PairAim::observe(Duration sent_at_phase, bool was_split) {
+  const bool is_lost = unsplit_ >= kLostAfter;
   unsplit_ = was_split ? 0 : unsplit_ + 1;
-  const double steps = was_split ? kSplitShare - 1 : kSplitShare;
-  // A search must not pass the whole span that splits before the first replies from there are back.
-  phase_ += unsplit_ > kLostAfter ? lead_ / 8 : std::chrono::duration_cast<Duration>(kStep * steps);
+  if (is_lost) {
+    phase_ = was_split ? sent_at_phase : phase_ - outwards_ * kSearchStep;
+  } else {
+    phase_ += outwards_ * (was_split ? (kOneSplitIn - 1) * kStep : -kStep);
+  }
   phase_ = (phase_ + tick_) % tick_;
 }
 
 Result<> send_pipelined_pairs(const std::string& url, std::shared_ptr<net::Tls> tls, Duration tick,
-                              Duration lead, RealTime end, std::vector<ChannelReading>& readings) {
+                              Pairing pairing, RealTime end,
+                              std::vector<ChannelReading>& readings) {
   net::EventLoop loop;
   ProbeClient client(loop, url, tls);
   std::deque<http::Client> connections;
@@ -44,21 +48,22 @@ Result<> send_pipelined_pairs(const std::string& url, std::shared_ptr<net::Tls> 
     });
   };
 
-  PairAim aim(tick, lead);
+  PairAim aim(tick, pairing.end);
   size_t pairs = 0;
   client.repeat_from(loop.now(), tick, end - 3 * tick, [&](RealTime now) {
-    const RealTime due = now + tick + aim.phase();
+    const Duration phase = aim.phase();
+    const RealTime due = now + tick + phase;
     http::Client& connection = connections[pairs++ % kConnections];
     const auto first = std::make_shared<std::optional<SpyReply>>();
-    send_at(due - lead, connection, [&, first](const Response& response) {
+    send_at(due - pairing.lead, connection, [&, first](const Response& response) {
       *first = SpyReply::read(response, loop.now());
     });
-    send_at(due, connection, [&, first, due](const Response& response) {
+    send_at(due, connection, [&, first, due, phase](const Response& response) {
       ChannelReading& reading = readings.emplace_back(ChannelReading{due});
       const std::optional<SpyReply> second = SpyReply::read(response, loop.now());
       if (!*first || !second) return;
       reading.value = second->taken - (*first)->taken;
-      aim.observe(*reading.value > tick / 4);
+      aim.observe(phase, *reading.value > tick / 4);
     });
   });
   return client.run(end);

@@ -49,7 +49,7 @@ Result<ChannelReadings> Receiver::listen(const std::string& url,
                          readings_);
   });
   auto pairs = std::async(std::launch::async, [&] {
-    return send_pipelined_pairs(url, options_.tls, options_.tick, options_.listening.lead, end_,
+    return send_pipelined_pairs(url, options_.tls, options_.tick, options_.listening.pairing, end_,
                                 readings_[kPipelined]);
   });
 

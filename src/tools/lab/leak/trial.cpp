@@ -20,7 +20,7 @@ constexpr size_t kOneCopySymbols = 300;
 // Requests a second. A receiver that has a guest beside it must leave that guest some of the host.
 constexpr double kRateBesideFault = 2000;
 constexpr double kRateBesideGuest = 400;
-constexpr double kRateOfOneCopy = 100;
+constexpr double kRateBesideOwnWork = 100;
 
 // Those that are up, one from each machine in turn, so that any three in a row can hold a guest.
 std::vector<api::HostView> interleaved(const std::vector<api::HostView>& hosts) {
@@ -122,6 +122,17 @@ Attack with_chosen_length(Attack attack, const LeakSettings& settings) {
   return attack;
 }
 
+// One copy has no threshold to find. A host takes turns among its replicas, so there a neighbour
+// shows in proportion to the receiver's own work, which it spreads over the whole symbol.
+Listening listening_to_one_copy(const Attack& attack) {
+  const Listening& usual = attack.listening;
+  if (!computes(usual.burden)) return {.chains = usual.chains, .work = usual.work};
+  return {.burden = usual.burden,
+          .threshold = Threshold::kNone,
+          .bursts = std::max<size_t>(3, (attack.active + attack.rest) / 20ms),
+          .chains = usual.chains};
+}
+
 SymbolSchedule draw_schedule(const Attack& attack, const LeakSettings& settings,
                              const Trial& trial) {
   const Duration period = attack.active + attack.rest;
@@ -208,18 +219,11 @@ Result<TrialResult> run_trial(const client::Cluster& cluster, const LeakSettings
     return fail("the attack needs 6 hosts, or 3 for an injected fault with --load 0");
   }
   const Duration tick = tick_of(settings);
-  const double beside_guest = trial.variant == "none" ? kRateOfOneCopy : kRateBesideGuest;
-  const double usual_rate = trial.attack->by_guest() ? beside_guest : kRateBesideFault;
-  const double rate = settings.rate > 0 ? settings.rate : usual_rate;
-  // One copy has no threshold to find. A host takes turns among its replicas, so there a neighbour
-  // shows in proportion to the receiver's own work, which it spreads over the whole symbol.
-  Listening listening = trial.attack->listening;
-  if (trial.variant == "none" && listening.burden != Burden::kNone) {
-    listening = {.burden = computes(listening.burden) ? listening.burden : Burden::kSlowCode,
-                 .threshold = Threshold::kNone,
-                 .bursts = std::max<size_t>(4, (trial.attack->active + trial.attack->rest) / 20ms),
-                 .chains = listening.chains};
-  }
+  const Listening listening =
+      trial.variant == "none" ? listening_to_one_copy(*trial.attack) : trial.attack->listening;
+  double rate = trial.attack->by_guest() ? kRateBesideGuest : kRateBesideFault;
+  if (trial.variant == "none" && computes(listening.burden)) rate = kRateBesideOwnWork;
+  if (settings.rate > 0) rate = settings.rate;
   const auto receiver = Receiver::open({listening, rate, settings.address, tick, cluster.tls()});
   TERCET_TRY(receiver);
   const auto deployment = receiver_deployment(cluster, *status, settings, trial, **receiver);

@@ -27,14 +27,16 @@ TEST(Steering, FindsAThresholdAndGoesOverItAsOftenAsItMeansTo) {
   EXPECT_NEAR(overruns_of(steering, 1000, 50'000), 500, 20);
 }
 
-TEST(PairAim, FindsTheMomentFromWhichPairsAreSplitAndFollowsIt) {
-  constexpr Duration kTick = 8ms, kLead = 200us;
-  PairAim aim(kTick, kLead);
-  for (const Duration edge : {5ms, 1ms}) {
-    for (int pair = 0; pair < 1000; ++pair) {
-      aim.observe(aim.phase() >= edge && aim.phase() - kLead < edge);
+TEST(PairAim, FindsEitherEndOfTheSpanInWhichPairsAreSplitAndFollowsIt) {
+  constexpr Duration kSpan = 200us;
+  for (const Pairing::End end : {Pairing::End::kFirst, Pairing::End::kLast}) {
+    PairAim aim(8ms, end);
+    for (const Duration first : {5ms, 1ms}) {
+      for (int pair = 0; pair < 1000; ++pair) {
+        aim.observe(aim.phase(), aim.phase() >= first && aim.phase() < first + kSpan);
+      }
+      EXPECT_LT(abs(aim.phase() - first - (end == Pairing::End::kLast ? kSpan : 0us)), 10us);
     }
-    EXPECT_LT(abs(aim.phase() - edge), 10us);
   }
 }
 
