@@ -4,6 +4,7 @@
 #include "common/json_writer.h"
 #include "common/setting.h"
 #include "payments/ledger.h"
+#include "payments/scratch.h"
 #include "tercet.h"
 
 static const uint64_t kMaxWork = 10000000000;
@@ -140,11 +141,13 @@ static const struct {
 int main(void) {
   ledger_open(setting("ACCOUNTS", 1000, 1, 10000000), setting("BALANCE", 1000000, 0, 100000000000),
               setting("STATE_MIB", 1, 1, 2048));
+  Scratch scratch = scratch_open(setting("SCRATCH_MIB", 0, 0, 1024));
 
   char reply[128];
   char* const after_seq_name = PUT(reply, "{\"seq\":");
   tercet_event request;
   for (uint64_t seq = 1; tercet_next(&request, TERCET_FOREVER); ++seq) {
+    if (scratch.pages) scratch_write(&scratch, seq);
     char* end = put_number(after_seq_name, seq);
     const Outcome outcome = handle(&request, &end);
     if (outcome != kDone) end = stpcpy(end, kAnswers[outcome].error);

@@ -14,7 +14,11 @@ Simulation::Setup draw_setup(uint64_t seed) {
   setup.fleet.pace = {.log = random.spread(100us, 1ms), .bulk = random.spread(500us, 30ms)};
   setup.fleet.host.segment_size = 512 << random.below(8);
   setup.fleet.gateway.reply_timeout = random.percent(30) ? 1s : 10s;
-  setup.fleet.gateway.checkpoint_age = random.spread(20ms, 3s);
+  const Duration age = random.spread(20ms, 3s);
+  // These follow from that draw, so that each seed keeps its other choices. In half of the scenes
+  // some checkpoints have no snapshot, and in most a small guest's takes several slices.
+  setup.fleet.gateway.checkpoint_ages = {age, age * (age.count() % 2 * 4)};
+  setup.fleet.host.checkpoint_pages_at_once = 1 << age.count() % 7;
   setup.latency = {random.spread(20us, 400us), random.spread(20us, 400us)};
 
   Timing& timing = setup.spec.timing;

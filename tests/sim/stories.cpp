@@ -90,7 +90,7 @@ uint64_t host_lost(uint64_t seed, bool tracing) {
 Simulation::Setup draw_roomy_setup(uint64_t seed) {
   Simulation::Setup setup = draw_setup_of_one_guest(seed);
   setup.fleet.hosts = setup.fleet.labels = 7;
-  setup.fleet.gateway.checkpoint_age = 100ms;
+  setup.fleet.gateway.checkpoint_ages = {100ms, 0ms};
   return setup;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "common/base/bytes.h"
@@ -24,6 +25,12 @@ struct Delta {
 
   TERCET_FIELDS(core, pages, data)
 };
+
+inline size_t size_of(std::span<const Delta> deltas) {
+  size_t size = 0;
+  for (const Delta& delta : deltas) size += delta.core.size() + delta.data.size();
+  return size;
+}
 
 // The state that every replica has just before entry `index` of the log, at that entry's anchor.
 // The default is the state of a guest that has not started, which needs no snapshot.

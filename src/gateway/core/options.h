@@ -6,13 +6,13 @@
 #include "common/model/assignment.h"
 #include "common/model/exchange.h"
 #include "common/model/spec.h"
-#include "protocol/core/limits.h"
+#include "protocol/sequencer/checkpointer.h"
 
 namespace tercet::gateway {
 
 struct GatewayOptions {
   Duration reply_timeout = 10s;
-  Duration checkpoint_age = protocol::kCheckpointAge;
+  protocol::Checkpointer::Ages checkpoint_ages;
   // If other threads read the clients: whether they have submitted all that arrived before a tick.
   // After a false, Gateway::on_clients_read() must follow.
   std::function<bool(RealTime tick)> have_clients_been_read;

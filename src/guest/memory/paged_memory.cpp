@@ -8,9 +8,13 @@
 #include <cmath>
 #include <cstring>
 #include <limits>
+#include <utility>
 
 namespace tercet::memory {
 namespace {
+
+// Small enough for the allocator to reuse, and not to ask the kernel for each.
+constexpr size_t kPagesPerCopy = 32;
 
 size_t whole_pages(size_t bytes) { return (bytes + kPageSize - 1) / kPageSize * kPageSize; }
 
@@ -39,7 +43,7 @@ PagedMemory::PagedMemory(char* mapping, size_t capacity, PageId first_page,
                          const PageHasher& hasher)
     : data_(mapping),
       digests_(reinterpret_cast<Digest*>(mapping + capacity)),
-      dirty_(reinterpret_cast<uint8_t*>(digests_ + capacity / kPageSize)),
+      states_(reinterpret_cast<uint8_t*>(digests_ + capacity / kPageSize)),
       capacity_(capacity),
       first_page_(first_page),
       hasher_(hasher) {}
@@ -53,8 +57,10 @@ void PagedMemory::grow_to(size_t size) {
 
 char* PagedMemory::write(size_t offset, size_t length) {
   TERCET_CHECK(contains(offset, length));
-  if (length > 0) {
-    std::fill(dirty_ + offset / kPageSize, dirty_ + (offset + length - 1) / kPageSize + 1, 1);
+  if (length == 0) return data_ + offset;
+  for (size_t page = offset / kPageSize; page <= (offset + length - 1) / kPageSize; ++page) {
+    if (states_[page] & kFrozen) thaw_page(page);
+    states_[page] |= kWritten;
   }
   return data_ + offset;
 }
@@ -64,31 +70,64 @@ void PagedMemory::write(size_t offset, ByteView bytes) {
   if (!bytes.empty()) std::memmove(place, bytes.data(), bytes.size());
 }
 
-size_t PagedMemory::dirty_pages() const { return std::count(dirty_, dirty_ + page_count(), 1); }
-
-Digest PagedMemory::commit(Delta& delta) {
-  commit_some(delta, page_count());
-  return hash_;
-}
-
-bool PagedMemory::commit_some(Delta& delta, size_t most_pages) {
-  if (injected_bit_ && dirty_[*injected_bit_ / 8 / kPageSize]) {
+size_t PagedMemory::freeze(bool copying) {
+  TERCET_CHECK(frozen_ == 0);
+  if (injected_bit_ && (states_[*injected_bit_ / 8 / kPageSize] & kWritten)) {
     flip(*injected_bit_ ^ 1);
     injected_bit_.reset();
   }
-  uint8_t* const end = dirty_ + page_count();
-  for (uint8_t* mark = dirty_; (mark = static_cast<uint8_t*>(std::memchr(mark, 1, end - mark)));) {
-    if (most_pages-- == 0) return false;
-    *mark = 0;
-    const size_t page = mark - dirty_;
-    const char* content = data_ + page * kPageSize;
-    const Digest digest = digest_of(page, content);
-    if (digest == digests_[page]) continue;
-    record(page, digest);
-    delta.pages.push_back(first_page_ + page);
-    delta.data.append(content, kPageSize);
+  copying_ = copying;
+  thaw_cursor_ = 0;
+  // A page is hashed again whenever it is copied, so that the hash vouches for the copy.
+  const uint8_t wanted = copying ? kWritten | kDiffers : kWritten;
+  size_t changed = 0;
+  for (uint8_t& state : std::span(states_, page_count())) {
+    if (state == 0) continue;
+    ++changed;
+    if (!(state & wanted)) continue;
+    state = (state & kDiffers) | kFrozen;
+    ++frozen_;
   }
-  return true;
+  return changed;
+}
+
+bool PagedMemory::thaw(size_t& budget) {
+  for (; frozen_ > 0 && budget > 0; --budget) {
+    while (!(states_[thaw_cursor_] & kFrozen)) ++thaw_cursor_;
+    thaw_page(thaw_cursor_);
+  }
+  return frozen_ == 0;
+}
+
+void PagedMemory::thaw_page(size_t page) {
+  const Digest digest = digest_of(page, data_ + page * kPageSize);
+  const bool differs = (states_[page] & kDiffers) || digest != digests_[page];
+  record(page, digest);
+  if (differs && copying_) copy_page(page);
+  states_[page] = differs && !copying_ ? kDiffers : 0;
+  --frozen_;
+}
+
+void PagedMemory::copy_page(size_t page) {
+  if (copies_.empty() || copies_.back().pages.size() == kPagesPerCopy) {
+    copies_.emplace_back().data.reserve(std::min(frozen_, kPagesPerCopy) * kPageSize);
+  }
+  copies_.back().pages.push_back(first_page_ + page);
+  copies_.back().data.append(data_ + page * kPageSize, kPageSize);
+}
+
+void PagedMemory::take_copies(std::vector<Delta>& into) {
+  std::ranges::move(std::exchange(copies_, {}), std::back_inserter(into));
+}
+
+Digest PagedMemory::commit(Delta& delta) {
+  size_t pages = freeze(true);
+  thaw(pages);
+  for (const Delta& copy : std::exchange(copies_, {})) {
+    delta.pages.insert(delta.pages.end(), copy.pages.begin(), copy.pages.end());
+    delta.data += copy.data;
+  }
+  return hash_;
 }
 
 Result<size_t> PagedMemory::apply(const Delta& delta) {
@@ -145,7 +184,7 @@ bool PagedMemory::scrub_pages(size_t first, size_t count) const {
     }
     for (size_t page = start; page < start + length; ++page) {
       const bool untouched = !(resident[page - start] & 1) && digests_[page] == Digest{};
-      if (untouched || dirty_[page]) continue;
+      if (untouched || (states_[page] & (kWritten | kFrozen))) continue;
       if (digest_of(page, data_ + page * kPageSize) != digests_[page]) return false;
     }
   }

@@ -1,8 +1,12 @@
 // A flat run of bytes whose hash and snapshots cost what changed, not what it holds.
 //
 // It starts as zeros, never moves, and takes real memory only for pages that are written. Writers
-// mark pages dirty; commit() rehashes just those. The hash is the sum of the pages' digests, so it
-// depends on the content alone: not on the size, nor on when commits were made.
+// announce the first write to each page, and only those pages are hashed again. The hash is the sum
+// of the pages' digests, so it depends on the content alone: not on the size, nor on when it was
+// taken.
+//
+// Taking it need not hold up the writer. freeze() fixes the moment, and each changed page is then
+// read by thaw(), or else just before it is next written.
 #pragma once
 
 #include <cstddef>
@@ -10,6 +14,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "common/base/check.h"
 #include "common/base/result.h"
@@ -20,6 +25,9 @@ namespace tercet::memory {
 
 class PagedMemory {
  public:
+  // Set in a page's state if it may be written without a call of write().
+  static constexpr uint8_t kWritten = 1;
+
   // Reserves address space for `capacity` bytes, rounded up to pages; size() starts at zero. In
   // deltas its pages are named from `first_page` on, so that several memories can share one.
   static Result<std::unique_ptr<PagedMemory>> reserve(size_t capacity, PageId first_page,
@@ -36,7 +44,7 @@ class PagedMemory {
   bool contains(uint64_t offset, uint64_t length) const {
     return length <= size_ && offset <= size_ - length;
   }
-  // The range must be contained. So that no write is missed, ask again after each commit().
+  // The range must be contained. So that no write is missed, ask again after each freeze().
   char* write(size_t offset, size_t length);
   void write(size_t offset, ByteView bytes);
   ByteView read(size_t offset, size_t length) const {
@@ -44,35 +52,45 @@ class PagedMemory {
     return {data_ + offset, length};
   }
 
-  // For the interpreter, which checks bounds and marks pages itself: one byte a page, 1 if dirty.
+  // For the interpreter, which checks bounds itself. The states are one byte a page.
   char* unchecked_data() { return data_; }
-  uint8_t* dirty_map() { return dirty_; }
+  const uint8_t* page_states() const { return states_; }
 
-  size_t dirty_pages() const;
-  // Appends to `delta` the pages that differ from the last commit, and returns the new hash().
+  // Only while no page is frozen. With `copying`, the pages that differ from their last copies are
+  // copied too. Returns how many pages those are, at most.
+  size_t freeze(bool copying);
+  // Reads up to `budget` frozen pages, and takes that many off it. True if that leaves none.
+  bool thaw(size_t& budget);
+  // Moves out the copies that have been made so far.
+  void take_copies(std::vector<Delta>& into);
+  // All three at once: appends the copies to `delta`, and returns the new hash().
   Digest commit(Delta& delta);
-  // The same for at most `most_pages` dirty pages. True if that leaves none.
-  bool commit_some(Delta& delta, size_t most_pages);
-  // As of the last commit() or apply().
+  // As of the last apply(), or of the last freeze() once all is thawed.
   Digest hash() const { return hash_; }
 
   // Takes those of the delta's pages that are this memory's, as if committed, growing to hold them.
   // Returns how many they were, or an error if the delta is malformed.
   Result<size_t> apply(const Delta& delta);
 
-  // Rereads the next `fraction` of the pages, round and round, skipping dirty ones.
+  // Rereads the next `fraction` of the pages, round and round, skipping written and frozen ones.
   // False if one no longer matches its digest.
   bool scrub(double fraction);
 
   // Fault injection: flips one bit within size(), chosen by `entropy`, without marking its page.
-  // The guest may overwrite it unread, so the next commit of that page flips the bit beside it too.
+  // The guest may overwrite it unread, so a freeze that finds the page written flips the bit beside
+  // it.
   void corrupt(uint64_t entropy);
 
  private:
+  static constexpr uint8_t kFrozen = 2;   // Its digest is yet to be taken.
+  static constexpr uint8_t kDiffers = 4;  // From its last copy.
+
   PagedMemory(char* mapping, size_t capacity, PageId first_page, const PageHasher& hasher);
 
   size_t page_count() const { return (size_ + kPageSize - 1) / kPageSize; }
   bool owns(PageId id) const { return id - first_page_ < capacity_ / kPageSize; }
+  void thaw_page(size_t page);
+  void copy_page(size_t page);
   void populate(std::span<const PageId> pages);
   Digest digest_of(size_t page, const void* content) const;
   void record(size_t page, const Digest& digest);
@@ -82,13 +100,17 @@ class PagedMemory {
   // One mapping holds all three, so that they too are paid for only where touched.
   char* data_;
   Digest* digests_;
-  uint8_t* dirty_;
+  uint8_t* states_;
 
   size_t capacity_;
   size_t size_ = 0;
   PageId first_page_;
   PageHasher hasher_;
   Digest hash_;
+  size_t frozen_ = 0;       // How many pages are,
+  size_t thaw_cursor_ = 0;  // none of them before this one.
+  bool copying_ = false;
+  std::vector<Delta> copies_;
   size_t scrub_cursor_ = 0;
   std::optional<uint64_t> injected_bit_;
 };

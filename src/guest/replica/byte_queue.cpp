@@ -47,7 +47,7 @@ TERCET_REQUEST_PATH void ByteQueue::prefetch(uint64_t position) const {
   constexpr size_t kLineSize = memory::WorkingSet::kLineSize;
   if (block_index(position) >= state_.blocks.size()) return;
   const size_t offset = offset_of(position);
-  __builtin_prefetch(memory_.dirty_map() + offset / kPageSize);
+  __builtin_prefetch(memory_.page_states() + offset / kPageSize);
   for (size_t ahead = 0; ahead < 3 * kLineSize; ahead += kLineSize) {
     __builtin_prefetch(memory_.unchecked_data() + offset + ahead);
   }

@@ -36,6 +36,7 @@ class Engine final : private guest::Outside {
   std::vector<Output> open_outputs() const;
   Lifecycle lifecycle() const { return process_->lifecycle(); }
 
+  uint64_t instructions() const { return process_->instructions(); }
   const Inbox& inbox() const { return inbox_; }
   // guest::kNever if there is none, given no more deliveries.
   VirtualTime next_step() const;

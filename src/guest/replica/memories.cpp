@@ -27,14 +27,6 @@ Result<> Memories::apply(const Delta& delta) {
   return {};
 }
 
-bool Memories::commit(Delta& delta, size_t most_pages) {
-  // Appending to a delta that is large and full would copy it, all in one piece.
-  if (delta.pages.empty()) {
-    delta.data.reserve((guest->dirty_pages() + keys->dirty_pages()) * kPageSize);
-  }
-  return guest->commit_some(delta, most_pages) && keys->commit_some(delta, most_pages);
-}
-
 Digest Memories::hash(ByteView core) const {
   return hasher.bytes(encode(hasher.bytes(core), guest->hash(), keys->hash()));
 }

@@ -15,9 +15,7 @@ struct Memories {
   static Result<Memories> reserve(const GuestSpec& spec);
 
   Result<> apply(const Delta& delta);
-  // Adds changed pages to `delta`, looking at about `most_pages`. True if no more are left.
-  bool commit(Delta& delta, size_t most_pages);
-  // Of the whole state: `core`, and the pages as of the last apply() or commit().
+  // Of the whole state: `core`, and the pages as their memories last hashed them.
   Digest hash(ByteView core) const;
 
   memory::PageHasher hasher;

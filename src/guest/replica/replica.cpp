@@ -15,7 +15,9 @@ struct Replica::Parts {
   std::shared_ptr<const Program> program;
   Memories memories;
   std::unique_ptr<Engine> engine;
-  Delta prepared;  // The pages of a snapshot that has been begun.
+  // Of a checkpoint that has begun.
+  Bytes core;
+  bool copying = false;
 };
 
 namespace {
@@ -25,7 +27,6 @@ constexpr Duration kMaxKeyLifetime = 24h * 3650;
 constexpr size_t kMaxHeaderNames = 16;
 constexpr size_t kMaxEnvironment = 64 << 10;
 constexpr int64_t kTrialInstructions = 100'000;
-constexpr size_t kPagesAtOnce = 64;
 
 Result<> check_range(std::string_view name, uint64_t value, uint64_t most) {
   if (value >= 1 && value <= most) return {};
@@ -175,13 +176,33 @@ std::optional<VirtualTime> Replica::oldest_waiting() const {
 std::vector<Output> Replica::open_outputs() const { return parts_->engine->open_outputs(); }
 
 Replica::Snapshot Replica::snapshot() {
-  Delta delta = std::exchange(parts_->prepared, {});
-  parts_->memories.commit(delta, SIZE_MAX);
-  delta.core = parts_->engine->save();
+  Delta delta{.core = parts_->engine->save()};
+  parts_->memories.guest->commit(delta);
+  parts_->memories.keys->commit(delta);
   return {parts_->memories.hash(delta.core), std::move(delta)};
 }
 
-bool Replica::prepare_snapshot() { return parts_->memories.commit(parts_->prepared, kPagesAtOnce); }
+size_t Replica::begin_checkpoint(bool copying) {
+  const Memories& memories = parts_->memories;
+  parts_->core = parts_->engine->save();
+  parts_->copying = copying;
+  return (memories.guest->freeze(copying) + memories.keys->freeze(copying)) * kPageSize;
+}
+
+std::optional<Digest> Replica::continue_checkpoint(size_t most_pages, std::vector<Delta>& pieces) {
+  const Memories& memories = parts_->memories;
+  const bool thawed = memories.guest->thaw(most_pages) && memories.keys->thaw(most_pages);
+  memories.guest->take_copies(pieces);
+  memories.keys->take_copies(pieces);
+  if (!thawed) return std::nullopt;
+
+  Bytes core = std::exchange(parts_->core, {});
+  const Digest hash = memories.hash(core);
+  if (parts_->copying) pieces.push_back({.core = std::move(core)});
+  return hash;
+}
+
+uint64_t Replica::instructions() const { return parts_->engine->instructions(); }
 
 size_t Replica::memory_size() const {
   return parts_->memories.guest->size() + parts_->memories.keys->size();

@@ -72,11 +72,19 @@ class Replica {
     Delta delta;
   };
   Snapshot snapshot();
-  // Does a short part of the next snapshot()'s work. True once little is left. The replica must
-  // not run between this and that.
-  bool prepare_snapshot();
 
-  // Rereads the next `fraction` of the pages that have not been written since the last snapshot.
+  // The same in parts, between which the replica may run. They give the state as it was at the
+  // beginning. Without `copying` there is only the hash, and the changes are left for a later
+  // delta. Returns how many bytes of pages a delta would have, at most.
+  size_t begin_checkpoint(bool copying);
+  // Reads some pages, and appends what there is of the delta. The last part gives the hash, and
+  // only then may another checkpoint or snapshot begin.
+  std::optional<Digest> continue_checkpoint(size_t most_pages, std::vector<Delta>& pieces);
+
+  // All that its clock has counted.
+  uint64_t instructions() const;
+
+  // Rereads the next `fraction` of the pages that have not been written since the last checkpoint.
   // False if one has changed all the same.
   bool scrub(double fraction);
   // Of all its pages, in bytes.

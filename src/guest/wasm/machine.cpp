@@ -9,7 +9,7 @@
 namespace tercet::wasm {
 
 Machine::Machine(const Module& module, memory::PagedMemory& memory, const Linkage& linkage)
-    : dirty_map(memory.dirty_map()),
+    : page_states(memory.page_states()),
       globals(linkage.globals),
       cells(module.definition().code.cells.data()),
       first_reference(linkage.first_reference),

@@ -64,7 +64,7 @@ struct Machine {
 
   // What the steps use most comes first, within a byte's offset.
   uint64_t memory_size = 0;
-  uint8_t* dirty_map;
+  const uint8_t* page_states;
   const Value* stack_end = nullptr;
   const Cell** caller_top = nullptr;
   std::vector<const Cell*> callers;  // Up to caller_top: the calls in progress.

@@ -151,6 +151,16 @@ struct MemoryLoad {
   }
 };
 
+// Before the first write to a page since a checkpoint. It begins the step again, and costs the
+// guest nothing, so checkpoints leave no trace on its clock.
+template <class Stored, Source kLeft>
+[[gnu::noinline]] void announce_write(const Cell* cell, Value* frame, Value last, int64_t fuel,
+                                      char* memory, Machine* machine) {
+  const Registers r{cell, frame, last, fuel, memory, machine};
+  machine->memory.write(address<kLeft>(r), sizeof(Stored));
+  return Dispatch::run(r);
+}
+
 // memory[left + right] = target.
 template <class Stored, Source kLeft, Source kValue>
 struct MemoryStore {
@@ -164,11 +174,13 @@ struct MemoryStore {
       return raise(r, Trap::kMemoryOutOfBounds);
     if (!r.machine->cache.hits(last_byte)) [[unlikely]]
       return miss<last_byte_of<Stored, kLeft>>(r);
+    const uint8_t* states = r.machine->page_states;
+    if (!(states[first_byte / kPageSize] & states[last_byte / kPageSize] &
+          memory::PagedMemory::kWritten)) [[unlikely]] {
+      return announce_write<Stored, kLeft>(r.cell, r.frame, r.last, r.fuel, r.memory, r.machine);
+    }
     *reinterpret_cast<Unaligned*>(r.memory + first_byte) =
         static_cast<Stored>(read<Value, kValue>(r, r.cell->step.target));
-    uint8_t* dirty_map = r.machine->dirty_map;
-    dirty_map[first_byte / kPageSize] = 1;
-    dirty_map[last_byte / kPageSize] = 1;
     ++r.cell;
     return Next::run(r);
   }

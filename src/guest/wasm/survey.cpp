@@ -70,7 +70,7 @@ void Survey::conclude(Machine& machine, memory::GuestLines& lines) {
     const uint64_t address = uint64_t{line} * CacheModel::kLineSize;
     if (2 * static_cast<int>(sightings) < watches_ || address >= machine.memory.size()) continue;
     lines.data.add(machine.memory.unchecked_data() + address, 1);
-    lines.data.add(machine.dirty_map + address / kPageSize, 1);
+    lines.data.add(machine.page_states + address / kPageSize, 1);
   }
   for (const auto& [first, last] : sorted(stretches_)) add_stretch(code, first, last, lines.code);
 }

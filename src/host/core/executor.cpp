@@ -10,7 +10,7 @@ namespace {
 
 // The work between two readings of the stopwatch. Each usually takes a small part of a slice.
 constexpr uint64_t kInstructionsAtOnce = 20'000;
-constexpr double kScrubbedBytesAtOnce = 1 << 20;
+constexpr double kScrubbedBytesAtOnce = 256 << 10;
 
 }  // namespace
 
@@ -31,8 +31,9 @@ Executor::Slice Executor::run(Order order) {
     plan_ = std::move(order.plan);
     next_action_ = 0;
   }
-  const bool is_played = plan_ && play(slice);
-  if (plan_) meter(slice);
+  const bool runs = plan_.has_value();
+  const bool is_played = runs && play(slice);
+  if (runs) meter(slice);
   if (is_played) {
     slice.outcome.executed = plan_->through;
     slice.outcome.demand = demand();
@@ -40,7 +41,14 @@ Executor::Slice Executor::run(Order order) {
   }
   slice.unfinished = plan_.has_value();
   if (slice.unfinished) TERCET_PROBE("host: a guest used up its slice");
-  if (order.scrub_fraction > 0) scrub(order.scrub_fraction, slice);
+
+  // Outputs wait for the slice's end, so one that runs the guest does little else.
+  slice.unscrubbed = order.scrub_fraction;
+  repeat([&] {
+    const bool hashed = continue_checkpoint(slice);
+    return (scrub(slice) && hashed) || runs || slice.memory_corrupt;
+  });
+  slice.checkpointing = checkpoint_.has_value();
   return slice;
 }
 
@@ -76,11 +84,23 @@ bool Executor::take(const protocol::SetClocks& order, Slice& slice) {
 bool Executor::take(const protocol::Mark& mark, Slice& slice) {
   if (!run_to(mark.time, slice)) return false;
   snapshotting_ = true;
-  if (!repeat([&] { return replica_->prepare_snapshot(); })) return false;
-  auto [hash, delta] = replica_->snapshot();
+  if (!repeat([&] { return continue_checkpoint(slice); })) return false;
+  checkpoint_ = mark;
+  snapshot_size_ = replica_->begin_checkpoint(!mark.compares_only);
   has_run_ = false;
-  slice.outcome.hashes.push_back({mark.entry.index, mark.entry.epoch, hash});
-  slice.deltas.push_back(std::move(delta));
+  if (!mark.compares_only) instructions_at_snapshot_ = replica_->instructions();
+  return true;
+}
+
+bool Executor::continue_checkpoint(Slice& slice) {
+  if (!checkpoint_) return true;
+  const auto [index, epoch] = checkpoint_->entry;
+  SnapshotPieces pieces{index, snapshot_size_};
+  const std::optional<Digest> hash = replica_->continue_checkpoint(pages_at_once_, pieces.deltas);
+  if (!pieces.deltas.empty()) slice.pieces.push_back(std::move(pieces));
+  if (!hash) return false;
+  slice.outcome.hashes.push_back({index, epoch, *hash});
+  checkpoint_.reset();
   return true;
 }
 
@@ -98,15 +118,13 @@ bool Executor::execute(VirtualTime time, Slice& slice) {
   return repeat([&] { return replica_->run(time, kInstructionsAtOnce, slice.outcome.outputs); });
 }
 
-void Executor::scrub(double fraction, Slice& slice) {
+bool Executor::scrub(Slice& slice) {
+  if (slice.unscrubbed == 0) return true;
   const double at_once = kScrubbedBytesAtOnce / std::max<size_t>(replica_->memory_size(), 1);
-  slice.unscrubbed = fraction;
-  repeat([&] {
-    const double piece = std::min(slice.unscrubbed, at_once);
-    slice.unscrubbed -= piece;
-    slice.memory_corrupt = !replica_->scrub(piece);
-    return slice.memory_corrupt || slice.unscrubbed == 0;
-  });
+  const double piece = std::min(slice.unscrubbed, at_once);
+  slice.unscrubbed -= piece;
+  slice.memory_corrupt = !replica_->scrub(piece);
+  return slice.unscrubbed == 0;
 }
 
 // At fixed virtual times, so that when a guest's inputs are refused depends on the guest alone.
@@ -136,7 +154,10 @@ protocol::GuestDemand Executor::demand() const {
   return {.next_activity = next,
           .backlog = backlog_,
           .has_run = has_run_,
-          .lifecycle = replica_->lifecycle()};
+          .lifecycle = replica_->lifecycle(),
+          .replay_is_long = replica_->instructions() - instructions_at_snapshot_ >=
+                            protocol::kLongReplayInstructions,
+          .snapshot_pages = static_cast<uint32_t>(snapshot_size_ / kPageSize)};
 }
 
 }  // namespace tercet::host

@@ -10,6 +10,7 @@
 #include "common/runtime/stopwatch.h"
 #include "guest/replica/replica.h"
 #include "host/core/overrun_meter.h"
+#include "host/core/snapshot_feed.h"
 #include "protocol/follower/follower.h"
 
 namespace tercet::host {
@@ -17,6 +18,8 @@ namespace tercet::host {
 class Executor {
  public:
   static constexpr Duration kSlice = 500us;
+  // Of a checkpoint. Hashing and copying them takes a small part of a slice.
+  static constexpr size_t kPagesAtOnce = 64;
 
   struct Order {
     std::optional<protocol::ApplyPlan> plan;  // Only once the last one is finished.
@@ -27,14 +30,18 @@ class Executor {
 
   struct Slice {
     protocol::Follower::Outcome outcome;
-    std::vector<Delta> deltas;  // One for each of the outcome's hashes.
+    std::vector<SnapshotPieces> pieces;  // A checkpoint's last comes with its hash.
     bool unfinished = false;
-    double unscrubbed = 0;  // What is left of the order's fraction.
+    bool checkpointing = false;  // It needs more slices for that, with a plan or without.
+    double unscrubbed = 0;       // What is left of the order's fraction.
     bool memory_corrupt = false;
   };
 
-  Executor(std::unique_ptr<replica::Replica> replica, std::unique_ptr<Stopwatch> stopwatch)
-      : replica_(std::move(replica)), stopwatch_(std::move(stopwatch)) {}
+  Executor(std::unique_ptr<replica::Replica> replica, std::unique_ptr<Stopwatch> stopwatch,
+           size_t pages_at_once = kPagesAtOnce)
+      : replica_(std::move(replica)),
+        stopwatch_(std::move(stopwatch)),
+        pages_at_once_(pages_at_once) {}
 
   Slice run(Order order);
   // Frees the replica's memory, which can take long.
@@ -56,18 +63,24 @@ class Executor {
   template <class Piece>
   bool repeat(Piece piece);
   void meter(Slice& slice);
-  void scrub(double fraction, Slice& slice);
+  // Each does one short piece, and is true if no more is left.
+  bool continue_checkpoint(Slice& slice);
+  bool scrub(Slice& slice);
 
   protocol::GuestDemand demand() const;
 
   std::unique_ptr<replica::Replica> replica_;
   const std::unique_ptr<Stopwatch> stopwatch_;
+  const size_t pages_at_once_;
   std::optional<protocol::ApplyPlan> plan_;
   size_t next_action_ = 0;
   protocol::BacklogSample backlog_;
   OverrunMeter overrun_{kSlice};
-  bool snapshotting_ = false;  // In this slice.
-  bool has_run_ = false;       // Since the last snapshot.
+  bool snapshotting_ = false;                 // In this slice.
+  std::optional<protocol::Mark> checkpoint_;  // Begun, and not yet hashed.
+  bool has_run_ = false;                      // Since the last checkpoint began.
+  size_t snapshot_size_ = 0;                  // As of then.
+  uint64_t instructions_at_snapshot_ = replica_->instructions();
 };
 
 }  // namespace tercet::host

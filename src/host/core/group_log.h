@@ -47,7 +47,9 @@ class GroupLog {
   // Starts a sync, after which everything older than `oldest_needed` may go.
   void commit(Ticket oldest_needed);
   // Whether the last commit began one.
-  bool has_new_segment() const { return segments_.empty() || segments_.back().first + 1 == ticket_; }
+  bool has_new_segment() const {
+    return segments_.empty() || segments_.back().first + 1 == ticket_;
+  }
   // The oldest write that such a commit would leave on the disk.
   Ticket first_retained(Ticket oldest_needed) const;
 

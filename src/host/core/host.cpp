@@ -38,6 +38,7 @@ Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
                .network = network,
                .log = log_,
                .programs = programs_,
+               .pages_at_once = options_.checkpoint_pages_at_once,
                .request_poll = [this](HostedReplica& hosted) { request_poll(hosted); },
                .on_disk_failure = [this](const Error& error) { stop(error); },
                .warn = [this](const std::string& message) { warn(message); }},

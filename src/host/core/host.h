@@ -43,6 +43,7 @@ class Host {
     std::function<void(const std::string&)> on_warning;
     // After the first set_replica_configs(), and whenever the report has changed.
     std::function<void(const InventoryReport&)> on_inventory;
+    size_t checkpoint_pages_at_once = Executor::kPagesAtOnce;
   };
 
   // Reads the disk, and listens. It serves no guest until set_replica_configs().

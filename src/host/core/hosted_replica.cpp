@@ -1,16 +1,20 @@
 #include "host/core/hosted_replica.h"
 
 #include <algorithm>
-#include <numeric>
 
 namespace tercet::host {
 namespace {
 
 // Every page that the guest has not written is reread this often, a little at a time.
 constexpr Duration kScrubCycle = 4s;
-constexpr Duration kScrubStep = 50ms;
+constexpr Duration kScrubStep = 250ms;
 constexpr Duration kIdleScrubStep = 500ms;
 constexpr double kMaxScrubFraction = 0.25;
+
+// A snapshot is copied no further ahead of its disk than this,
+constexpr size_t kCopiedAhead = 1 << 20;
+// unless it has taken this long: its hash comes at the end, and may show a divergence.
+constexpr Duration kPacedFor = 1s;
 
 }  // namespace
 
@@ -19,6 +23,10 @@ HostedReplica::HostedReplica(const HostContext& context, const GuestSpec& spec, 
     : context_(context),
       spec_(spec),
       snapshots_(std::move(snapshots)),
+      feed_(*snapshots_, 2 * context.pages_at_once * kPageSize,
+            [this](const Result<>& written) {
+              written ? context_.request_poll(*this) : context_.on_disk_failure(written.error());
+            }),
       follower_(spec, epoch, std::move(log), snapshots_->checkpoint(), *this) {}
 
 // The gateway.
@@ -69,15 +77,19 @@ protocol::Work HostedReplica::measure_work() {
 // A guest can change its memory faster than a disk takes it. Its replica then waits, and is slow
 // like any other, for otherwise its snapshots would fill the host's memory.
 bool HostedReplica::outruns_its_disk() const {
-  return storing_.size() > 1 &&
-         std::reduce(storing_.begin(), storing_.end()) > size_t{spec_.memory_mib} << 20;
+  return feed_.unstored() > 1 && feed_.unwritten() > size_t{spec_.memory_mib} << 20;
+}
+
+bool HostedReplica::may_continue_checkpoint(RealTime now) const {
+  return checkpointing_since_ &&
+         (feed_.unwritten() < kCopiedAhead || now - *checkpointing_since_ >= kPacedFor);
 }
 
 void HostedReplica::start_slice(RealTime now) {
   if (!executor_ || running_) return;
   if (!unfinished_ && !outruns_its_disk()) order_.plan = follower_.next_plan();
   if (!unfinished_ && !order_.plan && !order_.repeat_open_outputs && order_.scrub_fraction == 0 &&
-      !order_.corrupt_with) {
+      !order_.corrupt_with && !may_continue_checkpoint(now)) {
     return;
   }
   schedule_scrub(now, kScrubStep);
@@ -102,9 +114,9 @@ void HostedReplica::on_slice(Executor::Slice slice) {
     context_.warn(fmt::format("the memory of guest {} changed by itself", spec_.name));
     return follower_.on_memory_corrupt();
   }
-  for (size_t i = 0; i < slice.deltas.size(); ++i) {
-    deltas_.emplace_back(slice.outcome.hashes[i].index, std::move(slice.deltas[i]));
-  }
+  if (!slice.checkpointing || !slice.outcome.hashes.empty()) checkpointing_since_.reset();
+  if (slice.checkpointing && !checkpointing_since_) checkpointing_since_ = context_.loop.now();
+  for (SnapshotPieces& pieces : slice.pieces) feed_.add(std::move(pieces));
   follower_.on_outcome(std::move(slice.outcome));
 }
 
@@ -132,7 +144,8 @@ void HostedReplica::discard_replica() {
   executor_.reset();
   order_ = {};
   running_ = unfinished_ = false;
-  deltas_.clear();
+  checkpointing_since_.reset();
+  feed_.forget();
 }
 
 void HostedReplica::when_loaded(Task task) {
@@ -158,7 +171,8 @@ void HostedReplica::restore_replica() {
 }
 
 void HostedReplica::adopt(std::unique_ptr<replica::Replica> replica) {
-  executor_ = std::make_shared<Executor>(std::move(replica), context_.loop.make_stopwatch());
+  executor_ = std::make_shared<Executor>(std::move(replica), context_.loop.make_stopwatch(),
+                                         context_.pages_at_once);
   scrubbed_at_ = context_.loop.now();
   follower_.on_replica_ready();
   context_.request_poll(*this);
@@ -167,19 +181,7 @@ void HostedReplica::adopt(std::unique_ptr<replica::Replica> replica) {
 // Its snapshot.
 
 void HostedReplica::store(const Checkpoint& checkpoint) {
-  std::vector<Delta> deltas;
-  size_t& size = storing_.emplace_back();
-  for (; !deltas_.empty() && deltas_.front().first <= checkpoint.index; deltas_.pop_front()) {
-    const Delta& delta = deltas.emplace_back(std::move(deltas_.front().second));
-    size += delta.core.size() + delta.data.size();
-  }
-  snapshots_->store(checkpoint, std::move(deltas),
-                    lifetime_.guard([this, checkpoint](Result<> stored) {
-                      storing_.pop_front();
-                      if (!stored) return context_.on_disk_failure(stored.error());
-                      follower_.on_stored(checkpoint);
-                      context_.request_poll(*this);
-                    }));
+  feed_.store(checkpoint, [this, checkpoint] { follower_.on_stored(checkpoint); });
 }
 
 void HostedReplica::lose_snapshot(const Error& error) {

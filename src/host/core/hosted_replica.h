@@ -2,7 +2,6 @@
 // the worker threads, and to its snapshot on disk.
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <optional>
 
@@ -24,6 +23,7 @@ struct HostContext {
   Network& network;
   GroupLog& log;
   Programs& programs;
+  size_t pages_at_once;  // See Executor.
   // Asks for a call of that replica's poll() soon.
   std::function<void(HostedReplica&)> request_poll;
   std::function<void(const Error&)> on_disk_failure;
@@ -67,6 +67,7 @@ class HostedReplica final : private protocol::Follower::Effects {
   void download(const protocol::Rebuild& order);
   void adopt(std::unique_ptr<replica::Replica> replica);
   bool outruns_its_disk() const;
+  bool may_continue_checkpoint(RealTime now) const;
   void start_slice(RealTime now);
   void on_slice(Executor::Slice slice);
   void schedule_scrub(RealTime now, Duration at_least_every);
@@ -86,8 +87,8 @@ class HostedReplica final : private protocol::Follower::Effects {
   bool running_ = false;
   bool unfinished_ = false;
   RealTime scrubbed_at_;
-  std::deque<std::pair<Index, Delta>> deltas_;  // Of checkpoints that are not yet agreed.
-  std::deque<size_t> storing_;  // The sizes of those that are on their way to the disk.
+  std::optional<RealTime> checkpointing_since_;
+  SnapshotFeed feed_;
 
   protocol::Work loading_;  // The furthest that its module was seen to have come.
   uint64_t downloaded_ = 0;

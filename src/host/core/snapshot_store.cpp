@@ -77,7 +77,7 @@ void SnapshotStore::enqueue(Work work, Done done) {
 
 void SnapshotStore::start_next() {
   cpu_->offload(Lane::kBulk, std::move(jobs_.front().work), [self = shared_from_this()] {
-    if (self->erasures_ == 0) self->reader_ = reader_of(self->file_.get());
+    if (self->erasures_ == 0) self->renew_reader();
     const Task done = std::move(self->jobs_.front().done);
     self->jobs_.pop_front();
     if (!self->jobs_.empty()) self->start_next();
@@ -85,22 +85,44 @@ void SnapshotStore::start_next() {
   });
 }
 
+// Whoever lets go of a replaced file last waits until the disk has freed it, so the loop must not.
+void SnapshotStore::renew_reader() {
+  auto old = std::exchange(reader_, reader_of(file_.get()));
+  if (!old || !reader_ || reader_->shares_file_with(*old)) return;
+  cpu_->offload(
+      Lane::kBulk,
+      [old = std::move(old)]() mutable { storage::SnapshotReader::free_replaced(std::move(*old)); },
+      [] {});
+}
+
+Result<> SnapshotStore::change_file(const std::function<Result<>(storage::SnapshotFile&)>& change) {
+  if (broken_) return tl::unexpected(*broken_);
+  Result<> changed;
+  if (!file_) {
+    changed =
+        storage::SnapshotFile::open(disk_, guest_).map([&](auto file) { file_ = std::move(file); });
+  }
+  if (changed) changed = change(*file_);
+  if (!changed) broken_ = changed.error();
+  return changed;
+}
+
+void SnapshotStore::stage(std::vector<Delta> deltas, uint64_t expected,
+                          std::function<void(Result<>)> done) {
+  enqueue(
+      [this, expected, deltas = std::move(deltas)]() mutable {
+        return change_file(
+            [&](auto& file) { return file.stage(std::exchange(deltas, {}), expected); });
+      },
+      std::move(done));
+}
+
 void SnapshotStore::store(const Checkpoint& checkpoint, std::vector<Delta> deltas,
                           std::function<void(Result<>)> done) {
-  const auto advance = [this](const Checkpoint& next, std::vector<Delta> changes) -> Result<> {
-    if (!file_) {
-      auto file = storage::SnapshotFile::open(disk_, guest_);
-      TERCET_TRY(file);
-      file_ = std::move(*file);
-    }
-    return file_->advance(next, changes);
-  };
   enqueue(
-      [this, advance, checkpoint, deltas = std::move(deltas)]() mutable -> Result<> {
-        if (broken_) return tl::unexpected(*broken_);
-        Result<> stored = advance(checkpoint, std::move(deltas));
-        if (!stored) broken_ = stored.error();
-        return stored;
+      [this, checkpoint, deltas = std::move(deltas)]() mutable {
+        return change_file(
+            [&](auto& file) { return file.advance(checkpoint, std::exchange(deltas, {})); });
       },
       std::move(done));
 }
@@ -109,6 +131,7 @@ void SnapshotStore::restore(SharedProgram program, const GuestSpec& spec,
                             std::function<void(Restored)> done) {
   enqueue(
       [this, program, spec]() -> Restored {
+        if (file_) file_->forget_staged();
         auto reader = reader_of(file_.get());
         if (!reader) return replica::Replica::start(program, spec);
         replica::Restorer restorer(spec);

@@ -20,12 +20,6 @@ constexpr std::array kPrefixes = {kCurrent, kRewritten, kIncoming};
 // Dead bytes allowed beyond the size of the live ones, so that small states are seldom rewritten.
 constexpr uint64_t kSlack = 256 << 10;
 
-uint64_t size_of(std::span<const Delta> deltas) {
-  uint64_t size = 0;
-  for (const Delta& delta : deltas) size += delta.core.size() + delta.data.size();
-  return size;
-}
-
 // Seals a file that was written aside, and puts it in the current one's place.
 Result<> install(Disk& disk, std::string_view prefix, GuestId guest, SnapshotLayout& layout,
                  const Checkpoint& checkpoint) {
@@ -35,24 +29,19 @@ Result<> install(Disk& disk, std::string_view prefix, GuestId guest, SnapshotLay
   return disk.sync_names();
 }
 
-Result<SnapshotLayout> rewrite(Disk& disk, GuestId guest, const SnapshotLayout& kept,
-                               std::span<const Delta> deltas, const Checkpoint& next) {
-  auto layout = SnapshotLayout::create(disk, file_name(kRewritten, guest.value), guest);
-  TERCET_TRY(layout);
-  TERCET_TRY(layout->append_all_of(kept));
-  for (const Delta& delta : deltas) TERCET_TRY(layout->append(delta));
-  TERCET_TRY(install(disk, kRewritten, guest, *layout, next));
-  return layout;
+// Completes a new file with whatever it has not replaced of the old one.
+Result<> finish_rewrite(Disk& disk, GuestId guest, SnapshotLayout& draft, SnapshotLayout old,
+                        const Checkpoint& next) {
+  old.forget_replaced_in(draft);
+  TERCET_TRY(draft.append_all_of(old));
+  return install(disk, kRewritten, guest, draft, next);
 }
 
 // The content is durable before its seal is written, so that a seal vouches for it unread.
-Result<SnapshotLayout> extend(SnapshotLayout layout, std::span<const Delta> deltas,
-                              const Checkpoint& next) {
-  for (const Delta& delta : deltas) TERCET_TRY(layout.append(delta));
-  TERCET_TRY(layout.file->sync());
-  TERCET_TRY(layout.seal(next));
-  TERCET_TRY(layout.file->sync());
-  return layout;
+Result<> finish_extension(SnapshotLayout& draft, const Checkpoint& next) {
+  TERCET_TRY(draft.file->sync());
+  TERCET_TRY(draft.seal(next));
+  return draft.file->sync();
 }
 
 }  // namespace
@@ -81,6 +70,16 @@ Result<std::optional<Delta>> SnapshotReader::next() {
   }
   pages_read_ += pages.size();
   return piece;
+}
+
+// A disk that is told of freed blocks serves nothing else meanwhile: 30 ms for three files of
+// 64 MiB. Between slices, the log's syncs get their turn.
+void SnapshotReader::free_replaced(SnapshotReader reader) {
+  constexpr uint64_t kSlice = 1 << 20;
+  const std::shared_ptr<File> file = reader.layout_->file;
+  uint64_t size = std::exchange(reader.layout_, nullptr)->end;
+  if (file.use_count() > 1) return;
+  while (size > kSlice && file->truncate(size - kSlice)) size -= kSlice;
 }
 
 SnapshotFile::SnapshotFile(Disk& disk, GuestId guest, SnapshotLayout layout)
@@ -114,15 +113,29 @@ Result<std::unique_ptr<SnapshotFile>> SnapshotFile::open(Disk& disk, GuestId gue
   return std::unique_ptr<SnapshotFile>(new SnapshotFile(disk, guest, std::move(*layout)));
 }
 
+// Which pages will come is not known yet, so each is taken to replace a live one.
+Result<SnapshotLayout> SnapshotFile::take_draft(uint64_t expected) {
+  if (draft_) return *std::exchange(draft_, std::nullopt);
+  const uint64_t live = layout_->live_bytes();
+  const uint64_t dead = layout_->end - live + std::min(expected, live);
+  if (layout_->file && dead <= live + kSlack) return *layout_;
+  return SnapshotLayout::create(disk_, file_name(kRewritten, guest_.value), guest_);
+}
+
+Result<> SnapshotFile::stage(std::span<const Delta> deltas, uint64_t expected) {
+  auto draft = take_draft(expected);
+  TERCET_TRY(draft);
+  for (const Delta& delta : deltas) TERCET_TRY(draft->append(delta));
+  draft_ = std::move(*draft);
+  return {};
+}
+
 Result<> SnapshotFile::advance(const Checkpoint& next, std::span<const Delta> deltas) {
-  SnapshotLayout kept = *layout_;
-  kept.forget_dead_pages(deltas);
-  const uint64_t dead = kept.end - kept.live_bytes();
-  const bool worth_keeping = kept.file && dead <= kept.live_bytes() + size_of(deltas) + kSlack;
-  auto advanced = worth_keeping ? extend(std::move(kept), deltas, next)
-                                : rewrite(disk_, guest_, kept, deltas, next);
-  TERCET_TRY(advanced);
-  layout_ = std::make_shared<SnapshotLayout>(std::move(*advanced));
+  TERCET_TRY(stage(deltas, size_of(deltas)));
+  SnapshotLayout draft = *std::exchange(draft_, std::nullopt);
+  TERCET_TRY(draft.file == layout_->file ? finish_extension(draft, next)
+                                         : finish_rewrite(disk_, guest_, draft, *layout_, next));
+  layout_ = std::make_shared<SnapshotLayout>(std::move(draft));
   return {};
 }
 

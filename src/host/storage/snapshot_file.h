@@ -22,6 +22,11 @@ class SnapshotReader {
 
   const Checkpoint& checkpoint() const { return layout_->checkpoint; }
   size_t core_size() const { return layout_->core.size; }
+  bool shares_file_with(const SnapshotReader& other) const {
+    return layout_->file == other.layout_->file;
+  }
+  // For a reader whose file has been replaced for good. If it is the last, this frees the file.
+  static void free_replaced(SnapshotReader reader);
   // The next piece: up to 128 KiB of pages, and in the first the core. Empty after the last. Each
   // page comes once.
   Result<std::optional<Delta>> next();
@@ -43,8 +48,13 @@ class SnapshotFile {
 
   const Checkpoint& checkpoint() const { return layout_->checkpoint; }
 
-  // Durably moves on to `next`, which is checkpoint() with `deltas` applied. Rewrites the file when
-  // most of it is dead, so its size stays in proportion to the state's.
+  // Writes a part of the way to the next checkpoint, which is about `expected` bytes in all. It
+  // counts for nothing until advance().
+  Result<> stage(std::span<const Delta> deltas, uint64_t expected);
+  void forget_staged() { draft_.reset(); }
+  // Durably moves on to `next`, which is checkpoint() with what was staged and then `deltas`
+  // applied. Rewrites the file when most of it is dead, so its size stays in proportion to the
+  // state's. After a failure of either call, what was staged is forgotten.
   Result<> advance(const Checkpoint& next, std::span<const Delta> deltas);
 
   // Does no I/O.
@@ -55,9 +65,12 @@ class SnapshotFile {
 
   SnapshotFile(Disk& disk, GuestId guest, SnapshotLayout layout);
 
+  Result<SnapshotLayout> take_draft(uint64_t expected);
+
   Disk& disk_;
   GuestId guest_;
   std::shared_ptr<const SnapshotLayout> layout_;
+  std::optional<SnapshotLayout> draft_;  // In the same file, or in the one that will replace it.
 };
 
 // Writes a snapshot that comes from another host. The old file stands until finish() succeeds.

@@ -168,15 +168,21 @@ Result<> SnapshotLayout::seal(const Checkpoint& sealed) {
   return write_record(*this, sealed);
 }
 
-void SnapshotLayout::forget_dead_pages(std::span<const Delta> deltas) {
+void SnapshotLayout::forget_dead_pages() {
   absl::flat_hash_set<PageId> newer;
   newer.reserve(pages.size());
-  for (const Delta& delta : deltas) newer.insert(delta.pages.begin(), delta.pages.end());
   auto kept = pages.rbegin();
   for (auto page = pages.rbegin(); page != pages.rend(); ++page) {
     if (newer.insert(page->id).second) *kept++ = *page;
   }
   pages.erase(pages.begin(), kept.base());
+}
+
+void SnapshotLayout::forget_replaced_in(const SnapshotLayout& newer) {
+  absl::flat_hash_set<PageId> replaced(newer.pages.size());
+  for (const StoredPage& page : newer.pages) replaced.insert(page.id);
+  std::erase_if(pages, [&](const StoredPage& page) { return replaced.contains(page.id); });
+  if (newer.core.size > 0) core = {};
 }
 
 Result<Bytes> SnapshotLayout::read_core() const {

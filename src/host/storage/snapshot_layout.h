@@ -42,8 +42,10 @@ struct SnapshotLayout {
   // Says in the file that all before it is `sealed`. It syncs nothing.
   Result<> seal(const Checkpoint& sealed);
 
-  // Forgets the pages that a later one replaces, and those that `deltas` will.
-  void forget_dead_pages(std::span<const Delta> deltas = {});
+  // Forgets the pages that a later one replaces.
+  void forget_dead_pages();
+  // Forgets the pages, and the core, that `newer` has too.
+  void forget_replaced_in(const SnapshotLayout& newer);
   uint64_t live_bytes() const { return core.size + pages.size() * kPageSize; }
 
   // Neither verifies a checksum.

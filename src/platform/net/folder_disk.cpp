@@ -64,15 +64,21 @@ class FolderFile final : public File {
     return write_all(SectorBuffer::start_of(offset), sectors_.lay_out(offset, *before, bytes));
   }
 
+  // Each slice of the file is pushed out as soon as a write completes it.
   Result<> trickle(uint64_t offset, ByteView bytes) override {
     constexpr size_t kSlice = 128 << 10;
-    for (; bytes.size() > kSlice; bytes.remove_prefix(kSlice), offset += kSlice) {
-      TERCET_TRY(write(offset, bytes.substr(0, kSlice)));
+    while (!bytes.empty()) {
+      const ByteView part = bytes.substr(0, kSlice - offset % kSlice);
+      TERCET_TRY(write(offset, part));
+      bytes.remove_prefix(part.size());
+      offset += part.size();
+      if (offset % kSlice != 0) break;
       const int flags = SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
       // Its errors must not be dropped, for the next sync would not report them again.
-      TERCET_TRY(check(::sync_file_range(file_.get(), offset, kSlice, flags) == 0, "write", path_));
+      TERCET_TRY(check(::sync_file_range(file_.get(), offset - kSlice, kSlice, flags) == 0, "write",
+                       path_));
     }
-    return write(offset, bytes);
+    return {};
   }
 
   Result<> truncate(uint64_t size) override {

@@ -42,6 +42,7 @@ struct Entry {
   bool skips = false;                  // The clock jumps to the anchor, and the guest does not run.
   bool withholds = false;              // It jumps to the end of this entry's own tick.
   bool checkpoint = false;             // Replicas hash their state at the anchor.
+  bool compares_only = false;          // They store no snapshot of that checkpoint.
   std::optional<Checkpoint> agreed;    // Two replicas gave an earlier checkpoint this hash.
   std::optional<ClockSetting> clocks;  // It holds from the anchor on.
   LadderState ladder;
@@ -52,8 +53,8 @@ struct Entry {
   // Roughly the memory that it takes.
   size_t weight() const { return sizeof(Entry) + inputs.size(); }
 
-  TERCET_FIELDS(index, epoch, anchor, inputs, decisions, skips, withholds, checkpoint, agreed,
-                clocks, ladder)
+  TERCET_FIELDS(index, epoch, anchor, inputs, decisions, skips, withholds, checkpoint,
+                compares_only, agreed, clocks, ladder)
 };
 
 }  // namespace tercet::protocol

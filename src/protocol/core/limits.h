@@ -31,9 +31,17 @@ constexpr size_t kWindowBytes = 8 << 20;
 constexpr size_t kFeedBytes = 128 << 10;
 constexpr Duration kFeedPeriod = 1ms;
 
-// A checkpoint follows any activity by at most this long, which bounds both replay and the time
-// that a divergence can hide. Much input brings it forward.
+// A checkpoint follows any activity by at most this long, which bounds the time that a divergence
+// can hide,
 constexpr Duration kCheckpointAge = 4s;
+// and one with a snapshot by this long, so that an idle guest's log is let go.
+constexpr Duration kSnapshotAge = 30s;
+// Sooner than that, a checkpoint has a snapshot only if the log has grown by the snapshot's size,
+// and by this much,
+constexpr size_t kLeastLogPerSnapshot = 256 << 10;
+// or if the guest's work since the last one would take long to repeat: half a second at worst.
+constexpr uint64_t kLongReplayInstructions = 400'000'000;
+// Much log brings a snapshot forward: this much, or up to twice as much if the snapshot is large.
 constexpr size_t kCheckpointBytes = 12 << 20;
 
 }  // namespace tercet::protocol

@@ -133,8 +133,12 @@ struct GuestDemand {
   BacklogSample backlog;
   bool has_run = false;  // Since its last checkpoint.
   Lifecycle lifecycle = Lifecycle::kStartingUp;
+  bool replay_is_long = false;  // From its last snapshot.
+  // What a snapshot at its last checkpoint had, or would have had. A replica that has been restored
+  // since then says 0.
+  uint32_t snapshot_pages = 0;
 
-  TERCET_FIELDS(next_activity, backlog, has_run, lifecycle)
+  TERCET_FIELDS(next_activity, backlog, has_run, lifecycle, replay_is_long, snapshot_pages)
 };
 
 // Whatever it carries rests on synced entries alone, but for the offer. That need not outlive the

@@ -17,7 +17,8 @@ bool ApplyCursor::play(const Entry& entry, ApplyPlan& plan) {
       plan.actions.push_back(Skip{horizon_, entry.anchor + (entry.withholds ? tick_ : 0ns)});
     }
     if (entry.clocks) plan.actions.push_back(SetClocks{entry.anchor, *entry.clocks});
-    if (entry.checkpoint) plan.actions.push_back(Mark{entry.id(), entry.anchor});
+    if (entry.checkpoint)
+      plan.actions.push_back(Mark{entry.id(), entry.anchor, entry.compares_only});
   }
   horizon_ = entry.anchor;
   if (entry.is_batch()) {

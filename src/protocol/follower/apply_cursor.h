@@ -21,10 +21,11 @@ struct SetClocks {
   ClockSetting setting;
 };
 
-// Run to `time`, then take a snapshot.
+// Run to `time`, then begin a checkpoint.
 struct Mark {
   trace::EntryId entry;
   VirtualTime time;
+  bool compares_only = false;
 };
 
 struct Delivery {

@@ -24,14 +24,14 @@ CheckpointVerifier::Comparison CheckpointVerifier::compare() {
     if (agreed == agreed_.end()) {
       ++own;
     } else if (*agreed == *own) {
-      disagreed_before_ = false;
+      if (own->index >= disagreed_at_) disagreed_at_ = 0;
       comparison.confirmed.push_back(*own);
       // A hash covers all that went before, so earlier checkpoints need no agreement of their own.
       sent_ -= std::min<size_t>(sent_, own + 1 - own_.begin());
       own = own_.erase(own_.begin(), own + 1);
     } else {
       TERCET_PROBE("follower: its hash was not the agreed one");
-      const bool again = std::exchange(disagreed_before_, true);
+      const bool again = std::exchange(disagreed_at_, own->index) != 0;
       comparison.culprit = again ? Culprit::kSnapshot : Culprit::kReplica;
       break;
     }

@@ -40,7 +40,7 @@ class CheckpointVerifier {
   std::deque<Checkpoint> own_;     // Not yet known to be agreed.
   size_t sent_ = 0;                // How many of those, from the front.
   std::deque<Checkpoint> agreed_;  // Not yet stored here.
-  bool disagreed_before_ = false;
+  Index disagreed_at_ = 0;         // Until a replay gets past it.
 };
 
 }  // namespace tercet::protocol

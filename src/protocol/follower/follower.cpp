@@ -281,7 +281,10 @@ void Follower::learn_agreements(Index first) {
 
 void Follower::verify_checkpoints() {
   const auto [confirmed, culprit] = verifier_.compare();
-  for (const Checkpoint& checkpoint : confirmed) effects_.store(checkpoint);
+  for (const Checkpoint& checkpoint : confirmed) {
+    const bool compares_only = log().contains(checkpoint) && log()[checkpoint.index].compares_only;
+    if (!compares_only) effects_.store(checkpoint);
+  }
   if (culprit == CheckpointVerifier::Culprit::kReplica) on_memory_corrupt();
   if (culprit == CheckpointVerifier::Culprit::kSnapshot) {
     give_up_session(Lost::Cause::kDiverged);

@@ -1,38 +1,88 @@
 #include "protocol/sequencer/checkpointer.h"
 
 #include "common/base/codec.h"
-#include "protocol/core/limits.h"
 
 namespace tercet::protocol {
+namespace {
 
-Checkpointer::Checkpointer(GuestId guest, Duration age) : guest_(guest), age_(age) {
-  draw_interval();
+// An entry of its own costs three syncs. So a checkpoint may come this share of its age early, and
+// the agreement on a mere hash this much late, to go with a batch.
+constexpr int kLeewaysPerAge = 16;
+
+Duration share_of(Duration whole, double share) {
+  return std::chrono::duration_cast<Duration>(share * whole);
 }
 
-void Checkpointer::draw_interval() {
-  share_ = 1 - checksum(encode(guest_, marked_)) % 512 / 1024.0;
+}  // namespace
+
+double Checkpointer::draw(Index checkpoint) const {
+  return 1 - checksum(encode(guest_, checkpoint)) % 512 / 1024.0;
 }
 
 void Checkpointer::note(const Entry& entry) {
   if (entry.agreed) {
-    agreed_ = std::max(agreed_, entry.agreed->index);
+    announced_ = std::max(announced_, entry.agreed->index);
+    agreed_ = std::max(agreed_, announced_);
     unannounced_.reset();
   }
   if (entry.checkpoint) {
     marked_ = entry.index;
-    draw_interval();
-    due_.reset();
-    weight_ = 0;
+    checkpoint_due_.reset();
+  }
+  if (entry.checkpoint && !entry.compares_only) {
+    snapshot_ = entry.index;
+    snapshot_share_ = draw(snapshot_);
+    snapshot_due_.reset();
+    log_weight_ = 0;
+    replay_is_long_ = false;
   }
   last_anchor_ = entry.anchor;
-  if (entry.is_batch()) note_run(entry.index);
-  weight_ += entry.weight();
-  if (weight_ >= share_ * kCheckpointBytes) hurry();
+  if (entry.is_batch()) note_run();
+  log_weight_ += entry.weight();
+  if (log_weight_ >= most_log()) checkpoint_due_ = snapshot_due_ = VirtualTime{};
 }
 
-void Checkpointer::note_run(Index executed) {
-  if (executed >= marked_ && !due_)
-    due_ = last_anchor_ + std::chrono::duration_cast<Duration>(share_ * age_);
+void Checkpointer::hear_demand(Index executed, const GuestDemand& demand) {
+  if (executed < marked_) return;
+  // What it wrote is beyond the scrubber until the next checkpoint.
+  if (demand.has_run) note_run();
+  replay_is_long_ = demand.replay_is_long;
+  if (demand.snapshot_pages > 0) snapshot_size_ = demand.snapshot_pages * kPageSize;
+}
+
+void Checkpointer::note_run() {
+  if (!checkpoint_due_) checkpoint_due_ = last_anchor_ + share_of(ages_.checkpoint, draw(marked_));
+  if (!snapshot_due_) snapshot_due_ = last_anchor_ + share_of(ages_.snapshot, snapshot_share_);
+}
+
+size_t Checkpointer::most_log() const {
+  return snapshot_share_ * std::clamp(snapshot_size_ / 2, kCheckpointBytes, 2 * kCheckpointBytes);
+}
+
+// A guest that still runs has its snapshot at one of the checkpoints that come anyway.
+std::optional<VirtualTime> Checkpointer::next_checkpoint() const {
+  return checkpoint_due_ ? checkpoint_due_ : snapshot_due_;
+}
+
+std::optional<VirtualTime> Checkpointer::due() const {
+  if (!unannounced_) return next_checkpoint();
+  return std::min(announcement_due_, next_checkpoint().value_or(announcement_due_));
+}
+
+// A snapshot is stored only under a hash that was agreed for that very checkpoint, and a later
+// agreement can overtake it. So until the log holds one, every checkpoint has a snapshot.
+bool Checkpointer::wants_snapshot(VirtualTime anchor) const {
+  return snapshot_ == 0 || announced_ < snapshot_ || replay_is_long_ ||
+         log_weight_ >= std::max(kLeastLogPerSnapshot, snapshot_size_) ||
+         snapshot_due_.value_or(VirtualTime::max()) <= anchor;
+}
+
+void Checkpointer::stamp(Entry& entry) const {
+  entry.agreed = unannounced_;
+  const VirtualTime by =
+      entry.anchor + (entry.is_batch() ? ages_.checkpoint / kLeewaysPerAge : 0ns);
+  entry.checkpoint = next_checkpoint().value_or(VirtualTime::max()) <= by;
+  entry.compares_only = entry.checkpoint && !wants_snapshot(by);
 }
 
 bool Checkpointer::hear(Slot slot, const Checkpoint& hash, const Quorum& quorum) {
@@ -44,6 +94,8 @@ bool Checkpointer::hear(Slot slot, const Checkpoint& hash, const Quorum& quorum)
   }
   agreed_ = hash.index;
   unannounced_ = hash;
+  const bool can_wait = announced_ >= snapshot_ && ballot.voters() == ballot.largest_bloc();
+  announcement_due_ = last_anchor_ + (can_wait ? ages_.checkpoint / kLeewaysPerAge : 0ns);
   ballots_.erase(ballots_.begin(), ballots_.upper_bound(agreed_));
   return true;
 }

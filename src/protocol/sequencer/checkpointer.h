@@ -1,48 +1,73 @@
-// Says when the replicas are to hash their state, and compares the hashes.
+// Says when the replicas are to hash their state, and when also to store it. Compares the hashes.
+//
+// Hashes go by time, since they bound how long a divergence can hide. Snapshots cost far more, and
+// go by how much log and work they would save a new replica.
 #pragma once
 
 #include <map>
 #include <optional>
 
 #include "protocol/core/entry.h"
+#include "protocol/core/limits.h"
+#include "protocol/core/messages.h"
 #include "protocol/core/quorum.h"
 
 namespace tercet::protocol {
 
 class Checkpointer {
  public:
+  // The longest from any activity to a checkpoint, and to one with a snapshot.
+  struct Ages {
+    Duration checkpoint = kCheckpointAge;
+    Duration snapshot = kSnapshotAge;
+  };
+
   // Guests that start together must not all write their snapshots together, so each interval is
   // cut short by up to half, by a draw that depends on the guest and its log alone.
-  Checkpointer(GuestId guest, Duration age);
+  Checkpointer(GuestId guest, Ages ages) : guest_(guest), ages_(ages) {}
 
   // Each entry of the log in order.
   void note(const Entry& entry);
-  // A replica that has executed this entry has run since its last checkpoint. What it wrote is
-  // beyond the scrubber until the next.
-  void note_run(Index executed);
+  // How a replica stood once it had executed this entry.
+  void hear_demand(Index executed, const GuestDemand& demand);
   // Replicas disagree about something, so look now.
-  void hurry() { due_ = VirtualTime{}; }
-  // The anchor from which on an entry should be a checkpoint. Empty while the guest is idle.
-  std::optional<VirtualTime> due() const { return due_; }
+  void hurry() { checkpoint_due_ = VirtualTime{}; }
+
+  // The anchor from which on it needs an entry. Empty while the guest is idle.
+  std::optional<VirtualTime> due() const;
+  // Puts in an entry that is being sealed any checkpoint that is due, and any new agreement.
+  void stamp(Entry& entry) const;
 
   // False if every seat has now given a hash, and no two are the same.
   [[nodiscard]] bool hear(Slot slot, const Checkpoint& hash, const Quorum& quorum);
   void withdraw(Slot slot);
-  // An agreement that the log does not yet hold.
-  const std::optional<Checkpoint>& unannounced() const { return unannounced_; }
 
  private:
-  void draw_interval();
+  void note_run();
+  // From a half to one.
+  double draw(Index checkpoint) const;
+  std::optional<VirtualTime> next_checkpoint() const;
+  size_t most_log() const;
+  bool wants_snapshot(VirtualTime anchor) const;
 
   GuestId guest_;
-  Duration age_;
-  double share_ = 1;  // Of the longest interval, by age and by weight.
-  std::optional<VirtualTime> due_;
-  size_t weight_ = 0;  // Since the last checkpoint.
+  Ages ages_;
   VirtualTime last_anchor_;
+
   Index marked_ = 0;
+  std::optional<VirtualTime> checkpoint_due_;
+
+  Index snapshot_ = 0;  // The last checkpoint that has one.
+  double snapshot_share_ = draw(0);
+  std::optional<VirtualTime> snapshot_due_;
+  size_t log_weight_ = 0;  // Since then.
+  bool replay_is_long_ = false;
+  size_t snapshot_size_ = 0;
+
   Index agreed_ = 0;
+  Index announced_ = 0;
   std::optional<Checkpoint> unannounced_;
+  VirtualTime announcement_due_;
   std::map<Index, Ballot<Checkpoint>> ballots_;
 };
 

@@ -36,7 +36,7 @@ ByteView why_not_serving(GuestState state, bool fresh, bool can_seal) {
 
 }  // namespace
 
-Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, Duration checkpoint_age,
+Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, Checkpointer::Ages ages,
                      Effects& effects)
     : guest_(spec.id),
       timing_(spec.timing),
@@ -50,7 +50,7 @@ Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, Durati
       backpressure_(log_, tracker_),
       is_first_epoch_(assignment.fresh),
       decider_(spec.timing),
-      checkpointer_(spec.id, checkpoint_age) {
+      checkpointer_(spec.id, ages) {
   tracker_.apply(assignment);
   if (timing_.is_scheduled()) schedule_.emplace(timing_, VirtualTime(spec.slip_debt), &tracer_);
 }
@@ -219,8 +219,7 @@ std::optional<RealTime> Sequencer::next_entry_due(RealTime now) const {
     return round_up(log_.note(index).when + 1ns, timing_.tick);
   };
   if (!unannounced_.empty()) return tick_after(unannounced_.front().batch);
-  if (checkpointer_.unannounced() || (schedule_ && schedule_->has_news()))
-    return tick_after(log_.last());
+  if (schedule_ && schedule_->has_news()) return tick_after(log_.last());
 
   std::optional<VirtualTime> anchor = checkpointer_.due();
   if (const auto activity = forecast_.next(); activity && !time_is_withheld(now)) {
@@ -261,8 +260,7 @@ const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
   entry.decisions = std::exchange(unannounced_, {});
   if (schedule_) meter_step(entry, now);
   if (schedule_ && !entry.decisions.empty()) forecast_.expect_work(entry.index, entry.anchor);
-  entry.agreed = checkpointer_.unannounced();
-  entry.checkpoint = checkpointer_.due() && *checkpointer_.due() <= entry.anchor;
+  checkpointer_.stamp(entry);
   // The log may come to start here, and whoever adopts it must know the last decision.
   if (entry.checkpoint && entry.decisions.empty()) entry.decisions = {decider_.last_decision()};
   if (schedule_) schedule_->stamp(entry);
@@ -353,7 +351,7 @@ void Sequencer::advance_commit_index() {
 }
 
 void Sequencer::hear_demand(const Progress& progress) {
-  if (progress.demand.has_run) checkpointer_.note_run(progress.executed);
+  checkpointer_.hear_demand(progress.executed, progress.demand);
   forecast_.hear(progress.executed, progress.demand.next_activity);
   const Lifecycle said = progress.demand.lifecycle;
   const auto says_so = [&](const GuestDemand& demand) { return demand.lifecycle == said; };

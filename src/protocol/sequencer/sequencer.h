@@ -48,7 +48,7 @@ class Sequencer {
     bool prompt = false;  // Some client waits only to hear that it is saved.
   };
 
-  Sequencer(const GuestSpec& spec, const Assignment& assignment, Duration checkpoint_age,
+  Sequencer(const GuestSpec& spec, const Assignment& assignment, Checkpointer::Ages ages,
             Effects& effects);
 
   // A later version, of the same epoch.

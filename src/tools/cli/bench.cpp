@@ -154,6 +154,7 @@ void add_load_options(Command command, BenchArguments& arguments) {
       .option("--new-connections", &caller.new_connections,
               "The share of requests that open a connection, and close it")
       .between(0, 1);
+  command.flag("--http2", caller.http.http2, "Speak HTTP/2, so that requests share connections");
   command.option("--threads", &plan.threads, "Of the generator; 0 to suit the rate");
   command.option("--seed", &plan.seed, "0 for a fresh one");
 }

@@ -288,6 +288,30 @@ TEST_P(Promises, AFlippedBitInAnIdleReplicaIsFoundAndTheReplicaRebuilt) {
   EXPECT_EQ(call().field("seq"), 2);
 }
 
+TEST_P(Promises, AQuietGuestIsComparedOftenAndStoredSeldom) {
+  ages = {};
+  start_gateway();
+  ASSERT_TRUE(reaches(GuestState::kServing));
+  call();
+  pass_a_checkpoint();
+  const auto stored = [&] {
+    sim::FakeDisk copy;
+    copy.restore(machines[0].disk.image());
+    return storage::SnapshotFile::open(copy, spec.id).value()->checkpoint();
+  };
+  const Checkpoint first = stored();
+  ASSERT_FALSE(first.is_genesis());
+
+  call();
+  pass_a_checkpoint();
+  ASSERT_TRUE(machines[1].host->corrupt(spec.id));
+  ASSERT_TRUE(comes_to([](const GuestReport& now) { return now.counters.rebuilds == 1; }));
+  EXPECT_EQ(call().field("seq"), 3);
+  EXPECT_EQ(stored(), first);
+  world.scheduler.run_for(protocol::kSnapshotAge + 500ms);
+  EXPECT_GT(stored().index, first.index);
+}
+
 TEST_P(Promises, AGuestThatWasNeverCalledHasItsMemoryHashedToo) {
   pass_a_checkpoint();
   for (size_t host = 0; host < 3; ++host) {

@@ -70,7 +70,8 @@ class Stage : public testing::Test {
     if (gateway_process) gateway_process->loop.stop();
     gateway.reset();
     gateway_process = std::make_unique<sim::Process>(world, "g");
-    const GatewayOptions options{.place_call = [this](auto&&...) { ++calls_placed; }};
+    const GatewayOptions options{.checkpoint_ages = ages,
+                                 .place_call = [this](auto&&...) { ++calls_placed; }};
     gateway = std::make_unique<Gateway>(gateway_process->loop, gateway_process->network, options);
     change([](Assignment& next) { ++next.epoch.value; });
   }
@@ -122,6 +123,7 @@ class Stage : public testing::Test {
                  .memory_mib = 1};
   Assignment assignment{.seats = {member(0), member(1), member(2)}};
   std::array<Machine, 4> machines;
+  protocol::Checkpointer::Ages ages{.snapshot = 0s};  // Every checkpoint has a snapshot.
   std::unique_ptr<sim::Process> gateway_process;
   std::unique_ptr<Gateway> gateway;
   std::deque<Heard> answers;

@@ -79,6 +79,45 @@ TEST(PagedMemory, DeltasRebuildItAndHashIgnoresWhenTheyWereTaken) {
   EXPECT_THAT(changes(*copy).pages, IsEmpty());
 }
 
+TEST(PagedMemory, WritesAfterAFreezeChangeNeitherItsHashNorItsCopies) {
+  std::mt19937_64 random(1);
+  const auto running = make(), waiting = make(), copy = make();
+  std::vector<std::pair<size_t, Bytes>> writes;
+  const auto write = [&] {
+    const Bytes bytes(random() % (2 * kPageSize), static_cast<char>(random() % 3));
+    writes.emplace_back(random() % (running->size() - bytes.size()), bytes);
+    running->write(writes.back().first, bytes);
+  };
+  for (int checkpoint = 0; checkpoint < 200; ++checkpoint) {
+    for (size_t count = random() % 20; count > 0; --count) write();
+    for (const auto& [offset, bytes] : std::exchange(writes, {})) waiting->write(offset, bytes);
+    changes(*waiting);
+
+    const bool copying = random() % 3 == 0;
+    running->freeze(copying);
+    for (size_t budget = 0; !running->thaw(budget); budget = random() % 4) {
+      write();
+      ASSERT_TRUE(running->scrub(0.1));
+    }
+    ASSERT_EQ(running->hash(), waiting->hash());
+    std::vector<Delta> copies;
+    running->take_copies(copies);
+    for (const Delta& delta : copies) copy->apply(delta).value();
+    ASSERT_TRUE(copying ? copy->hash() == waiting->hash() : copies.empty());
+  }
+}
+
+TEST(PagedMemory, ABitThatFlipsBetweenAPagesHashAndItsCopyChangesTheHash) {
+  const auto memory = make();
+  memory->write(0, "x");
+  size_t pages = memory->freeze(false);
+  ASSERT_TRUE(memory->thaw(pages));
+  const Digest before = memory->hash();
+  memory->corrupt(100);
+  changes(*memory);
+  EXPECT_NE(memory->hash(), before);
+}
+
 TEST(PagedMemory, AppliesOnlyItsOwnPagesAndRefusesAMalformedDelta) {
   const auto memory = PagedMemory::reserve(4 * kPageSize, 10, PageHasher("seed")).value();
   EXPECT_EQ(memory->apply({.pages = {9, 11, 14}, .data = Bytes(3 * kPageSize, 'x')}).value(), 1);

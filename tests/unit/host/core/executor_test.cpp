@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "common/base/codec.h"
 #include "wasm_kit/text.h"
 
@@ -41,11 +43,25 @@ constexpr std::string_view kFillMemory =
 struct Played {
   int slices = 0;
   Executor::Slice last;
+  std::map<PageId, Bytes> pages;  // Of all snapshots' pieces.
+
+  void add(Executor::Slice slice) {
+    ++slices;
+    for (const SnapshotPieces& pieces : slice.pieces) {
+      for (const Delta& delta : pieces.deltas) {
+        for (size_t at = 0; at < delta.pages.size(); ++at) {
+          pages[delta.pages[at]] = delta.data.substr(at * kPageSize, kPageSize);
+        }
+      }
+    }
+    last = std::move(slice);
+  }
 };
 
 Played play(Executor& executor, protocol::ApplyPlan plan) {
-  Played played{1, executor.run({.plan = std::move(plan)})};
-  for (; played.last.unfinished; ++played.slices) played.last = executor.run({});
+  Played played;
+  played.add(executor.run({.plan = std::move(plan)}));
+  while (played.last.unfinished || played.last.checkpointing) played.add(executor.run({}));
   return played;
 }
 
@@ -99,10 +115,56 @@ TEST(Executor, SpreadsALargeSnapshotOverSlicesWithoutChangingIt) {
   };
   const Played slow = snapshot(kSlowMachine), instant = snapshot(kInstantMachine);
   EXPECT_GT(slow.slices, 10);
-  EXPECT_EQ(instant.slices, 1);
+  EXPECT_EQ(instant.slices, 2) << "one for the plan, and one for the rest";
   EXPECT_EQ(slow.last.outcome.hashes.at(0).hash, instant.last.outcome.hashes.at(0).hash);
-  EXPECT_EQ(slow.last.deltas.at(0).pages, instant.last.deltas.at(0).pages);
-  EXPECT_TRUE(slow.last.deltas.at(0).data == instant.last.deltas.at(0).data);
+  EXPECT_EQ(slow.pages.size(), 4096u);
+  EXPECT_TRUE(slow.pages == instant.pages);
+}
+
+TEST(Executor, RunsOnDuringALargeSnapshotWhichKeepsTheStateOfItsMark) {
+  // After a second it changes every page, from the last down, by stores that span two each.
+  const std::string body = fmt::format(R"((local $at i32) {}
+      (drop (call $wait (i64.const 1000000000)))
+      (local.set $at (i32.const 0xffeffe))
+      (loop (i32.store (local.get $at) (i32.const -1))
+            (br_if 0 (i32.gt_s (local.tee $at (i32.sub (local.get $at) (i32.const 8192))) (i32.const 0)))))",
+                                       kFillMemory);
+  const protocol::Mark mark{.time = VirtualTime(900ms)};
+  Executor waiting = executor_of(body, kInstantMachine),
+           running = executor_of(body, kInstantMachine);
+  const Played apart = play(waiting, {.actions = {mark}, .horizon = mark.time});
+
+  Played beside;
+  beside.add(running.run({.plan = {{.actions = {mark}, .horizon = mark.time, .through = 7}}}));
+  EXPECT_EQ(beside.last.outcome.executed, 7u);
+  ASSERT_TRUE(beside.last.checkpointing);
+  beside.add(running.run({.plan = {{.horizon = VirtualTime(2s), .through = 8}}}));
+  EXPECT_EQ(beside.last.outcome.executed, 8u);
+  ASSERT_FALSE(beside.last.checkpointing) << "the guest's own writes have thawed every page";
+  EXPECT_EQ(beside.last.outcome.hashes.at(0).hash, apart.last.outcome.hashes.at(0).hash);
+  EXPECT_TRUE(beside.pages == apart.pages);
+}
+
+TEST(Executor, LeavesTheChangesOfACheckpointThatOnlyComparesToTheNextSnapshot) {
+  Executor executor = executor_of(kFillMemory, kInstantMachine);
+  const VirtualTime end(1s);
+  const Played compared =
+      play(executor, {.actions = {protocol::Mark{{}, end, true}}, .horizon = end});
+  EXPECT_TRUE(compared.pages.empty());
+  const Played stored = play(executor, {.actions = {protocol::Mark{{}, end}}, .horizon = end});
+  EXPECT_EQ(stored.pages.size(), 4096u);
+  EXPECT_EQ(stored.last.outcome.hashes.at(0).hash, compared.last.outcome.hashes.at(0).hash);
+}
+
+TEST(Executor, SaysWhenAReplayWouldBeLongUntilTheNextSnapshot) {
+  Executor executor = executor_of(fmt::format("(loop {} (br 0))", kFillMemory), kInstantMachine);
+  const auto is_long_after = [&](Duration time, std::vector<protocol::Action> actions) {
+    Executor::Slice slice = executor.run({.plan = {{std::move(actions), VirtualTime(time)}}});
+    return slice.outcome.demand.replay_is_long;
+  };
+  EXPECT_FALSE(is_long_after(400ms, {}));
+  EXPECT_TRUE(is_long_after(500ms, {protocol::Mark{{}, VirtualTime(400ms), true}}));
+  EXPECT_FALSE(is_long_after(501ms, {protocol::Mark{{}, VirtualTime(500ms)}}));
 }
 
 TEST(Executor, SpreadsRereadingOverSlicesAndStillFindsAFlippedBit) {

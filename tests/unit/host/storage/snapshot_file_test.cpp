@@ -74,6 +74,41 @@ TEST_F(SnapshotFileTest, GivesEachPageOnceInItsNewestForm) {
   EXPECT_TRUE(holds_state());
 }
 
+TEST_F(SnapshotFileTest, WhatIsStagedCountsOnlyOnceItIsSealed) {
+  // Some rounds extend the file, and some rewrite it.
+  for (char mark = 'a'; mark < 'j'; ++mark) {
+    const Delta dropped = make_delta('x', 500, 100), staged = make_delta(mark, mark - 'a', 100);
+    ASSERT_TRUE(file->stage({&dropped, 1}, 100 * kPageSize));
+    EXPECT_TRUE(holds_state());
+    if (mark % 3 == 0) {
+      reopen();
+    } else {
+      file->forget_staged();
+    }
+    ASSERT_TRUE(file->stage({&staged, 1}, 110 * kPageSize));
+    state.apply(staged);
+    advance(make_delta(mark - 'a' + 'A', 95, 10));
+    EXPECT_TRUE(holds_state());
+  }
+  disk.lose_power();
+  reopen();
+  EXPECT_TRUE(holds_state());
+}
+
+TEST_F(SnapshotFileTest, AReplacedFileIsFreedOnlyByItsLastReader) {
+  advance(make_delta('a', 0, 600));
+  const auto upload = file->read();
+  const State uploaded = state;
+  advance(make_delta('b', 0, 600));
+  auto last = file->read();
+  advance(make_delta('c', 0, 600));
+  ASSERT_FALSE(file->read()->shares_file_with(*last));
+  SnapshotReader::free_replaced(std::move(*last));
+  EXPECT_TRUE(read_all(*upload).value() == uploaded);
+  SnapshotReader::free_replaced(std::move(*upload));
+  EXPECT_TRUE(holds_state());
+}
+
 TEST_F(SnapshotFileTest, StaysInProportionToTheStateAndReadersKeepTheirCheckpoint) {
   advance(make_delta('a', 0, 100));
   const State first = state;

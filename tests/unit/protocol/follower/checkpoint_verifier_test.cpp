@@ -65,6 +65,15 @@ TEST_F(CheckpointVerifierTest, ARightReplayClearsTheSnapshot) {
   EXPECT_EQ(replay_to(wrong(9)), Culprit::kReplica);
 }
 
+TEST_F(CheckpointVerifierTest, AReplayThatIsRightOnlyAtFirstDoesNotClearTheSnapshot) {
+  agree({5, 9});
+  for (const Culprit culprit : {Culprit::kReplica, Culprit::kSnapshot}) {
+    EXPECT_EQ(replay_to(right(5)), Culprit::kNone);
+    own({wrong(9)});
+    EXPECT_EQ(verifier.compare().culprit, culprit);
+  }
+}
+
 TEST_F(CheckpointVerifierTest, GivesEachHashOnceUnlessToldToResend) {
   own({right(5), right(9)});
   EXPECT_THAT(verifier.take_unsent(), ElementsAre(right(5), right(9)));

@@ -10,7 +10,7 @@
 namespace tercet::protocol {
 namespace {
 
-constexpr Duration kAge = 4s;
+constexpr Duration kAge = kCheckpointAge;
 const Quorum kSeats{0b0111};
 
 Entry batch(Index index, Duration anchor, size_t bytes = 1) {
@@ -21,7 +21,42 @@ Checkpoint hash(Index index, uint64_t value) { return {index, {1}, {value}}; }
 
 class CheckpointerTest : public testing::Test {
  protected:
-  Checkpointer checkpointer{GuestId{1}, kAge};
+  std::optional<Checkpoint> unannounced() const {
+    Entry entry;
+    checkpointer.stamp(entry);
+    return entry.agreed;
+  }
+
+  Entry seal(Entry entry) {
+    checkpointer.stamp(entry);
+    checkpointer.note(entry);
+    return entry;
+  }
+
+  void agree_on(Index index) {
+    for (const Slot slot : {0, 1}) EXPECT_TRUE(checkpointer.hear(slot, hash(index, 1), kSeats));
+  }
+
+  // Entry 2, at 14 s, has a snapshot, and entry 3 the agreement on it.
+  void take_first_snapshot() {
+    seal(batch(1, 10s));
+    const Entry mark = seal({.index = 2, .anchor = at(14s)});
+    EXPECT_TRUE(mark.checkpoint && !mark.compares_only);
+    agree_on(2);
+    EXPECT_LE(checkpointer.due().value(), at(14s));
+    seal({.index = 3, .anchor = at(14s + 8ms)});
+  }
+
+  // Of the checkpoint that follows one more batch.
+  bool has_snapshot_after(size_t bytes, const GuestDemand& demand = {}) {
+    seal(batch(4, 15s, bytes));
+    checkpointer.hear_demand(4, demand);
+    const Entry mark = seal({.index = 5, .anchor = at(19s)});
+    EXPECT_TRUE(mark.checkpoint);
+    return !mark.compares_only;
+  }
+
+  Checkpointer checkpointer{GuestId{1}, {}};
 };
 
 TEST_F(CheckpointerTest, AnIdleGuestNeedsNoCheckpoint) {
@@ -32,7 +67,7 @@ TEST_F(CheckpointerTest, AnIdleGuestNeedsNoCheckpoint) {
 TEST(Checkpointer, GuestsAreDueAtDifferentTimesBetweenHalfTheAgeAndAllOfIt) {
   std::set<VirtualTime> times;
   for (uint64_t guest = 1; guest <= 100; ++guest) {
-    Checkpointer checkpointer(GuestId{guest}, kAge);
+    Checkpointer checkpointer(GuestId{guest}, {});
     checkpointer.note(batch(1, 10s));
     times.insert(checkpointer.due().value());
   }
@@ -51,9 +86,9 @@ TEST_F(CheckpointerTest, MoreActivityDoesNotPutACheckpointOff) {
 TEST_F(CheckpointerTest, OnlyARunSinceTheLastCheckpointCallsForAnother) {
   checkpointer.note(batch(1, 10s));
   checkpointer.note({.index = 2, .anchor = at(14s), .checkpoint = true});
-  checkpointer.note_run(1);
+  checkpointer.hear_demand(1, {.has_run = true});
   EXPECT_EQ(checkpointer.due(), std::nullopt);
-  checkpointer.note_run(2);
+  checkpointer.hear_demand(2, {.has_run = true});
   EXPECT_GT(checkpointer.due(), at(14s));
 }
 
@@ -65,14 +100,64 @@ TEST_F(CheckpointerTest, MuchInputMakesItDueAtOnceAndIsThenCountedAfresh) {
   EXPECT_GT(checkpointer.due(), at(12s));
 }
 
+TEST_F(CheckpointerTest, LittleLogGetsOnlyAHashAndThenASnapshotOnceItIsOld) {
+  take_first_snapshot();
+  EXPECT_FALSE(has_snapshot_after(100));
+  const VirtualTime due = checkpointer.due().value();
+  EXPECT_GE(due, at(15s + kSnapshotAge / 2));
+  EXPECT_LE(due, at(15s + kSnapshotAge));
+  const Entry mark = seal({.index = 6, .anchor = due});
+  EXPECT_TRUE(mark.checkpoint && !mark.compares_only);
+  EXPECT_EQ(checkpointer.due(), std::nullopt);
+}
+
+TEST_F(CheckpointerTest, EnoughLogGetsASnapshot) {
+  take_first_snapshot();
+  EXPECT_TRUE(has_snapshot_after(kLeastLogPerSnapshot));
+}
+
+TEST_F(CheckpointerTest, ASnapshotThatIsLargerThanItsLogWaits) {
+  take_first_snapshot();
+  EXPECT_FALSE(has_snapshot_after(1 << 20, {.snapshot_pages = 1000}));
+}
+
+TEST_F(CheckpointerTest, MuchWorkGetsASnapshotHoweverLittleTheLog) {
+  take_first_snapshot();
+  EXPECT_TRUE(has_snapshot_after(1, {.replay_is_long = true, .snapshot_pages = 1000}));
+}
+
+TEST_F(CheckpointerTest, NoSnapshotIsSoLargeThatTheLogGrowsWithoutBound) {
+  take_first_snapshot();
+  checkpointer.hear_demand(3, {.snapshot_pages = 1 << 20});
+  seal(batch(4, 15s, 2 * kCheckpointBytes));
+  const Entry mark = seal({.index = 5, .anchor = at(15s + 8ms)});
+  EXPECT_TRUE(mark.checkpoint && !mark.compares_only);
+}
+
+TEST_F(CheckpointerTest, EveryCheckpointHasASnapshotUntilOneIsAgreed) {
+  seal(batch(1, 10s));
+  seal({.index = 2, .anchor = at(14s)});
+  seal({.index = 3, .anchor = at(14s + 8ms)});
+  EXPECT_TRUE(has_snapshot_after(1));
+}
+
+TEST_F(CheckpointerTest, TheAgreementOnAMereHashWaitsBrieflyForABatch) {
+  take_first_snapshot();
+  ASSERT_FALSE(has_snapshot_after(1));
+  agree_on(5);
+  EXPECT_GT(checkpointer.due().value(), at(19s));
+  EXPECT_LE(checkpointer.due().value(), at(19s + 250ms));
+  EXPECT_EQ(seal(batch(6, 19s + 8ms)).agreed, hash(5, 1));
+}
+
 TEST_F(CheckpointerTest, TwoEqualHashesAreAnAgreementUntilTheLogHoldsIt) {
   EXPECT_TRUE(checkpointer.hear(0, hash(5, 1), kSeats));
   EXPECT_TRUE(checkpointer.hear(1, hash(5, 2), kSeats));
-  EXPECT_EQ(checkpointer.unannounced(), std::nullopt);
+  EXPECT_EQ(unannounced(), std::nullopt);
   EXPECT_TRUE(checkpointer.hear(2, hash(5, 1), kSeats));
-  EXPECT_EQ(checkpointer.unannounced(), hash(5, 1));
+  EXPECT_EQ(unannounced(), hash(5, 1));
   checkpointer.note({.index = 6, .agreed = hash(5, 1)});
-  EXPECT_EQ(checkpointer.unannounced(), std::nullopt);
+  EXPECT_EQ(unannounced(), std::nullopt);
 }
 
 TEST_F(CheckpointerTest, SaysWhenNoTwoSeatsAgree) {
@@ -84,14 +169,14 @@ TEST_F(CheckpointerTest, SaysWhenNoTwoSeatsAgree) {
 TEST_F(CheckpointerTest, DoesNotAgreeAgainOnWhatAnAdoptedLogHolds) {
   checkpointer.note({.index = 6, .agreed = hash(5, 1)});
   for (const Slot slot : {0, 1}) EXPECT_TRUE(checkpointer.hear(slot, hash(5, 1), kSeats));
-  EXPECT_EQ(checkpointer.unannounced(), std::nullopt);
+  EXPECT_EQ(unannounced(), std::nullopt);
 }
 
 TEST_F(CheckpointerTest, AWithdrawnHashDoesNotCount) {
   EXPECT_TRUE(checkpointer.hear(0, hash(5, 1), kSeats));
   checkpointer.withdraw(0);
   EXPECT_TRUE(checkpointer.hear(1, hash(5, 1), kSeats));
-  EXPECT_EQ(checkpointer.unannounced(), std::nullopt);
+  EXPECT_EQ(unannounced(), std::nullopt);
 }
 
 TEST_F(CheckpointerTest, DuringASwapAnOldMajorityWaitsForTheNewOne) {
@@ -99,9 +184,9 @@ TEST_F(CheckpointerTest, DuringASwapAnOldMajorityWaitsForTheNewOne) {
   EXPECT_TRUE(checkpointer.hear(0, hash(5, 1), joint));
   EXPECT_TRUE(checkpointer.hear(1, hash(5, 2), joint));
   EXPECT_TRUE(checkpointer.hear(2, hash(5, 1), joint));
-  EXPECT_EQ(checkpointer.unannounced(), std::nullopt);
+  EXPECT_EQ(unannounced(), std::nullopt);
   EXPECT_TRUE(checkpointer.hear(3, hash(5, 1), joint));
-  EXPECT_EQ(checkpointer.unannounced(), hash(5, 1));
+  EXPECT_EQ(unannounced(), hash(5, 1));
 }
 
 }  // namespace

@@ -1,0 +1,52 @@
+// Takes the pieces of one replica's snapshots to its store. Those of a large snapshot are written
+// as they come, ahead of the agreement on it, so that the host need not hold a second copy of the
+// guest.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "common/runtime/lifetime.h"
+#include "host/core/snapshot_store.h"
+
+namespace tercet::host {
+
+struct SnapshotPieces {
+  Index checkpoint = 0;
+  size_t expected = 0;  // Bytes in all of that checkpoint's.
+  std::vector<Delta> deltas;
+};
+
+class SnapshotFeed {
+ public:
+  // `store` must outlive it. A snapshot smaller than `worth_staging` is written in one job.
+  // `on_written` follows each job.
+  SnapshotFeed(SnapshotStore& store, size_t worth_staging, std::function<void(Result<>)> on_written)
+      : store_(store), worth_staging_(worth_staging), on_written_(std::move(on_written)) {}
+
+  // In order.
+  void add(SnapshotPieces pieces);
+  // All of its pieces have been added. `on_stored` is called only if all goes well.
+  void store(const Checkpoint& checkpoint, Task on_stored);
+  // The replica is gone, and with it whatever was not given to store().
+  void forget() { held_.clear(); }
+
+  // Bytes that wait for the disk, and not for an agreement.
+  size_t unwritten() const { return unwritten_; }
+  // Whole, agreed snapshots that wait for it.
+  size_t unstored() const { return unstored_; }
+
+ private:
+  void stage_if_worthwhile();
+  std::function<void(Result<>)> count_write(const std::vector<Delta>& deltas, Task then);
+
+  SnapshotStore& store_;
+  const size_t worth_staging_;
+  const std::function<void(Result<>)> on_written_;
+  std::deque<SnapshotPieces> held_;  // One for each checkpoint that is not yet agreed.
+  size_t unwritten_ = 0;
+  size_t unstored_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace tercet::host
