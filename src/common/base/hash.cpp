@@ -1,7 +1,8 @@
 #include "common/base/hash.h"
 
 #include <openssl/sha.h>
-#include <xxhash.h>
+
+#include "common/base/xxh3.h"
 
 namespace tercet {
 

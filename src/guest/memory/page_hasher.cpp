@@ -2,10 +2,7 @@
 
 #include <cstring>
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
-#include "guest/memory/working_set.h"
+#include "common/base/xxh3.h"
 
 namespace tercet::memory {
 namespace {
@@ -31,7 +28,7 @@ Digest PageHasher::page(PageId id, const void* content) const {
   return bytes({reinterpret_cast<const char*>(named), sizeof named});
 }
 
-TERCET_REQUEST_PATH [[gnu::flatten]] Digest PageHasher::bytes(ByteView content) const {
+Digest PageHasher::bytes(ByteView content) const {
   const XXH128_hash_t hash =
       XXH3_128bits_withSecret(content.data(), content.size(), secret_.data(), secret_.size());
   return {hash.low64, hash.high64};

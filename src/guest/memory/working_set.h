@@ -11,10 +11,15 @@
 #include <cstdint>
 #include <vector>
 
-// Marks a function that every request goes through. Such functions are laid out together.
-#define TERCET_REQUEST_PATH [[gnu::section("tercet_request_path")]]
-
 namespace tercet::memory {
+
+// Asks for the line at `address`, which need not be valid.
+inline void prefetch(const void* address) {
+  // With the strongest hint, also for code: with a weaker one most of the gain was lost.
+  __builtin_prefetch(address, 0, 3);
+  // GCC takes a function that only prefetches for one without effect, and drops calls to it.
+  asm volatile("");
+}
 
 class WorkingSet {
  public:
@@ -41,23 +46,23 @@ class WorkingSet {
    private:
     static constexpr size_t kMaxItemBytes = 512;
 
-    std::vector<uintptr_t> lines_;
+    std::vector<const char*> lines_;
   };
 
   size_t lines() const { return lines_.size(); }
-  void prefetch() const;
+  void prefetch() const {
+    for (const char* line : lines_) memory::prefetch(line);
+  }
 
  private:
-  std::vector<uintptr_t> lines_;
+  std::vector<const char*> lines_;
 };
 
-// What a guest uses, in two parts: the replicas of one module have the same code.
+// What a replica uses when it is woken.
 struct GuestLines {
-  WorkingSet::Builder code;
-  WorkingSet::Builder data;
+  WorkingSet::Builder intake;  // To take a batch in.
+  WorkingSet::Builder data;    // To run the guest.
+  WorkingSet::Builder code;    // Likewise, but the same for all replicas of one module.
 };
-
-// Fetches the functions that are marked TERCET_REQUEST_PATH.
-void prefetch_request_path();
 
 }  // namespace tercet::memory

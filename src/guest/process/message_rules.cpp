@@ -6,8 +6,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "guest/memory/working_set.h"
-
 namespace tercet::guest {
 namespace {
 
@@ -89,8 +87,7 @@ bool is_url(ByteView url) {
 
 }  // namespace
 
-TERCET_REQUEST_PATH [[gnu::flatten]] MessageVerdict check_reply(uint32_t status, ByteView headers,
-                                                                ByteView body) {
+MessageVerdict check_reply(uint32_t status, ByteView headers, ByteView body) {
   const bool bodiless = status == 204 || status == 304;
   if (status < 200 || status > 599 || (bodiless && !body.empty()))
     return MessageVerdict::kBadStatus;

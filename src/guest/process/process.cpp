@@ -43,7 +43,7 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
   return process;
 }
 
-TERCET_REQUEST_PATH void Process::run(VirtualTime horizon, uint64_t limit) {
+void Process::run(VirtualTime horizon, uint64_t limit) {
   TERCET_CHECK(phase() == Phase::kRunning);
   const wasm::Stop stop =
       context_.instance.run(std::min(limit, context_.state.clock.count_at(horizon)));
@@ -52,7 +52,7 @@ TERCET_REQUEST_PATH void Process::run(VirtualTime horizon, uint64_t limit) {
   if (stop != wasm::Stop::kLimit) end_call(stop);
 }
 
-TERCET_REQUEST_PATH void Process::wake(GuestEvent event) {
+void Process::wake(GuestEvent event) {
   TERCET_CHECK(phase() == Phase::kWaiting);
   context_.instance.finish_host_call(buffer_size_for(event));
   context_.state.unread = std::move(event);
@@ -84,7 +84,7 @@ Bytes Process::save() const {
   return encode(SavedProcess{machine, context_.state});
 }
 
-TERCET_REQUEST_PATH void Process::serve_host_call() {
+void Process::serve_host_call() {
   const wasm::HostCall call = context_.instance.host_call();
   const HostFunction& function = *executable_.imports[call.function];
   try {

@@ -47,14 +47,14 @@ EventContent content_of(const GuestEvent& event) {
 Value as_i32(MessageVerdict verdict) { return static_cast<uint32_t>(verdict); }
 Value as_i64(MessageVerdict verdict) { return static_cast<int64_t>(verdict); }
 
-TERCET_REQUEST_PATH Value wait(ProcessContext& context, Arguments arguments) {
+Value wait(ProcessContext& context, Arguments arguments) {
   context.state.unread.reset();
   context.state.has_waited = true;
   context.block(Phase::kWaiting, deadline_after(context.now(), arguments[0]));
   return 0;
 }
 
-TERCET_REQUEST_PATH [[gnu::flatten]] Value read(ProcessContext& context, Arguments arguments) {
+Value read(ProcessContext& context, Arguments arguments) {
   if (!context.state.unread) return as_i32(MessageVerdict::kNoEvent);
   const GuestEvent& event = *context.state.unread;
   const uint32_t size = buffer_size_for(event);
@@ -81,7 +81,7 @@ void charge_for_checking(ProcessContext& context, size_t size) {
   context.instance.charge(std::min(size, 2 * kMaxHeaders));
 }
 
-TERCET_REQUEST_PATH [[gnu::flatten]] Value reply(ProcessContext& context, Arguments arguments) {
+Value reply(ProcessContext& context, Arguments arguments) {
   const ByteView headers = context.view(arguments[2], arguments[3]);
   const ByteView body = context.view(arguments[4], arguments[5]);
   MessageVerdict verdict = check_reply(arguments[1], headers, body);
@@ -117,7 +117,7 @@ constexpr HostFunction kFunctions[] = {
 
 std::span<const HostFunction> tercet_functions() { return kFunctions; }
 
-TERCET_REQUEST_PATH uint32_t buffer_size_for(const GuestEvent& event) {
+uint32_t buffer_size_for(const GuestEvent& event) {
   // The encoding is longer than the texts in it. One zero follows each of the first three, and
   // eight follow the last.
   return event.input.size() + 3 + 8;

@@ -10,7 +10,7 @@ ByteQueue::ByteQueue(memory::PagedMemory& memory, State state)
   cover_blocks();
 }
 
-TERCET_REQUEST_PATH void ByteQueue::append(const void* bytes, size_t size) {
+void ByteQueue::append(const void* bytes, size_t size) {
   for (ByteView rest(static_cast<const char*>(bytes), size); !rest.empty();) {
     if (block_index(end()) == state_.blocks.size()) add_block();
     const ByteView piece = rest.substr(0, kBlockSize - end() % kBlockSize);
@@ -20,7 +20,7 @@ TERCET_REQUEST_PATH void ByteQueue::append(const void* bytes, size_t size) {
   }
 }
 
-TERCET_REQUEST_PATH void ByteQueue::read(uint64_t position, void* out, size_t size) const {
+void ByteQueue::read(uint64_t position, void* out, size_t size) const {
   TERCET_CHECK(position >= begin() && position + size <= end());
   for (size_t done = 0; done < size;) {
     const uint64_t from = position + done;
@@ -31,7 +31,7 @@ TERCET_REQUEST_PATH void ByteQueue::read(uint64_t position, void* out, size_t si
   }
 }
 
-TERCET_REQUEST_PATH void ByteQueue::drop(size_t size) {
+void ByteQueue::drop(size_t size) {
   TERCET_CHECK(size <= this->size());
   if (const size_t emptied = block_index(begin() + size)) drop_blocks(emptied);
   state_.begin += size;
@@ -41,16 +41,6 @@ void ByteQueue::drop_blocks(size_t count) {
   const auto first_kept = state_.blocks.begin() + static_cast<ptrdiff_t>(count);
   state_.spare_blocks.insert(state_.spare_blocks.end(), state_.blocks.begin(), first_kept);
   state_.blocks.erase(state_.blocks.begin(), first_kept);
-}
-
-TERCET_REQUEST_PATH void ByteQueue::prefetch(uint64_t position) const {
-  constexpr size_t kLineSize = memory::WorkingSet::kLineSize;
-  if (block_index(position) >= state_.blocks.size()) return;
-  const size_t offset = offset_of(position);
-  __builtin_prefetch(memory_.page_states() + offset / kPageSize);
-  for (size_t ahead = 0; ahead < 3 * kLineSize; ahead += kLineSize) {
-    __builtin_prefetch(memory_.unchecked_data() + offset + ahead);
-  }
 }
 
 void ByteQueue::add_to(memory::WorkingSet::Builder& set) const {

@@ -38,7 +38,14 @@ class ByteQueue {
   void drop(size_t size);
 
   // Asks the processor for a few lines: from `position` on, which may be end().
-  void prefetch(uint64_t position) const;
+  void prefetch(uint64_t position) const {
+    if (block_index(position) >= state_.blocks.size()) return;
+    const size_t offset = offset_of(position);
+    memory::prefetch(memory_.page_states() + offset / kPageSize);
+    for (size_t line = 0; line < 3; ++line) {
+      memory::prefetch(memory_.unchecked_data() + offset + line * memory::WorkingSet::kLineSize);
+    }
+  }
   void add_to(memory::WorkingSet::Builder& set) const;
 
  private:

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "guest/memory/working_set.h"
-
 namespace tercet::replica {
 namespace {
 
@@ -39,7 +37,7 @@ bool has_usual_ending(ByteView name) {
 }
 
 // Takes everything up to `separator` off `text`, and the separator too. Returns it without blanks.
-TERCET_REQUEST_PATH ByteView take_until(ByteView& text, char separator) {
+ByteView take_until(ByteView& text, char separator) {
   ByteView part = text.substr(0, text.find(separator));
   text.remove_prefix(std::min(part.size() + 1, text.size()));
   while (!part.empty() && is_blank(part.front())) part.remove_prefix(1);
@@ -49,7 +47,7 @@ TERCET_REQUEST_PATH ByteView take_until(ByteView& text, char separator) {
 
 }  // namespace
 
-TERCET_REQUEST_PATH [[gnu::flatten]] bool CredentialHeaders::contains(ByteView name) const {
+bool CredentialHeaders::contains(ByteView name) const {
   const auto is_it = [&](ByteView other) { return is_named(name, other); };
   // The key itself may be quoted in one attempt and bare in the next.
   if (is_it("idempotency-key")) return false;
@@ -62,7 +60,7 @@ TERCET_REQUEST_PATH [[gnu::flatten]] bool CredentialHeaders::contains(ByteView n
   return has_usual_ending(name);
 }
 
-TERCET_REQUEST_PATH void CredentialHeaders::find_in(
+void CredentialHeaders::find_in(
     ByteView headers, absl::FunctionRef<void(ByteView name, ByteView value)> found) const {
   while (!headers.empty()) {
     const ByteView name = take_until(headers, ':');

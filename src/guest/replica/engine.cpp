@@ -65,7 +65,7 @@ Bytes Engine::save() const {
   return encode(Core{process, inbox_.state(), requests_.state(), keys_.state(), plain_});
 }
 
-TERCET_REQUEST_PATH void Engine::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
+void Engine::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
   if (inputs.empty()) return;
   fold(hasher_, plain_.deliveries, inputs.view(), batch, nanoseconds_of(time));
   const bool comes_next = inbox_.empty();
@@ -73,8 +73,7 @@ TERCET_REQUEST_PATH void Engine::deliver(Index batch, VirtualTime time, SharedBy
   if (comes_next) look_ahead();
 }
 
-TERCET_REQUEST_PATH bool Engine::run(VirtualTime horizon, uint64_t budget,
-                                     std::vector<Output>& outputs) {
+bool Engine::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outputs) {
   const uint64_t start = process_->instructions();
   const uint64_t limit = start + std::min(budget, UINT64_MAX - start);
   outputs_ = &outputs;
@@ -105,14 +104,14 @@ std::vector<Output> Engine::open_outputs() const {
 }
 
 void Engine::add_to(memory::GuestLines& lines) {
-  lines.data.add_object(*this);
-  lines.data.add_object(hasher_);
+  lines.intake.add_object(*this);
+  lines.intake.add_object(hasher_);
   lines.data.add(payload_.data(), 2 * memory::WorkingSet::kLineSize);
-  keys_.add_to(lines.data);
+  keys_.add_to(lines.intake);
   process_->add_to(lines);
 }
 
-TERCET_REQUEST_PATH VirtualTime Engine::next_step() const {
+VirtualTime Engine::next_step() const {
   const VirtualTime now = process_->now();
   if (process_->phase() == Phase::kRunning || has_answers_due()) return now;
   return std::max(now, takes_input_next() ? inbox_.next_time() : process_->deadline());
@@ -128,7 +127,7 @@ bool Engine::takes_input_next() const {
          inbox_.next_time() <= process_->deadline();
 }
 
-TERCET_REQUEST_PATH void Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
+void Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
   if (has_answers_due()) return give_due_answer(time);
   if (process_->phase() != Phase::kRunning) {
     process_->jump_to(time);
@@ -157,15 +156,15 @@ void Engine::give_due_answer(VirtualTime now) {
 
 // The lines that a key needs are far apart, so they are asked for while the guest is still busy
 // with the input before it.
-TERCET_REQUEST_PATH void Engine::look_ahead() {
+void Engine::look_ahead() {
   next_key_.reset();
   const auto* request = std::get_if<ClientInput>(inbox_.peek());
   if (request == nullptr) return;
-  arena_.prefetch();
   if (!request->key.empty()) keys_.prefetch(next_key_.emplace(key_hasher_(*request)));
+  arena_.prefetch();
 }
 
-TERCET_REQUEST_PATH void Engine::take_input(VirtualTime now) {
+void Engine::take_input(VirtualTime now) {
   const std::optional<Key> key = next_key_;
   auto taken = inbox_.take();
   look_ahead();
@@ -178,15 +177,15 @@ TERCET_REQUEST_PATH void Engine::take_input(VirtualTime now) {
   if (plain_.calls.close(call) && !is_halted()) process_->wake({call, std::move(taken->encoded)});
 }
 
-TERCET_REQUEST_PATH void Engine::take_request(InputId id, const std::optional<Key>& key,
-                                              SharedBytes encoded, VirtualTime now) {
+void Engine::take_request(InputId id, const std::optional<Key>& key, SharedBytes encoded,
+                          VirtualTime now) {
   if (key && settle_by_key(id, *key, now)) return;
   if (is_halted()) return send(id, problem::kHalted, now);
   process_->wake({requests_.open(id, key), std::move(encoded)});
 }
 
 // False if the key is new, so that the request is the guest's to answer.
-TERCET_REQUEST_PATH bool Engine::settle_by_key(InputId id, const Key& key, VirtualTime now) {
+bool Engine::settle_by_key(InputId id, const Key& key, VirtualTime now) {
   const OpenRequests::Open* unanswered = requests_.find(key);
   Bytes response;
   switch (unanswered ? KeyTable::compare(*unanswered->key, key) : keys_.find(key, now, response)) {
@@ -215,7 +214,7 @@ TERCET_REQUEST_PATH bool Engine::settle_by_key(InputId id, const Key& key, Virtu
   return true;
 }
 
-TERCET_REQUEST_PATH bool Engine::reply(uint64_t request, const Response& response) {
+bool Engine::reply(uint64_t request, const Response& response) {
   return answer(request, response, process_->stopped_at());
 }
 
@@ -231,8 +230,7 @@ void Engine::log(ByteView text) {
   emit(OutputKind::kLog, ++plain_.log_writes, process_->stopped_at(), text);
 }
 
-TERCET_REQUEST_PATH bool Engine::answer(uint64_t request, const Response& response,
-                                        VirtualTime at) {
+bool Engine::answer(uint64_t request, const Response& response, VirtualTime at) {
   auto closed = requests_.close(request);
   if (!closed) return false;
   send(closed->input, response, at);
@@ -244,7 +242,7 @@ TERCET_REQUEST_PATH bool Engine::answer(uint64_t request, const Response& respon
   return true;
 }
 
-TERCET_REQUEST_PATH void Engine::send(InputId id, const Response& response, VirtualTime at) {
+void Engine::send(InputId id, const Response& response, VirtualTime at) {
   payload_.clear();
   encode_to(payload_, Reply{.replayed = false, .response = response});
   emit(OutputKind::kReply, id, at, payload_);
@@ -257,8 +255,7 @@ void Engine::replay(InputId id, ByteView response, VirtualTime at) {
   emit(OutputKind::kReply, id, at, payload_);
 }
 
-TERCET_REQUEST_PATH void Engine::emit(OutputKind kind, uint64_t id, VirtualTime at,
-                                      ByteView payload) {
+void Engine::emit(OutputKind kind, uint64_t id, VirtualTime at, ByteView payload) {
   fold(hasher_, plain_.outputs, payload, static_cast<uint64_t>(kind), id, nanoseconds_of(at),
        process_->instructions());
   outputs_->push_back({kind, id, at, arena_.copy(payload)});

@@ -6,8 +6,6 @@
 #include <bit>
 #include <cstring>
 
-#include "guest/memory/working_set.h"
-
 namespace tercet::replica {
 namespace {
 
@@ -70,8 +68,7 @@ inline __uint128_t Fingerprinter::compress(ByteView block) const {
   return sum + product(padded, key);
 }
 
-TERCET_REQUEST_PATH uint64_t
-Fingerprinter::operator()(std::initializer_list<ByteView> texts) const {
+uint64_t Fingerprinter::operator()(std::initializer_list<ByteView> texts) const {
   WordHash hash(keys_.siphash.data());
   for (const ByteView text : texts) {
     hash.add(text.size());

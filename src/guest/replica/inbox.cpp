@@ -1,7 +1,6 @@
 #include "guest/replica/inbox.h"
 
 #include "common/base/codec.h"
-#include "guest/memory/working_set.h"
 
 namespace tercet::replica {
 
@@ -16,7 +15,7 @@ Inbox::State Inbox::state() const {
   return state;
 }
 
-TERCET_REQUEST_PATH void Inbox::add(Batch batch) {
+void Inbox::add(Batch batch) {
   if (batch.rest.empty()) return;
   if (empty()) return begin(std::move(batch));
   later_bytes_ += batch.rest.size();
@@ -32,7 +31,7 @@ size_t Inbox::bytes_before(VirtualTime time) const {
   return bytes;
 }
 
-TERCET_REQUEST_PATH std::optional<Inbox::Taken> Inbox::take() {
+std::optional<Inbox::Taken> Inbox::take() {
   std::optional<Taken> taken;
   if (next_size_ > 0)
     taken = {first_.next++, next_, first_.rest.slice(rest_.substr(0, next_size_))};
@@ -50,13 +49,13 @@ TERCET_REQUEST_PATH std::optional<Inbox::Taken> Inbox::take() {
   return taken;
 }
 
-TERCET_REQUEST_PATH void Inbox::begin(Batch batch) {
+void Inbox::begin(Batch batch) {
   first_ = std::move(batch);
   rest_ = first_.rest.view();
   decode_next();
 }
 
-TERCET_REQUEST_PATH [[gnu::flatten]] void Inbox::decode_next() {
+void Inbox::decode_next() {
   Decoder decoder(rest_);
   decoder.get(next_);
   next_size_ = decoder.ok() ? rest_.size() - decoder.rest().size() : 0;

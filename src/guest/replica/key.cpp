@@ -3,8 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <sodium.h>
 
-#include "guest/memory/working_set.h"
-
 namespace tercet::replica {
 namespace {
 
@@ -18,7 +16,7 @@ int value_of_digit(char c) { return (c & 0xf) + 9 * (c >> 6 & 1); }
 }  // namespace
 
 // The form is TTTTTTTT-TTTT-7xxx-Vxxx-xxxxxxxxxxxx, where T is the timestamp and V the variant.
-TERCET_REQUEST_PATH Stamp stamp_of(ByteView key) {
+Stamp stamp_of(ByteView key) {
   constexpr size_t kSize = 36, kDashes = 4, kStampEnd = 13;
   if (key.size() != kSize || key[8] != '-' || key[13] != '-' || key[14] != '7' || key[18] != '-' ||
       value_of_digit(key[19]) >> 2 != 0b10 || key[23] != '-') {
@@ -41,7 +39,7 @@ KeyHasher::KeyHasher(const GuestSpec& spec)
       fingerprinter_(guest::derive_secret(spec.seed, "fingerprints")),
       credential_headers_(spec) {}
 
-TERCET_REQUEST_PATH Key KeyHasher::operator()(const ClientInput& input) const {
+Key KeyHasher::operator()(const ClientInput& input) const {
   const Request& request = input.request;
   Key key{.fingerprint = fingerprinter_({request.method, request.target, request.body}),
           .credentials = hash_credentials(request.headers),
@@ -54,7 +52,7 @@ TERCET_REQUEST_PATH Key KeyHasher::operator()(const ClientInput& input) const {
 }
 
 // A sum, so that the order of the headers does not matter.
-TERCET_REQUEST_PATH uint64_t KeyHasher::hash_credentials(ByteView headers) const {
+uint64_t KeyHasher::hash_credentials(ByteView headers) const {
   uint64_t sum = 0;
   credential_headers_.find_in(headers, [&](ByteView header, ByteView value) {
     sum += fingerprinter_({absl::AsciiStrToLower({header.data(), header.size()}), value});

@@ -4,8 +4,6 @@
 #include <bit>
 #include <utility>
 
-#include "guest/memory/working_set.h"
-
 namespace tercet::replica {
 
 KeyIndex::KeyIndex(size_t expected_keys) {
@@ -14,14 +12,14 @@ KeyIndex::KeyIndex(size_t expected_keys) {
   for (Part& part : parts_) part.resize(size);
 }
 
-TERCET_REQUEST_PATH void KeyIndex::insert(const Digest& name, Place place) {
+void KeyIndex::insert(const Digest& name, Place place) {
   Part& part = part_of(name);
   const size_t size = size_t{part.mask} + 1;
   if (++part.used > size / 2) part.resize(2 * size);
   part.put({tag_of(name), place});
 }
 
-TERCET_REQUEST_PATH void KeyIndex::erase(const Digest& name, Place place) {
+void KeyIndex::erase(const Digest& name, Place place) {
   auto& [slots, mask, used] = part_of(name);
   const uint32_t tag = tag_of(name);
   uint32_t hole = tag & mask;

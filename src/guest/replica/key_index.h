@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "common/base/hash.h"
+#include "guest/memory/working_set.h"
 
 namespace tercet::replica {
 
@@ -40,7 +41,7 @@ class KeyIndex {
 
   void prefetch(const Digest& name) const {
     const Part& part = part_of(name);
-    __builtin_prefetch(&part.slots[tag_of(name) & part.mask]);
+    memory::prefetch(&part.slots[tag_of(name) & part.mask]);
   }
 
  private:

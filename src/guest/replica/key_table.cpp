@@ -4,7 +4,6 @@
 #include <limits>
 
 #include "common/model/replica_memory.h"
-#include "guest/memory/working_set.h"
 
 namespace tercet::replica {
 
@@ -31,8 +30,7 @@ KeyTable::KeyTable(const GuestSpec& spec, memory::PagedMemory& memory, State sta
   }
 }
 
-TERCET_REQUEST_PATH KeyTable::Finding KeyTable::find(const Key& key, VirtualTime now,
-                                                     Bytes& response) const {
+KeyTable::Finding KeyTable::find(const Key& key, VirtualTime now, Bytes& response) const {
   if (const auto place = place_of(key.name)) return check(position_of(*place), key, now, response);
   if (key.stamp == kNoStamp) return Finding::kNew;
   if (forgotten_.contains(key, stamp_at(now)) || key.stamp < stamp_at(now - lifetime_))
@@ -50,7 +48,7 @@ KeyTable::Finding KeyTable::check(uint64_t position, const Key& key, VirtualTime
   return Finding::kRepeat;
 }
 
-TERCET_REQUEST_PATH void KeyTable::remember(const Key& key, VirtualTime now, ByteView response) {
+void KeyTable::remember(const Key& key, VirtualTime now, ByteView response) {
   const Record record{key, clocks_.measured(now), response.size()};
   while (count_ >= count_limit_ ||
          records_.size() + sizeof record + response.size() > byte_limit_) {
@@ -64,12 +62,13 @@ TERCET_REQUEST_PATH void KeyTable::remember(const Key& key, VirtualTime now, Byt
   if (count_++ == 0) oldest_ = record;
 }
 
-TERCET_REQUEST_PATH void KeyTable::prefetch(const Key& key) const {
+void KeyTable::prefetch(const Key& key) const {
   index_.prefetch(key.name);
+  if (count_ == count_limit_) {
+    index_.prefetch(oldest_.key.name);
+    records_.prefetch(records_.begin() + sizeof oldest_ + oldest_.response_size);
+  }
   records_.prefetch(records_.end());
-  if (count_ < count_limit_) return;
-  index_.prefetch(oldest_.key.name);
-  records_.prefetch(records_.begin() + sizeof oldest_ + oldest_.response_size);
 }
 
 // A place is the low bits of a position. They are enough, since the records are under 4 GiB.
@@ -77,12 +76,12 @@ uint64_t KeyTable::position_of(KeyIndex::Place place) const {
   return records_.begin() + static_cast<KeyIndex::Place>(place - records_.begin());
 }
 
-TERCET_REQUEST_PATH std::optional<KeyIndex::Place> KeyTable::place_of(const Digest& name) const {
+std::optional<KeyIndex::Place> KeyTable::place_of(const Digest& name) const {
   return index_.find(
       name, [&](KeyIndex::Place place) { return record_at(position_of(place)).key.name == name; });
 }
 
-TERCET_REQUEST_PATH void KeyTable::index(const Digest& name, uint64_t position) {
+void KeyTable::index(const Digest& name, uint64_t position) {
   // A key that has expired may be used again while its first record is still here.
   if (const auto earlier = place_of(name)) index_.erase(name, *earlier);
   index_.insert(name, static_cast<KeyIndex::Place>(position));
@@ -107,7 +106,7 @@ Stamp KeyTable::stamp_at(VirtualTime time) const {
   return clocks_.calendar(time).time_since_epoch() / 1ms;
 }
 
-TERCET_REQUEST_PATH void KeyTable::forget_oldest(VirtualTime now) {
+void KeyTable::forget_oldest(VirtualTime now) {
   index_.erase(oldest_.key.name, static_cast<KeyIndex::Place>(records_.begin()));
   if (oldest_.key.stamp != kNoStamp) {
     forgotten_.add(oldest_.key, stamp_at(now - age_of(oldest_, now) / 2));

@@ -1,7 +1,5 @@
 #include "guest/replica/open_requests.h"
 
-#include "guest/memory/working_set.h"
-
 namespace tercet::replica {
 
 OpenRequests::OpenRequests(const State& state) : last_number_(state.last_number) {
@@ -18,19 +16,19 @@ OpenRequests::State OpenRequests::state() const {
   return state;
 }
 
-TERCET_REQUEST_PATH uint64_t OpenRequests::open(InputId input, const std::optional<Key>& key) {
+uint64_t OpenRequests::open(InputId input, const std::optional<Key>& key) {
   if (newest_) insert_older(std::move(*newest_));
   newest_ = Open{++last_number_, input, key};
   return last_number_;
 }
 
-TERCET_REQUEST_PATH std::optional<OpenRequests::Open> OpenRequests::close(uint64_t number) {
+std::optional<OpenRequests::Open> OpenRequests::close(uint64_t number) {
   auto request = is_newest(number) ? std::exchange(newest_, std::nullopt) : close_older(number);
   if (request) repeats_ -= request->repeats.size();
   return request;
 }
 
-TERCET_REQUEST_PATH const OpenRequests::Open* OpenRequests::find(const Key& key) const {
+const OpenRequests::Open* OpenRequests::find(const Key& key) const {
   if (newest_ && newest_->key && newest_->key->name == key.name) return &*newest_;
   return older_.empty() ? nullptr : find_older(key);
 }

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "common/base/bytes.h"
+#include "guest/memory/working_set.h"
 
 namespace tercet::replica {
 
@@ -22,7 +23,7 @@ class OutputArena {
     return chunk_.slice(kept);
   }
 
-  void prefetch() const { __builtin_prefetch(room_.data(), 1); }
+  void prefetch() const { memory::prefetch(room_.data()); }
 
  private:
   static constexpr size_t kChunkSize = 4000;

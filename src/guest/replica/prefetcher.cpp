@@ -12,28 +12,36 @@ namespace {
 constexpr uint32_t kLongestInterval = 4096;
 // A thread that has woken a replica as lately as this has probably not slept since.
 constexpr Duration kStaysWarm = 400us;
+// The processor sees for itself that the rest is read in order.
+constexpr size_t kInputBytes = 1024;
 
-thread_local RealTime last_waking;
-thread_local const Program* warm_program = nullptr;
+struct Waking {
+  const Program* program = nullptr;
+  RealTime time;
+};
+thread_local Waking last_waking;
 
 }  // namespace
 
-TERCET_REQUEST_PATH void Prefetcher::prefetch_for_engine() {
-  data_.prefetch();
-  const RealTime now = real_now();
-  if (now < std::exchange(last_waking, now) + kStaysWarm) return;
-  warm_program = nullptr;
-  memory::prefetch_request_path();
+void Prefetcher::prefetch_for_intake(ByteView inputs) const {
+  for (size_t at = 0; at < std::min(inputs.size(), kInputBytes);
+       at += memory::WorkingSet::kLineSize) {
+    memory::prefetch(&inputs[at]);
+  }
+  intake_.prefetch();
 }
 
-TERCET_REQUEST_PATH void Prefetcher::prefetch_for_guest() {
-  if (std::exchange(warm_program, program_) != program_) code_.prefetch();
+void Prefetcher::prefetch_for_guest() {
+  const Waking last = std::exchange(last_waking, {program_, real_now()});
+  data_.prefetch();
+  if (last.program != program_ || last.time + kStaysWarm < last_waking.time) code_.prefetch();
   --until_adoption_;
 }
 
 void Prefetcher::adopt(memory::GuestLines lines) {
-  code_ = std::move(lines.code).build();
+  intake_ = std::move(lines.intake).build();
   data_ = std::move(lines.data).build();
+  code_ = std::move(lines.code).build();
   interval_ = std::min(8 * interval_, kLongestInterval);
   until_adoption_ = interval_;
 }

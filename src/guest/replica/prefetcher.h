@@ -5,6 +5,7 @@
 
 #include <cstdint>
 
+#include "common/base/bytes.h"
 #include "guest/memory/working_set.h"
 
 namespace tercet::replica {
@@ -16,7 +17,7 @@ class Prefetcher {
   explicit Prefetcher(const Program* program) : program_(program) {}
 
   // Both at each waking, in this order.
-  void prefetch_for_engine();
+  void prefetch_for_intake(ByteView inputs) const;
   void prefetch_for_guest();
 
   // A survey watches the guest at some wakings, and its result is adopted at the next.
@@ -28,8 +29,9 @@ class Prefetcher {
   static constexpr uint32_t kWatches = 8;
 
   const Program* program_;
-  memory::WorkingSet code_;
+  memory::WorkingSet intake_;
   memory::WorkingSet data_;
+  memory::WorkingSet code_;
   uint32_t interval_ = 4 * kWatches;
   uint32_t until_adoption_ = kWatches + 1;
 };

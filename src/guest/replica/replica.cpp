@@ -129,9 +129,9 @@ Replica::Replica(std::unique_ptr<Parts> parts)
     : parts_(std::move(parts)), prefetcher_(parts_->program.get()) {}
 Replica::~Replica() = default;
 
-TERCET_REQUEST_PATH void Replica::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
+void Replica::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
   const bool wakes = !std::exchange(is_woken_, true);
-  if (wakes) prefetcher_.prefetch_for_engine();
+  if (wakes) prefetcher_.prefetch_for_intake(inputs.view());
   parts_->engine->deliver(batch, time, std::move(inputs));
   if (!wakes) return;
   // The first key's lines arrive meanwhile.
@@ -142,13 +142,12 @@ TERCET_REQUEST_PATH void Replica::deliver(Index batch, VirtualTime time, SharedB
 void Replica::survey() {
   if (!prefetcher_.is_survey_complete()) return parts_->engine->watch();
   memory::GuestLines lines;
-  lines.data.add_object(*parts_);
+  lines.intake.add_object(*parts_);
   parts_->engine->add_to(lines);
   prefetcher_.adopt(std::move(lines));
 }
 
-TERCET_REQUEST_PATH bool Replica::run(VirtualTime horizon, uint64_t budget,
-                                      std::vector<Output>& outputs) {
+bool Replica::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outputs) {
   is_woken_ = false;
   return parts_->engine->run(horizon, budget, outputs);
 }

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "guest/memory/working_set.h"
-
 namespace tercet::replica {
 namespace {
 
@@ -12,7 +10,7 @@ constexpr Stamp kAdjacent = 1000;
 
 }  // namespace
 
-TERCET_REQUEST_PATH bool StampSpans::covers(Stamp stamp, Stamp now) const {
+bool StampSpans::covers(Stamp stamp, Stamp now) const {
   const auto span = std::ranges::lower_bound(spans_, stamp, {}, &Span::last);
   return span != spans_.end() && span->first <= std::max(stamp, now);
 }

@@ -25,7 +25,7 @@ bool copy_if_it_fits(const std::vector<T>& from, std::array<T, kSize>& to) {
 
 }  // namespace
 
-TERCET_REQUEST_PATH uint64_t CacheModel::access(uint64_t address, uint64_t size) {
+uint64_t CacheModel::access(uint64_t address, uint64_t size) {
   if (size == 0) return 0;
   const uint64_t last = address + size - 1;
   uint64_t cost = 0;
@@ -33,11 +33,11 @@ TERCET_REQUEST_PATH uint64_t CacheModel::access(uint64_t address, uint64_t size)
   return cost + access(last);
 }
 
-TERCET_REQUEST_PATH uint32_t CacheModel::fetch(uint64_t address) {
+uint32_t CacheModel::fetch(uint64_t address) {
   return follow_stream(address / kLineSize) + (is_first_touch(address) ? costs::kFirstTouch : 0);
 }
 
-TERCET_REQUEST_PATH uint32_t CacheModel::follow_stream(uint32_t line) {
+uint32_t CacheModel::follow_stream(uint32_t line) {
   const auto found = std::ranges::find_if(streams_, [&](const Stream& stream) {
     return stream.length > 0 && line - stream.line + kLongestStride <= 2 * kLongestStride;
   });

@@ -73,7 +73,7 @@ void Instance::begin_call(uint32_t function, std::span<const Value> arguments) {
   machine.status = Stop::kLimit;
 }
 
-TERCET_REQUEST_PATH Stop Instance::run(uint64_t limit) {
+Stop Instance::run(uint64_t limit) {
   Machine& machine = *machine_;
   while (machine.instructions < limit) {
     if (machine.status != Stop::kLimit) return machine.status;
@@ -88,18 +88,18 @@ TERCET_REQUEST_PATH Stop Instance::run(uint64_t limit) {
 
 uint64_t Instance::surcharges() const { return machine_->surcharges; }
 
-TERCET_REQUEST_PATH void Instance::charge_for_access(uint64_t address, uint64_t size) {
+void Instance::charge_for_access(uint64_t address, uint64_t size) {
   charge(machine_->surcharge(machine_->cache.access(address, size)));
 }
 
-TERCET_REQUEST_PATH HostCall Instance::host_call() const {
+HostCall Instance::host_call() const {
   const Machine& machine = *machine_;
   TERCET_CHECK(machine.status == Stop::kHostCall);
   const size_t count = machine.definition.signatures[machine.host_signature].parameters.size();
   return {machine.host_function, {machine.stack.data() + machine.host_call_slot(), count}};
 }
 
-TERCET_REQUEST_PATH void Instance::finish_host_call(Value result) {
+void Instance::finish_host_call(Value result) {
   Machine& machine = *machine_;
   TERCET_CHECK(machine.status == Stop::kHostCall);
   const std::vector<ValueType>& types =

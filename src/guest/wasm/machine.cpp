@@ -102,7 +102,7 @@ bool Machine::reserve_stack(size_t slots, size_t depth) {
   return true;
 }
 
-TERCET_REQUEST_PATH void Machine::resume(int64_t fuel) {
+void Machine::resume(int64_t fuel) {
   const SafePoint& point = place();
   const Cell* cell = cells + point.cell;
   Value* top_frame = stack.data() + frame;

@@ -3,8 +3,8 @@
 
 namespace tercet::wasm::steps {
 
-TERCET_REQUEST_PATH void stop_at(const Cell* cell, Value* frame, Value safe_point, int64_t fuel,
-                                 char*, Machine* machine) {
+void stop_at(const Cell* cell, Value* frame, Value safe_point, int64_t fuel, char*,
+             Machine* machine) {
   machine->last_step = cell;
   machine->stop_at(safe_point, frame, fuel);
 }
