@@ -31,18 +31,19 @@ paths:
         description: With a key, `respond-async` gets 202 once the input is saved. Repeat without it for the reply. A halted guest ignores it.
     post:
       summary: Call a guest. Every other method works in the same way.
+      description: Any gateway takes it, by HTTP/1.1 or HTTP/2. A guest with a host name of its own also has every path of that host.
       operationId: callGuest
       tags: [client]
       security: [{}, caller: []]
       requestBody: {content: {"*/*": {}}, description: At most 1 MiB.}
       responses:
         "202": {description: "Saved on two hosts, with `Preference-Applied: respond-async`."}
-        "307": {description: Another gateway has the guest. See `Location`.}
         "400": {$ref: "#/components/responses/Problem", description: The request or its key is malformed.}
         "401": {$ref: "#/components/responses/Problem", description: The guest needs its callers' token.}
         "404": {$ref: "#/components/responses/Problem", description: There is no such guest.}
         "410": {$ref: "#/components/responses/Problem", description: The key is a UUIDv7 older than those remembered.}
         "413": {$ref: "#/components/responses/Problem", description: The body is too long.}
+        "421": {$ref: "#/components/responses/Problem", description: This gateway is dedicated to another tenant.}
         "422": {$ref: "#/components/responses/Problem", description: The key was used with another request or with other credentials.}
         "429": {$ref: "#/components/responses/Problem", description: Over the rate limit or the allowance of bytes. Not saved. See `Retry-After`.}
         "502": {$ref: "#/components/responses/Problem", description: The guest gave no reply that HTTP allows.}
@@ -52,6 +53,7 @@ paths:
           description: The guest's voted reply. It may have any status, those above included.
           headers:
             Idempotent-Replayed: {schema: {const: "true"}, description: The reply is that of an earlier request.}
+            Tercet-Gateway: {schema: {type: string}, description: "If the request was passed on, the URL of the guest's own gateway."}
           content: {"*/*": {}}
 
   /v1/leader:
@@ -467,6 +469,7 @@ components:
         allowed_calls: {type: array, items: {type: string}, description: "The origins that the guest may call."}
         caller_token: {type: string, description: "Callers must then present it."}
         credential_headers: {type: array, items: {type: string}, description: "Further headers that a repeated key must bring unchanged."}
+        host_name: {type: string, description: "A DNS name at which the guest has the whole path. A tenant's must be under `TENANT.DOMAIN`, for a `--tenant-domain` of the controllers."}
         ignored_headers: {type: array, items: {type: string}, description: "Headers that look like credentials, but may change on a retry."}
         release: {enum: [scheduled, at-once, second-copy], default: scheduled, description: "The operator's. `second-copy` is the old name of `at-once`."}
         mips: {type: integer, default: 832, description: "Million instructions per virtual second."}
@@ -492,6 +495,7 @@ components:
         name: {type: string}
         tenant: {type: string}
         url: {type: string}
+        host_name: {type: string, description: Empty if it has none of its own.}
         state: {enum: [starting, serving, halted], description: "A pause would tell of hosts, so it is not shown."}
         reason: {type: string, description: "Why it halted."}
         timing: {enum: [anchored, paper, none]}
@@ -504,6 +508,7 @@ components:
         name: {type: string}
         tenant: {type: string}
         url: {type: string}
+        host_name: {type: string, description: Empty if it has none of its own.}
         state: {enum: [starting, recovering, serving, paused, halted]}
         reason: {type: string, description: "Why it is not serving, or refuses requests."}
         timing: {enum: [anchored, paper, none]}

@@ -69,6 +69,8 @@ before any code.
 - [A gateway that is out of CPU](a-gateway-out-of-cpu.md): a storm of handshakes, and why a short queue costs throughput.
 - [Fair shares of a gateway](fair-shares-of-a-gateway.md): a line for each guest replaced working out who is to blame.
 - [Sharing a gateway](sharing-a-gateway.md): receive times, an allowance of bytes, and why a fixed place in the tick still leaked 5 bit/s.
+- [Passing requests on](passing-requests-on.md): over links, with a fixed allowance, and never twice.
+- [One bound for HTTP/2's floods](one-bound-for-http2-floods.md): frames spend what answers earn.
 - [What HTTP costs](what-http-costs.md): over half of a gateway's time is the kernel's.
 - [A fleet on one machine](a-fleet-on-one-machine.md): what went wrong with 600 hosts.
 - [Across machines](across-machines.md): what one machine could not show.

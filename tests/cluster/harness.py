@@ -245,7 +245,7 @@ class Cluster:
         wait_until("every guest is whole", lambda: all(map(is_whole, self.status()["guests"])))
 
     def insist(self, name, method, path, body=None, headers=None):
-        """As a good client would: follows the guest, and repeats with one key until it answers."""
+        """As a good client would: tries each gateway, and repeats with one key until it answers."""
         headers = headers or fresh_key()
 
         def ask():
@@ -255,7 +255,7 @@ class Cluster:
                     reply = request(method, url, body, headers, timeout=2)
                 except (OSError, http.client.HTTPException):
                     continue
-                if reply.status not in (307, 429, 503, 504):
+                if reply.status not in (421, 429, 503, 504):
                     return reply
             return None
         return wait_until(f"{name} answers", ask)

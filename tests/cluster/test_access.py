@@ -88,7 +88,7 @@ class Access(ClusterTest):
         status = self.ask(leader, "GET /v1/status", self.tokens["ann"]).json
         guest = self.ask(leader, "GET /v1/guests/anns", self.tokens["ann"]).json
         self.assertEqual(status, {"guests": [guest]})
-        self.assertCountEqual(guest, "name tenant url state reason timing release".split())
+        self.assertCountEqual(guest, "name tenant url host_name state reason timing release".split())
         self.assertEqual(json.loads(self.run_as("ann", "status", "--json").stdout), status)
 
     def test_a_tenant_cannot_ask_for_what_would_let_it_watch_its_neighbours(self):
@@ -125,8 +125,8 @@ class Access(ClusterTest):
             self.assertProblem(request("GET", url + "/", token=token), 401)
         self.assertEqual(request("GET", url + "/", token="sesame").json["seq"], 1)
 
-    def test_the_clients_port_serves_nothing_but_guests(self):
-        for route in ROUTES["g1"] + ROUTES["c1"]:
+    def test_the_clients_port_serves_nothing_but_guests_and_its_health(self):
+        for route in set(ROUTES["g1"] + ROUTES["c1"]) - {"GET /health"}:
             method, path = route.split()
             url = self.cluster.nodes["g1"]["url"] + path
             self.assertProblem(request(method, url, token=self.cluster.token), 404)

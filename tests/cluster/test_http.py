@@ -42,11 +42,6 @@ class Calling(ClusterTest):
             sockets.add(connection.sock)
         self.assertEqual(len(sockets), 1)
 
-    def test_another_gateway_redirects_to_the_owner(self):
-        other = self.cluster.nodes["g2"]["url"] + "/g/shop/total?a=b"
-        reply = request("GET", other)
-        self.assertEqual((reply.status, reply.headers["Location"]), (307, self.url + "/total?a=b"))
-
     def test_a_repeat_gets_the_first_reply_whether_its_key_is_quoted_or_bare(self):
         key = "k" * 255
         first = self.transfer({"Idempotency-Key": f'"{key}"'})

@@ -85,7 +85,7 @@ class Session final : http::ConnectionOwner, front::Directory {
   void forget(http::Connection&) override { closed_ = true; }
 
   Location locate(ByteView name) const override {
-    if (name.size() > 1) return Elsewhere{"http://other"};
+    if (name.size() > 1) return Misdirected{};
     return Here{&spec_};
   }
 

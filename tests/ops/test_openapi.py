@@ -113,7 +113,7 @@ class Description(ClusterTest):
         call_shop(200)
         call_shop(422, body="y")
         call_shop(404, guest="none")
-        call_shop(307, node="g2")
+        call_shop(200, node="g2")
         return guest
 
     def look_at(self, guest):

@@ -1,4 +1,4 @@
-"""How a client reaches one guest: it follows redirects, tries other gateways, and repeats."""
+"""How a client reaches one guest: it prefers the guest's gateway, tries others, and repeats."""
 
 import asyncio
 import itertools
@@ -36,27 +36,22 @@ class Client:
         return request
 
     async def send(self, request, respond_async=False, gateway=None):
-        """One try, with its redirects. Returns the last exchange."""
+        """One try. Returns its exchange."""
         if not gateway:
             trusted = monotonic() - self._heard < QUIET_SECONDS and self.random.random() < 0.95
             gateway = self._owner if trusted else self.random.choice(self._gateways)
         message = {request.id: self._message(request, respond_async)}
         patience = self.random.choice((0.3, 1, 1, 3, 8))
-        for _ in self._gateways:
-            [exchange], redirect = await self._wire.exchange(gateway, message, respond_async,
-                                                             patience)
-            self._writer.write_fields("exchange", exchange)
-            if not redirect:
-                break
-            gateway = redirect
+        [exchange] = await self._wire.exchange(gateway, message, respond_async, patience)
+        self._writer.write_fields("exchange", exchange)
         if exchange.is_reply:
-            self._owner, self._heard = gateway, exchange.ended
+            self._owner, self._heard = exchange.owner, exchange.ended
         return exchange
 
     async def pipeline(self, requests, gateway, respond_async=False):
-        """One try for each, all at once on one connection, with no redirect followed."""
+        """One try for each, all at once on one connection."""
         messages = {request.id: self._message(request, respond_async) for request in requests}
-        exchanges, _ = await self._wire.exchange(gateway, messages, respond_async, LONG_PATIENCE)
+        exchanges = await self._wire.exchange(gateway, messages, respond_async, LONG_PATIENCE)
         for exchange in exchanges:
             self._writer.write_fields("exchange", exchange)
         return exchanges

@@ -589,7 +589,7 @@ def _shift(record, claim, count, nanoseconds, moves=False):
     guest.requests = _plain(guest)[:count]
     start, later = guest.requests[0].made, 1000
     for request in list(guest.requests):
-        request.reply.gateway = 1
+        request.reply.gateway, request.reply.passed_to = 1, 0
         reply = replace(request.reply, sent=request.reply.sent + later,
                         ended=request.reply.ended + later, gateway=2 if moves else 1)
         _rewrite(reply, "now_ns", lambda now: now + later * 10**9 + nanoseconds)

@@ -30,10 +30,16 @@ class Exchange:
     replayed: bool = False
     body: str = ""
     dialled: bool = False  # It opened its connection.
+    passed_to: int = 0  # If it was passed on, the port of the gateway that the reply names.
+
+    @property
+    def owner(self):
+        """The port of the gateway that released the reply."""
+        return self.passed_to or self.gateway
 
     @property
     def is_reply(self):
-        return self.status >= 200 and self.status not in (202, 307) and not self.problem
+        return self.status >= 200 and self.status != 202 and not self.problem
 
     @property
     def confirms(self):
@@ -43,7 +49,7 @@ class Exchange:
     @property
     def denies(self):
         """This copy of the input was not given to the guest, and never will be."""
-        return self.status in (UNSENT, 307) or (self.problem and self.status in REFUSALS)
+        return self.status == UNSENT or (self.problem and self.status in REFUSALS)
 
 
 @dataclass(slots=True)

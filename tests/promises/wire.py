@@ -16,10 +16,7 @@ class Wire:
         self._idle = defaultdict(list)
 
     async def exchange(self, port, messages, respond_async, patience):
-        """Sends the messages, given by request id, once and on one connection.
-
-        Returns their exchanges, and the port of a redirect if there was one.
-        """
+        """Sends the messages, given by request id, once and on one connection."""
         exchanges = [Exchange(each, port, respond_async, monotonic(), 0, UNSENT)
                      for each in messages]
         writer, headers = None, {}
@@ -43,8 +40,7 @@ class Wire:
                 writer.transport.abort()
         for exchange in exchanges:
             exchange.ended = exchange.ended or monotonic()
-        is_redirect = exchanges[-1].status == 307
-        return exchanges, urlsplit(headers["location"]).port if is_redirect else None
+        return exchanges
 
     def close(self):
         for connections in self._idle.values():
@@ -71,4 +67,5 @@ async def _read_response(reader, exchange):
     exchange.problem = headers.get("content-type") == "application/problem+json"
     exchange.retry_after = "retry-after" in headers
     exchange.replayed = headers.get("idempotent-replayed") == "true"
+    exchange.passed_to = urlsplit(headers.get("tercet-gateway", "")).port or 0
     return headers

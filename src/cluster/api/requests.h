@@ -47,11 +47,12 @@ struct DeployRequest : Pacing {
   std::string caller_token;  // Callers must present it as a bearer token. Only its hash is kept.
   std::vector<std::string> credential_headers;
   std::vector<std::string> ignored_headers;
+  std::string host_name;
 
   TERCET_FIELDS(name, tenant, env, on, gateway, timing, release, tick_ms, delay_ms, grace_ms,
                 deadline_ms, slip_burst, slip_refill_ms, mips, memory_mib, rate_limit, key_limit,
                 key_lifetime_s, allowed_calls, caller_token, credential_headers, ignored_headers,
-                bandwidth_mib)
+                bandwidth_mib, host_name)
 };
 
 // Beside a DeployRequest's members, in the same object.

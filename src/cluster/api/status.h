@@ -67,13 +67,14 @@ struct TenantGuestView {
   std::string name;
   std::string tenant;
   std::string url;
+  std::string host_name;  // Empty if it has none of its own.
   // "starting", "serving" or "halted". The operator is also told "recovering" and "paused".
   std::string state;
   std::string reason;
   std::string timing;
   std::string release;
 
-  TERCET_FIELDS(name, tenant, url, state, reason, timing, release)
+  TERCET_FIELDS(name, tenant, url, host_name, state, reason, timing, release)
 };
 
 // Where placement has had to yield in keeping tenants apart. All are empty if it has not.
@@ -121,11 +122,11 @@ struct GuestView : TenantGuestView {
   double counted_for_ms = 0;
   YieldsView yields;
 
-  TERCET_FIELDS(name, id, tenant, url, state, reason, timing, release, gateway, displaced, epoch,
-                replicas, requests, replies, refused, batches, late_medians, missed_ticks, slips,
-                slips_by_kind, slips_left, slip_budget, rung, slowdown, suspended, leak_bound,
-                divergences, last_diverged, rebuilds, longest_pause_ms, latencies, counted_for_ms,
-                yields)
+  TERCET_FIELDS(name, id, tenant, url, host_name, state, reason, timing, release, gateway,
+                displaced, epoch, replicas, requests, replies, refused, batches, late_medians,
+                missed_ticks, slips, slips_by_kind, slips_left, slip_budget, rung, slowdown,
+                suspended, leak_bound, divergences, last_diverged, rebuilds, longest_pause_ms,
+                latencies, counted_for_ms, yields)
 };
 
 // A tenant has one share of slips for each guest that it may run.

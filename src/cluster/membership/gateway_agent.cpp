@@ -45,11 +45,21 @@ void GatewayAgent::report_all() {
 
 GatewayAgent::Route GatewayAgent::find(std::string_view name) const {
   const auto found = guests_.find(name);
-  if (found == guests_.end()) return {};
-  const GuestRecord& guest = found->second;
-  if (guest.assignment.gateway == id_) return {&guest.spec, owned_.contains(guest.spec.id)};
-  const auto url = urls_.find(guest.assignment.gateway);
-  return {&guest.spec, false, url == urls_.end() ? std::string_view() : url->second};
+  return found == guests_.end() ? Route{} : route_of(found->second);
+}
+
+GatewayAgent::Route GatewayAgent::find(GuestId guest) const {
+  const auto found = by_id_.find(guest);
+  return found == by_id_.end() ? Route{} : route_of(*found->second);
+}
+
+GatewayAgent::Route GatewayAgent::route_of(const GuestRecord& guest) const {
+  Route route{.spec = &guest.spec,
+              .local = owned_.contains(guest.spec.id),
+              .epoch = guest.assignment.epoch};
+  const auto relay = relays_.find(guest.assignment.gateway);
+  if (guest.assignment.gateway != id_ && relay != relays_.end()) route.owner_relay = relay->second;
+  return route;
 }
 
 void GatewayAgent::follow(const std::vector<Store::Item>& changes) {
@@ -61,11 +71,8 @@ void GatewayAgent::follow(const std::vector<Store::Item>& changes) {
     } else if (item.key.starts_with(keys::kGateways)) {
       const auto gateway = context_.read<GatewayRecord>(item);
       const GatewayId id{item.key.substr(keys::kGateways.size())};
-      urls_.erase(id);
-      if (gateway) urls_.emplace(id, gateway->url);
-      for (const auto& [name, guest] : guests_) {
-        if (guest.assignment.gateway == id) rerouted.push_back(name);
-      }
+      relays_.erase(id);
+      if (gateway) relays_.emplace(id, gateway->relay);
     }
   }
   if (handler_.on_routes) handler_.on_routes(rerouted);
@@ -77,10 +84,12 @@ void GatewayAgent::follow_guest(const std::string& name, std::optional<GuestReco
                     record->assignment.gateway_incarnation == uplink_.incarnation();
   if (const auto old = guests_.extract(name)) {
     const GuestId guest = old.mapped().spec.id;
+    by_id_.erase(guest);
     if (!(ours && record->spec.id == guest) && owned_.erase(guest)) handler_.release(guest);
   }
   if (!record) return;
   const GuestRecord& guest = guests_[name] = std::move(*record);
+  by_id_[guest.spec.id] = &guest;
   if (!ours) return;
 
   Owned& owned = owned_[guest.spec.id];

@@ -23,7 +23,7 @@ class GatewayAgent {
     std::function<void(GuestId)> release;
     std::function<void(GuestId, Task drained)> quiesce;
     std::function<std::vector<GuestReport>()> reports;
-    // Optional. The routes are known, and what find() says of these guests may have changed.
+    // Optional. The routes are known, and these guests' records have changed, or some gateway's.
     std::function<void(const std::vector<std::string>& names)> on_routes;
   };
 
@@ -31,7 +31,8 @@ class GatewayAgent {
   struct Route {
     const GuestSpec* spec = nullptr;  // Null if there is no such guest.
     bool local = false;               // This process owns it.
-    std::string_view owner_url;       // Else its gateway's. Empty while it is between gateways.
+    std::string_view owner_relay;     // Else its gateway's. Empty while it is between gateways.
+    Epoch epoch;
   };
 
   GatewayAgent(Context context, GatewayRecord self, Handler handler);
@@ -41,6 +42,7 @@ class GatewayAgent {
 
   // Until knows_routes(), an unknown guest may yet exist.
   Route find(std::string_view name) const;
+  Route find(GuestId guest) const;
   bool knows_routes() const { return mirror_.revision() != 0; }
   // It knows the routes, and the leading controller can give it guests.
   bool ready() const { return knows_routes() && uplink_.accepted(); }
@@ -56,6 +58,7 @@ class GatewayAgent {
     Phase phase = Phase::kServing;
   };
 
+  Route route_of(const GuestRecord& guest) const;
   void follow(const std::vector<Store::Item>& changes);
   void follow_guest(const std::string& name, std::optional<GuestRecord> record);
   void quiesce(const Quiesce& order);
@@ -66,7 +69,8 @@ class GatewayAgent {
   const GatewayId id_;
   const Handler handler_;
   std::map<std::string, GuestRecord, std::less<>> guests_;
-  std::map<GatewayId, std::string> urls_;
+  std::map<GuestId, const GuestRecord*> by_id_;
+  std::map<GatewayId, Address> relays_;
   std::map<GuestId, Owned> owned_;
   Reports unsent_;
   Mirror mirror_;

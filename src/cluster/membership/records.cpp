@@ -8,7 +8,7 @@
 namespace tercet::cluster {
 namespace {
 
-constexpr uint32_t kFormat = 2;
+constexpr uint32_t kFormat = 3;
 constexpr size_t kMaxName = 63;
 
 struct Stamp {
@@ -55,6 +55,14 @@ TERCET_RECORD(ModuleRecord)
 TERCET_RECORD(TenantRecord)
 TERCET_RECORD(SharesRecord)
 #undef TERCET_RECORD
+
+std::string GatewayRecord::host_name() const {
+  std::string name = url.substr(url.find("//") == std::string::npos ? 0 : url.find("//") + 2);
+  name.resize(std::min(name.size(), name.find_first_of(":/")));
+  for (char& letter : name)
+    letter = static_cast<char>(std::tolower(static_cast<unsigned char>(letter)));
+  return name;
+}
 
 Result<> check_name(std::string_view what, std::string_view name) {
   const auto plain = [](unsigned char letter) { return std::isalnum(letter) != 0; };

@@ -40,10 +40,13 @@ struct HostRecord : NodeRecord {
 
 struct GatewayRecord : NodeRecord {
   std::string url;     // Where clients reach it, as "http://host:port".
+  Address relay;       // Where other gateways pass requests on to it.
   std::string tenant;  // If not empty, it is dedicated to this tenant's guests.
 
+  // That of its URL, in lower case.
+  std::string host_name() const;
   bool may_serve(const std::string& owner) const { return tenant.empty() || tenant == owner; }
-  TERCET_FIELDS(id, machine, pid, admin, incarnation, started, url, tenant)
+  TERCET_FIELDS(id, machine, pid, admin, incarnation, started, url, relay, tenant)
 };
 
 // The leader's is also kept under keys::kLeader.

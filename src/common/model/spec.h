@@ -74,10 +74,11 @@ struct GuestSpec {
   // A repeated key must come with the same credentials. Beside the usual headers,
   std::vector<std::string> credential_headers;  // these hold credentials,
   std::vector<std::string> ignored_headers;     // and these do not.
+  std::string host_name;  // If not empty, every request for this host is its own.
 
   TERCET_FIELDS(id, name, tenant, module, program_size, env, seed, born, timing, slip_debt, mips,
                 memory_mib, rate_limit, key_limit, key_lifetime, allowed_calls, caller_token_hash,
-                credential_headers, ignored_headers, bandwidth_mib)
+                credential_headers, ignored_headers, bandwidth_mib, host_name)
 };
 
 }  // namespace tercet

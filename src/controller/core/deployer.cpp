@@ -1,5 +1,7 @@
 #include "controller/core/deployer.h"
 
+#include <algorithm>
+
 #include "cluster/membership/module_fetcher.h"
 #include "common/base/hash.h"
 #include "common/runtime/offload.h"
@@ -32,6 +34,19 @@ Deployer::Deployer(const cluster::Context& context, const FailureDetector& detec
       health_(health),
       defragmenter_(defragmenter) {}
 
+bool Deployer::is_taken(const std::string& host_name) const {
+  const auto of_guest = [&](const auto& each) {
+    return each.second.record.spec.host_name == host_name;
+  };
+  const auto of_pending = [&](const auto& each) {
+    return each.second.deployment.spec.host_name == host_name;
+  };
+  const auto of_gateway = [&](const auto& each) { return each.second.host_name() == host_name; };
+  return std::ranges::any_of(state_.guests(), of_guest) ||
+         std::ranges::any_of(pending_, of_pending) ||
+         std::ranges::any_of(state_.gateways(), of_gateway);
+}
+
 Outcome<> Deployer::check(const Deployment& deployment) const {
   const GuestSpec& spec = deployment.spec;
   if (const Result<> valid = check_spec(spec); !valid) {
@@ -44,6 +59,10 @@ Outcome<> Deployer::check(const Deployment& deployment) const {
   if (state_.find(spec.name) || pending_.contains(spec.name)) {
     return refuse(Kind::kConflict,
                   "a guest named {} already exists: stop it, or choose another name", spec.name);
+  }
+  if (!spec.host_name.empty() && is_taken(spec.host_name)) {
+    return refuse(Kind::kConflict, "a guest or a gateway has the host name {}: choose another",
+                  spec.host_name);
   }
   TERCET_TRY(shares_.debt_for(spec));
   size_t own = 1, own_bytes = deployment.wasm.size(), all_bytes = own_bytes;

@@ -37,6 +37,7 @@ class Deployer {
     Lifetime lifetime;
   };
 
+  bool is_taken(const std::string& host_name) const;
   Outcome<> check(const Deployment& deployment) const;
   void place(const std::string& name);
   Outcome<std::vector<placement::Place>> find_seats(const Deployment& deployment);

@@ -2,6 +2,7 @@
 
 #include "cluster/membership/records.h"
 #include "common/base/codec.h"
+#include "controller/core/host_name.h"
 
 namespace tercet::controller {
 namespace {
@@ -35,6 +36,7 @@ Result<> check_timing(const Timing& timing) {
 Result<> check_spec(const GuestSpec& spec) {
   TERCET_TRY(cluster::check_name("guest", spec.name));
   if (!spec.tenant.empty()) TERCET_TRY(cluster::check_name("tenant", spec.tenant));
+  if (!spec.host_name.empty()) TERCET_TRY(check_host_name(spec.host_name));
   TERCET_TRY(check_timing(spec.timing));
   for (const std::string& setting : spec.env) {
     const size_t equals = setting.find('=');

@@ -7,6 +7,7 @@
 
 #include "cluster/api/names.h"
 #include "common/base/json.h"
+#include "controller/core/host_name.h"
 #include "controller/core/spec_check.h"
 #include "controller/main/module_check.h"
 #include "node/core/credentials.h"
@@ -47,7 +48,8 @@ Result<> check_tenant_may(const api::DeployRequest& asked, const Applicant& appl
       return fail("the operator must first allow calls to {}, with --tenant-call", origin);
     }
   }
-  return {};
+  if (asked.host_name.empty()) return {};
+  return check_tenant_has(asked.host_name, *applicant.tenant, applicant.rules.tenant_domains);
 }
 
 template <class Rule>
@@ -80,7 +82,8 @@ Result<GuestSpec> make_spec(const api::DeployRequest& asked, const Timing& usual
                  .key_limit = asked.key_limit,
                  .allowed_calls = asked.allowed_calls,
                  .credential_headers = asked.credential_headers,
-                 .ignored_headers = asked.ignored_headers};
+                 .ignored_headers = asked.ignored_headers,
+                 .host_name = asked.host_name};
   TERCET_TRY(choose(spec.timing.rule, asked.timing, api::kTimingRules));
   TERCET_TRY(choose(spec.timing.release,
                     asked.release == api::kOldNameOfAtOnce ? api::kReleaseRules[0] : asked.release,

@@ -12,8 +12,9 @@ namespace tercet::controller {
 
 // What the operator has laid down for all deployments.
 struct HouseRules {
-  std::vector<std::string> tenant_calls;  // The origins that tenants' guests may be allowed.
-  Timing timing;                          // Unless the operator gives a guest its own.
+  std::vector<std::string> tenant_calls;    // The origins that tenants' guests may be allowed.
+  std::vector<std::string> tenant_domains;  // See check_tenant_has().
+  Timing timing;                            // Unless the operator gives a guest its own.
 };
 
 struct Applicant {

@@ -5,6 +5,7 @@
 
 #include "cluster/membership/module_fetcher.h"
 #include "controller/core/controller.h"
+#include "controller/core/host_name.h"
 #include "controller/main/etcd_usage.h"
 #include "controller/main/management_api.h"
 #include "controller/main/views.h"
@@ -39,7 +40,8 @@ class ControllerRole final : public node::NodeRole {
       : node_(node), options_(options), etcd_usage_(node) {}
 
   Result<> start() {
-    TERCET_TRY(node_.check_link_exposure());
+    for (const std::string& domain : options_.tenant_domains) TERCET_TRY(check_host_name(domain));
+    TERCET_TRY(node_.check_link_exposure(options_.listen));
     const Result<Timing> timing = paced({}, options_.pacing);
     TERCET_TRY(timing);
     cluster::ControllerRecord self;
@@ -49,7 +51,8 @@ class ControllerRole final : public node::NodeRole {
         node_.context(), self, [this](const Address& bound) { return node_.advertised(bound); });
     TERCET_TRY(controller);
     controller_ = std::move(*controller);
-    api_.emplace(node_, *controller_, HouseRules{options_.tenant_calls, *timing});
+    api_.emplace(node_, *controller_,
+                 HouseRules{options_.tenant_calls, options_.tenant_domains, *timing});
     return {};
   }
 

@@ -12,6 +12,7 @@ namespace tercet::controller {
 
 struct ControllerProcessOptions : node::NodeOptions {
   std::vector<std::string> tenant_calls;
+  std::vector<std::string> tenant_domains;
   api::Pacing pacing;
 };
 

@@ -124,6 +124,7 @@ api::TenantGuestView tenant_view(const GuestStatus& guest, const OpenDeployments
   return {.name = spec.name,
           .tenant = spec.tenant,
           .url = fmt::format("{}/g/{}", guest.gateway_url, spec.name),
+          .host_name = spec.host_name,
           .state = api::name_of(starting ? GuestState::kStarted
                                 : halted ? GuestState::kHalted
                                          : GuestState::kServing),

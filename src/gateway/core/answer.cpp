@@ -6,11 +6,13 @@ namespace tercet::gateway {
 
 KeptAnswer::KeptAnswer(const Answer& answer)
     : answer_(answer),
-      bytes_(answer.owner ? *answer.owner : SharedBytes(encode(answer.reply, answer.reason))) {
+      bytes_(answer.owner ? *answer.owner
+                          : SharedBytes(encode(answer.reply, answer.reason, answer.gateway_url))) {
   if (std::exchange(answer_.owner, nullptr)) return;
   Decoder copy(bytes_.view());
   copy.get(answer_.reply);
   copy.get(answer_.reason);
+  copy.get(answer_.gateway_url);
 }
 
 }  // namespace tercet::gateway

@@ -25,6 +25,7 @@ struct Answer {
   ByteView reason;  // For a person, when there is no reply.
   // If the schedule has a say, the instant at which it is to be written to its client.
   std::optional<RealTime> leave_at;
+  ByteView gateway_url;  // If the request was passed on, that of the gateway which answered.
   const SharedBytes* owner = nullptr;  // If not null, all the views lie in it.
 };
 

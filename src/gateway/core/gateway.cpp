@@ -83,6 +83,9 @@ void Gateway::on_clients_read() {
 void Gateway::submit(GuestId guest, const ClientInput& input, Await await, Respond respond,
                      Arrival arrival) {
   GuestFrontend* frontend = frontend_of(guest);
+  if (!frontend && options_.pass_on) {
+    return options_.pass_on(guest, {}, input, await, std::move(respond), arrival);
+  }
   if (!frontend)
     return respond({.verdict = Verdict::kUnavailable, .reason = "the guest is not here"});
   frontend->submit(input, await, std::move(respond), arrival);

@@ -38,7 +38,7 @@ class Gateway {
   // See GatewayOptions::have_clients_been_read.
   void on_clients_read();
 
-  // Holds a guest's new inputs back, to be refused as not saved, and calls `drained` when no
+  // Holds a guest's new inputs back, to be passed on or refused, and calls `drained` when no
   // client waits on a sealed one: then it can move, or the gateway stop, with no outcome unknown.
   // It waits half a second at most. Inputs are held back until the guest's next epoch.
   void quiesce(GuestId guest, Task drained);

@@ -82,6 +82,9 @@ void GuestFrontend::submit(const ClientInput& input, Await await, Respond respon
     ++refused_;
     respond({.verdict = verdict, .reason = reason});
   };
+  if (sequencer_.deposed() && options_.pass_on) {
+    return options_.pass_on(spec_.id, epoch_, input, await, std::move(respond), arrival);
+  }
   ++requests_;
   if (sequencer_.deposed()) return refuse(Verdict::kUnavailable, "the guest has moved");
   if (pending_.full()) return refuse(Verdict::kUnavailable, "too many inputs are waiting");
@@ -91,7 +94,8 @@ void GuestFrontend::submit(const ClientInput& input, Await await, Respond respon
   if (!rate_limit_.take(now, 1u << sequencer_.rate_halvings(now)))
     return refuse(Verdict::kRateLimited, "over the guest's rate limit");
 
-  arrival.time = note_arrival(std::min(arrival.time, now));
+  // One that was passed on is dated at the end of its allowance, which may be yet to come.
+  arrival.time = note_arrival(arrival.time == RealTime::max() ? now : arrival.time);
   if (!pending_.has_unsealed() || arrival.time < round_down(now, spec_.timing.tick))
     request_poll_();
   pending_.add(input, await, std::move(respond), arrival);
@@ -138,6 +142,8 @@ void GuestFrontend::quiesce(Task drained) {
 }
 
 void GuestFrontend::close(ByteView reason) {
+  if (options_.pass_on)
+    pending_.give_up_unsealed(std::bind_front(options_.pass_on, spec_.id, epoch_));
   pending_.refuse_unsealed(RealTime::max(), reason);
   pending_.abandon_sealed(RealTime::max(), reason);
 }

@@ -32,7 +32,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void submit(const ClientInput& input, Await await, Respond respond, Arrival arrival);
   void count_refusal() { ++requests_, ++refused_; }
   void quiesce(Task drained);
-  // Answers everybody who still waits.
+  // Passes on the requests that no host has seen, and answers everybody else who still waits.
   void close(ByteView reason);
 
   Duration tick_length() const { return spec_.timing.tick; }

@@ -6,6 +6,7 @@
 #include "common/model/assignment.h"
 #include "common/model/exchange.h"
 #include "common/model/spec.h"
+#include "gateway/core/answer.h"
 #include "protocol/sequencer/checkpointer.h"
 
 namespace tercet::gateway {
@@ -16,6 +17,9 @@ struct GatewayOptions {
   // If other threads read the clients: whether they have submitted all that arrived before a tick.
   // After a false, Gateway::on_clients_read() must follow.
   std::function<bool(RealTime tick)> have_clients_been_read;
+  // Takes a request that no host has seen, for a guest that is not here or no longer is. `ended` is
+  // then its last epoch here, and else zero. If this is null, such requests are refused.
+  std::function<void(GuestId, Epoch ended, const ClientInput&, Await, Respond, Arrival)> pass_on;
   // A guest's report changed in more than its lags and counters.
   std::function<void(const GuestReport&)> on_report;
   // Makes a voted outbound call, and reports once how it ended. The call's views last only

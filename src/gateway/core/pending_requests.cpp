@@ -90,6 +90,18 @@ void PendingRequests::refuse_unsealed(RealTime arrived_before, ByteView reason) 
   }
 }
 
+void PendingRequests::give_up_unsealed(
+    const std::function<void(const ClientInput&, Await, Respond, Arrival)>& take) {
+  for (Batch& batch : std::exchange(unsealed_, {})) {
+    for (Client& client : batch.clients) {
+      const Input input =
+          decode<Input>(ByteView(batch.inputs).substr(client.offset, client.size)).value();
+      take(std::get<ClientInput>(input), client.await, std::move(client.respond),
+           {client.connection, client.arrived});
+    }
+  }
+}
+
 protocol::Sequencer::Inputs PendingRequests::take_batch(RealTime tick, ByteView results,
                                                         size_t result_count) {
   if (unsealed_.empty()) unsealed_.emplace_back();

@@ -31,6 +31,9 @@ class PendingRequests {
   }
   bool full() const { return unsealed_.size() > kMaxUnsealedBatches; }
   void refuse_unsealed(RealTime arrived_before, ByteView reason);
+  // Hands them all to `take`, in order.
+  void give_up_unsealed(
+      const std::function<void(const ClientInput&, Await, Respond, Arrival)>& take);
 
   // Puts a batch with no clients ahead of those that wait.
   void hold_back() { unsealed_.emplace_front(); }

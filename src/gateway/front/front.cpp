@@ -51,10 +51,11 @@ bool is_callers_token(const http::Header& header) { return header.is("authorizat
 
 // A guest must not be able to speak for the gateway.
 bool is_gateways_to_say(const http::Header& header) {
-  return header.is("idempotent-replayed") || header.is("date");
+  return header.is("idempotent-replayed") || header.is("date") || header.is("tercet-gateway");
 }
 
-void send_reply(const http::Responder& responder, const Reply& reply) {
+void send_reply(const http::Responder& responder, const gateway::Answer& answer) {
+  const Reply& reply = answer.reply;
   const Response& response = reply.response;
   if (response.status < 200 || response.status > 599) {
     return responder.send_problem(502, "The guest replied with a status that HTTP does not allow");
@@ -63,13 +64,15 @@ void send_reply(const http::Responder& responder, const Reply& reply) {
   headers.clear();
   http::append_end_to_end(headers, response.headers, is_gateways_to_say);
   if (reply.replayed) headers.append("Idempotent-Replayed: true\r\n");
+  if (!answer.gateway_url.empty())
+    http::append_header(headers, "Tercet-Gateway", answer.gateway_url);
   responder.send({response.status, headers, response.body});
 }
 
 void send_answer(const http::Responder& responder, const gateway::Answer& answer) {
   switch (answer.verdict) {
     case Verdict::kReplied:
-      return send_reply(responder, answer.reply);
+      return send_reply(responder, answer);
     case Verdict::kSaved:
       return responder.send({202, "Preference-Applied: respond-async\r\n"});
     case Verdict::kRateLimited:
@@ -95,8 +98,9 @@ struct Route {
 // Only those who may call a guest can use up its share of the gateway.
 Route route_and_join(const Directory& directory, const Request& request,
                      const http::Responder& responder) {
-  Route route{Directory::Unknown{}};
-  if (request.target.starts_with(kPrefix)) {
+  Route route{.location = directory.locate_by_host(request.headers), .rest = request.target};
+  if (std::holds_alternative<Directory::Unknown>(route.location) &&
+      request.target.starts_with(kPrefix)) {
     const ByteView path = request.target.substr(kPrefix.size());
     const ByteView name = path.substr(0, path.find_first_of("/?#"));
     route = {.location = directory.locate(name), .rest = path.substr(name.size())};
@@ -120,33 +124,30 @@ void Front::handle(const Request& request, http::Responder responder) {
     return submit(*guest, {request.method, rest, request.headers, request.body},
                   std::move(responder));
   }
-  if (request.target == kHealth) {
+  if (request.target == kHealth && std::holds_alternative<Directory::Unknown>(location)) {
     return answer(responder, [healthy = directory_.is_healthy()](const http::Responder& client) {
       send_health(client, healthy);
     });
   }
   const bool for_guest = request.target.starts_with(kPrefix);
-  std::visit(Overloaded{
-                 [&](Directory::Here) {
-                   refuse(responder, 401, "This guest needs its callers' bearer token",
-                          "WWW-Authenticate: Bearer\r\n");
-                 },
-                 [&](Directory::Elsewhere owner) {
-                   headers_.assign("Location: ").append(owner.gateway_url).append(request.target);
-                   answer(responder, [headers = headers_ + "\r\n"](const http::Responder& client) {
-                     client.send({307, headers});
-                   });
-                 },
-                 [&](Directory::Unknown) {
-                   refuse(responder, 404,
-                          for_guest ? "There is no guest of that name"
-                                    : "Guests are called at /g/NAME/PATH");
-                 },
-                 [&](Directory::Unsure) {
-                   refuse(responder, 503, "The guest's gateway is not known just now", kRetrySoon);
-                 },
-             },
-             location);
+  std::visit(
+      Overloaded{
+          [&](Directory::Here) {
+            refuse(responder, 401, "This guest needs its callers' bearer token",
+                   "WWW-Authenticate: Bearer\r\n");
+          },
+          [&](Directory::Misdirected) {
+            refuse(responder, 421,
+                   "This gateway is dedicated to another tenant: call one of the shared gateways");
+          },
+          [&](Directory::Unknown) {
+            refuse(
+                responder, 404,
+                for_guest ? "There is no guest of that name" : "Guests are called at /g/NAME/PATH");
+          },
+          [&](Directory::Unsure) { refuse(responder, 503, "The gateway is starting", kRetrySoon); },
+      },
+      location);
 }
 
 void Front::answer(http::Responder responder, std::function<void(const http::Responder&)> write) {

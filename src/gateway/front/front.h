@@ -1,4 +1,5 @@
-// A gateway's HTTP face: turns calls to /g/NAME/PATH into inputs, and answers into responses.
+// A gateway's HTTP face: turns calls to /g/NAME/PATH, or to a guest's own host name, into inputs,
+// and answers into responses.
 #pragma once
 
 #include <functional>
@@ -14,19 +15,20 @@ namespace tercet::front {
 // Where the guests are. It is asked for every request, and answers from memory.
 class Directory {
  public:
+  // Its requests are taken here, whichever gateway owns it.
   struct Here {
     const GuestSpec* spec;
   };
-  struct Elsewhere {
-    ByteView gateway_url;  // "http://host:port".
-  };
-  struct Unknown {};  // There is no such guest (404).
-  struct Unsure {};   // It has no gateway just now, or etcd has not been read yet (503).
-  using Location = std::variant<Here, Elsewhere, Unknown, Unsure>;
+  struct Misdirected {};  // This gateway is dedicated to another tenant (421).
+  struct Unknown {};      // There is no such guest (404).
+  struct Unsure {};       // etcd has not been read yet (503).
+  using Location = std::variant<Here, Misdirected, Unknown, Unsure>;
 
   virtual ~Directory() = default;
   // What it points to need last only until the request has been submitted.
   virtual Location locate(ByteView name) const = 0;
+  // Of the guest that has the host name in these headers as its own.
+  virtual Location locate_by_host(ByteView /*headers*/) const { return Unknown{}; }
   // Whether a load balancer should send clients here.
   virtual bool is_healthy() const { return true; }
 };
@@ -49,7 +51,7 @@ class Front {
         admit_(std::move(admit)),
         hold_(std::move(hold)) {}
 
-  // An http::Server::Handler. Whatever is neither under /g/ nor /health gets 404.
+  // An http::Server::Handler. Whatever is for no guest, and is not /health, gets 404.
   void handle(const Request& request, http::Responder responder);
   // The guest that handle() will submit a request with this head to, or null. The client's
   // connection counts as that guest's from now on.

@@ -18,11 +18,12 @@ class UploadPacer {
 
   // When so many more bytes may be read, or empty if that is too far off. Requests for no guest
   // that is here have one allowance between them: give null.
-  std::optional<RealTime> take(const GuestSpec* guest, size_t bytes, RealTime now) {
+  std::optional<RealTime> take(const GuestSpec* guest, size_t bytes, RealTime now,
+                               Duration longest_wait = kLongestWait) {
     const std::lock_guard lock(mutex_);
     ByteAllowance<RealTime>& allowance = guest ? guests_[guest->id] : strays_;
     const uint32_t rate = guest ? guest->bandwidth_mib : GuestSpec::kUsualBandwidthMib;
-    if (allowance.turn_of(bytes, rate, now) > now + kLongestWait) return std::nullopt;
+    if (allowance.turn_of(bytes, rate, now) > now + longest_wait) return std::nullopt;
     return allowance.take(bytes, rate, now);
   }
 

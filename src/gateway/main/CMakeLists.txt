@@ -1,1 +1,1 @@
-tercet_library(tercet::gateway::threads tercet::node::core)
+tercet_library(tercet::gateway::relay tercet::gateway::threads tercet::node::core)

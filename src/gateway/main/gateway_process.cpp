@@ -10,16 +10,24 @@
 #include "cluster/membership/gateway_agent.h"
 #include "gateway/core/gateway.h"
 #include "gateway/front/outbound_caller.h"
+#include "gateway/relay/relay.h"
 #include "gateway/threads/client_threads.h"
 #include "node/core/node.h"
 #include "node/core/recording.h"
+#include "platform/net/address.h"
+#include "platform/net/poller.h"
 #include "platform/net/process_limits.h"
+#include "platform/net/site_certificates.h"
 
 namespace tercet::gateway {
 namespace {
 
 // How long clients get to take their last replies when the gateway stops.
 constexpr Duration kLastReplies = 2s;
+constexpr Duration kLongestHop = 500ms;
+// Each gateway holds a guest's uploads to its allowance of bytes. What several pass on together has
+// been read already, and so cannot wait: this far beyond the allowance, its owner refuses it.
+constexpr Duration kPassedBytesAhead = 250ms;
 constexpr uint32_t kMaxThreads = 64;
 // The most clients that a server takes, and the links and files beside them.
 constexpr size_t kDescriptors = 1 << 15;
@@ -83,7 +91,9 @@ class GatewayRole final : public node::NodeRole {
     if (options_.threads > kMaxThreads) return fail("give at most {} threads", kMaxThreads);
     TERCET_TRY(prepare_calls());
     TERCET_TRY(listen_for_clients());
-    agent_.emplace(node_.context(), self(), agent_handler());
+    self_ = describe_self();
+    TERCET_TRY(listen_for_gateways());
+    agent_.emplace(node_.context(), self_, agent_handler());
     add_guest_route("/v1/hosted/*/logs", [this](GuestId guest, const node::Exchange& exchange) {
       exchange.reply(api::view_all(gateway_.log_of(guest)));
     });
@@ -105,7 +115,7 @@ class GatewayRole final : public node::NodeRole {
     agent_->leave([this, done] {
       last_replies_ = node_.loop().make_timer(done);
       last_replies_->set(node_.loop().now() + kLastReplies);
-      clients_->drain(done);
+      relay_->drain([this, done] { clients_->drain(done); });
     });
   }
 
@@ -135,6 +145,18 @@ class GatewayRole final : public node::NodeRole {
     count("http_timed_out", "Connections closed for slowness.", clients.timed_out);
     count("shed", "Requests refused because the gateway was overloaded.", own.shed);
     count("late_inputs", "Inputs that were read too late for their tick.", own.late_inputs);
+    const RelayCounters& hops = relay_->counters();
+    count("passed_on", "Requests passed on to their guest's gateway.", hops.passed_on);
+    count("passed_on_unknown", "Those under way when the link to it was lost.", hops.unknown);
+    count("passed_on_late", "Those whose answer came back after its allowance.", hops.late_answers);
+    count("passed_in", "Requests that other gateways passed on to this one.", hops.taken);
+    if (certificates_) {
+      metrics.gauge("tercet_gateway_certificate_faults", "Certificates whose files cannot be used.",
+                    certificates_->faults());
+      metrics.gauge("tercet_gateway_certificate_expiry_seconds",
+                    "When the first certificate in force expires, in Unix time.",
+                    to_seconds(certificates_->first_expiry().time_since_epoch()));
+    }
     metrics.gauge("tercet_gateway_http_connections", "Clients connected.", clients.connections);
     metrics.gauge("tercet_gateway_queue_seconds",
                   "The longest that a request now waits to be read.",
@@ -157,17 +179,66 @@ class GatewayRole final : public node::NodeRole {
   void publish_routes(const std::vector<std::string>& names) {
     for (const std::string& name : names) {
       const cluster::GatewayAgent::Route found = agent_->find(name);
-      routes_.set(name, found.spec ? std::make_shared<RouteTable::Route>(RouteTable::Route{
-                                         *found.spec, found.local, std::string(found.owner_url)})
-                                   : nullptr);
+      if (const auto old = routes_.find(name); old && !agent_->find(old->spec.id).spec) {
+        clients_->uploads().forget(old->spec.id);
+      }
+      std::shared_ptr<RouteTable::Route> route;
+      if (found.spec) {
+        route = std::make_shared<RouteTable::Route>(
+            RouteTable::Route{*found.spec, found.local, !self_.may_serve(found.spec->tenant)});
+        // The controller refuses such a name, but this gateway may have come later.
+        if (route->spec.host_name == self_.host_name()) route->spec.host_name.clear();
+      }
+      routes_.set(name, std::move(route));
     }
     routes_.is_complete = true;
+    relay_->on_routes_changed();
+  }
+
+  Relay::Handler relay_handler() {
+    const auto find = [this](GuestId guest) -> std::optional<Relay::Owner> {
+      const cluster::GatewayAgent::Route route = agent_->find(guest);
+      if (!route.spec) return std::nullopt;
+      return Relay::Owner{route.epoch, route.local, route.owner_relay};
+    };
+    const auto admits = [this](GuestId guest, size_t bytes) {
+      if (bytes <= http::Server::kUnpacedBytes) return true;
+      const GuestSpec* spec = agent_->find(guest).spec;
+      return clients_->uploads()
+          .take(spec, bytes, node_.loop().now(), kPassedBytesAhead)
+          .has_value();
+    };
+    const auto set_watchful = [this](bool is_watchful) {
+      vigil_.reset();
+      if (is_watchful) vigil_.emplace(node_.loop().poller());
+    };
+    return {find, std::bind_front(&Gateway::submit, &gateway_), admits, set_watchful};
+  }
+
+  Result<> listen_for_gateways() {
+    const Duration allowance = from_milliseconds(
+        options_.hop_allowance_ms.value_or(to_milliseconds(Relay::kUsualAllowance)));
+    if (allowance < 0ns || allowance > kLongestHop) {
+      return fail("the allowance for a hop must be from 0 to {} ms", to_milliseconds(kLongestHop));
+    }
+    Address address = options_.relay;
+    if (address.empty())
+      address = net::HostPort{net::parse_address(node_.options().admin)->host, 0}.address();
+    TERCET_TRY(node_.check_link_exposure(address));
+    relay_.emplace(node_.loop(), node_.network(), options_.id, allowance, relay_handler());
+    const Result<Address> listening = relay_->listen(address, self_.url);
+    TERCET_TRY(listening);
+    self_.relay = node_.advertised(*listening);
+    return {};
   }
 
   GatewayOptions gateway_options() {
     GatewayOptions options;
     options.have_clients_been_read = [this](RealTime tick) {
       return clients_->have_been_read(tick);
+    };
+    options.pass_on = [this](auto&&... request) {
+      relay_->pass_on(std::forward<decltype(request)>(request)...);
     };
     options.on_report = [this](const GuestReport& report) { agent_->report(report); };
     options.place_call = [this](const GuestSpec& spec, uint64_t number, const Call& call,
@@ -186,7 +257,6 @@ class GatewayRole final : public node::NodeRole {
             .release =
                 [this](GuestId guest) {
                   names_.erase(guest);
-                  clients_->forget(guest);
                   gateway_.unassign(guest);
                 },
             .quiesce = std::bind_front(&Gateway::quiesce, &gateway_),
@@ -206,18 +276,30 @@ class GatewayRole final : public node::NodeRole {
 
   bool serves_tls() const { return !options_.tls_certificate.empty(); }
 
+  Result<> load_certificates() {
+    const auto log = [this](const Result<std::string>& file) {
+      file ? node_.log().info("took up the certificate " + *file)
+           : node_.log().warning(file.error().message);
+    };
+    auto certificates = net::SiteCertificates::open(
+        node_.loop(), {.usual = {.certificate = options_.tls_certificate, .key = options_.tls_key},
+                       .folder = options_.tls_folder,
+                       .on_change = log});
+    TERCET_TRY(certificates);
+    certificates_ = std::move(*certificates);
+    return {};
+  }
+
   Result<> listen_for_clients() {
     TERCET_TRY(node_.check_exposure(options_.listen, serves_tls(), "--tls-cert and --tls-key"));
     if (serves_tls() == options_.tls_key.empty()) return fail("give both --tls-cert and --tls-key");
-    Result<std::shared_ptr<net::Tls>> tls;
-    if (serves_tls()) {
-      tls =
-          net::Tls::for_server({.certificate = options_.tls_certificate, .key = options_.tls_key});
-    }
-    TERCET_TRY(tls);
+    if (!serves_tls() && !options_.tls_folder.empty())
+      return fail("--tls-dir needs --tls-cert too");
+    if (serves_tls()) TERCET_TRY(load_certificates());
+    const auto tls = certificates_ ? certificates_->tls() : nullptr;
     const unsigned threads =
         options_.threads > 0 ? options_.threads : net::EventLoop::guest_threads({});
-    auto clients = ClientThreads::start(node_.loop(), routes_, {options_.listen, *tls, threads},
+    auto clients = ClientThreads::start(node_.loop(), routes_, {options_.listen, tls, threads},
                                         {std::bind_front(&Gateway::submit, &gateway_),
                                          std::bind_front(&Gateway::count_shed, &gateway_),
                                          std::bind_front(&Gateway::on_clients_read, &gateway_)});
@@ -226,7 +308,7 @@ class GatewayRole final : public node::NodeRole {
     return {};
   }
 
-  cluster::GatewayRecord self() const {
+  cluster::GatewayRecord describe_self() const {
     cluster::GatewayRecord record;
     node_.describe(record);
     record.tenant = options_.tenant;
@@ -255,8 +337,12 @@ class GatewayRole final : public node::NodeRole {
   Gateway gateway_;
   node::Recording recording_;
   std::optional<front::OutboundCaller> caller_;
+  cluster::GatewayRecord self_;
   RouteTable routes_;
+  std::unique_ptr<net::SiteCertificates> certificates_;
   std::unique_ptr<ClientThreads> clients_;
+  std::optional<net::Poller::Vigil> vigil_;
+  std::optional<Relay> relay_;
   std::optional<cluster::GatewayAgent> agent_;
   std::unique_ptr<Timer> last_replies_;
 };

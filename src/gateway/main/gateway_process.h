@@ -1,6 +1,7 @@
 // A gateway as a process, with real sockets, clocks and threads.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "common/base/result.h"
@@ -13,7 +14,10 @@ struct GatewayProcessOptions : node::NodeOptions {
   std::string tenant;  // Empty if it is shared.
   std::string tls_certificate;
   std::string tls_key;
+  std::string tls_folder;
   std::string call_authority;
+  Address relay;  // Empty for any free port beside the admin port.
+  std::optional<double> hop_allowance_ms;
   uint32_t threads = 0;  // For clients. 0 for one for each core that it may use, and 8 at most.
 };
 

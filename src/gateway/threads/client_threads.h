@@ -39,7 +39,7 @@ class ClientThreads {
   Address address() const { return port_->address; }
   // For GatewayOptions::have_clients_been_read.
   bool have_been_read(RealTime tick);
-  void forget(GuestId guest) { uploads_.forget(guest); }
+  front::UploadPacer& uploads() { return uploads_; }
   // Stops listening and reading, and calls `drained` once every request taken has been answered.
   void drain(Task drained);
 

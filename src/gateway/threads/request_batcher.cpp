@@ -21,6 +21,7 @@ constexpr int kPassPart = 8;
 constexpr Duration kCostOfReading = 6us;
 constexpr Duration kLongPass = 200us;
 constexpr Duration kDozeWhilePassingOn = 250us;
+constexpr Duration kWatchfulAfterPassingOn = 10s;
 
 }  // namespace
 
@@ -61,7 +62,7 @@ void RequestBatcher::plan_pass(RealTime after, size_t expected) {
   pass_at_ = *tick_ + draws_.within(routes_.shortest_tick() / kDrawPart);
   const Duration length = kCostOfReading * static_cast<int64_t>(expected);
   timer_->set(length > kLongPass ? *tick_ - length : pass_at_);
-  if (last_passed_on_ + kIdleAfter < after) loop_.doze_until(RealTime::max());
+  if (last_passed_on_ + kWatchfulAfterPassingOn < after) loop_.doze_until(RealTime::max());
 }
 
 // The loop looks at its sockets before it fires this.

@@ -1,13 +1,29 @@
 #include "gateway/threads/route_cache.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
+#include "platform/http/headers.h"
+
 namespace tercet::gateway {
+namespace {
+
+front::Directory::Location location_of(const RouteTable::Route& route) {
+  if (route.is_barred) return front::Directory::Misdirected{};
+  return front::Directory::Here{&route.spec};
+}
+
+}  // namespace
 
 void RouteCache::refresh() {
+  is_complete_ = table_.is_complete;
   if (const uint64_t version = table_.version(); std::exchange(version_, version) == version)
     return;
   routes_.clear();
+  by_host_.clear();
+  last_other_host_.clear();
+  has_host_names_ = table_.has_host_names();
   local_ = table_.local_guests();
   ticks_.clear();
   for (const auto& [guest, tick] : local_) {
@@ -20,14 +36,32 @@ void RouteCache::refresh() {
 front::Directory::Location RouteCache::locate(ByteView name) const {
   auto found = routes_.find(name);
   if (found == routes_.end()) {
-    const bool is_complete = table_.is_complete;
     const auto route = table_.find(name);
-    if (!route) return is_complete ? Location(Unknown{}) : Unsure{};
+    if (!route) return is_complete_ ? Location(Unknown{}) : Unsure{};
     found = routes_.emplace(route->spec.name, route).first;
   }
-  const RouteTable::Route& route = *found->second;
-  if (route.local) return Here{&route.spec};
-  return route.owner_url.empty() ? Location(Unsure{}) : Elsewhere{route.owner_url};
+  return location_of(*found->second);
+}
+
+front::Directory::Location RouteCache::locate_by_host(ByteView headers) const {
+  if (!is_complete_) return Unsure{};
+  if (!has_host_names_) return Unknown{};
+  const ByteView host = http::find_header(headers, "host").value_or("");
+  host_ = host.substr(0, host.find(':'));
+  if (host_.ends_with('.')) host_.pop_back();
+  absl::AsciiStrToLower(&host_);
+  if (host_ == last_other_host_) return Unknown{};
+
+  auto found = by_host_.find(ByteView(host_));
+  if (found == by_host_.end()) {
+    const auto route = table_.find_by_host(host_);
+    if (!route) {
+      last_other_host_ = host_;
+      return Unknown{};
+    }
+    found = by_host_.emplace(route->spec.host_name, route).first;
+  }
+  return location_of(*found->second);
 }
 
 // It needs neither etcd nor a controller once it has started. If it did, their loss would take

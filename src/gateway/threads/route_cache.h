@@ -19,6 +19,7 @@ class RouteCache final : public front::Directory {
   void refresh();
 
   Location locate(ByteView name) const override;
+  Location locate_by_host(ByteView headers) const override;
   bool is_healthy() const override;
   bool is_local(GuestId guest) const { return local_.contains(guest); }
 
@@ -32,6 +33,11 @@ class RouteCache final : public front::Directory {
   uint64_t version_ = 0;
   // By views of their own names. It holds only guests that exist, so clients cannot fill it.
   mutable absl::flat_hash_map<ByteView, std::shared_ptr<const RouteTable::Route>> routes_;
+  mutable absl::flat_hash_map<ByteView, std::shared_ptr<const RouteTable::Route>> by_host_;
+  mutable std::string host_;             // Scratch space.
+  mutable std::string last_other_host_;  // No guest has it. It is mostly the gateway's own.
+  bool has_host_names_ = false;
+  bool is_complete_ = false;
   RouteTable::LocalGuests local_;
   std::vector<Duration> ticks_{kLongestTick};  // Each length once, shortest first.
 };

@@ -5,9 +5,15 @@ namespace tercet::gateway {
 void RouteTable::set(const std::string& name, std::shared_ptr<const Route> route) {
   const std::lock_guard lock(mutex_);
   ++version_;
-  if (const auto old = routes_.extract(name)) local_.erase(old.mapped()->spec.id);
+  if (const auto old = routes_.extract(name)) {
+    local_.erase(old.mapped()->spec.id);
+    // Its successor may have been set first.
+    const auto named = by_host_.find(old.mapped()->spec.host_name);
+    if (named != by_host_.end() && named->second == old.mapped()) by_host_.erase(named);
+  }
   if (!route) return;
   if (route->local) local_[route->spec.id] = route->spec.timing.tick;
+  if (!route->spec.host_name.empty()) by_host_[route->spec.host_name] = route;
   routes_.emplace(name, std::move(route));
 }
 
@@ -15,6 +21,17 @@ std::shared_ptr<const RouteTable::Route> RouteTable::find(ByteView name) const {
   const std::lock_guard lock(mutex_);
   const auto found = routes_.find(name);
   return found == routes_.end() ? nullptr : found->second;
+}
+
+std::shared_ptr<const RouteTable::Route> RouteTable::find_by_host(ByteView host_name) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = by_host_.find(host_name);
+  return found == by_host_.end() ? nullptr : found->second;
+}
+
+bool RouteTable::has_host_names() const {
+  const std::lock_guard lock(mutex_);
+  return !by_host_.empty();
 }
 
 RouteTable::LocalGuests RouteTable::local_guests() const {

@@ -18,8 +18,8 @@ class RouteTable {
  public:
   struct Route {
     GuestSpec spec;
-    bool local = false;     // This process owns it.
-    std::string owner_url;  // Else its gateway's. Empty while it is between gateways.
+    bool local = false;      // This process owns it.
+    bool is_barred = false;  // This gateway is dedicated to another tenant.
   };
   // The tick of each guest that this process owns.
   using LocalGuests = absl::flat_hash_map<GuestId, Duration, std::hash<GuestId>>;
@@ -27,6 +27,8 @@ class RouteTable {
   // Null if there is no longer a guest of that name.
   void set(const std::string& name, std::shared_ptr<const Route> route);
   std::shared_ptr<const Route> find(ByteView name) const;
+  std::shared_ptr<const Route> find_by_host(ByteView host_name) const;
+  bool has_host_names() const;
   LocalGuests local_guests() const;
   // It changes with every set().
   uint64_t version() const { return version_; }
@@ -37,6 +39,7 @@ class RouteTable {
  private:
   mutable std::mutex mutex_;
   std::map<std::string, std::shared_ptr<const Route>, std::less<>> routes_;
+  std::map<std::string, std::shared_ptr<const Route>, std::less<>> by_host_;
   LocalGuests local_;
   std::atomic<uint64_t> version_ = 0;
 };

@@ -17,7 +17,7 @@ class HostRole final : public node::NodeRole {
   HostRole(node::Node& node, const HostProcessOptions& options) : node_(node), options_(options) {}
 
   Result<> start() {
-    TERCET_TRY(node_.check_link_exposure());
+    TERCET_TRY(node_.check_link_exposure(options_.listen));
     auto disk = net::open_disk(options_.data_dir, node_.faults());
     TERCET_TRY(disk);
     disk_ = std::move(*disk);

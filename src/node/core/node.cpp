@@ -130,8 +130,8 @@ Result<> Node::check_exposure(const Address& address, bool is_protected,
               address, protection);
 }
 
-Result<> Node::check_link_exposure() const {
-  return check_exposure(options_.listen, uses_tls(), "--credentials");
+Result<> Node::check_link_exposure(const Address& address) const {
+  return check_exposure(address, uses_tls(), "--credentials");
 }
 
 Address Node::advertised(const Address& listening) const {

@@ -65,7 +65,7 @@ class Node {
 
   // Refuses an address that strangers could reach, unless `protection` is in place.
   Result<> check_exposure(const Address& address, bool is_protected, ByteView protection) const;
-  Result<> check_link_exposure() const;
+  Result<> check_link_exposure(const Address& address) const;
 
   // `listening`, as other nodes should dial it.
   Address advertised(const Address& listening) const;

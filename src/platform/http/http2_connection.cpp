@@ -128,6 +128,7 @@ void Http2Connection::on_message_ended(StreamId stream) {
   Exchange* exchange = find(stream);
   if (!exchange) return;
   exchange->is_whole = true;
+  exchange->is_merged = unaccounted_ > 0;
   exchange->arrived = std::max(exchange->arrived, loop_.received_at());
   changed_.insert(stream);
 }
@@ -167,6 +168,7 @@ bool Http2Connection::attend_to(StreamId stream, Exchange& exchange) {
     return false;
   }
   arrival_.time = std::max(arrival_.time, std::min(exchange.arrived, loop_.now()));
+  arrival_.merged = exchange.is_merged && exchange.paced_bytes == 0;
   owner_.handle(exchange.request.view(), await_answer(stream, exchange));
   change_request(exchange, [](Http2Request& request) { request.drop(); });
   return true;

@@ -57,6 +57,7 @@ class Http2Connection final : public Connection,
     bool head_only = false;
     bool owes_continue = false;
     bool is_whole = false;
+    bool is_merged = false;  // See Arrival.
     // It still counts until it is answered, or resets would get round the limit on streams.
     bool is_cancelled = false;
   };

@@ -54,6 +54,14 @@ int choose_protocol(SSL*, const uint8_t** chosen, uint8_t* size, const uint8_t* 
   return SSL_TLSEXT_ERR_OK;
 }
 
+int choose_certificate(SSL* session, int*, void*) {
+  if (const auto* choose = static_cast<const Tls::Choose*>(SSL_get_app_data(session))) {
+    const char* name = SSL_get_servername(session, TLSEXT_NAMETYPE_host_name);
+    SSL_set_SSL_CTX(session, (*choose)(name ? name : "")->context());
+  }
+  return SSL_TLSEXT_ERR_OK;
+}
+
 void require_certificate(const Context& context) {
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
 }
@@ -66,7 +74,14 @@ Result<std::shared_ptr<Tls>> Tls::for_server(const TlsFiles& files) {
   TERCET_TRY(context);
   if (!files.authority.empty()) require_certificate(*context);
   SSL_CTX_set_alpn_select_cb(context->get(), choose_protocol, nullptr);
+  SSL_CTX_set_tlsext_servername_callback(context->get(), choose_certificate);
   return std::make_shared<Tls>(*context, false);
+}
+
+std::shared_ptr<Tls> Tls::choosing(const Tls& first, Choose choose) {
+  auto made = std::make_shared<Tls>(first);
+  made->choose_ = std::make_shared<Choose>(std::move(choose));
+  return made;
 }
 
 Result<std::shared_ptr<Tls>> Tls::for_client(const TlsFiles& files) {

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 
+#include "common/base/bytes.h"
 #include "common/base/result.h"
 
 struct ssl_ctx_st;
@@ -28,15 +30,24 @@ class Tls {
   // For links: both ends must show a certificate from the authority, for whatever host.
   static Result<std::shared_ptr<Tls>> for_peers(const TlsFiles& files);
 
+  // Gives the server's Tls for the name that a client asks for, which may be empty. Any thread may
+  // call it.
+  using Choose = std::function<std::shared_ptr<Tls>(ByteView name)>;
+  // For a server that has several certificates. `first` only begins each handshake.
+  static std::shared_ptr<Tls> choosing(const Tls& first, Choose choose);
+
   Tls(std::shared_ptr<ssl_ctx_st> context, bool checks_host)
       : context_(std::move(context)), checks_host_(checks_host) {}
 
   ssl_ctx_st* context() const { return context_.get(); }
   bool checks_host() const { return checks_host_; }
+  // Null, or what a session must keep and have as its application data.
+  const std::shared_ptr<Choose>& choose() const { return choose_; }
 
  private:
   std::shared_ptr<ssl_ctx_st> context_;
   bool checks_host_;
+  std::shared_ptr<Choose> choose_;
 };
 
 }  // namespace tercet::net

@@ -61,8 +61,9 @@ struct Ciphertext {
 
 // While a step of the handshake runs, it belongs to that thread.
 struct TlsSession {
-  explicit TlsSession(const Tls& tls) : ssl(SSL_new(tls.context())) {
+  explicit TlsSession(const Tls& tls) : choose(tls.choose()), ssl(SSL_new(tls.context())) {
     TERCET_CHECK(ssl);
+    SSL_set_app_data(ssl.get(), choose.get());
     BIO* bio = ciphertext.make_bio();
     SSL_set_bio(ssl.get(), bio, bio);
   }
@@ -84,6 +85,7 @@ struct TlsSession {
     return "TLS: " + reason;
   }
 
+  std::shared_ptr<Tls::Choose> choose;
   Ciphertext ciphertext;
   Owned<SSL, SSL_free> ssl;
   Bytes unread;

@@ -48,6 +48,8 @@ void add_deploy(Command root) {
   command.option("NAME", &guest.name, "It is called at /g/NAME/").required();
   command.option("FILE", &options.file, "Its WebAssembly module").required();
   command.option("--env", &guest.env, "An environment variable").value_name("K=V");
+  command.option("--host-name", &guest.host_name, "A host name at which it has the whole path")
+      .value_name("NAME");
   add_limit_options(command, guest);
   command.option("--allow-call", &guest.allowed_calls, "An origin that it may call")
       .value_name("ORIGIN");

@@ -17,6 +17,16 @@ void add_gateway(Command root) {
       .value_name("FILE");
   command.option("--tls-key", &options.tls_key, "And this key").value_name("FILE");
   command
+      .option("--tls-dir", &options.tls_folder,
+              "And for other host names, each NAME.crt and NAME.key here")
+      .value_name("DIR");
+  command
+      .option("--relay", &options.relay,
+              "For other gateways; by default any free port beside --admin")
+      .value_name("HOST:PORT");
+  command.option("--hop-allowance", Command::Milliseconds{&options.hop_allowance_ms},
+                 "The time for each way between two gateways; by default 2ms");
+  command
       .option("--call-authority", &options.call_authority,
               "Trust this PEM certificate for guests' calls, instead of the system's")
       .value_name("FILE");

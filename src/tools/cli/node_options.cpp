@@ -32,7 +32,12 @@ void add_record_option(Command command, node::NodeOptions& options) {
       .value_name("DIR");
 }
 
-void add_tenant_call_option(Command command, std::vector<std::string>& origins) {
+void add_tenant_options(Command command, std::vector<std::string>& origins,
+                        std::vector<std::string>& domains) {
+  command
+      .option("--tenant-domain", &domains,
+              "Tenants may give their guests host names under TENANT.DOMAIN")
+      .value_name("DOMAIN");
   command.option("--tenant-call", &origins, "An origin that tenants may let their guests call")
       .value_name("ORIGIN");
 }

@@ -10,6 +10,7 @@ namespace tercet::cli {
 void add_node_options(Command command, node::NodeOptions& options, const std::string& listen);
 
 void add_record_option(Command command, node::NodeOptions& options);
-void add_tenant_call_option(Command command, std::vector<std::string>& origins);
+void add_tenant_options(Command command, std::vector<std::string>& origins,
+                        std::vector<std::string>& domains);
 
 }  // namespace tercet::cli

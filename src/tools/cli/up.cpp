@@ -104,7 +104,7 @@ void add_up(Command root) {
   once.flag("--client-tls", settings.client_tls, "Serve HTTPS; trust DIR/credentials/ca.crt");
   once.flag("--no-tls", settings.no_tls, "No TLS between nodes or to etcd");
   once.flag("--insecure", settings.insecure, "Allow unprotected traffic beyond loopback");
-  add_tenant_call_option(once, settings.tenant_calls);
+  add_tenant_options(once, settings.tenant_calls, settings.tenant_domains);
   add_pacing_options(once, settings.pacing);
   command.action([&] { return up(options); });
 }

@@ -89,6 +89,7 @@ CommandLine for_node(const fs::path& folder, const Layout& layout, const Place& 
 
   if (place.role == "controller") {
     for (const std::string& origin : settings.tenant_calls) line.add("tenant-call", origin);
+    for (const std::string& domain : settings.tenant_domains) line.add("tenant-domain", domain);
     line.add_milliseconds("tick", settings.pacing.tick_ms);
     line.add_milliseconds("delay", settings.pacing.delay_ms);
     line.add_milliseconds("grace", settings.pacing.grace_ms);

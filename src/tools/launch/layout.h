@@ -24,10 +24,11 @@ struct ClusterSettings {
   bool client_tls = false;
   bool insecure = false;
   std::vector<std::string> tenant_calls;
+  std::vector<std::string> tenant_domains;
   api::Pacing pacing;
 
   TERCET_FIELDS(slots, port, etcd_members, machines, bind, no_tls, client_tls, insecure,
-                tenant_calls, pacing)
+                tenant_calls, tenant_domains, pacing)
 };
 
 // 0 for as many as there are, or in a new cluster the default.

@@ -1,7 +1,8 @@
-// What goes over links: between gateways and hosts, and to the controller.
+// What goes over links: between gateways and hosts, among gateways, and to the controller.
 #include <gtest/gtest.h>
 
 #include "cluster/membership/messages.h"
+#include "gateway/relay/messages.h"
 #include "golden/checker/listing.h"
 #include "protocol/core/frame.h"
 #include "support/expected_file.h"
@@ -76,6 +77,12 @@ TEST(Golden, TheMessagesFromAController) {
   check_each<cluster::FromController>("from_controller.hex", kControl);
 }
 
+TEST(Golden, TheMessagesBetweenGateways) {
+  const std::string version = "kRelayVersion in src/gateway/relay/messages.h";
+  check_one("relay_header.hex", version, sample<gateway::RelayHeader>());
+  check_each<gateway::RelayMessage>("relay_messages.hex", version);
+}
+
 // A sample shows only the number 1 of an enumeration, whatever that now means.
 TEST(Golden, TheNumbersOfEnumerators) {
   Listing numbers;
@@ -115,6 +122,15 @@ TEST(Golden, TheNumbersOfEnumerators) {
   ADD(GuestState::kPaused);
   ADD(GuestState::kHalted);
   ADD(GuestState::kDeposed);
+  using gateway::Await;
+  using gateway::Verdict;
+  ADD(Await::kReply);
+  ADD(Await::kSaved);
+  ADD(Verdict::kReplied);
+  ADD(Verdict::kSaved);
+  ADD(Verdict::kRateLimited);
+  ADD(Verdict::kUnavailable);
+  ADD(Verdict::kUnknown);
 #undef ADD
   test::expect_file(GOLDEN_FILES "/enumerators.hex", numbers.text(),
                     advice("that of each format that carries it"));

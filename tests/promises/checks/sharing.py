@@ -16,10 +16,10 @@ def _exchanges(window, requests):
 
 
 def pinned_guests_keep_their_gateway(record):
-    """Only a guest's own gateway gives its replies. The others redirect."""
+    """Only a guest's own gateway gives its replies. The others pass them on, and name it."""
     for claim, rule in (("stays", "pinned-stays"), ("is_back", "pinned-returns")):
         for window, guest, requests in claims(record, claim):
-            ports = {each.gateway for each in _exchanges(window, requests) if each.is_reply}
+            ports = {each.owner for each in _exchanges(window, requests) if each.is_reply}
             if ports != {window["port"]}:
                 yield rule, f"{guest.name}, {label(window)}: from {ports}, not {window['port']}"
 

@@ -136,10 +136,12 @@ def _offsets(record, claim):
 
     A new gateway sets the clock anew. So the quiet time begins again if the guest moves before any
     host is slowed. A move after that counts against the system like any other shift.
+    Requests that were passed on are left out, since the hop adds its allowance to their offsets.
     """
     for window, guest, requests in claims(record, claim):
         quiet, slowed, gateway = [], [], None
-        replies = [each.reply for each in requests if each.reply and not each.reply.replayed]
+        replies = [each.reply for each in requests
+                   if each.reply and not each.reply.replayed and not each.reply.passed_to]
         for reply in sorted(replies, key=lambda each: each.sent):
             if reply.ended < window["slowed"] and reply.gateway != gateway:
                 quiet, gateway = [], reply.gateway

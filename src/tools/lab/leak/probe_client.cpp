@@ -27,7 +27,8 @@ ProbeClient::ProbeClient(net::EventLoop& loop, const std::string& url,
               {.http = {.tls = std::move(tls), .connections = 256, .pipeline = 64},
                .try_timeout = kTimeout,
                .patience = kTimeout,
-               .accept_refusal = true}) {}
+               .accept_refusal = true,
+               .goes_direct = false}) {}
 
 load::GuestClient::Done ProbeClient::counted(OnReply on_reply) {
   ++unanswered_;

@@ -83,12 +83,16 @@ void GuestClient::on_response(std::shared_ptr<Errand> errand, const Result<Respo
     errand->maybe_saved = true;
     if (status == 0) reroute(*errand, gateways_.next_after(origin_));
   } else if (status == 307) {
+    // From the gateways of older releases, which benchmarks compare with.
     const ByteView location = http::find_header(response->headers, "Location").value_or("");
     reroute(*errand, net::split_url(location).origin);
-  } else if (status == 404 && is_problem(*response)) {
-    // This one may not have heard of the guest yet.
+  } else if ((status == 404 || status == 421) && is_problem(*response)) {
+    // This one may not have heard of the guest yet, or may be another tenant's.
     reroute(*errand, gateways_.next_after(origin_));
   } else if (status != 429 && status != 503) {
+    if (options_.goes_direct) {
+      reroute(*errand, http::find_header(response->headers, "Tercet-Gateway").value_or(""));
+    }
     return errand->done(Ending::kAnswered, *response);
   } else if (errand->accept_refusal && !errand->maybe_saved) {
     return errand->done(Ending::kRefused, {});

@@ -52,6 +52,8 @@ class GuestClient {
     // Give up at a 429 or 503, unless an earlier try may have counted.
     bool accept_refusal = false;
     double new_connections = 0;  // The share of tries that have a connection to themselves.
+    // After a reply that was passed on, it calls the guest's own gateway instead.
+    bool goes_direct = true;
   };
   // The response is empty unless the request was answered. This must not destroy the caller.
   using Done = std::function<void(Ending, const Response&)>;

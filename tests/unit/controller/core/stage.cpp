@@ -61,7 +61,8 @@ void Stage::start_gateway(const std::string& id) {
   gateway.agent.emplace(
       gateway.context(),
       GatewayRecord{{.id = id, .machine = machine_of.try_emplace(id, id).first->second},
-                    "http://" + id},
+                    "http://" + id,
+                    id + ":2"},
       handler);
   gateway.timer = gateway.process.loop.make_timer([this, &gateway] { play_gateway(gateway); });
   play_gateway(gateway);

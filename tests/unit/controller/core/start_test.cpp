@@ -28,7 +28,7 @@ TEST_F(Starting, EveryGatewayKnowsTheOwner) {
   start_cluster(3);
   ASSERT_EQ(deploy("shop")->assignment.gateway.value, "g1");
   EXPECT_TRUE(gateways.at("g1").agent->find("shop").local);
-  EXPECT_EQ(gateways.at("g2").agent->find("shop").owner_url, "http://g1");
+  EXPECT_EQ(gateways.at("g2").agent->find("shop").owner_relay, "g1:2");
   EXPECT_EQ(gateways.at("g2").agent->find("other").spec, nullptr);
 }
 

@@ -34,15 +34,19 @@ class FrontTest : public test::LoopTest, private Directory {
 
   Location locate(ByteView name) const override {
     if (name == "shop") return Here{&spec};
-    if (name == "far") return Elsewhere{"http://g2:8080"};
+    if (name == "far") return Misdirected{};
     if (name == "moving") return Unsure{};
     return Unknown{};
   }
 
+  Location locate_by_host(ByteView) const override {
+    return has_host ? Location(Here{&spec}) : Unknown{};
+  }
   bool is_healthy() const override { return healthy; }
 
   GuestSpec spec;
   bool healthy = true;
+  bool has_host = false;
   gateway::Answer answer{Verdict::kReplied, {false, {200, {}, "reply"}}};
   bool has_time = true;
   std::optional<Submitted> submitted;
@@ -69,12 +73,18 @@ TEST_F(FrontTest, TheGuestSeesThePathBelowItsUrl) {
   }
 }
 
-TEST_F(FrontTest, OtherGuestsAreRedirectedOrRefused) {
-  const http::OwnedResponse redirect = call("/g/far/a?b");
-  EXPECT_EQ(redirect.status, 307);
-  EXPECT_EQ(http::find_header(redirect.headers, "location"), "http://g2:8080/g/far/a?b");
+TEST_F(FrontTest, WhatIsForNoGuestOfThisGatewayIsRefused) {
+  EXPECT_EQ(call("/g/far/a").status, 421);
   EXPECT_EQ(call("/g/moving/a").status, 503);
   for (const char* target : {"/g/shops/a", "/g/", "/shop"}) EXPECT_EQ(call(target).status, 404);
+}
+
+TEST_F(FrontTest, AGuestWithAHostNameHasTheWholePath) {
+  has_host = true;
+  for (const char* target : {"/v1/charges?a", "/health", "/g/far/a"}) {
+    EXPECT_EQ(call(target).body, "reply");
+    EXPECT_EQ(submitted.value().target, target);
+  }
 }
 
 TEST_F(FrontTest, TheHealthCheckSaysWhetherToSendClients) {
@@ -140,7 +150,8 @@ TEST_F(FrontTest, TheGuestSeesNothingOfTheConnection) {
 
 TEST_F(FrontTest, AGuestCannotSplitAResponseOrSpeakForTheGateway) {
   answer.reply.response.headers =
-      "Content-Length: 1\r\nIdempotent-Replayed: true\r\n\r\nHTTP/1.1 200 OK\r\nA: b\rc\r\nKept: "
+      "Tercet-Gateway: x\r\nContent-Length: 1\r\nIdempotent-Replayed: true\r\n\r\nHTTP/1.1 200 "
+      "OK\r\nA: b\rc\r\nKept: "
       "1\r\n";
   const http::OwnedResponse response = call("/g/shop");
   EXPECT_EQ(response.body, "reply");

@@ -1,0 +1,57 @@
+// What gateways say to each other. Every time in a message is by its sender's clock.
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "common/base/fields.h"
+#include "gateway/core/answer.h"
+
+namespace tercet::gateway {
+
+constexpr uint32_t kRelayVersion = 1;
+
+// A frame is this, and then any number of messages.
+struct RelayHeader {
+  uint32_t version = kRelayVersion;
+  RealTime sent_at;
+  bool is_leaving = false;  // It should be passed no more requests.
+
+  TERCET_FIELDS(version, sent_at, is_leaving)
+};
+
+struct PassedRequest {
+  uint64_t number = 0;
+  GuestId guest;
+  Epoch epoch;  // In which the sender knows the guest to be the receiver's.
+  uint64_t connection = 0;
+  RealTime due;  // When it is to count as having arrived.
+  Await await = Await::kReply;
+  ClientInput input;
+
+  TERCET_FIELDS(number, guest, epoch, connection, due, await, input)
+};
+
+struct PassedAnswer {
+  uint64_t number = 0;  // Its request's.
+  Verdict verdict = Verdict::kUnknown;
+  Reply reply;
+  ByteView reason;
+  std::optional<RealTime> due;  // When it is to leave for its client, if that is scheduled.
+  ByteView gateway_url;
+
+  TERCET_FIELDS(number, verdict, reply, reason, due, gateway_url)
+};
+
+// A part of an encoded message. Those of one guest come in order.
+struct RelaySlice {
+  GuestId guest;
+  bool is_last = false;
+  ByteView bytes;
+
+  TERCET_FIELDS(guest, is_last, bytes)
+};
+
+using RelayMessage = std::variant<PassedRequest, PassedAnswer, RelaySlice>;
+
+}  // namespace tercet::gateway

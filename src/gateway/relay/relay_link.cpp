@@ -1,0 +1,141 @@
+#include "gateway/relay/relay_link.h"
+
+#include "common/base/codec.h"
+
+namespace tercet::gateway {
+namespace {
+
+constexpr size_t kLargestUnsliced = 8 << 10;
+// About 128 MiB a second for all guests. Each is allowed for at a quarter of that.
+constexpr size_t kSliceBytes = 32 << 10;
+constexpr Duration kSlicePeriod = 250us;
+constexpr Duration kAllowancePerByte = 30ns;
+constexpr size_t kMaxWaitingBytes = 64 << 20;
+
+}  // namespace
+
+RelayLink::RelayLink(Loop& loop, std::unique_ptr<Link> link, Duration allowance, Handler handler)
+    : loop_(loop),
+      link_(std::move(link)),
+      allowance_(allowance),
+      handler_(std::move(handler)),
+      beat_timer_(loop.make_timer([this] { beat(); })),
+      slice_timer_(loop.make_timer([this] { send_slices(); })),
+      heard_at_(loop.now()) {
+  link_->start({[this](const SharedBytes& frame) { receive(frame); }, [this] { lose(); }});
+  beat();
+}
+
+bool RelayLink::is_usable() const {
+  return was_heard_ && !peer_is_leaving_ && loop_.now() - heard_at_ < kDoubt;
+}
+
+bool RelayLink::is_full() const {
+  return unsent_.size() + bytes_to_slice_ + link_->backlog() > kMaxWaitingBytes;
+}
+
+RealTime RelayLink::allow_for(GuestId guest, size_t size, RealTime ready) {
+  RealTime due = ready + allowance_;
+  if (const auto busy = slices_due_.find(guest); busy != slices_due_.end()) {
+    due = std::max(due, busy->second);
+  }
+  if (size <= kLargestUnsliced / 2) return due;
+  return slices_due_[guest] = due + static_cast<int64_t>(size) * kAllowancePerByte;
+}
+
+void RelayLink::send(GuestId guest, const RelayMessage& message) {
+  const size_t start = unsent_.size();
+  encode_to(unsent_, message);
+  const size_t size = unsent_.size() - start;
+  if (size <= kLargestUnsliced && !to_slice_.contains(guest)) return flush_soon();
+
+  if (to_slice_.empty()) slice_timer_->set(loop_.now());
+  to_slice_[guest].messages.push_back(unsent_.substr(start));
+  bytes_to_slice_ += size;
+  unsent_.resize(start);
+  if (size > kLargestUnsliced) unsent_.shrink_to_fit();
+}
+
+void RelayLink::announce_leaving() {
+  is_leaving_ = true;
+  flush_soon();
+}
+
+void RelayLink::flush_soon() {
+  if (!std::exchange(flushing_soon_, true)) loop_.defer(lifetime_.guard([this] { flush(); }));
+}
+
+void RelayLink::flush() {
+  flushing_soon_ = false;
+  link_->send(encode(RelayHeader{.sent_at = loop_.now(), .is_leaving = is_leaving_}) + unsent_);
+  unsent_.clear();
+}
+
+void RelayLink::send_slices() {
+  for (size_t room = link_->backlog() == 0 ? kSliceBytes : 0; room > 0 && !to_slice_.empty();) {
+    auto next = to_slice_.upper_bound(last_sliced_);
+    if (next == to_slice_.end()) next = to_slice_.begin();
+    auto& [guest, queue] = *next;
+    last_sliced_ = guest;
+    const ByteView part = ByteView(queue.messages.front()).substr(queue.sent, room);
+    room -= part.size();
+    bytes_to_slice_ -= part.size();
+    queue.sent += part.size();
+    const bool is_last = queue.sent == queue.messages.front().size();
+    encode_to(unsent_, RelayMessage(RelaySlice{guest, is_last, part}));
+    if (!is_last) continue;
+    queue.sent = 0;
+    queue.messages.pop_front();
+    if (queue.messages.empty()) to_slice_.erase(next);
+  }
+  if (!unsent_.empty()) flush();
+  if (!to_slice_.empty()) slice_timer_->set(loop_.now() + kSlicePeriod);
+}
+
+void RelayLink::beat() {
+  const RealTime now = loop_.now();
+  if (now - heard_at_ > kLost) return lose();
+  std::erase_if(slices_due_, [now](const auto& each) { return each.second < now - kBeat; });
+  flush_soon();
+  beat_timer_->set(now + kBeat);
+}
+
+void RelayLink::receive(const SharedBytes& frame) {
+  Decoder decoder(frame.view());
+  const auto header = decoder.take<RelayHeader>();
+  if (!decoder.ok() || header.version != kRelayVersion) return lose();
+  const bool was_usable = is_usable();
+  // What was sent before the link was up has waited for that. A reply at once gives the peer a
+  // frame that has not, before it can pass anything on.
+  if (!std::exchange(was_heard_, true)) flush_soon();
+  heard_at_ = loop_.now();
+  peer_is_leaving_ = header.is_leaving;
+  clock_.observe(header.sent_at, loop_.received_at());
+
+  while (!decoder.at_end()) {
+    const auto message = decoder.take<RelayMessage>();
+    if (!decoder.ok() || !deliver(message, frame)) return lose();
+  }
+  if (!was_usable && is_usable() && handler_.on_usable) handler_.on_usable();
+}
+
+bool RelayLink::deliver(const RelayMessage& message, const SharedBytes& frame) {
+  const auto* slice = std::get_if<RelaySlice>(&message);
+  if (!slice) {
+    handler_.on_message(message, frame);
+    return true;
+  }
+  if (partial_[slice->guest].append(slice->bytes).size() > Link::kMaxMessage) return false;
+  if (!slice->is_last) return true;
+  const SharedBytes bytes(std::move(partial_.extract(slice->guest).mapped()));
+  const auto whole = decode<RelayMessage>(bytes.view());
+  if (whole) handler_.on_message(*whole, bytes);
+  return whole.has_value();
+}
+
+void RelayLink::lose() {
+  const Task outlives_link = handler_.on_lost;
+  outlives_link();
+}
+
+}  // namespace tercet::gateway

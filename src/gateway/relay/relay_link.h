@@ -1,0 +1,84 @@
+// One link between two gateways, at either end: its frames, its clock, and whether it is alive.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "common/runtime/lifetime.h"
+#include "common/runtime/loop.h"
+#include "common/runtime/network.h"
+#include "gateway/relay/messages.h"
+#include "gateway/relay/peer_clock.h"
+
+namespace tercet::gateway {
+
+// All guests share it. So large messages go in slices, guest by guest in turn, and more slowly than
+// the link could take them: then no guest's small message waits behind another's large one.
+class RelayLink {
+ public:
+  static constexpr Duration kBeat = 250ms;
+  // After so long a silence it is passed nothing, since that could only end as "unknown".
+  static constexpr Duration kDoubt = 750ms;
+  static constexpr Duration kLost = 2s;
+
+  struct Handler {
+    // A request or an answer, whose views lie in `owner`.
+    std::function<void(const RelayMessage&, const SharedBytes& owner)> on_message;
+    // The last call. Only this one may destroy the link.
+    Task on_lost;
+    Task on_usable;  // Optional.
+  };
+
+  RelayLink(Loop& loop, std::unique_ptr<Link> link, Duration allowance, Handler handler);
+
+  // The peer has been heard lately, and takes requests.
+  bool is_usable() const;
+  bool is_full() const;
+  Duration lag() const { return clock_.lag(); }
+
+  // When a message of this size, which was ready at `ready`, is due at the other end. That depends
+  // on nothing but this guest's own messages.
+  RealTime allow_for(GuestId guest, size_t size, RealTime ready);
+  // One guest's messages keep their order.
+  void send(GuestId guest, const RelayMessage& message);
+  void announce_leaving();
+
+ private:
+  struct SliceQueue {
+    std::deque<Bytes> messages;
+    size_t sent = 0;  // Of the first.
+  };
+
+  void flush_soon();
+  void flush();
+  void send_slices();
+  void beat();
+  void receive(const SharedBytes& frame);
+  bool deliver(const RelayMessage& message, const SharedBytes& frame);
+  void lose();
+
+  Loop& loop_;
+  const std::unique_ptr<Link> link_;
+  const Duration allowance_;
+  const Handler handler_;
+  PeerClock clock_;
+
+  Bytes unsent_;  // Encoded messages.
+  std::map<GuestId, SliceQueue> to_slice_;
+  size_t bytes_to_slice_ = 0;
+  GuestId last_sliced_;
+  std::map<GuestId, RealTime> slices_due_;
+  std::map<GuestId, Bytes> partial_;
+
+  const std::unique_ptr<Timer> beat_timer_;
+  const std::unique_ptr<Timer> slice_timer_;
+  RealTime heard_at_;
+  bool was_heard_ = false;
+  bool flushing_soon_ = false;
+  bool is_leaving_ = false;
+  bool peer_is_leaving_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace tercet::gateway

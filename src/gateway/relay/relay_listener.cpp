@@ -1,0 +1,61 @@
+#include "gateway/relay/relay_listener.h"
+
+namespace tercet::gateway {
+
+Result<Address> RelayListener::listen(Network& network, const Address& address, std::string url) {
+  auto listener = network.listen(address, [this](auto link) { accept(std::move(link)); });
+  TERCET_TRY(listener);
+  listener_ = std::move(*listener);
+  url_ = std::move(url);
+  return listener_->address();
+}
+
+void RelayListener::announce_leaving() {
+  is_leaving_ = true;
+  for (auto& [number, caller] : callers_) caller.link->announce_leaving();
+}
+
+void RelayListener::accept(std::unique_ptr<Link> link) {
+  const uint64_t caller = ++accepted_;
+  const auto on_message = [this, caller](const RelayMessage& message, const SharedBytes&) {
+    if (const auto* request = std::get_if<PassedRequest>(&message)) take(caller, *request);
+  };
+  auto& made = callers_[caller].link = std::make_unique<RelayLink>(
+      loop_, std::move(link), allowance_,
+      RelayLink::Handler{on_message, [this, caller] { callers_.erase(caller); }});
+  if (is_leaving_) made->announce_leaving();
+}
+
+void RelayListener::take(uint64_t caller, PassedRequest request) {
+  Caller& from = callers_.at(caller);
+  // A correction of the clock must not date a request before one that was sent ahead of it.
+  const Duration lag = from.link->lag();
+  if (std::exchange(from.lag, lag) > lag) from.earliest_due = from.latest_due;
+  request.due = std::max(request.due + lag, from.earliest_due);
+  from.latest_due = std::max(from.latest_due, request.due);
+
+  ++owed_;
+  take_(request, [this, caller, guest = request.guest, number = request.number](
+                     const Answer& given) { answer(caller, guest, number, given); });
+}
+
+void RelayListener::answer(uint64_t caller, GuestId guest, uint64_t number, const Answer& answer) {
+  --owed_;
+  const auto found = callers_.find(caller);
+  if (found == callers_.end()) return;
+  RelayLink& link = *found->second.link;
+  if (answer.verdict == Verdict::kReplied && link.is_full()) {
+    return link.send(
+        guest, PassedAnswer{.number = number, .reason = "too many replies were waiting to leave"});
+  }
+  PassedAnswer passed{number, answer.verdict, answer.reply, answer.reason};
+  passed.gateway_url = answer.gateway_url.empty() ? ByteView(url_) : answer.gateway_url;
+  if (answer.leave_at) {
+    const Response& response = answer.reply.response;
+    passed.due =
+        link.allow_for(guest, response.headers.size() + response.body.size(), *answer.leave_at);
+  }
+  link.send(guest, passed);
+}
+
+}  // namespace tercet::gateway

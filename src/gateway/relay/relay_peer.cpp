@@ -1,0 +1,81 @@
+#include "gateway/relay/relay_peer.h"
+
+namespace tercet::gateway {
+namespace {
+
+constexpr Duration kRedialPeriod = 100ms;
+// Over three seconds' worth at the most that a guest is built for.
+constexpr size_t kMaxUnansweredOfGuest = 1 << 14;
+
+}  // namespace
+
+size_t size_of(const ClientInput& input) {
+  const Request& request = input.request;
+  return request.method.size() + request.target.size() + request.headers.size() +
+         request.body.size();
+}
+
+RelayPeer::RelayPeer(Loop& loop, Network& network, Address address, Duration allowance,
+                     RelayCounters& counters, Task on_usable)
+    : loop_(loop),
+      network_(network),
+      address_(std::move(address)),
+      allowance_(allowance),
+      counters_(counters),
+      on_usable_(std::move(on_usable)) {}
+
+bool RelayPeer::prepare() {
+  last_wanted_ = loop_.now();
+  if (link_) return link_->is_usable();
+  if (last_wanted_ < dial_at_) return false;
+  dial_at_ = last_wanted_ + kRedialPeriod;
+  const auto on_message = [this](const RelayMessage& message, const SharedBytes& owner) {
+    if (const auto* answer = std::get_if<PassedAnswer>(&message)) take_answer(*answer, owner);
+  };
+  link_ = std::make_unique<RelayLink>(
+      loop_, network_.connect(address_), allowance_,
+      RelayLink::Handler{on_message, [this] { lose_link(); }, on_usable_});
+  return false;
+}
+
+void RelayPeer::pass_on(PassedRequest request, Respond respond) {
+  if (link_->is_full() || unanswered_of_[request.guest] == kMaxUnansweredOfGuest) {
+    return respond({.verdict = Verdict::kUnavailable,
+                    .reason = "too many requests are on their way to the guest's gateway"});
+  }
+  ++counters_.passed_on;
+  ++unanswered_of_[request.guest];
+  request.number = ++last_number_;
+  request.due = link_->allow_for(request.guest, size_of(request.input), request.due);
+  unanswered_.emplace(request.number, Unanswered{request.guest, std::move(respond)});
+  link_->send(request.guest, request);
+}
+
+void RelayPeer::take_answer(const PassedAnswer& answer, const SharedBytes& owner) {
+  const auto found = unanswered_.extract(answer.number);
+  if (!found) return;
+  const auto& [guest, respond] = found.mapped();
+  if (--unanswered_of_[guest] == 0) unanswered_of_.erase(guest);
+
+  std::optional<RealTime> leave_at;
+  if (answer.due) leave_at = *answer.due + link_->lag();
+  counters_.late_answers += leave_at && *leave_at < loop_.now();
+  respond({.verdict = answer.verdict,
+           .reply = answer.reply,
+           .reason = answer.reason,
+           .leave_at = leave_at,
+           .gateway_url = answer.gateway_url,
+           .owner = &owner});
+}
+
+void RelayPeer::lose_link() {
+  link_.reset();
+  unanswered_of_.clear();
+  counters_.unknown += unanswered_.size();
+  for (const auto& [number, request] : std::exchange(unanswered_, {})) {
+    request.respond({.verdict = Verdict::kUnknown,
+                     .reason = "the guest's gateway was lost after the request was passed on"});
+  }
+}
+
+}  // namespace tercet::gateway

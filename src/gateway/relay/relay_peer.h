@@ -1,0 +1,59 @@
+// A gateway to which we pass requests on, and those of them that await its answers.
+#pragma once
+
+#include <unordered_map>
+
+#include "gateway/relay/relay_link.h"
+
+namespace tercet::gateway {
+
+// A request's method, target, headers and body together.
+size_t size_of(const ClientInput& input);
+
+struct RelayCounters {
+  uint64_t passed_on = 0;
+  uint64_t taken = 0;         // From other gateways.
+  uint64_t unknown = 0;       // Were under way on a link that was lost.
+  uint64_t late_answers = 0;  // Came back after their allowance.
+};
+
+class RelayPeer {
+ public:
+  // Nothing is dialled yet. `on_usable` is called when pass_on() becomes possible.
+  RelayPeer(Loop& loop, Network& network, Address address, Duration allowance,
+            RelayCounters& counters, Task on_usable);
+
+  // If not, it dials, unless it has just done so.
+  bool prepare();
+  // Only after prepare() has said yes. `request.due` is when it arrived here. It is never sent
+  // again.
+  void pass_on(PassedRequest request, Respond respond);
+
+  bool awaits_answers() const { return !unanswered_.empty(); }
+  RealTime last_wanted() const { return last_wanted_; }
+
+ private:
+  struct Unanswered {
+    GuestId guest;
+    Respond respond;
+  };
+
+  void take_answer(const PassedAnswer& answer, const SharedBytes& owner);
+  void lose_link();
+
+  Loop& loop_;
+  Network& network_;
+  const Address address_;
+  const Duration allowance_;
+  RelayCounters& counters_;
+  const Task on_usable_;
+
+  std::unique_ptr<RelayLink> link_;
+  RealTime dial_at_ = RealTime::min();
+  RealTime last_wanted_;
+  uint64_t last_number_ = 0;
+  std::unordered_map<uint64_t, Unanswered> unanswered_;
+  std::unordered_map<GuestId, size_t> unanswered_of_;
+};
+
+}  // namespace tercet::gateway

@@ -1,0 +1,1 @@
+tercet_unit_test(relay tercet::gateway::relay tercet::fakes)
