@@ -16,6 +16,11 @@ constexpr size_t kConnections = 32;
 // A timer may be late by this much, which is more than the aim can bear.
 constexpr Duration kSpin = 120us;
 
+void spin_until(RealTime time) {
+  while (real_now() < time) {
+  }
+}
+
 }  // namespace
 
 void PairAim::observe(Duration sent_at_phase, bool was_split) {
@@ -40,31 +45,29 @@ Result<> send_pipelined_pairs(const std::string& url, std::shared_ptr<net::Tls> 
                              http::Client::Options{.tls = tls, .connections = 1, .pipeline = 64});
   }
   const std::string target = url + "/";
-  const auto send_at = [&](RealTime due, http::Client& connection, ProbeClient::OnReply on_reply) {
-    client.after(due - kSpin - loop.now(), [&, due, on_reply, connection = &connection] {
-      while (real_now() < due) {
-      }
-      client.fetch(*connection, target, on_reply);
-    });
-  };
-
   PairAim aim(tick, pairing.end);
   size_t pairs = 0;
-  client.repeat_from(loop.now(), tick, end - 3 * tick, [&](RealTime now) {
-    const Duration phase = aim.phase();
-    const RealTime due = now + tick + phase;
+  const auto send_pair = [&](RealTime due, Duration phase) {
     http::Client& connection = connections[pairs++ % kConnections];
     const auto first = std::make_shared<std::optional<SpyReply>>();
-    send_at(due - pairing.lead, connection, [&, first](const Response& response) {
+    spin_until(due - pairing.lead);
+    client.fetch(connection, target, [&, first](const Response& response) {
       *first = SpyReply::read(response, loop.now());
     });
-    send_at(due, connection, [&, first, due, phase](const Response& response) {
+    spin_until(due);
+    client.fetch(connection, target, [&, first, due, phase](const Response& response) {
       ChannelReading& reading = readings.emplace_back(ChannelReading{due});
       const std::optional<SpyReply> second = SpyReply::read(response, loop.now());
       if (!*first || !second) return;
       reading.value = second->taken - (*first)->taken;
       aim.observe(phase, *reading.value > tick / 4);
     });
+  };
+  client.repeat_from(loop.now(), tick, end - 3 * tick, [&](RealTime now) {
+    const Duration phase = aim.phase();
+    const RealTime due = now + tick + phase;
+    client.after(due - pairing.lead - kSpin - loop.now(),
+                 [&, due, phase] { send_pair(due, phase); });
   });
   return client.run(end);
 }
