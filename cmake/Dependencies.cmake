@@ -13,3 +13,11 @@ find_package(wabt REQUIRED)
 pkg_check_modules(nghttp2 REQUIRED IMPORTED_TARGET libnghttp2)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+
+# It exists only for x86-64. Without it, links leave their records to OpenSSL.
+add_library(ipsec_mb INTERFACE)
+find_library(IPSEC_MB_STATIC libIPSec_MB.a)
+if(IPSEC_MB_STATIC)
+  target_link_libraries(ipsec_mb INTERFACE ${IPSEC_MB_STATIC})
+  target_compile_definitions(ipsec_mb INTERFACE TERCET_HAS_IPSEC_MB)
+endif()

@@ -1,6 +1,7 @@
 tercet_library(
   absl::node_hash_map
   absl::strings
+  ipsec_mb
   OpenSSL::SSL
   spdlog::spdlog
   tercet::common::runtime

@@ -3,6 +3,7 @@
 #include <openssl/ssl.h>
 
 #include "platform/net/openssl.h"
+#include "platform/net/traffic_secrets.h"
 
 namespace tercet::net {
 namespace {
@@ -99,6 +100,7 @@ Result<std::shared_ptr<Tls>> Tls::for_peers(const TlsFiles& files) {
   SSL_CTX_set_min_proto_version((*tls)->context(), TLS1_3_VERSION);
   // Links are few and busy, so they keep their buffers from one message to the next.
   SSL_CTX_clear_mode((*tls)->context(), SSL_MODE_RELEASE_BUFFERS);
+  TrafficSecrets::ask_of((*tls)->context());
   return tls;
 }
 

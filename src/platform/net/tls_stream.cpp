@@ -10,6 +10,7 @@
 #include "common/runtime/lifetime.h"
 #include "platform/net/openssl.h"
 #include "platform/net/shared_buffer.h"
+#include "platform/net/traffic_secrets.h"
 
 namespace tercet::net {
 namespace {
@@ -17,6 +18,8 @@ namespace {
 constexpr size_t kRecordSize = 16 << 10;
 
 thread_local SharedBuffer outgoing;
+// Plaintext lasts here until any stream decrypts again on this thread.
+thread_local Bytes incoming;
 
 // OpenSSL's view of the stream below: it reads what has just come, and its writes are gathered.
 struct Ciphertext {
@@ -88,6 +91,7 @@ struct TlsSession {
   std::shared_ptr<Tls::Choose> choose;
   Ciphertext ciphertext;
   Owned<SSL, SSL_free> ssl;
+  TrafficSecrets secrets{ssl.get()};
   Bytes unread;
   std::string failure;
 };
@@ -126,6 +130,7 @@ class TlsStream final : public Stream, private Stream::Reader {
       early_.append(head).append(body);
       return;
     }
+    if (records_) return send_records([&](Bytes& out) { records_->seal(head, body, out); });
     if (session_->ciphertext.out.empty()) outgoing.lend(session_->ciphertext.out);
     // A short head shares a record with the start of the body.
     if (head.size() < kRecordSize && !body.empty()) {
@@ -151,7 +156,7 @@ class TlsStream final : public Stream, private Stream::Reader {
   void join(Party party) override { below_->join(party); }
 
   void finish() override {
-    if (established_ && !failed_ && SSL_shutdown(ssl()) < 0) ERR_clear_error();
+    if (established_ && !failed_) say_farewell();
     if (!stepping_) send_ciphertext();
     below_->finish();
   }
@@ -191,6 +196,7 @@ class TlsStream final : public Stream, private Stream::Reader {
     const auto alive = lifetime_.observe();
     if (SSL_is_init_finished(ssl())) {
       established_ = true;
+      records_ = session_->secrets.take_over_records();
       const bool had_backlog = !early_.empty();
       if (!closing_) write(std::exchange(early_, {}), {});
       if (had_backlog && backlog() == 0) reader_->on_drained();
@@ -208,18 +214,22 @@ class TlsStream final : public Stream, private Stream::Reader {
       arrived_ += bytes;
       return stepping_ ? set_reading(reading_) : step_handshake();
     }
+    if (records_) return deliver(records_->open(bytes, incoming));
     session_->ciphertext.in = bytes;
     const auto [plaintext, status] = decrypt();
     const std::string failure = session_->describe(status);
     session_->ciphertext.in = {};
     send_ciphertext();
+    deliver({plaintext, status == SSL_ERROR_ZERO_RETURN, failure});
+  }
 
-    failed_ = !failure.empty();
+  void deliver(const RecordLayer::Opened& opened) {
+    failed_ = !opened.failure.empty();
     const auto alive = lifetime_.observe();
-    if (!plaintext.empty()) reader_->on_bytes(plaintext);
+    if (!opened.plaintext.empty()) reader_->on_bytes(opened.plaintext);
     if (alive.expired()) return;
-    if (failed_) return reader_->on_error(failure);
-    if (status == SSL_ERROR_ZERO_RETURN) on_end();
+    if (failed_) return reader_->on_error(opened.failure);
+    if (opened.ended) on_end();
   }
 
   void on_drained() override {
@@ -244,10 +254,9 @@ class TlsStream final : public Stream, private Stream::Reader {
     if (!std::exchange(failed_, true)) reader_->on_error(reason);
   }
 
-  // Returns the plaintext, which lasts until any stream decrypts again on this thread, and
-  // SSL_get_error()'s reason for stopping.
+  // Returns the plaintext, and SSL_get_error()'s reason for stopping.
   std::pair<ByteView, int> decrypt() {
-    thread_local Bytes room;
+    Bytes& room = incoming;
     size_t filled = 0;
     int status = SSL_ERROR_WANT_READ;
     do {
@@ -271,6 +280,20 @@ class TlsStream final : public Stream, private Stream::Reader {
     }
   }
 
+  void say_farewell() {
+    if (records_) return send_records([&](Bytes& out) { records_->seal_farewell(out); });
+    if (SSL_shutdown(ssl()) < 0) ERR_clear_error();
+  }
+
+  template <class Seal>
+  void send_records(Seal seal) {
+    Bytes out;
+    outgoing.lend(out);
+    seal(out);
+    if (!out.empty()) below_->write(out);
+    outgoing.take_back(out);
+  }
+
   void send_ciphertext() {
     Bytes& out = session_->ciphertext.out;
     if (!out.empty()) below_->write(out);
@@ -280,6 +303,7 @@ class TlsStream final : public Stream, private Stream::Reader {
   EventLoop& loop_;
   std::unique_ptr<Stream> below_;
   std::shared_ptr<TlsSession> session_;
+  std::unique_ptr<RecordLayer> records_;  // Null while they are OpenSSL's.
   std::shared_ptr<HandshakeQueue> queue_;
   Stream::Reader* reader_ = nullptr;
   Bytes early_;  // Written during the handshake.

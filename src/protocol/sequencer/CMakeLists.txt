@@ -1,1 +1,1 @@
-tercet_library(absl::flat_hash_map tercet::protocol::core)
+tercet_library(absl::flat_hash_map absl::inlined_vector tercet::protocol::core)

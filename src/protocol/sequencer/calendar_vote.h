@@ -2,10 +2,12 @@
 // are wrong together, so each machine has one vote.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <optional>
 #include <string_view>
-#include <vector>
 
+#include "common/base/replication.h"
 #include "common/base/time.h"
 
 namespace tercet::protocol {
@@ -18,7 +20,7 @@ struct CalendarVote {
   };
 
   Voter gateway;
-  std::vector<Voter> seats;
+  absl::InlinedVector<Voter, kSeats> seats;
 
   // The time nearest to `current` that no majority of the machines finds too early or too late. So
   // a tie changes nothing, and a machine that has not been heard is content with `current`.

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "support/temporary_folder.h"
 
 namespace tercet::net {
@@ -21,6 +23,27 @@ TEST(FolderDiskTest, AFileStaysReadableAfterItIsRenamedOver) {
   EXPECT_FALSE(old_file->read(3, text));
   EXPECT_EQ(*(*disk->open("state"))->size(), 3);
   EXPECT_THAT(*disk->list(), testing::ElementsAre("state"));
+}
+
+TEST(FolderDiskTest, WritingTheTailKeepsAllThatIsBeforeIt) {
+  const test::TemporaryFolder folder;
+  const auto disk = *open_disk(folder.path());
+  std::unique_ptr<File> file = *disk->open("log");
+  std::minstd_rand random;
+  Bytes expected;
+  for (int round = 0; round < 300; ++round) {
+    // As a log does, it sometimes writes far ahead, goes back, or starts again on an old file.
+    expected.resize(expected.size() - random() % 2 * (random() % (expected.size() / 8 + 1)));
+    const Bytes bytes(std::array<size_t, 5>{0, 1, 4096, 700, 20'000}[random() % 5],
+                      'a' + round % 26);
+    if (random() % 20 == 0) file = *disk->open("log");
+    ASSERT_TRUE(random() % 20 == 0 ? file->write(expected.size(), bytes)
+                                   : file->write_tail(expected.size(), bytes));
+    expected += bytes;
+    Bytes found(expected.size(), '\0');
+    ASSERT_TRUE((*disk->open("log"))->read(0, found));
+    ASSERT_TRUE(found == expected) << round;
+  }
 }
 
 TEST(FolderDiskTest, TwoNodesCannotShareAFolder) {

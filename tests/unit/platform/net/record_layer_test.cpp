@@ -1,0 +1,108 @@
+#include "platform/net/record_layer.h"
+
+#include "platform/net/acceptor.h"
+#include "platform/net/credentials.h"
+#include "platform/net/tls_stream.h"
+#include "support/loop_test.h"
+#include "support/temporary_folder.h"
+
+namespace tercet::net {
+namespace {
+
+Bytes pattern(size_t size) {
+  Bytes bytes(size, '\0');
+  for (size_t at = 0; at < size; at += 3) bytes[at] = static_cast<char>(at / 3);
+  return bytes;
+}
+
+class RecordLayerTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (!AesGcm::is_available()) GTEST_SKIP() << "OpenSSL keeps the records on this machine";
+    sender.emplace(kOne, kOther);
+    restart_receiver();
+  }
+  void restart_receiver() { receiver.emplace(kOther, kOne); }
+  Bytes seal(ByteView head, ByteView body = {}) {
+    Bytes out;
+    sender->seal(head, body, out);
+    return out;
+  }
+  RecordLayer::Opened open(ByteView bytes) { return receiver->open(bytes, room); }
+
+  const Bytes kOne = Bytes(32, '1');
+  const Bytes kOther = Bytes(32, '2');
+  std::optional<RecordLayer> sender;
+  std::optional<RecordLayer> receiver;
+  Bytes room;
+};
+
+TEST_F(RecordLayerTest, OpensRecordsHoweverTheyAreCut) {
+  const Bytes body = pattern(40'000);
+  Bytes wire = seal("head", body);
+  wire += seal(Bytes(3, '\0'));
+  sender->seal_farewell(wire);
+  for (const size_t piece : {1, 4, 5, 6, 1000, 16'406, 100'000}) {
+    restart_receiver();
+    Bytes heard;
+    RecordLayer::Opened opened;
+    for (size_t at = 0; at < wire.size(); at += piece) {
+      ASSERT_FALSE(opened.ended);
+      opened = open(ByteView(wire).substr(at, piece));
+      ASSERT_EQ(opened.failure, "");
+      heard += opened.plaintext;
+    }
+    EXPECT_TRUE(opened.ended);
+    EXPECT_TRUE(heard == "head" + body + Bytes(3, '\0')) << piece;
+  }
+}
+
+TEST_F(RecordLayerTest, GivesNothingOfARecordWithAnyBitFlipped) {
+  const Bytes first = seal("first");
+  const Bytes second = seal("second");
+  for (size_t bit = 0; bit < 8 * second.size(); ++bit) {
+    restart_receiver();
+    Bytes damaged = second;
+    damaged[bit / 8] ^= 1 << bit % 8;
+    // A record that claims to be longer is refused only once that much has come.
+    const RecordLayer::Opened opened = open(first + damaged + Bytes(20'000, 'x'));
+    EXPECT_EQ(opened.plaintext, "first");
+    EXPECT_NE(opened.failure, "");
+  }
+}
+
+TEST_F(RecordLayerTest, RefusesARecordThatIsRepeatedSkippedOrReflected) {
+  const Bytes first = seal("first");
+  const Bytes second = seal("second");
+  EXPECT_NE(open(first + first).failure, "");
+  restart_receiver();
+  EXPECT_NE(open(second).failure, "");
+  EXPECT_NE(sender->open(first, room).failure, "");
+}
+
+// The parameter says whether the client's records are ours. The other end's are OpenSSL's.
+class BesideOpenSsl : public test::LoopTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(AsServerAndAsClient, BesideOpenSsl, testing::Bool());
+
+TEST_P(BesideOpenSsl, EachUnderstandsTheOthersRecordsAndFarewell) {
+  const test::TemporaryFolder folder;
+  const TlsFiles files = *issue_certificate(folder.path(), "node", {"127.0.0.1"});
+  const auto for_client = *(GetParam() ? Tls::for_peers(files) : Tls::for_client(files));
+  const auto for_server = *(GetParam() ? Tls::for_server(files) : Tls::for_peers(files));
+  std::optional<test::RawPeer> server;
+  const auto acceptor = *Acceptor::open(loop, test::kAnyPort, {for_server},
+                                        [&](auto stream) { server.emplace(std::move(stream)); });
+  test::RawPeer client(secure_as_client(loop, dial(loop, *parse_address(acceptor->address())),
+                                        *for_client, "127.0.0.1"));
+
+  const Bytes text = pattern(300'000);
+  client.stream->write("early", text);
+  ASSERT_TRUE(eventually([&] { return server && server->heard == "early" + text; }));
+  server->stream->write(text);
+  server->stream->finish();
+  ASSERT_TRUE(eventually([&] { return client.closed; }));
+  EXPECT_TRUE(client.heard == text);
+}
+
+}  // namespace
+}  // namespace tercet::net
