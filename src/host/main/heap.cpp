@@ -15,6 +15,9 @@ constexpr int kLargeBlock = 512 << 10;
 
 HeapTrimmer::HeapTrimmer(Loop& loop)
     : loop_(loop), timer_(loop.make_timer([this] { trim_if_quiet(); })) {
+  // Work moves from thread to thread. With an arena each, every one of them would in time keep
+  // the most that any has needed, and the host would grow for hours.
+  mallopt(M_ARENA_MAX, 1);
   mallopt(M_MMAP_THRESHOLD, kLargeBlock);
   mallopt(M_TRIM_THRESHOLD, kLargeBlock);
   timer_->set(loop.now() + kPeriod);
