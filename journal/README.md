@@ -61,6 +61,8 @@ before any code.
 - [Where the CPU goes](where-the-cpu-goes.md): v0.1.0's figures; wake-ups and our own checkpoints, not the interpreter.
 - [A cadence for each guest](a-cadence-for-each-guest.md): a third more replies for the CPU, at 7 ms for quiet guests.
 - [Even ticks for quiet guests](even-ticks-for-quiet-guests.md): the cadence again, without a rate or a second delay.
+- [One tick, and standing offers](one-tick-and-standing-offers.md): the renewal of offers woke hosts on the very ticks that they were to sleep through.
+- [A host's turn](a-hosts-turn.md): five sleeps, a direct log, and TLS records beside OpenSSL. Why a host does not wake by the clock.
 - [What stalls the log](what-stalls-the-log.md): not its bytes, but the snapshots and deletions beside it.
 - [Small gains, not kept](small-gains-not-kept.md): link-time optimisation, allocators and prefetching, measured side by side.
 - [Refusing early](refusing-early.md): for a standing queue, and not for a slow network.

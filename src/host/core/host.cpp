@@ -278,7 +278,7 @@ void Host::expect_frames(RealTime now) {
   };
   const auto busy_links = std::ranges::count_if(connections_, is_busy);
   if (busy_links < 2) return;
-  gather_until_ = now + std::min(busy_links * kGatherPerLink, shortest_tick_ * 3 / 10);
+  gather_until_ = now + std::min(busy_links * kGatherPerLink, shortest_tick_ / 4);
   loop_.doze_until(gather_until_);
 }
 
