@@ -6,7 +6,7 @@ BUILD := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 # wait, so even two cores take two at once.
 TEST_JOBS ?= $(shell echo $$(( $$(nproc) < 8 ? 2 : $$(nproc) / 4 )))
 
-.PHONY: all demo test lint asan tsan sanitized fuzz planted-bugs configure-tests
+.PHONY: all demo test clients lint asan tsan sanitized fuzz planted-bugs configure-tests
 .PHONY: rewrite-expected package format check-format clean
 
 all:
@@ -20,6 +20,14 @@ demo: all
 test: configure-tests
 	cmake --build $(BUILD) --target all tests
 	ctest --test-dir $(BUILD) --output-on-failure --parallel $(TEST_JOBS)
+
+# Ordinary clients, through nginx and HAProxy. Node may have come with an npm of its own.
+clients: configure-tests
+	@tools/install-packages tests/clients/packages.txt
+	@command -v npm >/dev/null || tools/install-packages <(echo npm)
+	cd tests/clients && npm ci --ignore-scripts --no-audit --no-fund
+	cmake --build $(BUILD) --target all charges_wasm
+	cd tests/clients && TERCET_BUILD=$(CURDIR)/$(BUILD) PYTHONPATH=../cluster python3 -m unittest --verbose
 
 lint: configure-tests
 	@tools/install-packages <(echo clang-tidy-19 git pylint shellcheck)

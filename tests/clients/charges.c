@@ -1,0 +1,52 @@
+// Takes charges as Stripe's API does, and counts how often it has taken each.
+//
+//   POST /v1/charges    with the form field description=NUMBER
+//   POST /v1/refunds    likewise, but it is never answered
+//   GET  /counts        a line "NUMBER COUNT" for each that it has taken
+//   POST /v1/payouts    traps
+#include <stdio.h>
+
+#include "tercet.h"
+
+enum { kNumbers = 1 << 20 };
+
+static uint32_t counts[kNumbers];
+static char text[1 << 20];
+
+static void reply(const tercet_event* request, int status) {
+  tercet_reply(request->id, status, TERCET_TEXT("Content-Type: application/json\r\n"),
+               tercet_string(text));
+}
+
+static unsigned long count(const tercet_event* request) {
+  const char* field = strstr(request->body.data, "description=");
+  const unsigned long number = field ? strtoul(strchr(field, '=') + 1, NULL, 10) : kNumbers;
+  if (number >= kNumbers) __builtin_trap();
+  ++counts[number];
+  return number;
+}
+
+static void charge(const tercet_event* request) {
+  snprintf(text, sizeof text, "{\"object\":\"charge\",\"description\":\"%lu\"}", count(request));
+  reply(request, 200);
+}
+
+static void list_counts(const tercet_event* request) {
+  size_t size = 0;
+  text[0] = '\0';
+  for (unsigned number = 0; number < kNumbers && size < sizeof text; ++number) {
+    if (counts[number] == 0) continue;
+    size += (size_t)snprintf(text + size, sizeof text - size, "%u %u\n", number, counts[number]);
+  }
+  reply(request, 200);
+}
+
+int main(void) {
+  tercet_event request;
+  while (tercet_next(&request, TERCET_FOREVER)) {
+    if (tercet_equals(request.target, "/v1/charges")) charge(&request);
+    if (tercet_equals(request.target, "/v1/refunds")) count(&request);
+    if (tercet_equals(request.target, "/counts")) list_counts(&request);
+    if (tercet_equals(request.target, "/v1/payouts")) __builtin_trap();
+  }
+}

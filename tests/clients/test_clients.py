@@ -1,0 +1,151 @@
+"""Ordinary clients, unmodified, through nginx and HAProxy as docs/proxies configures them.
+
+`make clients` installs what this needs, and runs it.
+"""
+
+import concurrent.futures
+import itertools
+import json
+import os
+import pathlib
+import ssl
+import subprocess
+
+from harness import BUILD, ClusterTest, request, wait_until
+from payers import Curl, H2load, Program
+from proxies import Proxy
+
+HERE = pathlib.Path(__file__).parent
+TOKEN = "sk_test_sesame"
+NUMBERS_OF_A_PAYER = 100_000
+
+RAISED = {
+    "malformed_key": ["StripeInvalidRequestError", 400, "invalid_request_error"],
+    "wrong_token": ["StripeAuthenticationError", 401, "authentication_error"],
+    "no_such_guest": ["StripeInvalidRequestError", 404, "invalid_request_error"],
+    "forgotten_key": ["StripeAPIError", 410, "idempotency_error"],
+    "too_long": ["StripeAPIError", 413, "invalid_request_error"],
+    "reused_key": ["StripeAPIError", 422, "idempotency_error"],
+    "too_fast": ["StripeRateLimitError", 429, "rate_limit_error"],
+    "halted_on_it": ["StripeAPIError", 502, "api_error"],
+    "halted": ["StripeAPIError", 503, "api_error"],
+    "unanswered": ["StripeAPIError", 504, "api_error"],
+    "ordinary": None,
+}
+
+
+class Clients(ClusterTest):
+    def setUp(self):
+        self.start(hosts=9, gateways=3, client_tls=True)
+        self.add_guest("shop", "--gateway=g1")
+        site = self.cluster.folder / "site"
+        self.proxies = {}
+        for kind in ("nginx", "haproxy"):
+            self.proxies[kind] = Proxy(kind, self.cluster, site)
+            self.addCleanup(self.proxies[kind].stop)
+        authority = str(site / "ca.crt")
+        self.trust = ssl.create_default_context(cafile=authority)
+        self.environment = os.environ | {
+            "TOKEN": TOKEN, "no_proxy": "*", "NO_PROXY": "*", "SSL_CERT_FILE": authority,
+            "CURL_CA_BUNDLE": authority, "NODE_EXTRA_CA_CERTS": authority}
+
+    def add_guest(self, name, *flags):
+        self.cluster.run("deploy", name, BUILD / "tests/clients/charges.wasm",
+                         f"--host-name={name}.guests.test", f"--caller-token={TOKEN}", *flags)
+
+    def ask(self, proxy, path, method="GET", **options):
+        proxy.check_runs()
+        try:
+            return request(method, proxy.origin + path, tls=self.trust, **options)
+        except ConnectionRefusedError:
+            return None
+
+    def await_guest(self, name):
+        """Until every gateway has heard of it, and both proxies are up."""
+        inside = ssl.create_default_context(cafile=self.cluster.folder / "credentials/ca.crt")
+        for url in (self.cluster.nodes[gateway]["url"] for gateway in self.cluster.ids("g")):
+            wait_until(f"{url} knows {name}",
+                       lambda: request("GET", f"{url}/g/{name}/", tls=inside).status == 401)
+        for proxy in self.proxies.values():
+            wait_until("the proxy is up", lambda: self.ask(proxy, "/health"))
+
+    def counts(self):
+        def ask():
+            reply = self.ask(self.proxies["haproxy"], "/g/shop/counts", token=TOKEN)
+            return reply.status == 200 and reply
+        lines = wait_until("the guest gives its counts", ask).body.splitlines()
+        return dict(map(int, line.split()) for line in lines)
+
+    def start_payers(self):
+        go_program = self.cluster.folder / "pay"
+        subprocess.run(["go", "build", "-o", go_program, HERE / "pay.go"], check=True,
+                       env=os.environ | {"GOCACHE": str(BUILD.resolve() / "go"), "CGO_ENABLED": "0"})
+        firsts = itertools.count(0, NUMBERS_OF_A_PAYER)
+        payers = []
+        for origin in (proxy.origin for proxy in self.proxies.values()):
+            for command in (["node", HERE / "pay.mjs", "fetch"], ["node", HERE / "pay.mjs", "stripe"],
+                            [go_program]):
+                payers.append(Program(next(firsts), [*command, origin], self.environment))
+            payers.append(Curl(next(firsts), origin, self.environment))
+            payers.append(H2load(next(firsts), origin, self.environment, self.cluster.folder))
+        for payer in payers:
+            payer.start()
+            self.addCleanup(payer.close)
+        return payers
+
+    def test_no_payment_is_lost_or_doubled_while_gateways_are_killed(self):
+        self.await_guest("shop")
+        payers = self.start_payers()
+
+        def await_progress():
+            for payer, before in [(payer, payer.progress()) for payer in payers]:
+                wait_until(f"{payer} pays some more", lambda: payer.progress() >= before + 15)
+
+        await_progress()
+        self.cluster.kill("g1")
+        await_progress()
+        self.cluster.kill(*{"g2", "g3"} - {self.cluster.guest("shop")["gateway"]})
+        await_progress()
+        for payer in payers:
+            payer.finish()
+
+        counts = self.counts()
+        for payer in payers:
+            if isinstance(payer, H2load):
+                self.assertIn(counts.pop(payer.number) - len(payer.taken), range(payer.unsure + 1))
+            else:
+                self.assertEqual({counts.pop(number, 0) for number in payer.taken}, {1}, payer)
+        self.assertEqual(counts, {})
+
+    def raised_by(self, kind, cases):
+        done = subprocess.run(["node", HERE / "refusals.mjs", self.proxies[kind].origin, kind, *cases],
+                              env=self.environment, stdout=subprocess.PIPE, check=True)
+        return json.loads(done.stdout)
+
+    def test_stripes_client_raises_an_error_for_each_refusal(self):
+        self.add_guest("slow", "--rate-limit=1")
+        for kind in self.proxies:
+            self.add_guest(kind)
+        self.await_guest("haproxy")
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            for raised in pool.map(lambda kind: self.raised_by(kind, RAISED), self.proxies):
+                self.assertEqual(raised, RAISED)
+
+    def test_a_proxy_sends_nothing_twice_and_answers_as_a_gateway_would(self):
+        """The guest never answers these, so they are under way when its gateway is killed."""
+        self.await_guest("shop")
+
+        with concurrent.futures.ThreadPoolExecutor(12) as pool:
+            waiting = [pool.submit(self.ask, proxy, "/g/shop/v1/refunds", "PUT", token=TOKEN,
+                                   body="description=7")
+                       for proxy in self.proxies.values() for _ in range(6)]
+            wait_until("the guest has them all", lambda: self.counts() == {7: len(waiting)})
+            self.cluster.kill("g1")
+            for each in waiting:
+                self.assertProblem(each.result(), 504)
+        self.assertEqual(self.counts(), {7: len(waiting)})
+
+        self.cluster.kill("g2", "g3")
+        for kind in self.proxies:
+            wait_until(f"{kind} has no gateway", lambda: self.raised_by(kind, ["ordinary"]) ==
+                       {"ordinary": ["StripeAPIError", 503, "api_error"]})
