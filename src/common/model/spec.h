@@ -30,9 +30,9 @@ enum class ReleaseRule : uint8_t {
 struct Timing {
   TimingRule rule = TimingRule::kAnchored;
   ReleaseRule release = ReleaseRule::kScheduled;
-  Duration tick = 8ms;     // How often inputs are sealed. Whole milliseconds.
-  Duration delay = 0ms;  // From a batch's sealing to its anchor: slack for a slow network.
-  Duration grace = 25ms;   // How late a seat may be in logging, and still propose the anchor.
+  Duration tick = 8ms;    // How often inputs are sealed. Whole milliseconds.
+  Duration delay = 0ms;   // From a batch's sealing to its anchor: slack for a slow network.
+  Duration grace = 25ms;  // How late a seat may be in logging, and still propose the anchor.
   // From a step to its outputs' release: for the way down, the sync, the run and the way up.
   Duration deadline = 10ms;
   uint32_t slip_burst = 500;   // How many slips a guest may owe before it climbs the ladder,
