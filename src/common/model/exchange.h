@@ -104,6 +104,7 @@ struct Arrival {
   // More had come behind it when it was read. The kernel keeps only the newest time, so this
   // request came at some unknown moment before `time`.
   bool merged = false;
+  bool opens_connection = false;  // It is the first on an HTTP/1 connection.
 };
 
 }  // namespace tercet

@@ -16,6 +16,7 @@ Egress::Egress(const GuestSpec& spec, Loop& loop, protocol::Sequencer& sequencer
                const PendingRequests& pending, Handler handler)
     : tick_(spec.timing.tick),
       phase_(spec.timing.deadline % tick_),
+      deadline_(spec.timing.deadline),
       places_(spec),
       loop_(loop),
       sequencer_(sequencer),
@@ -59,8 +60,24 @@ void Egress::keep(Output output) {
   held_.insert(place, std::move(output));
 }
 
+// The deadline is the hosts' time. A gateway that has used up much of it gives that back, or its
+// own lack of CPU would be charged to its guests as slips. That is less than a tick.
+void Egress::on_sealed(RealTime now) {
+  const Duration excess = now - round_down(now, tick_) - deadline_ / 3;
+  if (excess <= 0ns) return;
+  const VirtualTime step = sequencer_.clock().anchor(now);
+  postponed_.erase(postponed_.begin(), postponed_.lower_bound(step - tick_));
+  postponed_.emplace(step + deadline_ - phase_, excess);
+}
+
+RealTime Egress::instant_of(VirtualTime tick) const {
+  const auto late = postponed_.find(tick);
+  return sequencer_.clock().real_time(tick + phase_) + (late == postponed_.end() ? 0ns : late->second);
+}
+
 VirtualTime Egress::tick_at(RealTime now) const {
-  return round_down(sequencer_.clock().virtual_time(now) - phase_, tick_);
+  const VirtualTime tick = round_down(sequencer_.clock().virtual_time(now) - phase_, tick_);
+  return now < instant_of(tick) ? tick - tick_ : tick;
 }
 
 VirtualTime Egress::oldest_held() const { return held_.empty() ? kNever : held_.front().at; }
@@ -83,7 +100,7 @@ void Egress::set_timer() {
   const VirtualTime tick = std::max(next, now + tick_);
   if (tick >= timer_set_for_.value_or(kNever)) return;
   timer_set_for_ = tick;
-  timer_->set(sequencer_.clock().real_time(tick + phase_));
+  timer_->set(instant_of(tick));
 }
 
 // When sealing resumes, the gate is first tried on that very tick. A deadline of whole ticks is
@@ -101,7 +118,7 @@ void Egress::on_tick(RealTime now) {
 
 // A copy that has reached this machine is in time, however late the gateway is in reading it.
 bool Egress::waits_for_reading(RealTime now) {
-  if (loop_.has_read_until(sequencer_.clock().real_time(tick_at(now) + phase_))) return false;
+  if (loop_.has_read_until(instant_of(tick_at(now)))) return false;
   if (!read_by_) read_by_ = now + kReadingPatience;
   return now < *read_by_;
 }
@@ -113,7 +130,7 @@ void Egress::on_timer() {
   timer_set_for_.reset();
   protocol::Schedule& schedule = *sequencer_.schedule();
   const VirtualTime now = tick_at(real_now);
-  const RealTime leave_at = sequencer_.clock().real_time(now + phase_ + places_.at(now));
+  const RealTime leave_at = instant_of(now) + places_.at(now);
 
   const VirtualTime due = schedule.release_outputs(now, oldest_held());
   while (oldest_held() < due) {

@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "common/runtime/loop.h"
@@ -36,11 +37,15 @@ class Egress {
   void set_timer();
   // After the schedule has heard of a tick.
   void on_tick(RealTime now);
+  // An entry was sealed just now.
+  void on_sealed(RealTime now);
   bool is_empty() const { return held_.empty() && calls_.empty(); }
 
  private:
   void overflow_at(VirtualTime step);
   void keep(Output output);
+  // When the gates are to be judged on this tick.
+  RealTime instant_of(VirtualTime tick) const;
   // The latest tick on which the gates are due to be judged.
   VirtualTime tick_at(RealTime now) const;
   VirtualTime oldest_held() const;
@@ -51,6 +56,7 @@ class Egress {
 
   const Duration tick_;
   const Duration phase_;  // Of its deadlines, after the start of a step.
+  const Duration deadline_;
   ReleasePlaces places_;
   Loop& loop_;
   protocol::Sequencer& sequencer_;
@@ -62,6 +68,7 @@ class Egress {
   VirtualTime overflows_until_;
   const std::unique_ptr<Timer> timer_;
   std::optional<VirtualTime> timer_set_for_;
+  std::map<VirtualTime, Duration> postponed_;  // Ticks to come, and by how much.
   std::optional<RealTime> read_by_;  // While the judging waits.
 
   std::deque<std::pair<RealTime, Output>> calls_;  // They have passed, and wait for their place.

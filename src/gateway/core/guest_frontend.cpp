@@ -173,7 +173,9 @@ void GuestFrontend::tick(RealTime now) {
   if (!egress_) {
     acknowledge_before(round_down(sequencer_.clock().virtual_time(now), spec_.timing.tick), now);
   }
+  const bool was_free = egress_ && sequencer_.can_seal() && sequencer_.tick_is_free(now);
   seal(now);
+  if (was_free && !sequencer_.tick_is_free(now)) egress_->on_sealed(now);
   pending_.refuse_unsealed(now - kUnsealedPatience, quiescing_ ? "the guest is moving" : kNotNow);
   pending_.abandon_sealed(now - reply_timeout(now), "the guest has not answered in time");
 }

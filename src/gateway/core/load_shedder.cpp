@@ -18,7 +18,6 @@ constexpr uint64_t kRunsForOneTaken = 4;
 }  // namespace
 
 bool LoadShedder::admits(Queue queue, RealTime now) {
-  last_queued_ = now;
   overload_.observe(queue.wait, now);
   const Duration target =
       std::clamp<Duration>(queue.connections * kWaitPerConnection, kShortestTarget, kLongestTarget);

@@ -20,12 +20,9 @@ class LoadShedder {
 
   bool admits(Queue queue, RealTime now);
   // Whether a new one would do the same.
-  bool is_at_rest(RealTime now) const { return now > last_queued_ + kMemory; }
+  bool is_at_rest(RealTime now) const { return overload_.is_at_rest(now); }
 
  private:
-  static constexpr Duration kMemory = 3s;
-
-  RealTime last_queued_;
   protocol::Overload overload_;
   TokenBucket spared_{200};  // To refuse so few would save next to nothing.
   uint64_t late_ = 0;        // Requests that came while the queue was too long.

@@ -164,7 +164,7 @@ void Front::refuse(http::Responder responder, uint16_t status, ByteView detail, 
 }
 
 void Front::submit(const GuestSpec& spec, const Request& request, http::Responder responder) {
-  if (admit_ && !admit_(spec.id)) {
+  if (admit_ && !admit_(spec.id, responder)) {
     return refuse(responder, 503, "The gateway is overloaded", kRetrySoon);
   }
   const Result<Wishes> wishes = read_wishes(request.headers, key_);

@@ -40,7 +40,7 @@ class Front {
       std::function<void(GuestId, const ClientInput&, gateway::Await, gateway::Respond, Arrival)>;
 
   // Whether there is time for one more request to this guest. If null, there always is.
-  using Admit = std::function<bool(GuestId)>;
+  using Admit = std::function<bool(GuestId, const http::Responder&)>;
 
   // Calls `write` when an answer of the front's own is to leave. If null, those leave at once.
   using Hold = std::function<void(RealTime arrived, Task write)>;

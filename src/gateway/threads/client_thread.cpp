@@ -3,15 +3,10 @@
 #include <pthread.h>
 
 #include "common/base/clock.h"
-#include "platform/net/poller.h"
 
 namespace tercet::gateway {
 namespace {
 
-// About what a request costs after it has been read. Uncounted, it would seem cheaper than a
-// refusal, and a guest that was refused would fall further behind. It is not measured, since that
-// would bring in the hosts.
-constexpr Duration kCostOfReply = 5us;
 constexpr Duration kLoadPeriod = 100ms;
 
 }  // namespace
@@ -69,17 +64,14 @@ void ClientThread::drain(Task drained) {
   loop_.post([this, drained = std::move(drained)] { server_->drain(drained); });
 }
 
-bool ClientThread::admits(GuestId guest) {
-  net::FairQueue& queue = loop_.poller().queue();
-  const net::Party party = net::party_of(guest);
-  const RealTime now = loop_.now();
-  if (batcher_.is_full() ||
-      !shedders_[guest].admits({queue.wait_of(party, now), queue.size()}, now)) {
-    batcher_.note_shed(guest);
-    return false;
-  }
-  queue.surcharge(party, kCostOfReply);
-  return true;
+bool ClientThread::admits(GuestId guest, const http::Responder& client) {
+  using enum AdmissionControl::Choice;
+  const AdmissionControl::Caller caller{client.arrival(), loop_.poller().peer_has_ended, server_->is_nearly_full()};
+  const auto choice = batcher_.is_full() ? kRefuse : admission_.choose(guest, caller, loop_.now());
+  if (choice == kTake) return true;
+  if (choice == kRefuseAndClose) client.wind_down();
+  batcher_.note_shed(guest);
+  return false;
 }
 
 void ClientThread::submit(GuestId guest, const ClientInput& input, Await await, Respond respond,
@@ -122,7 +114,7 @@ void ClientThread::measure_load() {
   const bool goes_on = std::exchange(had_request_, false);
   is_busy_ = goes_on && measured_at_ && 2 * (cpu_time_ - before) > now - *measured_at_;
   queue_ = goes_on ? loop_.poller().queue().longest_wait(now) : 0ns;
-  absl::erase_if(shedders_, [&](const auto& each) { return each.second.is_at_rest(now); });
+  admission_.tidy(now);
   measured_at_ = goes_on ? std::optional(now) : std::nullopt;
   if (goes_on) load_timer_->set(now + kLoadPeriod);
 }

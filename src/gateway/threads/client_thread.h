@@ -7,7 +7,8 @@
 #include <thread>
 #include <vector>
 
-#include "gateway/core/load_shedder.h"
+#include "gateway/threads/admission_control.h"
+#include "platform/net/poller.h"
 #include "gateway/front/upload_pacer.h"
 #include "gateway/threads/departures.h"
 #include "gateway/threads/request_batcher.h"
@@ -56,7 +57,7 @@ class ClientThread {
     KeptAnswer kept;
   };
 
-  bool admits(GuestId guest);
+  bool admits(GuestId guest, const http::Responder& client);
   void submit(GuestId guest, const ClientInput& input, Await await, Respond respond,
               Arrival arrival);
   void take_answers();
@@ -74,7 +75,7 @@ class ClientThread {
   std::vector<Waiter> waiters_;  // By ticket.
   std::vector<Ticket> free_tickets_;
   std::vector<TicketedAnswer> answers_;
-  absl::flat_hash_map<GuestId, LoadShedder, std::hash<GuestId>> shedders_;
+  AdmissionControl admission_{loop_.poller().queue()};
 
   const std::unique_ptr<Timer> load_timer_;
   std::optional<RealTime> measured_at_;  // Empty while it is idle.

@@ -1,6 +1,7 @@
 #include "gateway/threads/client_threads.h"
 
 #include <algorithm>
+#include <span>
 
 #include "common/base/codec.h"
 
@@ -17,7 +18,8 @@ ClientThreads::ClientThreads(net::EventLoop& loop, const Options& options, Core 
     : loop_(loop),
       core_(std::move(core)),
       connections_to_fill_(options.connections_to_fill_a_thread),
-      workers_(options.threads) {}
+      follows_cores_(options.threads == 0),
+      workers_(follows_cores_ ? net::EventLoop::guest_threads({}) : options.threads) {}
 
 Result<std::unique_ptr<ClientThreads>> ClientThreads::start(net::EventLoop& loop,
                                                             const RouteTable& routes,
@@ -82,11 +84,13 @@ void ClientThreads::share_out(ClientThread& accepting) {
   const auto connections_of = [](const Worker& worker) {
     return worker.thread->counters().connections;
   };
-  auto best = std::ranges::find_if(workers_, [&](const Worker& worker) {
+  // More threads than cores would only take turns, and the cores may have changed since the start.
+  const auto usable = std::span(workers_).first(std::min<size_t>(workers_.size(), follows_cores_ ? net::EventLoop::guest_threads({}) : SIZE_MAX));
+  auto best = std::ranges::find_if(usable, [&](const Worker& worker) {
     return !worker.thread->is_busy() && connections_of(worker) < connections_to_fill_;
   });
-  if (best == workers_.end()) {
-    best = std::ranges::min_element(workers_, {}, connections_of);
+  if (best == usable.end()) {
+    best = std::ranges::min_element(usable, {}, connections_of);
     const size_t own = accepting.counters().connections;
     if (own - own / kUnevenPart <= connections_of(*best)) return;
   }

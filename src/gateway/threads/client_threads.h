@@ -24,10 +24,10 @@ class ClientThreads {
   struct Options {
     Address listen;
     std::shared_ptr<net::Tls> tls;
-    unsigned threads = 1;
-    // A client that waits for each reply sends some 60 requests a second, so these take about a
-    // third of a core.
-    size_t connections_to_fill_a_thread = 512;
+    unsigned threads = 0;  // 0 for one for each core that the process may use, and 8 at most.
+    // A client that waits for each reply sends some 60 requests a second, so these take about two
+    // thirds of a core.
+    size_t connections_to_fill_a_thread = 1024;
   };
 
   // `core` is called on `loop`, and must not answer after this has been destroyed.
@@ -64,6 +64,7 @@ class ClientThreads {
   net::EventLoop& loop_;
   const Core core_;
   const size_t connections_to_fill_;
+  const bool follows_cores_;
   std::unique_ptr<http::SharedPort> port_;
   front::UploadPacer uploads_;
   std::vector<Worker> workers_;

@@ -63,6 +63,8 @@ class TcpServer final : public Server, private ConnectionOwner {
             counters_.malformed,   counters_.evicted,        counters_.timed_out};
   }
 
+  bool is_nearly_full() const override { return port_.connections > limits_.connections / 16 * 15; }
+
   void set_accepting(bool accepting) override {
     if (acceptor_) acceptor_->set_accepting(accepting);
   }

@@ -34,6 +34,8 @@ class Responder {
   void send_problem(uint16_t status, ByteView detail, ByteView headers = {}) const;
   // From the handler: whose share of a busy loop this client's next requests are read in.
   void join(net::Party party) const;
+  // The connection takes no new request, and closes once those that it has are answered.
+  void wind_down() const;
   // From the handler. A request that had to wait for room or for its turn arrives when it has them.
   Arrival arrival() const;
 
@@ -110,6 +112,8 @@ class Server {
   virtual Address address() const = 0;
   // Any thread may call this one.
   virtual ServerCounters counters() const = 0;
+  // Whether so many are connected to its port that some will soon be closed to make room.
+  virtual bool is_nearly_full() const = 0;
   virtual void set_accepting(bool accepting) = 0;
   // Stops listening and reading, and calls `drained` once every request taken has been answered.
   virtual void drain(Task drained) = 0;

@@ -54,6 +54,10 @@ void Responder::join(net::Party party) const {
   if (const auto connection = connection_.lock()) connection->join(party);
 }
 
+void Responder::wind_down() const {
+  if (const auto connection = connection_.lock()) connection->wind_down();
+}
+
 Arrival Responder::arrival() const {
   const auto connection = connection_.lock();
   return connection ? connection->arrival() : Arrival{};
@@ -162,6 +166,7 @@ Request ServerConnection::request_in_hand() const {
 
 void ServerConnection::take_request() {
   const Request request = request_in_hand();
+  arrival_.opens_connection = requests_taken() == 0;
   owes_continue_ = false;
   paced_bytes_ = 0;
   exchanges_.push_back({request.method == "HEAD", parser_.keeps_alive(), parser_.is_version_1_0()});

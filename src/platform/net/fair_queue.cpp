@@ -63,7 +63,9 @@ void FairQueue::charge(Duration spent) {
 }
 
 void FairQueue::surcharge(Party party, Duration cost) {
-  if (const auto found = lines_.find(party); found != lines_.end()) found->second.served += cost;
+  const auto found = lines_.find(party);
+  if (found == lines_.end()) return;
+  found->second.served += cost / weight_of(party, std::max<int>(busy_.size(), 1));
 }
 
 Duration FairQueue::wait_of(Party party, RealTime now) const {

@@ -53,6 +53,7 @@ void Poller::Watch::deliver() {
   // An end may lie behind the last bytes, and it makes no second edge.
   if (std::exchange(muted_, false) || (reported & (EPOLLERR | EPOLLHUP | EPOLLRDHUP))) rearm();
   const uint32_t ready = wanted_ & ((reported & (EPOLLERR | EPOLLHUP)) ? ~0u : reported);
+  poller_.peer_has_ended = reported & (EPOLLERR | EPOLLHUP | EPOLLRDHUP);
   if (ready) watcher_.on_ready(ready & EPOLLIN, ready & EPOLLOUT);
 }
 
@@ -76,6 +77,7 @@ void Poller::wait(RealTime deadline, RealTime curfew) {
   while (has_undelivered() && now < latest) {
     static_cast<Watch&>(queue_.take()).deliver();
     receive_stamp.reset();
+    peer_has_ended = false;
     const RealTime began = std::exchange(now, real_now());
     queue_.charge(now - began);
   }

@@ -104,6 +104,8 @@ class Poller {
   std::span<char> read_buffer() { return buffer_; }
   // The kernel's, for the bytes that a watcher has read. It lasts until that watcher returns.
   std::optional<WallTime> receive_stamp;
+  // While a watcher is being called: its peer has sent all that it will.
+  bool peer_has_ended = false;
 
  private:
   enum Sleeper : uint32_t { kAwake, kDozing, kRung };

@@ -22,6 +22,7 @@ class Overload {
 
   // A queue has stood lately, so the next one is not given time to pass.
   bool is_strict(RealTime now) const { return now < strict_until_; }
+  bool is_at_rest(RealTime now) const { return !long_since_ && !is_strict(now); }
   bool should_refuse(RealTime now) const { return long_since_ && is_strict(now); }
 
  private:

@@ -25,6 +25,8 @@ struct Plan {
   double churn = 0;  // Guests replaced per minute.
   BodyProfile bodies = BodyProfile::kWide;
   PaymentOptions payments;
+  bool cold = false;  // No connection is opened before the run starts.
+  uint64_t most_unanswered = kMostUnanswered;
 
   std::optional<WallTime> start_at;
   Duration warmup = 2s;

@@ -58,6 +58,7 @@ BenchSession::BenchSession(const Plan& plan, size_t places, double skew)
   run_.measured_from = run_.start + plan.warmup;
   run_.end = run_.measured_from + plan.duration;
   run_.overload = plan.payments.caller.accept_refusal;
+  run_.most_unanswered = plan.most_unanswered;
   observed_.seeds = {plan.seed};
   observed_.measured_from = start + plan.warmup;
 }
@@ -76,6 +77,7 @@ load::GuestClient::Options BenchSession::caller_of(size_t place) const {
 }
 
 size_t BenchSession::usual_connections_of(size_t place) const {
+  if (plan_.cold) return 0;
   return std::min<size_t>(connections_wanted(pace_of(place)), caller_of(place).http.connections);
 }
 

@@ -5,7 +5,6 @@
 namespace tercet::bench {
 namespace {
 
-constexpr uint64_t kMaxUnanswered = 100'000;
 // A generator that has fallen behind must still read its replies.
 constexpr int kMaxSendsPerTurn = 256;
 
@@ -29,7 +28,7 @@ void LoadStream::send_due() {
     ++run_.unanswered;
     if (unanswered_++ == 0) owed_since_ = next_;
     add_time(figures_.lateness, next_);
-    if (unanswered_ > kMaxUnanswered) {
+    if (unanswered_ > run_.most_unanswered) {
       abandoned(true);
     } else {
       issue(next_);

@@ -11,12 +11,15 @@
 
 namespace tercet::bench {
 
+constexpr uint64_t kMostUnanswered = 100'000;
+
 // What the streams of one run share.
 struct BenchRun {
   RealTime start;
   RealTime measured_from;
   std::atomic<RealTime> end;  // It may be brought forward.
   bool overload = false;      // Refusals are counted, and are no failure.
+  uint64_t most_unanswered = kMostUnanswered;  // By one guest. A request beyond that is not sent.
 
   // For showing progress.
   std::atomic<uint64_t> replies = 0;

@@ -58,7 +58,7 @@ class FrontTest : public test::LoopTest, private Directory {
                              Bytes(request.body), await};
                 respond(answer);
               },
-              [this](GuestId) { return has_time; }};
+              [this](GuestId, const http::Responder&) { return has_time; }};
   std::unique_ptr<http::Server> server =
       *http::Server::listen(loop, test::kAnyPort, {}, std::bind_front(&Front::handle, &front));
   http::Client client{loop};
