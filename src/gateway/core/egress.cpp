@@ -61,18 +61,19 @@ void Egress::keep(Output output) {
 }
 
 // The deadline is the hosts' time. A gateway that has used up much of it gives that back, or its
-// own lack of CPU would be charged to its guests as slips. That is less than a tick.
-void Egress::on_sealed(RealTime now) {
-  const Duration excess = now - round_down(now, tick_) - deadline_ / 3;
+// own lack of CPU would be charged to its guests as slips. It gives back less than a tick.
+void Egress::on_sent(RealTime tick, RealTime now) {
+  const Duration excess = std::min(now - tick - deadline_ / 3, tick_ - 1us);
   if (excess <= 0ns) return;
-  const VirtualTime step = sequencer_.clock().anchor(now);
+  const VirtualTime step = sequencer_.clock().anchor(tick);
   postponed_.erase(postponed_.begin(), postponed_.lower_bound(step - tick_));
   postponed_.emplace(step + deadline_ - phase_, excess);
 }
 
 RealTime Egress::instant_of(VirtualTime tick) const {
   const auto late = postponed_.find(tick);
-  return sequencer_.clock().real_time(tick + phase_) + (late == postponed_.end() ? 0ns : late->second);
+  return sequencer_.clock().real_time(tick + phase_) +
+         (late == postponed_.end() ? 0ns : late->second);
 }
 
 VirtualTime Egress::tick_at(RealTime now) const {

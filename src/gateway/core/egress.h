@@ -37,8 +37,8 @@ class Egress {
   void set_timer();
   // After the schedule has heard of a tick.
   void on_tick(RealTime now);
-  // An entry was sealed just now.
-  void on_sealed(RealTime now);
+  // The entry of this tick has just been sent to the hosts.
+  void on_sent(RealTime tick, RealTime now);
   bool is_empty() const { return held_.empty() && calls_.empty(); }
 
  private:
@@ -69,7 +69,7 @@ class Egress {
   const std::unique_ptr<Timer> timer_;
   std::optional<VirtualTime> timer_set_for_;
   std::map<VirtualTime, Duration> postponed_;  // Ticks to come, and by how much.
-  std::optional<RealTime> read_by_;  // While the judging waits.
+  std::optional<RealTime> read_by_;            // While the judging waits.
 
   std::deque<std::pair<RealTime, Output>> calls_;  // They have passed, and wait for their place.
   const std::unique_ptr<Timer> call_timer_;

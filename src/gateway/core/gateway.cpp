@@ -129,6 +129,11 @@ void Gateway::set_eager(Guest& guest, bool is_eager) {
 void Gateway::follow_up() {
   poll_requested_guests();
   links_->flush();
+  const RealTime now = loop_.now();
+  for (const GuestId id : ticked_) {
+    if (GuestFrontend* frontend = frontend_of(id)) frontend->on_frames_sent(now);
+  }
+  ticked_.clear();
   if (!ticks_.empty() && (!timer_set_for_ || ticks_.begin()->first < *timer_set_for_)) {
     timer_set_for_ = ticks_.begin()->first;
     timer_->set(*timer_set_for_);
@@ -177,6 +182,7 @@ void Gateway::tick(GuestId guest, RealTime now) {
   GuestFrontend* frontend = frontend_of(guest);
   if (!frontend) return;
   frontend->tick(now);
+  ticked_.push_back(guest);
   // Nothing that the hosts answer is needed before the next tick or deadline.
   if (eager_guests_ == 0) loop_.doze_until(now + kLongestDoze);
   request_poll(guest);

@@ -88,6 +88,7 @@ class Gateway {
   uint64_t shed_ = 0;
   size_t eager_guests_ = 0;
   std::vector<GuestId> to_poll_;
+  std::vector<GuestId> ticked_;  // Since frames were last sent.
   std::set<std::pair<RealTime, GuestId>> ticks_;
   std::unique_ptr<Timer> timer_;
   std::optional<RealTime> timer_set_for_;

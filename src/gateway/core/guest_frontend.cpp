@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/codec.h"
+#include "common/base/probe.h"
 
 namespace tercet::gateway {
 namespace {
@@ -87,6 +88,11 @@ void GuestFrontend::submit(const ClientInput& input, Await await, Respond respon
   }
   ++requests_;
   if (sequencer_.deposed()) return refuse(Verdict::kUnavailable, "the guest has moved");
+  pending_.note_overdue(round_down(now, spec_.timing.tick) - OverdueRequests::kAge);
+  if (await == Await::kReply && pending_.join_original(input, respond)) {
+    TERCET_PROBE("gateway: a retry joined its original");
+    return;
+  }
   if (pending_.full()) return refuse(Verdict::kUnavailable, "too many inputs are waiting");
   if (const auto why = sequencer_.congestion(now)) {
     return refuse(Verdict::kUnavailable, tell_client(*why));
@@ -175,9 +181,13 @@ void GuestFrontend::tick(RealTime now) {
   }
   const bool was_free = egress_ && sequencer_.can_seal() && sequencer_.tick_is_free(now);
   seal(now);
-  if (was_free && !sequencer_.tick_is_free(now)) egress_->on_sealed(now);
+  if (was_free && !sequencer_.tick_is_free(now)) unsent_tick_ = tick;
   pending_.refuse_unsealed(now - kUnsealedPatience, quiescing_ ? "the guest is moving" : kNotNow);
   pending_.abandon_sealed(now - reply_timeout(now), "the guest has not answered in time");
+}
+
+void GuestFrontend::on_frames_sent(RealTime now) {
+  if (const auto tick = std::exchange(unsent_tick_, std::nullopt)) egress_->on_sent(*tick, now);
 }
 
 std::optional<RealTime> GuestFrontend::poll(protocol::Sequencer::Now now) {

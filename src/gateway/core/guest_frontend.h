@@ -42,6 +42,8 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   bool is_eager() const;
   // Does what is due on a tick: seals, and gives up on those who have waited too long.
   void tick(RealTime now);
+  // What tick() had to say to the hosts has left.
+  void on_frames_sent(RealTime now);
   // Follows up on whatever has happened. Returns when tick() is next needed.
   std::optional<RealTime> poll(protocol::Sequencer::Now now);
 
@@ -86,6 +88,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   std::optional<Egress> egress_;  // Unless its outputs leave at once.
 
   RealTime last_tick_;
+  std::optional<RealTime> unsent_tick_;  // It was sealed, and the egress is to hear when it left.
   uint64_t late_inputs_ = 0;
 
   bool quiescing_ = false;

@@ -123,9 +123,36 @@ void PendingRequests::sealed_as(const protocol::Entry& entry, RealTime now) {
   batch.id = entry.id();
   batch.anchor = entry.anchor;
   batch.since = now;
+  batch.sealed_inputs = entry.inputs;
   last_sealed_ = entry.index;
   if (batch.acknowledges) unacknowledged_.push_back(entry.index);
   drop_answered();
+}
+
+void PendingRequests::note_overdue(RealTime sealed_before) {
+  if (sealed_.empty() || sealed_.front().since >= sealed_before) return;
+  auto batch = std::ranges::upper_bound(sealed_, last_overdue_, {},
+                                        [](const Batch& each) { return each.id.index; });
+  for (; batch != sealed_.end() && batch->since < sealed_before; ++batch) {
+    last_overdue_ = batch->id.index;
+    const SharedBytes inputs = std::exchange(batch->sealed_inputs, {});
+    for (size_t place = 0; place < batch->clients.size(); ++place) {
+      const Client& client = batch->clients[place];
+      if (!client.respond || client.await != Await::kReply) continue;
+      overdue_.add(input_id(last_overdue_, place),
+                   inputs.view().substr(client.offset, client.size));
+    }
+  }
+}
+
+bool PendingRequests::join_original(const ClientInput& input, Respond& respond) {
+  const std::optional<InputId> original = overdue_.find(input);
+  if (!original) return false;
+  Client& client = find(batch_of(*original))->clients[place_of(*original)];
+  if (!client.respond || client.joined == kMaxJoined) return false;
+  ++client.joined;
+  client.respond = join_retry(std::move(client.respond), std::move(respond));
+  return true;
 }
 
 const PendingRequests::Batch* PendingRequests::find(Index batch) const {
@@ -214,6 +241,7 @@ void PendingRequests::abandon_sealed(RealTime sealed_before, ByteView reason) {
 
 void PendingRequests::drop_answered() {
   while (!sealed_.empty() && sealed_.front().waiting == 0) sealed_.pop_front();
+  overdue_.forget_before(first_awaited());
 }
 
 }  // namespace tercet::gateway

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/model/trace.h"
-#include "gateway/core/answer.h"
+#include "gateway/core/overdue_requests.h"
 #include "protocol/sequencer/sequencer.h"
 
 namespace tercet::gateway {
@@ -41,6 +41,11 @@ class PendingRequests {
   protocol::Sequencer::Inputs take_batch(RealTime tick, ByteView results, size_t result_count);
   void sealed_as(const protocol::Entry& entry, RealTime now);
 
+  // Lets retries join the requests that were sealed before this, and forgets their bytes.
+  void note_overdue(RealTime sealed_before);
+  // True if `input` repeats such a request, whose answer `respond` is then moved from to share.
+  bool join_original(const ClientInput& input, Respond& respond);
+
   bool has_sealed() const { return !sealed_.empty(); }
   bool awaits_reply(InputId input) const;
   InputId first_awaited() const;
@@ -66,19 +71,22 @@ class PendingRequests {
 
  private:
   static constexpr size_t kMaxUnsealedBatches = 8;
+  static constexpr uint8_t kMaxJoined = 16;
 
   struct Client {
     Respond respond;  // Null once answered.
     Await await;
     RealTime arrived;
     uint64_t connection = 0;
-    uint32_t offset = 0;  // Of its input in the batch's, until that is sealed.
+    uint32_t offset = 0;  // Of its input in the batch's.
     uint32_t size = 0;
     bool has_reply = false;  // It was voted.
+    uint8_t joined = 0;
   };
   struct Batch {
     RealTime since;
-    Bytes inputs;  // Until it is sealed.
+    Bytes inputs;               // Until it is sealed.
+    SharedBytes sealed_inputs;  // From then until it is overdue.
     std::vector<Client> clients;
     size_t waiting = 0;
     bool acknowledges = false;  // Some client awaits only its saving.
@@ -103,6 +111,8 @@ class PendingRequests {
   std::deque<Index> unacknowledged_;
   bool acknowledging_ = true;
   Index last_sealed_ = 0;
+  OverdueRequests overdue_;
+  Index last_overdue_ = 0;
   size_t usual_bytes_ = 0;
   size_t usual_clients_ = 0;
 };

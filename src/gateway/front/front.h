@@ -42,10 +42,8 @@ class Front {
   // Whether there is time for one more request to this guest. If null, there always is.
   using Admit = std::function<bool(GuestId, const http::Responder&)>;
 
-  // Calls `write` when an answer of the front's own is to leave. If null, those leave at once.
-  using Hold = std::function<void(RealTime arrived, Task write)>;
-
-  Front(const Directory& directory, Submit submit, Admit admit = nullptr, Hold hold = nullptr)
+  // `hold` is for the front's own answers. If it is null, they leave at once.
+  Front(const Directory& directory, Submit submit, Admit admit = nullptr, net::Hold hold = nullptr)
       : directory_(directory),
         submit_(std::move(submit)),
         admit_(std::move(admit)),
@@ -67,7 +65,7 @@ class Front {
   const Directory& directory_;
   Submit submit_;
   Admit admit_;
-  Hold hold_;
+  net::Hold hold_;
   // Scratch space, to spare each request some allocations.
   Bytes key_;
   Bytes target_;

@@ -5,9 +5,9 @@ namespace {
 
 // A guest whose requests wait so long to be read is flooded.
 constexpr Duration kFlooded = 50ms;
-// And then gets no more connections. It is under the wait at which a LoadShedder refuses, and well
-// under a client's patience.
-constexpr Duration kSaturated = 250ms;
+// And then gets no more connections. It is under the wait at which a LoadShedder refuses so
+// many, and well under a client's patience.
+constexpr Duration kSaturated = 400ms;
 // A client that closes its side may yet be listening, so it is served unless it has waited so long.
 constexpr Duration kGivenUp = 250ms;
 
@@ -21,7 +21,8 @@ constexpr Duration kPriceOfTurningAway = 400us;
 
 }  // namespace
 
-AdmissionControl::Choice AdmissionControl::choose(GuestId guest, const Caller& caller, RealTime now) {
+AdmissionControl::Choice AdmissionControl::choose(GuestId guest, const Caller& caller,
+                                                  RealTime now) {
   const net::Party party = net::party_of(guest);
   const Duration wait = queue_.wait_of(party, now);
   const Arrival& arrival = caller.arrival;

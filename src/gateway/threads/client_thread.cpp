@@ -15,8 +15,7 @@ ClientThread::ClientThread(Surroundings surroundings)
     : routes_(surroundings.routes),
       batcher_(loop_, routes_, channel_, std::move(surroundings.wake_core)),
       front_(routes_, std::bind_front(&ClientThread::submit, this),
-             std::bind_front(&ClientThread::admits, this),
-             std::bind_front(&Departures::add_unscheduled, &departures_)),
+             std::bind_front(&ClientThread::admits, this), departures_.hold()),
       load_timer_(loop_.make_punctual_timer([this] { measure_load(); })) {
   const auto pace = [this, &uploads = surroundings.uploads](const Request& head, size_t bytes,
                                                             const http::Responder& client) {
@@ -32,6 +31,8 @@ ClientThread::ClientThread(Surroundings surroundings)
   server_ = http::Server::share(loop_, surroundings.port,
                                 {.tls = std::move(surroundings.tls),
                                  .pace = pace,
+                                 .hold = departures_.hold(),
+                                 .hold_flights = departures_.hold(Departures::kFlightSpread),
                                  .on_accepted = std::move(surroundings.on_accepted)},
                                 handle);
 }
@@ -66,7 +67,8 @@ void ClientThread::drain(Task drained) {
 
 bool ClientThread::admits(GuestId guest, const http::Responder& client) {
   using enum AdmissionControl::Choice;
-  const AdmissionControl::Caller caller{client.arrival(), loop_.poller().peer_has_ended, server_->is_nearly_full()};
+  const AdmissionControl::Caller caller{client.arrival(), loop_.poller().peer_has_ended,
+                                        server_->is_nearly_full()};
   const auto choice = batcher_.is_full() ? kRefuse : admission_.choose(guest, caller, loop_.now());
   if (choice == kTake) return true;
   if (choice == kRefuseAndClose) client.wind_down();

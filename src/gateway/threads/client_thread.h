@@ -7,11 +7,11 @@
 #include <thread>
 #include <vector>
 
-#include "gateway/threads/admission_control.h"
-#include "platform/net/poller.h"
 #include "gateway/front/upload_pacer.h"
+#include "gateway/threads/admission_control.h"
 #include "gateway/threads/departures.h"
 #include "gateway/threads/request_batcher.h"
+#include "platform/net/poller.h"
 
 namespace tercet::gateway {
 

@@ -85,7 +85,8 @@ void ClientThreads::share_out(ClientThread& accepting) {
     return worker.thread->counters().connections;
   };
   // More threads than cores would only take turns, and the cores may have changed since the start.
-  const auto usable = std::span(workers_).first(std::min<size_t>(workers_.size(), follows_cores_ ? net::EventLoop::guest_threads({}) : SIZE_MAX));
+  const auto usable = std::span(workers_).first(std::min<size_t>(
+      workers_.size(), follows_cores_ ? net::EventLoop::guest_threads({}) : SIZE_MAX));
   auto best = std::ranges::find_if(usable, [&](const Worker& worker) {
     return !worker.thread->is_busy() && connections_of(worker) < connections_to_fill_;
   });

@@ -13,8 +13,14 @@ void Departures::add(RealTime when, Task write) {
   std::push_heap(heap_.begin(), heap_.end(), std::greater{});
 }
 
-void Departures::add_unscheduled(RealTime arrived, Task write) {
-  add(std::max(arrived + kAllowance, loop_.now()) + draws_.within(kSpread), std::move(write));
+void Departures::add_unscheduled(RealTime arrived, Task write, Duration spread) {
+  add(std::max(arrived + kAllowance, loop_.now()) + draws_.within(spread), std::move(write));
+}
+
+net::Hold Departures::hold(Duration spread) {
+  return [this, spread](RealTime arrived, Task write) {
+    add_unscheduled(arrived, std::move(write), spread);
+  };
 }
 
 void Departures::write_due() {

@@ -6,6 +6,7 @@
 
 #include "common/runtime/loop.h"
 #include "gateway/threads/secret_draws.h"
+#include "platform/net/hold.h"
 
 namespace tercet::gateway {
 
@@ -17,13 +18,16 @@ class Departures {
   static constexpr Duration kAllowance = 10ms;
   // Far wider than a reply's place, since a client may ask for thousands of these a second.
   static constexpr Duration kSpread = 20ms;
+  // Every new connection pays half of this one. Handshakes cost too much to come by the thousand.
+  static constexpr Duration kFlightSpread = 4ms;
 
   explicit Departures(Loop& loop);
 
   // Those of one instant leave in the order of their adding.
   void add(RealTime when, Task write);
   // For what no schedule covers, such as a refusal. It then does not show how busy we are.
-  void add_unscheduled(RealTime arrived, Task write);
+  void add_unscheduled(RealTime arrived, Task write, Duration spread = kSpread);
+  net::Hold hold(Duration spread = kSpread);
 
  private:
   struct Departure {

@@ -54,6 +54,9 @@ class ConnectionOwner {
   virtual void switch_to_http2(Connection& from, std::unique_ptr<net::Stream> stream,
                                ByteView heard) = 0;
 
+  // See net::Hold. It may call `write` before it returns.
+  virtual void hold(RealTime, Task write) { write(); }
+
   // May close any connection.
   virtual void note_buffered(size_t before, size_t now) = 0;
   virtual void note_malformed() = 0;

@@ -30,8 +30,6 @@ Http2Connection::Http2Connection(Loop& loop, ConnectionOwner& owner, const Limit
       waiting_since_(loop.now()),
       stalled_since_(waiting_since_) {
   stream_->start(*this);
-  // A server's settings come before any other frame, even a farewell.
-  write_frames();
 }
 
 void Http2Connection::join(net::Party party) {
@@ -76,7 +74,21 @@ void Http2Connection::on_bytes(ByteView bytes) {
     owner_.note_malformed();
     say_farewell(Http2Error::kProtocol, "This is not HTTP/2");
   }
+  if (!is_finished() && session_.has_output()) hold_output();
   settle();
+}
+
+// Acknowledgements of pings and settings wait like any answer of the server's own, or go with the
+// next reply. A large body cannot wait for each window.
+void Http2Connection::hold_output() {
+  if (reply_bytes_ > 0) {
+    holds_output_ = false;
+  } else if (!std::exchange(holds_output_, true)) {
+    owner_.hold(loop_.received_at(), [weak = weak_from_this()] {
+      const auto self = weak.lock();
+      if (self && std::exchange(self->holds_output_, false)) self->settle_soon();
+    });
+  }
 }
 
 void Http2Connection::on_end() {
@@ -158,6 +170,7 @@ bool Http2Connection::attend_to(StreamId stream, Exchange& exchange) {
   }
   if (!has_its_turn(stream, exchange)) return true;
   if (!exchange.is_whole) {
+    holds_output_ = false;
     if (std::exchange(exchange.owes_continue, false)) session_.send_continue(stream);
     session_.grant(
         stream, std::max(exchange.request.stated_bytes_to_come(), Http2Session::kUsualWindow / 2));
@@ -208,7 +221,9 @@ void Http2Connection::refuse(StreamId stream, Exchange& exchange, Parser::Fault 
                              ByteView headers) {
   exchange.turn.reset();
   change_request(exchange, [](Http2Request& request) { request.drop(); });
-  await_answer(stream, exchange).send_problem(fault.status, fault.reason, headers);
+  owner_.hold(loop_.received_at(), [=, client = await_answer(stream, exchange)] {
+    client.send_problem(fault.status, fault.reason, headers);
+  });
 }
 
 bool Http2Connection::has_room() const { return reply_bytes_ + stream_->backlog() < kMaxUnsent; }
@@ -220,6 +235,7 @@ void Http2Connection::respond(uint64_t number, const Response& response) {
   Exchange* exchange = find(stream);
   if (is_finished() || !exchange || exchange->stage != Stage::kUnanswered) return;
   exchange->stage = Stage::kAnswered;
+  holds_output_ = false;
   --unanswered_;
   allowance_.note_answer();
   if (exchange->is_cancelled) {
@@ -271,7 +287,7 @@ void Http2Connection::settle() {
     next = attend_to(*next, exchanges_.at(*next)) ? changed_.erase(next) : std::next(next);
   }
   settling_ = false;
-  if (!is_finished()) write_frames();
+  if (!is_finished() && !holds_output_) write_frames();
   if (!is_finished() && session_.is_over() && stream_->backlog() == 0) linger();
   if (phase_ == Phase::kLingering && client_ended_) close();
   if (phase_ == Phase::kClosed) return;
@@ -297,6 +313,8 @@ void Http2Connection::write_frames() {
 }
 
 void Http2Connection::say_farewell(Http2Error error, ByteView reason) {
+  // A server's settings come before any other frame.
+  if (written_ == 0) write_frames();
   stream_->write(session_.farewell(error, reason));
   linger();
 }
@@ -326,7 +344,8 @@ void Http2Connection::wind_down() {
 void Http2Connection::close() {
   const Phase before = std::exchange(phase_, Phase::kClosed);
   if (before == Phase::kClosed) return;
-  if (before != Phase::kLingering) stream_->write(session_.farewell(Http2Error::kNone, ""));
+  if (before != Phase::kLingering && written_ > 0)
+    stream_->write(session_.farewell(Http2Error::kNone, ""));
   stream_.reset();
   for (auto& [stream, exchange] : exchanges_) exchange.turn.reset();
   owner_.forget(*this);

@@ -92,6 +92,7 @@ class Http2Connection final : public Connection,
 
   void settle_soon();
   void settle();
+  void hold_output();
   void write_frames();
   void say_farewell(Http2Error error, ByteView reason);
   void linger();
@@ -122,6 +123,7 @@ class Http2Connection final : public Connection,
   RealTime stalled_since_;
   uint64_t taken_by_then_ = 0;
 
+  bool holds_output_ = false;
   bool settling_ = false;
   bool settling_soon_ = false;
   bool client_ended_ = false;

@@ -190,6 +190,8 @@ void Http2Session::take_output(Bytes& out, size_t enough) {
   }
 }
 
+bool Http2Session::has_output() const { return nghttp2_session_want_write(session_.get()); }
+
 bool Http2Session::is_over() const {
   return broken_ || (!nghttp2_session_want_read(session_.get()) &&
                      !nghttp2_session_want_write(session_.get()));

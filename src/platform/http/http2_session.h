@@ -66,6 +66,7 @@ class Http2Session {
   void take_output(Bytes& out, size_t enough);
   // Both ends have said all that they will.
   bool is_over() const;
+  bool has_output() const;
 
   // `headers` are lines, as everywhere. A request gets 0 if no more streams can be opened.
   StreamId send_request(std::initializer_list<Header> first, ByteView headers, bool has_body);

@@ -36,12 +36,14 @@ class TcpServer final : public Server, private ConnectionOwner {
         port_(port),
         limits_(within_descriptor_limit(options.limits)),
         pace_(std::move(options.pace)),
+        hold_(std::move(options.hold)),
         on_accepted_(std::move(options.on_accepted)),
         handler_(std::move(handler)),
         sweep_(loop.make_timer([this] { sweep(); })),
         acceptor_(std::make_unique<net::Acceptor>(
             loop, net::Descriptor(::fcntl(port.socket.get(), F_DUPFD_CLOEXEC, 0)), port.address,
-            net::Acceptor::Options{.tls = std::move(options.tls)},
+            net::Acceptor::Options{.tls = std::move(options.tls),
+                                   .hold_flights = std::move(options.hold_flights)},
             [this](auto stream) { accept(std::move(stream)); })) {
     ++port_.servers;
   }
@@ -110,6 +112,10 @@ class TcpServer final : public Server, private ConnectionOwner {
   std::optional<RealTime> pace(const Request& head, size_t bytes,
                                const Responder& responder) override {
     return pace_ ? pace_(head, bytes, responder) : RealTime::min();
+  }
+
+  void hold(RealTime arrived, Task write) override {
+    hold_ ? hold_(arrived, std::move(write)) : write();
   }
 
   void note_buffered(size_t before, size_t now) override {
@@ -190,6 +196,7 @@ class TcpServer final : public Server, private ConnectionOwner {
   SharedPort& port_;
   const Limits limits_;
   const Pace pace_;
+  const net::Hold hold_;
   const Task on_accepted_;
   Handler handler_;
   std::unique_ptr<Timer> sweep_;

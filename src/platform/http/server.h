@@ -13,6 +13,7 @@
 #include "common/model/exchange.h"
 #include "platform/net/descriptor.h"
 #include "platform/net/event_loop.h"
+#include "platform/net/hold.h"
 #include "platform/net/priority.h"
 #include "platform/net/tls.h"
 
@@ -98,7 +99,11 @@ class Server {
     Limits limits;
     std::shared_ptr<net::Tls> tls;  // From Tls::for_server(), or null for plain HTTP.
     Pace pace;                      // If null, nothing waits.
-    Task on_accepted;               // If not null, it is called after each new connection.
+    // For what the server says by itself, such as a 400, and for TLS handshakes. If null, those
+    // leave at once.
+    net::Hold hold;
+    net::Hold hold_flights;
+    Task on_accepted;  // If not null, it is called after each new connection.
   };
 
   static Result<std::unique_ptr<Server>> listen(net::EventLoop& loop, const Address& address,

@@ -128,8 +128,8 @@ void ServerConnection::take_requests(ByteView& input) {
     arrival_.merged = !input.empty();
     if (step == Parser::Step::kMessage) take_request();
     if (step == Parser::Step::kHead && input.empty() && !parser_.is_version_1_0()) {
-      owes_continue_ =
-          lists_token(find_header(parser_.headers(), "expect").value_or(""), "100-continue");
+      if (lists_token(find_header(parser_.headers(), "expect").value_or(""), "100-continue"))
+        ask_for_body();
     }
     more = !input.empty() || step == Parser::Step::kHead;
   }
@@ -180,8 +180,17 @@ void ServerConnection::refuse(const Parser::Fault& fault, ByteView headers) {
   phase_ = Phase::kClosing;
   parser_.drop_message();
   exchanges_.push_back({});
-  Responder(weak_from_this(), requests_taken() - 1)
-      .send_problem(fault.status, fault.reason, headers);
+  const Responder client(weak_from_this(), requests_taken() - 1);
+  owner_.hold(arrival_.time, [=] { client.send_problem(fault.status, fault.reason, headers); });
+}
+
+void ServerConnection::ask_for_body() {
+  owner_.hold(arrival_.time, [weak = weak_from_this(), request = requests_taken()] {
+    const auto self = weak.lock();
+    if (!self || self->requests_taken() != request) return;
+    self->owes_continue_ = true;
+    self->settle_soon();
+  });
 }
 
 bool ServerConnection::has_room() const {

@@ -60,6 +60,8 @@ class ServerConnection final : public Connection,
   Request request_in_hand() const;
   void take_request();
   void arrive_at(RealTime time) { arrival_.time = std::max(arrival_.time, time); }
+  void ask_for_body();
+  // The views must last.
   void refuse(const Parser::Fault& fault, ByteView headers = {});
   uint64_t requests_taken() const { return first_number_ + exchanges_.size(); }
   bool has_room() const;

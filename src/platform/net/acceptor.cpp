@@ -62,7 +62,7 @@ Acceptor::Acceptor(EventLoop& loop, Descriptor socket, Address address, Options 
       resume_(loop.make_timer([this] { watch_.want(accepting_, false); })) {
   watch_.join(party());
   if (options_.priority == Priority::kOrdinary)
-    handshakes_ = std::make_shared<HandshakeQueue>(loop);
+    handshakes_ = std::make_shared<HandshakeQueue>(loop, options_.hold_flights);
   watch_.want(true, false);
 }
 

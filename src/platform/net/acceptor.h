@@ -23,6 +23,7 @@ class Acceptor final : private Poller::Watcher {
   struct Options {
     std::shared_ptr<Tls> tls;  // If given, a stream carries no bytes until its handshake succeeds.
     Priority priority = Priority::kOrdinary;
+    Hold hold_flights;  // Of ordinary handshakes. If null, they leave at once.
   };
 
   // Several acceptors may share one, each with a descriptor of its own.

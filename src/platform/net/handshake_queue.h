@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "platform/net/event_loop.h"
+#include "platform/net/hold.h"
 
 namespace tercet::net {
 
@@ -24,16 +25,20 @@ class HandshakeQueue : public std::enable_shared_from_this<HandshakeQueue> {
     Task turn_away;  // In place of both, if too many have come since.
   };
 
-  explicit HandshakeQueue(EventLoop& loop) : loop_(loop) {}
+  explicit HandshakeQueue(EventLoop& loop, Hold hold = nullptr)
+      : loop_(loop), hold_(std::move(hold)) {}
 
   void begin(Step step);
   // A connection has one step at a time, which bounds these.
   void resume(Step step);
+  // For the flight that a step has made.
+  void hold(RealTime arrived, Task write) { hold_ ? hold_(arrived, std::move(write)) : write(); }
 
  private:
   void run_next();
 
   EventLoop& loop_;
+  const Hold hold_;
   std::deque<Step> begun_;
   std::deque<Step> waiting_;
   size_t running_ = 0;

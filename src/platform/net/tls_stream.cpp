@@ -170,7 +170,10 @@ class TlsStream final : public Stream, private Stream::Reader {
     Task work = [weak = std::weak_ptr(session_)] {
       if (const auto session = weak.lock()) session->step_handshake();
     };
-    Task done = lifetime_.guard([this] { on_stepped(); });
+    Task done = lifetime_.guard([this, arrived = loop_.received_at()] {
+      if (!queue_ || session_->ciphertext.out.empty()) return on_stepped();
+      queue_->hold(arrived, lifetime_.guard([this] { on_stepped(); }));
+    });
     if (!queue_)
       return loop_.offload_handshake(Priority::kUrgent, std::move(work), std::move(done));
     HandshakeQueue::Step step{lifetime_.observe(), std::move(work), std::move(done),

@@ -147,7 +147,8 @@ void add_load_options(Command command, BenchArguments& arguments) {
   command.flag("--overload", caller.accept_refusal, "Count a 429 or 503, and do not try again");
   command.option("--try-timeout", &caller.try_timeout, "Send a request again after this long");
   command.option("--patience", &caller.patience, "Count a request as lost after this long");
-  command.option("--most-unanswered", &plan.most_unanswered, "By one guest; a request beyond that counts as refused");
+  command.option("--most-unanswered", &plan.most_unanswered,
+                 "By one guest; a request beyond that counts as refused");
   command.flag("--cold", plan.cold, "Open no connection before it is needed");
   command.option("--connections", &arguments.connections, "To each guest, at most").between(1, 1e5);
   command.option("--pipeline", &arguments.pipeline, "Requests per connection once all are busy")

@@ -17,8 +17,8 @@ constexpr uint64_t kMostUnanswered = 100'000;
 struct BenchRun {
   RealTime start;
   RealTime measured_from;
-  std::atomic<RealTime> end;  // It may be brought forward.
-  bool overload = false;      // Refusals are counted, and are no failure.
+  std::atomic<RealTime> end;                   // It may be brought forward.
+  bool overload = false;                       // Refusals are counted, and are no failure.
   uint64_t most_unanswered = kMostUnanswered;  // By one guest. A request beyond that is not sent.
 
   // For showing progress.

@@ -73,6 +73,20 @@ TEST_F(Arrivals, TheOrderInABatchDoesNotShowWhetherTheKernelMergedTwoRequests) {
   }
 }
 
+TEST_F(Arrivals, AGatewayThatSealsLateCostsItsGuestNoSlip) {
+  call();
+  const RealTime tick = round_up(loop().now(), spec.timing.tick) + spec.timing.tick;
+  run_until(tick - 100us);
+  const Heard& heard = send();
+  const Duration late = spec.timing.tick - 500us;
+  loop().pause_for(late);
+  // They take half of the deadline from then on.
+  for (Machine& machine : machines)
+    machine.process->loop.pause_for(late + spec.timing.deadline / 2);
+  ASSERT_TRUE(is_answered(heard));
+  EXPECT_EQ(report().counters.slips, 0u);
+}
+
 TEST_F(Arrivals, AnInputThatIsReadTooLateForItsTickIsServedAndCounted) {
   const Heard* heard = nullptr;
   loop().receive(3s, [&] { heard = &send(); });

@@ -7,6 +7,8 @@
 #include <functional>
 #include <thread>
 
+#include "common/base/clock.h"
+
 namespace tercet::net {
 namespace {
 
@@ -41,6 +43,22 @@ TEST(PollerTest, ASocketDoesNotQueueBehindAnotherPartysCrowd) {
     while (crowd < 400) poller.wait(RealTime::max());
     EXPECT_GE(alone, 30);
   }
+}
+
+TEST(PollerTest, AWakeEndsADozeWhetherItComesBeforeOrDuring) {
+  Poller poller;
+  poller.wake();
+  poller.doze(real_now() + 1h);
+  const std::jthread waker([&] { poller.wake(); });
+  poller.doze(real_now() + 1h);
+}
+
+TEST(PollerTest, AVigilForbidsDozingWhileItLasts) {
+  Poller poller;
+  std::optional<Poller::Vigil> vigil(std::in_place, poller);
+  EXPECT_FALSE(poller.may_doze(real_now()));
+  vigil.reset();
+  EXPECT_TRUE(poller.may_doze(real_now()));
 }
 
 TEST(PollerTest, WhatComesWhileASocketWaitsOrAfterItsTurnIsReported) {

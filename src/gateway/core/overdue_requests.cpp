@@ -1,0 +1,37 @@
+#include "gateway/core/overdue_requests.h"
+
+#include "common/base/codec.h"
+#include "common/base/hash.h"
+
+namespace tercet::gateway {
+
+void OverdueRequests::add(InputId id, ByteView encoded_input) {
+  if (std::get<ClientInput>(decode<Input>(encoded_input).value()).key.empty()) return;
+  const auto [place, is_new] = originals_.emplace(sha256(encoded_input), id);
+  if (is_new) in_order_.push_back(place);
+}
+
+void OverdueRequests::forget_before(InputId first) {
+  for (; !in_order_.empty() && in_order_.front()->second < first; in_order_.pop_front()) {
+    originals_.erase(in_order_.front());
+  }
+}
+
+std::optional<InputId> OverdueRequests::find(const ClientInput& input) const {
+  if (originals_.empty() || input.key.empty()) return std::nullopt;
+  const auto found = originals_.find(sha256(encode(Input(input))));
+  return found == originals_.end() ? std::nullopt : std::optional(found->second);
+}
+
+Respond join_retry(Respond original, Respond retry) {
+  return [original = std::move(original), retry = std::move(retry)](const Answer& answer) {
+    original(answer);
+    Answer again = answer;
+    // A replica's own refusal, as of a key that was used for something else, is never a replay.
+    const ByteView headers = answer.reply.response.headers;
+    again.reply.replayed |= headers.find("application/problem+json") == ByteView::npos;
+    retry(again);
+  };
+}
+
+}  // namespace tercet::gateway

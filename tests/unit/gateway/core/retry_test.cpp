@@ -1,0 +1,47 @@
+// A client tries again while its first try is still owed a reply.
+#include "stage.h"
+
+namespace tercet::gateway {
+namespace {
+
+class Retries : public Stage {
+ protected:
+  // It is sealed, and then waits for two hosts that stand still for a second.
+  const Heard& send_and_stall(const std::string& key) {
+    call();
+    for (const size_t host : {0, 1}) machines[host].process->loop.pause_for(1s);
+    const Heard& heard = send(key);
+    world.scheduler.run_for(300ms);
+    return heard;
+  }
+  uint64_t batches() const { return report().counters.batches; }
+};
+
+TEST_F(Retries, OneThatIsTheSameInEveryByteSharesTheReplyAndIsNotLogged) {
+  const Heard& original = send_and_stall("key");
+  const uint64_t before = batches();
+  const Heard& retry = send("key");
+  ASSERT_TRUE(is_answered(retry, 5s));
+  EXPECT_EQ(retry.verdict, Verdict::kReplied);
+  EXPECT_EQ(retry.body, original.body);
+  EXPECT_TRUE(retry.replayed);
+  EXPECT_FALSE(original.replayed);
+  EXPECT_EQ(batches(), before);
+}
+
+TEST_F(Retries, OneWithAnotherBodyNeverGetsTheOriginalsReply) {
+  const Heard& original = send_and_stall("key");
+  const Heard& other = send("key", Await::kReply, "another body");
+  ASSERT_TRUE(is_answered(original, 5s) && is_answered(other, 5s));
+  EXPECT_NE(other.body, original.body);
+}
+
+TEST_F(Retries, RequestsWithNoKeyAreNeverJoined) {
+  const Heard& first = send_and_stall("");
+  const Heard& second = send("");
+  ASSERT_TRUE(is_answered(first, 5s) && is_answered(second, 5s));
+  EXPECT_NE(second.body, first.body);
+}
+
+}  // namespace
+}  // namespace tercet::gateway

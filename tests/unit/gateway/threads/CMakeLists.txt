@@ -1,0 +1,1 @@
+tercet_unit_test(gateway_threads tercet::gateway::threads tercet::fakes)

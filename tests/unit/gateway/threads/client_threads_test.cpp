@@ -1,0 +1,139 @@
+// Real client threads and sockets. The test's loop stands in for the core thread.
+#include "gateway/threads/client_threads.h"
+
+#include <deque>
+
+#include "support/loop_test.h"
+
+namespace tercet::gateway {
+namespace {
+
+using test::RawPeer;
+
+Bytes get(ByteView target) { return fmt::format("GET {} HTTP/1.1\r\nHost: h\r\n\r\n", target); }
+
+class ClientThreadsTest : public test::LoopTest {
+ protected:
+  struct Submitted {
+    Bytes target;
+    Respond respond;
+    Arrival arrival;
+  };
+
+  ClientThreadsTest() {
+    route("shop", 1);
+    routes.is_complete = true;
+    const auto submit = [this](GuestId, const ClientInput& input, Await, Respond respond,
+                               Arrival arrival) {
+      submitted.push_back({Bytes(input.request.target), std::move(respond), arrival});
+    };
+    threads = ClientThreads::start(
+                  loop, routes,
+                  {.listen = test::kAnyPort, .threads = 3, .connections_to_fill_a_thread = 4},
+                  {submit, [](GuestId) {}, [] {}})
+                  .value();
+  }
+
+  void route(const std::string& name, uint64_t id) {
+    routes.set(name, std::make_shared<RouteTable::Route>(
+                         RouteTable::Route{{.id = {id}, .name = name}, true}));
+  }
+  RawPeer& connect(ByteView words) { return peers.emplace_back(loop, threads->address(), words); }
+  // On a new connection.
+  RawPeer& ask(ByteView path) {
+    const size_t before = submitted.size();
+    RawPeer& peer = connect(get("/g/shop" + Bytes(path)));
+    EXPECT_TRUE(eventually([&] { return submitted.size() > before; }));
+    return peer;
+  }
+  static void echo(const Submitted& request, RealTime leave_at) {
+    request.respond(
+        {Verdict::kReplied, {false, {200, {}, Bytes(request.target + ";")}}, {}, leave_at});
+  }
+  // From a new connection's first words until it has heard this.
+  Duration time_until(ByteView words, ByteView answer) {
+    const RealTime start = loop.now();
+    const RawPeer& peer = connect(words);
+    EXPECT_TRUE(eventually([&] { return peer.has_heard(answer); })) << peer.heard;
+    return loop.now() - start;
+  }
+
+  RouteTable routes;
+  std::vector<Submitted> submitted;
+  std::unique_ptr<ClientThreads> threads;
+  std::deque<RawPeer> peers;
+};
+
+TEST_F(ClientThreadsTest, FewConnectionsShareOneThreadAndManyAreSpreadAndAllGetTheirOwnReplies) {
+  for (size_t each = 0; each < 30; ++each) {
+    ask(fmt::format("/{}", each));
+    if (each == 0) EXPECT_EQ(threads->threads_in_use(), 1u);
+  }
+  EXPECT_EQ(threads->threads_in_use(), 3u);
+  EXPECT_TRUE(std::ranges::is_sorted(
+      submitted, {}, [](const Submitted& each) { return each.arrival.connection; }));
+  for (const Submitted& request : submitted) echo(request, loop.now());
+  for (size_t each = 0; each < peers.size(); ++each) {
+    EXPECT_TRUE(eventually([&] { return peers[each].has_heard(fmt::format("/{};", each)); }));
+  }
+  EXPECT_EQ(threads->counters().requests, 30u);
+}
+
+TEST_F(ClientThreadsTest, AReplyLeavesNoSoonerThanItsInstantAndHoldsUpNoOther) {
+  const RawPeer& last = ask("/last");
+  const RawPeer& first = ask("/first");
+  const RealTime instant = loop.now() + 50ms;
+  echo(submitted[0], instant + 1h);
+  echo(submitted[1], instant);
+  ASSERT_TRUE(eventually([&] { return first.has_heard("/first;"); }));
+  EXPECT_GE(loop.now(), instant);
+  EXPECT_EQ(last.heard, "");
+}
+
+TEST_F(ClientThreadsTest, WhatTheGatewaySaysByItselfWaitsForTheAllowance) {
+  const Bytes preface = Bytes("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n") + Bytes("\0\0\0\4\0\0\0\0\0", 9);
+  const std::pair<Bytes, Bytes> exchanges[] = {
+      {get("/g/nobody"), " 404 "},
+      {get("/health"), "ready"},
+      {"not HTTP at all\r\n", " 400 "},
+      {"POST /g/shop HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n", " 100 "},
+      {preface + Bytes("\0\0\x08\6\0\0\0\0\0", 9) + "the ping", "the ping"}};
+  for (const auto& [words, answer] : exchanges) {
+    EXPECT_GE(time_until(words, answer), Departures::kAllowance) << answer;
+  }
+}
+
+TEST_F(ClientThreadsTest, ARefusalFromTheCoreWaitsForTheAllowanceToo) {
+  const RealTime start = loop.now();
+  const RawPeer& peer = ask("/");
+  submitted[0].respond(
+      {.verdict = Verdict::kRateLimited, .reason = Bytes("in words that do not last")});
+  ASSERT_TRUE(eventually([&] { return peer.has_heard("in words that do not last"); }));
+  EXPECT_GE(loop.now() - start, Departures::kAllowance);
+}
+
+TEST_F(ClientThreadsTest, AChangeOfRoutesHoldsForTheVeryNextRequest) {
+  RawPeer& peer = ask("/");
+  echo(submitted[0], loop.now());
+  routes.set("shop", nullptr);
+  peer.stream->write(get("/g/shop/"));
+  ASSERT_TRUE(eventually([&] { return peer.has_heard(" 404 "); }));
+  route("shop", 2);
+  peer.stream->write(get("/g/shop/again"));
+  ASSERT_TRUE(eventually([&] { return submitted.size() == 2; }));
+}
+
+TEST_F(ClientThreadsTest, ADrainEndsOnlyWhenEveryThreadHasWrittenItsAnswers) {
+  for (int each = 0; each < 12; ++each) ask("/");
+  bool drained = false;
+  threads->drain([&] { drained = true; });
+  for (size_t each = 1; each < submitted.size(); ++each) echo(submitted[each], loop.now());
+  run_for(50ms);
+  EXPECT_FALSE(drained);
+  echo(submitted[0], loop.now());
+  EXPECT_TRUE(eventually([&] { return drained; }));
+  for (const RawPeer& peer : peers) EXPECT_TRUE(eventually([&] { return peer.has_heard("/;"); }));
+}
+
+}  // namespace
+}  // namespace tercet::gateway
