@@ -297,10 +297,11 @@ class GatewayRole final : public node::NodeRole {
       return fail("--tls-dir needs --tls-cert too");
     if (serves_tls()) TERCET_TRY(load_certificates());
     const auto tls = certificates_ ? certificates_->tls() : nullptr;
-    auto clients = ClientThreads::start(node_.loop(), routes_, {options_.listen, tls, options_.threads},
-                                        {std::bind_front(&Gateway::submit, &gateway_),
-                                         std::bind_front(&Gateway::count_shed, &gateway_),
-                                         std::bind_front(&Gateway::on_clients_read, &gateway_)});
+    auto clients =
+        ClientThreads::start(node_.loop(), routes_, {options_.listen, tls, options_.threads},
+                             {std::bind_front(&Gateway::submit, &gateway_),
+                              std::bind_front(&Gateway::count_shed, &gateway_),
+                              std::bind_front(&Gateway::on_clients_read, &gateway_)});
     TERCET_TRY(clients);
     clients_ = std::move(*clients);
     return {};

@@ -23,6 +23,7 @@ class ClientThread {
     std::shared_ptr<net::Tls> tls;
     const RouteTable& routes;
     front::UploadPacer& uploads;
+    const net::Poller& core_poller;
     // These two are called on the thread.
     Task wake_core;
     Task on_accepted;

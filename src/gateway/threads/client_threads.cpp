@@ -35,6 +35,7 @@ Result<std::unique_ptr<ClientThreads>> ClientThreads::start(net::EventLoop& loop
         .tls = options.tls,
         .routes = routes,
         .uploads = self.uploads_,
+        .core_poller = loop.poller(),
         .wake_core = [&] { loop.post([&] { self.take_requests(worker); }); },
         .on_accepted = [&] { self.share_out(*worker.thread); }});
   }

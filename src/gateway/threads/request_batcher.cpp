@@ -25,11 +25,12 @@ constexpr Duration kWatchfulAfterPassingOn = 10s;
 
 }  // namespace
 
-RequestBatcher::RequestBatcher(Loop& loop, RouteCache& routes, CoreChannel& channel, Task wake_core)
+RequestBatcher::RequestBatcher(Loop& loop, RouteCache& routes, CoreChannel& channel,
+                               Handler handler)
     : loop_(loop),
       routes_(routes),
       channel_(channel),
-      wake_core_(std::move(wake_core)),
+      handler_(std::move(handler)),
       draws_(loop),
       timer_(loop.make_timer([this] { on_timer(); })) {}
 
@@ -41,6 +42,7 @@ void RequestBatcher::add(const RequestParcel::Item& item, const ClientInput& inp
   parcel_.items.push_back(item);
   encode_to(parcel_.inputs, input);
   note_activity(item.arrival.time);
+  if (++taken_ == limit_.per_tick()) handler_.set_resting(true);
   if (!routes_.is_local(item.guest)) pass_on_soon();
 }
 
@@ -75,18 +77,23 @@ void RequestBatcher::on_timer() {
     pass_ends_by_ = now + routes_.shortest_tick() / kPassPart;
   }
   const RealTime tick = tick_.value();
-  if (!loop_.has_read_until(tick) && now < *pass_ends_by_) return timer_->set(now + 1us);
+  const bool is_resting = taken_ >= limit_.per_tick();
+  if (!is_resting && !loop_.has_read_until(tick) && now < *pass_ends_by_)
+    return timer_->set(now + 1us);
   pass_ends_by_.reset();
 
   date_merged_requests();
-  const size_t count = parcel_.items.size();
-  if (!parcel_.empty()) last_busy_tick_ = tick;
+  const size_t taken = std::exchange(taken_, 0);
+  if (is_resting || !parcel_.empty()) last_busy_tick_ = tick;
   if (tick - last_busy_tick_ < kIdleAfter) {
     give(tick);
-    return plan_pass(tick, count);
+    limit_.note(taken, handler_.core_busy_for(now), now);
+    handler_.set_resting(limit_.per_tick() == 0);
+    return plan_pass(tick, taken);
   }
   give(RealTime::max());
   tick_.reset();
+  limit_ = {};
   loop_.doze_until({});
 }
 
@@ -108,7 +115,7 @@ void RequestBatcher::date_merged_requests() {
 
 void RequestBatcher::give(RealTime read_until) {
   read_until_ = read_until;
-  if (channel_.give(parcel_, read_until)) wake_core_();
+  if (channel_.give(parcel_, read_until)) handler_.wake_core();
 }
 
 void RequestBatcher::pass_on_soon() {

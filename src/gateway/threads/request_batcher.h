@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "gateway/threads/core_channel.h"
+#include "gateway/threads/intake_limit.h"
 #include "gateway/threads/route_cache.h"
 #include "gateway/threads/secret_draws.h"
 
@@ -16,7 +17,14 @@ namespace tercet::gateway {
 
 class RequestBatcher {
  public:
-  RequestBatcher(Loop& loop, RouteCache& routes, CoreChannel& channel, Task wake_core);
+  struct Handler {
+    Task wake_core;
+    // See net::Poller.
+    std::function<Duration(RealTime now)> core_busy_for;
+    std::function<void(bool)> set_resting;
+  };
+
+  RequestBatcher(Loop& loop, RouteCache& routes, CoreChannel& channel, Handler handler);
 
   // Whether so much waits for the core thread that no more should be added.
   bool is_full() const;
@@ -34,9 +42,11 @@ class RequestBatcher {
   Loop& loop_;
   RouteCache& routes_;
   CoreChannel& channel_;
-  const Task wake_core_;
+  const Handler handler_;
   SecretDraws draws_;
   RequestParcel parcel_;
+  IntakeLimit limit_;
+  size_t taken_ = 0;  // Since the last pass.
 
   const std::unique_ptr<Timer> timer_;
   std::optional<RealTime> tick_;  // That of the next pass. Empty while the thread is idle.

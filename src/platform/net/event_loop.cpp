@@ -65,13 +65,16 @@ struct EventLoop::Parts {
 
   void turn(RealTime deadline) {
     RealTime now = real_now();
-    if (now >= doze_until || !poller.may_doze(now)) return look(deadline);
+    const RealTime until = poller.is_resting()    ? RealTime::max()
+                           : poller.may_doze(now) ? doze_until
+                                                  : now;
+    if (now >= until) return look(deadline);
     if (now < deadline) {
-      poller.doze(std::min(deadline, doze_until));
+      poller.doze(std::min(deadline, until));
       now = real_now();
     }
     // An ordinary timer may be a timeout, which must not fire on what lies unread.
-    now < std::min(doze_until, timers.earliest()) ? catch_up(now) : look(now);
+    now < std::min(until, timers.earliest()) ? catch_up(now) : look(now);
   }
 
   void look(RealTime deadline) {

@@ -74,7 +74,7 @@ void Poller::change(int how, int descriptor, uint32_t events, void* tag) {
 void Poller::wait(RealTime deadline, RealTime curfew) {
   RealTime now = collect(deadline);
   const RealTime latest = std::min(now + kSpell, curfew);
-  while (has_undelivered() && now < latest) {
+  while (has_undelivered() && now < latest && !resting_) {
     static_cast<Watch&>(queue_.take()).deliver();
     receive_stamp.reset();
     peer_has_ended = false;
@@ -86,8 +86,10 @@ void Poller::wait(RealTime deadline, RealTime curfew) {
 void Poller::doze(RealTime until) {
   if (sleeper_.exchange(kDozing) != kRung) {
     const timespec at = to_timespec(until);
+    awake_since_ = RealTime::max();
     syscall(SYS_futex, &sleeper_, FUTEX_WAIT_BITSET_PRIVATE, kDozing, &at, nullptr,
             FUTEX_BITSET_MATCH_ANY);
+    awake_since_ = real_now();
   }
   sleeper_.exchange(kAwake);
 }
@@ -97,12 +99,16 @@ void Poller::note_bulk() { watchful_until_ = real_now() + kBulkMemory; }
 RealTime Poller::collect(RealTime deadline) {
   collected_until_ = real_now();
   bool sleep = !has_undelivered() && deadline > collected_until_;
-  if (sleep) set_alarm(deadline);
+  if (sleep) {
+    set_alarm(deadline);
+    awake_since_ = RealTime::max();
+  }
   for (;; sleep = false) {
     const int outcome = epoll_wait(set_.get(), events_.data(), events_.size(), sleep ? -1 : 0);
     TERCET_CHECK(outcome >= 0 || errno == EINTR);
     const size_t count = std::max(outcome, 0);
     const RealTime now = real_now();
+    if (sleep) awake_since_ = now;
     for (const epoll_event& event : std::span(events_).first(count)) {
       if (event.data.ptr == &alarm_) {
         collected_until_ = std::max(collected_until_, std::min(alarm_at_, now));

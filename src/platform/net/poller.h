@@ -7,6 +7,7 @@
 
 #include <sys/epoll.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <optional>
@@ -85,6 +86,11 @@ class Poller {
   bool may_doze(RealTime now) const {
     return !has_undelivered() && vigils_ == 0 && now >= watchful_until_;
   }
+  // While it rests it calls no watcher, and what becomes ready waits in the queue.
+  void set_resting(bool resting) { resting_ = resting; }
+  bool is_resting() const { return resting_; }
+  // For how long its loop has had work without a break. Any thread may ask.
+  Duration busy_for(RealTime now) const { return now - std::min(now, awake_since_.load()); }
   // Some socket has more to move than the kernel will hold, so a doze would stall it.
   void note_bulk();
   // Ends the current wait or doze, or else the next. Any thread may call.
@@ -123,6 +129,8 @@ class Poller {
   std::atomic<uint32_t> sleeper_ = kAwake;  // A futex.
   size_t vigils_ = 0;
   RealTime watchful_until_;
+  std::atomic<RealTime> awake_since_ = RealTime::max();
+  bool resting_ = false;
   std::array<epoll_event, 256> events_;
   std::array<char, 64 << 10> buffer_;
 };

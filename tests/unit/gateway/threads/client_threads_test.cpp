@@ -67,7 +67,7 @@ class ClientThreadsTest : public test::LoopTest {
 TEST_F(ClientThreadsTest, FewConnectionsShareOneThreadAndManyAreSpreadAndAllGetTheirOwnReplies) {
   for (size_t each = 0; each < 30; ++each) {
     ask(fmt::format("/{}", each));
-    if (each == 0) EXPECT_EQ(threads->threads_in_use(), 1u);
+    EXPECT_TRUE(each > 0 || threads->threads_in_use() == 1);
   }
   EXPECT_EQ(threads->threads_in_use(), 3u);
   EXPECT_TRUE(std::ranges::is_sorted(

@@ -30,6 +30,17 @@ class RequestBatcherTest : public testing::Test {
     for (const auto& item : parcel.items) in_time.push_back(item.arrival.time < tick);
     return in_time;
   }
+  // How many of 1,000 are read on the last of these ticks.
+  size_t flood(int ticks, Duration busy_for) {
+    core_busy_for = busy_for;
+    size_t taken = 0;
+    while (ticks-- > 0) {
+      for (taken = 0; taken < 1000 && !is_resting; ++taken) add({1, process.loop.now()});
+      run_until(round_up(process.loop.now(), length) + length / 4);
+      take_whether_in_time();
+    }
+    return taken;
+  }
 
   sim::World world;
   sim::Process process{world, "g"};
@@ -39,8 +50,14 @@ class RequestBatcherTest : public testing::Test {
   RouteCache routes{table};
   CoreChannel channel;
   std::vector<RealTime> wakes;
-  RequestBatcher batcher{process.loop, routes, channel,
-                         [this] { wakes.push_back(process.loop.now()); }};
+  Duration core_busy_for{};
+  bool is_resting = false;
+  RequestBatcher batcher{
+      process.loop,
+      routes,
+      channel,
+      {[this] { wakes.push_back(process.loop.now()); }, [this](RealTime) { return core_busy_for; },
+       [this](bool rests) { is_resting = rests; }}};
 };
 
 TEST_F(RequestBatcherTest, TheCoreWaitsForATicksRequestsAndIsWokenOnceForThemAll) {
@@ -82,6 +99,20 @@ TEST_F(RequestBatcherTest, ARequestForAnotherGatewayDoesNotWaitForTheTick) {
   add({1, process.loop.now()}, GuestId{2});
   world.scheduler.run_for(100us);
   EXPECT_EQ(wakes.size(), 1u);
+}
+
+TEST_F(RequestBatcherTest, NothingIsReadWhileTheCoreStallsAndAllAsSoonAsItIsBack) {
+  EXPECT_EQ(flood(100, 20ms), 0u);
+  EXPECT_EQ(flood(2, 0ms), 1000u);
+}
+
+TEST_F(RequestBatcherTest, WhileTheCoreKeepsFallingBehindLessIsReadForEachTick) {
+  for (int each = 0; each < 10; ++each) {
+    flood(2, 20ms);
+    flood(2, 0ms);
+  }
+  EXPECT_LT(flood(1, 0ms), 200u);
+  EXPECT_EQ(flood(100, 0ms), 1000u);
 }
 
 TEST_F(RequestBatcherTest, TheCoreDoesNotWaitForAThreadThatHasGoneIdle) {

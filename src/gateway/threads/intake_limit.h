@@ -1,0 +1,43 @@
+// How many requests a client thread may read for one tick.
+//
+// Pipelined requests cost the core thread more than they cost a client thread. If they queued at
+// the core, every guest would wait behind a flood. So while the core is behind they are left in
+// their sockets, which are read in fair shares, and where a flood waits behind itself.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <utility>
+
+#include "common/base/time.h"
+
+namespace tercet::gateway {
+
+class IntakeLimit {
+ public:
+  size_t per_tick() const { return is_paused_ ? 0 : limit_; }
+
+  // After each tick: how many were read for it, and for how long the core has had no break.
+  void note(size_t taken, Duration core_busy_for, RealTime now) {
+    if (std::exchange(is_paused_, core_busy_for > kBehind)) {
+      last_paused_ = now;
+    } else if (!is_paused_) {
+      limit_ = std::min(kMost, limit_ + limit_ / 32);
+    } else if (last_paused_ + kMemory > now) {
+      limit_ = std::max(kLeast, std::min(limit_, taken) * 3 / 4);
+    }
+  }
+
+ private:
+  static constexpr size_t kLeast = 64;
+  static constexpr size_t kMost = 1 << 16;
+  static constexpr Duration kBehind = 12ms;
+  // One pause may be a stall, which must leave no limit behind. Two so close are too much work.
+  static constexpr Duration kMemory = 250ms;
+
+  size_t limit_ = kMost;
+  bool is_paused_ = false;
+  RealTime last_paused_ = RealTime::min();
+};
+
+}  // namespace tercet::gateway
