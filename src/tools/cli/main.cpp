@@ -3,6 +3,7 @@
 
 #include "controller/main/module_check.h"
 #include "tools/cli/commands.h"
+#include "tools/cli/memory_setup.h"
 
 namespace tercet::cli {
 namespace {
@@ -46,9 +47,12 @@ void add_commands(Command root) {
 }  // namespace tercet::cli
 
 int main(int argc, char** argv) {
-  if (argc == 2 && argv[1] == std::string_view(tercet::controller::kModuleCheckCommand)) {
+  const std::string_view command = argc > 1 ? argv[1] : "";
+  if (argc == 2 && command == tercet::controller::kModuleCheckCommand) {
     tercet::controller::run_module_check();
   }
+  if (command == "gateway") tercet::cli::restart_with_mimalloc(argv);
+  if (command == "gateway" || command == "host") tercet::cli::map_code_in_huge_pages();
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);  // So that a limit on the size of files is reported as an error.
   return tercet::cli::Command::main(
