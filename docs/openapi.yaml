@@ -474,6 +474,8 @@ components:
         release: {enum: [scheduled, at-once, second-copy], default: scheduled, description: "The operator's. `second-copy` is the old name of `at-once`."}
         mips: {type: integer, default: 832, description: "Million instructions per virtual second."}
         memory_mib: {type: integer, default: 128}
+        data_mib: {type: integer, default: 128}
+        data_path: {type: string, default: /data}
         rate_limit: {type: integer, default: 10000, description: "Requests per second."}
         bandwidth_mib: {type: integer, default: 16, description: "MiB per second of large requests, and as much of outputs. More wait."}
         key_limit: {type: integer, default: 300000, description: "How many idempotency keys are remembered."}

@@ -108,3 +108,4 @@ before any code.
 - [Following one request](following-one-request.md): where a new reader stumbled, and words that meant two things.
 - [Tests that rewrite themselves](tests-that-rewrite-themselves.md): transcripts and golden files, and how a rewrite is kept from approving a bug.
 - [Checking the bound](checking-the-bound.md): what the hosts' pace could still move, a suspension that never ended, and what a strict budget costs.
+- [Files in pages](files-in-pages.md): why all of `/data` is one paged memory, and its index is thrown away.

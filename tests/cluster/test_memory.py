@@ -24,11 +24,12 @@ class HostWithABudget(ClusterTest):
             for node in self.cluster.status()["hosts"]))
 
     def test_a_guest_counts_with_its_key_table_as_plan_says(self):
-        small = ("--timing=none", "--memory-mib=2")
+        small = ("--timing=none", "--memory-mib=2", "--data-mib=1")
         refused = self.cluster.run("deploy", "shop", wasm("probe"), *small, check=False)
         self.assertRefused(refused, "--key-limit")
         counted = int(re.search(r"(\d+) MiB", refused.stderr)[1])
         self.assertGreater(counted, 300)
-        plan = tercet("plan", "--hosts=3", "--guests=1", "--memory-mib=2", "--program-mib=0")
+        plan = tercet("plan", "--hosts=3", "--guests=1", "--memory-mib=2", "--data-mib=1",
+                      "--program-mib=0")
         self.assertIn(f"{counted} MiB counted", plan.stdout)
         self.cluster.deploy("shop", "probe", *small, "--key-limit=1000")

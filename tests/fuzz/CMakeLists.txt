@@ -31,6 +31,7 @@ target_link_libraries(mutate_modules PRIVATE module_mutator)
 add_dependencies(tests mutate_modules)
 
 tercet_fuzzer(wasm module_mutator tercet::guest::replica)
+tercet_fuzzer(files files_kit)
 tercet_fuzzer(http tercet::gateway::front)
 tercet_fuzzer(http2 tercet::platform::http)
 tercet_fuzzer(log tercet::host::storage tercet::fakes)

@@ -39,6 +39,8 @@ struct DeployRequest : Pacing {
   std::string release = "scheduled";  // Or "at-once".
   uint32_t mips = GuestSpec{}.mips;
   uint32_t memory_mib = GuestSpec{}.memory_mib;
+  uint32_t data_mib = GuestSpec{}.data_mib;
+  std::string data_path = GuestSpec{}.data_path;
   uint32_t rate_limit = GuestSpec{}.rate_limit;
   uint32_t bandwidth_mib = GuestSpec{}.bandwidth_mib;
   uint32_t key_limit = GuestSpec{}.key_limit;
@@ -52,7 +54,7 @@ struct DeployRequest : Pacing {
   TERCET_FIELDS(name, tenant, env, on, gateway, timing, release, tick_ms, delay_ms, grace_ms,
                 deadline_ms, slip_burst, slip_refill_ms, mips, memory_mib, rate_limit, key_limit,
                 key_lifetime_s, allowed_calls, caller_token, credential_headers, ignored_headers,
-                bandwidth_mib, host_name)
+                bandwidth_mib, data_mib, data_path, host_name)
 };
 
 // Beside a DeployRequest's members, in the same object.

@@ -15,24 +15,32 @@ struct ReplicaMemory {
   static constexpr size_t kIndexBytesPerKey = 64;
   // The log since the last checkpoint, unsent outputs, the interpreter's stacks and tables.
   static constexpr size_t kBuffers = 32 << 20;
+  // For each MiB of the quota of files: their blocks and tables, and the index over those.
+  static constexpr size_t kFilePagesPerMib = 1120 << 10;
+  static constexpr size_t kFileIndexPerMib = 64 << 10;
 
   explicit ReplicaMemory(const GuestSpec& spec)
       : guest(size_t{spec.memory_mib} << 20),
         key_records(std::max(size_t{spec.key_limit} << 10, size_t{16} << 20)),
         key_index(spec.key_limit * kIndexBytesPerKey),
+        files(spec.data_mib * kFilePagesPerMib),
+        file_index(spec.data_mib * kFileIndexPerMib),
         program(spec.program_size) {}
 
   // A checkpoint copies the pages that changed, and that may be all of them.
-  size_t checkpoint() const { return guest + key_records; }
+  size_t checkpoint() const { return guest + key_records + files; }
 
   uint32_t total_mib() const {
-    const size_t bytes = guest + key_records + key_index + program + checkpoint() + kBuffers;
+    const size_t bytes =
+        guest + key_records + key_index + files + file_index + program + checkpoint() + kBuffers;
     return static_cast<uint32_t>(std::min<size_t>(((bytes - 1) >> 20) + 1, UINT32_MAX));
   }
 
   size_t guest;        // Its linear memory.
   size_t key_records;  // Idempotency keys and their replies.
   size_t key_index;
+  size_t files;
+  size_t file_index;
   size_t program;  // Counted for each replica, though those of one module on one host share it.
 };
 

@@ -65,6 +65,8 @@ struct GuestSpec {
   Duration slip_debt{};          // How long the slips that it inherits take to pay off.
   uint32_t mips = kMipsPerCore;  // Million instructions per virtual second.
   uint32_t memory_mib = 128;
+  uint32_t data_mib = 128;                      // The quota of its files,
+  std::string data_path = "/data";              // and where it finds them.
   uint32_t rate_limit = 10'000;                 // Requests per second.
   uint32_t bandwidth_mib = kUsualBandwidthMib;  // A second, in and out each.
   uint32_t key_limit = 300'000;                 // How many idempotency keys are remembered,
@@ -78,7 +80,7 @@ struct GuestSpec {
 
   TERCET_FIELDS(id, name, tenant, module, program_size, env, seed, born, timing, slip_debt, mips,
                 memory_mib, rate_limit, key_limit, key_lifetime, allowed_calls, caller_token_hash,
-                credential_headers, ignored_headers, bandwidth_mib, host_name)
+                credential_headers, ignored_headers, bandwidth_mib, data_mib, data_path, host_name)
 };
 
 }  // namespace tercet

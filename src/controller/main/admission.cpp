@@ -37,8 +37,8 @@ Result<> check_tenant_may(const api::DeployRequest& asked, const Applicant& appl
       {"release outputs at once, which has no bound on its leak", asked.release != usual.release},
       {"raise a limit above its default",
        asked.mips > usual.mips || asked.memory_mib > usual.memory_mib ||
-           asked.rate_limit > usual.rate_limit || asked.key_limit > usual.key_limit ||
-           asked.bandwidth_mib > usual.bandwidth_mib},
+           asked.data_mib > usual.data_mib || asked.rate_limit > usual.rate_limit ||
+           asked.key_limit > usual.key_limit || asked.bandwidth_mib > usual.bandwidth_mib},
   };
   for (const auto& [what, wanted] : privileges) {
     if (wanted) return fail("only the cluster's operator may {}: ask them to deploy it", what);
@@ -77,6 +77,8 @@ Result<GuestSpec> make_spec(const api::DeployRequest& asked, const Timing& usual
                  .timing = *timing,
                  .mips = asked.mips,
                  .memory_mib = asked.memory_mib,
+                 .data_mib = asked.data_mib,
+                 .data_path = asked.data_path,
                  .rate_limit = asked.rate_limit,
                  .bandwidth_mib = asked.bandwidth_mib,
                  .key_limit = asked.key_limit,

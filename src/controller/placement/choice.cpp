@@ -126,8 +126,8 @@ std::optional<std::string> explain_budgets(const Fleet& fleet, const Demand& dem
   if (with_memory < wanted) {
     return shortage(
         with_memory,
-        fmt::format("with {} MiB free for its memory, keys and program", demand.memory_mib),
-        "add hosts, stop a guest, or ask for less --memory-mib or --key-limit");
+        fmt::format("with {} MiB free for its memory, files, keys and program", demand.memory_mib),
+        "add hosts, stop a guest, or ask for less --memory-mib, --data-mib or --key-limit");
   }
   if (with_mips < wanted) {
     return shortage(with_mips, fmt::format("with {} mips of its budget free", demand.mips),

@@ -15,16 +15,20 @@ struct SavedProcess {
 }  // namespace
 
 Result<std::unique_ptr<Process>> Process::open(const Executable& executable, const GuestSpec& spec,
-                                               memory::PagedMemory& memory, Outside& outside,
+                                               memory::PagedMemory& memory,
+                                               memory::PagedMemory& files, Outside& outside,
                                                ByteView saved) {
   const bool fresh = saved.empty();
-  auto past = fresh
-                  ? SavedProcess{.state = {.clock = Clock(spec.mips), .calendar_origin = spec.born}}
-                  : decode<SavedProcess>(saved);
+  auto past = fresh ? SavedProcess{.state = {.clock = Clock(spec.mips),
+                                             .calendar_origin = spec.born,
+                                             .descriptors = files::DescriptorTable::initial()}}
+                    : decode<SavedProcess>(saved);
   if (!past) return fail("the guest's saved state is malformed");
   auto instance = fresh ? wasm::Instance::create(executable.module, memory)
                         : wasm::Instance::restore(executable.module, memory, past->machine);
   TERCET_TRY(instance);
+  auto mounted = files::FileSystem::mount(files, spec.data_mib, past->state.descriptors.nodes());
+  TERCET_TRY(mounted);
 
   std::unique_ptr<Process> process(
       new Process(executable, ProcessContext{.instance = std::move(*instance),
@@ -33,7 +37,9 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
                                              .arguments = {spec.name},
                                              .environment = spec.env,
                                              .random_key = derive_secret(spec.seed, "random"),
-                                             .state = std::move(past->state)}));
+                                             .state = std::move(past->state),
+                                             .files = std::move(*mounted),
+                                             .data_path = spec.data_path}));
   if (!fresh) return process;
   if (const auto start = executable.module.start_function()) {
     process->context_.instance.begin_call(*start);

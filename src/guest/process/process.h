@@ -12,10 +12,12 @@ namespace tercet::guest {
 
 class Process {
  public:
-  // The executable, `memory` and `outside` must outlive the process. `saved` is empty for a new
-  // guest; otherwise it comes from save(), and `memory` already holds the pages.
+  // The executable, both memories and `outside` must outlive the process. `saved` is empty for a
+  // new process; otherwise it comes from save(), and `memory` already holds the pages. `files` is
+  // its /data, which an earlier process may have left, and which nothing else may change meanwhile.
   static Result<std::unique_ptr<Process>> open(const Executable& executable, const GuestSpec& spec,
-                                               memory::PagedMemory& memory, Outside& outside,
+                                               memory::PagedMemory& memory,
+                                               memory::PagedMemory& files, Outside& outside,
                                                ByteView saved);
 
   Phase phase() const { return context_.state.phase; }
@@ -51,7 +53,7 @@ class Process {
   void watch() { context_.instance.watch(); }
   void add_to(memory::GuestLines& lines);
 
-  // All of its state but the memory's pages.
+  // All of its state but the memories' pages.
   Bytes save() const;
 
  private:

@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "guest/files/descriptor_table.h"
+#include "guest/files/file_system.h"
 #include "guest/memory/paged_memory.h"
 #include "guest/process/clock.h"
 #include "guest/process/costs.h"
@@ -43,9 +45,10 @@ struct ProcessState {
   uint64_t random_draws = 0;
   LogLimiter log_limiter;
   std::string halt_reason;
+  files::DescriptorTable descriptors;
 
   TERCET_FIELDS(clock, calendar_origin, phase, in_main, has_waited, deadline, unread, random_draws,
-                log_limiter, halt_reason)
+                log_limiter, halt_reason, descriptors)
 };
 
 // Thrown at a bad pointer, and ends the guest. So it happens once at most.
@@ -59,8 +62,15 @@ struct ProcessContext {
   std::vector<std::string> environment;
   Secret random_key;
   ProcessState state;
+  std::unique_ptr<files::FileSystem> files;
+  std::string data_path;
 
   VirtualTime now() const { return state.clock.at(instance.instructions()); }
+  // In nanoseconds since 1970.
+  uint64_t calendar_time() const {
+    return static_cast<uint64_t>(state.calendar_origin.time_since_epoch().count()) +
+           now().time_since_epoch().count();
+  }
 
   void block(Phase phase, VirtualTime deadline) {
     state.phase = phase;

@@ -1,25 +1,26 @@
-// WASI preview 1, as far as language runtimes need it to start. Clocks and sleep are virtual,
-// randomness comes from the guest's seed, and stdout and stderr are its log.
+// WASI preview 1, but for files. Clocks and sleep are virtual, and randomness comes from the
+// guest's seed.
 #include <fmt/core.h>
 #include <sodium.h>
 
 #include <algorithm>
 
+#include "guest/process/file_calls.h"
 #include "guest/process/host_functions.h"
 #include "guest/process/process_context.h"
 
 namespace tercet::guest {
 namespace {
 
+using files::Errno;
+using files::kInvalid;
+using files::kNoSuchCall;
+using files::kSuccess;
 using wasm::Value;
 
-enum Errno : uint16_t { kSuccess = 0, kBadFile = 8, kInvalid = 28, kNoSuchCall = 52, kPipe = 70 };
-enum StandardFile : uint32_t { kStdin, kStdout, kStderr };
 enum ClockId : uint32_t { kRealtime, kMonotonic, kProcessTime, kThreadTime };
 
-// No single call may take long. Callers of fd_write carry on after a short write.
-constexpr size_t kMaxWrite = 16 << 10;
-constexpr size_t kMaxVectors = 1024;
+// No single call may take long.
 constexpr size_t kMaxSubscriptions = 64;
 constexpr size_t kMaxRandom = 1 << 20;
 
@@ -49,9 +50,7 @@ Value get_strings(ProcessContext& context, Arguments arguments) {
 }
 
 uint64_t read_clock(const ProcessContext& context, uint32_t clock) {
-  const Duration origin =
-      clock == kRealtime ? context.state.calendar_origin.time_since_epoch() : 0ns;
-  return static_cast<uint64_t>(origin.count()) + context.now().time_since_epoch().count();
+  return clock == kRealtime ? context.calendar_time() : context.now().time_since_epoch().count();
 }
 
 Value clock_res_get(ProcessContext& context, Arguments arguments) {
@@ -76,41 +75,6 @@ Value random_get(ProcessContext& context, Arguments arguments) {
   return kSuccess;
 }
 
-Value fd_write(ProcessContext& context, Arguments arguments) {
-  struct Vector {
-    uint32_t address;
-    uint32_t size;
-  };
-  if (arguments[0] != kStdout && arguments[0] != kStderr) return kBadFile;
-  if (arguments[2] > kMaxVectors) return kInvalid;
-  Bytes text;
-  for (uint64_t i = 0; i < arguments[2]; ++i) {
-    const auto vector = context.load<Vector>(arguments[1] + i * sizeof(Vector));
-    text += context.view(vector.address, vector.size).substr(0, kMaxWrite - text.size());
-  }
-  context.store<uint32_t>(arguments[3], text.size());
-  if (text.empty()) return kSuccess;
-  const Bytes admitted = context.state.log_limiter.admit(text, context.now());
-  if (!admitted.empty()) context.outside.log(admitted);
-  context.instance.charge(cost::of_bytes(text.size()));
-  return kSuccess;
-}
-
-Value fd_read(ProcessContext& context, Arguments arguments) {
-  if (arguments[0] != kStdin) return kBadFile;
-  context.store<uint32_t>(arguments[3], 0);
-  return kSuccess;
-}
-
-// The standard streams claim to be terminals, so that C libraries flush each line.
-Value fd_fdstat_get(ProcessContext& context, Arguments arguments) {
-  constexpr uint64_t kCharacterDevice = 2, kMayRead = 1 << 1, kMayWrite = 1 << 6;
-  if (arguments[0] > kStderr) return kBadFile;
-  const uint64_t rights = arguments[0] == kStdin ? kMayRead : kMayWrite;
-  context.store(arguments[1], std::array<uint64_t, 3>{kCharacterDevice, rights, 0});
-  return kSuccess;
-}
-
 struct Subscription {
   uint64_t tag;
   uint8_t type;
@@ -121,7 +85,7 @@ struct Subscription {
 };
 static_assert(sizeof(Subscription) == 48);
 
-// The standard streams are always ready.
+// Files and the standard streams are always ready.
 VirtualTime due_time(const ProcessContext& context, const Subscription& subscription) {
   constexpr uint8_t kClock = 0;
   constexpr uint16_t kAbsolute = 1;
@@ -161,11 +125,6 @@ Value always(ProcessContext&, Arguments) {
   return answer;
 }
 
-template <Errno answer>
-Value for_standard_streams(ProcessContext&, Arguments arguments) {
-  return arguments[0] <= kStderr ? answer : kBadFile;
-}
-
 constexpr HostFunction kFunctions[] = {
     {"args_get", "ii", "i", get_strings<&ProcessContext::arguments>},
     {"args_sizes_get", "ii", "i", get_sizes<&ProcessContext::arguments>},
@@ -178,48 +137,20 @@ constexpr HostFunction kFunctions[] = {
     {"sched_yield", "", "i", always<kSuccess>},
     {"proc_exit", "i", "", proc_exit},
     {"proc_raise", "i", "i", always<kNoSuchCall>},
-
-    {"fd_write", "iiii", "i", fd_write},
-    {"fd_read", "iiii", "i", fd_read},
-    {"fd_fdstat_get", "ii", "i", fd_fdstat_get},
-    {"fd_close", "i", "i", for_standard_streams<kSuccess>},
-    {"fd_sync", "i", "i", for_standard_streams<kSuccess>},
-    {"fd_datasync", "i", "i", for_standard_streams<kSuccess>},
-    {"fd_seek", "iIii", "i", for_standard_streams<kPipe>},
-    {"fd_tell", "ii", "i", for_standard_streams<kPipe>},
-
-    // Runtimes import these whether or not the program opens a file.
-    {"fd_advise", "iIIi", "i", always<kBadFile>},
-    {"fd_allocate", "iII", "i", always<kBadFile>},
-    {"fd_fdstat_set_flags", "ii", "i", always<kBadFile>},
-    {"fd_fdstat_set_rights", "iII", "i", always<kBadFile>},
-    {"fd_filestat_get", "ii", "i", always<kBadFile>},
-    {"fd_filestat_set_size", "iI", "i", always<kBadFile>},
-    {"fd_filestat_set_times", "iIIi", "i", always<kBadFile>},
-    {"fd_pread", "iiiIi", "i", always<kBadFile>},
-    {"fd_prestat_dir_name", "iii", "i", always<kBadFile>},
-    {"fd_prestat_get", "ii", "i", always<kBadFile>},
-    {"fd_pwrite", "iiiIi", "i", always<kBadFile>},
-    {"fd_readdir", "iiiIi", "i", always<kBadFile>},
-    {"fd_renumber", "ii", "i", always<kBadFile>},
-    {"path_create_directory", "iii", "i", always<kBadFile>},
-    {"path_filestat_get", "iiiii", "i", always<kBadFile>},
-    {"path_filestat_set_times", "iiiiIIi", "i", always<kBadFile>},
-    {"path_link", "iiiiiii", "i", always<kBadFile>},
-    {"path_open", "iiiiiIIii", "i", always<kBadFile>},
-    {"path_readlink", "iiiiii", "i", always<kBadFile>},
-    {"path_remove_directory", "iii", "i", always<kBadFile>},
-    {"path_rename", "iiiiii", "i", always<kBadFile>},
-    {"path_symlink", "iiiii", "i", always<kBadFile>},
-    {"path_unlink_file", "iii", "i", always<kBadFile>},
-    {"sock_accept", "iii", "i", always<kBadFile>},
-    {"sock_recv", "iiiiii", "i", always<kBadFile>},
-    {"sock_send", "iiiii", "i", always<kBadFile>},
-    {"sock_shutdown", "ii", "i", always<kBadFile>},
 };
 
 }  // namespace
 
-std::span<const HostFunction> wasi_functions() { return kFunctions; }
+std::span<const HostFunction> wasi_functions() {
+  static const std::vector<HostFunction> all = [] {
+    std::vector<HostFunction> functions(std::begin(kFunctions), std::end(kFunctions));
+    for (const auto part :
+         {wasi_descriptor_functions(), wasi_io_functions(), wasi_path_functions()}) {
+      functions.insert(functions.end(), part.begin(), part.end());
+    }
+    return functions;
+  }();
+  return all;
+}
 
 }  // namespace tercet::guest

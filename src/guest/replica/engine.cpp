@@ -42,7 +42,8 @@ Result<std::unique_ptr<Engine>> Engine::open(const guest::Executable& executable
   if (!past) return fail("the snapshot's core is malformed");
   const ByteView saved_process = past->process;
   std::unique_ptr<Engine> engine(new Engine(spec, memories, std::move(*past)));
-  auto process = guest::Process::open(executable, spec, *memories.guest, *engine, saved_process);
+  auto process = guest::Process::open(executable, spec, *memories.guest, *memories.files, *engine,
+                                      saved_process);
   TERCET_TRY(process);
   engine->process_ = std::move(*process);
   return engine;

@@ -48,6 +48,10 @@ Result<> check_header_names(std::string_view option, const std::vector<std::stri
 Result<> check_limits(const GuestSpec& spec) {
   TERCET_TRY(check_range("mips", spec.mips, guest::Clock::kMaxMips));
   TERCET_TRY(check_range("memory-mib", spec.memory_mib, Memories::kMaxGuestMebibytes));
+  TERCET_TRY(check_range("data-mib", spec.data_mib, files::FileSystem::kMaxQuotaMib));
+  if (!spec.data_path.starts_with('/') || spec.data_path.size() > files::kMaxName) {
+    return fail("data-path must begin with /, and be {} bytes at most", files::kMaxName);
+  }
   TERCET_TRY(check_range("key-limit", spec.key_limit, kMaxKeyLimit));
   if (spec.key_lifetime <= 0ns || spec.key_lifetime > kMaxKeyLifetime) {
     return fail("key-lifetime must be above zero, and ten years at most");
@@ -97,7 +101,8 @@ Result<> check_fits(const Program& program, const GuestSpec& spec) {
 }
 
 size_t address_space_for(const GuestSpec& spec) {
-  return (size_t{spec.memory_mib} << 20) + KeyTable::memory_for(spec);
+  return (size_t{spec.memory_mib} << 20) + KeyTable::memory_for(spec) +
+         files::Volume::memory_for(spec.data_mib);
 }
 
 Result<std::unique_ptr<Replica::Parts>> Replica::Parts::reserve(const GuestSpec& spec) {
@@ -176,23 +181,25 @@ std::vector<Output> Replica::open_outputs() const { return parts_->engine->open_
 
 Replica::Snapshot Replica::snapshot() {
   Delta delta{.core = parts_->engine->save()};
-  parts_->memories.guest->commit(delta);
-  parts_->memories.keys->commit(delta);
+  for (memory::PagedMemory* memory : parts_->memories.all()) memory->commit(delta);
   return {parts_->memories.hash(delta.core), std::move(delta)};
 }
 
 size_t Replica::begin_checkpoint(bool copying) {
-  const Memories& memories = parts_->memories;
   parts_->core = parts_->engine->save();
   parts_->copying = copying;
-  return (memories.guest->freeze(copying) + memories.keys->freeze(copying)) * kPageSize;
+  size_t pages = 0;
+  for (memory::PagedMemory* memory : parts_->memories.all()) pages += memory->freeze(copying);
+  return pages * kPageSize;
 }
 
 std::optional<Digest> Replica::continue_checkpoint(size_t most_pages, std::vector<Delta>& pieces) {
   const Memories& memories = parts_->memories;
-  const bool thawed = memories.guest->thaw(most_pages) && memories.keys->thaw(most_pages);
-  memories.guest->take_copies(pieces);
-  memories.keys->take_copies(pieces);
+  bool thawed = true;
+  for (memory::PagedMemory* memory : memories.all()) {
+    thawed = thawed && memory->thaw(most_pages);
+    memory->take_copies(pieces);
+  }
   if (!thawed) return std::nullopt;
 
   Bytes core = std::exchange(parts_->core, {});
@@ -204,11 +211,14 @@ std::optional<Digest> Replica::continue_checkpoint(size_t most_pages, std::vecto
 uint64_t Replica::instructions() const { return parts_->engine->instructions(); }
 
 size_t Replica::memory_size() const {
-  return parts_->memories.guest->size() + parts_->memories.keys->size();
+  size_t size = 0;
+  for (const memory::PagedMemory* memory : parts_->memories.all()) size += memory->size();
+  return size;
 }
 
 bool Replica::scrub(double fraction) {
-  return parts_->memories.guest->scrub(fraction) && parts_->memories.keys->scrub(fraction);
+  return std::ranges::all_of(parts_->memories.all(),
+                             [&](memory::PagedMemory* memory) { return memory->scrub(fraction); });
 }
 
 void Replica::corrupt(uint64_t entropy) { parts_->memories.guest->corrupt(entropy); }

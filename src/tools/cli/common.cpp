@@ -112,6 +112,8 @@ void add_credential_options(Command command, std::vector<std::string>& credentia
 void add_limit_options(Command command, api::DeployRequest& guest) {
   command.option("--mips", &guest.mips, "Million instructions per virtual second");
   command.option("--memory-mib", &guest.memory_mib, "The most memory that a guest may have");
+  command.option("--data-mib", &guest.data_mib, "The most that its files may take");
+  command.option("--data-path", &guest.data_path, "Where it finds its files");
   command.option("--rate-limit", &guest.rate_limit, "Requests per second; more get 429");
   command.option("--bandwidth-mib", &guest.bandwidth_mib, "MiB per second, each way; more wait");
   command.option("--key-limit", &guest.key_limit, "How many idempotency keys are remembered");

@@ -42,7 +42,7 @@ void add_timing_options(Command command, api::DeployRequest& guest);
 // --credential-header and --ignore-header.
 void add_credential_options(Command command, std::vector<std::string>& credential_headers,
                             std::vector<std::string>& ignored_headers);
-// --mips, --memory-mib, --rate-limit, --key-limit and --key-lifetime.
+// --mips, --memory-mib, --data-mib, --rate-limit, --key-limit and --key-lifetime.
 void add_limit_options(Command command, api::DeployRequest& guest);
 
 // A tenant's bytes must not drive the operator's terminal.

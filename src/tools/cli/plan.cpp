@@ -86,6 +86,7 @@ void add_plan(Command root) {
   command.option("--tenant-limit", &scenario.tenant_limit,
                  "The most guests that one tenant has, if that is more than an equal share");
   command.option("--memory-mib", &guest.memory_mib, "Each guest's memory limit");
+  command.option("--data-mib", &guest.data_mib, "Each guest's quota of files");
   command.option("--key-limit", &guest.key_limit, "How many idempotency keys each remembers");
   command.option("--program-mib", &program_mib, "What its module takes once it is translated");
   command.option("--mips", &scenario.demand.mips, "Each guest's million instructions a second");

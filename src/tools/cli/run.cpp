@@ -75,6 +75,8 @@ void add_run(Command root) {
   command.option("--env", &spec.env, "An environment variable").value_name("KEY=VALUE");
   command.option("--mips", &spec.mips, "Million instructions per virtual second");
   command.option("--memory-mib", &spec.memory_mib, "The most memory that it may have");
+  command.option("--data-mib", &spec.data_mib, "The most that its files may take");
+  command.option("--data-path", &spec.data_path, "Where it finds its files");
   command.option("--key-limit", &spec.key_limit, "How many idempotency keys are remembered");
   command.option("--key-lifetime", &spec.key_lifetime, "And for how long");
   add_credential_options(command, spec.credential_headers, spec.ignored_headers);

@@ -1,4 +1,6 @@
 // A guest that does what each request's path says. A path is /COMMAND or /COMMAND/NUMBER.
+#include <errno.h>
+#include <fcntl.h>
 #include <stdio.h>
 #include <time.h>
 #include <unistd.h>
@@ -43,6 +45,16 @@ static int64_t obey(const tercet_event* event, const char* command, int64_t numb
   ON("burn") return burn(number), tercet_now() - start;
   ON("sleep") return nanosleep(&(struct timespec){0, number}, NULL), tercet_now() - start;
   ON("open") return fopen("/etc/passwd", "r") != NULL;
+  ON("append") {
+    static int file;
+    if (!file) file = open("/data/journal", O_WRONLY | O_CREAT | O_APPEND);
+    memset(large, 'a' + ++count % 26, number);
+    return write(file, large, number) < 0 ? -errno : lseek(file, 0, SEEK_CUR);
+  }
+  ON("byte") {
+    const int file = open("/data/journal", O_RDONLY);
+    return pread(file, &result, 1, number), close(file), result;
+  }
   ON("allocate") {
     char* volatile memory = malloc(number);
     return memory && memset(memory, 1, number);

@@ -1,0 +1,19 @@
+// What work on files costs a guest, in instructions, beside the bytes that it moves. Changing any
+// of these changes guests' clocks. docs/files.md compares them with the real time taken.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace tercet::files::cost {
+
+constexpr uint64_t kNode = 200;       // Reading or changing a node, which may not be in the cache.
+constexpr uint64_t kBlock = 400;      // Likewise for a block and its place in its file.
+constexpr uint64_t kNewBlock = 3000;  // Clearing it, and the kernel's work on a page's first use.
+constexpr uint64_t kFreedBlock = 300;
+constexpr uint64_t kChangeOfName = 4000;
+constexpr uint64_t of_lookup(size_t length) { return 2000 + 8 * length; }
+// The list of a file's blocks may have to be copied when it changes length.
+constexpr uint64_t of_block_list(size_t blocks) { return 3 * blocks; }
+
+}  // namespace tercet::files::cost

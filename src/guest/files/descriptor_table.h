@@ -1,0 +1,75 @@
+// A process's open files. They are part of the process, and end with it.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "common/base/fields.h"
+#include "guest/files/errors.h"
+#include "guest/files/volume.h"
+
+namespace tercet::files {
+
+struct OpenFile {
+  std::optional<NodeId> node;  // Empty for a standard stream: it reads nothing, or writes the log.
+  bool readable = false;
+  bool writable = false;
+  bool is_preopened = false;
+  uint16_t flags = 0;  // WASI's fdflags.
+  uint64_t offset = 0;
+
+  TERCET_FIELDS(node, readable, writable, is_preopened, flags, offset)
+};
+
+class DescriptorTable {
+ public:
+  static constexpr size_t kMaxOpen = 1024;
+
+  // The three standard streams, and the root.
+  static DescriptorTable initial() {
+    DescriptorTable table;
+    table.entries_ = {OpenFile{.readable = true}, OpenFile{.writable = true},
+                      OpenFile{.writable = true}, OpenFile{.node = kRoot, .is_preopened = true}};
+    return table;
+  }
+
+  size_t size() const { return entries_.size(); }
+
+  // The pointer is good until the next put().
+  Outcome<OpenFile*> get(uint64_t number) {
+    if (number >= size() || !entries_[number]) return refuse(kBadFile);
+    return &*entries_[number];
+  }
+  // The lowest number that is free. Those of the standard streams are not used again, so that
+  // nothing that a program prints can end up in one of its files.
+  Outcome<uint32_t> free_number() const {
+    uint32_t number = kStandardStreams;
+    while (number < size() && entries_[number]) ++number;
+    if (number >= kMaxOpen) return refuse(kTooManyOpen);
+    return number;
+  }
+  // Returns what was there.
+  std::optional<OpenFile> put(uint32_t number, std::optional<OpenFile> descriptor) {
+    if (number >= size()) entries_.resize(number + 1);
+    return std::exchange(entries_[number], descriptor);
+  }
+
+  // Each as often as it is open.
+  std::vector<NodeId> nodes() const {
+    std::vector<NodeId> nodes;
+    for (const auto& entry : entries_) {
+      if (entry && entry->node) nodes.push_back(*entry->node);
+    }
+    return nodes;
+  }
+
+  TERCET_FIELDS(entries_)
+
+ private:
+  static constexpr uint32_t kStandardStreams = 3;
+
+  std::vector<std::optional<OpenFile>> entries_;
+};
+
+}  // namespace tercet::files

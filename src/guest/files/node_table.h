@@ -1,0 +1,76 @@
+// Files, directories and symbolic links without their names: their attributes and their bytes.
+//
+// A file takes quota for its whole size, so only a call that makes it longer can find no space.
+// It takes memory only for the blocks that have been written.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "common/base/result.h"
+#include "guest/files/errors.h"
+#include "guest/files/slot_pool.h"
+#include "guest/files/volume.h"
+
+namespace tercet::files {
+
+class NodeTable {
+ public:
+  // `volume` must outlive it.
+  NodeTable(Volume& volume, uint32_t quota_mib);
+  // Builds its index from the volume, which need not be trusted. Call it first, and once.
+  Result<> load();
+
+  // No node's id is as high as this.
+  NodeId end() const { return indexes_.size(); }
+  // For any number. It is free of charge.
+  NodeType type_of(NodeId id) const;
+  Inode get(NodeId id) const;
+  void put(NodeId id, const Inode& node);
+
+  // Whether there is room for one more node, of this size.
+  bool has_room(uint64_t size) const;
+  NodeId create(NodeType type, Timestamp now);
+  void destroy(NodeId id);
+  // Marks it as modified.
+  void touch(NodeId id, Timestamp now);
+
+  // Of a file or a symbolic link.
+  Outcome<> resize(NodeId id, uint64_t size, Timestamp now);
+  // Both need a range that lies within the node's size.
+  void read(NodeId id, uint64_t offset, std::span<char> out) const;
+  void write(NodeId id, uint64_t offset, ByteView bytes);
+
+  // What keeps a node alive. These are not stored, as they follow from names and descriptors.
+  struct References {
+    uint32_t names = 0;
+    uint32_t descriptors = 0;
+    NodeId parent = kRoot;  // Of a directory that has a name.
+  };
+  References& references(NodeId id) { return indexes_[id].references; }
+  const References& references(NodeId id) const { return indexes_[id].references; }
+
+ private:
+  static constexpr uint32_t kHole = UINT32_MAX;
+
+  struct Index {
+    std::vector<uint32_t> blocks;  // Their slots, or kHole.
+    References references;
+  };
+
+  Result<> load_nodes();
+  Result<> load_blocks();
+  void set_block_count(NodeId id, size_t count);
+  char* writable_block(NodeId id, uint32_t place);
+
+  Volume& volume_;
+  const uint32_t quota_mib_;
+  const size_t slots_;
+  std::vector<Index> indexes_;
+  SlotPool node_slots_;
+  SlotPool block_slots_;
+  size_t blocks_counted_ = 0;  // Against the quota, holes included.
+};
+
+}  // namespace tercet::files

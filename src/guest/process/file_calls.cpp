@@ -1,0 +1,46 @@
+#include "guest/process/file_calls.h"
+
+namespace tercet::guest {
+
+using files::NodeId;
+using files::Outcome;
+using files::refuse;
+
+Outcome<NodeId> directory_of(ProcessContext& context, uint64_t descriptor) {
+  const auto open = context.state.descriptors.get(descriptor);
+  TERCET_TRY(open);
+  const std::optional<NodeId> node = (*open)->node;
+  if (!node || context.files->nodes().get(*node).type != files::NodeType::kDirectory) {
+    return refuse(files::kNotDirectory);
+  }
+  return *node;
+}
+
+void store_attributes(ProcessContext& context, NodeId node, uint64_t address) {
+  constexpr uint64_t kDevice = 1;
+  const files::Inode attributes = context.files->nodes().get(node);
+  const uint64_t names = node == files::kRoot ? 1 : context.files->nodes().references(node).names;
+  context.store(address, std::array<uint64_t, 8>{kDevice, node + uint64_t{1},
+                                                 static_cast<uint64_t>(attributes.type), names,
+                                                 attributes.size, attributes.accessed,
+                                                 attributes.modified, attributes.changed});
+}
+
+Outcome<> set_times(ProcessContext& context, NodeId node, Arguments arguments) {
+  constexpr uint64_t kGiven = 1, kNow = 2;  // Two bits of the flags are for each time.
+  files::Inode attributes = context.files->nodes().get(node);
+  attributes.changed = context.calendar_time();
+  const auto set = [&](files::Timestamp& time, uint64_t given, uint64_t flags) {
+    if (flags == kGiven) time = given;
+    if (flags == kNow) time = attributes.changed;
+    return flags <= kNow;
+  };
+  if (!set(attributes.accessed, arguments[0], arguments[2] & 3) ||
+      !set(attributes.modified, arguments[1], arguments[2] >> 2)) {
+    return refuse(files::kInvalid);
+  }
+  context.files->nodes().put(node, attributes);
+  return {};
+}
+
+}  // namespace tercet::guest

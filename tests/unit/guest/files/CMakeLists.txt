@@ -1,0 +1,1 @@
+tercet_unit_test(files files_kit)
