@@ -1,12 +1,16 @@
 #include "gateway/threads/client_thread.h"
 
 #include <pthread.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include "common/base/clock.h"
 
 namespace tercet::gateway {
 namespace {
 
+// When CPU is short the core thread goes first, since all the others' work passes through it.
+constexpr int kNiceness = 5;
 constexpr Duration kLoadPeriod = 100ms;
 
 }  // namespace
@@ -45,6 +49,7 @@ ClientThread::~ClientThread() { stop(); }
 void ClientThread::start() {
   thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "clients");
+    setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + kNiceness);
     loop_.run();
     loop_.abandon_work();
   });

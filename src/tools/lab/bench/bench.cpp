@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include "platform/net/process_limits.h"
 #include "tools/lab/bench/bench_session.h"
 #include "tools/lab/bench/etcd_stream.h"
 #include "tools/lab/load/side_by_side.h"
@@ -204,6 +205,8 @@ class GuestPool {
 }  // namespace
 
 Result<Observations> run(const client::Cluster& cluster, const Plan& plan) {
+  // Or the generator would freeze in a burst, and then open many more connections to catch up.
+  net::reserve_descriptors(1 << 16);
   if (plan.churn > 0 && !plan.existing.empty()) {
     return fail("--churn would stop the guests named by --use: leave one of them out");
   }
