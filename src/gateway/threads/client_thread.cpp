@@ -94,7 +94,7 @@ void ClientThread::submit(GuestId guest, const ClientInput& input, Await await, 
   free_tickets_.pop_back();
   waiters_[ticket].respond = std::move(respond);
   waiters_[ticket].arrived = arrival.time;
-  batcher_.add({guest, ticket, await, arrival}, input);
+  batcher_.add({guest, ticket, await, arrival}, input, loop_.poller().unready_at);
 }
 
 void ClientThread::take_answers() {

@@ -38,10 +38,12 @@ bool RequestBatcher::is_full() const {
   return parcel_.inputs.size() + channel_.backlog() > kMaxWaitingBytes;
 }
 
-void RequestBatcher::add(const RequestParcel::Item& item, const ClientInput& input) {
+void RequestBatcher::add(RequestParcel::Item item, const ClientInput& input, RealTime unready_at) {
+  note_activity(item.arrival.time);
+  // Then all of it came after the pass had begun. To take it would show how long the pass lasts.
+  if (unready_at >= pass_at_) item.arrival.merged = false;
   parcel_.items.push_back(item);
   encode_to(parcel_.inputs, input);
-  note_activity(item.arrival.time);
   if (++taken_ == limit_.per_tick()) handler_.set_resting(true);
   if (!routes_.is_local(item.guest)) pass_on_soon();
 }

@@ -28,7 +28,8 @@ class RequestBatcher {
 
   // Whether so much waits for the core thread that no more should be added.
   bool is_full() const;
-  void add(const RequestParcel::Item& item, const ClientInput& input);
+  // `unready_at` is when its socket was last seen to be empty.
+  void add(RequestParcel::Item item, const ClientInput& input, RealTime unready_at);
   void note_shed(GuestId guest);
 
  private:

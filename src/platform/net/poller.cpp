@@ -40,7 +40,8 @@ void Poller::Watch::expect_bytes() {
   line_up(real_now());
 }
 
-void Poller::Watch::note(uint32_t events, RealTime now) {
+void Poller::Watch::note(uint32_t events, RealTime last_look, RealTime now) {
+  if (reported_ == 0) unready_at_ = last_look;
   // One that waits for long would be reported for every packet.
   if (reported_ != 0 && !std::exchange(muted_, true))
     poller_.change(EPOLL_CTL_MOD, descriptor_, 0, this);
@@ -54,6 +55,7 @@ void Poller::Watch::deliver() {
   if (std::exchange(muted_, false) || (reported & (EPOLLERR | EPOLLHUP | EPOLLRDHUP))) rearm();
   const uint32_t ready = wanted_ & ((reported & (EPOLLERR | EPOLLHUP)) ? ~0u : reported);
   poller_.peer_has_ended = reported & (EPOLLERR | EPOLLHUP | EPOLLRDHUP);
+  poller_.unready_at = std::exchange(unready_at_, RealTime::max());
   if (ready) watcher_.on_ready(ready & EPOLLIN, ready & EPOLLOUT);
 }
 
@@ -78,6 +80,7 @@ void Poller::wait(RealTime deadline, RealTime curfew) {
     static_cast<Watch&>(queue_.take()).deliver();
     receive_stamp.reset();
     peer_has_ended = false;
+    unready_at = RealTime::max();
     const RealTime began = std::exchange(now, real_now());
     queue_.charge(now - began);
   }
@@ -97,7 +100,7 @@ void Poller::doze(RealTime until) {
 void Poller::note_bulk() { watchful_until_ = real_now() + kBulkMemory; }
 
 RealTime Poller::collect(RealTime deadline) {
-  collected_until_ = real_now();
+  const RealTime last_look = std::exchange(collected_until_, real_now());
   bool sleep = !has_undelivered() && deadline > collected_until_;
   if (sleep) {
     set_alarm(deadline);
@@ -113,7 +116,7 @@ RealTime Poller::collect(RealTime deadline) {
       if (event.data.ptr == &alarm_) {
         collected_until_ = std::max(collected_until_, std::min(alarm_at_, now));
       } else if (event.data.ptr) {
-        static_cast<Watch*>(event.data.ptr)->note(event.events, now);
+        static_cast<Watch*>(event.data.ptr)->note(event.events, last_look, now);
       }
     }
     if (count < events_.size()) return now;

@@ -53,7 +53,7 @@ class Poller {
    private:
     friend class Poller;
 
-    void note(uint32_t events, RealTime now);
+    void note(uint32_t events, RealTime last_look, RealTime now);
     void deliver();
 
     Poller& poller_;
@@ -62,6 +62,7 @@ class Poller {
     uint32_t wanted_ = 0;
     uint32_t reported_ = 0;  // And not yet delivered.
     bool muted_ = false;
+    RealTime unready_at_ = RealTime::max();
   };
 
   // While one lasts, the loop should not doze: something is under way that takes round trips.
@@ -112,6 +113,8 @@ class Poller {
   std::optional<WallTime> receive_stamp;
   // While a watcher is being called: its peer has sent all that it will.
   bool peer_has_ended = false;
+  // And the last look that did not find it ready. RealTime::max() if that is not known.
+  RealTime unready_at = RealTime::max();
 
  private:
   enum Sleeper : uint32_t { kAwake, kDozing, kRung };

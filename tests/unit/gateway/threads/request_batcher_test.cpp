@@ -21,7 +21,7 @@ class RequestBatcherTest : public testing::Test {
 
   void run_until(RealTime time) { world.scheduler.run_for(time - process.loop.now()); }
   void add(Arrival arrival, GuestId guest = kLocal) {
-    batcher.add({.guest = guest, .arrival = arrival}, {});
+    batcher.add({.guest = guest, .arrival = arrival}, {}, unready_at);
   }
   std::vector<bool> take_whether_in_time() {
     RequestParcel parcel;
@@ -50,6 +50,7 @@ class RequestBatcherTest : public testing::Test {
   RouteCache routes{table};
   CoreChannel channel;
   std::vector<RealTime> wakes;
+  RealTime unready_at;
   Duration core_busy_for{};
   bool is_resting = false;
   RequestBatcher batcher{
@@ -93,6 +94,15 @@ TEST_F(RequestBatcherTest, AMergedRequestMakesItsTickUnlessThatWouldPassAnEarlie
   add({3, after, true});
   run_until(tick + length / 4);
   EXPECT_EQ(take_whether_in_time(), (std::vector{true, true, false, false, true}));
+}
+
+TEST_F(RequestBatcherTest, WhatCameAfterAPassHadBegunMissesItsTickHoweverLongThePassLasts) {
+  add({1, process.loop.now()});
+  run_until(tick);
+  unready_at = tick + length / 8;
+  add({2, unready_at, true});
+  run_until(tick + length / 4);
+  EXPECT_EQ(take_whether_in_time(), (std::vector{true, false}));
 }
 
 TEST_F(RequestBatcherTest, ARequestForAnotherGatewayDoesNotWaitForTheTick) {
