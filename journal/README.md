@@ -70,6 +70,8 @@ before any code.
 - [Jobs on the loop's thread](jobs-on-the-loops-thread.md): waking a thread costs more than the job.
 - [A gateway that is out of CPU](a-gateway-out-of-cpu.md): a storm of handshakes, and why a short queue costs throughput.
 - [Fair shares of a gateway](fair-shares-of-a-gateway.md): a line for each guest replaced working out who is to blame.
+- [Client threads](client-threads.md): connections belong to threads and guests do not, and the threads meet once a tick.
+- [Ending a flood](ending-a-flood.md): a refusal costs as much as a reply, and the queue moved to where nobody saw it.
 - [Sharing a gateway](sharing-a-gateway.md): receive times, an allowance of bytes, and why a fixed place in the tick still leaked 5 bit/s.
 - [Passing requests on](passing-requests-on.md): over links, with a fixed allowance, and never twice.
 - [One bound for HTTP/2's floods](one-bound-for-http2-floods.md): frames spend what answers earn.

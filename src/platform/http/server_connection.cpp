@@ -296,6 +296,14 @@ void ServerConnection::close() {
   owner_.forget(*this);
 }
 
+// Its owner closes it next, so that a slow client keeps no place while it takes its answer.
+void ServerConnection::say_too_slow() {
+  const Bytes body = print_problem(408, "The request has taken too long to arrive");
+  Bytes head;
+  append_head(head, {408, "Content-Type: application/problem+json\r\n", body}, false, false);
+  stream_->write(head, body);
+}
+
 bool ServerConnection::is_overdue(RealTime now) {
   const size_t backlog = stream_->backlog();
   if (backlog == 0 || written_ - backlog != taken_by_then_) stalled_since_ = now;
@@ -304,7 +312,10 @@ bool ServerConnection::is_overdue(RealTime now) {
 
   const Duration waited = now - waiting_since_;
   if (phase_ == Phase::kLingering) return waited > kLinger;
-  if (phase_ == Phase::kOpen && parser_.is_inside_message()) return waited > limits_.request;
+  if (phase_ == Phase::kOpen && parser_.is_inside_message()) {
+    if (waited > limits_.request && !awaits_answers()) say_too_slow();
+    return waited > limits_.request;
+  }
   if (awaits_answers() || backlog > 0) return false;
   return waited > (first_number_ == 0 ? std::min(limits_.request, limits_.idle) : limits_.idle);
 }

@@ -61,6 +61,7 @@ class ServerConnection final : public Connection,
   void take_request();
   void arrive_at(RealTime time) { arrival_.time = std::max(arrival_.time, time); }
   void ask_for_body();
+  void say_too_slow();
   // The views must last.
   void refuse(const Parser::Fault& fault, ByteView headers = {});
   uint64_t requests_taken() const { return first_number_ + exchanges_.size(); }

@@ -248,6 +248,13 @@ TEST_F(ServerTest, ATrickledRequestRunsOutOfTime) {
   EXPECT_EQ(server->counters().timed_out, 1);
 }
 
+TEST_F(ServerTest, AClientThatStopsInMidRequestIsToldWhyItIsClosed) {
+  serve({.request = 200ms});
+  RawPeer& peer = client(Bytes(kGet) + "GET / HTTP/1.1\r\nA: ");
+  ASSERT_TRUE(await_close(peer));
+  EXPECT_THAT(peer.heard, HasSubstr(" 408 "));
+}
+
 TEST_F(ServerTest, AnIdleClientIsClosedButNotOneThatWaitsForUs) {
   serve({.idle = 200ms});
   RawPeer& waiting = client(kGetLater);

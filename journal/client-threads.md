@@ -1,0 +1,48 @@
+# Client threads
+
+## The problem
+
+At 1633007 a gateway was one thread, which saturated at 25,000 to 30,000 requests/s without pipelining. The same thread read the hosts' copies and answered 404s, so a 404's time showed when a copy came, at 1.7 bit/s, and
+how busy a neighbour was, at 3.0. And it woke for nearly every request and every frame.
+
+All figures here are from one machine of 32 cores that others kept at a load average of 40 to 90. Each is one short run. They steered the work, and are no results.
+
+## Guests on threads, or connections on threads
+
+The first plan was a whole gateway on each thread, with guests shared out by load. We dropped it on paper. A connection can ask for any guest, and under HTTP/2 or behind a proxy it does, so requests would cross between threads anyway.
+A guest would have to move when its load changed, which is just when a flash sale can least afford it. Each thread would need its own links, so hosts would get more and smaller frames. And a client's thread would still read copies.
+
+So connections belong to threads, and one core thread has all the guests. Its price is a ceiling. At 25,000 requests/s the core thread took 8.0 microseconds a request and the client threads 21, of which about 70% was the kernel's.
+At 47,000 on one core it was 5.3 and 15. So the core thread is 26 to 28% of the work, and one gateway can use about 3.6 cores.
+
+## Dozing
+
+A request is dated by the kernel, and is not needed before its tick. So nothing is lost by not waking for it. We considered a second epoll set for sockets that can wait, and `SO_RCVLOWAT` on links. Both need every layer to say which
+of its sockets are which. Instead the whole loop dozes on a futex, which another thread can end, and whoever needs round trips holds a `Vigil`. A socket that moves bulk ends the dozing by itself, or a megabyte would need several ticks.
+
+Each guest still has its own place in the tick, and so its own wake-up. One place for the whole gateway would have saved about nine wake-ups a tick on everyday traffic. But a tenant with two guests could subtract the draw, and see the shift bare.
+
+We first filled a thread at 512 connections. The everyday load then had 551, and its second thread cost 10 microseconds a request for an eighth of the requests. It is now 1,024.
+
+## Judging at the deadline
+
+Gates used to be judged at each guest's place, so the hosts had a millisecond more on average than the deadline says. Now all are judged at the deadline, in one wake-up. The simulator found what that broke: with a deadline of whole ticks
+and no delay, the first try after a start fell on the very moment of sealing, was skipped, and made the first replies a tick late. `Egress::on_tick` makes that try.
+
+## Pipelining
+
+The kernel keeps only the newest time for all that waits in a socket. A thread that reads once a tick would so date all of a busy HTTP/2 connection's requests after the tick, and hold them back for 8 ms. So requests that have more behind
+them count as in time for the pass that reads them, and the pass begins at a secret moment.
+
+We thought that the draw would drown the rest. It did not: a pair in one write, aimed at the *end* of the pass, read a neighbour's 5,000 requests/s at 6 bit/s, since the pass is longer by 200 microseconds and the draw's deviation is 83.
+Now a socket must have had something at the pass's first look. Side by side, `same-gateway-pipelined` then gave 1.64 bit/s (bound 2.72) without that rule and 0.01 (0.30) with it, in 25 s.
+
+An edge remains at the moment when the attacker's own socket is read. Fair shares keep that early, unless he lines up many sockets of his own. We also saw that epoll's order tells exactly whether a socket was ready before a timer fired, which would date
+the first request of a merge. A third request defeats it.
+
+## Answers of the gateway's own
+
+Dozing would have made these worse, since a neighbour could switch a thread between dozing and watching, and move an answer by milliseconds. So they are held to a fixed allowance after their arrival. The draw is ten times as wide as
+a reply's place because a client can ask for thousands a second, and what a shift gives away grows with their number. A TLS flight has a narrower one, because every new connection pays for it.
+
+The close that answers a client's close, TLS alerts and the windows of an upload are not held.
