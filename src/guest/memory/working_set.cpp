@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "common/model/snapshot.h"
+
 namespace tercet::memory {
 
 void WorkingSet::Builder::add(const void* start, size_t size) {
@@ -12,13 +14,20 @@ void WorkingSet::Builder::add(const void* start, size_t size) {
 }
 
 WorkingSet WorkingSet::Builder::build() && {
-  WorkingSet set;
   absl::flat_hash_set<const void*> seen;
+  absl::flat_hash_set<uintptr_t> pages;
+  std::vector<const char*> leaders, others;
   for (const char* line : lines_) {
-    if (set.lines_.size() == kMaxLines) break;
-    if (seen.insert(line).second) set.lines_.push_back(line);
+    if (seen.size() == kMaxLines) break;
+    if (!seen.insert(line).second) continue;
+    const bool leads = pages.insert(reinterpret_cast<uintptr_t>(line) / kPageSize).second;
+    (leads ? leaders : others).push_back(line);
   }
-  set.lines_.shrink_to_fit();
+  // One line of each page comes first, so that the slow walks of the page tables overlap too.
+  WorkingSet set;
+  set.lines_.reserve(seen.size());
+  for (const auto& part : {leaders, others})
+    set.lines_.insert(set.lines_.end(), part.begin(), part.end());
   return set;
 }
 

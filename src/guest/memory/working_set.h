@@ -29,7 +29,7 @@ class WorkingSet {
 
   class Builder {
    public:
-    // What is added first is fetched first. What is beyond kMaxLines is left out.
+    // What is added after the first kMaxLines is left out.
     void add(const void* start, size_t size);
     template <class T>
     void add_object(const T& object) {
@@ -50,6 +50,13 @@ class WorkingSet {
   };
 
   size_t lines() const { return lines_.size(); }
+  // The start of the list itself, which is as cold as what it names.
+  void prefetch_list() const {
+    constexpr size_t kPerLine = kLineSize / sizeof(char*), kMost = 16 * kPerLine;
+    for (size_t at = 0; at < std::min(lines_.size(), kMost); at += kPerLine) {
+      memory::prefetch(&lines_[at]);
+    }
+  }
   void prefetch() const {
     for (const char* line : lines_) memory::prefetch(line);
   }

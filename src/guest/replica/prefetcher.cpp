@@ -23,7 +23,14 @@ thread_local Waking last_waking;
 
 }  // namespace
 
-void Prefetcher::prefetch_for_intake(ByteView inputs) const {
+void Prefetcher::prefetch_for_intake(ByteView inputs) {
+  // First of all, since reading the clock waits for whatever has been asked for.
+  const Waking last = std::exchange(last_waking, {program_, real_now()});
+  is_code_warm_ = last.program == program_ && last_waking.time < last.time + kStaysWarm;
+
+  intake_.prefetch_list();
+  data_.prefetch_list();
+  if (!is_code_warm_) code_.prefetch_list();
   for (size_t at = 0; at < std::min(inputs.size(), kInputBytes);
        at += memory::WorkingSet::kLineSize) {
     memory::prefetch(&inputs[at]);
@@ -32,9 +39,8 @@ void Prefetcher::prefetch_for_intake(ByteView inputs) const {
 }
 
 void Prefetcher::prefetch_for_guest() {
-  const Waking last = std::exchange(last_waking, {program_, real_now()});
   data_.prefetch();
-  if (last.program != program_ || last.time + kStaysWarm < last_waking.time) code_.prefetch();
+  if (!is_code_warm_) code_.prefetch();
   --until_adoption_;
 }
 

@@ -17,7 +17,7 @@ class Prefetcher {
   explicit Prefetcher(const Program* program) : program_(program) {}
 
   // Both at each waking, in this order.
-  void prefetch_for_intake(ByteView inputs) const;
+  void prefetch_for_intake(ByteView inputs);
   void prefetch_for_guest();
 
   // A survey watches the guest at some wakings, and its result is adopted at the next.
@@ -32,6 +32,7 @@ class Prefetcher {
   memory::WorkingSet intake_;
   memory::WorkingSet data_;
   memory::WorkingSet code_;
+  bool is_code_warm_ = false;
   uint32_t interval_ = 4 * kWatches;
   uint32_t until_adoption_ = kWatches + 1;
 };
