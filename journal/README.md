@@ -33,6 +33,7 @@ before any code.
 - [The interpreter](interpreter.md): a register machine that counts only when it jumps.
 - [Superinstructions](superinstructions.md): 58% fewer jumps bought 9%, so the guess about the bottleneck was wrong.
 - [Charging for locality](charging-for-locality.md): the slowest guest went from 159 times its clock to 2.7, for a tenth of the interpreter's speed.
+- [A replica is always cold](cold-replicas.md): it learns which lines it uses, and fetches them all at once.
 - [Paged memory](paged-memory.md): state is hashed and saved by dirty page.
 - [A replica's steps](replica-steps.md): why no horizon, budget or restore leaves a trace.
 - [The key table](key-table.md): 300,000 idempotency keys inside the replicated state.
@@ -65,6 +66,7 @@ before any code.
 - [A host's turn](a-hosts-turn.md): five sleeps, a direct log, and TLS records beside OpenSSL. Why a host does not wake by the clock.
 - [What stalls the log](what-stalls-the-log.md): not its bytes, but the snapshots and deletions beside it.
 - [Small gains, not kept](small-gains-not-kept.md): link-time optimisation, allocators and prefetching, measured side by side.
+- [The build and the allocator](the-build-and-the-allocator.md): a huge page of code, and mimalloc for gateways alone.
 - [Refusing early](refusing-early.md): for a standing queue, and not for a slow network.
 - [epoll against io_uring](epoll-against-io-uring.md): three were built, and the plainest won.
 - [Jobs on the loop's thread](jobs-on-the-loops-thread.md): waking a thread costs more than the job.

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 namespace tercet::memory {
@@ -38,7 +39,8 @@ class WorkingSet {
     // Of a long vector, only the beginning.
     template <class T>
     void add_items(const std::vector<T>& items) {
-      add(items.data(), std::min(items.size() * sizeof(T), kMaxItemBytes));
+      const auto bytes = std::as_bytes(std::span(items));
+      add(bytes.data(), std::min(bytes.size(), kMaxItemBytes));
     }
 
     WorkingSet build() &&;
@@ -54,7 +56,7 @@ class WorkingSet {
   void prefetch_list() const {
     constexpr size_t kPerLine = kLineSize / sizeof(char*), kMost = 16 * kPerLine;
     for (size_t at = 0; at < std::min(lines_.size(), kMost); at += kPerLine) {
-      memory::prefetch(&lines_[at]);
+      memory::prefetch(static_cast<const void*>(&lines_[at]));
     }
   }
   void prefetch() const {
