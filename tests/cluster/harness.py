@@ -278,7 +278,7 @@ def check_placement(status):
 class Load:
     """`tercet bench`, which checks every reply, running until finish(), and then `tercet audit`."""
 
-    def __init__(self, cluster, placements, *flags, rate=450):
+    def __init__(self, cluster, placements, *flags, rate=450, bench_flags=()):
         self.cluster = cluster
         self.guests = [f"load-{number + 1}" for number in range(len(placements))]
         for name, hosts in zip(self.guests, placements):
@@ -288,7 +288,7 @@ class Load:
             [TERCET, "bench", "--cluster", cluster.file, "--use", ",".join(self.guests),
              f"--rate={rate}", "--duration=1h", "--warmup=0", "--try-timeout=500ms",
              f"--patience={PATIENCE}", "--env=ACCOUNTS=50", "--unmetered", "--quiet", "--json",
-             *PIPELINED],
+             *PIPELINED, *bench_flags],
             stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
 
     def await_replies(self, gateways=None, count=100):

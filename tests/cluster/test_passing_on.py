@@ -6,6 +6,7 @@ import http.client
 import signal
 import threading
 
+import faults
 from harness import ClusterTest, fresh_key, request, wait_until
 
 CENT = {"from": 1, "to": 2, "amount": 1}
@@ -111,3 +112,16 @@ class PassingOn(ClusterTest):
         tally = callers.tally()
         self.assertLessEqual(set(tally), {200, 503, 504})
         self.assertIn(self.cents_paid() - tally[200], range(tally[504] + 1))
+
+
+class UnderLoad(ClusterTest):
+    def test_every_reply_by_http2_and_a_hop_is_right_while_gateways_fail(self):
+        self.start(hosts=7, gateways=3)
+        self.start_load(["h1,h2,h3", "h1,h4,h5"], "--gateway=g1", rate=300,
+                        bench_flags=["--http2", "--passed-on"])
+        self.assertGreater(self.cluster.metrics("g1")["tercet_gateway_passed_in_total"], 0)
+        with faults.paused(self.cluster, "g1"):
+            self.load.await_replies(["g2", "g3"])
+        with faults.killed(self.cluster, "g2"):
+            self.load.await_replies(["g1", "g3"])
+        self.verify()

@@ -24,9 +24,11 @@ foreach(test
     disks.UnderLoad.test_every_process_is_killed_at_once_and_one_disk_is_old
     gateway_faults.OutboundCalls.test_a_call_is_repeated_with_its_key_after_a_failover_and_counts_once
     gateway_faults.UnderLoad.test_a_gateway_that_reaches_its_hosts_but_does_not_know_it_is_deposed_is_fenced
+    host_names.Certificates.test_they_are_chosen_by_name_and_renewed_while_the_gateway_runs
     http.Calling.test_garbage_on_any_port_disturbs_nobody
     operations.UnderLoad.test_a_rolling_restart_of_every_node_loses_no_request
-    operations.UnderLoad.test_new_hosts_and_gateways_take_over_from_old_ones)
+    operations.UnderLoad.test_new_hosts_and_gateways_take_over_from_old_ones
+    passing_on.UnderLoad.test_every_reply_by_http2_and_a_hop_is_right_while_gateways_fail)
   string(REGEX REPLACE "\\..*\\.test_" "." name ${test})
   add_test(NAME sanitized.${name} COMMAND Python3::Interpreter -m unittest --verbose test_${test}
            WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}/tests/cluster)

@@ -18,6 +18,7 @@ struct BenchArguments {
   uint64_t connections = 1024;
   uint64_t pipeline = 1;
   uint32_t guests = 0;
+  bool passed_on = false;
   bool unmetered = false;
   bool audit = false;
   bool quiet = false;
@@ -40,6 +41,7 @@ bench::Plan complete_plan(const BenchArguments& arguments) {
   plan.metered = !arguments.unmetered;
   plan.payments.caller.http.connections = arguments.connections;
   plan.payments.caller.http.pipeline = arguments.pipeline;
+  plan.payments.caller.goes_direct = !arguments.passed_on;
   if (arguments.start_at > 0) plan.start_at = WallTime(Duration(int64_t(arguments.start_at * 1e9)));
   if (!arguments.quiet) plan.on_progress = show_progress;
   return plan;
@@ -158,6 +160,8 @@ void add_load_options(Command command, BenchArguments& arguments) {
               "The share of requests that open a connection, and close it")
       .between(0, 1);
   command.flag("--http2", caller.http.http2, "Speak HTTP/2, so that requests share connections");
+  command.flag("--passed-on", arguments.passed_on,
+               "Call each guest at a gateway that is not its own");
   command.option("--threads", &plan.threads, "Of the generator; 0 to suit the rate");
   command.option("--seed", &plan.seed, "0 for a fresh one");
 }

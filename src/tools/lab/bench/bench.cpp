@@ -9,6 +9,7 @@
 #include "tools/lab/load/waiting.h"
 
 #include "common/base/clock.h"
+#include "platform/net/address.h"
 
 namespace tercet::bench {
 namespace {
@@ -84,6 +85,12 @@ class GuestPool {
     });
   }
 
+  std::string way_to(const api::GuestView& guest) {
+    if (plan_.payments.caller.goes_direct) return guest.url;
+    const auto [own, path] = net::split_url(guest.url);
+    return gateways_.next_after(own).append(path);
+  }
+
   // If the controllers are away, the old list is the best there is.
   void renew_gateways_if_wanted() {
     if (gateways_.take_demand()) find_gateways();
@@ -142,7 +149,7 @@ class GuestPool {
   }
 
   void start_stream(BenchSession& session, size_t place) {
-    PaymentTarget target{places_[place].guest->url, *std::exchange(places_[place].ledger, {}),
+    PaymentTarget target{way_to(*places_[place].guest), *std::exchange(places_[place].ledger, {}),
                          session.pace_of(place), plan_.seed + ++streams_};
     PaymentOptions options = plan_.payments;
     options.caller = session.caller_of(place);
