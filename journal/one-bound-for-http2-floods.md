@@ -16,6 +16,9 @@ nghttp2 has gained a limit for some of them, one release at a time. Debian 12 ha
 
 A reset needs one rule more: a request that reached the handler counts against the 128 streams until it is answered, reset or not. Rapid reset is then only an ordinary flood of requests, which the gateway already refuses.
 
+Two processes sent 20,000 such floods in 9 s to one gateway, of five kinds, each on a new connection. A guest of that gateway at 500 requests/s had a p50 of 15.9 ms and a p99 of 24.6.
+One on another gateway had 15.7 and 21.8 meanwhile. That is one run, on a busy machine. An idle HTTP/2 connection took about 15 KB.
+
 ## What went wrong
 
 RFC 9113 suggests that a server which refuses a request early should reset its stream with `NO_ERROR`, so that the client stops sending. With that, curl 7.88 threw the 413 away and reported "Stream error in the HTTP/2 framing layer".

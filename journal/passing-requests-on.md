@@ -18,6 +18,15 @@ None but the last was built. The first three were set aside on paper.
 
 The price is that a passed-on request crosses two core threads, and that neither dozes while it is passing requests.
 
+`tercet bench --guests 1 --rate 1000 --duration 8s`, with and without `--passed-on`, ran side by side twice, on a machine of 32 cores with a load average near 50. So the tails are noisy.
+
+| way | p50, ms | p99, ms |
+| --- | --- | --- |
+| direct | 15.7, 15.6 | 20.8, 19.9 |
+| passed on | 19.5, 19.5 | 30.6, 23.9 |
+
+Of 20,478 answers that came by a hop, 182 missed their allowance.
+
 ## Decisions
 
 **No request is sent again, not even after an explicit "not mine".** That answer would be safe to retry on. But an old owner that passes the request on by itself needs no second mechanism, and "never" is easier to check from outside than "only when".
