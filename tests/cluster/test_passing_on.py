@@ -54,6 +54,14 @@ class PassingOn(ClusterTest):
     def at(self, gateway, guest="shop"):
         return f"{self.cluster.nodes[gateway]['url']}/g/{guest}"
 
+    def deploy(self, name, *arguments):
+        """Until every gateway has heard of it. No guest sees a request with an empty key."""
+        url = super().deploy(name, *arguments)
+        for gateway in self.cluster.ids("g"):
+            wait_until(f"{gateway} knows {name}", lambda: request(
+                "GET", self.at(gateway, name), headers={"Idempotency-Key": ""}).status in (400, 401, 421))
+        return url
+
     def cents_paid(self):
         return 1_000_000 - self.cluster.insist("shop", "GET", "/balance/1").json["balance"]
 
