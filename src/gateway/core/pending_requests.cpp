@@ -32,7 +32,7 @@ void PendingRequests::Batch::sort(RealTime tick) {
   });
   const auto in_time = [tick](const Client& client) { return client.arrived < tick; };
   if (!std::ranges::is_partitioned(clients, in_time))
-    std::ranges::stable_partition(clients, in_time);
+    std::stable_partition(clients.begin(), clients.end(), in_time);
   if (std::ranges::is_sorted(clients, {}, &Client::offset)) return;
   Bytes sorted;
   sorted.reserve(inputs.size());

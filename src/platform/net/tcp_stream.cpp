@@ -55,8 +55,7 @@ ssize_t receive_stamped(const Descriptor& socket, std::span<char> buffer,
 
 class TcpStream final : public Stream, private Poller::Watcher {
  public:
-  TcpStream(EventLoop& loop, Priority priority)
-      : loop_(loop), priority_(priority), party_(party_of(priority)) {}
+  TcpStream(EventLoop& loop, Priority priority) : loop_(loop), party_(party_of(priority)) {}
 
   void adopt(Descriptor socket, bool connected) {
     watch_.reset();
@@ -212,7 +211,6 @@ class TcpStream final : public Stream, private Poller::Watcher {
   }
 
   EventLoop& loop_;
-  const Priority priority_;
   Party party_;
   Descriptor socket_;
   std::optional<Poller::Watch> watch_;
