@@ -120,6 +120,23 @@ paths:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/guests/{guest}/upgrade:
+    parameters: [$ref: "#/components/parameters/guest"]
+    post:
+      summary: Give a guest new code or settings, and wait for the outcome.
+      operationId: upgradeGuest
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Upgrade"}}}}
+      responses:
+        "200":
+          description: The new program has taken over.
+          content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/Guest"}, {$ref: "#/components/schemas/TenantGuest"}]}}}
+        "400": {$ref: "#/components/responses/Problem", description: The module or a setting is refused.}
+        "422": {$ref: "#/components/responses/Problem", description: "It was tried, and the old program goes on."}
+        "507": {$ref: "#/components/responses/Problem", description: One of its hosts has no room for the new limits.}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/guests/{guest}/logs:
     parameters: [$ref: "#/components/parameters/guest"]
     get:
@@ -469,6 +486,7 @@ components:
         allowed_calls: {type: array, items: {type: string}, description: "The origins that the guest may call."}
         caller_token: {type: string, description: "Callers must then present it."}
         credential_headers: {type: array, items: {type: string}, description: "Further headers that a repeated key must bring unchanged."}
+        restart_on_crash: {type: boolean, default: false, description: "After a crash that cannot be undone, it starts again on its files."}
         host_name: {type: string, description: "A DNS name at which the guest has the whole path. A tenant's must be under `TENANT.DOMAIN`, for a `--tenant-domain` of the controllers."}
         ignored_headers: {type: array, items: {type: string}, description: "Headers that look like credentials, but may change on a retry."}
         release: {enum: [scheduled, at-once, second-copy], default: scheduled, description: "The operator's. `second-copy` is the old name of `at-once`."}
@@ -491,6 +509,27 @@ components:
         slip_burst: {type: [integer, "null"], description: "The operator's. By default, the cluster's."}
         slip_refill_ms: {type: [number, "null"], description: "The operator's. By default, the cluster's."}
 
+    Upgrade:
+      type: object
+      description: What is left out stays as it is.
+      required: []
+      properties:
+        id: {type: string, maxLength: 64, description: "Random. A request that is repeated with the same one is carried out once."}
+        wasm: {type: string, contentEncoding: base64}
+        env: {type: array, items: {type: string}, description: "Each is added, or replaces the variable of its name."}
+        unset_env: {type: array, items: {type: string}}
+        mips: {type: [integer, "null"]}
+        memory_mib: {type: [integer, "null"]}
+        data_mib: {type: [integer, "null"]}
+        rate_limit: {type: [integer, "null"]}
+        bandwidth_mib: {type: [integer, "null"]}
+        key_limit: {type: [integer, "null"]}
+        key_lifetime_s: {type: [number, "null"]}
+        allowed_calls: {type: [array, "null"], items: {type: string}}
+        caller_token: {type: [string, "null"], description: Empty to let anyone call it.}
+        restart_on_crash: {type: [boolean, "null"]}
+        force: {type: boolean, default: false, description: The old program is given no time to finish or to save.}
+
     TenantGuest:
       type: object
       properties:
@@ -502,6 +541,9 @@ components:
         reason: {type: string, description: "Why it halted."}
         timing: {enum: [anchored, paper, none]}
         release: {enum: [scheduled, at-once]}
+        module: {type: string, description: The SHA-256 of its WebAssembly file.}
+        revision: {type: integer, description: "The number of the upgrade that it runs, or 0."}
+        upgrading: {type: boolean}
 
     Guest:
       type: object
@@ -515,6 +557,9 @@ components:
         reason: {type: string, description: "Why it is not serving, or refuses requests."}
         timing: {enum: [anchored, paper, none]}
         release: {enum: [scheduled, at-once]}
+        module: {type: string, description: The SHA-256 of its WebAssembly file.}
+        revision: {type: integer, description: "The number of the upgrade that it runs, or 0."}
+        upgrading: {type: boolean}
         id: {type: integer}
         gateway: {type: string}
         displaced: {type: boolean, description: "Its tenant has a dedicated gateway, but it is on a shared one."}
@@ -555,7 +600,7 @@ components:
     SlipCount:
       type: object
       properties:
-        kind: {enum: [late-step, late-save, resumption, late-median, congestion, clock-jump, overflow]}
+        kind: {enum: [late-step, late-save, resumption, late-median, congestion, clock-jump, overflow, upgrade]}
         slips: {type: integer}
 
     DeadlineTrials:

@@ -16,7 +16,7 @@ function(tercet_guest name)
     OUTPUT ${module}
     COMMAND ${TERCET_WASM_CLANG} ${language} --target=wasm32-wasi -Xclang -O2 -flto
             -Wall -Wextra $<IF:$<BOOL:${TERCET_WERROR}>,-Werror,-Wno-error>
-            -mbulk-memory -msign-ext -ftls-model=local-exec -funsigned-char -Wl,--strip-all
+            -mbulk-memory -msign-ext -ftls-model=local-exec -funsigned-char -Wl,--strip-debug
             -I${PROJECT_SOURCE_DIR}/sdk -I${PROJECT_SOURCE_DIR}/guests ${sources} -o ${module}
     DEPENDS ${sources} ${headers}
     WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}

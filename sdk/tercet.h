@@ -33,6 +33,7 @@ typedef struct {
 typedef enum {
   TERCET_REQUEST = 1,      // From a client. Answer it with tercet_reply(), now or later.
   TERCET_CALL_RESULT = 2,  // The end of a tercet_call().
+  TERCET_SAVE = 3,         // An upgrade is under way: see tercet_ask_to_save().
 } tercet_event_kind;
 
 // Each text is followed by a zero byte, and the body by eight, so it can be scanned by words.
@@ -79,6 +80,12 @@ int64_t tercet_host_call(const char* method, size_t method_size, const char* url
 
 // The time since the guest was deployed. The same clock as CLOCK_MONOTONIC.
 TERCET_IMPORT(now) int64_t tercet_now(void);
+
+// From now on, an upgrade begins with a TERCET_SAVE event. No request is open then. Write what must
+// last to /data and close the files. Then wait for the next event, or exit with status 0: the new
+// program starts there. To refuse the upgrade, exit with another status. If it fails, this program
+// goes on as if the event had never come.
+TERCET_IMPORT(ask_to_save) void tercet_ask_to_save(void);
 
 #undef TERCET_IMPORT
 

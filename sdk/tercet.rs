@@ -91,6 +91,23 @@ pub fn next_within(timeout: Duration) -> Option<Event> {
     wait(nanoseconds(timeout))
 }
 
+/// What [`next_or_save`] has waited for.
+pub enum Waking {
+    Event(Event),
+    Timeout,
+    /// An upgrade is under way, and no request is open. Write what must last to `/data` and close
+    /// the files. Then wait again, or return from `main`: the new program starts there. To refuse
+    /// the upgrade, panic. If it fails, this program goes on as if it had never been told.
+    Save,
+}
+
+/// Like [`next_within`], for a guest that has something to save when it is upgraded. With no
+/// timeout it waits for ever.
+pub fn next_or_save(timeout: Option<Duration>) -> Waking {
+    unsafe { host::ask_to_save() };
+    wake(timeout.map_or(-1, nanoseconds))
+}
+
 /// Starts an HTTP request to an origin that was allowed at deploy, with a timeout of at most one
 /// minute. Exactly one [`Event::CallResult`] follows. The server may get the request more than
 /// once, always with the same Idempotency-Key.
@@ -123,19 +140,30 @@ pub fn call(
 }
 
 fn wait(timeout_ns: i64) -> Option<Event> {
+    match wake(timeout_ns) {
+        Waking::Event(event) => Some(event),
+        Waking::Timeout => None,
+        Waking::Save => panic!("a guest that saves must always wait with next_or_save"),
+    }
+}
+
+fn wake(timeout_ns: i64) -> Waking {
     let size = unsafe { host::wait(timeout_ns) };
     if size == 0 {
-        return None;
+        return Waking::Timeout;
     }
     let mut buffer = vec![0; size];
     let mut event = host::Event::default();
     assert_eq!(unsafe { host::read(&mut event, buffer.as_mut_ptr(), size) }, 0);
+    if event.kind == host::SAVE {
+        return Waking::Save;
+    }
 
     let [method, target, headers, body] =
         event.texts.map(|[address, size]| &buffer[address - buffer.as_ptr() as usize..][..size]);
     let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
     let headers = Headers(text(headers));
-    Some(match (event.kind, event.status as u16) {
+    Waking::Event(match (event.kind, event.status as u16) {
         (host::REQUEST, _) => Event::Request(Request {
             id: event.id,
             method: text(method),
@@ -181,6 +209,7 @@ fn check(code: i64) -> Result<u64, Error> {
 /// The host's functions, which tercet.h describes.
 mod host {
     pub const REQUEST: u32 = 1;
+    pub const SAVE: u32 = 3;
 
     #[derive(Default)]
     #[repr(C)]
@@ -193,6 +222,7 @@ mod host {
 
     #[link(wasm_import_module = "tercet")]
     extern "C" {
+        pub fn ask_to_save();
         pub fn wait(timeout_ns: i64) -> usize;
         pub fn read(event: *mut Event, buffer: *mut u8, capacity: usize) -> i32;
         pub fn reply(

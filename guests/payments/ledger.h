@@ -22,13 +22,17 @@ typedef struct {
 } Account;
 
 typedef struct {
-  Account* account;
-  Account* merchant;
+  uint32_t account;
+  uint32_t merchant;
   uint64_t amount : 62;
   uint64_t state : 2;
 } Payment;
 
-void ledger_open(uint32_t accounts, uint64_t balance, uint32_t state_mib);
+// The arguments are for a new ledger. One that the last program saved keeps its own. Returns how
+// many requests it has taken.
+uint64_t ledger_open(uint32_t accounts, uint64_t balance, uint32_t state_mib);
+// For the next program. If it cannot, it ends the guest, and so the upgrade is undone.
+void ledger_save(uint64_t requests);
 
 // Null if there is none.
 Account* ledger_account(uint64_t number);

@@ -15,6 +15,14 @@ typedef struct {
   uint64_t from, to, account, merchant, amount, payment, work;
 } Fields;
 
+static bool may_crash;
+
+// A bug on demand. It is at the worst moment: money has left one account, and reached no other.
+__attribute__((noinline)) _Noreturn static void crash_in_mid_transfer(void) {
+  *(volatile uint64_t*)&ledger_account(0)->balance = 0;
+  __builtin_trap();
+}
+
 static uint64_t* find_field(uint64_t name, void* context) {
   Fields* fields = context;
   if (name == WORD("amount")) return &fields->amount;
@@ -23,7 +31,9 @@ static uint64_t* find_field(uint64_t name, void* context) {
   if (name == WORD("account")) return &fields->account;
   if (name == WORD("merchant")) return &fields->merchant;
   if (name == WORD("payment")) return &fields->payment;
-  return name == WORD("work") ? &fields->work : NULL;
+  if (name == WORD("work")) return &fields->work;
+  if (name == WORD("crash") && may_crash) crash_in_mid_transfer();
+  return NULL;
 }
 
 static inline bool ends_path(char c) { return c == '\0' || c == '?'; }
@@ -82,8 +92,8 @@ static Outcome advance(const Fields* fields, PaymentState next, char** out) {
   if (!payment) return kUnknownPayment;
   const Outcome outcome = ledger_advance(payment, next);
   if (outcome != kDone) return outcome;
-  *out = PUT_FIELD(*out, "balance", payment->account->balance);
-  *out = PUT_FIELD(*out, "merchant_balance", payment->merchant->balance);
+  *out = PUT_FIELD(*out, "balance", ledger_account(payment->account)->balance);
+  *out = PUT_FIELD(*out, "merchant_balance", ledger_account(payment->merchant)->balance);
   return kDone;
 }
 
@@ -139,14 +149,21 @@ static const struct {
 };
 
 int main(void) {
-  ledger_open(setting("ACCOUNTS", 1000, 1, 10000000), setting("BALANCE", 1000000, 0, 100000000000),
-              setting("STATE_MIB", 1, 1, 2048));
+  may_crash = setting("MAY_CRASH", 0, 0, 1);
+  const uint64_t taken =
+      ledger_open(setting("ACCOUNTS", 1000, 1, 10000000),
+                  setting("BALANCE", 1000000, 0, 100000000000), setting("STATE_MIB", 1, 1, 2048));
   Scratch scratch = scratch_open(setting("SCRATCH_MIB", 0, 0, 1024));
 
   char reply[128];
   char* const after_seq_name = PUT(reply, "{\"seq\":");
   tercet_event request;
-  for (uint64_t seq = 1; tercet_next(&request, TERCET_FOREVER); ++seq) {
+  tercet_ask_to_save();
+  for (uint64_t seq = taken + 1; tercet_next(&request, TERCET_FOREVER); ++seq) {
+    if (request.kind == TERCET_SAVE) {
+      ledger_save(seq - 1);
+      break;
+    }
     if (scratch.pages) scratch_write(&scratch, seq);
     char* end = put_number(after_seq_name, seq);
     const Outcome outcome = handle(&request, &end);

@@ -24,8 +24,9 @@ def _module(code, global_=None):
         for number, items in sections.items())
 
 
-def traps_at_its_first_request():
-    return _module(b"\x42\x7f\x10\x00\x00")
+def ends_at_its_first_request():
+    """A trap there would cost only that request."""
+    return _module(b"\x42\x7f\x10\x00\x1a")
 
 
 def hostile(random, sound):

@@ -136,7 +136,7 @@ def halted_guest(faults):
             await asyncio.sleep(0.05)
 
     async def play():
-        module = _file(faults, "mortal", modules.traps_at_its_first_request())
+        module = _file(faults, "mortal", modules.ends_at_its_first_request())
         async with aimed.own_guest(faults, "mortal", str(module)) as client:
             def halted():
                 guest = faults.cluster.manage(f"/v1/guests/{client.guest.name}")

@@ -34,6 +34,7 @@ void CallAttempts::check_report(GuestId guest, ByteView report) {
     TallyCallOutcome outcome;
     std::memcpy(&outcome, report.data(), sizeof outcome);
     report.remove_prefix(sizeof outcome);
+    if (outcome.skipped && !attempts_.contains({guest, number})) continue;
     if (outcome.results != 1) {
       narration_.violation("call {} of guest {} got {} results", number, guest, outcome.results);
     }

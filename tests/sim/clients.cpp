@@ -54,6 +54,8 @@ void Clients::send_any(GuestId guest, Random& random) {
     send(guest, kTallyCall, 0, manner);
   } else if (kind < 26) {
     send(guest, kTallyScribble, random.below(4), manner);
+  } else if (kind >= 98) {
+    send(guest, kTallyCrash, kind == 98 ? 0 : microseconds / 8, manner);
   } else {
     send(guest, kind < 30 ? kTallyPrint : kTallyCount, 0, manner);
   }
@@ -154,7 +156,7 @@ void Clients::hear(Client& client, const gateway::Answer& answer) {
     on_acknowledged(client.guest, errand);
   }
   if (answer.verdict == Verdict::kReplied) {
-    history_of(client.guest).note_reply(errand, answer.reply.response.body, scheduler_.now());
+    history_of(client.guest).note_reply(errand, answer.reply.response, scheduler_.now());
     finish(client);
     if (std::exchange(client.manner.stutters, false) && repeats) {
       attempt_after(reactions_.spread(1ms, 1s), client);
@@ -188,6 +190,7 @@ void Clients::serve_call(Machine& gateway, const GuestSpec& spec, uint64_t numbe
     gateway.node->process.loop.after(delay, [done, status, body] { done({status, "", body}); });
   };
   const ByteView url = call.request.target;
+  if (url == TALLY_FORBIDDEN_URL) narration_.violation("a call left an upgrade that was undone");
   if (url == TALLY_REPORT_URL) call_attempts_.check_report(spec.id, call.request.body);
   if (url == TALLY_SLOW_URL) return answer(reactions_.between(1s, 8s), "");
   if (url != TALLY_URL) return answer(reactions_.spread(100us, 5ms), "");

@@ -92,7 +92,8 @@ bool Custody::holds(GuestId guest, const HostId& host, const Errand& errand) con
 
 void Custody::check_saved(GuestId guest, const Errand& errand) {
   const cluster::GuestRecord* record = census_.find(guest);
-  if (!record) return;
+  // One that crashed the guest is undone there, so no snapshot has its token.
+  if (!record || errand.order.action == kTallyCrash) return;
   size_t copies = 0;
   for (const Member& seat : record->assignment.seats) {
     if (holds(guest, seat.host, errand) && ++copies == 2) return;

@@ -32,7 +32,16 @@ void History::note_entry(const TallyEntry& entry) {
   }
 }
 
-void History::note_reply(Errand& errand, ByteView body, Instant now) {
+void History::note_reply(Errand& errand, const Response& response, Instant now) {
+  const bool crashes = errand.order.action == kTallyCrash;
+  if (response.status != (crashes ? 500 : 200)) {
+    narration_.violation("{:x} got status {}", errand.order.token, response.status);
+  }
+  if (crashes) {
+    errand.answered = errand.answered.value_or(now);
+    return;
+  }
+  const ByteView body = response.body;
   const std::vector<TallyEntry> entries = parse(body);
   if (entries.back().token != errand.order.token) {
     narration_.violation("{:x} got the reply to {:x}", errand.order.token, entries.back().token);
@@ -64,7 +73,10 @@ const Errand& History::errand_behind(ByteView call) const {
 
 void History::check_against(const Errand& last) {
   std::map<uint64_t, const Errand*> undelivered;
-  for (const Errand& errand : errands_) undelivered[errand.order.token] = &errand;
+  // One that crashed the guest must have left no trace.
+  for (const Errand& errand : errands_) {
+    if (errand.order.action != kTallyCrash) undelivered[errand.order.token] = &errand;
+  }
   std::vector<const Errand*> delivered;
   std::set<uint64_t> calling;
   for (const auto& [number, body] : calls_) calling.insert(parse(body).front().token);
@@ -87,6 +99,21 @@ void History::check_against(const Errand& last) {
     }
   }
   check_order(delivered);
+  check_upgrades(parse(last.reply));
+}
+
+void History::check_upgrades(const std::vector<TallyEntry>& entries) {
+  auto unseen = upgrades_;
+  for (const TallyEntry& entry : entries) {
+    if (entry.cause != kTallyUpgrade) continue;
+    const auto told = unseen.extract(last_upgrade_ = entry.token);
+    if (!told || told.mapped() == false) {
+      narration_.violation("upgrade {:x} took over twice, or though it had failed", entry.token);
+    }
+  }
+  for (const auto& [token, stands] : unseen) {
+    if (stands == true) narration_.violation("upgrade {:x} was confirmed and is lost", token);
+  }
 }
 
 void History::check_order(const std::vector<const Errand*>& delivered) const {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/base/ids.h"
+#include "common/model/exchange.h"
 #include "sim/narration.h"
 #include "sim/tally/tally.h"
 
@@ -28,13 +29,18 @@ class History {
   History(const Narration& narration, GuestId guest) : narration_(narration), guest_(guest) {}
 
   Errand& add(const TallyOrder& order, Instant now);
-  void note_reply(Errand& errand, ByteView body, Instant now);
+  void note_reply(Errand& errand, const Response& response, Instant now);
   void note_call(uint64_t number, ByteView body);
   const Errand& errand_behind(ByteView call) const;
 
   // `last` asked for the guest's history, and was answered.
   void check_against(const Errand& last);
 
+  // What the caller of an upgrade was told, if anything.
+  void note_upgrade(uint64_t token, std::optional<bool> stands) { upgrades_[token] = stands; }
+  // The token of the last that the guest had written down, when it was last checked.
+  uint64_t last_upgrade() const { return last_upgrade_; }
+  bool is_forgiven() const { return forgiven_; }
   void forgive() { forgiven_ = true; }
 
   const std::deque<Errand>& errands() const { return errands_; }
@@ -42,6 +48,7 @@ class History {
  private:
   std::vector<TallyEntry> parse(ByteView body) const;
   void note_entry(const TallyEntry& entry);
+  void check_upgrades(const std::vector<TallyEntry>& entries);
   void check_order(const std::vector<const Errand*>& delivered) const;
 
   const Narration& narration_;
@@ -50,6 +57,8 @@ class History {
   std::deque<Errand> errands_;
   std::map<uint32_t, TallyEntry> seen_;  // By place.
   std::map<uint64_t, Bytes> calls_;      // By number.
+  std::map<uint64_t, std::optional<bool>> upgrades_;
+  uint64_t last_upgrade_ = 0;
 };
 
 }  // namespace tercet::sim

@@ -35,6 +35,8 @@ const std::vector<Nemesis::Fault> Nemesis::kFaults = {
     {"drain", &Nemesis::drain, Aim::kHost},
     {"move", &Nemesis::move_guest, Aim::kGateway},
     {"churn", &Nemesis::churn, Aim::kGateway},
+    {"upgrade", &Nemesis::upgrade, Aim::kHost},
+    {"upgrade", &Nemesis::upgrade, Aim::kGateway},
     {"clean stop", &Nemesis::retire, Aim::kGateway},
 };
 
@@ -405,6 +407,11 @@ void Nemesis::churn(Machine&, Duration) {
   const std::string name = fmt::format("tally{}", random_.between(2, 3));
   if (random_.percent(60)) return simulation_.deploy(name);
   instruct([name](auto& leader, auto done) { leader.stop(name, std::nullopt, done); });
+}
+
+void Nemesis::upgrade(Machine&, Duration) {
+  if (const cluster::GuestRecord* guest = some_guest())
+    simulation_.upgrade(guest->spec.id, random_);
 }
 
 void Nemesis::retire(Machine& gateway, Duration lasts) {

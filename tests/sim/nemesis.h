@@ -81,6 +81,7 @@ class Nemesis {
   void drain(Machine& host, Duration lasts);
   void move_guest(Machine&, Duration);
   void churn(Machine&, Duration);
+  void upgrade(Machine&, Duration);
 
   Simulation& simulation_;
   Random random_;

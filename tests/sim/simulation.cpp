@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/base/codec.h"
 #include "common/base/files.h"
 #include "host/storage/snapshot_file.h"
 #include "sim/describe.h"
@@ -18,6 +19,13 @@ constexpr Duration kTimeToRecover = 20s;
 const Bytes& tally_module() {
   static const Bytes module = read_file(TERCET_TALLY_WASM).value();
   return module;
+}
+
+// Of the upgrade that gave a guest this environment.
+uint64_t token_of(const std::vector<std::string>& env) {
+  uint64_t token = 0;
+  if (!env.empty()) std::memcpy(&token, env[0].data() + std::strlen(TALLY_UPGRADE), sizeof token);
+  return token;
 }
 
 }  // namespace
@@ -101,6 +109,48 @@ void Simulation::deploy(const std::string& name, const std::string& tenant,
   });
 }
 
+void Simulation::upgrade(GuestId guest, Random& choices) {
+  Machine* leader = fleet.leader();
+  if (!leader) return;
+  const GuestSpec& spec = census.find(guest)->spec;
+  controller::UpgradeOrder order{to_hex(choices.bytes(4)), spec, {revision_of(spec)}};
+  const bool is_bad = choices.percent(25);
+  if (is_bad) order.id[0] = TALLY_BAD_UPGRADE;
+  Revision& next = order.upgrade.to;
+  next.env = {TALLY_UPGRADE + order.id};
+  next.memory_mib = spec_.memory_mib + choices.below(3);
+  next.data_mib = choices.between(1, 200);
+  next.key_limit = spec_.key_limit << choices.below(3);
+  // A custom section makes it another module.
+  if (choices.percent(60)) order.wasm = tally_module() + encode(uint8_t{0}, encode(order.id));
+
+  const uint64_t token = token_of(next.env);
+  clients.history_of(guest).note_upgrade(token, std::nullopt);
+  narration.say("upgrade {:x} of guest {} is asked for", token, guest);
+  const auto hear = [=, this](const controller::Outcome<controller::GuestStatus>& outcome) {
+    narration.say("upgrade {:x}: {}", token, outcome ? "done" : outcome.error().message);
+    if (outcome && is_bad) narration.violation("upgrade {:x} traps, and took over", token);
+    if (outcome || outcome.error().kind != controller::Refusal::Kind::kUnavailable) {
+      clients.history_of(guest).note_upgrade(token, outcome.has_value());
+    }
+  };
+  leader->node->process.loop.defer(
+      [leader, order, hear] { leader->controller()->controller().upgrade(order, hear); });
+}
+
+bool Simulation::upgrades_have_ended() {
+  return std::ranges::none_of(
+      census.guests(), [](const auto& guest) { return guest.second.spec.upgrade.has_value(); });
+}
+
+void Simulation::check_revision(GuestId guest) {
+  const cluster::GuestRecord* record = census.find(guest);
+  if (!record || record->spec.upgrade || clients.history_of(guest).is_forgiven()) return;
+  if (token_of(record->spec.env) != clients.history_of(guest).last_upgrade()) {
+    narration.violation("etcd says that guest {} runs another revision than it does", guest);
+  }
+}
+
 void Simulation::send_traffic(Duration span) {
   for (const auto& [guest, record] : census.guests()) {
     clients.send_burst(guest, 1 + span / 250ms, span);
@@ -146,6 +196,7 @@ void Simulation::demand_progress() {
   await("every client to be answered", kTimeToRecover, [&] { return clients.idle(); });
   for (const auto& [guest, record] : census.guests()) clients.repeat_old_requests(guest);
   await("old requests to be answered again", kTimeToRecover, [&] { return clients.idle(); });
+  await("every upgrade to end", kTimeToRecover, [&] { return upgrades_have_ended(); });
   await("every replica to vote", kTimeToRecover, [&] { return all_healthy(); });
 
   std::vector<GuestId> guests;
@@ -164,7 +215,9 @@ void Simulation::demand_progress() {
       await("a last reply", kTimeToRecover, [&] { return last->answered || !census.find(guest); });
       pass(2 * kPollPeriod);
     }
-    if (last->answered) clients.history_of(guest).check_against(*last);
+    if (!last->answered) continue;
+    clients.history_of(guest).check_against(*last);
+    check_revision(guest);
   }
   await("the disks to drop what is not theirs", 5s, [&] { return disks_are_tidy(); });
 }

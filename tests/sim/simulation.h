@@ -32,6 +32,8 @@ class Simulation {
   // Asks the leader, if there is one, and does not wait.
   void deploy(const std::string& name, const std::string& tenant = {},
               const std::vector<HostId>& on = {});
+  // Likewise. It may bring a new module and new limits, and may be one that fails.
+  void upgrade(GuestId guest, Random& choices);
   // A few requests a second to each guest, in clumps.
   void send_traffic(Duration span);
 
@@ -65,6 +67,8 @@ class Simulation {
  private:
   void observe(Machine& machine, GuestId guest, const trace::Event& event);
   bool all_healthy();
+  bool upgrades_have_ended();
+  void check_revision(GuestId guest);
   bool disks_are_tidy();
   bool replicas_agree(GuestId guest);
 

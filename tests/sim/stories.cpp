@@ -13,6 +13,7 @@
 #include "sim/scenes.h"
 #include "sim/schedule_stories.h"
 #include "sim/slow_guests.h"
+#include "sim/upgrades_story.h"
 #include "sim/wrong_calendars.h"
 
 namespace tercet::sim {
@@ -311,6 +312,7 @@ constexpr std::array kStories = {
     Story{"calls", 100, calls_across_restarts},
     Story{"wrong-calendar", 0, one_wrong_calendar},
     Story{"all-calendars-wrong", 0, all_calendars_wrong},
+    Story{"upgrades", 0, upgrades_among_faults},
     Story{"many-tenants", 0, many_tenants},
     Story{"etcd-restored", 0, etcd_restored},
     Story{"learner-stalls", 0, learner_stalls},

@@ -49,15 +49,37 @@ struct DeployRequest : Pacing {
   std::string caller_token;  // Callers must present it as a bearer token. Only its hash is kept.
   std::vector<std::string> credential_headers;
   std::vector<std::string> ignored_headers;
+  bool restart_on_crash = false;
   std::string host_name;
 
-  TERCET_FIELDS(name, tenant, env, on, gateway, timing, release, tick_ms, delay_ms, grace_ms,
-                deadline_ms, slip_burst, slip_refill_ms, mips, memory_mib, rate_limit, key_limit,
-                key_lifetime_s, allowed_calls, caller_token, credential_headers, ignored_headers,
-                bandwidth_mib, data_mib, data_path, host_name)
+  TERCET_FIELDS(name, tenant, restart_on_crash, env, on, gateway, timing, release, tick_ms,
+                delay_ms, grace_ms, deadline_ms, slip_burst, slip_refill_ms, mips, memory_mib,
+                rate_limit, key_limit, key_lifetime_s, allowed_calls, caller_token,
+                credential_headers, ignored_headers, bandwidth_mib, data_mib, data_path, host_name)
 };
 
-// Beside a DeployRequest's members, in the same object.
+// What is left out stays as it is.
+struct UpgradeRequest {
+  std::string id;                      // Makes it safe to repeat. Draw it at random.
+  std::vector<std::string> env;        // Each is added, or replaces the variable of its name.
+  std::vector<std::string> unset_env;  // Names.
+  std::optional<uint32_t> mips;
+  std::optional<uint32_t> memory_mib;
+  std::optional<uint32_t> data_mib;
+  std::optional<uint32_t> rate_limit;
+  std::optional<uint32_t> bandwidth_mib;
+  std::optional<uint32_t> key_limit;
+  std::optional<double> key_lifetime_s;
+  std::optional<std::vector<std::string>> allowed_calls;
+  std::optional<std::string> caller_token;  // Empty to let anyone call it.
+  std::optional<bool> restart_on_crash;
+  bool force = false;
+
+  TERCET_FIELDS(id, env, unset_env, mips, memory_mib, data_mib, rate_limit, bandwidth_mib,
+                key_limit, key_lifetime_s, allowed_calls, caller_token, restart_on_crash, force)
+};
+
+// Beside the members of a DeployRequest or an UpgradeRequest, in the same object.
 struct ModuleUpload {
   std::string wasm;  // In base64.
 

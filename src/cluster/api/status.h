@@ -73,8 +73,12 @@ struct TenantGuestView {
   std::string reason;
   std::string timing;
   std::string release;
+  std::string module;     // The SHA-256 of its WebAssembly file.
+  uint64_t revision = 0;  // The number of the upgrade that it runs, or 0.
+  bool upgrading = false;
 
-  TERCET_FIELDS(name, tenant, url, host_name, state, reason, timing, release)
+  TERCET_FIELDS(name, tenant, url, host_name, state, reason, timing, release, module, revision,
+                upgrading)
 };
 
 // Where placement has had to yield in keeping tenants apart. All are empty if it has not.
@@ -122,11 +126,11 @@ struct GuestView : TenantGuestView {
   double counted_for_ms = 0;
   YieldsView yields;
 
-  TERCET_FIELDS(name, id, tenant, url, host_name, state, reason, timing, release, gateway,
-                displaced, epoch, replicas, requests, replies, refused, batches, late_medians,
-                missed_ticks, slips, slips_by_kind, slips_left, slip_budget, rung, slowdown,
-                suspended, leak_bound, divergences, last_diverged, rebuilds, longest_pause_ms,
-                latencies, counted_for_ms, yields)
+  TERCET_FIELDS(name, id, tenant, url, host_name, state, reason, timing, release, module, revision,
+                upgrading, gateway, displaced, epoch, replicas, requests, replies, refused, batches,
+                late_medians, missed_ticks, slips, slips_by_kind, slips_left, slip_budget, rung,
+                slowdown, suspended, leak_bound, divergences, last_diverged, rebuilds,
+                longest_pause_ms, latencies, counted_for_ms, yields)
 };
 
 // A tenant has one share of slips for each guest that it may run.

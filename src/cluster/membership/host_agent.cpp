@@ -43,7 +43,8 @@ void HostAgent::follow(const std::vector<Store::Item>& changes) {
 
 bool HostAgent::needs(const std::string& module) const {
   return std::ranges::any_of(placements_, [&](const auto& entry) {
-    return entry.second.config && entry.second.config->spec.module == module;
+    return entry.second.config &&
+           std::ranges::count(modules_of(entry.second.config->spec), module) != 0;
   });
 }
 

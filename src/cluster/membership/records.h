@@ -85,9 +85,11 @@ struct GuestRecord {
   uint64_t epoch_nonce = 0;
   Lineage lineage;
   bool suspended = false;
+  UpgradeOutcome upgraded;  // The last that has ended.
+  std::string upgrade_id;   // What its caller named the last that was ordered.
 
   TERCET_FIELDS(spec, assignment, rebuilds, rebuilds_before_epoch, chosen_gateway, chosen_hosts,
-                epoch_nonce, lineage, suspended)
+                epoch_nonce, lineage, suspended, upgraded, upgrade_id)
 };
 
 // Of one guest on one host: one or the other. They share a key, so each replaces the other.

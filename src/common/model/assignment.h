@@ -11,6 +11,7 @@
 #include "common/model/ladder.h"
 #include "common/model/latency.h"
 #include "common/model/lifecycle.h"
+#include "common/model/revision.h"
 #include "common/model/spec.h"
 
 namespace tercet {
@@ -140,9 +141,12 @@ struct GuestReport {
   unsigned slowdown = 0;  // How often its speed is halved.
   Duration slip_debt{};   // How long its slips will yet take to pay off.
   GuestCounters counters;
+  UpgradeOutcome upgrade;  // Of the last, once that has been released.
+  // Every replica has a snapshot from after this upgrade.
+  uint64_t settled_upgrade = 0;
 
   TERCET_FIELDS(guest, version, state, lifecycle, reason, halt_reason, replicas, wants_swap, slips,
-                rung, slowdown, slip_debt, counters)
+                rung, slowdown, slip_debt, counters, upgrade, settled_upgrade)
 };
 
 }  // namespace tercet

@@ -76,10 +76,11 @@ struct Call {
 };
 
 enum class OutputKind : uint8_t {
-  kReply,  // `id` is the InputId answered; `payload` is a Reply.
-  kCall,   // `id` counts the guest's calls; `payload` is a Call.
-  kLog,    // `id` counts the guest's writes to stdout and stderr; `payload` is the text.
-  kHalt,   // The guest trapped or exited. `id` is 0; `payload` is the reason.
+  kReply,    // `id` is the InputId answered; `payload` is a Reply.
+  kCall,     // `id` counts the guest's calls; `payload` is a Call.
+  kLog,      // `id` counts the guest's writes to stdout and stderr; `payload` is the text.
+  kHalt,     // The guest trapped or exited. `id` is its revision; `payload` is the reason.
+  kUpgrade,  // An upgrade has ended. `id` and `payload` are the members of its UpgradeOutcome.
 };
 
 // The reason of a halt that is no failure.

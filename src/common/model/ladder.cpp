@@ -17,8 +17,8 @@ double count_kinds_of_slip(const Timing& timing) {
   const double with_a_rung = 3 + 2 + (kTicksToResume + 1);
   // A congestion has one of four causes, and a late median's grid is up to three times as fine.
   const double with_a_length = 4 + 3;
-  // A lost quorum, a slow new gateway, a jump of the clock and an overflow.
-  const double with_no_size = 4;
+  // A lost quorum, a slow new gateway, a jump of the clock, an overflow and an upgrade.
+  const double with_no_size = 5;
   return (with_a_rung * rungs + with_a_length) * lengths + with_no_size;
 }
 

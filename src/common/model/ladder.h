@@ -32,8 +32,9 @@ enum class SlipKind : uint8_t {
   kCongestion,
   kClockJump,
   kOverflow,
+  kUpgrade,
 };
-constexpr size_t kSlipKinds = 7;
+constexpr size_t kSlipKinds = 8;
 
 // A guest's budget of slips. Its levels are the rungs.
 Debt::Terms slip_terms(const Timing& timing);

@@ -1,4 +1,4 @@
-// How far a guest's program has come. It only moves forward.
+// How far a guest's program has come. Only an upgrade of a halted guest moves it back.
 #pragma once
 
 #include <cstdint>

@@ -27,6 +27,8 @@ struct ReplicaMemory {
         file_index(spec.data_mib * kFileIndexPerMib),
         program(spec.program_size) {}
 
+  // What it held before a request or an upgrade that may have to be undone.
+  size_t undo() const { return guest + files; }
   // A checkpoint copies the pages that changed, and that may be all of them.
   size_t checkpoint() const { return guest + key_records + files; }
 

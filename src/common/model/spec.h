@@ -1,7 +1,8 @@
-// What a tenant deployed. It never changes while the guest lives.
+// What a tenant deployed, as its last upgrade left it.
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -9,6 +10,7 @@
 #include "common/base/ids.h"
 #include "common/base/replication.h"
 #include "common/base/time.h"
+#include "common/model/revision.h"
 
 namespace tercet {
 
@@ -78,9 +80,24 @@ struct GuestSpec {
   std::vector<std::string> ignored_headers;     // and these do not.
   std::string host_name;  // If not empty, every request for this host is its own.
 
+  // After a crash that no replay can undo, it starts again on its files. Otherwise it is held.
+  bool restart_on_crash = false;
+
+  uint64_t revision = 0;
+  // What a replica with no snapshot starts from. Empty while that is this very spec.
+  std::optional<Revision> first_revision;
+  std::optional<Upgrade> upgrade;  // It has been ordered, and its outcome is not known yet.
+  std::vector<RetiredModule> retired;
+
   TERCET_FIELDS(id, name, tenant, module, program_size, env, seed, born, timing, slip_debt, mips,
                 memory_mib, rate_limit, key_limit, key_lifetime, allowed_calls, caller_token_hash,
-                credential_headers, ignored_headers, bandwidth_mib, data_mib, data_path, host_name)
+                credential_headers, ignored_headers, bandwidth_mib, data_mib, data_path, host_name,
+                restart_on_crash, revision, first_revision, upgrade, retired)
 };
+
+// All that a replica may have to load.
+std::vector<std::string> modules_of(const GuestSpec& spec);
+Revision revision_of(const GuestSpec& spec);
+GuestSpec revised(GuestSpec spec, const Revision& revision);
 
 }  // namespace tercet

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include "common/base/codec.h"
 
 #include "cluster/membership/keys.h"
 #include "common/base/hash.h"
@@ -81,7 +82,7 @@ Guest& ClusterState::admit(GuestRecord record) {
   guest.epoch_since = context_.loop.now();
   guest.epoch_version = guest.assignment().version;
   names_[guest.name()] = guest.id();
-  ++module_users_[guest.record.spec.module];
+  count_modules(guest.record.spec, 1);
   enter(guest);
   return guest;
 }
@@ -108,6 +109,19 @@ void ClusterState::choose_gateway(GuestId id, const GatewayId& gateway) {
 void ClusterState::reassign(GuestId id, Assignment assignment) {
   Guest& guest = guests_.at(id);
   advance(guest, guest.record, std::move(assignment));
+}
+
+void ClusterState::revise(GuestRecord record, Assignment assignment) {
+  Guest& guest = guests_.at(record.spec.id);
+  count_modules(record.spec, 1);
+  count_modules(guest.record.spec, -1);
+  advance(guest, std::move(record), std::move(assignment));
+}
+
+void ClusterState::count_modules(const GuestSpec& spec, int change) {
+  for (const std::string& module : modules_of(spec)) {
+    if ((module_users_[module] += change) == 0) module_users_.erase(module);
+  }
 }
 
 void ClusterState::set_suspended(GuestId id, bool suspended) {
@@ -157,8 +171,7 @@ void ClusterState::remove(GuestId id) {
   const Guest guest = std::move(guests_.extract(id).mapped());
   withdraw(guest);
   names_.erase(guest.name());
-  const std::string& module = guest.record.spec.module;
-  if (--module_users_[module] == 0) module_users_.erase(module);
+  count_modules(guest.record.spec, -1);
   write(&guest.record, nullptr);
 }
 
@@ -256,7 +269,8 @@ void ClusterState::write(const GuestRecord* before, const GuestRecord* after) {
   }
   for (const HostId& host : new_hosts) {
     const bool knows = old_hosts.contains(host) && before->lineage == after->lineage &&
-                       before->assignment.epoch == after->assignment.epoch;
+                       before->assignment.epoch == after->assignment.epoch &&
+                       encode(before->spec) == encode(spec);
     if (!knows) place(host, {.config = replica_config_of(*after)});
   }
   chain_.append(std::move(writes));

@@ -33,6 +33,8 @@ class ClusterState {
   void choose_gateway(GuestId id, const GatewayId& gateway);
   // Gives `assignment` the next version.
   void reassign(GuestId id, Assignment assignment);
+  // For a record whose spec has changed. Hosts and the gateway are told.
+  void revise(cluster::GuestRecord record, Assignment assignment);
   // Either way the guest begins a new epoch.
   void set_suspended(GuestId id, bool suspended);
   // Begins a lineage that supersedes its own, and any other with up to `earlier` forced recoveries:
@@ -67,6 +69,7 @@ class ClusterState {
   Guest& admit(cluster::GuestRecord record);
   void advance(Guest& guest, cluster::GuestRecord record, Assignment assignment);
   uint64_t draw_nonce() const;
+  void count_modules(const GuestSpec& spec, int change);
   void enter(const Guest& guest);
   void withdraw(const Guest& guest);
   void rewrite(Guest& guest, cluster::GuestRecord record);
@@ -81,7 +84,7 @@ class ClusterState {
   std::set<HostId> draining_;
   std::map<GatewayId, cluster::GatewayRecord> gateways_;
   std::map<GatewayId, GatewayLoad> loads_;
-  std::map<std::string, size_t> module_users_;
+  std::map<std::string, int> module_users_;
   placement::Fleet fleet_;
 };
 

@@ -120,6 +120,10 @@ void Controller::deploy(Deployment deployment, Done<GuestStatus> done) {
   if (takes_command(done)) leader_->commands().deploy(std::move(deployment), std::move(done));
 }
 
+void Controller::upgrade(UpgradeOrder order, Done<GuestStatus> done) {
+  if (takes_command(done)) leader_->upgrader().start(std::move(order), std::move(done));
+}
+
 void Controller::stop(const std::string& name, const std::optional<std::string>& tenant,
                       Done<> done) {
   if (takes_command(done)) leader_->commands().stop(name, tenant, std::move(done));

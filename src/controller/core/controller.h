@@ -42,6 +42,8 @@ class Controller {
 
   // Done once the guest serves, or has halted.
   void deploy(Deployment deployment, Done<GuestStatus> done);
+  // Done once the new program has taken over, or the old one goes on.
+  void upgrade(UpgradeOrder order, Done<GuestStatus> done);
   // With a `tenant`, another's guest is not found.
   void stop(const std::string& name, const std::optional<std::string>& tenant, Done<> done);
   // Done once it serves there.

@@ -32,6 +32,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       sweeper_(context, state_),
       reporter_(context, mirror, detector, chain_, state_, health_, seats_, kept_, shares_),
       waiters_(context.loop, state_, reporter_),
+      upgrader_(context, chain_, state_, modules_, reporter_),
       commands_(context, {mirror, detector, chain_, state_, health_, seats_, gateways_, deployer_,
                           kept_, shares_, waiters_}) {
   detector.begin_term(term, {.on_change = std::bind_front(&Leader::follow_node, this),
@@ -55,6 +56,8 @@ bool Leader::is_out_of_touch() const {
 
 void Leader::end() {
   deployer_.cancel_all({Refusal::Kind::kNotLeader, "the leader has changed: try again"});
+  upgrader_.fail_all({Refusal::Kind::kUnavailable,
+                      "the leader changed meanwhile: see `tercet status` for the outcome"});
   chain_.fail_waiters();
   waiters_.fail_all({Refusal::Kind::kUnavailable,
                      "the leader changed meanwhile: see `tercet status` for the outcome"});
@@ -93,6 +96,7 @@ void Leader::tick() {
     deployer_.cancel_all(check_writable().error());
   }
   waiters_.poll();
+  upgrader_.tick();
   chain_.tick();
 }
 
@@ -124,6 +128,7 @@ void Leader::take_reports(const Hello& from, const Reports& reports) {
   if (!decides()) return seats_.review_later(reported);
   for (const GuestId id : reported) gateways_.review(*state_.find(id));
   seats_.review(reported);
+  for (const GuestId id : reported) upgrader_.review(id);
   waiters_.poll();
 }
 

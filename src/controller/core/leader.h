@@ -10,6 +10,7 @@
 #include "controller/core/kept_replicas.h"
 #include "controller/core/seat_reconciler.h"
 #include "controller/core/tombstone_sweeper.h"
+#include "controller/core/upgrader.h"
 
 namespace tercet::controller {
 
@@ -34,6 +35,7 @@ class Leader {
   // Ask this before giving a command.
   Outcome<> check_writable() const;
   CommandHandler& commands() { return commands_; }
+  Upgrader& upgrader() { return upgrader_; }
 
  private:
   void follow_node(Role role, const std::string& id);
@@ -66,6 +68,7 @@ class Leader {
   TombstoneSweeper sweeper_;
   StatusReporter reporter_;
   ServingWaiters waiters_;
+  Upgrader upgrader_;
   CommandHandler commands_;
 };
 

@@ -29,9 +29,10 @@ ModuleStore::ModuleStore(const Context& context, const Mirror& mirror, CommitCha
 
 // A module counts for each tenant whose guests use it, or else for the last that deployed it.
 ModuleStore::Usage ModuleStore::usage_of(const std::string& tenant) const {
-  std::set<std::string_view> used;
+  std::set<std::string> used;
   for (const auto& [id, guest] : state_.guests()) {
-    if (guest.record.spec.tenant == tenant) used.insert(guest.record.spec.module);
+    if (guest.record.spec.tenant != tenant) continue;
+    for (std::string& module : modules_of(guest.record.spec)) used.insert(std::move(module));
   }
   Usage usage;
   for (const auto& [hash, module] : modules_) {

@@ -18,6 +18,7 @@ struct Refusal {
     kNotFound,
     kConflict,     // The name is taken, or the node is in the wrong state.
     kNoRoom,       // The message says which limit was hit, and what would help.
+    kUndone,       // An upgrade was tried, and the old program goes on. Tenants may be told why.
     kNotLeader,    // Nothing was done: ask Controller::leader(), or wait for one.
     kNotYet,       // Nothing was done: ask again shortly.
     kUnavailable,  // It may or may not have been done.
@@ -39,6 +40,14 @@ struct Deployment {
   Bytes wasm;      // The caller has checked that it loads.
   std::vector<HostId> on;            // Empty to let the controller choose,
   std::optional<GatewayId> gateway;  // and likewise.
+};
+
+struct UpgradeOrder {
+  // A caller that has lost the answer may send the same order again, and it is carried out once.
+  std::string id;
+  GuestSpec from;   // The guest as it was when the order was checked.
+  Upgrade upgrade;  // The controller fills in its number and, with `wasm`, its module.
+  Bytes wasm;       // Empty to keep the module. The caller has checked that it loads.
 };
 
 struct HostStatus {

@@ -25,6 +25,18 @@ Result<json::Value> parse_sparse(ByteView body) {
   return json::parse_value(body);
 }
 
+template <class Request>
+Result<> parse_upload(ByteView body, Request& asked, api::ModuleUpload& module) {
+  return parse_sparse(body).and_then([&](const json::Value& value) {
+    return json::from_value(value, asked).and_then([&] { return json::from_value(value, module); });
+  });
+}
+
+Result<> check_tenant_may_call(const std::string& origin, const Applicant& applicant) {
+  if (std::ranges::count(applicant.rules.tenant_calls, origin) != 0) return {};
+  return fail("the operator must first allow calls to {}, with --tenant-call", origin);
+}
+
 // A tenant who could choose its hosts, or loosen its timing, could watch its neighbours. One who
 // could call any address could time the hosts themselves.
 Result<> check_tenant_may(const api::DeployRequest& asked, const Applicant& applicant) {
@@ -43,11 +55,8 @@ Result<> check_tenant_may(const api::DeployRequest& asked, const Applicant& appl
   for (const auto& [what, wanted] : privileges) {
     if (wanted) return fail("only the cluster's operator may {}: ask them to deploy it", what);
   }
-  for (const std::string& origin : asked.allowed_calls) {
-    if (std::ranges::count(applicant.rules.tenant_calls, origin) == 0) {
-      return fail("the operator must first allow calls to {}, with --tenant-call", origin);
-    }
-  }
+  for (const std::string& origin : asked.allowed_calls)
+    TERCET_TRY(check_tenant_may_call(origin, applicant));
   if (asked.host_name.empty()) return {};
   return check_tenant_has(asked.host_name, *applicant.tenant, applicant.rules.tenant_domains);
 }
@@ -85,7 +94,8 @@ Result<GuestSpec> make_spec(const api::DeployRequest& asked, const Timing& usual
                  .allowed_calls = asked.allowed_calls,
                  .credential_headers = asked.credential_headers,
                  .ignored_headers = asked.ignored_headers,
-                 .host_name = asked.host_name};
+                 .host_name = asked.host_name,
+                 .restart_on_crash = asked.restart_on_crash};
   TERCET_TRY(choose(spec.timing.rule, asked.timing, api::kTimingRules));
   TERCET_TRY(choose(spec.timing.release,
                     asked.release == api::kOldNameOfAtOnce ? api::kReleaseRules[0] : asked.release,
@@ -106,6 +116,50 @@ Result<Deployment> prepare(const api::DeployRequest& asked, const api::ModuleUpl
 
   if (!absl::Base64Unescape(module.wasm, &deployment.wasm)) return fail("wasm: expected base64");
   return deployment;
+}
+
+// It may keep what the operator has given it.
+Result<> check_tenant_may(const Revision& next, const GuestSpec& now, const Applicant& applicant) {
+  const Revision usual = revision_of(GuestSpec{}), present = revision_of(now);
+  for (const auto limit : {&Revision::mips, &Revision::memory_mib, &Revision::data_mib,
+                           &Revision::rate_limit, &Revision::bandwidth_mib, &Revision::key_limit}) {
+    if (next.*limit <= std::max(usual.*limit, present.*limit)) continue;
+    return fail("only the cluster's operator may raise a limit above its default: ask them");
+  }
+  for (const std::string& origin : next.allowed_calls) {
+    if (std::ranges::count(now.allowed_calls, origin) != 0) continue;
+    TERCET_TRY(check_tenant_may_call(origin, applicant));
+  }
+  return {};
+}
+
+Result<Revision> make_revision(const api::UpgradeRequest& asked, const GuestSpec& guest) {
+  Revision next = revision_of(guest);
+  const auto name_of = [](std::string_view variable) {
+    return variable.substr(0, variable.find('='));
+  };
+  for (const auto* changed : {&asked.unset_env, &asked.env}) {
+    for (const std::string& variable : *changed) {
+      std::erase_if(next.env, [&](const auto& old) { return name_of(old) == name_of(variable); });
+    }
+  }
+  next.env.insert(next.env.end(), asked.env.begin(), asked.env.end());
+  next.mips = asked.mips.value_or(next.mips);
+  next.memory_mib = asked.memory_mib.value_or(next.memory_mib);
+  next.data_mib = asked.data_mib.value_or(next.data_mib);
+  next.rate_limit = asked.rate_limit.value_or(next.rate_limit);
+  next.bandwidth_mib = asked.bandwidth_mib.value_or(next.bandwidth_mib);
+  next.key_limit = asked.key_limit.value_or(next.key_limit);
+  next.allowed_calls = asked.allowed_calls.value_or(next.allowed_calls);
+  next.restart_on_crash = asked.restart_on_crash.value_or(next.restart_on_crash);
+  if (asked.key_lifetime_s) {
+    TERCET_TRY(convert(next.key_lifetime, "the keys' lifetime", *asked.key_lifetime_s * 1000));
+  }
+  if (const auto& token = asked.caller_token) {
+    next.caller_token_hash = token->empty() ? "" : node::hash_token(*token);
+  }
+  for (const std::string& origin : next.allowed_calls) TERCET_TRY(net::parse_origin(origin));
+  return next;
 }
 
 }  // namespace
@@ -131,9 +185,7 @@ Outcome<Deployment> admit(ByteView body, const Applicant& applicant) {
   using Kind = Refusal::Kind;
   api::DeployRequest asked;
   api::ModuleUpload module;
-  const Result<> read = parse_sparse(body).and_then([&](const json::Value& value) {
-    return json::from_value(value, asked).and_then([&] { return json::from_value(value, module); });
-  });
+  const Result<> read = parse_upload(body, asked, module);
   if (!read) return refuse(Kind::kInvalid, "{}", read.error().message);
 
   if (applicant.tenant) {
@@ -148,6 +200,36 @@ Outcome<Deployment> admit(ByteView body, const Applicant& applicant) {
   TERCET_TRY(program_size);
   deployment->spec.program_size = *program_size;
   return std::move(*deployment);
+}
+
+Outcome<UpgradeOrder> admit_upgrade(ByteView body, const Applicant& applicant,
+                                    const GuestSpec& guest) {
+  using Kind = Refusal::Kind;
+  constexpr size_t kLongestId = 64;
+  api::UpgradeRequest asked;
+  api::ModuleUpload module;
+  const Result<Revision> next =
+      parse_upload(body, asked, module).and_then([&] { return make_revision(asked, guest); });
+  if (!next) return refuse(Kind::kInvalid, "{}", next.error().message);
+  if (asked.id.size() > kLongestId)
+    return refuse(Kind::kInvalid, "id: {} bytes at most", kLongestId);
+  if (applicant.tenant) {
+    if (const Result<> allowed = check_tenant_may(*next, guest, applicant); !allowed) {
+      return refuse(Kind::kForbidden, "{}", allowed.error().message);
+    }
+  }
+
+  UpgradeOrder order{asked.id.empty() ? node::draw_token() : asked.id, guest, {*next, asked.force}};
+  if (!absl::Base64Unescape(module.wasm, &order.wasm))
+    return refuse(Kind::kInvalid, "wasm: expected base64");
+  // The module that it has was tried when it came. The replicas find out whether it still fits.
+  if (order.wasm.empty()) return order;
+  GuestSpec alone = revised(guest, *next);
+  alone.first_revision.reset();
+  const Outcome<size_t> program_size = check_module(order.wasm, alone);
+  TERCET_TRY(program_size);
+  order.upgrade.to.program_size = *program_size;
+  return order;
 }
 
 }  // namespace tercet::controller

@@ -27,5 +27,8 @@ Result<Timing> paced(Timing timing, const api::Pacing& pacing);
 
 // Waits for a child process to try the module, so call it off the loop.
 Outcome<Deployment> admit(ByteView body, const Applicant& applicant);
+// The same for an upgrade of this guest, which the applicant may manage.
+Outcome<UpgradeOrder> admit_upgrade(ByteView body, const Applicant& applicant,
+                                    const GuestSpec& guest);
 
 }  // namespace tercet::controller

@@ -59,6 +59,8 @@ void ManagementApi::add_guest_routes() {
     if (const auto guest = find_guest(exchange); !guest) return refuse(exchange, guest.error());
     controller_.stop(exchange.name, exchange.tenant, when_done(exchange));
   });
+  route("POST", "/v1/guests/*/upgrade",
+        [this](const node::Exchange& exchange) { upgrade(exchange); });
   route("GET", "/v1/guests/*/logs",
         [this](const node::Exchange& exchange) { relay(exchange, "logs"); });
 }
@@ -182,6 +184,32 @@ void ManagementApi::check_and_deploy(const node::Exchange& exchange) {
       });
 }
 
+void ManagementApi::upgrade(const node::Exchange& exchange) {
+  Outcome<GuestStatus> guest = find_guest(exchange);
+  if (!guest) return refuse(exchange, guest.error());
+  if (!admissions_.has_room(exchange.tenant, exchange.body.size())) {
+    return exchange.refuse_for_now("too many deployments at once: try again");
+  }
+  admissions_.add(
+      exchange.tenant, exchange.body.size(),
+      [this, exchange, spec = std::move(guest->spec)] { check_and_upgrade(exchange, spec); });
+}
+
+// The answer needs no pacing: it follows an output of the guest, which has left on the schedule.
+void ManagementApi::check_and_upgrade(const node::Exchange& exchange, const GuestSpec& guest) {
+  offload(
+      node_.loop(), Lane::kBulk,
+      [body = exchange.body, applicant = Applicant{exchange.tenant, rules_}, guest] {
+        return admit_upgrade(body.view(), applicant, guest);
+      },
+      [this, exchange = node::Exchange{exchange.path, {}, exchange.tenant, {}, exchange.responder}](
+          Outcome<UpgradeOrder> admitted) {
+        admissions_.finish(exchange.tenant);
+        if (!admitted) return refuse(exchange, admitted.error());
+        controller_.upgrade(std::move(*admitted), when_serving(exchange));
+      });
+}
+
 Done<GuestStatus> ManagementApi::when_deployed(const node::Exchange& exchange,
                                                const std::string& name) {
   if (!exchange.tenant) return when_serving(exchange);
@@ -254,6 +282,8 @@ void ManagementApi::refuse(const node::Exchange& exchange, const Refusal& refusa
       return exchange.refuse(409, words("that name is taken: choose another, or stop that guest"));
     case Kind::kNoRoom:
       return exchange.refuse(507, words("there is no room for the guest: ask the operator"));
+    case Kind::kUndone:
+      return exchange.refuse(422, refusal.message);
     case Kind::kNotYet:
       return exchange.refuse_for_now(words("try again"));
     case Kind::kUnavailable:

@@ -34,6 +34,8 @@ class ManagementApi {
   void print_status();
   void deploy(const node::Exchange& exchange);
   void check_and_deploy(const node::Exchange& exchange);
+  void upgrade(const node::Exchange& exchange);
+  void check_and_upgrade(const node::Exchange& exchange, const GuestSpec& guest);
   // Answers a tenant only at one of the pacer's times.
   Done<GuestStatus> when_deployed(const node::Exchange& exchange, const std::string& name);
   void issue_token(const node::Exchange& exchange);

@@ -130,7 +130,10 @@ api::TenantGuestView tenant_view(const GuestStatus& guest, const OpenDeployments
                                          : GuestState::kServing),
           .reason = halted ? guest.halt_reason : "",
           .timing = std::string(api::kTimingRules[static_cast<size_t>(spec.timing.rule)]),
-          .release = std::string(api::kReleaseRules[static_cast<size_t>(spec.timing.release)])};
+          .release = std::string(api::kReleaseRules[static_cast<size_t>(spec.timing.release)]),
+          .module = spec.module,
+          .revision = spec.revision,
+          .upgrading = spec.upgrade.has_value()};
 }
 
 api::GuestView view(const GuestStatus& guest) {

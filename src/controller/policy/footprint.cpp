@@ -5,7 +5,14 @@
 namespace tercet::controller {
 
 placement::Start start_of(const GuestSpec& spec) {
-  return {{ReplicaMemory(spec).total_mib(), spec.mips}, spec.timing.seats(), spec.tenant};
+  placement::Demand demand{ReplicaMemory(spec).total_mib(), spec.mips};
+  // Either program may be the one that goes on.
+  if (spec.upgrade) {
+    const GuestSpec next = revised(spec, spec.upgrade->to);
+    demand = {std::max(demand.memory_mib, ReplicaMemory(next).total_mib()),
+              std::max(demand.mips, next.mips)};
+  }
+  return {demand, spec.timing.seats(), spec.tenant};
 }
 
 placement::Footprint footprint_of(const Guest& guest, placement::Fleet& fleet) {

@@ -104,6 +104,9 @@ constexpr Duration kRecoveryGrace = 3s;
 // What free shares owe is written this often. A new leader has them pay at most this much again.
 constexpr Duration kSharesSavePeriod = 60s;
 
+// A caller waits this long for an upgrade to end: for hosts to load the module, and for the limits
+// that the two programs have.
+constexpr Duration kUpgradeLimit = 60s;
 // A caller waits this long for its guest to serve.
 constexpr Duration kServeLimit = 30s;
 // And then this long for it to be ready or to halt, since some guests compute for ever.

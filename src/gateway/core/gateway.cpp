@@ -43,7 +43,7 @@ void Gateway::assign(const GuestSpec& spec, const Assignment& assignment) {
   if (GuestFrontend* frontend = frontend_of(id)) {
     if (assignment.epoch < frontend->epoch()) return;
     if (assignment.epoch == frontend->epoch()) {
-      frontend->reassign(assignment);
+      frontend->reassign(spec, assignment);
       return request_poll(id);
     }
     unassign(id);

@@ -55,7 +55,15 @@ void GuestFrontend::set_members(std::vector<Member> members) {
   for (const Member& member : std::exchange(members_, std::move(members))) links_.let_go(member);
 }
 
-void GuestFrontend::reassign(const Assignment& assignment) {
+void GuestFrontend::adopt(const GuestSpec& spec) {
+  if (spec.rate_limit != spec_.rate_limit) rate_limit_ = TokenBucket(spec.rate_limit);
+  spec_ = spec;
+}
+
+void GuestFrontend::reassign(const GuestSpec& spec, const Assignment& assignment) {
+  // An upgrade takes effect here before etcd knows of its outcome.
+  if (spec.revision >= spec_.revision) adopt(spec);
+  sequencer_.order_upgrade(spec_.upgrade);
   set_members(assignment.members());
   sequencer_.reassign(assignment, loop_.now());
 }
@@ -201,7 +209,7 @@ std::optional<RealTime> GuestFrontend::poll(protocol::Sequencer::Now now) {
 
   // A slip is reported at once, so that a guest cannot be stopped before its share knows of it.
   const Signature signature{sequencer_.report_signature(now.real), halt_reason_.has_value(),
-                            egress_ ? sequencer_.schedule()->slips() : 0};
+                            egress_ ? sequencer_.schedule()->slips() : 0, upgrade_.number};
   if (std::exchange(reported_, signature) != signature && options_.on_report) {
     options_.on_report(report(now.real));
   }
@@ -241,9 +249,12 @@ bool GuestFrontend::awaits(OutputKind kind, uint64_t id) const {
     case OutputKind::kCall:
       return calls_.awaits(id);
     case OutputKind::kLog:
-      return !last_log_line_ || id > *last_log_line_;
+      return !voted_log_lines_.contains(id);
     case OutputKind::kHalt:
-      return !halt_voted_;
+      // A replica that replays its log may halt once more in a program that has been replaced.
+      return !halt_voted_ && id >= spec_.revision;
+    case OutputKind::kUpgrade:
+      return id > voted_upgrade_;
   }
   return false;
 }
@@ -263,10 +274,13 @@ void GuestFrontend::on_voted(Output output) {
       calls_.note_voted(output.id);
       break;
     case OutputKind::kLog:
-      last_log_line_ = output.id;
+      voted_log_lines_.insert(output.id);
       break;
     case OutputKind::kHalt:
       halt_voted_ = true;
+      break;
+    case OutputKind::kUpgrade:
+      voted_upgrade_ = output.id;
       break;
   }
   egress_ ? egress_->hold(std::move(output)) : release(output, loop_.now());
@@ -284,6 +298,8 @@ void GuestFrontend::release(const Output& output, RealTime leave_at) {
       return calls_.place(output.id, output.payload.view());
     case OutputKind::kLog:
       return keep_log_line(output);
+    case OutputKind::kUpgrade:
+      return end_upgrade(output);
     case OutputKind::kHalt:
       halt_reason_ = output.payload.view();
   }
@@ -308,10 +324,17 @@ void GuestFrontend::reply(const Output& output, RealTime leave_at) {
                   .owner = &output.payload});
 }
 
+void GuestFrontend::end_upgrade(const Output& output) {
+  upgrade_ = {output.id, Bytes(output.payload.view())};
+  if (upgrade_.failure.empty() && spec_.upgrade && spec_.upgrade->to.number == output.id) {
+    adopt(revised(spec_, spec_.upgrade->to));
+  }
+}
+
 void GuestFrontend::keep_log_line(const Output& output) {
   // A copy, so that a line does not keep its whole frame alive.
-  log_lines_.push_back(
-      {output.kind, output.id, output.at, SharedBytes(Bytes(output.payload.view()))});
+  log_lines_.insert(std::ranges::upper_bound(log_lines_, output.id, {}, &Output::id),
+                    {output.kind, output.id, output.at, SharedBytes(Bytes(output.payload.view()))});
   log_bytes_ += sizeof(Output) + output.payload.size();
   for (; log_bytes_ > kMaxLogBytes; log_lines_.pop_front()) {
     log_bytes_ -= sizeof(Output) + log_lines_.front().payload.size();
@@ -321,6 +344,7 @@ void GuestFrontend::keep_log_line(const Output& output) {
 GuestReport GuestFrontend::report(RealTime now) const {
   GuestReport report = sequencer_.report(now);
   report.halt_reason = halt_reason_.value_or("");
+  report.upgrade = upgrade_;
   if (halt_reason_ && report.state == GuestState::kServing) {
     report.state = GuestState::kHalted;
     report.reason = *halt_reason_;

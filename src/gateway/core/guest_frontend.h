@@ -27,7 +27,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   Epoch epoch() const { return epoch_; }
   protocol::Sequencer& sequencer() { return sequencer_; }
   const protocol::Sequencer& sequencer() const { return sequencer_; }
-  void reassign(const Assignment& assignment);
+  void reassign(const GuestSpec& spec, const Assignment& assignment);
 
   void submit(const ClientInput& input, Await await, Respond respond, Arrival arrival);
   void count_refusal() { ++requests_, ++refused_; }
@@ -70,10 +70,12 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void reply(const Output& output, RealTime leave_at);
   void acknowledge_before(VirtualTime anchor, RealTime leave_at);
   void keep_log_line(const Output& output);
+  void end_upgrade(const Output& output);
+  void adopt(const GuestSpec& spec);
   Duration reply_timeout(RealTime now);
   std::optional<RealTime> next_tick(RealTime now);
 
-  const GuestSpec spec_;
+  GuestSpec spec_;
   const Epoch epoch_;
   const GatewayOptions& options_;
   Loop& loop_;
@@ -97,11 +99,14 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
 
   std::deque<Output> log_lines_;
   size_t log_bytes_ = 0;
-  std::optional<uint64_t> last_log_line_;
+  // Replicas repeat the end of the log for a new gateway, and newer lines may overtake that.
+  NumberSet voted_log_lines_;
+  uint64_t voted_upgrade_ = 0;
+  UpgradeOutcome upgrade_;  // Once released.
   bool halt_voted_ = false;
   std::optional<std::string> halt_reason_;  // Once released, and so after its last log lines.
 
-  using Signature = std::tuple<uint64_t, bool, uint64_t>;
+  using Signature = std::tuple<uint64_t, bool, uint64_t, uint64_t>;
   std::optional<Signature> reported_;
   uint64_t requests_ = 0;
   uint64_t replies_ = 0;

@@ -5,14 +5,11 @@
 #include "common/base/xxh3.h"
 
 namespace tercet::memory {
-namespace {
 
 bool is_zero_page(const void* content) {
   static constexpr char kZeros[kPageSize] = {};
   return std::memcmp(content, kZeros, kPageSize) == 0;
 }
-
-}  // namespace
 
 PageHasher::PageHasher(ByteView seed) {
   Bytes stream;

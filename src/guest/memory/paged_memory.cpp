@@ -22,12 +22,7 @@ size_t mapping_size(size_t capacity) {
   return capacity + whole_pages(capacity / kPageSize * (sizeof(Digest) + 1) + 1);
 }
 
-}  // namespace
-
-Result<std::unique_ptr<PagedMemory>> PagedMemory::reserve(size_t capacity, PageId first_page,
-                                                          const PageHasher& hasher) {
-  capacity = whole_pages(capacity);
-  TERCET_CHECK(capacity / kPageSize <= std::numeric_limits<PageId>::max() - first_page);
+Result<char*> map(size_t capacity) {
   void* mapping = mmap(nullptr, mapping_size(capacity), PROT_READ | PROT_WRITE,
                        MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (mapping == MAP_FAILED) {
@@ -35,34 +30,122 @@ Result<std::unique_ptr<PagedMemory>> PagedMemory::reserve(size_t capacity, PageI
   }
   // Where huge pages are the default, one written byte would cost 2 MiB.
   madvise(mapping, mapping_size(capacity), MADV_NOHUGEPAGE);
-  return std::unique_ptr<PagedMemory>(
-      new PagedMemory(static_cast<char*>(mapping), capacity, first_page, hasher));
+  return static_cast<char*>(mapping);
 }
 
-PagedMemory::PagedMemory(char* mapping, size_t capacity, PageId first_page,
-                         const PageHasher& hasher)
-    : data_(mapping),
-      digests_(reinterpret_cast<Digest*>(mapping + capacity)),
-      states_(reinterpret_cast<uint8_t*>(digests_ + capacity / kPageSize)),
-      capacity_(capacity),
-      first_page_(first_page),
-      hasher_(hasher) {}
+}  // namespace
 
-PagedMemory::~PagedMemory() { munmap(data_, mapping_size(capacity_)); }
+Result<std::unique_ptr<PagedMemory>> PagedMemory::reserve(size_t capacity, PageId first_page,
+                                                          const PageHasher& hasher, size_t span) {
+  capacity = whole_pages(capacity);
+  span = std::max(capacity, whole_pages(span));
+  TERCET_CHECK(span / kPageSize <= std::numeric_limits<PageId>::max() - first_page);
+  const Result<char*> mapping = map(capacity);
+  TERCET_TRY(mapping);
+  return std::unique_ptr<PagedMemory>(
+      new PagedMemory(*mapping, capacity, span, first_page, hasher));
+}
+
+PagedMemory::PagedMemory(char* mapping, size_t capacity, size_t span, PageId first_page,
+                         const PageHasher& hasher)
+    : capacity_(capacity), span_(span), first_page_(first_page), hasher_(hasher) {
+  place_at(mapping, capacity);
+}
+
+PagedMemory::~PagedMemory() { munmap(data_, mapping_size(reserved_)); }
+
+void PagedMemory::place_at(char* mapping, size_t reserved) {
+  data_ = mapping;
+  digests_ = reinterpret_cast<Digest*>(mapping + reserved);
+  states_ = reinterpret_cast<uint8_t*>(digests_ + reserved / kPageSize);
+  reserved_ = reserved;
+}
 
 void PagedMemory::grow_to(size_t size) {
   TERCET_CHECK(size <= capacity_);
   size_ = std::max(size_, size);
+  extent_ = std::max(extent_, size);
+}
+
+Result<> PagedMemory::set_capacity(size_t capacity) {
+  capacity = whole_pages(capacity);
+  if (capacity > span_) return fail("a memory may be {} MiB at most", span_ >> 20);
+  if (capacity > reserved_) TERCET_TRY(enlarge(capacity));
+  capacity_ = capacity;
+  return {};
+}
+
+Result<> PagedMemory::enlarge(size_t reserved) {
+  const Result<char*> mapping = map(reserved);
+  TERCET_TRY(mapping);
+  const std::span old(data_, mapping_size(reserved_));
+  const Digest* digests = digests_;
+  const uint8_t* states = states_;
+  place_at(*mapping, reserved);
+  std::copy_n(digests, page_count(), digests_);
+  std::copy_n(states, page_count(), states_);
+  for (size_t page = 0; page < page_count(); ++page) {
+    if (states_[page] == 0 && digests_[page] == Digest{}) continue;
+    std::memcpy(data_ + page * kPageSize, old.data() + page * kPageSize, kPageSize);
+  }
+  munmap(old.data(), old.size());
+  return {};
+}
+
+Result<size_t> PagedMemory::reach(PageId id) {
+  TERCET_CHECK(owns(id));
+  const size_t page = id - first_page_;
+  const size_t end = (page + 1) * kPageSize;
+  if (end > reserved_) TERCET_TRY(enlarge(std::min(2 * end, span_)));
+  extent_ = std::max(extent_, end);
+  return page;
 }
 
 char* PagedMemory::write(size_t offset, size_t length) {
   TERCET_CHECK(contains(offset, length));
   if (length == 0) return data_ + offset;
   for (size_t page = offset / kPageSize; page <= (offset + length - 1) / kPageSize; ++page) {
-    if (states_[page] & kFrozen) thaw_page(page);
-    states_[page] |= kWritten;
+    if (!(states_[page] & kWritten)) open_page(page);
   }
   return data_ + offset;
+}
+
+void PagedMemory::open_page(size_t page) {
+  if (states_[page] & kFrozen) thaw_page(page);
+  if (watcher_ && !(states_[page] & kWatched)) {
+    states_[page] |= kWatched;
+    watcher_->before_first_write(first_page_ + page, {data_ + page * kPageSize, kPageSize});
+  }
+  states_[page] |= kWritten | kChanged;
+}
+
+void PagedMemory::set_watcher(Watcher* watcher) {
+  watcher_ = watcher;
+  for (uint8_t& state : std::span(states_, page_count())) state &= ~(kWritten | kWatched);
+}
+
+Result<> PagedMemory::note_watched(PageId id) {
+  return reach(id).map([this](size_t page) { states_[page] |= kWatched; });
+}
+
+Result<> PagedMemory::put_page(PageId id, ByteView content) {
+  const Result<size_t> page = reach(id);
+  TERCET_TRY(page);
+  open_page(*page);
+  char* place = data_ + *page * kPageSize;
+  content.empty() ? std::memset(place, 0, kPageSize)
+                  : std::memcpy(place, content.data(), kPageSize);
+  return {};
+}
+
+void PagedMemory::discard_from(size_t offset) {
+  TERCET_CHECK(!watcher_ && offset % kPageSize == 0);
+  if (offset >= extent_) return;
+  for (size_t page = offset / kPageSize; page < page_count(); ++page) {
+    if (states_[page] & kFrozen) thaw_page(page);
+    states_[page] = (states_[page] & kDiffers) | (digests_[page] == Digest{} ? 0 : kChanged);
+  }
+  TERCET_CHECK(madvise(data_ + offset, whole_pages(extent_) - offset, MADV_DONTNEED) == 0);
 }
 
 void PagedMemory::write(size_t offset, ByteView bytes) {
@@ -72,20 +155,20 @@ void PagedMemory::write(size_t offset, ByteView bytes) {
 
 size_t PagedMemory::freeze(bool copying) {
   TERCET_CHECK(frozen_ == 0);
-  if (injected_bit_ && (states_[*injected_bit_ / 8 / kPageSize] & kWritten)) {
+  if (injected_bit_ && (states_[*injected_bit_ / 8 / kPageSize] & kChanged)) {
     flip(*injected_bit_ ^ 1);
     injected_bit_.reset();
   }
   copying_ = copying;
   thaw_cursor_ = 0;
   // A page is hashed again whenever it is copied, so that the hash vouches for the copy.
-  const uint8_t wanted = copying ? kWritten | kDiffers : kWritten;
+  const uint8_t wanted = copying ? kChanged | kDiffers : kChanged;
   size_t changed = 0;
   for (uint8_t& state : std::span(states_, page_count())) {
-    if (state == 0) continue;
+    if (!(state & (kChanged | kDiffers))) continue;
     ++changed;
     if (!(state & wanted)) continue;
-    state = (state & kDiffers) | kFrozen;
+    state = (state & (kDiffers | kWatched)) | kFrozen;
     ++frozen_;
   }
   return changed;
@@ -104,7 +187,7 @@ void PagedMemory::thaw_page(size_t page) {
   const bool differs = (states_[page] & kDiffers) || digest != digests_[page];
   record(page, digest);
   if (differs && copying_) copy_page(page);
-  states_[page] = differs && !copying_ ? kDiffers : 0;
+  states_[page] = (states_[page] & kWatched) | (differs && !copying_ ? kDiffers : 0);
   --frozen_;
 }
 
@@ -138,9 +221,10 @@ Result<size_t> PagedMemory::apply(const Delta& delta) {
   size_t taken = 0;
   for (size_t i = 0; i < delta.pages.size(); ++i) {
     if (!owns(delta.pages[i])) continue;
+    TERCET_TRY(reach(delta.pages[i]));
     const size_t page = delta.pages[i] - first_page_;
     const char* content = delta.data.data() + i * kPageSize;
-    grow_to((page + 1) * kPageSize);
+    grow_to(std::min((page + 1) * kPageSize, capacity_));
     std::memcpy(data_ + page * kPageSize, content, kPageSize);
     record(page, digest_of(page, content));
     ++taken;
@@ -152,10 +236,11 @@ Result<size_t> PagedMemory::apply(const Delta& delta) {
 // It is only advice: where the kernel refuses it, the pages are faulted in as they are written.
 void PagedMemory::populate(std::span<const PageId> pages) {
   constexpr size_t kShortestRun = 8;
+  const auto fits = [this](PageId id) { return id - first_page_ < reserved_ / kPageSize; };
   while (!pages.empty()) {
     size_t run = 1;
-    while (run < pages.size() && pages[run] == pages[0] + run && owns(pages[run])) ++run;
-    if (run >= kShortestRun && owns(pages[0])) {
+    while (run < pages.size() && pages[run] == pages[0] + run && fits(pages[run])) ++run;
+    if (run >= kShortestRun && fits(pages[0])) {
       madvise(data_ + (pages[0] - first_page_) * kPageSize, run * kPageSize, MADV_POPULATE_WRITE);
     }
     pages = pages.subspan(run);
@@ -184,7 +269,7 @@ bool PagedMemory::scrub_pages(size_t first, size_t count) const {
     }
     for (size_t page = start; page < start + length; ++page) {
       const bool untouched = !(resident[page - start] & 1) && digests_[page] == Digest{};
-      if (untouched || (states_[page] & (kWritten | kFrozen))) continue;
+      if (untouched || (states_[page] & (kChanged | kFrozen))) continue;
       if (digest_of(page, data_ + page * kPageSize) != digests_[page]) return false;
     }
   }

@@ -1,6 +1,6 @@
 // A flat run of bytes whose hash and snapshots cost what changed, not what it holds.
 //
-// It starts as zeros, never moves, and takes real memory only for pages that are written. Writers
+// It starts as zeros, and takes real memory only for pages that are written. Writers
 // announce the first write to each page, and only those pages are hashed again. The hash is the sum
 // of the pages' digests, so it depends on the content alone: not on the size, nor on when it was
 // taken.
@@ -28,18 +28,36 @@ class PagedMemory {
   // Set in a page's state if it may be written without a call of write().
   static constexpr uint8_t kWritten = 1;
 
+  // Is shown each page just before the first write to it.
+  class Watcher {
+   public:
+    virtual void before_first_write(PageId page, ByteView content) = 0;
+
+   protected:
+    ~Watcher() = default;
+  };
+
   // Reserves address space for `capacity` bytes, rounded up to pages; size() starts at zero. In
   // deltas its pages are named from `first_page` on, so that several memories can share one.
+  // `span` is the most that its capacity may become, if that is more.
   static Result<std::unique_ptr<PagedMemory>> reserve(size_t capacity, PageId first_page,
-                                                      const PageHasher& hasher);
+                                                      const PageHasher& hasher, size_t span = 0);
   PagedMemory(const PagedMemory&) = delete;
   PagedMemory& operator=(const PagedMemory&) = delete;
   ~PagedMemory();
 
   size_t capacity() const { return capacity_; }
   size_t size() const { return size_; }
+  // All from here on is zeros. It differs between replicas.
+  size_t extent() const { return extent_; }
   // Makes size() at least `size`, which must be within capacity(). It costs nothing.
   void grow_to(size_t size);
+
+  // It may move the memory, so whoever has its addresses must not use them again.
+  Result<> set_capacity(size_t capacity);
+  // Makes size() zero, and leaves the content as it is.
+  void forget_size() { size_ = 0; }
+  bool owns(PageId id) const { return id - first_page_ < span_ / kPageSize; }
 
   bool contains(uint64_t offset, uint64_t length) const {
     return length <= size_ && offset <= size_ - length;
@@ -55,6 +73,15 @@ class PagedMemory {
   // For the interpreter, which checks bounds itself. The states are one byte a page.
   char* unchecked_data() { return data_; }
   const uint8_t* page_states() const { return states_; }
+
+  // From now on, in place of any other. Null for none.
+  void set_watcher(Watcher* watcher);
+  // The watcher has seen this page, before a restore.
+  Result<> note_watched(PageId id);
+  // Writes a whole page, whatever size() is. Empty `content` stands for zeros.
+  Result<> put_page(PageId id, ByteView content);
+  // Makes zeros of all from this multiple of kPageSize on, and frees it. Only with no watcher.
+  void discard_from(size_t offset);
 
   // Only while no page is frozen. With `copying`, the pages that differ from their last copies are
   // copied too. Returns how many pages those are, at most.
@@ -82,13 +109,20 @@ class PagedMemory {
   void corrupt(uint64_t entropy);
 
  private:
-  static constexpr uint8_t kFrozen = 2;   // Its digest is yet to be taken.
-  static constexpr uint8_t kDiffers = 4;  // From its last copy.
+  static constexpr uint8_t kFrozen = 2;    // Its digest is yet to be taken.
+  static constexpr uint8_t kDiffers = 4;   // From its last copy.
+  static constexpr uint8_t kChanged = 8;   // Perhaps, since it was last frozen.
+  static constexpr uint8_t kWatched = 16;  // The watcher has seen it.
 
-  PagedMemory(char* mapping, size_t capacity, PageId first_page, const PageHasher& hasher);
+  PagedMemory(char* mapping, size_t capacity, size_t span, PageId first_page,
+              const PageHasher& hasher);
 
-  size_t page_count() const { return (size_ + kPageSize - 1) / kPageSize; }
-  bool owns(PageId id) const { return id - first_page_ < capacity_ / kPageSize; }
+  size_t page_count() const { return (extent_ + kPageSize - 1) / kPageSize; }
+  void place_at(char* mapping, size_t reserved);
+  Result<> enlarge(size_t reserved);
+  // Makes room for a page that it owns, and gives its place.
+  Result<size_t> reach(PageId id);
+  [[gnu::noinline]] void open_page(size_t page);
   void thaw_page(size_t page);
   void copy_page(size_t page);
   void populate(std::span<const PageId> pages);
@@ -104,6 +138,10 @@ class PagedMemory {
 
   size_t capacity_;
   size_t size_ = 0;
+  size_t extent_ = 0;  // The largest size that it has had.
+  size_t reserved_;    // The largest capacity.
+  size_t span_;
+  Watcher* watcher_ = nullptr;
   PageId first_page_;
   PageHasher hasher_;
   Digest hash_;

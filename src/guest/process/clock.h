@@ -39,6 +39,17 @@ class Clock {
     base_time_ = time;
   }
 
+  // The count and the time of its last jump.
+  struct Base {
+    uint64_t count;
+    VirtualTime time;
+  };
+  Base base() const { return {base_count_, base_time_}; }
+  void set_base(Base base) {
+    base_count_ = base.count;
+    base_time_ = base.time;
+  }
+
   void set_speed(uint64_t count, uint32_t mips) {
     if (mips == mips_) return;
     base_time_ = at(count);

@@ -19,4 +19,12 @@ constexpr uint64_t of_random(size_t size) { return 200 + size / 8; }
 constexpr Duration of_output(size_t size) { return 1us + 16ns * size; }
 constexpr Duration kCall = 100us;
 
+// Of taking a guest back to before the request on which it crashed, whatever there is to replay.
+constexpr Duration kReplay = 5ms;
+// Of starting it again on its files.
+constexpr Duration kRestart = 100ms;
+// When a program is replaced: of looking at a page, and of keeping it so that it can be put back.
+constexpr Duration kClearedPage = 1us;
+constexpr Duration kKeptPage = 6us;
+
 }  // namespace tercet::guest::cost

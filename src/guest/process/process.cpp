@@ -49,13 +49,14 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
   return process;
 }
 
-void Process::run(VirtualTime horizon, uint64_t limit) {
+bool Process::run(VirtualTime horizon, uint64_t limit) {
   TERCET_CHECK(phase() == Phase::kRunning);
   const wasm::Stop stop =
       context_.instance.run(std::min(limit, context_.state.clock.count_at(horizon)));
   stopped_at_ = now();
-  if (stop == wasm::Stop::kHostCall) return serve_host_call();
-  if (stop != wasm::Stop::kLimit) end_call(stop);
+  if (stop == wasm::Stop::kLimit) return false;
+  stop == wasm::Stop::kHostCall ? serve_host_call() : end_call(stop);
+  return true;
 }
 
 void Process::wake(GuestEvent event) {
@@ -71,10 +72,21 @@ void Process::time_out() {
   context_.state.phase = Phase::kRunning;
 }
 
-Lifecycle Process::lifecycle() const {
-  const bool has_waited = context_.state.has_waited;
-  if (phase() == Phase::kHalted) return has_waited ? Lifecycle::kHalted : Lifecycle::kFailedToStart;
-  return has_waited ? Lifecycle::kReady : Lifecycle::kStartingUp;
+std::string Process::stack_trace() const {
+  std::string trace;
+  for (const uint32_t function : context_.instance.stack_trace()) {
+    trace += fmt::format("  in {}\n", executable_.module.name_of(function));
+  }
+  return trace;
+}
+
+void Process::carry_on_from(const Process& last) {
+  const ProcessState& state = last.context_.state;
+  context_.state.clock = state.clock;
+  set_moment(last.moment());
+  context_.state.calendar_origin = state.calendar_origin;
+  context_.state.random_draws = state.random_draws;
+  context_.state.log_limiter = state.log_limiter;
 }
 
 void Process::add_to(memory::GuestLines& lines) {

@@ -3,7 +3,6 @@
 
 #include <memory>
 
-#include "common/model/lifecycle.h"
 #include "common/model/spec.h"
 #include "guest/process/executable.h"
 #include "guest/process/process_context.h"
@@ -25,8 +24,12 @@ class Process {
   uint64_t instructions() const { return context_.instance.instructions(); }
   // When a process that is not running will wake by itself, or kNever.
   VirtualTime deadline() const { return context_.state.deadline; }
-  Lifecycle lifecycle() const;
   const std::string& halt_reason() const { return context_.state.halt_reason; }
+
+  // Of a process that has halted: one line for each of its innermost calls.
+  std::string stack_trace() const;
+  bool has_waited() const { return context_.state.has_waited; }
+  bool saves() const { return context_.state.saves; }
 
   // When the guest made the call that it is in, or halted. It is before the horizon given to
   // run(), which now() no longer need be once the call has been charged for.
@@ -34,17 +37,35 @@ class Process {
 
   // While running: carries on through one call to the host at most. It stops short of whatever
   // would happen at or after `horizon`, or at or after `limit` instructions.
-  void run(VirtualTime horizon, uint64_t limit);
+  // False if it stopped short.
+  bool run(VirtualTime horizon, uint64_t limit);
 
   // While waiting: hands over the event.
   void wake(GuestEvent event);
   // While waiting or sleeping: the deadline has come.
   void time_out();
 
+  void halt(std::string reason) { context_.halt(std::move(reason)); }
+
   // Does nothing if it is already that late.
   void jump_to(VirtualTime time) { context_.state.clock.jump(instructions(), time); }
   void set_speed(uint32_t mips) { context_.state.clock.set_speed(instructions(), mips); }
   void set_calendar_origin(WallTime origin) { context_.state.calendar_origin = origin; }
+  // All that jumps and charges change.
+  struct Moment {
+    uint64_t instructions;
+    Clock::Base clock;
+  };
+  Moment moment() const { return {instructions(), context_.state.clock.base()}; }
+  void set_moment(const Moment& moment) {
+    charge(moment.instructions - instructions());
+    context_.state.clock.set_base(moment.clock);
+  }
+
+  // Takes over what must not go back when a program is replaced or rolled back: the clocks, the
+  // place in the random stream, and the allowance for its log.
+  void carry_on_from(const Process& last);
+
   // For work that is done on the guest's behalf.
   void charge(uint64_t instructions) { context_.instance.charge(instructions); }
   void charge(Duration time) { charge(context_.state.clock.worth(time)); }

@@ -28,7 +28,7 @@ enum class Phase : uint8_t {
 
 struct GuestEvent {
   uint64_t id = 0;    // The number by which the guest knows the request or the call.
-  SharedBytes input;  // One encoded Input.
+  SharedBytes input;  // One encoded Input. Empty for the word to save.
 
   TERCET_FIELDS(id, input)
 };
@@ -40,6 +40,7 @@ struct ProcessState {
   Phase phase = Phase::kRunning;
   bool in_main = false;     // The module's start section is behind it.
   bool has_waited = false;  // For an event, ever.
+  bool saves = false;       // It has asked to be told of an upgrade.
   VirtualTime deadline;
   std::optional<GuestEvent> unread;
   uint64_t random_draws = 0;
@@ -47,8 +48,8 @@ struct ProcessState {
   std::string halt_reason;
   files::DescriptorTable descriptors;
 
-  TERCET_FIELDS(clock, calendar_origin, phase, in_main, has_waited, deadline, unread, random_draws,
-                log_limiter, halt_reason, descriptors)
+  TERCET_FIELDS(clock, calendar_origin, phase, in_main, has_waited, saves, deadline, unread,
+                random_draws, log_limiter, halt_reason, descriptors)
 };
 
 // Thrown at a bad pointer, and ends the guest. So it happens once at most.

@@ -26,12 +26,13 @@ struct EventLayout {
 };
 
 struct EventContent {
-  enum Kind : uint32_t { kRequest = 1, kCallResult = 2 } kind;
+  enum Kind : uint32_t { kRequest = 1, kCallResult = 2, kSave = 3 } kind;
   uint16_t status;
   std::array<ByteView, 4> texts;
 };
 
 EventContent content_of(const GuestEvent& event) {
+  if (event.input.empty()) return {EventContent::kSave, 0, {}};
   return std::visit(
       Overloaded{[](const ClientInput& input) {
                    const auto& [method, target, headers, body] = input.request;
@@ -108,9 +109,15 @@ Value call(ProcessContext& context, Arguments arguments) {
 
 Value now(ProcessContext& context, Arguments) { return context.now().time_since_epoch().count(); }
 
+Value ask_to_save(ProcessContext& context, Arguments) {
+  context.state.saves = true;
+  return 0;
+}
+
 constexpr HostFunction kFunctions[] = {
-    {"wait", "I", "i", wait},         {"read", "iii", "i", read}, {"reply", "Iiiiii", "i", reply},
-    {"call", "iiiiiiiiI", "I", call}, {"now", "", "I", now},
+    {"wait", "I", "i", wait},        {"read", "iii", "i", read},
+    {"reply", "Iiiiii", "i", reply}, {"call", "iiiiiiiiI", "I", call},
+    {"now", "", "I", now},           {"ask_to_save", "", "", ask_to_save},
 };
 
 }  // namespace

@@ -60,8 +60,6 @@ void ByteQueue::add_block() {
   }
 }
 
-void ByteQueue::cover_blocks() {
-  memory_.grow_to((state_.blocks.size() + state_.spare_blocks.size()) * kBlockSize);
-}
+void ByteQueue::cover_blocks() { memory_.grow_to(memory_in_use(state_)); }
 
 }  // namespace tercet::replica

@@ -26,6 +26,10 @@ class ByteQueue {
   // The capacity that a memory needs for a queue of `size` bytes.
   static constexpr size_t memory_for(size_t size) { return size + 2 * kBlockSize; }
 
+  static size_t memory_in_use(const State& state) {
+    return (state.blocks.size() + state.spare_blocks.size()) * kBlockSize;
+  }
+
   ByteQueue(memory::PagedMemory& memory, State state);
 
   uint64_t begin() const { return state_.begin; }

@@ -26,44 +26,48 @@ void fold(const memory::PageHasher& hasher, Digest& digest, ByteView bytes, Numb
 }  // namespace
 
 struct Engine::Core {
-  ByteView process;
+  Supervisor::State supervisor;
   Inbox::State inbox;
   OpenRequests::State requests;
   KeyTable::State keys;
   Plain plain;
 
-  TERCET_FIELDS(process, inbox, requests, keys, plain)
+  TERCET_FIELDS(supervisor, inbox, requests, keys, plain)
 };
 
-Result<std::unique_ptr<Engine>> Engine::open(const guest::Executable& executable,
-                                             const GuestSpec& spec, Memories& memories,
-                                             ByteView core) {
+Result<std::unique_ptr<Engine>> Engine::open(Executables& executables, const GuestSpec& spec,
+                                             Memories& memories, ByteView core) {
   auto past = core.empty() ? Core{} : decode<Core>(core);
   if (!past) return fail("the snapshot's core is malformed");
-  const ByteView saved_process = past->process;
-  std::unique_ptr<Engine> engine(new Engine(spec, memories, std::move(*past)));
-  auto process = guest::Process::open(executable, spec, *memories.guest, *memories.files, *engine,
-                                      saved_process);
-  TERCET_TRY(process);
-  engine->process_ = std::move(*process);
+  const GuestSpec in_force = Supervisor::spec_in(past->supervisor.plain, spec);
+  TERCET_TRY(memories.make_room_for_keys(in_force, ByteQueue::memory_in_use(past->keys.records)));
+  std::unique_ptr<Engine> engine(new Engine(in_force, executables, memories, *past));
+  TERCET_TRY(engine->supervisor_.open(std::move(past->supervisor)));
   return engine;
 }
 
-Engine::Engine(const GuestSpec& spec, Memories& memories, Core core)
-    : mips_(spec.mips),
-      hasher_(memories.hasher),
+std::optional<std::string> Engine::missing_module(const Executables& executables,
+                                                  const GuestSpec& spec, ByteView core) {
+  const auto plain = core.empty() ? Supervisor::Plain{} : Decoder(core).take<Supervisor::Plain>();
+  return Supervisor::missing_module(plain, Supervisor::spec_in(plain, spec), executables);
+}
+
+Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memories, Core& core)
+    : hasher_(memories.hasher),
       bandwidth_mib_(spec.bandwidth_mib),
       key_hasher_(spec),
+      supervisor_(spec, executables, memories, *this),
       inbox_(core.inbox),
       requests_(core.requests),
       keys_(spec, *memories.keys, std::move(core.keys)),
-      plain_(std::move(core.plain)) {
+      plain_(std::move(core.plain)),
+      memories_(memories) {
   look_ahead();
 }
 
 Bytes Engine::save() const {
-  const Bytes process = process_->save();
-  return encode(Core{process, inbox_.state(), requests_.state(), keys_.state(), plain_});
+  return encode(
+      Core{supervisor_.state(), inbox_.state(), requests_.state(), keys_.state(), plain_});
 }
 
 void Engine::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
@@ -75,31 +79,42 @@ void Engine::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
 }
 
 bool Engine::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outputs) {
-  const uint64_t start = process_->instructions();
+  const uint64_t start = process().instructions();
   const uint64_t limit = start + std::min(budget, UINT64_MAX - start);
   outputs_ = &outputs;
   VirtualTime next = next_step();
-  for (; next < horizon && process_->instructions() < limit; next = next_step()) {
-    step(next, horizon, limit);
+  for (bool goes_on = true; goes_on && next < horizon && process().instructions() < limit;
+       next = next_step()) {
+    goes_on = step(next, horizon, limit);
   }
   outputs_ = nullptr;
   return next >= horizon;
 }
 
 void Engine::set_clocks(const ClockSetting& clocks) {
-  process_->set_calendar_origin(clocks.calendar_origin);
-  process_->set_speed(std::max(1u, mips_ >> std::min(clocks.slowdown, 31u)));
+  supervisor_.set_clocks(clocks);
   keys_.set_clocks(clocks);
+}
+
+Lifecycle Engine::lifecycle() const {
+  if (supervisor_.was_ready()) return is_halted() ? Lifecycle::kHalted : Lifecycle::kReady;
+  return is_halted() ? Lifecycle::kFailedToStart : Lifecycle::kStartingUp;
 }
 
 std::vector<Output> Engine::open_outputs() const {
   std::vector<Output> outputs = plain_.calls.outputs();
+  std::erase_if(outputs, [&](const Output& call) {
+    return is_trial() && call.id > plain_.calls_before_upgrade;
+  });
   // A busy guest may leave a result untaken until the log that held it has been cut.
-  for (const Inbox::Batch& batch : inbox_.state()) {
+  for (const Inbox::Batch& batch : inbox_.state().batches) {
     for (const uint64_t call : calls_answered_in(batch.rest.view())) {
       std::erase_if(outputs, [&](const Output& output) { return output.id == call; });
     }
   }
+  // It says which calls are allowed.
+  if (plain_.upgrade_ended) outputs.insert(outputs.begin(), *plain_.upgrade_ended);
+  outputs.insert(outputs.end(), plain_.log.lines().begin(), plain_.log.lines().end());
   if (plain_.halt) outputs.push_back(*plain_.halt);
   return outputs;
 }
@@ -109,45 +124,153 @@ void Engine::add_to(memory::GuestLines& lines) {
   lines.intake.add_object(hasher_);
   lines.data.add(payload_.data(), 2 * memory::WorkingSet::kLineSize);
   keys_.add_to(lines.intake);
-  process_->add_to(lines);
+  process().add_to(lines);
 }
 
 VirtualTime Engine::next_step() const {
-  const VirtualTime now = process_->now();
-  if (process_->phase() == Phase::kRunning || has_answers_due()) return now;
-  return std::max(now, takes_input_next() ? inbox_.next_time() : process_->deadline());
+  const VirtualTime now = process().now();
+  if (has_answers_due()) return now;
+  if (supervisor_.is_busy()) [[unlikely]] {
+    return supervisor_.is_serving() ? next_step_to_finish() : supervisor_.next_step();
+  }
+  if (process().phase() == Phase::kRunning) return now;
+  return std::max(now, takes_input_next() ? inbox_.next_time() : process().deadline());
 }
 
 bool Engine::has_answers_due() const {
   return !plain_.owed.repeats.empty() || requests_.size() > OpenRequests::kMaxRequests ||
-         (is_halted() && requests_.size() > 0);
+         plain_.crashed != 0 || plain_.has_orphans;
 }
 
 bool Engine::takes_input_next() const {
-  return process_->phase() != Phase::kSleeping && !inbox_.empty() &&
-         inbox_.next_time() <= process_->deadline();
+  return process().phase() != Phase::kSleeping && !inbox_.empty() &&
+         inbox_.next_time() <= process().deadline();
 }
 
-void Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
-  if (has_answers_due()) return give_due_answer(time);
-  if (process_->phase() != Phase::kRunning) {
-    process_->jump_to(time);
-    return takes_input_next() ? take_input(time) : process_->time_out();
+bool Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
+  if (has_answers_due()) {
+    give_due_answer(time);
+  } else if (supervisor_.is_busy()) [[unlikely]] {
+    if (!supervisor_.is_serving()) return supervisor_.step(time, horizon, limit);
+    step_to_finish(time, horizon, limit);
+  } else if (process().phase() == Phase::kRunning) {
+    supervisor_.run(horizon, limit);
+  } else {
+    process().jump_to(time);
+    takes_input_next() ? take_input(time) : supervisor_.time_out();
   }
-  process_->run(horizon, limit);
-  if (is_halted()) note_halt();
+  return true;
 }
 
-void Engine::note_halt() {
-  const Output& halt = plain_.halt.emplace(
-      Output{OutputKind::kHalt, 0, process_->stopped_at(), SharedBytes(process_->halt_reason())});
-  emit(halt.kind, halt.id, halt.at, halt.payload.view());
+// Upgrades.
+
+void Engine::upgrade(Upgrade upgrade, VirtualTime at, const Result<>& fits) {
+  if (!supervisor_.order(std::move(upgrade), at)) return;
+  plain_.calls_before_upgrade = plain_.calls.last_number();
+  plain_.refusal = fits ? "" : fits.error().message;
 }
+
+// Or else there is nothing to wait for.
+bool Engine::has_finished() const {
+  if (supervisor_.plain().order->upgrade.force || is_halted() || !plain_.refusal.empty())
+    return true;
+  return process().phase() == Phase::kWaiting && requests_.size() == 0 &&
+         !plain_.calls.has_any_through(plain_.calls_before_upgrade);
+}
+
+// The old program is given no new request, but may need the result that is queued behind one.
+bool Engine::looks_for_results() const {
+  return !plain_.calls.outputs().empty() && takes_input_next();
+}
+
+VirtualTime Engine::next_step_to_finish() const {
+  const Supervisor::Order& order = *supervisor_.plain().order;
+  const VirtualTime now = std::max(process().now(), order.from);
+  if (has_finished() || process().phase() == Phase::kRunning) return now;
+  const VirtualTime event = looks_for_results() ? inbox_.next_time() : process().deadline();
+  return std::max(now, std::min(event, order.until));
+}
+
+void Engine::step_to_finish(VirtualTime time, VirtualTime horizon, uint64_t limit) {
+  const VirtualTime until = supervisor_.plain().order->until;
+  process().jump_to(time);
+  if (has_finished() || time >= until) return conclude_finishing(time);
+  if (process().phase() == Phase::kRunning) return supervisor_.run(std::min(horizon, until), limit);
+  if (!looks_for_results()) return supervisor_.time_out();
+  if (!std::get_if<ClientInput>(inbox_.peek())) return take_input(time);
+  process().charge(cost::kInput);
+  inbox_.set_aside();
+  look_ahead();
+}
+
+// A call that is still open at the limit is left to the new program.
+void Engine::conclude_finishing(VirtualTime time) {
+  inbox_.put_back();
+  look_ahead();
+  const bool force = supervisor_.plain().order->upgrade.force;
+  std::string refusal = std::exchange(plain_.refusal, {});
+  if (refusal.empty() && !force && is_halted()) {
+    refusal = "the old program has halted, so it cannot save. --force gives up its memory";
+  } else if (refusal.empty() && !force &&
+             (process().phase() != Phase::kWaiting || requests_.size() > 0)) {
+    refusal = fmt::format(
+        "the old program did not finish what it had taken within {} s. --force gives up its memory",
+        Supervisor::kFinishLimit / 1s);
+  }
+  plain_.calls_before_upgrade = plain_.calls.last_number();
+  refusal.empty() ? supervisor_.begin_upgrade()
+                  : supervisor_.refuse_upgrade(std::move(refusal), time);
+}
+
+void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
+  const bool stands = outcome.failure.empty();
+  tell_tenant(
+      stands ? fmt::format("[tercet: upgrade {} has taken over.]\n", outcome.number)
+             : fmt::format("[tercet: upgrade {} is undone: {}]\n", outcome.number, outcome.failure),
+      at);
+  emit(plain_.upgrade_ended.emplace(
+      Output{OutputKind::kUpgrade, outcome.number, at, SharedBytes(outcome.failure)}));
+  if (!stands) return plain_.calls.close_after(plain_.calls_before_upgrade);
+
+  const GuestSpec& spec = supervisor_.spec();
+  TERCET_CHECK(memories_.make_room_for_keys(spec).has_value());
+  keys_.set_limits(spec);
+  bandwidth_mib_ = spec.bandwidth_mib;
+  plain_.halt.reset();
+  plain_.calls.redate_after(plain_.calls_before_upgrade, at);
+  for (const Output& call : plain_.calls.outputs()) {
+    if (call.id > plain_.calls_before_upgrade) emit(call);
+  }
+}
+
+// Crashes.
+
+void Engine::on_memory_lost() {
+  plain_.has_orphans = requests_.size() > 0;
+  plain_.orphaned_calls = is_trial() ? plain_.calls_before_upgrade : plain_.calls.last_number();
+}
+
+void Engine::on_halted(ByteView reason, VirtualTime at) {
+  plain_.has_orphans = requests_.size() > 0;
+  emit(plain_.halt.emplace(
+      Output{OutputKind::kHalt, supervisor_.spec().revision, at, SharedBytes(Bytes(reason))}));
+}
+
+void Engine::tell_tenant(ByteView text, VirtualTime at) { emit(plain_.log.add(text, at)); }
+
+// Requests.
 
 void Engine::give_due_answer(VirtualTime now) {
+  supervisor_.note_interruption();
   Owed& owed = plain_.owed;
+  if (owed.repeats.empty() && plain_.crashed != 0) {
+    answer(std::exchange(plain_.crashed, 0), problem::kCrashed, now);
+    return;
+  }
   if (owed.repeats.empty()) {
-    answer(requests_.oldest(), is_halted() ? problem::kHaltedOnIt : problem::kAbandoned, now);
+    const Response& lost = is_halted() ? problem::kHaltedOnIt : problem::kOrphaned;
+    answer(requests_.oldest(), plain_.has_orphans ? lost : problem::kAbandoned, now);
+    plain_.has_orphans = plain_.has_orphans && requests_.size() > 0;
     return;
   }
   replay(owed.repeats.back(), owed.response, now);
@@ -170,19 +293,21 @@ void Engine::take_input(VirtualTime now) {
   auto taken = inbox_.take();
   look_ahead();
   if (!taken) return;
-  process_->charge(cost::kInput + cost::of_bytes(taken->encoded.size()));
+  process().charge(cost::kInput + cost::of_bytes(taken->encoded.size()));
   if (std::holds_alternative<ClientInput>(taken->input)) {
     return take_request(taken->id, key, std::move(taken->encoded), now);
   }
   const uint64_t call = std::get<CallResult>(taken->input).call;
-  if (plain_.calls.close(call) && !is_halted()) process_->wake({call, std::move(taken->encoded)});
+  if (plain_.calls.close(call) && !is_halted() && call > plain_.orphaned_calls) {
+    supervisor_.give_result({call, std::move(taken->encoded)});
+  }
 }
 
 void Engine::take_request(InputId id, const std::optional<Key>& key, SharedBytes encoded,
                           VirtualTime now) {
   if (key && settle_by_key(id, *key, now)) return;
   if (is_halted()) return send(id, problem::kHalted, now);
-  process_->wake({requests_.open(id, key), std::move(encoded)});
+  supervisor_.give_request({requests_.open(id, key), std::move(encoded)});
 }
 
 // False if the key is new, so that the request is the guest's to answer.
@@ -216,19 +341,27 @@ bool Engine::settle_by_key(InputId id, const Key& key, VirtualTime now) {
 }
 
 bool Engine::reply(uint64_t request, const Response& response) {
-  return answer(request, response, process_->stopped_at());
+  // What a forced upgrade leaves open is the old program's, should that go on.
+  const bool is_sent = !is_trial() && answer(request, response, process().stopped_at());
+  supervisor_.note_result(is_sent);
+  return is_sent;
 }
 
 std::optional<uint64_t> Engine::call(const Call& call) {
-  if (plain_.calls.is_full()) return std::nullopt;
-  const Output& output = plain_.calls.open(process_->stopped_at(), encode(call));
-  emit(output.kind, output.id, output.at, output.payload.view());
-  process_->charge(cost::kCall);
+  if (plain_.calls.is_full()) {
+    supervisor_.note_result(0);
+    return std::nullopt;
+  }
+  const Output& output = plain_.calls.open(process().stopped_at(), encode(call));
+  if (!is_trial()) emit(output);
+  process().charge(cost::kCall);
+  supervisor_.note_result(output.id);
   return output.id;
 }
 
 void Engine::log(ByteView text) {
-  emit(OutputKind::kLog, ++plain_.log_writes, process_->stopped_at(), text);
+  tell_tenant(text, process().stopped_at());
+  supervisor_.note_result(0);
 }
 
 bool Engine::answer(uint64_t request, const Response& response, VirtualTime at) {
@@ -258,12 +391,12 @@ void Engine::replay(InputId id, ByteView response, VirtualTime at) {
 
 void Engine::emit(OutputKind kind, uint64_t id, VirtualTime at, ByteView payload) {
   fold(hasher_, plain_.outputs, payload, static_cast<uint64_t>(kind), id, nanoseconds_of(at),
-       process_->instructions());
+       process().instructions());
   outputs_->push_back({kind, id, at, arena_.copy(payload)});
-  process_->charge(cost::of_output(payload.size()));
+  process().charge(cost::of_output(payload.size()));
   // Beyond its allowance a guest waits, as on a full pipe. That is done here, on its own clock, so
   // that a flood is never even sent to the gateway.
-  process_->jump_to(plain_.allowance.take(payload.size(), bandwidth_mib_, at));
+  process().jump_to(plain_.allowance.take(payload.size(), bandwidth_mib_, at));
 }
 
 }  // namespace tercet::replica

@@ -10,38 +10,45 @@
 #include <vector>
 
 #include "common/base/byte_allowance.h"
-#include "guest/process/process.h"
+#include "common/model/lifecycle.h"
 #include "guest/replica/inbox.h"
 #include "guest/replica/key_table.h"
+#include "guest/replica/log_tail.h"
 #include "guest/replica/memories.h"
 #include "guest/replica/open_calls.h"
 #include "guest/replica/open_requests.h"
 #include "guest/replica/output_arena.h"
+#include "guest/replica/supervisor.h"
 
 namespace tercet::replica {
 
-class Engine final : private guest::Outside {
+class Engine final : private Supervisor::Effects {
  public:
-  // `executable` and `memories` must outlive it. `core` is empty for a new guest; otherwise it
+  // `executables` and `memories` must outlive it. `core` is empty for a new guest; otherwise it
   // comes from save(), and `memories` hold the pages that go with it.
-  static Result<std::unique_ptr<Engine>> open(const guest::Executable& executable,
-                                              const GuestSpec& spec, Memories& memories,
-                                              ByteView core);
+  static Result<std::unique_ptr<Engine>> open(Executables& executables, const GuestSpec& spec,
+                                              Memories& memories, ByteView core);
+  // One that open() needs first.
+  static std::optional<std::string> missing_module(const Executables& executables,
+                                                   const GuestSpec& spec, ByteView core);
 
   // As Replica's.
   void deliver(Index batch, VirtualTime time, SharedBytes inputs);
   bool run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outputs);
-  void skip_to(VirtualTime time) { process_->jump_to(time); }
+  void skip_to(VirtualTime time) { supervisor_.skip_to(time); }
   void set_clocks(const ClockSetting& clocks);
   std::vector<Output> open_outputs() const;
-  Lifecycle lifecycle() const { return process_->lifecycle(); }
+  // `fits` says whether its limits are allowed.
+  void upgrade(Upgrade upgrade, VirtualTime at, const Result<>& fits);
+  Lifecycle lifecycle() const;
+  const Supervisor& supervisor() const { return supervisor_; }
 
-  uint64_t instructions() const { return process_->instructions(); }
+  uint64_t instructions() const { return process().instructions(); }
   const Inbox& inbox() const { return inbox_; }
   // guest::kNever if there is none, given no more deliveries.
   VirtualTime next_step() const;
   // As the Process's.
-  void watch() { process_->watch(); }
+  void watch() { process().watch(); }
   void add_to(memory::GuestLines& lines);
   // All of the state that is not paged.
   Bytes save() const;
@@ -58,30 +65,51 @@ class Engine final : private guest::Outside {
   struct Plain {
     OpenCalls calls;
     Owed owed;
-    uint64_t log_writes = 0;
+    uint64_t crashed = 0;         // A request that is owed its 500.
+    bool has_orphans = false;     // The open requests were taken by a program that has gone,
+    uint64_t orphaned_calls = 0;  // and so were the calls up to this one.
+    // An upgrade waits for the calls up to this one. Once it has begun, it holds back later ones.
+    uint64_t calls_before_upgrade = 0;
+    std::string refusal;  // Of the upgrade that has been ordered, if it cannot be tried.
+    LogTail log;
     ByteAllowance<VirtualTime> allowance;  // For outputs.
     std::optional<Output> halt;
+    std::optional<Output> upgrade_ended;  // The last.
     // Two digests, as how deliveries and outputs interleave depends on real time.
     Digest deliveries;
     Digest outputs;
 
-    TERCET_FIELDS(calls, owed, log_writes, allowance, halt, deliveries, outputs)
+    TERCET_FIELDS(calls, owed, crashed, has_orphans, orphaned_calls, calls_before_upgrade, refusal,
+                  log, allowance, halt, upgrade_ended, deliveries, outputs)
   };
   struct Core;
 
-  Engine(const GuestSpec& spec, Memories& memories, Core core);
+  Engine(const GuestSpec& spec, Executables& executables, Memories& memories, Core& core);
 
   bool reply(uint64_t request, const Response& response) override;
   std::optional<uint64_t> call(const Call& call) override;
   void log(ByteView text) override;
+  void tell_tenant(ByteView text, VirtualTime at) override;
+  void on_contained(uint64_t request) override { plain_.crashed = request; }
+  void on_memory_lost() override;
+  void on_halted(ByteView reason, VirtualTime at) override;
+  void on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) override;
 
-  bool is_halted() const { return process_->phase() == guest::Phase::kHalted; }
+  guest::Process& process() const { return supervisor_.process(); }
+  bool is_halted() const { return plain_.halt.has_value(); }
+  bool is_trial() const { return supervisor_.plain().is_trial; }
   bool has_answers_due() const;
   bool takes_input_next() const;
 
-  void step(VirtualTime time, VirtualTime horizon, uint64_t limit);
+  // False if others should have the thread now, whatever is left of the budget.
+  bool step(VirtualTime time, VirtualTime horizon, uint64_t limit);
   void give_due_answer(VirtualTime now);
-  [[gnu::cold]] void note_halt();
+  // While an upgrade waits for the old program to finish.
+  [[gnu::cold]] VirtualTime next_step_to_finish() const;
+  [[gnu::cold]] void step_to_finish(VirtualTime time, VirtualTime horizon, uint64_t limit);
+  bool has_finished() const;
+  bool looks_for_results() const;
+  void conclude_finishing(VirtualTime time);
   void look_ahead();
   void take_input(VirtualTime now);
   void take_request(InputId id, const std::optional<Key>& key, SharedBytes encoded,
@@ -92,12 +120,14 @@ class Engine final : private guest::Outside {
   void send(InputId id, const Response& response, VirtualTime at);
   void replay(InputId id, ByteView response, VirtualTime at);
   void emit(OutputKind kind, uint64_t id, VirtualTime at, ByteView payload);
+  void emit(const Output& output) {
+    emit(output.kind, output.id, output.at, output.payload.view());
+  }
 
-  const uint32_t mips_;
   const memory::PageHasher& hasher_;
-  const uint32_t bandwidth_mib_;
+  uint32_t bandwidth_mib_;
   KeyHasher key_hasher_;
-  std::unique_ptr<guest::Process> process_;
+  Supervisor supervisor_;
   Inbox inbox_;
   OpenRequests requests_;
   KeyTable keys_;
@@ -107,6 +137,7 @@ class Engine final : private guest::Outside {
   OutputArena arena_;
   std::vector<Output>* outputs_ = nullptr;  // During run().
   Bytes payload_;                           // Scratch space: the last Reply that was sent.
+  Memories& memories_;
 };
 
 }  // namespace tercet::replica

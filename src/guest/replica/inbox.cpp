@@ -4,15 +4,29 @@
 
 namespace tercet::replica {
 
-Inbox::Inbox(const State& state) {
-  for (const Batch& batch : state) add(batch);
+Inbox::Inbox(const State& state) : aside_(state.aside) {
+  for (const Batch& batch : state.batches) add(batch);
+  for (const Batch& batch : aside_) aside_bytes_ += batch.rest.size();
 }
 
 Inbox::State Inbox::state() const {
-  if (empty()) return {};
-  State state{{first_.next, first_.time, first_.rest.slice(rest_)}};
-  state.insert(state.end(), later_.begin(), later_.end());
+  if (empty()) return {.aside = aside_};
+  State state{{{first_.next, first_.time, first_.rest.slice(rest_)}}, aside_};
+  state.batches.insert(state.batches.end(), later_.begin(), later_.end());
   return state;
+}
+
+void Inbox::set_aside() {
+  const VirtualTime time = next_time();
+  Taken taken = *take();
+  aside_bytes_ += taken.encoded.size();
+  aside_.push_back({taken.id, time, std::move(taken.encoded)});
+}
+
+void Inbox::put_back() {
+  State now = state();
+  now.batches.insert(now.batches.begin(), now.aside.begin(), now.aside.end());
+  *this = Inbox({.batches = std::move(now.batches)});
 }
 
 void Inbox::add(Batch batch) {
@@ -23,8 +37,8 @@ void Inbox::add(Batch batch) {
 }
 
 size_t Inbox::bytes_before(VirtualTime time) const {
-  if (empty() || first_.time >= time) return 0;
-  size_t bytes = rest_.size() + later_bytes_;
+  if (empty() || first_.time >= time) return aside_bytes_;
+  size_t bytes = aside_bytes_ + rest_.size() + later_bytes_;
   for (auto batch = later_.rbegin(); batch != later_.rend() && batch->time >= time; ++batch) {
     bytes -= batch->rest.size();
   }

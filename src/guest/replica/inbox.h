@@ -18,7 +18,12 @@ class Inbox {
 
     TERCET_FIELDS(next, time, rest)
   };
-  using State = std::vector<Batch>;
+  struct State {
+    std::vector<Batch> batches;
+    std::vector<Batch> aside;  // Of one input each.
+
+    TERCET_FIELDS(batches, aside)
+  };
 
   struct Taken {
     InputId id;
@@ -40,6 +45,11 @@ class Inbox {
   VirtualTime next_time() const { return first_.time; }
   // Empty if the batch is malformed from here on, in which case the rest of it is dropped.
   std::optional<Taken> take();
+  // Passes over the next input, which must be well formed. It still counts in bytes_before().
+  void set_aside();
+
+  // What was set aside comes next again, in its order.
+  void put_back();
 
  private:
   void begin(Batch batch);
@@ -52,6 +62,8 @@ class Inbox {
   size_t next_size_ = 0;  // Zero if there is no next input, or it is malformed.
   size_t later_bytes_ = 0;
   std::deque<Batch> later_;
+  std::vector<Batch> aside_;
+  size_t aside_bytes_ = 0;
 };
 
 }  // namespace tercet::replica

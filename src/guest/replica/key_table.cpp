@@ -38,6 +38,12 @@ KeyTable::Finding KeyTable::find(const Key& key, VirtualTime now, Bytes& respons
   return key.stamp > stamp_at(now + kMaxClockLead) ? Finding::kTooNew : Finding::kNew;
 }
 
+void KeyTable::set_limits(const GuestSpec& spec) {
+  lifetime_ = spec.key_lifetime;
+  count_limit_ = spec.key_limit;
+  byte_limit_ = ReplicaMemory(spec).key_records;
+}
+
 KeyTable::Finding KeyTable::check(uint64_t position, const Key& key, VirtualTime now,
                                   Bytes& response) const {
   const Record record = record_at(position);

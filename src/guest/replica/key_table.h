@@ -48,6 +48,9 @@ class KeyTable {
 
   void set_clocks(const ClockSetting& clocks) { clocks_ = clocks; }
 
+  // Its memory must have the capacity for them.
+  void set_limits(const GuestSpec& spec);
+
   // For kRepeat, `response` becomes what was remembered.
   Finding find(const Key& key, VirtualTime now, Bytes& response) const;
   // Forgets the oldest keys as the limits demand.

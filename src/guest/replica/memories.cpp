@@ -10,17 +10,39 @@ namespace tercet::replica {
 static_assert(files::Volume::memory_for(1) <= ReplicaMemory::kFilePagesPerMib);
 
 Result<Memories> Memories::reserve(const GuestSpec& spec) {
-  constexpr PageId kFirstKeyPage = (size_t{kMaxGuestMebibytes} << 20) / kPageSize;
+  // Each has room among the page ids for the most that any upgrade could ask.
+  constexpr size_t kSpan = size_t{kMaxGuestMebibytes} << 20;
+  constexpr PageId kFirstKeyPage = kSpan / kPageSize;
   constexpr PageId kFirstFilePage = 3 * kFirstKeyPage;
+  constexpr PageId kFirstUndoPage = 8 * kFirstKeyPage;
   const memory::PageHasher hasher(spec.seed);
-  auto guest = memory::PagedMemory::reserve(ReplicaMemory(spec).guest, 0, hasher);
+  auto guest = memory::PagedMemory::reserve(ReplicaMemory(spec).guest, 0, hasher, kSpan);
   TERCET_TRY(guest);
-  auto keys = memory::PagedMemory::reserve(KeyTable::memory_for(spec), kFirstKeyPage, hasher);
+  auto keys =
+      memory::PagedMemory::reserve(KeyTable::memory_for(spec), kFirstKeyPage, hasher, kSpan);
   TERCET_TRY(keys);
   auto files = memory::PagedMemory::reserve(files::Volume::memory_for(spec.data_mib),
-                                            kFirstFilePage, hasher);
+                                            kFirstFilePage, hasher, kSpan);
   TERCET_TRY(files);
-  return Memories{hasher, std::move(*guest), std::move(*keys), std::move(*files)};
+  auto undo =
+      memory::PagedMemory::reserve(ReplicaMemory(spec).undo(), kFirstUndoPage, hasher, 4 * kSpan);
+  TERCET_TRY(undo);
+  return Memories{hasher, std::move(*guest), std::move(*keys), std::move(*files), std::move(*undo)};
+}
+
+Result<> Memories::prepare_process(const GuestSpec& spec) const {
+  // The files may lie where only another revision's quota reaches.
+  constexpr size_t kPerMib = files::Volume::memory_for(1);
+  const size_t mib = std::max<size_t>(spec.data_mib, (files->extent() + kPerMib - 1) / kPerMib);
+  TERCET_TRY(files->set_capacity(mib * kPerMib));
+  files->grow_to(files->extent());
+  guest->forget_size();
+  return guest->set_capacity(ReplicaMemory(spec).guest);
+}
+
+// The records stay where a higher limit put them.
+Result<> Memories::make_room_for_keys(const GuestSpec& spec, size_t in_use) const {
+  return keys->set_capacity(std::max({keys->capacity(), KeyTable::memory_for(spec), in_use}));
 }
 
 Result<> Memories::apply(const Delta& delta) {
@@ -37,7 +59,8 @@ Result<> Memories::apply(const Delta& delta) {
 }
 
 Digest Memories::hash(ByteView core) const {
-  return hasher.bytes(encode(hasher.bytes(core), guest->hash(), keys->hash(), files->hash()));
+  return hasher.bytes(
+      encode(hasher.bytes(core), guest->hash(), keys->hash(), files->hash(), undo->hash()));
 }
 
 }  // namespace tercet::replica

@@ -1,4 +1,5 @@
-// A replica's paged state: the guest's own memory, the key table's, and that of its files.
+// A replica's paged state: the guest's own memory, the key table's, that of its files, and what
+// the first and the last held at the savepoint.
 #pragma once
 
 #include <array>
@@ -15,7 +16,14 @@ struct Memories {
 
   static Result<Memories> reserve(const GuestSpec& spec);
 
-  std::array<memory::PagedMemory*, 3> all() const { return {guest.get(), keys.get(), files.get()}; }
+  // Sets the limits for a process that is about to be opened. No earlier one may run again.
+  Result<> prepare_process(const GuestSpec& spec) const;
+  Result<> make_room_for_keys(const GuestSpec& spec, size_t in_use = 0) const;
+  // Those that a process writes to.
+  std::vector<memory::PagedMemory*> undoable() const { return {guest.get(), files.get()}; }
+  std::array<memory::PagedMemory*, 4> all() const {
+    return {guest.get(), keys.get(), files.get(), undo.get()};
+  }
 
   Result<> apply(const Delta& delta);
   // Of the whole state: `core`, and the pages as their memories last hashed them.
@@ -25,6 +33,7 @@ struct Memories {
   std::unique_ptr<memory::PagedMemory> guest;
   std::unique_ptr<memory::PagedMemory> keys;
   std::unique_ptr<memory::PagedMemory> files;
+  std::unique_ptr<memory::PagedMemory> undo;  // See UndoLog.
 };
 
 }  // namespace tercet::replica

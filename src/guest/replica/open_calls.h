@@ -16,6 +16,11 @@ class OpenCalls {
   const std::vector<Output>& outputs() const { return calls_; }
   bool is_full() const { return calls_.size() >= kMaxCalls || bytes_ >= kMaxBytes; }
 
+  uint64_t last_number() const { return last_number_; }
+  bool has_any_through(uint64_t number) const {
+    return !calls_.empty() && calls_.front().id <= number;
+  }
+
   const Output& open(VirtualTime at, Bytes call) {
     bytes_ += call.size();
     calls_.push_back({OutputKind::kCall, ++last_number_, at, SharedBytes(std::move(call))});
@@ -29,6 +34,17 @@ class OpenCalls {
     bytes_ -= found->payload.size();
     calls_.erase(found);
     return true;
+  }
+
+  // Their numbers are not used again.
+  void close_after(uint64_t number) {
+    while (!calls_.empty() && calls_.back().id > number) close(calls_.back().id);
+  }
+  // They were held back until then.
+  void redate_after(uint64_t number, VirtualTime at) {
+    for (Output& call : calls_) {
+      if (call.id > number) call.at = at;
+    }
   }
 
   TERCET_FIELDS(last_number_, bytes_, calls_)

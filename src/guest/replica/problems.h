@@ -30,14 +30,20 @@ constexpr Response kOtherCaller = TERCET_PROBLEM(
     "The Idempotency-Key was used with other credentials, so this request was not carried out now. "
     "If that use was yours, repeat it with the credentials that it had, or look up its outcome: a "
     "new key could carry it out twice. If it was not yours, use a new key.");
+constexpr Response kCrashed = TERCET_PROBLEM(
+    500, "Internal Server Error", "api_error",
+    "The request crashed the guest, which has gone on from before it. It was not carried out.");
+constexpr Response kOrphaned =
+    TERCET_PROBLEM(502, "Bad Gateway", "api_error",
+                   "The guest took the request, but was restarted before it answered.");
 constexpr Response kAbandoned = TERCET_PROBLEM(
     502, "Bad Gateway", "api_error", "The guest took the request, but left too many unanswered.");
 constexpr Response kHaltedOnIt =
     TERCET_PROBLEM(502, "Bad Gateway", "api_error",
                    "The guest took the request, but trapped or exited before it answered.");
-constexpr Response kHalted = TERCET_PROBLEM(
-    503, "Service Unavailable", "api_error",
-    "The guest has trapped or exited, and did not see the request. It must be deployed again.");
+constexpr Response kHalted = TERCET_PROBLEM(503, "Service Unavailable", "api_error",
+                                            "The guest has trapped or exited, and did not see the "
+                                            "request. It must be upgraded or deployed again.");
 
 #undef TERCET_PROBLEM
 

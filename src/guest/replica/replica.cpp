@@ -1,5 +1,6 @@
 #include "guest/replica/replica.h"
 
+#include "common/model/replica_memory.h"
 #include "guest/replica/engine.h"
 
 namespace tercet::replica {
@@ -12,9 +13,10 @@ class Program {
 struct Replica::Parts {
   static Result<std::unique_ptr<Parts>> reserve(const GuestSpec& spec);
 
-  std::shared_ptr<const Program> program;
+  GuestSpec spec;  // As it was given.
+  Executables executables;
   Memories memories;
-  std::unique_ptr<Engine> engine;
+  std::unique_ptr<Engine> engine;  // Null until it has its modules. `core` waits for that.
   // Of a checkpoint that has begun.
   Bytes core;
   bool copying = false;
@@ -101,7 +103,7 @@ Result<> check_fits(const Program& program, const GuestSpec& spec) {
 }
 
 size_t address_space_for(const GuestSpec& spec) {
-  return (size_t{spec.memory_mib} << 20) + KeyTable::memory_for(spec) +
+  return (size_t{spec.memory_mib} << 20) + ReplicaMemory(spec).undo() + KeyTable::memory_for(spec) +
          files::Volume::memory_for(spec.data_mib);
 }
 
@@ -109,7 +111,7 @@ Result<std::unique_ptr<Replica::Parts>> Replica::Parts::reserve(const GuestSpec&
   TERCET_TRY(check_limits(spec));
   auto memories = Memories::reserve(spec);
   TERCET_TRY(memories);
-  return std::make_unique<Parts>(Parts{.memories = std::move(*memories)});
+  return std::make_unique<Parts>(Parts{.spec = spec, .memories = std::move(*memories)});
 }
 
 Result<std::unique_ptr<Replica>> Replica::start(std::shared_ptr<const Program> program,
@@ -123,15 +125,44 @@ Result<std::unique_ptr<Replica>> Replica::open(std::unique_ptr<Parts> parts,
                                                std::shared_ptr<const Program> program,
                                                const GuestSpec& spec, ByteView core) {
   TERCET_TRY(check_memory(program->executable.module, spec));
-  parts->program = std::move(program);
-  auto engine = Engine::open(parts->program->executable, spec, parts->memories, core);
-  TERCET_TRY(engine);
-  parts->engine = std::move(*engine);
-  return std::unique_ptr<Replica>(new Replica(std::move(parts)));
+  parts->core = core;
+  std::unique_ptr<Replica> replica(new Replica(std::move(parts)));
+  TERCET_TRY(replica->provide(spec.module, program));
+  return replica;
 }
 
-Replica::Replica(std::unique_ptr<Parts> parts)
-    : parts_(std::move(parts)), prefetcher_(parts_->program.get()) {}
+Replica::Replica(std::unique_ptr<Parts> parts) : parts_(std::move(parts)), prefetcher_(nullptr) {}
+
+std::optional<std::string> Replica::missing_module() const {
+  const Parts& parts = *parts_;
+  if (!parts.engine) return Engine::missing_module(parts.executables, parts.spec, parts.core);
+  return Supervisor::missing_module(parts.engine->supervisor().plain(), spec(), parts.executables);
+}
+
+Result<> Replica::provide(const std::string& module,
+                          const std::shared_ptr<const Program>& program) {
+  Parts& parts = *parts_;
+  parts.executables.try_emplace(module, program, &program->executable);
+  prefetcher_ = Prefetcher(program.get());
+  if (parts.engine || missing_module()) return {};
+  auto engine = Engine::open(parts.executables, parts.spec, parts.memories, parts.core);
+  TERCET_TRY(engine);
+  parts.engine = std::move(*engine);
+  parts.core = {};
+  return {};
+}
+
+void Replica::upgrade(Upgrade order, VirtualTime time) {
+  const Result<> fits = check_limits(revised(spec(), order.to));
+  parts_->engine->upgrade(std::move(order), time, fits);
+}
+
+const GuestSpec& Replica::spec() const { return parts_->engine->supervisor().spec(); }
+
+bool Replica::is_upgrading() const {
+  return parts_->engine->supervisor().plain().order.has_value();
+}
+
 Replica::~Replica() = default;
 
 void Replica::deliver(Index batch, VirtualTime time, SharedBytes inputs) {

@@ -2,8 +2,8 @@
 // take, and the idempotency keys with their replies.
 //
 // Its outputs and its state at any horizon are a function of the module, the spec, the deliveries,
-// the skips and the clock settings alone: never of how the running was sliced, or of where it was
-// restored. One thread at a time may use it.
+// the skips, the clock settings and the upgrades alone: never of how the running was sliced, or of
+// where it was restored. One thread at a time may use it.
 #pragma once
 
 #include <cstdint>
@@ -52,6 +52,20 @@ class Replica {
   // Corrects its calendar and the age of its keys. Only at a reached horizon.
   void set_clocks(const ClockSetting& clocks);
 
+  // From `time` on, the guest finishes what it has taken and is replaced, or else goes on. An
+  // output says which. Only at a reached horizon. An order that it has had before does nothing.
+  void upgrade(Upgrade order, VirtualTime time);
+
+  // The hash of a module that it needs, after upgrade() or when it has been started or restored:
+  // its state may be from before or after the spec's own revision. Until it has been given that
+  // module, nothing else may be asked of it.
+  std::optional<std::string> missing_module() const;
+  Result<> provide(const std::string& module, const std::shared_ptr<const Program>& program);
+
+  // The settings that are in force.
+  const GuestSpec& spec() const;
+  // Whether an upgrade has been ordered, and has not ended.
+  bool is_upgrading() const;
   Lifecycle lifecycle() const;
   // When it next has something to do, given no more deliveries. Empty if never.
   std::optional<VirtualTime> next_activity() const;
@@ -61,8 +75,8 @@ class Replica {
   // When the first of those was delivered. Empty if there is none.
   std::optional<VirtualTime> oldest_waiting() const;
 
-  // The outputs that a new gateway must still hear of: the halt, and calls whose results have not
-  // been delivered.
+  // The outputs that a new gateway must still hear of: how the last upgrade ended, calls whose
+  // results have not been delivered, the end of the log, and the halt.
   std::vector<Output> open_outputs() const;
 
   // The hash covers the whole state, and every delivery, instruction count and output so far. The

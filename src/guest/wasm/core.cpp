@@ -21,7 +21,7 @@ struct Core {
   Stop status = Stop::kReturned;
   uint32_t detail = 0;          // The trap, or the import that is being called.
   uint32_t result_count = 0;    // Of the outermost call.
-  std::vector<uint32_t> calls;  // The safe point of each frame, outermost first.
+  std::vector<uint32_t> calls;  // The safe point of each frame, outermost first; or a trap's trace.
   std::vector<Value> stack;
   std::vector<Value> globals;
   uint64_t memory_size = 0;
@@ -120,6 +120,8 @@ bool restore_execution(Machine& machine, const Core& core) {
   if (core.status == Stop::kTrapped) {
     if (core.detail > static_cast<uint32_t>(Trap::kStackExhausted)) return false;
     machine.trap = static_cast<Trap>(core.detail);
+    if (core.calls.size() > limits::kTracedCalls) return false;
+    machine.trap_trace = core.calls;
   }
   if (core.stack.size() != machine.live_slots()) return false;
   std::ranges::copy(core.stack, machine.stack.begin());
@@ -141,7 +143,10 @@ Bytes save_core(const Machine& machine) {
             .surcharges = machine.surcharges,
             .cache = machine.cache.save()};
   if (machine.status == Stop::kHostCall) core.detail = machine.host_function;
-  if (machine.status == Stop::kTrapped) core.detail = static_cast<uint32_t>(machine.trap);
+  if (machine.status == Stop::kTrapped) {
+    core.detail = static_cast<uint32_t>(machine.trap);
+    core.calls = machine.trap_trace;
+  }
   if (has_frames(machine.status)) {
     for (const Cell* call : std::span(machine.callers).first(machine.call_depth())) {
       core.calls.push_back(call[1].edge.safe_point);

@@ -6,6 +6,7 @@
 
 #include "common/base/bytes.h"
 #include "guest/wasm/code.h"
+#include "guest/wasm/function_names.h"
 #include "guest/wasm/types.h"
 
 namespace tercet::wasm {
@@ -47,6 +48,7 @@ struct Definition {
   std::vector<DataSegment> data_segments;
   std::optional<uint32_t> start_function;
   Code code;
+  FunctionNames names;
 
   const Signature& signature_of(uint32_t function) const {
     return signatures[function_signatures.at(function)];

@@ -125,6 +125,12 @@ Trap Instance::trap() const {
   return machine_->trap;
 }
 
+std::vector<uint32_t> Instance::stack_trace() const {
+  const Machine& machine = *machine_;
+  if (machine.status != Stop::kHostCall) return machine.trap_trace;
+  return machine.trace_from(machine.call_before(machine.place()));
+}
+
 void Instance::watch() {
   if (!machine_->survey) machine_->survey = std::make_unique<Survey>();
   machine_->survey->watch(*machine_);

@@ -70,6 +70,8 @@ class Instance {
 
   std::span<const Value> results() const;  // After kReturned.
   Trap trap() const;                       // After kTrapped.
+  // After kTrapped or kHostCall: the functions of the innermost calls, innermost first.
+  std::vector<uint32_t> stack_trace() const;
 
   // Has the next short while of running watched, which makes it slower and changes nothing else.
   void watch();

@@ -22,5 +22,6 @@ constexpr size_t kNesting = 5'000;
 constexpr size_t kTableEntries = 1 << 17;  // Of all tables together.
 constexpr size_t kStackSlots = 1 << 18;
 constexpr size_t kCallDepth = 1 << 14;
+constexpr size_t kTracedCalls = 24;
 
 }  // namespace tercet::wasm::limits

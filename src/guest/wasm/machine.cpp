@@ -115,7 +115,17 @@ void Machine::resume(int64_t fuel) {
 void Machine::stop_with_trap(Trap reason, const Cell* cell, int64_t fuel) {
   status = Stop::kTrapped;
   trap = reason;
+  trap_trace = trace_from(cell);
   instructions -= fuel - definition.code.positions[cell - cells];
+}
+
+std::vector<uint32_t> Machine::trace_from(const Cell* cell) const {
+  const std::vector<uint32_t>& prologues = definition.code.prologues;
+  std::vector<uint32_t> functions;
+  for (size_t depth = call_depth();; cell = callers[--depth]) {
+    functions.push_back(std::ranges::upper_bound(prologues, cell - cells) - prologues.begin() - 1);
+    if (depth == 0 || functions.size() == limits::kTracedCalls) return functions;
+  }
 }
 
 void Machine::stop_with_results(int64_t fuel) {

@@ -45,6 +45,8 @@ struct Machine {
   }
   void stop_with_trap(Trap reason, const Cell* cell, int64_t fuel);
   void stop_with_results(int64_t fuel);
+  // See Instance::stack_trace(). `cell` is in the innermost call.
+  std::vector<uint32_t> trace_from(const Cell* cell) const;
 
   // Notes a cost that depends on the data, and returns it for the caller to count.
   uint64_t surcharge(uint64_t cost) {
@@ -91,6 +93,7 @@ struct Machine {
   uint32_t host_signature = 0;
   Trap trap = Trap::kUnreachable;
 
+  std::vector<uint32_t> trap_trace;
   const Cell* last_step;  // The one that last stopped at a safe point.
   std::unique_ptr<Survey> survey;
 

@@ -16,6 +16,7 @@ size_t capacity_of(const Vectors&... vectors) {
 Result<Module> Module::load(ByteView binary) {
   Result<Definition> definition = decode_module(binary);
   TERCET_TRY(definition);
+  definition->names = {binary, definition->function_signatures.size()};
   return Module(std::make_shared<const Definition>(std::move(*definition)));
 }
 
@@ -44,6 +45,8 @@ const std::optional<Extent>& Module::memory() const { return definition_->memory
 
 std::optional<uint32_t> Module::start_function() const { return definition_->start_function; }
 
+std::string Module::name_of(uint32_t function) const { return definition_->names.of(function); }
+
 size_t Module::size_in_memory() const {
   const Definition& all = *definition_;
   size_t size =
@@ -55,7 +58,7 @@ size_t Module::size_in_memory() const {
   for (const Export& one : all.exports) size += capacity_of(one.name);
   for (const ElementSegment& one : all.element_segments) size += capacity_of(one.elements);
   for (const DataSegment& one : all.data_segments) size += capacity_of(one.bytes);
-  return size;
+  return size + all.names.size_in_memory();
 }
 
 }  // namespace tercet::wasm

@@ -32,6 +32,9 @@ class Module {
   // The function of the start section. The embedder calls it before any other.
   std::optional<uint32_t> start_function() const;
 
+  // For people to read.
+  std::string name_of(uint32_t function) const;
+
   // What it holds on the heap, but for the allocator's own overhead.
   size_t size_in_memory() const;
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/base/codec.h"
 #include "common/base/probe.h"
 #include "protocol/core/limits.h"
 
@@ -25,6 +26,8 @@ bool Executor::repeat(Piece piece) {
 Executor::Slice Executor::run(Order order) {
   stopwatch_->restart();
   Slice slice;
+  if (order.program)
+    TERCET_CHECK(replica_->provide(*replica_->missing_module(), order.program).has_value());
   if (order.corrupt_with) replica_->corrupt(*order.corrupt_with);
   if (order.repeat_open_outputs) slice.outcome.outputs = replica_->open_outputs();
   if (order.plan) {
@@ -32,6 +35,7 @@ Executor::Slice Executor::run(Order order) {
     next_action_ = 0;
   }
   const bool runs = plan_.has_value();
+  snapshotting_ = runs && replica_->is_upgrading();
   const bool is_played = runs && play(slice);
   if (runs) meter(slice);
   if (is_played) {
@@ -62,7 +66,8 @@ bool Executor::play(Slice& slice) {
   return run_to(plan_->horizon, slice);
 }
 
-// A snapshot is the host's work, and a slower guest would not make it cheaper.
+// A snapshot is the host's work, and a slower guest would not make it cheaper. Nor is an upgrade
+// a sign of how the guest usually runs.
 void Executor::meter(Slice& slice) {
   const Duration took = std::exchange(snapshotting_, false) ? 0ns : stopwatch_->elapsed();
   const VirtualTime reached = replica_->next_activity().value_or(plan_->horizon);
@@ -102,6 +107,15 @@ bool Executor::continue_checkpoint(Slice& slice) {
   slice.outcome.hashes.push_back({index, epoch, *hash});
   checkpoint_.reset();
   return true;
+}
+
+bool Executor::take(const protocol::BeginUpgrade& upgrade, Slice& slice) {
+  if (!run_to(upgrade.time, slice)) return false;
+  if (auto order = decode<Upgrade>(upgrade.order))
+    replica_->upgrade(std::move(*order), upgrade.time);
+  snapshotting_ = true;
+  slice.missing_module = replica_->missing_module();
+  return !slice.missing_module;
 }
 
 bool Executor::take(protocol::Delivery& delivery, Slice&) {

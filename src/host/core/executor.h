@@ -10,6 +10,7 @@
 #include "common/runtime/stopwatch.h"
 #include "guest/replica/replica.h"
 #include "host/core/overrun_meter.h"
+#include "host/core/programs.h"
 #include "host/core/snapshot_feed.h"
 #include "protocol/follower/follower.h"
 
@@ -24,6 +25,7 @@ class Executor {
   struct Order {
     std::optional<protocol::ApplyPlan> plan;  // Only once the last one is finished.
     bool repeat_open_outputs = false;
+    SharedProgram program;  // That of the last slice's `missing_module`.
     double scrub_fraction = 0;
     std::optional<uint64_t> corrupt_with;
   };
@@ -35,6 +37,7 @@ class Executor {
     bool checkpointing = false;  // It needs more slices for that, with a plan or without.
     double unscrubbed = 0;       // What is left of the order's fraction.
     bool memory_corrupt = false;
+    std::optional<std::string> missing_module;  // The next order must bring it.
   };
 
   Executor(std::unique_ptr<replica::Replica> replica, std::unique_ptr<Stopwatch> stopwatch,
@@ -53,6 +56,7 @@ class Executor {
   bool take(const protocol::Skip& skip, Slice& slice);
   bool take(const protocol::SetClocks& order, Slice& slice);
   bool take(const protocol::Mark& mark, Slice& slice);
+  bool take(const protocol::BeginUpgrade& upgrade, Slice& slice);
   bool take(protocol::Delivery& delivery, Slice& slice);
   bool run_to(VirtualTime time, Slice& slice);
   bool execute(VirtualTime time, Slice& slice);

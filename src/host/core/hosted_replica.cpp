@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/base/probe.h"
+
 namespace tercet::host {
 namespace {
 
@@ -65,7 +67,7 @@ std::optional<RealTime> HostedReplica::poll(RealTime now) {
 }
 
 protocol::Work HostedReplica::measure_work() {
-  const protocol::Work module = context_.programs.work_on(spec_.module);
+  const protocol::Work module = context_.programs.work_on(loading_module_);
   loading_ = {std::max(loading_.bytes_fetched, module.bytes_fetched),
               std::max(loading_.cpu_time, module.cpu_time)};
   return {.bytes_fetched = loading_.bytes_fetched + downloaded_,
@@ -86,7 +88,7 @@ bool HostedReplica::may_continue_checkpoint(RealTime now) const {
 }
 
 void HostedReplica::start_slice(RealTime now) {
-  if (!executor_ || running_) return;
+  if (!executor_ || running_ || awaits_module_) return;
   if (!unfinished_ && !outruns_its_disk()) order_.plan = follower_.next_plan();
   if (!unfinished_ && !order_.plan && !order_.repeat_open_outputs && order_.scrub_fraction == 0 &&
       !order_.corrupt_with && !may_continue_checkpoint(now)) {
@@ -113,6 +115,14 @@ void HostedReplica::on_slice(Executor::Slice slice) {
   if (slice.memory_corrupt) {
     context_.warn(fmt::format("the memory of guest {} changed by itself", spec_.name));
     return follower_.on_memory_corrupt();
+  }
+  if (slice.missing_module) {
+    awaits_module_ = true;
+    load(*slice.missing_module, replica_lifetime_.guard([this](SharedProgram program) {
+      awaits_module_ = false;
+      order_.program = std::move(program);
+      context_.request_poll(*this);
+    }));
   }
   if (!slice.checkpointing || !slice.outcome.hashes.empty()) checkpointing_since_.reset();
   if (slice.checkpointing && !checkpointing_since_) checkpointing_since_ = context_.loop.now();
@@ -143,21 +153,26 @@ void HostedReplica::discard_replica() {
   }
   executor_.reset();
   order_ = {};
-  running_ = unfinished_ = false;
+  running_ = unfinished_ = awaits_module_ = false;
   checkpointing_since_.reset();
   feed_.forget();
 }
 
+void HostedReplica::load(const std::string& module, std::function<void(SharedProgram)> take) {
+  loading_module_ = module;
+  context_.programs.get(
+      module, lifetime_.guard([this, take = std::move(take)](Result<SharedProgram> program) {
+        if (program) return take(std::move(*program));
+        context_.warn(fmt::format("cannot load guest {}: {}", spec_.name, program.error().message));
+      }));
+}
+
 void HostedReplica::when_loaded(Task task) {
   if (program_) return task();
-  context_.programs.get(spec_.module, lifetime_.guard([this, task](Result<SharedProgram> program) {
-    if (!program) {
-      return context_.warn(
-          fmt::format("cannot load guest {}: {}", spec_.name, program.error().message));
-    }
-    program_ = *program;
+  load(spec_.module, [this, task = std::move(task)](SharedProgram program) {
+    program_ = std::move(program);
     task();
-  }));
+  });
 }
 
 void HostedReplica::restore_replica() {
@@ -171,11 +186,39 @@ void HostedReplica::restore_replica() {
 }
 
 void HostedReplica::adopt(std::unique_ptr<replica::Replica> replica) {
+  if (const auto module = replica->missing_module()) return complete(*module, std::move(replica));
   executor_ = std::make_shared<Executor>(std::move(replica), context_.loop.make_stopwatch(),
                                          context_.pages_at_once);
   scrubbed_at_ = context_.loop.now();
   follower_.on_replica_ready();
   context_.request_poll(*this);
+}
+
+// Its state is of another revision than `spec_`, or in the middle of an upgrade.
+void HostedReplica::complete(const std::string& module, std::unique_ptr<replica::Replica> replica) {
+  TERCET_PROBE("host: a replica needed another module than its spec's");
+  const auto held = std::make_shared<std::unique_ptr<replica::Replica>>(std::move(replica));
+  load(module, replica_lifetime_.guard([this, module, held](const SharedProgram& program) {
+    offload(
+        *replay_cpu_, Lane::kBulk,
+        [module, held, program] { return (*held)->provide(module, program); },
+        replica_lifetime_.guard([this, held](const Result<>& opened) {
+          opened ? adopt(std::move(*held)) : lose_snapshot(opened.error());
+        }));
+  }));
+}
+
+void HostedReplica::prepare(const std::optional<Upgrade>& upgrade) {
+  const uint64_t number = upgrade ? upgrade->to.number : 0;
+  if (std::exchange(preparing_, number) == number) return;
+  prepared_.reset();
+  if (!upgrade) return;
+  load(upgrade->to.module, [this, number](SharedProgram program) {
+    if (number != preparing_) return;
+    prepared_ = std::move(program);
+    follower_.on_prepared(number);
+    context_.request_poll(*this);
+  });
 }
 
 // Its snapshot.

@@ -42,6 +42,9 @@ class HostedReplica final : private protocol::Follower::Effects {
                const protocol::Follower::Arrival& arrival);
   void on_gateway_closed(const GatewayLink& gateway);
 
+  // Loads the module of an upgrade that is coming, so that the guest need not wait for that.
+  void prepare(const std::optional<Upgrade>& upgrade);
+
   // Reports and runs whatever is due. Returns when it is next to be called, at the latest.
   std::optional<RealTime> poll(RealTime now);
   // If not, and poll() asked for no further call, only an event can give it something to do.
@@ -63,9 +66,11 @@ class HostedReplica final : private protocol::Follower::Effects {
   void repeat_open_outputs() override { order_.repeat_open_outputs = true; }
 
   protocol::Work measure_work();
+  void load(const std::string& module, std::function<void(SharedProgram)> take);
   void when_loaded(Task task);
   void download(const protocol::Rebuild& order);
   void adopt(std::unique_ptr<replica::Replica> replica);
+  void complete(const std::string& module, std::unique_ptr<replica::Replica> replica);
   bool outruns_its_disk() const;
   bool may_continue_checkpoint(RealTime now) const;
   void start_slice(RealTime now);
@@ -77,7 +82,9 @@ class HostedReplica final : private protocol::Follower::Effects {
   const std::shared_ptr<SnapshotStore> snapshots_;
   GatewayLink* gateway_ = nullptr;  // Where the session is.
   protocol::Ticket last_write_ = 0;
-  SharedProgram program_;
+  SharedProgram program_;  // That of `spec_`. The replica may have others.
+  uint64_t preparing_ = 0;
+  SharedProgram prepared_;
 
   bool installing_ = false;
   std::unique_ptr<Download> download_;
@@ -86,11 +93,13 @@ class HostedReplica final : private protocol::Follower::Effects {
   Executor::Order order_;  // For the next slice.
   bool running_ = false;
   bool unfinished_ = false;
+  bool awaits_module_ = false;
   RealTime scrubbed_at_;
   std::optional<RealTime> checkpointing_since_;
   SnapshotFeed feed_;
 
-  protocol::Work loading_;  // The furthest that its module was seen to have come.
+  std::string loading_module_;  // The last that was asked for.
+  protocol::Work loading_;      // The furthest that its module was seen to have come.
   uint64_t downloaded_ = 0;
   const std::unique_ptr<CpuMeter> replay_cpu_ = context_.loop.make_cpu_meter();
   WorkReporter work_reporter_{[this] { return measure_work(); }};

@@ -46,15 +46,16 @@ struct Entry {
   std::optional<Checkpoint> agreed;    // Two replicas gave an earlier checkpoint this hash.
   std::optional<ClockSetting> clocks;  // It holds from the anchor on.
   LadderState ladder;
+  SharedBytes upgrade;  // An encoded Upgrade, which begins at the anchor. Usually empty.
 
   bool is_batch() const { return !inputs.empty(); }
   bool decides_itself() const { return !decisions.empty() && decisions.back().batch == index; }
   trace::EntryId id() const { return {index, epoch}; }
   // Roughly the memory that it takes.
-  size_t weight() const { return sizeof(Entry) + inputs.size(); }
+  size_t weight() const { return sizeof(Entry) + inputs.size() + upgrade.size(); }
 
   TERCET_FIELDS(index, epoch, anchor, inputs, decisions, skips, withholds, checkpoint,
-                compares_only, agreed, clocks, ladder)
+                compares_only, agreed, clocks, ladder, upgrade)
 };
 
 }  // namespace tercet::protocol

@@ -157,9 +157,10 @@ struct Progress {
   bool owes_outputs = false;  // Some that it has made up to `executed` are yet to be sent.
   // The furthest that the guest's own code has put the replica behind, since the last report.
   Duration overrun{};
+  uint64_t prepared = 0;  // The last upgrade whose module its host has loaded.
 
   TERCET_FIELDS(synced, executed, stored, demand, proposals, offer, outputs, hashes, owes_outputs,
-                overrun)
+                overrun, prepared)
 };
 
 // What a host has done towards a replica since that was last admitted. See CatchUpMonitor.

@@ -21,6 +21,10 @@ bool ApplyCursor::play(const Entry& entry, ApplyPlan& plan) {
       plan.actions.push_back(Mark{entry.id(), entry.anchor, entry.compares_only});
   }
   horizon_ = entry.anchor;
+  // After the checkpoint, so a replica that starts from that must be told too.
+  if (!entry.upgrade.empty() && std::exchange(ordered_, entry.index) < entry.index) {
+    plan.actions.push_back(BeginUpgrade{entry.anchor, entry.upgrade});
+  }
   if (entry.is_batch()) {
     if (decisions_.empty()) return false;
     const auto [decision, in] = decisions_.front();

@@ -28,6 +28,12 @@ struct Mark {
   bool compares_only = false;
 };
 
+// Run to `time`, then give the replica this encoded Upgrade.
+struct BeginUpgrade {
+  VirtualTime time;
+  SharedBytes order;
+};
+
 struct Delivery {
   trace::EntryId batch;
   VirtualTime time;
@@ -35,7 +41,7 @@ struct Delivery {
   trace::EntryId decided_in;
 };
 
-using Action = std::variant<Skip, SetClocks, Mark, Delivery>;
+using Action = std::variant<Skip, SetClocks, Mark, BeginUpgrade, Delivery>;
 
 // Take the actions in order, then run to the horizon.
 struct ApplyPlan {
@@ -75,9 +81,10 @@ class ApplyCursor {
 
   Duration tick_;
   Index read_;
-  Index next_;     // The first entry that is not wholly played.
-  Index begun_;    // The last entry whose skip, clocks and checkpoint are played.
-  Index decided_;  // The last batch whose decision was read.
+  Index next_;         // The first entry that is not wholly played.
+  Index begun_;        // The last entry whose skip, clocks and checkpoint are played.
+  Index ordered_ = 0;  // The last whose upgrade is.
+  Index decided_;      // The last batch whose decision was read.
   std::deque<Decided> decisions_;
   VirtualTime horizon_;
 };

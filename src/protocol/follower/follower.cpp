@@ -189,6 +189,7 @@ void Follower::report(RealTime now) {
   }
   progress.owes_outputs = !admitted() || outbox_.next_due();
   progress.overrun = std::exchange(overrun_, 0ns);
+  progress.prepared = prepared_;
   timer_.on_reported();
   effects_.send(session_, std::move(progress));
 }
@@ -252,6 +253,11 @@ void Follower::on_memory_corrupt() {
   TERCET_PROBE("follower: rebuilt its replica from its own snapshot");
   give_up_session(Lost::Cause::kDiverged);
   if (log_.snapshot()) restart_replica();
+}
+
+void Follower::on_prepared(uint64_t upgrade) {
+  prepared_ = upgrade;
+  timer_.report_by(kAtOnce);
 }
 
 void Follower::forget_replica() {

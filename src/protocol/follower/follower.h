@@ -88,6 +88,8 @@ class Follower {
   std::optional<ApplyPlan> next_plan();
   void on_outcome(Outcome outcome);
   void on_memory_corrupt();
+  // The module of this upgrade is loaded.
+  void on_prepared(uint64_t upgrade);
 
   // The snapshot.
   void on_stored(const Checkpoint& checkpoint);
@@ -141,6 +143,7 @@ class Follower {
   Index executed_ = 0;
   GuestDemand demand_;
   Duration overrun_{};
+  uint64_t prepared_ = 0;
   Outbox outbox_;
   CheckpointVerifier verifier_;
 };

@@ -53,7 +53,7 @@ void Outbox::trim(bool sending) {
   while (!outputs_.empty()) {
     const Output& oldest = outputs_.front();
     const bool sent = sent_ > 0;
-    // Calls and the halt are asked of the replica again, and log lines may be lost.
+    // All but replies are asked of the replica again. Only the oldest log lines may be lost.
     const bool spent = unwanted(oldest) || (sent && oldest.kind != OutputKind::kReply);
     if (!spent && !(weight_ > kMaxKeptWeight && (sent || !sending))) return;
     weight_ -= weight_of(oldest);

@@ -52,6 +52,7 @@ void Replicator::on_progress(const Progress& progress, VirtualTime horizon, Real
   synced_ = progress.synced;
   executed_ = progress.executed;
   stored_ = progress.stored;
+  prepared_ = progress.prepared;
   demand_ = progress.demand;
   if (!progress.owes_outputs) {
     settled_ = executed_;

@@ -94,6 +94,7 @@ class Replicator {
   Index synced() const { return synced_; }
   Index executed() const { return executed_; }
   Index stored() const { return stored_; }
+  uint64_t prepared() const { return prepared_; }
   const GuestDemand& demand() const { return demand_; }
   // The last entry of which it has sent every output, and how the guest stood there.
   Index settled() const { return settled_; }
@@ -129,6 +130,7 @@ class Replicator {
   Index synced_ = 0;
   Index executed_ = 0;
   Index stored_ = 0;
+  uint64_t prepared_ = 0;
   GuestDemand demand_;
   Index settled_ = 0;
   GuestDemand settled_demand_;

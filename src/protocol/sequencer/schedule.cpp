@@ -27,7 +27,11 @@ void Schedule::note(const Entry& entry) {
     if (!withheld_) samples_[gaps_.back().to] = false;
   }
   withheld_ = entry.withholds;
-  if (entry.is_batch()) undelivered_.push_back({entry.index, entry.anchor});
+  if (entry.is_batch()) {
+    undelivered_.push_back({entry.index, entry.anchor});
+  } else if (!entry.upgrade.empty()) {
+    undelivered_.push_back({entry.index, entry.anchor, entry.index});
+  }
   for (const Decision& decision : entry.decisions) {
     const auto batch =
         std::ranges::lower_bound(undelivered_, decision.batch, {}, &Undelivered::batch);
@@ -139,6 +143,8 @@ void Schedule::stamp(Entry& entry) {
   entry.withholds = withholds_time(entry.anchor);
   const bool is_paid = std::exchange(jump_is_paid_, false) || withheld_ || entry.withholds;
   if (entry.skips && !is_paid) budget_.charge(entry.anchor, SlipKind::kClockJump);
+  // It has waited for the hosts to load its module.
+  if (!entry.upgrade.empty()) budget_.charge(entry.anchor, SlipKind::kUpgrade);
   entry.skips |= withheld_;
   entry.ladder = budget_.state(entry.anchor, slips());
 }

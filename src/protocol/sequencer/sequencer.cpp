@@ -52,6 +52,7 @@ Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, Checkp
       decider_(spec.timing),
       checkpointer_(spec.id, ages) {
   tracker_.apply(assignment);
+  upgrades_.order(spec.upgrade);
   if (timing_.is_scheduled()) schedule_.emplace(timing_, VirtualTime(spec.slip_debt), &tracer_);
 }
 
@@ -115,6 +116,7 @@ void Sequencer::poll(Now now) {
   if (recovery_ && recovery_->advance(assignment_, now.real)) begin_epoch(now);
   for (const Slot slot : tracker_.slots()) supervise(slot, now.real);
   tracker_.monitor_catch_ups(now.real);
+  upgrades_.poll(now.real);
   if (tracker_.prepare_swap()) tracker_.trace_seats(timing_, tracer_);
   decide();
 
@@ -146,6 +148,7 @@ void Sequencer::begin_epoch(Now now) {
     decider_.note(log_[index]);
     checkpointer_.note(log_[index]);
     timekeeper_.note(log_[index]);
+    upgrades_.note(log_[index]);
     if (schedule_) schedule_->note(log_[index]);
     effects_.on_adopted(log_[index].inputs.view());
   }
@@ -222,11 +225,18 @@ std::optional<RealTime> Sequencer::next_entry_due(RealTime now) const {
   if (schedule_ && schedule_->has_news()) return tick_after(log_.last());
 
   std::optional<VirtualTime> anchor = checkpointer_.due();
+  if (const auto due = upgrade_due(now)) {
+    anchor = std::min(anchor.value_or(VirtualTime::max()), clock_.anchor(*due) + timing_.tick);
+  }
   if (const auto activity = forecast_.next(); activity && !time_is_withheld(now)) {
     anchor = std::min(anchor.value_or(VirtualTime::max()), round_down(*activity, timing_.tick));
   }
   if (!anchor) return std::nullopt;
   return std::max(tick_after(log_.last()), clock_.tick_for(*anchor));
+}
+
+std::optional<RealTime> Sequencer::upgrade_due(RealTime now) const {
+  return upgrades_.due() && !time_is_withheld(now) ? upgrades_.due() : std::nullopt;
 }
 
 void Sequencer::seal_if_needed(RealTime now) {
@@ -260,6 +270,10 @@ const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
   entry.decisions = std::exchange(unannounced_, {});
   if (schedule_) meter_step(entry, now);
   if (schedule_ && !entry.decisions.empty()) forecast_.expect_work(entry.index, entry.anchor);
+  if (const auto due = upgrade_due(now); due && clock_.anchor(*due) < entry.anchor) {
+    upgrades_.stamp(entry);
+    forecast_.expect_work(entry.index, entry.anchor);
+  }
   checkpointer_.stamp(entry);
   // The log may come to start here, and whoever adopts it must know the last decision.
   if (entry.checkpoint && entry.decisions.empty()) entry.decisions = {decider_.last_decision()};
@@ -287,6 +301,7 @@ Entry Sequencer::next_entry(VirtualTime anchor) const {
 const Entry& Sequencer::append(Entry entry, Sealing sealing) {
   decider_.note(entry);
   checkpointer_.note(entry);
+  upgrades_.note(entry);
   if (schedule_) schedule_->note(entry);
   log_.append(std::move(entry), sealing);
   for (const Slot slot : tracker_.slots()) tracker_[slot].feed(sealing.when);
@@ -390,6 +405,7 @@ void Sequencer::count_copy(Slot slot, Output& copy, RealTime now) {
   if (!tally.passed) return;
 
   if (is_anchored() && clock_.virtual_time(now) >= late_from(copy)) ++counters_.missed_ticks;
+  if (copy.kind == OutputKind::kUpgrade) upgrades_.on_ended(copy.id, log_.last());
   effects_.on_voted(std::move(copy));
   for (const Slot other : tracker_.slots()) {
     if (!tally.outvoted[other] || !tracker_[other].is_admitted()) continue;
@@ -531,7 +547,8 @@ GuestReport Sequencer::report(RealTime now) const {
                      .lifecycle = lifecycle_,
                      .reason = Bytes(why_not_serving(state(), assignment_.fresh, can_seal())),
                      .wants_swap = !deposed_ && tracker_.swap_is_safe(),
-                     .counters = counters_};
+                     .counters = counters_,
+                     .settled_upgrade = upgrades_.settled()};
   for (const Slot slot : tracker_.slots()) {
     report.replicas.push_back(
         {tracker_[slot].member().host, tracker_.state(slot, now), tracker_.lag(slot, now)});

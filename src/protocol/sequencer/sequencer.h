@@ -17,6 +17,7 @@
 #include "protocol/sequencer/recovery.h"
 #include "protocol/sequencer/schedule.h"
 #include "protocol/sequencer/timekeeper.h"
+#include "protocol/sequencer/upgrade_tracker.h"
 #include "protocol/sequencer/vote.h"
 
 namespace tercet::protocol {
@@ -53,6 +54,8 @@ class Sequencer {
 
   // A later version, of the same epoch.
   void reassign(const Assignment& assignment, RealTime now);
+  // The one that etcd says is under way, if any.
+  void order_upgrade(const std::optional<Upgrade>& upgrade) { upgrades_.order(upgrade); }
   void receive(const HostId& from, Session session, ToSequencer message, RealTime now);
   // False if this guest has no replica there.
   bool on_link_lost(const Member& member, RealTime now);
@@ -107,6 +110,7 @@ class Sequencer {
   Schedule::Hosts look_at_hosts(RealTime now) const;
   bool time_is_withheld(RealTime now) const;
   std::optional<RealTime> next_entry_due(RealTime now) const;
+  std::optional<RealTime> upgrade_due(RealTime now) const;
   Entry next_entry(VirtualTime anchor) const;
   const Entry& append(Entry entry, Sealing sealing);
   void meter_step(const Entry& entry, RealTime now);
@@ -160,6 +164,7 @@ class Sequencer {
   Decider decider_;
   std::vector<Decision> unannounced_;
   Checkpointer checkpointer_;
+  UpgradeTracker upgrades_{tracker_};
   OutputVote vote_;
   RealTime prune_at_;
 

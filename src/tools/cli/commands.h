@@ -15,6 +15,7 @@ void add_credentials(Command root);
 
 // Using one.
 void add_deploy(Command root);
+void add_upgrade(Command root);
 void add_stop(Command root);
 void add_status(Command root);
 void add_page(Command root);

@@ -55,6 +55,9 @@ void add_deploy(Command root) {
       .value_name("ORIGIN");
   command.option("--caller-token", &guest.caller_token, "A bearer token that callers must show")
       .from_environment("TERCET_CALLER_TOKEN");
+  command.flag(
+      "--restart-on-crash", guest.restart_on_crash,
+      "After a crash that cannot be undone, start it again on its files, and lose its memory");
   add_credential_options(command, guest.credential_headers, guest.ignored_headers);
   add_json_flag(command, options.json);
 

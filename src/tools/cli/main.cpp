@@ -19,6 +19,7 @@ void add_commands(Command root) {
 
   // Using one.
   add_deploy(root);
+  add_upgrade(root);
   add_stop(root);
   add_status(root);
   add_page(root);

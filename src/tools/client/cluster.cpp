@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 
 #include <fstream>
+#include <random>
 #include <thread>
 
 #include "common/base/files.h"
@@ -140,6 +141,37 @@ Result<api::GuestView> Cluster::deploy(const api::DeployRequest& deployment, Byt
       "wasm", json::to_value(absl::Base64Escape({wasm.data(), wasm.size()})));
   return ask_leader("POST", "/v1/guests", json::print_value(body, false))
       .and_then(json::parse<api::GuestView>);
+}
+
+// Its id makes it safe to repeat, so it outlasts the loss of a leader.
+Result<api::GuestView> Cluster::upgrade(const std::string& name, api::UpgradeRequest upgrade,
+                                        ByteView wasm) const {
+  constexpr uint16_t kOutcomeUnknown = 504;
+  std::random_device entropy;
+  upgrade.id = fmt::format("{:08x}{:08x}{:08x}", entropy(), entropy(), entropy());
+  json::Value choices = json::to_value(upgrade);
+  std::get<json::Object>(choices.held)
+      .emplace_back("wasm", json::to_value(absl::Base64Escape({wasm.data(), wasm.size()})));
+  const Bytes body = json::print_value(choices, false);
+
+  const RealTime deadline = real_now() + kLeaderTimeout;
+  Conversation conversation = messenger_.converse();
+  for (bool may_be_done = false;; may_be_done = true) {
+    const Result<std::string> leader = find_leader(conversation);
+    if (!leader && !may_be_done) return tl::unexpected(leader.error());
+    const Result<ApiResponse> answer = leader.and_then([&](const std::string& url) {
+      return conversation.ask({"POST", url + path_of("guests", name, "/upgrade"), body},
+                              kLeaderTimeout);
+    });
+    const bool again = !answer || answer->try_again || answer->status == kOutcomeUnknown;
+    if (again && real_now() < deadline) {
+      std::this_thread::sleep_for(100ms);
+    } else if (!answer) {
+      return fail("{}. It may have been done: see `tercet status`", answer.error().message);
+    } else {
+      return answer->outcome().and_then(json::parse<api::GuestView>);
+    }
+  }
 }
 
 Result<> Cluster::stop(const std::string& name) const {

@@ -41,6 +41,9 @@ class Cluster {
 
   // Returns once the guest serves.
   Result<api::GuestView> deploy(const api::DeployRequest& deployment, ByteView wasm) const;
+  // Returns once the new program has taken over. An empty `wasm` keeps the module.
+  Result<api::GuestView> upgrade(const std::string& name, api::UpgradeRequest upgrade,
+                                 ByteView wasm) const;
   Result<> stop(const std::string& name) const;
   // Its newest voted output to stdout and stderr, oldest first.
   Result<std::vector<api::LogEntry>> logs(const std::string& name) const;

@@ -87,6 +87,8 @@ void SoloGuest::release(const Output& output) {
                            });
     case OutputKind::kLog:
       return observer_.on_log(payload);
+    case OutputKind::kUpgrade:
+      return;
     case OutputKind::kHalt:
       return observer_.on_halt(payload);
   }

@@ -1,5 +1,5 @@
 // Computes for WORK instructions, and then traps or exits if DEATH says so. Otherwise it counts
-// requests, until one asks for /trap.
+// requests, until one asks for /trap. That makes a call first, so that it cannot be undone.
 #include "common/burn.h"
 #include "common/setting.h"
 #include "tercet.h"
@@ -12,7 +12,11 @@ int main(void) {
 
   tercet_event event;
   for (char count = '1'; tercet_next(&event, TERCET_FOREVER); ++count) {
-    if (tercet_equals(event.target, "/trap")) __builtin_trap();
+    if (tercet_equals(event.target, "/trap")) {
+      const tercet_text none = TERCET_TEXT("");
+      tercet_call(TERCET_TEXT("GET"), TERCET_TEXT("http://nowhere.test/"), none, none, 1000000);
+      __builtin_trap();
+    }
     tercet_reply(event.id, 200, TERCET_TEXT(""), tercet_text_of(&count, 1));
   }
 }

@@ -102,6 +102,7 @@ TEST(Golden, TheNumbersOfEnumerators) {
   ADD(OutputKind::kCall);
   ADD(OutputKind::kLog);
   ADD(OutputKind::kHalt);
+  ADD(OutputKind::kUpgrade);
   ADD(Lifecycle::kStartingUp);
   ADD(Lifecycle::kReady);
   ADD(Lifecycle::kHalted);

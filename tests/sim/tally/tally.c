@@ -4,9 +4,10 @@
 
 #include <tercet.h>
 #include <unistd.h>
+#include <wasi/api.h>
 
 enum { kMaxEntries = 4096, kMaxWaiting = 64, kTicks = 4, kScratchPages = 8, kPage = 4096 };
-enum { kGrowth = 65536, kMaxCalls = 8192, kMaxOpenInBulk = 160 };
+enum { kGrowth = 65536, kMaxCalls = 8192, kMaxOpenInBulk = 160, kDataFolder = 3 };
 
 typedef struct {
   uint64_t request;  // Still to be answered, unless 0.
@@ -58,7 +59,9 @@ static void reply(uint64_t request, const TallyEntry* first, size_t count) {
 static int64_t call(tercet_text url, const void* body, size_t size) {
   const int64_t id = tercet_call(TERCET_TEXT("POST"), url, TERCET_TEXT(""),
                                  tercet_text_of(body, size), 20000000000);
-  if (id != ++calls_made || id > kMaxCalls) abort();
+  if (id <= calls_made || id > kMaxCalls) abort();
+  // Each upgrade that fails uses up a number.
+  while (++calls_made < id) outcomes[calls_made - 1].skipped = true;
   ++calls_open;
   return id;
 }
@@ -77,10 +80,67 @@ static void finish(Waiting* waiter) {
   *waiter = waiting[--waiters];
 }
 
+// With the raw calls, for the C library's would be most of the module.
+static bool open_file(const char* name, __wasi_oflags_t flags, __wasi_fd_t* file) {
+  const __wasi_rights_t rights = __WASI_RIGHTS_FD_READ | __WASI_RIGHTS_FD_WRITE;
+  return __wasi_path_open(kDataFolder, 0, name, flags, rights, 0, 0, file) == 0;
+}
+
+static void move_part(__wasi_fd_t file, bool saves, volatile void* data, size_t size) {
+  const __wasi_iovec_t part = {(uint8_t*)data, size};
+  size_t moved = 0;
+  const int error = saves ? __wasi_fd_write(file, (const __wasi_ciovec_t*)&part, 1, &moved)
+                          : __wasi_fd_read(file, &part, 1, &moved);
+  if (error != 0 || moved != size) abort();
+}
+
+// To its file, or back. The file is there from one upgrade to the next.
+static bool move_state(bool saves) {
+#define MOVE(part) move_part(file, saves, &part, sizeof part)
+  __wasi_fd_t file;
+  if (!open_file("state", saves ? __WASI_OFLAGS_CREAT : 0, &file)) return false;
+  MOVE(entries), MOVE(hash), MOVE(waiters), MOVE(calls_made), MOVE(calls_open);
+  MOVE(fast_calls_owed), MOVE(report_owed);
+  move_part(file, saves, history, entries * sizeof *history);
+  move_part(file, saves, waiting, waiters * sizeof *waiting);
+  move_part(file, saves, outcomes, calls_made * sizeof *outcomes);
+  for (int page = 0; page < kScratchPages; ++page) move_part(file, saves, scratch[page], 32);
+  return __wasi_fd_close(file) == 0;
+}
+
+// Whatever fails must leave no trace, so this file must never be found.
+static void spoil_everything(void) {
+  __wasi_fd_t file;
+  if (!open_file("spoilt", __WASI_OFLAGS_CREAT, &file)) abort();
+  history[0].token = hash = 0;
+  scratch[entries % kScratchPages][0] = 1;
+}
+
+static void check_files(void) {
+  __wasi_fd_t file;
+  if (open_file("spoilt", 0, &file)) observe(kTallyCallResult, 0);
+}
+
+static void start_up(void) {
+  uint8_t *variables[1], text[sizeof TALLY_UPGRADE + 8];
+  if (!move_state(false) || __wasi_environ_get(variables, text) != 0) return;
+  const uint8_t* letters = text + strlen(TALLY_UPGRADE);
+  uint64_t token;
+  memcpy(&token, letters, sizeof token);
+  check_files();
+  observe(kTallyUpgrade, token);
+  if (*letters != TALLY_BAD_UPGRADE) return;
+  spoil_everything();
+  tercet_call(TERCET_TEXT("POST"), TERCET_TEXT(TALLY_FORBIDDEN_URL), TERCET_TEXT(""),
+              TERCET_TEXT(""), 1000000);
+  __builtin_trap();
+}
+
 static void take_request(const tercet_event* event) {
   TallyOrder order;
   memcpy(&order, event->body.data, sizeof order);
   mix_text(event->body);
+  if (order.action == kTallyHistory) check_files();
   const TallyEntry entry = observe(kTallyRequest, order.token);
   const int64_t period = order.amount * (int64_t)1000;
   const bool has_room = waiters < kMaxWaiting;
@@ -97,6 +157,14 @@ static void take_request(const tercet_event* event) {
     write(STDOUT_FILENO, "tally\n", 6);
   } else if (order.action == kTallyHistory) {
     return reply(event->id, history, entries);
+  } else if (order.action == kTallyCrash) {
+    spoil_everything();
+    write(STDOUT_FILENO, "crash\n", 6);
+    const __wasi_subscription_t nap = {.u.u.clock = {.id = 1, .timeout = period}};
+    __wasi_event_t woken;
+    size_t count;
+    if (period > 0 && __wasi_poll_oneoff(&nap, &woken, 1, &count) != 0) abort();
+    __builtin_trap();
   } else if (order.action == kTallyTick && has_room) {
     waiting[waiters++] = (Waiting){0, entry, 0, entry.now + period, period, kTicks};
   } else if (order.action == kTallyDefer && has_room) {
@@ -151,6 +219,8 @@ static bool next_event(tercet_event* event, int64_t timeout) {
 }
 
 int main(void) {
+  start_up();
+  tercet_ask_to_save();
   for (;;) {
     make_owed_calls();
     Waiting* const sleeper = first_due();
@@ -161,6 +231,7 @@ int main(void) {
       sleeper->due += sleeper->period;
       if (--sleeper->wakings == 0) finish(sleeper);
     } else if (next_event(&event, timeout)) {
+      if (event.kind == TERCET_SAVE) return !move_state(true);
       (event.kind == TERCET_REQUEST ? take_request : take_call_result)(&event);
     }
   }

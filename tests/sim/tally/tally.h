@@ -16,6 +16,7 @@ enum TallyAction {
   kTallyCallFast,  // Replies, and makes `amount` calls to TALLY_FAST_URL, many at a time.
   kTallyCallSlow,  // Replies, and calls TALLY_SLOW_URL.
   kTallyReport,  // Replies, and when no call is open, sends TALLY_REPORT_URL every call's outcome.
+  kTallyCrash,   // Spoils its memory and its files, sleeps for `amount` microseconds, and traps.
 };
 
 // The start of a request's body. The rest is padding, and is hashed too.
@@ -25,7 +26,12 @@ typedef struct {
   uint32_t amount;
 } TallyOrder;
 
-enum TallyCause { kTallyRequest, kTallyTimer, kTallyCallResult };
+enum TallyCause { kTallyRequest, kTallyTimer, kTallyCallResult, kTallyUpgrade };
+
+// After an upgrade, its environment is this and eight letters, which it writes down as a token.
+#define TALLY_UPGRADE "UPGRADE="
+// If they begin with this, it spoils its files, makes a call, and traps.
+#define TALLY_BAD_UPGRADE '!'
 
 // One thing that the guest observed. The reply to a request is that request's entry.
 typedef struct {
@@ -39,13 +45,15 @@ typedef struct {
 #define TALLY_URL "http://outside/"
 #define TALLY_FAST_URL TALLY_URL "fast"
 #define TALLY_SLOW_URL TALLY_URL "slow"
+#define TALLY_FORBIDDEN_URL TALLY_URL "forbidden"
 #define TALLY_REPORT_URL TALLY_URL "report"
 
 // What the guest heard of one call. A report has one for each call, in order.
 typedef struct {
   uint16_t status;  // Of the last result.
   uint8_t results;
-  uint8_t awaited;  // A request waits for it.
+  uint8_t awaited : 1;  // A request waits for it.
+  uint8_t skipped : 1;  // No call had this number.
 } TallyCallOutcome;
 
 #endif  // TALLY_H

@@ -30,6 +30,8 @@ struct Stretch {
   std::vector<Batch> batches;
   VirtualTime end;
   Duration skip;
+  std::optional<GuestSpec> upgrade;  // At its end.
+  bool force = false;
 };
 
 struct History {
@@ -71,6 +73,7 @@ class Follower {
       if (chaos_) wander(stretch.end);
       reach(stretch.end);
       history_.hashes.push_back(checkpoint());
+      if (stretch.upgrade) driver_.order_upgrade(*stretch.upgrade, stretch.end, stretch.force);
       driver_.replica().skip_to(stretch.end + stretch.skip);
       reached_ = stretch.end;
     }
@@ -122,7 +125,8 @@ class Follower {
   History history_;
 };
 
-void expect_determinism(const std::string& guest, GuestSpec spec, const MakeInput& make_input) {
+void expect_determinism(const std::string& guest, GuestSpec spec, const MakeInput& make_input,
+                        const std::function<void(Random&, Stretch&)>& adorn = {}) {
   spec.key_limit = 10;
   for (int trial = 0; trial < kTrials; ++trial) {
     // New cases in every run. --gtest_random_seed repeats one.
@@ -130,7 +134,10 @@ void expect_determinism(const std::string& guest, GuestSpec spec, const MakeInpu
     SCOPED_TRACE(fmt::format("--gtest_random_seed={}, trial {}", seed, trial));
     Random random(seed * kTrials + trial);
     spec.mips = 20 + random() % 200;
-    const std::vector<Stretch> log = make_log(random, make_input);
+    std::vector<Stretch> log = make_log(random, make_input);
+    for (Stretch& stretch : log) {
+      if (adorn) adorn(random, stretch);
+    }
     const History calm = Follower(guest, spec, nullptr).follow(log);
     const History erratic = Follower(guest, spec, &random).follow(log, calm.outputs);
     ASSERT_TRUE(calm.outputs == erratic.outputs);
@@ -170,6 +177,38 @@ TEST(Determinism, HoldsForAGuestThatUsesEveryHostCall) {
 
 TEST(Determinism, HoldsForAGuestWithTimers) {
   expect_determinism("puppet", usual_spec({"TIMEOUT_NS=300000"}), any_command);
+}
+
+Bytes any_command_or_crash(Random& random) {
+  if (random() % 6 != 0) return any_command(random);
+  if (random() % 2 == 0) return encode(Sent{random() % 2 ? "/release" : "/append/5000"}.input());
+  return encode(
+      Sent{"/trap", random() % 6 ? "after a mess" : "after a call", any_key(random)}.input());
+}
+
+TEST(Determinism, HoldsAcrossCrashesAndRestarts) {
+  GuestSpec spec = usual_spec({"TIMEOUT_NS=3000000"});
+  spec.restart_on_crash = true;
+  expect_determinism("puppet", spec, any_command_or_crash);
+}
+
+TEST(Determinism, HoldsAcrossUpgrades) {
+  const auto any_upgrade = [](Random& random, Stretch& stretch) {
+    const char* parts[] = {"", "", "call", "sleep", "call,mess,trap"};
+    stretch.force = random() % 2 == 0;
+    GuestSpec& next =
+        stretch.upgrade.emplace(usual_spec({fmt::format("START={}", parts[random() % 5]),
+                                            fmt::format("SAVE={}", parts[random() % 5])}));
+    next.module = random() % 8 == 0 ? "probe" : "puppet";
+    next.mips = 20 + random() % 200;
+    next.memory_mib = 1 + random() % 8;
+    next.data_mib = 1 + random() % 4;
+    next.key_limit = 5 + random() % 2 * 100'000;
+  };
+  GuestSpec spec = usual_spec({"SAVE="});
+  spec.memory_mib = 3;
+  spec.data_mib = 1;
+  expect_determinism("puppet", spec, any_command_or_crash, any_upgrade);
 }
 
 TEST(Determinism, HoldsForPayments) { expect_determinism("payments", usual_spec(), any_payment); }

@@ -48,9 +48,28 @@ InputId Driver::deliver(const Input& input) {
   return input_id(last_batch_, 0);
 }
 
+void Driver::provide_modules(Replica& replica) const {
+  while (const auto module = replica.missing_module()) {
+    ASSERT_TRUE(replica.provide(*module, module->empty() ? program_ : program_named(*module)));
+  }
+}
+
+void Driver::order_upgrade(const GuestSpec& next, VirtualTime at, bool force) {
+  Upgrade order{revision_of(next), force};
+  order.to.number = ++last_upgrade_;
+  replica_->upgrade(order, at);
+  provide_modules(*replica_);
+}
+
+std::string Driver::upgrade(const GuestSpec& next, bool force) {
+  order_upgrade(next, now_, force);
+  for (Duration span = 1ms; replica_->is_upgrading(); span *= 2) run_for(span);
+  return Bytes(outputs_of(OutputKind::kUpgrade).back().payload.view());
+}
+
 void Driver::run_for(Duration span) {
   now_ += span;
-  ASSERT_TRUE(replica_->run(now_, UINT64_MAX, outputs_));
+  while (!replica_->run(now_, UINT64_MAX, outputs_)) continue;
 }
 
 Received Driver::ask(const Sent& request) {
@@ -102,7 +121,9 @@ Result<std::unique_ptr<Replica>> Driver::rebuild(const std::vector<Delta>& delta
                                                  const Digest& hash) const {
   Restorer restorer(spec_);
   for (const Delta& delta : deltas) TERCET_TRY(restorer.apply(delta));
-  return restorer.finish(program_, hash);
+  auto replica = restorer.finish(program_, hash);
+  if (replica) provide_modules(**replica);
+  return replica;
 }
 
 }  // namespace tercet::replica

@@ -46,6 +46,10 @@ class Driver {
   // Delivers now, without running.
   InputId deliver(const Input& input);
   InputId send(const Sent& request) { return deliver(request.input()); }
+  // Without running. `next.module` is the name of a guest, or empty to keep it.
+  void order_upgrade(const GuestSpec& next, VirtualTime at, bool force = false);
+  // Orders it, and runs until it has ended. Returns why it failed, or nothing.
+  std::string upgrade(const GuestSpec& next, bool force = false);
   void run_for(Duration span);
   // Sends, and runs until the reply. Throws if none comes.
   Received ask(const Sent& request);
@@ -66,11 +70,14 @@ class Driver {
   VirtualTime now() const { return now_; }
 
  private:
+  void provide_modules(Replica& replica) const;
+
   std::shared_ptr<const Program> program_;
   GuestSpec spec_;
   std::unique_ptr<Replica> replica_;
   VirtualTime now_;
   Index last_batch_ = 0;
+  uint64_t last_upgrade_ = 0;
   std::vector<Output> outputs_;
   std::vector<Delta> deltas_;
 };

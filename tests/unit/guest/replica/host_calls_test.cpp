@@ -92,7 +92,7 @@ TEST(Calls, StandUntilTheirFirstResultWhichAloneIsDelivered) {
   driver.deliver(CallResult{1, {200, "", "second"}});
   driver.run_for(1s);
   EXPECT_EQ(driver.log(), "call 1: 201 first\n");
-  EXPECT_THAT(driver.replica().open_outputs(), SizeIs(0));
+  EXPECT_EQ(driver.replica().open_outputs(), driver.outputs_of(OutputKind::kLog));
 }
 
 TEST(Calls, AreCheckedAndLimited) {
@@ -164,13 +164,13 @@ TEST(Halt, IsReportedOnceWithItsReason) {
                                        {"/exit/3", "exited with status 3"},
                                        {"/stray", "gave reply a pointer outside its memory"}}) {
     Driver driver("puppet");
-    EXPECT_EQ(driver.ask({target}).status, 502);
+    EXPECT_EQ(driver.ask({target, "after a call"}).status, 502);
     driver.restore();
     driver.run_for(1s);
     const std::vector<Output> halts = driver.outputs_of(OutputKind::kHalt);
     ASSERT_THAT(halts, SizeIs(1));
     EXPECT_THAT(halts[0].payload.view(), HasSubstr(reason));
-    EXPECT_EQ(driver.replica().open_outputs(), halts);
+    EXPECT_EQ(driver.replica().open_outputs().back(), halts[0]);
     EXPECT_EQ(driver.replica().next_activity(), std::nullopt);
   }
 }
@@ -180,7 +180,7 @@ TEST(Halt, LeavesNoRequestUnansweredAndKeepsTheKeys) {
   driver.ask({"/count", "", "before"});
   const InputId held = driver.send({"/hold", "", "held"});
   const InputId repeat = driver.send({"/hold", "", "held"});
-  driver.send({"/trap"});
+  driver.send({"/trap", "after a call"});
   const Received late = driver.ask({"/count", "", "after"});
   EXPECT_EQ(late.status, 503);
   EXPECT_EQ(late.headers, "Content-Type: application/problem+json\r\n");

@@ -55,7 +55,7 @@ TEST(Loading, RunsTheStartSectionBeforeMain) {
          (global $status (mut i32) (i32.const 1))
          (func $prepare (global.set $status (i32.const 7))) (start $prepare))",
       R"((func (export "_start") (call $exit (global.get $status))))");
-  EXPECT_EQ(run_for_a_second(program.value()).at(0).payload.view(), "exited with status 7");
+  EXPECT_EQ(run_for_a_second(program.value()).back().payload.view(), "exited with status 7");
 }
 
 // Every host function, called with the arguments most likely to overflow something.

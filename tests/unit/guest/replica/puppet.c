@@ -11,6 +11,7 @@
 
 static uint64_t held[10000];
 static size_t held_count;
+static int64_t count;
 static char large[(1 << 20) + 1];
 
 static int reply_number(uint64_t request, long long number) {
@@ -30,10 +31,41 @@ static int64_t read_clock(clockid_t clock) {
   return time.tv_sec * 1000000000LL + time.tv_nsec;
 }
 
+static void call_issuer(void) {
+  const tercet_text none = TERCET_TEXT("");
+  tercet_call(TERCET_TEXT("POST"), TERCET_TEXT("http://issuer.test/"), none, none, 1000000000);
+}
+
+static void make_a_mess(void) {
+  count = -1000;
+  memset(large, '!', 50000);
+  write(open("/data/journal", O_WRONLY | O_CREAT | O_TRUNC), large, 50000);
+  char* volatile grown = malloc(300000);
+  if (grown) memset(grown, 1, 300000);
+  printf("a mess\n");
+}
+
+// As it starts or saves, it does what the variable of that name says.
+static void play_part(const char* name) {
+  const char* part = getenv(name);
+  if (!part) return;
+  if (strstr(part, "call")) call_issuer();
+  if (strstr(part, "mess")) make_a_mess();
+  if (strstr(part, "reply")) printf("reply: %d\n", reply_number(1, 0));
+  if (strstr(part, "sleep")) usleep(20000);
+  if (strstr(part, "hang")) sleep(1000);
+  if (strstr(part, "trap")) __builtin_trap();
+}
+
+static void move_count(int flags) {
+  const int file = open("/data/count", flags);
+  flags == O_RDONLY ? read(file, &count, sizeof count) : write(file, &count, sizeof count);
+  close(file);
+}
+
 // Returns the number to answer with, unless it has answered or held the request itself.
 static int64_t obey(const tercet_event* event, const char* command, int64_t number) {
 #define ON(name) if (strcmp(command, name) == 0)
-  static int64_t count;
   const tercet_text none = TERCET_TEXT("");
   const int64_t start = tercet_now();
   int64_t result = 0;
@@ -76,6 +108,10 @@ static int64_t obey(const tercet_event* event, const char* command, int64_t numb
     memset(large, 'a' + ++count % 26, number);
     report_refusal(event->id, tercet_reply(event->id, 200, none, tercet_text_of(large, number)));
   }
+  if (tercet_equals(event->body, "after a call")) call_issuer();
+  if (tercet_equals(event->body, "after a mess")) make_a_mess();
+  ON("env") return setting(event->body.data, 0, 0, UINT32_MAX);
+  ON("spin") for (;;) burn(1000);
   ON("stray") tercet_reply(event->id, 200, none, tercet_text_of((const char*)-16, 32));
   ON("trap") __builtin_trap();
   ON("exit") exit(number);
@@ -84,10 +120,20 @@ static int64_t obey(const tercet_event* event, const char* command, int64_t numb
 
 int main(void) {
   const int64_t timeout = setting("TIMEOUT_NS", TERCET_FOREVER, 0, UINT64_MAX);
+  if (getenv("SAVE")) {
+    tercet_ask_to_save();
+    move_count(O_RDONLY);
+  }
+  play_part("START");
   for (tercet_event event;;) {
     if (!tercet_next(&event, timeout)) {
       printf("timed out\n");
+    } else if (event.kind == TERCET_SAVE) {
+      move_count(O_WRONLY | O_CREAT);
+      play_part("SAVE");
     } else if (event.kind == TERCET_CALL_RESULT) {
+      if (tercet_equals(event.body, "trap")) __builtin_trap();
+      if (tercet_equals(event.body, "release")) obey(&event, "release", 0);
       printf("call %llu: %u %s\n", event.id, event.status, event.body.data);
     } else if (tercet_equals(event.target, "/hold")) {
       held[held_count++] = event.id;

@@ -1,0 +1,61 @@
+// The part of a guest's settings that `tercet upgrade` can change, and the order to change it.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/base/fields.h"
+#include "common/base/time.h"
+
+namespace tercet {
+
+// GuestSpec explains the members.
+struct Revision {
+  uint64_t number = 0;  // Zero for what was deployed. An upgrade that fails uses one up.
+  std::string module;
+  uint64_t program_size = 0;
+  std::vector<std::string> env;
+  uint32_t mips = 0;
+  uint32_t memory_mib = 0;
+  uint32_t data_mib = 0;
+  uint32_t rate_limit = 0;
+  uint32_t bandwidth_mib = 0;
+  uint32_t key_limit = 0;
+  Duration key_lifetime{};
+  std::vector<std::string> allowed_calls;
+  std::string caller_token_hash;
+  bool restart_on_crash = false;
+
+  bool operator==(const Revision&) const = default;
+  TERCET_FIELDS(number, module, program_size, env, mips, memory_mib, data_mib, rate_limit,
+                bandwidth_mib, key_limit, key_lifetime, allowed_calls, caller_token_hash,
+                restart_on_crash)
+};
+
+// A replica obeys each number once, so a new gateway may log the same order again.
+struct Upgrade {
+  Revision to;
+  bool force = false;  // The old program is given no time to finish or to save.
+
+  bool operator==(const Upgrade&) const = default;
+  TERCET_FIELDS(to, force)
+};
+
+// A module that the guest no longer runs, but that a replica may need on its way from a snapshot.
+struct RetiredModule {
+  std::string module;
+  uint64_t by_upgrade = 0;
+
+  TERCET_FIELDS(module, by_upgrade)
+};
+
+struct UpgradeOutcome {
+  uint64_t number = 0;  // Zero if there has been no upgrade.
+  std::string failure;  // Why the old program goes on. Empty if the new one has taken over.
+
+  bool operator==(const UpgradeOutcome&) const = default;
+  TERCET_FIELDS(number, failure)
+};
+
+}  // namespace tercet

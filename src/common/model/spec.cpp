@@ -1,0 +1,37 @@
+#include "common/model/spec.h"
+
+#include <tuple>
+
+namespace tercet {
+namespace {
+
+// In the order of a Revision's fields.
+template <class Spec>
+auto revisable_fields(Spec& spec) {
+  return std::tie(spec.revision, spec.module, spec.program_size, spec.env, spec.mips,
+                  spec.memory_mib, spec.data_mib, spec.rate_limit, spec.bandwidth_mib,
+                  spec.key_limit, spec.key_lifetime, spec.allowed_calls, spec.caller_token_hash,
+                  spec.restart_on_crash);
+}
+
+}  // namespace
+
+std::vector<std::string> modules_of(const GuestSpec& spec) {
+  std::vector<std::string> modules{spec.module};
+  if (spec.upgrade) modules.push_back(spec.upgrade->to.module);
+  for (const RetiredModule& retired : spec.retired) modules.push_back(retired.module);
+  return modules;
+}
+
+Revision revision_of(const GuestSpec& spec) {
+  Revision revision;
+  revision.fields() = revisable_fields(spec);
+  return revision;
+}
+
+GuestSpec revised(GuestSpec spec, const Revision& revision) {
+  revisable_fields(spec) = revision.fields();
+  return spec;
+}
+
+}  // namespace tercet

@@ -1,0 +1,198 @@
+#include "controller/core/upgrader.h"
+
+#include "common/base/hash.h"
+#include "common/runtime/offload.h"
+#include "controller/core/spec_check.h"
+#include "controller/policy/footprint.h"
+#include "controller/policy/timings.h"
+
+namespace tercet::controller {
+namespace {
+
+using cluster::GuestRecord;
+using Kind = Refusal::Kind;
+
+constexpr ptrdiff_t kMaxCallersOfGuest = 4;
+constexpr size_t kMaxRetiredModules = 64;
+// The most that one deployment's record can take: see spec_check.cpp.
+constexpr size_t kMaxRecordSize = 144 << 10;
+
+void retire(GuestSpec& spec, const std::string& module, uint64_t by_upgrade) {
+  std::erase_if(spec.retired, [&](const RetiredModule& old) { return old.module == module; });
+  spec.retired.push_back({module, by_upgrade});
+}
+
+tl::unexpected<Refusal> was_stopped(const UpgradeOrder& order) {
+  return refuse(Kind::kNotFound, "{} was stopped meanwhile", order.from.name);
+}
+
+}  // namespace
+
+void Upgrader::start(UpgradeOrder order, Done<GuestStatus> done) {
+  const auto is_rival = [&](const Caller& other) { return other.order.from.id == order.from.id; };
+  if (std::ranges::count_if(callers_, is_rival) >= kMaxCallersOfGuest) {
+    return done(refuse(Kind::kNotYet, "{} is being upgraded already", order.from.name));
+  }
+  const auto wasm = std::make_shared<const Bytes>(std::move(order.wasm));
+  const Place caller = callers_.emplace(callers_.end());
+  caller->order = std::move(order);
+  caller->done = std::move(done);
+  caller->deadline = context_.loop.now() + timings::kUpgradeLimit;
+  // A module is stored only for an order that could be placed.
+  if (wasm->empty() || !check(caller->order)) return place_order(caller);
+
+  auto stored = caller->lifetime.guard([this, caller](const Outcome<>& outcome) {
+    outcome ? place_order(caller) : finish(caller, tl::unexpected(outcome.error()));
+  });
+  offload(
+      context_.loop, Lane::kBulk, [wasm] { return to_hex(sha256(*wasm)); },
+      caller->lifetime.guard([this, caller, wasm, stored](const std::string& hash) {
+        caller->order.upgrade.to.module = hash;
+        modules_.put(caller->order.from.tenant, hash, wasm, stored);
+      }));
+}
+
+Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
+  const Guest* guest = state_.find(order.from.id);
+  if (!guest) return was_stopped(order);
+  GuestRecord record = guest->record;
+  GuestSpec& spec = record.spec;
+  if (spec.upgrade || spec.revision != order.from.revision || order.id == record.upgrade_id) {
+    return refuse(Kind::kNotYet, "another upgrade of {} came first: try again", spec.name);
+  }
+  if (spec.retired.size() >= kMaxRetiredModules) {
+    return refuse(Kind::kNotYet, "{} has had too many modules of late: try again", spec.name);
+  }
+  spec.upgrade = order.upgrade;
+  // A copy of etcd may be older than the guest's log.
+  const uint64_t reported = guest->report ? guest->report->upgrade.number : 0;
+  spec.upgrade->to.number = std::max(record.upgraded.number, reported) + 1;
+  if (!spec.first_revision) spec.first_revision = revision_of(spec);
+  record.upgrade_id = order.id;
+
+  GuestSpec next = revised(spec, spec.upgrade->to);
+  next.upgrade.reset();
+  next.first_revision.reset();
+  next.retired.clear();
+  if (const Result<> valid = check_spec(next); !valid) {
+    return refuse(Kind::kInvalid, "{}", valid.error().message);
+  }
+  if (print_record(record).size() > kMaxRecordSize) {
+    return refuse(Kind::kInvalid, "its old and new settings are too long together: shorten --env");
+  }
+  TERCET_TRY(check_room(*guest, spec));
+  return record;
+}
+
+Outcome<> Upgrader::check_room(const Guest& guest, const GuestSpec& next) const {
+  const placement::Demand now = start_of(guest.record.spec).demand;
+  const placement::Demand then = start_of(next).demand;
+  const placement::Demand more{then.memory_mib - now.memory_mib, then.mips - now.mips};
+  for (const placement::Place place : state_.fleet().footprint(guest.id()).places()) {
+    const placement::Fleet::Host& host = state_.fleet().host(place);
+    if (!host.capacity) continue;
+    const bool lacks_memory = more.memory_mib > 0 && !host.has_memory(more);
+    if (lacks_memory || (more.mips > 0 && !host.has_mips(more))) {
+      return refuse(Kind::kNoRoom,
+                    "{} has no room for {} more {}: ask for less, or drain that host", host.id,
+                    lacks_memory ? more.memory_mib : more.mips, lacks_memory ? "MiB" : "mips");
+    }
+  }
+  return {};
+}
+
+void Upgrader::place_order(Place caller) {
+  const Guest* guest = state_.find(caller->order.from.id);
+  if (!guest || guest->record.upgrade_id != caller->order.id) {
+    const Outcome<GuestRecord> record = check(caller->order);
+    if (!record) return finish(caller, tl::unexpected(record.error()));
+    context_.log(
+        fmt::format("{}: upgrade {} is ordered", guest->name(), record->spec.upgrade->to.number));
+    state_.revise(*record, record->assignment);
+  }
+  const GuestRecord& record = guest->record;
+  caller->number = record.spec.upgrade ? record.spec.upgrade->to.number : record.upgraded.number;
+  answer_if_ended(caller);
+}
+
+void Upgrader::review(GuestId id) {
+  const Guest& guest = *state_.find(id);
+  if (!guest.report) return;
+  const GuestSpec& spec = guest.record.spec;
+  const UpgradeOutcome outcome = guest.report->upgrade;
+  if (spec.upgrade && outcome.number >= spec.upgrade->to.number) return conclude(guest, outcome);
+
+  const auto is_spent = [settled = guest.report->settled_upgrade](const RetiredModule& retired) {
+    return retired.by_upgrade <= settled;
+  };
+  if (std::ranges::none_of(spec.retired, is_spent)) return;
+  GuestRecord record = guest.record;
+  std::erase_if(record.spec.retired, is_spent);
+  state_.revise(record, record.assignment);
+}
+
+void Upgrader::conclude(const Guest& guest, const UpgradeOutcome& outcome) {
+  GuestRecord record = guest.record;
+  const Revision tried = std::exchange(record.spec.upgrade, std::nullopt)->to;
+  record.upgraded = outcome;
+  if (outcome.number != tried.number)
+    record.upgraded.failure = "etcd was behind the guest: try again";
+  const bool stands = record.upgraded.failure.empty();
+  retire(record.spec, stands ? record.spec.module : tried.module, outcome.number);
+  if (stands) record.spec = revised(record.spec, tried);
+  context_.log(fmt::format("{}: upgrade {} {}", guest.name(), tried.number,
+                           stands ? "has taken over" : "is undone"));
+
+  // To a gateway a halt is final, so the guest that follows one needs a new epoch.
+  Assignment assignment = record.assignment;
+  const bool had_halted = has_halted(guest.report->lifecycle) || !guest.report->halt_reason.empty();
+  if (stands && had_halted && state_.gateways().contains(assignment.gateway)) {
+    assignment = state_.handed_to(assignment.gateway, assignment);
+  }
+  state_.revise(std::move(record), std::move(assignment));
+  tick();
+}
+
+void Upgrader::tick() {
+  for (auto next = callers_.begin(); next != callers_.end();) {
+    const Place caller = next++;
+    if (context_.loop.now() >= caller->deadline) {
+      finish(caller,
+             refuse(Kind::kUnavailable, "the upgrade of {} has not ended yet: see `tercet status`",
+                    caller->order.from.name));
+    } else if (caller->number) {
+      answer_if_ended(caller);
+    }
+  }
+}
+
+void Upgrader::answer_if_ended(Place caller) {
+  const Guest* guest = state_.find(caller->order.from.id);
+  if (!guest) return finish(caller, was_stopped(caller->order));
+  const UpgradeOutcome& ended = guest->record.upgraded;
+  if (ended.number < *caller->number) return;
+  Outcome<GuestStatus> outcome = reporter_.describe(*guest);
+  if (!ended.failure.empty()) {
+    outcome = refuse(Kind::kUndone, "{} was not upgraded, and is as it was: {}", guest->name(),
+                     ended.failure);
+  } else if (!guest->report || guest->is(GuestState::kRecovering)) {
+    return;  // A new epoch has yet to begin.
+  }
+  const Done<GuestStatus> done = std::move(caller->done);
+  callers_.erase(caller);
+  chain_.when_committed([done, outcome](const Outcome<>& committed) {
+    committed ? done(outcome) : done(tl::unexpected(committed.error()));
+  });
+}
+
+void Upgrader::finish(Place caller, Outcome<GuestStatus> outcome) {
+  const Done<GuestStatus> done = std::move(caller->done);
+  callers_.erase(caller);
+  done(std::move(outcome));
+}
+
+void Upgrader::fail_all(const Refusal& why) {
+  while (!callers_.empty()) finish(callers_.begin(), tl::unexpected(why));
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,54 @@
+// Orders upgrades, and records how they ended.
+//
+// The controller decides nothing here: the guest's own log does. An order stays in etcd until some
+// gateway has reported its outcome, so any leader can finish what another began.
+#pragma once
+
+#include <list>
+
+#include "controller/core/cluster_state.h"
+#include "controller/core/module_store.h"
+#include "controller/core/status_reporter.h"
+
+namespace tercet::controller {
+
+class Upgrader {
+ public:
+  Upgrader(const cluster::Context& context, CommitChain& chain, ClusterState& state,
+           ModuleStore& modules, const StatusReporter& reporter)
+      : context_(context), chain_(chain), state_(state), modules_(modules), reporter_(reporter) {}
+
+  // Done once etcd has the outcome.
+  void start(UpgradeOrder order, Done<GuestStatus> done);
+  // Acts on the guest's latest report.
+  void review(GuestId id);
+  void tick();
+  void fail_all(const Refusal& why);
+
+ private:
+  struct Caller {
+    UpgradeOrder order;  // Without its module.
+    Done<GuestStatus> done;
+    RealTime deadline;
+    std::optional<uint64_t> number;  // Once the order is in the cluster's state.
+    Lifetime lifetime;
+  };
+  using Place = std::list<Caller>::iterator;
+
+  // The guest's record with the order in it.
+  Outcome<cluster::GuestRecord> check(const UpgradeOrder& order) const;
+  Outcome<> check_room(const Guest& guest, const GuestSpec& next) const;
+  void place_order(Place caller);
+  void conclude(const Guest& guest, const UpgradeOutcome& outcome);
+  void answer_if_ended(Place caller);
+  void finish(Place caller, Outcome<GuestStatus> outcome);
+
+  const cluster::Context& context_;
+  CommitChain& chain_;
+  ClusterState& state_;
+  ModuleStore& modules_;
+  const StatusReporter& reporter_;
+  std::list<Caller> callers_;
+};
+
+}  // namespace tercet::controller

@@ -1,0 +1,151 @@
+#include "guest/replica/savepoint.h"
+
+#include <cstring>
+
+namespace tercet::replica {
+namespace {
+
+using guest::Phase;
+
+constexpr Duration kLongestReplay = 1ms;
+constexpr size_t kMaxJournalBytes = 64 << 10;
+constexpr size_t kPagesAtOnce = 128;
+
+uint64_t most_instructions(uint32_t mips) {
+  return guest::Clock(std::min(mips, kMipsPerCore)).worth(kLongestReplay);
+}
+
+}  // namespace
+
+// In the journal as it is in memory, followed by the event's input.
+struct Savepoint::Record {
+  enum Kind : uint32_t { kEvent, kTimeout, kResult } kind;
+  uint32_t input_size;
+  uint64_t value;  // The event's id, or what the call to the outside gave.
+  guest::Process::Moment moment;
+};
+
+// Stands in for the engine while a process runs for the second time, so that nothing is emitted.
+class Savepoint::Player final : public guest::Outside {
+ public:
+  explicit Player(ByteView records) : rest_(records) {}
+
+  Result<> play(guest::Process& process) {
+    process_ = &process;
+    const uint64_t limit = process.instructions() + most_instructions(kMipsPerCore);
+    while (is_faithful_ && process.phase() != Phase::kHalted && process.instructions() < limit) {
+      if (process.phase() == Phase::kRunning) {
+        process.run(guest::kNever, limit);
+      } else if (!rest_.empty()) {
+        resume();
+      } else if (process.phase() == Phase::kWaiting) {
+        return {};
+      } else {
+        break;
+      }
+    }
+    return fail("it did not run as it had before");
+  }
+
+  bool reply(uint64_t, const Response&) override { return result() != 0; }
+  std::optional<uint64_t> call(const Call&) override {
+    const uint64_t number = result();
+    return number == 0 ? std::nullopt : std::optional(number);
+  }
+  void log(ByteView) override { result(); }
+
+ private:
+  std::optional<Record> next(ByteView& input) {
+    Record record;
+    if (rest_.size() < sizeof record) return std::nullopt;
+    std::memcpy(&record, rest_.data(), sizeof record);
+    input = rest_.substr(sizeof record, record.input_size);
+    rest_.remove_prefix(sizeof record + input.size());
+    if (record.moment.instructions < process_->instructions()) return std::nullopt;
+    process_->set_moment(record.moment);
+    return record;
+  }
+
+  void resume() {
+    ByteView input;
+    const std::optional<Record> record = next(input);
+    if (record && record->kind == Record::kTimeout) return process_->time_out();
+    is_faithful_ = record && record->kind == Record::kEvent && process_->phase() == Phase::kWaiting;
+    if (is_faithful_) process_->wake({record->value, SharedBytes(Bytes(input))});
+  }
+
+  uint64_t result() {
+    ByteView input;
+    const std::optional<Record> record = next(input);
+    is_faithful_ = record && record->kind == Record::kResult;
+    return is_faithful_ ? record->value : 0;
+  }
+
+  ByteView rest_;
+  guest::Process* process_ = nullptr;
+  bool is_faithful_ = true;
+};
+
+Result<> Savepoint::restore(State state) {
+  process_ = std::move(state.process);
+  journal_ = std::move(state.journal);
+  return undo_.restore(std::move(state.undo));
+}
+
+void Savepoint::set(const guest::Process& process) {
+  process_ = process.save();
+  journal_.records.clear();
+  journal_.ends_at = journal_.replay_end = 0;
+  undo_.begin();
+}
+
+void Savepoint::drop() {
+  if (process_.empty()) return;
+  process_.clear();
+  journal_ = {};
+  undo_.end();
+}
+
+void Savepoint::before_request(const guest::Process& process, uint32_t mips) {
+  if (process.instructions() >= journal_.ends_at) [[unlikely]] {
+    set(process);
+    journal_.ends_at = process.instructions() + most_instructions(mips);
+  }
+  journal_.replay_end = journal_.records.size();
+}
+
+void Savepoint::note_waking(const guest::Process& process, const guest::GuestEvent* event) {
+  if (!event) return append(process, {.kind = Record::kTimeout}, {});
+  append(process, {.kind = Record::kEvent, .value = event->id}, event->input.view());
+}
+
+void Savepoint::note_result(const guest::Process& process, uint64_t result) {
+  append(process, {.kind = Record::kResult, .value = result}, {});
+}
+
+void Savepoint::append(const guest::Process& process, Record record, ByteView input) {
+  static_assert(std::has_unique_object_representations_v<Record>);
+  if (process.instructions() >= journal_.ends_at ||
+      journal_.records.size() + input.size() > kMaxJournalBytes) {
+    return end_journal();
+  }
+  record.input_size = input.size();
+  record.moment = process.moment();
+  journal_.records.append(reinterpret_cast<const char*>(&record), sizeof record).append(input);
+}
+
+bool Savepoint::undo_some() { return undo_.undo(kPagesAtOnce); }
+
+Result<Bytes> Savepoint::replay(const Open& open) {
+  const Bytes records = journal_.records.substr(0, journal_.replay_end);
+  Bytes saved = process_;
+  drop();
+  if (records.empty()) return saved;
+  Player player(records);
+  const auto process = open(player, saved);
+  TERCET_TRY(process);
+  TERCET_TRY(player.play(**process));
+  return (*process)->save();
+}
+
+}  // namespace tercet::replica

@@ -1,0 +1,73 @@
+// A state of the guest's process that it can be taken back to, and a journal of all that has
+// reached the process since, so that it can be run forward again.
+//
+// A savepoint for each request would copy pages for each request. So one serves for about a
+// millisecond of the guest's work, which is the most that a replay has to repeat.
+#pragma once
+
+#include <functional>
+
+#include "guest/memory/undo_log.h"
+#include "guest/process/process.h"
+#include "guest/replica/memories.h"
+
+namespace tercet::replica {
+
+class Savepoint {
+ public:
+  // Opens a process from what one has saved.
+  using Open =
+      std::function<Result<std::unique_ptr<guest::Process>>(guest::Outside& outside, ByteView)>;
+
+  struct Journal {
+    Bytes records;
+    uint64_t ends_at = 0;     // It takes no record from this count of instructions on.
+    uint64_t replay_end = 0;  // The size of the records that a replay repeats.
+
+    TERCET_FIELDS(records, ends_at, replay_end)
+  };
+  struct State {
+    Bytes process;
+    Journal journal;
+    memory::UndoLog::State undo;
+
+    TERCET_FIELDS(process, journal, undo)
+  };
+
+  explicit Savepoint(Memories& memories) : undo_(memories.undoable(), *memories.undo) {}
+
+  State state() const { return {process_, journal_, undo_.state()}; }
+  Result<> restore(State state);
+
+  // The process as it is now, with no journal.
+  void set(const guest::Process& process);
+  void drop();
+  size_t pages_kept() const { return undo_.size(); }
+
+  // The process is about to be woken by a request. A replay will end just here.
+  void before_request(const guest::Process& process, uint32_t mips);
+  // These follow the process until the next request. A null `event` is a timeout.
+  void note_waking(const guest::Process& process, const guest::GuestEvent* event);
+  void note_result(const guest::Process& process, uint64_t result);
+  // Something has reached the process that has no record, so the next request sets a savepoint.
+  void end_journal() { journal_.ends_at = 0; }
+  bool has_journal() const { return journal_.ends_at != 0; }
+
+  // Puts some pages back. True if that leaves none. The process that wrote them must not run again.
+  bool undo_some();
+  // Once all is undone: the saved process as it was set, or else as it was before the last request.
+  // It drops the savepoint. A replay fails only on a replica that has gone wrong.
+  Result<Bytes> replay(const Open& open);
+
+ private:
+  struct Record;
+  class Player;
+
+  void append(const guest::Process& process, Record record, ByteView input);
+
+  Journal journal_;
+  Bytes process_;
+  memory::UndoLog undo_;
+};
+
+}  // namespace tercet::replica

@@ -1,0 +1,289 @@
+#include "guest/replica/supervisor.h"
+
+#include "common/base/probe.h"
+
+namespace tercet::replica {
+namespace {
+
+using guest::Phase;
+namespace cost = guest::cost;
+
+constexpr size_t kBytesClearedAtOnce = 16 * kPageSize;
+
+}  // namespace
+
+GuestSpec Supervisor::spec_in(const Plain& plain, const GuestSpec& spec) {
+  const std::optional<Revision>& revision = plain.revision ? plain.revision : spec.first_revision;
+  return revision ? revised(spec, *revision) : spec;
+}
+
+std::optional<std::string> Supervisor::missing_module(const Plain& plain, const GuestSpec& spec,
+                                                      const Executables& executables) {
+  if (!executables.contains(spec.module)) return spec.module;
+  if (!plain.order || executables.contains(plain.order->upgrade.to.module)) return std::nullopt;
+  return plain.order->upgrade.to.module;
+}
+
+Result<> Supervisor::open(State state) {
+  plain_ = std::move(state.plain);
+  const bool is_upgrading = plain_.stage >= Stage::kSaving || plain_.runs_successor;
+  if (plain_.stage > Stage::kUndoing || (is_upgrading && !plain_.is_trial) ||
+      (plain_.is_trial && (!plain_.order || plain_.stage < Stage::kClearing))) {
+    return fail("the guest's saved state is malformed");
+  }
+  TERCET_TRY(savepoint_.restore(std::move(state.savepoint)));
+  auto process =
+      open_process(plain_.runs_successor ? revised(spec_, plain_.order->upgrade.to) : spec_,
+                   effects_, state.process);
+  TERCET_TRY(process);
+  process_ = std::move(*process);
+  return {};
+}
+
+Result<std::unique_ptr<guest::Process>> Supervisor::open_process(const GuestSpec& spec,
+                                                                 guest::Outside& outside,
+                                                                 ByteView saved) {
+  TERCET_TRY(memories_.prepare_process(spec));
+  return guest::Process::open(*executables_.at(spec.module), spec, *memories_.guest,
+                              *memories_.files, outside, saved);
+}
+
+Result<> Supervisor::replace_process(const GuestSpec& spec, ByteView saved) {
+  auto process = open_process(spec, effects_, saved);
+  TERCET_TRY(process);
+  (*process)->carry_on_from(*process_);
+  process_ = std::move(*process);
+  return {};
+}
+
+void Supervisor::set_speed() {
+  const uint32_t mips = plain_.runs_successor ? plain_.order->upgrade.to.mips : spec_.mips;
+  process_->set_speed(std::max(1u, mips >> std::min(plain_.slowdown, 31u)));
+}
+
+// Serving.
+
+void Supervisor::give_request(guest::GuestEvent request) {
+  savepoint_.before_request(*process_, spec_.mips);
+  savepoint_.note_waking(*process_, &request);
+  plain_.suspect = request.id;
+  process_->wake(std::move(request));
+}
+
+void Supervisor::give_result(guest::GuestEvent result) {
+  savepoint_.note_waking(*process_, &result);
+  plain_.suspect = 0;
+  process_->wake(std::move(result));
+}
+
+void Supervisor::time_out() {
+  savepoint_.note_waking(*process_, nullptr);
+  // A guest that lives on its timers must not keep a copy of all that it writes.
+  if (plain_.suspect == 0 && !savepoint_.has_journal()) savepoint_.drop();
+  process_->time_out();
+}
+
+void Supervisor::run(VirtualTime horizon, uint64_t limit) {
+  process_->run(horizon, limit);
+  if (process_->phase() == Phase::kHalted) on_halt();
+}
+
+void Supervisor::note_result(uint64_t result) {
+  savepoint_.note_result(*process_, result);
+  if (result != 0) plain_.suspect = 0;
+}
+
+// An upgrade's limits are on the time that the guest is given.
+void Supervisor::skip_to(VirtualTime time) {
+  if (time <= process_->now()) return;
+  if (plain_.order)
+    plain_.order->until += std::max(0ns, time - std::max(process_->now(), plain_.order->from));
+  process_->jump_to(time);
+  note_interruption();
+}
+
+void Supervisor::set_clocks(const ClockSetting& clocks) {
+  process_->set_calendar_origin(clocks.calendar_origin);
+  plain_.slowdown = clocks.slowdown;
+  set_speed();
+  note_interruption();
+}
+
+// Crashes.
+
+void Supervisor::on_halt() {
+  plain_.was_ready = was_ready();
+  const bool has_crashed = process_->halt_reason() != kCleanExit;
+  if (has_crashed && plain_.suspect != 0) {
+    report_halt("It goes on from before the request that it took last, which gets 500.");
+    plain_.stage = Stage::kReplaying;
+    return;
+  }
+  plain_.suspect = 0;
+  savepoint_.drop();
+  if (has_crashed && spec_.restart_on_crash && process_->has_waited()) {
+    TERCET_PROBE("replica: restarted a guest on its files");
+    report_halt("It starts again on its files.");
+    effects_.on_memory_lost();
+    process_->charge(cost::kRestart);
+    plain_.stage = Stage::kClearing;
+    return;
+  }
+  if (has_crashed) report_halt("It is held as it is.");
+  effects_.on_halted(process_->halt_reason(), process_->stopped_at());
+}
+
+void Supervisor::report_halt(ByteView consequence) {
+  effects_.tell_tenant(fmt::format("[tercet: the guest {}. {}]\n{}", process_->halt_reason(),
+                                   consequence, process_->stack_trace()),
+                       process_->stopped_at());
+}
+
+// Only a replica that has gone wrong comes here, and it will be outvoted.
+void Supervisor::halt(ByteView reason, VirtualTime at) {
+  plain_.stage = Stage::kServing;
+  process_->halt(fmt::format("could not go on: {}", reason));
+  effects_.on_halted(process_->halt_reason(), at);
+}
+
+void Supervisor::go_back(VirtualTime at) {
+  const Result<> is_back =
+      savepoint_.replay(std::bind_front(&Supervisor::open_process, this, spec_))
+          .and_then([&](const Bytes& saved) { return replace_process(spec_, saved); });
+  const uint64_t suspect = std::exchange(plain_.suspect, 0);
+  const Stage stage = std::exchange(plain_.stage, Stage::kServing);
+  plain_.runs_successor = false;
+  set_speed();
+  if (stage == Stage::kUndoing) {
+    TERCET_PROBE("replica: undid an upgrade");
+    process_->charge(cost::kKeptPage * plain_.pages_charged);
+    end_upgrade(at);
+  } else {
+    TERCET_PROBE("replica: contained a crash");
+    process_->charge(cost::kReplay);
+    effects_.on_contained(suspect);
+  }
+  if (!is_back) return halt(is_back.error().message, at);
+  memories_.guest->discard_from(memories_.guest->size());
+}
+
+// Upgrades.
+
+bool Supervisor::order(Upgrade upgrade, VirtualTime at) {
+  if (plain_.order || upgrade.to.number <= plain_.outcome.number) return false;
+  plain_.order = {std::move(upgrade), at, at + kFinishLimit};
+  return true;
+}
+
+void Supervisor::refuse_upgrade(std::string why, VirtualTime at) {
+  plain_.order->failure = std::move(why);
+  end_upgrade(at);
+}
+
+void Supervisor::begin_upgrade() {
+  plain_.was_ready = was_ready();
+  plain_.suspect = 0;
+  plain_.is_trial = true;
+  plain_.pages_charged = 0;
+  plain_.order->from = process_->now();
+  plain_.order->until = process_->now() + kTrialLimit;
+  savepoint_.set(*process_);
+  const bool saves = process_->saves() && !plain_.order->upgrade.force;
+  plain_.stage = saves ? Stage::kSaving : Stage::kClearing;
+  if (saves) process_->wake({});
+}
+
+VirtualTime Supervisor::next_step() const {
+  const bool runs = plain_.stage == Stage::kSaving || plain_.stage == Stage::kStarting;
+  if (!runs || process_->phase() != Phase::kSleeping) return process_->now();
+  return std::max(process_->now(), std::min(process_->deadline(), plain_.order->until));
+}
+
+bool Supervisor::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
+  if (plain_.stage == Stage::kReplaying || plain_.stage == Stage::kUndoing) {
+    if (savepoint_.undo_some()) go_back(time);
+    return false;
+  }
+  plain_.stage == Stage::kClearing ? clear_some(time) : step_trial(time, horizon, limit);
+  return true;
+}
+
+// Either program has done its part once it waits for an event.
+void Supervisor::step_trial(VirtualTime time, VirtualTime horizon, uint64_t limit) {
+  const bool saves = plain_.stage == Stage::kSaving;
+  const Phase phase = process_->phase();
+  process_->jump_to(time);
+  if (saves && (phase == Phase::kWaiting || process_->halt_reason() == kCleanExit)) {
+    plain_.stage = Stage::kClearing;
+  } else if (phase == Phase::kWaiting) {
+    commit(time);
+  } else if (phase == Phase::kHalted) {
+    abort(fmt::format("the {} program {} as it {}\n{}", saves ? "old" : "new",
+                      process_->halt_reason(), saves ? "saved" : "started",
+                      process_->stack_trace()));
+  } else if (time >= plain_.order->until) {
+    abort(fmt::format("the {} within {} s",
+                      saves ? "old program did not save" : "new program did not wait for an event",
+                      kTrialLimit / 1s));
+  } else if (phase == Phase::kSleeping) {
+    process_->time_out();
+  } else if (process_->run(std::min(horizon, plain_.order->until), limit)) {
+    // Only where the guest has stopped by itself, or the slicing would show on its clock.
+    charge_for_kept_pages();
+  }
+}
+
+void Supervisor::charge_for_kept_pages() {
+  const size_t kept = savepoint_.pages_kept();
+  process_->charge(cost::kKeptPage * (kept - std::exchange(plain_.pages_charged, kept)));
+}
+
+void Supervisor::clear_some(VirtualTime at) {
+  memory::PagedMemory& memory = *memories_.guest;
+  if (plain_.cleared >= memory.size()) return start_afresh(at);
+  const size_t end = std::min(plain_.cleared + kBytesClearedAtOnce, memory.size());
+  for (size_t& offset = plain_.cleared; offset < end; offset += kPageSize) {
+    process_->charge(cost::kClearedPage);
+    if (memory::is_zero_page(memory.read(offset, kPageSize).data())) continue;
+    std::fill_n(memory.write(offset, kPageSize), kPageSize, 0);
+  }
+  if (plain_.is_trial) charge_for_kept_pages();
+}
+
+void Supervisor::start_afresh(VirtualTime at) {
+  plain_.cleared = 0;
+  const Result<> started =
+      replace_process(plain_.is_trial ? revised(spec_, plain_.order->upgrade.to) : spec_, {});
+  if (!started && !plain_.is_trial) return halt(started.error().message, at);
+  if (!started) return abort("the new program cannot start: " + started.error().message);
+  plain_.runs_successor = plain_.is_trial;
+  plain_.stage = plain_.is_trial ? Stage::kStarting : Stage::kServing;
+  set_speed();
+}
+
+void Supervisor::commit(VirtualTime at) {
+  TERCET_PROBE("replica: upgraded a guest");
+  savepoint_.drop();
+  memories_.guest->discard_from(memories_.guest->size());
+  spec_ = revised(spec_, plain_.revision.emplace(plain_.order->upgrade.to));
+  plain_.stage = Stage::kServing;
+  plain_.runs_successor = false;
+  if (plain_.order->upgrade.force) effects_.on_memory_lost();
+  end_upgrade(at);
+}
+
+void Supervisor::abort(std::string why) {
+  if (why.ends_with('\n')) why.pop_back();
+  plain_.order->failure = std::move(why);
+  plain_.stage = Stage::kUndoing;
+}
+
+void Supervisor::end_upgrade(VirtualTime at) {
+  plain_.outcome = {plain_.order->upgrade.to.number, std::move(plain_.order->failure)};
+  plain_.order.reset();
+  plain_.is_trial = false;
+  std::erase_if(executables_, [&](const auto& item) { return item.first != spec_.module; });
+  effects_.on_upgrade_ended(plain_.outcome, at);
+}
+
+}  // namespace tercet::replica

@@ -1,0 +1,60 @@
+#include "protocol/sequencer/upgrade_tracker.h"
+
+#include <algorithm>
+
+#include "common/base/codec.h"
+
+namespace tercet::protocol {
+
+void UpgradeTracker::order(const std::optional<Upgrade>& upgrade) {
+  if (upgrade == unlogged_) return;
+  unlogged_ = upgrade;
+  due_.reset();
+  forget_through(logged_);
+}
+
+void UpgradeTracker::note(const Entry& entry) {
+  if (entry.upgrade.empty()) return;
+  if (const auto upgrade = decode<Upgrade>(entry.upgrade)) forget_through(upgrade->to.number);
+}
+
+void UpgradeTracker::on_ended(uint64_t upgrade, Index last) {
+  forget_through(upgrade);
+  newest_ = {upgrade, last};
+  if (!oldest_unsettled_) oldest_unsettled_ = newest_;
+}
+
+void UpgradeTracker::forget_through(uint64_t upgrade) {
+  logged_ = std::max(logged_, upgrade);
+  if (!unlogged_ || unlogged_->to.number > logged_) return;
+  unlogged_.reset();
+  due_.reset();
+}
+
+void UpgradeTracker::poll(RealTime now) {
+  if (unlogged_) look_at_modules(now);
+  if (oldest_unsettled_) look_at_snapshots();
+}
+
+// It waits for the third seat to vote too, for no input is delivered meanwhile.
+void UpgradeTracker::look_at_modules(RealTime now) {
+  Slots prepared;
+  for (const Slot slot : followers_.slots()) {
+    prepared[slot] = followers_[slot].prepared() == unlogged_->to.number;
+  }
+  const Slots seats = followers_.quorum().seats;
+  if (!followers_.all_seats_vote() || !followers_.quorum().met_by(prepared)) return due_.reset();
+  const RealTime by = (prepared & seats) == seats ? now : now + kPatience;
+  due_ = std::min(due_.value_or(by), by);
+}
+
+void UpgradeTracker::look_at_snapshots() {
+  const auto is_past = [&](Slot slot) { return followers_[slot].stored() > oldest_unsettled_->by; };
+  if (!std::ranges::all_of(followers_.slots(), is_past)) return;
+  settled_ = oldest_unsettled_->upgrade;
+  oldest_unsettled_ = newest_.upgrade > settled_ ? std::optional(newest_) : std::nullopt;
+}
+
+void UpgradeTracker::stamp(Entry& entry) const { entry.upgrade = SharedBytes(encode(*unlogged_)); }
+
+}  // namespace tercet::protocol

@@ -1,0 +1,93 @@
+#include "common/base/files.h"
+#include "tools/cli/commands.h"
+#include "tools/cli/common.h"
+
+namespace tercet::cli {
+namespace {
+
+struct UpgradeArguments {
+  std::string name;
+  std::string file;
+  api::UpgradeRequest request;
+  std::optional<double> key_lifetime_ms;
+  std::vector<std::string> allowed_calls;
+  bool no_calls = false;
+  std::string caller_token;
+  bool no_caller_token = false;
+  bool restart_on_crash = false;
+  bool hold_on_crash = false;
+  bool json = false;
+};
+
+Result<api::UpgradeRequest> request_of(const UpgradeArguments& options) {
+  if ((options.no_calls && !options.allowed_calls.empty()) ||
+      (options.no_caller_token && !options.caller_token.empty()) ||
+      (options.restart_on_crash && options.hold_on_crash)) {
+    return fail("two of the options say the opposite of each other: see --help");
+  }
+  api::UpgradeRequest request = options.request;
+  if (options.key_lifetime_ms) request.key_lifetime_s = *options.key_lifetime_ms / 1000;
+  if (options.no_calls || !options.allowed_calls.empty())
+    request.allowed_calls = options.allowed_calls;
+  if (options.no_caller_token || !options.caller_token.empty())
+    request.caller_token = options.caller_token;
+  if (options.restart_on_crash || options.hold_on_crash)
+    request.restart_on_crash = options.restart_on_crash;
+  return request;
+}
+
+Result<> upgrade(const client::Cluster& cluster, const UpgradeArguments& options) {
+  const Result<api::UpgradeRequest> request = request_of(options);
+  TERCET_TRY(request);
+  const Result<Bytes> wasm = options.file.empty() ? Bytes() : read_file(options.file);
+  TERCET_TRY(wasm);
+  if (wasm->empty() && !options.file.empty()) return fail("{} is empty", options.file);
+  const Result<api::GuestView> guest = cluster.upgrade(options.name, *request, *wasm);
+  if (!guest) return fail("{}", harmless(guest.error().message));
+  if (options.json) {
+    print_json(*guest);
+  } else {
+    fmt::print("{} is upgraded, and serves revision {} at {}\n", guest->name, guest->revision,
+               guest->url);
+  }
+  return {};
+}
+
+}  // namespace
+
+void add_upgrade(Command root) {
+  Command command = root.subcommand(
+      "upgrade", "Give a guest new code or settings. It keeps its files, keys and address");
+  auto& options = command.keep<UpgradeArguments>();
+  api::UpgradeRequest& request = options.request;
+  command.option("NAME", &options.name, "The guest").required();
+  command.option("FILE", &options.file, "Its new WebAssembly module, if it is to have one");
+  command.option("--env", &request.env, "Adds or changes an environment variable")
+      .value_name("K=V");
+  command.option("--unset-env", &request.unset_env, "Removes one").value_name("K");
+  command.flag("--force", request.force,
+               "Do not let the old program finish or save. What is only in its memory is lost");
+  add_json_flag(command, options.json);
+
+  Command settings = command.group("Settings, which stay as they are unless given");
+  settings.option("--mips", &request.mips, "Million instructions per virtual second");
+  settings.option("--memory-mib", &request.memory_mib, "The most memory that it may have");
+  settings.option("--data-mib", &request.data_mib, "The quota of its files");
+  settings.option("--rate-limit", &request.rate_limit, "Requests per second; more get 429");
+  settings.option("--bandwidth-mib", &request.bandwidth_mib, "MiB per second, each way; more wait");
+  settings.option("--key-limit", &request.key_limit, "How many idempotency keys are remembered");
+  settings.option("--key-lifetime", Command::Milliseconds{&options.key_lifetime_ms},
+                  "And for how long");
+  settings.option("--allow-call", &options.allowed_calls, "All the origins that it may call")
+      .value_name("ORIGIN");
+  settings.flag("--no-calls", options.no_calls, "It may call none");
+  settings.option("--caller-token", &options.caller_token, "A bearer token that callers must show");
+  settings.flag("--no-caller-token", options.no_caller_token, "Anyone may call it");
+  settings.flag("--restart-on-crash", options.restart_on_crash, "As for `tercet deploy`");
+  settings.flag("--hold-on-crash", options.hold_on_crash, "The opposite, which is the default");
+
+  cluster_action(command,
+                 [&](const client::Cluster& cluster) { return upgrade(cluster, options); });
+}
+
+}  // namespace tercet::cli

@@ -1,0 +1,81 @@
+"""Guests that are given new code or settings, and requests that crash them."""
+
+import concurrent.futures
+import json
+
+from harness import ClusterTest, fresh_key, request, tercet, wait_until, wasm
+
+TRANSFER = json.dumps({"from": 0, "to": 1, "amount": 5})
+CRASH = json.dumps({"crash": 1})
+
+
+class Upgrades(ClusterTest):
+    SHARED = {"hosts": 3, "gateways": 2}
+
+    def test_the_ledger_its_keys_and_its_address_outlive_an_upgrade_and_one_that_fails(self):
+        url, key = self.deploy("shop"), fresh_key()
+        first = request("POST", url + "/transfer", TRANSFER, key)
+        failed = self.cluster.run("upgrade", "shop", wasm("mortal"), "--env=DEATH=trap", check=False)
+        self.assertRefused(failed, "was not upgraded", "trapped: unreachable as it started", "in _start")
+        self.assertRefused(self.cluster.run("upgrade", "shop", __file__, check=False), "module")
+
+        guest = self.cluster.report("upgrade", "shop", wasm("payments"), "--memory-mib=16")
+        self.assertEqual((guest["url"], guest["revision"], guest["upgrading"]), (url, 2, False))
+        self.assertEqual(request("POST", url + "/transfer", TRANSFER, key).body, first.body)
+        self.assertEqual(request("GET", url + "/balance/1").json, {"seq": 2, "balance": 1000005, "held": 0})
+
+    def test_force_replaces_a_guest_that_loops_or_is_held(self):
+        url = self.deploy("stuck", "spinner", "--mips=1")
+        self.cluster.run("upgrade", "stuck", wasm("mortal"), "--force", "--mips=100")
+        self.assertProblem(request("POST", url + "/trap"), 502)
+        self.assertRefused(self.cluster.run("upgrade", "stuck", check=False), "has halted", "--force")
+
+        self.cluster.run("upgrade", "stuck", "--force")
+        wait_until("it serves", lambda: self.cluster.guest("stuck")["state"] == "serving")
+        saved = self.cluster.insist("stuck", "POST", "/", headers=fresh_key() | {"Prefer": "respond-async"})
+        self.assertEqual(saved.status, 202)
+
+    def test_a_crash_costs_one_request_and_its_trace_outlives_the_gateway(self):
+        url, key = self.deploy("shop", "payments", "--env=MAY_CRASH=1", "--gateway=g1"), fresh_key()
+        request("POST", url + "/transfer", TRANSFER)
+        self.assertProblem(request("POST", url + "/transfer", CRASH, key), 500)
+        self.cluster.run("move", "shop", "g2")
+        self.assertProblem(self.cluster.insist("shop", "POST", "/transfer", CRASH, key), 500)
+        self.assertEqual(self.cluster.insist("shop", "GET", "/total").json, {"seq": 2, "total": 10**9})
+        wait_until("the new gateway has the trace",
+                   lambda: "in crash_in_mid_transfer" in self.cluster.run("logs", "shop").stdout)
+
+    def test_a_tenant_upgrades_its_own_guests_within_its_limits(self):
+        file = self.cluster.folder / "acme.json"
+        self.cluster.run("token", "acme", "--out", file)
+
+        def upgrade(*arguments):
+            return tercet("upgrade", *arguments, "--cluster", file, check=False)
+        self.deploy("theirs", "probe", "--tenant=another", "--timing=none")
+        url = self.deploy("own", "probe", "--tenant=acme")
+        self.assertRefused(upgrade("theirs"), "no guest named")
+        self.assertRefused(upgrade("own", "--memory-mib=129"), "operator")
+        self.assertRefused(upgrade("own", "--allow-call=http://localhost:1"), "operator")
+        self.assertIn("is upgraded", upgrade("own", "--caller-token=secret").stdout)
+        wait_until("callers need the token", lambda: request("GET", url).status == 401)
+
+
+class UpgradesAmongFaults(ClusterTest):
+    def test_every_reply_is_right_while_upgrades_meet_crashes_and_the_loss_of_any_node(self):
+        cluster = self.start(hosts=4, gateways=2, controllers=2)
+        load = self.start_load(["h1,h2,h3"], "--env=MAY_CRASH=1")
+        name = load.guests[0]
+        victims = (lambda: cluster.seats(name)[0], lambda: cluster.guest(name)["gateway"], cluster.leader)
+        with concurrent.futures.ThreadPoolExecutor(1) as pool:
+            for number, choose in enumerate(victims, 1):
+                victim = choose()
+                upgrade = pool.submit(cluster.report, "upgrade", name, wasm("payments"), f"--env=V={number}")
+                wait_until("it is ordered", lambda done=upgrade.done: done() or cluster.guest(name)["upgrading"])
+                cluster.kill(victim)
+                self.assertEqual(upgrade.result()["revision"], number)
+                self.assertProblem(cluster.insist(name, "POST", "/transfer", CRASH), 500)
+                cluster.up()
+                cluster.await_whole()
+                load.await_replies()
+        cluster.down()
+        self.verify()

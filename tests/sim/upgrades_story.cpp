@@ -1,0 +1,48 @@
+#include "sim/upgrades_story.h"
+
+#include "sim/scenes.h"
+
+namespace tercet::sim {
+namespace {
+
+void strike(Simulation& run, Nemesis& nemesis) {
+  const Duration lasts = run.random.spread(1ms, 2s);
+  const uint64_t how = run.random.below(8);
+  run.narration.say("FAULT: of kind {}, for {:.0f} ms", how, to_milliseconds(lasts));
+  if (how == 0) nemesis.kill(nemesis.some_host(), lasts);
+  if (how == 1) nemesis.cut_power(nemesis.some_gateway(), lasts);
+  if (how == 2 && run.fleet.leader()) nemesis.kill(*run.fleet.leader(), lasts);
+  if (how == 3) {
+    for (Machine& machine : run.fleet.machines()) nemesis.cut_power(machine, lasts / 8);
+  }
+  if (how == 4) nemesis.ambush();
+  if (how >= 5) nemesis.strike();
+}
+
+}  // namespace
+
+uint64_t upgrades_among_faults(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  Random random(seed * 31);
+  // So that snapshots fall inside upgrades, and between a request and its crash.
+  if (random.percent(60)) setup.fleet.gateway.checkpoint_ages = {random.spread(4ms, 40ms), 0ms};
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  const GuestId guest = run.census.guests().begin()->first;
+
+  warm_up(run);
+  for (uint64_t rounds = random.between(1, 6); rounds > 0; --rounds) {
+    send_burst(run, 8, 100ms);
+    run.clients.send(guest, kTallyCrash, random.below(30'000), {});
+    if (random.percent(20)) run.clients.send(guest, kTallyCallFast, 300, {});
+    run.upgrade(guest, random);
+    run.pass(random.spread(1ms, 400ms));
+    if (random.percent(80)) strike(run, nemesis);
+    send_burst(run, 4, 100ms);
+    // Long enough, now and then, for etcd to let go of the modules that are retired.
+    run.pass(random.percent(5) ? 90s : random.spread(10ms, 3s));
+  }
+  return conclude(run, nemesis);
+}
+
+}  // namespace tercet::sim

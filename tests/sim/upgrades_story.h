@@ -1,0 +1,10 @@
+// One upgrade after another, each with a fault at some moment of its way.
+#pragma once
+
+#include <cstdint>
+
+namespace tercet::sim {
+
+uint64_t upgrades_among_faults(uint64_t seed, bool tracing);
+
+}  // namespace tercet::sim

@@ -1,0 +1,182 @@
+#include "unit/guest/replica/driver.h"
+
+namespace tercet::replica {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+const Sent kCall{"/call", "http://issuer.test/"};
+
+GuestSpec saver(std::vector<std::string> env = {}) {
+  env.emplace_back("SAVE=");
+  return usual_spec(std::move(env));
+}
+
+TEST(Upgrade, KeepsFilesKeysAndTheClockAndGivesTheNewSettings) {
+  Driver driver("puppet", saver({"V=1"}));
+  driver.ask({"/count", "", "key"});
+  const int64_t random = driver.ask({"/random"}).number();
+  const VirtualTime before = driver.now();
+  EXPECT_EQ(driver.upgrade(saver({"V=2"})), "");
+  driver.restore();
+  EXPECT_EQ(driver.ask({"/env", "V"}).number(), 2);
+  EXPECT_EQ(driver.ask({"/count"}).number(), 2);
+  EXPECT_TRUE(driver.ask({"/count", "", "key"}).replayed);
+  EXPECT_GT(driver.ask({"/now"}).number(), before.time_since_epoch().count());
+  EXPECT_NE(driver.ask({"/random"}).number(), random);
+}
+
+TEST(Upgrade, NeverTellsAGuestThatHasNotAskedToSave) {
+  Driver driver("probe");
+  driver.ask({"/"});
+  GuestSpec next = usual_spec();
+  next.module = "puppet";
+  EXPECT_EQ(driver.upgrade(next), "");
+  EXPECT_THAT(driver.outputs_of(OutputKind::kReply), SizeIs(1));
+  driver.restore();
+  EXPECT_EQ(driver.ask({"/count"}).number(), 1);
+}
+
+TEST(Upgrade, LetsTheOldProgramFinishWhileNewRequestsWaitInTheirOrder) {
+  Driver driver("puppet", saver({"V=1"}));
+  const InputId held = driver.send({"/hold"});
+  driver.ask(kCall);
+  driver.order_upgrade(saver({"V=2"}), driver.now());
+  const InputId first = driver.send({"/count"});
+  driver.run_for(1s);
+  driver.restore();
+  EXPECT_FALSE(driver.reply_to(first));
+
+  driver.deliver(CallResult{1, {200, "", "release"}});
+  const InputId second = driver.send({"/count"});
+  EXPECT_EQ(driver.ask({"/env", "V"}).number(), 2);
+  EXPECT_EQ(driver.reply_to(held).value().number(), 1);
+  EXPECT_EQ(driver.reply_to(first).value().number(), 2);
+  EXPECT_EQ(driver.reply_to(second).value().number(), 3);
+}
+
+TEST(Upgrade, ThatFailsLeavesTheOldProgramAsItWasAndSaysWhy) {
+  const std::tuple<const char*, const char*, uint32_t, const char*> cases[] = {
+      {"SAVE=call,mess,trap", "START=", 128, "the old program trapped: unreachable as it saved"},
+      {"SAVE=mess,hang", "START=", 128, "the old program did not save within 10 s"},
+      {"SAVE=call", "START=call,mess,trap", 128,
+       "the new program trapped: unreachable as it started"},
+      {"SAVE=", "START=mess,hang", 128, "the new program did not wait for an event within 10 s"},
+      {"SAVE=call", "START=", 1, "the new program cannot start"},
+      {"SAVE=", "START=", 5000, "memory-mib is 5000"}};
+  for (const auto& [old_part, new_part, memory_mib, why] : cases) {
+    Driver driver("puppet", usual_spec({old_part, "V=1"}));
+    driver.ask({"/append/10"});
+    GuestSpec next = usual_spec({new_part, "V=2"});
+    next.memory_mib = memory_mib;
+    const InputId waiting = driver.send({"/count"});
+    EXPECT_THAT(driver.upgrade(next), HasSubstr(why));
+    driver.restore();
+    EXPECT_EQ(driver.ask({"/env", "V"}).number(), 1);
+    EXPECT_EQ(driver.reply_to(waiting).value().number(), 2);
+    EXPECT_EQ(driver.ask({"/append/10"}).number(), 20);
+    EXPECT_THAT(driver.outputs_of(OutputKind::kCall), IsEmpty());
+    EXPECT_EQ(driver.replica().lifecycle(), Lifecycle::kReady);
+  }
+}
+
+TEST(Upgrade, HoldsCallsBackUntilItStandsAndUsesNoIdTwice) {
+  Driver driver("puppet", usual_spec({"SAVE=call"}));
+  driver.ask({"/count"});
+  EXPECT_NE(driver.upgrade(usual_spec({"START=call,trap"})), "");
+  driver.order_upgrade(usual_spec({"START=call,sleep"}), driver.now());
+  driver.run_for(15ms);
+  driver.restore();
+  EXPECT_THAT(driver.outputs_of(OutputKind::kCall), IsEmpty());
+  EXPECT_EQ(std::ranges::count(driver.replica().open_outputs(), OutputKind::kCall, &Output::kind),
+            0);
+
+  EXPECT_EQ(driver.ask(kCall).number(), 5);
+  const std::vector<Output> calls = driver.outputs_of(OutputKind::kCall);
+  ASSERT_THAT(calls, SizeIs(3));
+  EXPECT_EQ(calls[0].id, 3);
+  EXPECT_EQ(calls[0].at, driver.outputs_of(OutputKind::kUpgrade).back().at);
+}
+
+TEST(Upgrade, OfAGuestThatNeverFinishesNeedsForce) {
+  GuestSpec spec = saver();
+  spec.mips = 2;
+  for (const char* target : {"/spin", "/hold"}) {
+    Driver driver("puppet", spec);
+    driver.ask({"/append/10"});
+    const InputId stuck = driver.send({target});
+    driver.run_for(100ms);
+    EXPECT_THAT(driver.upgrade(spec), HasSubstr("did not finish what it had taken within 5 s"));
+    EXPECT_THAT(driver.upgrade(usual_spec({"START=reply,trap"}), true), HasSubstr("trapped"));
+    EXPECT_FALSE(driver.reply_to(stuck));
+
+    EXPECT_EQ(driver.upgrade(spec, true), "");
+    EXPECT_EQ(driver.ask({"/count"}).number(), 1);
+    EXPECT_EQ(driver.ask({"/append/10"}).number(), 20);
+    EXPECT_EQ(driver.reply_to(stuck).value().status, 502);
+  }
+}
+
+TEST(Upgrade, ByForceRevivesAGuestThatIsHeld) {
+  Driver driver("puppet", saver());
+  driver.ask({"/append/10"});
+  driver.ask({"/trap", "after a call"});
+  EXPECT_THAT(driver.upgrade(saver()), HasSubstr("--force"));
+  EXPECT_NE(driver.upgrade(usual_spec({"START=trap"}), true), "");
+  EXPECT_EQ(driver.replica().lifecycle(), Lifecycle::kHalted);
+
+  EXPECT_EQ(driver.upgrade(saver(), true), "");
+  EXPECT_EQ(driver.replica().lifecycle(), Lifecycle::kReady);
+  EXPECT_EQ(driver.ask({"/append/10"}).number(), 20);
+  EXPECT_EQ(std::ranges::count(driver.replica().open_outputs(), OutputKind::kHalt, &Output::kind),
+            0);
+}
+
+TEST(Upgrade, RaisesAndLowersLimitsEvenForAReplicaThatKnowsOnlyTheFirstSpec) {
+  GuestSpec spec = saver();
+  spec.memory_mib = 4;
+  spec.data_mib = 1;
+  Driver driver("puppet", spec);
+  EXPECT_EQ(driver.ask({"/allocate/8000000"}).number(), 0);
+
+  GuestSpec larger = spec;
+  larger.memory_mib = 16;
+  larger.data_mib = 4;
+  EXPECT_EQ(driver.upgrade(larger), "");
+  EXPECT_EQ(driver.ask({"/allocate/8000000"}).number(), 1);
+  for (int mib = 1; mib <= 3; ++mib)
+    EXPECT_EQ(driver.ask({"/append/1000000"}).number(), mib * 1'000'000);
+  driver.restore();
+  EXPECT_THAT(driver.upgrade(spec), HasSubstr("raise --data-mib"));
+
+  larger.memory_mib = 4;
+  EXPECT_EQ(driver.upgrade(larger), "");
+  driver.restore();
+  EXPECT_EQ(driver.ask({"/allocate/8000000"}).number(), 0);
+  EXPECT_EQ(driver.ask({"/append/1"}).number(), 3'000'001);
+}
+
+TEST(Upgrade, IsObeyedOnceHoweverOftenItIsLogged) {
+  Driver driver("puppet");
+  driver.ask({"/count"});
+  EXPECT_EQ(driver.upgrade(usual_spec()), "");
+  driver.ask({"/count"});
+  driver.replica().upgrade({revision_of(driver.replica().spec())}, driver.now());
+  EXPECT_EQ(driver.ask({"/count"}).number(), 2);
+}
+
+TEST(Upgrade, KeepsThePaymentsLedger) {
+  Driver driver("payments");
+  driver.ask({"/authorize", R"({"account":1,"merchant":2,"amount":70})"});
+  GuestSpec small = usual_spec();
+  small.data_mib = 1;
+  EXPECT_THAT(driver.upgrade(small), HasSubstr("raise --data-mib"));
+  EXPECT_EQ(driver.upgrade(usual_spec({"BALANCE=5"})), "");
+  EXPECT_EQ(driver.ask({"/capture", R"({"payment":1})"}).body,
+            R"({"seq":2,"balance":999930,"merchant_balance":1000070})");
+}
+
+}  // namespace
+}  // namespace tercet::replica
