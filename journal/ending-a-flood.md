@@ -37,3 +37,6 @@ A retry must be the same in every byte. Anything looser would need the replica's
 
 The first flash sales opened 10,000 connections in 200 ms, while the gateway's queue was empty. The generator had fallen behind, and opened connections to catch up. Its own table of descriptors doubles again and again in that
 burst, so it now grows the table first, as the gateway does. On so busy a machine we could not tell how much that helped.
+
+A sale that the gateway had too little CPU for also never ended, although the gateway was by then two thirds idle, had no queue, and was being sent next to no requests. The bench counts the wait for one of its own connections
+in a try's timeout. Once that wait was a second, each try expired as it got its connection, and closed it. No gateway can cure that, so the scenarios' clients drop a request for which they have no connection, and count it.
