@@ -19,9 +19,9 @@ namespace tercet::net {
 namespace {
 
 struct Routines {
-  aes_gcm_pre_t expand = nullptr;
-  aes_gcm_enc_dec_t encrypt = nullptr;
-  aes_gcm_enc_dec_t decrypt = nullptr;
+  aes_gcm_pre_t expand;
+  aes_gcm_enc_dec_t encrypt;
+  aes_gcm_enc_dec_t decrypt;
 };
 
 // Clang 14 has no name for it.
@@ -31,10 +31,6 @@ bool has_vaes() {
 }
 
 Routines choose_routines() {
-  if (!__builtin_cpu_supports("aes") || !__builtin_cpu_supports("pclmul") ||
-      !__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("bmi2")) {
-    return {};
-  }
   if (has_vaes() && __builtin_cpu_supports("vpclmulqdq") && __builtin_cpu_supports("avx512bw") &&
       __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vl")) {
     return {aes_gcm_pre_128_vaes_avx512, aes_gcm_enc_128_vaes_avx512, aes_gcm_dec_128_vaes_avx512};
@@ -51,7 +47,10 @@ const uint8_t* bytes_of(ByteView view) { return reinterpret_cast<const uint8_t*>
 
 }  // namespace
 
-bool AesGcm::is_available() { return routines().expand != nullptr; }
+bool AesGcm::is_available() {
+  return __builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul") &&
+         __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2");
+}
 
 AesGcm::AesGcm(const Key& key) {
   static_assert(sizeof(gcm_key_data) <= sizeof expanded_key_);
