@@ -33,8 +33,8 @@ struct ReplicaMemory {
   size_t checkpoint() const { return guest + key_records + files; }
 
   uint32_t total_mib() const {
-    const size_t bytes =
-        guest + key_records + key_index + files + file_index + program + checkpoint() + kBuffers;
+    const size_t bytes = guest + key_records + key_index + files + file_index + program + undo() +
+                         checkpoint() + kBuffers;
     return static_cast<uint32_t>(std::min<size_t>(((bytes - 1) >> 20) + 1, UINT32_MAX));
   }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <cstring>
 #include <span>
 #include <vector>
 
@@ -12,6 +13,11 @@
 namespace tercet {
 
 constexpr size_t kPageSize = 4096;
+
+inline bool is_zero_page(const void* content) {
+  static constexpr char kZeros[kPageSize] = {};
+  return std::memcmp(content, kZeros, kPageSize) == 0;
+}
 
 // Names one page of one of the replica's memories. Only the replica knows which.
 using PageId = uint32_t;

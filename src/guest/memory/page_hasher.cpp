@@ -6,11 +6,6 @@
 
 namespace tercet::memory {
 
-bool is_zero_page(const void* content) {
-  static constexpr char kZeros[kPageSize] = {};
-  return std::memcmp(content, kZeros, kPageSize) == 0;
-}
-
 PageHasher::PageHasher(ByteView seed) {
   Bytes stream;
   while (stream.size() < secret_.size()) stream += sha256(stream + "page hash" + Bytes(seed));

@@ -10,8 +10,6 @@
 
 namespace tercet::memory {
 
-bool is_zero_page(const void* content);
-
 class PageHasher {
  public:
   // `seed` is any secret string. Hashers of the same seed agree.

@@ -138,14 +138,15 @@ Result<> PagedMemory::put_page(PageId id, ByteView content) {
   return {};
 }
 
-void PagedMemory::discard_from(size_t offset) {
+void PagedMemory::discard(size_t offset, size_t end) {
   TERCET_CHECK(!watcher_ && offset % kPageSize == 0);
-  if (offset >= extent_) return;
-  for (size_t page = offset / kPageSize; page < page_count(); ++page) {
+  end = std::min(end, whole_pages(extent_));
+  if (offset >= end) return;
+  for (size_t page = offset / kPageSize; page < end / kPageSize; ++page) {
     if (states_[page] & kFrozen) thaw_page(page);
     states_[page] = (states_[page] & kDiffers) | (digests_[page] == Digest{} ? 0 : kChanged);
   }
-  TERCET_CHECK(madvise(data_ + offset, whole_pages(extent_) - offset, MADV_DONTNEED) == 0);
+  TERCET_CHECK(madvise(data_ + offset, end - offset, MADV_DONTNEED) == 0);
 }
 
 void PagedMemory::write(size_t offset, ByteView bytes) {

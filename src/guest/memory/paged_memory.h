@@ -80,8 +80,8 @@ class PagedMemory {
   Result<> note_watched(PageId id);
   // Writes a whole page, whatever size() is. Empty `content` stands for zeros.
   Result<> put_page(PageId id, ByteView content);
-  // Makes zeros of all from this multiple of kPageSize on, and frees it. Only with no watcher.
-  void discard_from(size_t offset);
+  // Makes zeros of these whole pages, and frees them. Only with no watcher.
+  void discard(size_t offset, size_t end = SIZE_MAX);
 
   // Only while no page is frozen. With `copying`, the pages that differ from their last copies are
   // copied too. Returns how many pages those are, at most.

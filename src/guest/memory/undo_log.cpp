@@ -69,7 +69,7 @@ void UndoLog::forget(size_t spare_pages) {
   state_.zeros.clear();
   if (state_.pages_in_use <= spare_pages) return;
   state_.pages_in_use = spare_pages;
-  copies_.discard_from(spare_pages * kPageSize);
+  copies_.discard(spare_pages * kPageSize);
 }
 
 // Its capacity falls short only once an upgrade has raised the guest's limits.

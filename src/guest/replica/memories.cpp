@@ -45,6 +45,15 @@ Result<> Memories::make_room_for_keys(const GuestSpec& spec, size_t in_use) cons
   return keys->set_capacity(std::max({keys->capacity(), KeyTable::memory_for(spec), in_use}));
 }
 
+void Memories::discard_free_blocks() const {
+  const files::Volume volume(*files);
+  const size_t pages = files->size() / kPageSize;
+  for (size_t first = 0, end = 0; first < pages; first = ++end) {
+    while (end < pages && !volume.is_in_use(end)) ++end;
+    files->discard(first * kPageSize, end * kPageSize);
+  }
+}
+
 Result<> Memories::apply(const Delta& delta) {
   size_t taken = 0;
   for (memory::PagedMemory* memory : all()) {

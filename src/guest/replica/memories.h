@@ -19,6 +19,11 @@ struct Memories {
   // Sets the limits for a process that is about to be opened. No earlier one may run again.
   Result<> prepare_process(const GuestSpec& spec) const;
   Result<> make_room_for_keys(const GuestSpec& spec, size_t in_use = 0) const;
+  // What a program has left beyond the memory of the one that has replaced it.
+  void discard_beyond_guest() const { guest->discard(guest->size()); }
+  // What deleted files have left. A file that carried a program's state is as large as that state.
+  void discard_free_blocks() const;
+
   // Those that a process writes to.
   std::vector<memory::PagedMemory*> undoable() const { return {guest.get(), files.get()}; }
   std::array<memory::PagedMemory*, 4> all() const {

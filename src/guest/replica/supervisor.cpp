@@ -164,7 +164,7 @@ void Supervisor::go_back(VirtualTime at) {
     effects_.on_contained(suspect);
   }
   if (!is_back) return halt(is_back.error().message, at);
-  memories_.guest->discard_from(memories_.guest->size());
+  memories_.discard_beyond_guest();
 }
 
 // Upgrades.
@@ -244,7 +244,7 @@ void Supervisor::clear_some(VirtualTime at) {
   const size_t end = std::min(plain_.cleared + kBytesClearedAtOnce, memory.size());
   for (size_t& offset = plain_.cleared; offset < end; offset += kPageSize) {
     process_->charge(cost::kClearedPage);
-    if (memory::is_zero_page(memory.read(offset, kPageSize).data())) continue;
+    if (is_zero_page(memory.read(offset, kPageSize).data())) continue;
     std::fill_n(memory.write(offset, kPageSize), kPageSize, 0);
   }
   if (plain_.is_trial) charge_for_kept_pages();
@@ -264,7 +264,8 @@ void Supervisor::start_afresh(VirtualTime at) {
 void Supervisor::commit(VirtualTime at) {
   TERCET_PROBE("replica: upgraded a guest");
   savepoint_.drop();
-  memories_.guest->discard_from(memories_.guest->size());
+  memories_.discard_beyond_guest();
+  memories_.discard_free_blocks();
   spec_ = revised(spec_, plain_.revision.emplace(plain_.order->upgrade.to));
   plain_.stage = Stage::kServing;
   plain_.runs_successor = false;

@@ -63,7 +63,7 @@ Result<std::optional<Delta>> SnapshotReader::next() {
   piece.data = std::move(*data);
   for (const StoredPage& page : pages) {
     const auto content = ByteView(piece.data).substr(piece.pages.size() * kPageSize, kPageSize);
-    if (checksum(content) != page.checksum) {
+    if (checksum_of_page(content) != page.checksum) {
       return fail("page {} of the snapshot is damaged", page.id);
     }
     piece.pages.push_back(page.id);

@@ -28,7 +28,7 @@ class SnapshotReader {
   // For a reader whose file has been replaced for good. If it is the last, this frees the file.
   static void free_replaced(SnapshotReader reader);
   // The next piece: up to 128 KiB of pages, and in the first the core. Empty after the last. Each
-  // page comes once.
+  // page comes once, and one of zeros not at all.
   Result<std::optional<Delta>> next();
 
  private:

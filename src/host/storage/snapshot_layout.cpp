@@ -11,6 +11,9 @@ namespace tercet::storage {
 namespace {
 
 constexpr uint64_t kMaxRecordSize = 16 << 10;
+// In place of a checksum. Such a page has no content in the file, and only ends the life of any
+// earlier one. An upgrade leaves many.
+constexpr uint64_t kZeros = 0;
 
 struct PageEntry {
   PageId id = 0;
@@ -34,7 +37,7 @@ void take_in(SnapshotLayout& layout, const Piece& piece) {
   layout.end += piece.core_size;
   for (const PageEntry& page : piece.pages) {
     layout.pages.push_back({page.id, layout.end, page.checksum});
-    layout.end += kPageSize;
+    if (page.checksum != kZeros) layout.end += kPageSize;
   }
 }
 
@@ -53,6 +56,14 @@ Result<> write_piece(SnapshotLayout& layout, const Piece& piece, ByteView conten
   return {};
 }
 
+Bytes without_zeros(const Piece& piece, ByteView content) {
+  Bytes kept;
+  for (size_t at = 0; at < piece.pages.size(); ++at) {
+    if (piece.pages[at].checksum != kZeros) kept += content.substr(at * kPageSize, kPageSize);
+  }
+  return kept;
+}
+
 // The bytes of what may be a block at `offset`, or none.
 Result<Bytes> read_block(File& file, uint64_t offset, uint64_t file_size) {
   Bytes bytes(kBlockHeaderSize, '\0');
@@ -66,6 +77,10 @@ Result<Bytes> read_block(File& file, uint64_t offset, uint64_t file_size) {
 }
 
 }  // namespace
+
+uint64_t checksum_of_page(ByteView content) {
+  return is_zero_page(content.data()) ? kZeros : std::max(kZeros + 1, checksum(content));
+}
 
 Result<SnapshotLayout> SnapshotLayout::create(Disk& disk, const std::string& name, GuestId guest) {
   auto file = disk.open(name);
@@ -136,9 +151,11 @@ Result<> SnapshotLayout::append(const Delta& delta) {
     Piece piece;
     for (size_t at = 0; at < content.size(); at += kPageSize) {
       piece.pages.push_back(
-          {delta.pages[first + at / kPageSize], checksum(content.substr(at, kPageSize))});
+          {delta.pages[first + at / kPageSize], checksum_of_page(content.substr(at, kPageSize))});
     }
-    TERCET_TRY(write_piece(*this, piece, content));
+    const bool has_zeros = std::ranges::count(piece.pages, kZeros, &PageEntry::checksum) > 0;
+    TERCET_TRY(
+        write_piece(*this, piece, has_zeros ? ByteView(without_zeros(piece, content)) : content));
   }
   return {};
 }
@@ -173,7 +190,7 @@ void SnapshotLayout::forget_dead_pages() {
   newer.reserve(pages.size());
   auto kept = pages.rbegin();
   for (auto page = pages.rbegin(); page != pages.rend(); ++page) {
-    if (newer.insert(page->id).second) *kept++ = *page;
+    if (newer.insert(page->id).second && page->checksum != kZeros) *kept++ = *page;
   }
   pages.erase(pages.begin(), kept.base());
 }

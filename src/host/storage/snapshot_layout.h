@@ -30,6 +30,8 @@ struct StoredPage {
   uint64_t checksum = 0;
 };
 
+uint64_t checksum_of_page(ByteView content);
+
 struct SnapshotLayout {
   // Replaces any file of this name with one that holds nothing yet.
   static Result<SnapshotLayout> create(Disk& disk, const std::string& name, GuestId guest);
@@ -42,7 +44,7 @@ struct SnapshotLayout {
   // Says in the file that all before it is `sealed`. It syncs nothing.
   Result<> seal(const Checkpoint& sealed);
 
-  // Forgets the pages that a later one replaces.
+  // Forgets the pages that a later one replaces, and those of zeros.
   void forget_dead_pages();
   // Forgets the pages, and the core, that `newer` has too.
   void forget_replaced_in(const SnapshotLayout& newer);

@@ -38,6 +38,7 @@ void Checkpointer::note(const Entry& entry) {
   }
   last_anchor_ = entry.anchor;
   if (entry.is_batch()) note_run();
+  is_upgrading_ = is_upgrading_ || !entry.upgrade.empty();
   log_weight_ += entry.weight();
   if (log_weight_ >= most_log()) checkpoint_due_ = snapshot_due_ = VirtualTime{};
 }
@@ -48,6 +49,10 @@ void Checkpointer::hear_demand(Index executed, const GuestDemand& demand) {
   if (demand.has_run) note_run();
   replay_is_long_ = demand.replay_is_long;
   if (demand.snapshot_pages > 0) snapshot_size_ = demand.snapshot_pages * kPageSize;
+}
+
+void Checkpointer::on_upgrade_ended() {
+  if (std::exchange(is_upgrading_, false)) checkpoint_due_ = snapshot_due_ = VirtualTime{};
 }
 
 void Checkpointer::note_run() {
@@ -72,8 +77,11 @@ std::optional<VirtualTime> Checkpointer::due() const {
 // A snapshot is stored only under a hash that was agreed for that very checkpoint, and a later
 // agreement can overtake it. So until the log holds one, every checkpoint has a snapshot.
 bool Checkpointer::wants_snapshot(VirtualTime anchor) const {
-  return snapshot_ == 0 || announced_ < snapshot_ || replay_is_long_ ||
-         log_weight_ >= std::max(kLeastLogPerSnapshot, snapshot_size_) ||
+  // During an upgrade it would hold two programs' memories and the file between them.
+  const bool pays =
+      !is_upgrading_ &&
+      (replay_is_long_ || log_weight_ >= std::max(kLeastLogPerSnapshot, snapshot_size_));
+  return snapshot_ == 0 || announced_ < snapshot_ || pays ||
          snapshot_due_.value_or(VirtualTime::max()) <= anchor;
 }
 

@@ -30,6 +30,8 @@ class Checkpointer {
   void note(const Entry& entry);
   // How a replica stood once it had executed this entry.
   void hear_demand(Index executed, const GuestDemand& demand);
+  // Repeating an upgrade takes a new replica long, so a snapshot follows each at once.
+  void on_upgrade_ended();
   // Replicas disagree about something, so look now.
   void hurry() { checkpoint_due_ = VirtualTime{}; }
 
@@ -62,6 +64,7 @@ class Checkpointer {
   std::optional<VirtualTime> snapshot_due_;
   size_t log_weight_ = 0;  // Since then.
   bool replay_is_long_ = false;
+  bool is_upgrading_ = false;
   size_t snapshot_size_ = 0;
 
   Index agreed_ = 0;

@@ -405,7 +405,10 @@ void Sequencer::count_copy(Slot slot, Output& copy, RealTime now) {
   if (!tally.passed) return;
 
   if (is_anchored() && clock_.virtual_time(now) >= late_from(copy)) ++counters_.missed_ticks;
-  if (copy.kind == OutputKind::kUpgrade) upgrades_.on_ended(copy.id, log_.last());
+  if (copy.kind == OutputKind::kUpgrade) {
+    upgrades_.on_ended(copy.id, log_.last());
+    checkpointer_.on_upgrade_ended();
+  }
   effects_.on_voted(std::move(copy));
   for (const Slot other : tracker_.slots()) {
     if (!tally.outvoted[other] || !tracker_[other].is_admitted()) continue;
