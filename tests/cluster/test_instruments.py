@@ -39,6 +39,16 @@ class Instruments(ClusterTest):
             wait_until("the bench ends", lambda: request("GET", url + "/total") and bench.done())
         self.assertRefused(bench.result(), "no request accounts for seq")
 
+    def test_bench_deals_guests_to_tenants_and_is_correct_on_new_connections(self):
+        for name, protocol in (("one", []), ("two", ["--http2"])):
+            report = self.cluster.report("bench", *LIGHT, f"--name={name}", "--guests=2", "--keep",
+                                         "--guests-per-tenant=1", "--new-connections=0.5",
+                                         "--duration=500ms", *protocol)
+            self.assertTrue(report["correct"])
+            for number in (1, 2):
+                self.assertRegex(self.cluster.guest(f"{name}-{number}")["tenant"], f"{name}-t[12]")
+                self.cluster.run("stop", f"{name}-{number}")
+
     def test_an_audit_of_a_sample_checks_those_guests_in_full_and_no_others(self):
         self.cluster.run("audit", "--start", "--one-in=2")
         self.cluster.run("bench", *LIGHT, "--guests=2", "--duration=1s")
