@@ -65,6 +65,7 @@ before any code.
 - [One tick, and standing offers](one-tick-and-standing-offers.md): the renewal of offers woke hosts on the very ticks that they were to sleep through.
 - [A host's turn](a-hosts-turn.md): five sleeps, a direct log, and TLS records beside OpenSSL. Why a host does not wake by the clock.
 - [Snapshots by volume](snapshots-by-volume.md): copy on write, and two stalls that came from deleting a file.
+- [What grew in the hosts](what-grew-in-the-hosts.md): no leak, but an arena for each thread.
 - [What stalls the log](what-stalls-the-log.md): not its bytes, but the snapshots and deletions beside it.
 - [Small gains, not kept](small-gains-not-kept.md): link-time optimisation, allocators and prefetching, measured side by side.
 - [The build and the allocator](the-build-and-the-allocator.md): a huge page of code, and mimalloc for gateways alone.
