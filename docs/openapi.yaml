@@ -240,6 +240,23 @@ paths:
         "409": {$ref: "#/components/responses/Problem", description: They may be the newest replicas of a guest that waits.}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/rebuild:
+    post:
+      summary: One round of putting back the guests that hosts keep and etcd does not list.
+      description: |
+        For the next ten minutes, hosts may join with disks that this etcd does not know. Repeat it while any guest is
+        `pending`. See rebuild.md.
+      operationId: rebuild
+      tags: [controller]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RebuildRequest"}}}
+      responses:
+        "200":
+          description: What became of each such guest.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Rebuild"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/tenants/{tenant}/token:
     parameters: [{name: tenant, in: path, required: true, schema: {type: string}}]
     post:
@@ -642,6 +659,30 @@ components:
         leak_bound:
           oneOf: [$ref: "#/components/schemas/LeakBound", type: "null"]
           description: The sum over all its shares. Null if one of its guests has no bound.
+
+    RebuildRequest:
+      type: object
+      properties:
+        dry_run: {type: boolean, description: Change no guest.}
+        lost: {type: array, items: {type: string}, description: Hosts whose disks are gone for good.}
+        force: {type: array, items: {type: integer}, description: The ids of guests that are to be rebuilt even without a proof.}
+
+    Rebuild:
+      type: object
+      properties:
+        hosts: {type: array, items: {type: string}, description: Those that answered.}
+        guests:
+          type: array
+          items:
+            type: object
+            properties:
+              id: {type: integer}
+              name: {type: string}
+              tenant: {type: string}
+              outcome: {enum: [rebuilt, pending, refused], description: "Pending in a dry run, or while modules are on their way into etcd."}
+              forced: {type: boolean, description: Acknowledged inputs may be missing.}
+              seats: {type: array, items: {type: string}}
+              reason: {type: string, description: "For a refusal, with what the operator can do."}
 
     QuotaChange:
       type: object

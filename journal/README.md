@@ -56,6 +56,7 @@ before any code.
 - [An empty etcd](an-empty-etcd-must-not-empty-the-disks.md): it must not empty the disks.
 - [What a replica takes](what-a-replica-takes.md): and what one tenant may take of etcd.
 - [An old etcd](an-old-etcd.md): tombstones, and how a host tells that etcd has gone back.
+- [Rebuilding from the disks](rebuilding-from-the-disks.md): what a swap must leave behind, so that etcd can be lost.
 
 ## Cost and scale
 

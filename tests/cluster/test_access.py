@@ -17,6 +17,7 @@ GATEWAY_ROUTES = ["GET /v1/hosted/1/logs", "GET /v1/hosted/1/decisions",
 OPERATOR_ROUTES = [
     "GET /v1/etcd", "GET /v1/guests/anns/decisions", "POST /v1/guests/anns/move",
     "POST /v1/guests/anns/recover", "PUT /v1/hosts/h1/drain", "DELETE /v1/hosts/h1/drain",
+    "POST /v1/rebuild",
     "DELETE /v1/nodes/h1", "POST /v1/tenants/bob/token", "DELETE /v1/tenants/bob/token",
     "PUT /v1/tenants/bob/quota", "GET /v1/guests/anns/deadlines"]
 GUEST_ROUTES = ["GET /v1/guests/anns", "GET /v1/guests/anns/logs", "DELETE /v1/guests/anns"]

@@ -139,6 +139,7 @@ class Description(ClusterTest):
         self.call("stopRecording", 204)
         self.call("getRecord", 200, offset=0)
         self.call("discardKept", 404, id="7")
+        self.call("rebuild", 200, {"dry_run": True, "lost": [], "force": []})
         self.call("drainHost", 204, host="h7")
         self.call("undrainHost", 204, host="h7")
         self.call("forgetNode", 409, id="h7")

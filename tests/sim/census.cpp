@@ -75,7 +75,11 @@ void Census::follow(const std::vector<Store::Item>& changes) {
     guests_[guest] = *record;
     on_members(guest, before ? members_of(before.mapped().assignment) : Hosts(),
                members_of(record->assignment));
-    if (before) check_change(before.mapped(), *record);
+    if (missing_.erase(guest) == 0) {
+      if (before) check_change(before.mapped(), *record);
+    } else if (record->assignment.epoch <= before.mapped().assignment.epoch) {
+      narration_.violation("guest {} is rebuilt in an epoch that a gateway may have", guest);
+    }
   }
   if (changed) check_placement();
 }
@@ -88,6 +92,10 @@ void Census::recount() {
     const GuestRecord record = cluster::parse_record<GuestRecord>(*item.value).value();
     guests_[ids_[item.key] = record.spec.id] = record;
   }
+}
+
+void Census::lose_etcd() {
+  for (const auto& [guest, record] : guests_) missing_.insert(guest);
 }
 
 void Census::count_machines() {
@@ -145,6 +153,7 @@ void Census::check_placement() {
   std::map<std::pair<HostId, HostId>, GuestId> pairs;
   std::map<HostId, uint32_t> replicas;
   for (const auto& [guest, record] : guests_) {
+    if (missing_.contains(guest)) continue;
     check_spread(record);
     std::vector<HostId> members = members_of(record.assignment);
     for (const Member& seat : record.assignment.seats) {

@@ -34,6 +34,10 @@ class Census {
 
   // etcd has been restored from a copy: takes it as it now is.
   void recount();
+  // etcd is empty. Its guests stay here as they last were, and are `missing` until it has them
+  // again.
+  void lose_etcd();
+  const std::set<GuestId>& missing() const { return missing_; }
 
  private:
   void follow(const std::vector<Store::Item>& changes);
@@ -49,6 +53,7 @@ class Census {
   std::map<std::string, GuestId> ids_;  // By key.
   std::map<GuestId, cluster::GuestRecord> guests_;
   std::set<GuestId> stopped_;
+  std::set<GuestId> missing_;
   std::map<GuestId, std::string> seeds_;  // Of every guest that any copy of etcd has had.
   size_t machines_ = 0;
   // Placed while the cluster had under three machines, and not spread out again since.

@@ -72,6 +72,7 @@ const Errand& History::errand_behind(ByteView call) const {
 }
 
 void History::check_against(const Errand& last) {
+  if (forgiven_) return;
   std::map<uint64_t, const Errand*> undelivered;
   // One that crashed the guest must have left no trace.
   for (const Errand& errand : errands_) {

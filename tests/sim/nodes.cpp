@@ -26,7 +26,10 @@ Result<> HostNode::open(Disk& disk, cluster::HostRecord self, host::Host::Option
   host_ = std::move(*host);
   host_->set_trace_sink(&sink);
   agent_ = std::make_unique<cluster::HostAgent>(
-      context_, std::move(self), std::bind_front(&host::Host::set_replica_configs, host_.get()));
+      context_, std::move(self), std::bind_front(&host::Host::set_replica_configs, host_.get()),
+      cluster::HostAgent::DiskReader{std::bind_front(&host::Host::holdings, host_.get()),
+                                     std::bind_front(&host::ModuleShelf::hashes, &host_->modules()),
+                                     std::bind_front(&host::ModuleShelf::read, &host_->modules())});
   return {};
 }
 

@@ -7,6 +7,7 @@
 
 #include "common/base/probe.h"
 #include "sim/calls_story.h"
+#include "sim/etcd_lost.h"
 #include "sim/etcd_restored.h"
 #include "sim/many_tenants.h"
 #include "sim/noisy_neighbour.h"
@@ -315,6 +316,7 @@ constexpr std::array kStories = {
     Story{"upgrades", 0, upgrades_among_faults},
     Story{"many-tenants", 0, many_tenants},
     Story{"etcd-restored", 0, etcd_restored},
+    Story{"etcd-lost", 0, etcd_lost},
     Story{"learner-stalls", 0, learner_stalls},
     Story{"learners-unreachable", 0, learners_unreachable},
 };

@@ -6,18 +6,23 @@
 
 namespace tercet::cluster {
 
-HostAgent::HostAgent(Context context, HostRecord self, SetReplicaConfigs set_replica_configs)
+HostAgent::HostAgent(Context context, HostRecord self, SetReplicaConfigs set_replica_configs,
+                     DiskReader disk)
     : store_(context.loop, context.store, context.max_backoff),
       context_{context.loop,           context.network,     store_,
                std::move(context.log), context.max_backoff, std::move(context.on_rollback)},
       set_replica_configs_(std::move(set_replica_configs)),
+      disk_(std::move(disk)),
       disk_id_key_(keys::disk_id({self.id})),
       mirror_(context_, keys::replica_configs({self.id}),
               [this](const std::vector<Store::Item>& changes) { follow(changes); }),
       publisher_(context_, {self.id}, mirror_),
       modules_(context_, [this](const std::string& module) { return needs(module); }),
       uplink_(context_, Uplink::identify(context_.loop, Role::kHost, keys::kHosts, self), mirror_,
-              {.on_accept = [this] { store_.relax(); }, .on_behind = [this] { store_.relax(); }}) {}
+              {.on_accept = [this] { store_.relax(); },
+               .on_behind = [this] { store_.relax(); },
+               .on_want_holdings = std::bind_front(&HostAgent::answer, this),
+               .on_want_chunk = std::bind_front(&HostAgent::send_chunk, this)}) {}
 
 void HostAgent::fetch_module(const std::string& hash, std::function<void(Bytes)> done) {
   modules_.fetch(hash, std::move(done));
@@ -46,6 +51,19 @@ bool HostAgent::needs(const std::string& module) const {
     return entry.second.config &&
            std::ranges::count(modules_of(entry.second.config->spec), module) != 0;
   });
+}
+
+void HostAgent::answer(const WantHoldings& wanted) {
+  auto holdings = disk_.holdings ? disk_.holdings() : std::nullopt;
+  if (holdings) uplink_.send(Holdings{wanted.nonce, std::move(*holdings), disk_.modules()});
+}
+
+void HostAgent::send_chunk(const WantChunk& wanted) {
+  if (!disk_.read_module) return;
+  disk_.read_module(wanted.module, uint64_t{wanted.number} * kChunkSize, kChunkSize,
+                    lifetime_.guard([this, wanted](Bytes bytes) {
+                      uplink_.send(Chunk{wanted.module, wanted.number, std::move(bytes)});
+                    }));
 }
 
 }  // namespace tercet::cluster

@@ -21,8 +21,19 @@ class HostAgent {
   // All of them, each time. The first call comes from a linearizable read.
   using SetReplicaConfigs = std::function<void(std::vector<ReplicaConfig>, std::vector<Tombstone>)>;
 
+  // What the leader may ask of the host's disk in a rebuild.
+  struct DiskReader {
+    // Empty if the host cannot say yet.
+    std::function<std::optional<std::vector<Holding>>()> holdings;
+    std::function<std::vector<std::string>()> modules;
+    std::function<void(const std::string& hash, uint64_t offset, size_t size,
+                       std::function<void(Bytes)> done)>
+        read_module;
+  };
+
   // Destroy the agent if the host's disk fails: the controller then knows at once that it is gone.
-  HostAgent(Context context, HostRecord self, SetReplicaConfigs set_replica_configs);
+  HostAgent(Context context, HostRecord self, SetReplicaConfigs set_replica_configs,
+            DiskReader disk = {});
 
   // Tries for as long as a guest here needs the module. Calls `done` with verified bytes only.
   void fetch_module(const std::string& hash, std::function<void(Bytes wasm)> done);
@@ -39,16 +50,20 @@ class HostAgent {
  private:
   void follow(const std::vector<Store::Item>& changes);
   bool needs(const std::string& module) const;
+  void answer(const WantHoldings& wanted);
+  void send_chunk(const WantChunk& wanted);
 
   BackoffStore store_;
   const Context context_;
   const SetReplicaConfigs set_replica_configs_;
+  const DiskReader disk_;
   const std::string disk_id_key_;
   std::map<std::string, PlacementRecord> placements_;  // By key.
   Mirror mirror_;
   InventoryPublisher publisher_;
   ModuleFetcher modules_;
   Uplink uplink_;
+  Lifetime lifetime_;
 };
 
 }  // namespace tercet::cluster

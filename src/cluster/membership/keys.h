@@ -24,6 +24,8 @@ inline const std::string kModules = kState + "modules/";
 inline const std::string kKept = kState + "kept/";  // Each host writes its own.
 inline const std::string kTenants = kState + "tenants/";
 inline const std::string kShares = kState + "shares/";
+// While it is there, a host may bring a disk that this etcd does not know.
+inline const std::string kRebuilding = kState + "rebuilding";
 
 // Gateways follow this part of it.
 inline const std::string kRoutes = kState + "routes/";

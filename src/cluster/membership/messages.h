@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/model/assignment.h"
+#include "common/model/holding.h"
 #include "common/runtime/store.h"
 
 namespace tercet::cluster {
@@ -71,7 +72,38 @@ struct News {
   TERCET_FIELDS(revision, records)
 };
 
-using ToController = std::variant<Hello, Heartbeat, Reports, Quiesce>;
-using FromController = std::variant<Echo, Quiesce, News>;
+// The next four are for a rebuild. To a host: what does your disk keep that etcd does not list?
+struct WantHoldings {
+  uint64_t nonce = 0;
+
+  TERCET_FIELDS(nonce)
+};
+
+struct Holdings {
+  uint64_t nonce = 0;
+  std::vector<Holding> replicas;
+  std::vector<std::string> modules;
+
+  TERCET_FIELDS(nonce, replicas, modules)
+};
+
+// To a host: send one chunk of a module, as module_fetcher.h cuts them.
+struct WantChunk {
+  std::string module;
+  uint32_t number = 0;
+
+  TERCET_FIELDS(module, number)
+};
+
+struct Chunk {
+  std::string module;
+  uint32_t number = 0;
+  Bytes bytes;
+
+  TERCET_FIELDS(module, number, bytes)
+};
+
+using ToController = std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk>;
+using FromController = std::variant<Echo, Quiesce, News, WantHoldings, WantChunk>;
 
 }  // namespace tercet::cluster

@@ -31,6 +31,8 @@ class Uplink {
     // The leader has written something that this node has not seen.
     std::function<void()> on_behind = [] {};
     std::function<void(const Quiesce&)> on_quiesce = [](const Quiesce&) {};
+    std::function<void(const WantHoldings&)> on_want_holdings = [](const WantHoldings&) {};
+    std::function<void(const WantChunk&)> on_want_chunk = [](const WantChunk&) {};
   };
 
   // Gives `record` its incarnation.

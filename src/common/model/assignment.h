@@ -64,6 +64,11 @@ struct Assignment {
   // recovery takes them for empty disks.
   std::vector<HostId> forgotten;
 
+  std::vector<HostId> seat_hosts() const {
+    std::vector<HostId> hosts;
+    for (const Member& seat : seats) hosts.push_back(seat.host);
+    return hosts;
+  }
   // The seats in order, then any learner.
   std::vector<Member> members() const {
     std::vector<Member> all = seats;

@@ -29,25 +29,25 @@ std::set<HostId> hosts_of(const GuestRecord* record) {
 
 Member member_of(const HostRecord& host) { return {HostId{host.id}, host.address, host.machine}; }
 
-std::vector<HostId> seats_of(const Assignment& assignment) {
-  std::vector<HostId> seats;
-  for (const Member& seat : assignment.seats) seats.push_back(seat.host);
-  return seats;
+// Its hosts may have had notice of a swap, which only a later replica config takes back.
+bool drops_learner(const Assignment& before, const Assignment& after) {
+  return before.learner &&
+         (!after.learner || after.learner->member.host != before.learner->member.host);
 }
 
 Lineage lineage_after(const GuestRecord& record, const Assignment& next) {
   const Assignment& last = record.assignment;
   Lineage lineage = record.lineage;
-  if (last.fresh && !next.fresh) lineage.first_seats = seats_of(next);
-  if (!last.fresh && seats_of(last) != seats_of(next)) ++lineage.swaps;
+  if (last.fresh && !next.fresh) lineage.first_seats = next.seat_hosts();
+  if (!last.fresh && last.seat_hosts() != next.seat_hosts()) ++lineage.swaps;
   if (next.forced && next.epoch != last.epoch) ++lineage.forced_recoveries;
   return lineage;
 }
 
 ReplicaConfig replica_config_of(const GuestRecord& record) {
   const Assignment& assignment = record.assignment;
-  return {record.spec,    assignment.epoch,     assignment.version, record.epoch_nonce,
-          record.lineage, seats_of(assignment), record.suspended};
+  return {record.spec,    assignment.epoch,        assignment.version, record.epoch_nonce,
+          record.lineage, assignment.seat_hosts(), record.suspended};
 }
 
 }  // namespace
@@ -99,6 +99,14 @@ const Guest& ClusterState::add(GuestSpec spec, Assignment assignment,
   guest.ladder = {.paid_at = context_.loop.now() + guest.record.spec.slip_debt};
   write(nullptr, &guest.record);
   return guest;
+}
+
+void ClusterState::revive(GuestSpec spec, Assignment assignment, Lineage lineage) {
+  const Guest& guest = admit({.spec = std::move(spec),
+                              .assignment = std::move(assignment),
+                              .epoch_nonce = draw_nonce(),
+                              .lineage = std::move(lineage)});
+  write(nullptr, &guest.record);
 }
 
 void ClusterState::choose_gateway(GuestId id, const GatewayId& gateway) {
@@ -270,7 +278,8 @@ void ClusterState::write(const GuestRecord* before, const GuestRecord* after) {
   for (const HostId& host : new_hosts) {
     const bool knows = old_hosts.contains(host) && before->lineage == after->lineage &&
                        before->assignment.epoch == after->assignment.epoch &&
-                       encode(before->spec) == encode(spec);
+                       encode(before->spec) == encode(spec) &&
+                       !drops_learner(before->assignment, after->assignment);
     if (!knows) place(host, {.config = replica_config_of(*after)});
   }
   chain_.append(std::move(writes));
@@ -337,8 +346,7 @@ void ClusterState::forget_host(const HostId& host) {
 void ClusterState::reinstate(GuestId id, const HostId& seat) {
   Guest& guest = guests_.at(id);
   GuestRecord record = guest.record;
-  std::ranges::find(record.assignment.seats, seat, &Member::host)->address =
-      hosts_.at(seat).address;
+  *std::ranges::find(record.assignment.seats, seat, &Member::host) = member_on(seat);
   std::erase(record.assignment.forgotten, seat);
   ++record.assignment.version;
   rewrite(guest, std::move(record));

@@ -30,6 +30,8 @@ class ClusterState {
 
   const Guest& add(GuestSpec spec, Assignment assignment, std::optional<GatewayId> chosen_gateway,
                    bool chosen_hosts);
+  // A guest that an earlier etcd knew.
+  void revive(GuestSpec spec, Assignment assignment, Lineage lineage);
   void choose_gateway(GuestId id, const GatewayId& gateway);
   // Gives `assignment` the next version.
   void reassign(GuestId id, Assignment assignment);

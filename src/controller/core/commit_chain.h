@@ -6,6 +6,7 @@
 // deposed can commit nothing. One transaction is in flight, and the next takes all that waits.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <vector>
@@ -37,6 +38,8 @@ class CommitChain {
   void tick();
 
   GuestId take_guest_id();
+  // Later ids will be higher.
+  void note_guest_id(GuestId id) { pulse_.last_guest = std::max(pulse_.last_guest, id); }
   // etcd is away. Decide nothing more: it would be out of date by the time it took effect.
   bool stalled() const;
   // And for so long that callers should wait no more.

@@ -149,6 +149,10 @@ void Controller::discard(GuestId guest, Done<> done) {
   if (takes_command(done)) leader_->commands().discard(guest, std::move(done));
 }
 
+void Controller::rebuild(RebuildOrder order, Done<RebuildReport> done) {
+  if (takes_command(done)) leader_->rebuilder().start_round(std::move(order), std::move(done));
+}
+
 // A token that has just been issued works here at once, before the mirror shows it.
 void Controller::set_token(const std::string& tenant, const std::string& token_hash, Done<> done) {
   if (!takes_command(done)) return;

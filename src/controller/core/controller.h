@@ -57,6 +57,9 @@ class Controller {
   void forget(const std::string& node, Done<> done);
   // Has hosts delete what they keep of a guest that etcd does not place on them.
   void discard(GuestId guest, Done<> done);
+  // One round of putting back the guests that hosts keep and etcd does not list. Repeat it while
+  // any is pending.
+  void rebuild(RebuildOrder order, Done<RebuildReport> done);
 
   // An empty hash revokes the tenant's token.
   void set_token(const std::string& tenant, const std::string& token_hash, Done<> done);

@@ -170,7 +170,12 @@ void FailureDetector::receive(uint64_t number, const SharedBytes& message) {
     }
     return echo(connection);
   }
-  if (!member || term_ == 0 || from.role != Role::kGateway) return;
+  if (!member || term_ == 0) return;
+  if (from.role == Role::kHost) {
+    if (const auto* held = std::get_if<Holdings>(&*decoded)) handler_.on_holdings({from.id}, *held);
+    if (const auto* chunk = std::get_if<Chunk>(&*decoded)) handler_.on_chunk({from.id}, *chunk);
+  }
+  if (from.role != Role::kGateway) return;
   if (const auto* reports = std::get_if<Reports>(&*decoded)) {
     member->reported = true;
     handler_.on_reports(from, *reports);

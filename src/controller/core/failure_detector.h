@@ -24,6 +24,8 @@ class FailureDetector {
     std::function<void(Role, const std::string& id)> on_change;
     std::function<void(const cluster::Hello& from, const cluster::Reports&)> on_reports;
     std::function<void(const cluster::Hello& from, const cluster::Quiesce&)> on_quiesced;
+    std::function<void(const HostId& from, const cluster::Holdings&)> on_holdings;
+    std::function<void(const HostId& from, const cluster::Chunk&)> on_chunk;
   };
 
   explicit FailureDetector(const cluster::Context& context)

@@ -29,6 +29,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       shares_(context, mirror, chain_, state_),
       deployer_(context, detector, state_, modules_, shares_, health_, defragmenter_),
       kept_(context, mirror, state_),
+      rebuilder_(context, {mirror, detector, chain_, state_, health_, modules_}),
       sweeper_(context, state_),
       reporter_(context, mirror, detector, chain_, state_, health_, seats_, kept_, shares_),
       waiters_(context.loop, state_, reporter_),
@@ -37,7 +38,9 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
                           kept_, shares_, waiters_}) {
   detector.begin_term(term, {.on_change = std::bind_front(&Leader::follow_node, this),
                              .on_reports = std::bind_front(&Leader::take_reports, this),
-                             .on_quiesced = std::bind_front(&Leader::take_quiesced, this)});
+                             .on_quiesced = std::bind_front(&Leader::take_quiesced, this),
+                             .on_holdings = std::bind_front(&Rebuilder::on_holdings, &rebuilder_),
+                             .on_chunk = std::bind_front(&Rebuilder::on_chunk, &rebuilder_)});
   for (const Store::Item& item : mirror.under(keys::kHosts)) {
     follow_node(Role::kHost, item.key.substr(keys::kHosts.size()));
   }
@@ -58,6 +61,7 @@ void Leader::end() {
   deployer_.cancel_all({Refusal::Kind::kNotLeader, "the leader has changed: try again"});
   upgrader_.fail_all({Refusal::Kind::kUnavailable,
                       "the leader changed meanwhile: see `tercet status` for the outcome"});
+  rebuilder_.cancel({Refusal::Kind::kNotLeader, "the leader has changed: try again"});
   chain_.fail_waiters();
   waiters_.fail_all({Refusal::Kind::kUnavailable,
                      "the leader changed meanwhile: see `tercet status` for the outcome"});
@@ -85,6 +89,7 @@ void Leader::tick() {
 
   if (decides()) {
     kept_.tick();
+    rebuilder_.tick();
     gateways_.tick();
     seats_.tick();
     deployer_.tick();
@@ -94,6 +99,7 @@ void Leader::tick() {
     sweeper_.tick();
   } else if (chain_.stuck()) {
     deployer_.cancel_all(check_writable().error());
+    rebuilder_.cancel(check_writable().error());
   }
   waiters_.poll();
   upgrader_.tick();

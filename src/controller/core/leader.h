@@ -8,6 +8,7 @@
 #include "controller/core/deployer.h"
 #include "controller/core/gateway_reconciler.h"
 #include "controller/core/kept_replicas.h"
+#include "controller/core/rebuilder.h"
 #include "controller/core/seat_reconciler.h"
 #include "controller/core/tombstone_sweeper.h"
 #include "controller/core/upgrader.h"
@@ -36,6 +37,7 @@ class Leader {
   Outcome<> check_writable() const;
   CommandHandler& commands() { return commands_; }
   Upgrader& upgrader() { return upgrader_; }
+  Rebuilder& rebuilder() { return rebuilder_; }
 
  private:
   void follow_node(Role role, const std::string& id);
@@ -65,6 +67,7 @@ class Leader {
   SlipShares shares_;
   Deployer deployer_;
   KeptReplicas kept_;
+  Rebuilder rebuilder_;
   TombstoneSweeper sweeper_;
   StatusReporter reporter_;
   ServingWaiters waiters_;

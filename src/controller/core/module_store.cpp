@@ -84,6 +84,13 @@ void ModuleStore::put(const std::string& tenant, const std::string& hash,
   });
 }
 
+bool ModuleStore::has(const std::string& hash) {
+  const auto found = modules_.find(hash);
+  if (found == modules_.end()) return false;
+  found->second.wanted_at = context_.loop.now();
+  return found->second.record.complete;
+}
+
 // Chunks go beside the chain, so that no failover queues behind a large module.
 void ModuleStore::write_chunk(const std::string& hash, std::shared_ptr<const Bytes> wasm,
                               size_t number) {

@@ -26,6 +26,8 @@ class ModuleStore {
   // After `done`, the module stays for long enough to start a guest with it.
   void put(const std::string& tenant, const std::string& hash, std::shared_ptr<const Bytes> wasm,
            Done<> done);
+  // If it is in etcd, it now stays for as long.
+  bool has(const std::string& hash);
   void tick();
 
  private:

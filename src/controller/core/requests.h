@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -48,6 +49,34 @@ struct UpgradeOrder {
   GuestSpec from;   // The guest as it was when the order was checked.
   Upgrade upgrade;  // The controller fills in its number and, with `wasm`, its module.
   Bytes wasm;       // Empty to keep the module. The caller has checked that it loads.
+};
+
+struct RebuildOrder {
+  bool dry_run = false;
+  std::set<HostId> lost;     // Their disks are gone for good.
+  std::set<GuestId> forced;  // These are to be rebuilt even without a proof.
+};
+
+// Of one guest that hosts keep and etcd did not list.
+struct RebuildVerdict {
+  enum class Kind {
+    kRebuilt,
+    kPending,  // It can be rebuilt, but this was a dry run, or modules are on their way: repeat.
+    kRefused,
+  };
+
+  GuestId guest;
+  std::string name;
+  std::string tenant;
+  Kind kind = Kind::kRefused;
+  bool forced = false;  // Acknowledged inputs may be missing.
+  std::vector<HostId> seats;
+  std::string reason;  // For a refusal, with what the operator can do.
+};
+
+struct RebuildReport {
+  std::vector<HostId> answered;
+  std::vector<RebuildVerdict> guests;
 };
 
 struct HostStatus {

@@ -23,11 +23,11 @@ EtcdUsage::EtcdUsage(node::Node& node)
 }
 
 void EtcdUsage::gather(const node::Exchange& exchange) {
-  struct Survey {
+  struct WantHoldings {
     size_t unanswered = 0;
     std::vector<api::NodeCounters> members;
   };
-  auto survey = std::make_shared<Survey>(Survey{endpoints_.size()});
+  auto survey = std::make_shared<WantHoldings>(WantHoldings{endpoints_.size()});
   for (const std::string& endpoint : endpoints_) {
     client_.send({"GET", endpoint + "/metrics"}, 2s, [=](const Result<Response>& page) {
       if (page && page->status == 200) {

@@ -94,6 +94,7 @@ void ManagementApi::add_operator_routes() {
     }
     controller_.discard(guest, when_done(exchange));
   });
+  route("POST", "/v1/rebuild", [this](const node::Exchange& exchange) { rebuild(exchange); });
   route("POST", "/v1/tenants/*/token",
         [this](const node::Exchange& exchange) { issue_token(exchange); });
   route("PUT", "/v1/tenants/*/quota", [this](const node::Exchange& exchange) {
@@ -219,6 +220,17 @@ Done<GuestStatus> ManagementApi::when_deployed(const node::Exchange& exchange,
           answer = when_serving(exchange)](Outcome<GuestStatus> outcome) {
     later([answer, outcome = std::move(outcome)] { answer(outcome); });
   };
+}
+
+void ManagementApi::rebuild(const node::Exchange& exchange) {
+  const auto request = exchange.parse_body<api::RebuildRequest>();
+  if (!request) return;
+  RebuildOrder order{.dry_run = request->dry_run};
+  for (const std::string& host : request->lost) order.lost.insert({host});
+  for (const uint64_t guest : request->force) order.forced.insert({guest});
+  controller_.rebuild(std::move(order), [this, exchange](Outcome<RebuildReport> report) {
+    report ? exchange.reply(view(*report)) : refuse(exchange, report.error());
+  });
 }
 
 void ManagementApi::issue_token(const node::Exchange& exchange) {

@@ -38,6 +38,7 @@ class ManagementApi {
   void check_and_upgrade(const node::Exchange& exchange, const GuestSpec& guest);
   // Answers a tenant only at one of the pacer's times.
   Done<GuestStatus> when_deployed(const node::Exchange& exchange, const std::string& name);
+  void rebuild(const node::Exchange& exchange);
   void issue_token(const node::Exchange& exchange);
   // Passes on what the guest's gateway knows of it.
   void relay(const node::Exchange& exchange, const char* topic);

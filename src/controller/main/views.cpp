@@ -207,4 +207,20 @@ api::TenantView tenant_view(const Status& status, const std::string& tenant,
   return visible;
 }
 
+api::RebuildView view(const RebuildReport& report) {
+  constexpr std::array kOutcomes = {"rebuilt", "pending", "refused"};
+  api::RebuildView shown;
+  for (const HostId& host : report.answered) shown.hosts.push_back(host.value);
+  for (const RebuildVerdict& verdict : report.guests) {
+    shown.guests.push_back({.id = verdict.guest.value,
+                            .name = verdict.name,
+                            .tenant = verdict.tenant,
+                            .outcome = kOutcomes.at(static_cast<size_t>(verdict.kind)),
+                            .forced = verdict.forced,
+                            .reason = verdict.reason});
+    for (const HostId& seat : verdict.seats) shown.guests.back().seats.push_back(seat.value);
+  }
+  return shown;
+}
+
 }  // namespace tercet::controller

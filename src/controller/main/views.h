@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/api/rebuild.h"
 #include "cluster/api/status.h"
 #include "controller/core/requests.h"
 #include "controller/main/answer_pacer.h"
@@ -24,5 +25,7 @@ std::vector<api::ScrapeTarget> scrape_targets(const Status& status);
 api::TenantGuestView tenant_view(const GuestStatus& guest, const OpenDeployments& unanswered);
 api::TenantView tenant_view(const Status& status, const std::string& tenant,
                             const OpenDeployments& unanswered);
+
+api::RebuildView view(const RebuildReport& report);
 
 }  // namespace tercet::controller

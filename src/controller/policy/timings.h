@@ -123,4 +123,10 @@ constexpr Duration kCompactedAfter = 60s;
 // Only forgotten hosts leave tombstones behind, and a sweep lists every host's keys.
 constexpr Duration kTombstoneSweep = 1h;
 
+// In a rebuild. A host that takes longer to answer counts as away for that round.
+constexpr Duration kDiskQuestionPatience = 2s;
+// After the last round, hosts may bring their disks for this long: time for an operator to start
+// one that was missed, and no standing leave for a host that is pointed at the wrong etcd.
+constexpr Duration kRebuildOpen = 10min;
+
 }  // namespace tercet::controller::timings

@@ -12,7 +12,7 @@ constexpr size_t kMaxKeptBuffer = 1 << 20;
 constexpr Duration kMaxSegmentAge = 20s;
 
 // Each record is its guest, one of these, and what that says.
-enum class Kind : uint8_t { kOfFollower, kConfig, kErasure };
+enum class Kind : uint8_t { kOfFollower, kConfig, kErasure, kNotice };
 
 bool replay(std::map<GuestId, GroupLog::Records>& guests, Decoder& decoder,
             protocol::Ticket ticket) {
@@ -24,6 +24,9 @@ bool replay(std::map<GuestId, GroupLog::Records>& guests, Decoder& decoder,
     }
     case Kind::kConfig:
       guests[guest].config = decoder.take<ReplicaConfig>();
+      return decoder.ok();
+    case Kind::kNotice:
+      guests[guest].notice = decoder.take<SwapNotice>();
       return decoder.ok();
     case Kind::kErasure:
       guests.erase(guest);
@@ -58,6 +61,11 @@ GroupLog::Ticket GroupLog::write(GuestId guest, const protocol::LogRecord& recor
 
 GroupLog::Ticket GroupLog::write_config(const ReplicaConfig& config) {
   encode_to(block_, config.spec.id, Kind::kConfig, config);
+  return ticket_;
+}
+
+GroupLog::Ticket GroupLog::write_notice(GuestId guest, const SwapNotice& notice) {
+  encode_to(block_, guest, Kind::kNotice, notice);
   return ticket_;
 }
 

@@ -6,7 +6,7 @@
 #include <map>
 #include <memory>
 
-#include "common/model/replica_config.h"
+#include "common/model/holding.h"
 #include "common/runtime/lifetime.h"
 #include "common/runtime/loop.h"
 #include "host/storage/write_ahead_log.h"
@@ -26,6 +26,7 @@ class GroupLog {
   // What the log holds of one guest.
   struct Records {
     std::optional<ReplicaConfig> config;  // The last that was written.
+    std::optional<SwapNotice> notice;     // Likewise.
     protocol::FollowerLog log;
   };
 
@@ -37,6 +38,7 @@ class GroupLog {
 
   Ticket write(GuestId guest, const protocol::LogRecord& record);
   Ticket write_config(const ReplicaConfig& config);
+  Ticket write_notice(GuestId guest, const SwapNotice& notice);
   // Voids all that was written of this guest.
   Ticket write_erasure(GuestId guest);
   // Of the last write so far.

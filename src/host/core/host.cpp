@@ -33,13 +33,15 @@ Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
                   request_poll();
                 },
             .on_failure = [this](const Error& error) { stop(error); }}),
-      programs_(loop, options_.fetch_module, options_.bytes_fetched),
+      modules_(loop, disk, [this](const Error& error) { stop(error); }),
+      programs_(loop, std::bind_front(&Host::fetch_module, this), options_.bytes_fetched),
       context_{.loop = loop,
                .network = network,
                .log = log_,
                .programs = programs_,
                .pages_at_once = options_.checkpoint_pages_at_once,
                .request_poll = [this](HostedReplica& hosted) { request_poll(hosted); },
+               .write_notice = std::bind_front(&Inventory::write_notice, &inventory_),
                .on_disk_failure = [this](const Error& error) { stop(error); },
                .warn = [this](const std::string& message) { warn(message); }},
       inventory_(loop, disk, log_,
@@ -57,6 +59,7 @@ Result<std::unique_ptr<Host>> Host::open(Loop& loop, Network& network, Disk& dis
                                          Options options) {
   std::unique_ptr<Host> host(new Host(loop, network, disk, std::move(options)));
   TERCET_TRY(host->inventory_.read_disk());
+  TERCET_TRY(host->modules_.read_disk());
   auto listener = network.listen(host->options_.listen,
                                  [self = host.get()](auto link) { self->accept(std::move(link)); });
   TERCET_TRY(listener);
@@ -110,6 +113,18 @@ void Host::serve(const ReplicaConfig& config) {
   protocol::Follower& follower = replica_of(spec.id)->follower();
   follower.promise(config.epoch);
   follower.note_config_version(config.version);
+}
+
+void Host::fetch_module(const std::string& hash, std::function<void(Bytes)> done) {
+  options_.fetch_module(hash, lifetime_.guard([this, hash, done = std::move(done)](Bytes wasm) {
+    modules_.put(hash, wasm);
+    done(std::move(wasm));
+  }));
+}
+
+std::optional<std::vector<Holding>> Host::holdings() const {
+  if (!reported_ || stopped_) return std::nullopt;
+  return inventory_.holdings();
 }
 
 void Host::report_inventory() {
@@ -312,6 +327,9 @@ void Host::do_housekeeping() {
   const RealTime now = loop_.now();
   if (awaits_files_ && !stopped_) reconcile();
   for (auto& [id, hosted] : replicas_) hosted->do_housekeeping(now);
+  modules_.remove_unless([this](const std::string& hash) {
+    return inventory_.needs_module(hash) || programs_.is_in_use(hash);
+  });
   for (auto next = connections_.begin(); next != connections_.end();) {
     const auto connection = next++;
     if (++connection->silent_periods > kCloseAfterSilentPeriods) close(connection);

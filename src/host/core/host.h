@@ -14,6 +14,7 @@
 #include "common/runtime/disk.h"
 #include "host/core/hosted_replica.h"
 #include "host/core/inventory.h"
+#include "host/core/module_shelf.h"
 
 namespace tercet::host {
 
@@ -58,6 +59,10 @@ class Host {
   void set_replica_configs(std::vector<ReplicaConfig> configs,
                            std::vector<Tombstone> tombstones = {});
 
+  // For a rebuild. Empty until etcd has spoken.
+  std::optional<std::vector<Holding>> holdings() const;
+  ModuleShelf& modules() { return modules_; }
+
   // Null to stop recording.
   void set_trace_sink(trace::Sink* sink);
   HostCounters counters() const;
@@ -77,6 +82,7 @@ class Host {
   using Connections = std::list<Connection>;
 
   Host(Loop& loop, Network& network, Disk& disk, Options options);
+  void fetch_module(const std::string& hash, std::function<void(Bytes)> done);
   void reconcile();
   void serve(const ReplicaConfig& config);
   void report_inventory();
@@ -104,6 +110,7 @@ class Host {
   Loop& loop_;
   const Options options_;
   GroupLog log_;
+  ModuleShelf modules_;
   Programs programs_;
   const HostContext context_;
 

@@ -58,6 +58,11 @@ protocol::Ticket HostedReplica::write(const protocol::LogRecord& record) {
   return last_write_ = context_.log.write(spec_.id, record);
 }
 
+protocol::Ticket HostedReplica::write_notice(const SwapNotice& notice) {
+  context_.request_poll(*this);
+  return last_write_ = context_.write_notice(spec_.id, notice);
+}
+
 std::optional<RealTime> HostedReplica::poll(RealTime now) {
   start_slice(now);
   std::optional<RealTime> due = follower_.next_report();

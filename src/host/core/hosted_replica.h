@@ -26,6 +26,7 @@ struct HostContext {
   size_t pages_at_once;  // See Executor.
   // Asks for a call of that replica's poll() soon.
   std::function<void(HostedReplica&)> request_poll;
+  std::function<protocol::Ticket(GuestId, const SwapNotice&)> write_notice;
   std::function<void(const Error&)> on_disk_failure;
   std::function<void(const std::string&)> warn;
 };
@@ -59,6 +60,7 @@ class HostedReplica final : private protocol::Follower::Effects {
  private:
   void send(protocol::Session session, const protocol::ToSequencer& message) override;
   protocol::Ticket write(const protocol::LogRecord& record) override;
+  protocol::Ticket write_notice(const SwapNotice& notice) override;
   void discard_replica() override;
   void restore_replica() override;
   void install_snapshot(const protocol::Rebuild& order) override;

@@ -23,6 +23,7 @@ Result<> Inventory::read_disk() {
   for (auto& [guest, records] : *found) {
     Replica& replica = find_or_add(guest);
     replica.config = std::move(records.config);
+    replica.notice = std::move(records.notice);
     replica.log = std::move(records.log);
   }
   return {};
@@ -123,6 +124,19 @@ std::vector<GuestId> Inventory::guests() const {
   return guests;
 }
 
+protocol::Ticket Inventory::write_notice(GuestId guest, const SwapNotice& notice) {
+  Replica& replica = replicas_.at(guest);
+  replica.notice = notice;
+  return replica.notice_written = log_.write_notice(guest, notice);
+}
+
+bool Inventory::needs_module(const std::string& hash) const {
+  return std::ranges::any_of(replicas_, [&](const auto& item) {
+    return item.second.config &&
+           std::ranges::count(modules_of(item.second.config->spec), hash) != 0;
+  });
+}
+
 // The log.
 
 size_t Inventory::log_weight() const {
@@ -150,6 +164,9 @@ void Inventory::rewrite_configs(protocol::Ticket first_retained) {
     if (replica.config && replica.config_written < first_retained) {
       replica.config_written = log_.write_config(*replica.config);
     }
+    if (replica.notice && replica.notice_written < first_retained) {
+      replica.notice_written = log_.write_notice(guest, *replica.notice);
+    }
   }
 }
 
@@ -165,6 +182,24 @@ InventoryReport Inventory::report() const {
     report.settled.push_back(erasure.tombstone);
   }
   return report;
+}
+
+std::vector<Holding> Inventory::holdings() const {
+  std::vector<Holding> holdings;
+  for (const auto& [guest, replica] : replicas_) {
+    if (replica.accepted || !replica.config) continue;
+    const protocol::FollowerLog& log = *replica.log;
+    Holding& holding = holdings.emplace_back(Holding{*replica.config, replica.notice});
+    holding.whole = log.whole;
+    if (log.empty()) continue;
+    holding.last_epoch = log[log.last()].epoch;
+    holding.last = log.last();
+    for (Index index = log.first(); index <= log.last(); ++index) {
+      if (log[index].upgrade.empty()) continue;
+      holding.last_upgrade = decode<Upgrade>(log[index].upgrade).value_or(Upgrade{}).to.number;
+    }
+  }
+  return holdings;
 }
 
 }  // namespace tercet::host

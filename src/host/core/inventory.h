@@ -43,21 +43,29 @@ class Inventory {
   // The guest may not serve. `log` is its follower's, if it was running.
   void keep(GuestId guest, std::optional<protocol::FollowerLog> log = std::nullopt);
   std::vector<GuestId> guests() const;
+  // For a guest that runs.
+  protocol::Ticket write_notice(GuestId guest, const SwapNotice& notice);
+  // Whether any replica here may need this module.
+  bool needs_module(const std::string& hash) const;
 
   // For the log's next commit.
   size_t log_weight() const;
   // Writes again what is older than `overdue`, and returns the oldest write that is still needed.
   protocol::Ticket rewrite_logs(protocol::Ticket overdue);
-  // Writes again the replica configs that are older than `first_retained`.
+  // Writes again the replica configs and notices that are older than `first_retained`.
   void rewrite_configs(protocol::Ticket first_retained);
 
   bool has_tombstones() const { return !erasures_.empty(); }
   InventoryReport report() const;
+  // Of the kept replicas whose replica config is known.
+  std::vector<Holding> holdings() const;
 
  private:
   struct Replica {
     std::optional<ReplicaConfig> config;  // Empty if the log was damaged.
     protocol::Ticket config_written = 0;
+    std::optional<SwapNotice> notice;
+    protocol::Ticket notice_written = 0;
     std::shared_ptr<SnapshotStore> snapshots;
     bool accepted = false;
 

@@ -23,6 +23,11 @@ protocol::Work Programs::work_on(const std::string& hash) const {
   return {.bytes_fetched = bytes_fetched_ ? bytes_fetched_(hash) : 0};
 }
 
+bool Programs::is_in_use(const std::string& hash) const {
+  const auto loaded = loaded_.find(hash);
+  return waiting_.contains(hash) || (loaded != loaded_.end() && !loaded->second.expired());
+}
+
 void Programs::translate(const std::string& hash, Bytes wasm) {
   const auto wanted = waiting_.find(hash);
   if (wanted == waiting_.end() || wanted->second.translation) return;

@@ -30,6 +30,8 @@ class Programs {
   void get(const std::string& hash, Ready ready);
   // What has been done so far for a module that is awaited.
   protocol::Work work_on(const std::string& hash) const;
+  // It is awaited, or some replica has it.
+  bool is_in_use(const std::string& hash) const;
 
  private:
   struct Waiting {

@@ -40,8 +40,13 @@ class HostRole final : public node::NodeRole {
     recording_.emplace(node_, [this](trace::Sink* to) { host_->set_trace_sink(to); });
     cluster::Context context = node_.context();
     context.max_backoff = options_.etcd_backoff;
-    disk_identity_.emplace(context, options_.data_dir);
-    agent_.emplace(context, self(), std::bind_front(&HostRole::adopt, this));
+    disk_identity_.emplace(context, options_.data_dir,
+                           std::bind_front(&node::Node::give_up, &node_));
+    agent_.emplace(
+        context, self(), std::bind_front(&HostRole::adopt, this),
+        cluster::HostAgent::DiskReader{std::bind_front(&Host::holdings, host_.get()),
+                                       std::bind_front(&ModuleShelf::hashes, &host_->modules()),
+                                       std::bind_front(&ModuleShelf::read, &host_->modules())});
     return {};
   }
 

@@ -10,6 +10,8 @@
 //                      <-       Work...       until it is admitted
 //   Admit              ->       it has caught up, and counts
 //   Rewind             ->       its replica is wrong, and starts over
+//   SwapNotice         ->       puts on its disk who may be about to take a seat
+//                      <-       Noted
 //
 // Each Fence opens a session, which ends with the link, with Lost, or with the next Fence. Within a
 // session nothing is lost or reordered.
@@ -21,6 +23,7 @@
 
 #include "common/model/assignment.h"
 #include "common/model/exchange.h"
+#include "common/model/holding.h"
 #include "protocol/core/entry.h"
 
 namespace tercet::protocol {
@@ -83,7 +86,7 @@ struct Rewind {
   TERCET_FIELDS()
 };
 
-using ToFollower = std::variant<Fence, Fetch, Rebuild, Follow, Append, Admit, Rewind>;
+using ToFollower = std::variant<Fence, Fetch, Rebuild, Follow, Append, Admit, Rewind, SwapNotice>;
 
 // A guest's virtual time, as a host's monotonic clock has carried it on from one epoch's gateway.
 struct ClockReading {
@@ -184,6 +187,13 @@ struct Lost {
   TERCET_FIELDS(cause)
 };
 
-using ToSequencer = std::variant<LogStatus, Fetched, Progress, Work, Lost>;
+// The SwapNotice of this version is durable.
+struct Noted {
+  uint64_t version = 0;
+
+  TERCET_FIELDS(version)
+};
+
+using ToSequencer = std::variant<LogStatus, Fetched, Progress, Work, Lost, Noted>;
 
 }  // namespace tercet::protocol

@@ -72,6 +72,7 @@ void Follower::end_session() {
   stage_ = Stage::kAlone;
   proposer_.stop();
   prompt_through_ = 0;
+  unsynced_notice_.reset();
 }
 
 void Follower::give_up_session(Lost::Cause cause) {
@@ -155,9 +156,16 @@ void Follower::handle(const Admit& admit, const Arrival& arrival) {
 
 void Follower::handle(Rewind, const Arrival&) { on_memory_corrupt(); }
 
+void Follower::handle(const SwapNotice& notice, const Arrival&) {
+  unsynced_notice_ = {effects_.write_notice(notice), Noted{notice.version}};
+}
+
 // What the sequencer is told.
 
 void Follower::on_synced(Ticket ticket) {
+  if (unsynced_notice_ && unsynced_notice_->first <= ticket) {
+    effects_.send(session_, std::exchange(unsynced_notice_, std::nullopt)->second);
+  }
   const Index before = log_.synced();
   log_.on_synced(ticket);
   if (proposer_.has_synced_proposals()) timer_.report_by(kAtOnce);

@@ -36,6 +36,8 @@ class Follower {
     virtual void store(const Checkpoint& checkpoint) = 0;
     // Have the replica repeat its open outputs.
     virtual void repeat_open_outputs() = 0;
+    // Put this on the disk, in place of any earlier one.
+    virtual Ticket write_notice(const SwapNotice& notice) = 0;
 
    protected:
     ~Effects() = default;
@@ -108,6 +110,7 @@ class Follower {
   void handle(Append& append, const Arrival& arrival);
   void handle(const Admit& admit, const Arrival& arrival);
   void handle(Rewind, const Arrival&);
+  void handle(const SwapNotice& notice, const Arrival&);
   void give_up_session(Lost::Cause cause);
 
   void start_from(const Checkpoint& checkpoint);
@@ -135,6 +138,7 @@ class Follower {
   std::optional<std::pair<Epoch, Duration>> followed_;
   Index reported_ = 0;        // As synced, in this session.
   Index prompt_through_ = 0;  // A client waits to hear that this entry is saved.
+  std::optional<std::pair<Ticket, Noted>> unsynced_notice_;
 
   DurableLog log_;
   Proposer proposer_;

@@ -52,6 +52,8 @@ ProgressTracker::Change ProgressTracker::apply(const Assignment& assignment) {
   if (assignment.learner) {
     learner_ = order_.back();
     leaver_ = find(assignment.learner->replaces).value();
+    notice_ = {assignment.epoch, assignment.version, assignment.seat_hosts(),
+               assignment.learner->replaces, assignment.learner->member.host};
     Replicator& learner = (*this)[*learner_];
     if (learner.named_in() != assignment.learner->named_in) {
       if (learner.named_in() != 0) change.moved.set(*learner_);
@@ -154,8 +156,21 @@ bool ProgressTracker::prepare_swap() {
   return true;
 }
 
+void ProgressTracker::give_notice() {
+  if (!quorum_.next_seats) return;
+  for (const Slot slot : order_) (*this)[slot].give_notice(notice_);
+}
+
+// A guest that is down to one seat must still be able to replace the others.
+bool ProgressTracker::swap_is_noted() const {
+  const Slots noted = slots_where(
+      [&](Slot slot) { return replicators_[slot] && (*this)[slot].has_noted(notice_); });
+  const bool by_all_that_vote = (admitted() & quorum_.seats & ~noted).none();
+  return quorum_.met_by(noted) || (by_all_that_vote && Quorum{*quorum_.next_seats}.met_by(noted));
+}
+
 bool ProgressTracker::swap_is_safe() const {
-  return quorum_.next_seats && (*this)[*learner_].is_admitted() &&
+  return quorum_.next_seats && (*this)[*learner_].is_admitted() && swap_is_noted() &&
          reached(Quorum{*quorum_.next_seats}, &Replicator::synced) >= swap_target_;
 }
 

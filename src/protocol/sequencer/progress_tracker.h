@@ -65,7 +65,10 @@ class ProgressTracker {
   // Once the learner is admitted, requires both the old and the new majority until the assignment
   // next changes. True if that begins now.
   bool prepare_swap();
-  // Whether all that was saved before prepare_swap() is on a majority of the new seats too.
+  // Of a swap that is being prepared, to whoever has not had it.
+  void give_notice();
+  // Whether all that was saved before prepare_swap() is on a majority of the new seats too, and the
+  // disks alone would show that the swap may have happened.
   bool swap_is_safe() const;
 
   void measure_pace(RealTime now);
@@ -75,6 +78,8 @@ class ProgressTracker {
   void trace_seats(const Timing& timing, const Tracer& tracer) const;
 
  private:
+  bool swap_is_noted() const;
+
   Replicator::Shared shared_;
   PerSlot<std::optional<Replicator>> replicators_;
   std::vector<Slot> order_;
@@ -82,6 +87,7 @@ class ProgressTracker {
   std::optional<Slot> learner_;
   Slot leaver_ = 0;
   Index swap_target_ = 0;
+  SwapNotice notice_;               // While there is a learner.
   unsigned learners_given_up_ = 0;  // In a row.
   Pace pace_;
 };

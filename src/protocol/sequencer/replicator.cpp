@@ -129,6 +129,7 @@ void Replicator::send(const ToFollower& message) {
 
 void Replicator::fence(RealTime now) {
   session_ = ++shared_.last_session.number;
+  notice_given_ = noted_ = 0;
   enter(Stage::kFencing, now);
   send(Fence{named_in_});
 }
@@ -178,6 +179,10 @@ bool Replicator::admit(const Admit& admit, RealTime now) {
   catch_up_ = CatchUpMonitor();
   send(admit);
   return std::exchange(rebuilding_, false);
+}
+
+void Replicator::give_notice(const SwapNotice& notice) {
+  if (is_admitted() && std::exchange(notice_given_, notice.version) != notice.version) send(notice);
 }
 
 void Replicator::close_session(RealTime now) {

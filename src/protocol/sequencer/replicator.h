@@ -59,6 +59,7 @@ class Replicator {
   bool hears(Session session, RealTime now);
   void on_status(LogStatus status, RealTime now);
   void on_work(const Work& work, bool needed, RealTime now);
+  void on_noted(const Noted& noted) { noted_ = noted.version; }
   // Whether the follower speaks only of entries that it was sent.
   bool is_possible(const Progress& progress) const;
   // `horizon` is how far the whole log lets a replica run.
@@ -78,6 +79,9 @@ class Replicator {
   void feed(RealTime now);
   // True if this ends a rebuild.
   bool admit(const Admit& admit, RealTime now);
+  // Once in each session, and only while it is admitted.
+  void give_notice(const SwapNotice& notice);
+  bool has_noted(const SwapNotice& notice) const { return noted_ == notice.version; }
   // It will be fenced again, after a wait that grows with each session that came to nothing.
   void close_session(RealTime now);
   void mark_down();
@@ -134,6 +138,8 @@ class Replicator {
   GuestDemand demand_;
   Index settled_ = 0;
   GuestDemand settled_demand_;
+  uint64_t notice_given_ = 0;  // The versions of SwapNotices, in this session.
+  uint64_t noted_ = 0;
 };
 
 }  // namespace tercet::protocol

@@ -100,6 +100,7 @@ void Sequencer::receive(const HostId& from, Session session, ToSequencer message
                  [&](Progress& progress) { on_progress(*slot, progress, now); },
                  [&](Work& work) { follower.on_work(work, !tracker_.all_seats_vote(), now); },
                  [&](Lost& lost) { on_lost(*slot, lost.cause, now); },
+                 [&](Noted& noted) { follower.on_noted(noted); },
              },
              message);
 }
@@ -118,6 +119,7 @@ void Sequencer::poll(Now now) {
   tracker_.monitor_catch_ups(now.real);
   upgrades_.poll(now.real);
   if (tracker_.prepare_swap()) tracker_.trace_seats(timing_, tracer_);
+  tracker_.give_notice();
   decide();
 
   if (state() == GuestState::kPaused) {

@@ -27,6 +27,7 @@ void add_move(Command root);
 void add_recover(Command root);
 void add_forget(Command root);
 void add_discard(Command root);
+void add_rebuild(Command root);
 void add_token(Command root);
 
 // Without a cluster.

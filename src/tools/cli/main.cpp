@@ -31,6 +31,7 @@ void add_commands(Command root) {
   add_recover(root);
   add_forget(root);
   add_discard(root);
+  add_rebuild(root);
   add_token(root);
 
   // Without a cluster.

@@ -217,6 +217,11 @@ Result<> Cluster::discard_kept(const std::string& guest_id) const {
   return ask_leader("DELETE", path_of("kept", guest_id)).and_then(discard);
 }
 
+Result<api::RebuildView> Cluster::rebuild(const api::RebuildRequest& request) const {
+  return ask_leader("POST", "/v1/rebuild", json::print(request))
+      .and_then(json::parse<api::RebuildView>);
+}
+
 Result<std::string> Cluster::issue_token(const std::string& tenant) const {
   return ask_leader("POST", path_of("tenants", tenant, "/token"))
       .and_then(json::parse<api::Token>)

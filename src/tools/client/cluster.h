@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/api/rebuild.h"
 #include "cluster/api/requests.h"
 #include "cluster/api/status.h"
 #include "common/base/result.h"
@@ -58,6 +59,7 @@ class Cluster {
   Result<> set_draining(const std::string& host, bool draining) const;
   Result<> forget(const std::string& node) const;
   Result<> discard_kept(const std::string& guest_id) const;
+  Result<api::RebuildView> rebuild(const api::RebuildRequest& request) const;
   // Any earlier token of that tenant stops working.
   Result<std::string> issue_token(const std::string& tenant) const;
   Result<> revoke_token(const std::string& tenant) const;

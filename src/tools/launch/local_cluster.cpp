@@ -139,10 +139,15 @@ Result<> LocalCluster::revive(Member& member) const {
   return write_private_file(run_file_of(place), json::print(*process));
 }
 
-Result<api::ClusterView> LocalCluster::start() const {
+Result<api::ClusterView> LocalCluster::start_all_but(
+    const std::vector<std::string>& left_out) const {
   const auto lock = lock_folder(folder_);
   const bool was_running = is_running();
   std::vector<Member> all = members();
+  std::erase_if(all, [&](const Member& member) {
+    return std::ranges::count(left_out, member.place.id()) > 0 ||
+           std::ranges::count(left_out, member.place.role) > 0;
+  });
   Result<api::ClusterView> status = await_ready(all);
   if (!status && !was_running) (void)stop(all);
   return status;

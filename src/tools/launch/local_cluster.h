@@ -23,10 +23,13 @@ class LocalCluster {
   static Result<LocalCluster> find(const std::filesystem::path& folder);
 
   std::filesystem::path cluster_file() const { return folder_ / "cluster.json"; }
+  const Layout& layout() const { return layout_; }
 
   // Starts whatever is not running, and waits until that is ready. If that fails and nothing was
   // running before, it leaves nothing running. It waits a little for a new gateway's guests too.
-  Result<api::ClusterView> start() const;
+  Result<api::ClusterView> start() const { return start_all_but({}); }
+  // Likewise, but the nodes with these ids, or with these roles, are left as they are.
+  Result<api::ClusterView> start_all_but(const std::vector<std::string>& left_out) const;
   // Returns how many processes were running.
   Result<size_t> stop() const;
   bool is_running() const;

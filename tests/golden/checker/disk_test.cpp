@@ -55,10 +55,12 @@ void list_segment(const SharedBytes& file, Listing& listing) {
     for (Decoder decoder(*commit); !decoder.at_end();) {
       listing.add("guest", decoder.take<GuestId>());
       const auto kind = decoder.take<uint8_t>();
-      listing.add_bytes(encode(kind),
-                        std::array{"a seat's record", "a replica config", "an erasure"}.at(kind));
+      listing.add_bytes(
+          encode(kind),
+          std::array{"a seat's record", "a replica config", "an erasure", "a notice"}.at(kind));
       if (kind == 0) listing.add("it", decoder.take<protocol::LogRecord>());
       if (kind == 1) listing.add("", decoder.take<ReplicaConfig>());
+      if (kind == 3) listing.add("", decoder.take<SwapNotice>());
     }
   }
   listing.heading("The rest");
@@ -83,6 +85,7 @@ TEST(Golden, ALogSegment) {
   for (const auto& record : sample_of_each<protocol::LogRecord>()) log.write(kGuest, record);
   commit(log.write_erasure(kGuest));
   log.write_config(config);
+  log.write_notice(config.spec.id, sample<SwapNotice>());
   commit(log.write(config.spec.id, entry));
 
   sim::FakeDisk golden;
@@ -93,6 +96,7 @@ TEST(Golden, ALogSegment) {
   ASSERT_EQ(guests.size(), 1u);
   const host::GroupLog::Records& found = guests.at(config.spec.id);
   EXPECT_EQ(encode(found.config.value()), encode(config));
+  EXPECT_EQ(encode(found.notice.value()), encode(sample<SwapNotice>()));
   EXPECT_EQ(encode(found.log[entry.index]), encode(entry));
 }
 

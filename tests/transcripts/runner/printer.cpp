@@ -64,26 +64,29 @@ void Printer::print_arrival(const HostId& to, const ToFollower& message) {
   const auto say = [&](const char* topic, const std::string& text) {
     if (shows(topic, to.value)) print_always("gateway -> " + to.value, text);
   };
-  std::visit(Overloaded{
-                 [&](const Fence&) { say("sessions", "Fence"); },
-                 [&](const Fetch&) { say("sessions", "Fetch"); },
-                 [&](const Rebuild& order) {
-                   say("sessions", fmt::format("Rebuild: get checkpoint {} or later from {}",
-                                               order.at_least, describe_suppliers(order)));
-                 },
-                 [&](const Follow& follow) {
-                   say("sessions",
-                       fmt::format("Follow: keep your log up to entry {}", follow.keep));
-                 },
-                 [&](const Append& append) {
-                   say("appends", fmt::format("Append {}", append.entry.index));
-                 },
-                 [&](const Admit& admit) {
-                   say("sessions", admit.proposes ? "Admit" : "Admit: but do not propose");
-                 },
-                 [&](const Rewind&) { say("sessions", "Rewind"); },
-             },
-             message);
+  std::visit(
+      Overloaded{
+          [&](const Fence&) { say("sessions", "Fence"); },
+          [&](const Fetch&) { say("sessions", "Fetch"); },
+          [&](const Rebuild& order) {
+            say("sessions", fmt::format("Rebuild: get checkpoint {} or later from {}",
+                                        order.at_least, describe_suppliers(order)));
+          },
+          [&](const Follow& follow) {
+            say("sessions", fmt::format("Follow: keep your log up to entry {}", follow.keep));
+          },
+          [&](const Append& append) {
+            say("appends", fmt::format("Append {}", append.entry.index));
+          },
+          [&](const Admit& admit) {
+            say("sessions", admit.proposes ? "Admit" : "Admit: but do not propose");
+          },
+          [&](const Rewind&) { say("sessions", "Rewind"); },
+          [&](const SwapNotice& notice) {
+            say("sessions", fmt::format("SwapNotice: {} for {}", notice.learner, notice.leaver));
+          },
+      },
+      message);
 }
 
 void Printer::print_arrival(const HostId& from, const ToSequencer& message) {
@@ -104,6 +107,7 @@ void Printer::print_arrival(const HostId& from, const ToSequencer& message) {
                    if (!text.empty()) print_always(who, "Progress: " + text);
                  },
                  [&](const Work&) {},
+                 [&](const Noted&) { say("Noted"); },
                  [&](const Lost& lost) {
                    say(fmt::format("Lost: {}", kCauses.at(static_cast<size_t>(lost.cause))));
                  },

@@ -18,6 +18,7 @@ void ScriptedHost::start(const GuestSpec& spec, const Assignment& assignment) {
 void ScriptedHost::crash() {
   follower_.reset();
   unsynced_.clear();
+  has_unsynced_notice_ = false;
   to_store_.reset();
   to_install_.reset();
   replica_.reset();
@@ -48,8 +49,13 @@ void ScriptedHost::lose_link() {
   if (is_up()) follower_->end_session();
 }
 
+Ticket ScriptedHost::write_notice(const SwapNotice&) {
+  has_unsynced_notice_ = true;
+  return ticket_;
+}
+
 bool ScriptedHost::sync() {
-  if (!unsynced_.empty()) {
+  if (std::exchange(has_unsynced_notice_, false) || !unsynced_.empty()) {
     std::ranges::move(std::exchange(unsynced_, {}), std::back_inserter(records_));
     follower_->on_synced(ticket_++);
   } else if (to_store_) {

@@ -50,6 +50,7 @@ class ScriptedHost final : protocol::Follower::Effects, trace::Sink {
   void install_snapshot(const protocol::Rebuild& order) override;
   void store(const Checkpoint& checkpoint) override;
   void repeat_open_outputs() override {}
+  protocol::Ticket write_notice(const SwapNotice&) override;
   void record(GuestId, const trace::Event& event) override;
 
   void apply(const protocol::ApplyPlan& plan);
@@ -72,6 +73,7 @@ class ScriptedHost final : protocol::Follower::Effects, trace::Sink {
   std::optional<Snapshot> to_install_;
   std::optional<Adder> replica_;
   bool restoring_ = false;
+  bool has_unsynced_notice_ = false;
   std::map<Index, Adder> taken_;  // The replica's state at each checkpoint.
   Mail mail_;
 

@@ -30,11 +30,15 @@ void Stage::start_host(const std::string& id, uint32_t slots, const std::string&
   HostRecord self{{.id = id, .machine = machine}, id + ":" + port};
   self.slots = slots;
   referee_.add_host(id, machine, slots);
-  host.agent.emplace(host.context(), self, [&host](const auto& configs, const auto& tombstones) {
-    host.configs = configs;
-    ++host.updates;
-    host.agent->publish({.settled = tombstones});
-  });
+  host.agent.emplace(
+      host.context(), self,
+      [&host](const auto& configs, const auto& tombstones) {
+        host.configs = configs;
+        ++host.updates;
+        host.agent->publish({.settled = tombstones});
+      },
+      cluster::HostAgent::DiskReader{[&host] { return host.holdings; },
+                                     [] { return std::vector<std::string>(); }});
 }
 
 void Stage::start_gateway(const std::string& id) {

@@ -28,6 +28,7 @@ class Stage : public testing::Test {
     bool hosts(GuestId guest) const;
 
     std::vector<ReplicaConfig> configs;
+    std::vector<Holding> holdings;
     size_t updates = 0;
     bool slow = false;
     std::optional<cluster::HostAgent> agent;

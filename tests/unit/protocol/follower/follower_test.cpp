@@ -29,6 +29,7 @@ class FencedFollower : public testing::Test, private Follower::Effects {
   void install_snapshot(const Rebuild&) override {}
   void store(const Checkpoint&) override {}
   void repeat_open_outputs() override {}
+  Ticket write_notice(const SwapNotice&) override { return 1; }
 };
 
 TEST_F(FencedFollower, FollowsFromTheEndOfItsLog) {

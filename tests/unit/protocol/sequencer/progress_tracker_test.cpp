@@ -73,6 +73,7 @@ TEST_F(ProgressTrackerTest, ASwapIsSafeOnceTwoNewSeatsHaveTheLogAsItStood) {
   name_d_to_replace_c();
   admit({"a", "b", "c", "d"});
   ASSERT_TRUE(tracker.prepare_swap());
+  for (const char* host : {"a", "b", "c", "d"}) follower(host).on_noted({assignment.version});
   seal(1);
   for (const char* host : {"a", "c"}) report(host, {.synced = 10});
   report("d", {.synced = 9});
@@ -83,6 +84,31 @@ TEST_F(ProgressTrackerTest, ASwapIsSafeOnceTwoNewSeatsHaveTheLogAsItStood) {
   report("b", {.synced = 10});
   follower("d").close_session(now);
   EXPECT_FALSE(tracker.swap_is_safe());
+}
+
+TEST_F(ProgressTrackerTest, ASwapWaitsUntilBothMajoritiesHaveItsNoticeOnDisk) {
+  assignment.version = 7;
+  name_d_to_replace_c();
+  admit({"a", "b", "c", "d"});
+  ASSERT_TRUE(tracker.prepare_swap());
+  for (const char* host : {"a", "b", "c", "d"}) report(host, {.synced = 10});
+  for (const char* host : {"a", "d"}) follower(host).on_noted({assignment.version});
+  follower("c").on_noted({assignment.version - 1});
+  EXPECT_FALSE(tracker.swap_is_safe());
+  follower("c").on_noted({assignment.version});
+  EXPECT_TRUE(tracker.swap_is_safe());
+}
+
+TEST_F(ProgressTrackerTest, TheNoticeOfItsOnlySeatWillDoForAGuestThatHasLostTwo) {
+  assignment.version = 7;
+  name_d_to_replace_c();
+  admit({"a", "d"});
+  ASSERT_TRUE(tracker.prepare_swap());
+  for (const char* host : {"a", "d"}) report(host, {.synced = 10});
+  follower("d").on_noted({assignment.version});
+  EXPECT_FALSE(tracker.swap_is_safe());
+  follower("a").on_noted({assignment.version});
+  EXPECT_TRUE(tracker.swap_is_safe());
 }
 
 TEST_F(ProgressTrackerTest, ASwapSeatsTheLearnerWithItsProgress) {

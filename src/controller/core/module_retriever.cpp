@@ -1,0 +1,90 @@
+#include "controller/core/module_retriever.h"
+
+#include <algorithm>
+
+#include "cluster/membership/module_fetcher.h"
+#include "common/base/hash.h"
+#include "common/base/probe.h"
+#include "common/runtime/offload.h"
+#include "controller/policy/timings.h"
+
+namespace tercet::controller {
+namespace {
+
+using namespace cluster;
+
+Error no_copy_of(const std::string& hash) {
+  return {fmt::format(
+      "no host has given a sound copy of its module, whose SHA-256 is {}. Deploy that file "
+      "under any other name, and repeat this",
+      hash)};
+}
+
+}  // namespace
+
+Result<bool> ModuleRetriever::require(const std::string& hash, const std::string& tenant,
+                                      std::vector<HostId> holders) {
+  if (store_.has(hash)) return true;
+  if (failures_.contains(hash)) return tl::unexpected(failures_.at(hash));
+  if (holders.empty()) return tl::unexpected(no_copy_of(hash));
+  if (std::ranges::count(wanted_, hash, &Wanted::hash) > 0) return false;
+  wanted_.push_back({hash, tenant, std::move(holders)});
+  if (wanted_.size() == 1) try_holder();
+  return false;
+}
+
+void ModuleRetriever::try_holder() {
+  so_far_.clear();
+  if (!wanted_.front().holders.empty()) return ask();
+  finish(tl::unexpected(no_copy_of(wanted_.front().hash)));
+}
+
+void ModuleRetriever::ask() {
+  const Wanted& wanted = wanted_.front();
+  deadline_ = context_.loop.now() + timings::kDiskQuestionPatience;
+  detector_.send(Role::kHost, wanted.holders.back().value,
+                 WantChunk{wanted.hash, static_cast<uint32_t>(so_far_.size() / kChunkSize)});
+}
+
+void ModuleRetriever::on_chunk(const HostId& from, const Chunk& chunk) {
+  if (!deadline_ || from != wanted_.front().holders.back() ||
+      chunk.module != wanted_.front().hash || chunk.number != so_far_.size() / kChunkSize) {
+    return;
+  }
+  deadline_.reset();
+  so_far_ += chunk.bytes;
+  chunk.bytes.size() == kChunkSize&& so_far_.size() <= kMaxModuleSize ? ask() : verify();
+}
+
+void ModuleRetriever::verify() {
+  const auto wasm = std::make_shared<const Bytes>(std::exchange(so_far_, {}));
+  const auto store = [this, wasm](const std::string& found) {
+    if (found != wanted_.front().hash) {
+      TERCET_PROBE("rebuild: a copy of a module was damaged");
+      return give_up_holder();
+    }
+    store_.put(wanted_.front().tenant, found, wasm, lifetime_.guard([this](const Outcome<>& put) {
+      finish(put.map_error([](const Refusal& refusal) { return Error{refusal.message}; }));
+    }));
+  };
+  offload(
+      context_.loop, Lane::kBulk, [wasm] { return to_hex(sha256(*wasm)); }, lifetime_.guard(store));
+}
+
+void ModuleRetriever::tick() {
+  if (deadline_ && context_.loop.now() >= *deadline_) give_up_holder();
+}
+
+void ModuleRetriever::give_up_holder() {
+  deadline_.reset();
+  wanted_.front().holders.pop_back();
+  try_holder();
+}
+
+void ModuleRetriever::finish(const Result<>& outcome) {
+  if (!outcome) failures_.insert_or_assign(wanted_.front().hash, outcome.error());
+  wanted_.pop_front();
+  if (!wanted_.empty()) try_holder();
+}
+
+}  // namespace tercet::controller

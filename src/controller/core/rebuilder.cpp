@@ -1,0 +1,215 @@
+#include "controller/core/rebuilder.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "cluster/membership/keys.h"
+#include "common/base/hash.h"
+#include "common/base/probe.h"
+#include "controller/policy/gateway_policy.h"
+#include "controller/policy/timings.h"
+
+namespace tercet::controller {
+namespace {
+
+using namespace cluster;
+using Verdict = RebuildVerdict::Kind;
+
+// For a seat whose host is gone, and was never known to this etcd. Nothing can listen on port 0.
+constexpr const char* kNowhere = "127.0.0.1:0";
+
+}  // namespace
+
+Rebuilder::Rebuilder(const Context& context, const Parts& parts)
+    : context_(context), parts_(parts), retriever_(context, parts.detector, parts.modules) {
+  if (parts.mirror.get(keys::kRebuilding).value) {
+    open_until_ = context.loop.now() + timings::kRebuildOpen;
+  }
+}
+
+// Asking the hosts.
+
+void Rebuilder::start_round(RebuildOrder order, Done<RebuildReport> done) {
+  if (round_) return done(refuse(Refusal::Kind::kNotYet, "the hosts are being asked: try again"));
+  const RealTime now = context_.loop.now();
+  if (!std::exchange(open_until_, now + timings::kRebuildOpen)) {
+    context_.log("an operator rebuilds the cluster: hosts may join with the disks that they have");
+    parts_.chain.append({{keys::kRebuilding, "{}"}});
+  }
+  round_ = {.order = std::move(order),
+            .done = std::move(done),
+            .nonce = checksum(context_.loop.random_bytes(8)),
+            .deadline = now + timings::kDiskQuestionPatience};
+  for (const auto& [host, record] : parts_.state.hosts()) {
+    if (!parts_.health.is_up(host)) continue;
+    round_->awaited.insert(host);
+    parts_.detector.send(Role::kHost, host.value, WantHoldings{round_->nonce});
+  }
+}
+
+void Rebuilder::on_holdings(const HostId& from, const Holdings& holdings) {
+  if (!round_ || holdings.nonce != round_->nonce || !round_->awaited.erase(from)) return;
+  round_->answered.insert(from);
+  for (const Holding& holding : holdings.replicas) {
+    const GuestSpec& spec = holding.config.spec;
+    round_->guests[spec.id][from] = holding;
+    round_->last_of_name[spec.name] = std::max(round_->last_of_name[spec.name], spec.id);
+  }
+  for (const std::string& module : holdings.modules) round_->module_holders[module].push_back(from);
+}
+
+void Rebuilder::tick() {
+  const RealTime now = context_.loop.now();
+  retriever_.tick();
+  if (round_ && (round_->awaited.empty() || now >= round_->deadline)) {
+    conclude(*std::exchange(round_, std::nullopt));
+  }
+  if (open_until_ && now >= *open_until_) {
+    open_until_.reset();
+    parts_.chain.append({{keys::kRebuilding, std::nullopt}});
+  }
+}
+
+void Rebuilder::cancel(const Refusal& why) {
+  if (round_) std::exchange(round_, std::nullopt)->done(tl::unexpected(why));
+}
+
+// Deciding.
+
+// No guest is written while another waits for a module. It might replace a lost seat meanwhile, and
+// take a pair of hosts that the other needs.
+void Rebuilder::conclude(Round round) {
+  RebuildReport report{.answered = {round.answered.begin(), round.answered.end()}};
+  std::map<GuestId, Revival> revivals;
+  bool may_write = !round.order.dry_run;
+  for (const auto& [guest, holdings] : round.guests) {
+    if (parts_.state.find(guest)) continue;
+    parts_.chain.note_guest_id(guest);
+    const GuestSpec& spec = newest_config(holdings).spec;
+    RebuildVerdict& verdict =
+        report.guests.emplace_back(RebuildVerdict{guest, spec.name, spec.tenant});
+    Result<Revival> revival = judge(round, guest);
+    if (revival) drop_unbegun_upgrade(round, revival->spec);
+    const Result<bool> ready = revival.and_then([&](const Revival& proven) {
+      return check_fits(round, proven).and_then([&] { return has_modules(round, proven.spec); });
+    });
+    if (!ready) {
+      verdict.reason = ready.error().message;
+      continue;
+    }
+    may_write &= *ready;
+    verdict = {guest, spec.name, spec.tenant, Verdict::kPending, revival->forced, revival->seats};
+    revivals.emplace(guest, *revival);
+  }
+  if (may_write) retriever_.forget_failures();
+  for (RebuildVerdict& verdict : report.guests) {
+    if (!may_write || verdict.kind != Verdict::kPending) continue;
+    const Result<> revived = revive(round, revivals.at(verdict.guest));
+    verdict.kind = revived ? Verdict::kRebuilt : Verdict::kRefused;
+    if (!revived) verdict.reason = revived.error().message;
+  }
+  parts_.chain.when_committed([done = std::move(round.done), report](const Outcome<>& committed) {
+    done(committed.map([&] { return report; }));
+  });
+}
+
+Result<Revival> Rebuilder::judge(const Round& round, GuestId guest) const {
+  const Evidence evidence{round.guests.at(guest), round.answered, round.order.lost};
+  const WallTime now = context_.loop.wall_time();
+  const GuestId namesake = round.last_of_name.at(newest_config(evidence.holdings).spec.name);
+  Result<Revival> proven =
+      namesake == guest
+          ? prove(evidence, now)
+          : fail("the later guest {} has its name, so it has probably been stopped", namesake);
+  if (proven) return proven;
+  if (round.order.forced.contains(guest)) return guess(evidence, now);
+  return fail(
+      "{0}. `tercet rebuild --force {1}` goes on from what there is, and `tercet discard "
+      "{1} --force` deletes it",
+      proven.error().message, guest);
+}
+
+// Beside the guests that etcd has by now.
+Result<> Rebuilder::check_fits(const Round& round, const Revival& revival) const {
+  const ClusterState& state = parts_.state;
+  const GuestSpec& spec = revival.spec;
+  if (state.find(spec.name)) {
+    return fail("another guest has its name. To have this one instead, stop that one");
+  }
+  for (const auto& [id, other] : state.guests()) {
+    if (!spec.host_name.empty() && other.record.spec.host_name == spec.host_name) {
+      return fail("{} has its host name. To have this one instead, stop that one", other.name());
+    }
+  }
+  std::map<GuestId, HostId> neighbours;
+  for (const HostId& seat : revival.seats) {
+    if (!round.answered.contains(seat)) continue;
+    if (!state.hosts().contains(seat)) return fail("{} has just been forgotten", seat);
+    const std::vector<GuestId> there = state.fleet().guests_on(seat);
+    if (there.size() >= state.hosts().at(seat).slots) {
+      return fail("{0} has no slot left for it. Run `tercet drain {0}`, and repeat this", seat);
+    }
+    for (const GuestId other : there) {
+      const auto [first, is_new] = neighbours.emplace(other, seat);
+      if (is_new) continue;
+      TERCET_PROBE("rebuild: refused for the placement rule");
+      return fail(
+          "it would share both {0} and {1} with {2}. Run `tercet drain {0}`, and repeat this", seat,
+          first->second, state.find(other)->name());
+    }
+  }
+  return {};
+}
+
+Result<bool> Rebuilder::has_modules(Round& round, const GuestSpec& spec) {
+  if (round.order.dry_run) return false;
+  bool has_all = true;
+  for (const std::string& module : modules_of(spec)) {
+    const Result<bool> has = retriever_.require(module, spec.tenant, round.module_holders[module]);
+    // A retired one that no host has is one that no replica has had to load.
+    const bool is_current =
+        module == spec.module || (spec.upgrade && module == spec.upgrade->to.module);
+    if (!has && is_current) return has;
+    has_all &= has.value_or(true);
+  }
+  return has_all;
+}
+
+// etcd may have been lost between an order and the hosts' fetching of its module. An upgrade begins
+// only when two seats have that.
+void Rebuilder::drop_unbegun_upgrade(Round& round, GuestSpec& spec) {
+  if (!spec.upgrade || round.order.dry_run) return;
+  const Revision& next = spec.upgrade->to;
+  const auto has_begun = [&](const auto& item) { return item.second.last_upgrade >= next.number; };
+  const std::vector<HostId>& holders = round.module_holders[next.module];
+  const bool is_to_be_had = retriever_.require(next.module, spec.tenant, holders).has_value();
+  if (is_to_be_had || holders.size() >= kQuorum) return;
+  if (std::ranges::any_of(round.guests.at(spec.id), has_begun)) return;
+  TERCET_PROBE("rebuild: dropped an upgrade that had not begun");
+  spec.upgrade.reset();
+}
+
+Result<> Rebuilder::revive(const Round& round, const Revival& revival) {
+  TERCET_TRY(check_fits(round, revival));
+  ClusterState& state = parts_.state;
+  Assignment assignment{.version = revival.version, .epoch = revival.epoch, .fresh = false};
+  for (const HostId& seat : revival.seats) {
+    assignment.seats.push_back(state.hosts().contains(seat) ? state.member_on(seat)
+                                                            : Member{seat, kNowhere, seat.value});
+    if (!round.answered.contains(seat)) assignment.forgotten.push_back(seat);
+  }
+  const auto gateway =
+      choose_gateway(state.observe(parts_.health), revival.spec.tenant, assignment.seats);
+  if (!gateway) return fail("no gateway is up. Start one, and repeat this");
+  assignment = state.handed_to(*gateway, std::move(assignment));
+  assignment.forced = revival.forced;
+
+  TERCET_PROBE("rebuild: a guest is back in etcd");
+  context_.log(fmt::format("{}: rebuilt from the disks of {}{}", revival.spec.name,
+                           fmt::join(revival.seats, ", "), revival.forced ? ", by force" : ""));
+  state.revive(revival.spec, std::move(assignment), revival.lineage);
+  return {};
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,64 @@
+// Puts back into etcd the guests that hosts keep and etcd does not list: see docs/rebuild.md.
+//
+// Each round asks the hosts afresh, and writes each guest that it can prove in one transaction. It
+// deletes nothing. So a round may be repeated, and may be cut short anywhere.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "controller/core/module_retriever.h"
+#include "controller/policy/evidence.h"
+
+namespace tercet::controller {
+
+class Rebuilder {
+ public:
+  struct Parts {
+    const cluster::Mirror& mirror;
+    FailureDetector& detector;
+    CommitChain& chain;
+    ClusterState& state;
+    const Health& health;
+    ModuleStore& modules;
+  };
+
+  Rebuilder(const cluster::Context& context, const Parts& parts);
+
+  void start_round(RebuildOrder order, Done<RebuildReport> done);
+  void on_holdings(const HostId& from, const cluster::Holdings& holdings);
+  void on_chunk(const HostId& from, const cluster::Chunk& chunk) {
+    retriever_.on_chunk(from, chunk);
+  }
+  void tick();
+  void cancel(const Refusal& why);
+
+ private:
+  struct Round {
+    RebuildOrder order;
+    Done<RebuildReport> done;
+    uint64_t nonce = 0;
+    RealTime deadline;
+    std::set<HostId> awaited;
+    std::set<HostId> answered;
+    std::map<GuestId, std::map<HostId, Holding>> guests;
+    std::map<std::string, std::vector<HostId>> module_holders;
+    std::map<std::string, GuestId> last_of_name;
+  };
+
+  void conclude(Round round);
+  Result<Revival> judge(const Round& round, GuestId guest) const;
+  Result<> check_fits(const Round& round, const Revival& revival) const;
+  Result<bool> has_modules(Round& round, const GuestSpec& spec);
+  void drop_unbegun_upgrade(Round& round, GuestSpec& spec);
+  Result<> revive(const Round& round, const Revival& revival);
+
+  const cluster::Context& context_;
+  const Parts parts_;
+  ModuleRetriever retriever_;
+  std::optional<Round> round_;
+  std::optional<RealTime> open_until_;  // While etcd has keys::kRebuilding.
+};
+
+}  // namespace tercet::controller

@@ -1,0 +1,51 @@
+// Copies of the modules that this host's replicas run, one file each. Replicas get their modules
+// from etcd: these are read only to put them back there, when etcd has been lost.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "common/runtime/disk.h"
+#include "common/runtime/lifetime.h"
+#include "common/runtime/loop.h"
+
+namespace tercet::host {
+
+class ModuleShelf {
+ public:
+  ModuleShelf(Loop& loop, Disk& disk, std::function<void(const Error&)> on_disk_failure)
+      : loop_(loop), disk_(disk), on_disk_failure_(std::move(on_disk_failure)) {}
+
+  // Blocks.
+  Result<> read_disk();
+
+  // Mends a copy that is torn or damaged.
+  void put(const std::string& hash, Bytes wasm);
+  void remove_unless(const std::function<bool(const std::string& hash)>& is_needed);
+
+  std::vector<std::string> hashes() const { return {hashes_.begin(), hashes_.end()}; }
+  // Gives fewer than `size` bytes at the end, and none if it has none or is busy. Nothing is
+  // checked: a module's name is its hash.
+  void read(const std::string& hash, uint64_t offset, size_t size, std::function<void(Bytes)> done);
+
+ private:
+  struct Job {
+    std::function<Result<Bytes>()> work;
+    std::function<void(Bytes)> done;
+  };
+
+  void enqueue(Job job);
+  void run_next();
+
+  Loop& loop_;
+  Disk& disk_;
+  const std::function<void(const Error&)> on_disk_failure_;
+  std::set<std::string> hashes_;  // As the disk will be when the jobs are done.
+  std::deque<Job> jobs_;          // One at a time, so that a removal cannot overtake a write.
+  Lifetime lifetime_;
+};
+
+}  // namespace tercet::host

@@ -1,0 +1,132 @@
+"""etcd is lost for good, and `tercet rebuild` brings the guests back from the hosts' disks."""
+
+import json
+import pathlib
+import shutil
+import signal
+import subprocess
+
+import faults
+from harness import TERCET, ClusterTest, request, wait_until, wasm
+
+TRANSFER = {"from": 0, "to": 1, "amount": 7}
+
+
+class RebuildTest(ClusterTest):
+    def lose_etcd(self):
+        """Under whatever nodes still run."""
+        if "e1" not in self.cluster.ended:
+            self.cluster.kill("e1")
+        shutil.rmtree(self.cluster.folder / "etcd")
+        (self.cluster.folder / "etcd").mkdir(mode=0o700)
+
+    def rebuild(self, *flags, succeeds=True):
+        """Returns what it says of each guest, by name."""
+        done = self.cluster.run("rebuild", "--dir", self.cluster.folder, "--json", *flags,
+                                check=False)
+        self.assertEqual(done.returncode == 0, succeeds, done.stdout + done.stderr)
+        return {guest["name"]: guest for guest in json.loads(done.stdout)["guests"]}
+
+
+class UnderLoad(RebuildTest):
+    def test_no_acknowledged_payment_is_lost_with_etcd_and_a_host(self):
+        cluster = self.start(hosts=8, gateways=2)
+        load = self.start_load(["h1,h2,h3", "h1,h4,h5", "h2,h4,h6"])
+        # A former seat that misses its tombstone, and then comes back.
+        cluster.kill("h3")
+        wait_until("it is replaced", lambda: "h3" not in cluster.seats("load-1"))
+        cluster.await_whole()
+        self.lose_etcd()
+        load.await_replies()
+
+        # This gateway sleeps through the rebuild, and wakes with its guests' old epochs.
+        cluster.send(signal.SIGSTOP, "g1")
+        cluster.kill("h4")
+        shutil.rmtree(cluster.data_dir("h4"))
+        rebuilt = self.rebuild("--lost", "h4")
+        self.assertEqual({name: guest["outcome"] for name, guest in rebuilt.items()},
+                         dict.fromkeys(load.guests, "rebuilt"))
+        self.assertNotIn("h3", rebuilt["load-1"]["seats"])
+        load.await_replies(["g2"])
+        cluster.send(signal.SIGCONT, "g1")
+        self.assertEqual(self.rebuild(), {})
+        self.verify()
+
+
+class AtRest(RebuildTest):
+    def setUp(self):
+        self.start(hosts=5, gateways=1)
+        self.cluster.deploy("shop", "payments", "--on", "h1,h2,h3", "--tenant=ann")
+        self.paid = 0
+        self.pay()
+        faults.await_checkpoint(self.cluster, "h1")
+        self.pay()
+        self.guest = self.cluster.guest("shop")["id"]
+        wait_until("the disks have the module", lambda: all(map(self.modules, ("h1", "h2", "h3"))))
+
+    def pay(self):
+        self.paid += TRANSFER["amount"]
+        reply = self.cluster.insist("shop", "POST", "/transfer", TRANSFER)
+        self.assertEqual((reply.status, reply.json["to_balance"]), (200, 1_000_000 + self.paid))
+
+    def switch_off_and_lose_etcd(self):
+        self.cluster.down()
+        self.cluster.ended.add("e1")
+        self.lose_etcd()
+
+    def modules(self, host):
+        return list(self.cluster.data_dir(host).glob("module-*"))
+
+    def test_it_survives_an_interruption_a_damaged_module_and_a_second_loss_after_an_upgrade(self):
+        self.switch_off_and_lose_etcd()
+        self.modules("h3")[0].write_bytes(b"rot")
+        self.assertEqual(self.rebuild("--dry-run")["shop"]["outcome"], "pending")
+        self.assertEqual(self.cluster.status()["guests"], [])
+
+        with subprocess.Popen([TERCET, "rebuild", "--cluster", self.cluster.file, "--wait=0"],
+                              stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as command:
+            self.cluster.kill("c1")
+            command.kill()
+        self.rebuild()
+        self.pay()
+        # A new seat gets the module from etcd alone.
+        self.cluster.run("drain", "h1")
+        self.cluster.await_whole()
+        self.pay()
+        wait_until("the leaver has dropped its module", lambda: not self.modules("h1"))
+        # An empty custom section makes it another module.
+        successor = self.cluster.folder / "successor.wasm"
+        successor.write_bytes(pathlib.Path(wasm("payments")).read_bytes() + b"\0\1\0")
+        self.cluster.run("upgrade", "shop", successor, "--rate-limit=77")
+        self.pay()
+
+        self.switch_off_and_lose_etcd()
+        said = self.cluster.run("rebuild", "--dir", self.cluster.folder).stdout
+        self.assertIn("with every acknowledged input", said)
+        self.assertIn("`tercet token` for ann", said)
+        self.pay()
+        wait_until("it knows its revision", lambda: self.cluster.guest("shop")["revision"] == 1)
+        self.cluster.deploy("later", "probe")
+        self.assertGreater(self.cluster.guest("later")["id"], self.guest)
+
+    def test_a_guest_that_was_stopped_behind_two_backs_is_refused(self):
+        self.cluster.kill("h1", "h2")
+        self.cluster.run("stop", "shop")
+        wait_until("h3 has deleted it", lambda: not self.modules("h3"))
+        self.switch_off_and_lose_etcd()
+        refused = self.rebuild(succeeds=False)["shop"]
+        self.assertEqual(refused["outcome"], "refused")
+        self.assertIn("it may have been stopped", refused["reason"])
+        url = self.cluster.status()["gateways"][0]["url"]
+        self.assertProblem(request("GET", url + "/g/shop/total"), 404)
+        wait_until("it is discarded", lambda: self.cluster.run(
+            "discard", self.guest, "--force", check=False).returncode == 0)
+        wait_until("nothing is left", lambda: not self.modules("h1") + self.modules("h2"))
+
+    def test_one_disk_of_three_takes_force(self):
+        self.switch_off_and_lose_etcd()
+        refused = self.rebuild("--lost=h1,h2", succeeds=False)["shop"]
+        self.assertIn("acknowledged inputs may be missing", refused["reason"])
+        self.assertIn(f"`tercet rebuild --force {self.guest}`", refused["reason"])
+        self.assertTrue(self.rebuild("--lost=h1,h2", f"--force={self.guest}")["shop"]["forced"])
+        self.assertEqual(self.cluster.insist("shop", "GET", "/total").status, 200)

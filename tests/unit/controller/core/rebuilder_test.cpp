@@ -1,0 +1,90 @@
+#include "cluster/membership/keys.h"
+#include "common/base/hash.h"
+#include "controller/policy/timings.h"
+#include "unit/controller/core/stage.h"
+
+namespace tercet::controller {
+namespace {
+
+using testing::HasSubstr;
+using Verdict = RebuildVerdict::Kind;
+
+class Rebuild : public Stage {
+ protected:
+  // The guest that is deployed puts the module into etcd.
+  void SetUp() override {
+    start_cluster(7);
+    ASSERT_TRUE(deploy("listed", {{"h1"}, {"h2"}, {"h3"}}));
+  }
+
+  void keep(GuestSpec spec, const std::vector<HostId>& seats) {
+    if (spec.module.empty()) spec.module = to_hex(sha256("module"));
+    const ReplicaConfig config{.spec = spec,
+                               .epoch = {3},
+                               .version = 5,
+                               .lineage = {.first_seats = seats},
+                               .seats = seats};
+    for (const HostId& seat : seats) {
+      hosts.at(seat.value).holdings.push_back({config, std::nullopt, {3}, 9, true});
+    }
+  }
+  std::vector<RebuildVerdict> rebuild(const RebuildOrder& order = {}) {
+    return ask<RebuildReport>([&](auto done) { leader().rebuild(order, done); }).value().guests;
+  }
+
+  const std::vector<HostId> kFree{{"h4"}, {"h5"}, {"h6"}};
+};
+
+TEST_F(Rebuild, ADryRunChangesNoGuestAndARepeatFindsNothingToDo) {
+  keep({.id = {uint64_t{1} << 40}, .name = "shop"}, kFree);
+  EXPECT_EQ(rebuild({.dry_run = true}).at(0).kind, Verdict::kPending);
+  EXPECT_EQ(count_keys(cluster::keys::kGuests), 1u);
+  EXPECT_EQ(rebuild().at(0).kind, Verdict::kRebuilt);
+  EXPECT_FALSE(record("shop").assignment.fresh);
+  EXPECT_TRUE(rebuild().empty());
+  EXPECT_GT(deploy("later")->spec.id, record("shop").spec.id);
+}
+
+TEST_F(Rebuild, KeepsThePlacementRuleAndSaysHowToMakeRoom) {
+  keep({.id = {7}, .name = "shop"}, {{"h1"}, {"h2"}, {"h4"}});
+  EXPECT_THAT(rebuild({.forced = {{7}}}).at(0).reason, HasSubstr("`tercet drain h2`"));
+  ASSERT_TRUE(ask([&](auto done) { leader().drain({"h4"}, true, done); }));
+  ASSERT_TRUE(ask([&](auto done) { leader().drain({"h2"}, true, done); }));
+  ASSERT_TRUE(eventually([&] { return !sits_on("listed", "h2"); }));
+  EXPECT_EQ(rebuild().at(0).kind, Verdict::kRebuilt);
+}
+
+TEST_F(Rebuild, TakesNoNameFromAGuestThatEtcdLists) {
+  keep({.id = {7}, .name = "listed"}, kFree);
+  EXPECT_THAT(rebuild({.forced = {{7}}}).at(0).reason, HasSubstr("another guest has its name"));
+}
+
+TEST_F(Rebuild, OfTwoNamesakesRefusesTheEarlier) {
+  keep({.id = {7}, .name = "shop"}, kFree);
+  keep({.id = {8}, .name = "shop"}, {{"h1"}, {"h4"}, {"h7"}});
+  const std::vector<RebuildVerdict> verdicts = rebuild();
+  EXPECT_THAT(verdicts.at(0).reason, HasSubstr("has probably been stopped"));
+  EXPECT_EQ(verdicts.at(1).kind, Verdict::kRebuilt);
+}
+
+TEST_F(Rebuild, AModuleThatNoHostHasHoldsUpNoOtherGuest) {
+  keep({.id = {7}, .name = "one", .module = to_hex(sha256("gone"))}, kFree);
+  keep({.id = {8}, .name = "other"}, {{"h1"}, {"h4"}, {"h7"}});
+  const std::vector<RebuildVerdict> verdicts = rebuild();
+  EXPECT_THAT(verdicts.at(0).reason, HasSubstr("Deploy that file"));
+  EXPECT_EQ(verdicts.at(1).kind, Verdict::kRebuilt);
+
+  ASSERT_TRUE(deploy("carrier", {{"h2"}, {"h5"}, {"h7"}}, "gone"));
+  EXPECT_EQ(rebuild().at(0).kind, Verdict::kRebuilt);
+}
+
+TEST_F(Rebuild, StopsLettingUnknownDisksInAfterAWhileEvenUnderAnotherLeader) {
+  rebuild();
+  EXPECT_EQ(count_keys(cluster::keys::kRebuilding), 1u);
+  kill(leader_id());
+  EXPECT_TRUE(eventually([&] { return count_keys(cluster::keys::kRebuilding) == 0; },
+                         timings::kRebuildOpen + 10s));
+}
+
+}  // namespace
+}  // namespace tercet::controller

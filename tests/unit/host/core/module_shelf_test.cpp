@@ -1,0 +1,47 @@
+#include "host/core/module_shelf.h"
+
+#include <gmock/gmock.h>
+
+#include "sim/fakes/disk.h"
+#include "sim/fakes/world.h"
+
+namespace tercet::host {
+namespace {
+
+class ModuleShelfTest : public testing::Test {
+ protected:
+  Bytes read(const std::string& hash, uint64_t offset, size_t size) {
+    std::optional<Bytes> got;
+    shelf.read(hash, offset, size, [&](Bytes bytes) { got = std::move(bytes); });
+    world.scheduler.run_until([&] { return got.has_value(); });
+    return got.value();
+  }
+
+  sim::World world;
+  sim::Process process{world, "h1"};
+  sim::FakeDisk disk;
+  ModuleShelf shelf{process.loop, disk, [](const Error& error) { FAIL() << error.message; }};
+};
+
+TEST_F(ModuleShelfTest, MendsADamagedCopyDurably) {
+  disk.restore({{"module-m", "something longer"}});
+  ASSERT_TRUE(shelf.read_disk());
+  shelf.put("m", "module");
+  EXPECT_EQ(read("m", 3, 100), "ule");
+  EXPECT_EQ(read("m", 6, 100), "");
+  disk.lose_power();
+  EXPECT_EQ(disk.image().at("module-m"), "module");
+}
+
+TEST_F(ModuleShelfTest, AModuleThatIsWantedAgainOutlivesItsRemoval) {
+  shelf.put("m", "module");
+  shelf.put("n", "another");
+  shelf.remove_unless([](const std::string&) { return false; });
+  shelf.put("m", "module");
+  EXPECT_EQ(read("m", 0, 100), "module");
+  EXPECT_EQ(read("../n", 0, 100), "");
+  EXPECT_THAT(disk.list().value(), testing::ElementsAre("module-m"));
+}
+
+}  // namespace
+}  // namespace tercet::host
