@@ -17,7 +17,8 @@ constexpr Duration kGivenUp = 250ms;
 constexpr Duration kCostOfReply = 5us;
 // Each connection that is turned away comes back. So new connections as a whole are charged this
 // many times its cost, which keeps the rest of them in the kernel while there is other work.
-constexpr Duration kPriceOfTurningAway = 400us;
+constexpr Duration kPriceOfTurningAway = 800us;
+constexpr Duration kCrowdMemory = 200ms;
 
 }  // namespace
 
@@ -26,17 +27,24 @@ AdmissionControl::Choice AdmissionControl::choose(GuestId guest, const Caller& c
   const net::Party party = net::party_of(guest);
   const Duration wait = queue_.wait_of(party, now);
   const Arrival& arrival = caller.arrival;
-  if (caller.has_ended && arrival.time < now - kGivenUp) return Choice::kRefuseAndClose;
-  if (arrival.opens_connection && wait > (caller.port_is_nearly_full ? kFlooded : kSaturated)) {
+  const bool has_gone = caller.has_ended && arrival.time < now - kGivenUp;
+  if (arrival.opens_connection &&
+      wait > (has_gone || caller.port_is_nearly_full ? kFlooded : kSaturated)) {
     queue_.surcharge(net::Party::kUnidentified, kPriceOfTurningAway);
+    turned_away_at_ = now;
     return Choice::kRefuseAndClose;
   }
+  if (has_gone) return Choice::kRefuseAndClose;
   if ((wait > kFlooded || shedders_.contains(guest)) &&
       !shedders_[guest].admits({wait, queue_.size()}, now)) {
     return Choice::kRefuse;
   }
   queue_.surcharge(party, kCostOfReply);
   return Choice::kTake;
+}
+
+bool AdmissionControl::is_crowded(RealTime now) const {
+  return turned_away_at_ + kCrowdMemory > now;
 }
 
 void AdmissionControl::tidy(RealTime now) {

@@ -27,11 +27,14 @@ class AdmissionControl {
   explicit AdmissionControl(net::FairQueue& queue) : queue_(queue) {}
 
   Choice choose(GuestId guest, const Caller& caller, RealTime now);
+  // Whether it is turning new connections away.
+  bool is_crowded(RealTime now) const;
   // Forgets the guests that have not queued lately.
   void tidy(RealTime now);
 
  private:
   net::FairQueue& queue_;
+  RealTime turned_away_at_ = RealTime::min();
   absl::flat_hash_map<GuestId, LoadShedder, std::hash<GuestId>> shedders_;
 };
 

@@ -125,6 +125,9 @@ void ClientThread::measure_load() {
   is_busy_ = goes_on && measured_at_ && 2 * (cpu_time_ - before) > now - *measured_at_;
   queue_ = goes_on ? loop_.poller().queue().longest_wait(now) : 0ns;
   admission_.tidy(now);
+  // Each time, since another thread may have said otherwise.
+  const bool is_crowded = goes_on && admission_.is_crowded(now);
+  if (std::exchange(is_crowded_, is_crowded) || is_crowded) server_->set_crowded(is_crowded);
   measured_at_ = goes_on ? std::optional(now) : std::nullopt;
   if (goes_on) load_timer_->set(now + kLoadPeriod);
 }

@@ -82,6 +82,7 @@ class ClientThread {
   std::optional<RealTime> measured_at_;  // Empty while it is idle.
   Duration cpu_time_{};
   bool had_request_ = false;
+  bool is_crowded_ = false;
   std::atomic<bool> is_busy_ = false;
   std::atomic<Duration> queue_{};
 

@@ -71,6 +71,10 @@ class TcpServer final : public Server, private ConnectionOwner {
     if (acceptor_) acceptor_->set_accepting(accepting);
   }
 
+  void set_crowded(bool crowded) override {
+    if (acceptor_) acceptor_->set_crowded(crowded);
+  }
+
   void drain(Task drained) override {
     acceptor_.reset();
     drained_ = std::move(drained);

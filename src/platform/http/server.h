@@ -119,7 +119,9 @@ class Server {
   virtual ServerCounters counters() const = 0;
   // Whether so many are connected to its port that some will soon be closed to make room.
   virtual bool is_nearly_full() const = 0;
+  // See net::Acceptor.
   virtual void set_accepting(bool accepting) = 0;
+  virtual void set_crowded(bool crowded) = 0;
   // Stops listening and reading, and calls `drained` once every request taken has been answered.
   virtual void drain(Task drained) = 0;
 };

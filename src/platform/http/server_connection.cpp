@@ -103,6 +103,14 @@ bool ServerConnection::switches_to_http2(ByteView bytes) {
   return false;
 }
 
+// Of thousands of connections, each has left the processor's cache by its next request.
+void ServerConnection::prefetch() const {
+  constexpr size_t kLine = 64;
+  for (size_t at = 0; at < sizeof *this; at += kLine) {
+    __builtin_prefetch(reinterpret_cast<const char*>(this) + at, 1);
+  }
+}
+
 void ServerConnection::on_drained() { settle_soon(); }
 
 void ServerConnection::on_end() {

@@ -48,6 +48,7 @@ class ServerConnection final : public Connection,
   };
 
   void on_bytes(ByteView bytes) override;
+  void prefetch() const override;
   void on_drained() override;
   void on_end() override;
   void on_error(ByteView reason) override;

@@ -11,6 +11,7 @@ namespace tercet::net {
 namespace {
 
 constexpr int kAcceptsPerTurn = 16;
+constexpr int kShortBacklog = 128;
 constexpr Duration kRestWhenExhausted = 50ms;
 
 uint16_t local_port(const Descriptor& socket) {
@@ -74,6 +75,10 @@ Party Acceptor::party() const {
 void Acceptor::set_accepting(bool accepting) {
   watch_.want(accepting_ = accepting, false);
   if (accepting) watch_.expect_bytes();
+}
+
+void Acceptor::set_crowded(bool crowded) {
+  ::listen(socket_.get(), crowded ? kShortBacklog : SOMAXCONN);
 }
 
 void Acceptor::rest(Duration length) {

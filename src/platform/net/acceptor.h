@@ -44,6 +44,9 @@ class Acceptor final : private Poller::Watcher {
   const Address& address() const { return address_; }
   // While it does not, connections wait in the kernel, or go to another acceptor.
   void set_accepting(bool accepting);
+  // For when connections are taken more slowly than they come. In a long queue each would wait
+  // until its client had given up, so the kernel is told to keep a short one, and ignores the rest.
+  void set_crowded(bool crowded);
 
  private:
   void on_ready(bool readable, bool writable) override;

@@ -28,6 +28,7 @@ class SlicedStream final : public Stream, private Stream::Reader {
 
  private:
   void on_bytes(ByteView bytes) override { reader_->on_bytes(bytes); }
+  void prefetch() const override { reader_->prefetch(); }
   void on_drained() override;
   void on_end() override { reader_->on_end(); }
   void on_error(ByteView reason) override;

@@ -181,6 +181,7 @@ class TcpStream final : public Stream, private Poller::Watcher {
   void receive() {
     std::span<char> buffer = loop_.poller().read_buffer();
     if (party_ == Party::kUnidentified) buffer = buffer.first(unidentified_read_);
+    reader_->prefetch();
     const ssize_t size = receive_stamped(socket_, buffer, loop_.poller().receive_stamp);
     if (size >= kBulkRead) loop_.poller().note_bulk();
     const bool filled = size == std::ssize(buffer);

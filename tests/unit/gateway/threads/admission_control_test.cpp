@@ -47,6 +47,8 @@ TEST_F(AdmissionControlTest, TurningConnectionsAwayPutsTheNextOnesBehindOtherWor
   net::FairQueue::Member listener{queue, net::Party::kUnidentified};
   listener.line_up(start);
   admission.choose(kFlooded, newcomer, start + 1s);
+  EXPECT_TRUE(admission.is_crowded(start + 1s));
+  EXPECT_FALSE(admission.is_crowded(start + 2s));
   for (int request = 0; request < 10; ++request) {
     ASSERT_EQ(&queue.take(), &waiting);
     queue.charge(10us);
