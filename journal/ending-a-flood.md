@@ -24,7 +24,7 @@ With threads, `test_gateway_overload` failed: a gateway that was denied 97% of i
 that were under way, its queue was empty, and they waited for over a second inside the gateway, where a quiet guest's waited with them.
 
 Two cures failed. Both measured how long the core thread took to pick up a tick's requests. But picking up is cheap, and it did that promptly between the slices of frames that it had yet to write. What works is to ask how long the core thread
-has gone without sleeping. While that is over 12 ms, client threads read nothing. The same load then had a queue in the sockets, and refusals after 1.7 s.
+has gone without sleeping. While that is over 32 ms, client threads read nothing. The same load then had a queue in the sockets, and refusals after 1.7 s.
 
 A limit that shrank on every late tick would have throttled a busy gateway for a third of a second after one stall. So only a second pause soon after the first leaves a limit behind.
 

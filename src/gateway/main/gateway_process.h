@@ -18,7 +18,7 @@ struct GatewayProcessOptions : node::NodeOptions {
   std::string call_authority;
   Address relay;  // Empty for any free port beside the admin port.
   std::optional<double> hop_allowance_ms;
-  uint32_t threads = 0;  // For clients. 0 for one for each core that it may use, and 8 at most.
+  uint32_t threads = 0;  // For clients. 0 to suit the cores that it may use.
 };
 
 // Runs until SIGTERM or SIGINT, or until it cannot go on.

@@ -12,6 +12,12 @@ namespace {
 // connections by this part.
 constexpr size_t kUnevenPart = 32;
 
+// From four cores on, the core thread has enough work for one to itself.
+unsigned threads_for_cores() {
+  const unsigned cores = net::EventLoop::guest_threads({});
+  return cores < 4 ? cores : cores - 1;
+}
+
 }  // namespace
 
 ClientThreads::ClientThreads(net::EventLoop& loop, const Options& options, Core core)
@@ -19,7 +25,7 @@ ClientThreads::ClientThreads(net::EventLoop& loop, const Options& options, Core 
       core_(std::move(core)),
       connections_to_fill_(options.connections_to_fill_a_thread),
       follows_cores_(options.threads == 0),
-      workers_(follows_cores_ ? net::EventLoop::guest_threads({}) : options.threads) {}
+      workers_(follows_cores_ ? threads_for_cores() : options.threads) {}
 
 Result<std::unique_ptr<ClientThreads>> ClientThreads::start(net::EventLoop& loop,
                                                             const RouteTable& routes,
@@ -86,8 +92,8 @@ void ClientThreads::share_out(ClientThread& accepting) {
     return worker.thread->counters().connections;
   };
   // More threads than cores would only take turns, and the cores may have changed since the start.
-  const auto usable = std::span(workers_).first(std::min<size_t>(
-      workers_.size(), follows_cores_ ? net::EventLoop::guest_threads({}) : SIZE_MAX));
+  const auto usable = std::span(workers_).first(
+      std::min<size_t>(workers_.size(), follows_cores_ ? threads_for_cores() : SIZE_MAX));
   auto best = std::ranges::find_if(usable, [&](const Worker& worker) {
     return !worker.thread->is_busy() && connections_of(worker) < connections_to_fill_;
   });

@@ -24,7 +24,7 @@ class ClientThreads {
   struct Options {
     Address listen;
     std::shared_ptr<net::Tls> tls;
-    unsigned threads = 0;  // 0 for one for each core that the process may use, and 8 at most.
+    unsigned threads = 0;  // 0 to suit the cores that the process may use.
     // A client that waits for each reply sends some 60 requests a second, so these take about two
     // thirds of a core.
     size_t connections_to_fill_a_thread = 1024;

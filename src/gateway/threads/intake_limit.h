@@ -31,7 +31,8 @@ class IntakeLimit {
  private:
   static constexpr size_t kLeast = 64;
   static constexpr size_t kMost = 1 << 16;
-  static constexpr Duration kBehind = 12ms;
+  // A core that is three quarters busy, and keeps up, often has no break for a tick or two.
+  static constexpr Duration kBehind = 32ms;
   // One pause may be a stall, which must leave no limit behind. Two so close are too much work.
   static constexpr Duration kMemory = 250ms;
 

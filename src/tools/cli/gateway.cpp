@@ -31,7 +31,7 @@ void add_gateway(Command root) {
               "Trust this PEM certificate for guests' calls, instead of the system's")
       .value_name("FILE");
   command.option("--threads", &options.threads,
-                 "The most threads that serve clients. 0 is one for each core, up to 8");
+                 "The most threads that serve clients. 0 suits the cores, and is 7 at most");
   add_record_option(command, options);
   command.action([&] { return gateway::run_gateway(options); });
 }

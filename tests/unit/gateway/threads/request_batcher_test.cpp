@@ -112,13 +112,13 @@ TEST_F(RequestBatcherTest, ARequestForAnotherGatewayDoesNotWaitForTheTick) {
 }
 
 TEST_F(RequestBatcherTest, NothingIsReadWhileTheCoreStallsAndAllAsSoonAsItIsBack) {
-  EXPECT_EQ(flood(100, 20ms), 0u);
+  EXPECT_EQ(flood(100, 50ms), 0u);
   EXPECT_EQ(flood(2, 0ms), 1000u);
 }
 
 TEST_F(RequestBatcherTest, WhileTheCoreKeepsFallingBehindLessIsReadForEachTick) {
   for (int each = 0; each < 10; ++each) {
-    flood(2, 20ms);
+    flood(2, 50ms);
     flood(2, 0ms);
   }
   EXPECT_LT(flood(1, 0ms), 200u);
