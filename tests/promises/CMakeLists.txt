@@ -1,9 +1,10 @@
 # The promises, checked from outside. README.md has the long run, which asserts times as well.
-find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
+# Debian's Python comes first: it is the one that has Debian's module for HTTP/2.
+find_program(TERCET_DEBIAN_PYTHON python3 HINTS /usr/bin REQUIRED)
 
 add_library(promises_calendar MODULE EXCLUDE_FROM_ALL calendar.c)
 add_dependencies(tests promises_calendar)
 
-add_test(NAME promises COMMAND Python3::Interpreter -B run.py --build ${PROJECT_BINARY_DIR}
+add_test(NAME promises COMMAND ${TERCET_DEBIAN_PYTHON} -B run.py --build ${PROJECT_BINARY_DIR}
          WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
 set_tests_properties(promises PROPERTIES TIMEOUT 900 LABELS cluster)

@@ -18,8 +18,8 @@ from record import Guest, Writer
 # Whether the gateway dies, and how many seats.
 VICTIMS = {"gateway": (True, 0), "two-seats": (False, 2), "gateway-and-two-seats": (True, 2),
            "gateway-and-wiped-seat": (True, 1)}
-TICK_SECONDS = 0.005
-FULL_BATCH = 20  # Enough inputs to be sealed on any tick, and not only on an even one.
+TICK_SECONDS = 0.008
+FULL_BATCH = 20
 FLOOD_CONNECTIONS = 64
 FLOOD_DEPTH = 128  # As many unanswered requests as a connection may have.
 FLOOD_SECONDS = 4

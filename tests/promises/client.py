@@ -4,15 +4,20 @@ import asyncio
 import itertools
 import time
 import uuid
+import zlib
 from time import monotonic
 from urllib.parse import urlsplit
 
 from record import Request
-from wire import Wire
+from wire import Message, Wire
+from wire2 import Wire2
 
 PASSING = {404, 429, 503, 504}  # A guest that is newer than etcd is not found for a while.
 LONG_PATIENCE = 30
 QUIET_SECONDS = 0.1  # After this long with no reply, the owner is no longer preferred.
+STRAY_SHARE = 0.3  # Of the tries, which go to any gateway even while the owner answers.
+HTTP2_SHARE = 0.4
+MOST_HTTP2_RATE = 150  # Python's HTTP/2 is slow, and a client that is out of CPU misreads times.
 
 
 class Client:
@@ -21,7 +26,9 @@ class Client:
         self.random = random
         self._gateways = [urlsplit(url).port for url in urls]
         self._writer = writer
-        self._wire = Wire(urlsplit(urls[0]).hostname)
+        address = urlsplit(urls[0]).hostname
+        self._wires = {False: Wire(address), True: Wire2(address)}
+        self._http2_share = min(HTTP2_SHARE, MOST_HTTP2_RATE / max(guest.rate, 1))
         self._ids = itertools.count()
         self._owner, self._heard = self._gateways[0], 0
 
@@ -31,27 +38,31 @@ class Client:
         return str(uuid.UUID(int=bits | 2 << 62 | self.random.getrandbits(62)))
 
     def make(self, key, method, path, body="", **more):
+        more.setdefault("verbatim", self.random.random() < 0.5)
         request = Request(next(self._ids), monotonic(), key, method, path, body, **more)
         self._writer.write_fields("request", request)
         return request
 
     async def send(self, request, respond_async=False, gateway=None):
-        """One try. Returns its exchange."""
+        """One try, by either version of HTTP. Returns its exchange."""
         if not gateway:
-            trusted = monotonic() - self._heard < QUIET_SECONDS and self.random.random() < 0.95
+            trusted = monotonic() - self._heard < QUIET_SECONDS and \
+                self.random.random() > STRAY_SHARE
             gateway = self._owner if trusted else self.random.choice(self._gateways)
         message = {request.id: self._message(request, respond_async)}
         patience = self.random.choice((0.3, 1, 1, 3, 8))
-        [exchange] = await self._wire.exchange(gateway, message, respond_async, patience)
+        wire = self._wires[self.random.random() < self._http2_share]
+        [exchange] = await wire.exchange(gateway, message, respond_async, patience)
         self._writer.write_fields("exchange", exchange)
         if exchange.is_reply:
             self._owner, self._heard = exchange.owner, exchange.ended
         return exchange
 
-    async def pipeline(self, requests, gateway, respond_async=False):
+    async def pipeline(self, requests, gateway, respond_async=False, http2=False,
+                       patience=LONG_PATIENCE):
         """One try for each, all at once on one connection."""
         messages = {request.id: self._message(request, respond_async) for request in requests}
-        exchanges = await self._wire.exchange(gateway, messages, respond_async, LONG_PATIENCE)
+        exchanges = await self._wires[http2].exchange(gateway, messages, respond_async, patience)
         for exchange in exchanges:
             self._writer.write_fields("exchange", exchange)
         return exchanges
@@ -70,20 +81,24 @@ class Client:
         await asyncio.gather(*(self.insist(request, gateway=each) for each in self._gateways))
 
     def close(self):
-        self._wire.close()
+        for wire in self._wires.values():
+            wire.close()
         self._writer.close()
 
     def _message(self, request, respond_async):
-        body = request.body + " " * request.padding
-        lines = [f"{request.method} /g/{self.guest.name}{request.path} HTTP/1.1", "Host: promises",
-                 f"Content-Length: {len(body)}", f"X-API-Key: caller-{request.caller}",
-                 f"X-Trace-Id: {self.random.getrandbits(32)}"]
+        body = (request.body + " " * request.padding).encode()
+        trace = zlib.crc32(str(request.key).encode()) if request.verbatim else \
+            self.random.getrandbits(32)
+        headers = {"Content-Length": str(len(body)), "X-API-Key": f"caller-{request.caller}",
+                   "X-Trace-Id": str(trace)}
         if request.key:
-            quote = self.random.choice(("", '"'))
-            lines.append(f"Idempotency-Key: {quote}{request.key}{quote}")
+            headers["Idempotency-Key"] = f'"{request.key}"' if trace % 2 else request.key
         if respond_async:
-            lines.append("Prefer: respond-async")
+            headers["Prefer"] = "respond-async"
         if self.guest.caller_token:
             token = "wrong" if request.must_get == 401 else self.guest.caller_token
-            lines.append(f"Authorization: Bearer {token}")
-        return "\r\n".join([*lines, "", body]).encode()
+            headers["Authorization"] = f"Bearer {token}"
+        if self.guest.host_name and trace // 2 % 2:
+            return Message(request.method, self.guest.host_name, request.path, headers, body)
+        return Message(request.method, "promises", f"/g/{self.guest.name}{request.path}", headers,
+                       body)

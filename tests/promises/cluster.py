@@ -94,7 +94,8 @@ class Cluster:
     def deploy(self, guest, *more):
         options = list(more)
         for name, unit in {"key_limit": "", "rate_limit": "", "caller_token": "", "release": "",
-                           "grace": "", "slip_burst": "", "slip_refill": "s"}.items():
+                           "grace": "", "host_name": "", "slip_burst": "",
+                           "slip_refill": "s"}.items():
             if (value := getattr(guest, name)) != getattr(Guest, name):
                 options += ["--" + name.replace("_", "-"), f"{value}{unit}"]
         for name, value in guest.env.items():

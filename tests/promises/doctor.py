@@ -8,7 +8,7 @@ from dataclasses import replace
 from math import inf
 
 import checks
-from record import Exchange, Record, Request
+from record import SILENCE, TURNED_AWAY, Exchange, Record, Request
 
 FORGERIES = []
 SMALL_GUESTS = ("guarded", "clock", "till", "teller")
@@ -40,7 +40,7 @@ def _rewrite(exchange, name, change):
 
 
 def _refusal(exchange, status):
-    return replace(exchange, status=status, problem=True, retry_after=True, body="")
+    return replace(exchange, status=status, problem=True, retry_after=True, body="{}")
 
 
 def _unanswered_marker(record, status, times):
@@ -382,38 +382,37 @@ def a_quiet_guests_repeat_is_refused_during_a_flood(record):
 
 @forges("quiet-hardly-waits")
 def a_quiet_guest_queues_behind_a_flood(record):
-    _queue(record, is_storm=True, dialled=False)
+    _queue(record, is_storm=True, slow={"dialled": False})
 
 
 @forges("quiet-hardly-waits")
 def new_connections_queue_behind_a_flood_of_few(record):
-    _queue(record, is_storm=False, dialled=True)
+    _queue(record, is_storm=False, slow={"dialled": True}, quick={"dialled": False}, quick_ones=30)
 
 
 @forges("quiet-hardly-waits")
 def a_storm_leaves_a_quiet_guest_one_quick_connection(record):
-    _queue(record, is_storm=True, dialled=True)
-    quick = _payment(record).reply
-    quick.dialled, quick.ended = False, quick.sent + 0.01
+    _queue(record, is_storm=True, slow={"dialled": True}, quick={"dialled": False}, quick_ones=1)
 
 
 @forges("quiet-hardly-waits")
 def quick_new_connections_hide_a_slow_kept_one(record):
-    slow = _payment(record).reply
-    _window(record, "hardly_waits", _payment(record)).update(
-        end=slow.sent + 3, port=slow.gateway, is_storm=True)
-    for request in record.guests["guarded"].requests:
-        for exchange in request.exchanges:
-            exchange.dialled, exchange.ended = True, exchange.sent + 0.01
-    slow.dialled, slow.ended = False, slow.sent + 2
+    _queue(record, is_storm=True, slow={"dialled": False}, quick={"dialled": True}, quick_ones=200)
 
 
-def _queue(record, is_storm, dialled):
-    port = _payment(record).reply.gateway
-    _silence(record, "hardly_waits", 0.8).update(port=port, is_storm=is_storm)
-    for request in record.guests["guarded"].requests:
-        for exchange in request.exchanges:
-            exchange.dialled = dialled
+@forges("quiet-hardly-waits")
+def quick_http2_hides_slow_http1(record):
+    _queue(record, is_storm=False, slow={}, quick={"http2": True}, quick_ones=200)
+
+
+def _queue(record, is_storm, slow, quick=None, quick_ones=0):
+    """Ten tries take a little too long, and so many are quick. Each kind has the fields given."""
+    request = _payment(record)
+    reply = replace(request.reply, sent=request.made, http2=False)
+    _window(record, "hardly_waits", request).update(port=reply.gateway, is_storm=is_storm)
+    request.exchanges = [replace(reply, ended=reply.sent + 0.31, **slow)] * 10 + \
+        [replace(reply, ended=reply.sent + 0.01, **(quick or {}))] * quick_ones
+    record.guests["guarded"].requests = [request]
 
 
 @forges("repair-not-delayed")
@@ -425,14 +424,14 @@ def a_repair_waits_for_a_frozen_member(record):
 @forges("pinned-stays")
 def a_pinned_guest_is_moved_for_a_moment(record):
     request = _payment(record)
-    _window(record, "stays", request)["port"] = request.reply.gateway
-    request.reply.gateway += 2
+    _window(record, "stays", request)["port"] = request.reply.owner
+    request.reply.passed_to = request.reply.owner + 2
 
 
 @forges("pinned-returns")
 def a_pinned_guest_stays_away(record):
     request = _payment(record)
-    _window(record, "is_back", request)["port"] = request.reply.gateway + 1
+    _window(record, "is_back", request)["port"] = request.reply.owner + 1
 
 
 @forges("filled-up")
@@ -481,6 +480,11 @@ def a_slow_host_moves_the_guest_and_so_its_clock(record):
     _shift(record, "unshifted", 100, 2_000_000, moves=True)
 
 
+@forges("unshifted")
+def a_slow_host_moves_deliveries_that_were_passed_on(record):
+    _shift(record, "unshifted", 100, 2_000_000, passed_to=2)
+
+
 @forges("two-move-the-median")
 def two_slow_hosts_stay_within_their_offers(record):
     _shift(record, "shifted", 1, 24_000_000)
@@ -496,7 +500,13 @@ def a_slow_host_moves_releases_by_two_milliseconds(record):
 @forges("not-before-deadline")
 def a_reply_leaves_with_its_second_copy(record):
     reply = _plain(record.guests["clock"])[0].reply
-    reply.ended = reply.sent + 0.009
+    reply.ended, reply.followed = reply.sent + 0.009, False
+
+
+@forges("not-before-deadline")
+def a_pipelined_request_is_dated_over_a_tick_back(record):
+    reply = _plain(record.guests["clock"])[0].reply
+    reply.ended, reply.followed = reply.sent + 0.0019, True
 
 
 def _put_on_rung(record, rung, **more):
@@ -583,13 +593,91 @@ def a_halted_guest_acknowledges(record):
     request.reply.status = 202
 
 
-def _shift(record, claim, count, nanoseconds, moves=False):
+@forges("documented-answer")
+def a_gateway_redirects(record):
+    request = _payment(record)
+    request.exchanges.append(replace(request.reply, status=307))
+
+
+@forges("error-object")
+def an_sdk_takes_a_refusal_for_success(record):
+    request = _payment(record)
+    request.exchanges.insert(0, _refusal(request.reply, 503))
+
+
+@forges("replay-has-original")
+def a_refused_stream_is_delivered(record):
+    request = _payment(record)
+    request.exchanges = [replace(request.reply, status=TURNED_AWAY, http2=True),
+                         replace(request.reply, replayed=True)]
+
+
+@forges("every-way-serves")
+def no_http2_request_is_passed_on(record):
+    for guest in record.guests.values():
+        for request in guest.requests:
+            request.exchanges = [each for each in request.exchanges
+                                 if not (each.http2 and each.passed_to)]
+
+
+@forges("names-the-owner")
+def a_reply_hides_its_hop(record):
+    first = _status(record)
+    record.events["status"] = [first | {"time": 0}, first | {"time": inf}]
+    for view in first["guests"]:
+        view["state"] = "serving"
+    reply = _payment(record).reply
+    reply.gateway, reply.passed_to = 1, 0
+
+
+@forges("hop-allowance")
+def a_hop_takes_only_what_it_needs(record):
+    reply = _plain(record.guests["clock"])[0].reply
+    reply.passed_to, reply.ended, reply.followed = reply.gateway + 1, reply.sent + 0.0139, False
+
+
+def _lose_owner(record, answer):
+    request = _payment(record)
+    _window(record, "owner_is_lost", request)
+    request.exchanges = [answer(request.reply)]
+
+
+@forges("hop-fails-cleanly")
+def a_lost_owner_breaks_the_clients_connection(record):
+    _lose_owner(record, lambda reply: replace(reply, status=SILENCE))
+
+
+@forges("hop-fails-in-time")
+def a_silent_owner_is_waited_for(record):
+    _lose_owner(record, lambda reply: replace(_refusal(reply, 504), ended=reply.sent + 3.1))
+
+
+@forges("move-refuses-nothing")
+def a_move_refuses_a_request(record):
+    request = _payment(record)
+    _window(record, "refuses_nothing", request)
+    request.exchanges.insert(0, _refusal(request.reply, 503))
+
+
+@forges("retry-joins")
+def a_retry_counts_against_the_rate_limit(record):
+    request = _payment(record)
+    _window(record, "joins", request)
+    request.exchanges.append(_refusal(request.reply, 429))
+
+
+@forges("stays-healthy")
+def the_health_check_fails_with_etcd(record):
+    _window(record, "healthy", _payment(record))["statuses"] = [200, 503]
+
+
+def _shift(record, claim, count, nanoseconds, moves=False, passed_to=0):
     """Repeats the probe's first replies later on, with its clock further ahead."""
     guest = record.guests["clock"]
     guest.requests = _plain(guest)[:count]
     start, later = guest.requests[0].made, 1000
     for request in list(guest.requests):
-        request.reply.gateway, request.reply.passed_to = 1, 0
+        request.reply.gateway, request.reply.passed_to = 1, passed_to
         reply = replace(request.reply, sent=request.reply.sent + later,
                         ended=request.reply.ended + later, gateway=2 if moves else 1)
         _rewrite(reply, "now_ns", lambda now: now + later * 10**9 + nanoseconds)
@@ -600,9 +688,13 @@ def _shift(record, claim, count, nanoseconds, moves=False):
 
 
 def _findings(record, rule):
-    """Only the checks that name the rule are run, to be quick."""
+    """Only the checks that name the rule are run, to be quick.
+
+    A forgery may leave no tries of one kind, by a hop or by HTTP/2. That must not pass for a catch.
+    """
     return {evidence for check in checks.ALL if f'"{rule}"' in inspect.getsource(check)
-            for found, evidence in check(record) if found == rule}
+            for found, evidence in check(record)
+            if found == rule and not evidence.startswith(("by inf ms", "inf s"))}
 
 
 def outcomes(record):

@@ -12,6 +12,7 @@ from urllib.request import urlopen
 import aimed
 import clocks
 import control
+import door
 import sharing
 import tenants
 from cluster import ETCD, HOSTS, wait_for
@@ -216,6 +217,7 @@ def no_control_plane(how, faults):
     with faults.claim("serves"):
         getattr(faults, how)(*faults.cluster.controllers, *ETCD)
         faults.linger(5)
+        door.ask_for_health(faults)
         faults.heal()
 
 
@@ -292,11 +294,15 @@ def planned_handover(faults):
     with faults.short_pause():
         owner = faults.guests["till"]["gateway"]
         others = [each for each in faults.cluster.gateways if each != owner]
-        faults.operate("move", "till", faults.random.choice(others))
-        faults.linger(3)
+        with faults.claim("refuses_nothing", ["till"]):
+            faults.operate("move", "till", faults.random.choice(others))
+            faults.linger(3)
         faults.look()
-        faults.terminate(faults.guests["till"]["gateway"])
-        faults.linger(3)
+        owner = faults.guests["till"]["gateway"]
+        with faults.claim("refuses_nothing", ["till"]) as window:
+            window["but_at"] = faults.port(owner)
+            faults.terminate(owner)
+            faults.linger(3)
 
 
 def maintenance(faults):
@@ -354,6 +360,7 @@ AS_STARTED = {
     **_each(one_slow_host, *SLOWDOWNS),
     **_each(two_slow_hosts, "network", "pause"),
     **_each(aimed.after_sealing, *aimed.VICTIMS),
+    **_each(door.owner_lost, "kill", "pause"),
     **_each(lost_learner, "kill", "pause"),
     **_each(bad_disk, *DISKS),
     **_each(flipped_bit, "idle", "busy"),
@@ -366,6 +373,7 @@ AS_STARTED = {
         flipped_bit_and_failures, stranded, reply_under_way, two_paused_seats, two_gateways,
         blackout_during_recovery, failure_during_replacement, every_seat_in_turn, maintenance,
         planned_handover, slow_syncs, right_after_a_kill, aimed.overload, storm,
+        door.retries_join, door.too_many_streams,
         clocks.all_calendars_wrong, clocks.ladder, tenants.hostile_modules,
         tenants.slow_tenant, tenants.nearly_full, tenants.slow_learner, tenants.halted_guest)},
 }
@@ -381,6 +389,6 @@ GROWING = {
 ALL = AS_STARTED | GROWING
 SHORT = ["one_slow_host:cpu", "one_host:kill", "one_gateway:pause", "flipped_bit:idle",
          "stranded", "amnesia:old", "blackout:wiped", "two_slow_hosts:network", "slow_syncs",
-         "after_sealing:two-seats", "overload", "one_wrong_calendar:ahead"]
+         "after_sealing:two-seats", "overload", "one_wrong_calendar:ahead", "owner_lost:kill"]
 LONG = [*AS_STARTED, "storm", "storm", "failure_during_replacement", "two_gateways"]
 FINALE = [*GROWING, *["worst_machine:kill", "worst_machine:pause"] * 2]

@@ -18,10 +18,11 @@ def _guests(rate, issuer_url):
     ledger = {"ACCOUNTS": 20_000, "BALANCE": 20_000, "STATE_MIB": 1}
     return [
         Guest("busy", "payments", rate * 0.7, ledger),
-        Guest("large", "payments", rate * 0.2, ledger | {"STATE_MIB": 32 if rate > 500 else 4}),
+        Guest("large", "payments", rate * 0.2, ledger | {"STATE_MIB": 32 if rate > 500 else 4},
+              host_name="large.example.com"),
         Guest("guarded", "payments", 50, ledger, rate_limit=80, caller_token="sesame",
               release="at-once"),
-        Guest("clock", "probe", max(50, rate * 0.2)),
+        Guest("clock", "probe", max(100, rate * 0.2)),
         Guest("forgetful", "probe", 50, key_limit=100, grace="9ms"),  # So its seats make no offers.
         Guest("till", "checkout", 30, {"ISSUER_URL": issuer_url, "TIMEOUT_MS": 60_000}),
         Guest("teller", "checkout", 10,

@@ -8,6 +8,7 @@ from collections import Counter
 from contextlib import ExitStack, contextmanager, nullcontext
 from pathlib import Path
 from time import monotonic
+from urllib.parse import urlsplit
 
 from cluster import wait_for
 
@@ -86,6 +87,9 @@ class Faults:
 
     def seat(self, guest=None):
         return self.random.choice(seats(guest or self.victim()))
+
+    def port(self, gateway):
+        return urlsplit(self.nodes[gateway]["url"]).port
 
     def seated_on(self, hosts, count):
         """The guests that have just so many seats among these hosts."""

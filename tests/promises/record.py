@@ -10,6 +10,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
 
+TURNED_AWAY = -2  # HTTP/2 refused the stream, or went away before it.
 UNSENT = -1  # No connection was made.
 SILENCE = 0  # The connection broke, or the client stopped waiting.
 REFUSALS = {400, 401, 404, 410, 413, 422, 429, 503}
@@ -31,6 +32,8 @@ class Exchange:
     body: str = ""
     dialled: bool = False  # It opened its connection.
     passed_to: int = 0  # If it was passed on, the port of the gateway that the reply names.
+    http2: bool = False
+    followed: bool = False  # More was written to its connection before its answer came.
 
     @property
     def owner(self):
@@ -49,7 +52,7 @@ class Exchange:
     @property
     def denies(self):
         """This copy of the input was not given to the guest, and never will be."""
-        return self.status == UNSENT or (self.problem and self.status in REFUSALS)
+        return self.status in (UNSENT, TURNED_AWAY) or (self.problem and self.status in REFUSALS)
 
 
 @dataclass(slots=True)
@@ -67,11 +70,17 @@ class Request:
     persistent: bool = True  # The client repeats it until it has a final answer.
     must_get: int | None = None  # It is faulty on purpose, and this is the documented refusal.
     caller: int = 0  # Whose credentials it comes with.
+    verbatim: bool = False  # All its tries have the same bytes, so one may join another.
     exchanges: list = field(default_factory=list)
 
     @property
     def reply(self):
         return next((each for each in self.exchanges if each.is_reply), None)
+
+    @property
+    def can_be_dated(self):
+        """What a socket merges may belong to a tick before its sending (gateway-isolation.md)."""
+        return not any(each.followed for each in self.exchanges)
 
     @property
     def has_uuid(self):
@@ -109,6 +118,7 @@ class Guest:
     caller_token: str = ""
     release: str = "scheduled"
     grace: str = ""
+    host_name: str = ""
     slip_burst: int = 500
     slip_refill: int = 30  # In seconds.
     requests: list = field(default_factory=list)

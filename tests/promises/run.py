@@ -1,4 +1,4 @@
-#!/usr/bin/env python3
+#!/usr/bin/python3
 """Checks Tercet's promises from outside, while its nodes fail under load. See README.md."""
 
 import argparse
@@ -59,10 +59,12 @@ def make_record(arguments, folder):
 
 def summarize(record):
     requests = [request for guest in record.guests.values() for request in guest.requests]
-    answers = Counter("reply" if exchange.is_reply else exchange.status
-                      for request in requests for exchange in request.exchanges)
-    print(f"{len(requests)} requests; answers (-1 unsent, 0 silence):",
+    exchanges = [exchange for request in requests for exchange in request.exchanges]
+    answers = Counter("reply" if each.is_reply else each.status for each in exchanges)
+    print(f"{len(requests)} requests; answers (-2 turned away, -1 unsent, 0 silence):",
           dict(answers.most_common()))
+    print(f"{len(exchanges)} tries, {sum(each.http2 for each in exchanges)} by HTTP/2;",
+          f"{sum(bool(each.passed_to) for each in exchanges)} answers came by a hop")
     print(", ".join(f"{len(events)} {kind}" for kind, events in sorted(record.events.items())))
     for seconds, where in sorted(checks.windows.pauses(record))[-1:]:
         print(f"longest pause {seconds:.2f} s: {where}")

@@ -8,7 +8,6 @@ import itertools
 import multiprocessing
 from contextlib import ExitStack, contextmanager
 from dataclasses import asdict
-from urllib.parse import urlsplit
 
 import aimed
 import workload
@@ -20,10 +19,6 @@ FLOODS = {"deep": (64, 128), "wide": (512, 16)}  # Connections, and requests und
 SETTLING_SECONDS = 5  # A gateway that has come is given guests once it has stayed so long.
 
 _numbers = itertools.count(1)
-
-
-def _port(faults, gateway):
-    return urlsplit(faults.nodes[gateway]["url"]).port
 
 
 @contextmanager
@@ -66,7 +61,7 @@ def _pinned(faults, gateway):
 @contextmanager
 def _served_by(faults, claim, names, gateway):
     with faults.claim(claim, names) as window:
-        window["port"] = _port(faults, gateway)
+        window["port"] = faults.port(gateway)
         yield window
 
 

@@ -2,12 +2,27 @@
 
 import asyncio
 from collections import defaultdict
+from dataclasses import dataclass
 from time import monotonic
 from urllib.parse import urlsplit
 
 from record import SILENCE, UNSENT, Exchange
 
 IDLE_CONNECTIONS = 64
+
+
+@dataclass(slots=True)
+class Message:
+    method: str
+    host: str
+    target: str
+    headers: dict
+    body: bytes
+
+    def encode(self):
+        lines = [f"{self.method} {self.target} HTTP/1.1", f"Host: {self.host}",
+                 *(f"{name}: {value}" for name, value in self.headers.items())]
+        return "\r\n".join([*lines, "", ""]).encode() + self.body
 
 
 class Wire:
@@ -19,6 +34,9 @@ class Wire:
         """Sends the messages, given by request id, once and on one connection."""
         exchanges = [Exchange(each, port, respond_async, monotonic(), 0, UNSENT)
                      for each in messages]
+        for exchange in exchanges[:-1]:
+            exchange.followed = True
+        encoded = b"".join(message.encode() for message in messages.values())
         writer, headers = None, {}
         try:
             async with asyncio.timeout(patience):
@@ -27,7 +45,7 @@ class Wire:
                 reader, writer = kept or await asyncio.open_connection(self._address, port)
                 for exchange in exchanges:
                     exchange.status, exchange.sent = SILENCE, monotonic()
-                writer.write(b"".join(messages.values()))
+                writer.write(encoded)
                 for exchange in exchanges:
                     headers = await _read_response(reader, exchange)
             if headers.get("connection") != "close" and len(self._idle[port]) < IDLE_CONNECTIONS:
@@ -62,10 +80,14 @@ async def _read_response(reader, exchange):
     fields = (line.partition(":") for line in lines)
     headers = {name.lower(): value.strip() for name, _, value in fields}
     body = await reader.readexactly(int(headers["content-length"]))
-    exchange.status, exchange.ended = int(first.split()[1]), monotonic()
+    note_answer(exchange, int(first.split()[1]), headers, body)
+    return headers
+
+
+def note_answer(exchange, status, headers, body):
+    exchange.status, exchange.ended = status, monotonic()
     exchange.body = body.decode("latin-1")
     exchange.problem = headers.get("content-type") == "application/problem+json"
     exchange.retry_after = "retry-after" in headers
     exchange.replayed = headers.get("idempotent-replayed") == "true"
     exchange.passed_to = urlsplit(headers.get("tercet-gateway", "")).port or 0
-    return headers

@@ -118,7 +118,8 @@ class Payments(Workload):
         """Has the same key, and either another body or another caller's credentials."""
         if self.random.random() < 0.5:
             return self.client.make(first.key, first.method, first.path, first.body,
-                                    padding=first.padding, caller=next(self.strangers), **more)
+                                    padding=first.padding, verbatim=first.verbatim,
+                                    caller=next(self.strangers), **more)
         body = json.dumps({"from": 0, "to": 1, "amount": 1, "rival": self.random.getrandbits(60)})
         return self.client.make(first.key, "POST", "/transfer", body, **more)
 

@@ -1,5 +1,6 @@
 """What each request, and each idempotency key, may be answered."""
 
+import json
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from math import inf
@@ -21,7 +22,7 @@ def documented_answers(record):
 
 def _is_documented(request, exchange):
     if not exchange.problem:
-        return exchange.status != 202 or exchange.respond_async
+        return exchange.respond_async if exchange.status == 202 else exchange.status // 100 != 3
     if exchange.status in (429, 503):
         return exchange.retry_after
     if exchange.status in (400, 401, 404, 413):
@@ -42,6 +43,23 @@ def _is_misjudged(record, guest, request, refusal):
     """A wrong calendar may refuse a fresh UUIDv7, but never a key that has had its reply."""
     is_fresh = not request.reply or request.reply.ended > refusal.sent
     return is_fresh and request.has_uuid and record.is_within("calendar_is_wrong", guest, refusal)
+
+
+def _error_type(status):
+    special = {401: "authentication_error", 429: "rate_limit_error", 410: "idempotency_error",
+               422: "idempotency_error"}
+    return special.get(status, "api_error" if status >= 500 else "invalid_request_error")
+
+
+def errors_are_recognised_by_sdks(record):
+    """A 400 may be the key's fault, or the request's."""
+    problems = {(each.status, each.body) for _, request in _requests(record)
+                for each in request.exchanges if each.problem}
+    for status, body in problems:
+        error = json.loads(body).get("error", {})
+        is_of_key = (status, error.get("type")) == (400, "idempotency_error")
+        if not error.get("message") or not (is_of_key or error.get("type") == _error_type(status)):
+            yield "error-object", body
 
 
 def faulty_requests_are_refused(record):
@@ -110,6 +128,6 @@ def keys_are_remembered(record):
                     yield "key-remembered", f"{guest.name}: after {since} keys: {request}"
 
 
-CHECKS = [documented_answers, faulty_requests_are_refused, all_are_answered,
-          repeats_get_the_first_reply, one_request_for_each_key, refusals_tell_nothing,
-          keys_are_remembered]
+CHECKS = [documented_answers, errors_are_recognised_by_sdks, faulty_requests_are_refused,
+          all_are_answered, repeats_get_the_first_reply, one_request_for_each_key,
+          refusals_tell_nothing, keys_are_remembered]

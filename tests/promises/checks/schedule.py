@@ -1,15 +1,14 @@
 """What can be seen from outside of docs/schedule.md: when replies leave, and the ladder."""
 
 import cmath
-import json
 from collections import defaultdict
 from itertools import pairwise
 from math import inf, tau
 
-from .windows import LARGEST_SHIFT_MS, claims, label
+from .windows import LARGEST_SHIFT_MS, claims, first_replies_by_way, label
 
 DEADLINE = 0.010
-TICK_MS = 5
+TICK_MS = 8
 HICCUPS_RUNG = 4
 STATUS_AGE = 1.5  # A status may be so many seconds old.
 
@@ -18,7 +17,7 @@ def _scheduled(record):
     return [guest for guest in record.guests.values() if guest.release == "scheduled"]
 
 
-def _views(record):
+def serving_views(record):
     """By name, (time, view) for each status in which a guest was serving."""
     views = defaultdict(list)
     for status in record.events["status"]:
@@ -29,8 +28,9 @@ def _views(record):
 
 
 def _first_answers(guest):
-    """(request, seconds from its first sending to its first 202 or reply)."""
-    return [(request, request.confirmed_at - request.offered_at)
+    """(request, seconds to its first 202 or reply from the earliest that its step can begin)."""
+    return [(request, request.confirmed_at - request.offered_at
+             + (0 if request.can_be_dated else TICK_MS / 1000))
             for request in guest.requests if request.confirmed_at]
 
 
@@ -44,7 +44,7 @@ def nothing_leaves_early(record):
 
 def each_rung_doubles_the_deadline(record):
     """A guest comes down a rung in each refill, so a status also tells of the moments around it."""
-    views = _views(record)
+    views = serving_views(record)
     for window, guest, _ in claims(record, "climbs"):
         for request, seconds in _first_answers(guest):
             rung = max((view["rung"] - 1 - int((request.confirmed_at - time + STATUS_AGE)
@@ -62,7 +62,7 @@ def _highest_rung_after(guest, slips):
 
 
 def the_ladder_is_kept(record):
-    views = _views(record)
+    views = serving_views(record)
     # A new epoch after a blackout goes by the calendars, and an old etcd has older epochs.
     leaps = [(each["start"], each["end"]) for each in record.windows("calendar_is_wrong")]
     for guest in record.guests.values():
@@ -84,7 +84,7 @@ def the_ladder_is_kept(record):
 
 def worst_standings(record):
     """For each lasting guest under load, its highest rung and the fewest slips that it had left."""
-    views = _views(record)
+    views = serving_views(record)
     for guest in _scheduled(record):
         if guest.rate and "-" not in guest.name and views[guest.name]:
             rung = max(view["rung"] for _, view in views[guest.name])
@@ -98,14 +98,13 @@ def release_shifts(record):
     Slips and rungs are whole ticks, so they do not move it.
     """
     for window, guest, requests in claims(record, "unshifted"):
-        places = {True: 0, False: 0}
-        for reply in (request.reply for request in requests if request.reply):
-            if not reply.replayed:
-                step = json.loads(reply.body)["now_ns"] // 10**6 // TICK_MS * TICK_MS
-                turns = (reply.ended * 1e3 - step) / TICK_MS
+        for way, replies in first_replies_by_way(requests):
+            places = {True: 0, False: 0}
+            for reply in replies:
+                turns = reply.ended * 1e3 / TICK_MS
                 places[reply.sent < window["slowed"]] += cmath.exp(1j * tau * turns)
-        moved = abs(cmath.phase(places[False] / places[True])) if all(places.values()) else inf
-        yield moved / tau * TICK_MS, f"{guest.name}, {label(window)}"
+            moved = abs(cmath.phase(places[False] / places[True])) if all(places.values()) else inf
+            yield moved / tau * TICK_MS, f"{guest.name}, {way}, {label(window)}"
 
 
 def one_slow_host_moves_no_release(record):

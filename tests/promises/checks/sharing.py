@@ -46,12 +46,14 @@ def quiet_waits(record):
     """
     for window, guest, requests in claims(record, "hardly_waits"):
         wanted = [request for request in requests if not request.must_get]
-        tries = [each for each in _exchanges(window, wanted) if each.gateway == window["port"]]
-        kept = [each for each in tries if not each.dialled]
-        judged = [tries]
-        if window["is_storm"] and kept:
-            judged = [kept] if len(kept) >= LEAST_JUDGED * len(tries) else [kept, tries]
-        yield max(map(_nine_in_ten_within, judged)), f"{guest.name}, {label(window)}"
+        for version, http2 in (("HTTP/1.1", False), ("HTTP/2", True)):
+            tries = [each for each in _exchanges(window, wanted)
+                     if each.gateway == window["port"] and each.http2 == http2]
+            kept = [each for each in tries if not each.dialled]
+            judged = [tries]
+            if window["is_storm"] and kept:
+                judged = [kept] if len(kept) >= LEAST_JUDGED * len(tries) else [kept, tries]
+            yield max(map(_nine_in_ten_within, judged)), f"{guest.name}, {version}, {label(window)}"
 
 
 def quiet_guests_hardly_wait(record):

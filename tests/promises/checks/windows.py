@@ -9,7 +9,7 @@ LONGEST_PAUSE = 2.0
 LONGEST_REBUILD = 10.0
 LONGEST_LEARNER = 4.0
 LONGEST_REPAIR_DELAY = 0.6  # Four calls, each made of the next member after 150 ms.
-LARGEST_SHIFT_MS = 1  # A fifth of a tick, which is the finest step by which a delivery can move.
+LARGEST_SHIFT_MS = 1  # An eighth of a tick, which is the finest step by which a delivery can move.
 GRACE_MS = 25
 
 
@@ -131,23 +131,28 @@ def cluster_mends(record):
             yield "learner-given-up", f"{seconds:.1f} s: {window['guests']}, {label(window)}"
 
 
+def first_replies_by_way(requests):
+    """A hop adds its allowance to the times, so those that took one are compared among themselves."""
+    replies = [each.reply for each in requests if each.reply and not each.reply.replayed]
+    yield "direct", [each for each in replies if not each.passed_to]
+    yield "passed on", [each for each in replies if each.passed_to]
+
+
 def _offsets(record, claim):
     """A probe's clock less the time of sending, in ms, before and after hosts were slowed.
 
     A new gateway sets the clock anew. So the quiet time begins again if the guest moves before any
     host is slowed. A move after that counts against the system like any other shift.
-    Requests that were passed on are left out, since the hop adds its allowance to their offsets.
     """
     for window, guest, requests in claims(record, claim):
-        quiet, slowed, gateway = [], [], None
-        replies = [each.reply for each in requests
-                   if each.reply and not each.reply.replayed and not each.reply.passed_to]
-        for reply in sorted(replies, key=lambda each: each.sent):
-            if reply.ended < window["slowed"] and reply.gateway != gateway:
-                quiet, gateway = [], reply.gateway
-            offset = json.loads(reply.body)["now_ns"] / 1e6 - reply.sent * 1e3
-            (quiet if reply.sent < window["slowed"] else slowed).append(offset)
-        yield quiet, slowed, f"{guest.name}, {label(window)}"
+        for way, replies in first_replies_by_way(requests):
+            quiet, slowed, owner = [], [], None
+            for reply in sorted(replies, key=lambda each: each.sent):
+                if reply.ended < window["slowed"] and reply.owner != owner:
+                    quiet, owner = [], reply.owner
+                offset = json.loads(reply.body)["now_ns"] / 1e6 - reply.sent * 1e3
+                (quiet if reply.sent < window["slowed"] else slowed).append(offset)
+            yield quiet, slowed, f"{guest.name}, {way}, {label(window)}"
 
 
 def shifts(record):
