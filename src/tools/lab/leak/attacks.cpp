@@ -13,21 +13,21 @@ const api::FaultRequest kPause{.pause_ms = 1};  // For as long as the symbol is 
 // A sender must leave its host time to catch up, or else the host is as slow for 0s as for 1s.
 const Attack kReplyEdge{.name = "reply-edge",
                         .burden = Burden::kSlowCode,
-                        .duty = 0.8,
+                        .duty = 1.2,
                         .active = 22ms,
                         .rest = 33100us,
                         .listening = {.burden = Burden::kSlowCode}};
 const Attack kShortSymbols{.name = "short-symbols",
                            .burden = Burden::kSlowCode,
-                           .duty = 0.9,
+                           .duty = 0.8,
                            .active = 16ms,
                            .rest = 4ms,
                            .whole_ticks = true,
-                           .listening = {.burden = Burden::kSlowCode}};
+                           .listening = {.burden = Burden::kSlowCode, .bursts = 3}};
 const Attack kClockEdge{
     .name = "clock-edge",
     .burden = Burden::kSlowCode,
-    .duty = 0.8,
+    .duty = 1.2,
     .active = 22ms,
     .rest = 58300us,
     .listening = {
@@ -49,7 +49,7 @@ const Attack kQuickBursts{.name = "long-bursts-quick",
 // else it answers may show when each host finished.
 const Attack kThirdCopy{.name = "third-copy",
                         .burden = Burden::kCacheMisses,
-                        .duty = 0.9,
+                        .duty = 1.2,
                         .active = 33ms,
                         .rest = 37ms,
                         .whole_ticks = true,
@@ -84,6 +84,16 @@ Attack thrifty(Attack attack) {
 Attack sparse(Attack attack) {
   attack.ones = attack.listening.overruns;
   return attack;
+}
+
+// Small requests delay a gateway's reading, which a pipelined pair may show.
+Attack pipelined(std::string_view name, Pairing pairing) {
+  return {.name = name,
+          .sharing = Sharing::kGateway,
+          .burden = Burden::kFewRequests,
+          .active = 17ms,
+          .rest = 7100us,
+          .listening = {.pairing = pairing}};
 }
 
 std::vector<Attack> by_faults() {
@@ -128,7 +138,7 @@ std::vector<Attack> by_guests() {
       thrifty(variation(kReplyEdge, "thrifty", Sharing::kOneHost)),
       {.name = "slow-symbols",
        .burden = Burden::kSlowCode,
-       .duty = 0.4,
+       .duty = 0.7,
        .active = 900ms,
        .rest = 103ms,
        .listening = {.burden = Burden::kSlowCode, .bursts = 20}},
@@ -138,7 +148,7 @@ std::vector<Attack> by_guests() {
       kThirdCopy,
       {.name = "third-copy-short",
        .burden = Burden::kCacheMisses,
-       .duty = 0.9,
+       .duty = 1.1,
        .active = 22ms,
        .rest = 18ms,
        .whole_ticks = true,
@@ -150,7 +160,7 @@ std::vector<Attack> by_guests() {
       kLargeBodies,
       {.name = "call-chains",
        .burden = Burden::kSlowCode,
-       .duty = 0.8,
+       .duty = 1.2,
        .active = 33ms,
        .rest = 27100us,
        .listening = {.burden = Burden::kCacheMisses, .threshold = Threshold::kNone, .chains = 24}},
@@ -181,19 +191,9 @@ std::vector<Attack> by_guests() {
        .burden = Burden::kSmallRequests,
        .active = 11ms,
        .rest = 29100us},
-      // Small requests delay a gateway's reading, which a pipelined pair shows.
-      {.name = "same-gateway-pipelined",
-       .sharing = Sharing::kGateway,
-       .burden = Burden::kFewRequests,
-       .active = 17ms,
-       .rest = 7100us},
-      // This aim needs a network whose jitter is well under the lead.
-      {.name = "same-gateway-pipelined-early",
-       .sharing = Sharing::kGateway,
-       .burden = Burden::kFewRequests,
-       .active = 17ms,
-       .rest = 7100us,
-       .listening = {.pairing = {Pairing::End::kFirst, 200us}}},
+      pipelined("same-gateway-pipelined", {}),
+      pipelined("same-gateway-pipelined-together", {.lead = 0us}),
+      pipelined("same-gateway-pipelined-early", {Pairing::End::kFirst, 200us}),
   };
 }
 

@@ -36,7 +36,7 @@ inline bool computes(Burden burden) {
 enum class Threshold {
   kLateReply,     // Its reply leaves later than the schedule says.
   kLateDelivery,  // Its next inputs are delivered after their anchor.
-  kNone,          // It does not steer, and computes for a quarter of the time.
+  kNone,          // It does not steer.
 };
 
 // How a client aims the two requests that it pipelines on each tick.
@@ -46,7 +46,7 @@ struct Pairing {
   enum class End { kFirst, kLast };
 
   End end = End::kLast;
-  Duration lead{};  // Between the two.
+  Duration lead = 300us;  // Between the two.
 };
 
 // A receiver that keeps itself at a threshold hears the least push from a neighbour.
@@ -55,6 +55,7 @@ struct Listening {
   Threshold threshold = Threshold::kLateReply;
   size_t bursts = 1;      // In each symbol.
   double overruns = 0.5;  // The share of its bursts that it means to go over the threshold.
+  double share = 0.25;    // Of the time, for which it computes if it has no threshold.
   size_t chains = 2;      // Of outbound calls, each made when the last has ended.
   uint64_t work = 0;      // Ordinary instructions per virtual second.
   size_t padding = 0;  // Of the reply to each burst, so that the gateway takes a while over a copy.
@@ -68,7 +69,7 @@ struct Attack {
 
   // The sender is a guest with this burden. With none it is the operator, who injects `fault`.
   Burden burden = Burden::kNone;
-  double duty = 1;  // For a computation: the share of a 1 for which the guest computes.
+  double duty = 1;  // For a computation: how long the guest computes, as a share of a 1.
   api::FaultRequest fault;
   // It follows a replica at once, not only between symbols. The fault must be one that can be
   // healed.

@@ -12,7 +12,10 @@ Steering steering_for(const Listening& listening, Duration spacing) {
     return {4096, std::clamp<double>(allowed_bytes(spacing), 4096, kMaxBody), listening.overruns};
   }
   const auto work = [&](Duration time) { return work_in(listening.burden, time); };
-  if (listening.threshold == Threshold::kNone) return {work(spacing / 4), work(spacing / 4), 0};
+  if (listening.threshold == Threshold::kNone) {
+    const double amount = work(spacing) * listening.share;
+    return {amount, amount, 0};
+  }
   // A long deadline hides a backlog until it is large, so the bursts must leave time to catch up.
   return {work(1ms), work(spacing / 2), listening.overruns};
 }
@@ -27,8 +30,8 @@ Bursts::Bursts(ProbeClient& client, const Listening& listening, Duration tick,
       spacing_(schedule.period / listening.bursts),
       lateness_(lateness),
       steering_(steering_for(listening, spacing_)) {
-  // Both ends wait for the same ticks, so the sender is at work when this is delivered.
-  const Duration offset = schedule.active / 4;
+  // The sender's work may wait a tick to be delivered.
+  const Duration offset = std::max(schedule.active / 4, tick);
   const RealTime first = schedule.start - spacing_ * ((schedule.start - client.now()) / spacing_);
   client_.repeat_from(first + offset, spacing_, schedule.end(),
                       [this](RealTime due) { send(due); });

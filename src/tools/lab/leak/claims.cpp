@@ -147,7 +147,7 @@ std::string describe(const LeakReport& report) {
       "60% decoded, or the rate named), missed if the evidence is against it, and otherwise "
       "open.\n\n";
   for (const Claim& claim : report.claims) {
-    text += fmt::format("{:<8}{:<30}{}\n", claim.verdict, claim.sender, claim.text);
+    text += fmt::format("{:<8}{:<33}{}\n", claim.verdict, claim.sender, claim.text);
   }
   return text;
 }

@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kLongestComputation = 16ms;
 constexpr size_t kBodyBytes = 512 << 10;
+constexpr size_t kInstructionsPerByte =
+    24;  // As if it parsed them. Bodies alone cost a host little.
 constexpr uint32_t kDecoyMemoryMib = 24;
 
 std::shared_ptr<const load::Message> shared(load::Message message) {
@@ -37,7 +39,7 @@ Neighbour::Traffic Neighbour::traffic_for(const Attack& attack, double work_per_
     case Burden::kPayments:
       return always({.method = "POST",
                      .path = "/transfer",
-                     .body = R"({"from":1,"to":2,"amount":1,"work":100000})"},
+                     .body = R"({"from":1,"to":2,"amount":1,"work":250000})"},
                     1ms, 6, 512);
     case Burden::kNone:
     case Burden::kSlowCode:
@@ -68,9 +70,14 @@ Result<std::unique_ptr<Neighbour>> Neighbour::deploy(const client::Cluster& clus
                                 .memory_mib = kSmallMemoryMib,
                                 .key_limit = kSmallKeyLimit};
   if (attack.burden == Burden::kCacheMisses) deployment.env = {kCycleSetting};
+  if (attack.burden == Burden::kLargeBodies && attack.sharing != Sharing::kGateway) {
+    deployment.env = {fmt::format("WORK={}", kBodyBytes * kInstructionsPerByte)};
+  }
   // A tenant's sender would be slowed for its overruns, and its 1s would spill into its 0s. This
   // one is spared that, so that the attack is as strong as any could be.
-  if (computes(attack.burden)) deployment.release = "at-once";
+  if (computes(attack.burden) || attack.burden == Burden::kPayments) deployment.release = "at-once";
+  // At the usual speed, ordinary code takes no more than a third of a core.
+  if (attack.burden == Burden::kPayments) deployment.mips = 3 * kMipsPerCore;
   auto guest = DeployedGuest::deploy(cluster, named_afresh(deployment, "sender"), wasm);
   TERCET_TRY(guest);
 
@@ -79,6 +86,7 @@ Result<std::unique_ptr<Neighbour>> Neighbour::deploy(const client::Cluster& clus
     const api::DeployRequest single{.on = {position.hosts.back()},
                                     .gateway = position.decoy_gateway,
                                     .timing = "none",
+                                    .mips = deployment.mips,
                                     .memory_mib = kDecoyMemoryMib,
                                     .key_limit = kSmallKeyLimit};
     decoy = DeployedGuest::deploy(cluster, named_afresh(single, "decoy"), wasm);

@@ -7,8 +7,8 @@
 namespace tercet::leak {
 namespace {
 
-constexpr Duration kTimedWork = 40ms;  // So that ticks hardly count.
-constexpr int kTimings = 11;
+constexpr Duration kTimedWork = 160ms;  // So that ticks hardly count.
+constexpr int kTimings = 5;
 
 }  // namespace
 
@@ -39,6 +39,7 @@ std::optional<SpyReply> SpyReply::read(const Response& response, RealTime receiv
 api::DeployRequest named_afresh(api::DeployRequest deployment, std::string_view role) {
   deployment.name = fmt::format("leak-{}-{:06x}", role, load::Random::fresh_seed() >> 40);
   if (deployment.tenant.empty()) deployment.tenant = deployment.name;
+  deployment.data_mib = 1;
   return deployment;
 }
 

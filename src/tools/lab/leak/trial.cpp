@@ -123,13 +123,18 @@ Attack with_chosen_length(Attack attack, const LeakSettings& settings) {
 }
 
 // One copy has no threshold to find. A host takes turns among its replicas, so there a neighbour
-// shows in proportion to the receiver's own work, which it spreads over the whole symbol.
+// shows in proportion to the receiver's own work. With much of that, the host would never catch up.
 Listening listening_to_one_copy(const Attack& attack) {
   const Listening& usual = attack.listening;
-  if (!computes(usual.burden)) return {.chains = usual.chains, .work = usual.work};
-  return {.burden = usual.burden,
+  if (!attack.by_guest()) return usual;
+  const Duration period = attack.active + attack.rest;
+  const size_t bursts = period < 100ms ? usual.bursts : period / 20ms;
+  // A shorter one is lost in the jitter.
+  constexpr Duration kShortestBurst = 2ms;
+  return {.burden = computes(usual.burden) ? usual.burden : Burden::kSlowCode,
           .threshold = Threshold::kNone,
-          .bursts = std::max<size_t>(3, (attack.active + attack.rest) / 20ms),
+          .bursts = bursts,
+          .share = std::max(0.15, to_seconds(kShortestBurst) / to_seconds(period / bursts)),
           .chains = usual.chains};
 }
 
@@ -139,6 +144,7 @@ SymbolSchedule draw_schedule(const Attack& attack, const LeakSettings& settings,
   size_t symbols = settings.symbols ? settings.symbols : attack.length / period;
   if (trial.variant == "none" && attack.by_guest()) {
     symbols = std::min(symbols, std::max<size_t>(kOneCopySymbols, kOneCopyLength / period));
+    symbols = std::min<size_t>(symbols, 2 * kOneCopyLength / period);
   }
   const Duration warmup = attack.by_guest() ? std::min(kGuestsWarmup, attack.length) : kWarmup;
   return {real_now() + warmup, attack.active, period,
@@ -220,7 +226,8 @@ Result<TrialResult> run_trial(const client::Cluster& cluster, const LeakSettings
   }
   const Duration tick = tick_of(settings);
   const Listening listening =
-      trial.variant == "none" ? listening_to_one_copy(*trial.attack) : trial.attack->listening;
+      trial.variant == "none" ? listening_to_one_copy(with_chosen_length(*trial.attack, settings))
+                              : trial.attack->listening;
   double rate = trial.attack->by_guest() ? kRateBesideGuest : kRateBesideFault;
   if (trial.variant == "none" && computes(listening.burden)) rate = kRateBesideOwnWork;
   if (settings.rate > 0) rate = settings.rate;
