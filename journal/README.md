@@ -116,3 +116,4 @@ before any code.
 - [Tests that rewrite themselves](tests-that-rewrite-themselves.md): transcripts and golden files, and how a rewrite is kept from approving a bug.
 - [Checking the bound](checking-the-bound.md): what the hosts' pace could still move, a suspension that never ended, and what a strict budget costs.
 - [Files in pages](files-in-pages.md): why all of `/data` is one paged memory, and its index is thrown away.
+- [Going back](going-back.md): one savepoint for crashes and upgrades, and why it is in the replicated state.

@@ -62,6 +62,19 @@ class Encoder {
     put(items.size());
     for (const T& item : items) put(item);
   }
+  // The same bytes, several times as fast. A savepoint has thousands of numbers.
+  template <std::unsigned_integral T>
+  void put(const std::vector<T>& numbers) {
+    put(numbers.size());
+    const size_t before = out_.size();
+    out_.resize(before + numbers.size() * (8 * sizeof(T) / 7 + 1));
+    char* end = out_.data() + before;
+    for (uint64_t rest : numbers) {
+      for (; rest >= 0x80; rest >>= 7) *end++ = static_cast<char>(rest | 0x80);
+      *end++ = static_cast<char>(rest);
+    }
+    out_.resize(end - out_.data());
+  }
   template <class T>
   void put(const std::optional<T>& maybe) {
     put(maybe.has_value());

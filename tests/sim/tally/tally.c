@@ -121,15 +121,21 @@ static void check_files(void) {
   if (open_file("spoilt", 0, &file)) observe(kTallyCallResult, 0);
 }
 
-static void start_up(void) {
-  uint8_t *variables[1], text[sizeof TALLY_UPGRADE + 8];
-  if (!move_state(false) || __wasi_environ_get(variables, text) != 0) return;
-  const uint8_t* letters = text + strlen(TALLY_UPGRADE);
+// Zero if it has had none.
+static uint64_t last_upgrade(void) {
+  uint8_t *variables[1], text[sizeof TALLY_UPGRADE + 8] = {0};
+  if (__wasi_environ_get(variables, text) != 0) abort();
   uint64_t token;
-  memcpy(&token, letters, sizeof token);
+  memcpy(&token, text + strlen(TALLY_UPGRADE), sizeof token);
+  return token;
+}
+
+static void start_up(void) {
+  if (!move_state(false)) return;
+  const uint64_t token = last_upgrade();
   check_files();
   observe(kTallyUpgrade, token);
-  if (*letters != TALLY_BAD_UPGRADE) return;
+  if ((char)token != TALLY_BAD_UPGRADE) return;
   spoil_everything();
   tercet_call(TERCET_TEXT("POST"), TERCET_TEXT(TALLY_FORBIDDEN_URL), TERCET_TEXT(""),
               TERCET_TEXT(""), 1000000);
@@ -141,6 +147,8 @@ static void take_request(const tercet_event* event) {
   memcpy(&order, event->body.data, sizeof order);
   mix_text(event->body);
   if (order.action == kTallyHistory) check_files();
+  // A replica that was restored must find the same environment.
+  if (order.action != kTallyCount) mix(last_upgrade());
   const TallyEntry entry = observe(kTallyRequest, order.token);
   const int64_t period = order.amount * (int64_t)1000;
   const bool has_room = waiters < kMaxWaiting;
