@@ -49,4 +49,7 @@ each host's folder had 162 MiB. Three things made a replacement dear, and all th
 
 After that a host's folder had 97 MiB, and the same run had a longest stall of 1.1 s, at a load of 36.
 
+The first 16,000 seeds found two faults. Clearing skipped pages of zeros, so a flipped bit in one cost the guest exactly 6 µs: two replicas with different flipped bits agreed on a wrong clock, and outvoted the third.
+Every page now costs the same. And a caller was told that its guest had been stopped while the stop was still on its way into etcd, which then took the order and lost the stop.
+
 Of nine bugs planted for the simulator, it missed one: a restored replica that took its settings from etcd. Its guest read the environment only when it started. Now it does so for most kinds of request.

@@ -100,20 +100,20 @@ void History::check_against(const Errand& last) {
     }
   }
   check_order(delivered);
-  check_upgrades(parse(last.reply));
+  check_upgrades(last);
 }
 
-void History::check_upgrades(const std::vector<TallyEntry>& entries) {
+void History::check_upgrades(const Errand& last) {
   auto unseen = upgrades_;
-  for (const TallyEntry& entry : entries) {
+  for (const TallyEntry& entry : parse(last.reply)) {
     if (entry.cause != kTallyUpgrade) continue;
     const auto told = unseen.extract(last_upgrade_ = entry.token);
-    if (!told || told.mapped() == false) {
+    if (!told || told.mapped().stands == false) {
       narration_.violation("upgrade {:x} took over twice, or though it had failed", entry.token);
     }
   }
-  for (const auto& [token, stands] : unseen) {
-    if (stands == true) narration_.violation("upgrade {:x} was confirmed and is lost", token);
+  for (const auto& [token, told] : unseen) {
+    if (told.stands == true && told.when < last.first_sent) narration_.violation("upgrade {:x} was confirmed and is lost", token);
   }
 }
 

@@ -36,8 +36,12 @@ class History {
   // `last` asked for the guest's history, and was answered.
   void check_against(const Errand& last);
 
-  // What the caller of an upgrade was told, if anything.
-  void note_upgrade(uint64_t token, std::optional<bool> stands) { upgrades_[token] = stands; }
+  // What the caller of an upgrade was told, if anything, and when.
+  struct Told {
+ std::optional<bool> stands;
+ Instant when;
+};
+  void note_upgrade(uint64_t token, Told told) { upgrades_[token] = told; }
   // The token of the last that the guest had written down, when it was last checked.
   uint64_t last_upgrade() const { return last_upgrade_; }
   bool is_forgiven() const { return forgiven_; }
@@ -48,7 +52,7 @@ class History {
  private:
   std::vector<TallyEntry> parse(ByteView body) const;
   void note_entry(const TallyEntry& entry);
-  void check_upgrades(const std::vector<TallyEntry>& entries);
+  void check_upgrades(const Errand& last);
   void check_order(const std::vector<const Errand*>& delivered) const;
 
   const Narration& narration_;
@@ -57,7 +61,7 @@ class History {
   std::deque<Errand> errands_;
   std::map<uint32_t, TallyEntry> seen_;  // By place.
   std::map<uint64_t, Bytes> calls_;      // By number.
-  std::map<uint64_t, std::optional<bool>> upgrades_;
+  std::map<uint64_t, Told> upgrades_;
   uint64_t last_upgrade_ = 0;
 };
 

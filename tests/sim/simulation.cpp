@@ -125,13 +125,13 @@ void Simulation::upgrade(GuestId guest, Random& choices) {
   if (choices.percent(60)) order.wasm = tally_module() + encode(uint8_t{0}, encode(order.id));
 
   const uint64_t token = token_of(next.env);
-  clients.history_of(guest).note_upgrade(token, std::nullopt);
+  clients.history_of(guest).note_upgrade(token, {});
   narration.say("upgrade {:x} of guest {} is asked for", token, guest);
   const auto hear = [=, this](const controller::Outcome<controller::GuestStatus>& outcome) {
     narration.say("upgrade {:x}: {}", token, outcome ? "done" : outcome.error().message);
     if (outcome && is_bad) narration.violation("upgrade {:x} traps, and took over", token);
     if (outcome || outcome.error().kind != controller::Refusal::Kind::kUnavailable) {
-      clients.history_of(guest).note_upgrade(token, outcome.has_value());
+      clients.history_of(guest).note_upgrade(token, {outcome.has_value(), world.scheduler.now()});
     }
   };
   leader->node->process.loop.defer(
@@ -145,7 +145,7 @@ bool Simulation::upgrades_have_ended() {
 
 void Simulation::check_revision(GuestId guest) {
   const cluster::GuestRecord* record = census.find(guest);
-  if (!record || record->spec.upgrade || clients.history_of(guest).is_forgiven()) return;
+  if (!record || clients.history_of(guest).is_forgiven()) return;
   if (token_of(record->spec.env) != clients.history_of(guest).last_upgrade()) {
     narration.violation("etcd says that guest {} runs another revision than it does", guest);
   }
@@ -207,10 +207,17 @@ void Simulation::demand_progress() {
           [&] { return clients.call_attempts().has_reported(guest) || !census.find(guest); });
 
     const Errand* last = nullptr;
-    // A replica that is rebuilt from a later snapshot never gives this reply, so ask again.
-    for (int asked = 0; !last || (census.find(guest) && !replicas_agree(guest)); ++asked) {
+    // A replica that is rebuilt from a later snapshot never gives this reply, so ask again. Do so
+    // too if an order that was slow on its way into etcd has come meanwhile.
+    uint64_t upgrades = 0;
+    const auto is_settled = [&] {
+      const cluster::GuestRecord* record = census.find(guest);
+      return !record || (replicas_agree(guest) && !record->spec.upgrade && record->upgraded.number == upgrades);
+    };
+    for (int asked = 0; !last || !is_settled(); ++asked) {
       if (asked == 20) narration.violation("the replicas of guest {} never agree", guest);
       if (asked > 1) pass(1s);
+      if (census.find(guest)) upgrades = census.find(guest)->upgraded.number;
       last = &clients.send(guest, kTallyHistory, 0, {.stamps_key = true});
       await("a last reply", kTimeToRecover, [&] { return last->answered || !census.find(guest); });
       pass(2 * kPollPeriod);

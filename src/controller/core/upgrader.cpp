@@ -168,16 +168,20 @@ void Upgrader::tick() {
 
 void Upgrader::answer_if_ended(Place caller) {
   const Guest* guest = state_.find(caller->order.from.id);
-  if (!guest) return finish(caller, was_stopped(caller->order));
+  if (!guest) return finish_once_committed(caller, was_stopped(caller->order));
   const UpgradeOutcome& ended = guest->record.upgraded;
   if (ended.number < *caller->number) return;
-  Outcome<GuestStatus> outcome = reporter_.describe(*guest);
   if (!ended.failure.empty()) {
-    outcome = refuse(Kind::kUndone, "{} was not upgraded, and is as it was: {}", guest->name(),
-                     ended.failure);
-  } else if (!guest->report || guest->is(GuestState::kRecovering)) {
-    return;  // A new epoch has yet to begin.
+    return finish_once_committed(caller, refuse(Kind::kUndone, "{} was not upgraded, and is as it was: {}", guest->name(),
+                     ended.failure));
   }
+  // If the guest was held, a new epoch has yet to begin.
+  if (!guest->report || guest->is(GuestState::kRecovering)) return;
+  finish_once_committed(caller, reporter_.describe(*guest));
+}
+
+// Until then etcd may yet take the order and lose what followed it, a stop included.
+void Upgrader::finish_once_committed(Place caller, const Outcome<GuestStatus>& outcome) {
   const Done<GuestStatus> done = std::move(caller->done);
   callers_.erase(caller);
   chain_.when_committed([done, outcome](const Outcome<>& committed) {

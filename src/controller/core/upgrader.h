@@ -41,6 +41,7 @@ class Upgrader {
   void place_order(Place caller);
   void conclude(const Guest& guest, const UpgradeOutcome& outcome);
   void answer_if_ended(Place caller);
+  void finish_once_committed(Place caller, const Outcome<GuestStatus>& outcome);
   void finish(Place caller, Outcome<GuestStatus> outcome);
 
   const cluster::Context& context_;

@@ -244,8 +244,10 @@ void Supervisor::clear_some(VirtualTime at) {
   const size_t end = std::min(plain_.cleared + kBytesClearedAtOnce, memory.size());
   for (size_t& offset = plain_.cleared; offset < end; offset += kPageSize) {
     process_->charge(cost::kClearedPage);
-    if (is_zero_page(memory.read(offset, kPageSize).data())) continue;
-    std::fill_n(memory.write(offset, kPageSize), kPageSize, 0);
+    // Every page counts as kept. If one of zeros did not, any two replicas with a flipped bit each
+    // would be late by the same page, and could outvote the third.
+    char* page = memory.write(offset, kPageSize);
+    if (!is_zero_page(page)) std::fill_n(page, kPageSize, 0);
   }
   if (plain_.is_trial) charge_for_kept_pages();
 }
