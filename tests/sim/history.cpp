@@ -113,7 +113,8 @@ void History::check_upgrades(const Errand& last) {
     }
   }
   for (const auto& [token, told] : unseen) {
-    if (told.stands == true && told.when < last.first_sent) narration_.violation("upgrade {:x} was confirmed and is lost", token);
+    if (told.stands == true && told.when < last.first_sent)
+      narration_.violation("upgrade {:x} was confirmed and is lost", token);
   }
 }
 

@@ -38,9 +38,9 @@ class History {
 
   // What the caller of an upgrade was told, if anything, and when.
   struct Told {
- std::optional<bool> stands;
- Instant when;
-};
+    std::optional<bool> stands;
+    Instant when;
+  };
   void note_upgrade(uint64_t token, Told told) { upgrades_[token] = told; }
   // The token of the last that the guest had written down, when it was last checked.
   uint64_t last_upgrade() const { return last_upgrade_; }

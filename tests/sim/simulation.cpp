@@ -212,7 +212,8 @@ void Simulation::demand_progress() {
     uint64_t upgrades = 0;
     const auto is_settled = [&] {
       const cluster::GuestRecord* record = census.find(guest);
-      return !record || (replicas_agree(guest) && !record->spec.upgrade && record->upgraded.number == upgrades);
+      return !record || (replicas_agree(guest) && !record->spec.upgrade &&
+                         record->upgraded.number == upgrades);
     };
     for (int asked = 0; !last || !is_settled(); ++asked) {
       if (asked == 20) narration.violation("the replicas of guest {} never agree", guest);

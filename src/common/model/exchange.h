@@ -80,7 +80,7 @@ enum class OutputKind : uint8_t {
   kCall,     // `id` counts the guest's calls; `payload` is a Call.
   kLog,      // `id` counts the guest's writes to stdout and stderr; `payload` is the text.
   kHalt,     // The guest trapped or exited. `id` is its revision; `payload` is the reason.
-  kUpgrade,  // An upgrade has ended. `id` and `payload` are the members of its UpgradeOutcome.
+  kUpgrade,  // An upgrade has ended. `id` is its number; `payload` is an UpgradeOutcome.
 };
 
 // The reason of a halt that is no failure.

@@ -37,9 +37,11 @@ struct Revision {
 struct Upgrade {
   Revision to;
   bool force = false;  // The old program is given no time to finish or to save.
+  // An etcd that was restored or rebuilt may give a number out for a second time.
+  uint64_t nonce = 0;
 
   bool operator==(const Upgrade&) const = default;
-  TERCET_FIELDS(to, force)
+  TERCET_FIELDS(to, force, nonce)
 };
 
 // A module that the guest no longer runs, but that a replica may need on its way from a snapshot.
@@ -53,9 +55,14 @@ struct RetiredModule {
 struct UpgradeOutcome {
   uint64_t number = 0;  // Zero if there has been no upgrade.
   std::string failure;  // Why the old program goes on. Empty if the new one has taken over.
+  uint64_t nonce = 0;   // The order's.
+
+  bool is_of(const Upgrade& order) const {
+    return number == order.to.number && nonce == order.nonce;
+  }
 
   bool operator==(const UpgradeOutcome&) const = default;
-  TERCET_FIELDS(number, failure)
+  TERCET_FIELDS(number, failure, nonce)
 };
 
 }  // namespace tercet

@@ -66,7 +66,8 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
   spec.upgrade = order.upgrade;
   // A copy of etcd may be older than the guest's log.
   const uint64_t reported = guest->report ? guest->report->upgrade.number : 0;
-  spec.upgrade->to.number = std::max(record.upgraded.number, reported) + 1;
+  spec.upgrade->to.number = std::max({record.upgraded.number, spec.revision, reported}) + 1;
+  spec.upgrade->nonce = checksum(order.id);
   if (!spec.first_revision) spec.first_revision = revision_of(spec);
   record.upgrade_id = order.id;
 
@@ -133,10 +134,10 @@ void Upgrader::review(GuestId id) {
 
 void Upgrader::conclude(const Guest& guest, const UpgradeOutcome& outcome) {
   GuestRecord record = guest.record;
-  const Revision tried = std::exchange(record.spec.upgrade, std::nullopt)->to;
+  const Upgrade order = *std::exchange(record.spec.upgrade, std::nullopt);
+  const Revision& tried = order.to;
   record.upgraded = outcome;
-  if (outcome.number != tried.number)
-    record.upgraded.failure = "etcd was behind the guest: try again";
+  if (!outcome.is_of(order)) record.upgraded.failure = "etcd was behind the guest: try again";
   const bool stands = record.upgraded.failure.empty();
   retire(record.spec, stands ? record.spec.module : tried.module, outcome.number);
   if (stands) record.spec = revised(record.spec, tried);
@@ -172,8 +173,9 @@ void Upgrader::answer_if_ended(Place caller) {
   const UpgradeOutcome& ended = guest->record.upgraded;
   if (ended.number < *caller->number) return;
   if (!ended.failure.empty()) {
-    return finish_once_committed(caller, refuse(Kind::kUndone, "{} was not upgraded, and is as it was: {}", guest->name(),
-                     ended.failure));
+    return finish_once_committed(
+        caller, refuse(Kind::kUndone, "{} was not upgraded, and is as it was: {}", guest->name(),
+                       ended.failure));
   }
   // If the guest was held, a new epoch has yet to begin.
   if (!guest->report || guest->is(GuestState::kRecovering)) return;

@@ -325,8 +325,8 @@ void GuestFrontend::reply(const Output& output, RealTime leave_at) {
 }
 
 void GuestFrontend::end_upgrade(const Output& output) {
-  upgrade_ = {output.id, Bytes(output.payload.view())};
-  if (upgrade_.failure.empty() && spec_.upgrade && spec_.upgrade->to.number == output.id) {
+  upgrade_ = decode<UpgradeOutcome>(output.payload).value_or(upgrade_);
+  if (upgrade_.failure.empty() && spec_.upgrade && upgrade_.is_of(*spec_.upgrade)) {
     adopt(revised(spec_, spec_.upgrade->to));
   }
 }

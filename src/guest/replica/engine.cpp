@@ -229,7 +229,7 @@ void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
              : fmt::format("[tercet: upgrade {} is undone: {}]\n", outcome.number, outcome.failure),
       at);
   emit(plain_.upgrade_ended.emplace(
-      Output{OutputKind::kUpgrade, outcome.number, at, SharedBytes(outcome.failure)}));
+      Output{OutputKind::kUpgrade, outcome.number, at, SharedBytes(encode(outcome))}));
   if (!stands) return plain_.calls.close_after(plain_.calls_before_upgrade);
 
   const GuestSpec& spec = supervisor_.spec();

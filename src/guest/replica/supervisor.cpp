@@ -282,7 +282,8 @@ void Supervisor::abort(std::string why) {
 }
 
 void Supervisor::end_upgrade(VirtualTime at) {
-  plain_.outcome = {plain_.order->upgrade.to.number, std::move(plain_.order->failure)};
+  plain_.outcome = {plain_.order->upgrade.to.number, std::move(plain_.order->failure),
+                    plain_.order->upgrade.nonce};
   plain_.order.reset();
   plain_.is_trial = false;
   std::erase_if(executables_, [&](const auto& item) { return item.first != spec_.module; });

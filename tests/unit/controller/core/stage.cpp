@@ -29,6 +29,7 @@ void Stage::start_host(const std::string& id, uint32_t slots, const std::string&
   const std::string machine = machine_of.try_emplace(id, id).first->second;
   HostRecord self{{.id = id, .machine = machine}, id + ":" + port};
   self.slots = slots;
+  self.mips = mips_of_hosts;
   referee_.add_host(id, machine, slots);
   host.agent.emplace(
       host.context(), self,
@@ -150,6 +151,8 @@ void Stage::play_gateway(Gateway& gateway) {
     }
     if (report.state != GuestState::kRecovering) report.slip_debt = slip_debts[guest];
     report.counters.rebuilds += last.wants_swap && !assignment.learner;
+    report.upgrade = upgrade_outcomes[guest];
+    report.settled_upgrade = settled_upgrade;
     gateway.reports[guest] = report;
     if (encode(report) != encode(last)) gateway.agent->report(report);
   }

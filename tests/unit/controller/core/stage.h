@@ -97,8 +97,11 @@ class Stage : public testing::Test {
   std::map<GuestId, Ailment> ailments;
   std::map<GuestId, Duration> slip_debts;         // At first, what it was born with and its start.
   std::map<std::string, std::string> machine_of;  // A node that is not here has its own.
-  bool swaps_held = false;                        // Learners never become ready.
-  bool recoveries_held = false;                   // No later epoch gets the log.
+  std::map<GuestId, UpgradeOutcome> upgrade_outcomes;
+  uint64_t settled_upgrade = 0;
+  uint32_t mips_of_hosts = 0;    // Their budget.
+  bool swaps_held = false;       // Learners never become ready.
+  bool recoveries_held = false;  // No later epoch gets the log.
   size_t learners_added = 0;
 
  private:

@@ -64,7 +64,7 @@ void Driver::order_upgrade(const GuestSpec& next, VirtualTime at, bool force) {
 std::string Driver::upgrade(const GuestSpec& next, bool force) {
   order_upgrade(next, now_, force);
   for (Duration span = 1ms; replica_->is_upgrading(); span *= 2) run_for(span);
-  return Bytes(outputs_of(OutputKind::kUpgrade).back().payload.view());
+  return decode<UpgradeOutcome>(outputs_of(OutputKind::kUpgrade).back().payload).value().failure;
 }
 
 void Driver::run_for(Duration span) {

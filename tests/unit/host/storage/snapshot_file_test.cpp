@@ -64,6 +64,20 @@ TEST_F(SnapshotFileTest, BeginsAtGenesis) {
   EXPECT_TRUE(holds_state());
 }
 
+TEST_F(SnapshotFileTest, LeavesOutPagesThatHaveBecomeZeros) {
+  advance(make_delta('a', 0, 600));
+  // The first extends the file, and the later ones make it be rewritten.
+  for (const PageId count : {3, 500, 590}) {
+    Delta delta = make_delta('b', 0, count);
+    std::fill(delta.data.begin() + kPageSize, delta.data.end() - kPageSize, 0);
+    advance(delta);
+    std::erase_if(state.pages, [](const auto& page) { return is_zero_page(page.second.data()); });
+    EXPECT_TRUE(holds_state());
+    reopen();
+    EXPECT_TRUE(holds_state());
+  }
+}
+
 TEST_F(SnapshotFileTest, GivesEachPageOnceInItsNewestForm) {
   advance(make_delta('a', 0, 600));
   advance(make_delta('b', 250, 20));

@@ -1,0 +1,97 @@
+#include "cluster/membership/keys.h"
+#include "common/base/hash.h"
+#include "unit/controller/core/stage.h"
+
+namespace tercet::controller {
+namespace {
+
+using testing::HasSubstr;
+using Answer = std::shared_ptr<std::optional<Outcome<GuestStatus>>>;
+
+class Upgrading : public Stage {
+ protected:
+  Upgrading() {
+    mips_of_hosts = 1000;
+    start_cluster(5);
+    shop = deploy("shop", {{"h1"}, {"h2"}, {"h3"}}).value().spec;
+  }
+
+  Answer order(const std::string& id, Bytes wasm, uint32_t mips = kMipsPerCore) {
+    UpgradeOrder order{id, status("shop").spec, {revision_of(shop)}, std::move(wasm)};
+    order.upgrade.to.mips = mips;
+    Answer answer = std::make_shared<Answer::element_type>();
+    leader().upgrade(order,
+                     [answer](Outcome<GuestStatus> outcome) { *answer = std::move(outcome); });
+    EXPECT_TRUE(eventually([&] { return answer->has_value() || record("shop").spec.upgrade; }));
+    return answer;
+  }
+  void end(const std::string& failure) {
+    const Upgrade order = record("shop").spec.upgrade.value();
+    upgrade_outcomes[shop.id] = {order.to.number, failure, order.nonce};
+  }
+  Outcome<GuestStatus> await(const Answer& answer) {
+    EXPECT_TRUE(eventually([&] { return answer->has_value(); }));
+    return answer->value();
+  }
+  bool stores(ByteView wasm) {
+    return count_keys(cluster::keys::kModules + to_hex(sha256(wasm))) > 0;
+  }
+
+  GuestSpec shop;
+};
+
+TEST_F(Upgrading, KeepsTheOldModuleUntilNoReplicaCanNeedIt) {
+  const Answer answer = order("one", "new module");
+  EXPECT_TRUE(eventually([&] { return hosts.at("h2").configs.at(0).spec.upgrade.has_value(); }));
+  end("");
+  EXPECT_EQ(await(answer).value().spec.module, to_hex(sha256("new module")));
+  wait(60s);
+  EXPECT_TRUE(stores("module"));
+
+  settled_upgrade = 1;
+  EXPECT_TRUE(eventually([&] { return !stores("module"); }, 60s));
+  EXPECT_TRUE(stores("new module"));
+}
+
+TEST_F(Upgrading, IsFinishedByTheNextLeaderAndCarriedOutOnce) {
+  order("one", "new module");
+  kill(leader_id());
+  end("");
+  ASSERT_TRUE(eventually([&] { return record("shop").spec.revision == 1; }));
+  EXPECT_EQ(await(order("one", "new module")).value().spec.revision, 1);
+  EXPECT_FALSE(record("shop").spec.upgrade);
+}
+
+TEST_F(Upgrading, CountsTheLargerOfTheOldAndTheNewLimits) {
+  EXPECT_EQ(await(order("too much", "", 1001)).error().kind, Refusal::Kind::kNoRoom);
+  const auto deploy_beside = [&] {
+    return ask<GuestStatus>([&](auto done) {
+      leader().deploy({{.name = "other", .mips = 500}, "module", {{"h1"}, {"h4"}, {"h5"}}}, done);
+    });
+  };
+  const Answer answer = order("less", "", 500);
+  EXPECT_FALSE(deploy_beside());
+  end("");
+  EXPECT_TRUE(await(answer));
+  EXPECT_TRUE(deploy_beside());
+}
+
+TEST_F(Upgrading, ThatFailsChangesNoSettingAndTakesOneAtATime) {
+  const Answer answer = order("one", "new module", 100);
+  EXPECT_EQ(await(order("two", "")).error().kind, Refusal::Kind::kNotYet);
+  end("it trapped");
+  EXPECT_THAT(await(answer).error().message, HasSubstr("it trapped"));
+  EXPECT_EQ(revision_of(record("shop").spec), revision_of(shop));
+}
+
+TEST_F(Upgrading, IsNotConfusedWithAnEarlierOneOfTheSameNumber) {
+  const Answer answer = order("one", "new module");
+  upgrade_outcomes[shop.id] = {.number = 1, .nonce = 7};
+  EXPECT_THAT(await(answer).error().message, HasSubstr("try again"));
+  EXPECT_EQ(record("shop").spec.module, shop.module);
+  order("again", "new module");
+  EXPECT_EQ(record("shop").spec.upgrade.value().to.number, 2);
+}
+
+}  // namespace
+}  // namespace tercet::controller
