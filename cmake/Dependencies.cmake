@@ -13,6 +13,7 @@ find_package(wabt REQUIRED)
 pkg_check_modules(nghttp2 REQUIRED IMPORTED_TARGET libnghttp2)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 
 # It exists only for x86-64. Without it, links leave their records to OpenSSL.
 add_library(ipsec_mb INTERFACE)

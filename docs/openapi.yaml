@@ -137,6 +137,68 @@ paths:
         "507": {$ref: "#/components/responses/Problem", description: One of its hosts has no room for the new limits.}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/protected-guests/{guest}:
+    parameters: [$ref: "#/components/parameters/guest"]
+    delete:
+      summary: Stop a guest even if it is protected.
+      operationId: stopProtectedGuest
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/guests/{guest}/backup:
+    parameters: [$ref: "#/components/parameters/guest"]
+    post:
+      summary: Make a backup, which then waits for 30 s to be downloaded.
+      operationId: backUpGuest
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "200":
+          description: The file, as docs/formats.md describes it, is ready.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Parcel"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/downloads/{piece}:
+    parameters: [{name: piece, in: path, required: true, description: "ID.OFFSET", schema: {type: string}}]
+    get:
+      summary: Up to 2 MiB of a backup. Its last piece ends the download.
+      operationId: download
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "200": {description: The bytes., content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/uploads/{piece}:
+    parameters: [{name: piece, in: path, required: true, description: "ID.OFFSET", schema: {type: string}}]
+    put:
+      summary: The next 2 MiB or less of a backup's state, under an id of the caller's choice.
+      operationId: upload
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      requestBody: {required: true, content: {application/octet-stream: {}}}
+      responses:
+        "204": {description: Taken.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/uploads/{id}/restore:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    post:
+      summary: Start a guest from the state that was uploaded, and wait until it serves.
+      operationId: restoreGuest
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Deployment"}}}}
+      responses:
+        "200":
+          description: The guest.
+          content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/Guest"}, {$ref: "#/components/schemas/TenantGuest"}]}}}
+        "400": {$ref: "#/components/responses/Problem", description: "The state, the module or a setting is refused."}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/guests/{guest}/logs:
     parameters: [$ref: "#/components/parameters/guest"]
     get:
@@ -429,6 +491,44 @@ paths:
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/LogEntry"}}}}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/hosted/{id}/snapshot:
+    parameters: [{name: id, in: path, required: true, schema: {type: integer}}]
+    post:
+      summary: Have a guest's replicas store a snapshot, for a controller that makes a backup.
+      operationId: orderSnapshot
+      tags: [gateway]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/SnapshotOrder"}}}}
+      responses:
+        "200":
+          description: The index that it will have at least.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SnapshotOrder"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/hosted/{id}/export:
+    parameters: [{name: id, in: path, required: true, schema: {type: integer}}]
+    post:
+      summary: Make a backup's state from that snapshot, once this host has stored it.
+      operationId: exportState
+      tags: [host]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/SnapshotOrder"}}}}
+      responses:
+        "200":
+          description: It waits to be downloaded.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Parcel"}}}
+        "409": {$ref: "#/components/responses/Problem", description: Another snapshot is needed.}
+        "413": {$ref: "#/components/responses/Problem", description: It is too large.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/exports/{piece}:
+    parameters: [{name: piece, in: path, required: true, description: "ID.OFFSET", schema: {type: string}}]
+    get:
+      summary: Up to 2 MiB of that.
+      operationId: downloadExport
+      tags: [host]
+      responses:
+        "200": {description: The bytes., content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/hosted/{id}/decisions:
     parameters: [{name: id, in: path, required: true, schema: {type: integer}}]
     get:
@@ -503,6 +603,9 @@ components:
         allowed_calls: {type: array, items: {type: string}, description: "The origins that the guest may call."}
         caller_token: {type: string, description: "Callers must then present it."}
         credential_headers: {type: array, items: {type: string}, description: "Further headers that a repeated key must bring unchanged."}
+        protect: {type: boolean, default: false, description: "Stopping it then gets 403."}
+        former_tenant: {type: string, description: "For a restore by the operator that names no tenant."}
+        caller_token_hash: {type: string, description: "For a restore that gives no token. SHA-256, in hex."}
         restart_on_crash: {type: boolean, default: false, description: "After a crash that cannot be undone, it starts again on its files."}
         host_name: {type: string, description: "A DNS name at which the guest has the whole path. A tenant's must be under `TENANT.DOMAIN`, for a `--tenant-domain` of the controllers."}
         ignored_headers: {type: array, items: {type: string}, description: "Headers that look like credentials, but may change on a retry."}
@@ -546,6 +649,18 @@ components:
         caller_token: {type: [string, "null"], description: Empty to let anyone call it.}
         restart_on_crash: {type: [boolean, "null"]}
         force: {type: boolean, default: false, description: The old program is given no time to finish or to save.}
+
+    Parcel:
+      type: object
+      properties:
+        id: {type: string}
+        size: {type: integer}
+
+    SnapshotOrder:
+      type: object
+      properties:
+        at_least: {type: integer, description: "An index in the guest's log. 0 for a later one than all so far."}
+        revision: {type: integer}
 
     TenantGuest:
       type: object

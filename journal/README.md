@@ -117,3 +117,4 @@ before any code.
 - [Checking the bound](checking-the-bound.md): what the hosts' pace could still move, a suspension that never ended, and what a strict budget costs.
 - [Files in pages](files-in-pages.md): why all of `/data` is one paged memory, and its index is thrown away.
 - [Going back](going-back.md): one savepoint for crashes and upgrades, and why it is in the replicated state.
+- [A backup is a deployment](a-backup-is-a-deployment.md): how a state gets to three hosts, what a backup must not tell, and a restore that was confirmed too early.

@@ -31,6 +31,10 @@ target_link_libraries(mutate_modules PRIVATE module_mutator)
 add_dependencies(tests mutate_modules)
 
 tercet_fuzzer(wasm module_mutator tercet::guest::replica)
+tercet_fuzzer(backup tercet::cluster::api tercet::guest::replica)
+target_compile_definitions(backup_fuzzer PRIVATE
+                           TERCET_PUPPET_WASM="${PROJECT_BINARY_DIR}/tests/unit/guest/replica/puppet.wasm")
+add_dependencies(backup_fuzzer puppet_wasm)
 tercet_fuzzer(files files_kit)
 tercet_fuzzer(http tercet::gateway::front)
 tercet_fuzzer(http2 tercet::platform::http)

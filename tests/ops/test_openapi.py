@@ -96,6 +96,7 @@ class Description(ClusterTest):
     def test_every_operation_answers_as_described(self):
         guest = self.deploy_and_call()
         self.look_at(guest)
+        self.back_up_and_restore(guest)
         self.manage()
         self.assertCountEqual(self.called, OPERATIONS)
 
@@ -130,6 +131,23 @@ class Description(ClusterTest):
         for node in NODES.values():
             for name in ("getHealth", "getMetrics", "getCounters", "getRoutes"):
                 self.call(name, 200, node=node)
+
+    def back_up_and_restore(self, guest):
+        parcel = self.call("backUpGuest", 200, guest="shop").json
+        self.assertEqual(len(self.call("download", 200, piece=parcel["id"] + ".0").body), parcel["size"])
+        self.call("download", 404, piece=parcel["id"] + ".0")
+
+        order = self.call("orderSnapshot", 200, {"at_least": 1, "revision": 0}, id=guest["id"]).json
+        order["revision"] = self.cluster.guest("shop")["revision"]
+        wait_until("h1 has the snapshot", lambda: self.send("exportState", order, id=guest["id"]).status == 200)
+        parcel = self.call("exportState", 200, order, id=guest["id"]).json
+        self.call("upload", 204, self.call("downloadExport", 200, piece=parcel["id"] + ".0").body, piece="a.0")
+        module = base64.b64encode(wasm("hello").read_bytes()).decode()
+        copy = {"name": "copy", "wasm": module, "protect": True, "on": ["h4", "h5", "h6"]}
+        self.call("restoreGuest", 404, copy, who="tenant", id="a")
+        self.call("restoreGuest", 200, copy, id="a")
+        self.call("stopGuest", 403, guest="copy")
+        self.call("stopProtectedGuest", 204, guest="copy")
 
     def manage(self):
         harmless = {name: {"integer": 0, "number": 0, "boolean": False, "array": []}[member["type"]]

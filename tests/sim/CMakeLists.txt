@@ -14,7 +14,8 @@ add_dependencies(tests simulate)
 # As many seeds as the stories have shares, so that a new story takes none from the others.
 add_test(NAME sim.seeds COMMAND simulate --seeds 2220 --probes)
 foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
-              wrong-calendar all-calendars-wrong etcd-restored etcd-lost many-tenants upgrades
+              wrong-calendar all-calendars-wrong etcd-restored etcd-lost many-tenants
+              upgrades restores
               one-slow-host slow-replicas same-slips ladder-outlives)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
 endforeach()

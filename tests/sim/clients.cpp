@@ -71,6 +71,16 @@ void Clients::send_burst(GuestId guest, int count, Duration span) {
   }
 }
 
+void Clients::inherit(GuestId original, GuestId copy, Instant began) {
+  history_of(copy).inherit_upgrades(history_of(original), began);
+  for (size_t at = 0, count = clients_.size(); at < count; ++at) {
+    const Client& client = clients_[at];
+    if (client.guest != original) continue;
+    Errand& errand = history_of(copy).inherit(client.errand, began);
+    if (errand.answered) clients_.push_back({copy, errand, client.manner, /*waiting=*/false});
+  }
+}
+
 void Clients::repeat_old_requests(GuestId guest) {
   int left = 4;
   for (Client& client : clients_) {

@@ -32,6 +32,10 @@ class Clients {
   // `count` of them at uneven times within `span`.
   void send_burst(GuestId guest, int count, Duration span);
 
+  // `copy` was restored from a backup of `original` that began at `began`. It has the same past up
+  // to then, and the same clients may repeat their requests to it.
+  void inherit(GuestId original, GuestId copy, Instant began);
+
   // The first few clients that were answered under a key ask once more.
   void repeat_old_requests(GuestId guest);
 

@@ -10,6 +10,21 @@ Errand& History::add(const TallyOrder& order, Instant now) {
   return errands_.emplace_back(Errand{order, now});
 }
 
+Errand& History::inherit(const Errand& errand, Instant began) {
+  Errand& copy = add(errand.order, errand.first_sent);
+  copy.attempts_not_refused = 1;
+  if (errand.acknowledged && *errand.acknowledged < began) copy.acknowledged = errand.acknowledged;
+  if (!errand.answered || *errand.answered >= began || errand.reply.empty()) return copy;
+  note_reply(copy, {.status = 200, .body = errand.reply}, *errand.answered);
+  return copy;
+}
+
+void History::inherit_upgrades(const History& original, Instant began) {
+  for (const auto& [token, told] : original.upgrades_) {
+    note_upgrade(token, told.when < began ? told : Told{});
+  }
+}
+
 std::vector<TallyEntry> History::parse(ByteView body) const {
   if (body.empty() || body.size() % sizeof(TallyEntry) != 0) {
     narration_.violation("guest {} let out {} bytes that it cannot have made", guest_, body.size());

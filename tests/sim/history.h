@@ -29,6 +29,10 @@ class History {
   History(const Narration& narration, GuestId guest) : narration_(narration), guest_(guest) {}
 
   Errand& add(const TallyOrder& order, Instant now);
+  // For a guest that was restored from a backup, which began at `began`. What was not acknowledged
+  // by then may be in it or not. Returns the copy of `errand`.
+  Errand& inherit(const Errand& errand, Instant began);
+  void inherit_upgrades(const History& original, Instant began);
   void note_reply(Errand& errand, const Response& response, Instant now);
   void note_call(uint64_t number, ByteView body);
   const Errand& errand_behind(ByteView call) const;

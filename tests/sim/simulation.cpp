@@ -97,12 +97,27 @@ void Simulation::await(const char* what, Duration patience,
 
 void Simulation::deploy(const std::string& name, const std::string& tenant,
                         const std::vector<HostId>& on) {
-  Machine* leader = fleet.leader();
-  if (!leader) return;
   controller::Deployment deployment{spec_, tally_module(), on};
   deployment.spec.name = name;
   deployment.spec.tenant = tenant;
-  leader->node->process.loop.defer([this, leader, deployment] {
+  start(std::move(deployment));
+}
+
+// The modules of upgrades differ from the first only by a custom section.
+void Simulation::restore(const std::string& name, const GuestSpec& original,
+                         std::shared_ptr<const Bytes> origin) {
+  controller::Deployment deployment{.spec = revised(spec_, revision_of(original)),
+                                    .wasm = tally_module(),
+                                    .origin = std::move(origin)};
+  deployment.spec.name = name;
+  deployment.spec.revision = 0;
+  start(std::move(deployment));
+}
+
+void Simulation::start(controller::Deployment deployment) {
+  Machine* leader = fleet.leader();
+  if (!leader) return;
+  leader->node->process.loop.defer([this, leader, deployment = std::move(deployment)] {
     leader->controller()->controller().deploy(deployment, [this](const auto& outcome) {
       if (!outcome) narration.say("a deployment is refused: {}", outcome.error().message);
     });

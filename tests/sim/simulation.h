@@ -32,6 +32,9 @@ class Simulation {
   // Asks the leader, if there is one, and does not wait.
   void deploy(const std::string& name, const std::string& tenant = {},
               const std::vector<HostId>& on = {});
+  // Likewise, with the settings that `original` has.
+  void restore(const std::string& name, const GuestSpec& original,
+               std::shared_ptr<const Bytes> origin);
   // Likewise. It may bring a new module and new limits, and may be one that fails.
   void upgrade(GuestId guest, Random& choices);
   // A few requests a second to each guest, in clumps.
@@ -66,6 +69,7 @@ class Simulation {
 
  private:
   void observe(Machine& machine, GuestId guest, const trace::Event& event);
+  void start(controller::Deployment deployment);
   bool all_healthy();
   bool upgrades_have_ended();
   void check_revision(GuestId guest);

@@ -11,6 +11,7 @@
 #include "sim/etcd_restored.h"
 #include "sim/many_tenants.h"
 #include "sim/noisy_neighbour.h"
+#include "sim/restores_story.h"
 #include "sim/scenes.h"
 #include "sim/schedule_stories.h"
 #include "sim/slow_guests.h"
@@ -314,6 +315,7 @@ constexpr std::array kStories = {
     Story{"wrong-calendar", 0, one_wrong_calendar},
     Story{"all-calendars-wrong", 0, all_calendars_wrong},
     Story{"upgrades", 0, upgrades_among_faults},
+    Story{"restores", 0, restores_among_faults},
     Story{"many-tenants", 0, many_tenants},
     Story{"etcd-restored", 0, etcd_restored},
     Story{"etcd-lost", 0, etcd_lost},

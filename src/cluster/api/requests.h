@@ -51,11 +51,13 @@ struct DeployRequest : Pacing {
   std::vector<std::string> ignored_headers;
   bool restart_on_crash = false;
   std::string host_name;
+  bool protect = false;
 
   TERCET_FIELDS(name, tenant, restart_on_crash, env, on, gateway, timing, release, tick_ms,
                 delay_ms, grace_ms, deadline_ms, slip_burst, slip_refill_ms, mips, memory_mib,
                 rate_limit, key_limit, key_lifetime_s, allowed_calls, caller_token,
-                credential_headers, ignored_headers, bandwidth_mib, data_mib, data_path, host_name)
+                credential_headers, ignored_headers, bandwidth_mib, data_mib, data_path, host_name,
+                protect)
 };
 
 // What is left out stays as it is.
@@ -84,6 +86,34 @@ struct ModuleUpload {
   std::string wasm;  // In base64.
 
   TERCET_FIELDS(wasm)
+};
+
+// What a backup says of its guest that no DeployRequest can. In a request to restore, its members
+// are beside those of the deployment.
+struct Provenance {
+  std::string former_tenant;      // For the operator, who may choose another.
+  std::string caller_token_hash;  // Unless the deployment gives a token.
+
+  TERCET_FIELDS(former_tenant, caller_token_hash)
+};
+
+// Bytes that wait on an admin port to be downloaded.
+struct Parcel {
+  // Uploads and downloads go this much at a time.
+  static constexpr size_t kPieceSize = 2 << 20;
+
+  std::string id;
+  uint64_t size = 0;
+
+  TERCET_FIELDS(id, size)
+};
+
+// From a controller to a gateway and back, and then to a host.
+struct SnapshotOrder {
+  uint64_t at_least = 0;  // Its index in the log. Zero for one that is later than all so far.
+  uint64_t revision = 0;  // That the guest must have in it.
+
+  TERCET_FIELDS(at_least, revision)
 };
 
 struct MoveRequest {

@@ -48,8 +48,8 @@ void HostAgent::follow(const std::vector<Store::Item>& changes) {
 
 bool HostAgent::needs(const std::string& module) const {
   return std::ranges::any_of(placements_, [&](const auto& entry) {
-    return entry.second.config &&
-           std::ranges::count(modules_of(entry.second.config->spec), module) != 0;
+    const auto& config = entry.second.config;
+    return config && std::ranges::count(modules_of(config->spec), module) != 0;
   });
 }
 

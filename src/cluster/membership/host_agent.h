@@ -37,6 +37,12 @@ class HostAgent {
 
   // Tries for as long as a guest here needs the module. Calls `done` with verified bytes only.
   void fetch_module(const std::string& hash, std::function<void(Bytes wasm)> done);
+  // The same for a restored guest's origin, which etcd may no longer have. So it is sought only for
+  // as long as `asker` lives.
+  void fetch_origin(const std::string& hash, std::function<void(Bytes)> done,
+                    std::weak_ptr<char> asker) {
+    modules_.fetch(hash, std::move(done), std::move(asker));
+  }
   size_t bytes_fetched(const std::string& hash) const { return modules_.bytes_fetched(hash); }
 
   // For Host::Options::on_inventory.

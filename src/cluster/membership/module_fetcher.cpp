@@ -15,9 +15,10 @@ constexpr Duration kRetry = 250ms;
 ModuleFetcher::ModuleFetcher(const Context& context, Needed needed)
     : context_(context), needed_(std::move(needed)) {}
 
-void ModuleFetcher::fetch(const std::string& hash, Done done) {
+void ModuleFetcher::fetch(const std::string& hash, Done done, std::weak_ptr<char> asker) {
   const auto [at, is_new] = fetches_.try_emplace(hash);
   at->second.waiting.push_back(std::move(done));
+  if (!asker.expired()) at->second.askers.push_back(std::move(asker));
   if (!is_new) return;
   at->second.retry = context_.loop.make_timer([this, hash] { read_next(hash); });
   read_next(hash);
@@ -41,14 +42,15 @@ void ModuleFetcher::read_next(const std::string& hash) {
 }
 
 void ModuleFetcher::verify(const std::string& hash) {
-  const auto wasm = std::make_shared<const Bytes>(std::move(fetches_.at(hash).so_far));
+  const auto wasm = std::make_shared<Bytes>(std::move(fetches_.at(hash).so_far));
   const auto deliver = [this, hash, wasm](const std::string& found) {
     if (found != hash) {
       context_.log(fmt::format("module {} in etcd does not match its hash", hash));
       return start_over(hash);
     }
     const Fetch fetch = std::move(fetches_.extract(hash).mapped());
-    for (const Done& done : fetch.waiting) done(*wasm);
+    for (size_t i = 0; i + 1 < fetch.waiting.size(); ++i) fetch.waiting[i](*wasm);
+    fetch.waiting.back()(std::move(*wasm));
   };
   offload(
       context_.loop, Lane::kBulk, [wasm] { return to_hex(sha256(*wasm)); },
@@ -56,11 +58,12 @@ void ModuleFetcher::verify(const std::string& hash) {
 }
 
 void ModuleFetcher::start_over(const std::string& hash) {
-  if (!needed_(hash)) {
+  Fetch& fetch = fetches_.at(hash);
+  std::erase_if(fetch.askers, [](const auto& asker) { return asker.expired(); });
+  if (!needed_(hash) && fetch.askers.empty()) {
     fetches_.erase(hash);
     return;
   }
-  Fetch& fetch = fetches_.at(hash);
   fetch.so_far.clear();
   fetch.retry->set(context_.loop.now() + kRetry);
 }

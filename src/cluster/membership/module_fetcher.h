@@ -14,7 +14,6 @@ namespace tercet::cluster {
 
 // Small enough that a chunk's commit does not hold up a failover's.
 constexpr size_t kChunkSize = 256 << 10;
-// All chunks of a module are deleted in one transaction.
 constexpr size_t kMaxModuleSize = 96 * kChunkSize;
 
 // The last is always short, if need be empty: that is how a reader knows it.
@@ -28,13 +27,15 @@ class ModuleFetcher {
 
   ModuleFetcher(const Context& context, Needed needed);
 
-  void fetch(const std::string& hash, Done done);
+  // It is also tried again for as long as `asker` lives.
+  void fetch(const std::string& hash, Done done, std::weak_ptr<char> asker = {});
   // Of a fetch that is under way.
   size_t bytes_fetched(const std::string& hash) const;
 
  private:
   struct Fetch {
     std::vector<Done> waiting;
+    std::vector<std::weak_ptr<char>> askers;
     Bytes so_far;
     std::unique_ptr<Timer> retry;
   };

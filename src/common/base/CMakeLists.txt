@@ -1,1 +1,2 @@
-tercet_library(fmt::fmt nlohmann_json::nlohmann_json OpenSSL::Crypto PkgConfig::xxhash tl::expected)
+tercet_library(fmt::fmt nlohmann_json::nlohmann_json OpenSSL::Crypto PkgConfig::xxhash PkgConfig::zstd
+               tl::expected)

@@ -44,6 +44,12 @@ Result<> write_private_file(const fs::path& path, ByteView contents) {
     if (descriptor >= 0) ::unlink(draft.c_str());
     return fail("cannot write {}: {}", path.string(), std::strerror(error));
   }
+  // Or a loss of power could undo the renaming. A folder that may not be read cannot be synced.
+  const int folder = ::open((path.parent_path() / ".").c_str(), O_RDONLY | O_CLOEXEC);
+  if (folder < 0) return {};
+  const int error = ::fsync(folder) == 0 || errno == EINVAL ? 0 : errno;
+  ::close(folder);
+  if (error != 0) return fail("cannot sync {}: {}", path.string(), std::strerror(error));
   return {};
 }
 

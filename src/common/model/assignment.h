@@ -150,8 +150,12 @@ struct GuestReport {
   // Every replica has a snapshot from after this upgrade.
   uint64_t settled_upgrade = 0;
 
+  bool is_restoring = false;   // It came from a backup, and takes no input yet.
+  bool has_snapshots = false;  // Every seat has stored one, so no replica will start from genesis.
+
   TERCET_FIELDS(guest, version, state, lifecycle, reason, halt_reason, replicas, wants_swap, slips,
-                rung, slowdown, slip_debt, counters, upgrade, settled_upgrade)
+                rung, slowdown, slip_debt, counters, is_restoring, has_snapshots, upgrade,
+                settled_upgrade)
 };
 
 }  // namespace tercet

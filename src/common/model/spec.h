@@ -18,6 +18,9 @@ namespace tercet {
 // docs/instruction-clock.md. Ordinary code counts up to 3% high, and so gets 800 million a second.
 constexpr uint32_t kMipsPerCore = 832;
 
+// A restore takes a backup's state through etcd, where no tenant has room for much more.
+constexpr size_t kMaxExportedState = 600 << 20;
+
 enum class TimingRule : uint8_t {
   kAnchored,  // Healthy replicas propose the gateway's anchor.
   kPaper,     // StopWatch's rule: own time plus a constant, and wait for all three. A control.
@@ -83,6 +86,11 @@ struct GuestSpec {
   // After a crash that no replay can undo, it starts again on its files. Otherwise it is held.
   bool restart_on_crash = false;
 
+  bool protect = false;  // Against `tercet stop`.
+  // For a guest that was restored, the SHA-256 of the state that it starts from. That is in etcd,
+  // as a module would be, until its seats have a snapshot.
+  std::string origin;
+
   uint64_t revision = 0;
   // What a replica with no snapshot starts from. Empty while that is this very spec.
   std::optional<Revision> first_revision;
@@ -92,7 +100,7 @@ struct GuestSpec {
   TERCET_FIELDS(id, name, tenant, module, program_size, env, seed, born, timing, slip_debt, mips,
                 memory_mib, rate_limit, key_limit, key_lifetime, allowed_calls, caller_token_hash,
                 credential_headers, ignored_headers, bandwidth_mib, data_mib, data_path, host_name,
-                restart_on_crash, revision, first_revision, upgrade, retired)
+                restart_on_crash, revision, first_revision, upgrade, retired, protect, origin)
 };
 
 // All that a replica may have to load.

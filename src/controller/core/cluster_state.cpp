@@ -126,6 +126,12 @@ void ClusterState::revise(GuestRecord record, Assignment assignment) {
   advance(guest, std::move(record), std::move(assignment));
 }
 
+bool ClusterState::uses_module(const std::string& hash) const {
+  return module_users_.contains(hash) || std::ranges::any_of(guests_, [&](const auto& each) {
+           return each.second.needs_origin() && each.second.record.spec.origin == hash;
+         });
+}
+
 void ClusterState::count_modules(const GuestSpec& spec, int change) {
   for (const std::string& module : modules_of(spec)) {
     if ((module_users_[module] += change) == 0) module_users_.erase(module);

@@ -26,7 +26,8 @@ class ClusterState {
   const std::map<GuestId, Guest>& guests() const { return guests_; }
   const Guest* find(GuestId id) const;
   const Guest* find(const std::string& name) const;
-  bool uses_module(const std::string& hash) const { return module_users_.contains(hash); }
+  // A restored guest's origin counts as a module, for as long as a replica may start from it.
+  bool uses_module(const std::string& hash) const;
 
   const Guest& add(GuestSpec spec, Assignment assignment, std::optional<GatewayId> chosen_gateway,
                    bool chosen_hosts);

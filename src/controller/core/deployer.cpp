@@ -90,16 +90,30 @@ void Deployer::start(Deployment deployment, Done<GuestId> done) {
   pending.done = std::move(done);
   pending.module_size = wasm->size();
 
-  auto stored = pending.lifetime.guard([this, name, &pending](const Outcome<>& outcome) {
-    if (!outcome) return finish(name, tl::unexpected(outcome.error()));
-    pending.deadline = context_.loop.now() + timings::kRoomLimit;
-    place(name);
-  });
+  const auto store_module = [this, name, wasm, &pending] {
+    store(pending, wasm, pending.deployment.spec.module, [this, name, &pending] {
+      pending.deadline = context_.loop.now() + timings::kRoomLimit;
+      place(name);
+    });
+  };
+  // The origin takes the longest, and what is stored stays only for a while.
+  const auto origin = std::move(pending.deployment.origin);
+  origin ? store(pending, origin, pending.deployment.spec.origin, store_module) : store_module();
+}
+
+void Deployer::store(Pending& pending, const std::shared_ptr<const Bytes>& bytes, std::string& hash,
+                     Task then) {
+  auto stored =
+      pending.lifetime.guard([this, &pending, then = std::move(then)](const Outcome<>& outcome) {
+        if (!outcome)
+          return finish(std::string(pending.deployment.spec.name), tl::unexpected(outcome.error()));
+        then();
+      });
   offload(
-      context_.loop, Lane::kBulk, [wasm] { return to_hex(sha256(*wasm)); },
-      pending.lifetime.guard([this, wasm, stored, &pending](const std::string& hash) {
-        pending.deployment.spec.module = hash;
-        modules_.put(pending.deployment.spec.tenant, hash, wasm, stored);
+      context_.loop, Lane::kBulk, [bytes] { return to_hex(sha256(*bytes)); },
+      pending.lifetime.guard([this, bytes, stored, &pending, &hash](const std::string& found) {
+        hash = found;
+        modules_.put(pending.deployment.spec.tenant, hash, bytes, stored);
       }));
 }
 

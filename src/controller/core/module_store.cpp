@@ -32,6 +32,7 @@ ModuleStore::Usage ModuleStore::usage_of(const std::string& tenant) const {
   std::set<std::string> used;
   for (const auto& [id, guest] : state_.guests()) {
     if (guest.record.spec.tenant != tenant) continue;
+    if (guest.needs_origin()) used.insert(guest.record.spec.origin);
     for (std::string& module : modules_of(guest.record.spec)) used.insert(std::move(module));
   }
   Usage usage;
@@ -50,7 +51,7 @@ ModuleStore::Usage ModuleStore::usage_of(const std::string& tenant) const {
 
 Outcome<> ModuleStore::check_room(const std::string& tenant, uint64_t size) const {
   const Usage usage = usage_of(tenant);
-  if (usage.own_unused + size > kMaxUnusedBytesOfTenant) {
+  if (usage.own_unused + std::min(size, kMaxModuleSize) > kMaxUnusedBytesOfTenant) {
     return refuse(Refusal::Kind::kNoRoom,
                   "too many of your modules came and went: try again in {} s",
                   timings::kModuleRetention / 1s);
@@ -117,6 +118,23 @@ void ModuleStore::finish(const std::string& hash, const Outcome<>& outcome) {
   for (const Done<>& done : std::exchange(module.waiting, {})) done(outcome);
 }
 
+// A backup's state has more chunks than a transaction takes. The record is the first to change and
+// the last to go, so a leader that is lost meanwhile leaves nothing false and nothing forgotten.
+void ModuleStore::erase(const std::string& hash, ModuleRecord record) {
+  constexpr size_t kChunksAtOnce = count_chunks(kMaxModuleSize);
+  record.complete = false;
+  std::vector<Store::Write> writes;
+  for (size_t number = 0; number < count_chunks(record.size); ++number) {
+    if (writes.size() == kChunksAtOnce) {
+      writes.push_back({keys::kModules + hash, print_record(record)});
+      chain_.append(std::exchange(writes, {}));
+    }
+    writes.push_back({keys::chunk(hash, number), std::nullopt});
+  }
+  writes.push_back({keys::kModules + hash, std::nullopt});
+  chain_.append(std::move(writes));
+}
+
 void ModuleStore::tick() {
   const RealTime now = context_.loop.now();
   if (now < next_sweep_) return;
@@ -128,11 +146,7 @@ void ModuleStore::tick() {
     if (state_.uses_module(hash) || !module.waiting.empty()) module.wanted_at = now;
     if (now - module.wanted_at < timings::kModuleRetention) continue;
 
-    std::vector<Store::Write> deletions{{keys::kModules + hash, std::nullopt}};
-    for (size_t number = 0; number < count_chunks(module.record.size); ++number) {
-      deletions.push_back({keys::chunk(hash, number), std::nullopt});
-    }
-    chain_.append(std::move(deletions));
+    erase(hash, module.record);
     deletions_.push_back({module.record, now + timings::kCompactedAfter});
     modules_.erase(at);
   }

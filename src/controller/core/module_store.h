@@ -50,6 +50,7 @@ class ModuleStore {
   Usage usage_of(const std::string& tenant) const;
   Outcome<> check_room(const std::string& tenant, uint64_t size) const;
   void write_chunk(const std::string& hash, std::shared_ptr<const Bytes> wasm, size_t number);
+  void erase(const std::string& hash, cluster::ModuleRecord record);
   void finish(const std::string& hash, const Outcome<>& outcome);
 
   const cluster::Context& context_;

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -39,8 +40,9 @@ using Done = std::function<void(Outcome<T>)>;
 struct Deployment {
   GuestSpec spec;  // The controller fills in `id`, `born`, the module and, if empty, `seed`.
   Bytes wasm;      // The caller has checked that it loads.
-  std::vector<HostId> on;            // Empty to let the controller choose,
-  std::optional<GatewayId> gateway;  // and likewise.
+  std::vector<HostId> on;               // Empty to let the controller choose,
+  std::optional<GatewayId> gateway;     // and likewise.
+  std::shared_ptr<const Bytes> origin;  // For a restore, the backup's state. It is checked too.
 };
 
 struct UpgradeOrder {
@@ -113,6 +115,7 @@ struct GuestStatus {
   Assignment assignment;
   std::string gateway_url;
   Address gateway_admin;
+  std::vector<Address> voter_admins;  // Of the hosts whose replicas vote.
   bool displaced = false;  // Its tenant has a dedicated gateway, but it is on a shared one.
   GuestState state = GuestState::kRecovering;
   std::string reason;                   // It may name hosts, so it is not for tenants,

@@ -30,7 +30,8 @@ std::optional<Outcome<GuestStatus>> ServingWaiters::outcome_for(Waiter& waiter) 
   const Guest* guest = state_.find(waiter.guest);
   if (!guest) return refuse(Refusal::Kind::kConflict, "it was stopped before it served");
   const bool runs = guest->is(GuestState::kServing) || guest->is(GuestState::kHalted);
-  if (runs && !guest->assignment().fresh && guest->assignment().epoch >= waiter.epoch) {
+  if (runs && !guest->report->is_restoring && !guest->assignment().fresh &&
+      guest->assignment().epoch >= waiter.epoch) {
     waiter.serving_since = waiter.serving_since.value_or(now);
     const bool settled =
         guest->is(GuestState::kHalted) || guest->report->lifecycle == Lifecycle::kReady;

@@ -64,6 +64,10 @@ GuestStatus StatusReporter::describe(const Guest& guest) const {
     const auto replica = std::ranges::find(report.replicas, member.host, &ReplicaReport::host);
     status.replicas.push_back(replica == report.replicas.end() ? ReplicaReport{member.host}
                                                                : *replica);
+    const auto host = state_.hosts().find(member.host);
+    if (host != state_.hosts().end() && status.replicas.back().state == ReplicaState::kVoting) {
+      status.voter_admins.push_back(host->second.admin);
+    }
   }
   return status;
 }

@@ -25,10 +25,13 @@ Result<json::Value> parse_sparse(ByteView body) {
   return json::parse_value(body);
 }
 
-template <class Request>
-Result<> parse_upload(ByteView body, Request& asked, api::ModuleUpload& module) {
+// The members of all `parts` are in one object.
+template <class... Parts>
+Result<> parse_upload(ByteView body, Parts&... parts) {
   return parse_sparse(body).and_then([&](const json::Value& value) {
-    return json::from_value(value, asked).and_then([&] { return json::from_value(value, module); });
+    Result<> read;
+    static_cast<void>(((read = json::from_value(value, parts)) && ...));
+    return read;
   });
 }
 
@@ -75,35 +78,6 @@ Result<> convert(Duration& duration, const char* name, double milliseconds) {
   }
   duration = from_milliseconds(milliseconds);
   return {};
-}
-
-Result<GuestSpec> make_spec(const api::DeployRequest& asked, const Timing& usual) {
-  const Result<Timing> timing = paced(usual, asked);
-  TERCET_TRY(timing);
-  GuestSpec spec{.name = asked.name,
-                 .tenant = asked.tenant,
-                 .env = asked.env,
-                 .timing = *timing,
-                 .mips = asked.mips,
-                 .memory_mib = asked.memory_mib,
-                 .data_mib = asked.data_mib,
-                 .data_path = asked.data_path,
-                 .rate_limit = asked.rate_limit,
-                 .bandwidth_mib = asked.bandwidth_mib,
-                 .key_limit = asked.key_limit,
-                 .allowed_calls = asked.allowed_calls,
-                 .credential_headers = asked.credential_headers,
-                 .ignored_headers = asked.ignored_headers,
-                 .host_name = asked.host_name,
-                 .restart_on_crash = asked.restart_on_crash};
-  TERCET_TRY(choose(spec.timing.rule, asked.timing, api::kTimingRules));
-  TERCET_TRY(choose(spec.timing.release,
-                    asked.release == api::kOldNameOfAtOnce ? api::kReleaseRules[0] : asked.release,
-                    api::kReleaseRules));
-  TERCET_TRY(convert(spec.key_lifetime, "the keys' lifetime", asked.key_lifetime_s * 1000));
-  for (const std::string& origin : asked.allowed_calls) TERCET_TRY(net::parse_origin(origin));
-  if (!asked.caller_token.empty()) spec.caller_token_hash = node::hash_token(asked.caller_token);
-  return spec;
 }
 
 Result<Deployment> prepare(const api::DeployRequest& asked, const api::ModuleUpload& module,
@@ -164,6 +138,36 @@ Result<Revision> make_revision(const api::UpgradeRequest& asked, const GuestSpec
 
 }  // namespace
 
+Result<GuestSpec> make_spec(const api::DeployRequest& asked, const Timing& usual) {
+  const Result<Timing> timing = paced(usual, asked);
+  TERCET_TRY(timing);
+  GuestSpec spec{.name = asked.name,
+                 .tenant = asked.tenant,
+                 .env = asked.env,
+                 .timing = *timing,
+                 .mips = asked.mips,
+                 .memory_mib = asked.memory_mib,
+                 .data_mib = asked.data_mib,
+                 .data_path = asked.data_path,
+                 .rate_limit = asked.rate_limit,
+                 .bandwidth_mib = asked.bandwidth_mib,
+                 .key_limit = asked.key_limit,
+                 .allowed_calls = asked.allowed_calls,
+                 .credential_headers = asked.credential_headers,
+                 .ignored_headers = asked.ignored_headers,
+                 .host_name = asked.host_name,
+                 .restart_on_crash = asked.restart_on_crash,
+                 .protect = asked.protect};
+  TERCET_TRY(choose(spec.timing.rule, asked.timing, api::kTimingRules));
+  TERCET_TRY(choose(spec.timing.release,
+                    asked.release == api::kOldNameOfAtOnce ? api::kReleaseRules[0] : asked.release,
+                    api::kReleaseRules));
+  TERCET_TRY(convert(spec.key_lifetime, "the keys' lifetime", asked.key_lifetime_s * 1000));
+  for (const std::string& origin : asked.allowed_calls) TERCET_TRY(net::parse_origin(origin));
+  if (!asked.caller_token.empty()) spec.caller_token_hash = node::hash_token(asked.caller_token);
+  return spec;
+}
+
 Result<Timing> paced(Timing timing, const api::Pacing& pacing) {
   if (pacing.tick_ms) TERCET_TRY(convert(timing.tick, "the tick", *pacing.tick_ms));
   if (pacing.delay_ms) TERCET_TRY(convert(timing.delay, "the delay", *pacing.delay_ms));
@@ -181,11 +185,14 @@ Result<Timing> paced(Timing timing, const api::Pacing& pacing) {
   return timing;
 }
 
-Outcome<Deployment> admit(ByteView body, const Applicant& applicant) {
+Outcome<Deployment> admit(ByteView body, const Applicant& applicant,
+                          std::shared_ptr<const Bytes> origin) {
   using Kind = Refusal::Kind;
   api::DeployRequest asked;
   api::ModuleUpload module;
-  const Result<> read = parse_upload(body, asked, module);
+  api::Provenance provenance;
+  const Result<> read =
+      origin ? parse_upload(body, asked, module, provenance) : parse_upload(body, asked, module);
   if (!read) return refuse(Kind::kInvalid, "{}", read.error().message);
 
   if (applicant.tenant) {
@@ -193,10 +200,15 @@ Outcome<Deployment> admit(ByteView body, const Applicant& applicant) {
       return refuse(Kind::kForbidden, "{}", allowed.error().message);
     }
     asked.tenant = *applicant.tenant;
+  } else if (asked.tenant.empty()) {
+    asked.tenant = provenance.former_tenant;
   }
   Result<Deployment> deployment = prepare(asked, module, applicant.rules.timing);
   if (!deployment) return refuse(Kind::kInvalid, "{}", deployment.error().message);
-  const Outcome<size_t> program_size = check_module(deployment->wasm, deployment->spec);
+  if (asked.caller_token.empty()) deployment->spec.caller_token_hash = provenance.caller_token_hash;
+  deployment->origin = origin;
+  const Outcome<size_t> program_size =
+      check_module(deployment->wasm, deployment->spec, origin ? ByteView(*origin) : "");
   TERCET_TRY(program_size);
   deployment->spec.program_size = *program_size;
   return std::move(*deployment);
@@ -226,6 +238,7 @@ Outcome<UpgradeOrder> admit_upgrade(ByteView body, const Applicant& applicant,
   if (order.wasm.empty()) return order;
   GuestSpec alone = revised(guest, *next);
   alone.first_revision.reset();
+  alone.origin.clear();
   const Outcome<size_t> program_size = check_module(order.wasm, alone);
   TERCET_TRY(program_size);
   order.upgrade.to.program_size = *program_size;

@@ -22,11 +22,15 @@ struct Applicant {
   HouseRules rules;
 };
 
+Result<GuestSpec> make_spec(const api::DeployRequest& asked, const Timing& usual);
+
 // Fails unless guests can run with the result.
 Result<Timing> paced(Timing timing, const api::Pacing& pacing);
 
 // Waits for a child process to try the module, so call it off the loop.
-Outcome<Deployment> admit(ByteView body, const Applicant& applicant);
+// For a restore, `origin` is the state that the backup holds.
+Outcome<Deployment> admit(ByteView body, const Applicant& applicant,
+                          std::shared_ptr<const Bytes> origin = nullptr);
 // The same for an upgrade of this guest, which the applicant may manage.
 Outcome<UpgradeOrder> admit_upgrade(ByteView body, const Applicant& applicant,
                                     const GuestSpec& guest);

@@ -28,6 +28,7 @@ ManagementApi::ManagementApi(node::Node& node, Controller& controller, HouseRule
   node.router().admit_tenants(std::bind_front(&Controller::tenant_of, &controller));
   add_viewer_routes();
   add_guest_routes();
+  add_backup_routes();
   add_operator_routes();
 }
 
@@ -55,14 +56,30 @@ void ManagementApi::add_guest_routes() {
   route("POST", "/v1/guests", [this](const node::Exchange& exchange) { deploy(exchange); });
   route("GET", "/v1/guests/*",
         [this](const node::Exchange& exchange) { when_serving(exchange)(find_guest(exchange)); });
-  route("DELETE", "/v1/guests/*", [this](const node::Exchange& exchange) {
-    if (const auto guest = find_guest(exchange); !guest) return refuse(exchange, guest.error());
-    controller_.stop(exchange.name, exchange.tenant, when_done(exchange));
-  });
+  route("DELETE", "/v1/guests/*",
+        [this](const node::Exchange& exchange) { stop(exchange, false); });
+  route("DELETE", "/v1/protected-guests/*",
+        [this](const node::Exchange& exchange) { stop(exchange, true); });
   route("POST", "/v1/guests/*/upgrade",
         [this](const node::Exchange& exchange) { upgrade(exchange); });
   route("GET", "/v1/guests/*/logs",
         [this](const node::Exchange& exchange) { relay(exchange, "logs"); });
+}
+
+void ManagementApi::add_backup_routes() {
+  const auto route = [this](const char* method, const char* pattern,
+                            node::Router::Handler handler) {
+    add(method, pattern, node::Audience::kTenantsToo, std::move(handler));
+  };
+  route("POST", "/v1/guests/*/backup",
+        [this](const node::Exchange& exchange) { back_up(exchange); });
+  route("GET", "/v1/downloads/*", std::bind_front(&node::Transfers::send_piece, &transfers_));
+  route("PUT", "/v1/uploads/*", std::bind_front(&node::Transfers::receive_piece, &transfers_));
+  route("POST", "/v1/uploads/*/restore", [this](const node::Exchange& exchange) {
+    auto origin = transfers_.seal(exchange.tenant, exchange.name);
+    if (origin && !origin->empty()) return deploy(exchange, std::move(origin));
+    exchange.refuse(404, "that upload has been lost, perhaps with a controller: begin again");
+  });
 }
 
 void ManagementApi::add_operator_routes() {
@@ -162,23 +179,49 @@ void ManagementApi::print_status() {
       });
 }
 
-void ManagementApi::deploy(const node::Exchange& exchange) {
+void ManagementApi::stop(const node::Exchange& exchange, bool even_if_protected) {
+  const Outcome<GuestStatus> guest = find_guest(exchange);
+  if (!guest) return refuse(exchange, guest.error());
+  if (guest->spec.protect && !even_if_protected) {
+    return exchange.refuse(
+        403, fmt::format("{0} was deployed with --protect, so it was not stopped. To delete it and "
+                         "all its state, use `tercet stop {0} --unprotect`",
+                         exchange.name));
+  }
+  controller_.stop(exchange.name, exchange.tenant, when_done(exchange));
+}
+
+void ManagementApi::back_up(const node::Exchange& exchange) {
+  const Outcome<GuestStatus> guest = find_guest(exchange);
+  if (!guest) return refuse(exchange, guest.error());
+  backups_.back_up(guest->spec, exchange.tenant,
+                   [this, exchange](const Outcome<api::Parcel>& parcel) {
+                     parcel ? exchange.reply(*parcel) : refuse(exchange, parcel.error());
+                   });
+}
+
+void ManagementApi::deploy(const node::Exchange& exchange, std::shared_ptr<const Bytes> origin) {
   if (!admissions_.has_room(exchange.tenant, exchange.body.size())) {
     return exchange.refuse_for_now("too many deployments at once: try again");
   }
-  admissions_.add(exchange.tenant, exchange.body.size(),
-                  [this, exchange] { check_and_deploy(exchange); });
+  admissions_.add(
+      exchange.tenant, exchange.body.size(),
+      [this, exchange, origin = std::move(origin)] { check_and_deploy(exchange, origin); });
 }
 
-void ManagementApi::check_and_deploy(const node::Exchange& exchange) {
+void ManagementApi::check_and_deploy(const node::Exchange& exchange,
+                                     std::shared_ptr<const Bytes> origin) {
   offload(
       node_.loop(), Lane::kBulk,
-      [body = exchange.body, applicant = Applicant{exchange.tenant, rules_}] {
-        return admit(body.view(), applicant);
-      },
-      [this, exchange = node::Exchange{exchange.path, {}, exchange.tenant, {}, exchange.responder}](
+      [body = exchange.body, applicant = Applicant{exchange.tenant, rules_},
+       origin = std::move(origin)] { return admit(body.view(), applicant, origin); },
+      [this,
+       exchange =
+           node::Exchange{exchange.path, exchange.name, exchange.tenant, {}, exchange.responder}](
           Outcome<Deployment> admitted) {
         admissions_.finish(exchange.tenant);
+        if (admitted || admitted.error().kind != Kind::kNotYet)
+          transfers_.drop(exchange.tenant, exchange.name);
         if (!admitted) return refuse(exchange, admitted.error());
         Done<GuestStatus> done = when_deployed(exchange, admitted->spec.name);
         controller_.deploy(std::move(*admitted), std::move(done));

@@ -11,6 +11,7 @@
 #include "controller/main/admission.h"
 #include "controller/main/admission_queue.h"
 #include "controller/main/answer_pacer.h"
+#include "controller/main/backup_service.h"
 #include "node/core/node.h"
 #include "platform/http/client.h"
 
@@ -26,14 +27,18 @@ class ManagementApi {
 
   void add_viewer_routes();
   void add_guest_routes();
+  void add_backup_routes();
   void add_operator_routes();
   void add(const char* method, const char* pattern, node::Audience audience,
            node::Router::Handler handler);
 
   void status(const node::Exchange& exchange);
   void print_status();
-  void deploy(const node::Exchange& exchange);
-  void check_and_deploy(const node::Exchange& exchange);
+  void deploy(const node::Exchange& exchange, std::shared_ptr<const Bytes> origin = nullptr);
+  // For a restore, `origin` is the upload that the exchange names.
+  void check_and_deploy(const node::Exchange& exchange, std::shared_ptr<const Bytes> origin);
+  void stop(const node::Exchange& exchange, bool even_if_protected);
+  void back_up(const node::Exchange& exchange);
   void upgrade(const node::Exchange& exchange);
   void check_and_upgrade(const node::Exchange& exchange, const GuestSpec& guest);
   // Answers a tenant only at one of the pacer's times.
@@ -55,6 +60,8 @@ class ManagementApi {
   const HouseRules rules_;
   http::Client gateways_;
   AdmissionQueue admissions_;
+  node::Transfers transfers_{node_.loop()};
+  BackupService backups_{node_, controller_, transfers_};
   AnswerPacer pacer_{node_.loop()};
   std::map<std::string, TokenBucket> allowances_;
   std::vector<node::Exchange> status_callers_;

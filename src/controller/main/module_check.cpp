@@ -39,13 +39,17 @@ constexpr net::ProcessLimits kLimits{.memory = (size_t{1536} << 20) * kSanitizer
 // Only a child that is stuck, or is given hardly any CPU, lasts this long.
 constexpr Duration kTimeout = 6 * kLimits.cpu_time;
 
+// The replica, and its snapshot in a buffer that grows.
+constexpr size_t kCopiesOfABackup = 4;
+
 constexpr ByteView kConfined = "confined\n";
 
 struct CheckRequest {
   ByteView wasm;
   GuestSpec spec;
+  ByteView origin;
 
-  TERCET_FIELDS(wasm, spec)
+  TERCET_FIELDS(wasm, spec, origin)
 };
 
 struct CheckResult {
@@ -77,8 +81,9 @@ void refuse_when_memory_runs_out() {
 Result<size_t> try_module(const CheckRequest& request) {
   const auto program = replica::load_program(request.wasm);
   if (!program) return fail("the module is refused: {}", program.error().message);
-  net::allow_more_memory(replica::address_space_for(request.spec));
-  TERCET_TRY(replica::check_fits(**program, request.spec));
+  net::allow_more_memory((request.origin.empty() ? 1 : kCopiesOfABackup) *
+                         replica::address_space_for(request.spec));
+  TERCET_TRY(replica::check_fits(**program, request.spec, request.origin));
   return replica::size_in_memory(**program);
 }
 
@@ -94,10 +99,10 @@ Outcome<size_t> could_not_check(ByteView reason) {
 
 }  // namespace
 
-Outcome<size_t> check_module(ByteView wasm, const GuestSpec& spec) {
+Outcome<size_t> check_module(ByteView wasm, const GuestSpec& spec, ByteView origin) {
   const Result<net::ChildExit> child =
       net::run_child(net::kThisProgram, {"tercet", kModuleCheckCommand},
-                     encode(CheckRequest{wasm, spec}), kTimeout);
+                     encode(CheckRequest{wasm, spec, origin}), kTimeout);
   if (!child) return could_not_check(child.error().message);
   if (!child->output.starts_with(kConfined)) {
     return could_not_check("the child process did not start. " + child->errors);

@@ -15,8 +15,9 @@ namespace tercet::controller {
 constexpr const char* kModuleCheckCommand = "check-module";
 
 // Blocks until the child has ended. Refuses with kNotYet if the module was not to blame.
+// For a restore it starts from `origin`, the state that the backup holds.
 // Returns the memory that the module takes once it is translated.
-Outcome<size_t> check_module(ByteView wasm, const GuestSpec& spec);
+Outcome<size_t> check_module(ByteView wasm, const GuestSpec& spec, ByteView origin = {});
 
 // The child's side.
 [[noreturn]] void run_module_check();

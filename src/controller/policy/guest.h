@@ -48,6 +48,9 @@ struct Guest {
   uint64_t load() const { return kIdleLoad + requests_per_second; }
   bool is(GuestState state) const { return report && report->state == state; }
   // Null unless the gateway has spoken of the assignment as it now is. Act on nothing else.
+  bool needs_origin() const {
+    return !record.spec.origin.empty() && !(report && report->has_snapshots);
+  }
   const GuestReport* current_report() const {
     return report && report->version == assignment().version ? &*report : nullptr;
   }

@@ -212,6 +212,13 @@ std::vector<trace::Decided> Gateway::decisions_of(GuestId guest) const {
   return frontend ? frontend->sequencer().recent_decisions() : std::vector<trace::Decided>{};
 }
 
+std::optional<Index> Gateway::order_snapshot(GuestId guest, Index at_least) {
+  GuestFrontend* frontend = frontend_of(guest);
+  if (!frontend) return std::nullopt;
+  request_poll(guest);
+  return frontend->sequencer().order_snapshot(at_least);
+}
+
 DeadlineTrials Gateway::deadline_trials_of(GuestId guest) const {
   const GuestFrontend* frontend = frontend_of(guest);
   if (!frontend) return {};

@@ -48,6 +48,8 @@ class Gateway {
   std::vector<Output> log_of(GuestId guest) const;
   // The guest's newest decisions, oldest first, each with every proposal heard so far.
   std::vector<trace::Decided> decisions_of(GuestId guest) const;
+  // As the Sequencer's. Empty too if the guest is not here.
+  std::optional<Index> order_snapshot(GuestId guest, Index at_least);
   DeadlineTrials deadline_trials_of(GuestId guest) const;
 
   // Null to stop recording.

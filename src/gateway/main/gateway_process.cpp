@@ -94,14 +94,17 @@ class GatewayRole final : public node::NodeRole {
     self_ = describe_self();
     TERCET_TRY(listen_for_gateways());
     agent_.emplace(node_.context(), self_, agent_handler());
-    add_guest_route("/v1/hosted/*/logs", [this](GuestId guest, const node::Exchange& exchange) {
-      exchange.reply(api::view_all(gateway_.log_of(guest)));
-    });
-    add_guest_route("/v1/hosted/*/decisions",
+    add_guest_route("GET", "/v1/hosted/*/logs",
+                    [this](GuestId guest, const node::Exchange& exchange) {
+                      exchange.reply(api::view_all(gateway_.log_of(guest)));
+                    });
+    add_guest_route("POST", "/v1/hosted/*/snapshot",
+                    std::bind_front(&GatewayRole::order_snapshot, this));
+    add_guest_route("GET", "/v1/hosted/*/decisions",
                     [this](GuestId guest, const node::Exchange& exchange) {
                       exchange.reply(api::view_all(gateway_.decisions_of(guest)));
                     });
-    add_guest_route("/v1/hosted/*/deadlines",
+    add_guest_route("GET", "/v1/hosted/*/deadlines",
                     [this](GuestId guest, const node::Exchange& exchange) {
                       exchange.reply(api::view(gateway_.deadline_trials_of(guest)));
                     });
@@ -319,9 +322,17 @@ class GatewayRole final : public node::NodeRole {
   }
 
   // By id, not by name, so that no answer can come from a later guest of another tenant.
-  void add_guest_route(const char* pattern,
+  void order_snapshot(GuestId guest, const node::Exchange& exchange) {
+    const auto order = exchange.parse_body<api::SnapshotOrder>();
+    if (!order) return;
+    const std::optional<Index> index = gateway_.order_snapshot(guest, order->at_least);
+    if (!index) return exchange.refuse_for_now("the guest's log takes no entries just now");
+    exchange.reply(api::SnapshotOrder{*index});
+  }
+
+  void add_guest_route(const char* method, const char* pattern,
                        std::function<void(GuestId, const node::Exchange&)> answer) {
-    node_.router().add("GET", pattern, [this, answer](const node::Exchange& exchange) {
+    node_.router().add(method, pattern, [this, answer](const node::Exchange& exchange) {
       GuestId guest;
       if (!absl::SimpleAtoi(exchange.name, &guest.value) || !names_.contains(guest)) {
         return exchange.refuse(404, "this gateway has no guest with that id");

@@ -85,6 +85,7 @@ void Process::carry_on_from(const Process& last) {
   context_.state.clock = state.clock;
   set_moment(last.moment());
   context_.state.calendar_origin = state.calendar_origin;
+  context_.state.earlier_uptime = state.earlier_uptime;
   context_.state.random_draws = state.random_draws;
   context_.state.log_limiter = state.log_limiter;
 }
@@ -100,6 +101,55 @@ void Process::add_to(memory::GuestLines& lines) {
 Bytes Process::save() const {
   const Bytes machine = context_.instance.save();
   return encode(SavedProcess{machine, context_.state});
+}
+
+Bytes Process::export_state() {
+  ProcessState state = context_.state;
+  state.clock = {};
+  state.calendar_origin = WallTime(Duration(context_.calendar_time()));
+  state.earlier_uptime = context_.uptime();
+  if (state.deadline != kNever) state.deadline = VirtualTime(std::max(0ns, state.deadline - now()));
+  state.random_draws = 0;
+  state.log_limiter = {};
+
+  const uint64_t count = instructions();
+  charge(-count);
+  const Bytes machine = context_.instance.save();
+  charge(count);
+  return encode(SavedProcess{machine, std::move(state)});
+}
+
+Result<Bytes> Process::import_state(ByteView exported, const GuestSpec& spec) {
+  constexpr size_t kMaxEventSize = 2 * kMaxBody;
+  constexpr size_t kMaxReasonSize = 1000;
+  auto past = decode<SavedProcess>(exported);
+  if (!past) return fail("its process is malformed");
+  ProcessState& state = past->state;
+  if (state.phase > Phase::kHalted || state.deadline < VirtualTime{} ||
+      (state.phase == Phase::kHalted && state.deadline != kNever) ||
+      state.halt_reason.size() > kMaxReasonSize ||
+      state.descriptors.size() > files::DescriptorTable::kMaxOpen ||
+      (state.unread && state.unread->input.size() > kMaxEventSize)) {
+    return fail("its process is in no possible state");
+  }
+  const Duration passed =
+      spec.born - std::clamp(state.calendar_origin, std::min(WallTime{}, spec.born), spec.born);
+  state.clock = Clock(spec.mips);
+  state.calendar_origin = spec.born;
+  state.earlier_uptime += passed.count();
+  if (state.deadline != kNever) state.deadline = std::max(VirtualTime{}, state.deadline - passed);
+  state.log_limiter = {};
+  return encode(*past);
+}
+
+Result<> Process::check_import() const {
+  const bool is_blocked = phase() == Phase::kWaiting || phase() == Phase::kSleeping;
+  if (instructions() != 0 || (is_blocked && !context_.instance.is_in_host_call())) {
+    return fail("its process is in no possible state");
+  }
+  if (context_.memory.extent() > context_.memory.size())
+    return fail("it has pages beyond its memory");
+  return {};
 }
 
 void Process::serve_host_call() {

@@ -77,6 +77,14 @@ class Process {
   // All of its state but the memories' pages.
   Bytes save() const;
 
+  // The same for a backup, with its clocks counted from now.
+  Bytes export_state();
+  // From that, which need not be trusted, what open() takes for a guest at virtual time zero. The
+  // time since the backup has passed for it, as in an outage.
+  static Result<Bytes> import_state(ByteView exported, const GuestSpec& spec);
+  // What import_state() could not judge, once that has been opened.
+  Result<> check_import() const;
+
  private:
   Process(const Executable& executable, ProcessContext context)
       : executable_(executable), context_(std::move(context)) {}

@@ -36,7 +36,8 @@ struct GuestEvent {
 // The part of a process that changes, beside the machine and its memory.
 struct ProcessState {
   Clock clock;
-  WallTime calendar_origin;  // The calendar time of virtual time zero.
+  WallTime calendar_origin;     // The calendar time of virtual time zero.
+  uint64_t earlier_uptime = 0;  // Of the guest that it was restored from, in nanoseconds.
   Phase phase = Phase::kRunning;
   bool in_main = false;     // The module's start section is behind it.
   bool has_waited = false;  // For an event, ever.
@@ -48,8 +49,8 @@ struct ProcessState {
   std::string halt_reason;
   files::DescriptorTable descriptors;
 
-  TERCET_FIELDS(clock, calendar_origin, phase, in_main, has_waited, saves, deadline, unread,
-                random_draws, log_limiter, halt_reason, descriptors)
+  TERCET_FIELDS(clock, calendar_origin, earlier_uptime, phase, in_main, has_waited, saves, deadline,
+                unread, random_draws, log_limiter, halt_reason, descriptors)
 };
 
 // Thrown at a bad pointer, and ends the guest. So it happens once at most.
@@ -67,6 +68,8 @@ struct ProcessContext {
   std::string data_path;
 
   VirtualTime now() const { return state.clock.at(instance.instructions()); }
+  // The clock that never goes back, as the guest reads it.
+  uint64_t uptime() const { return state.earlier_uptime + now().time_since_epoch().count(); }
   // In nanoseconds since 1970.
   uint64_t calendar_time() const {
     return static_cast<uint64_t>(state.calendar_origin.time_since_epoch().count()) +

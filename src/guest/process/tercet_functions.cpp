@@ -107,7 +107,7 @@ Value call(ProcessContext& context, Arguments arguments) {
   return result;
 }
 
-Value now(ProcessContext& context, Arguments) { return context.now().time_since_epoch().count(); }
+Value now(ProcessContext& context, Arguments) { return context.uptime(); }
 
 Value ask_to_save(ProcessContext& context, Arguments) {
   context.state.saves = true;

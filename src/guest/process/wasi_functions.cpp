@@ -50,7 +50,7 @@ Value get_strings(ProcessContext& context, Arguments arguments) {
 }
 
 uint64_t read_clock(const ProcessContext& context, uint32_t clock) {
-  return clock == kRealtime ? context.calendar_time() : context.now().time_since_epoch().count();
+  return clock == kRealtime ? context.calendar_time() : context.uptime();
 }
 
 Value clock_res_get(ProcessContext& context, Arguments arguments) {

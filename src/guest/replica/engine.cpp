@@ -55,7 +55,7 @@ std::optional<std::string> Engine::missing_module(const Executables& executables
 Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memories, Core& core)
     : hasher_(memories.hasher),
       bandwidth_mib_(spec.bandwidth_mib),
-      key_hasher_(spec),
+      key_hasher_(spec, core.keys.inherited_seed),
       supervisor_(spec, executables, memories, *this),
       inbox_(core.inbox),
       requests_(core.requests),
@@ -160,6 +160,73 @@ bool Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
     takes_input_next() ? take_input(time) : supervisor_.time_out();
   }
   return true;
+}
+
+// Backups.
+
+ExportedCore Engine::export_core() {
+  KeyTable::State keys = keys_.state();
+  ExportedCore core{.process = process().export_state(),
+                    .was_ready = supervisor_.was_ready(),
+                    .key_seed = keys.inherited_seed.empty() ? first_key_seed(supervisor_.spec())
+                                                            : keys.inherited_seed,
+                    .forgotten = std::move(keys.forgotten),
+                    .requests = requests_.state(),
+                    .crashed = plain_.crashed,
+                    .has_orphans = plain_.has_orphans,
+                    .last_call = plain_.calls.last_number(),
+                    .orphaned_calls = plain_.orphaned_calls};
+  if (plain_.halt) core.halt_reason = plain_.halt->payload.view();
+  core.requests.forget_clients();
+  for (const Inbox::Batch& batch : inbox_.state().batches) core.batches.push_back(batch.rest);
+  for (const Output& call : plain_.calls.outputs()) core.open_calls.push_back(call.id);
+  return core;
+}
+
+bool Engine::is_about_to_crash() {
+  constexpr uint64_t kInstructionsTried = 20'000'000;
+  const uint64_t suspect = supervisor_.plain().suspect;
+  const uint64_t limit = instructions() + kInstructionsTried;
+  const VirtualTime horizon = process().now() + 10s;
+  std::vector<Output> ignored;
+  outputs_ = &ignored;
+  while (suspect != 0 && supervisor_.plain().suspect == suspect && supervisor_.is_serving() &&
+         instructions() < limit && next_step() < horizon) {
+    step(next_step(), horizon, limit);
+  }
+  outputs_ = nullptr;
+  return supervisor_.plain().stage == Supervisor::Stage::kReplaying;
+}
+
+Bytes Engine::core_from(ExportedCore exported, KeyTable::State keys) {
+  constexpr Response kUnknown{
+      .body = "the guest was restored from a backup, so the outcome of this call is unknown"};
+  Core core{.supervisor = {.plain = {.was_ready = exported.was_ready},
+                           .process = std::move(exported.process)},
+            .requests = std::move(exported.requests),
+            .keys = std::move(keys),
+            .plain = {.calls = OpenCalls(exported.last_call, exported.open_calls),
+                      .crashed = exported.crashed,
+                      .has_orphans = exported.has_orphans,
+                      .orphaned_calls = exported.orphaned_calls}};
+  if (exported.halt_reason) {
+    core.plain.halt = {.kind = OutputKind::kHalt, .payload = SharedBytes(*exported.halt_reason)};
+  }
+  core.requests.forget_clients();
+  // These come last, so a real result that was waiting is the one that counts.
+  Bytes results;
+  for (const uint64_t call : exported.open_calls)
+    encode_to(results, Input(CallResult{call, kUnknown}));
+  exported.batches.emplace_back(std::move(results));
+  for (const SharedBytes& batch : exported.batches) {
+    core.inbox.batches.push_back({.next = input_id(kImportedBatch, 0), .rest = batch});
+  }
+  return encode(core);
+}
+
+Result<> Engine::check_import() const {
+  if (is_halted() != (process().phase() == Phase::kHalted)) return fail("it is halted, and is not");
+  return process().check_import();
 }
 
 // Upgrades.
@@ -316,7 +383,9 @@ bool Engine::settle_by_key(InputId id, const Key& key, VirtualTime now) {
   Bytes response;
   switch (unanswered ? KeyTable::compare(*unanswered->key, key) : keys_.find(key, now, response)) {
     case KeyTable::Finding::kNew:
-      return false;
+      if (!keys_.predates_restore(key) || batch_of(id) == kImportedBatch) return false;
+      send(id, problem::kKeyTooOld, now);
+      break;
     case KeyTable::Finding::kRepeat:
       if (!unanswered) {
         replay(id, response, now);
@@ -379,14 +448,18 @@ bool Engine::answer(uint64_t request, const Response& response, VirtualTime at) 
 void Engine::send(InputId id, const Response& response, VirtualTime at) {
   payload_.clear();
   encode_to(payload_, Reply{.replayed = false, .response = response});
-  emit(OutputKind::kReply, id, at, payload_);
+  emit_reply(id, at);
 }
 
 void Engine::replay(InputId id, ByteView response, VirtualTime at) {
   payload_.clear();
   encode_to(payload_, /*replayed=*/true);
   payload_ += response;
-  emit(OutputKind::kReply, id, at, payload_);
+  emit_reply(id, at);
+}
+
+void Engine::emit_reply(InputId id, VirtualTime at) {
+  if (batch_of(id) != kImportedBatch) emit(OutputKind::kReply, id, at, payload_);
 }
 
 void Engine::emit(OutputKind kind, uint64_t id, VirtualTime at, ByteView payload) {

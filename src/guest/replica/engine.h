@@ -11,6 +11,7 @@
 
 #include "common/base/byte_allowance.h"
 #include "common/model/lifecycle.h"
+#include "guest/replica/exported_core.h"
 #include "guest/replica/inbox.h"
 #include "guest/replica/key_table.h"
 #include "guest/replica/log_tail.h"
@@ -52,6 +53,17 @@ class Engine final : private Supervisor::Effects {
   void add_to(memory::GuestLines& lines);
   // All of the state that is not paged.
   Bytes save() const;
+
+  // For backups: see state_export.h.
+  const KeyTable& keys() const { return keys_; }
+  // Only while the supervisor is not busy.
+  ExportedCore export_core();
+  // As Replica's.
+  bool is_about_to_crash();
+  // What open() takes. `exported` has been checked, and its process imported.
+  static Bytes core_from(ExportedCore exported, KeyTable::State keys);
+  // What only an engine that has been opened from that can judge.
+  Result<> check_import() const;
 
  private:
   // A reply that repeats were waiting for. They get it one to a step, as it may be large.
@@ -119,6 +131,7 @@ class Engine final : private Supervisor::Effects {
   bool answer(uint64_t request, const Response& response, VirtualTime at);
   void send(InputId id, const Response& response, VirtualTime at);
   void replay(InputId id, ByteView response, VirtualTime at);
+  void emit_reply(InputId id, VirtualTime at);
   void emit(OutputKind kind, uint64_t id, VirtualTime at, ByteView payload);
   void emit(const Output& output) {
     emit(output.kind, output.id, output.at, output.payload.view());

@@ -5,6 +5,7 @@
 // those past everybody's fresh keys, so it is listed apart until time has caught up with it.
 #pragma once
 
+#include <algorithm>
 #include <set>
 #include <vector>
 
@@ -28,6 +29,13 @@ class ForgottenKeys {
     StampSpans stamps;
     std::vector<Listed> listed;
 
+    bool is_valid() const {
+      const auto is_stamp = [](const Listed& key) {
+        return key.stamp >= 0 && key.stamp <= kMaxStamp;
+      };
+      return stamps.is_valid() && listed.size() <= kMaxListed &&
+             std::ranges::all_of(listed, is_stamp);
+    }
     TERCET_FIELDS(stamps, listed)
   };
 
@@ -51,6 +59,11 @@ class ForgottenKeys {
       stamps_.add(listed_.begin()->stamp);
       listed_.erase(listed_.begin());
     }
+  }
+
+  void add_all(const State& others) {
+    stamps_.add_all(others.stamps);
+    for (const Listed& key : others.listed) add({.name = key.name, .stamp = key.stamp}, kNoStamp);
   }
 
  private:

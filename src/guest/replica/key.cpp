@@ -13,6 +13,11 @@ bool is_hex_digit(uint8_t c) {
 
 int value_of_digit(char c) { return (c & 0xf) + 9 * (c >> 6 & 1); }
 
+guest::Secret derive(const GuestSpec& spec, ByteView inherited_seed, ByteView purpose) {
+  return guest::derive_secret(inherited_seed.empty() ? first_key_seed(spec) : Bytes(inherited_seed),
+                              purpose);
+}
+
 }  // namespace
 
 // The form is TTTTTTTT-TTTT-7xxx-Vxxx-xxxxxxxxxxxx, where T is the timestamp and V the variant.
@@ -34,9 +39,14 @@ Stamp stamp_of(ByteView key) {
   return stamp;
 }
 
-KeyHasher::KeyHasher(const GuestSpec& spec)
-    : name_secret_(guest::derive_secret(spec.seed, "idempotency keys")),
-      fingerprinter_(guest::derive_secret(spec.seed, "fingerprints")),
+Bytes first_key_seed(const GuestSpec& spec) {
+  const guest::Secret secret = guest::derive_secret(spec.seed, "keys");
+  return {secret.begin(), secret.end()};
+}
+
+KeyHasher::KeyHasher(const GuestSpec& spec, ByteView inherited_seed)
+    : name_secret_(derive(spec, inherited_seed, "idempotency keys")),
+      fingerprinter_(derive(spec, inherited_seed, "fingerprints")),
       credential_headers_(spec) {}
 
 Key KeyHasher::operator()(const ClientInput& input) const {

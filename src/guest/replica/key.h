@@ -1,6 +1,8 @@
 // An idempotency key and its request, boiled down to a fixed size.
 #pragma once
 
+#include <absl/hash/hash.h>
+
 #include <cstdint>
 
 #include "common/base/hash.h"
@@ -15,6 +17,7 @@ namespace tercet::replica {
 // Milliseconds since 1970.
 using Stamp = int64_t;
 constexpr Stamp kNoStamp = -1;
+constexpr Stamp kMaxStamp = (Stamp{1} << 48) - 1;
 
 // The timestamp of a UUIDv7 in its usual text form, or kNoStamp for any other key.
 Stamp stamp_of(ByteView key);
@@ -28,11 +31,15 @@ struct Key {
   TERCET_FIELDS(name, fingerprint, credentials, stamp)
 };
 
-// Clients choose these bytes, so they are hashed under the guest's secret: nobody can
-// make two keys or two requests collide, or crowd one corner of an index.
+// What a new guest's keys are hashed under. A backup holds it, and a restored guest keeps it.
+Bytes first_key_seed(const GuestSpec& spec);
+
+// Clients choose these bytes, so they are hashed under a secret: no client can make two keys or
+// two requests collide.
 class KeyHasher {
  public:
-  explicit KeyHasher(const GuestSpec& spec);
+  // `inherited_seed` is empty unless the guest was restored.
+  explicit KeyHasher(const GuestSpec& spec, ByteView inherited_seed = {});
 
   Key operator()(const ClientInput& input) const;
 
@@ -44,9 +51,11 @@ class KeyHasher {
   CredentialHeaders credential_headers_;
 };
 
-// For tables whose keys are names, which are as good as random already.
+// A tenant who has a backup can choose names, so a table must not take them as they are.
 struct NameHash {
-  size_t operator()(const Digest& name) const { return name.low; }
+  size_t operator()(const Digest& name) const {
+    return absl::Hash<std::pair<uint64_t, uint64_t>>()({name.low, name.high});
+  }
 };
 
 }  // namespace tercet::replica

@@ -61,7 +61,7 @@ class KeyIndex {
   // Each part grows by itself, so that no request waits for the whole index to be rehashed.
   static constexpr size_t kParts = 32;
 
-  // Names are keyed hashes, so nobody can crowd one part or one run of slots.
+  // The caller gives keyed hashes, so nobody can crowd one part or one run of slots.
   static uint32_t tag_of(const Digest& name) { return static_cast<uint32_t>(name.low) | 1U << 31; }
   const Part& part_of(const Digest& name) const { return parts_[name.high % kParts]; }
   Part& part_of(const Digest& name) { return parts_[name.high % kParts]; }

@@ -1,6 +1,7 @@
 #include "guest/replica/key_table.h"
 
 #include <algorithm>
+#include <cstring>
 #include <limits>
 
 #include "common/model/replica_memory.h"
@@ -19,7 +20,10 @@ KeyTable::KeyTable(const GuestSpec& spec, memory::PagedMemory& memory, State sta
       records_(memory, std::move(state.records)),
       count_(state.count),
       forgotten_(state.forgotten),
-      index_(count_) {
+      index_(count_),
+      inherited_seed_(std::move(state.inherited_seed)) {
+  std::memcpy(&index_secret_, guest::derive_secret(spec.seed, "key index").data(),
+              sizeof index_secret_);
   static_assert(KeyIndex::kBytesPerKey <= ReplicaMemory::kIndexBytesPerKey);
   TERCET_CHECK(byte_limit_ <= std::numeric_limits<KeyIndex::Place>::max());
   if (count_ > 0) oldest_ = record_at(records_.begin());
@@ -69,12 +73,37 @@ void KeyTable::remember(const Key& key, VirtualTime now, ByteView response) {
 }
 
 void KeyTable::prefetch(const Key& key) const {
-  index_.prefetch(key.name);
+  index_.prefetch(scatter(key.name));
   if (count_ == count_limit_) {
-    index_.prefetch(oldest_.key.name);
+    index_.prefetch(scatter(oldest_.key.name));
     records_.prefetch(records_.begin() + sizeof oldest_ + oldest_.response_size);
   }
   records_.prefetch(records_.end());
+}
+
+void KeyTable::for_each(VirtualTime now,
+                        const std::function<void(const Key&, Duration, Bytes)>& visit) const {
+  for (uint64_t position = records_.begin(); position < records_.end();) {
+    const Record record = record_at(position);
+    Bytes response(record.response_size, '\0');
+    records_.read(position + sizeof record, response.data(), response.size());
+    position += sizeof record + response.size();
+    visit(record.key, age_of(record, now), std::move(response));
+  }
+}
+
+void KeyTable::inherit(Bytes seed, const ForgottenKeys::State& forgotten) {
+  inherited_seed_ = std::move(seed);
+  forgotten_.add_all(forgotten);
+}
+
+// A tenant who has a backup can choose names. It cannot choose where they fall in the index, since
+// that goes by the guest's own seed, which no backup holds.
+Digest KeyTable::scatter(const Digest& name) const {
+  const auto product =
+      static_cast<__uint128_t>(name.low ^ index_secret_.low) * (name.high ^ index_secret_.high);
+  const uint64_t folded = static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
+  return {folded, folded >> 32};
 }
 
 // A place is the low bits of a position. They are enough, since the records are under 4 GiB.
@@ -83,14 +112,15 @@ uint64_t KeyTable::position_of(KeyIndex::Place place) const {
 }
 
 std::optional<KeyIndex::Place> KeyTable::place_of(const Digest& name) const {
-  return index_.find(
-      name, [&](KeyIndex::Place place) { return record_at(position_of(place)).key.name == name; });
+  return index_.find(scatter(name), [&](KeyIndex::Place place) {
+    return record_at(position_of(place)).key.name == name;
+  });
 }
 
 void KeyTable::index(const Digest& name, uint64_t position) {
   // A key that has expired may be used again while its first record is still here.
-  if (const auto earlier = place_of(name)) index_.erase(name, *earlier);
-  index_.insert(name, static_cast<KeyIndex::Place>(position));
+  if (const auto earlier = place_of(name)) index_.erase(scatter(name), *earlier);
+  index_.insert(scatter(name), static_cast<KeyIndex::Place>(position));
 }
 
 KeyTable::Record KeyTable::record_at(uint64_t position) const {
@@ -113,7 +143,7 @@ Stamp KeyTable::stamp_at(VirtualTime time) const {
 }
 
 void KeyTable::forget_oldest(VirtualTime now) {
-  index_.erase(oldest_.key.name, static_cast<KeyIndex::Place>(records_.begin()));
+  index_.erase(scatter(oldest_.key.name), static_cast<KeyIndex::Place>(records_.begin()));
   if (oldest_.key.stamp != kNoStamp) {
     forgotten_.add(oldest_.key, stamp_at(now - age_of(oldest_, now) / 2));
   }

@@ -4,6 +4,7 @@
 // make every delta as large as the table, so it is rebuilt after a restore instead.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "common/model/clock_setting.h"
@@ -26,8 +27,9 @@ class KeyTable {
     uint64_t count = 0;
     ForgottenKeys::State forgotten;
     std::optional<ClockSetting> clocks;  // Empty for a new guest.
+    Bytes inherited_seed;                // Empty unless the guest was restored: see KeyHasher.
 
-    TERCET_FIELDS(records, count, forgotten, clocks)
+    TERCET_FIELDS(records, count, forgotten, clocks, inherited_seed)
   };
 
   enum class Finding : uint8_t { kNew, kRepeat, kOtherCaller, kOtherRequest, kTooOld, kTooNew };
@@ -44,7 +46,9 @@ class KeyTable {
 
   // `memory` must outlive the table, and hold the pages that go with `state`.
   KeyTable(const GuestSpec& spec, memory::PagedMemory& memory, State state);
-  State state() const { return {records_.state(), count_, forgotten_.state(), clocks_}; }
+  State state() const {
+    return {records_.state(), count_, forgotten_.state(), clocks_, inherited_seed_};
+  }
 
   void set_clocks(const ClockSetting& clocks) { clocks_ = clocks; }
 
@@ -59,6 +63,17 @@ class KeyTable {
   void prefetch(const Key& key) const;
   void add_to(memory::WorkingSet::Builder& set) const { records_.add_to(set); }
 
+  // Oldest first, each with its age and its response.
+  void for_each(VirtualTime now,
+                const std::function<void(const Key&, Duration, Bytes)>& visit) const;
+  // From the guest that this one is restored from.
+  void inherit(Bytes seed, const ForgottenKeys::State& forgotten);
+  // Whether that guest may have taken it after the backup. It goes by the voted calendar, so a
+  // controller's wrong one shuts no fresh key out.
+  bool predates_restore(const Key& key) const {
+    return !inherited_seed_.empty() && key.stamp != kNoStamp && key.stamp <= stamp_at({});
+  }
+
  private:
   // In paged memory, followed by the response.
   struct Record {
@@ -67,6 +82,7 @@ class KeyTable {
     uint64_t response_size;
   };
 
+  Digest scatter(const Digest& name) const;
   uint64_t position_of(KeyIndex::Place place) const;
   std::optional<KeyIndex::Place> place_of(const Digest& name) const;
   Finding check(uint64_t position, const Key& key, VirtualTime now, Bytes& response) const;
@@ -87,6 +103,8 @@ class KeyTable {
   ForgottenKeys forgotten_;
   Record oldest_{};  // A copy, unless the table is empty. Every request looks at its age.
   KeyIndex index_;
+  Digest index_secret_;
+  Bytes inherited_seed_;
 };
 
 }  // namespace tercet::replica

@@ -13,6 +13,12 @@ class OpenCalls {
   static constexpr size_t kMaxCalls = 256;
   static constexpr size_t kMaxBytes = 4 << 20;
 
+  OpenCalls() = default;
+  // Of a restored guest. These are never placed: their results must be waiting already.
+  OpenCalls(uint64_t last_number, const std::vector<uint64_t>& open) : last_number_(last_number) {
+    for (const uint64_t number : open) calls_.push_back({OutputKind::kCall, number});
+  }
+
   const std::vector<Output>& outputs() const { return calls_; }
   bool is_full() const { return calls_.size() >= kMaxCalls || bytes_ >= kMaxBytes; }
 

@@ -30,6 +30,10 @@ class OpenRequests {
     uint64_t last_number = 0;
     std::vector<Open> requests;
 
+    // Their replies will only be remembered.
+    void forget_clients() {
+      for (Open& request : requests) request = {.number = request.number, .key = request.key};
+    }
     TERCET_FIELDS(last_number, requests)
   };
 

@@ -2,6 +2,7 @@
 
 #include "common/model/replica_memory.h"
 #include "guest/replica/engine.h"
+#include "guest/replica/state_export.h"
 
 namespace tercet::replica {
 
@@ -20,6 +21,7 @@ struct Replica::Parts {
   // Of a checkpoint that has begun.
   Bytes core;
   bool copying = false;
+  bool is_imported = false;
 };
 
 namespace {
@@ -88,13 +90,15 @@ Result<std::shared_ptr<const Program>> load_program(ByteView wasm) {
 
 size_t size_in_memory(const Program& program) { return program.executable.module.size_in_memory(); }
 
-Result<> check_fits(const Program& program, const GuestSpec& spec) {
+Result<> check_fits(const Program& program, const GuestSpec& spec, ByteView origin) {
   const std::shared_ptr<const Program> borrowed(std::shared_ptr<void>(), &program);
-  const auto snapshot = Replica::start(borrowed, spec).map([&](std::unique_ptr<Replica> replica) {
-    std::vector<Output> ignored;
-    replica->run(VirtualTime(Duration(1us) * kTrialInstructions / spec.mips), UINT64_MAX, ignored);
-    return replica->snapshot();
-  });
+  const auto snapshot =
+      Replica::start(borrowed, spec, origin).map([&](std::unique_ptr<Replica> replica) {
+        std::vector<Output> ignored;
+        replica->run(VirtualTime(Duration(1us) * kTrialInstructions / spec.mips), UINT64_MAX,
+                     ignored);
+        return replica->snapshot();
+      });
   TERCET_TRY(snapshot);
   Restorer restorer(spec);
   TERCET_TRY(restorer.apply(snapshot->delta));
@@ -115,10 +119,25 @@ Result<std::unique_ptr<Replica::Parts>> Replica::Parts::reserve(const GuestSpec&
 }
 
 Result<std::unique_ptr<Replica>> Replica::start(std::shared_ptr<const Program> program,
-                                                const GuestSpec& spec) {
+                                                const GuestSpec& spec, ByteView origin) {
+  if (origin.empty() && !spec.origin.empty())
+    return fail("the state that it was restored from is missing");
+  const GuestSpec first = Supervisor::spec_in({}, spec);
   auto parts = Parts::reserve(spec);
   TERCET_TRY(parts);
-  return open(std::move(*parts), std::move(program), spec, {});
+  if (origin.empty()) return open(std::move(*parts), std::move(program), spec, {});
+
+  Memories& memories = (*parts)->memories;
+  TERCET_TRY(memories.prepare_process(first));
+  TERCET_TRY(memories.make_room_for_keys(first));
+  (*parts)->is_imported = true;
+  return read_export(origin, first, memories)
+      .and_then([&](const Bytes& core) {
+        return open(std::move(*parts), std::move(program), spec, core);
+      })
+      .map_error([](const Error& error) {
+        return Error{"the backup's state is refused: " + error.message};
+      });
 }
 
 Result<std::unique_ptr<Replica>> Replica::open(std::unique_ptr<Parts> parts,
@@ -147,6 +166,7 @@ Result<> Replica::provide(const std::string& module,
   if (parts.engine || missing_module()) return {};
   auto engine = Engine::open(parts.executables, parts.spec, parts.memories, parts.core);
   TERCET_TRY(engine);
+  if (parts.is_imported) TERCET_TRY((*engine)->check_import());
   parts.engine = std::move(*engine);
   parts.core = {};
   return {};
@@ -238,6 +258,17 @@ std::optional<Digest> Replica::continue_checkpoint(size_t most_pages, std::vecto
   if (parts_->copying) pieces.push_back({.core = std::move(core)});
   return hash;
 }
+
+bool Replica::is_settled() const {
+  return parts_->engine && !parts_->engine->supervisor().is_busy();
+}
+
+std::optional<Bytes> Replica::export_state() {
+  TERCET_CHECK(is_settled());
+  return write_export(*parts_->engine, parts_->memories);
+}
+
+bool Replica::is_about_to_crash() { return parts_->engine->is_about_to_crash(); }
 
 uint64_t Replica::instructions() const { return parts_->engine->instructions(); }
 

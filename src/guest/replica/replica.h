@@ -27,15 +27,16 @@ Result<std::shared_ptr<const Program>> load_program(ByteView wasm);
 size_t size_in_memory(const Program& program);
 // Whether a guest of this spec could start. It does once whatever a host does: it starts a replica,
 // runs its first instructions, takes a snapshot and restores that. The guest itself may halt.
-Result<> check_fits(const Program& program, const GuestSpec& spec);
+Result<> check_fits(const Program& program, const GuestSpec& spec, ByteView origin = {});
 // About how much a replica reserves. It touches only what it uses.
 size_t address_space_for(const GuestSpec& spec);
 
 class Replica {
  public:
-  // At virtual time zero, before its first instruction.
+  // At virtual time zero: before its first instruction, or in the state `origin`, which comes from
+  // export_state() and need not be trusted.
   static Result<std::unique_ptr<Replica>> start(std::shared_ptr<const Program> program,
-                                                const GuestSpec& spec);
+                                                const GuestSpec& spec, ByteView origin = {});
   ~Replica();
 
   // Queues a batch, which the guest can take from `time` on. Batches come in order, their times
@@ -94,6 +95,15 @@ class Replica {
   // Reads some pages, and appends what there is of the delta. The last part gives the hash, and
   // only then may another checkpoint or snapshot begin.
   std::optional<Digest> continue_checkpoint(size_t most_pages, std::vector<Delta>& pieces);
+
+  // False while it lacks a module, or is in the middle of an upgrade or of recovering from a crash.
+  bool is_settled() const;
+  // For a backup, of a replica that is settled. It reads all of the state, and changes none.
+  // Empty if that takes more than kMaxExportedState.
+  std::optional<Bytes> export_state();
+  // An export has no way back to before the request that the guest took last. This runs on for a
+  // while, to see whether that request crashes it. The replica is of no further use.
+  bool is_about_to_crash();
 
   // All that its clock has counted.
   uint64_t instructions() const;

@@ -18,6 +18,9 @@ class StampSpans {
   // True of every stamp that was ever added, whatever `now` is.
   bool covers(Stamp stamp, Stamp now) const;
   void add(Stamp stamp);
+  // These are for spans that come from a backup.
+  bool is_valid() const;
+  void add_all(const StampSpans& others);
 
   TERCET_FIELDS(spans_)
 

@@ -86,6 +86,8 @@ Stop Instance::run(uint64_t limit) {
   return Stop::kLimit;
 }
 
+bool Instance::is_in_host_call() const { return machine_->status == Stop::kHostCall; }
+
 uint64_t Instance::surcharges() const { return machine_->surcharges; }
 
 void Instance::charge_for_access(uint64_t address, uint64_t size) {

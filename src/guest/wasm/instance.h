@@ -63,6 +63,7 @@ class Instance {
   // The same for the cache misses of its use of this range, which must lie within the memory.
   void charge_for_access(uint64_t address, uint64_t size);
 
+  bool is_in_host_call() const;
   // After kHostCall. `result` is ignored if the import has none.
   HostCall host_call() const;
   void finish_host_call(Value result = 0);

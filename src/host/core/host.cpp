@@ -39,6 +39,7 @@ Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
                .network = network,
                .log = log_,
                .programs = programs_,
+               .fetch_origin = options_.fetch_origin,
                .pages_at_once = options_.checkpoint_pages_at_once,
                .request_poll = [this](HostedReplica& hosted) { request_poll(hosted); },
                .write_notice = std::bind_front(&Inventory::write_notice, &inventory_),
@@ -367,6 +368,29 @@ HostCounters Host::counters() const {
   counters.syncs = log_.syncs();
   counters.log_bytes = log_.bytes_written();
   return counters;
+}
+
+void Host::export_state(GuestId guest, Index at_least, uint64_t revision,
+                        std::function<void(Exported)> done) {
+  HostedReplica* hosted = replica_of(guest);
+  const auto config =
+      std::ranges::find(configs_, guest, [](const auto& each) { return each.spec.id; });
+  if (exporting_ || !hosted || config == configs_.end() || config->spec.revision != revision ||
+      !hosted->snapshots().reader() || hosted->snapshots().checkpoint().index < at_least) {
+    return done(tl::unexpected(ExportFault::kNotYet));
+  }
+  const SharedProgram program = programs_.find(config->spec.module);
+  if (!program) return done(tl::unexpected(ExportFault::kNotYet));
+  exporting_ = true;
+  offload(
+      loop_, Lane::kBulk,
+      [reader = *hosted->snapshots().reader(), program, spec = config->spec] {
+        return export_snapshot(reader, program, spec);
+      },
+      lifetime_.guard([this, done = std::move(done)](Exported state) {
+        exporting_ = false;
+        done(std::move(state));
+      }));
 }
 
 bool Host::corrupt(GuestId guest) {

@@ -12,6 +12,7 @@
 #include "common/model/spec.h"
 #include "common/model/trace.h"
 #include "common/runtime/disk.h"
+#include "host/core/exporter.h"
 #include "host/core/hosted_replica.h"
 #include "host/core/inventory.h"
 #include "host/core/module_shelf.h"
@@ -36,7 +37,8 @@ class Host {
     size_t segment_size = 8 << 20;
     // Finds a module by its hash, however long that takes.
     Programs::Fetch fetch_module;
-    // How far that has come. Optional.
+    FetchOrigin fetch_origin;
+    // How far either has come. Optional.
     Programs::BytesFetched bytes_fetched;
     // The disk failed. The host has closed its links and will do nothing more.
     std::function<void(const Error&)> on_failure;
@@ -62,6 +64,11 @@ class Host {
   // For a rebuild. Empty until etcd has spoken.
   std::optional<std::vector<Holding>> holdings() const;
   ModuleShelf& modules() { return modules_; }
+
+  // For a backup, from the guest's snapshot on this disk if that is at `at_least` or later. One is
+  // made at a time.
+  void export_state(GuestId guest, Index at_least, uint64_t revision,
+                    std::function<void(Exported)> done);
 
   // Null to stop recording.
   void set_trace_sink(trace::Sink* sink);
@@ -131,6 +138,7 @@ class Host {
   RealTime reclaim_at_;
   bool poll_requested_ = false;
   bool stopped_ = false;
+  bool exporting_ = false;
   std::unique_ptr<Timer> report_timer_;
   RealTime report_timer_set_for_ = RealTime::max();
   std::unique_ptr<Timer> housekeeping_timer_;

@@ -182,12 +182,21 @@ void HostedReplica::when_loaded(Task task) {
 
 void HostedReplica::restore_replica() {
   when_loaded(replica_lifetime_.guard([this] {
-    snapshots_->restore(program_, spec_,
-                        replica_lifetime_.guard([this](SnapshotStore::Restored replica) {
-                          if (!replica) return lose_snapshot(replica.error());
-                          adopt(std::move(*replica));
-                        }));
+    if (spec_.origin.empty() || !snapshots_->checkpoint().is_genesis()) return restore_from({});
+    TERCET_PROBE("host: started a replica from a backup");
+    loading_module_ = spec_.origin;
+    const auto start = [this](Bytes origin) { restore_from(SharedBytes(std::move(origin))); };
+    context_.fetch_origin(spec_.origin, replica_lifetime_.guard(start),
+                          replica_lifetime_.observe());
   }));
+}
+
+void HostedReplica::restore_from(SharedBytes origin) {
+  snapshots_->restore(program_, spec_, std::move(origin),
+                      replica_lifetime_.guard([this](SnapshotStore::Restored replica) {
+                        if (!replica) return lose_snapshot(replica.error());
+                        adopt(std::move(*replica));
+                      }));
 }
 
 void HostedReplica::adopt(std::unique_ptr<replica::Replica> replica) {

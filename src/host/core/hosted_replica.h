@@ -18,11 +18,16 @@ namespace tercet::host {
 class HostedReplica;
 
 // What a host's replicas share.
+// Finds the state that a restored guest starts from, by its hash, for as long as `asker` lives.
+using FetchOrigin = std::function<void(const std::string& hash, std::function<void(Bytes)> done,
+                                       std::weak_ptr<char> asker)>;
+
 struct HostContext {
   Loop& loop;
   Network& network;
   GroupLog& log;
   Programs& programs;
+  FetchOrigin fetch_origin;
   size_t pages_at_once;  // See Executor.
   // Asks for a call of that replica's poll() soon.
   std::function<void(HostedReplica&)> request_poll;
@@ -70,6 +75,7 @@ class HostedReplica final : private protocol::Follower::Effects {
   protocol::Work measure_work();
   void load(const std::string& module, std::function<void(SharedProgram)> take);
   void when_loaded(Task task);
+  void restore_from(SharedBytes origin);
   void download(const protocol::Rebuild& order);
   void adopt(std::unique_ptr<replica::Replica> replica);
   void complete(const std::string& module, std::unique_ptr<replica::Replica> replica);

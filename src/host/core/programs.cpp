@@ -17,9 +17,9 @@ void Programs::get(const std::string& hash, Ready ready) {
 
 protocol::Work Programs::work_on(const std::string& hash) const {
   const auto found = waiting_.find(hash);
-  if (found == waiting_.end()) return {};
-  const Waiting& waiting = found->second;
-  if (waiting.translation) return {waiting.size, waiting.translation->used()};
+  if (found != waiting_.end() && found->second.translation) {
+    return {found->second.size, found->second.translation->used()};
+  }
   return {.bytes_fetched = bytes_fetched_ ? bytes_fetched_(hash) : 0};
 }
 

@@ -28,6 +28,10 @@ class Programs {
 
   // Calls `ready` later.
   void get(const std::string& hash, Ready ready);
+  // Null unless some replica here has it.
+  SharedProgram find(const std::string& hash) const {
+    return loaded_.contains(hash) ? loaded_.at(hash).lock() : nullptr;
+  }
   // What has been done so far for a module that is awaited.
   protocol::Work work_on(const std::string& hash) const;
   // It is awaited, or some replica has it.

@@ -127,13 +127,13 @@ void SnapshotStore::store(const Checkpoint& checkpoint, std::vector<Delta> delta
       std::move(done));
 }
 
-void SnapshotStore::restore(SharedProgram program, const GuestSpec& spec,
+void SnapshotStore::restore(SharedProgram program, const GuestSpec& spec, SharedBytes origin,
                             std::function<void(Restored)> done) {
   enqueue(
-      [this, program, spec]() -> Restored {
+      [this, program, spec, origin]() -> Restored {
         if (file_) file_->forget_staged();
         auto reader = reader_of(file_.get());
-        if (!reader) return replica::Replica::start(program, spec);
+        if (!reader) return replica::Replica::start(program, spec, origin.view());
         replica::Restorer restorer(spec);
         for (;;) {
           const auto piece = reader->next();

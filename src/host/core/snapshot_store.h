@@ -43,7 +43,9 @@ class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
   void stage(std::vector<Delta> deltas, uint64_t expected, std::function<void(Result<>)> done);
   void store(const Checkpoint& checkpoint, std::vector<Delta> deltas,
              std::function<void(Result<>)> done);
-  void restore(SharedProgram program, const GuestSpec& spec, std::function<void(Restored)> done);
+  // `origin` is for a restored guest that has no snapshot.
+  void restore(SharedProgram program, const GuestSpec& spec, SharedBytes origin,
+               std::function<void(Restored)> done);
   void erase(std::function<void(Result<>)> done);
 
   // The snapshot is written and restored as it comes, and replaces the old one only if it hashes

@@ -1,12 +1,15 @@
 // `tercet host`: a Host on a real disk, told of its guests by a HostAgent.
 #include "host/main/host_process.h"
 
+#include <absl/strings/numbers.h>
+
 #include "cluster/membership/host_agent.h"
 #include "host/core/host.h"
 #include "host/main/disk_identity.h"
 #include "host/main/heap.h"
 #include "node/core/node.h"
 #include "node/core/recording.h"
+#include "node/core/transfers.h"
 #include "platform/net/folder_disk.h"
 
 namespace tercet::host {
@@ -25,6 +28,9 @@ class HostRole final : public node::NodeRole {
     Host::Options options{.id = HostId{options_.id}, .listen = options_.listen};
     options.fetch_module = [this](const std::string& hash, std::function<void(Bytes)> done) {
       agent_->fetch_module(hash, std::move(done));
+    };
+    options.fetch_origin = [this](const std::string& hash, auto done, std::weak_ptr<char> asker) {
+      agent_->fetch_origin(hash, std::move(done), std::move(asker));
     };
     options.bytes_fetched = [this](const std::string& hash) { return agent_->bytes_fetched(hash); };
     options.on_warning = [this](const std::string& warning) { node_.log().warning(warning); };
@@ -47,6 +53,10 @@ class HostRole final : public node::NodeRole {
         cluster::HostAgent::DiskReader{std::bind_front(&Host::holdings, host_.get()),
                                        std::bind_front(&ModuleShelf::hashes, &host_->modules()),
                                        std::bind_front(&ModuleShelf::read, &host_->modules())});
+    node_.router().add("POST", "/v1/hosted/*/export",
+                       std::bind_front(&HostRole::export_state, this));
+    node_.router().add("GET", "/v1/exports/*",
+                       std::bind_front(&node::Transfers::send_piece, &transfers_));
     return {};
   }
 
@@ -93,6 +103,29 @@ class HostRole final : public node::NodeRole {
     return record;
   }
 
+  void export_state(const node::Exchange& exchange) {
+    GuestId guest;
+    if (!absl::SimpleAtoi(exchange.name, &guest.value))
+      return exchange.refuse(404, "give a guest's id");
+    const auto order = exchange.parse_body<api::SnapshotOrder>();
+    if (!order) return;
+    host_->export_state(guest, order->at_least, order->revision, [this, exchange](Exported state) {
+      if (state) {
+        const auto parcel = transfers_.offer({}, std::move(*state));
+        return parcel ? exchange.reply(*parcel) : exchange.refuse_for_now("too many exports wait");
+      }
+      switch (state.error()) {
+        case ExportFault::kNotYet:
+          return exchange.refuse_for_now("this host cannot export that snapshot just now");
+        case ExportFault::kUnsettled:
+          return exchange.refuse(409,
+                                 "that snapshot is from the middle of a change: order another");
+        case ExportFault::kTooLarge:
+          return exchange.refuse(413, "the guest's state is too large for a backup");
+      }
+    });
+  }
+
   void adopt(std::vector<ReplicaConfig> configs, std::vector<Tombstone> tombstones) {
     const Result<bool> ours = disk_identity_->matches(agent_->disk_id());
     if (!ours) return node_.give_up(ours.error());
@@ -108,6 +141,7 @@ class HostRole final : public node::NodeRole {
   node::Node& node_;
   const HostProcessOptions& options_;
   HeapTrimmer heap_{node_.loop()};
+  node::Transfers transfers_{node_.loop()};
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<Host> host_;
   std::optional<node::Recording> recording_;

@@ -34,6 +34,10 @@ class Checkpointer {
   void on_upgrade_ended();
   // Replicas disagree about something, so look now.
   void hurry() { checkpoint_due_ = VirtualTime{}; }
+  // Unless the log has one from that index on already.
+  void want_snapshot(Index at_least) {
+    if (snapshot_ < at_least) checkpoint_due_ = snapshot_due_ = VirtualTime{};
+  }
 
   // The anchor from which on it needs an entry. Empty while the guest is idle.
   std::optional<VirtualTime> due() const;

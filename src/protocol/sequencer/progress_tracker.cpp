@@ -75,6 +75,11 @@ Slots ProgressTracker::admitted() const {
   return slots_where([&](Slot slot) { return replicators_[slot] && (*this)[slot].is_admitted(); });
 }
 
+Slots ProgressTracker::with_snapshots() const {
+  return slots_where(
+      [&](Slot slot) { return replicators_[slot] && (*this)[slot].stored() > Checkpoint{}.index; });
+}
+
 Index ProgressTracker::reached(const Quorum& quorum, Index (Replicator::*measure)() const) const {
   PerSlot<Index> points{};
   for (const Slot slot : order_) {

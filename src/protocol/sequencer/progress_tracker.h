@@ -39,6 +39,8 @@ class ProgressTracker {
   bool is_seat(Slot slot) const { return quorum_.seats[slot]; }
   bool is_leaving(Slot slot) const { return learner_ && slot == leaver_; }
   Slots admitted() const;
+  // Those whose disks hold more than genesis.
+  Slots with_snapshots() const;
   bool all_seats_vote() const { return (admitted() & quorum_.seats) == quorum_.seats; }
 
   // The furthest that the admitted members of `quorum` have come, by one measure.

@@ -49,6 +49,7 @@ Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, Checkp
       timekeeper_(spec.born),
       backpressure_(log_, tracker_),
       is_first_epoch_(assignment.fresh),
+      is_restoring_(!spec.origin.empty()),
       decider_(spec.timing),
       checkpointer_(spec.id, ages) {
   tracker_.apply(assignment);
@@ -155,6 +156,8 @@ void Sequencer::begin_epoch(Now now) {
     effects_.on_adopted(log_[index].inputs.view());
   }
   if (decider_.first_undecided()) TERCET_PROBE("recovery: adopted an undecided batch");
+  is_restoring_ = is_restoring_ && !tracker_.quorum().met_by(tracker_.with_snapshots());
+  if (is_restoring_) checkpointer_.want_snapshot(Checkpoint{}.index + 1);
 
   // A fresh guest may yet be started over, so its first entry is the same in every epoch.
   Entry first = next_entry(VirtualTime{});
@@ -247,7 +250,8 @@ void Sequencer::seal_if_needed(RealTime now) {
 }
 
 bool Sequencer::takes_batch(RealTime now) const {
-  return can_seal() && tick_is_free(now) && congestion(now) != Congestion::kSuspended;
+  return can_seal() && !is_restoring_ && tick_is_free(now) &&
+         congestion(now) != Congestion::kSuspended;
 }
 
 const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
@@ -334,6 +338,7 @@ void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
   follower.on_progress(progress, undecided ? undecided->anchor : log_[log_.last()].anchor, now);
   if (!follower.is_admitted()) return;
 
+  if (is_restoring_) is_restoring_ = !tracker_.quorum().met_by(tracker_.with_snapshots());
   advance_commit_index();
   tracker_.measure_pace(now);
   deadline_meter_.on_executed(slot, progress.executed, clock_.virtual_time(now));
@@ -538,11 +543,19 @@ GuestState Sequencer::state() const {
 uint64_t Sequencer::report_signature(RealTime now) const {
   uint64_t signature = assignment_.version << 4 | static_cast<uint64_t>(state()) << 1;
   signature |= tracker_.swap_is_safe();
+  signature = signature << 1 | is_restoring_;
   signature = signature << 2 | static_cast<uint64_t>(lifecycle_);
   for (const Slot slot : tracker_.slots()) {
     signature = signature << 3 | static_cast<uint64_t>(tracker_.state(slot, now));
   }
   return signature;
+}
+
+std::optional<Index> Sequencer::order_snapshot(Index at_least) {
+  if (!can_seal()) return std::nullopt;
+  if (at_least == 0) at_least = log_.last() + 1;
+  checkpointer_.want_snapshot(at_least);
+  return at_least;
 }
 
 GuestReport Sequencer::report(RealTime now) const {
@@ -554,6 +567,9 @@ GuestReport Sequencer::report(RealTime now) const {
                      .wants_swap = !deposed_ && tracker_.swap_is_safe(),
                      .counters = counters_,
                      .settled_upgrade = upgrades_.settled()};
+  report.is_restoring = is_restoring_;
+  report.has_snapshots =
+      (tracker_.with_snapshots() & tracker_.quorum().seats) == tracker_.quorum().seats;
   for (const Slot slot : tracker_.slots()) {
     report.replicas.push_back(
         {tracker_[slot].member().host, tracker_.state(slot, now), tracker_.lag(slot, now)});

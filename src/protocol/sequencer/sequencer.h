@@ -94,6 +94,10 @@ class Sequencer {
   Lifecycle lifecycle() const { return lifecycle_; }
   // Changes whenever report() changes in more than its lags and counters.
   uint64_t report_signature(RealTime now) const;
+  // Has the replicas store a snapshot with this index or a later one, and returns that index. Zero
+  // stands for the next entry's, whose snapshot has every input so far. Empty if it cannot seal.
+  std::optional<Index> order_snapshot(Index at_least);
+
   GuestReport report(RealTime now) const;
   std::vector<trace::Decided> recent_decisions() const;
   DeadlineTrials deadline_trials() const;
@@ -160,6 +164,8 @@ class Sequencer {
   std::optional<Schedule> schedule_;
   DeadlineMeter deadline_meter_;  // Only on a schedule do followers report each step at once.
   const bool is_first_epoch_;
+  // A guest that is restored takes no input until its state is on two disks, as any input would be.
+  bool is_restoring_;
 
   Decider decider_;
   std::vector<Decision> unannounced_;

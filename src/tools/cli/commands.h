@@ -15,6 +15,8 @@ void add_credentials(Command root);
 
 // Using one.
 void add_deploy(Command root);
+void add_backup(Command root);
+void add_restore(Command root);
 void add_upgrade(Command root);
 void add_stop(Command root);
 void add_status(Command root);

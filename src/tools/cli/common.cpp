@@ -75,6 +75,16 @@ void add_timing_options(Command command, api::DeployRequest& guest) {
   add_pacing_options(command, guest);
 }
 
+void add_operator_options(Command command, api::DeployRequest& guest) {
+  Command privileged = command.group("For the operator");
+  privileged.option("--tenant", &guest.tenant, "Whose it is");
+  privileged.option("--on", &guest.on, "Its hosts, if the placement rule allows them")
+      .comma_separated()
+      .value_name("HOST,HOST,HOST");
+  privileged.option("--gateway", &guest.gateway, "Its gateway, whenever that one is up");
+  add_timing_options(command.group("Timing, for the operator"), guest);
+}
+
 void add_pacing_options(Command command, api::Pacing& pacing) {
   const auto add = [&](const char* name, std::optional<double>& milliseconds, Duration usual,
                        const char* help) {

@@ -42,6 +42,8 @@ void add_timing_options(Command command, api::DeployRequest& guest);
 // --credential-header and --ignore-header.
 void add_credential_options(Command command, std::vector<std::string>& credential_headers,
                             std::vector<std::string>& ignored_headers);
+// --tenant, --on, --gateway and the timing, under titles of their own.
+void add_operator_options(Command command, api::DeployRequest& guest);
 // --mips, --memory-mib, --data-mib, --rate-limit, --key-limit and --key-lifetime.
 void add_limit_options(Command command, api::DeployRequest& guest);
 

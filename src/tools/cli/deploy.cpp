@@ -59,15 +59,9 @@ void add_deploy(Command root) {
       "--restart-on-crash", guest.restart_on_crash,
       "After a crash that cannot be undone, start it again on its files, and lose its memory");
   add_credential_options(command, guest.credential_headers, guest.ignored_headers);
+  command.flag("--protect", guest.protect, "Have `tercet stop` refuse it");
   add_json_flag(command, options.json);
-
-  Command privileged = command.group("For the operator");
-  privileged.option("--tenant", &guest.tenant, "Whose it is");
-  privileged.option("--on", &guest.on, "Its hosts, if the placement rule allows them")
-      .comma_separated()
-      .value_name("HOST,HOST,HOST");
-  privileged.option("--gateway", &guest.gateway, "Its gateway, whenever that one is up");
-  add_timing_options(command.group("Timing, for the operator"), guest);
+  add_operator_options(command, guest);
   cluster_action(command, [&](const client::Cluster& cluster) { return deploy(cluster, options); });
 }
 

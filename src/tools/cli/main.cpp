@@ -20,6 +20,8 @@ void add_commands(Command root) {
   // Using one.
   add_deploy(root);
   add_upgrade(root);
+  add_backup(root);
+  add_restore(root);
   add_stop(root);
   add_status(root);
   add_page(root);

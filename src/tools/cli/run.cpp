@@ -1,7 +1,9 @@
 #include <csignal>
 #include <filesystem>
 
+#include "cluster/api/backup_file.h"
 #include "common/base/files.h"
+#include "controller/main/admission.h"
 #include "controller/main/module_check.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/common.h"
@@ -16,15 +18,40 @@ struct RunArguments {
   GuestSpec spec;
 };
 
-Result<std::unique_ptr<replica::Replica>> start_replica(const std::string& file,
-                                                        const GuestSpec& spec) {
-  const Result<Bytes> wasm = read_file(file);
-  TERCET_TRY(wasm);
-  if (const auto checked = controller::check_module(*wasm, spec); !checked) {
+// Its calls go only where the command allows, lest a trial reach the real ledger's partners.
+Result<GuestSpec> spec_from(const api::BackupFile& backup, const GuestSpec& chosen) {
+  Result<GuestSpec> spec = controller::make_spec(backup.settings, {});
+  TERCET_TRY(spec);
+  spec->id = chosen.id;
+  spec->name = chosen.name;
+  spec->seed = chosen.seed;
+  spec->born = chosen.born;
+  spec->allowed_calls = chosen.allowed_calls;
+  spec->caller_token_hash.clear();
+  spec->host_name.clear();
+  return spec;
+}
+
+Result<std::unique_ptr<replica::Replica>> start_replica(ByteView wasm, const GuestSpec& spec,
+                                                        ByteView origin) {
+  if (const auto checked = controller::check_module(wasm, spec, origin); !checked) {
     return fail("{}", checked.error().message);
   }
-  return replica::load_program(*wasm).and_then(
-      [&](const auto& program) { return replica::Replica::start(program, spec); });
+  return replica::load_program(wasm).and_then(
+      [&](const auto& program) { return replica::Replica::start(program, spec, origin); });
+}
+
+// A backup brings its own settings.
+Result<std::unique_ptr<replica::Replica>> start_replica(const std::string& path, GuestSpec& spec) {
+  const Result<Bytes> file = read_file(path);
+  TERCET_TRY(file);
+  if (!api::BackupFile::is_one(*file)) return start_replica(*file, spec, {});
+  const Result<api::BackupFile> backup = api::BackupFile::parse(*file);
+  if (!backup) return fail("cannot run {}: {}", path, harmless(backup.error().message));
+  Result<GuestSpec> restored = spec_from(*backup, spec);
+  TERCET_TRY(restored);
+  spec = std::move(*restored);
+  return start_replica(backup->wasm, spec, backup->state);
 }
 
 void print_now(ByteView text) {
@@ -69,7 +96,10 @@ void add_run(Command root) {
   Command command = root.subcommand("run", "Serve one guest with no cluster, for development");
   auto& options = command.keep<RunArguments>();
   GuestSpec& spec = options.spec;
-  command.option("FILE", &options.file, "The guest's WebAssembly file").required();
+  command
+      .option("FILE", &options.file,
+              "The guest's WebAssembly file, or a backup with its own settings")
+      .required();
   command.option("--port", &options.port, "On loopback. 0 picks a free one").between(0, 65535);
   command.option("--name", &spec.name, "The name in its URL, if not the file's");
   command.option("--env", &spec.env, "An environment variable").value_name("KEY=VALUE");

@@ -178,6 +178,43 @@ Result<> Cluster::stop(const std::string& name) const {
   return ask_leader("DELETE", path_of("guests", name)).and_then(discard);
 }
 
+Result<> Cluster::stop_protected(const std::string& name) const {
+  return ask_leader("DELETE", path_of("protected-guests", name)).and_then(discard);
+}
+
+Result<Bytes> Cluster::back_up(const std::string& name) const {
+  const auto parcel =
+      ask_leader("POST", path_of("guests", name, "/backup")).and_then(json::parse<api::Parcel>);
+  TERCET_TRY(parcel);
+  Bytes file;
+  for (size_t offset = 0; offset < parcel->size; offset += api::Parcel::kPieceSize) {
+    const Result<Bytes> piece =
+        ask_leader("GET", path_of("downloads", fmt::format("{}.{}", parcel->id, offset)));
+    TERCET_TRY(piece);
+    file += *piece;
+  }
+  if (const auto read = api::BackupFile::parse(file); !read) {
+    return fail("the backup that came is of no use: {}", read.error().message);
+  }
+  return file;
+}
+
+Result<api::GuestView> Cluster::restore(const api::BackupFile& backup) const {
+  std::random_device random;
+  const std::string upload = fmt::format("{:08x}{:08x}", random(), random());
+  for (size_t offset = 0; offset < backup.state.size(); offset += api::Parcel::kPieceSize) {
+    TERCET_TRY(ask_leader("PUT", path_of("uploads", fmt::format("{}.{}", upload, offset)),
+                          backup.state.substr(offset, api::Parcel::kPieceSize)));
+  }
+  json::Value body = choices_of(backup.settings);
+  auto& members = std::get<json::Object>(body.held);
+  members.emplace_back("wasm", json::to_value(absl::Base64Escape(backup.wasm)));
+  std::ranges::move(std::get<json::Object>(json::to_value(backup.provenance).held),
+                    std::back_inserter(members));
+  return ask_leader("POST", path_of("uploads", upload, "/restore"), json::print_value(body, false))
+      .and_then(json::parse<api::GuestView>);
+}
+
 Result<std::vector<api::LogEntry>> Cluster::logs(const std::string& name) const {
   return ask_leader("GET", path_of("guests", name, "/logs"))
       .and_then(json::parse<std::vector<api::LogEntry>>);

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/api/backup_file.h"
 #include "cluster/api/rebuild.h"
 #include "cluster/api/requests.h"
 #include "cluster/api/status.h"
@@ -46,6 +47,11 @@ class Cluster {
   Result<api::GuestView> upgrade(const std::string& name, api::UpgradeRequest upgrade,
                                  ByteView wasm) const;
   Result<> stop(const std::string& name) const;
+  Result<> stop_protected(const std::string& name) const;
+  // Returns a BackupFile, printed.
+  Result<Bytes> back_up(const std::string& name) const;
+  // A deployment with the backup's settings, which starts from its state.
+  Result<api::GuestView> restore(const api::BackupFile& backup) const;
   // Its newest voted output to stdout and stderr, oldest first.
   Result<std::vector<api::LogEntry>> logs(const std::string& name) const;
 

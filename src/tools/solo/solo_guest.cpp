@@ -26,6 +26,9 @@ SoloGuest::SoloGuest(net::EventLoop& loop, GuestSpec spec,
       caller_(loop),
       timer_(loop.make_timer([this] { advance(); })) {
   timer_->set(origin_);
+  // A backup's guest may have halted before it was made.
+  for (const Output& output : replica_->open_outputs())
+    loop_.defer([this, output] { release(output); });
 }
 
 void SoloGuest::handle(const Request& request, http::Responder responder) {

@@ -38,10 +38,10 @@ std::string uuid_at(VirtualTime time, uint32_t distinction) {
   return fmt::format("{:08x}-{:04x}-7abc-9def-{:012x}", stamp >> 16, stamp & 0xffff, distinction);
 }
 
-Driver::Driver(const std::string& guest, GuestSpec spec)
-    : program_(program_named(guest)),
+Driver::Driver(std::shared_ptr<const Program> program, GuestSpec spec, ByteView origin)
+    : program_(std::move(program)),
       spec_(std::move(spec)),
-      replica_(or_throw(Replica::start(program_, spec_))) {}
+      replica_(or_throw(Replica::start(program_, spec_, origin))) {}
 
 InputId Driver::deliver(const Input& input) {
   replica_->deliver(++last_batch_, now_, SharedBytes(encode(input)));

@@ -41,7 +41,12 @@ struct Received {
 
 class Driver {
  public:
-  explicit Driver(const std::string& guest, GuestSpec spec = usual_spec());
+  explicit Driver(const std::string& guest, GuestSpec spec = usual_spec())
+      : Driver(guest, std::move(spec), {}) {}
+  // From a backup's state.
+  Driver(const std::string& guest, GuestSpec spec, ByteView origin)
+      : Driver(program_named(guest), std::move(spec), origin) {}
+  Driver(std::shared_ptr<const Program> program, GuestSpec spec, ByteView origin);
 
   // Delivers now, without running.
   InputId deliver(const Input& input);

@@ -83,6 +83,7 @@ static int64_t obey(const tercet_event* event, const char* command, int64_t numb
     memset(large, 'a' + ++count % 26, number);
     return write(file, large, number) < 0 ? -errno : lseek(file, 0, SEEK_CUR);
   }
+  ON("truncate") return truncate("/data/journal", number);
   ON("byte") {
     const int file = open("/data/journal", O_RDONLY);
     return pread(file, &result, 1, number), close(file), result;

@@ -1,0 +1,96 @@
+#include "cluster/api/backup_file.h"
+
+#include "common/base/codec.h"
+#include "common/base/compression.h"
+#include "common/base/hash.h"
+#include "common/base/json.h"
+
+namespace tercet::api {
+namespace {
+
+constexpr ByteView kMagic = "TercetBk";
+constexpr uint32_t kFormat = 1;
+constexpr size_t kChecksumSize = 32;
+constexpr size_t kMaxSettingsSize = 1 << 20;
+constexpr size_t kMaxWasmSize = 32 << 20;
+
+struct BackupBody {
+  ByteView settings;  // Both are JSON, so that a later build can add members.
+  ByteView provenance;
+  ByteView wasm;  // Compressed.
+  ByteView state;
+
+  TERCET_FIELDS(settings, provenance, wasm, state)
+};
+
+Result<BackupFile> unpack(ByteView bytes) {
+  const auto body = decode<BackupBody>(bytes);
+  if (!body || body->state.empty() ||
+      body->settings.size() + body->provenance.size() > kMaxSettingsSize) {
+    return fail("its parts do not fit together");
+  }
+  auto settings = json::parse<DeployRequest>(body->settings);
+  TERCET_TRY(settings);
+  auto provenance = json::parse<Provenance>(body->provenance);
+  TERCET_TRY(provenance);
+  auto wasm = decompress(body->wasm, kMaxWasmSize);
+  TERCET_TRY(wasm);
+  return BackupFile{std::move(*settings), std::move(*provenance), std::move(*wasm),
+                    Bytes(body->state)};
+}
+
+}  // namespace
+
+BackupFile BackupFile::of(const GuestSpec& spec, Bytes wasm, Bytes state) {
+  DeployRequest settings;
+  settings.name = spec.name;
+  settings.env = spec.env;
+  settings.mips = spec.mips;
+  settings.memory_mib = spec.memory_mib;
+  settings.data_mib = spec.data_mib;
+  settings.data_path = spec.data_path;
+  settings.rate_limit = spec.rate_limit;
+  settings.bandwidth_mib = spec.bandwidth_mib;
+  settings.key_limit = spec.key_limit;
+  settings.key_lifetime_s = to_seconds(spec.key_lifetime);
+  settings.allowed_calls = spec.allowed_calls;
+  settings.credential_headers = spec.credential_headers;
+  settings.ignored_headers = spec.ignored_headers;
+  settings.host_name = spec.host_name;
+  settings.restart_on_crash = spec.restart_on_crash;
+  settings.protect = spec.protect;
+  return {std::move(settings),
+          {spec.tenant, spec.caller_token_hash},
+          std::move(wasm),
+          std::move(state)};
+}
+
+bool BackupFile::is_one(ByteView file) { return file.starts_with(kMagic); }
+
+Result<BackupFile> BackupFile::parse(ByteView file) {
+  if (!is_one(file)) return fail("it is not a backup that `tercet backup` wrote");
+  const ByteView covered =
+      file.substr(0, std::max(file.size(), kMagic.size() + kChecksumSize) - kChecksumSize);
+  if (sha256(covered) != file.substr(covered.size())) {
+    return fail(
+        "it is damaged or cut off, for its checksum is wrong: copy it again, or use another");
+  }
+  Decoder decoder(covered.substr(kMagic.size()));
+  if (const auto format = decoder.take<uint32_t>(); format != kFormat) {
+    return fail("it is of format {}, and this build reads {}: use the build that wrote it", format,
+                kFormat);
+  }
+  return unpack(decoder.rest()).map_error([](const Error& error) {
+    return Error{"it is malformed: " + error.message};
+  });
+}
+
+Bytes BackupFile::print() const {
+  Bytes file(kMagic);
+  encode_to(file, kFormat,
+            BackupBody{json::print(settings), json::print(provenance), compress(wasm), state});
+  file += sha256(file);
+  return file;
+}
+
+}  // namespace tercet::api

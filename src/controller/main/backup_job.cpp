@@ -1,0 +1,120 @@
+#include "controller/main/backup_job.h"
+
+#include "cluster/api/backup_file.h"
+#include "common/runtime/offload.h"
+#include "platform/http/headers.h"
+
+namespace tercet::controller {
+namespace {
+
+using Kind = Refusal::Kind;
+
+constexpr Duration kRetry = 50ms;
+constexpr Duration kNodeTimeout = 2s;
+constexpr Duration kExportTimeout = 20s;
+// With a tenant's wait for its answer, this is inside the patience of the command.
+constexpr Duration kPatience = 60s;
+
+}  // namespace
+
+BackupJob::BackupJob(node::Node& node, const Controller& controller, http::Client& nodes,
+                     const GuestSpec& guest, Done<Bytes> done)
+    : node_(node),
+      controller_(controller),
+      nodes_(nodes),
+      done_(std::move(done)),
+      context_(node.context()),
+      modules_(context_, [](const std::string&) { return true; }),
+      guest_{.spec = guest},
+      retry_(node.loop().make_timer([this] { order_snapshot(); })),
+      patience_(node.loop().make_timer([this] {
+        finish(
+            refuse(Kind::kUnavailable, "no backup was made, as {}: see `tercet status`", trouble_));
+      })) {
+  retry_->set(node.loop().now());
+  patience_->set(node.loop().now() + kPatience);
+}
+
+// A gateway that has obeyed this order already does nothing, and its successor may not have.
+void BackupJob::order_snapshot() {
+  const Outcome<GuestStatus> guest = controller_.guest_status(guest_.spec.name);
+  if (!guest) return finish(tl::unexpected(guest.error()));
+  if (guest->spec.id != guest_.spec.id) return finish(no_such_guest(guest_.spec.name));
+  guest_ = *guest;
+  send("POST", fmt::format("{}/v1/hosted/{}/snapshot", guest_.gateway_admin, guest_.spec.id),
+       json::print(order_), kNodeTimeout, [this](const Response& answer) {
+         const auto order = json::parse<api::SnapshotOrder>(answer.body);
+         if (answer.status != 200 || !order)
+           return try_again("its gateway cannot order a snapshot");
+         order_ = *order;
+         ask_for_export();
+       });
+}
+
+void BackupJob::ask_for_export() {
+  if (guest_.voter_admins.empty()) return try_again("none of its replicas votes");
+  host_ = guest_.voter_admins[attempts_ % guest_.voter_admins.size()];
+  order_.revision = guest_.spec.revision;
+  send("POST", fmt::format("{}/v1/hosted/{}/export", host_, guest_.spec.id), json::print(order_),
+       kExportTimeout, [this](const Response& answer) {
+         if (answer.status == 413) {
+           return finish(
+               refuse(Kind::kInvalid,
+                      "its state takes more than the {} MiB that a backup may, even compressed",
+                      kMaxExportedState >> 20));
+         }
+         if (answer.status == 409) {
+           order_.at_least = 0;
+           return try_again("it is being upgraded, or is recovering from a crash");
+         }
+         const auto parcel = json::parse<api::Parcel>(answer.body);
+         if (answer.status != 200 || !parcel) return try_again("no host has stored its snapshot");
+         parcel_ = *parcel;
+         state_.clear();
+         state_.reserve(parcel_.size);
+         download();
+       });
+}
+
+void BackupJob::download() {
+  if (state_.size() >= parcel_.size) {
+    trouble_ = "its module could not be read from etcd";
+    return modules_.fetch(guest_.spec.module, [this](Bytes wasm) { assemble(std::move(wasm)); });
+  }
+  send("GET", fmt::format("{}/v1/exports/{}.{}", host_, parcel_.id, state_.size()), {},
+       kNodeTimeout, [this](const Response& answer) {
+         if (answer.status != 200 || answer.body.empty())
+           return try_again("a host did not send its state");
+         state_ += answer.body;
+         download();
+       });
+}
+
+void BackupJob::assemble(Bytes wasm) {
+  offload(
+      node_.loop(), Lane::kBulk,
+      [file = api::BackupFile::of(guest_.spec, std::move(wasm), std::move(state_))] {
+        return file.print();
+      },
+      lifetime_.guard([this](Bytes file) { finish(std::move(file)); }));
+}
+
+void BackupJob::send(const char* method, const std::string& url, ByteView body, Duration timeout,
+                     std::function<void(const Response&)> on_answer) {
+  Bytes headers;
+  if (!node_.operator_token().empty()) {
+    http::append_header(headers, "Authorization", "Bearer " + node_.operator_token());
+  }
+  nodes_.send({method, url, headers, body}, timeout,
+              lifetime_.guard([on_answer = std::move(on_answer)](const Result<Response>& answer) {
+                on_answer(answer.value_or(Response{}));
+              }));
+}
+
+void BackupJob::try_again(std::string why) {
+  trouble_ = std::move(why);
+  ++attempts_;
+  retry_->set(node_.loop().now() + kRetry);
+}
+
+}  // namespace tercet::controller

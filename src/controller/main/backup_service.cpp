@@ -1,0 +1,55 @@
+#include "controller/main/backup_service.h"
+
+namespace tercet::controller {
+namespace {
+
+using Kind = Refusal::Kind;
+
+// How long a backup took tells of a host's load, so a tenant learns only its power of two.
+Duration as_told_to_a_tenant(Duration taken) {
+  Duration told = 2s;
+  while (told < taken) told *= 2;
+  return told;
+}
+
+}  // namespace
+
+BackupService::BackupService(node::Node& node, const Controller& controller,
+                             node::Transfers& transfers)
+    : node_(node),
+      controller_(controller),
+      transfers_(transfers),
+      nodes_(node.loop(),
+             {.tls = node.client_tls(), .connections = 2 * AdmissionQueue::kMaxRunning}) {}
+
+void BackupService::back_up(const GuestSpec& guest, const AdmissionQueue::Tenant& tenant,
+                            Done<api::Parcel> done) {
+  if (!queue_.has_room(tenant, 0))
+    return done(refuse(Kind::kNotYet, "too many backups at once: try again"));
+  queue_.add(tenant, 0, [this, guest, tenant, done] { start(guest, tenant, done); });
+}
+
+void BackupService::start(const GuestSpec& guest, const AdmissionQueue::Tenant& tenant,
+                          Done<api::Parcel> done) {
+  const auto running = running_.emplace(running_.end());
+  const RealTime began = node_.loop().now();
+  const auto on_file = [=, this](Outcome<Bytes> file) {
+    running->answer = node_.loop().make_timer([=, this, parcel = offer(tenant, std::move(file))] {
+      done(parcel);
+      queue_.finish(tenant);
+      running_.erase(running);
+    });
+    running->answer->set(tenant ? began + as_told_to_a_tenant(node_.loop().now() - began) : began);
+    running->job.reset();
+  };
+  running->job = std::make_unique<BackupJob>(node_, controller_, nodes_, guest, on_file);
+}
+
+Outcome<api::Parcel> BackupService::offer(const AdmissionQueue::Tenant& tenant,
+                                          Outcome<Bytes> file) {
+  TERCET_TRY(file);
+  if (auto parcel = transfers_.offer(tenant, std::move(*file))) return *parcel;
+  return refuse(Kind::kNotYet, "too many backups wait to be downloaded: try again");
+}
+
+}  // namespace tercet::controller

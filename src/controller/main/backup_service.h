@@ -1,0 +1,37 @@
+// Makes backups for the management API: a few at once, with tenants taking turns.
+#pragma once
+
+#include <list>
+
+#include "controller/main/admission_queue.h"
+#include "controller/main/backup_job.h"
+#include "node/core/transfers.h"
+
+namespace tercet::controller {
+
+class BackupService {
+ public:
+  BackupService(node::Node& node, const Controller& controller, node::Transfers& transfers);
+
+  // The caller has checked that the guest is `tenant`'s, if there is one.
+  void back_up(const GuestSpec& guest, const AdmissionQueue::Tenant& tenant,
+               Done<api::Parcel> done);
+
+ private:
+  struct Running {
+    std::unique_ptr<BackupJob> job;
+    std::unique_ptr<Timer> answer;
+  };
+
+  void start(const GuestSpec& guest, const AdmissionQueue::Tenant& tenant, Done<api::Parcel> done);
+  Outcome<api::Parcel> offer(const AdmissionQueue::Tenant& tenant, Outcome<Bytes> file);
+
+  node::Node& node_;
+  const Controller& controller_;
+  node::Transfers& transfers_;
+  http::Client nodes_;
+  AdmissionQueue queue_;
+  std::list<Running> running_;
+};
+
+}  // namespace tercet::controller

@@ -1,0 +1,39 @@
+// The part of a replica's state that a backup holds beside pages and remembered keys.
+//
+// It tells nothing of the guest's seed, its log or its hosts: no digests, no ids of inputs, no
+// virtual times. A restored guest has all of those anew.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "guest/replica/forgotten_keys.h"
+#include "guest/replica/open_requests.h"
+
+namespace tercet::replica {
+
+// The batch of an input that came with a backup. No log has it, and no client waits for its reply.
+constexpr Index kImportedBatch = 0;
+
+struct ExportedCore {
+  Bytes process;  // From Process::export_state().
+  bool was_ready = false;
+  std::optional<Bytes> halt_reason;
+
+  Bytes key_seed;
+  ForgottenKeys::State forgotten;
+
+  OpenRequests::State requests;  // Only their numbers and keys count.
+  uint64_t crashed = 0;
+  bool has_orphans = false;
+  std::vector<SharedBytes> batches;  // Of the inputs that it had not taken.
+
+  uint64_t last_call = 0;
+  std::vector<uint64_t> open_calls;
+  uint64_t orphaned_calls = 0;
+
+  TERCET_FIELDS(process, was_ready, halt_reason, key_seed, forgotten, requests, crashed,
+                has_orphans, batches, last_call, open_calls, orphaned_calls)
+};
+
+}  // namespace tercet::replica

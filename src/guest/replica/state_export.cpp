@@ -1,0 +1,241 @@
+#include "guest/replica/state_export.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "common/base/codec.h"
+#include "common/base/compression.h"
+#include "guest/process/message_rules.h"
+
+namespace tercet::replica {
+namespace {
+
+constexpr size_t kPartSize = 1 << 20;
+// The core is the one large part, for it holds the inputs that wait.
+constexpr size_t kMaxPartSize = 96 << 20;
+constexpr Duration kMaxAge = 24h * 36'500;
+constexpr uint64_t kMaxCount = uint64_t{1} << 62;
+
+// Those that are left out are zeros.
+struct ExportedPages {
+  bool of_files = false;
+  std::vector<uint32_t> numbers;  // Ascending, from part to part too.
+  Bytes data;
+
+  TERCET_FIELDS(of_files, numbers, data)
+};
+
+struct ExportedKey {
+  Key key;
+  Duration age{};
+  Bytes response;
+
+  TERCET_FIELDS(key, age, response)
+};
+
+// The core comes last, so a state that is cut off has none. Keys come oldest first.
+using ExportedPart = std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore>;
+
+class ExportWriter {
+ public:
+  void add(const ExportedPart& part) {
+    if (!fits_) return;
+    const Bytes encoded = encode(part);
+    encode_to(state_, compress(encoded));
+    fits_ = encoded.size() <= kMaxPartSize && state_.size() <= kMaxExportedState;
+  }
+
+  void add_pages(const memory::PagedMemory& memory, bool of_files,
+                 const std::function<bool(size_t)>& counts) {
+    ExportedPages pages{of_files};
+    for (size_t page = 0; page < memory.size() / kPageSize; ++page) {
+      if (!counts(page)) continue;
+      const ByteView content = memory.read(page * kPageSize, kPageSize);
+      if (is_zero_page(content.data())) continue;
+      pages.numbers.push_back(page);
+      pages.data += content;
+      if (pages.data.size() >= kPartSize) add(std::exchange(pages, {of_files}));
+    }
+    if (!pages.numbers.empty()) add(std::move(pages));
+  }
+
+  void add_keys(const KeyTable& table, VirtualTime now) {
+    std::vector<ExportedKey> keys;
+    size_t size = 0;
+    table.for_each(now, [&](const Key& key, Duration age, Bytes response) {
+      size += sizeof key + response.size();
+      keys.push_back({key, std::clamp(age, 0ns, kMaxAge), std::move(response)});
+      if (size < kPartSize) return;
+      add(std::exchange(keys, {}));
+      size = 0;
+    });
+    if (!keys.empty()) add(std::move(keys));
+  }
+
+  std::optional<Bytes> finish() && {
+    return fits_ ? std::optional(std::move(state_)) : std::nullopt;
+  }
+
+ private:
+  Bytes state_;
+  bool fits_ = true;
+};
+
+bool is_valid(const Key& key) { return key.stamp >= kNoStamp && key.stamp <= kMaxStamp; }
+
+// A remembered reply goes to a client as it is, on a connection that others may share.
+bool is_valid(const ExportedKey& key) {
+  const auto response = decode<Response>(key.response);
+  return is_valid(key.key) && key.age >= 0ns && key.age <= kMaxAge && response &&
+         guest::check_reply(response->status, response->headers, response->body) ==
+             guest::MessageVerdict::kAccepted;
+}
+
+bool is_valid(const OpenRequests::State& state) {
+  uint64_t last = 0;
+  for (const OpenRequests::Open& request : state.requests) {
+    if (request.number <= std::exchange(last, request.number)) return false;
+    if (request.key && !is_valid(*request.key)) return false;
+  }
+  return last <= state.last_number && state.last_number < kMaxCount &&
+         state.requests.size() <= OpenRequests::kMaxRequests + 1;
+}
+
+// A longer one would have the ids of the first batch of the log.
+bool is_valid_batch(const SharedBytes& batch) {
+  constexpr size_t kMaxInputSize = 2 * kMaxBody;
+  Decoder decoder(batch.view());
+  for (size_t count = 0; !decoder.at_end(); ++count) {
+    const size_t before = decoder.rest().size();
+    decoder.take<Input>();
+    if (count == kMaxBatchInputs || before - decoder.rest().size() > kMaxInputSize) return false;
+  }
+  return decoder.ok() && !batch.empty();
+}
+
+Result<> check(const ExportedCore& core) {
+  constexpr size_t kMaxBatches = 1 << 16;
+  constexpr size_t kMaxReasonSize = 1000;
+  const std::vector<uint64_t>& calls = core.open_calls;
+  if (calls.size() > OpenCalls::kMaxCalls || core.last_call >= kMaxCount ||
+      core.orphaned_calls > core.last_call ||
+      std::ranges::adjacent_find(calls, std::greater_equal()) != calls.end() ||
+      (!calls.empty() && calls.back() > core.last_call)) {
+    return fail("its open calls are malformed");
+  }
+  if (core.batches.size() > kMaxBatches || !std::ranges::all_of(core.batches, is_valid_batch)) {
+    return fail("its waiting inputs are malformed");
+  }
+  if (!is_valid(core.requests) || (core.has_orphans && core.requests.requests.empty())) {
+    return fail("its open requests are malformed");
+  }
+  if (core.key_seed.size() != sizeof(guest::Secret) || !core.forgotten.is_valid()) {
+    return fail("its keys are malformed");
+  }
+  const Bytes reason = core.halt_reason.value_or("");
+  if (reason.size() > kMaxReasonSize ||
+      std::ranges::any_of(reason, [](char c) { return c < ' ' || c > '~'; })) {
+    return fail("the reason for its halt is malformed");
+  }
+  return {};
+}
+
+// It writes through the memories as a guest would, so the first snapshot has every page.
+class ExportReader {
+ public:
+  ExportReader(const GuestSpec& spec, Memories& memories)
+      : spec_(spec), memories_(memories), keys_(spec, *memories.keys, {}) {}
+
+  Result<> add(const ExportedPages& pages) {
+    if (pages.numbers.empty() || pages.data.size() != pages.numbers.size() * kPageSize) {
+      return fail("its pages are malformed");
+    }
+    memory::PagedMemory& memory = pages.of_files ? *memories_.files : *memories_.guest;
+    TERCET_TRY(pages.of_files ? make_room_for_files(pages) : check_room_in_memory(pages));
+    ByteView data = pages.data;
+    for (const size_t page : pages.numbers) {
+      if (page * kPageSize < memory.size() || page > pages.numbers.back())
+        return fail("its pages are out of order");
+      memory.grow_to((page + 1) * kPageSize);
+      memory.write(page * kPageSize, data.substr(0, kPageSize));
+      data.remove_prefix(kPageSize);
+    }
+    return {};
+  }
+
+  // As in a guest whose limits were lowered, the oldest make room.
+  Result<> add(const std::vector<ExportedKey>& keys) {
+    for (const ExportedKey& key : keys) {
+      if (!is_valid(key)) return fail("a remembered reply is malformed");
+      keys_.remember(key.key, VirtualTime(-key.age), key.response);
+    }
+    return {};
+  }
+
+  Result<Bytes> finish(ExportedCore core) {
+    TERCET_TRY(check(core));
+    auto process = guest::Process::import_state(core.process, spec_);
+    TERCET_TRY(process);
+    core.process = std::move(*process);
+    keys_.inherit(core.key_seed, core.forgotten);
+    return Engine::core_from(std::move(core), keys_.state());
+  }
+
+ private:
+  Result<> check_room_in_memory(const ExportedPages& pages) const {
+    if (pages.numbers.back() < memories_.guest->capacity() / kPageSize) return {};
+    return fail("its memory is larger than its limit of {} MiB", spec_.memory_mib);
+  }
+
+  // They may lie where only an earlier, larger quota reached.
+  Result<> make_room_for_files(const ExportedPages& pages) {
+    file_pages_ += pages.numbers.size();
+    const size_t end = (size_t{pages.numbers.back()} + 1) * kPageSize;
+    if (file_pages_ * kPageSize > files::Volume::memory_for(spec_.data_mib) ||
+        end > files::Volume::memory_for(files::FileSystem::kMaxQuotaMib)) {
+      return fail("its files are larger than their quota of {} MiB", spec_.data_mib);
+    }
+    return memories_.files->set_capacity(std::max(end, memories_.files->capacity()));
+  }
+
+  const GuestSpec& spec_;
+  Memories& memories_;
+  KeyTable keys_;
+  size_t file_pages_ = 0;
+};
+
+}  // namespace
+
+std::optional<Bytes> write_export(Engine& engine, const Memories& memories) {
+  ExportWriter writer;
+  writer.add_pages(*memories.guest, false, [](size_t) { return true; });
+  const files::Volume volume(*memories.files);
+  writer.add_pages(*memories.files, true, [&](size_t page) { return volume.is_in_use(page); });
+  writer.add_keys(engine.keys(), engine.supervisor().process().now());
+  writer.add(engine.export_core());
+  return std::move(writer).finish();
+}
+
+Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memories) {
+  ExportReader reader(spec, memories);
+  for (Decoder frames(state); !frames.at_end();) {
+    const auto frame = frames.take<ByteView>();
+    if (!frames.ok()) break;
+    const Result<Bytes> encoded = decompress(frame, kMaxPartSize);
+    TERCET_TRY(encoded);
+    auto part = decode<ExportedPart>(*encoded);
+    if (!part) return fail("a part is malformed");
+    if (const auto* pages = std::get_if<ExportedPages>(&*part)) {
+      TERCET_TRY(reader.add(*pages));
+    } else if (const auto* keys = std::get_if<std::vector<ExportedKey>>(&*part)) {
+      TERCET_TRY(reader.add(*keys));
+    } else if (frames.at_end()) {
+      return reader.finish(std::get<ExportedCore>(std::move(*part)));
+    } else {
+      return fail("something follows its last part");
+    }
+  }
+  return fail("it is cut off");
+}
+
+}  // namespace tercet::replica

@@ -1,0 +1,18 @@
+// A replica's state in the form that a backup has: a run of compressed parts, which any guest with
+// the same module and large enough limits can start from. docs/formats.md has the layout.
+#pragma once
+
+#include <optional>
+
+#include "guest/replica/engine.h"
+
+namespace tercet::replica {
+
+// Of an engine that is settled. Empty if it would take more than kMaxExportedState.
+std::optional<Bytes> write_export(Engine& engine, const Memories& memories);
+
+// Fills `memories`, which must be new, and returns a core for Engine::open(). `state` may be
+// hostile. What only the module can judge is left to Engine::check_import().
+Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memories);
+
+}  // namespace tercet::replica

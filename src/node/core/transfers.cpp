@@ -1,0 +1,113 @@
+#include "node/core/transfers.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+
+namespace tercet::node {
+namespace {
+
+// The largest backup is its state and its module.
+constexpr size_t kCapacity = 2 * (kMaxExportedState + (40 << 20));
+constexpr size_t kMaxIdSize = 64;
+constexpr Duration kPatience = 30s;
+constexpr Duration kLongest = 30min;
+
+struct PieceName {
+  std::string id;
+  size_t offset = 0;
+};
+
+std::optional<PieceName> parse_piece(const Exchange& exchange) {
+  const size_t dot = exchange.name.find('.');
+  PieceName piece{exchange.name.substr(0, dot)};
+  if (dot <= kMaxIdSize && absl::SimpleAtoi(exchange.name.substr(dot + 1), &piece.offset))
+    return piece;
+  exchange.refuse(400, "a piece is named ID.OFFSET");
+  return std::nullopt;
+}
+
+}  // namespace
+
+Transfers::Transfers(Loop& loop)
+    : loop_(loop), sweep_timer_(loop.make_timer([this] { sweep(); })) {}
+
+std::optional<api::Parcel> Transfers::offer(const Owner& owner, Bytes bytes) {
+  if (!has_room(owner, bytes.size())) return std::nullopt;
+  api::Parcel parcel{to_hex(loop_.random_bytes(16)), bytes.size()};
+  add(owner, parcel.id, std::move(bytes));
+  return parcel;
+}
+
+void Transfers::send_piece(const Exchange& exchange) {
+  const auto piece = parse_piece(exchange);
+  if (!piece) return;
+  const auto found = transfers_.find({exchange.tenant, piece->id});
+  if (found == transfers_.end() || piece->offset > found->second.bytes->size()) {
+    return exchange.refuse(404, "that download has ended, or was left for too long: begin again");
+  }
+  found->second.used = loop_.now();
+  const ByteView rest = ByteView(*found->second.bytes).substr(piece->offset);
+  exchange.reply_bytes("application/octet-stream", rest.substr(0, api::Parcel::kPieceSize));
+  if (rest.size() <= api::Parcel::kPieceSize) transfers_.erase(found);
+}
+
+void Transfers::receive_piece(const Exchange& exchange) {
+  const auto piece = parse_piece(exchange);
+  if (!piece) return;
+  if (exchange.body.size() > api::Parcel::kPieceSize || piece->offset > kMaxExportedState ||
+      piece->offset + exchange.body.size() > kMaxExportedState) {
+    drop(exchange.tenant, piece->id);
+    return exchange.refuse(413,
+                           fmt::format("a piece may be {} MiB, and an upload {} MiB",
+                                       api::Parcel::kPieceSize >> 20, kMaxExportedState >> 20));
+  }
+  if (!has_room(exchange.tenant, exchange.body.size())) {
+    return exchange.refuse_for_now("too many backups are on their way: try again");
+  }
+  if (piece->offset == 0) add(exchange.tenant, piece->id, {}).takes_pieces = true;
+  const auto found = transfers_.find({exchange.tenant, piece->id});
+  if (found == transfers_.end() || !found->second.takes_pieces ||
+      piece->offset != found->second.bytes->size()) {
+    return exchange.refuse(409,
+                           "that upload has been lost, perhaps with a controller: begin again");
+  }
+  found->second.used = loop_.now();
+  *found->second.bytes += exchange.body.view();
+  exchange.reply_done();
+}
+
+std::shared_ptr<const Bytes> Transfers::seal(const Owner& owner, const std::string& id) {
+  const auto found = transfers_.find({owner, id});
+  if (found == transfers_.end()) return nullptr;
+  found->second.takes_pieces = false;
+  return found->second.bytes;
+}
+
+// Each counts as a piece at least, which bounds their number.
+bool Transfers::has_room(const Owner& owner, size_t more) const {
+  size_t all = more, own = more;
+  for (const auto& [name, transfer] : transfers_) {
+    const size_t size = std::max(transfer.bytes->size(), api::Parcel::kPieceSize);
+    all += size;
+    if (name.first == owner) own += size;
+  }
+  return all + own <= kCapacity;
+}
+
+Transfers::Transfer& Transfers::add(const Owner& owner, const std::string& id, Bytes bytes) {
+  if (transfers_.empty()) sweep_timer_->set(loop_.now() + kPatience);
+  return transfers_[{owner, id}] = {.bytes = std::make_shared<Bytes>(std::move(bytes)),
+                                    .began = loop_.now(),
+                                    .used = loop_.now()};
+}
+
+void Transfers::sweep() {
+  const RealTime now = loop_.now();
+  std::erase_if(transfers_, [&](const auto& each) {
+    return now - each.second.used >= kPatience || now - each.second.began >= kLongest;
+  });
+  if (!transfers_.empty()) sweep_timer_->set(now + kPatience / 4);
+}
+
+}  // namespace tercet::node

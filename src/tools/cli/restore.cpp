@@ -1,0 +1,71 @@
+#include "cluster/api/backup_file.h"
+#include "common/base/files.h"
+#include "tools/cli/commands.h"
+#include "tools/cli/common.h"
+
+namespace tercet::cli {
+namespace {
+
+struct RestoreArguments {
+  api::DeployRequest chosen;
+  std::string file;
+  bool json = false;
+};
+
+// The file has no say in where the guest runs, or in its timing.
+api::DeployRequest settings_for(const api::DeployRequest& chosen, api::DeployRequest settings) {
+  // A copy under another name must not claim the original's host name.
+  if (!chosen.host_name.empty() || chosen.name != settings.name)
+    settings.host_name = chosen.host_name;
+  settings.name = chosen.name;
+  settings.tenant = chosen.tenant;
+  settings.on = chosen.on;
+  settings.gateway = chosen.gateway;
+  settings.timing = chosen.timing;
+  settings.release = chosen.release;
+  static_cast<api::Pacing&>(settings) = chosen;
+  settings.caller_token = chosen.caller_token;
+  settings.protect = settings.protect || chosen.protect;
+  return settings;
+}
+
+Result<> restore(const client::Cluster& cluster, const RestoreArguments& options) {
+  const Result<Bytes> file = read_file(options.file);
+  TERCET_TRY(file);
+  Result<api::BackupFile> backup = api::BackupFile::parse(*file);
+  if (!backup) return fail("cannot restore {}: {}", options.file, harmless(backup.error().message));
+  backup->settings = settings_for(options.chosen, std::move(backup->settings));
+  const Result<api::GuestView> guest = cluster.restore(*backup);
+  if (!guest) return fail("{}", harmless(guest.error().message));
+  if (options.json) {
+    print_json(*guest);
+  } else if (guest->state == "halted") {
+    fmt::print("{} is restored, and is halted as it was: it {}\n", guest->name,
+               harmless(guest->reason));
+  } else {
+    fmt::print("{} is serving at {}\n", guest->name, guest->url);
+  }
+  return {};
+}
+
+}  // namespace
+
+void add_restore(Command root) {
+  Command command =
+      root.subcommand("restore", "Start a new guest from a backup, and return once it serves");
+  auto& options = command.keep<RestoreArguments>();
+  api::DeployRequest& guest = options.chosen;
+  command.option("NAME", &guest.name, "No guest may have it yet").required();
+  command.option("FILE", &options.file, "From `tercet backup`, on any cluster").required();
+  command.option("--host-name", &guest.host_name, "A host name at which it has the whole path")
+      .value_name("NAME");
+  command.option("--caller-token", &guest.caller_token,
+                 "A bearer token for callers, in place of the one that it had");
+  command.flag("--protect", guest.protect, "Have `tercet stop` refuse it");
+  add_json_flag(command, options.json);
+  add_operator_options(command, guest);
+  cluster_action(command,
+                 [&](const client::Cluster& cluster) { return restore(cluster, options); });
+}
+
+}  // namespace tercet::cli

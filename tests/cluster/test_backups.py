@@ -1,0 +1,168 @@
+"""`tercet backup` and `restore`, and `deploy --protect`."""
+
+import concurrent.futures
+import hashlib
+import json
+import pty
+import subprocess
+import time
+import uuid
+
+from harness import TERCET, ClusterTest, fresh_key, request, tercet, wait_until, wasm
+
+TRANSFER = json.dumps({"from": 0, "to": 1, "amount": 5})
+
+
+def uuid7():
+    stamp = f"{time.time_ns() // 10**6:012x}"
+    return {"Idempotency-Key": f"{stamp[:8]}-{stamp[8:]}-7000-8000-{uuid.uuid4().hex[:12]}"}
+
+
+def with_checksum(content):
+    return content + hashlib.sha256(content).digest()
+
+
+class Backups(ClusterTest):
+    SHARED = {"hosts": 7, "gateways": 1}
+
+    def back_up(self, name):
+        path = self.cluster.folder / f"{uuid.uuid4()}.backup"
+        self.cluster.run("backup", name, path)
+        return path
+
+    def restore(self, name, path, *flags):
+        self.addCleanup(self.cluster.run, "stop", name, "--unprotect", check=False)
+        return self.cluster.report("restore", name, path, *flags)
+
+    def test_a_copy_has_the_ledger_its_keys_and_its_token_and_refuses_what_the_original_took_later(self):
+        url = self.deploy("shop", "payments", "--env=STATE_MIB=5", "--caller-token=secret")
+        before = uuid7()
+        first = request("POST", url + "/transfer", TRANSFER, before, "secret")
+        path = self.back_up("shop")
+        self.assertEqual(path.stat().st_mode & 0o777, 0o600)
+        after = uuid7()
+        request("POST", url + "/transfer", TRANSFER, after, "secret")
+
+        self.assertRefused(self.cluster.run("restore", "shop", path, check=False), "already exists")
+        copy = self.restore("copy", path)["url"]
+        self.assertProblem(request("GET", copy + "/total"), 401)
+        self.assertEqual(request("POST", copy + "/transfer", TRANSFER, before, "secret").body, first.body)
+        self.assertProblem(request("POST", copy + "/transfer", TRANSFER, after, "secret"), 410)
+        self.assertEqual(request("GET", copy + "/balance/1", token="secret").json,
+                         {"seq": 2, "balance": 1000005, "held": 0})
+
+    def test_a_bad_file_gets_a_clear_error_and_changes_nothing(self):
+        self.deploy("shop")
+        path = self.back_up("shop")
+        whole = path.read_bytes()
+        flipped = whole[:-5000] + bytes([whole[-5000] ^ 1]) + whole[-4999:]
+        for content, words in ((b"", "not a backup"), (wasm("probe").read_bytes(), "not a backup"),
+                               (whole[:8], "cut off"), (whole[:-1], "cut off"), (flipped, "damaged"),
+                               (with_checksum(b"TercetBk\x63"), "format 99"),
+                               (with_checksum(whole[:-100]), "malformed"),
+                               (with_checksum(flipped[:-32]), "state is refused")):
+            path.write_bytes(content)
+            self.assertRefused(self.cluster.run("restore", "copy", path, check=False), words)
+        self.assertIsNone(self.cluster.guest("copy"))
+        self.assertRefused(self.cluster.run("backup", "none", path, check=False), "no guest named")
+        self.assertEqual(path.read_bytes(), with_checksum(flipped[:-32]))
+
+    def test_a_tenant_has_only_its_own_guests_and_gains_no_limit_by_a_backup(self):
+        file, path = self.cluster.folder / "acme.json", self.cluster.folder / "own.backup"
+        self.cluster.run("token", "acme", "--out", file)
+
+        def as_tenant(*arguments):
+            return tercet(*arguments, "--cluster", file, check=False)
+        self.deploy("theirs", "probe", "--tenant=another", "--memory-mib=200", "--timing=none")
+        self.deploy("own", "probe", "--tenant=acme")
+        self.assertRefused(as_tenant("backup", "theirs", path), "no guest named")
+        self.assertRefused(as_tenant("restore", "copy", self.back_up("theirs")), "operator")
+        self.assertIn("Backed up", as_tenant("backup", "own", path).stdout)
+        self.cluster.run("stop", "own")
+        self.assertIn("is serving", as_tenant("restore", "own", path).stdout)
+        self.assertEqual(self.restore("copy", path)["tenant"], "acme")
+
+    def test_a_guest_that_is_held_is_backed_up_and_can_be_mended_after_a_restore(self):
+        request("POST", self.deploy("held", "mortal") + "/trap")
+        wait_until("it is held", lambda: self.cluster.guest("held")["state"] == "halted")
+        self.restore("copy", self.back_up("held"))
+        wait_until("the copy is held", lambda: "trapped" in self.cluster.guest("copy")["reason"])
+        self.cluster.run("upgrade", "copy", wasm("probe"), "--force")
+        # The numbers of requests go on.
+        self.assertEqual(self.cluster.insist("copy", "GET", "/").json["seq"], 2)
+
+    def test_a_crash_is_repeated_from_a_backup_with_no_cluster(self):
+        request("POST", self.deploy("shop", "payments", "--env=MAY_CRASH=1") + "/transfer", TRANSFER)
+        with subprocess.Popen([TERCET, "run", self.back_up("shop"), "--port=0"], stdout=subprocess.PIPE, text=True) as run:
+            try:
+                url = run.stdout.readline().split()[-1]
+                self.assertEqual(request("GET", url + "/balance/1").json["balance"], 1000005)
+                self.assertProblem(request("POST", url + "/transfer", {"crash": 1}), 500)
+            finally:
+                run.terminate()
+            self.assertIn("in crash_in_mid_transfer", run.stdout.read())
+
+    def test_a_schedule_keeps_the_newest_of_each_guest_and_all_of_one_that_is_gone(self):
+        folder = self.cluster.folder / "backups"
+        self.deploy("shop", "probe")
+        self.cluster.run("backup", "--all", folder)
+        [of_stopped] = folder.glob("*/*")
+        self.cluster.run("stop", "shop")
+        self.deploy("shop", "probe")
+        self.deploy("other", "probe")
+        command = [TERCET, "backup", "--all", folder, "--every=1ms", "--keep=2", "--cluster", self.cluster.file]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as schedule:
+            lines = [schedule.stdout.readline() for _ in range(8)]
+            schedule.kill()
+        self.assertTrue(all("Backed up" in line for line in lines), lines)
+        self.cluster.run("backup", "--all", folder, "--keep=2")
+        self.assertEqual(sorted(len(list(guest.glob("*.backup"))) for guest in folder.iterdir()), [1, 2, 2])
+        self.assertTrue(of_stopped.exists())
+
+    def test_stop_refuses_a_protected_guest_and_its_copy(self):
+        self.deploy("shop", "probe", "--protect")
+        self.restore("copy", self.back_up("shop"))
+        for name in ("shop", "copy"):
+            self.assertRefused(self.cluster.run("stop", name, check=False), "--protect")
+            self.assertEqual(self.cluster.guest(name)["state"], "serving")
+            self.cluster.run("stop", name, "--unprotect")
+
+    def test_stop_asks_on_a_terminal(self):
+        self.deploy("shop", "probe")
+        for answer, stays in ((b"\n", True), (b"y\n", False)):
+            keyboard, terminal = pty.openpty()
+            with open(keyboard, "wb", buffering=0) as keys, open(terminal, "rb+", buffering=0) as screen:
+                keys.write(answer)
+                subprocess.run([TERCET, "stop", "shop", "--cluster", self.cluster.file],
+                               stdin=screen, stdout=screen, stderr=screen, check=False)
+            self.assertEqual(self.cluster.guest("shop") is not None, stays)
+
+
+class BackupsAmongFaults(ClusterTest):
+    def test_each_has_all_that_was_answered_before_it_while_nodes_die_under_load(self):
+        cluster = self.start(hosts=7, gateways=2)
+        name = self.start_load(["h1,h2,h3"]).guests[0]
+        cluster.deploy("shop", "payments", "--on=h1,h4,h5")
+        path = cluster.folder / "shop.backup"
+        victims = (lambda: cluster.seats("shop")[0], lambda: cluster.guest("shop")["gateway"])
+        with concurrent.futures.ThreadPoolExecutor(2) as pool:
+            for choose in victims:
+                key, victim = fresh_key(), choose()
+                reply = cluster.insist("shop", "POST", "/transfer", TRANSFER, key)
+                backups = [pool.submit(cluster.run, "backup", "shop", path),
+                           pool.submit(cluster.run, "backup", name, cluster.folder / "load.backup")]
+                cluster.kill(victim)
+                for backup in backups:
+                    backup.result()
+                cluster.up()
+                cluster.await_whole()
+                cluster.run("stop", "shop")
+                cluster.run("restore", "shop", path)
+                cluster.kill(cluster.seats("shop")[0])
+                again = cluster.insist("shop", "POST", "/transfer", TRANSFER, key)
+                self.assertEqual((again.body, again.headers["Idempotent-Replayed"]), (reply.body, "true"))
+                cluster.up()
+        cluster.run("stop", "shop")
+        cluster.run("restore", "copy", cluster.folder / "load.backup")
+        self.assertEqual(cluster.insist("copy", "GET", "/total").json["total"], 50 * 10**6)
+        self.verify()
