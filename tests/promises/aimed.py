@@ -27,14 +27,19 @@ FLOOD_SECONDS = 4
 _numbers = itertools.count(1)
 
 
+def client_of(faults, guest):
+    """Puts the guest on record."""
+    faults.writer.write("guest", asdict(guest))
+    return Client(guest, [faults.nodes[each]["url"] for each in faults.cluster.gateways],
+                  Writer(faults.cluster.folder.parent / f"{guest.name}.jsonl"), faults.random)
+
+
 @asynccontextmanager
 async def own_guest(faults, kind, module, *options, **settings):
     """Yields its client."""
     guest = Guest(f"{kind}-{next(_numbers)}", module, 0, **settings)
     faults.cluster.deploy(guest, *options)
-    client = Client(guest, [faults.nodes[each]["url"] for each in faults.cluster.gateways],
-                    Writer(faults.cluster.folder.parent / f"{guest.name}.jsonl"), faults.random)
-    faults.writer.write("guest", asdict(guest))
+    client = client_of(faults, guest)
     try:
         async with asyncio.timeout(4 * RECOVERY_SECONDS):
             yield client

@@ -26,7 +26,7 @@ def churn(cluster, random, writer, stop):
     name = "visitor"
     while not stop.wait(0.2):
         options = []
-        if random.random() < 0.3 and (status := cluster.status()):
+        if random.random() < 0.3 and (status := cluster.status()) and status["guests"]:
             # Two hosts of another guest's: the rule must refuse them.
             taken = [each["host"] for each in random.choice(status["guests"])["replicas"]]
             options = ["--on", ",".join([*taken[:2], random.choice(status["hosts"])["id"]])]

@@ -15,7 +15,6 @@ from wire2 import Wire2
 PASSING = {404, 429, 503, 504}  # A guest that is newer than etcd is not found for a while.
 LONG_PATIENCE = 30
 QUIET_SECONDS = 0.1  # After this long with no reply, the owner is no longer preferred.
-STRAY_SHARE = 0.3  # Of the tries, which go to any gateway even while the owner answers.
 HTTP2_SHARE = 0.4
 MOST_HTTP2_RATE = 150  # Python's HTTP/2 is slow, and a client that is out of CPU misreads times.
 
@@ -47,7 +46,7 @@ class Client:
         """One try, by either version of HTTP. Returns its exchange."""
         if not gateway:
             trusted = monotonic() - self._heard < QUIET_SECONDS and \
-                self.random.random() > STRAY_SHARE
+                self.random.random() > self.guest.stray_share
             gateway = self._owner if trusted else self.random.choice(self._gateways)
         message = {request.id: self._message(request, respond_async)}
         patience = self.random.choice((0.3, 1, 1, 3, 8))

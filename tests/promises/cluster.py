@@ -88,7 +88,9 @@ class Cluster:
         self.tercet("down", "--dir", self.folder)
 
     def module(self, name):
-        """An example guest's, or else the name is a file's."""
+        """An example guest's or the diary's, or else the name is a file's."""
+        if name == "diary":
+            return self.build / "tests" / "promises" / "diary.wasm"
         return Path(name) if "/" in name else self.build / "guests" / f"{name}.wasm"
 
     def deploy(self, guest, *more):

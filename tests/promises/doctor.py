@@ -11,7 +11,7 @@ import checks
 from record import SILENCE, TURNED_AWAY, Exchange, Record, Request
 
 FORGERIES = []
-SMALL_GUESTS = ("guarded", "clock", "till", "teller")
+SMALL_GUESTS = ("guarded", "clock", "till", "teller", "diary")
 
 
 def forges(rule, of=None):
@@ -236,6 +236,11 @@ def a_learner_makes_a_second_shared_host(record):
 def two_seats_are_on_one_host(record):
     replicas = _status(record)["guests"][0]["replicas"]
     replicas[0]["host"] = replicas[1]["host"]
+
+
+@forges("three-machines")
+def a_guest_has_only_two_seats(record):
+    del _status(record)["guests"][0]["replicas"][2:]
 
 
 @forges("slots")
@@ -669,6 +674,97 @@ def a_retry_counts_against_the_rate_limit(record):
 @forges("stays-healthy")
 def the_health_check_fails_with_etcd(record):
     _window(record, "healthy", _payment(record))["statuses"] = [200, 503]
+
+
+def _entry(record):
+    requests = _plain(record.guests["diary"])
+    return requests[len(requests) // 2]
+
+
+@forges("right-diary")
+def a_file_loses_a_write(record):
+    _rewrite(_entry(record).reply, "recalled", lambda number: number ^ 1)
+
+
+@forges("right-diary")
+def a_crash_leaves_its_mark_in_memory(record):
+    _rewrite(_entry(record).reply, "kept", lambda count: count + 1)
+
+
+@forges("documented-answer")
+def a_crash_fails_an_innocent_request(record):
+    request = _entry(record)
+    request.exchanges.append(_refusal(request.reply, 500))
+
+
+@forges("crash-gets-500")
+def a_repeat_crashes_the_guest_again(record):
+    request = _entry(record)
+    request.crashes, request.exchanges = True, [_refusal(request.reply, 500)] * 2
+
+
+def _upgrade(record, **outcome):
+    """After all the real ones, at the diary's last request."""
+    *_, (_, request, _) = record.guests["diary"].deliveries()
+    _window(record, "upgrades", request).update(
+        {"guests": ["diary"], "edition": -1, "is_faulty": False, "said": "done", "stands": True,
+         "returned": request.made - 0.001} | outcome)
+    return request.reply
+
+
+@forges("upgrade-outcome")
+def an_upgrade_stands_though_it_said_it_had_failed(record):
+    _upgrade(record, said="undone", is_faulty=True)
+
+
+@forges("upgrade-is-one-point")
+def the_old_program_answers_after_the_upgrade(record):
+    _upgrade(record)
+
+
+@forges("undone-leaves-nothing")
+def a_program_that_failed_to_start_answers(record):
+    _rewrite(_upgrade(record, said="undone", is_faulty=True, stands=False), "edition", lambda _: -1)
+
+
+@forges("upgraded-once")
+def a_new_gateway_upgrades_again(record):
+    _rewrite(_entry(record).reply, "starts", lambda count: count + 1)
+
+
+@forges("copy-goes-on", of="original")
+def a_backup_tears_a_file(original):
+    _rewrite(original.copies[0].requests[0].reply, "chain", lambda chain: chain ^ 1)
+
+
+@forges("backup-has-confirmed", of="original")
+def a_backup_is_older_than_a_reply(original):
+    original.requests[-1].reply.ended = 0
+
+
+@forges("copy-has-keys", of="original")
+def a_copy_forgets_a_key(original):
+    """One that its backup may or may not have had, so the copy is said to have had all."""
+    first, repeat, *_ = original.copies[0].requests
+    _rewrite(first.reply, "seq", lambda _: len(original.requests) + 1)
+    repeat.exchanges = [_refusal(first.reply, 410)]
+
+
+@forges("copy-gives-410", of="original")
+def a_copy_carries_out_what_its_original_did_later(original):
+    first, *_, repeat, _ = original.copies[0].requests
+    repeat.exchanges = [first.reply]
+
+
+@forges("copy-draws-anew", of="original")
+def a_copy_repeats_its_originals_random_numbers(original):
+    drawn = json.loads(original.requests[-1].reply.body)["drawn"]
+    _rewrite(original.copies[0].requests[0].reply, "drawn", lambda _: drawn)
+
+
+@forges("damaged-backup-refused")
+def a_cut_off_backup_is_restored(record):
+    _window(record, "refuses_backup", _payment(record))["admitted"] = 1
 
 
 def _shift(record, claim, count, nanoseconds, moves=False, passed_to=0):

@@ -13,6 +13,7 @@ import aimed
 import clocks
 import control
 import door
+import lifetime
 import sharing
 import tenants
 from cluster import ETCD, HOSTS, wait_for
@@ -361,6 +362,9 @@ AS_STARTED = {
     **_each(two_slow_hosts, "network", "pause"),
     **_each(aimed.after_sealing, *aimed.VICTIMS),
     **_each(door.owner_lost, "kill", "pause"),
+    **_each(lifetime.upgrade, *lifetime.VICTIMS),
+    **_each(lifetime.restore, *lifetime.VICTIMS),
+    **_each(lifetime.etcd_lost, "alone", "after-a-repair", "and-a-disk"),
     **_each(lost_learner, "kill", "pause"),
     **_each(bad_disk, *DISKS),
     **_each(flipped_bit, "idle", "busy"),
@@ -389,6 +393,7 @@ GROWING = {
 ALL = AS_STARTED | GROWING
 SHORT = ["one_slow_host:cpu", "one_host:kill", "one_gateway:pause", "flipped_bit:idle",
          "stranded", "amnesia:old", "blackout:wiped", "two_slow_hosts:network", "slow_syncs",
-         "after_sealing:two-seats", "overload", "one_wrong_calendar:ahead", "owner_lost:kill"]
+         "after_sealing:two-seats", "overload", "one_wrong_calendar:ahead", "owner_lost:kill",
+         "upgrade:gateway", "restore:quiet"]
 LONG = [*AS_STARTED, "storm", "storm", "failure_during_replacement", "two_gateways"]
 FINALE = [*GROWING, *["worst_machine:kill", "worst_machine:pause"] * 2]

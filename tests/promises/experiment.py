@@ -15,18 +15,19 @@ from record import Guest, Writer
 
 
 def _guests(rate, issuer_url):
-    ledger = {"ACCOUNTS": 20_000, "BALANCE": 20_000, "STATE_MIB": 1}
+    ledger = {"ACCOUNTS": 20_000, "BALANCE": 20_000, "STATE_MIB": 1, "MAY_CRASH": 1}
     return [
         Guest("busy", "payments", rate * 0.7, ledger),
         Guest("large", "payments", rate * 0.2, ledger | {"STATE_MIB": 32 if rate > 500 else 4},
               host_name="large.example.com"),
         Guest("guarded", "payments", 50, ledger, rate_limit=80, caller_token="sesame",
               release="at-once"),
-        Guest("clock", "probe", max(100, rate * 0.2)),
+        Guest("clock", "probe", max(100, rate * 0.2), stray_share=0.75),  # Half take a hop.
         Guest("forgetful", "probe", 50, key_limit=100, grace="9ms"),  # So its seats make no offers.
         Guest("till", "checkout", 30, {"ISSUER_URL": issuer_url, "TIMEOUT_MS": 60_000}),
         Guest("teller", "checkout", 10,
               {"ISSUER_URL": issuer_url + "flaky", "TIMEOUT_MS": 60_000, "ATTEMPTS": 10}),
+        Guest("diary", "diary", max(30, rate * 0.04)),
         Guest("sleeper", "payments", 0, ledger),
     ]
 
@@ -51,7 +52,8 @@ def run(build, folder, seed, names, rate, cluster_options):
     processes = multiprocessing.get_context("spawn")
     stop = processes.Event()
     threading.Thread(target=issuer.serve_forever, daemon=True).start()
-    started = []
+    started, crashed = [], []
+    threading.excepthook = lambda crash: crashed.append(threading.__excepthook__(crash))
     try:
         cluster.create(*cluster_options)
         for guest in guests:
@@ -76,5 +78,5 @@ def run(build, folder, seed, names, rate, cluster_options):
         cluster.destroy()
         issuer.shutdown()
         writer.close()
-    if any(getattr(worker, "exitcode", 0) for worker in started):
-        raise RuntimeError("A client crashed, so the record is incomplete")
+    if crashed or any(getattr(worker, "exitcode", 0) for worker in started):
+        raise RuntimeError("A client or a bystander crashed, so the record is incomplete")

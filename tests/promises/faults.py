@@ -102,6 +102,10 @@ class Faults:
     def terminate(self, *nodes):
         self._end(nodes, signal.SIGTERM)
 
+    def doom(self, *nodes):
+        """They have been given cause to exit by themselves."""
+        self._doomed.update(nodes)
+
     def pause(self, *nodes):
         self.note("pause", *nodes)
         self._hold_up(nodes)

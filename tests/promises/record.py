@@ -71,6 +71,7 @@ class Request:
     must_get: int | None = None  # It is faulty on purpose, and this is the documented refusal.
     caller: int = 0  # Whose credentials it comes with.
     verbatim: bool = False  # All its tries have the same bytes, so one may join another.
+    crashes: bool = False  # It makes the guest trap, halfway through a change.
     exchanges: list = field(default_factory=list)
 
     @property
@@ -112,6 +113,7 @@ class Guest:
     module: str
     rate: float  # Of new requests a second.
     env: dict = field(default_factory=dict)
+    stray_share: float = 0.3  # Of the tries, which go to any gateway even while the owner answers.
     # These are the documented defaults. One that is left as it is is not passed to `deploy`.
     key_limit: int = 300_000
     rate_limit: int = 10_000
@@ -121,7 +123,9 @@ class Guest:
     host_name: str = ""
     slip_burst: int = 500
     slip_refill: int = 30  # In seconds.
+    origin: str = ""  # The guest from whose backup it was restored.
     requests: list = field(default_factory=list)
+    copies: list = field(default_factory=list)  # They remember its past, so they have other rules.
 
     def deliveries(self):
         """(seq, request, reply) for each request that was answered, in the guest's order."""
@@ -193,6 +197,8 @@ def load(folder: Path):
                 guest.requests.append(Request(*values))
             else:
                 guest.requests[values[0]].exchanges.append(Exchange(*values))
+    for copy in [guest for guest in guests.values() if guest.origin]:
+        guests[copy.origin].copies.append(guests.pop(copy.name))
     record = Record(guests, events)
     _discount_acknowledgements(record)
     return record

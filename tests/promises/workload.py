@@ -7,6 +7,7 @@ import json
 import random as random_module
 import time
 from collections import deque
+from functools import partial
 
 from client import Client
 from record import Writer
@@ -62,6 +63,12 @@ class Workload:
     async def race(self):
         await self.client.race(self.new_request())
 
+    async def crash(self, path, body):
+        """The repeat must get the 500 that was recorded, and not crash the guest again."""
+        request = self.client.make(self.key(), "POST", path, body, crashes=True)
+        await self.client.insist(request, respond_async=self.random.random() < 0.2)
+        await self.client.insist(request)
+
     async def repeat_later(self):
         if self.answered:
             await self.client.insist(self.random.choice(self.answered))
@@ -76,6 +83,8 @@ class Payments(Workload):
         self.strangers = itertools.count(1)
         self.habits |= {self.ask_once: 6, self.reuse_key: 2, self.race_for_key: 2,
                         self.ask_badly: 0.3}
+        if client.guest.env.get("MAY_CRASH"):
+            self.habits[partial(self.crash, "/transfer", '{"crash": 1}')] = 0.3
 
     def account(self):
         return int(TRADING_ACCOUNTS * self.random.random() ** 3)
@@ -187,7 +196,19 @@ class Checkout(Workload):
         await self.ask(self.client.make(self.key(), "GET", "/approved"))
 
 
-WORKLOADS = {"payments": Payments, "probe": Probe, "checkout": Checkout}
+class Diary(Workload):
+    def __init__(self, client):
+        super().__init__(client)
+        self.habits[partial(self.crash, "/crash", "1")] = 3
+
+    def content(self):
+        return "POST", "/", str(self.random.getrandbits(32))
+
+    async def close(self):
+        await self.ask()
+
+
+WORKLOADS = {"payments": Payments, "probe": Probe, "checkout": Checkout, "diary": Diary}
 
 
 async def _drive(workload, stop):

@@ -25,6 +25,8 @@ def _is_documented(request, exchange):
         return exchange.respond_async if exchange.status == 202 else exchange.status // 100 != 3
     if exchange.status in (429, 503):
         return exchange.retry_after
+    if exchange.status == 500:
+        return request.crashes
     if exchange.status in (400, 401, 404, 413):
         return exchange.status == request.must_get
     return exchange.status in REFUSALS or exchange.status == 504
@@ -72,7 +74,7 @@ def faulty_requests_are_refused(record):
 
 def all_are_answered(record):
     for guest, request in _requests(record):
-        is_final = request.reply or request.got(400) or request.got(410) or request.got(422)
+        is_final = request.reply or any(map(request.got, (400, 410, 422, 500)))
         if request.persistent and not is_final:
             yield "answered", f"{guest.name}: no final answer to {request.describe()}"
 

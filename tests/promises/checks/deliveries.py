@@ -8,7 +8,7 @@ from ledger import Ledger
 
 
 def one_order(record):
-    for guest in record.running("payments", "probe"):
+    for guest in record.running("payments", "probe", "diary"):
         deliveries = guest.deliveries()
         for (seq, first, _), (next_seq, second, _) in pairwise(deliveries):
             if seq == next_seq:

@@ -12,6 +12,9 @@ def placement(record):
         hosts = {host["id"]: host for host in status["hosts"]}
         used = {guest["name"]: [replica["host"] for replica in guest["replicas"]]
                 for guest in status["guests"]}
+        # A rebuild leaves the seat of a host that was declared lost empty, until it has a learner.
+        fewest_seats = 3 - sum(window["seats"] for window in record.windows("declared_lost")
+                               if window["start"] < status["time"] < window["end"])
         for first, second in combinations(used, 2):
             if len(set(used[first]) & set(used[second])) > 1:
                 yield "share-one-host", f"{when}: {first} {used[first]}, {second} {used[second]}"
@@ -19,7 +22,7 @@ def placement(record):
             # A vacated seat leaves the status, and a learner stands for it (placement.md).
             held = seats(guest) if len(seats(guest)) == 3 else used[guest["name"]]
             machines = [hosts[host]["machine"] for host in held]
-            if len(machines) != 3 or len(set(machines)) != 3:
+            if not fewest_seats <= len(machines) <= 3 or len(set(machines)) != len(machines):
                 yield "three-machines", f"{when}: {guest['name']} on {held}, {machines}"
         for host, count in Counter(host for each in used.values() for host in each).items():
             if count > hosts[host]["slots"]:
