@@ -105,11 +105,23 @@ TEST_F(Gateways, FillingEndsThoughGuestsKeepStopping) {
   add_guests(1, 60);
   add_guests(2, 60);
   EXPECT_EQ(rebalance_for(9s), 40u);
+  size_t made_up_for = 0;
   for (int second = 0; second < 12; ++second) {
     stop(first_guest_on(3));
     const size_t moves = rebalance_for(1s);
     EXPECT_LE(moves, second < 5 ? 1u : 0u) << second;
+    made_up_for += moves;
   }
+  EXPECT_GT(made_up_for, 0u);
+}
+
+TEST_F(Gateways, AGuestThatLeavesOneThatWasFilledUpIsNotMadeUpFor) {
+  add_guests(1, 6);
+  add_guests(2, 6);
+  rebalancer.on_gateway_changed(observe(), gateway(3));
+  EXPECT_EQ(rebalance_for(20s), 4u);
+  move(first_guest_on(3), gateway(1));
+  EXPECT_EQ(rebalance_for(1min), 0u);
 }
 
 TEST_F(Gateways, OneWithFewGuestsThatAreBusyIsNotFilledUp) {

@@ -76,11 +76,13 @@ TEST(ReleaseGate, MakesALateStepWaitForTheNextRung) {
 }
 
 TEST(ReleaseGate, ShowsNothingOfWhenCopiesCameBetweenTwoTries) {
-  BusyGuest one({.tick = 5ms});
-  BusyGuest other({.tick = 5ms});
-  one.run_for(2s, stalling(at(1s), 161ms));
-  other.run_for(2s, stalling(at(1s), 319ms));
-  EXPECT_EQ(one.waits, other.waits);
+  for (const auto& [tick, one_try] : {std::pair{5ms, 160ms}, {8ms, 128ms}}) {
+    BusyGuest one({.tick = tick});
+    BusyGuest other({.tick = tick});
+    one.run_for(2s, stalling(at(1s), one_try + 1ms));
+    other.run_for(2s, stalling(at(1s), 2 * one_try - 1ms));
+    EXPECT_EQ(one.waits, other.waits);
+  }
 }
 
 TEST(ReleaseGate, RestsOnlyBrieflyIfTheHostsCatchUpJustAfterATry) {
@@ -180,15 +182,17 @@ TEST(ReleaseGate, ReleasesNothingOnTheTopRung) {
 }
 
 TEST(ReleaseGate, KeepsAnyAttackerWithinTheBudget) {
-  const Timing timing{.tick = 5ms, .slip_burst = 5, .slip_refill = 2s};
-  for (unsigned seed = 0; seed < 20; ++seed) {
+  for (unsigned trial = 0; trial < 40; ++trial) {
+    const unsigned seed = trial / 2;
+    const Duration tick = trial % 2 == 0 ? 5ms : Timing{}.tick;
+    const Timing timing{.tick = tick, .slip_burst = 5, .slip_refill = 2s};
     std::minstd_rand random(seed);
     BusyGuest guest(timing);
     VirtualTime seen_by;
     uint64_t slips_seen = 0;
     while (guest.now < at(1min)) {
       const Duration stall = 1ms * (1 << random() % (3 + seed % 9));
-      guest.run_for(stall + 5ms * (random() % 8), stalling(guest.now, stall));
+      guest.run_for(stall + tick * (random() % 8), stalling(guest.now, stall));
       if (guest.budget.is_suspended(guest.now)) continue;
       seen_by = guest.now;
       slips_seen = guest.budget.slips();

@@ -85,8 +85,8 @@ TEST(Audit, CatchesAProposalThatItsHostNeverMade) {
 }
 
 // The batch is decided at its sealing, a second after the one before, on offers of a and b.
-Story with_offer_of_b(Duration when, Offered offer) {
-  Story story;
+Story with_offer_of_b(Duration when, Offered offer, Timing timing = Story::kTiming) {
+  Story story(timing);
   story.doctor<Decided>("g", kBatch, [](auto& event, auto&) { event.ahead = true; });
   story.add("a", kStart - 900ms, Offered{kPrevious});
   story.add("b", when, offer);
@@ -106,8 +106,14 @@ TEST(Audit, CatchesAnOfferThatCameTooLateOrWasForLaterAnchors) {
 }
 
 TEST(Audit, CatchesAnOfferThatOutlastsTheGrace) {
-  Story story = with_offer_of_b(kStart - 1ms, {{kBatch - 2, Story::kEpoch}});
-  expect_broken(story, Promise::kMedian);
+  const Offered of_one_behind{{kBatch - 2, Story::kEpoch}};
+  Timing timing = Story::kTiming;
+  timing.grace = 1s;
+  Story just_standing = with_offer_of_b(kStart - 1ms, of_one_behind, timing);
+  expect_clean(just_standing);
+  timing.grace -= 1ns;
+  Story just_lapsed = with_offer_of_b(kStart - 1ms, of_one_behind, timing);
+  expect_broken(just_lapsed, Promise::kMedian);
 }
 
 TEST(Audit, CatchesABatchThatCountsAsSavedOnOneLog) {
