@@ -69,7 +69,7 @@ class EtcdLost {
   // Before.
 
   void suffer_anything() {
-    Nemesis nemesis(run_, 1s);
+    Nemesis& nemesis = at_random_.emplace(run_, 1s);
     for (int strikes = 0; strikes < 4; ++strikes) {
       nemesis.strike();
       run_.send_traffic(400ms);
@@ -382,9 +382,10 @@ class EtcdLost {
   }
 
   Simulation run_;
-  Nemesis before_{run_};     // Its faults end with etcd,
-  Nemesis survivors_{run_};  // and these outlast the rebuild.
-  GuestId guest_;            // The one that the faults are aimed at.
+  Nemesis before_{run_};              // Its faults end with etcd,
+  Nemesis survivors_{run_};           // and these outlast the rebuild.
+  std::optional<Nemesis> at_random_;  // It listens to the run for as long as that lasts.
+  GuestId guest_;                     // The one that the faults are aimed at.
   size_t swaps_ = 0;
   bool all_was_heard_ = true;
   std::map<const Machine*, FakeDisk::Image> old_disks_;

@@ -134,7 +134,8 @@ bool ClusterState::uses_module(const std::string& hash) const {
 
 void ClusterState::count_modules(const GuestSpec& spec, int change) {
   for (const std::string& module : modules_of(spec)) {
-    if ((module_users_[module] += change) == 0) module_users_.erase(module);
+    module_users_[module] += change;
+    if (module_users_[module] == 0) module_users_.erase(module);
   }
 }
 
