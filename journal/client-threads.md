@@ -24,6 +24,28 @@ Each guest still has its own place in the tick, and so its own wake-up. One plac
 
 We first filled a thread at 512 connections. The everyday load then had 551, and its second thread cost 10 microseconds a request for an eighth of the requests. It is now 1,024.
 
+## On a quiet machine
+
+Three runs of each, on 32 idle cores, with the logs in memory. The flash sale ran three more times on the disk. The two builds ran on different machines of one kind.
+
+| | as at first | with turns for replies, and a core for the core thread |
+| --- | --- | --- |
+| `cores`: replies a second on one core | 46,700; 50,900; 49,400 | 41,300; 46,900; 43,100 |
+| on four, as a multiple | 3.18; 3.05; 2.67 | 3.06; 2.95; 3.05 |
+| with 15,000 connections, of the best | 96 to 100% | 91 to 100% |
+| client threads' microseconds a request, on one core | 14.6 to 15.8 | 17.1 to 19.7 |
+| `flash-sale`: p99 in ms | 24 to 33 | 36 to 44 |
+| the other guests' p99 | 23 to 30 | 30 to 37 |
+| `twice-capacity`: of the best | 87; 79; 77% | 91; 61; 77% |
+
+We had hoped to help the quiet guests by letting the guests whose replies are due take turns, one reply each. Everything got worse. We think that each write then woke a client's thread that had just gone back to sleep. So we took the turns out,
+and kept the core for the core thread. That mixture has not been measured on a quiet machine. The aims of 3.2 times, 25 ms for the other guests and 90% are missed.
+
+An earlier figure of 2.38 times was the bench's own limit, so `cores` uses wrk.
+
+Threads did not make everyday traffic cheaper. On the idle machine a gateway took 99 microseconds a request there, against 107 at 1633007. Its profile is flat but for waking hosts, clients and itself.
+To run client and core on one thread while there is little to do would save two of about thirteen wake-ups a tick, and would put the hosts' copies back beside the clients. We did not try it.
+
 ## Judging at the deadline
 
 Gates used to be judged at each guest's place, so the hosts had a millisecond more on average than the deadline says. Now all are judged at the deadline, in one wake-up. The simulator found what that broke: with a deadline of whole ticks
@@ -45,4 +67,5 @@ the first request of a merge. A third request defeats it.
 Dozing would have made these worse, since a neighbour could switch a thread between dozing and watching, and move an answer by milliseconds. So they are held to a fixed allowance after their arrival. The draw is ten times as wide as
 a reply's place because a client can ask for thousands a second, and what a shift gives away grows with their number. A TLS flight has a narrower one, because every new connection pays for it.
 
-The close that answers a client's close, TLS alerts and the windows of an upload are not held.
+The close that answers a client's close, TLS alerts and the windows of an upload are not held. And a neighbour's upload still makes the thread read everybody's sockets between passes, which a pair of pings can see.
+The cure is to read only the uploading sockets then. It is not built.

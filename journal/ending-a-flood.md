@@ -18,6 +18,9 @@ are charged 400 microseconds for each. On one core, offered 100,000 requests/s, 
 The price is that another guest's *new* connection waits in the kernel's queue with the flood's. A quiet guest that had to open its connections during the flood had a p99 of 590 ms. We found no way round that: whose
 connection it is can be learnt only by accepting and reading it, which is the cost to be avoided.
 
+On a quiet machine that first kept only 71% of its best. The kernel's queue of 4,096 was seconds long, so most connections were accepted after their clients had gone, and those were not charged. Now all are, at 800 microseconds, and the queue is cut
+to 128 during a flood. That gave 77 to 87%, where the aim is 90. Accepting 15,000 connections, and the 400 ms of requests that are still waiting at the end, each cost about 4% of the ten seconds by our estimate.
+
 ## The queue moved
 
 With threads, `test_gateway_overload` failed: a gateway that was denied 97% of its CPU refused nothing in a minute. Pipelined requests cost a client thread less than they cost the core thread. So the client thread read all 8,192

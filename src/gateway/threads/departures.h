@@ -23,8 +23,7 @@ class Departures {
 
   explicit Departures(Loop& loop);
 
-  // Those of one instant that are added together are a run, and leave in that order. Runs that are
-  // due take turns, so that a quiet guest's reply does not wait for hundreds of another's.
+  // Those of one instant leave in the order of their adding.
   void add(RealTime when, Task write);
   // For what no schedule covers, such as a refusal. It then does not show how busy we are.
   void add_unscheduled(RealTime arrived, Task write, Duration spread = kSpread);
@@ -33,19 +32,20 @@ class Departures {
  private:
   struct Departure {
     RealTime when;
-    size_t rank;  // In its run.
+    uint64_t number;
     Task write;
+
+    bool operator>(const Departure& other) const {
+      return std::pair(when, number) > std::pair(other.when, other.number);
+    }
   };
 
   void write_due();
 
   Loop& loop_;
   SecretDraws draws_;
-  // Heaps.
-  std::vector<Departure> waiting_;
-  std::vector<Departure> due_;
-  RealTime last_added_;
-  size_t rank_ = 0;
+  std::vector<Departure> heap_;
+  uint64_t added_ = 0;
   const std::unique_ptr<Timer> timer_;
 };
 

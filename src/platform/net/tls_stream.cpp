@@ -9,6 +9,7 @@
 #include "common/base/check.h"
 #include "common/runtime/lifetime.h"
 #include "platform/net/openssl.h"
+#include "platform/net/poller.h"
 #include "platform/net/shared_buffer.h"
 #include "platform/net/traffic_secrets.h"
 
@@ -204,7 +205,11 @@ class TlsStream final : public Stream, private Stream::Reader {
       if (!closing_) write(std::exchange(early_, {}), {});
       if (had_backlog && backlog() == 0) reader_->on_drained();
       if (alive.expired()) return;
+      // A request that came with the handshake's end is dated as any other.
+      std::optional<WallTime>& stamp = loop_.poller().receive_stamp;
+      stamp = last_stamp_;
       on_bytes(std::exchange(session_->unread, {}) + take_arrived());
+      stamp.reset();
     } else if (!arrived_.empty()) {
       return step_handshake();
     }
@@ -215,6 +220,7 @@ class TlsStream final : public Stream, private Stream::Reader {
     if (failed_ || ended_) return;
     if (!established_) {
       arrived_ += bytes;
+      last_stamp_ = loop_.poller().receive_stamp;
       return stepping_ ? set_reading(reading_) : step_handshake();
     }
     if (records_) return deliver(records_->open(bytes, incoming));
@@ -314,6 +320,7 @@ class TlsStream final : public Stream, private Stream::Reader {
   Bytes early_;  // Written during the handshake.
   // What the stream below brought while a step of the handshake ran.
   Bytes arrived_;
+  std::optional<WallTime> last_stamp_;
   Task closing_;
   bool stepping_ = false;
   bool begun_ = false;  // The peer has been answered, which is most of the work.
