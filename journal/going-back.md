@@ -26,6 +26,9 @@ What it costs, by `replica_benchmark` with and without savepoints, both running 
 
 Much of that was the encoding of the cache model for each savepoint, a byte at a time. Lists of numbers are now encoded in one piece.
 
+The pause was first 5 ms for every guest. Under `tercet run` a crash took 0.5 ms of CPU with no files, 2.1 ms with a file of 120 MiB, and 22 ms with 30,000 files, nearly all of it in mounting
+them twice. So the pause now grows with the quota and the number of files, both of which the guest knows already.
+
 ## An upgrade is the same mechanism
 
 Saving, clearing the memory and starting all run under one savepoint. Two memories side by side would spare the copy of the old one. But the files need undoing anyway, and the same memory keeps its page ids:

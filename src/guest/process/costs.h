@@ -20,7 +20,10 @@ constexpr Duration of_output(size_t size) { return 1us + 16ns * size; }
 constexpr Duration kCall = 100us;
 
 // Of taking a guest back to before the request on which it crashed, whatever there is to replay.
-constexpr Duration kReplay = 5ms;
+// The index of its files has to be built again.
+constexpr Duration of_replay(uint32_t data_mib, size_t files) {
+  return 3ms + 16us * data_mib + 1us * files;
+}
 // Of starting it again on its files.
 constexpr Duration kRestart = 100ms;
 // When a program is replaced: of looking at a page, and of keeping it so that it can be put back.

@@ -29,6 +29,7 @@ class Process {
   // Of a process that has halted: one line for each of its innermost calls.
   std::string stack_trace() const;
   bool has_waited() const { return context_.state.has_waited; }
+  size_t file_count() const { return context_.files->names().size(); }
   bool saves() const { return context_.state.saves; }
 
   // When the guest made the call that it is in, or halted. It is before the horizon given to

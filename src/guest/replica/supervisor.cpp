@@ -160,7 +160,7 @@ void Supervisor::go_back(VirtualTime at) {
     end_upgrade(at);
   } else {
     TERCET_PROBE("replica: contained a crash");
-    process_->charge(cost::kReplay);
+    process_->charge(cost::of_replay(spec_.data_mib, process_->file_count()));
     effects_.on_contained(suspect);
   }
   if (!is_back) return halt(is_back.error().message, at);
