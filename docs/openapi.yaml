@@ -607,6 +607,7 @@ components:
         former_tenant: {type: string, description: "For a restore by the operator that names no tenant."}
         caller_token_hash: {type: string, description: "For a restore that gives no token. SHA-256, in hex."}
         restart_on_crash: {type: boolean, default: false, description: "After a crash that cannot be undone, it starts again on its files."}
+        listen: {type: boolean, default: false, description: "Its requests come as HTTP/1.1, on the socket LISTEN_FD."}
         host_name: {type: string, description: "A DNS name at which the guest has the whole path. A tenant's must be under `TENANT.DOMAIN`, for a `--tenant-domain` of the controllers."}
         ignored_headers: {type: array, items: {type: string}, description: "Headers that look like credentials, but may change on a retry."}
         release: {enum: [scheduled, at-once, second-copy], default: scheduled, description: "The operator's. `second-copy` is the old name of `at-once`."}
@@ -648,6 +649,7 @@ components:
         allowed_calls: {type: [array, "null"], items: {type: string}}
         caller_token: {type: [string, "null"], description: Empty to let anyone call it.}
         restart_on_crash: {type: [boolean, "null"]}
+        listen: {type: [boolean, "null"]}
         force: {type: boolean, default: false, description: The old program is given no time to finish or to save.}
 
     Parcel:

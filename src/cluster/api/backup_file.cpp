@@ -58,6 +58,7 @@ BackupFile BackupFile::of(const GuestSpec& spec, Bytes wasm, Bytes state) {
   settings.ignored_headers = spec.ignored_headers;
   settings.host_name = spec.host_name;
   settings.restart_on_crash = spec.restart_on_crash;
+  settings.listen = spec.listen;
   settings.protect = spec.protect;
   return {std::move(settings),
           {spec.tenant, spec.caller_token_hash},

@@ -50,10 +50,11 @@ struct DeployRequest : Pacing {
   std::vector<std::string> credential_headers;
   std::vector<std::string> ignored_headers;
   bool restart_on_crash = false;
+  bool listen = false;
   std::string host_name;
   bool protect = false;
 
-  TERCET_FIELDS(name, tenant, restart_on_crash, env, on, gateway, timing, release, tick_ms,
+  TERCET_FIELDS(name, tenant, restart_on_crash, listen, env, on, gateway, timing, release, tick_ms,
                 delay_ms, grace_ms, deadline_ms, slip_burst, slip_refill_ms, mips, memory_mib,
                 rate_limit, key_limit, key_lifetime_s, allowed_calls, caller_token,
                 credential_headers, ignored_headers, bandwidth_mib, data_mib, data_path, host_name,
@@ -75,10 +76,12 @@ struct UpgradeRequest {
   std::optional<std::vector<std::string>> allowed_calls;
   std::optional<std::string> caller_token;  // Empty to let anyone call it.
   std::optional<bool> restart_on_crash;
+  std::optional<bool> listen;
   bool force = false;
 
   TERCET_FIELDS(id, env, unset_env, mips, memory_mib, data_mib, rate_limit, bandwidth_mib,
-                key_limit, key_lifetime_s, allowed_calls, caller_token, restart_on_crash, force)
+                key_limit, key_lifetime_s, allowed_calls, caller_token, restart_on_crash, listen,
+                force)
 };
 
 // Beside the members of a DeployRequest or an UpgradeRequest, in the same object.

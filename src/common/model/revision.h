@@ -26,11 +26,12 @@ struct Revision {
   std::vector<std::string> allowed_calls;
   std::string caller_token_hash;
   bool restart_on_crash = false;
+  bool listen = false;
 
   bool operator==(const Revision&) const = default;
   TERCET_FIELDS(number, module, program_size, env, mips, memory_mib, data_mib, rate_limit,
                 bandwidth_mib, key_limit, key_lifetime, allowed_calls, caller_token_hash,
-                restart_on_crash)
+                restart_on_crash, listen)
 };
 
 // A replica obeys each number once, so a new gateway may log the same order again.

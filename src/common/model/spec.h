@@ -85,6 +85,7 @@ struct GuestSpec {
 
   // After a crash that no replay can undo, it starts again on its files. Otherwise it is held.
   bool restart_on_crash = false;
+  bool listen = false;  // Its requests come on a socket, as HTTP/1.1.
 
   bool protect = false;  // Against `tercet stop`.
   // For a guest that was restored, the SHA-256 of the state that it starts from. That is in etcd,
@@ -100,7 +101,8 @@ struct GuestSpec {
   TERCET_FIELDS(id, name, tenant, module, program_size, env, seed, born, timing, slip_debt, mips,
                 memory_mib, rate_limit, key_limit, key_lifetime, allowed_calls, caller_token_hash,
                 credential_headers, ignored_headers, bandwidth_mib, data_mib, data_path, host_name,
-                restart_on_crash, revision, first_revision, upgrade, retired, protect, origin)
+                restart_on_crash, revision, first_revision, upgrade, retired, protect, origin,
+                listen)
 };
 
 // All that a replica may have to load.

@@ -126,6 +126,7 @@ Result<Revision> make_revision(const api::UpgradeRequest& asked, const GuestSpec
   next.key_limit = asked.key_limit.value_or(next.key_limit);
   next.allowed_calls = asked.allowed_calls.value_or(next.allowed_calls);
   next.restart_on_crash = asked.restart_on_crash.value_or(next.restart_on_crash);
+  next.listen = asked.listen.value_or(next.listen);
   if (asked.key_lifetime_s) {
     TERCET_TRY(convert(next.key_lifetime, "the keys' lifetime", *asked.key_lifetime_s * 1000));
   }
@@ -157,6 +158,7 @@ Result<GuestSpec> make_spec(const api::DeployRequest& asked, const Timing& usual
                  .ignored_headers = asked.ignored_headers,
                  .host_name = asked.host_name,
                  .restart_on_crash = asked.restart_on_crash,
+                 .listen = asked.listen,
                  .protect = asked.protect};
   TERCET_TRY(choose(spec.timing.rule, asked.timing, api::kTimingRules));
   TERCET_TRY(choose(spec.timing.release,

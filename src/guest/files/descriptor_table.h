@@ -12,12 +12,23 @@
 namespace tercet::files {
 
 struct OpenFile {
-  std::optional<NodeId> node;  // Empty for a standard stream: it reads nothing, or writes the log.
+  static constexpr uint16_t kNonBlocking = 4;
+
+  // Empty for a socket, and for a standard stream, which reads nothing or writes the log.
+  std::optional<NodeId> node;
   bool readable = false;
   bool writable = false;
   bool is_preopened = false;
-  uint16_t flags = 0;  // WASI's fdflags.
-  uint64_t offset = 0;
+  uint16_t flags = 0;   // WASI's fdflags.
+  uint64_t offset = 0;  // A socket has no offset, and keeps its number here.
+
+  static OpenFile of_socket(uint64_t socket, uint16_t flags) {
+    return {.readable = true, .writable = true, .flags = flags, .offset = socket};
+  }
+  // No standard stream goes both ways.
+  bool is_socket() const { return !node && readable && writable; }
+  uint64_t socket() const { return offset; }
+  bool blocks() const { return (flags & kNonBlocking) == 0; }
 
   TERCET_FIELDS(node, readable, writable, is_preopened, flags, offset)
 };

@@ -8,6 +8,7 @@ namespace tercet::files {
 
 enum Errno : uint16_t {
   kSuccess = 0,
+  kAgain = 6,
   kBadFile = 8,
   kExists = 20,
   kInvalid = 28,
@@ -18,11 +19,13 @@ enum Errno : uint16_t {
   kNoEntry = 44,
   kNoSpace = 51,
   kNoSuchCall = 52,
+  kNotConnected = 53,
   kNotDirectory = 54,
   kNotEmpty = 55,
   kNotSocket = 57,
   kNotSupported = 58,
   kNotPermitted = 63,
+  kBrokenPipe = 64,
   kNotSeekable = 70,
 };
 

@@ -2,9 +2,11 @@
 // old and new replicas disagree. docs/guest-interface.md lists them for tenants.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
+#include "common/base/bytes.h"
 #include "common/base/time.h"
 
 namespace tercet::guest::cost {
@@ -14,6 +16,16 @@ constexpr uint64_t kHostCall = 50;
 constexpr uint64_t kInput = 500;
 constexpr uint64_t of_bytes(size_t size) { return size / 4; }
 constexpr uint64_t of_random(size_t size) { return 200 + size / 8; }
+// With `--listen`. A call may go through the whole table of connections.
+constexpr uint64_t of_socket_call(size_t connections) { return 150 + 6 * connections; }
+constexpr uint64_t kPolledDescriptor = 20;
+constexpr uint64_t of_parsing(ByteView reply) {
+  return reply.size() / 2 + 60 * std::ranges::count(reply, '\n');
+}
+// Of copying what the sockets hold into a savepoint.
+constexpr uint64_t of_saving_sockets(size_t connections, size_t bytes) {
+  return 60 * connections + bytes / 2;
+}
 
 // In time, so that no `mips` lets a guest send faster than a link and a gateway can bear.
 constexpr Duration of_output(size_t size) { return 1us + 16ns * size; }

@@ -6,6 +6,23 @@ using files::NodeId;
 using files::Outcome;
 using files::refuse;
 
+Outcome<IoBuffers> load_buffers(ProcessContext& context, Arguments arguments, size_t most) {
+  using Vector = IoBuffers::Vector;
+  constexpr size_t kMaxVectors = 1024;
+  constexpr uint64_t kVectorCost = 20;
+  if (arguments[2] > kMaxVectors) return refuse(files::kInvalid);
+  IoBuffers buffers;
+  for (uint64_t i = 0; i < arguments[2]; ++i) {
+    context.instance.charge(kVectorCost);
+    auto vector = context.load<Vector>(arguments[1] + i * sizeof(Vector));
+    vector.size =
+        std::min<size_t>(context.view(vector.address, vector.size).size(), most - buffers.size);
+    buffers.size += vector.size;
+    buffers.vectors.push_back(vector);
+  }
+  return buffers;
+}
+
 Outcome<NodeId> directory_of(ProcessContext& context, uint64_t descriptor) {
   const auto open = context.state.descriptors.get(descriptor);
   TERCET_TRY(open);

@@ -11,6 +11,8 @@ namespace tercet::guest {
 std::span<const HostFunction> wasi_descriptor_functions();
 std::span<const HostFunction> wasi_io_functions();
 std::span<const HostFunction> wasi_path_functions();
+std::span<const HostFunction> wasi_poll_function();
+std::span<const HostFunction> wasi_socket_functions();
 
 // Of WASI's rights only two mean anything: they say how a file is to be opened.
 constexpr uint64_t kRightToRead = 1 << 1;
@@ -26,6 +28,17 @@ wasm::Value file_call(ProcessContext& context, Arguments arguments) {
   const files::Outcome<> outcome = call(context, arguments);
   return outcome ? files::kSuccess : outcome.error();
 }
+
+struct IoBuffers {
+  struct Vector {
+    uint32_t address;
+    uint32_t size;
+  };
+  std::vector<Vector> vectors;
+  uint32_t size = 0;
+};
+// The first `most` bytes of the buffers that the second and third arguments list.
+files::Outcome<IoBuffers> load_buffers(ProcessContext& context, Arguments arguments, size_t most);
 
 // The node of a descriptor, which must be a directory.
 files::Outcome<files::NodeId> directory_of(ProcessContext& context, uint64_t descriptor);

@@ -26,7 +26,7 @@ std::span<const HostFunction> tercet_functions();
 // What `wait` returns for this event: the size of the buffer that `read` needs.
 uint32_t buffer_size_for(const GuestEvent& event);
 
-// Of the module "wasi_snapshot_preview1": all of it, for a machine with no sockets.
+// Of the module "wasi_snapshot_preview1": all of it.
 std::span<const HostFunction> wasi_functions();
 
 }  // namespace tercet::guest

@@ -18,10 +18,6 @@ constexpr ByteView kReservedHeaders[] = {
     "keep-alive", "proxy-connection", "te",     "trailer", "transfer-encoding",
     "upgrade"};
 
-bool same_name(ByteView left, ByteView right) {
-  return left.size() == right.size() && strncasecmp(left.data(), right.data(), left.size()) == 0;
-}
-
 // A bit for each character that a token may have. A table in memory would be one more cache miss.
 constexpr __uint128_t kTokenCharacters = [] {
   __uint128_t bits = 0;
@@ -86,6 +82,14 @@ bool is_url(ByteView url) {
 }
 
 }  // namespace
+
+bool same_name(ByteView left, ByteView right) {
+  return left.size() == right.size() && strncasecmp(left.data(), right.data(), left.size()) == 0;
+}
+
+bool may_be_in_reply(ByteView name) {
+  return !is_reserved(name) && !same_name(name, "idempotency-key");
+}
 
 MessageVerdict check_reply(uint32_t status, ByteView headers, ByteView body) {
   const bool bodiless = status == 204 || status == 304;

@@ -28,6 +28,11 @@ constexpr bool fits(ByteView headers, ByteView body) {
   return headers.size() <= kMaxHeaders && body.size() <= kMaxBody;
 }
 
+// In any case of letters.
+bool same_name(ByteView left, ByteView right);
+// False for the name of a header that only Tercet may give a reply.
+bool may_be_in_reply(ByteView name);
+
 MessageVerdict check_reply(uint32_t status, ByteView headers, ByteView body);
 MessageVerdict check_call(const Call& call);
 

@@ -8,9 +8,28 @@ namespace {
 struct SavedProcess {
   ByteView machine;
   ProcessState state;
+  std::optional<ServerState> listening;  // The settings say whether it is there, so no flag does.
 
-  TERCET_FIELDS(machine, state)
+  static std::optional<SavedProcess> parse(ByteView bytes, const GuestSpec& spec) {
+    Decoder decoder(bytes);
+    SavedProcess saved{decoder.take<ByteView>(), decoder.take<ProcessState>()};
+    if (spec.listen) saved.listening = decoder.take<ServerState>();
+    return decoder.ok() && decoder.at_end() ? std::optional(std::move(saved)) : std::nullopt;
+  }
+  static Bytes print(ByteView machine, const ProcessState& state,
+                     const std::optional<ServerState>& listening) {
+    return listening ? encode(machine, state, *listening) : encode(machine, state);
+  }
 };
+
+// They come first, so that a tenant's variable of the same name does not hide them.
+std::vector<std::string> environment_of(const GuestSpec& spec) {
+  if (!spec.listen) return spec.env;
+  std::vector<std::string> all{fmt::format("LISTEN_FD={}", ServerState::kListenerDescriptor),
+                               fmt::format("EVENTS_FD={}", ServerState::kEventsDescriptor)};
+  all.insert(all.end(), spec.env.begin(), spec.env.end());
+  return all;
+}
 
 }  // namespace
 
@@ -22,7 +41,7 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
   auto past = fresh ? SavedProcess{.state = {.clock = Clock(spec.mips),
                                              .calendar_origin = spec.born,
                                              .descriptors = files::DescriptorTable::initial()}}
-                    : decode<SavedProcess>(saved);
+                    : SavedProcess::parse(saved, spec);
   if (!past) return fail("the guest's saved state is malformed");
   auto instance = fresh ? wasm::Instance::create(executable.module, memory)
                         : wasm::Instance::restore(executable.module, memory, past->machine);
@@ -35,18 +54,29 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
                                              .memory = memory,
                                              .outside = outside,
                                              .arguments = {spec.name},
-                                             .environment = spec.env,
+                                             .environment = environment_of(spec),
                                              .random_key = derive_secret(spec.seed, "random"),
                                              .state = std::move(past->state),
                                              .files = std::move(*mounted),
-                                             .data_path = spec.data_path}));
+                                             .data_path = spec.data_path,
+                                             .listening = std::move(past->listening)}));
   if (!fresh) return process;
+  if (spec.listen) process->listen();
   if (const auto start = executable.module.start_function()) {
     process->context_.instance.begin_call(*start);
   } else {
     process->enter_main();
   }
   return process;
+}
+
+void Process::listen() {
+  using files::OpenFile;
+  context_.listening.emplace();
+  files::DescriptorTable& descriptors = context_.state.descriptors;
+  descriptors.put(ServerState::kListenerDescriptor, OpenFile::of_socket(SocketTable::kListener, 0));
+  descriptors.put(ServerState::kEventsDescriptor,
+                  OpenFile::of_socket(SocketTable::kEvents, OpenFile::kNonBlocking));
 }
 
 bool Process::run(VirtualTime horizon, uint64_t limit) {
@@ -61,15 +91,35 @@ bool Process::run(VirtualTime horizon, uint64_t limit) {
 
 void Process::wake(GuestEvent event) {
   TERCET_CHECK(phase() == Phase::kWaiting);
+  context_.state.phase = Phase::kRunning;
+  if (context_.listening) return give_to_sockets(std::move(event));
   context_.instance.finish_host_call(buffer_size_for(event));
   context_.state.unread = std::move(event);
-  context_.state.phase = Phase::kRunning;
+}
+
+void Process::give_to_sockets(GuestEvent event) {
+  ServerState& listening = *context_.listening;
+  const auto input = decode<Input>(event.input.view());
+  const auto* client = input ? std::get_if<ClientInput>(&*input) : nullptr;
+  charge(cost::of_socket_call(0) + cost::of_bytes(event.input.size()));
+  if (!client) return listening.sockets.give_event(std::move(event));
+  listening.glances = 0;
+  listening.sockets.give_request(*blocked()->taker, event.id, client->request,
+                                 context_.arguments.front());
 }
 
 void Process::time_out() {
   TERCET_CHECK(phase() == Phase::kWaiting || phase() == Phase::kSleeping);
-  context_.instance.finish_host_call(0);
+  if (!context_.listening) context_.instance.finish_host_call(0);
   context_.state.phase = Phase::kRunning;
+}
+
+void Process::charge_for_saving() {
+  if (!context_.listening) return;
+  const SocketTable& sockets = context_.listening->sockets;
+  const SocketTable::Census census = sockets.census();
+  charge(cost::of_saving_sockets(
+      sockets.slots(), census.request_bytes + census.reply_bytes + sockets.event_bytes()));
 }
 
 std::string Process::stack_trace() const {
@@ -100,7 +150,7 @@ void Process::add_to(memory::GuestLines& lines) {
 
 Bytes Process::save() const {
   const Bytes machine = context_.instance.save();
-  return encode(SavedProcess{machine, context_.state});
+  return SavedProcess::print(machine, context_.state, context_.listening);
 }
 
 Bytes Process::export_state() {
@@ -116,20 +166,21 @@ Bytes Process::export_state() {
   charge(-count);
   const Bytes machine = context_.instance.save();
   charge(count);
-  return encode(SavedProcess{machine, std::move(state)});
+  return SavedProcess::print(machine, state, context_.listening);
 }
 
 Result<Bytes> Process::import_state(ByteView exported, const GuestSpec& spec) {
   constexpr size_t kMaxEventSize = 2 * kMaxBody;
   constexpr size_t kMaxReasonSize = 1000;
-  auto past = decode<SavedProcess>(exported);
+  auto past = SavedProcess::parse(exported, spec);
   if (!past) return fail("its process is malformed");
   ProcessState& state = past->state;
   if (state.phase > Phase::kHalted || state.deadline < VirtualTime{} ||
       (state.phase == Phase::kHalted && state.deadline != kNever) ||
       state.halt_reason.size() > kMaxReasonSize ||
       state.descriptors.size() > files::DescriptorTable::kMaxOpen ||
-      (state.unread && state.unread->input.size() > kMaxEventSize)) {
+      (state.unread && state.unread->input.size() > kMaxEventSize) ||
+      (past->listening && !past->listening->sockets.is_within_limits())) {
     return fail("its process is in no possible state");
   }
   const Duration passed =
@@ -139,12 +190,13 @@ Result<Bytes> Process::import_state(ByteView exported, const GuestSpec& spec) {
   state.earlier_uptime += passed.count();
   if (state.deadline != kNever) state.deadline = std::max(VirtualTime{}, state.deadline - passed);
   state.log_limiter = {};
-  return encode(*past);
+  return SavedProcess::print(past->machine, state, past->listening);
 }
 
 Result<> Process::check_import() const {
   const bool is_blocked = phase() == Phase::kWaiting || phase() == Phase::kSleeping;
-  if (instructions() != 0 || (is_blocked && !context_.instance.is_in_host_call())) {
+  if (instructions() != 0 || (is_blocked && !context_.instance.is_in_host_call()) ||
+      (is_blocked && context_.listening && !blocked())) {
     return fail("its process is in no possible state");
   }
   if (context_.memory.extent() > context_.memory.size())
@@ -157,7 +209,10 @@ void Process::serve_host_call() {
   const HostFunction& function = *executable_.imports[call.function];
   try {
     const wasm::Value result = function.call(context_, call.arguments);
-    if (phase() == Phase::kRunning) context_.instance.finish_host_call(result);
+    if (phase() == Phase::kRunning) {
+      context_.instance.finish_host_call(result);
+      if (context_.listening) context_.listening->blocked.reset();
+    }
   } catch (const MemoryFault&) {
     halt_for_fault(function);
   }

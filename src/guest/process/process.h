@@ -31,6 +31,12 @@ class Process {
   bool has_waited() const { return context_.state.has_waited; }
   size_t file_count() const { return context_.files->names().size(); }
   bool saves() const { return context_.state.saves; }
+  // While waiting or halted. A listening guest may be able to take only the results of its calls.
+  bool takes_requests() const {
+    return phase() == Phase::kHalted || !blocked() || blocked()->taker;
+  }
+  // While waiting. If so, an event would not end the call that it is in.
+  bool waits_on_sockets() const { return blocked() && !blocked()->is_in_wait; }
 
   // When the guest made the call that it is in, or halted. It is before the horizon given to
   // run(), which now() no longer need be once the call has been charged for.
@@ -71,6 +77,9 @@ class Process {
   void charge(uint64_t instructions) { context_.instance.charge(instructions); }
   void charge(Duration time) { charge(context_.state.clock.worth(time)); }
 
+  // For a save() that the guest has caused, beyond what that takes for any guest.
+  void charge_for_saving();
+
   // As the Instance's.
   void watch() { context_.instance.watch(); }
   void add_to(memory::GuestLines& lines);
@@ -90,6 +99,12 @@ class Process {
   Process(const Executable& executable, ProcessContext context)
       : executable_(executable), context_(std::move(context)) {}
 
+  const ServerState::Blocked* blocked() const {
+    return context_.listening && context_.listening->blocked ? &*context_.listening->blocked
+                                                             : nullptr;
+  }
+  void listen();
+  void give_to_sockets(GuestEvent event);
   void serve_host_call();
   [[gnu::cold]] void halt_for_fault(const HostFunction& function);
   [[gnu::cold]] void end_call(wasm::Stop stop);

@@ -12,25 +12,20 @@
 #include "guest/memory/paged_memory.h"
 #include "guest/process/clock.h"
 #include "guest/process/costs.h"
+#include "guest/process/guest_event.h"
 #include "guest/process/log_limiter.h"
 #include "guest/process/outside.h"
 #include "guest/process/secret.h"
+#include "guest/process/server_state.h"
 #include "guest/wasm/instance.h"
 
 namespace tercet::guest {
 
 enum class Phase : uint8_t {
   kRunning,
-  kWaiting,   // For an event or the deadline, inside its call to `wait`.
+  kWaiting,   // For an event or the deadline, inside `wait` or a call to its sockets.
   kSleeping,  // For the deadline alone.
   kHalted,
-};
-
-struct GuestEvent {
-  uint64_t id = 0;    // The number by which the guest knows the request or the call.
-  SharedBytes input;  // One encoded Input. Empty for the word to save.
-
-  TERCET_FIELDS(id, input)
 };
 
 // The part of a process that changes, beside the machine and its memory.
@@ -66,6 +61,7 @@ struct ProcessContext {
   ProcessState state;
   std::unique_ptr<files::FileSystem> files;
   std::string data_path;
+  std::optional<ServerState> listening;
 
   VirtualTime now() const { return state.clock.at(instance.instructions()); }
   // The clock that never goes back, as the guest reads it.
@@ -75,6 +71,10 @@ struct ProcessContext {
     return static_cast<uint64_t>(state.calendar_origin.time_since_epoch().count()) +
            now().time_since_epoch().count();
   }
+  // By WASI's number for it.
+  uint64_t read_clock(uint32_t clock) const { return clock == 0 ? calendar_time() : uptime(); }
+
+  bool is_socket(const files::OpenFile& open) const { return listening && open.is_socket(); }
 
   void block(Phase phase, VirtualTime deadline) {
     state.phase = phase;

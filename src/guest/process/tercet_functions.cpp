@@ -6,7 +6,7 @@
 #include "common/base/overloaded.h"
 #include "guest/process/host_functions.h"
 #include "guest/process/message_rules.h"
-#include "guest/process/process_context.h"
+#include "guest/process/socket_calls.h"
 
 namespace tercet::guest {
 namespace {
@@ -48,7 +48,18 @@ EventContent content_of(const GuestEvent& event) {
 Value as_i32(MessageVerdict verdict) { return static_cast<uint32_t>(verdict); }
 Value as_i64(MessageVerdict verdict) { return static_cast<int64_t>(verdict); }
 
+// Requests go to its sockets, and other events may have come while it waited for those.
+Value wait_while_listening(ProcessContext& context, uint64_t timeout) {
+  SocketTable& sockets = context.listening->sockets;
+  context.instance.charge(cost::of_socket_call(0));
+  context.state.unread = sockets.take_event();
+  if (context.state.unread) return buffer_size_for(*context.state.unread);
+  block_for_event(context, deadline_of_call(context, timeout));
+  return 0;
+}
+
 Value wait(ProcessContext& context, Arguments arguments) {
+  if (context.listening) return wait_while_listening(context, arguments[0]);
   context.state.unread.reset();
   context.state.has_waited = true;
   context.block(Phase::kWaiting, deadline_after(context.now(), arguments[0]));

@@ -1,7 +1,7 @@
 // The WASI functions that describe, list and close what is open.
 #include <algorithm>
 
-#include "guest/process/file_calls.h"
+#include "guest/process/socket_calls.h"
 
 namespace tercet::guest {
 namespace {
@@ -14,6 +14,7 @@ using files::refuse;
 
 // The standard streams claim to be terminals, so that C libraries flush each line.
 constexpr uint64_t kCharacterDevice = 2;
+constexpr uint64_t kStreamSocket = 6;
 constexpr uint64_t kAllFlags = 0x1f;
 
 Outcome<OpenFile*> descriptor_of(ProcessContext& context, Arguments arguments) {
@@ -23,6 +24,7 @@ Outcome<OpenFile*> descriptor_of(ProcessContext& context, Arguments arguments) {
 void replace(ProcessContext& context, uint32_t number, std::optional<OpenFile> descriptor) {
   const auto closed = context.state.descriptors.put(number, descriptor);
   if (closed->node) context.files->release(*closed->node);
+  if (context.is_socket(*closed)) close_socket(context, closed->socket());
 }
 
 Outcome<> fd_close(ProcessContext& context, Arguments arguments) {
@@ -48,7 +50,7 @@ Outcome<> fd_sync(ProcessContext& context, Arguments arguments) {
 Outcome<> fd_fdstat_get(ProcessContext& context, Arguments arguments) {
   // C libraries ask a new file for no more than these. They restrict nothing.
   constexpr uint64_t kAllRights = (1 << 28) - 1;
-  constexpr uint64_t kOfFiles = 0x8e001bd, kOfDirectories = 0x7b7fe98;
+  constexpr uint64_t kOfFiles = 0x8e001bd, kOfDirectories = 0x7b7fe98, kOfSockets = 0x38200008;
   const auto open = descriptor_of(context, arguments);
   TERCET_TRY(open);
   const OpenFile& descriptor = **open;
@@ -60,10 +62,20 @@ Outcome<> fd_fdstat_get(ProcessContext& context, Arguments arguments) {
     type = static_cast<uint64_t>(node_type);
     rights = node_type == NodeType::kFile ? rights | kOfFiles : kOfDirectories;
     inherited = node_type == NodeType::kFile ? 0 : kAllRights;
+  } else if (context.is_socket(descriptor)) {
+    type = kStreamSocket;
+    inherited = rights |= kOfSockets;
   }
   context.store(arguments[1], std::array<uint64_t, 3>{type | uint64_t{descriptor.flags} << 16,
                                                       rights, inherited});
   return {};
+}
+
+// A runtime that runs its own threads, as Go's does, begins by making stdin non-blocking. An accept
+// that blocked would stop all of those threads, and servers seldom think of asking for more.
+void unblock_listener(ProcessContext& context) {
+  const auto listener = context.state.descriptors.get(ServerState::kListenerDescriptor);
+  if (listener && context.is_socket(**listener)) (*listener)->flags |= OpenFile::kNonBlocking;
 }
 
 Outcome<> fd_fdstat_set_flags(ProcessContext& context, Arguments arguments) {
@@ -71,13 +83,15 @@ Outcome<> fd_fdstat_set_flags(ProcessContext& context, Arguments arguments) {
   TERCET_TRY(open);
   if (arguments[1] > kAllFlags) return refuse(files::kInvalid);
   (*open)->flags = arguments[1];
+  if (arguments[0] == 0 && !(*open)->blocks()) unblock_listener(context);
   return {};
 }
 
 Outcome<> fd_filestat_get(ProcessContext& context, Arguments arguments) {
   return descriptor_of(context, arguments).map([&](const OpenFile* open) {
     if (open->node) return store_attributes(context, *open->node, arguments[1]);
-    context.store(arguments[1], std::array<uint64_t, 8>{0, 0, kCharacterDevice, 1});
+    const uint64_t type = context.is_socket(*open) ? kStreamSocket : kCharacterDevice;
+    context.store(arguments[1], std::array<uint64_t, 8>{0, 0, type, 1});
   });
 }
 
@@ -139,10 +153,9 @@ Outcome<> fd_readdir(ProcessContext& context, Arguments arguments) {
   return {};
 }
 
-template <files::Errno answer>
-Outcome<> if_open(ProcessContext& context, Arguments arguments) {
+Outcome<> fd_fdstat_set_rights(ProcessContext& context, Arguments arguments) {
   TERCET_TRY(descriptor_of(context, arguments));
-  return refuse(answer);
+  return refuse(files::kNotSupported);
 }
 
 constexpr HostFunction kFunctions[] = {
@@ -150,7 +163,7 @@ constexpr HostFunction kFunctions[] = {
     {"fd_datasync", "i", "i", file_call<fd_sync>},
     {"fd_fdstat_get", "ii", "i", file_call<fd_fdstat_get>},
     {"fd_fdstat_set_flags", "ii", "i", file_call<fd_fdstat_set_flags>},
-    {"fd_fdstat_set_rights", "iII", "i", file_call<if_open<files::kNotSupported>>},
+    {"fd_fdstat_set_rights", "iII", "i", file_call<fd_fdstat_set_rights>},
     {"fd_filestat_get", "ii", "i", file_call<fd_filestat_get>},
     {"fd_filestat_set_times", "iIIi", "i", file_call<fd_filestat_set_times>},
     {"fd_prestat_dir_name", "iii", "i", file_call<fd_prestat_dir_name>},
@@ -158,10 +171,6 @@ constexpr HostFunction kFunctions[] = {
     {"fd_readdir", "iiiIi", "i", file_call<fd_readdir>},
     {"fd_renumber", "ii", "i", file_call<fd_renumber>},
     {"fd_sync", "i", "i", file_call<fd_sync>},
-    {"sock_accept", "iii", "i", file_call<if_open<files::kNotSocket>>},
-    {"sock_recv", "iiiiii", "i", file_call<if_open<files::kNotSocket>>},
-    {"sock_send", "iiiii", "i", file_call<if_open<files::kNotSocket>>},
-    {"sock_shutdown", "ii", "i", file_call<if_open<files::kNotSocket>>},
 };
 
 }  // namespace

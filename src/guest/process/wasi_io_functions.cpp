@@ -1,7 +1,7 @@
 // The WASI functions that move a file's bytes, or change how many it has.
 #include <algorithm>
 
-#include "guest/process/file_calls.h"
+#include "guest/process/socket_calls.h"
 
 namespace tercet::guest {
 namespace {
@@ -13,35 +13,8 @@ using files::refuse;
 // No single call may take long. Callers carry on after a short read or write.
 constexpr size_t kMaxTransfer = 1 << 20;
 constexpr size_t kMaxLogWrite = 16 << 10;
-constexpr size_t kMaxVectors = 1024;
 constexpr uint64_t kMaxOffset = INT64_MAX;
 constexpr uint16_t kAppend = 1;
-
-struct Vector {
-  uint32_t address;
-  uint32_t size;
-};
-
-struct Buffers {
-  std::vector<Vector> vectors;
-  uint32_t size = 0;
-};
-
-// The first `most` bytes of the buffers that the second and third arguments list.
-Outcome<Buffers> load_buffers(ProcessContext& context, Arguments arguments, size_t most) {
-  constexpr uint64_t kVectorCost = 20;
-  if (arguments[2] > kMaxVectors) return refuse(files::kInvalid);
-  Buffers buffers;
-  for (uint64_t i = 0; i < arguments[2]; ++i) {
-    context.instance.charge(kVectorCost);
-    auto vector = context.load<Vector>(arguments[1] + i * sizeof(Vector));
-    vector.size =
-        std::min<size_t>(context.view(vector.address, vector.size).size(), most - buffers.size);
-    buffers.size += vector.size;
-    buffers.vectors.push_back(vector);
-  }
-  return buffers;
-}
 
 // A descriptor of a regular file.
 Outcome<OpenFile*> file_of(ProcessContext& context, uint64_t number) {
@@ -106,6 +79,7 @@ Outcome<> write_log(ProcessContext& context, Arguments arguments) {
 Outcome<> fd_read(ProcessContext& context, Arguments arguments) {
   const auto open = context.state.descriptors.get(arguments[0]);
   if (!open || !(*open)->readable) return refuse(files::kBadFile);
+  if (context.is_socket(**open)) return read_socket(context, arguments);
   if (!(*open)->node) {
     context.store<uint32_t>(arguments[3], 0);
     return {};
@@ -121,6 +95,7 @@ Outcome<> fd_write(ProcessContext& context, Arguments arguments) {
   const auto open = context.state.descriptors.get(arguments[0]);
   if (!open || !(*open)->writable) return refuse(files::kBadFile);
   OpenFile& file = **open;
+  if (context.is_socket(file)) return write_socket(context, arguments);
   if (!file.node) return write_log(context, arguments);
   TERCET_TRY(file_of(context, arguments[0]));
   const uint64_t offset = file.flags & kAppend ? size_of(context, file) : file.offset;

@@ -133,7 +133,7 @@ VirtualTime Engine::next_step() const {
   if (supervisor_.is_busy()) [[unlikely]] {
     return supervisor_.is_serving() ? next_step_to_finish() : supervisor_.next_step();
   }
-  if (process().phase() == Phase::kRunning) return now;
+  if (process().phase() == Phase::kRunning || takes_up_aside()) return now;
   return std::max(now, takes_input_next() ? inbox_.next_time() : process().deadline());
 }
 
@@ -142,9 +142,18 @@ bool Engine::has_answers_due() const {
          plain_.crashed != 0 || plain_.has_orphans;
 }
 
-bool Engine::takes_input_next() const {
+bool Engine::has_input_in_time() const {
   return process().phase() != Phase::kSleeping && !inbox_.empty() &&
          inbox_.next_time() <= process().deadline();
+}
+
+// A guest that has no use for a request may need the result that is queued behind one.
+bool Engine::takes_input_next() const {
+  return has_input_in_time() && (process().takes_requests() || !plain_.calls.outputs().empty());
+}
+
+bool Engine::takes_up_aside() const {
+  return inbox_.has_aside() && process().phase() != Phase::kSleeping && process().takes_requests();
 }
 
 bool Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
@@ -155,11 +164,26 @@ bool Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
     step_to_finish(time, horizon, limit);
   } else if (process().phase() == Phase::kRunning) {
     supervisor_.run(horizon, limit);
+  } else if (takes_up_aside()) [[unlikely]] {
+    inbox_.put_back_first();
+    look_ahead();
+    take_input(time);
   } else {
     process().jump_to(time);
-    takes_input_next() ? take_input(time) : supervisor_.time_out();
+    if (!takes_input_next()) {
+      supervisor_.time_out();
+    } else {
+      process().takes_requests() ? take_input(time) : take_result_or_set_aside(time);
+    }
   }
   return true;
+}
+
+void Engine::take_result_or_set_aside(VirtualTime now) {
+  if (!std::get_if<ClientInput>(inbox_.peek())) return take_input(now);
+  process().charge(cost::kInput);
+  inbox_.set_aside();
+  look_ahead();
 }
 
 // Backups.
@@ -178,7 +202,9 @@ ExportedCore Engine::export_core() {
                     .orphaned_calls = plain_.orphaned_calls};
   if (plain_.halt) core.halt_reason = plain_.halt->payload.view();
   core.requests.forget_clients();
-  for (const Inbox::Batch& batch : inbox_.state().batches) core.batches.push_back(batch.rest);
+  const Inbox::State waiting = inbox_.state();
+  for (const Inbox::Batch& batch : waiting.aside) core.batches.push_back(batch.rest);
+  for (const Inbox::Batch& batch : waiting.batches) core.batches.push_back(batch.rest);
   for (const Output& call : plain_.calls.outputs()) core.open_calls.push_back(call.id);
   return core;
 }
@@ -247,7 +273,7 @@ bool Engine::has_finished() const {
 
 // The old program is given no new request, but may need the result that is queued behind one.
 bool Engine::looks_for_results() const {
-  return !plain_.calls.outputs().empty() && takes_input_next();
+  return !plain_.calls.outputs().empty() && has_input_in_time();
 }
 
 VirtualTime Engine::next_step_to_finish() const {
@@ -263,11 +289,7 @@ void Engine::step_to_finish(VirtualTime time, VirtualTime horizon, uint64_t limi
   process().jump_to(time);
   if (has_finished() || time >= until) return conclude_finishing(time);
   if (process().phase() == Phase::kRunning) return supervisor_.run(std::min(horizon, until), limit);
-  if (!looks_for_results()) return supervisor_.time_out();
-  if (!std::get_if<ClientInput>(inbox_.peek())) return take_input(time);
-  process().charge(cost::kInput);
-  inbox_.set_aside();
-  look_ahead();
+  looks_for_results() ? take_result_or_set_aside(time) : supervisor_.time_out();
 }
 
 // A call that is still open at the limit is left to the new program.

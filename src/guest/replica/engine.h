@@ -111,7 +111,9 @@ class Engine final : private Supervisor::Effects {
   bool is_halted() const { return plain_.halt.has_value(); }
   bool is_trial() const { return supervisor_.plain().is_trial; }
   bool has_answers_due() const;
+  bool has_input_in_time() const;
   bool takes_input_next() const;
+  bool takes_up_aside() const;
 
   // False if others should have the thread now, whatever is left of the budget.
   bool step(VirtualTime time, VirtualTime horizon, uint64_t limit);
@@ -124,6 +126,7 @@ class Engine final : private Supervisor::Effects {
   void conclude_finishing(VirtualTime time);
   void look_ahead();
   void take_input(VirtualTime now);
+  void take_result_or_set_aside(VirtualTime now);
   void take_request(InputId id, const std::optional<Key>& key, SharedBytes encoded,
                     VirtualTime now);
   bool settle_by_key(InputId id, const Key& key, VirtualTime now);

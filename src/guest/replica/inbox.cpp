@@ -4,14 +4,14 @@
 
 namespace tercet::replica {
 
-Inbox::Inbox(const State& state) : aside_(state.aside) {
+Inbox::Inbox(const State& state) : aside_(state.aside.begin(), state.aside.end()) {
   for (const Batch& batch : state.batches) add(batch);
   for (const Batch& batch : aside_) aside_bytes_ += batch.rest.size();
 }
 
 Inbox::State Inbox::state() const {
-  if (empty()) return {.aside = aside_};
-  State state{{{first_.next, first_.time, first_.rest.slice(rest_)}}, aside_};
+  State state{.aside = {aside_.begin(), aside_.end()}};
+  if (!empty()) state.batches.push_back({first_.next, first_.time, first_.rest.slice(rest_)});
   state.batches.insert(state.batches.end(), later_.begin(), later_.end());
   return state;
 }
@@ -27,6 +27,21 @@ void Inbox::put_back() {
   State now = state();
   now.batches.insert(now.batches.begin(), now.aside.begin(), now.aside.end());
   *this = Inbox({.batches = std::move(now.batches)});
+}
+
+void Inbox::put_back_first() {
+  if (!empty()) {
+    later_bytes_ += rest_.size();
+    later_.push_front({first_.next, first_.time, first_.rest.slice(rest_)});
+  }
+  aside_bytes_ -= aside_.front().rest.size();
+  begin(std::move(aside_.front()));
+  aside_.pop_front();
+}
+
+std::optional<VirtualTime> Inbox::oldest_time() const {
+  if (has_aside()) return aside_.front().time;
+  return empty() ? std::nullopt : std::optional(next_time());
 }
 
 void Inbox::add(Batch batch) {

@@ -50,6 +50,11 @@ class Inbox {
 
   // What was set aside comes next again, in its order.
   void put_back();
+  // The same for the first of it alone, which must be taken before anything else is set aside.
+  void put_back_first();
+  bool has_aside() const { return !aside_.empty(); }
+  // Of the input that has waited longest.
+  std::optional<VirtualTime> oldest_time() const;
 
  private:
   void begin(Batch batch);
@@ -62,7 +67,7 @@ class Inbox {
   size_t next_size_ = 0;  // Zero if there is no next input, or it is malformed.
   size_t later_bytes_ = 0;
   std::deque<Batch> later_;
-  std::vector<Batch> aside_;
+  std::deque<Batch> aside_;
   size_t aside_bytes_ = 0;
 };
 

@@ -1,16 +1,9 @@
-// The answers that a replica gives in the guest's stead, in the form of platform/http/problem.h.
+// The answers that a replica gives in the guest's stead.
 #pragma once
 
-#include "common/model/exchange.h"
+#include "guest/process/problem.h"
 
 namespace tercet::replica::problem {
-
-#define TERCET_PROBLEM(status, title, type, detail)                            \
-  {                                                                            \
-    status, "Content-Type: application/problem+json\r\n",                      \
-        R"({"title":")" title R"(","status":)" #status R"(,"detail":")" detail \
-        R"(","error":{"type":")" type R"(","message":")" detail "\"}}\n"       \
-  }
 
 constexpr Response kKeyTooNew = TERCET_PROBLEM(
     400, "Bad Request", "idempotency_error",
@@ -44,7 +37,5 @@ constexpr Response kHaltedOnIt =
 constexpr Response kHalted = TERCET_PROBLEM(503, "Service Unavailable", "api_error",
                                             "The guest has trapped or exited, and did not see the "
                                             "request. It must be upgraded or deployed again.");
-
-#undef TERCET_PROBLEM
 
 }  // namespace tercet::replica::problem

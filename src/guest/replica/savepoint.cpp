@@ -106,9 +106,10 @@ void Savepoint::drop() {
   undo_.end();
 }
 
-void Savepoint::before_request(const guest::Process& process, uint32_t mips) {
+void Savepoint::before_request(guest::Process& process, uint32_t mips) {
   if (process.instructions() >= journal_.ends_at) [[unlikely]] {
     set(process);
+    process.charge_for_saving();
     journal_.ends_at = process.instructions() + most_instructions(mips);
   }
   journal_.replay_end = journal_.records.size();

@@ -193,9 +193,17 @@ void Supervisor::begin_upgrade() {
   if (saves) process_->wake({});
 }
 
+// A server's runtime may wait on its sockets at any moment, so that does not say that it has saved.
+Phase Supervisor::phase_in_trial() const {
+  const Phase phase = process_->phase();
+  const bool only_pauses =
+      phase == Phase::kWaiting && plain_.stage == Stage::kSaving && process_->waits_on_sockets();
+  return only_pauses ? Phase::kSleeping : phase;
+}
+
 VirtualTime Supervisor::next_step() const {
   const bool runs = plain_.stage == Stage::kSaving || plain_.stage == Stage::kStarting;
-  if (!runs || process_->phase() != Phase::kSleeping) return process_->now();
+  if (!runs || phase_in_trial() != Phase::kSleeping) return process_->now();
   return std::max(process_->now(), std::min(process_->deadline(), plain_.order->until));
 }
 
@@ -211,7 +219,7 @@ bool Supervisor::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
 // Either program has done its part once it waits for an event.
 void Supervisor::step_trial(VirtualTime time, VirtualTime horizon, uint64_t limit) {
   const bool saves = plain_.stage == Stage::kSaving;
-  const Phase phase = process_->phase();
+  const Phase phase = phase_in_trial();
   process_->jump_to(time);
   if (saves && (phase == Phase::kWaiting || process_->halt_reason() == kCleanExit)) {
     plain_.stage = Stage::kClearing;

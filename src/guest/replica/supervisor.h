@@ -137,6 +137,7 @@ class Supervisor {
   void halt(ByteView reason, VirtualTime at);
   void go_back(VirtualTime at);
 
+  guest::Phase phase_in_trial() const;
   void step_trial(VirtualTime time, VirtualTime horizon, uint64_t limit);
   void charge_for_kept_pages();
   void clear_some(VirtualTime at);

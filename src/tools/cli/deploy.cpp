@@ -50,6 +50,9 @@ void add_deploy(Command root) {
   command.option("--env", &guest.env, "An environment variable").value_name("K=V");
   command.option("--host-name", &guest.host_name, "A host name at which it has the whole path")
       .value_name("NAME");
+  command.flag(
+      "--listen", guest.listen,
+      "It is an ordinary server: give it its requests as HTTP/1.1, on the socket LISTEN_FD");
   add_limit_options(command, guest);
   command.option("--allow-call", &guest.allowed_calls, "An origin that it may call")
       .value_name("ORIGIN");

@@ -112,6 +112,7 @@ void add_run(Command root) {
   add_credential_options(command, spec.credential_headers, spec.ignored_headers);
   command.option("--allow-call", &spec.allowed_calls, "Where it may send requests")
       .value_name("ORIGIN");
+  command.flag("--listen", spec.listen, "As for `tercet deploy`");
   command.flag("--restart-on-crash", spec.restart_on_crash, "As for `tercet deploy`");
   command.option("--seed", &spec.seed, "Makes its randomness the same in every run");
   command.action([&] { return run(options); });

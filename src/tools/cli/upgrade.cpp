@@ -16,13 +16,16 @@ struct UpgradeArguments {
   bool no_caller_token = false;
   bool restart_on_crash = false;
   bool hold_on_crash = false;
+  bool listen = false;
+  bool no_listen = false;
   bool json = false;
 };
 
 Result<api::UpgradeRequest> request_of(const UpgradeArguments& options) {
   if ((options.no_calls && !options.allowed_calls.empty()) ||
       (options.no_caller_token && !options.caller_token.empty()) ||
-      (options.restart_on_crash && options.hold_on_crash)) {
+      (options.restart_on_crash && options.hold_on_crash) ||
+      (options.listen && options.no_listen)) {
     return fail("two of the options say the opposite of each other: see --help");
   }
   api::UpgradeRequest request = options.request;
@@ -33,6 +36,7 @@ Result<api::UpgradeRequest> request_of(const UpgradeArguments& options) {
     request.caller_token = options.caller_token;
   if (options.restart_on_crash || options.hold_on_crash)
     request.restart_on_crash = options.restart_on_crash;
+  if (options.listen || options.no_listen) request.listen = options.listen;
   return request;
 }
 
@@ -85,6 +89,8 @@ void add_upgrade(Command root) {
   settings.flag("--no-caller-token", options.no_caller_token, "Anyone may call it");
   settings.flag("--restart-on-crash", options.restart_on_crash, "As for `tercet deploy`");
   settings.flag("--hold-on-crash", options.hold_on_crash, "The opposite, which is the default");
+  settings.flag("--listen", options.listen, "As for `tercet deploy`");
+  settings.flag("--no-listen", options.no_listen, "It takes its requests with tercet.wait");
 
   cluster_action(command,
                  [&](const client::Cluster& cluster) { return upgrade(cluster, options); });

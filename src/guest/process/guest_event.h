@@ -1,0 +1,18 @@
+// What wakes a guest: a request, the result of a call, or the word to save.
+#pragma once
+
+#include <cstdint>
+
+#include "common/base/bytes.h"
+#include "common/base/fields.h"
+
+namespace tercet::guest {
+
+struct GuestEvent {
+  uint64_t id = 0;    // The number by which the guest knows the request or the call.
+  SharedBytes input;  // One encoded Input. Empty for the word to save.
+
+  TERCET_FIELDS(id, input)
+};
+
+}  // namespace tercet::guest

@@ -1,0 +1,35 @@
+// The part of a process that only a guest with `--listen` has.
+//
+// Such a guest blocks in many different calls. So none of them is finished from outside: whatever
+// wakes the process changes its sockets, and the same call is then made again.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "guest/process/socket_table.h"
+
+namespace tercet::guest {
+
+struct ServerState {
+  static constexpr uint32_t kListenerDescriptor = 4;
+  static constexpr uint32_t kEventsDescriptor = 5;
+
+  // Of the call that has blocked, until it returns.
+  struct Blocked {
+    uint64_t since = 0;                        // In uptime, which a restore carries on.
+    std::optional<SocketTable::Socket> taker;  // Where a request would go. Empty if none may come.
+    bool is_in_wait = false;                   // The call is tercet.wait.
+
+    TERCET_FIELDS(since, taker, is_in_wait)
+  };
+
+  SocketTable sockets;
+  std::optional<Blocked> blocked;
+  // How often it has looked for input without waiting, since it last got or answered a request.
+  uint32_t glances = 0;
+
+  TERCET_FIELDS(sockets, blocked, glances)
+};
+
+}  // namespace tercet::guest

@@ -1,0 +1,68 @@
+// When a listening guest is given its next input.
+//
+// A crash is blamed on the request that the guest took last. So it gets a second request while one
+// is unanswered only when it has nothing else to do, and not because its runtime looks at the
+// sockets in passing, as Go's does after each accept and each garbage collection.
+#include "guest/process/socket_calls.h"
+
+namespace tercet::guest {
+namespace {
+
+// A guest that has looked this often has nothing else to do either: it spins.
+constexpr uint32_t kGlancesOfIdleness = 64;
+
+bool is_worth_a_glance(ServerState& listening, const Interest& interest, size_t unanswered) {
+  const uint32_t earlier = listening.glances;
+  listening.glances = std::min(earlier + 1, kGlancesOfIdleness);
+  if (unanswered > 0) return earlier == kGlancesOfIdleness;
+  // A read straight after a reply fails, so that a busy connection does not starve the timers.
+  return earlier > 0 || interest.listener;
+}
+
+void block(ProcessContext& context, Phase phase, VirtualTime deadline,
+           ServerState::Blocked blocked) {
+  std::optional<ServerState::Blocked>& present = context.listening->blocked;
+  blocked.since = present ? present->since : context.uptime();
+  present = blocked;
+  context.state.has_waited |= phase == Phase::kWaiting;
+  context.block(phase, deadline);
+}
+
+}  // namespace
+
+VirtualTime deadline_of_call(const ProcessContext& context, uint64_t nanoseconds) {
+  const auto& blocked = context.listening->blocked;
+  const uint64_t passed = blocked ? context.uptime() - blocked->since : 0;
+  return deadline_after(context.now(), nanoseconds - std::min(passed, nanoseconds));
+}
+
+bool block_for(ProcessContext& context, const Interest& interest, VirtualTime deadline) {
+  ServerState& listening = *context.listening;
+  const bool waits = deadline > context.now();
+  if (!waits && listening.blocked) return false;
+
+  const SocketTable::Census census = listening.sockets.census();
+  ServerState::Blocked blocked;
+  if (interest.connection) {
+    blocked.taker = interest.connection;
+  } else if (interest.listener && census.has_room_for_connection()) {
+    blocked.taker = SocketTable::kListener;
+  }
+  if (!census.has_room_for_request()) blocked.taker.reset();
+  const bool takes_input = blocked.taker || interest.events;
+
+  if (waits) {
+    listening.glances = kGlancesOfIdleness;
+  } else if (!takes_input || !is_worth_a_glance(listening, interest, census.unanswered)) {
+    return false;
+  }
+  block(context, takes_input ? Phase::kWaiting : Phase::kSleeping, deadline, blocked);
+  return true;
+}
+
+void block_for_event(ProcessContext& context, VirtualTime deadline) {
+  if (context.listening->blocked && deadline <= context.now()) return;
+  block(context, Phase::kWaiting, deadline, {.is_in_wait = true});
+}
+
+}  // namespace tercet::guest

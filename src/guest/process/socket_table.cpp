@@ -1,0 +1,201 @@
+#include "guest/process/socket_table.h"
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+#include "guest/process/message_rules.h"
+
+namespace tercet::guest {
+namespace {
+
+using Exchange = SocketTable::Exchange;
+
+bool has_host(ByteView headers) {
+  constexpr ByteView kName = "host:";
+  while (!same_name(headers.substr(0, kName.size()), kName)) {
+    const size_t end = headers.find('\n');
+    if (end == ByteView::npos) return false;
+    headers.remove_prefix(end + 1);
+  }
+  return true;
+}
+
+// The gateway has taken out the headers that framed it on the client's connection.
+Bytes print(const Request& request, ByteView host) {
+  constexpr size_t kMostAdded = 64;
+  const auto& [method, target, headers, body] = request;
+  Bytes text;
+  text.reserve(method.size() + target.size() + host.size() + headers.size() + body.size() +
+               kMostAdded);
+  text.append(method).append(" ").append(target).append(" HTTP/1.1\r\n");
+  if (!has_host(headers)) text.append("Host: ").append(host).append("\r\n");
+  text.append(headers);
+  if (!body.empty() || (method != "GET" && method != "HEAD")) {
+    text.append("Content-Length: ").append(std::to_string(body.size())).append("\r\n");
+  }
+  text.append("\r\n").append(body);
+  return text;
+}
+
+}  // namespace
+
+const SocketTable::Connection* SocketTable::find(Socket socket) const {
+  const uint64_t slot = socket - kFirstConnection;
+  return slot < slots() && connections_[slot] ? &*connections_[slot] : nullptr;
+}
+
+SocketTable::Connection* SocketTable::find(Socket socket) {
+  return const_cast<Connection*>(std::as_const(*this).find(socket));
+}
+
+SocketTable::Census SocketTable::census() const {
+  Census census;
+  const auto count = [&](const std::optional<Connection>& connection) {
+    if (!connection) return;
+    ++census.connections;
+    census.idle += connection->is_idle();
+    census.unanswered += connection->exchange.has_value();
+    if (connection->unread) census.request_bytes += connection->unread->text.size();
+    if (connection->exchange) census.reply_bytes += connection->exchange->reply.size();
+  };
+  std::ranges::for_each(connections_, count);
+  count(unaccepted_);
+  return census;
+}
+
+size_t SocketTable::event_bytes() const {
+  size_t bytes = 0;
+  for (const GuestEvent& event : events_) bytes += event.input.size();
+  return bytes;
+}
+
+bool SocketTable::is_within_limits() const {
+  const Census now = census();
+  return slots() <= 2 * kMaxConnections && events_.size() <= kMaxEvents &&
+         now.request_bytes <= kMaxBytes + 2 * kMaxBody && now.reply_bytes <= kMaxBytes &&
+         event_bytes() <= kMaxBytes;
+}
+
+void SocketTable::give_request(Socket socket, uint64_t number, const Request& request,
+                               ByteView host) {
+  Connection* connection = find(socket);
+  if (!connection) connection = &unaccepted_.emplace();
+  connection->unread = {print(request, host)};
+  connection->exchange = {number, ReplyParser(request.method == "HEAD")};
+}
+
+void SocketTable::give_event(GuestEvent event) {
+  // A slice would keep its whole batch alive.
+  events_.push_back({event.id, SharedBytes(Bytes(event.input.view()))});
+  while (events_.size() > kMaxEvents || event_bytes() > kMaxBytes) take_event();
+}
+
+std::optional<GuestEvent> SocketTable::take_event() {
+  if (events_.empty()) return std::nullopt;
+  GuestEvent event = std::move(events_.front());
+  events_.erase(events_.begin());
+  return event;
+}
+
+bool SocketTable::is_idle(Socket socket) const {
+  if (socket == kListener) return is_listening_ && !unaccepted_;
+  const Connection* connection = find(socket);
+  return connection && connection->is_idle();
+}
+
+bool SocketTable::is_readable(Socket socket) const {
+  if (socket == kListener) return unaccepted_.has_value();
+  if (socket == kEvents) return !events_.empty();
+  const Connection* connection = find(socket);
+  return !connection || connection->unread || connection->is_hung_up;
+}
+
+bool SocketTable::is_writable(Socket socket) const {
+  const Connection* connection = find(socket);
+  return connection && connection->is_writable;
+}
+
+SocketTable::Socket SocketTable::accept() {
+  const size_t slot =
+      std::ranges::find(connections_, false, &std::optional<Connection>::has_value) -
+      connections_.begin();
+  if (slot == slots()) connections_.emplace_back();
+  connections_[slot] = std::exchange(unaccepted_, std::nullopt);
+  return kFirstConnection + slot;
+}
+
+ByteView SocketTable::unread(Socket socket) const {
+  const Connection* connection = find(socket);
+  if (!connection || !connection->unread) return {};
+  const auto& [text, offset] = *connection->unread;
+  return ByteView(text).substr(std::min<uint64_t>(offset, text.size()));
+}
+
+void SocketTable::consume(Socket socket, size_t size) {
+  Connection* connection = find(socket);
+  if (!connection || !connection->unread) return;
+  connection->unread->offset += size;
+  if (unread(socket).empty()) connection->unread.reset();
+}
+
+void SocketTable::hang_up(Socket socket) {
+  if (Connection* connection = find(socket)) connection->is_hung_up = true;
+}
+
+// A server may give up on an idle connection just as a request is put on it. Having seen nothing
+// of that request, it can safely get it on a new one.
+void SocketTable::move_overtaken_request(Connection& connection) {
+  if (!connection.has_answered || !connection.exchange || !connection.unread ||
+      connection.unread->offset != 0 || !is_idle(kListener)) {
+    return;
+  }
+  unaccepted_ = {std::exchange(connection.unread, {}), std::exchange(connection.exchange, {})};
+}
+
+std::optional<Exchange> SocketTable::write(Socket socket, ByteView bytes) {
+  Connection* connection = find(socket);
+  if (!connection || bytes.empty()) return std::nullopt;
+  move_overtaken_request(*connection);
+  if (!connection->exchange) {
+    // What answers no request is thrown away, and could be taken for the next one's reply.
+    connection->is_hung_up = true;
+    return std::nullopt;
+  }
+  ReplyParser& reply = connection->exchange->reply;
+  const bool has_excess = !reply.feed(bytes).empty();
+  const Census now = census();
+  if (!reply.has_ended() && now.reply_bytes > kMaxBytes) reply.give_up_as_too_large();
+  if (!reply.has_ended()) return std::nullopt;
+
+  connection->has_answered = true;
+  connection->is_writable = reply.stage() == ReplyParser::Stage::kComplete;
+  if (!connection->is_writable || has_excess || !reply.keeps_alive() || now.idle >= kMaxIdle) {
+    connection->is_hung_up = true;
+  }
+  return std::exchange(connection->exchange, std::nullopt);
+}
+
+std::optional<Exchange> SocketTable::end_writing(Socket socket) {
+  Connection* connection = find(socket);
+  if (!connection) return std::nullopt;
+  move_overtaken_request(*connection);
+  connection->is_hung_up = true;
+  connection->is_writable = false;
+  if (connection->exchange) connection->exchange->reply.close();
+  return std::exchange(connection->exchange, std::nullopt);
+}
+
+std::optional<Exchange> SocketTable::close(Socket socket) {
+  if (socket == kListener) {
+    is_listening_ = false;
+    if (!unaccepted_) return std::nullopt;
+    socket = accept();
+  }
+  std::optional<Exchange> ended = end_writing(socket);
+  if (find(socket)) connections_[socket - kFirstConnection].reset();
+  while (!connections_.empty() && !connections_.back()) connections_.pop_back();
+  return ended;
+}
+
+}  // namespace tercet::guest

@@ -1,0 +1,111 @@
+// The far ends of a listening guest's sockets. It plays an HTTP/1.1 client that has one request at
+// a time on each connection, and opens a new one only if the guest will not read from an old one.
+//
+// No real connection stands behind any of this, so all of it is a function of the guest's inputs.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "guest/process/guest_event.h"
+#include "guest/process/reply_parser.h"
+
+namespace tercet::guest {
+
+class SocketTable {
+ public:
+  // Any number is safe to pass: one that names no connection acts as one that has been reset.
+  using Socket = uint64_t;
+  static constexpr Socket kListener = 0;
+  static constexpr Socket kEvents = 1;  // Readable while `wait` has something to give.
+
+  static constexpr size_t kMaxConnections = 512;
+  static constexpr size_t kMaxIdle = 64;  // A server polls each of them for every request.
+  static constexpr size_t kMaxEvents = 256;
+  static constexpr size_t kMaxBytes = 4
+                                      << 20;  // Of unread requests, half replies, and events, each.
+
+  // A request and all that the guest has written to it. Only one ends in any call.
+  struct Exchange {
+    uint64_t request = 0;
+    ReplyParser reply;
+
+    TERCET_FIELDS(request, reply)
+  };
+  struct Census {
+    size_t connections = 0;
+    size_t idle = 0;
+    size_t unanswered = 0;
+    size_t request_bytes = 0;
+    size_t reply_bytes = 0;
+
+    bool has_room_for_request() const { return request_bytes < kMaxBytes; }
+    bool has_room_for_connection() const { return connections < kMaxConnections; }
+  };
+
+  static bool is_connection(Socket socket) { return socket >= kFirstConnection; }
+
+  // It takes time in proportion to slots().
+  Census census() const;
+  size_t slots() const { return connections_.size(); }
+  size_t event_bytes() const;
+  // For a state that came from outside.
+  bool is_within_limits() const;
+
+  // `socket` is the listener with nothing to accept, or an idle connection. `host` is for a request
+  // that names none.
+  void give_request(Socket socket, uint64_t number, const Request& request, ByteView host);
+  // Beyond the limits the oldest are dropped, as the guest is not looking for them.
+  void give_event(GuestEvent event);
+  std::optional<GuestEvent> take_event();
+
+  // Whether the next request could go there.
+  bool is_idle(Socket socket) const;
+  // Whether to accept or to read would end at once, if only with the end of the stream.
+  bool is_readable(Socket socket) const;
+  bool is_writable(Socket socket) const;
+
+  // The listener must be readable.
+  Socket accept();
+  ByteView unread(Socket socket) const;
+  void consume(Socket socket, size_t size);
+  // No further request will come on it.
+  void hang_up(Socket socket);
+  [[nodiscard]] std::optional<Exchange> write(Socket socket, ByteView bytes);
+  [[nodiscard]] std::optional<Exchange> end_writing(Socket socket);
+  [[nodiscard]] std::optional<Exchange> close(Socket socket);
+
+  TERCET_FIELDS(connections_, unaccepted_, events_, is_listening_)
+
+ private:
+  static constexpr Socket kFirstConnection = 2;
+
+  struct Unread {
+    Bytes text;
+    uint64_t offset = 0;
+
+    TERCET_FIELDS(text, offset)
+  };
+  struct Connection {
+    std::optional<Unread> unread;
+    std::optional<Exchange> exchange;
+    bool has_answered = false;
+    bool is_hung_up = false;
+    bool is_writable = true;
+
+    bool is_idle() const { return !unread && !exchange && !is_hung_up; }
+    TERCET_FIELDS(unread, exchange, has_answered, is_hung_up, is_writable)
+  };
+
+  const Connection* find(Socket socket) const;
+  Connection* find(Socket socket);
+  void move_overtaken_request(Connection& connection);
+
+  std::vector<std::optional<Connection>> connections_;
+  std::optional<Connection> unaccepted_;
+  std::vector<GuestEvent> events_;
+  bool is_listening_ = true;
+};
+
+}  // namespace tercet::guest
