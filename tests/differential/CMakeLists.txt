@@ -2,6 +2,6 @@ add_executable(differential_test EXCLUDE_FROM_ALL differential_test.cpp counter.
 target_compile_options(differential_test PRIVATE -O0)
 # wabt's interpreter headers do not compile as C++20.
 set_source_files_properties(oracle.cpp PROPERTIES COMPILE_OPTIONS -std=c++17)
-target_link_libraries(differential_test PRIVATE wasm_kit GTest::gmock_main)
+target_link_libraries(differential_test PRIVATE module_mutator wasm_kit GTest::gmock_main)
 add_dependencies(tests differential_test)
 add_test(NAME differential COMMAND differential_test)

@@ -38,6 +38,38 @@ void canonicalize_after(ExprList& list, ExprList::iterator& place) {
       list.insert(place, std::make_unique<BinaryExpr>(widens ? Opcode::F64Mul : Opcode::F32Mul));
 }
 
+template <class... Kinds>
+std::optional<Opcode> opcode_if_one_of(const Expr& instruction) {
+  std::optional<Opcode> opcode;
+  (..., (isa<Kinds>(&instruction) ? opcode = cast<Kinds>(&instruction)->opcode : opcode));
+  return opcode;
+}
+
+// As our reader has it, or else one that takes as many cycles.
+Instruction as_read(const Expr& instruction) {
+  using enum ExprType;
+  if (const auto opcode =
+          opcode_if_one_of<UnaryExpr, ConvertExpr, BinaryExpr, CompareExpr, LoadExpr, StoreExpr>(
+              instruction)) {
+    return {*opcode};
+  }
+  // clang-format off
+  switch (instruction.type()) {
+    case Nop: case Drop: case Const: case RefNull: case LocalGet: case LocalSet: case LocalTee:
+      return {Opcode::Nop};
+    case GlobalGet: case GlobalSet: case Select: case RefIsNull: case Br: case Return:
+    case Unreachable:
+      return {Opcode::Br};
+    case Call:          return {Opcode::Call};
+    case If: case BrIf: return {Opcode::BrIf};
+    case CallIndirect:  return {Opcode::CallIndirect};
+    case BrTable:       return {Opcode::BrTable, 0, cast<BrTableExpr>(&instruction)->targets.size() + 1};
+    case TableGrow:     return {Opcode::TableGrow};
+    default:            return {Opcode::MemoryFill};
+  }
+  // clang-format on
+}
+
 // The instructions since the last `loop`, `else` or `end`, by the rule of
 // docs/instruction-clock.md.
 struct Stretch {
@@ -46,7 +78,7 @@ struct Stretch {
   uint64_t add(const Expr& instruction) {
     const uint64_t before = count();
     ++instructions;
-    cycles += cycles_of(instruction);
+    cycles += cycles_of(as_read(instruction));
     return count() - before;
   }
 

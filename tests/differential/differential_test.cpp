@@ -10,6 +10,8 @@
 
 #include "common/base/files.h"
 #include "counter.h"
+#include "fuzz/module_mutator.h"
+#include "fuzz/second_opinion.h"
 #include "oracle.h"
 #include "wasm_kit/sandbox.h"
 
@@ -94,6 +96,26 @@ TEST(GeneratedPrograms, AgreeWithWabtAndWithThemselvesWhenSliced) {
     instructions += ours.instructions();
   }
   fmt::print("{} programs, {} events, {} instructions\n", count, events, instructions);
+}
+
+// Most mutants are invalid by one small fault, which is where two validators might differ.
+TEST(MutatedPrograms, AreAcceptedJustIfWabtAcceptsThem) {
+  const uint64_t first = setting("TERCET_FIRST_SEED", 1);
+  uint64_t accepted = 0, refused = 0;
+  for (uint64_t seed = first; seed < first + setting("TERCET_PROGRAMS", 200); ++seed) {
+    std::mt19937_64 random(seed);
+    Bytes parent = seed % 10 == 0 ? generate(seed / 10).binary : Bytes();
+    for (int mutation = 0; mutation < 300; ++mutation) {
+      const Bytes mutant = fuzz::mutate_module(parent, random);
+      const Result<Module> module = Module::load(mutant);
+      const Result<> agreed = fuzz::compare_with_wabt(mutant, module);
+      ASSERT_TRUE(agreed) << agreed.error().message << ": " << to_hex(mutant);
+      ++(module ? accepted : refused);
+      if (module) parent = mutant;
+    }
+  }
+  fmt::print("{} accepted, {} refused\n", accepted, refused);
+  EXPECT_GT(std::min(accepted, refused), (accepted + refused) / 20);
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ function(tercet_fuzzer name)
 endfunction()
 
 add_library(module_mutator STATIC EXCLUDE_FROM_ALL module_mutator.cpp module_seeds.cpp
-            random_instruction.cpp)
+            random_instruction.cpp second_opinion.cpp)
 target_link_libraries(module_mutator PUBLIC wasm_kit tercet::guest::process)
 
 # For tests/cluster/fuzz_admission.py.

@@ -5,6 +5,7 @@
 #include "common/base/check.h"
 #include "common/base/hash.h"
 #include "fuzz/module_mutator.h"
+#include "fuzz/second_opinion.h"
 #include "guest/replica/replica.h"
 #include "wasm_kit/sandbox.h"
 
@@ -37,6 +38,7 @@ void run_damaged(const Module& module, const kit::Invocation& invocation, uint64
 
 void fuzz(ByteView bytes) {
   const Result<Module> module = Module::load(bytes);
+  TERCET_CHECK(tercet::fuzz::compare_with_wabt(bytes, module));
   if (!module) return;
   if (const auto program = replica::load_program(bytes)) {
     (void)replica::check_fits(**program, {.memory_mib = 4, .key_limit = 10});

@@ -18,6 +18,8 @@ namespace tercet {
 // docs/instruction-clock.md. Ordinary code counts up to 3% high, and so gets 800 million a second.
 constexpr uint32_t kMipsPerCore = 832;
 
+constexpr size_t kMaxModuleSize = 64 << 20;
+
 // A restore takes a backup's state through etcd, where no tenant has room for much more.
 constexpr size_t kMaxExportedState = 600 << 20;
 

@@ -4,6 +4,7 @@
 
 #include "guest/wasm/costs.h"
 #include "guest/wasm/fusion.h"
+#include "guest/wasm/limits.h"
 #include "guest/wasm/steps.h"
 
 namespace tercet::wasm {
@@ -13,7 +14,24 @@ int32_t distance(uint32_t from, uint32_t to) {
   return (int64_t{to} - from) * int64_t{sizeof(Cell)};
 }
 
+// A large list has a mapping of its own, where spare room takes no memory.
+template <class... Lists>
+void trim(Lists&... lists) {
+  constexpr size_t kLarge = 1 << 20;
+  (..., (lists.size() < kLarge ? lists.shrink_to_fit() : void()));
+}
+
 }  // namespace
+
+// Growing would copy all that there is, and touch its memory twice. Room that stays unused is never
+// touched at all.
+Assembler::Assembler(size_t code_bytes) {
+  const size_t cells = std::min(code_bytes / 2, limits::kCells);
+  code_.cells.reserve(cells);
+  code_.positions.reserve(cells);
+  code_.spans.reserve(cells);
+  code_.safe_points.reserve(cells / 4);
+}
 
 void Assembler::begin_function(Slot parameters, Slot locals, uint32_t signature) {
   position_ = 0;
@@ -42,10 +60,7 @@ Code Assembler::finish() && {
   for (const auto [step, callee] : direct_calls_) {
     code_.cells[step + 1].edge.distance = distance(step, code_.prologues[callee]);
   }
-  code_.cells.shrink_to_fit();
-  code_.positions.shrink_to_fit();
-  code_.spans.shrink_to_fit();
-  code_.safe_points.shrink_to_fit();
+  trim(code_.cells, code_.positions, code_.spans, code_.safe_points);
   return std::move(code_);
 }
 

@@ -16,10 +16,14 @@ struct Label {
 
 class Assembler {
  public:
+  // `code_bytes` is the size of the functions in the file, by which room is reserved.
+  explicit Assembler(size_t code_bytes);
+
   void begin_function(Slot parameters, Slot locals, uint32_t signature);
   void end_function(uint32_t frame_size);
   Code finish() &&;
 
+  size_t cells() const { return code_.cells.size(); }
   int32_t position() const { return position_; }
   // Moves the position past instructions that take `cycles` in all. A stretch of code counts as its
   // number of instructions or as its cycles' worth, whichever is more.

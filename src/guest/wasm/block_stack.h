@@ -1,27 +1,25 @@
 // How far translation has come in a function: the blocks that are open, and the place in each.
 #pragma once
 
-#include <wabt/ir.h>
-
 #include <vector>
 
 #include "guest/wasm/assembler.h"
+#include "guest/wasm/body.h"
 
 namespace tercet::wasm {
 
 class BlockStack {
  public:
-  using Cursor = wabt::ExprList::const_iterator;
+  using Cursor = const Instruction*;
 
   // A block, a loop, an if, or the function's body.
   struct Block {
     Cursor next;
-    Cursor end;
+    Cursor end;   // Its else, or its end.
     Slot height;  // Below its parameters.
     size_t parameters;
     size_t results;
     bool is_loop = false;
-    const wabt::ExprList* alternative = nullptr;  // An if's else, until it is begun.
     Label label;
     Label else_label;
 
@@ -38,13 +36,11 @@ class BlockStack {
   const Block& body() const { return blocks_.front(); }
 
   // The instruction that many after the next one to be taken, if it is in the same block.
-  const wabt::Expr* peek(size_t ahead = 0) const {
+  const Instruction* peek(ptrdiff_t ahead = 0) const {
     const Block& block = blocks_.back();
-    Cursor cursor = block.next;
-    for (; ahead > 0 && cursor != block.end; --ahead) ++cursor;
-    return cursor == block.end ? nullptr : &*cursor;
+    return ahead < block.end - block.next ? block.next + ahead : nullptr;
   }
-  const wabt::Expr& take() { return *innermost().next++; }
+  const Instruction& take() { return *innermost().next++; }
 
  private:
   std::vector<Block> blocks_;

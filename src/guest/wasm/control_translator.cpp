@@ -12,26 +12,39 @@ namespace tercet::wasm {
 
 using steps::handler;
 
-BlockStack::Block& ControlTranslator::open_block(const wabt::ExprList& body, size_t parameters,
-                                                 size_t results) {
-  stack_.settle();
-  const Slot height = stack_.height() - parameters;
-  return blocks_.push({body.begin(), body.end(), height, parameters, results});
+namespace {
+
+bool is_else(const Instruction* instruction) { return instruction->opcode == wabt::Opcode::Else; }
+
+// Whether an arm that ends here is followed by another, with something in it.
+bool has_alternative(const Instruction* end) { return is_else(end) && end->index > 1; }
+
+}  // namespace
+
+void ControlTranslator::open_function(const Body& body, size_t results) {
+  blocks_.push(
+      {&body.instructions.front(), &body.instructions.back(), stack_.height(), 0, results});
 }
 
-void ControlTranslator::open_loop(const wabt::Block& loop) {
-  Block& block = open_block(loop.exprs, loop.decl.GetNumParams(), loop.decl.GetNumResults());
+BlockStack::Block& ControlTranslator::open_block(const Instruction& opening, BlockType type) {
+  stack_.settle();
+  const Instruction* end = &opening + opening.index;
+  blocks_.innermost().next = (is_else(end) ? end + end->index : end) + 1;
+  const Slot height = stack_.height() - type.parameters.size();
+  return blocks_.push({&opening + 1, end, height, type.parameters.size(), type.results.size()});
+}
+
+void ControlTranslator::open_loop(const Instruction& opening, BlockType type) {
+  Block& block = open_block(opening, type);
   block.is_loop = true;
   assembler_.begin_stretch();
   bind(block.label);
 }
 
-void ControlTranslator::open_if(const wabt::IfExpr& instruction) {
+void ControlTranslator::open_if(const Instruction& opening, BlockType type) {
   const Operation condition = data_.pop_condition();
-  const wabt::BlockDeclaration& type = instruction.true_.decl;
-  Block& block = open_block(instruction.true_.exprs, type.GetNumParams(), type.GetNumResults());
-  if (!instruction.false_.empty()) block.alternative = &instruction.false_;
-  jump_unless(condition, block.alternative ? block.else_label : block.label);
+  Block& block = open_block(opening, type);
+  jump_unless(condition, has_alternative(block.end) ? block.else_label : block.label);
 }
 
 void ControlTranslator::close_block() {
@@ -41,10 +54,10 @@ void ControlTranslator::close_block() {
   if (reachable_) stack_.settle();
   assembler_.begin_stretch();
 
-  if (const wabt::ExprList* alternative = std::exchange(block.alternative, nullptr)) {
+  if (has_alternative(block.end)) {
     if (reachable_) jump(block.label);
-    block.next = alternative->begin();
-    block.end = alternative->end();
+    block.next = block.end + 1;
+    block.end += block.end->index;
     stack_.reset(block.height, block.parameters);
     return bind(block.else_label);
   }
@@ -77,23 +90,20 @@ void ControlTranslator::branch_if(uint32_t depth) {
   bind(stay);
 }
 
-void ControlTranslator::branch_table(const wabt::BrTableExpr& instruction) {
+void ControlTranslator::branch_table(std::span<const uint32_t> depths) {
   Operand choice = stack_.pop();
-  const bool has_values = blocks_.enclosing(instruction.default_target.index()).branch_arity() > 0;
+  const bool has_values = blocks_.enclosing(depths.back()).branch_arity() > 0;
   if (has_values) stack_.settle();
   stack_.materialize(choice);
   assembler_.add_step({stack_.choose(choice, handler<steps::BranchTable<Source::kSlot>>,
                                      handler<steps::BranchTable<Source::kLast>>),
-                       0, choice.slot, static_cast<uint32_t>(instruction.targets.size())});
+                       0, choice.slot, static_cast<uint32_t>(depths.size() - 1)});
 
   // Values are moved on a detour, one for each destination.
   std::map<uint32_t, Label> detours;
-  const auto add_edge = [&](const wabt::Var& depth) {
-    assembler_.add_edge(has_values ? detours[depth.index()]
-                                   : blocks_.enclosing(depth.index()).label);
-  };
-  for (const wabt::Var& depth : instruction.targets) add_edge(depth);
-  add_edge(instruction.default_target);
+  for (const uint32_t depth : depths) {
+    assembler_.add_edge(has_values ? detours[depth] : blocks_.enclosing(depth).label);
+  }
   for (auto& [depth, detour] : detours) {
     bind(detour);
     jump_with_values(blocks_.enclosing(depth));

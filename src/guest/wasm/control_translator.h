@@ -5,7 +5,7 @@
 
 #include "guest/wasm/block_stack.h"
 #include "guest/wasm/data_translator.h"
-#include "guest/wasm/definition.h"
+#include "guest/wasm/declarations.h"
 #include "guest/wasm/operand_stack.h"
 
 namespace tercet::wasm {
@@ -20,15 +20,16 @@ class ControlTranslator {
         blocks_(blocks),
         data_(data) {}
 
-  BlockStack::Block& open_block(const wabt::ExprList& body, size_t parameters, size_t results);
-  void open_loop(const wabt::Block& loop);
-  void open_if(const wabt::IfExpr& instruction);
+  void open_function(const Body& body, size_t results);
+  BlockStack::Block& open_block(const Instruction& opening, BlockType type);
+  void open_loop(const Instruction& opening, BlockType type);
+  void open_if(const Instruction& opening, BlockType type);
   // Once the innermost block has no more instructions. An if may go on with its else.
   void close_block();
 
   void branch(uint32_t depth);
   void branch_if(uint32_t depth);
-  void branch_table(const wabt::BrTableExpr& instruction);
+  void branch_table(std::span<const uint32_t> depths);  // The last is the default.
   void call(uint32_t function);
   // `signature` is an index of the definition's.
   void call_indirect(uint32_t table, uint32_t signature);

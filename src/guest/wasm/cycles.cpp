@@ -1,7 +1,5 @@
 #include "guest/wasm/cycles.h"
 
-#include <wabt/cast.h>
-
 namespace tercet::wasm {
 namespace {
 
@@ -24,13 +22,9 @@ constexpr int32_t kTableGrowth = 52;
 // Each is one step, with no operand to pay for it if the jump to that step is mispredicted.
 constexpr int32_t kUnary = 12;
 
-// A br_table with more targets than this may have to read its choice from main memory.
-constexpr size_t kLongestCachedTable = 1024;
-constexpr int32_t kUncachedBranch = 640;
-
 bool is_float(wabt::Type type) { return type == wabt::Type::F32 || type == wabt::Type::F64; }
 
-int32_t cycles_of(wabt::Opcode opcode) {
+int32_t cycles_of_arithmetic(wabt::Opcode opcode) {
   using enum wabt::Opcode::Enum;
   // clang-format off
   switch (opcode) {
@@ -48,27 +42,26 @@ int32_t cycles_of(wabt::Opcode opcode) {
 
 }  // namespace
 
-int32_t cycles_of(const wabt::Expr& instruction) {
-  using enum wabt::ExprType;
+uint16_t cycles_of(wabt::Opcode opcode, OpcodeTraits::Family family) {
+  using enum wabt::Opcode::Enum;
+  using Family = OpcodeTraits::Family;
   // clang-format off
-  switch (instruction.type()) {
-    case Nop: case Drop: case Const: case RefNull: case LocalGet: case LocalSet: case LocalTee:
+  switch (family) {
+    case Family::kConstant:                   return kOperand;
+    case Family::kUnary: case Family::kBinary: return cycles_of_arithmetic(opcode);
+    case Family::kLoad:                       return kLoad;
+    case Family::kStore:                      return kStore;
+    case Family::kNone:                       break;
+  }
+  switch (opcode) {
+    case Nop: case Drop: case RefNull: case LocalGet: case LocalSet: case LocalTee:
       return kOperand;
-    case GlobalGet: case GlobalSet: case Select: case RefIsNull: case Br: case Return:
+    case GlobalGet: case GlobalSet: case Select: case SelectT: case RefIsNull: case Br: case Return:
     case Unreachable:
       return kSimple;
-    case Unary:   return cycles_of(wabt::cast<wabt::UnaryExpr>(&instruction)->opcode);
-    case Convert: return cycles_of(wabt::cast<wabt::ConvertExpr>(&instruction)->opcode);
-    case Binary:  return cycles_of(wabt::cast<wabt::BinaryExpr>(&instruction)->opcode);
-    case Compare: return cycles_of(wabt::cast<wabt::CompareExpr>(&instruction)->opcode);
-    case Load:                       return kLoad;
-    case Store:                      return kStore;
     case Call:                       return kCall;
     case If: case BrIf:              return kTwoWayBranch;
-    case CallIndirect:               return kManyWayBranch;
-    case BrTable:
-      return wabt::cast<wabt::BrTableExpr>(&instruction)->targets.size() > kLongestCachedTable
-                 ? kUncachedBranch : kManyWayBranch;
+    case CallIndirect: case BrTable: return kManyWayBranch;
     case TableGrow:                  return kTableGrowth;
     default:                         return kOutOfLine;
   }

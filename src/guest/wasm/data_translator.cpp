@@ -1,10 +1,9 @@
 #include "guest/wasm/data_translator.h"
 
-#include <wabt/cast.h>
-
 #include <limits>
 #include <utility>
 
+#include "guest/wasm/opcodes.h"
 #include "guest/wasm/steps.h"
 
 namespace tercet::wasm {
@@ -14,24 +13,21 @@ using enum Source;
 using steps::handler;
 using wabt::Opcode;
 
-bool tests_condition(const wabt::Expr* instruction) {
-  return instruction &&
-         (instruction->type() == wabt::ExprType::BrIf || instruction->type() == wabt::ExprType::If);
+bool is(const Instruction* instruction, Opcode::Enum opcode) {
+  return instruction && instruction->opcode == opcode;
 }
 
-bool negates_condition(const wabt::Expr* instruction) {
-  return instruction && instruction->type() == wabt::ExprType::Convert &&
-         wabt::cast<wabt::ConvertExpr>(instruction)->opcode == Opcode::I32Eqz;
+bool tests_condition(const Instruction* next) {
+  return is(next, Opcode::BrIf) || is(next, Opcode::If);
 }
+bool negates_condition(const Instruction* next) { return is(next, Opcode::I32Eqz); }
 
-std::optional<Slot> local_set_by(const wabt::Expr* instruction) {
-  if (!instruction) return std::nullopt;
-  if (const auto* set = wabt::dyn_cast<wabt::LocalSetExpr>(instruction)) return set->var.index();
-  if (const auto* tee = wabt::dyn_cast<wabt::LocalTeeExpr>(instruction)) return tee->var.index();
+std::optional<Slot> local_set_by(const Instruction* next) {
+  if (is(next, Opcode::LocalSet) || is(next, Opcode::LocalTee)) return next->index;
   return std::nullopt;
 }
 
-bool is_wide(wabt::Type type) { return type == wabt::Type::I64 || type == wabt::Type::F64; }
+bool is_wide(ValueType type) { return type == ValueType::kI64 || type == ValueType::kF64; }
 
 // Folds a constant address into the offset. False if the sum is too large for that.
 bool fold_address(Operand& address, uint32_t& offset) {
@@ -170,7 +166,7 @@ void DataTranslator::add_operation(Operation operation, catalog::TwoOperands (*f
   if (left_source == kLast && right_source == kLast) right_source = kSlot;
   assembler_.add_step({forms(opcode)[left_source][right_source], target, left.slot,
                        static_cast<uint32_t>(right.constant.value_or(right.slot))});
-  if (right.constant && is_wide(opcode.GetParamType2())) assembler_.add_constant(*right.constant);
+  if (right.constant && is_wide(traits_of(opcode).right)) assembler_.add_constant(*right.constant);
 }
 
 // The fewer forms are in use, the fewer fused handlers it takes to cover them.

@@ -1,4 +1,4 @@
-// From a tenant's bytes to a Definition, by way of wabt's reader and validator.
+// From a tenant's bytes to a Definition, by way of wabt for all but the code of its functions.
 #pragma once
 
 #include "common/base/bytes.h"

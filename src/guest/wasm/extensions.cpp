@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "guest/wasm/opcodes.h"
+
 namespace tercet::wasm {
 namespace {
 
@@ -11,7 +13,6 @@ using enum Extension;
 using namespace std::string_view_literals;
 
 constexpr uint8_t kGarbageCollectionPrefix = 0xfb;
-constexpr uint8_t kMiscellaneousPrefix = 0xfc;
 constexpr uint8_t kSimdPrefix = 0xfd;
 constexpr uint8_t kThreadsPrefix = 0xfe;
 
@@ -54,7 +55,8 @@ Advice advice_on(Extension extension) {
 
 bool between(uint32_t code, uint32_t first, uint32_t last) { return code >= first && code <= last; }
 
-// By the byte that begins a value type, a heap type or a type's definition.
+}  // namespace
+
 std::optional<Extension> extension_of_type(uint8_t code) {
   if (code == 0x7b) return kSimd;
   if (code == 0x69 || code == 0x74) return kExceptions;
@@ -67,17 +69,14 @@ std::optional<Extension> extension_of_type(uint8_t code) {
   return std::nullopt;
 }
 
-}  // namespace
-
 std::string refusal_of(Extension extension) {
   const auto [name, remedy] = advice_on(extension);
   return fmt::format("the module uses {}, which Tercet does not run: build it {}", name, remedy);
 }
 
 // By number, because wabt knows only some of these, and lets a few through though they are off.
-std::optional<Extension> extension_of(wabt::Opcode opcode) {
-  const uint32_t code = opcode.GetCode();
-  switch (opcode.GetPrefix()) {
+std::optional<Extension> extension_of(uint8_t prefix, uint32_t code) {
+  switch (prefix) {
     case kSimdPrefix:
       return kSimd;
     case kThreadsPrefix:
@@ -93,6 +92,10 @@ std::optional<Extension> extension_of(wabt::Opcode opcode) {
   if (code == 0xd3 || code == kGarbageCollectionPrefix) return kGarbageCollection;
   if (between(code, 0xe0, 0xe6)) return kStackSwitching;
   return std::nullopt;
+}
+
+std::optional<Extension> extension_of(wabt::Opcode opcode) {
+  return extension_of(opcode.GetPrefix(), opcode.GetCode());
 }
 
 std::optional<Extension> extension_of_constant(wabt::Opcode opcode) {

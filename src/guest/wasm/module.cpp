@@ -11,6 +11,12 @@ size_t capacity_of(const Vectors&... vectors) {
   return (... + (vectors.capacity() * sizeof(typename Vectors::value_type)));
 }
 
+// For those whose spare room has never been touched.
+template <class... Vectors>
+size_t size_of(const Vectors&... vectors) {
+  return (... + std::span(vectors).size_bytes());
+}
+
 }  // namespace
 
 Result<Module> Module::load(ByteView binary) {
@@ -50,8 +56,8 @@ std::string Module::name_of(uint32_t function) const { return definition_->names
 size_t Module::size_in_memory() const {
   const Definition& all = *definition_;
   size_t size =
-      capacity_of(all.code.cells, all.code.positions, all.code.spans, all.code.safe_points,
-                  all.code.prologues, all.signatures, all.function_signatures, all.tables,
+      size_of(all.code.cells, all.code.positions, all.code.spans, all.code.safe_points) +
+      capacity_of(all.code.prologues, all.signatures, all.function_signatures, all.tables,
                   all.globals, all.imports, all.exports, all.element_segments, all.data_segments);
   for (const Signature& one : all.signatures) size += capacity_of(one.parameters, one.results);
   for (const Import& one : all.imports) size += capacity_of(one.module, one.name);

@@ -2,9 +2,6 @@
 
 #include <wabt/binary-reader-nop.h>
 
-#include <span>
-#include <vector>
-
 #include "common/base/codec.h"
 #include "guest/wasm/extensions.h"
 #include "guest/wasm/limits.h"
@@ -35,9 +32,10 @@ class Screener final : public wabt::BinaryReaderNop {
  public:
   using Verdict = wabt::Result;
 
-  explicit Screener(ByteView binary) : binary_(binary), essence_(binary.substr(0, kHeaderSize)) {}
+  explicit Screener(ByteView binary)
+      : binary_(binary), result_{Bytes(binary.substr(0, kHeaderSize))} {}
 
-  Bytes& essence() { return essence_; }
+  ScreenedModule& result() { return result_; }
   const std::string& complaint() const { return complaint_; }
 
   bool OnError(const wabt::Error& error) override {
@@ -49,8 +47,9 @@ class Screener final : public wabt::BinaryReaderNop {
 
   Verdict BeginSection(Index, wabt::BinarySection section, wabt::Offset size) override {
     in_custom_payload_ = false;
-    if (section != wabt::BinarySection::Custom) {
-      encode_to(essence_, static_cast<uint8_t>(section), binary_.substr(state->offset, size));
+    if (section != wabt::BinarySection::Custom && section != wabt::BinarySection::Code) {
+      encode_to(result_.outline, static_cast<uint8_t>(section),
+                binary_.substr(state->offset, size));
     }
     return Verdict::Ok;
   }
@@ -63,23 +62,34 @@ class Screener final : public wabt::BinaryReaderNop {
 
   Verdict OnTypeCount(Index count) override { return declare(count, "types"); }
   Verdict OnImportCount(Index count) override { return declare(count, "imports"); }
-  Verdict OnFunctionCount(Index count) override { return declare(count, "functions"); }
+  Verdict OnFunctionCount(Index count) override {
+    return within(count, limits::kFunctions, "functions");
+  }
   Verdict OnTableCount(Index count) override { return declare(count, "tables"); }
   Verdict OnMemoryCount(Index count) override { return declare(count, "memories"); }
   Verdict OnGlobalCount(Index count) override { return declare(count, "globals"); }
   Verdict OnExportCount(Index count) override { return declare(count, "exports"); }
   Verdict OnElemSegmentCount(Index count) override { return declare(count, "element segments"); }
   Verdict OnDataSegmentCount(Index count) override { return declare(count, "data segments"); }
-  Verdict OnDataCount(Index count) override { return declare(count, "data segments"); }
+  Verdict OnDataCount(Index count) override {
+    result_.counts_data_segments = true;
+    return declare(count, "data segments");
+  }
 
   Verdict OnFuncType(Index, Index parameters, Type*, Index results, Type*) override {
-    type_weights_.push_back((parameters + results) / kValuesPerInstruction);
+    type_sizes_.push_back(parameters + results);
     return within(parameters, limits::kParameters, "parameters in one type") |
            within(results, limits::kResults, "results in one type");
   }
 
-  Verdict OnImportFunc(Index, std::string_view, std::string_view, Index, Index type) override {
-    return add_function(type);
+  Verdict OnImportFunc(Index, std::string_view, std::string_view, Index function,
+                       Index type) override {
+    return OnFunction(function, type);
+  }
+  // wabt keeps a copy of the type for each function.
+  Verdict OnFunction(Index, Index type) override {
+    if (type < type_sizes_.size()) signature_values_ += type_sizes_[type];
+    return within(signature_values_, limits::kSignatureValues, "parameters and results in all");
   }
   Verdict OnImportMemory(Index, std::string_view, std::string_view, Index memory,
                          const wabt::Limits* size) override {
@@ -89,100 +99,57 @@ class Screener final : public wabt::BinaryReaderNop {
     if (memory > 0) return refuse(Extension::kMultipleMemories);
     return Verdict::Ok;
   }
-  Verdict OnFunction(Index, Index type) override { return add_function(type); }
-  Verdict OnElemSegmentElemExprCount(Index, Index count) override { return grow_code(count); }
+  Verdict OnElemSegmentElemExprCount(Index, Index count) override { return add_elements(count); }
 
   Verdict BeginGlobalInitExpr(Index) override { return begin_constant(); }
   Verdict BeginElemSegmentInitExpr(Index) override { return begin_constant(); }
   Verdict BeginDataSegmentInitExpr(Index) override { return begin_constant(); }
-  Verdict EndGlobalInitExpr(Index) override { return end_expression(); }
-  Verdict EndElemSegmentInitExpr(Index) override { return end_expression(); }
-  Verdict EndDataSegmentInitExpr(Index) override { return end_expression(); }
-  Verdict EndFunctionBody(Index) override { return end_expression(); }
+  Verdict EndGlobalInitExpr(Index) override { return end_constant(); }
+  Verdict EndElemSegmentInitExpr(Index) override { return end_constant(); }
+  Verdict EndDataSegmentInitExpr(Index) override { return end_constant(); }
 
-  Verdict BeginFunctionBody(Index function, wabt::Offset) override {
-    locals_ = 0;
-    label_weights_ = {weight_at(function_weights_, function)};
-    return Verdict::Ok;
-  }
-  Verdict OnLocalDecl(Index, Index count, Type) override {
-    return within(locals_ += count, limits::kLocals, "locals in one function") | grow_code(1);
-  }
+  // The code of functions is skipped, so this is in a constant expression.
   Verdict OnOpcode(wabt::Opcode opcode) override {
-    if (label_weights_.empty()) return malformed("an instruction follows the function's end");
-    const auto extension = in_constant_ ? extension_of_constant(opcode) : extension_of(opcode);
-    if (extension) return refuse(*extension);
-    if (in_constant_ && !is_constant(opcode)) {
+    if (const auto extension = extension_of_constant(opcode)) return refuse(*extension);
+    if (!is_constant(opcode)) {
       return malformed("a constant expression has an instruction that is not constant");
     }
-    return grow_code(1);
+    in_constant_ = opcode != wabt::Opcode::End;
+    return add_elements(in_constant_ ? 1 : 0);
   }
-  Verdict OnBrExpr(Index depth) override { return grow_code(label_weight(depth)); }
-  Verdict OnBrIfExpr(Index depth) override { return grow_code(label_weight(depth)); }
-  Verdict OnBrTableExpr(Index count, Index* depths, Index otherwise) override {
-    size_t weight = label_weight(otherwise);
-    for (const Index depth : std::span(depths, count)) weight += 1 + label_weight(depth);
-    return grow_code(weight);
+
+  Verdict BeginFunctionBody(Index, wabt::Offset size) override {
+    if (size > binary_.size() - state->offset) return malformed("a function is cut short");
+    result_.functions.push_back(binary_.substr(state->offset, size));
+    return within(size, limits::kFunctionBytes, "bytes in one function");
   }
-  Verdict OnReturnExpr() override { return grow_code(weight_at(label_weights_, 0)); }
-  Verdict OnCallExpr(Index function) override {
-    return grow_code(weight_at(function_weights_, function));
-  }
-  Verdict OnCallIndirectExpr(Index type, Index) override {
-    return grow_code(kSignatureWeight + weight_at(type_weights_, type));
-  }
-  Verdict OnBlockExpr(Type type) override { return nest(type); }
-  Verdict OnLoopExpr(Type type) override { return nest(type); }
-  Verdict OnIfExpr(Type type) override { return nest(type); }
-  Verdict OnEndExpr() override {
-    label_weights_.pop_back();
+  Verdict EndCodeSection() override {
+    constexpr ByteView kUnreachable("\0\0\x0b", 3);  // It is valid whatever the function's type.
+    const std::vector<ByteView> stubs(result_.functions.size(), kUnreachable);
+    encode_to(result_.outline, static_cast<uint8_t>(wabt::BinarySection::Code), encode(stubs));
     return Verdict::Ok;
   }
 
  private:
   static constexpr size_t kHeaderSize = 8;
 
-  // An instruction weighs more if wabt keeps a copy of a signature for it, or checks many values.
-  static constexpr size_t kSignatureWeight = 3;
-  static constexpr size_t kValuesPerInstruction = 4;
-
-  // Nothing is validated yet, so any index may be out of range.
-  static size_t weight_at(const std::vector<size_t>& weights, size_t index) {
-    return index < weights.size() ? weights[index] : 0;
-  }
-  size_t label_weight(Index depth) const {
-    return weight_at(label_weights_, label_weights_.size() - 1 - depth);
-  }
-
   Verdict begin_constant() {
     in_constant_ = true;
-    label_weights_ = {0};
     return Verdict::Ok;
   }
-  Verdict end_expression() {
-    in_constant_ = false;
-    if (!label_weights_.empty()) return malformed("an expression lacks its end");
+  Verdict end_constant() {
+    if (in_constant_) return malformed("an expression lacks its end");
     return Verdict::Ok;
   }
-  Verdict add_function(Index type) {
-    function_weights_.push_back(weight_at(type_weights_, type));
-    return grow_code(kSignatureWeight + function_weights_.back());
-  }
-  Verdict nest(Type type) {
-    const size_t depth = label_weights_.size();
-    label_weights_.push_back(type.IsIndex() ? weight_at(type_weights_, type.GetIndex()) : 0);
-    return within(depth, limits::kNesting, "nested blocks") |
-           grow_code(kSignatureWeight + label_weights_.back());
+  Verdict add_elements(size_t count) {
+    return within(elements_ += count, limits::kElements, "elements and initial values");
   }
   Verdict declare(size_t count, std::string_view what) {
     return within(count, limits::kDeclarations, what);
   }
-  Verdict grow_code(size_t amount) {
-    return within(code_size_ += amount, limits::kCodeSize, "instructions and elements");
-  }
   Verdict within(size_t count, size_t limit, std::string_view what) {
     if (count <= limit) return Verdict::Ok;
-    return complain(fmt::format("the module has more than the limit of {} {}", limit, what));
+    return complain(limits::exceeded(limit, what));
   }
 
   Verdict refuse(Extension extension) { return complain(refusal_of(extension)); }
@@ -195,15 +162,13 @@ class Screener final : public wabt::BinaryReaderNop {
   }
 
   ByteView binary_;
-  Bytes essence_;
+  ScreenedModule result_;
   std::string complaint_;
-  std::vector<size_t> type_weights_;
-  std::vector<size_t> function_weights_;
-  std::vector<size_t> label_weights_;  // Of the enclosing blocks, outermost first.
   bool in_custom_payload_ = false;
   bool in_constant_ = false;
-  size_t code_size_ = 0;
-  size_t locals_ = 0;
+  size_t elements_ = 0;
+  std::vector<size_t> type_sizes_;
+  size_t signature_values_ = 0;
 };
 
 }  // namespace
@@ -215,16 +180,18 @@ wabt::ReadBinaryOptions reading_options() {
   return options;
 }
 
-Result<Bytes> screen(ByteView binary) {
+Result<ScreenedModule> screen(ByteView binary) {
   if (binary.size() > limits::kModuleBytes) {
-    return fail("the module is larger than the limit of {} MiB", limits::kModuleBytes >> 20);
+    return fail("the module is larger than the limit of {} MiB: strip or optimise it",
+                limits::kModuleBytes >> 20);
   }
   Screener screener(binary);
-  const wabt::Result read =
-      wabt::ReadBinary(binary.data(), binary.size(), &screener, reading_options());
+  wabt::ReadBinaryOptions options = reading_options();
+  options.skip_function_bodies = true;
+  const wabt::Result read = wabt::ReadBinary(binary.data(), binary.size(), &screener, options);
   if (!screener.complaint().empty()) return fail("{}", screener.complaint());
   if (wabt::Failed(read)) return fail("the module has a malformed section header");
-  return std::move(screener.essence());
+  return std::move(screener.result());
 }
 
 }  // namespace tercet::wasm

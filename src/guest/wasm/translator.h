@@ -2,38 +2,31 @@
 // it to the translator of its kind.
 #pragma once
 
-#include <wabt/ir.h>
-
-#include <span>
-
 #include "common/base/result.h"
 #include "guest/wasm/block_stack.h"
 #include "guest/wasm/control_translator.h"
 #include "guest/wasm/data_translator.h"
-#include "guest/wasm/definition.h"
+#include "guest/wasm/declarations.h"
 #include "guest/wasm/operand_stack.h"
 
 namespace tercet::wasm {
 
-Value value_of(const wabt::Const& constant);
-
 class Translator {
  public:
-  // `definition` is complete but for its code. `signature_of_type` maps the file's type indices.
-  Translator(const Definition& definition, std::span<const uint32_t> signature_of_type,
-             Assembler& assembler, uint32_t function, const wabt::Func& source);
+  Translator(const Declarations& declarations, Assembler& assembler, uint32_t function,
+             const Body& body);
 
   Result<> translate();
 
  private:
-  void translate(const wabt::Expr& instruction);
-  void translate_bulk(const wabt::Expr& instruction);
+  void translate(const Instruction& instruction);
+  void translate_numeric(const Instruction& instruction);
+  void translate_bulk(const Instruction& instruction);
 
-  const Definition& definition_;
-  std::span<const uint32_t> signature_of_type_;
+  const Declarations& declarations_;
   Assembler& assembler_;
   uint32_t function_;
-  const wabt::Func& source_;
+  const Body& body_;
   OperandStack stack_;
   BlockStack blocks_;
   DataTranslator data_;

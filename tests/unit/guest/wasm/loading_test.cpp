@@ -37,7 +37,7 @@ TEST(Loading, NamesTheLimitThatIsExceeded) {
   EXPECT_THAT(refusal("(func (local" + repeat(" i32", 50'001) + "))"), HasSubstr("50000 locals"));
   EXPECT_THAT(refusal("(func" + repeat(" i32.const 0", 65'001) + " return)"),
               HasSubstr("65000 locals and operands"));
-  EXPECT_THAT(refusal_of_binary(Bytes(limits::kModuleBytes + 1, 0)), HasSubstr("32 MiB"));
+  EXPECT_THAT(refusal_of_binary(Bytes(limits::kModuleBytes + 1, 0)), HasSubstr("64 MiB"));
 }
 
 Bytes sized(const Bytes& bytes) { return encode(ByteView(bytes)); }
@@ -121,20 +121,40 @@ TEST(Loading, NamesTheExtensionThatAModuleUsesAndSaysWhatToDo) {
   }
 }
 
-TEST(Loading, BoundsNestingAndSizeBeforeBuildingATree) {
+TEST(Loading, BoundsNestingAndTheSizeOfAFunction) {
   const auto nested = [](size_t depth) {
     return module_with_body(repeat("\x02\x40", depth) + repeat("\x0b", depth));
   };
   EXPECT_EQ(refusal_of_binary(nested(limits::kNesting)), "accepted");
-  EXPECT_THAT(refusal_of_binary(nested(500'000)), HasSubstr("5000 nested blocks"));
-  EXPECT_THAT(refusal_of_binary(module_with_body(Bytes(limits::kCodeSize, '\1'))),
-              HasSubstr("4000000 instructions"));
+  EXPECT_THAT(refusal_of_binary(nested(500'000)), HasSubstr("100000 nested blocks"));
+  EXPECT_THAT(refusal_of_binary(module_with_body(Bytes(limits::kFunctionBytes, '\1'))),
+              HasSubstr("bytes in one function"));
 }
 
-TEST(Loading, WeighsInstructionsThatTakeManyValues) {
-  const std::string wide = "(func $wide (param" + repeat(" i32", limits::kParameters) + "))";
-  EXPECT_THAT(refusal(wide + "(func" + repeat(" call $wide", 70'000) + ")"),
-              HasSubstr("4000000 instructions"));
+// Eight functions, each of which has these instructions, and may call function 0.
+Bytes module_of_eight(const Signature& first, const Bytes& instructions) {
+  const Bytes types = "\2\x60" + sized(Bytes(first.parameters.size(), '\x7f')) + "\0\x60\0\0"s;
+  const Bytes code = "\x09" + sized("\0\x0b"s) + repeat(sized('\0' + instructions + "\x0b"), 8);
+  return module_with_section(1, types) + "\3" + sized("\x09\0"s + Bytes(8, 1)) + "\x0a" +
+         sized(code);
+}
+
+TEST(Loading, TakesAModuleOfTheLargestSizeThatIsAllCode) {
+  const Bytes sum = "\x41\1\x41\2\x6a\x41\3\x6c\x1a";
+  const Bytes binary = module_of_eight({}, repeat(sum, (limits::kFunctionBytes - 20) / sum.size()));
+  ASSERT_GT(binary.size(), limits::kModuleBytes - 1000);
+  EXPECT_EQ(refusal_of_binary(binary), "accepted");
+}
+
+TEST(Loading, BoundsWhatFewBytesCanStandFor) {
+  const Signature wide{std::vector(limits::kParameters, ValueType::kI32)};
+  EXPECT_THAT(refusal_of_binary(module_of_eight(wide, '\0' + repeat("\x10\0"s, 100'000))),
+              HasSubstr("values that its calls, blocks and branches carry"));
+  EXPECT_THAT(refusal("(type (func (param" + repeat(" i32", limits::kParameters) + ")))" +
+                      repeat("(func (type 0))", 40'000)),
+              HasSubstr("parameters and results in all"));
+  const Bytes table = "\x02\x40\x41\0\x0e"s + sized(Bytes(5'000'000, 0)) + "\0\x0b"s;
+  EXPECT_THAT(refusal_of_binary(module_of_eight({}, table)), HasSubstr("once it is translated"));
 }
 
 TEST(Loading, IgnoresWhatCustomSectionsHold) {
