@@ -278,11 +278,11 @@ def check_placement(status):
 class Load:
     """`tercet bench`, which checks every reply, running until finish(), and then `tercet audit`."""
 
-    def __init__(self, cluster, placements, *flags, rate=450, bench_flags=()):
+    def __init__(self, cluster, placements, *flags, rate=450, bench_flags=(), module=None):
         self.cluster = cluster
         self.guests = [f"load-{number + 1}" for number in range(len(placements))]
         for name, hosts in zip(self.guests, placements):
-            cluster.deploy(name, "payments", "--on", hosts, *flags)
+            cluster.run("deploy", name, module or wasm("payments"), "--on", hosts, *flags)
         cluster.run("audit", "--start")
         self.process = subprocess.Popen(
             [TERCET, "bench", "--cluster", cluster.file, "--use", ",".join(self.guests),

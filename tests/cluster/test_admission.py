@@ -80,7 +80,7 @@ class HostileModules(AdmissionTest):
     def test_one_that_takes_too_much_memory_is_refused(self):
         if re.search(b"__[at]san_init", harness.TERCET.read_bytes()):
             self.skipTest("a sanitizer's heap is reserved before the limit is set")
-        self.assertRefusal(Tenant(self.cluster, "mal").deploy(modules.GREEDY), "MiB of memory")
+        self.assertRefusal(Tenant(self.cluster, "mal").deploy(modules.greedy()), "MiB of memory")
 
     def test_a_crash_or_a_limit_in_the_check_is_a_refusal(self):
         tenant = Tenant(self.cluster, "mal")

@@ -16,7 +16,7 @@ Result<> HostNode::open(Disk& disk, cluster::HostRecord self, host::Host::Option
   options.id = HostId{self.id};
   options.on_warning = context_.log;
   options.listen = self.address;
-  options.fetch_module = [this](const std::string& hash, std::function<void(Bytes)> done) {
+  options.fetch_module = [this](const std::string& hash, auto done) {
     agent_->fetch_module(hash, std::move(done));
   };
   options.fetch_origin = [this](const std::string& hash, auto done, std::weak_ptr<char> asker) {
@@ -32,7 +32,8 @@ Result<> HostNode::open(Disk& disk, cluster::HostRecord self, host::Host::Option
       context_, std::move(self), std::bind_front(&host::Host::set_replica_configs, host_.get()),
       cluster::HostAgent::DiskReader{std::bind_front(&host::Host::holdings, host_.get()),
                                      std::bind_front(&host::ModuleShelf::hashes, &host_->modules()),
-                                     std::bind_front(&host::ModuleShelf::read, &host_->modules())});
+                                     std::bind_front(&host::ModuleShelf::read, &host_->modules())},
+      [this](const cluster::StandBy& order) { host_->stand_by(order.module, order.lease); });
   return {};
 }
 

@@ -4,6 +4,8 @@
 
 #include "common/base/codec.h"
 #include "common/base/files.h"
+#include "common/base/hash.h"
+#include "controller/policy/standby_policy.h"
 #include "host/storage/snapshot_file.h"
 #include "sim/describe.h"
 #include "tools/lab/audit/audit.h"
@@ -100,6 +102,8 @@ void Simulation::deploy(const std::string& name, const std::string& tenant,
   controller::Deployment deployment{spec_, tally_module(), on};
   deployment.spec.name = name;
   deployment.spec.tenant = tenant;
+  if (checksum(name) % 2 == 0)
+    deployment.spec.program_size = controller::kSmallestProgramWithStandbys;
   start(std::move(deployment));
 }
 

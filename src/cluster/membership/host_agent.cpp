@@ -7,7 +7,7 @@
 namespace tercet::cluster {
 
 HostAgent::HostAgent(Context context, HostRecord self, SetReplicaConfigs set_replica_configs,
-                     DiskReader disk)
+                     DiskReader disk, OnStandBy on_stand_by)
     : store_(context.loop, context.store, context.max_backoff),
       context_{context.loop,           context.network,     store_,
                std::move(context.log), context.max_backoff, std::move(context.on_rollback)},
@@ -22,9 +22,10 @@ HostAgent::HostAgent(Context context, HostRecord self, SetReplicaConfigs set_rep
               {.on_accept = [this] { store_.relax(); },
                .on_behind = [this] { store_.relax(); },
                .on_want_holdings = std::bind_front(&HostAgent::answer, this),
-               .on_want_chunk = std::bind_front(&HostAgent::send_chunk, this)}) {}
+               .on_want_chunk = std::bind_front(&HostAgent::send_chunk, this),
+               .on_stand_by = std::move(on_stand_by)}) {}
 
-void HostAgent::fetch_module(const std::string& hash, std::function<void(Bytes)> done) {
+void HostAgent::fetch_module(const std::string& hash, ModuleFetcher::Done done) {
   modules_.fetch(hash, std::move(done));
 }
 

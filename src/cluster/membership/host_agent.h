@@ -21,6 +21,8 @@ class HostAgent {
   // All of them, each time. The first call comes from a linearizable read.
   using SetReplicaConfigs = std::function<void(std::vector<ReplicaConfig>, std::vector<Tombstone>)>;
 
+  using OnStandBy = std::function<void(const StandBy&)>;
+
   // What the leader may ask of the host's disk in a rebuild.
   struct DiskReader {
     // Empty if the host cannot say yet.
@@ -32,15 +34,15 @@ class HostAgent {
   };
 
   // Destroy the agent if the host's disk fails: the controller then knows at once that it is gone.
-  HostAgent(Context context, HostRecord self, SetReplicaConfigs set_replica_configs,
-            DiskReader disk = {});
+  HostAgent(
+      Context context, HostRecord self, SetReplicaConfigs set_replica_configs, DiskReader disk = {},
+      OnStandBy on_stand_by = [](const StandBy&) {});
 
   // Tries for as long as a guest here needs the module. Calls `done` with verified bytes only.
-  void fetch_module(const std::string& hash, std::function<void(Bytes wasm)> done);
+  void fetch_module(const std::string& hash, ModuleFetcher::Done done);
   // The same for a restored guest's origin, which etcd may no longer have. So it is sought only for
   // as long as `asker` lives.
-  void fetch_origin(const std::string& hash, std::function<void(Bytes)> done,
-                    std::weak_ptr<char> asker) {
+  void fetch_origin(const std::string& hash, ModuleFetcher::Done done, std::weak_ptr<char> asker) {
     modules_.fetch(hash, std::move(done), std::move(asker));
   }
   size_t bytes_fetched(const std::string& hash) const { return modules_.bytes_fetched(hash); }

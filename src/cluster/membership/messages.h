@@ -13,7 +13,7 @@
 
 namespace tercet::cluster {
 
-constexpr uint32_t kLinkFormat = 3;
+constexpr uint32_t kLinkFormat = 4;
 
 enum class Role : uint8_t { kHost, kGateway, kController };
 
@@ -72,6 +72,14 @@ struct News {
   TERCET_FIELDS(revision, records)
 };
 
+// To a host: have this module translated for that long, since a replica that runs it may come.
+struct StandBy {
+  std::string module;
+  Duration lease{};
+
+  TERCET_FIELDS(module, lease)
+};
+
 // The next four are for a rebuild. To a host: what does your disk keep that etcd does not list?
 struct WantHoldings {
   uint64_t nonce = 0;
@@ -104,6 +112,6 @@ struct Chunk {
 };
 
 using ToController = std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk>;
-using FromController = std::variant<Echo, Quiesce, News, WantHoldings, WantChunk>;
+using FromController = std::variant<Echo, Quiesce, News, WantHoldings, WantChunk, StandBy>;
 
 }  // namespace tercet::cluster

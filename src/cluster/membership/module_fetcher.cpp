@@ -1,8 +1,7 @@
 #include "cluster/membership/module_fetcher.h"
 
 #include "cluster/membership/keys.h"
-#include "common/base/hash.h"
-
+#include "cluster/membership/packed_module.h"
 #include "common/runtime/offload.h"
 
 namespace tercet::cluster {
@@ -26,35 +25,34 @@ void ModuleFetcher::fetch(const std::string& hash, Done done, std::weak_ptr<char
 
 size_t ModuleFetcher::bytes_fetched(const std::string& hash) const {
   const auto found = fetches_.find(hash);
-  return found == fetches_.end() ? 0 : found->second.so_far.size();
+  return found == fetches_.end() ? 0 : found->second.chunks.size() * kChunkSize;
 }
 
 void ModuleFetcher::read_next(const std::string& hash) {
-  const size_t number = fetches_.at(hash).so_far.size() / kChunkSize;
   const auto append = [this, hash](const Result<Store::Listing>& listing) {
     if (!listing || listing->items.size() != 1) return start_over(hash);
-    const Bytes& chunk = *listing->items.front().value;
-    fetches_.at(hash).so_far += chunk;
-    if (chunk.size() == kChunkSize) return read_next(hash);
-    verify(hash);
+    const Bytes& chunk = fetches_.at(hash).chunks.emplace_back(*listing->items.front().value);
+    chunk.size() == kChunkSize ? read_next(hash) : verify(hash);
   };
-  context_.store.list(keys::chunk(hash, number), lifetime_.guard(append));
+  context_.store.list(keys::chunk(hash, fetches_.at(hash).chunks.size()), lifetime_.guard(append));
 }
 
 void ModuleFetcher::verify(const std::string& hash) {
-  const auto wasm = std::make_shared<Bytes>(std::move(fetches_.at(hash).so_far));
-  const auto deliver = [this, hash, wasm](const std::string& found) {
-    if (found != hash) {
+  const auto deliver = [this, hash](const std::optional<SharedBytes>& wasm) {
+    if (!wasm) {
       context_.log(fmt::format("module {} in etcd does not match its hash", hash));
       return start_over(hash);
     }
     const Fetch fetch = std::move(fetches_.extract(hash).mapped());
-    for (size_t i = 0; i + 1 < fetch.waiting.size(); ++i) fetch.waiting[i](*wasm);
-    fetch.waiting.back()(std::move(*wasm));
+    for (const Done& done : fetch.waiting) done(*wasm);
   };
-  offload(
-      context_.loop, Lane::kBulk, [wasm] { return to_hex(sha256(*wasm)); },
-      lifetime_.guard(deliver));
+  auto unpack = [hash, chunks = std::exchange(fetches_.at(hash).chunks, {})]() mutable {
+    Bytes stored;
+    stored.reserve(chunks.size() * kChunkSize);
+    for (Bytes& chunk : chunks) stored += Bytes(std::move(chunk));
+    return unpack_module({hash, SharedBytes(std::move(stored))});
+  };
+  offload(context_.loop, Lane::kBulk, std::move(unpack), lifetime_.guard(deliver));
 }
 
 void ModuleFetcher::start_over(const std::string& hash) {
@@ -64,7 +62,7 @@ void ModuleFetcher::start_over(const std::string& hash) {
     fetches_.erase(hash);
     return;
   }
-  fetch.so_far.clear();
+  fetch.chunks.clear();
   fetch.retry->set(context_.loop.now() + kRetry);
 }
 

@@ -1,5 +1,5 @@
-// Modules live in etcd under their SHA-256, cut into chunks that each fit a transaction. So they
-// survive whatever etcd survives, and a host can check what it reads.
+// Modules live in etcd under their SHA-256, packed and cut into chunks that each fit a transaction.
+// So they survive whatever etcd survives, and a host can check what it reads.
 #pragma once
 
 #include <functional>
@@ -14,14 +14,13 @@ namespace tercet::cluster {
 
 // Small enough that a chunk's commit does not hold up a failover's.
 constexpr size_t kChunkSize = 256 << 10;
-constexpr size_t kMaxModuleSize = 96 * kChunkSize;
 
 // The last is always short, if need be empty: that is how a reader knows it.
 constexpr size_t count_chunks(size_t module_size) { return module_size / kChunkSize + 1; }
 
 class ModuleFetcher {
  public:
-  using Done = std::function<void(Bytes wasm)>;
+  using Done = std::function<void(SharedBytes wasm)>;
   // A fetch that fails is tried again while this holds of its module, and else dropped.
   using Needed = std::function<bool(const std::string& hash)>;
 
@@ -36,7 +35,7 @@ class ModuleFetcher {
   struct Fetch {
     std::vector<Done> waiting;
     std::vector<std::weak_ptr<char>> askers;
-    Bytes so_far;
+    std::vector<Bytes> chunks;  // They are joined off the loop.
     std::unique_ptr<Timer> retry;
   };
 

@@ -16,7 +16,9 @@ class SharedBytes {
  public:
   SharedBytes() = default;
   explicit SharedBytes(Bytes bytes)
-      : owner_(std::make_shared<const Bytes>(std::move(bytes))), view_(*owner_) {}
+      : SharedBytes(std::make_shared<const Bytes>(std::move(bytes))) {}
+  explicit SharedBytes(std::shared_ptr<const Bytes> owner)
+      : owner_(std::move(owner)), view_(*owner_) {}
 
   // `part` must lie inside view(). The slice keeps the whole buffer alive.
   SharedBytes slice(ByteView part) const {

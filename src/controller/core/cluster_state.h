@@ -43,6 +43,9 @@ class ClusterState {
   // Begins a lineage that supersedes its own, and any other with up to `earlier` forced recoveries:
   // those that were forced under another copy of etcd count too.
   void force_recovery(GuestId id, uint64_t earlier);
+  void set_standbys(GuestId id, std::vector<HostId> hosts) {
+    guests_.at(id).standbys = std::move(hosts);
+  }
   void remove(GuestId id);
   // For a host on which the guest is not placed.
   void write_tombstone(const HostId& host, const Tombstone& tombstone);

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "cluster/membership/module_fetcher.h"
-#include "common/base/hash.h"
 #include "common/runtime/offload.h"
 #include "controller/core/fair_share.h"
 #include "controller/core/spec_check.h"
@@ -52,9 +50,9 @@ Outcome<> Deployer::check(const Deployment& deployment) const {
   if (const Result<> valid = check_spec(spec); !valid) {
     return refuse(Kind::kInvalid, "{}", valid.error().message);
   }
-  if (deployment.wasm.size() > cluster::kMaxModuleSize) {
+  if (deployment.wasm.size() > kMaxModuleSize) {
     return refuse(Kind::kInvalid, "the module is larger than {} MiB: strip or optimise it",
-                  cluster::kMaxModuleSize >> 20);
+                  kMaxModuleSize >> 20);
   }
   if (state_.find(spec.name) || pending_.contains(spec.name)) {
     return refuse(Kind::kConflict,
@@ -84,11 +82,11 @@ void Deployer::start(Deployment deployment, Done<GuestId> done) {
     return done(tl::unexpected(checked.error()));
   }
   const std::string name = deployment.spec.name;
-  const auto wasm = std::make_shared<const Bytes>(std::move(deployment.wasm));
+  const SharedBytes wasm(std::move(deployment.wasm));
   Pending& pending = pending_[name];
   pending.deployment = std::move(deployment);
   pending.done = std::move(done);
-  pending.module_size = wasm->size();
+  pending.module_size = wasm.size();
 
   const auto store_module = [this, name, wasm, &pending] {
     store(pending, wasm, pending.deployment.spec.module, [this, name, &pending] {
@@ -98,11 +96,11 @@ void Deployer::start(Deployment deployment, Done<GuestId> done) {
   };
   // The origin takes the longest, and what is stored stays only for a while.
   const auto origin = std::move(pending.deployment.origin);
-  origin ? store(pending, origin, pending.deployment.spec.origin, store_module) : store_module();
+  origin ? store(pending, SharedBytes(origin), pending.deployment.spec.origin, store_module)
+         : store_module();
 }
 
-void Deployer::store(Pending& pending, const std::shared_ptr<const Bytes>& bytes, std::string& hash,
-                     Task then) {
+void Deployer::store(Pending& pending, SharedBytes bytes, std::string& hash, Task then) {
   auto stored =
       pending.lifetime.guard([this, &pending, then = std::move(then)](const Outcome<>& outcome) {
         if (!outcome)
@@ -110,10 +108,11 @@ void Deployer::store(Pending& pending, const std::shared_ptr<const Bytes>& bytes
         then();
       });
   offload(
-      context_.loop, Lane::kBulk, [bytes] { return to_hex(sha256(*bytes)); },
-      pending.lifetime.guard([this, bytes, stored, &pending, &hash](const std::string& found) {
-        hash = found;
-        modules_.put(pending.deployment.spec.tenant, hash, bytes, stored);
+      context_.loop, Lane::kBulk,
+      [bytes = std::move(bytes)] { return cluster::pack_module(bytes); },
+      pending.lifetime.guard([this, stored, &pending, &hash](const cluster::PackedModule& packed) {
+        hash = packed.hash;
+        modules_.put(pending.deployment.spec.tenant, packed, stored);
       }));
 }
 

@@ -40,8 +40,7 @@ class Deployer {
   bool is_taken(const std::string& host_name) const;
   Outcome<> check(const Deployment& deployment) const;
   // Sets `hash`, which is a part of `pending`.
-  void store(Pending& pending, const std::shared_ptr<const Bytes>& bytes, std::string& hash,
-             Task then);
+  void store(Pending& pending, SharedBytes bytes, std::string& hash, Task then);
   void place(const std::string& name);
   Outcome<std::vector<placement::Place>> find_seats(const Deployment& deployment);
   void finish(const std::string& name, Outcome<GuestId> outcome);

@@ -24,6 +24,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       health_(std::bind_front(&FailureDetector::status_of, &detector), state_.fleet()),
       defragmenter_(context, state_, health_),
       seats_(context, state_, health_, defragmenter_),
+      standbys_(state_, health_, detector),
       gateways_(context, state_, health_, detector),
       modules_(context, mirror, chain_, state_, term),
       shares_(context, mirror, chain_, state_),
@@ -94,6 +95,7 @@ void Leader::tick() {
     seats_.tick();
     deployer_.tick();
     defragmenter_.tick();
+    standbys_.tick();
     modules_.tick();
     shares_.tick();
     sweeper_.tick();

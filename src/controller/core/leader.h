@@ -10,6 +10,7 @@
 #include "controller/core/kept_replicas.h"
 #include "controller/core/rebuilder.h"
 #include "controller/core/seat_reconciler.h"
+#include "controller/core/standby_keeper.h"
 #include "controller/core/tombstone_sweeper.h"
 #include "controller/core/upgrader.h"
 
@@ -62,6 +63,7 @@ class Leader {
   Health health_;
   Defragmenter defragmenter_;
   SeatReconciler seats_;
+  StandbyKeeper standbys_;
   GatewayReconciler gateways_;
   ModuleStore modules_;
   SlipShares shares_;

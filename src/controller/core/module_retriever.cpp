@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "cluster/membership/module_fetcher.h"
-#include "common/base/hash.h"
 #include "common/base/probe.h"
 #include "common/runtime/offload.h"
 #include "controller/policy/timings.h"
@@ -57,18 +56,18 @@ void ModuleRetriever::on_chunk(const HostId& from, const Chunk& chunk) {
 }
 
 void ModuleRetriever::verify() {
-  const auto wasm = std::make_shared<const Bytes>(std::exchange(so_far_, {}));
-  const auto store = [this, wasm](const std::string& found) {
-    if (found != wanted_.front().hash) {
+  const SharedBytes wasm(std::exchange(so_far_, {}));
+  const auto store = [this](const PackedModule& packed) {
+    if (packed.hash != wanted_.front().hash) {
       TERCET_PROBE("rebuild: a copy of a module was damaged");
       return give_up_holder();
     }
-    store_.put(wanted_.front().tenant, found, wasm, lifetime_.guard([this](const Outcome<>& put) {
+    store_.put(wanted_.front().tenant, packed, lifetime_.guard([this](const Outcome<>& put) {
       finish(put.map_error([](const Refusal& refusal) { return Error{refusal.message}; }));
     }));
   };
   offload(
-      context_.loop, Lane::kBulk, [wasm] { return to_hex(sha256(*wasm)); }, lifetime_.guard(store));
+      context_.loop, Lane::kBulk, [wasm] { return pack_module(wasm); }, lifetime_.guard(store));
 }
 
 void ModuleRetriever::tick() {

@@ -66,10 +66,10 @@ Outcome<> ModuleStore::check_room(const std::string& tenant, uint64_t size) cons
   return {};
 }
 
-void ModuleStore::put(const std::string& tenant, const std::string& hash,
-                      std::shared_ptr<const Bytes> wasm, Done<> done) {
+void ModuleStore::put(const std::string& tenant, const PackedModule& packed, Done<> done) {
+  const std::string& hash = packed.hash;
   if (!modules_.contains(hash)) {
-    if (const Outcome<> fits = check_room(tenant, wasm->size()); !fits) return done(fits);
+    if (const Outcome<> fits = check_room(tenant, packed.stored.size()); !fits) return done(fits);
   }
   Module& module = modules_[hash];
   module.wanted_at = context_.loop.now();
@@ -78,10 +78,10 @@ void ModuleStore::put(const std::string& tenant, const std::string& hash,
   module.waiting.push_back(std::move(done));
   if (module.waiting.size() > 1) return;
 
-  module.record.size = wasm->size();
+  module.record.size = packed.stored.size();
   chain_.append({{keys::kModules + hash, print_record(module.record)}});
-  chain_.when_committed([this, hash, wasm](const Outcome<>& outcome) {
-    outcome ? write_chunk(hash, wasm, 0) : finish(hash, outcome);
+  chain_.when_committed([this, packed](const Outcome<>& outcome) {
+    outcome ? write_chunk(packed, 0) : finish(packed.hash, outcome);
   });
 }
 
@@ -93,23 +93,24 @@ bool ModuleStore::has(const std::string& hash) {
 }
 
 // Chunks go beside the chain, so that no failover queues behind a large module.
-void ModuleStore::write_chunk(const std::string& hash, std::shared_ptr<const Bytes> wasm,
-                              size_t number) {
-  if (number == count_chunks(wasm->size())) {
+void ModuleStore::write_chunk(const PackedModule& packed, size_t number) {
+  const std::string& hash = packed.hash;
+  if (number == count_chunks(packed.stored.size())) {
     ModuleRecord& record = modules_.at(hash).record;
     record.complete = true;
     chain_.append({{keys::kModules + hash, print_record(record)}});
     return finish(hash, {});
   }
-  const auto next = [this, hash, wasm, number](const Result<Store::Outcome>& outcome) {
-    if (outcome && outcome->committed) return write_chunk(hash, wasm, number + 1);
-    finish(hash, refuse(Refusal::Kind::kUnavailable, "etcd did not take the module ({}): try again",
-                        outcome ? "the leader has changed" : outcome.error().message));
+  const auto next = [this, packed, number](const Result<Store::Outcome>& outcome) {
+    if (outcome && outcome->committed) return write_chunk(packed, number + 1);
+    finish(packed.hash,
+           refuse(Refusal::Kind::kUnavailable, "etcd did not take the module ({}): try again",
+                  outcome ? "the leader has changed" : outcome.error().message));
   };
-  context_.store.commit(
-      {{{keys::kLeader, term_}},
-       {{keys::chunk(hash, number), wasm->substr(number * kChunkSize, kChunkSize)}}},
-      lifetime_.guard(next));
+  context_.store.commit({{{keys::kLeader, term_}},
+                         {{keys::chunk(hash, number),
+                           Bytes(packed.stored.view().substr(number * kChunkSize, kChunkSize))}}},
+                        lifetime_.guard(next));
 }
 
 void ModuleStore::finish(const std::string& hash, const Outcome<>& outcome) {
@@ -118,10 +119,10 @@ void ModuleStore::finish(const std::string& hash, const Outcome<>& outcome) {
   for (const Done<>& done : std::exchange(module.waiting, {})) done(outcome);
 }
 
-// A backup's state has more chunks than a transaction takes. The record is the first to change and
+// A large one has more chunks than a transaction takes. The record is the first to change and
 // the last to go, so a leader that is lost meanwhile leaves nothing false and nothing forgotten.
 void ModuleStore::erase(const std::string& hash, ModuleRecord record) {
-  constexpr size_t kChunksAtOnce = count_chunks(kMaxModuleSize);
+  constexpr size_t kChunksAtOnce = 96;
   record.complete = false;
   std::vector<Store::Write> writes;
   for (size_t number = 0; number < count_chunks(record.size); ++number) {

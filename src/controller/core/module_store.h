@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/membership/packed_module.h"
 #include "common/runtime/lifetime.h"
 #include "controller/core/cluster_state.h"
 
@@ -24,8 +25,7 @@ class ModuleStore {
               const ClusterState& state, Store::Revision term);
 
   // After `done`, the module stays for long enough to start a guest with it.
-  void put(const std::string& tenant, const std::string& hash, std::shared_ptr<const Bytes> wasm,
-           Done<> done);
+  void put(const std::string& tenant, const cluster::PackedModule& packed, Done<> done);
   // If it is in etcd, it now stays for as long.
   bool has(const std::string& hash);
   void tick();
@@ -49,7 +49,7 @@ class ModuleStore {
 
   Usage usage_of(const std::string& tenant) const;
   Outcome<> check_room(const std::string& tenant, uint64_t size) const;
-  void write_chunk(const std::string& hash, std::shared_ptr<const Bytes> wasm, size_t number);
+  void write_chunk(const cluster::PackedModule& packed, size_t number);
   void erase(const std::string& hash, cluster::ModuleRecord record);
   void finish(const std::string& hash, const Outcome<>& outcome);
 

@@ -33,22 +33,22 @@ void Upgrader::start(UpgradeOrder order, Done<GuestStatus> done) {
   if (std::ranges::count_if(callers_, is_rival) >= kMaxCallersOfGuest) {
     return done(refuse(Kind::kNotYet, "{} is being upgraded already", order.from.name));
   }
-  const auto wasm = std::make_shared<const Bytes>(std::move(order.wasm));
+  const SharedBytes wasm(std::move(order.wasm));
   const Place caller = callers_.emplace(callers_.end());
   caller->order = std::move(order);
   caller->done = std::move(done);
   caller->deadline = context_.loop.now() + timings::kUpgradeLimit;
   // A module is stored only for an order that could be placed.
-  if (wasm->empty() || !check(caller->order)) return place_order(caller);
+  if (wasm.empty() || !check(caller->order)) return place_order(caller);
 
   auto stored = caller->lifetime.guard([this, caller](const Outcome<>& outcome) {
     outcome ? place_order(caller) : finish(caller, tl::unexpected(outcome.error()));
   });
   offload(
-      context_.loop, Lane::kBulk, [wasm] { return to_hex(sha256(*wasm)); },
-      caller->lifetime.guard([this, caller, wasm, stored](const std::string& hash) {
-        caller->order.upgrade.to.module = hash;
-        modules_.put(caller->order.from.tenant, hash, wasm, stored);
+      context_.loop, Lane::kBulk, [wasm] { return cluster::pack_module(wasm); },
+      caller->lifetime.guard([this, caller, stored](const cluster::PackedModule& packed) {
+        caller->order.upgrade.to.module = packed.hash;
+        modules_.put(caller->order.from.tenant, packed, stored);
       }));
 }
 

@@ -79,7 +79,8 @@ void BackupJob::ask_for_export() {
 void BackupJob::download() {
   if (state_.size() >= parcel_.size) {
     trouble_ = "its module could not be read from etcd";
-    return modules_.fetch(guest_.spec.module, [this](Bytes wasm) { assemble(std::move(wasm)); });
+    return modules_.fetch(guest_.spec.module,
+                          [this](SharedBytes wasm) { assemble(std::move(wasm)); });
   }
   send("GET", fmt::format("{}/v1/exports/{}.{}", host_, parcel_.id, state_.size()), {},
        kNodeTimeout, [this](const Response& answer) {
@@ -90,11 +91,11 @@ void BackupJob::download() {
        });
 }
 
-void BackupJob::assemble(Bytes wasm) {
+void BackupJob::assemble(SharedBytes wasm) {
   offload(
       node_.loop(), Lane::kBulk,
-      [file = api::BackupFile::of(guest_.spec, std::move(wasm), std::move(state_))] {
-        return file.print();
+      [spec = guest_.spec, wasm = std::move(wasm), state = std::move(state_)]() mutable {
+        return api::BackupFile::of(spec, Bytes(wasm.view()), std::move(state)).print();
       },
       lifetime_.guard([this](Bytes file) { finish(std::move(file)); }));
 }

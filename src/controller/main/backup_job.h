@@ -24,7 +24,7 @@ class BackupJob {
   void order_snapshot();
   void ask_for_export();
   void download();
-  void assemble(Bytes wasm);
+  void assemble(SharedBytes wasm);
   void send(const char* method, const std::string& url, ByteView body, Duration timeout,
             std::function<void(const Response&)> on_answer);
   void try_again(std::string why);

@@ -94,7 +94,7 @@ class ControllerRole final : public node::NodeRole {
 
 Result<> run_controller(const ControllerProcessOptions& options) {
   // Room for the largest module in base64.
-  const size_t largest_request = cluster::kMaxModuleSize * 3 / 2;
+  const size_t largest_request = kMaxModuleSize * 3 / 2;
   // Each check of a module holds a thread, and status must not queue behind those.
   const unsigned bulk_threads = AdmissionQueue::kMaxRunning + 2;
   return node::Node::run<ControllerRole>(

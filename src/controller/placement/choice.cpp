@@ -229,6 +229,7 @@ std::optional<Place> choose_best_learner(const Fleet& fleet, const Replacement& 
     unsigned penalty = 0;
     bool leaves_a_machine_unused = false;
     unsigned tenant_cost = 0;
+    bool is_unprepared = false;
     unsigned gateway_sharers = 0;
 
     auto operator<=>(const Score&) const = default;
@@ -241,13 +242,16 @@ std::optional<Place> choose_best_learner(const Fleet& fleet, const Replacement& 
   Score best_score;
   size_t nearly_perfect = 0;
   for (const auto& [pressure, scrambled, place] : fleet.vacancies()) {
+    const std::vector<Place>& prepared = replacement.prepared;
+    const bool is_unprepared = !prepared.empty() && std::ranges::count(prepared, place) == 0;
     // The cheapest test first: most hosts fail it.
-    if (best && Score{.tenant_cost = cost.of_host(place)} >= best_score) continue;
+    const Score at_best{.tenant_cost = cost.of_host(place), .is_unprepared = is_unprepared};
+    if (best && at_best >= best_score) continue;
     if (!can_be_learner(fleet, replacement, place)) continue;
     const Penalty penalty = ranking(place);
     if (!penalty) continue;
     Score score{*penalty, machines_after_swap(fleet, replacement, place) < machines,
-                cost.of_seat(place, footprint.seats, replacement.leaving)};
+                cost.of_seat(place, footprint.seats, replacement.leaving), is_unprepared};
     if (score.tenant_cost > 0 && pressure > median) score.tenant_cost = kUnevenCost;
     if (best && score >= best_score) continue;
     nearly_perfect += score == Score{};

@@ -36,6 +36,8 @@ struct Replacement {
   // The seat is down, and will be cut off while the learner is there. So the learner may share
   // another guest with it. Its pairs with the staying seats stay taken, in case it is needed back.
   bool vacates = false;
+  // They have the guest's module ready. Among otherwise equal hosts, they are taken first.
+  std::vector<Place> prepared;
 };
 
 std::optional<std::vector<Place>> choose_seats(const Fleet& fleet, const Start& start,

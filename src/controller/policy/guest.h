@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "cluster/membership/records.h"
 
@@ -36,6 +37,7 @@ struct Guest {
   std::map<HostId, ReplicaStatus> replicas;  // How long each has been as that report says.
   std::optional<Ladder> ladder;              // These two outlast an epoch.
   std::string halt_reason;
+  std::vector<HostId> standbys;  // See standby_policy.h.
   uint32_t requests_per_second = 0;
   uint64_t sampled_requests = 0;
   std::optional<RealTime> sampled_at;

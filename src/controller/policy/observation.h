@@ -29,7 +29,10 @@ struct Observation {
   }
   // How placement is asked for a host to take over `seat`.
   placement::Replacement replacing(const Guest& guest, const HostId& seat) const {
-    return {guest.id(), guest.has_forgotten(seat) ? std::nullopt : fleet.find(seat)};
+    placement::Replacement replacement{guest.id()};
+    if (!guest.has_forgotten(seat)) replacement.leaving = fleet.find(seat);
+    for (const HostId& host : guest.standbys) replacement.prepared.push_back(*fleet.find(host));
+    return replacement;
   }
 
   GatewayLoad load_of(const GatewayId& gateway) const {

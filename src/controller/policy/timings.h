@@ -76,6 +76,10 @@ constexpr Duration kRoomSearchGap = 200ms;
 constexpr Duration kRoomLimit = 10s;
 // Between two looks for a seat to move away from another tenant. Ten of them cover 600 hosts.
 constexpr Duration kSeparationGap = 200ms;
+// Between two looks at whether a guest's standbys are still the hosts that would take over.
+constexpr Duration kStandbyReview = 5s;
+// A standby keeps the module this long unless it is told again: through a change of leader.
+constexpr Duration kStandbyLease = 3 * kStandbyReview;
 
 // ---- Moving guests between gateways
 

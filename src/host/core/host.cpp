@@ -116,11 +116,12 @@ void Host::serve(const ReplicaConfig& config) {
   follower.note_config_version(config.version);
 }
 
-void Host::fetch_module(const std::string& hash, std::function<void(Bytes)> done) {
-  options_.fetch_module(hash, lifetime_.guard([this, hash, done = std::move(done)](Bytes wasm) {
-    modules_.put(hash, wasm);
-    done(std::move(wasm));
-  }));
+void Host::fetch_module(const std::string& hash, std::function<void(SharedBytes)> done) {
+  options_.fetch_module(hash,
+                        lifetime_.guard([this, hash, done = std::move(done)](SharedBytes wasm) {
+                          modules_.put(hash, wasm);
+                          done(std::move(wasm));
+                        }));
 }
 
 std::optional<std::vector<Holding>> Host::holdings() const {
@@ -328,6 +329,7 @@ void Host::do_housekeeping() {
   const RealTime now = loop_.now();
   if (awaits_files_ && !stopped_) reconcile();
   for (auto& [id, hosted] : replicas_) hosted->do_housekeeping(now);
+  programs_.sweep();
   modules_.remove_unless([this](const std::string& hash) {
     return inventory_.needs_module(hash) || programs_.is_in_use(hash);
   });
@@ -364,6 +366,7 @@ void Host::set_trace_sink(trace::Sink* sink) {
 HostCounters Host::counters() const {
   HostCounters counters = counters_;
   counters.replicas = replicas_.size();
+  counters.modules = programs_.count_loaded();
   counters.kept_replicas = reported_ ? reported_->kept.size() : 0;
   counters.syncs = log_.syncs();
   counters.log_bytes = log_.bytes_written();

@@ -21,6 +21,7 @@ namespace tercet::host {
 
 struct HostCounters {
   uint64_t replicas = 0;
+  uint64_t modules = 0;        // Translated, for its replicas or as a standby.
   uint64_t kept_replicas = 0;  // On the disk, and served to nobody.
   uint64_t frames_sent = 0;
   uint64_t frames_received = 0;
@@ -65,6 +66,8 @@ class Host {
   std::optional<std::vector<Holding>> holdings() const;
   ModuleShelf& modules() { return modules_; }
 
+  void stand_by(const std::string& module, Duration lease) { programs_.stand_by(module, lease); }
+
   // For a backup, from the guest's snapshot on this disk if that is at `at_least` or later. One is
   // made at a time.
   void export_state(GuestId guest, Index at_least, uint64_t revision,
@@ -89,7 +92,7 @@ class Host {
   using Connections = std::list<Connection>;
 
   Host(Loop& loop, Network& network, Disk& disk, Options options);
-  void fetch_module(const std::string& hash, std::function<void(Bytes)> done);
+  void fetch_module(const std::string& hash, std::function<void(SharedBytes)> done);
   void reconcile();
   void serve(const ReplicaConfig& config);
   void report_inventory();

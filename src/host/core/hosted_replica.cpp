@@ -185,7 +185,7 @@ void HostedReplica::restore_replica() {
     if (spec_.origin.empty() || !snapshots_->checkpoint().is_genesis()) return restore_from({});
     TERCET_PROBE("host: started a replica from a backup");
     loading_module_ = spec_.origin;
-    const auto start = [this](Bytes origin) { restore_from(SharedBytes(std::move(origin))); };
+    const auto start = [this](SharedBytes origin) { restore_from(std::move(origin)); };
     context_.fetch_origin(spec_.origin, replica_lifetime_.guard(start),
                           replica_lifetime_.observe());
   }));

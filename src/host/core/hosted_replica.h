@@ -19,8 +19,8 @@ class HostedReplica;
 
 // What a host's replicas share.
 // Finds the state that a restored guest starts from, by its hash, for as long as `asker` lives.
-using FetchOrigin = std::function<void(const std::string& hash, std::function<void(Bytes)> done,
-                                       std::weak_ptr<char> asker)>;
+using FetchOrigin = std::function<void(
+    const std::string& hash, std::function<void(SharedBytes)> done, std::weak_ptr<char> asker)>;
 
 struct HostContext {
   Loop& loop;

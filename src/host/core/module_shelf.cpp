@@ -22,7 +22,7 @@ Result<Bytes> read_part(File& file, uint64_t offset, uint64_t size) {
 }
 
 // A copy that reads well is synced all the same, for a process that died may have left it so.
-Result<> write_module(Disk& disk, const std::string& hash, const Bytes& wasm) {
+Result<> write_module(Disk& disk, const std::string& hash, ByteView wasm) {
   const auto file = disk.open(name_of(hash));
   TERCET_TRY(file);
   const Result<Bytes> found = read_part(**file, 0, wasm.size() + 1);
@@ -48,10 +48,10 @@ Result<> ModuleShelf::read_disk() {
   return {};
 }
 
-void ModuleShelf::put(const std::string& hash, Bytes wasm) {
+void ModuleShelf::put(const std::string& hash, SharedBytes wasm) {
   hashes_.insert(hash);
-  enqueue({[&disk = disk_, hash, wasm = std::move(wasm)] {
-    return write_module(disk, hash, wasm).map(nothing);
+  enqueue({[&disk = disk_, hash, wasm = std::move(wasm)]() mutable {
+    return write_module(disk, hash, std::exchange(wasm, {}).view()).map(nothing);
   }});
 }
 

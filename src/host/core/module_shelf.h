@@ -23,7 +23,7 @@ class ModuleShelf {
   Result<> read_disk();
 
   // Mends a copy that is torn or damaged.
-  void put(const std::string& hash, Bytes wasm);
+  void put(const std::string& hash, SharedBytes wasm);
   void remove_unless(const std::function<bool(const std::string& hash)>& is_needed);
 
   std::vector<std::string> hashes() const { return {hashes_.begin(), hashes_.end()}; }

@@ -1,49 +1,118 @@
 #include "host/core/programs.h"
 
+#include <algorithm>
+
 #include "common/base/probe.h"
 #include "common/runtime/offload.h"
 
 namespace tercet::host {
 
 void Programs::get(const std::string& hash, Ready ready) {
-  std::erase_if(loaded_, [](const auto& item) { return item.second.expired(); });
-  if (SharedProgram program = loaded_[hash].lock()) {
-    return loop_.defer([ready = std::move(ready), program] { ready(program); });
+  Module& module = modules_[hash];
+  if (module.program) {
+    return loop_.defer([ready = std::move(ready), program = module.program] { ready(program); });
   }
-  // Each asks anew: an earlier fetch was given up if its guest left meanwhile.
-  waiting_[hash].ready.push_back(std::move(ready));
-  fetch_(hash, lifetime_.guard([this, hash](Bytes wasm) { translate(hash, std::move(wasm)); }));
+  module.waiting.push_back(std::move(ready));
+  module.is_fetched() ? start_translations() : fetch(hash);
 }
 
-protocol::Work Programs::work_on(const std::string& hash) const {
-  const auto found = waiting_.find(hash);
-  if (found != waiting_.end() && found->second.translation) {
-    return {found->second.size, found->second.translation->used()};
+void Programs::stand_by(const std::string& hash, Duration lease) {
+  Module& module = modules_[hash];
+  module.leased_until = loop_.now() + lease;
+  if (!module.is_fetched()) fetch(hash);
+}
+
+// Each asks anew: an earlier fetch was given up if it failed while no guest here needed it.
+void Programs::fetch(const std::string& hash) {
+  fetch_(hash, lifetime_.guard([this, hash](SharedBytes wasm) {
+    const auto found = modules_.find(hash);
+    if (found == modules_.end() || found->second.is_fetched()) return;
+    Module& module = found->second;
+    module.size = wasm.size();
+    module.wasm = std::move(wasm);
+    module.ticket = ++tickets_;
+    module.size < kLargeModule ? translate(hash) : start_translations();
+  }));
+}
+
+// One that no replica waits for comes last, and never takes the last turn.
+void Programs::start_translations() {
+  const auto rank = [](const auto& entry) {
+    const Module& module = entry.second;
+    return std::tuple(!module.wasm, module.waiting.empty(), module.ticket);
+  };
+  const auto is_running = [](const auto& entry) {
+    return entry.second.translation && entry.second.size >= kLargeModule;
+  };
+  for (size_t running = std::ranges::count_if(modules_, is_running); running < kLargeAtOnce;
+       ++running) {
+    const auto next = std::ranges::min_element(modules_, {}, rank);
+    if (next == modules_.end() || !next->second.wasm) return;
+    if (next->second.waiting.empty() && running > 0) return;
+    translate(next->first);
   }
-  return {.bytes_fetched = bytes_fetched_ ? bytes_fetched_(hash) : 0};
 }
 
-bool Programs::is_in_use(const std::string& hash) const {
-  const auto loaded = loaded_.find(hash);
-  return waiting_.contains(hash) || (loaded != loaded_.end() && !loaded->second.expired());
-}
-
-void Programs::translate(const std::string& hash, Bytes wasm) {
-  const auto wanted = waiting_.find(hash);
-  if (wanted == waiting_.end() || wanted->second.translation) return;
-  wanted->second.size = wasm.size();
-  wanted->second.translation = loop_.make_cpu_meter();
+void Programs::translate(const std::string& hash) {
+  Module& module = modules_.at(hash);
+  module.translation = loop_.make_cpu_meter();
   offload(
-      *wanted->second.translation, Lane::kBulk,
-      [wasm = std::move(wasm)] {
+      *module.translation, Lane::kBulk,
+      [wasm = *std::exchange(module.wasm, std::nullopt)]() mutable {
         TERCET_PROBE("host: loaded a module");
-        return replica::load_program(wasm);
+        return replica::load_program(std::exchange(wasm, {}).view());
       },
-      lifetime_.guard([this, hash](Result<SharedProgram> program) {
-        if (program) loaded_[hash] = *program;
-        const auto waiting = waiting_.extract(hash);
-        for (const Ready& ready : waiting.mapped().ready) ready(program);
-      }));
+      lifetime_.guard([this, hash](const Result<SharedProgram>& loaded) { finish(hash, loaded); }));
+}
+
+void Programs::finish(const std::string& hash, const Result<SharedProgram>& program) {
+  Module& module = modules_.at(hash);
+  const Duration work = std::exchange(module.translation, nullptr)->used();
+  for (auto& [other_hash, other] : modules_) {
+    if (other.wasm) other.others_work += work;
+  }
+  module.program = program.value_or(nullptr);
+  for (const Ready& ready : std::exchange(module.waiting, {})) ready(program);
+  start_translations();
+}
+
+// While the last reference is here, no other thread can make a new one.
+void Programs::sweep() {
+  for (auto next = modules_.begin(); next != modules_.end();) {
+    const auto at = next++;
+    Module& module = at->second;
+    if (!module.waiting.empty() || module.translation || module.program.use_count() > 1 ||
+        module.leased_until > loop_.now()) {
+      continue;
+    }
+    loop_.offload(
+        Lane::kBulk, [program = std::move(module.program)]() mutable { program.reset(); }, [] {});
+    modules_.erase(at);
+  }
+}
+
+SharedProgram Programs::find(const std::string& hash) const {
+  const auto found = modules_.find(hash);
+  return found == modules_.end() ? nullptr : found->second.program;
+}
+
+// One that waits for its turn has not stalled while those ahead of it get on.
+protocol::Work Programs::work_on(const std::string& hash) const {
+  const auto found = modules_.find(hash);
+  if (found == modules_.end() || !(found->second.wasm || found->second.translation)) {
+    return {.bytes_fetched = bytes_fetched_ ? bytes_fetched_(hash) : 0};
+  }
+  const Module& module = found->second;
+  if (module.translation) return {module.size, module.others_work + module.translation->used()};
+  protocol::Work work{module.size, module.others_work};
+  for (const auto& [other_hash, other] : modules_) {
+    if (other.translation) work.cpu_time += other.translation->used();
+  }
+  return work;
+}
+
+size_t Programs::count_loaded() const {
+  return std::ranges::count_if(modules_, [](const auto& entry) { return !!entry.second.program; });
 }
 
 }  // namespace tercet::host

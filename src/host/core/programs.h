@@ -1,9 +1,11 @@
-// Fetches and translates each module once, for all the replicas here that run it.
+// Fetches and translates each module once, for all the replicas here that run it, and for those
+// that may come after a failure. None of that work, nor freeing a module, is done on the loop.
 #pragma once
 
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,38 +21,57 @@ using SharedProgram = std::shared_ptr<const replica::Program>;
 
 class Programs {
  public:
-  using Fetch = std::function<void(const std::string& hash, std::function<void(Bytes wasm)>)>;
+  using Fetch = std::function<void(const std::string& hash, std::function<void(SharedBytes wasm)>)>;
   using BytesFetched = std::function<size_t(const std::string& hash)>;
   using Ready = std::function<void(Result<SharedProgram>)>;
+
+  // Modules of this size take turns, so that they leave threads for small ones and for snapshots.
+  static constexpr size_t kLargeModule = 2 << 20;
+  static constexpr size_t kLargeAtOnce = 2;
 
   Programs(Loop& loop, Fetch fetch, BytesFetched bytes_fetched = {})
       : loop_(loop), fetch_(std::move(fetch)), bytes_fetched_(std::move(bytes_fetched)) {}
 
   // Calls `ready` later.
   void get(const std::string& hash, Ready ready);
-  // Null unless some replica here has it.
-  SharedProgram find(const std::string& hash) const {
-    return loaded_.contains(hash) ? loaded_.at(hash).lock() : nullptr;
-  }
+  // Has it ready for that long, though no replica needs it yet.
+  void stand_by(const std::string& hash, Duration lease);
+  // Drops those that nobody needs any more.
+  void sweep();
+
+  // Null unless it is loaded.
+  SharedProgram find(const std::string& hash) const;
   // What has been done so far for a module that is awaited.
   protocol::Work work_on(const std::string& hash) const;
-  // It is awaited, or some replica has it.
-  bool is_in_use(const std::string& hash) const;
+  // It is awaited, or loaded.
+  bool is_in_use(const std::string& hash) const { return modules_.contains(hash); }
+  size_t count_loaded() const;
 
  private:
-  struct Waiting {
-    std::vector<Ready> ready;
+  // It is fetched, waits for its turn, is translated, and then is loaded.
+  struct Module {
+    std::vector<Ready> waiting;
+    RealTime leased_until;
     size_t size = 0;
-    std::unique_ptr<CpuMeter> translation;  // Both are set once it has been fetched.
+    std::optional<SharedBytes> wasm;  // While it waits for its turn.
+    uint64_t ticket = 0;
+    std::unique_ptr<CpuMeter> translation;  // While that lasts.
+    Duration others_work{};                 // Of the translations that ended while it waited.
+    SharedProgram program;
+
+    bool is_fetched() const { return wasm || translation || program; }
   };
 
-  void translate(const std::string& hash, Bytes wasm);
+  void fetch(const std::string& hash);
+  void start_translations();
+  void translate(const std::string& hash);
+  void finish(const std::string& hash, const Result<SharedProgram>& program);
 
   Loop& loop_;
   const Fetch fetch_;
   const BytesFetched bytes_fetched_;
-  std::map<std::string, std::weak_ptr<const replica::Program>> loaded_;
-  std::map<std::string, Waiting> waiting_;
+  std::map<std::string, Module> modules_;
+  uint64_t tickets_ = 0;
   Lifetime lifetime_;
 };
 

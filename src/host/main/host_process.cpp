@@ -26,7 +26,7 @@ class HostRole final : public node::NodeRole {
     disk_ = std::move(*disk);
 
     Host::Options options{.id = HostId{options_.id}, .listen = options_.listen};
-    options.fetch_module = [this](const std::string& hash, std::function<void(Bytes)> done) {
+    options.fetch_module = [this](const std::string& hash, auto done) {
       agent_->fetch_module(hash, std::move(done));
     };
     options.fetch_origin = [this](const std::string& hash, auto done, std::weak_ptr<char> asker) {
@@ -52,7 +52,8 @@ class HostRole final : public node::NodeRole {
         context, self(), std::bind_front(&HostRole::adopt, this),
         cluster::HostAgent::DiskReader{std::bind_front(&Host::holdings, host_.get()),
                                        std::bind_front(&ModuleShelf::hashes, &host_->modules()),
-                                       std::bind_front(&ModuleShelf::read, &host_->modules())});
+                                       std::bind_front(&ModuleShelf::read, &host_->modules())},
+        [this](const cluster::StandBy& order) { host_->stand_by(order.module, order.lease); });
     node_.router().add("POST", "/v1/hosted/*/export",
                        std::bind_front(&HostRole::export_state, this));
     node_.router().add("GET", "/v1/exports/*",
@@ -78,6 +79,8 @@ class HostRole final : public node::NodeRole {
     metrics.gauge("tercet_host_replicas", "Replicas here, learners included.", counters.replicas);
     metrics.gauge("tercet_host_kept_replicas", "Replicas on the disk that etcd does not let serve.",
                   counters.kept_replicas);
+    metrics.gauge("tercet_host_modules", "Translated modules, for replicas or as a standby.",
+                  counters.modules);
     metrics.gauge("tercet_host_cores", "Threads for guest code.", cores_);
     metrics.gauge("tercet_host_reserved_cores", "Cores that its replicas could keep busy.",
                   reserved_cores_);

@@ -15,7 +15,11 @@ class ModulesOfTenants : public Stage {
       leader().deploy({{.name = tenant + "-shop", .tenant = tenant}, std::move(wasm)}, done);
     });
   }
-  static Bytes large_module(char filling) { return Bytes(16 << 20, filling); }
+  // It cannot be compressed.
+  Bytes large_module(char mark) const { return noise_ + mark; }
+
+ private:
+  const Bytes noise_ = world.random.bytes((16 << 20) - 1);
 };
 
 TEST_F(ModulesOfTenants, ThatComeAndGoBlockOnlyTheirOwnTenant) {
@@ -39,7 +43,7 @@ TEST_F(ModulesOfTenants, ThatWaitToStartBlockOnlyTheirOwnTenant) {
 }
 
 TEST(FairShares, LeaveRoomWhateverTheGreedyTake) {
-  constexpr uint64_t kCapacity = 1536, kModule = 24;
+  constexpr uint64_t kCapacity = 1536, kModule = 64;
   uint64_t all = 0;
   for (int greedy = 0; greedy < 100; ++greedy) {
     for (uint64_t own = 0; is_fair_share(own + kModule, all + kModule, kCapacity); own += kModule) {

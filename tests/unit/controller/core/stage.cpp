@@ -30,6 +30,7 @@ void Stage::start_host(const std::string& id, uint32_t slots, const std::string&
   HostRecord self{{.id = id, .machine = machine}, id + ":" + port};
   self.slots = slots;
   self.mips = mips_of_hosts;
+  self.memory_mib = memory_of_hosts;
   referee_.add_host(id, machine, slots);
   host.agent.emplace(
       host.context(), self,
@@ -39,7 +40,10 @@ void Stage::start_host(const std::string& id, uint32_t slots, const std::string&
         host.agent->publish({.settled = tombstones});
       },
       cluster::HostAgent::DiskReader{[&host] { return host.holdings; },
-                                     [] { return std::vector<std::string>(); }});
+                                     [] { return std::vector<std::string>(); }},
+      [&host](const StandBy& order) {
+        host.leases[order.module] = host.process.loop.now() + order.lease;
+      });
 }
 
 void Stage::start_gateway(const std::string& id) {

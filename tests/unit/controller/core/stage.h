@@ -29,6 +29,7 @@ class Stage : public testing::Test {
 
     std::vector<ReplicaConfig> configs;
     std::vector<Holding> holdings;
+    std::map<std::string, RealTime> leases;  // On the modules for which it stands by.
     size_t updates = 0;
     bool slow = false;
     std::optional<cluster::HostAgent> agent;
@@ -99,7 +100,8 @@ class Stage : public testing::Test {
   std::map<std::string, std::string> machine_of;  // A node that is not here has its own.
   std::map<GuestId, UpgradeOutcome> upgrade_outcomes;
   uint64_t settled_upgrade = 0;
-  uint32_t mips_of_hosts = 0;    // Their budget.
+  uint32_t mips_of_hosts = 0;  // Their budgets.
+  uint32_t memory_of_hosts = 0;
   bool swaps_held = false;       // Learners never become ready.
   bool recoveries_held = false;  // No later epoch gets the log.
   size_t learners_added = 0;

@@ -1,4 +1,5 @@
 #include "cluster/membership/keys.h"
+#include "common/base/hash.h"
 #include "unit/controller/core/stage.h"
 
 namespace tercet::controller {
@@ -102,16 +103,30 @@ TEST_F(Starting, AHostGetsALargeModuleOnlyIfItMatchesItsHash) {
   const Bytes chunk = *world.etcd.list(key).items.at(0).value;
   world.etcd.commit({{}, {{key, Bytes(chunk.size(), 'x')}}});
   std::optional<Bytes> fetched;
-  hosts.at("h1").agent->fetch_module(hash, [&](Bytes bytes) { fetched = bytes; });
+  hosts.at("h1").agent->fetch_module(hash,
+                                     [&](const SharedBytes& bytes) { fetched = bytes.view(); });
   EXPECT_FALSE(eventually([&] { return fetched.has_value(); }, 1s));
   world.etcd.commit({{}, {{key, chunk}}});
   ASSERT_TRUE(eventually([&] { return fetched.has_value(); }));
   EXPECT_TRUE(*fetched == wasm);
 }
 
+TEST_F(Starting, AModuleIsCompressedInEtcdAndReachesAHostAsItWas) {
+  start_cluster(3);
+  const Bytes wasm = to_hex(world.random.bytes(4 * cluster::kChunkSize));
+  const std::string hash = deploy("shop", {}, wasm)->spec.module;
+  EXPECT_EQ(hash, to_hex(sha256(wasm)));
+  EXPECT_EQ(count_keys("/tercet/chunks/"), 5u);
+
+  Bytes fetched;
+  hosts.at("h1").agent->fetch_module(hash, [&](const SharedBytes& got) { fetched = got.view(); });
+  EXPECT_TRUE(eventually([&] { return fetched == wasm; }));
+}
+
 TEST_F(Starting, ModulesThatComeAndGoCannotFillEtcd) {
   start_cluster(3);
-  const auto module = [](char filling) { return Bytes(cluster::kMaxModuleSize, filling); };
+  const Bytes noise = world.random.bytes(24 << 20);
+  const auto module = [&](char mark) { return noise + mark; };
   for (char filling = 'a'; filling < 'f'; ++filling) {
     ASSERT_TRUE(deploy("shop", {}, module(filling)) && stop("shop"));
   }

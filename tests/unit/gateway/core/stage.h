@@ -49,8 +49,8 @@ class Stage : public testing::Test {
   void start_host(size_t host) {
     Machine& machine = machines[host];
     auto& process = *(machine.process = std::make_unique<sim::Process>(world, name(host)));
-    const auto fetch = [this](const std::string&, std::function<void(Bytes)> done) {
-      done(read_file(BUILD_FOLDER "/guests/" + spec.name + ".wasm").value());
+    const auto fetch = [this](const std::string&, std::function<void(SharedBytes)> done) {
+      done(SharedBytes(read_file(BUILD_FOLDER "/guests/" + spec.name + ".wasm").value()));
     };
     machine.host = host::Host::open(process.loop, process.network, machine.disk,
                                     {member(host).host, member(host).address, 64 << 10, fetch})

@@ -26,7 +26,7 @@ class ModuleShelfTest : public testing::Test {
 TEST_F(ModuleShelfTest, MendsADamagedCopyDurably) {
   disk.restore({{"module-m", "something longer"}});
   ASSERT_TRUE(shelf.read_disk());
-  shelf.put("m", "module");
+  shelf.put("m", SharedBytes("module"));
   EXPECT_EQ(read("m", 3, 100), "ule");
   EXPECT_EQ(read("m", 6, 100), "");
   disk.lose_power();
@@ -34,10 +34,10 @@ TEST_F(ModuleShelfTest, MendsADamagedCopyDurably) {
 }
 
 TEST_F(ModuleShelfTest, AModuleThatIsWantedAgainOutlivesItsRemoval) {
-  shelf.put("m", "module");
-  shelf.put("n", "another");
+  shelf.put("m", SharedBytes("module"));
+  shelf.put("n", SharedBytes("another"));
   shelf.remove_unless([](const std::string&) { return false; });
-  shelf.put("m", "module");
+  shelf.put("m", SharedBytes("module"));
   EXPECT_EQ(read("m", 0, 100), "module");
   EXPECT_EQ(read("../n", 0, 100), "");
   EXPECT_THAT(disk.list().value(), testing::ElementsAre("module-m"));

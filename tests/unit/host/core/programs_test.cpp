@@ -1,24 +1,95 @@
 #include "host/core/programs.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
+#include "common/base/codec.h"
 #include "sim/fakes/world.h"
 
 namespace tercet::host {
 namespace {
 
-TEST(Programs, AFetchThatWasGivenUpDoesNotBlockTheNext) {
-  sim::World world;
-  sim::Process process(world, "h1");
-  std::vector<std::function<void(Bytes)>> fetches;
-  Programs programs(process.loop, [&](const std::string&, auto done) { fetches.push_back(done); });
+using namespace std::string_literals;
 
-  programs.get("module", [](auto) {});
-  bool answered = false;
-  programs.get("module", [&](auto) { answered = true; });
+// A guest that does nothing, with a custom section of that size.
+SharedBytes module_of(size_t padding) {
+  return SharedBytes("\0asm\1\0\0\0\1\4\1\x60\0\0\3\2\1\0\7\x0a\1\6_start\0\0\x0a\4\1\2\0\x0b\0"s +
+                     encode(Bytes(padding + 1, '\0')));
+}
+
+class ProgramsTest : public testing::Test {
+ protected:
+  void get(const std::string& hash) {
+    programs.get(hash, [this, hash](const Result<SharedProgram>& program) {
+      answered.push_back(hash);
+      held.push_back(program.value_or(nullptr));
+    });
+  }
+  void deliver(size_t padding) {
+    for (const auto& done : std::exchange(fetches, {})) done(module_of(padding));
+  }
+  void wait(Duration time) {
+    world.scheduler.run_for(time);
+    programs.sweep();
+  }
+
+  sim::World world;
+  sim::Process process{world, "h1"};
+  std::vector<std::function<void(SharedBytes)>> fetches;
+  Programs programs{process.loop,
+                    [this](const std::string&, const auto& done) { fetches.push_back(done); }};
+  std::vector<std::string> answered;
+  std::vector<SharedProgram> held;
+};
+
+TEST_F(ProgramsTest, AFetchThatWasGivenUpDoesNotBlockTheNext) {
+  get("module");
+  get("module");
   ASSERT_EQ(fetches.size(), 2u);
-  fetches.back()("not WebAssembly");
-  EXPECT_TRUE(world.scheduler.run_until([&] { return answered; }));
+  fetches.back()(SharedBytes("not WebAssembly"));
+  EXPECT_TRUE(world.scheduler.run_until([&] { return answered.size() == 2; }));
+}
+
+TEST_F(ProgramsTest, ReplicasShareOneTranslationWhichGoesWithTheLast) {
+  get("module");
+  get("module");
+  deliver(0);
+  wait(10s);
+  get("module");
+  wait(10s);
+  EXPECT_TRUE(fetches.empty());
+  ASSERT_EQ(held.size(), 3u);
+  EXPECT_THAT(held, testing::Each(testing::AllOf(testing::NotNull(), programs.find("module"))));
+
+  const std::weak_ptr program = held[0];
+  held.clear();
+  wait(1s);
+  EXPECT_FALSE(programs.is_in_use("module"));
+  EXPECT_TRUE(world.scheduler.run_until([&] { return program.expired(); }));
+}
+
+TEST_F(ProgramsTest, AStandbyHasItsModuleReadyUntilTheLeaseRunsOut) {
+  programs.stand_by("module", 15s);
+  deliver(Programs::kLargeModule);
+  wait(10s);
+  programs.stand_by("module", 15s);
+  wait(10s);
+  EXPECT_TRUE(fetches.empty());
+  EXPECT_NE(programs.find("module"), nullptr);
+  wait(10s);
+  EXPECT_FALSE(programs.is_in_use("module"));
+}
+
+TEST_F(ProgramsTest, LargeModulesTakeTurnsAndThoseOfStandbysComeLast) {
+  for (const char* hash : {"a", "b"}) get(hash);
+  programs.stand_by("spare", 1h);
+  for (const char* hash : {"c", "d", "e", "f", "g", "h"}) get(hash);
+  deliver(Programs::kLargeModule);
+  get("small");
+  deliver(0);
+
+  ASSERT_TRUE(world.scheduler.run_until([&] { return programs.find("spare") != nullptr; }));
+  ASSERT_EQ(answered.size(), 9u);
+  EXPECT_LT(std::ranges::find(answered, "small") - answered.begin(), 5);
 }
 
 }  // namespace
