@@ -3,4 +3,5 @@ tercet_library(
   tercet::guest::replica
   tercet::node::assets
   tercet::node::core
+  tercet::platform::sandbox
 )

@@ -12,25 +12,18 @@
 
 #include "common/base/codec.h"
 #include "common/base/files.h"
+#include "common/base/sanitizer.h"
 #include "guest/replica/replica.h"
 #include "platform/net/child_process.h"
 #include "platform/net/process_limits.h"
+#include "platform/sandbox/system_calls.h"
 
 namespace tercet::controller {
 namespace {
 
 using Kind = Refusal::Kind;
 
-// GCC has the macros, and clang the features.
-#ifndef __has_feature
-#define __has_feature(feature) 0
-#endif
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__) || \
-    __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
-constexpr int kSanitizerCost = 4;
-#else
-constexpr int kSanitizerCost = 1;
-#endif
+constexpr int kSanitizerCost = kIsSanitized ? 4 : 1;
 
 // The largest modules that guest/wasm/limits.h allows take about 900 MiB, 200 KiB and 1.5 s.
 constexpr net::ProcessLimits kLimits{.memory = (size_t{1536} << 20) * kSanitizerCost,
@@ -66,6 +59,11 @@ void write_or_exit(ByteView bytes) {
 [[noreturn]] void give_up(const std::string& reason) {
   std::fputs(reason.c_str(), stderr);
   _exit(1);
+}
+
+Result<> confine() {
+  TERCET_TRY(net::confine_this_process(kLimits));
+  return kIsSanitized ? Result<>{} : sandbox::restrict_system_calls(sandbox::Needs::kComputing);
 }
 
 void refuse_when_memory_runs_out() {
@@ -133,9 +131,7 @@ void run_module_check() {
   if (!input) give_up(input.error().message);
   const auto request = decode<CheckRequest>(*input);
   if (!request) give_up("this command is for Tercet's own use");
-  if (const Result<> confined = net::confine_this_process(kLimits); !confined) {
-    give_up(confined.error().message);
-  }
+  if (const Result<> confined = confine(); !confined) give_up(confined.error().message);
   refuse_when_memory_runs_out();
   // This also ends a child whose parent died too early for the kernel to tell it.
   write_or_exit(kConfined);

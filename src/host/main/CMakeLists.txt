@@ -1,1 +1,1 @@
-tercet_library(tercet::host::core tercet::node::core)
+tercet_library(tercet::host::core tercet::node::core tercet::platform::sandbox)

@@ -5,6 +5,7 @@
 
 #include "cluster/membership/host_agent.h"
 #include "host/core/host.h"
+#include "host/main/confinement.h"
 #include "host/main/disk_identity.h"
 #include "host/main/heap.h"
 #include "node/core/node.h"
@@ -24,6 +25,7 @@ class HostRole final : public node::NodeRole {
     auto disk = net::open_disk(options_.data_dir, node_.faults());
     TERCET_TRY(disk);
     disk_ = std::move(*disk);
+    TERCET_TRY(confine_itself());
 
     Host::Options options{.id = HostId{options_.id}, .listen = options_.listen};
     options.fetch_module = [this](const std::string& hash, auto done) {
@@ -84,6 +86,10 @@ class HostRole final : public node::NodeRole {
     metrics.gauge("tercet_host_cores", "Threads for guest code.", cores_);
     metrics.gauge("tercet_host_reserved_cores", "Cores that its replicas could keep busy.",
                   reserved_cores_);
+    metrics.gauge("tercet_host_seccomp", "Whether its system calls are restricted.",
+                  confinement_.of_system_calls);
+    metrics.gauge("tercet_host_landlock", "Whether it can reach only its own folders.",
+                  confinement_.of_files);
     metrics.counter("tercet_host_frames_sent_total", "Frames sent.", counters.frames_sent);
     metrics.counter("tercet_host_frames_received_total", "Frames received.",
                     counters.frames_received);
@@ -94,6 +100,14 @@ class HostRole final : public node::NodeRole {
   }
 
  private:
+  Result<> confine_itself() {
+    const Result<Confinement> confined = confine(options_);
+    if (!confined) return fail("{}. --unconfined does without", confined.error().message);
+    confinement_ = *confined;
+    if (!confinement_.of_files) node_.log().warning("it is not confined to its own folders");
+    return {};
+  }
+
   cluster::HostRecord self() const {
     cluster::HostRecord record;
     node_.describe(record);
@@ -150,6 +164,7 @@ class HostRole final : public node::NodeRole {
   std::optional<node::Recording> recording_;
   std::optional<DiskIdentity> disk_identity_;
   std::optional<cluster::HostAgent> agent_;
+  Confinement confinement_;
   bool adopted_ = false;
   const unsigned cores_ = net::EventLoop::guest_threads({.guest_threads = options_.threads});
   double reserved_cores_ = 0;

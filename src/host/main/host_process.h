@@ -16,6 +16,7 @@ struct HostProcessOptions : node::NodeOptions {
   uint32_t memory_mib = 0;
   uint32_t mips = 0;
   uint32_t threads = 0;
+  bool unconfined = false;
   Duration etcd_backoff = 3s;
 };
 

@@ -25,6 +25,7 @@ void add_host(Command root) {
       "The longest wait after etcd timed out; give 1s for every 40 hosts, if that is more");
   command.option("--threads", &options.threads,
                  "Cores for guest code, which placement reserves; 0 for all, up to 8");
+  command.flag("--unconfined", options.unconfined, "Do without seccomp and Landlock");
   add_record_option(command, options);
   command.action([&] { return host::run_host(options); });
 }

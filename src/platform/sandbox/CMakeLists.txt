@@ -1,0 +1,1 @@
+tercet_library(PkgConfig::seccomp tercet::platform::net)

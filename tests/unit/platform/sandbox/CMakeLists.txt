@@ -1,0 +1,1 @@
+tercet_unit_test(sandbox tercet::platform::sandbox)
