@@ -918,6 +918,7 @@ components:
       type: object
       properties:
         scheme: {enum: [http, https]}
+        path: {type: string, description: "Of its metrics, with a viewer's token that only this node takes."}
         role: {enum: [controller, gateway, host]}
         node: {type: string}
         machine: {type: string}

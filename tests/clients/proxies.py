@@ -36,8 +36,8 @@ class Proxy:
             self.process = subprocess.Popen(command, stdout=log, stderr=log)
 
     def issue_certificate(self, kind, site):
-        tercet("credentials", "--dir", site, "--machine", f"{kind},*.guests.test,{self.address}")
-        parts = {end: (site / "machines" / kind / f"node.{end}").read_text() for end in ("crt", "key")}
+        tercet("credentials", "--dir", site, "--node", f"gateway:{kind}@{kind},*.guests.test,{self.address}")
+        parts = {end: (site / "nodes" / kind / f"node.{end}").read_text() for end in ("crt", "key")}
         for end, text in {**parts, "pem": "".join(parts.values())}.items():
             (self.folder / f"site.{end}").write_text(text)
 

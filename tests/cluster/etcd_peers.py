@@ -27,7 +27,7 @@ class EtcdMembers:
         self.cluster = cluster
         places = json.loads((cluster.folder / "layout.json").read_text())["places"]
         self.places = {f"e{place['number']}": place for place in places if place["role"] == "etcd"}
-        key = next(cluster.folder.glob("credentials/**/node.key"))
+        key = cluster.folder / "credentials/nodes/e1/node.key"
         self.tls = ssl.create_default_context(cafile=key.with_name("ca.crt"))
         self.tls.load_cert_chain(key.with_name("node.crt"), key)
 

@@ -45,7 +45,7 @@ class Access(ClusterTest):
         cls.run_as("bob", "deploy", "bobs", wasm("probe"), check=True)
         cls.secrets = cls.cluster.folder / "credentials"
         cls.strangers = cls.cluster.folder / "strangers"
-        tercet("credentials", "--dir", cls.strangers, "--machine", "local")
+        tercet("credentials", "--dir", cls.strangers, "--node", "controller:c1@local")
 
     @classmethod
     def admit(cls, tenant):
@@ -147,13 +147,13 @@ class Access(ClusterTest):
             except OSError:
                 return False
 
-        ours = self.secrets / "machines/local"
+        ours = self.secrets / "nodes/c1"
         places = json.loads((self.cluster.folder / "layout.json").read_text())["places"]
         first = {place["role"]: place for place in places if place["number"] == 1}
         for port in (first["host"]["port"], first["controller"]["port"], first["etcd"]["port"],
                      first["etcd"]["admin_port"]):
             admitted = [is_let_in(port, machine)
-                        for machine in (ours, self.strangers / "machines/local", None)]
+                        for machine in (ours, self.strangers / "nodes/c1", None)]
             self.assertEqual(admitted, [True, False, False], port)
 
     def test_secrets_and_data_are_for_their_owner_alone(self):
@@ -181,12 +181,12 @@ class RealMachines(ClusterTest):
     def test_a_host_started_by_flags_joins_with_its_own_credentials_and_refuses_faults(self):
         cluster = self.start(hosts=2, client_tls=True)
         secrets = cluster.folder / "credentials"
-        tercet("credentials", "--dir", secrets, "--machine", "rack-7,127.0.0.1")
+        tercet("credentials", "--dir", secrets, "--node", "host:far@rack-7,127.0.0.1")
         etcd = json.loads((cluster.folder / "layout.json").read_text())["places"][0]
         host = subprocess.Popen(
             [TERCET, "host", "--id=far", "--machine=rack-7", "--listen=0.0.0.0:0",
              "--advertise=127.0.0.1", f"--etcd=https://127.0.0.1:{etcd['port']}",
-             "--credentials", secrets / "machines/rack-7", "--data-dir", cluster.folder / "far"],
+             "--credentials", secrets / "nodes/far", "--data-dir", cluster.folder / "far"],
             stderr=subprocess.DEVNULL)
         self.addCleanup(host.wait)
         self.addCleanup(host.terminate)

@@ -52,15 +52,18 @@ class Certificates(ClusterTest):
     def issue(self, name, place):
         """Puts a new certificate for the name at PLACE.crt, with its key."""
         site = self.cluster.folder / "site"
-        tercet("credentials", "--dir", site, "--machine", name)
+        tercet("credentials", "--dir", site, "--node", f"gateway:site@site,{name}")
         for kind in ("crt", "key"):
-            os.rename(site / "machines" / name / f"node.{kind}", f"{place}.{kind}")
+            os.rename(site / "nodes/site" / f"node.{kind}", f"{place}.{kind}")
 
     def start_gateway(self, *flags):
         """Beside those of `tercet up`, and with their way into the cluster."""
         with open(f"/proc/{self.cluster.pid('g1')}/cmdline", encoding="utf-8") as file:
             shared = [word for word in file.read().split("\0")
-                      if word.startswith(("--etcd=", "--credentials="))]
+                      if word.startswith("--etcd=")]
+        secrets = self.cluster.folder / "credentials"
+        tercet("credentials", "--dir", secrets, "--node", "gateway:edge@edge")
+        shared.append(f"--credentials={secrets}/nodes/edge")
         process = subprocess.Popen([TERCET, "gateway", "--id=edge", "--listen=127.0.0.1:0", *shared,
                                     *flags], stderr=subprocess.DEVNULL)
         self.addCleanup(process.wait)

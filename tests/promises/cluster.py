@@ -176,7 +176,7 @@ class Cluster:
 
     def etcd_leader(self):
         """By etcd's own account. None unless every member answers, and names the same."""
-        keys = self.folder / "credentials" / "machines" / "local"
+        keys = self.folder / "credentials" / "nodes" / "e1"
         context = ssl.create_default_context(cafile=keys / "ca.crt")
         context.load_cert_chain(keys / "node.crt", keys / "node.key")
         members, leaders = {}, set()

@@ -73,6 +73,8 @@ Fleet::Fleet(World& world, Narration& narration, Plan plan)
       machines_.push_back({role, fmt::format("{}{}", letter, number + 1),
                            fmt::format("m{}", number % plan_.labels + 1),
                            FakeDisk(world.random.fork())});
+      const Machine& added = machines_.back();
+      world.fabric.certify(added.name, {role, added.name, added.label, kSlots});
     }
   };
   add(Role::kHost, 'h', plan_.hosts);

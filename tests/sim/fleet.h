@@ -10,8 +10,6 @@
 
 namespace tercet::sim {
 
-using cluster::Role;
-
 struct Machine {
   Role role;
   std::string name;

@@ -171,11 +171,12 @@ struct TenantView {
 struct ScrapeTarget {
   struct Labels {
     std::string scheme;
+    std::string path;  // With a viewer's token that only this node takes.
     std::string role;
     std::string node;
     std::string machine;
 
-    TERCET_FIELDS(scheme, role, node, machine)
+    TERCET_FIELDS(scheme, path, role, node, machine)
   };
   std::vector<std::string> targets;
   Labels labels;

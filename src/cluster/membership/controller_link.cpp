@@ -35,7 +35,7 @@ void ControllerLink::send(const ToController& message) {
 bool ControllerLink::is_silent() const { return !answered_ || unanswered_ > kSilentAfterBeats; }
 
 void ControllerLink::connect() {
-  link_ = network_.connect(address_);
+  link_ = network_.connect(address_, any_node(Role::kController));
   link_->start({.on_message = [this](SharedBytes message) { receive(message); },
                 .on_close =
                     [this] {

@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "common/base/identity.h"
 #include "common/model/assignment.h"
 #include "common/model/holding.h"
 #include "common/runtime/store.h"
@@ -14,8 +15,6 @@
 namespace tercet::cluster {
 
 constexpr uint32_t kLinkFormat = 4;
-
-enum class Role : uint8_t { kHost, kGateway, kController };
 
 // A host's silence alone sets off nothing, so the many hosts need not be quick.
 constexpr Duration heartbeat_period(Role role) { return role == Role::kHost ? 500ms : 100ms; }

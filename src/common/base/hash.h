@@ -22,5 +22,7 @@ uint64_t checksum(ByteView bytes, uint64_t seed = 0);
 
 // 32 raw bytes.
 Bytes sha256(ByteView bytes);
+// HMAC-SHA-256: only those who have the key can make it.
+Bytes keyed_hash(ByteView key, ByteView bytes);
 
 }  // namespace tercet

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "common/base/bytes.h"
+#include "common/base/identity.h"
 #include "common/base/ids.h"
 #include "common/base/result.h"
 
@@ -24,12 +25,17 @@ class Link {
 
   virtual ~Link() = default;
 
-  // Must be called once, before control returns to the loop.
+  // Must be called before control returns to the loop. May be called again, to hand the link on.
   virtual void start(Handler handler) = 0;
   // Never blocks and never refuses, even while connecting: the sender watches backlog().
   virtual void send(Bytes message) = 0;
   // Bytes given to send() that the kernel has not yet taken.
   virtual size_t backlog() const = 0;
+
+  // Who the other end has proved to be. Null in a cluster without TLS, where nobody proves
+  // anything, and on a link that was dialled until it is connected.
+  virtual const NodeIdentity* peer() const = 0;
+  bool peer_may_be(const PeerCheck& check) const { return !peer() || check(*peer()); }
 };
 
 // Destroying a listener stops it.
@@ -46,7 +52,8 @@ class Network {
 
   virtual ~Network() = default;
   virtual Result<std::unique_ptr<Listener>> listen(const Address& address, OnAccept on_accept) = 0;
-  virtual std::unique_ptr<Link> connect(const Address& address) = 0;
+  // If another node than the `expected` answers, the link closes and has sent it nothing.
+  virtual std::unique_ptr<Link> connect(const Address& address, PeerCheck expected) = 0;
 };
 
 }  // namespace tercet

@@ -152,6 +152,7 @@ void FailureDetector::receive(uint64_t number, const SharedBytes& message) {
   }
   connection.heard_at = context_.loop.now();
   if (const auto* hello = std::get_if<Hello>(&*decoded)) {
+    if (!connection.link->peer_may_be(the_node(hello->role, hello->id))) return close(number);
     if (hello->format == kLinkFormat) return greet(connection, *hello);
     context_.log(fmt::format("{} speaks format {} and this controller {}: run the same release",
                              hello->id, hello->format, kLinkFormat));

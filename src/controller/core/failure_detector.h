@@ -15,8 +15,6 @@
 
 namespace tercet::controller {
 
-using cluster::Role;
-
 class FailureDetector {
  public:
   // Called only during a term, and only of registered processes.

@@ -110,12 +110,17 @@ struct GuestYields {
   bool operator==(const GuestYields&) const = default;
 };
 
+struct AdminPort {
+  std::string node;
+  std::string url;
+};
+
 struct GuestStatus {
   GuestSpec spec;  // Its seed is secret: show it to nobody.
   Assignment assignment;
   std::string gateway_url;
-  Address gateway_admin;
-  std::vector<Address> voter_admins;  // Of the hosts whose replicas vote.
+  AdminPort gateway_admin;
+  std::vector<AdminPort> voter_admins;  // Of the hosts whose replicas vote.
   bool displaced = false;  // Its tenant has a dedicated gateway, but it is on a shared one.
   GuestState state = GuestState::kRecovering;
   std::string reason;                   // It may name hosts, so it is not for tenants,

@@ -31,7 +31,7 @@ GuestStatus StatusReporter::describe(const Guest& guest) const {
   const auto gateway = state_.gateways().find(assignment.gateway);
   if (gateway != state_.gateways().end()) {
     status.gateway_url = gateway->second.url;
-    status.gateway_admin = gateway->second.admin;
+    status.gateway_admin = {gateway->second.id, gateway->second.admin};
     status.displaced = !guest.tenant().empty() && gateway->second.tenant.empty() &&
                        std::ranges::any_of(state_.gateways(), [&](const auto& entry) {
                          return entry.second.tenant == guest.tenant();
@@ -66,7 +66,7 @@ GuestStatus StatusReporter::describe(const Guest& guest) const {
                                                                : *replica);
     const auto host = state_.hosts().find(member.host);
     if (host != state_.hosts().end() && status.replicas.back().state == ReplicaState::kVoting) {
-      status.voter_admins.push_back(host->second.admin);
+      status.voter_admins.push_back({host->second.id, host->second.admin});
     }
   }
   return status;

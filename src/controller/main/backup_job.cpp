@@ -2,7 +2,6 @@
 
 #include "cluster/api/backup_file.h"
 #include "common/runtime/offload.h"
-#include "platform/http/headers.h"
 
 namespace tercet::controller {
 namespace {
@@ -41,7 +40,7 @@ void BackupJob::order_snapshot() {
   if (!guest) return finish(tl::unexpected(guest.error()));
   if (guest->spec.id != guest_.spec.id) return finish(no_such_guest(guest_.spec.name));
   guest_ = *guest;
-  send("POST", fmt::format("{}/v1/hosted/{}/snapshot", guest_.gateway_admin, guest_.spec.id),
+  send(guest_.gateway_admin, "POST", fmt::format("/v1/hosted/{}/snapshot", guest_.spec.id),
        json::print(order_), kNodeTimeout, [this](const Response& answer) {
          const auto order = json::parse<api::SnapshotOrder>(answer.body);
          if (answer.status != 200 || !order)
@@ -55,7 +54,7 @@ void BackupJob::ask_for_export() {
   if (guest_.voter_admins.empty()) return try_again("none of its replicas votes");
   host_ = guest_.voter_admins[attempts_ % guest_.voter_admins.size()];
   order_.revision = guest_.spec.revision;
-  send("POST", fmt::format("{}/v1/hosted/{}/export", host_, guest_.spec.id), json::print(order_),
+  send(host_, "POST", fmt::format("/v1/hosted/{}/export", guest_.spec.id), json::print(order_),
        kExportTimeout, [this](const Response& answer) {
          if (answer.status == 413) {
            return finish(
@@ -69,6 +68,7 @@ void BackupJob::ask_for_export() {
          }
          const auto parcel = json::parse<api::Parcel>(answer.body);
          if (answer.status != 200 || !parcel) return try_again("no host has stored its snapshot");
+         if (parcel->size > kMaxExportedState) return try_again("a host offered too large a state");
          parcel_ = *parcel;
          state_.clear();
          state_.reserve(parcel_.size);
@@ -82,8 +82,8 @@ void BackupJob::download() {
     return modules_.fetch(guest_.spec.module,
                           [this](SharedBytes wasm) { assemble(std::move(wasm)); });
   }
-  send("GET", fmt::format("{}/v1/exports/{}.{}", host_, parcel_.id, state_.size()), {},
-       kNodeTimeout, [this](const Response& answer) {
+  send(host_, "GET", fmt::format("/v1/exports/{}.{}", parcel_.id, state_.size()), {}, kNodeTimeout,
+       [this](const Response& answer) {
          if (answer.status != 200 || answer.body.empty())
            return try_again("a host did not send its state");
          state_ += answer.body;
@@ -100,13 +100,10 @@ void BackupJob::assemble(SharedBytes wasm) {
       lifetime_.guard([this](Bytes file) { finish(std::move(file)); }));
 }
 
-void BackupJob::send(const char* method, const std::string& url, ByteView body, Duration timeout,
+void BackupJob::send(const AdminPort& to, const char* method, const std::string& path,
+                     ByteView body, Duration timeout,
                      std::function<void(const Response&)> on_answer) {
-  Bytes headers;
-  if (!node_.operator_token().empty()) {
-    http::append_header(headers, "Authorization", "Bearer " + node_.operator_token());
-  }
-  nodes_.send({method, url, headers, body}, timeout,
+  nodes_.send({method, to.url + path, node_.headers_for(to.node), body}, timeout,
               lifetime_.guard([on_answer = std::move(on_answer)](const Result<Response>& answer) {
                 on_answer(answer.value_or(Response{}));
               }));

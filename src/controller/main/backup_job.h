@@ -25,8 +25,8 @@ class BackupJob {
   void ask_for_export();
   void download();
   void assemble(SharedBytes wasm);
-  void send(const char* method, const std::string& url, ByteView body, Duration timeout,
-            std::function<void(const Response&)> on_answer);
+  void send(const AdminPort& to, const char* method, const std::string& path, ByteView body,
+            Duration timeout, std::function<void(const Response&)> on_answer);
   void try_again(std::string why);
   void finish(Outcome<Bytes> outcome) { Done<Bytes>(std::move(done_))(std::move(outcome)); }
 
@@ -40,7 +40,7 @@ class BackupJob {
   GuestStatus guest_;
   api::SnapshotOrder order_;
   size_t attempts_ = 0;
-  Address host_;
+  AdminPort host_;
   api::Parcel parcel_;
   Bytes state_;
   std::string trouble_ = "it took too long";

@@ -97,9 +97,9 @@ Result<> run_controller(const ControllerProcessOptions& options) {
   const size_t largest_request = kMaxModuleSize * 3 / 2;
   // Each check of a module holds a thread, and status must not queue behind those.
   const unsigned bulk_threads = AdmissionQueue::kMaxRunning + 2;
-  return node::Node::run<ControllerRole>(
-      options,
-      {.role = "controller", .bulk_threads = bulk_threads, .largest_request = largest_request});
+  return node::Node::run<ControllerRole>(options, {.role = Role::kController,
+                                                   .bulk_threads = bulk_threads,
+                                                   .largest_request = largest_request});
 }
 
 }  // namespace tercet::controller

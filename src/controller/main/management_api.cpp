@@ -43,7 +43,8 @@ void ManagementApi::add_viewer_routes() {
       [this](const node::Exchange& exchange) { relay(exchange, "deadlines"); });
   add("GET", "/v1/targets", node::Audience::kViewersToo, [this](const node::Exchange& exchange) {
     const Outcome<Status> status = controller_.status();
-    status ? exchange.reply(scrape_targets(*status)) : refuse(exchange, status.error());
+    if (!status) return refuse(exchange, status.error());
+    exchange.reply(scrape_targets(*status, std::bind_front(&node::Node::token_for, &node_)));
   });
   add("GET", "/page/*", node::Audience::kViewersToo, send_page_file);
 }
@@ -287,12 +288,9 @@ void ManagementApi::relay(const node::Exchange& exchange, const char* topic) {
   const Outcome<GuestStatus> guest = find_guest(exchange);
   if (!guest) return refuse(exchange, guest.error());
 
-  Bytes headers;
-  if (!node_.operator_token().empty()) {
-    http::append_header(headers, "Authorization", "Bearer " + node_.operator_token());
-  }
-  const std::string url =
-      fmt::format("{}/v1/hosted/{}/{}", guest->gateway_admin, guest->spec.id, topic);
+  const AdminPort& gateway = guest->gateway_admin;
+  const Bytes headers = node_.headers_for(gateway.node);
+  const std::string url = fmt::format("{}/v1/hosted/{}/{}", gateway.url, guest->spec.id, topic);
   gateways_.send({"GET", url, headers}, kGatewayTimeout, [exchange](const Result<Response>& got) {
     if (got && got->status == 200) return exchange.reply_bytes("application/json", got->body);
     exchange.refuse_for_now("the guest's gateway does not answer for it: try again");

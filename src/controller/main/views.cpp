@@ -6,6 +6,7 @@
 #include <map>
 
 #include "cluster/api/names.h"
+#include "cluster/api/tokens.h"
 #include "cluster/api/views.h"
 
 namespace tercet::controller {
@@ -183,13 +184,16 @@ api::ClusterView view(const Status& status, const Timing& usual) {
 }
 
 // Nodes that are down are listed too, so that Prometheus misses them.
-std::vector<api::ScrapeTarget> scrape_targets(const Status& status) {
+std::vector<api::ScrapeTarget> scrape_targets(
+    const Status& status, const std::function<std::string(const std::string& node)>& token_for) {
   std::vector<api::ScrapeTarget> targets;
   const auto add = [&](const char* role, const auto& nodes) {
     for (const auto& node : nodes) {
       const cluster::NodeRecord& record = node.record;
       const std::pair<std::string, std::string> url = absl::StrSplit(record.admin, "://");
-      targets.push_back({{url.second}, {url.first, role, record.id, record.machine}});
+      const std::string path =
+          fmt::format("{}{}/metrics", api::kViewPrefix, api::viewer_token(token_for(record.id)));
+      targets.push_back({{url.second}, {url.first, path, role, record.id, record.machine}});
     }
   };
   add("controller", status.controllers);

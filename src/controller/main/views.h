@@ -18,7 +18,8 @@ api::GuestView view(const GuestStatus& guest);
 // `usual` is the timing that a tenant's new guests get.
 api::ClusterView view(const Status& status, const Timing& usual = {});
 
-std::vector<api::ScrapeTarget> scrape_targets(const Status& status);
+std::vector<api::ScrapeTarget> scrape_targets(
+    const Status& status, const std::function<std::string(const std::string& node)>& token_for);
 
 // One host can pause a guest, or make it slow to start. So a tenant is told of no pause, and its
 // guest is "starting" for as long as its deployment is `unanswered`.

@@ -35,12 +35,10 @@ bool speaks_of_its_seats(const Guest& guest) {
 
 }  // namespace
 
-NodeStatus Health::status_of(const HostId& id) const {
-  return heartbeats_(cluster::Role::kHost, id.value);
-}
+NodeStatus Health::status_of(const HostId& id) const { return heartbeats_(Role::kHost, id.value); }
 
 NodeStatus Health::status_of(const GatewayId& id) const {
-  return heartbeats_(cluster::Role::kGateway, id.value);
+  return heartbeats_(Role::kGateway, id.value);
 }
 
 void Health::hear(const Guest& guest, RealTime now) {

@@ -20,7 +20,7 @@ namespace tercet::controller {
 class Health {
  public:
   // What the failure detector says of a node.
-  using Heartbeats = std::function<NodeStatus(cluster::Role, const std::string& id)>;
+  using Heartbeats = std::function<NodeStatus(Role, const std::string& id)>;
   // How lately a host or its machine was accused. A slow host that has been emptied would
   // otherwise be the first choice for the next replica.
   enum class Suspicion { kNone, kPast, kPresent };

@@ -31,7 +31,7 @@ HostLinks::Channel& HostLinks::channel_to(const Member& member) {
   Channel& channel = channels_[member];
   if (channel.link) return channel;
   channel.member = member;
-  channel.link = network_.connect(member.address);
+  channel.link = network_.connect(member.address, the_node(Role::kHost, member.host.value));
   channel.link->start({[this, &channel](SharedBytes frame) { on_frame(channel, frame); },
                        [this, &channel] { close(channel); }});
   channel.link->send(protocol::encode_hello({.to = member.host}));

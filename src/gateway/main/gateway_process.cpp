@@ -362,7 +362,7 @@ class GatewayRole final : public node::NodeRole {
 Result<> run_gateway(const GatewayProcessOptions& options) {
   net::reserve_descriptors(kDescriptors);
   // A gateway lists every guest, which takes etcd a while, and no failover waits for that.
-  return node::Node::run<GatewayRole>(options, {.role = "gateway", .etcd_hedge_after = 500ms});
+  return node::Node::run<GatewayRole>(options, {.role = Role::kGateway, .etcd_hedge_after = 500ms});
 }
 
 }  // namespace tercet::gateway

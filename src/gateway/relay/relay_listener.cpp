@@ -16,6 +16,7 @@ void RelayListener::announce_leaving() {
 }
 
 void RelayListener::accept(std::unique_ptr<Link> link) {
+  if (!link->peer_may_be(any_node(Role::kGateway))) return;
   const uint64_t caller = ++accepted_;
   const auto on_message = [this, caller](const RelayMessage& message, const SharedBytes&) {
     if (const auto* request = std::get_if<PassedRequest>(&message)) take(caller, *request);

@@ -33,7 +33,7 @@ bool RelayPeer::prepare() {
     if (const auto* answer = std::get_if<PassedAnswer>(&message)) take_answer(*answer, owner);
   };
   link_ = std::make_unique<RelayLink>(
-      loop_, network_.connect(address_), allowance_,
+      loop_, network_.connect(address_, any_node(Role::kGateway)), allowance_,
       RelayLink::Handler{on_message, [this] { lose_link(); }, on_usable_});
   return false;
 }

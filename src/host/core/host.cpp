@@ -175,6 +175,7 @@ bool Host::greet(Connections::iterator connection, const SharedBytes& message) {
     return false;
   }
   if (!hello->snapshot) {
+    if (!connection->link->peer_may_be(any_node(Role::kGateway))) return false;
     connection->gateway.emplace(loop_, *connection->link, counters_.frames_sent);
     return true;
   }

@@ -77,7 +77,7 @@ void Download::try_next_supplier() {
   checkpoint_.reset();
   parts_queued_ = 0;
   import_ = snapshots_.begin_import(spec_);
-  link_ = network_.connect(supplier.address);
+  link_ = network_.connect(supplier.address, the_node(Role::kHost, supplier.host.value));
   link_->start({[this](SharedBytes message) { on_message(std::move(message)); },
                 [this] { try_next_supplier(); }});
   link_->send(protocol::encode_hello({supplier.host, {{spec_.id, order_.at_least}}}));

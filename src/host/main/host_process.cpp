@@ -175,7 +175,7 @@ class HostRole final : public node::NodeRole {
 Result<> run_host(const HostProcessOptions& options) {
   // Hosts are many, and the controller tells one whose watch has stalled, so they seldom ask.
   return node::Node::run<HostRole>(
-      options, {.role = "host", .guest_threads = options.threads, .etcd_probe_interval = 30s});
+      options, {.role = Role::kHost, .guest_threads = options.threads, .etcd_probe_interval = 30s});
 }
 
 }  // namespace tercet::host

@@ -1,8 +1,10 @@
 #include "node/core/credentials.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <sys/random.h>
 
+#include "cluster/api/tokens.h"
 #include "cluster/membership/records.h"
 #include "common/base/check.h"
 #include "common/base/files.h"
@@ -15,6 +17,27 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kTokenFile = "operator.token";
+constexpr const char* kOperatorsFile = "operator.hashes";
+constexpr const char* kViewersFile = "viewer.hashes";
+constexpr const char* kKeyToNodesFile = "nodes.key";
+
+Result<std::string> read_secret(const fs::path& file) {
+  Result<Bytes> secret = read_file(file);
+  if (!secret) return fail("{}. `tercet credentials` makes it", secret.error().message);
+  absl::StripAsciiWhitespace(&*secret);
+  if (secret->empty()) return fail("{} is empty", file.string());
+  return secret;
+}
+
+Result<std::set<std::string>> read_hashes(const fs::path& file) {
+  return read_secret(file).map([](const std::string& lines) -> std::set<std::string> {
+    return absl::StrSplit(lines, '\n', absl::SkipEmpty());
+  });
+}
+
+Result<> draw_if_missing(const fs::path& file) {
+  return fs::exists(file) ? Result<>() : write_private_file(file, draw_token() + '\n');
+}
 
 Result<> copy_secret(const fs::path& from, const fs::path& to) {
   return read_file(from).and_then(
@@ -33,39 +56,68 @@ std::string hash_token(ByteView token) { return to_hex(sha256(token)); }
 
 net::TlsFiles Credentials::tls_files() const { return net::certificate_files(folder, "node"); }
 
-Result<std::string> Credentials::operator_token() const {
-  Result<Bytes> token = read_file(folder / kTokenFile);
-  if (!token) return fail("{}. `tercet credentials` makes it", token.error().message);
-  absl::StripAsciiWhitespace(&*token);
-  if (token->empty()) return fail("{} is empty", (folder / kTokenFile).string());
-  return token;
+Result<NodeIdentity> Credentials::identity() const {
+  Result<NodeIdentity> node = net::read_identity(tls_files().certificate);
+  if (!node) return fail("{}. `tercet credentials` makes it", node.error().message);
+  return node;
 }
 
-Credentials machine_credentials(const fs::path& cluster_folder, const std::string& machine) {
-  return {cluster_folder / "machines" / machine};
+Result<TokenHashes> Credentials::token_hashes() const {
+  const auto operators = read_hashes(folder / kOperatorsFile);
+  TERCET_TRY(operators);
+  const auto viewers = read_hashes(folder / kViewersFile);
+  TERCET_TRY(viewers);
+  return TokenHashes{*operators, *viewers};
 }
 
-Result<Credentials> issue_credentials(const fs::path& cluster_folder, const std::string& machine,
-                                      std::vector<std::string> addresses) {
-  TERCET_TRY(cluster::check_name("machine", machine));
-  Credentials credentials = machine_credentials(cluster_folder, machine);
-  TERCET_TRY(make_private_folder(cluster_folder));
-  TERCET_TRY(make_private_folder(credentials.folder));
-  if (!fs::exists(cluster_folder / kTokenFile)) {
-    TERCET_TRY(write_private_file(cluster_folder / kTokenFile, draw_token() + '\n'));
+Result<std::string> Credentials::key_to_nodes() const {
+  return read_secret(folder / kKeyToNodesFile);
+}
+
+Result<> Credentials::admit(const NodeIdentity& node,
+                            const std::vector<std::string>& operator_tokens) const {
+  if (node.role == Role::kEtcd) return {};
+  Bytes operators;
+  Bytes viewers;
+  for (const std::string& general : operator_tokens) {
+    for (const std::string& token :
+         {general, api::node_token(api::key_to_nodes(general), node.id)}) {
+      operators += hash_token(token) + '\n';
+      viewers += hash_token(api::viewer_token(token)) + '\n';
+    }
   }
+  TERCET_TRY(write_private_file(folder / kOperatorsFile, operators));
+  TERCET_TRY(write_private_file(folder / kViewersFile, viewers));
+  if (node.role != Role::kController) return {};
+  return write_private_file(folder / kKeyToNodesFile,
+                            api::key_to_nodes(operator_tokens.at(0)) + '\n');
+}
 
-  addresses.insert(addresses.end(), {machine, "localhost", "127.0.0.1", "::1"});
-  const auto issued = net::issue_certificate(cluster_folder, "machine-" + machine, addresses);
-  TERCET_TRY(issued);
-  const net::TlsFiles wanted = credentials.tls_files();
-  TERCET_TRY(copy_secret(issued->authority, wanted.authority));
-  TERCET_TRY(copy_secret(issued->certificate, wanted.certificate));
-  TERCET_TRY(copy_secret(issued->key, wanted.key));
-  TERCET_TRY(copy_secret(cluster_folder / kTokenFile, credentials.folder / kTokenFile));
-  fs::remove(issued->certificate);
-  fs::remove(issued->key);
-  return credentials;
+fs::path ClusterCredentials::authority() const {
+  return net::certificate_files(folder, "").authority;
+}
+
+Result<std::string> ClusterCredentials::operator_token() const {
+  return read_secret(folder / kTokenFile);
+}
+
+Result<> ClusterCredentials::issue(const NodeIdentity& node,
+                                   std::vector<std::string> addresses) const {
+  TERCET_TRY(cluster::check_name(name_of(node.role), node.id));
+  const Credentials credentials = of(node.id);
+  if (const auto earlier = credentials.identity(); earlier && earlier->role != node.role) {
+    return fail("{} is a {}: choose another id", node.id, name_of(earlier->role));
+  }
+  TERCET_TRY(make_private_folder(folder));
+  TERCET_TRY(make_private_folder(credentials.folder));
+  TERCET_TRY(draw_if_missing(folder / kTokenFile));
+  const Result<std::string> token = operator_token();
+  TERCET_TRY(token);
+  TERCET_TRY(credentials.admit(node, {*token}));
+
+  addresses.insert(addresses.end(), {"localhost", "127.0.0.1", "::1"});
+  TERCET_TRY(net::certify_node(folder, node, addresses, credentials.tls_files()));
+  return copy_secret(authority(), credentials.tls_files().authority);
 }
 
 }  // namespace tercet::node

@@ -1,17 +1,19 @@
 // A cluster's secrets, each readable by its owner only:
 //
 //   ca.crt, ca.key, operator.token    stay with the operator
-//   machines/NAME/                    goes to that machine, for its nodes' --credentials:
-//     ca.crt, node.crt, node.key, operator.token
-//
-// A node has the operator's token because its key, which etcd accepts, is worth as much anyway.
+//   nodes/ID/                         goes to that node's machine, for its --credentials:
+//     ca.crt, node.crt, node.key      the certificate says who it is
+//     operator.hashes, viewer.hashes  of the tokens that its admin port takes, one on each line
+//     nodes.key                       only a controller's: see cluster/api/tokens.h
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "common/base/bytes.h"
+#include "common/base/identity.h"
 #include "common/base/result.h"
 #include "platform/net/tls.h"
 
@@ -21,21 +23,35 @@ std::string draw_token();
 // What is stored and compared in a token's place.
 std::string hash_token(ByteView token);
 
-// The folder of one machine.
+// Whom an admin port lets in. With no operators, every caller is one.
+struct TokenHashes {
+  std::set<std::string> operators;
+  std::set<std::string> viewers;
+};
+
+// The folder of one node.
 struct Credentials {
   std::filesystem::path folder;
 
   net::TlsFiles tls_files() const;
-  Result<std::string> operator_token() const;
+  Result<NodeIdentity> identity() const;
+  Result<TokenHashes> token_hashes() const;
+  Result<std::string> key_to_nodes() const;
+
+  // The node takes each of these and what is derived from it, and a controller uses the first.
+  Result<> admit(const NodeIdentity& node, const std::vector<std::string>& operator_tokens) const;
 };
 
-Credentials machine_credentials(const std::filesystem::path& cluster_folder,
-                                const std::string& machine);
+// The operator's folder.
+struct ClusterCredentials {
+  std::filesystem::path folder;
 
-// Certifies the machine for its name, `addresses` and loopback. The cluster's authority and token
-// are made if they are missing.
-Result<Credentials> issue_credentials(const std::filesystem::path& cluster_folder,
-                                      const std::string& machine,
-                                      std::vector<std::string> addresses);
+  std::filesystem::path authority() const;
+  Result<std::string> operator_token() const;
+  Credentials of(const std::string& node) const { return {folder / "nodes" / node}; }
+
+  // Certifies the node for `addresses` and loopback. What the cluster lacks is made first.
+  Result<> issue(const NodeIdentity& node, std::vector<std::string> addresses) const;
+};
 
 }  // namespace tercet::node

@@ -6,11 +6,13 @@
 #include <ctime>
 #include <fstream>
 
+#include "cluster/api/tokens.h"
 #include "cluster/membership/uplink.h"
 #include "node/core/credentials.h"
 #include "node/core/injection.h"
 #include "node/core/restart.h"
 #include "platform/etcd/etcd_store.h"
+#include "platform/http/headers.h"
 #include "platform/net/address.h"
 
 namespace tercet::node {
@@ -29,6 +31,16 @@ uint64_t resident_bytes() {
   return resident_pages * ::sysconf(_SC_PAGESIZE);
 }
 
+// Other nodes would refuse it, and could not tell it why.
+Result<> agree_with_certificate(NodeOptions& options, Role role) {
+  const Result<NodeIdentity> certified = Credentials{options.credentials}.identity();
+  TERCET_TRY(certified);
+  if (options.machine.empty()) options.machine = certified->machine;
+  if (*certified == NodeIdentity{role, options.id, options.machine, certified->slots}) return {};
+  return fail("{} is for the {} {} on {}. Make this node its own with `tercet credentials`",
+              options.credentials, name_of(certified->role), certified->id, certified->machine);
+}
+
 }  // namespace
 
 std::string this_machine() {
@@ -43,15 +55,16 @@ std::string reachable_name(const std::string& host) {
 
 Node::Node(NodeOptions options, const Settings& settings)
     : options_(std::move(options)),
-      role_name_(settings.role),
-      log_(settings.role, options_.id),
+      role_name_(name_of(settings.role)),
+      log_(role_name_, options_.id),
       loop_({.guest_threads = settings.guest_threads, .bulk_threads = settings.bulk_threads}),
       incarnation_(cluster::draw_incarnation(loop_)) {}
 
 Result<std::unique_ptr<Node>> Node::open(NodeOptions options, const Settings& settings) {
-  TERCET_TRY(cluster::check_name(settings.role, options.id));
+  TERCET_TRY(cluster::check_name(name_of(settings.role), options.id));
   Result<net::HostPort> listen = net::parse_address(options.listen);
   TERCET_TRY(listen);
+  if (!options.credentials.empty()) TERCET_TRY(agree_with_certificate(options, settings.role));
   if (options.machine.empty()) options.machine = this_machine();
   if (options.admin.empty()) {
     if (listen->port != 0) ++listen->port;
@@ -60,7 +73,7 @@ Result<std::unique_ptr<Node>> Node::open(NodeOptions options, const Settings& se
 
   std::unique_ptr<Node> node(new Node(std::move(options), settings));
   TERCET_TRY(node->join_network(settings));
-  TERCET_TRY(node->open_admin_port(settings.largest_request));
+  TERCET_TRY(node->open_admin_port(settings));
   return node;
 }
 
@@ -95,17 +108,19 @@ Result<> Node::join_network(const Settings& settings) {
   return {};
 }
 
-Result<> Node::open_admin_port(size_t largest_request) {
+Result<> Node::open_admin_port(const Settings& settings) {
   TERCET_TRY(check_exposure(options_.admin, uses_tls(), "--credentials"));
   const Credentials credentials{options_.credentials};
-  if (!options_.credentials.empty()) {
-    const Result<std::string> token = credentials.operator_token();
-    TERCET_TRY(token);
-    operator_token_ = *token;
+  const auto hashes = options_.credentials.empty() ? TokenHashes{} : credentials.token_hashes();
+  TERCET_TRY(hashes);
+  router_.emplace(*hashes);
+  if (!options_.credentials.empty() && settings.role == Role::kController) {
+    const Result<std::string> key = credentials.key_to_nodes();
+    TERCET_TRY(key);
+    key_to_nodes_ = *key;
   }
-  router_.emplace(operator_token_);
 
-  http::Server::Options server{.limits = {.body = largest_request, .connections = 1024}};
+  http::Server::Options server{.limits = {.body = settings.largest_request, .connections = 1024}};
   // On loopback there is nobody to overhear the token, and browsers are spared a warning.
   if (uses_tls() && !net::is_loopback(options_.admin)) {
     const net::TlsFiles files = credentials.tls_files();
@@ -121,6 +136,17 @@ Result<> Node::open_admin_port(size_t largest_request) {
   admin_ = std::move(*admin);
   admin_url_ = (server.tls ? "https://" : "http://") + advertised(admin_->address());
   return {};
+}
+
+std::string Node::token_for(const std::string& node) const {
+  return key_to_nodes_.empty() ? "" : api::node_token(key_to_nodes_, node);
+}
+
+Bytes Node::headers_for(const std::string& node) const {
+  Bytes headers;
+  const std::string token = token_for(node);
+  if (!token.empty()) http::append_header(headers, "Authorization", "Bearer " + token);
+  return headers;
 }
 
 Result<> Node::check_exposure(const Address& address, bool is_protected,

@@ -41,7 +41,7 @@ class NodeRole {
 class Node {
  public:
   struct Settings {
-    std::string role;
+    Role role = Role::kHost;
     unsigned guest_threads = 0;
     unsigned bulk_threads = net::EventLoop::Options{}.bulk_threads;
     Duration etcd_probe_interval = 2s;
@@ -81,13 +81,15 @@ class Node {
 
   // For asking etcd and other nodes' admin ports.
   std::shared_ptr<net::Tls> client_tls() const { return client_tls_; }
-  const std::string& operator_token() const { return operator_token_; }
+  // Only a controller has these. Empty if it has no credentials.
+  std::string token_for(const std::string& node) const;
+  Bytes headers_for(const std::string& node) const;
 
  private:
   Node(NodeOptions options, const Settings& settings);
 
   Result<> join_network(const Settings& settings);
-  Result<> open_admin_port(size_t largest_request);
+  Result<> open_admin_port(const Settings& settings);
   bool uses_tls() const { return !options_.credentials.empty() && !options_.no_tls; }
 
   Result<> serve(NodeRole& role);
@@ -100,7 +102,7 @@ class Node {
   const Logger log_;
   net::EventLoop loop_;
   const uint64_t incarnation_;
-  std::string operator_token_;
+  std::string key_to_nodes_;
   std::shared_ptr<net::Tls> client_tls_;
   std::unique_ptr<net::Faults> faults_;
   std::unique_ptr<net::TcpNetwork> network_;

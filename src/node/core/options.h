@@ -10,13 +10,13 @@ namespace tercet::node {
 
 struct NodeOptions {
   std::string id;
-  std::string machine;  // Empty for this machine's name.
+  std::string machine;  // Empty for what its certificate says, or else this machine's name.
   Address listen;
   Address admin;          // Empty for the port after `listen`'s.
   std::string advertise;  // The name by which others reach it. Empty for the one listened on.
   std::vector<std::string> etcd;
-  std::string credentials;  // A machine's folder: see credentials.h.
-  bool no_tls = false;      // Takes only the token from the credentials.
+  std::string credentials;  // The node's folder: see credentials.h.
+  bool no_tls = false;      // Takes only the tokens from the credentials.
   bool insecure = false;    // May listen beyond loopback in the clear, or with no token.
   bool allow_inject = false;
   std::string record_dir;  // Empty to refuse to record.

@@ -1,7 +1,6 @@
 #include "node/core/router.h"
 
-#include "cluster/api/viewer.h"
-#include "node/core/credentials.h"
+#include "cluster/api/tokens.h"
 #include "platform/http/headers.h"
 
 #include "common/runtime/offload.h"
@@ -39,10 +38,6 @@ void Exchange::refuse_for_now(ByteView detail) const {
   responder.send_problem(503, detail, "Retry-After: 1\r\n");
 }
 
-Router::Router(const std::string& operator_token)
-    : operator_hash_(operator_token.empty() ? "" : hash_token(operator_token)),
-      viewer_hash_(hash_token(api::viewer_token(operator_token))) {}
-
 void Router::add(std::string method, std::string pattern, Handler handler, Audience audience) {
   routes_.push_back({std::move(method), std::move(pattern), std::move(handler), audience});
 }
@@ -55,18 +50,19 @@ std::vector<std::string> Router::describe() const {
 
 // Only hashes are compared, so the time that it takes tells nothing of a token.
 std::optional<Router::Caller> Router::identify(ByteView headers, ByteView& path) const {
+  const bool is_open = hashes_.operators.empty();
   if (path.starts_with(api::kViewPrefix)) {
     path.remove_prefix(api::kViewPrefix.size());
     const ByteView token = path.substr(0, path.find('/'));
     path.remove_prefix(token.size());
-    if (hash_token(token) != viewer_hash_) return std::nullopt;
+    if (!is_open && !hashes_.viewers.contains(hash_token(token))) return std::nullopt;
     return Caller{.is_viewer = true};
   }
   const std::optional<ByteView> token = http::bearer_token(headers);
-  if (!token) return operator_hash_.empty() ? std::optional(Caller{}) : std::nullopt;
+  if (!token) return is_open ? std::optional(Caller{}) : std::nullopt;
   const std::string hash = hash_token(*token);
-  if (hash == operator_hash_) return Caller{};
-  if (hash == viewer_hash_) return Caller{.is_viewer = true};
+  if (hashes_.operators.contains(hash)) return Caller{};
+  if (hashes_.viewers.contains(hash)) return Caller{.is_viewer = true};
   const auto tenant = find_tenant_ ? find_tenant_(hash) : std::nullopt;
   return tenant ? std::optional(Caller{.tenant = tenant}) : std::nullopt;
 }

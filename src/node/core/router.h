@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/base/json.h"
+#include "node/core/credentials.h"
 #include "platform/http/server.h"
 
 namespace tercet::node {
@@ -42,7 +43,7 @@ struct Exchange {
   }
 };
 
-// The operator may use every route. For viewers, see cluster/api/viewer.h.
+// The operator may use every route. For viewers, see cluster/api/tokens.h.
 enum class Audience { kOperator, kTenantsToo, kViewersToo, kTenantsAndViewersToo };
 
 class Router {
@@ -50,8 +51,7 @@ class Router {
   using Handler = std::function<void(const Exchange&)>;
   using FindTenant = std::function<std::optional<std::string>(const std::string& token_hash)>;
 
-  // With an empty token, every caller is the operator.
-  explicit Router(const std::string& operator_token);
+  explicit Router(TokenHashes hashes) : hashes_(std::move(hashes)) {}
 
   // One segment of `pattern` may be *.
   void add(std::string method, std::string pattern, Handler handler,
@@ -81,8 +81,7 @@ class Router {
   // Takes a viewer's token off the front of `path`, if it is there.
   std::optional<Caller> identify(ByteView headers, ByteView& path) const;
 
-  std::string operator_hash_;
-  std::string viewer_hash_;
+  TokenHashes hashes_;
   FindTenant find_tenant_;
   std::vector<Route> routes_;
 };

@@ -5,6 +5,7 @@
 
 #include "common/base/files.h"
 #include "platform/net/openssl.h"
+#include "platform/net/subject.h"
 
 namespace tercet::net {
 namespace {
@@ -32,16 +33,6 @@ bool set_random_serial(X509* certificate) {
          BN_to_ASN1_INTEGER(serial.get(), X509_get_serialNumber(certificate));
 }
 
-// There is no common name: with authentication on, etcd's JSON gateway refuses a client that has
-// one.
-bool set_subject(X509* certificate, const std::string& name) {
-  const auto add = [&](const char* field, const char* text) {
-    return X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), field, MBSTRING_UTF8,
-                                      reinterpret_cast<const unsigned char*>(text), -1, -1, 0);
-  };
-  return add("O", "Tercet") && add("OU", name.c_str());
-}
-
 bool add_extensions(X509* certificate, X509* issuer,
                     const std::vector<CertificateExtension>& extensions) {
   X509V3_CTX context{};
@@ -55,8 +46,8 @@ bool add_extensions(X509* certificate, X509* issuer,
 }
 
 // Signs it itself if there is no issuer.
-Result<Identity> create(const std::string& name,
-                        const std::vector<CertificateExtension>& extensions,
+template <class Subject>
+Result<Identity> create(const Subject& subject, const std::vector<CertificateExtension>& extensions,
                         const Identity* issuer) {
   Identity made{Key(EVP_EC_gen("P-256")), Certificate(X509_new())};
   if (!issuer) issuer = &made;
@@ -64,14 +55,14 @@ Result<Identity> create(const std::string& name,
   // It is valid from yesterday, for machines whose clocks are behind.
   const bool done =
       made.key && certificate && X509_set_version(certificate, X509_VERSION_3) &&
-      set_random_serial(certificate) && set_subject(certificate, name) &&
+      set_random_serial(certificate) && set_subject(certificate, subject) &&
       X509_set_issuer_name(certificate, X509_get_subject_name(issuer->certificate.get())) &&
       X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr) &&
       X509_time_adj_ex(X509_getm_notAfter(certificate), kValidDays, 0, nullptr) &&
       X509_set_pubkey(certificate, made.key.get()) &&
       add_extensions(certificate, issuer->certificate.get(), extensions) &&
       X509_sign(certificate, issuer->key.get(), EVP_sha256());
-  if (!done) return fail("cannot make a certificate for {}: {}", name, take_openssl_error());
+  if (!done) return fail("cannot make a certificate: {}", take_openssl_error());
   return made;
 }
 
@@ -130,6 +121,24 @@ std::string alternative_names(const std::vector<std::string>& hosts) {
   return names;
 }
 
+// etcd's JSON gateway dials its own member, with the server's certificate.
+constexpr char kBothUses[] = "serverAuth,clientAuth";
+
+template <class Subject>
+Result<> issue(const std::filesystem::path& folder, const Subject& subject, const char* uses,
+               const std::vector<std::string>& hosts, const TlsFiles& into) {
+  const Result<Identity> authority = authority_in(folder);
+  TERCET_TRY(authority);
+  std::vector<CertificateExtension> extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
+                                                  {NID_key_usage, "critical,digitalSignature"},
+                                                  {NID_ext_key_usage, uses},
+                                                  {NID_authority_key_identifier, "keyid"}};
+  if (!hosts.empty()) extensions.push_back({NID_subject_alt_name, alternative_names(hosts)});
+  return create(subject, extensions, &*authority).and_then([&](const Identity& made) {
+    return save(made, into);
+  });
+}
+
 }  // namespace
 
 TlsFiles certificate_files(const std::filesystem::path& folder, const std::string& name) {
@@ -140,21 +149,22 @@ TlsFiles certificate_files(const std::filesystem::path& folder, const std::strin
 Result<TlsFiles> issue_certificate(const std::filesystem::path& folder, const std::string& name,
                                    const std::vector<std::string>& hosts) {
   if (name == kAuthorityName) return fail("'{}' is the authority's name: choose another", name);
-  const Result<Identity> authority = authority_in(folder);
-  TERCET_TRY(authority);
-
-  // Both uses: etcd's JSON gateway dials its own member, with the server's certificate.
-  std::vector<CertificateExtension> extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
-                                                  {NID_key_usage, "critical,digitalSignature"},
-                                                  {NID_ext_key_usage, "serverAuth,clientAuth"},
-                                                  {NID_authority_key_identifier, "keyid"}};
-  if (!hosts.empty()) extensions.push_back({NID_subject_alt_name, alternative_names(hosts)});
-  const Result<Identity> identity = create(name, extensions, &*authority);
-  TERCET_TRY(identity);
-
   TlsFiles files = certificate_files(folder, name);
-  TERCET_TRY(save(*identity, files));
+  TERCET_TRY(issue(folder, name, kBothUses, hosts, files));
   return files;
+}
+
+Result<> certify_node(const std::filesystem::path& folder, const NodeIdentity& node,
+                      const std::vector<std::string>& hosts, const TlsFiles& into) {
+  return issue(folder, node, kBothUses, hosts, into);
+}
+
+Result<NodeIdentity> read_identity(const std::filesystem::path& certificate) {
+  const Bio file(BIO_new_file(certificate.c_str(), "r"));
+  const Certificate read(file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr);
+  if (!read) return fail("cannot read {}: {}", certificate.string(), take_openssl_error());
+  if (auto node = identity_in(read.get())) return std::move(*node);
+  return fail("{} names no node", certificate.string());
 }
 
 }  // namespace tercet::net

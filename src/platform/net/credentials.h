@@ -5,16 +5,22 @@
 #include <string>
 #include <vector>
 
+#include "common/base/identity.h"
 #include "common/base/result.h"
 #include "platform/net/tls.h"
 
 namespace tercet::net {
 
 // Writes NAME.crt and NAME.key in `folder`, for `hosts` (DNS names or IP addresses). They serve
-// for a server, a client, a link and an etcd member alike. The authority is the folder's ca.crt
+// for a server and for a client, but not for a link. The authority is the folder's ca.crt
 // and ca.key, which are made if they are missing.
 Result<TlsFiles> issue_certificate(const std::filesystem::path& folder, const std::string& name,
                                    const std::vector<std::string>& hosts);
+
+// The same for a node, whose links it opens. It writes the certificate and the key of `into`.
+Result<> certify_node(const std::filesystem::path& folder, const NodeIdentity& node,
+                      const std::vector<std::string>& hosts, const TlsFiles& into);
+Result<NodeIdentity> read_identity(const std::filesystem::path& certificate);
 
 // Where issue_certificate() puts them.
 TlsFiles certificate_files(const std::filesystem::path& folder, const std::string& name);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "common/base/bytes.h"
+#include "common/base/identity.h"
 #include "platform/net/priority.h"
 
 namespace tercet::net {
@@ -39,6 +40,8 @@ class Stream {
   virtual void set_reading(bool reading) = 0;
   // A hint, which a layer may ignore.
   virtual void join(Party) {}
+  // The node that the other end has proved to be. Only the layer of TLS knows.
+  virtual std::optional<NodeIdentity> peer() const { return std::nullopt; }
   // Tells the peer, after the backlog, that no more will come.
   virtual void finish() = 0;
 };

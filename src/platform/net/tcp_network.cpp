@@ -23,10 +23,13 @@ constexpr size_t kLongestGreeting = 512;
 constexpr Duration kGreetingTimeout = 10s;
 constexpr size_t kMaxStrangers = 1024;
 
+// Shared with the handshake of a link that is dialled, which fills it in.
+using Peer = std::shared_ptr<std::optional<NodeIdentity>>;
+
 class TcpLink final : public Link, private Stream::Reader {
  public:
-  TcpLink(Loop& loop, std::unique_ptr<Stream> stream)
-      : stream_(std::make_unique<SlicedStream>(loop, std::move(stream))) {
+  TcpLink(Loop& loop, std::unique_ptr<Stream> stream, Peer peer)
+      : stream_(std::make_unique<SlicedStream>(loop, std::move(stream))), peer_(std::move(peer)) {
     stream_->start(*this);
   }
 
@@ -42,6 +45,7 @@ class TcpLink final : public Link, private Stream::Reader {
   }
 
   size_t backlog() const override { return stream_ ? stream_->backlog() : 0; }
+  const NodeIdentity* peer() const override { return *peer_ ? &**peer_ : nullptr; }
 
   // For bytes that came before the link had a handler. The stream is read again only after them.
   void receive_soon(Loop& loop, Bytes bytes) {
@@ -57,7 +61,6 @@ class TcpLink final : public Link, private Stream::Reader {
  private:
   void on_bytes(ByteView bytes) override {
     const auto alive = lifetime_.observe();
-    const std::shared_ptr<const Handler> handler = handler_;
     while (fill(length_, sizeof(uint32_t), bytes)) {
       uint32_t length;
       std::memcpy(&length, length_.data(), sizeof length);
@@ -66,6 +69,7 @@ class TcpLink final : public Link, private Stream::Reader {
       // Each message has a buffer of just its size, since its receiver may keep it for long.
       if (!fill(message_, length, bytes)) return;
       length_.clear();
+      const std::shared_ptr<const Handler> handler = handler_;
       handler->on_message(SharedBytes(std::exchange(message_, {})));
       if (alive.expired()) return;
     }
@@ -87,6 +91,7 @@ class TcpLink final : public Link, private Stream::Reader {
   }
 
   std::unique_ptr<SlicedStream> stream_;
+  const Peer peer_;
   std::shared_ptr<const Handler> handler_;  // Shared, to outlive a call that destroys the link.
   Bytes length_;
   Bytes message_;
@@ -101,6 +106,7 @@ class TcpListener final : public Listener {
       : loop_(loop), faults_(faults), on_accept_(std::move(on_accept)) {}
 
   Result<> open(const Address& address, std::shared_ptr<Tls> tls) {
+    checks_peers_ = tls != nullptr;
     auto acceptor =
         Acceptor::open(loop_, address, {std::move(tls), Priority::kUrgent}, [this](auto stream) {
           if (strangers_.size() == kMaxStrangers) strangers_.pop_front();
@@ -150,9 +156,12 @@ class TcpListener final : public Listener {
   void admit(Stranger& stranger, std::string name, Bytes unread) {
     std::unique_ptr<Stream> stream = std::move(stranger.stream);
     strangers_.erase(stranger.place);
+    Peer peer = std::make_shared<Peer::element_type>(stream->peer());
+    if (checks_peers_ && !*peer)
+      return spdlog::warn("refused a link: its certificate is no node's");
     if (faults_)
       stream = faults_->afflict(std::move(name), std::move(stream), std::exchange(unread, {}));
-    auto link = std::make_unique<TcpLink>(loop_, std::move(stream));
+    auto link = std::make_unique<TcpLink>(loop_, std::move(stream), std::move(peer));
     link->receive_soon(loop_, std::move(unread));
     const Network::OnAccept outlives_listener = on_accept_;
     outlives_listener(std::move(link));
@@ -161,6 +170,7 @@ class TcpListener final : public Listener {
   EventLoop& loop_;
   Faults* faults_;
   Network::OnAccept on_accept_;
+  bool checks_peers_ = false;
   std::unique_ptr<Acceptor> acceptor_;
   std::list<Stranger> strangers_;
 };
@@ -173,16 +183,21 @@ Result<std::unique_ptr<Listener>> TcpNetwork::listen(const Address& address, OnA
   return listener;
 }
 
-std::unique_ptr<Link> TcpNetwork::connect(const Address& address) {
-  const auto open = [&loop = loop_, tls = options_.tls, server = parse_address(address)] {
+std::unique_ptr<Link> TcpNetwork::connect(const Address& address, PeerCheck expected) {
+  const Peer peer = std::make_shared<Peer::element_type>();
+  const auto check = [peer, expected = std::move(expected)](const NodeIdentity& node) {
+    return expected(peer->emplace(node));
+  };
+  const auto open = [&loop = loop_, tls = options_.tls, server = parse_address(address), check] {
     if (!server) return failed_stream(loop, server.error());
     std::unique_ptr<Stream> stream = dial(loop, *server, Priority::kUrgent);
-    return tls ? secure_as_client(loop, std::move(stream), *tls, server->host) : std::move(stream);
+    if (!tls) return stream;
+    return secure_as_client(loop, std::move(stream), *tls, server->host, {}, check);
   };
   std::unique_ptr<Stream> stream =
       options_.faults ? options_.faults->afflict(address, open) : open();
   stream->write(fmt::format("{}{}\n", kGreeting, options_.name));
-  return std::make_unique<TcpLink>(loop_, std::move(stream));
+  return std::make_unique<TcpLink>(loop_, std::move(stream), peer);
 }
 
 }  // namespace tercet::net

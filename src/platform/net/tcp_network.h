@@ -22,7 +22,7 @@ class TcpNetwork final : public Network {
   TcpNetwork(EventLoop& loop, Options options) : loop_(loop), options_(std::move(options)) {}
 
   Result<std::unique_ptr<Listener>> listen(const Address& address, OnAccept on_accept) override;
-  std::unique_ptr<Link> connect(const Address& address) override;
+  std::unique_ptr<Link> connect(const Address& address, PeerCheck expected) override;
 
  private:
   EventLoop& loop_;

@@ -11,6 +11,7 @@
 #include "platform/net/openssl.h"
 #include "platform/net/poller.h"
 #include "platform/net/shared_buffer.h"
+#include "platform/net/subject.h"
 #include "platform/net/traffic_secrets.h"
 
 namespace tercet::net {
@@ -109,7 +110,8 @@ class TlsStream final : public Stream, private Stream::Reader {
     SSL_set_accept_state(ssl());
   }
 
-  void connect(const std::string& host, bool check_host, ByteView protocol) {
+  void connect(const std::string& host, bool check_host, ByteView protocol, PeerCheck expected) {
+    expected_ = std::move(expected);
     SSL* session = ssl();
     if (!protocol.empty()) {
       const Bytes list = static_cast<char>(protocol.size()) + Bytes(protocol);
@@ -156,6 +158,10 @@ class TlsStream final : public Stream, private Stream::Reader {
 
   void join(Party party) override { below_->join(party); }
 
+  std::optional<NodeIdentity> peer() const override {
+    return identity_in(SSL_get0_peer_certificate(ssl()));
+  }
+
   void finish() override {
     if (established_ && !failed_) say_farewell();
     if (!stepping_) send_ciphertext();
@@ -191,6 +197,11 @@ class TlsStream final : public Stream, private Stream::Reader {
   // Otherwise what the step finds is reported first: it may be the reason, or the last words.
   bool can_fail_now() const { return !stepping_ || (queue_ && !begun_); }
 
+  bool reached_expected() const {
+    const std::optional<NodeIdentity> node = peer();
+    return node && expected_(*node);
+  }
+
   void on_stepped() {
     stepping_ = false;
     if (failed_) return;
@@ -199,6 +210,7 @@ class TlsStream final : public Stream, private Stream::Reader {
     if (!session_->failure.empty()) return on_error(Bytes(session_->failure));
     const auto alive = lifetime_.observe();
     if (SSL_is_init_finished(ssl())) {
+      if (expected_ && !reached_expected()) return on_error("TLS: another node has that address");
       established_ = true;
       records_ = session_->secrets.take_over_records();
       const bool had_backlog = !early_.empty();
@@ -316,6 +328,7 @@ class TlsStream final : public Stream, private Stream::Reader {
   std::shared_ptr<TlsSession> session_;
   std::unique_ptr<RecordLayer> records_;  // Null while they are OpenSSL's.
   std::shared_ptr<HandshakeQueue> queue_;
+  PeerCheck expected_;
   Stream::Reader* reader_ = nullptr;
   Bytes early_;  // Written during the handshake.
   // What the stream below brought while a step of the handshake ran.
@@ -341,10 +354,10 @@ std::unique_ptr<Stream> secure_as_server(EventLoop& loop, std::unique_ptr<Stream
 }
 
 std::unique_ptr<Stream> secure_as_client(EventLoop& loop, std::unique_ptr<Stream> plain,
-                                         const Tls& tls, const std::string& host,
-                                         ByteView protocol) {
+                                         const Tls& tls, const std::string& host, ByteView protocol,
+                                         PeerCheck expected) {
   auto stream = std::make_unique<TlsStream>(loop, std::move(plain), tls);
-  stream->connect(host, tls.checks_host(), protocol);
+  stream->connect(host, tls.checks_host(), protocol, std::move(expected));
   return stream;
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include "cluster/membership/records.h"
 #include "platform/net/address.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/common.h"
@@ -12,26 +13,40 @@ namespace {
 
 struct CredentialsArguments {
   std::string folder;
-  std::vector<std::string> machines;
+  std::vector<std::string> nodes;
+  uint32_t slots = cluster::HostRecord{}.slots;
   std::vector<std::string> controllers;
   bool json = false;
 };
 
+Result<> issue_one(const node::ClusterCredentials& credentials, const std::string& description,
+                   uint32_t slots) {
+  const std::pair<std::string, std::string> head =
+      absl::StrSplit(description, absl::MaxSplits('@', 1));
+  const std::pair<std::string, std::string> who =
+      absl::StrSplit(head.first, absl::MaxSplits(':', 1));
+  const std::vector<std::string> addresses = absl::StrSplit(head.second, ',');
+  const std::optional<Role> role = role_named(who.first);
+  if (!role || head.second.empty()) {
+    return fail("'{}' is not ROLE:ID@MACHINE, where ROLE is host, gateway, controller or etcd",
+                description);
+  }
+  TERCET_TRY(cluster::check_name("machine", addresses.front()));
+  return credentials.issue({*role, who.second, addresses.front(), *role == Role::kHost ? slots : 0},
+                           addresses);
+}
+
 Result<> issue(const CredentialsArguments& options) {
   for (const std::string& url : options.controllers) TERCET_TRY(net::parse_origin(url));
-  Result<node::Credentials> credentials;
-  for (const std::string& machine : options.machines) {
-    const std::vector<std::string> names = absl::StrSplit(machine, ',');
-    credentials =
-        node::issue_credentials(options.folder, names.front(), {names.begin() + 1, names.end()});
-    TERCET_TRY(credentials);
-  }
+  const node::ClusterCredentials credentials{options.folder};
+  for (const std::string& node : options.nodes)
+    TERCET_TRY(issue_one(credentials, node, options.slots));
   std::string summary = fmt::format(
-      "Copy each folder in {}/machines to its machine, and give it to the nodes as --credentials.",
+      "Copy each folder in {}/nodes to its node's machine alone, and give it as --credentials.",
       options.folder);
   if (!options.controllers.empty()) {
     const auto file = std::filesystem::path(options.folder) / "cluster.json";
-    const auto described = launch::describe_cluster(*credentials, options.controllers);
+    const auto described = launch::describe_cluster(credentials, options.controllers);
     TERCET_TRY(described);
     TERCET_TRY(described->write(file));
     summary += fmt::format(" Give commands --cluster {}.", file.string());
@@ -46,12 +61,16 @@ void add_credentials(Command root) {
   Command command = root.subcommand(
       "credentials", "Make the keys, token and cluster.json for a cluster on real machines");
   auto& options = command.keep<CredentialsArguments>();
-  command.option("--dir", &options.folder, "Where they go. Use it again to add machines")
+  command.option("--dir", &options.folder, "Where they go. Use it again to add nodes")
       .value_name("DIR")
       .required();
-  command.option("--machine", &options.machines, "A machine, with any other names and addresses")
-      .value_name("NAME[,ADDRESS...]")
+  command
+      .option("--node", &options.nodes,
+              "A host, gateway, controller or etcd member, with any other names of its machine")
+      .value_name("ROLE:ID@MACHINE[,ADDRESS...]")
       .required();
+  command.option("--slots", &options.slots, "The most slots that each of these hosts may offer")
+      .between(1, 1000);
   command
       .option("--controller", &options.controllers,
               "Each controller's admin URL, such as https://NAME:7001, for cluster.json")

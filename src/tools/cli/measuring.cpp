@@ -19,14 +19,14 @@ constexpr size_t kDownloadsAtOnce = 8;
 // A machine that is gone refuses nothing, so each of its nodes costs a timeout. They share one.
 std::set<std::string> find_silent(const client::Cluster& cluster,
                                   const std::vector<api::NodeView>& nodes) {
-  std::vector<std::string> doubtful;
+  std::vector<api::NodeView> doubtful;
   for (const api::NodeView& node : nodes) {
-    if (node.state == "down") doubtful.push_back(node.admin_url);
+    if (node.state == "down") doubtful.push_back(node);
   }
   const std::vector<client::Readiness> health = cluster.health(doubtful);
   std::set<std::string> silent;
   for (size_t at = 0; at < doubtful.size(); ++at) {
-    if (health[at] == client::Readiness::kSilent) silent.insert(doubtful[at]);
+    if (health[at] == client::Readiness::kSilent) silent.insert(doubtful[at].admin_url);
   }
   return silent;
 }

@@ -14,13 +14,13 @@ void add_node_options(Command command, node::NodeOptions& options, const std::st
       .value_name("HOST:PORT");
   command.option("--advertise", &options.advertise, "The name by which others reach this machine")
       .value_name("HOST");
-  command.option("--machine", &options.machine,
-                 "Nodes with one label fail together; by default this machine's name");
+  command.option(
+      "--machine", &options.machine,
+      "Nodes with one label fail together; by default its certificate's, or this machine's name");
   command
-      .option("--credentials", &options.credentials,
-              "This machine's folder from `tercet credentials`")
+      .option("--credentials", &options.credentials, "This node's folder from `tercet credentials`")
       .value_name("DIR");
-  command.flag("--no-tls", options.no_tls, "Take only the token from the credentials");
+  command.flag("--no-tls", options.no_tls, "Take only the tokens from the credentials");
   command.flag("--insecure", options.insecure, "Allow unprotected traffic beyond loopback");
   command.flag("--allow-inject", options.allow_inject, "Obey `tercet inject`");
 }

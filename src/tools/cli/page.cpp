@@ -1,4 +1,4 @@
-#include "cluster/api/viewer.h"
+#include "cluster/api/tokens.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/common.h"
 

@@ -1,4 +1,4 @@
-#include "cluster/api/viewer.h"
+#include "cluster/api/tokens.h"
 #include "common/base/files.h"
 #include "node/assets/assets.h"
 #include "tools/cli/commands.h"
@@ -8,17 +8,17 @@ namespace tercet::cli {
 namespace {
 
 // Prometheus takes the files' names as relative to this one, so the folder can be moved.
-// Its discovery, unlike its scraping, does not default the type to Bearer.
+// The viewer's token goes only to controllers, which give it one for each node.
 std::string configuration(const client::ClusterFile& cluster) {
   std::string text = fmt::format(R"(rule_files: [alerts.yml]
 scrape_configs:
   - job_name: tercet
     scrape_interval: 5s
-    authorization: &token {{type: Bearer, credentials_file: viewer.token}}
     tls_config: &tls {{{}}}
     relabel_configs:
       - {{source_labels: [scheme], target_label: __scheme__}}
-      - {{regex: scheme, action: labeldrop}}
+      - {{source_labels: [path], target_label: __metrics_path__}}
+      - {{regex: scheme|path, action: labeldrop}}
     # The controllers list the nodes. Prometheus merges the lists, and keeps the last of each.
     http_sd_configs:
 )",
@@ -26,7 +26,7 @@ scrape_configs:
   for (const std::string& url : cluster.controllers) {
     text += fmt::format(R"(      - url: {}/v1/targets
         refresh_interval: 15s
-        authorization: *token
+        authorization: {{type: Bearer, credentials_file: viewer.token}}
         tls_config: *tls
 )",
                         url);

@@ -32,11 +32,16 @@ std::string path_of(std::string_view collection, std::string_view name,
   return path.append(rest);
 }
 
+Question question_for(const api::NodeView& node, std::string method, const std::string& path,
+                      Bytes body = {}) {
+  return {std::move(method), node.admin_url + path, std::move(body), node.id};
+}
+
 template <class Nodes>
 void add_questions(std::vector<Question>& questions, const Nodes& nodes, const std::string& method,
                    const std::string& path) {
   for (const api::NodeView& node : nodes) {
-    if (node.state != "down") questions.push_back({method, node.admin_url + path});
+    if (node.state != "down") questions.push_back(question_for(node, method, path));
   }
 }
 
@@ -274,9 +279,9 @@ Result<> Cluster::set_quota(const std::string& tenant, api::Quota quota) const {
       .and_then(discard);
 }
 
-std::vector<Readiness> Cluster::health(const std::vector<std::string>& admin_urls) const {
+std::vector<Readiness> Cluster::health(const std::vector<api::NodeView>& nodes) const {
   std::vector<Question> questions;
-  for (const std::string& url : admin_urls) questions.push_back({"GET", url + "/health"});
+  for (const api::NodeView& node : nodes) questions.push_back(question_for(node, "GET", "/health"));
   std::vector<Readiness> health;
   for (const Result<ApiResponse>& answer : messenger_.converse().ask_all(questions, kNodeTimeout)) {
     health.push_back(!answer               ? Readiness::kSilent
@@ -288,7 +293,7 @@ std::vector<Readiness> Cluster::health(const std::vector<std::string>& admin_url
 
 Result<> Cluster::inject(const api::NodeView& node, const api::FaultRequest& fault) const {
   return messenger_.converse()
-      .ask({"PUT", node.admin_url + "/v1/fault", json::print(fault)}, kNodeTimeout)
+      .ask(question_for(node, "PUT", "/v1/fault", json::print(fault)), kNodeTimeout)
       .and_then(&ApiResponse::outcome)
       .and_then(discard);
 }
@@ -331,9 +336,9 @@ Result<> Cluster::download_record(const api::NodeView& node,
   std::ofstream file(into, std::ios::binary);
   Conversation conversation = messenger_.converse();
   for (uint64_t offset = 0; file;) {
-    const std::string url = fmt::format("{}/v1/record/{}", node.admin_url, offset);
+    const Question question = question_for(node, "GET", fmt::format("/v1/record/{}", offset));
     const Result<Bytes> piece =
-        conversation.ask({"GET", url}, 4 * kNodeTimeout).and_then(&ApiResponse::outcome);
+        conversation.ask(question, 4 * kNodeTimeout).and_then(&ApiResponse::outcome);
     TERCET_TRY(piece);
     file.write(piece->data(), std::ssize(*piece)).flush();
     offset += piece->size();

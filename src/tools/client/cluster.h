@@ -73,7 +73,7 @@ class Cluster {
 
   // These ask nodes directly. Take them from status().
 
-  std::vector<Readiness> health(const std::vector<std::string>& admin_urls) const;
+  std::vector<Readiness> health(const std::vector<api::NodeView>& nodes) const;
   Result<> inject(const api::NodeView& node, const api::FaultRequest& fault) const;
 
   // Of every process that answers, etcd's members included. They are asked side by side.

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include "cluster/api/tokens.h"
 #include "common/base/json.h"
 #include "common/runtime/lifetime.h"
 #include "platform/http/client.h"
@@ -41,8 +42,7 @@ Result<Bytes> ApiResponse::outcome() const {
 
 Result<Messenger> Messenger::create(const std::string& token, const std::string& authority) {
   Messenger messenger;
-  http::append_header(messenger.headers_, "Content-Type", "application/json");
-  if (!token.empty()) http::append_header(messenger.headers_, "Authorization", "Bearer " + token);
+  messenger.token_ = token;
   if (!authority.empty()) {
     auto tls = trust(authority);
     TERCET_TRY(tls);
@@ -51,13 +51,23 @@ Result<Messenger> Messenger::create(const std::string& token, const std::string&
   return messenger;
 }
 
-Conversation::Conversation(std::shared_ptr<net::Tls> tls, Bytes headers)
-    : headers_(std::move(headers)),
+Conversation::Conversation(std::shared_ptr<net::Tls> tls, std::string token)
+    : token_(std::move(token)),
       loop_(std::make_unique<net::EventLoop>()),
       client_(
           std::make_unique<http::Client>(*loop_, http::Client::Options{.tls = std::move(tls)})) {}
 
 Conversation::~Conversation() = default;
+
+Bytes Conversation::headers_for(const Question& question) const {
+  Bytes headers;
+  http::append_header(headers, "Content-Type", "application/json");
+  if (token_.empty()) return headers;
+  const std::string token =
+      question.node.empty() ? token_ : api::node_token(api::key_to_nodes(token_), question.node);
+  http::append_header(headers, "Authorization", "Bearer " + token);
+  return headers;
+}
 
 Result<ApiResponse> Conversation::ask(const Question& question, Duration timeout) {
   return std::move(ask_all({question}, timeout).front());
@@ -85,7 +95,7 @@ std::vector<Result<ApiResponse>> Conversation::ask_all(const std::vector<Questio
       const bool enough = first_success && answers[at] && answers[at]->succeeded();
       if (--unanswered == 0 || enough) loop_->stop();
     };
-    client_->send({question.method, question.url, headers_, question.body}, timeout,
+    client_->send({question.method, question.url, headers_for(question), question.body}, timeout,
                   waiting.guard(keep));
   }
   loop_->run();

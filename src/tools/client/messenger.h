@@ -25,6 +25,7 @@ struct Question {
   std::string method;
   std::string url;
   Bytes body;
+  std::string node;  // If given, it is sent its own token in place of the cluster's.
 };
 
 struct ApiResponse {
@@ -41,7 +42,7 @@ struct ApiResponse {
 // TLS handshake for each.
 class Conversation {
  public:
-  Conversation(std::shared_ptr<net::Tls> tls, Bytes headers);
+  Conversation(std::shared_ptr<net::Tls> tls, std::string token);
   ~Conversation();
 
   Result<ApiResponse> ask(const Question& question, Duration timeout);
@@ -51,7 +52,9 @@ class Conversation {
                                            bool first_success = false);
 
  private:
-  const Bytes headers_;
+  Bytes headers_for(const Question& question) const;
+
+  const std::string token_;
   const std::unique_ptr<net::EventLoop> loop_;
   const std::unique_ptr<http::Client> client_;
 };
@@ -63,10 +66,10 @@ class Messenger {
 
   std::shared_ptr<net::Tls> tls() const { return tls_; }
 
-  Conversation converse() const { return {tls_, headers_}; }
+  Conversation converse() const { return {tls_, token_}; }
 
  private:
-  Bytes headers_;
+  std::string token_;
   std::shared_ptr<net::Tls> tls_;
 };
 

@@ -60,7 +60,7 @@ CommandLine for_etcd(const fs::path& folder, const Layout& layout, const Place& 
   line.add("log-level", "warn");
   if (settings.no_tls) return line;
 
-  const net::TlsFiles files = local_credentials(folder).tls_files();
+  const net::TlsFiles files = local_credentials(folder).of(place.id()).tls_files();
   for (const std::string prefix : {"", "peer-"}) {
     line.add(prefix + "cert-file", files.certificate.string());
     line.add(prefix + "key-file", files.key.string());
@@ -72,7 +72,7 @@ CommandLine for_etcd(const fs::path& folder, const Layout& layout, const Place& 
 
 CommandLine for_node(const fs::path& folder, const Layout& layout, const Place& place) {
   const ClusterSettings& settings = layout.settings;
-  const node::Credentials credentials = local_credentials(folder);
+  const node::Credentials credentials = local_credentials(folder).of(place.id());
   std::error_code ignored;
   CommandLine line{{fs::read_symlink("/proc/self/exe", ignored), place.role}};
   line.add("id", place.id());
@@ -83,9 +83,6 @@ CommandLine for_node(const fs::path& folder, const Layout& layout, const Place& 
   line.add_if(settings.no_tls, "no-tls");
   line.add_if(settings.insecure, "insecure");
   line.add_if(true, "allow-inject");
-  if (settings.machines > 1) {
-    line.add("machine", fmt::format("m{}", (place.number - 1) % settings.machines + 1));
-  }
 
   if (place.role == "controller") {
     for (const std::string& origin : settings.tenant_calls) line.add("tenant-call", origin);
@@ -115,8 +112,16 @@ CommandLine for_node(const fs::path& folder, const Layout& layout, const Place& 
 
 }  // namespace
 
-node::Credentials local_credentials(const fs::path& folder) {
-  return node::machine_credentials(folder / "credentials", kLocalMachine);
+node::ClusterCredentials local_credentials(const fs::path& folder) {
+  return {folder / "credentials"};
+}
+
+NodeIdentity identity_of(const ClusterSettings& settings, const Place& place) {
+  const Role role = role_named(place.role).value_or(Role::kHost);
+  const std::string machine = settings.machines > 1
+                                  ? fmt::format("m{}", (place.number - 1) % settings.machines + 1)
+                                  : node::this_machine();
+  return {role, place.id(), machine, role == Role::kHost ? settings.slots : 0};
 }
 
 std::string admin_url(const ClusterSettings& settings, const Place& place) {

@@ -10,9 +10,8 @@
 
 namespace tercet::launch {
 
-// The credentials that all of a local cluster's processes share.
-constexpr const char* kLocalMachine = "local";
-node::Credentials local_credentials(const std::filesystem::path& folder);
+node::ClusterCredentials local_credentials(const std::filesystem::path& folder);
+NodeIdentity identity_of(const ClusterSettings& settings, const Place& place);
 
 std::string admin_url(const ClusterSettings& settings, const Place& place);
 

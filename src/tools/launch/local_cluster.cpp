@@ -81,9 +81,12 @@ Result<LocalCluster> LocalCluster::prepare(const fs::path& folder, const Cluster
   TERCET_TRY(cluster);
   Layout& layout = cluster->layout_;
   TERCET_TRY(layout.grow_to(size, cluster->folder_));
-  if (!local_credentials(folder).operator_token()) {
-    TERCET_TRY(node::issue_credentials(folder / "credentials", kLocalMachine,
-                                       {node::reachable_name(layout.settings.bind)}));
+  const node::ClusterCredentials credentials = local_credentials(folder);
+  for (const Place& place : layout.places) {
+    // The authority's certificate is the last file that a node is given.
+    if (fs::exists(credentials.of(place.id()).tls_files().authority)) continue;
+    TERCET_TRY(credentials.issue(identity_of(layout.settings, place),
+                                 {node::reachable_name(layout.settings.bind)}));
   }
   TERCET_TRY(write_private_file(folder / "layout.json", json::print_indented(layout) + '\n'));
   TERCET_TRY(cluster->write_cluster_file());
@@ -171,7 +174,7 @@ Result<api::ClusterView> LocalCluster::await_ready(std::vector<Member>& members)
   std::optional<RealTime> etcd_started;
   for (RealTime progress = real_now();; std::this_thread::sleep_for(kPollPeriod)) {
     std::vector<const Member*> asked;
-    std::vector<std::string> urls;
+    std::vector<api::NodeView> ports;
     for (Member& member : members) {
       const bool was_started = member.started_now;
       TERCET_TRY(revive(member));
@@ -182,11 +185,12 @@ Result<api::ClusterView> LocalCluster::await_ready(std::vector<Member>& members)
       if (member.place.role == "etcd" || answering.contains(member.process.pid)) continue;
       if (!member.started_now && member.process.state() == State::kSuspended) continue;
       asked.push_back(&member);
-      urls.push_back(admin_url(layout_.settings, member.place));
+      ports.push_back(
+          {.id = member.place.id(), .admin_url = admin_url(layout_.settings, member.place)});
     }
 
     const Member* awaited = nullptr;
-    const std::vector<client::Readiness> health = cluster->health(urls);
+    const std::vector<client::Readiness> health = cluster->health(ports);
     for (size_t at = 0; at < asked.size(); ++at) {
       const auto enough =
           asked[at]->started_now ? client::Readiness::kReady : client::Readiness::kAlive;
@@ -253,11 +257,11 @@ Result<size_t> LocalCluster::stop(const std::vector<Member>& members) {
   return stopped;
 }
 
-Result<client::ClusterFile> describe_cluster(const node::Credentials& credentials,
+Result<client::ClusterFile> describe_cluster(const node::ClusterCredentials& credentials,
                                              const std::vector<std::string>& controllers) {
   const Result<std::string> token = credentials.operator_token();
   TERCET_TRY(token);
-  const Result<Bytes> authority = read_file(credentials.tls_files().authority);
+  const Result<Bytes> authority = read_file(credentials.authority());
   TERCET_TRY(authority);
   return client::ClusterFile{controllers, *token, *authority};
 }

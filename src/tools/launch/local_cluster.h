@@ -58,7 +58,7 @@ class LocalCluster {
 };
 
 // The operator's cluster.json.
-Result<client::ClusterFile> describe_cluster(const node::Credentials& credentials,
+Result<client::ClusterFile> describe_cluster(const node::ClusterCredentials& credentials,
                                              const std::vector<std::string>& controllers);
 
 }  // namespace tercet::launch

@@ -88,7 +88,6 @@ TEST(Golden, TheNumbersOfEnumerators) {
   Listing numbers;
 #define ADD(value) numbers.add(#value, value)
   using cluster::kLinkFormat;
-  using cluster::Role;
   ADD(kLinkFormat);
   ADD(Role::kHost);
   ADD(Role::kGateway);

@@ -39,6 +39,7 @@ struct Fabric::Connection : std::enable_shared_from_this<Connection> {
   std::shared_ptr<End> share(End& end) { return {shared_from_this(), &end}; }
 
   Address address;
+  PeerCheck expected;
   End caller;
   End callee;
 };
@@ -60,6 +61,10 @@ class Fabric::FakeLink final : public Link {
   }
   size_t backlog() const override {
     return end_->outgoing_bytes - std::min(end_->outgoing_bytes, fabric_.kernel_buffer);
+  }
+  const NodeIdentity* peer() const override {
+    const std::optional<NodeIdentity>& identity = end_->peer->machine->identity;
+    return identity ? &*identity : nullptr;
   }
 
  private:
@@ -143,6 +148,7 @@ void Fabric::arrive(End& at, Packet packet) {
 void Fabric::accept(End& at) {
   const auto found = listeners_.find(at.connection->address);
   if (found == listeners_.end() || found->second->loop.stopped()) return close(at);
+  if (at.machine->identity && !at.connection->expected(*at.machine->identity)) return close(at);
   at.loop = &found->second->loop;
   const Network::OnAccept on_accept = found->second->on_accept;
   on_accept(std::make_unique<FakeLink>(*this, at));
@@ -165,6 +171,10 @@ std::vector<std::shared_ptr<Fabric::Connection>> Fabric::connections() {
 
 Fabric::Machine& Fabric::machine(const std::string& name) {
   return machines_.try_emplace(name, Machine{name}).first->second;
+}
+
+void Fabric::certify(const std::string& name, NodeIdentity identity) {
+  machine(name).identity = std::move(identity);
 }
 
 void Fabric::slow_down(const std::string& name, Latency extra) { machine(name).extra = extra; }
@@ -228,9 +238,10 @@ Result<std::unique_ptr<Listener>> FakeNetwork::listen(const Address& address, On
   return std::make_unique<Fabric::FakeListener>(fabric_, loop_, bound, std::move(on_accept));
 }
 
-std::unique_ptr<Link> FakeNetwork::connect(const Address& address) {
+std::unique_ptr<Link> FakeNetwork::connect(const Address& address, PeerCheck expected) {
   const auto connection = std::make_shared<Fabric::Connection>();
   connection->address = address;
+  connection->expected = std::move(expected);
   connection->caller = {connection.get(), &connection->callee, &fabric_.machine(machine_), &loop_};
   connection->callee = {connection.get(), &connection->caller,
                         &fabric_.machine(address.substr(0, address.rfind(':')))};

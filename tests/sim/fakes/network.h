@@ -36,6 +36,9 @@ class Fabric {
   void power_off(const std::string& machine);
   void power_on(const std::string& machine);
 
+  // Its links prove this of it from now on. Those of other machines prove nothing, as without TLS.
+  void certify(const std::string& machine, NodeIdentity identity);
+
   Latency latency;
   size_t kernel_buffer = 64 << 10;
   // Sees each message as it is delivered, with the names of the two machines.
@@ -53,6 +56,7 @@ class Fabric {
     bool powered = true;
     Latency extra{0ns, 0ns};
     std::multiset<const Machine*> cut_to;
+    std::optional<NodeIdentity> identity;
   };
 
   Machine& machine(const std::string& name);
@@ -83,7 +87,7 @@ class FakeNetwork final : public Network {
 
   // Only the port of `address` counts.
   Result<std::unique_ptr<Listener>> listen(const Address& address, OnAccept on_accept) override;
-  std::unique_ptr<Link> connect(const Address& address) override;
+  std::unique_ptr<Link> connect(const Address& address, PeerCheck expected) override;
 
  private:
   Fabric& fabric_;

@@ -13,7 +13,7 @@ PaperGateways::PaperGateways(size_t count) {
 GatewayId PaperGateways::assign(GuestId id, const placement::Footprint& footprint,
                                 const placement::Fleet& fleet) {
   if (records_.empty()) return {};
-  const auto all_are_up = [](cluster::Role, const std::string&) {
+  const auto all_are_up = [](Role, const std::string&) {
     return NodeStatus{.liveness = Liveness::kUp};
   };
   const Health health(all_are_up, fleet);

@@ -5,7 +5,7 @@
 namespace tercet::controller {
 
 PaperCluster::PaperCluster(int hosts, uint32_t slots)
-    : health([this](cluster::Role, const std::string& id) { return nodes_.at(id); }, fleet) {
+    : health([this](Role, const std::string& id) { return nodes_.at(id); }, fleet) {
   for (int number = 1; number <= hosts; ++number) set_host(number, slots);
   for (int number = 1; number <= 3; ++number) set_gateway(number);
 }

@@ -7,6 +7,8 @@
 
 namespace tercet::net {
 
+inline bool anybody(const NodeIdentity&) { return true; }
+
 struct LinkEnd {
   explicit LinkEnd(std::unique_ptr<Link> given) : link(std::move(given)) {
     link->start({[this](SharedBytes message) { heard.emplace_back(message.view()); },
@@ -25,8 +27,8 @@ class LinkTest : public test::LoopTest {
       accepted.emplace_back(std::move(link));
     });
   }
-  std::unique_ptr<Link> connect(TcpNetwork::Options options = {}) {
-    return TcpNetwork(loop, options).connect(listener->address());
+  std::unique_ptr<Link> connect(TcpNetwork::Options options = {}, PeerCheck expected = anybody) {
+    return TcpNetwork(loop, options).connect(listener->address(), std::move(expected));
   }
   [[nodiscard]] bool await_accepted(size_t count = 1) {
     return eventually([&] { return accepted.size() == count; });

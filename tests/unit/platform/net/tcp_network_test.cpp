@@ -9,8 +9,18 @@ namespace {
 
 using testing::ElementsAre;
 
+NodeIdentity identity_of(const std::string& name) {
+  return {name.starts_with('h') ? Role::kHost : Role::kGateway, name, "m1", 7};
+}
+
+TlsFiles certify(const test::TemporaryFolder& cluster, const std::string& name) {
+  TlsFiles files = certificate_files(cluster.path(), name);
+  EXPECT_TRUE(certify_node(cluster.path(), identity_of(name), {}, files));
+  return files;
+}
+
 std::shared_ptr<Tls> peer_of(const test::TemporaryFolder& cluster, const std::string& name) {
-  return *Tls::for_peers(*issue_certificate(cluster.path(), name, {}));
+  return *Tls::for_peers(certify(cluster, name));
 }
 
 class EitherLinkTest : public LinkTest, public testing::WithParamInterface<bool> {
@@ -71,7 +81,7 @@ TEST_P(EitherLinkTest, ALinkMayBeDestroyedInsideItsOwnCallback) {
 
 TEST_F(LinkTest, AFailureToConnectIsAClose) {
   for (const Address& address : {Address(test::kClosedPort), Address("not an address")}) {
-    LinkEnd dialler(TcpNetwork(loop, {}).connect(address));
+    LinkEnd dialler(TcpNetwork(loop, {}).connect(address, anybody));
     dialler.link->send("hello");
     EXPECT_FALSE(dialler.closed);
     EXPECT_TRUE(eventually([&] { return dialler.closed; })) << address;
@@ -81,7 +91,7 @@ TEST_F(LinkTest, AFailureToConnectIsAClose) {
 TEST_F(LinkTest, AHostMayBeDialledByName) {
   listen();
   const HostPort named{"localhost", parse_address(listener->address())->port};
-  LinkEnd dialler(TcpNetwork(loop, {}).connect(named.address()));
+  LinkEnd dialler(TcpNetwork(loop, {}).connect(named.address(), anybody));
   EXPECT_TRUE(await_accepted());
 }
 
@@ -110,11 +120,12 @@ TEST_F(LinkTest, AnAbsurdLengthClosesTheLink) {
 TEST_F(LinkTest, OnlyTheClustersOwnCertificatesAreLetIn) {
   const test::TemporaryFolder ours, theirs;
   listen({.tls = peer_of(ours, "h1")});
-  const TlsFiles foreign = *issue_certificate(theirs.path(), "g1", {});
+  const TlsFiles foreign = certify(theirs, "g1");
   const std::filesystem::path authority = certificate_files(ours.path(), "h1").authority;
 
   const std::shared_ptr<Tls> impostors[] = {
-      nullptr, *Tls::for_peers({authority, foreign.certificate, foreign.key}), [&] {
+      nullptr, *Tls::for_peers(*issue_certificate(ours.path(), "no-node", {})),
+      *Tls::for_peers({authority, foreign.certificate, foreign.key}), [&] {
         const std::shared_ptr<Tls> anonymous = *Tls::for_client({authority});
         return std::make_shared<Tls>(std::shared_ptr<ssl_ctx_st>(anonymous, anonymous->context()),
                                      false);
@@ -129,11 +140,31 @@ TEST_F(LinkTest, OnlyTheClustersOwnCertificatesAreLetIn) {
 
 TEST_F(LinkTest, ADiallerSaysNothingToAListenerOfAnotherCluster) {
   const test::TemporaryFolder ours, theirs;
-  const TlsFiles own = *issue_certificate(ours.path(), "g1", {});
-  const TlsFiles foreign = *issue_certificate(theirs.path(), "h1", {});
+  const TlsFiles own = certify(ours, "g1");
+  const TlsFiles foreign = certify(theirs, "h1");
   listen({.tls = *Tls::for_peers({own.authority, foreign.certificate, foreign.key})});
   LinkEnd dialler(connect({.tls = *Tls::for_peers(own)}));
   EXPECT_TRUE(eventually([&] { return dialler.closed; }));
+  EXPECT_TRUE(accepted.empty());
+}
+
+TEST_F(LinkTest, EachEndKnowsWhoTheOtherIs) {
+  const test::TemporaryFolder ours;
+  listen({.tls = peer_of(ours, "g1")});
+  LinkEnd dialler(connect({.name = "g2", .tls = peer_of(ours, "h1")}));
+  ASSERT_TRUE(await_accepted());
+  EXPECT_THAT(accepted[0].link->peer(), testing::Pointee(identity_of("h1")));
+  EXPECT_THAT(dialler.link->peer(), testing::Pointee(identity_of("g1")));
+}
+
+TEST_F(LinkTest, ADiallerSaysNothingToAnotherNodeThanItMeant) {
+  const test::TemporaryFolder ours;
+  listen({.tls = peer_of(ours, "h1")});
+  for (const PeerCheck& meant : {the_node(Role::kHost, "h2"), any_node(Role::kGateway)}) {
+    LinkEnd dialler(connect({.tls = peer_of(ours, "g1")}, meant));
+    dialler.link->send("a secret");
+    EXPECT_TRUE(eventually([&] { return dialler.closed; }));
+  }
   EXPECT_TRUE(accepted.empty());
 }
 
