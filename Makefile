@@ -6,7 +6,7 @@ BUILD := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 # wait, so even two cores take two at once.
 TEST_JOBS ?= $(shell echo $$(( $$(nproc) < 8 ? 2 : $$(nproc) / 4 )))
 
-.PHONY: all demo test clients lint asan tsan sanitized fuzz planted-bugs configure-tests
+.PHONY: all demo test clients languages language-guests lint asan tsan sanitized fuzz planted-bugs configure-tests
 .PHONY: rewrite-expected package format check-format clean
 
 all:
@@ -28,6 +28,15 @@ clients: configure-tests
 	cd tests/clients && npm ci --ignore-scripts --no-audit --no-fund
 	cmake --build $(BUILD) --target all charges_wasm
 	cd tests/clients && TERCET_BUILD=$(CURDIR)/$(BUILD) PYTHONPATH=../cluster python3 -m unittest --verbose
+
+# Guests in Go, Rust, JavaScript and on SQLite, on real clusters.
+languages: language-guests
+	cd tests/languages && TERCET_BUILD=$(CURDIR)/$(BUILD) PYTHONPATH=../cluster python3 -m unittest --verbose
+
+language-guests: all
+	@tools/install-packages tests/packages.txt guests/languages/packages.txt
+	@command -v npm >/dev/null || tools/install-packages <(echo npm)
+	$(MAKE) -C guests/languages --jobs $$(nproc) OUT=$(CURDIR)/$(BUILD)/languages
 
 lint: configure-tests
 	@tools/install-packages <(echo clang-tidy-19 git pylint shellcheck)

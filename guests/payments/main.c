@@ -3,6 +3,7 @@
 #include "common/json_reader.h"
 #include "common/json_writer.h"
 #include "common/setting.h"
+#include "payments/answers.h"
 #include "payments/ledger.h"
 #include "payments/scratch.h"
 #include "tercet.h"
@@ -133,20 +134,6 @@ static Outcome handle(const tercet_event* request, char** out) {
                                    : kRefunded,
                  out);
 }
-
-static const struct {
-  int status;
-  const char* error;
-} kAnswers[] = {
-    [kDone] = {200, NULL},
-    [kUnknownPath] = {404, ",\"error\":\"unknown_path\""},
-    [kWrongMethod] = {405, ",\"error\":\"wrong_method\""},
-    [kMalformedBody] = {400, ",\"error\":\"malformed_body\""},
-    [kUnknownAccount] = {404, ",\"error\":\"unknown_account\""},
-    [kUnknownPayment] = {404, ",\"error\":\"unknown_payment\""},
-    [kWrongState] = {409, ",\"error\":\"wrong_state\""},
-    [kInsufficientFunds] = {402, ",\"error\":\"insufficient_funds\""},
-};
 
 int main(void) {
   may_crash = setting("MAY_CRASH", 0, 0, 1);

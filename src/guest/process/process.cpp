@@ -8,17 +8,17 @@ namespace {
 struct SavedProcess {
   ByteView machine;
   ProcessState state;
-  std::optional<ServerState> listening;  // The settings say whether it is there, so no flag does.
+  std::optional<ServerState> server;  // The settings say whether it is there, so no flag does.
 
   static std::optional<SavedProcess> parse(ByteView bytes, const GuestSpec& spec) {
     Decoder decoder(bytes);
     SavedProcess saved{decoder.take<ByteView>(), decoder.take<ProcessState>()};
-    if (spec.listen) saved.listening = decoder.take<ServerState>();
+    if (spec.listen) saved.server = decoder.take<ServerState>();
     return decoder.ok() && decoder.at_end() ? std::optional(std::move(saved)) : std::nullopt;
   }
   static Bytes print(ByteView machine, const ProcessState& state,
-                     const std::optional<ServerState>& listening) {
-    return listening ? encode(machine, state, *listening) : encode(machine, state);
+                     const std::optional<ServerState>& server) {
+    return server ? encode(machine, state, *server) : encode(machine, state);
   }
 };
 
@@ -59,7 +59,7 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
                                              .state = std::move(past->state),
                                              .files = std::move(*mounted),
                                              .data_path = spec.data_path,
-                                             .listening = std::move(past->listening)}));
+                                             .server = std::move(past->server)}));
   if (!fresh) return process;
   if (spec.listen) process->listen();
   if (const auto start = executable.module.start_function()) {
@@ -72,7 +72,7 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
 
 void Process::listen() {
   using files::OpenFile;
-  context_.listening.emplace();
+  context_.server.emplace();
   files::DescriptorTable& descriptors = context_.state.descriptors;
   descriptors.put(ServerState::kListenerDescriptor, OpenFile::of_socket(SocketTable::kListener, 0));
   descriptors.put(ServerState::kEventsDescriptor,
@@ -92,31 +92,31 @@ bool Process::run(VirtualTime horizon, uint64_t limit) {
 void Process::wake(GuestEvent event) {
   TERCET_CHECK(phase() == Phase::kWaiting);
   context_.state.phase = Phase::kRunning;
-  if (context_.listening) return give_to_sockets(std::move(event));
+  if (context_.server) return give_to_sockets(std::move(event));
   context_.instance.finish_host_call(buffer_size_for(event));
   context_.state.unread = std::move(event);
 }
 
 void Process::give_to_sockets(GuestEvent event) {
-  ServerState& listening = *context_.listening;
+  ServerState& server = *context_.server;
   const auto input = decode<Input>(event.input.view());
   const auto* client = input ? std::get_if<ClientInput>(&*input) : nullptr;
   charge(cost::of_socket_call(0) + cost::of_bytes(event.input.size()));
-  if (!client) return listening.sockets.give_event(std::move(event));
-  listening.glances = 0;
-  listening.sockets.give_request(*blocked()->taker, event.id, client->request,
-                                 context_.arguments.front());
+  if (!client) return server.sockets.give_event(std::move(event));
+  server.glances = 0;
+  server.sockets.give_request(*blocked()->taker, event.id, client->request,
+                              context_.arguments.front());
 }
 
 void Process::time_out() {
   TERCET_CHECK(phase() == Phase::kWaiting || phase() == Phase::kSleeping);
-  if (!context_.listening) context_.instance.finish_host_call(0);
+  if (!context_.server) context_.instance.finish_host_call(0);
   context_.state.phase = Phase::kRunning;
 }
 
 void Process::charge_for_saving() {
-  if (!context_.listening) return;
-  const SocketTable& sockets = context_.listening->sockets;
+  if (!context_.server) return;
+  const SocketTable& sockets = context_.server->sockets;
   const SocketTable::Census census = sockets.census();
   charge(cost::of_saving_sockets(
       sockets.slots(), census.request_bytes + census.reply_bytes + sockets.event_bytes()));
@@ -150,7 +150,7 @@ void Process::add_to(memory::GuestLines& lines) {
 
 Bytes Process::save() const {
   const Bytes machine = context_.instance.save();
-  return SavedProcess::print(machine, context_.state, context_.listening);
+  return SavedProcess::print(machine, context_.state, context_.server);
 }
 
 Bytes Process::export_state() {
@@ -166,7 +166,7 @@ Bytes Process::export_state() {
   charge(-count);
   const Bytes machine = context_.instance.save();
   charge(count);
-  return SavedProcess::print(machine, state, context_.listening);
+  return SavedProcess::print(machine, state, context_.server);
 }
 
 Result<Bytes> Process::import_state(ByteView exported, const GuestSpec& spec) {
@@ -180,7 +180,7 @@ Result<Bytes> Process::import_state(ByteView exported, const GuestSpec& spec) {
       state.halt_reason.size() > kMaxReasonSize ||
       state.descriptors.size() > files::DescriptorTable::kMaxOpen ||
       (state.unread && state.unread->input.size() > kMaxEventSize) ||
-      (past->listening && !past->listening->sockets.is_within_limits())) {
+      (past->server && !past->server->sockets.is_within_limits())) {
     return fail("its process is in no possible state");
   }
   const Duration passed =
@@ -190,13 +190,13 @@ Result<Bytes> Process::import_state(ByteView exported, const GuestSpec& spec) {
   state.earlier_uptime += passed.count();
   if (state.deadline != kNever) state.deadline = std::max(VirtualTime{}, state.deadline - passed);
   state.log_limiter = {};
-  return SavedProcess::print(past->machine, state, past->listening);
+  return SavedProcess::print(past->machine, state, past->server);
 }
 
 Result<> Process::check_import() const {
   const bool is_blocked = phase() == Phase::kWaiting || phase() == Phase::kSleeping;
   if (instructions() != 0 || (is_blocked && !context_.instance.is_in_host_call()) ||
-      (is_blocked && context_.listening && !blocked())) {
+      (is_blocked && context_.server && !blocked())) {
     return fail("its process is in no possible state");
   }
   if (context_.memory.extent() > context_.memory.size())
@@ -211,7 +211,7 @@ void Process::serve_host_call() {
     const wasm::Value result = function.call(context_, call.arguments);
     if (phase() == Phase::kRunning) {
       context_.instance.finish_host_call(result);
-      if (context_.listening) context_.listening->blocked.reset();
+      if (context_.server) context_.server->blocked.reset();
     }
   } catch (const MemoryFault&) {
     halt_for_fault(function);

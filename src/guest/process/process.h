@@ -35,6 +35,10 @@ class Process {
   bool takes_requests() const {
     return phase() == Phase::kHalted || !blocked() || blocked()->taker;
   }
+  // Whether it waits for an event because it has nothing else to do.
+  bool is_idle() const {
+    return phase() == Phase::kWaiting && (!context_.server || context_.server->is_idle());
+  }
   // While waiting. If so, an event would not end the call that it is in.
   bool waits_on_sockets() const { return blocked() && !blocked()->is_in_wait; }
 
@@ -100,8 +104,7 @@ class Process {
       : executable_(executable), context_(std::move(context)) {}
 
   const ServerState::Blocked* blocked() const {
-    return context_.listening && context_.listening->blocked ? &*context_.listening->blocked
-                                                             : nullptr;
+    return context_.server && context_.server->blocked ? &*context_.server->blocked : nullptr;
   }
   void listen();
   void give_to_sockets(GuestEvent event);

@@ -61,7 +61,7 @@ struct ProcessContext {
   ProcessState state;
   std::unique_ptr<files::FileSystem> files;
   std::string data_path;
-  std::optional<ServerState> listening;
+  std::optional<ServerState> server;
 
   VirtualTime now() const { return state.clock.at(instance.instructions()); }
   // The clock that never goes back, as the guest reads it.
@@ -74,7 +74,7 @@ struct ProcessContext {
   // By WASI's number for it.
   uint64_t read_clock(uint32_t clock) const { return clock == 0 ? calendar_time() : uptime(); }
 
-  bool is_socket(const files::OpenFile& open) const { return listening && open.is_socket(); }
+  bool is_socket(const files::OpenFile& open) const { return server && open.is_socket(); }
 
   void block(Phase phase, VirtualTime deadline) {
     state.phase = phase;

@@ -14,6 +14,7 @@ namespace tercet::guest {
 struct ServerState {
   static constexpr uint32_t kListenerDescriptor = 4;
   static constexpr uint32_t kEventsDescriptor = 5;
+  static constexpr uint32_t kGlancesOfIdleness = 64;  // A guest that looks this often spins.
 
   // Of the call that has blocked, until it returns.
   struct Blocked {
@@ -28,6 +29,10 @@ struct ServerState {
   std::optional<Blocked> blocked;
   // How often it has looked for input without waiting, since it last got or answered a request.
   uint32_t glances = 0;
+
+  // Whether it has nothing to do but wait. A runtime may also glance at its sockets in passing.
+  bool is_idle() const { return glances >= kGlancesOfIdleness; }
+  void note_look(bool waits) { glances = waits || is_idle() ? kGlancesOfIdleness : glances + 1; }
 
   TERCET_FIELDS(sockets, blocked, glances)
 };

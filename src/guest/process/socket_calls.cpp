@@ -8,20 +8,14 @@
 namespace tercet::guest {
 namespace {
 
-// A guest that has looked this often has nothing else to do either: it spins.
-constexpr uint32_t kGlancesOfIdleness = 64;
-
-bool is_worth_a_glance(ServerState& listening, const Interest& interest, size_t unanswered) {
-  const uint32_t earlier = listening.glances;
-  listening.glances = std::min(earlier + 1, kGlancesOfIdleness);
-  if (unanswered > 0) return earlier == kGlancesOfIdleness;
-  // A read straight after a reply fails, so that a busy connection does not starve the timers.
-  return earlier > 0 || interest.listener;
+bool is_worth_a_glance(const ServerState& server, const Interest& interest, size_t unanswered) {
+  // The first read after a reply fails, so that a busy connection need not starve the timers.
+  return server.is_idle() || (unanswered == 0 && (interest.listener || server.glances > 1));
 }
 
 void block(ProcessContext& context, Phase phase, VirtualTime deadline,
            ServerState::Blocked blocked) {
-  std::optional<ServerState::Blocked>& present = context.listening->blocked;
+  std::optional<ServerState::Blocked>& present = context.server->blocked;
   blocked.since = present ? present->since : context.uptime();
   present = blocked;
   context.state.has_waited |= phase == Phase::kWaiting;
@@ -31,17 +25,17 @@ void block(ProcessContext& context, Phase phase, VirtualTime deadline,
 }  // namespace
 
 VirtualTime deadline_of_call(const ProcessContext& context, uint64_t nanoseconds) {
-  const auto& blocked = context.listening->blocked;
+  const auto& blocked = context.server->blocked;
   const uint64_t passed = blocked ? context.uptime() - blocked->since : 0;
   return deadline_after(context.now(), nanoseconds - std::min(passed, nanoseconds));
 }
 
 bool block_for(ProcessContext& context, const Interest& interest, VirtualTime deadline) {
-  ServerState& listening = *context.listening;
+  ServerState& server = *context.server;
   const bool waits = deadline > context.now();
-  if (!waits && listening.blocked) return false;
+  if (!waits && server.blocked) return false;
 
-  const SocketTable::Census census = listening.sockets.census();
+  const SocketTable::Census census = server.sockets.census();
   ServerState::Blocked blocked;
   if (interest.connection) {
     blocked.taker = interest.connection;
@@ -51,9 +45,8 @@ bool block_for(ProcessContext& context, const Interest& interest, VirtualTime de
   if (!census.has_room_for_request()) blocked.taker.reset();
   const bool takes_input = blocked.taker || interest.events;
 
-  if (waits) {
-    listening.glances = kGlancesOfIdleness;
-  } else if (!takes_input || !is_worth_a_glance(listening, interest, census.unanswered)) {
+  server.note_look(waits);
+  if (!waits && !(takes_input && is_worth_a_glance(server, interest, census.unanswered))) {
     return false;
   }
   block(context, takes_input ? Phase::kWaiting : Phase::kSleeping, deadline, blocked);
@@ -61,7 +54,9 @@ bool block_for(ProcessContext& context, const Interest& interest, VirtualTime de
 }
 
 void block_for_event(ProcessContext& context, VirtualTime deadline) {
-  if (context.listening->blocked && deadline <= context.now()) return;
+  const bool waits = deadline > context.now();
+  if (!waits && context.server->blocked) return;
+  context.server->note_look(waits);
   block(context, Phase::kWaiting, deadline, {.is_in_wait = true});
 }
 

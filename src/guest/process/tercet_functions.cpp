@@ -50,7 +50,7 @@ Value as_i64(MessageVerdict verdict) { return static_cast<int64_t>(verdict); }
 
 // Requests go to its sockets, and other events may have come while it waited for those.
 Value wait_while_listening(ProcessContext& context, uint64_t timeout) {
-  SocketTable& sockets = context.listening->sockets;
+  SocketTable& sockets = context.server->sockets;
   context.instance.charge(cost::of_socket_call(0));
   context.state.unread = sockets.take_event();
   if (context.state.unread) return buffer_size_for(*context.state.unread);
@@ -59,7 +59,7 @@ Value wait_while_listening(ProcessContext& context, uint64_t timeout) {
 }
 
 Value wait(ProcessContext& context, Arguments arguments) {
-  if (context.listening) return wait_while_listening(context, arguments[0]);
+  if (context.server) return wait_while_listening(context, arguments[0]);
   context.state.unread.reset();
   context.state.has_waited = true;
   context.block(Phase::kWaiting, deadline_after(context.now(), arguments[0]));

@@ -49,8 +49,8 @@ VirtualTime due_time(const ProcessContext& context, const Subscription& wanted) 
     const uint64_t from = context.read_clock(wanted.subject);
     return deadline_after(context.now(), std::max(wanted.timeout, from) - from);
   }
-  return context.listening ? deadline_of_call(context, wanted.timeout)
-                           : deadline_after(context.now(), wanted.timeout);
+  return context.server ? deadline_of_call(context, wanted.timeout)
+                        : deadline_after(context.now(), wanted.timeout);
 }
 
 // False if the socket is not ready, and then `interest` says what could change that.
@@ -74,13 +74,13 @@ Forecast forecast(ProcessContext& context, const Subscription& wanted, Interest&
   Forecast forecast{context.now(), {.tag = wanted.tag, .type = wanted.type}};
   if (wanted.type == Subscription::kClock) {
     forecast.due = due_time(context, wanted);
-  } else if (context.listening) {
+  } else if (context.server) {
     context.instance.charge(cost::kPolledDescriptor);
     const auto open = context.state.descriptors.get(wanted.subject);
     if (!open) {
       forecast.readiness.error = open.error();
     } else if (context.is_socket(**open) &&
-               !check_socket(context.listening->sockets, (*open)->socket(), forecast.readiness,
+               !check_socket(context.server->sockets, (*open)->socket(), forecast.readiness,
                              interest)) {
       forecast.due = kNever;
     }
@@ -90,7 +90,7 @@ Forecast forecast(ProcessContext& context, const Subscription& wanted, Interest&
 
 Outcome<> poll_oneoff(ProcessContext& context, Arguments arguments) {
   if (arguments[2] == 0 ||
-      arguments[2] > (context.listening ? kMaxSubscriptionsOfServer : kMaxSubscriptions)) {
+      arguments[2] > (context.server ? kMaxSubscriptionsOfServer : kMaxSubscriptions)) {
     return refuse(files::kInvalid);
   }
   std::vector<Forecast> forecasts;
@@ -103,8 +103,8 @@ Outcome<> poll_oneoff(ProcessContext& context, Arguments arguments) {
   }
 
   VirtualTime returns_at = first;
-  if (context.listening) {
-    context.instance.charge(cost::of_socket_call(context.listening->sockets.slots()));
+  if (context.server) {
+    context.instance.charge(cost::of_socket_call(context.server->sockets.slots()));
     if (block_for(context, interest, first)) return {};
     returns_at = context.now();
   } else {

@@ -35,7 +35,7 @@ Response response_of(const ReplyParser& reply) {
 
 void answer(ProcessContext& context, const std::optional<SocketTable::Exchange>& ended) {
   if (!ended) return;
-  context.listening->glances = 0;
+  context.server->glances = 0;
   context.outside.reply(ended->request, response_of(ended->reply));
   context.instance.charge(ended->reply.response().headers.size());
 }
@@ -44,7 +44,7 @@ Outcome<OpenFile> socket_of(ProcessContext& context, uint64_t descriptor) {
   const auto open = context.state.descriptors.get(descriptor);
   TERCET_TRY(open);
   if (!context.is_socket(**open)) return refuse(files::kNotSocket);
-  context.instance.charge(cost::of_socket_call(context.listening->sockets.slots()));
+  context.instance.charge(cost::of_socket_call(context.server->sockets.slots()));
   return **open;
 }
 
@@ -67,7 +67,7 @@ Outcome<> sock_accept(ProcessContext& context, Arguments arguments) {
   if (listener->socket() != SocketTable::kListener || (arguments[1] & ~OpenFile::kNonBlocking)) {
     return refuse(files::kInvalid);
   }
-  SocketTable& sockets = context.listening->sockets;
+  SocketTable& sockets = context.server->sockets;
   if (!sockets.is_readable(SocketTable::kListener)) {
     return block_or_refuse(context, *listener, {.listener = true});
   }
@@ -80,7 +80,7 @@ Outcome<> sock_accept(ProcessContext& context, Arguments arguments) {
 Outcome<uint32_t> receive(ProcessContext& context, Arguments arguments, bool peeks) {
   const auto open = connection_of(context, arguments[0]);
   TERCET_TRY(open);
-  SocketTable& sockets = context.listening->sockets;
+  SocketTable& sockets = context.server->sockets;
   const Socket socket = open->socket();
   if (sockets.is_idle(socket)) return block_or_refuse(context, *open, {.connection = socket});
   if (!sockets.is_readable(socket)) {
@@ -102,7 +102,7 @@ Outcome<uint32_t> receive(ProcessContext& context, Arguments arguments, bool pee
 Outcome<> send(ProcessContext& context, Arguments arguments, uint64_t count_at) {
   const auto open = connection_of(context, arguments[0]);
   TERCET_TRY(open);
-  SocketTable& sockets = context.listening->sockets;
+  SocketTable& sockets = context.server->sockets;
   if (!sockets.is_writable(open->socket())) return refuse(files::kBrokenPipe);
   const auto buffers = load_buffers(context, arguments, kMaxWrite);
   TERCET_TRY(buffers);
@@ -135,7 +135,7 @@ Outcome<> sock_shutdown(ProcessContext& context, Arguments arguments) {
   const auto open = connection_of(context, arguments[0]);
   TERCET_TRY(open);
   if (arguments[1] == 0 || arguments[1] > (kReading | kWriting)) return refuse(files::kInvalid);
-  SocketTable& sockets = context.listening->sockets;
+  SocketTable& sockets = context.server->sockets;
   sockets.hang_up(open->socket());
   if (arguments[1] & kWriting) answer(context, sockets.end_writing(open->socket()));
   return {};
@@ -161,7 +161,7 @@ Outcome<> write_socket(ProcessContext& context, Arguments arguments) {
 }
 
 void close_socket(ProcessContext& context, Socket socket) {
-  SocketTable& sockets = context.listening->sockets;
+  SocketTable& sockets = context.server->sockets;
   context.instance.charge(cost::of_socket_call(sockets.slots()));
   answer(context, sockets.close(socket));
 }

@@ -193,12 +193,12 @@ void Supervisor::begin_upgrade() {
   if (saves) process_->wake({});
 }
 
-// A server's runtime may wait on its sockets at any moment, so that does not say that it has saved.
+// A server that waits on its sockets may have yet to read the word to save.
 Phase Supervisor::phase_in_trial() const {
-  const Phase phase = process_->phase();
-  const bool only_pauses =
-      phase == Phase::kWaiting && plain_.stage == Stage::kSaving && process_->waits_on_sockets();
-  return only_pauses ? Phase::kSleeping : phase;
+  if (process_->phase() != Phase::kWaiting) return process_->phase();
+  const bool is_done =
+      process_->is_idle() && !(plain_.stage == Stage::kSaving && process_->waits_on_sockets());
+  return is_done ? Phase::kWaiting : Phase::kSleeping;
 }
 
 VirtualTime Supervisor::next_step() const {

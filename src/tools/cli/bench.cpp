@@ -37,6 +37,7 @@ bench::Plan complete_plan(const BenchArguments& arguments) {
   plan.skew = arguments.spread == "zipf" ? 1 : 0;
   plan.bodies = arguments.bodies == "wide"    ? bench::BodyProfile::kWide
                 : arguments.bodies == "large" ? bench::BodyProfile::kLarge
+                : arguments.bodies == "bare"  ? bench::BodyProfile::kBare
                                               : bench::BodyProfile::kFixed;
   plan.metered = !arguments.unmetered;
   plan.payments.caller.http.connections = arguments.connections;
@@ -140,8 +141,9 @@ void add_load_options(Command command, BenchArguments& arguments) {
   command.option("--churn", &plan.churn, "Stop this many guests a minute, and start as many")
       .between(0, 1e5);
   command
-      .option("--bodies", &arguments.bodies, "200 bytes to 48 KiB, about 500 bytes, or 2 to 8 KiB")
-      .one_of({"wide", "500", "large"});
+      .option("--bodies", &arguments.bodies,
+              "200 bytes to 48 KiB, about 500 bytes, 2 to 8 KiB, or about 60 bytes")
+      .one_of({"wide", "500", "large", "bare"});
   command.option("--duplicates", &plan.payments.duplicates, "The share of requests sent twice")
       .between(0, 1);
   command.option("--async", &plan.payments.asynchronous, "The share sent with respond-async")

@@ -48,6 +48,10 @@ size_t Bodies::draw_length(load::Random& random) const {
 }
 
 void Bodies::finish(Bytes& body, load::Random& random) const {
+  if (profile_ == BodyProfile::kBare) {
+    body.append(R"("currency":"EUR"})");
+    return;
+  }
   const size_t length = draw_length(random) - kBeforeNote.size() - kAfterNote.size();
   const auto room = [&] { return length - std::min(length, body.size()); };
   body.reserve(length + kBeforeNote.size() + kAfterNote.size());

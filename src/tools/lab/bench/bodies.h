@@ -12,6 +12,7 @@ enum class BodyProfile {
   kWide,   // From 200 bytes to 48 KiB, most of them short.
   kFixed,  // 450 to 550 bytes.
   kLarge,  // 2 to 8 KiB.
+  kBare,   // About 60 bytes: a currency, and no line items.
 };
 
 // Immutable, so threads share it.

@@ -1,0 +1,7 @@
+//go:build !stock
+
+package main
+
+import "tercet"
+
+var serve = tercet.Serve

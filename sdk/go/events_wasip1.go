@@ -1,0 +1,87 @@
+package tercet
+
+import (
+	"fmt"
+	"os"
+	"sync"
+)
+
+// Who is waiting for which event. One goroutine reads them all, and is parked meanwhile in the
+// runtime's poller, beside the sockets and the timers.
+var waiting struct {
+	sync.Mutex
+	calls map[uint64]chan<- event
+	save  func() error
+}
+
+var watchEvents = sync.OnceValue(func() error {
+	file, err := preopened("EVENTS_FD")
+	if err != nil {
+		return err
+	}
+	events, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	waiting.calls = map[uint64]chan<- event{}
+	// Read calls this once at the start, and then whenever there is an event.
+	isReadable := false
+	go events.Read(func(uintptr) (done bool) {
+		if isReadable {
+			if next, ok := nextEvent(); ok {
+				dispatch(next)
+			}
+		}
+		isReadable = true
+		return false
+	})
+	return nil
+})
+
+func dispatch(next event) {
+	waiting.Lock()
+	result, save := waiting.calls[next.id], waiting.save
+	delete(waiting.calls, next.id)
+	waiting.Unlock()
+
+	if next.kind == kindSave {
+		exitWith(save())
+	}
+	// The last program may have left a call open.
+	if result != nil {
+		result <- next
+	}
+}
+
+func exitWith(err error) {
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+func call(method, url, headers string, body []byte, timeout int64) (<-chan event, error) {
+	if err := watchEvents(); err != nil {
+		return nil, err
+	}
+	waiting.Lock()
+	defer waiting.Unlock()
+	id, err := startCall(method, url, headers, body, timeout)
+	if err != nil {
+		return nil, err
+	}
+	result := make(chan event, 1)
+	waiting.calls[id] = result
+	return result, nil
+}
+
+func onUpgrade(save func() error) {
+	if err := watchEvents(); err != nil {
+		exitWith(err)
+	}
+	waiting.Lock()
+	defer waiting.Unlock()
+	waiting.save = save
+	hostAskToSave()
+}

@@ -1,0 +1,89 @@
+package tercet
+
+import (
+	"errors"
+	"net"
+	"os"
+	"strconv"
+	"unsafe"
+)
+
+// The host's functions and constants, which sdk/tercet.h describes.
+
+//go:wasmimport tercet wait
+func hostWait(timeout int64) uint32
+
+//go:wasmimport tercet read
+//go:noescape
+func hostRead(event, buffer unsafe.Pointer, capacity uint32) int32
+
+//go:wasmimport tercet call
+//go:noescape
+func hostCall(method unsafe.Pointer, methodSize uint32, url unsafe.Pointer, urlSize uint32,
+	headers unsafe.Pointer, headersSize uint32, body unsafe.Pointer, bodySize uint32,
+	timeout int64) int64
+
+//go:wasmimport tercet ask_to_save
+func hostAskToSave()
+
+const (
+	kindSave = 3
+	maxBody  = 1 << 20
+)
+
+var refusals = map[int64]error{
+	-3: errors.New("tercet: a header is malformed, or there is an empty or second Idempotency-Key"),
+	-4: errors.New("tercet: a call may have 1 MiB of body and 16 KiB of headers at most"),
+	-5: errors.New("tercet: a call needs a method other than CONNECT, and an http or https URL"),
+	-6: errors.New("tercet: 256 calls, or 4 MiB of them, are still unanswered"),
+}
+
+type event struct {
+	id            uint64
+	kind, status  uint32
+	headers, body []byte
+}
+
+// nextEvent does not wait, as that would stop every goroutine.
+func nextEvent() (event, bool) {
+	size := hostWait(0)
+	if size == 0 {
+		return event{}, false
+	}
+	var raw struct {
+		id           uint64
+		kind, status uint32
+		texts        [4]struct{ address, size uint32 }
+	}
+	buffer := make([]byte, size)
+	hostRead(unsafe.Pointer(&raw), unsafe.Pointer(&buffer[0]), size)
+	text := func(index int) []byte {
+		return buffer[raw.texts[index].address-raw.texts[0].address:][:raw.texts[index].size]
+	}
+	return event{raw.id, raw.kind, raw.status, text(2), text(3)}, true
+}
+
+func startCall(method, url, headers string, body []byte, timeout int64) (uint64, error) {
+	id := hostCall(unsafe.Pointer(unsafe.StringData(method)), uint32(len(method)),
+		unsafe.Pointer(unsafe.StringData(url)), uint32(len(url)),
+		unsafe.Pointer(unsafe.StringData(headers)), uint32(len(headers)),
+		unsafe.Pointer(unsafe.SliceData(body)), uint32(len(body)), timeout)
+	return uint64(id), refusals[id]
+}
+
+func preopened(variable string) (*os.File, error) {
+	descriptor, err := strconv.Atoi(os.Getenv(variable))
+	if err != nil {
+		return nil, errors.New("tercet: there is no " + variable + ": deploy or run with --listen")
+	}
+	return os.NewFile(uintptr(descriptor), variable), nil
+}
+
+func listen() (net.Listener, error) {
+	file, err := preopened("LISTEN_FD")
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return net.FileListener(file)
+}

@@ -1,0 +1,143 @@
+package tercet
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+)
+
+var errBadTarget = errors.New("tercet: a request's target is malformed")
+
+type body struct{ bytes.Reader }
+
+func (*body) Close() error { return nil }
+
+// cutLine takes the first line off text.
+func cutLine(text string) (line, rest string) {
+	end := strings.IndexByte(text, '\r')
+	if end < 0 {
+		return text, ""
+	}
+	return text[:end], text[end+2:]
+}
+
+// The lines come from the host, so they are well formed.
+func parseHeader(lines string) http.Header {
+	header := http.Header{}
+	for lines != "" {
+		var line string
+		line, lines = cutLine(lines)
+		name, value, _ := strings.Cut(line, ":")
+		header.Add(name, strings.TrimLeft(value, " "))
+	}
+	return header
+}
+
+// readRequest completes the request that begins with first, whose bytes it does not keep.
+func readRequest(first []byte, rest io.Reader) (*http.Request, error) {
+	end := bytes.Index(first, []byte("\r\n\r\n"))
+	for end < 0 {
+		more := make([]byte, 16<<10)
+		size, err := rest.Read(more)
+		if err != nil {
+			return nil, err
+		}
+		first = append(first[:len(first):len(first)], more[:size]...)
+		end = bytes.Index(first, []byte("\r\n\r\n"))
+	}
+	line, lines := cutLine(string(first[:end]))
+	method, target, _ := strings.Cut(strings.TrimSuffix(line, " HTTP/1.1"), " ")
+	header := parseHeader(lines)
+	request := &http.Request{
+		Method: method, RequestURI: target, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
+		Header: header, Host: header["Host"][0], Body: http.NoBody,
+	}
+	delete(header, "Host")
+
+	if length := header["Content-Length"]; length != nil && length[0] != "0" {
+		size, _ := strconv.Atoi(length[0])
+		content := make([]byte, size)
+		if _, err := io.ReadFull(rest, content[copy(content, first[end+4:]):]); err != nil {
+			return nil, err
+		}
+		request.ContentLength, request.Body = int64(size), &body{*bytes.NewReader(content)}
+	}
+	var err error
+	if request.URL, err = url.ParseRequestURI(target); err != nil {
+		return request, errBadTarget
+	}
+	return request, nil
+}
+
+// A responseWriter gathers a whole reply, since only a whole one can be voted on.
+type responseWriter struct {
+	header  http.Header
+	status  int
+	head    []byte
+	hasType bool
+	body    []byte
+}
+
+func (writer *responseWriter) Header() http.Header {
+	if writer.header == nil {
+		writer.header = http.Header{}
+	}
+	return writer.header
+}
+
+func (writer *responseWriter) WriteHeader(status int) {
+	if writer.status != 0 || status < 200 {
+		return
+	}
+	writer.status = status
+	head := strconv.AppendInt(append(make([]byte, 0, 256), "HTTP/1.1 "...), int64(status), 10)
+	head = append(head, " \r\n"...)
+	for name, values := range writer.header {
+		writer.hasType = writer.hasType || name == "Content-Type"
+		if name == "Content-Length" || name == "Transfer-Encoding" || strings.Contains(name, ":") {
+			continue
+		}
+		for _, value := range values {
+			head = append(appendOnOneLine(append(appendOnOneLine(head, name), ": "...), value), "\r\n"...)
+		}
+	}
+	writer.head = head
+}
+
+// A line break would let a client's text add headers of its own.
+func appendOnOneLine(head []byte, text string) []byte {
+	if strings.IndexByte(text, '\n') >= 0 {
+		text = strings.NewReplacer("\r", " ", "\n", " ").Replace(text)
+	}
+	return append(head, text...)
+}
+
+func (writer *responseWriter) Write(part []byte) (int, error) {
+	writer.WriteHeader(http.StatusOK)
+	if writer.status == http.StatusNoContent || writer.status == http.StatusNotModified {
+		return 0, http.ErrBodyNotAllowed
+	}
+	writer.body = append(writer.body, part...)
+	return len(part), nil
+}
+
+// Flush only fixes the headers. It is here for handlers that insist on an http.Flusher.
+func (writer *responseWriter) Flush() { writer.WriteHeader(http.StatusOK) }
+
+func (writer *responseWriter) print(method string) []byte {
+	writer.WriteHeader(http.StatusOK)
+	text := writer.head
+	if !writer.hasType && len(writer.body) > 0 {
+		text = append(text, "Content-Type: "+http.DetectContentType(writer.body)+"\r\n"...)
+	}
+	text = strconv.AppendInt(append(text, "Content-Length: "...), int64(len(writer.body)), 10)
+	text = append(text, "\r\n\r\n"...)
+	if method == http.MethodHead {
+		return text
+	}
+	return append(text, writer.body...)
+}

@@ -1,0 +1,47 @@
+// Package tercet runs a net/http server as a Tercet guest. See docs/languages.md.
+//
+// Build with GOOS=wasip1 GOARCH=wasm, and deploy with --listen. A server needs this package only to
+// call the outside, or to be told of an upgrade. Built for any other system, the same program is
+// an ordinary server on loopback, so go run and go test work as usual.
+package tercet
+
+import (
+	"net"
+	"net/http"
+)
+
+// Serve gives the guest's requests to handler, and returns only with an error. A nil handler means
+// http.DefaultServeMux. Requests are served concurrently whenever a handler waits.
+//
+// It does what http.Serve would on Listen's listener, in far fewer instructions, since the gateway
+// has checked each request already. A reply leaves when its handler returns. After a panic the
+// client gets 502. A handler that calls os.Exit(1) has its request undone: see docs/upgrades.md.
+func Serve(handler http.Handler) error {
+	if handler == nil {
+		handler = http.DefaultServeMux
+	}
+	return serve(handler)
+}
+
+// Listen returns the listener on which the guest's requests arrive, for an http.Server of
+// your own. Outside Tercet it listens on the port in the variable PORT, or else on 8080.
+func Listen() (net.Listener, error) { return listen() }
+
+// Transport sends requests to the origins that were allowed at deploy:
+//
+//	client := &http.Client{Transport: tercet.Transport, Timeout: 2 * time.Second}
+//
+// Other requests are served while one waits for its response. A request has 30 seconds unless its
+// context has a deadline, and a minute at most. Bodies are limited to 1 MiB.
+//
+// The server may get a request more than once, always with the same Idempotency-Key. After an error
+// it may or may not have acted. To retry safely, give every attempt the same random key of your own.
+var Transport http.RoundTripper = newTransport()
+
+// OnUpgrade has save called when the guest is about to be replaced, with no request open. It must
+// write what is to last to /data. If it returns an error, or the new program fails to start, this
+// program goes on as if save had never been called.
+//
+// Call it after loading what the last program saved: from here on, a program that waits for
+// anything counts as having started. A second call replaces the first.
+func OnUpgrade(save func() error) { onUpgrade(save) }

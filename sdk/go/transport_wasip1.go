@@ -1,0 +1,86 @@
+package tercet
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+)
+
+const (
+	usualTimeout   = 30 * time.Second
+	longestTimeout = time.Minute
+)
+
+// These are about a connection, and the connection is the gateway's.
+var gatewaysHeaders = map[string]bool{
+	"Connection": true, "Content-Length": true, "Expect": true, "Host": true, "Keep-Alive": true,
+	"Proxy-Connection": true, "Te": true, "Trailer": true, "Transfer-Encoding": true, "Upgrade": true,
+}
+
+type transport struct{}
+
+func newTransport() http.RoundTripper { return transport{} }
+
+func (transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	body, err := readBody(request)
+	if err != nil {
+		return nil, err
+	}
+	context := request.Context()
+	if err := context.Err(); err != nil {
+		return nil, err
+	}
+	timeout := usualTimeout
+	if deadline, ok := context.Deadline(); ok {
+		timeout = min(max(time.Until(deadline), 1), longestTimeout)
+	}
+	method := request.Method
+	if method == "" {
+		method = http.MethodGet
+	}
+	url := request.URL.Scheme + "://" + request.URL.Host + request.URL.RequestURI()
+	var headers strings.Builder
+	request.Header.WriteSubset(&headers, gatewaysHeaders)
+
+	result, err := call(method, url, headers.String(), body, int64(timeout))
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case ended := <-result:
+		return responseOf(ended, request)
+	case <-context.Done():
+		return nil, context.Err()
+	}
+}
+
+// One byte too many is enough for the host to refuse it.
+func readBody(request *http.Request) ([]byte, error) {
+	if request.Body == nil {
+		return nil, nil
+	}
+	defer request.Body.Close()
+	return io.ReadAll(io.LimitReader(request.Body, maxBody+1))
+}
+
+func responseOf(result event, request *http.Request) (*http.Response, error) {
+	status := int(result.status)
+	if status == 0 {
+		return nil, errors.New(string(result.body))
+	}
+	return &http.Response{
+		Status:        fmt.Sprintf("%d %s", status, http.StatusText(status)),
+		StatusCode:    status,
+		Proto:         "HTTP/1.1",
+		ProtoMajor:    1,
+		ProtoMinor:    1,
+		Header:        parseHeader(string(result.headers)),
+		Body:          io.NopCloser(bytes.NewReader(result.body)),
+		ContentLength: int64(len(result.body)),
+		Request:       request,
+	}, nil
+}

@@ -1,0 +1,69 @@
+//! Runs futures on the guest's one thread, in the order in which they were woken.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::future::Future;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Wake, Waker};
+
+type Task<'a> = Pin<Box<dyn Future<Output = ()> + 'a>>;
+
+thread_local! {
+    static WOKEN: RefCell<VecDeque<u64>> = RefCell::default();
+    static DETACHED: RefCell<Vec<Task<'static>>> = RefCell::default();
+}
+
+struct TaskId(u64);
+
+impl Wake for TaskId {
+    fn wake(self: Arc<Self>) {
+        WOKEN.with(|woken| woken.borrow_mut().push_back(self.0));
+    }
+}
+
+pub fn spawn_detached(task: impl Future<Output = ()> + 'static) {
+    DETACHED.with(|detached| detached.borrow_mut().push(Box::pin(task)));
+}
+
+#[derive(Default)]
+pub struct Executor<'a> {
+    last_id: u64,
+    stalled: BTreeMap<u64, Task<'a>>,
+}
+
+impl<'a> Executor<'a> {
+    /// Polls it at once.
+    pub fn spawn(&mut self, task: impl Future<Output = ()> + 'a) {
+        self.last_id += 1;
+        self.poll(self.last_id, Box::pin(task));
+    }
+
+    pub fn run_until_stalled(&mut self) {
+        loop {
+            let detached = DETACHED.with(RefCell::take);
+            if !detached.is_empty() {
+                detached.into_iter().for_each(|task| self.spawn(task));
+                continue;
+            }
+            match WOKEN.with(|woken| woken.borrow_mut().pop_front()) {
+                Some(id) => self.resume(id),
+                None => return,
+            }
+        }
+    }
+
+    fn resume(&mut self, id: u64) {
+        // A waker may outlive its task.
+        if let Some(task) = self.stalled.remove(&id) {
+            self.poll(id, task);
+        }
+    }
+
+    fn poll(&mut self, id: u64, mut task: Task<'a>) {
+        let waker = Waker::from(Arc::new(TaskId(id)));
+        if task.as_mut().poll(&mut Context::from_waker(&waker)).is_pending() {
+            self.stalled.insert(id, task);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! Serve HTTP requests as a Tercet guest, with `async` handlers. See docs/languages.md.
+//!
+//! ```no_run
+//! use tercet::{Request, Response};
+//!
+//! async fn greet(request: Request) -> Response {
+//!     Response::new(200, format!("You asked for {}\n", request.path()))
+//! }
+//!
+//! tercet::serve(greet);
+//! // An upgrade has begun. Write what must last to /data, and return from `main`.
+//! ```
+//!
+//! There is one thread, so nothing needs to be `Send`, and a `RefCell` is enough for shared state.
+//! Clocks, files, randomness and logging come from `std`.
+
+mod executor;
+mod message;
+mod raw;
+mod reactor;
+
+use std::future::Future;
+use std::time::Duration;
+
+pub use message::{Error, Headers, Request, Response};
+
+/// Gives each request to `handler`, and runs the futures concurrently.
+///
+/// It returns when an upgrade begins, with no request open. The new program starts once `main` has
+/// returned. To refuse the upgrade, panic or exit with an error: this program then goes on as if
+/// `serve` had never returned.
+///
+/// If a handler panics before it first awaits a call or a sleep, its request is undone and gets 500.
+pub fn serve<Answer: Future<Output = Response>>(mut handler: impl FnMut(Request) -> Answer) {
+    let mut executor = executor::Executor::default();
+    loop {
+        executor.run_until_stalled();
+        match reactor::wait() {
+            reactor::Outcome::Request(mut taken) => {
+                let answer = handler(Request::take_from(&mut taken));
+                executor.spawn(async move { answer.await.send_to(&taken) });
+            }
+            reactor::Outcome::Progress => {}
+            reactor::Outcome::Upgrade => return,
+        }
+    }
+}
+
+/// Sends a request to an origin that was allowed at deploy. Its target is a whole URL. It leaves at
+/// once, so several can be started before any is awaited.
+///
+/// The server may get it more than once, always with the same `Idempotency-Key`. After
+/// [`Error::NoResponse`] it may or may not have acted. To retry safely, give every attempt the same
+/// random key of your own. `timeout` is a minute at most.
+pub fn fetch(request: &Request, timeout: Duration) -> impl Future<Output = Result<Response, Error>> {
+    let headers: Vec<_> = request.headers.iter().collect();
+    let started = raw::call(&request.method, &request.target, &headers, &request.body, timeout)
+        .map(reactor::Call::new);
+    async move { Ok(started?.await.map_err(Error::NoResponse)?.into()) }
+}
+
+/// Unlike `std::thread::sleep`, it lets other requests be served meanwhile.
+pub fn sleep(span: Duration) -> impl Future<Output = ()> {
+    reactor::Sleep::new(span)
+}
+
+/// Runs `task` in the background while [`serve`] does. An upgrade drops it.
+pub fn spawn(task: impl Future<Output = ()> + 'static) {
+    executor::spawn_detached(task);
+}

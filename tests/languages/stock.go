@@ -1,0 +1,54 @@
+// A Go server that knows nothing of Tercet. stock.rs has the routes that need no concurrency.
+package main
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"os"
+	"runtime"
+	"strconv"
+	"sync/atomic"
+	"time"
+)
+
+func main() {
+	var count, ticks atomic.Int64
+	go func() {
+		for range time.Tick(10 * time.Millisecond) {
+			ticks.Add(1)
+		}
+	}()
+	gate := make(chan struct{})
+
+	http.HandleFunc("/count", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, count.Add(1)) })
+	http.HandleFunc("/ticks", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, ticks.Load()) })
+	http.HandleFunc("/echo", func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		w.Header().Set("X-Seen", r.Method+" "+r.RequestURI+" "+r.Header.Get("X-Sent"))
+		w.Write(body)
+	})
+	http.HandleFunc("/crash", func(http.ResponseWriter, *http.Request) {
+		count.Add(1000)
+		runtime.GC() // This looks at the sockets in passing.
+		os.Exit(1)
+	})
+	http.HandleFunc("/panic", func(http.ResponseWriter, *http.Request) { panic("on request") })
+	http.HandleFunc("/wait", func(w http.ResponseWriter, _ *http.Request) {
+		count.Add(1)
+		<-gate
+		fmt.Fprint(w, "passed")
+	})
+	http.HandleFunc("/open", func(http.ResponseWriter, *http.Request) { close(gate) })
+	http.HandleFunc("/peek", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, count.Load()) })
+
+	descriptor, _ := strconv.Atoi(os.Getenv("LISTEN_FD"))
+	listener, err := net.FileListener(os.NewFile(uintptr(descriptor), "listener"))
+	if err != nil {
+		log.Fatal(err)
+	}
+	server := http.Server{IdleTimeout: 8 * time.Millisecond, ReadTimeout: time.Minute}
+	log.Fatal(server.Serve(listener))
+}

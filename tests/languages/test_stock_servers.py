@@ -1,0 +1,68 @@
+"""Servers that use only their language's standard library, deployed with --listen."""
+
+import concurrent.futures
+import os
+
+from harness import BUILD, ClusterTest, fresh_key, request, wait_until
+
+
+class Checks:
+    GUEST = None
+
+    def setUp(self):  # pylint: disable=invalid-name
+        module = BUILD / "languages" / f"{self.GUEST}.wasm"
+        self.url = self.cluster.report("deploy", "server", module, "--listen")["url"]
+        self.addCleanup(self.cluster.run, "stop", "server")
+        self.pool = self.enterContext(concurrent.futures.ThreadPoolExecutor(100))
+
+    def get(self, path, headers=None):
+        return request("GET", self.url + path, headers=headers)
+
+    def test_a_request_and_its_reply_arrive_whole(self):
+        for size in (0, 100, 5000, 1 << 20):
+            body = os.urandom(size)
+            reply = request("PUT", f"{self.url}/echo?a=b", body, {"X-Sent": "yes"})
+            self.assertEqual((reply.status, reply.headers["X-Seen"]), (200, "PUT /echo?a=b yes"))
+            self.assertEqual(reply.body, body)
+
+    def test_a_repeat_does_not_reach_it(self):
+        key = fresh_key()
+        self.assertEqual([self.get("/count", headers).body for headers in (key, key, None)],
+                         [b"1", b"1", b"2"])
+
+    def test_crashes_among_other_requests_cost_only_themselves(self):
+        paths = ["/crash" if number % 10 == 5 else "/count" for number in range(200)]
+        replies = list(self.pool.map(self.get, paths))
+        self.assertEqual([reply.status for reply in replies],
+                         [500 if path == "/crash" else 200 for path in paths])
+        self.assertEqual(sorted(int(reply.body) for reply in replies if reply.status == 200),
+                         list(range(1, 181)))
+
+    def test_an_upgrade_starts_it_afresh(self):
+        self.get("/count")
+        self.cluster.run("upgrade", "server", "--env=RELEASE=2")
+        self.assertEqual(self.get("/count").body, b"1")
+
+
+class Rust(Checks, ClusterTest):
+    SHARED = {"hosts": 3}
+    GUEST = "stock-rust"
+
+
+class Go(Checks, ClusterTest):
+    SHARED = {"hosts": 3}
+    GUEST = "stock-go"
+
+    def test_its_timers_fire_between_requests(self):
+        first = int(self.get("/ticks").body)
+        wait_until("the ticker has gone on", lambda: int(self.get("/ticks").body) >= first + 50)
+
+    def test_handlers_wait_side_by_side(self):
+        waiting = [self.pool.submit(self.get, "/wait") for _ in range(100)]
+        wait_until("all wait", lambda: self.get("/peek").body == b"100")
+        self.get("/open")
+        self.assertEqual({each.result().body for each in waiting}, {b"passed"})
+
+    def test_a_panic_that_net_http_recovers_from_gives_502(self):
+        self.assertProblem(self.get("/panic"), 502)
+        self.assertEqual(self.get("/count").body, b"1")
