@@ -8,11 +8,12 @@ from harness import BUILD, ClusterTest, Outside, request, wait_until
 HELD_CARD = 13
 
 
-class Checks:
-    GUEST = None
+class Rust(ClusterTest):
+    SHARED = {"hosts": 3}
+    GUEST = "checkout-rust"
     FLAGS = ()
 
-    def setUp(self):  # pylint: disable=invalid-name
+    def setUp(self):
         self.asked = []
         self.issuer = self.enterContext(Outside(is_held=self.note))
         self.pool = self.enterContext(concurrent.futures.ThreadPoolExecutor(20))
@@ -61,12 +62,6 @@ class Checks:
         self.assertEqual(self.approved(), 42)
 
 
-class Go(Checks, ClusterTest):
-    SHARED = {"hosts": 3}
+class Go(Rust):
     GUEST = "checkout-go"
     FLAGS = ("--listen",)
-
-
-class Rust(Checks, ClusterTest):
-    SHARED = {"hosts": 3}
-    GUEST = "checkout-rust"

@@ -6,10 +6,11 @@ import os
 from harness import BUILD, ClusterTest, fresh_key, request, wait_until
 
 
-class Checks:
-    GUEST = None
+class Rust(ClusterTest):
+    SHARED = {"hosts": 3}
+    GUEST = "stock-rust"
 
-    def setUp(self):  # pylint: disable=invalid-name
+    def setUp(self):
         module = BUILD / "languages" / f"{self.GUEST}.wasm"
         self.url = self.cluster.report("deploy", "server", module, "--listen")["url"]
         self.addCleanup(self.cluster.run, "stop", "server")
@@ -44,13 +45,7 @@ class Checks:
         self.assertEqual(self.get("/count").body, b"1")
 
 
-class Rust(Checks, ClusterTest):
-    SHARED = {"hosts": 3}
-    GUEST = "stock-rust"
-
-
-class Go(Checks, ClusterTest):
-    SHARED = {"hosts": 3}
+class Go(Rust):
     GUEST = "stock-go"
 
     def test_its_timers_fire_between_requests(self):

@@ -52,9 +52,9 @@ void ReplyParser::take_body(ByteView& bytes) {
   if (body_.size() + part.size() > kMaxBody) return give_up_as_too_large();
   body_ += part;
   bytes.remove_prefix(part.size());
-  if (left_ && (*left_ -= part.size()) == 0) {
-    stage_ = stage_ == Stage::kChunk ? Stage::kChunkEnd : Stage::kComplete;
-  }
+  if (!left_) return;
+  *left_ -= part.size();
+  if (*left_ == 0) stage_ = stage_ == Stage::kChunk ? Stage::kChunkEnd : Stage::kComplete;
 }
 
 // As RFC 9112 allows, a line may end in a bare line feed.

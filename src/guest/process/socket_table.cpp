@@ -80,7 +80,7 @@ bool SocketTable::is_within_limits() const {
 void SocketTable::give_request(Socket socket, uint64_t number, const Request& request,
                                ByteView host) {
   Connection* connection = find(socket);
-  if (!connection) connection = &unaccepted_.emplace();
+  if (!connection) connection = &unaccepted_.emplace(Connection{});
   connection->unread = {print(request, host)};
   connection->exchange = {number, ReplyParser(request.method == "HEAD")};
 }
