@@ -349,6 +349,107 @@ paths:
         "204": {description: "Done. Guests that are running stay, even if they are more."}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/tenants/{tenant}/next-token:
+    parameters: [{name: tenant, in: path, required: true, schema: {type: string}}]
+    post:
+      summary: Make a tenant's token, and let the present one work on.
+      operationId: issueNextToken
+      tags: [controller]
+      responses:
+        "200":
+          description: It is shown only this once.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/tenants/{tenant}/former-token:
+    parameters: [{name: tenant, in: path, required: true, schema: {type: string}}]
+    delete:
+      summary: Let only the tenant's newest token work.
+      operationId: endFormerToken
+      tags: [controller]
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/guests/{guest}/caller-token:
+    parameters: [$ref: "#/components/parameters/guest"]
+    put:
+      summary: Change the token that a guest's callers show.
+      operationId: setCallerToken
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/CallerToken"}}}}
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/guests/{guest}/former-caller-token:
+    parameters: [$ref: "#/components/parameters/guest"]
+    delete:
+      summary: Let only the callers' newest token work.
+      operationId: endFormerCallerToken
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/revoked:
+    get:
+      summary: The nodes that are revoked.
+      operationId: getRevoked
+      tags: [controller]
+      responses:
+        "200":
+          description: Their ids.
+          content: {application/json: {schema: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/revoked/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    put:
+      summary: Shut a node out for good, whether or not the cluster knows it.
+      operationId: revokeNode
+      tags: [controller]
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/rotations:
+    post:
+      summary: Write a step of `tercet rotate` into the history.
+      operationId: noteRotation
+      tags: [controller]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RotationNote"}}}}
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/history:
+    get:
+      summary: The books of the history that the caller may read.
+      operationId: getBooks
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "200":
+          description: By name.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Book"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/history/{page}:
+    parameters: [{name: page, in: path, required: true, schema: {type: string}}]
+    get:
+      summary: Up to 100 entries of one book. A page is named BOOK.NUMBER.
+      operationId: getActions
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "200":
+          description: Oldest first.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Action"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/etcd:
     get:
       summary: What etcd's members have spent.
@@ -907,6 +1008,38 @@ components:
       type: object
       properties:
         token: {type: string}
+
+    CallerToken:
+      type: object
+      properties:
+        token: {type: string, description: Empty to let anyone call the guest.}
+        overlap: {type: boolean, description: The present token works on.}
+
+    RotationNote:
+      type: object
+      properties:
+        subject: {type: string}
+        detail: {type: string}
+
+    Book:
+      type: object
+      properties:
+        name: {type: string, description: "`cluster`, `by-TENANT` or `for-TENANT`."}
+        first_page: {type: integer}
+        last_page: {type: integer}
+
+    Action:
+      type: object
+      properties:
+        at: {type: string, description: "When it was asked for, in UTC."}
+        by: {type: string, description: "`operator`, or `tenant NAME`."}
+        token: {type: string, description: The first 8 digits of the SHA-256 of the token that was shown.}
+        action: {type: string, description: The command's name.}
+        subject: {type: string}
+        tenant: {type: string, description: "Who may read it beside the operator, if anybody."}
+        detail: {type: string}
+        book: {type: string}
+        number: {type: integer, description: In that book.}
 
     Target:
       type: object

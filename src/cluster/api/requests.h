@@ -144,6 +144,13 @@ struct Token {
   TERCET_FIELDS(token)
 };
 
+struct CallerTokenRequest {
+  std::string token;     // Empty to let anyone call.
+  bool overlap = false;  // The present token works on.
+
+  TERCET_FIELDS(token, overlap)
+};
+
 // Replaces whatever was injected into the node before, so the default heals it.
 struct FaultRequest {
   double cpu = 0;       // The share of time, below 1, for which its threads are denied the CPU.

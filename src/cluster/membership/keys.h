@@ -11,6 +11,7 @@
 
 #include "cluster/membership/messages.h"
 #include "common/base/ids.h"
+#include "common/model/action.h"
 
 namespace tercet::cluster::keys {
 
@@ -24,6 +25,8 @@ inline const std::string kModules = kState + "modules/";
 inline const std::string kKept = kState + "kept/";  // Each host writes its own.
 inline const std::string kTenants = kState + "tenants/";
 inline const std::string kShares = kState + "shares/";
+inline const std::string kBooks = kState + "books/";
+inline const std::string kRevoked = kState + "revoked/";  // Every node follows this.
 // While it is there, a host may bring a disk that this etcd does not know.
 inline const std::string kRebuilding = kState + "rebuilding";
 
@@ -58,6 +61,13 @@ inline std::string disk_id(const HostId& host) { return replica_configs(host) + 
 // Nobody follows these: they are read when needed.
 inline std::string chunk(const std::string& module, size_t number) {
   return fmt::format("/tercet/chunks/{}/{:04}", module, number);
+}
+inline std::string page_of_book(const std::string& book, uint64_t page) {
+  return fmt::format("/tercet/actions/{}/{}/", book, page);
+}
+inline std::string action(const std::string& book, uint64_t number) {
+  return fmt::format("{}{:02}", page_of_book(book, number / books::kPageSize),
+                     number % books::kPageSize);
 }
 
 }  // namespace tercet::cluster::keys

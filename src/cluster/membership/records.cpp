@@ -54,6 +54,8 @@ TERCET_RECORD(KeptRecord)
 TERCET_RECORD(ModuleRecord)
 TERCET_RECORD(TenantRecord)
 TERCET_RECORD(SharesRecord)
+TERCET_RECORD(BookRecord)
+TERCET_RECORD(ActionRecord)
 #undef TERCET_RECORD
 
 std::string GatewayRecord::host_name() const {

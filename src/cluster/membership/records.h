@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/base/result.h"
+#include "common/model/action.h"
 #include "common/model/assignment.h"
 #include "common/model/replica_config.h"
 #include "common/model/spec.h"
@@ -111,8 +112,23 @@ struct ModuleRecord {
 
 struct TenantRecord {
   std::string token_hash;
+  std::string former_token_hash;  // It works too, while the tenant changes over.
 
-  TERCET_FIELDS(token_hash)
+  TERCET_FIELDS(token_hash, former_token_hash)
+};
+
+struct BookRecord {
+  uint64_t written = 0;  // Entries are numbered from zero.
+
+  TERCET_FIELDS(written)
+};
+
+struct ActionRecord {
+  uint64_t number = 0;
+  Actor by;
+  Action action;
+
+  TERCET_FIELDS(number, by, action)
 };
 
 // A tenant has one share of slips for each guest that it may run. See

@@ -23,6 +23,14 @@ std::vector<std::string> modules_of(const GuestSpec& spec) {
   return modules;
 }
 
+std::vector<std::string> caller_token_hashes(const GuestSpec& spec) {
+  const std::string& both = spec.caller_token_hash;
+  if (both.empty()) return {};
+  const size_t comma = both.find(',');
+  if (comma == std::string::npos) return {both};
+  return {both.substr(0, comma), both.substr(comma + 1)};
+}
+
 Revision revision_of(const GuestSpec& spec) {
   Revision revision;
   revision.fields() = revisable_fields(spec);

@@ -79,7 +79,7 @@ struct GuestSpec {
   uint32_t key_limit = 300'000;                 // How many idempotency keys are remembered,
   Duration key_lifetime = 24h;                  // and for how long.
   std::vector<std::string> allowed_calls;       // Origins that it may call, as "https://host:port".
-  std::string caller_token_hash;                // SHA-256 in hex. Empty if anyone may call it.
+  std::string caller_token_hash;                // See caller_token_hashes().
   // A repeated key must come with the same credentials. Beside the usual headers,
   std::vector<std::string> credential_headers;  // these hold credentials,
   std::vector<std::string> ignored_headers;     // and these do not.
@@ -109,6 +109,9 @@ struct GuestSpec {
 
 // All that a replica may have to load.
 std::vector<std::string> modules_of(const GuestSpec& spec);
+// The SHA-256, in hex, of each token that callers may show: none if anyone may call, and two while
+// callers change over. The spec holds them with a comma between, the newer first.
+std::vector<std::string> caller_token_hashes(const GuestSpec& spec);
 Revision revision_of(const GuestSpec& spec);
 GuestSpec revised(GuestSpec spec, const Revision& revision);
 

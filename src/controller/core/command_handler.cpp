@@ -1,5 +1,7 @@
 #include "controller/core/command_handler.h"
 
+#include <fmt/format.h>
+
 #include "cluster/membership/keys.h"
 #include "controller/policy/timings.h"
 
@@ -7,6 +9,9 @@ namespace tercet::controller {
 
 using namespace cluster;
 using Kind = Refusal::Kind;
+
+// Every node keeps the list.
+constexpr size_t kMaxRevoked = 4096;
 
 void CommandHandler::deploy(Deployment deployment, Done<GuestStatus> done) {
   // A guest that failed to start has no state to lose, and was kept only for its log.
@@ -22,14 +27,15 @@ void CommandHandler::deploy(Deployment deployment, Done<GuestStatus> done) {
 }
 
 void CommandHandler::stop(const std::string& name, const std::optional<std::string>& tenant,
-                          Done<> done) {
+                          Done<> done, const Actor& by) {
   if (parts_.deployer.cancel(name, tenant)) return done({});
   const Guest* guest = parts_.state.find(name);
   if (!guest || (tenant && *tenant != guest->tenant())) {
     return done(no_such_guest(name));
   }
+  Action action{"stop", name, guest->tenant()};
   remove(*guest);
-  parts_.chain.when_committed(std::move(done));
+  note(std::move(action), std::move(done), by);
 }
 
 void CommandHandler::remove(const Guest& guest) {
@@ -37,8 +43,8 @@ void CommandHandler::remove(const Guest& guest) {
   parts_.state.remove(guest.id());
 }
 
-void CommandHandler::move(const std::string& name, const GatewayId& gateway,
-                          Done<GuestStatus> done) {
+void CommandHandler::move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done,
+                          const Actor& by) {
   const Guest* found = parts_.state.find(name);
   if (!found) return done(no_such_guest(name));
   const Guest& guest = *found;
@@ -49,13 +55,14 @@ void CommandHandler::move(const std::string& name, const GatewayId& gateway,
     return done(dedicated_to_another(gateway));
   }
   parts_.state.choose_gateway(guest.id(), gateway);
+  parts_.actions.note(by, {.verb = "move", .subject = name, .detail = "to " + gateway.value});
   if (guest.assignment().gateway == gateway)
     return parts_.waiters.add(guest.id(), {}, std::move(done));
   parts_.gateways.move(guest, gateway);
   parts_.waiters.add(guest.id(), {guest.assignment().epoch.value + 1}, std::move(done));
 }
 
-void CommandHandler::force_recovery(const std::string& name, Done<> done) {
+void CommandHandler::force_recovery(const std::string& name, Done<> done, const Actor& by) {
   const Guest* found = parts_.state.find(name);
   if (!found) return done(no_such_guest(name));
   const Guest& guest = *found;
@@ -69,19 +76,21 @@ void CommandHandler::force_recovery(const std::string& name, Done<> done) {
   }
   context_.log(fmt::format("{}: an operator forces its recovery", name));
   parts_.state.force_recovery(guest.id(), parts_.kept.most_forced_recoveries(guest.id()));
-  parts_.chain.when_committed(std::move(done));
+  note({"recover", name}, std::move(done), by);
 }
 
-void CommandHandler::drain(const HostId& host, bool draining, Done<> done) {
+void CommandHandler::drain(const HostId& host, bool draining, Done<> done, const Actor& by) {
   if (!parts_.state.hosts().contains(host)) {
     return done(refuse(Kind::kNotFound, "there is no host {}: see `tercet status`", host));
   }
   parts_.state.set_draining(host, draining, parts_.health.is_up(host));
+  parts_.actions.note(by,
+                      {.verb = "drain", .subject = host.value, .detail = draining ? "" : "undone"});
   parts_.seats.review(parts_.state.fleet().guests_on(host));
   parts_.chain.when_committed(std::move(done));
 }
 
-void CommandHandler::forget(const std::string& node, Done<> done) {
+void CommandHandler::forget(const std::string& node, Done<> done, const Actor& by) {
   for (const auto& [role, prefix] : keys::kRegisters) {
     const Store::Item item = parts_.mirror.get(prefix + node);
     if (!item.value) continue;
@@ -93,30 +102,75 @@ void CommandHandler::forget(const std::string& node, Done<> done) {
     } else {
       parts_.chain.append({{item.key, std::nullopt}});
     }
-    return parts_.chain.when_committed(std::move(done));
+    return note({"forget", node}, std::move(done), by);
   }
   done(refuse(Kind::kNotFound, "there is no node {}: see `tercet status`", node));
 }
 
-void CommandHandler::discard(GuestId guest, Done<> done) {
+void CommandHandler::discard(GuestId guest, Done<> done, const Actor& by) {
   if (const Outcome<> ordered = parts_.kept.discard(guest); !ordered) return done(ordered);
   context_.log(fmt::format("an operator discards what hosts keep of guest {}", guest));
-  parts_.chain.when_committed(std::move(done));
+  note({"discard", std::to_string(guest.value)}, std::move(done), by);
 }
 
-void CommandHandler::set_token(const std::string& tenant, const std::string& token_hash,
-                               Done<> done) {
+void CommandHandler::set_token(const std::string& tenant, const TenantRecord& tokens,
+                               const std::string& change, Done<> done, const Actor& by) {
   if (const Result<> named = check_name("tenant", tenant); !named) {
     return done(refuse(Kind::kInvalid, "{}", named.error().message));
   }
   Store::Write write{keys::kTenants + tenant};
-  if (!token_hash.empty()) write.value = print_record(TenantRecord{token_hash});
+  if (!tokens.token_hash.empty()) write.value = print_record(tokens);
   parts_.chain.append({std::move(write)});
-  parts_.chain.when_committed(std::move(done));
+  note({"token", tenant, tenant, change}, std::move(done), by);
 }
 
-void CommandHandler::set_quota(const std::string& tenant, uint32_t max_guests, Done<> done) {
+void CommandHandler::set_caller_token(const std::string& name, const TokenChange& change,
+                                      Done<> done, const Actor& by) {
+  const Guest* guest = parts_.state.find(name);
+  if (!guest || (!by.tenant.empty() && by.tenant != guest->tenant())) {
+    return done(no_such_guest(name));
+  }
+  // Its end would bring back the token that it was ordered under.
+  if (guest->record.spec.upgrade) {
+    return done(refuse(Kind::kNotYet, "{} is being upgraded: try again", name));
+  }
+  GuestRecord record = guest->record;
+  record.spec.caller_token_hash =
+      fmt::to_string(fmt::join(change.applied_to(caller_token_hashes(record.spec)), ","));
+  parts_.state.revise(record, record.assignment);
+  note({"caller-token", name, guest->tenant(), change.describe()}, std::move(done), by);
+}
+
+void CommandHandler::revoke(const std::string& node, Done<> done, const Actor& by) {
+  if (const Result<> named = check_name("node", node); !named) {
+    return done(refuse(Kind::kInvalid, "{}", named.error().message));
+  }
+  if (parts_.mirror.under(keys::kRevoked).size() >= kMaxRevoked) {
+    return done(refuse(
+        Kind::kConflict,
+        "{} nodes are revoked, and no more can be: `tercet rotate authority` shuts one out too",
+        kMaxRevoked));
+  }
+  const auto could_lead = [&](const Store::Item& item) {
+    const std::string id = item.key.substr(keys::kControllers.size());
+    return id != node && !parts_.mirror.get(keys::kRevoked + id).value;
+  };
+  if (std::ranges::none_of(parts_.mirror.under(keys::kControllers), could_lead)) {
+    return done(refuse(Kind::kConflict, "{} is the only controller: start another first", node));
+  }
+  context_.log(fmt::format("an operator revokes {}", node));
+  parts_.chain.append({{keys::kRevoked + node, "{}"}});
+  note({"revoke", node}, std::move(done), by);
+}
+
+void CommandHandler::set_quota(const std::string& tenant, uint32_t max_guests, Done<> done,
+                               const Actor& by) {
   if (const Outcome<> set = parts_.shares.set_quota(tenant, max_guests); !set) return done(set);
+  note({"quota", tenant, tenant, fmt::format("{} guests", max_guests)}, std::move(done), by);
+}
+
+void CommandHandler::note(Action action, Done<> done, const Actor& by) {
+  parts_.actions.note(by, std::move(action));
   parts_.chain.when_committed(std::move(done));
 }
 

@@ -27,20 +27,28 @@ class CommandHandler {
     KeptReplicas& kept;
     SlipShares& shares;
     ServingWaiters& waiters;
+    ActionLog& actions;
   };
 
   CommandHandler(const cluster::Context& context, const Parts& parts)
       : context_(context), parts_(parts) {}
 
   void deploy(Deployment deployment, Done<GuestStatus> done);
-  void stop(const std::string& name, const std::optional<std::string>& tenant, Done<> done);
-  void move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done);
-  void force_recovery(const std::string& name, Done<> done);
-  void drain(const HostId& host, bool draining, Done<> done);
-  void forget(const std::string& node, Done<> done);
-  void discard(GuestId guest, Done<> done);
-  void set_token(const std::string& tenant, const std::string& token_hash, Done<> done);
-  void set_quota(const std::string& tenant, uint32_t max_guests, Done<> done);
+  void stop(const std::string& name, const std::optional<std::string>& tenant, Done<> done,
+            const Actor& by);
+  void move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done,
+            const Actor& by);
+  void force_recovery(const std::string& name, Done<> done, const Actor& by);
+  void drain(const HostId& host, bool draining, Done<> done, const Actor& by);
+  void forget(const std::string& node, Done<> done, const Actor& by);
+  void discard(GuestId guest, Done<> done, const Actor& by);
+  void set_token(const std::string& tenant, const cluster::TenantRecord& tokens,
+                 const std::string& change, Done<> done, const Actor& by);
+  void set_caller_token(const std::string& name, const TokenChange& change, Done<> done,
+                        const Actor& by);
+  void revoke(const std::string& node, Done<> done, const Actor& by);
+  void note(Action action, Done<> done, const Actor& by);
+  void set_quota(const std::string& tenant, uint32_t max_guests, Done<> done, const Actor& by);
 
  private:
   void remove(const Guest& guest);

@@ -41,6 +41,11 @@ void CommitChain::append(std::vector<Store::Write> writes) {
   }));
 }
 
+void CommitChain::amend(std::vector<Store::Write> writes) {
+  if (steps_.empty() || steps_.back().sent) return append(std::move(writes));
+  std::ranges::move(writes, std::back_inserter(steps_.back().writes));
+}
+
 void CommitChain::when_committed(Done<> done) {
   if (steps_.empty() || steps_.back().done) append({});
   steps_.back().done = std::move(done);
@@ -87,6 +92,7 @@ void CommitChain::send_next() {
     bytes += size_of(writes);
     const bool full = latest.size() + writes.size() > kMaxWrites || bytes > kMaxBytes;
     if (full && steps_in_flight_ > 0) break;
+    steps_[steps_in_flight_].sent = true;
     for (Store::Write& write : writes) latest[write.key] = std::move(write.value);
   }
   in_flight_ = {{{keys::kPulse, revision_}}, {{keys::kPulse, print_record(pulse_)}}};

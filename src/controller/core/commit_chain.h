@@ -31,6 +31,8 @@ class CommitChain {
 
   // Commits `writes` together, and after everything appended before.
   void append(std::vector<Store::Write> writes);
+  // Commits `writes` together with those that were appended last, if those have not left yet.
+  void amend(std::vector<Store::Write> writes);
   // Calls `done` once all that has been appended is committed, or when that has taken too long.
   void when_committed(Done<> done);
   // Tells everybody who waits that the outcome is unknown.
@@ -51,6 +53,7 @@ class CommitChain {
   struct Step {
     std::vector<Store::Write> writes;
     Done<> done;
+    bool sent = false;
   };
 
   void send_next();

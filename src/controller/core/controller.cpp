@@ -48,8 +48,8 @@ void Controller::follow(const std::vector<Store::Item>& changes) {
     if (item.key == keys::kPulse) pulse_seen_at_ = context_.loop.now();
     if (item.key == keys::kLeader && leader_ && item.modified > leader_->term()) step_down();
     if (item.key.starts_with(keys::kTenants)) {
-      note_token(item.key.substr(keys::kTenants.size()),
-                 context_.read<TenantRecord>(item).value_or(TenantRecord{}).token_hash);
+      note_tokens(item.key.substr(keys::kTenants.size()),
+                  context_.read<TenantRecord>(item).value_or(TenantRecord{}));
     }
     for (const auto& [role, prefix] : keys::kRegisters) {
       if (!item.key.starts_with(prefix)) continue;
@@ -116,6 +116,18 @@ Outcome<GuestStatus> Controller::guest_status(const std::string& name) const {
   return check_leads().and_then([&] { return leader_->reporter().guest_status(name); });
 }
 
+Outcome<std::map<std::string, uint64_t>> Controller::books() const {
+  return check_leads().map([this] { return leader_->actions().written(); });
+}
+
+std::vector<std::string> Controller::revoked() const {
+  std::vector<std::string> nodes;
+  for (const Store::Item& item : mirror_.under(keys::kRevoked)) {
+    nodes.push_back(item.key.substr(keys::kRevoked.size()));
+  }
+  return nodes;
+}
+
 void Controller::deploy(Deployment deployment, Done<GuestStatus> done) {
   if (takes_command(done)) leader_->commands().deploy(std::move(deployment), std::move(done));
 }
@@ -125,51 +137,76 @@ void Controller::upgrade(UpgradeOrder order, Done<GuestStatus> done) {
 }
 
 void Controller::stop(const std::string& name, const std::optional<std::string>& tenant,
-                      Done<> done) {
-  if (takes_command(done)) leader_->commands().stop(name, tenant, std::move(done));
+                      Done<> done, const Actor& by) {
+  if (takes_command(done)) leader_->commands().stop(name, tenant, std::move(done), by);
 }
 
-void Controller::move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done) {
-  if (takes_command(done)) leader_->commands().move(name, gateway, std::move(done));
+void Controller::move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done,
+                      const Actor& by) {
+  if (takes_command(done)) leader_->commands().move(name, gateway, std::move(done), by);
 }
 
-void Controller::force_recovery(const std::string& name, Done<> done) {
-  if (takes_command(done)) leader_->commands().force_recovery(name, std::move(done));
+void Controller::force_recovery(const std::string& name, Done<> done, const Actor& by) {
+  if (takes_command(done)) leader_->commands().force_recovery(name, std::move(done), by);
 }
 
-void Controller::drain(const HostId& host, bool draining, Done<> done) {
-  if (takes_command(done)) leader_->commands().drain(host, draining, std::move(done));
+void Controller::drain(const HostId& host, bool draining, Done<> done, const Actor& by) {
+  if (takes_command(done)) leader_->commands().drain(host, draining, std::move(done), by);
 }
 
-void Controller::forget(const std::string& node, Done<> done) {
-  if (takes_command(done)) leader_->commands().forget(node, std::move(done));
+void Controller::forget(const std::string& node, Done<> done, const Actor& by) {
+  if (takes_command(done)) leader_->commands().forget(node, std::move(done), by);
 }
 
-void Controller::discard(GuestId guest, Done<> done) {
-  if (takes_command(done)) leader_->commands().discard(guest, std::move(done));
+void Controller::discard(GuestId guest, Done<> done, const Actor& by) {
+  if (takes_command(done)) leader_->commands().discard(guest, std::move(done), by);
 }
 
 void Controller::rebuild(RebuildOrder order, Done<RebuildReport> done) {
   if (takes_command(done)) leader_->rebuilder().start_round(std::move(order), std::move(done));
 }
 
+void Controller::revoke(const std::string& node, Done<> done, const Actor& by) {
+  if (takes_command(done)) leader_->commands().revoke(node, std::move(done), by);
+}
+
+void Controller::note(Action action, Done<> done, const Actor& by) {
+  if (takes_command(done)) leader_->commands().note(std::move(action), std::move(done), by);
+}
+
+void Controller::set_caller_token(const std::string& name, const TokenChange& change, Done<> done,
+                                  const Actor& by) {
+  if (takes_command(done)) leader_->commands().set_caller_token(name, change, std::move(done), by);
+}
+
 // A token that has just been issued works here at once, before the mirror shows it.
-void Controller::set_token(const std::string& tenant, const std::string& token_hash, Done<> done) {
+void Controller::set_token(const std::string& tenant, const TokenChange& change, Done<> done,
+                           const Actor& by) {
   if (!takes_command(done)) return;
-  leader_->commands().set_token(tenant, token_hash,
-                                [this, tenant, token_hash, done](const Outcome<>& outcome) {
-                                  if (outcome) note_token(tenant, token_hash);
-                                  done(outcome);
-                                });
+  const auto known = tokens_.find(tenant);
+  const TenantRecord before = known == tokens_.end() ? TenantRecord{} : known->second;
+  std::vector<std::string> hashes =
+      change.applied_to({before.token_hash, before.former_token_hash});
+  hashes.resize(2);
+  const TenantRecord after{hashes[0], hashes[1]};
+  const auto on_stored = [this, tenant, after, done](const Outcome<>& outcome) {
+    if (outcome) note_tokens(tenant, after);
+    done(outcome);
+  };
+  leader_->commands().set_token(tenant, after, change.describe(), on_stored, by);
 }
 
-void Controller::set_quota(const std::string& tenant, uint32_t max_guests, Done<> done) {
-  if (takes_command(done)) leader_->commands().set_quota(tenant, max_guests, std::move(done));
+void Controller::set_quota(const std::string& tenant, uint32_t max_guests, Done<> done,
+                           const Actor& by) {
+  if (takes_command(done)) leader_->commands().set_quota(tenant, max_guests, std::move(done), by);
 }
 
-void Controller::note_token(const std::string& tenant, const std::string& token_hash) {
+void Controller::note_tokens(const std::string& tenant, const TenantRecord& tokens) {
   std::erase_if(tenants_, [&](const auto& entry) { return entry.second == tenant; });
-  if (!token_hash.empty()) tenants_[token_hash] = tenant;
+  for (const std::string& hash : {tokens.token_hash, tokens.former_token_hash}) {
+    if (!hash.empty()) tenants_[hash] = tenant;
+  }
+  tokens_[tenant] = tokens;
 }
 
 }  // namespace tercet::controller

@@ -39,39 +39,54 @@ class Controller {
 
   Outcome<Status> status() const;
   Outcome<GuestStatus> guest_status(const std::string& name) const;
+  // How many entries each book of the history has been given.
+  Outcome<std::map<std::string, uint64_t>> books() const;
+  std::vector<std::string> revoked() const;
+
+  // Each command that takes effect is written into the history, with who gave it.
 
   // Done once the guest serves, or has halted.
   void deploy(Deployment deployment, Done<GuestStatus> done);
   // Done once the new program has taken over, or the old one goes on.
   void upgrade(UpgradeOrder order, Done<GuestStatus> done);
   // With a `tenant`, another's guest is not found.
-  void stop(const std::string& name, const std::optional<std::string>& tenant, Done<> done);
+  void stop(const std::string& name, const std::optional<std::string>& tenant, Done<> done,
+            const Actor& by = {});
   // Done once it serves there.
-  void move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done);
+  void move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done,
+            const Actor& by = {});
   // Lets a guest that cannot recover go on from whichever seats answer. Saved inputs may be lost.
-  void force_recovery(const std::string& name, Done<> done);
+  void force_recovery(const std::string& name, Done<> done, const Actor& by = {});
 
   // Done once it is recorded. Status shows the host's replicas leave.
-  void drain(const HostId& host, bool draining, Done<> done);
+  void drain(const HostId& host, bool draining, Done<> done, const Actor& by = {});
   // Declares a node that is down gone for good. If a host comes back, it comes back empty.
-  void forget(const std::string& node, Done<> done);
+  void forget(const std::string& node, Done<> done, const Actor& by = {});
   // Has hosts delete what they keep of a guest that etcd does not place on them.
-  void discard(GuestId guest, Done<> done);
+  void discard(GuestId guest, Done<> done, const Actor& by = {});
   // One round of putting back the guests that hosts keep and etcd does not list. Repeat it while
   // any is pending.
   void rebuild(RebuildOrder order, Done<RebuildReport> done);
 
-  // An empty hash revokes the tenant's token.
-  void set_token(const std::string& tenant, const std::string& token_hash, Done<> done);
+  // Shuts the node out for good, whether or not the cluster knows it.
+  void revoke(const std::string& node, Done<> done, const Actor& by = {});
+  // Writes into the history what changes nothing in etcd.
+  void note(Action action, Done<> done, const Actor& by);
+
+  // With no token at all, anyone may call the guest.
+  void set_caller_token(const std::string& name, const TokenChange& change, Done<> done,
+                        const Actor& by = {});
+  void set_token(const std::string& tenant, const TokenChange& change, Done<> done,
+                 const Actor& by = {});
   // How many guests the tenant may run at once, and so how many shares of slips it has.
-  void set_quota(const std::string& tenant, uint32_t max_guests, Done<> done);
+  void set_quota(const std::string& tenant, uint32_t max_guests, Done<> done, const Actor& by = {});
 
  private:
   Controller(cluster::Context context, cluster::ControllerRecord self);
 
   Result<> join(const Advertise& advertise);
   void follow(const std::vector<Store::Item>& changes);
-  void note_token(const std::string& tenant, const std::string& token_hash);
+  void note_tokens(const std::string& tenant, const cluster::TenantRecord& tokens);
   void tick();
   void step_down();
   Outcome<> check_leads() const;
@@ -84,7 +99,8 @@ class Controller {
   FailureDetector detector_;
   cluster::Mirror mirror_;
   RealTime pulse_seen_at_;
-  std::map<std::string, std::string> tenants_;  // By the hash of their token.
+  std::map<std::string, std::string> tenants_;           // By the hash of their token.
+  std::map<std::string, cluster::TenantRecord> tokens_;  // By tenant.
   Election election_;
   RealTime next_resignation_;
   std::unique_ptr<Leader> leader_;

@@ -23,14 +23,15 @@ constexpr size_t kMaxPendingBytes = 512 << 20;
 
 Deployer::Deployer(const cluster::Context& context, const FailureDetector& detector,
                    ClusterState& state, ModuleStore& modules, SlipShares& shares,
-                   const Health& health, Defragmenter& defragmenter)
+                   const Health& health, Defragmenter& defragmenter, ActionLog& actions)
     : context_(context),
       detector_(detector),
       state_(state),
       modules_(modules),
       shares_(shares),
       health_(health),
-      defragmenter_(defragmenter) {}
+      defragmenter_(defragmenter),
+      actions_(actions) {}
 
 bool Deployer::is_taken(const std::string& host_name) const {
   const auto of_guest = [&](const auto& each) {
@@ -179,6 +180,8 @@ void Deployer::place(const std::string& name) {
   assignment = state_.handed_to(*gateway, std::move(assignment));
   const Guest& guest = state_.add(std::move(spec), std::move(assignment), deployment.gateway,
                                   !deployment.on.empty());
+  actions_.note(deployment.by, {deployment.spec.origin.empty() ? "deploy" : "restore", name,
+                                guest.tenant(), "module " + deployment.spec.module});
   shares_.take(guest);
   finish(name, guest.id());
 }

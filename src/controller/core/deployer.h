@@ -7,6 +7,7 @@
 #include <string>
 
 #include "common/runtime/lifetime.h"
+#include "controller/core/action_log.h"
 #include "controller/core/defragmenter.h"
 #include "controller/core/failure_detector.h"
 #include "controller/core/module_store.h"
@@ -19,7 +20,7 @@ class Deployer {
  public:
   Deployer(const cluster::Context& context, const FailureDetector& detector, ClusterState& state,
            ModuleStore& modules, SlipShares& shares, const Health& health,
-           Defragmenter& defragmenter);
+           Defragmenter& defragmenter, ActionLog& actions);
 
   // Done once the guest is in the cluster's state.
   void start(Deployment deployment, Done<GuestId> done);
@@ -52,6 +53,7 @@ class Deployer {
   SlipShares& shares_;
   const Health& health_;
   Defragmenter& defragmenter_;
+  ActionLog& actions_;
   std::map<std::string, Pending> pending_;
 };
 

@@ -34,6 +34,7 @@ class Leader {
   void tick();
 
   const StatusReporter& reporter() const { return reporter_; }
+  const ActionLog& actions() const { return actions_; }
   // Ask this before giving a command.
   Outcome<> check_writable() const;
   CommandHandler& commands() { return commands_; }
@@ -59,6 +60,7 @@ class Leader {
   bool deposed_ = false;
 
   CommitChain chain_;
+  ActionLog actions_;
   ClusterState state_;
   Health health_;
   Defragmenter defragmenter_;

@@ -209,6 +209,9 @@ Result<> Rebuilder::revive(const Round& round, const Revival& revival) {
   context_.log(fmt::format("{}: rebuilt from the disks of {}{}", revival.spec.name,
                            fmt::join(revival.seats, ", "), revival.forced ? ", by force" : ""));
   state.revive(revival.spec, std::move(assignment), revival.lineage);
+  parts_.actions.note(round.order.by, {.verb = "rebuild",
+                                       .subject = revival.spec.name,
+                                       .detail = revival.forced ? "by force" : ""});
   return {};
 }
 

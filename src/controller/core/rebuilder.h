@@ -8,6 +8,7 @@
 #include <optional>
 #include <set>
 
+#include "controller/core/action_log.h"
 #include "controller/core/module_retriever.h"
 #include "controller/policy/evidence.h"
 
@@ -22,6 +23,7 @@ class Rebuilder {
     ClusterState& state;
     const Health& health;
     ModuleStore& modules;
+    ActionLog& actions;
   };
 
   Rebuilder(const cluster::Context& context, const Parts& parts);

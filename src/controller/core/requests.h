@@ -43,6 +43,7 @@ struct Deployment {
   std::vector<HostId> on;               // Empty to let the controller choose,
   std::optional<GatewayId> gateway;     // and likewise.
   std::shared_ptr<const Bytes> origin;  // For a restore, the backup's state. It is checked too.
+  Actor by;
 };
 
 struct UpgradeOrder {
@@ -51,12 +52,31 @@ struct UpgradeOrder {
   GuestSpec from;   // The guest as it was when the order was checked.
   Upgrade upgrade;  // The controller fills in its number and, with `wasm`, its module.
   Bytes wasm;       // Empty to keep the module. The caller has checked that it loads.
+  Actor by;
+};
+
+// To the token of a tenant, or of a guest's callers. At most two work at a time.
+struct TokenChange {
+  enum class Kind {
+    kReplace,     // Only the new one works. With no new one, none does.
+    kOverlap,     // The newest so far works too,
+    kEndOverlap,  // until this.
+  };
+
+  Kind kind = Kind::kReplace;
+  std::string hash;
+
+  // The hashes that work afterwards. Both lists have the newest first.
+  std::vector<std::string> applied_to(std::vector<std::string> hashes) const;
+  // For the history.
+  std::string describe() const;
 };
 
 struct RebuildOrder {
   bool dry_run = false;
   std::set<HostId> lost;     // Their disks are gone for good.
   std::set<GuestId> forced;  // These are to be rebuilt even without a proof.
+  Actor by;
 };
 
 // Of one guest that hosts keep and etcd did not list.

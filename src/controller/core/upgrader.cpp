@@ -60,6 +60,10 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
   if (spec.upgrade || spec.revision != order.from.revision || order.id == record.upgrade_id) {
     return refuse(Kind::kNotYet, "another upgrade of {} came first: try again", spec.name);
   }
+  // The order would bring the token back that it was made under.
+  if (spec.caller_token_hash != order.from.caller_token_hash) {
+    return refuse(Kind::kNotYet, "the callers' token of {} has just changed: try again", spec.name);
+  }
   if (spec.retired.size() >= kMaxRetiredModules) {
     return refuse(Kind::kNotYet, "{} has had too many modules of late: try again", spec.name);
   }
@@ -110,6 +114,9 @@ void Upgrader::place_order(Place caller) {
     context_.log(
         fmt::format("{}: upgrade {} is ordered", guest->name(), record->spec.upgrade->to.number));
     state_.revise(*record, record->assignment);
+    const Revision& to = record->spec.upgrade->to;
+    actions_.note(caller->order.by, {"upgrade", guest->name(), guest->tenant(),
+                                     fmt::format("revision {}, module {}", to.number, to.module)});
   }
   const GuestRecord& record = guest->record;
   caller->number = record.spec.upgrade ? record.spec.upgrade->to.number : record.upgraded.number;

@@ -6,6 +6,7 @@
 
 #include <list>
 
+#include "controller/core/action_log.h"
 #include "controller/core/cluster_state.h"
 #include "controller/core/module_store.h"
 #include "controller/core/status_reporter.h"
@@ -15,8 +16,13 @@ namespace tercet::controller {
 class Upgrader {
  public:
   Upgrader(const cluster::Context& context, CommitChain& chain, ClusterState& state,
-           ModuleStore& modules, const StatusReporter& reporter)
-      : context_(context), chain_(chain), state_(state), modules_(modules), reporter_(reporter) {}
+           ModuleStore& modules, const StatusReporter& reporter, ActionLog& actions)
+      : context_(context),
+        chain_(chain),
+        state_(state),
+        modules_(modules),
+        reporter_(reporter),
+        actions_(actions) {}
 
   // Done once etcd has the outcome.
   void start(UpgradeOrder order, Done<GuestStatus> done);
@@ -49,6 +55,7 @@ class Upgrader {
   ClusterState& state_;
   ModuleStore& modules_;
   const StatusReporter& reporter_;
+  ActionLog& actions_;
   std::list<Caller> callers_;
 };
 

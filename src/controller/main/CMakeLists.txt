@@ -1,4 +1,5 @@
 tercet_library(
+  absl::time
   tercet::controller::core
   tercet::guest::replica
   tercet::node::assets

@@ -14,6 +14,7 @@ class BackupService {
   BackupService(node::Node& node, const Controller& controller, node::Transfers& transfers);
 
   // The caller has checked that the guest is `tenant`'s, if there is one.
+  bool has_room(const AdmissionQueue::Tenant& tenant) const { return queue_.has_room(tenant, 0); }
   void back_up(const GuestSpec& guest, const AdmissionQueue::Tenant& tenant,
                Done<api::Parcel> done);
 

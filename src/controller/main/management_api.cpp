@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "cluster/api/history.h"
 #include "controller/main/page.h"
 #include "controller/main/views.h"
 #include "node/core/credentials.h"
@@ -16,6 +17,9 @@ using Kind = Refusal::Kind;
 
 constexpr uint32_t kTenantRequestsPerSecond = 50;
 constexpr size_t kMaxStatusCallers = 256;
+// Each rewrites a guest's settings, for etcd, its hosts and every gateway.
+constexpr uint32_t kTokenChangesPerSecond = 2;
+constexpr size_t kLongestNote = 512;
 constexpr Duration kGatewayTimeout = 2s;
 
 }  // namespace
@@ -30,6 +34,8 @@ ManagementApi::ManagementApi(node::Node& node, Controller& controller, HouseRule
   add_guest_routes();
   add_backup_routes();
   add_operator_routes();
+  add_credential_routes();
+  add_history_routes();
 }
 
 void ManagementApi::add_viewer_routes() {
@@ -90,39 +96,78 @@ void ManagementApi::add_operator_routes() {
   };
   route("POST", "/v1/guests/*/move", [this](const node::Exchange& exchange) {
     if (const auto move = exchange.parse_body<api::MoveRequest>()) {
-      controller_.move(exchange.name, {move->gateway}, when_serving(exchange));
+      controller_.move(exchange.name, {move->gateway}, when_serving(exchange), exchange.by);
     }
   });
   route("POST", "/v1/guests/*/recover", [this](const node::Exchange& exchange) {
-    controller_.force_recovery(exchange.name, when_done(exchange));
+    controller_.force_recovery(exchange.name, when_done(exchange), exchange.by);
   });
   route("PUT", "/v1/hosts/*/drain", [this](const node::Exchange& exchange) {
-    controller_.drain({exchange.name}, true, when_done(exchange));
+    controller_.drain({exchange.name}, true, when_done(exchange), exchange.by);
   });
   route("DELETE", "/v1/hosts/*/drain", [this](const node::Exchange& exchange) {
-    controller_.drain({exchange.name}, false, when_done(exchange));
+    controller_.drain({exchange.name}, false, when_done(exchange), exchange.by);
   });
   route("DELETE", "/v1/nodes/*", [this](const node::Exchange& exchange) {
-    controller_.forget(exchange.name, when_done(exchange));
+    controller_.forget(exchange.name, when_done(exchange), exchange.by);
   });
   route("DELETE", "/v1/kept/*", [this](const node::Exchange& exchange) {
     GuestId guest;
     if (!absl::SimpleAtoi(exchange.name, &guest.value)) {
       return exchange.refuse(400, "give the guest's id, a number: see `tercet status`");
     }
-    controller_.discard(guest, when_done(exchange));
+    controller_.discard(guest, when_done(exchange), exchange.by);
   });
   route("POST", "/v1/rebuild", [this](const node::Exchange& exchange) { rebuild(exchange); });
-  route("POST", "/v1/tenants/*/token",
-        [this](const node::Exchange& exchange) { issue_token(exchange); });
   route("PUT", "/v1/tenants/*/quota", [this](const node::Exchange& exchange) {
     if (const auto quota = exchange.parse_body<api::Quota>()) {
-      controller_.set_quota(exchange.name, quota->max_guests, when_done(exchange));
+      controller_.set_quota(exchange.name, quota->max_guests, when_done(exchange), exchange.by);
     }
   });
-  route("DELETE", "/v1/tenants/*/token", [this](const node::Exchange& exchange) {
-    controller_.set_token(exchange.name, "", when_done(exchange));
+}
+
+void ManagementApi::add_credential_routes() {
+  using enum node::Audience;
+  using enum TokenChange::Kind;
+  add("POST", "/v1/tenants/*/token", kOperator,
+      [this](const node::Exchange& exchange) { issue_token(exchange, kReplace); });
+  add("POST", "/v1/tenants/*/next-token", kOperator,
+      [this](const node::Exchange& exchange) { issue_token(exchange, kOverlap); });
+  add("DELETE", "/v1/tenants/*/former-token", kOperator, [this](const node::Exchange& exchange) {
+    controller_.set_token(exchange.name, {kEndOverlap}, when_done(exchange), exchange.by);
   });
+  add("DELETE", "/v1/tenants/*/token", kOperator, [this](const node::Exchange& exchange) {
+    controller_.set_token(exchange.name, {kReplace}, when_done(exchange), exchange.by);
+  });
+  add("PUT", "/v1/guests/*/caller-token", kTenantsToo,
+      [this](const node::Exchange& exchange) { set_caller_token(exchange); });
+  add("DELETE", "/v1/guests/*/former-caller-token", kTenantsToo,
+      [this](const node::Exchange& exchange) { change_caller_token(exchange, {kEndOverlap}); });
+  add("GET", "/v1/revoked", kOperator,
+      [this](const node::Exchange& exchange) { exchange.reply(controller_.revoked()); });
+  add("PUT", "/v1/revoked/*", kOperator, [this](const node::Exchange& exchange) {
+    controller_.revoke(exchange.name, when_done(exchange), exchange.by);
+  });
+  add("POST", "/v1/rotations", kOperator,
+      [this](const node::Exchange& exchange) { note_rotation(exchange); });
+}
+
+void ManagementApi::add_history_routes() {
+  add("GET", "/v1/history", node::Audience::kTenantsToo, [this](const node::Exchange& exchange) {
+    if (may_read_history(exchange))
+      HistoryReader::send_books(exchange, controller_.books().value());
+  });
+  add("GET", "/v1/history/*", node::Audience::kTenantsToo, [this](const node::Exchange& exchange) {
+    if (may_read_history(exchange)) history_.send_page(exchange);
+  });
+}
+
+// The moment at which a deployment's entry appears would tell what the pacer hides.
+bool ManagementApi::may_read_history(const node::Exchange& exchange) const {
+  const auto is_own = [&](const auto& open) { return open.second.tenant == exchange.tenant; };
+  if (std::ranges::none_of(pacer_.unanswered(), is_own)) return true;
+  exchange.refuse_for_now("a deployment of yours is under way: try again");
+  return false;
 }
 
 void ManagementApi::add(const char* method, const char* pattern, node::Audience audience,
@@ -189,16 +234,22 @@ void ManagementApi::stop(const node::Exchange& exchange, bool even_if_protected)
                          "all its state, use `tercet stop {0} --unprotect`",
                          exchange.name));
   }
-  controller_.stop(exchange.name, exchange.tenant, when_done(exchange));
+  controller_.stop(exchange.name, exchange.tenant, when_done(exchange), exchange.by);
 }
 
 void ManagementApi::back_up(const node::Exchange& exchange) {
   const Outcome<GuestStatus> guest = find_guest(exchange);
   if (!guest) return refuse(exchange, guest.error());
-  backups_.back_up(guest->spec, exchange.tenant,
-                   [this, exchange](const Outcome<api::Parcel>& parcel) {
-                     parcel ? exchange.reply(*parcel) : refuse(exchange, parcel.error());
-                   });
+  if (!backups_.has_room(exchange.tenant))
+    return exchange.refuse_for_now("too many backups at once: try again");
+  const auto answer = [this, exchange](const Outcome<api::Parcel>& parcel) {
+    parcel ? exchange.reply(*parcel) : refuse(exchange, parcel.error());
+  };
+  // No copy of a guest leaves unless the history tells of it.
+  const auto on_noted = [this, exchange, answer, spec = guest->spec](const Outcome<>& noted) {
+    noted ? backups_.back_up(spec, exchange.tenant, answer) : refuse(exchange, noted.error());
+  };
+  controller_.note({"backup", exchange.name, guest->spec.tenant}, on_noted, exchange.by);
 }
 
 void ManagementApi::deploy(const node::Exchange& exchange, std::shared_ptr<const Bytes> origin) {
@@ -218,12 +269,14 @@ void ManagementApi::check_and_deploy(const node::Exchange& exchange,
        origin = std::move(origin)] { return admit(body.view(), applicant, origin); },
       [this,
        exchange =
-           node::Exchange{exchange.path, exchange.name, exchange.tenant, {}, exchange.responder}](
+           node::Exchange{
+               exchange.path, exchange.name, exchange.tenant, {}, exchange.responder, exchange.by}](
           Outcome<Deployment> admitted) {
         admissions_.finish(exchange.tenant);
         if (admitted || admitted.error().kind != Kind::kNotYet)
           transfers_.drop(exchange.tenant, exchange.name);
         if (!admitted) return refuse(exchange, admitted.error());
+        admitted->by = exchange.by;
         Done<GuestStatus> done = when_deployed(exchange, admitted->spec.name);
         controller_.deploy(std::move(*admitted), std::move(done));
       });
@@ -247,10 +300,13 @@ void ManagementApi::check_and_upgrade(const node::Exchange& exchange, const Gues
       [body = exchange.body, applicant = Applicant{exchange.tenant, rules_}, guest] {
         return admit_upgrade(body.view(), applicant, guest);
       },
-      [this, exchange = node::Exchange{exchange.path, {}, exchange.tenant, {}, exchange.responder}](
+      [this,
+       exchange =
+           node::Exchange{exchange.path, {}, exchange.tenant, {}, exchange.responder, exchange.by}](
           Outcome<UpgradeOrder> admitted) {
         admissions_.finish(exchange.tenant);
         if (!admitted) return refuse(exchange, admitted.error());
+        admitted->by = exchange.by;
         controller_.upgrade(std::move(*admitted), when_serving(exchange));
       });
 }
@@ -269,7 +325,7 @@ Done<GuestStatus> ManagementApi::when_deployed(const node::Exchange& exchange,
 void ManagementApi::rebuild(const node::Exchange& exchange) {
   const auto request = exchange.parse_body<api::RebuildRequest>();
   if (!request) return;
-  RebuildOrder order{.dry_run = request->dry_run};
+  RebuildOrder order{.dry_run = request->dry_run, .by = exchange.by};
   for (const std::string& host : request->lost) order.lost.insert({host});
   for (const uint64_t guest : request->force) order.forced.insert({guest});
   controller_.rebuild(std::move(order), [this, exchange](Outcome<RebuildReport> report) {
@@ -277,11 +333,39 @@ void ManagementApi::rebuild(const node::Exchange& exchange) {
   });
 }
 
-void ManagementApi::issue_token(const node::Exchange& exchange) {
+void ManagementApi::issue_token(const node::Exchange& exchange, TokenChange::Kind kind) {
   const api::Token issued{node::draw_token()};
-  controller_.set_token(exchange.name, node::hash_token(issued.token), [=, this](Outcome<> stored) {
+  const auto answer = [=, this](Outcome<> stored) {
     stored ? exchange.reply(issued) : refuse(exchange, stored.error());
-  });
+  };
+  controller_.set_token(exchange.name, {kind, node::hash_token(issued.token)}, answer, exchange.by);
+}
+
+void ManagementApi::set_caller_token(const node::Exchange& exchange) {
+  const auto asked = exchange.parse_body<api::CallerTokenRequest>();
+  if (!asked) return;
+  if (asked->token.empty() && asked->overlap)
+    return exchange.refuse(400, "an overlap needs a new token");
+  const TokenChange change{
+      asked->overlap ? TokenChange::Kind::kOverlap : TokenChange::Kind::kReplace,
+      asked->token.empty() ? "" : node::hash_token(asked->token)};
+  change_caller_token(exchange, change);
+}
+
+void ManagementApi::change_caller_token(const node::Exchange& exchange, const TokenChange& change) {
+  if (exchange.tenant && !token_changes_.try_emplace(*exchange.tenant, kTokenChangesPerSecond)
+                              .first->second.take(node_.loop().now())) {
+    return exchange.refuse_for_now("too many tokens have just been changed: try again");
+  }
+  controller_.set_caller_token(exchange.name, change, when_done(exchange), exchange.by);
+}
+
+void ManagementApi::note_rotation(const node::Exchange& exchange) {
+  if (exchange.body.size() > kLongestNote) return exchange.refuse(400, "the note is too long");
+  if (const auto note = exchange.parse_body<api::RotationNote>()) {
+    controller_.note({.verb = "rotate", .subject = note->subject, .detail = note->detail},
+                     when_done(exchange), exchange.by);
+  }
 }
 
 void ManagementApi::relay(const node::Exchange& exchange, const char* topic) {

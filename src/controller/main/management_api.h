@@ -12,6 +12,7 @@
 #include "controller/main/admission_queue.h"
 #include "controller/main/answer_pacer.h"
 #include "controller/main/backup_service.h"
+#include "controller/main/history_reader.h"
 #include "node/core/node.h"
 #include "platform/http/client.h"
 
@@ -29,6 +30,8 @@ class ManagementApi {
   void add_guest_routes();
   void add_backup_routes();
   void add_operator_routes();
+  void add_credential_routes();
+  void add_history_routes();
   void add(const char* method, const char* pattern, node::Audience audience,
            node::Router::Handler handler);
 
@@ -44,7 +47,12 @@ class ManagementApi {
   // Answers a tenant only at one of the pacer's times.
   Done<GuestStatus> when_deployed(const node::Exchange& exchange, const std::string& name);
   void rebuild(const node::Exchange& exchange);
-  void issue_token(const node::Exchange& exchange);
+  void issue_token(const node::Exchange& exchange, TokenChange::Kind kind);
+  void set_caller_token(const node::Exchange& exchange);
+  void change_caller_token(const node::Exchange& exchange, const TokenChange& change);
+  void note_rotation(const node::Exchange& exchange);
+  // If not, it has said so.
+  bool may_read_history(const node::Exchange& exchange) const;
   // Passes on what the guest's gateway knows of it.
   void relay(const node::Exchange& exchange, const char* topic);
 
@@ -62,8 +70,10 @@ class ManagementApi {
   AdmissionQueue admissions_;
   node::Transfers transfers_{node_.loop()};
   BackupService backups_{node_, controller_, transfers_};
+  HistoryReader history_{node_.context()};
   AnswerPacer pacer_{node_.loop()};
   std::map<std::string, TokenBucket> allowances_;
+  std::map<std::string, TokenBucket> token_changes_;
   std::vector<node::Exchange> status_callers_;
   bool printing_status_ = false;
 };

@@ -2,6 +2,8 @@
 
 #include <openssl/crypto.h>
 
+#include <algorithm>
+
 #include "common/base/hash.h"
 #include "common/base/overloaded.h"
 #include "gateway/front/idempotency_key.h"
@@ -42,8 +44,10 @@ bool is_allowed(const GuestSpec& spec, ByteView headers) {
   const std::optional<ByteView> token = http::bearer_token(headers);
   if (!token) return false;
   const std::string hash = to_hex(sha256(*token));
-  return hash.size() == spec.caller_token_hash.size() &&
-         CRYPTO_memcmp(hash.data(), spec.caller_token_hash.data(), hash.size()) == 0;
+  return std::ranges::any_of(caller_token_hashes(spec), [&](const std::string& known) {
+    return hash.size() == known.size() &&
+           CRYPTO_memcmp(hash.data(), known.data(), hash.size()) == 0;
+  });
 }
 
 // The token was for the gateway. Passed on, it would be written to three hosts' logs.

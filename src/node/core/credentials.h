@@ -22,6 +22,8 @@ namespace tercet::node {
 std::string draw_token();
 // What is stored and compared in a token's place.
 std::string hash_token(ByteView token);
+// What the history calls it.
+inline std::string name_token(ByteView token) { return hash_token(token).substr(0, 8); }
 
 // Whom an admin port lets in. With no operators, every caller is one.
 struct TokenHashes {

@@ -1,6 +1,7 @@
 #include "node/core/router.h"
 
 #include "cluster/api/tokens.h"
+#include "common/base/clock.h"
 #include "platform/http/headers.h"
 
 #include "common/runtime/offload.h"
@@ -18,6 +19,11 @@ std::optional<ByteView> match(ByteView pattern, ByteView path) {
     return std::nullopt;
   }
   return name;
+}
+
+Actor actor_of(const std::optional<std::string>& tenant, ByteView headers) {
+  const std::optional<ByteView> token = http::bearer_token(headers);
+  return {tenant.value_or(""), token ? name_token(*token) : "", wall_now()};
 }
 
 }  // namespace
@@ -93,7 +99,8 @@ void Router::handle(const Request& request, const http::Responder& responder) co
       return responder.send_problem(403, "only the cluster's operator may do that");
     } else {
       return route.handler({std::string(whole_path), std::string(*name), caller->tenant,
-                            SharedBytes(Bytes(request.body)), responder});
+                            SharedBytes(Bytes(request.body)), responder,
+                            actor_of(caller->tenant, request.headers)});
     }
   }
   if (allowed.empty()) return responder.send_problem(404, "there is no such route");

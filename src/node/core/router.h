@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/base/json.h"
+#include "common/model/action.h"
 #include "node/core/credentials.h"
 #include "platform/http/server.h"
 
@@ -20,6 +21,7 @@ struct Exchange {
   std::optional<std::string> tenant;  // Empty for the operator and for viewers.
   SharedBytes body;
   http::Responder responder;
+  Actor by;  // For the history.
 
   void reply_done() const { responder.send({.status = 204}); }
   void reply_bytes(ByteView content_type, ByteView bytes, ByteView headers = {}) const;

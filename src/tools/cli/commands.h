@@ -31,6 +31,8 @@ void add_forget(Command root);
 void add_discard(Command root);
 void add_rebuild(Command root);
 void add_token(Command root);
+void add_caller_token(Command root);
+void add_history(Command root);
 
 // Without a cluster.
 void add_run(Command root);

@@ -1,6 +1,7 @@
 #include "common/base/files.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/common.h"
+#include "tools/cli/secrets.h"
 
 namespace tercet::cli {
 namespace {
@@ -8,6 +9,7 @@ namespace {
 struct DeployArguments {
   api::DeployRequest deployment;
   std::string file;
+  SecretFiles secrets;
   bool json = false;
 };
 
@@ -22,7 +24,9 @@ std::string end_of_log(const client::Cluster& cluster, const std::string& name) 
   return ". Its log ends:\n" + harmless(log.substr(log.size() - std::min(log.size(), kShown)));
 }
 
-Result<> deploy(const client::Cluster& cluster, const DeployArguments& options) {
+Result<> deploy(const client::Cluster& cluster, DeployArguments options) {
+  TERCET_TRY(options.secrets.read_env(options.deployment.env));
+  TERCET_TRY(options.secrets.read_caller_token(options.deployment.caller_token));
   const Result<Bytes> wasm = read_file(options.file);
   TERCET_TRY(wasm);
   const Result<api::GuestView> guest = cluster.deploy(options.deployment, *wasm);
@@ -48,6 +52,7 @@ void add_deploy(Command root) {
   command.option("NAME", &guest.name, "It is called at /g/NAME/").required();
   command.option("FILE", &options.file, "Its WebAssembly module").required();
   command.option("--env", &guest.env, "An environment variable").value_name("K=V");
+  options.secrets.add_env_option(command);
   command.option("--host-name", &guest.host_name, "A host name at which it has the whole path")
       .value_name("NAME");
   command.flag(
@@ -58,6 +63,7 @@ void add_deploy(Command root) {
       .value_name("ORIGIN");
   command.option("--caller-token", &guest.caller_token, "A bearer token that callers must show")
       .from_environment("TERCET_CALLER_TOKEN");
+  options.secrets.add_caller_token_option(command);
   command.flag(
       "--restart-on-crash", guest.restart_on_crash,
       "After a crash that cannot be undone, start it again on its files, and lose its memory");

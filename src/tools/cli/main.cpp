@@ -35,6 +35,8 @@ void add_commands(Command root) {
   add_discard(root);
   add_rebuild(root);
   add_token(root);
+  add_caller_token(root);
+  add_history(root);
 
   // Without a cluster.
   add_run(root);

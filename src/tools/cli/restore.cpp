@@ -2,6 +2,7 @@
 #include "common/base/files.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/common.h"
+#include "tools/cli/secrets.h"
 
 namespace tercet::cli {
 namespace {
@@ -9,6 +10,7 @@ namespace {
 struct RestoreArguments {
   api::DeployRequest chosen;
   std::string file;
+  SecretFiles secrets;
   bool json = false;
 };
 
@@ -29,7 +31,8 @@ api::DeployRequest settings_for(const api::DeployRequest& chosen, api::DeployReq
   return settings;
 }
 
-Result<> restore(const client::Cluster& cluster, const RestoreArguments& options) {
+Result<> restore(const client::Cluster& cluster, RestoreArguments options) {
+  TERCET_TRY(options.secrets.read_caller_token(options.chosen.caller_token));
   const Result<Bytes> file = read_file(options.file);
   TERCET_TRY(file);
   Result<api::BackupFile> backup = api::BackupFile::parse(*file);
@@ -61,6 +64,7 @@ void add_restore(Command root) {
       .value_name("NAME");
   command.option("--caller-token", &guest.caller_token,
                  "A bearer token for callers, in place of the one that it had");
+  options.secrets.add_caller_token_option(command);
   command.flag("--protect", guest.protect, "Have `tercet stop` refuse it");
   add_json_flag(command, options.json);
   add_operator_options(command, guest);

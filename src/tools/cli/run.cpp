@@ -7,6 +7,7 @@
 #include "controller/main/module_check.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/common.h"
+#include "tools/cli/secrets.h"
 #include "tools/solo/solo_guest.h"
 
 namespace tercet::cli {
@@ -14,6 +15,7 @@ namespace {
 
 struct RunArguments {
   std::string file;
+  SecretFiles secrets;
   uint32_t port = 8080;
   GuestSpec spec;
 };
@@ -60,6 +62,7 @@ void print_now(ByteView text) {
 }
 
 Result<> run(RunArguments options) {
+  TERCET_TRY(options.secrets.read_env(options.spec.env));
   net::EventLoop loop;
   GuestSpec& spec = options.spec;
   if (spec.name.empty()) spec.name = std::filesystem::path(options.file).stem();
@@ -103,6 +106,7 @@ void add_run(Command root) {
   command.option("--port", &options.port, "On loopback. 0 picks a free one").between(0, 65535);
   command.option("--name", &spec.name, "The name in its URL, if not the file's");
   command.option("--env", &spec.env, "An environment variable").value_name("KEY=VALUE");
+  options.secrets.add_env_option(command);
   command.option("--mips", &spec.mips, "Million instructions per virtual second");
   command.option("--memory-mib", &spec.memory_mib, "The most memory that it may have");
   command.option("--data-mib", &spec.data_mib, "The most that its files may take");

@@ -12,6 +12,8 @@ void add_token(Command root) {
     std::optional<uint32_t> max_guests;
     bool keep = false;
     bool revoke = false;
+    bool overlap = false;
+    bool end_overlap = false;
     bool json = false;
   };
   auto& options = command.keep<Options>();
@@ -21,11 +23,16 @@ void add_token(Command root) {
                  "How many may run at once, each with a share of slips: as before, at first 100");
   command.flag("--keep", options.keep, "Make none, and let the present one work on");
   command.flag("--revoke", options.revoke, "Make none. Their guests keep running");
+  command.flag("--overlap", options.overlap, "Let the present one work beside the new one");
+  command.flag("--end-overlap", options.end_overlap, "Make none, and let only the newest work");
   add_json_flag(command, options.json);
 
   cluster_action(command, [&](const client::Cluster& cluster) -> Result<> {
     if (options.keep && (options.revoke || !options.max_guests)) {
       return fail("--keep goes with --max-guests, and not with --revoke");
+    }
+    if (options.keep + options.revoke + options.overlap + options.end_overlap > 1) {
+      return fail("give only one of --keep, --revoke, --overlap and --end-overlap");
     }
     if (options.max_guests) TERCET_TRY(cluster.set_quota(options.tenant, {*options.max_guests}));
     if (options.keep) {
@@ -33,12 +40,17 @@ void add_token(Command root) {
                                             counted(*options.max_guests, "guest", "guests")));
       return {};
     }
+    if (options.end_overlap) {
+      TERCET_TRY(cluster.end_former_token(options.tenant));
+      report_done(options.json, fmt::format("Only the newest token of {} works.", options.tenant));
+      return {};
+    }
     if (options.revoke) {
       TERCET_TRY(cluster.revoke_token(options.tenant));
       report_done(options.json, fmt::format("Revoked the token of {}.", options.tenant));
       return {};
     }
-    const Result<std::string> token = cluster.issue_token(options.tenant);
+    const Result<std::string> token = cluster.issue_token(options.tenant, options.overlap);
     TERCET_TRY(token);
     const client::ClusterFile file{cluster.file().controllers, *token, cluster.file().authority};
     if (options.out.empty()) {

@@ -1,6 +1,7 @@
 #include "common/base/files.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/common.h"
+#include "tools/cli/secrets.h"
 
 namespace tercet::cli {
 namespace {
@@ -8,6 +9,7 @@ namespace {
 struct UpgradeArguments {
   std::string name;
   std::string file;
+  SecretFiles secrets;
   api::UpgradeRequest request;
   std::optional<double> key_lifetime_ms;
   std::vector<std::string> allowed_calls;
@@ -21,7 +23,9 @@ struct UpgradeArguments {
   bool json = false;
 };
 
-Result<api::UpgradeRequest> request_of(const UpgradeArguments& options) {
+Result<api::UpgradeRequest> request_of(UpgradeArguments options) {
+  TERCET_TRY(options.secrets.read_env(options.request.env));
+  TERCET_TRY(options.secrets.read_caller_token(options.caller_token));
   if ((options.no_calls && !options.allowed_calls.empty()) ||
       (options.no_caller_token && !options.caller_token.empty()) ||
       (options.restart_on_crash && options.hold_on_crash) ||
@@ -68,6 +72,7 @@ void add_upgrade(Command root) {
   command.option("FILE", &options.file, "Its new WebAssembly module, if it is to have one");
   command.option("--env", &request.env, "Adds or changes an environment variable")
       .value_name("K=V");
+  options.secrets.add_env_option(command);
   command.option("--unset-env", &request.unset_env, "Removes one").value_name("K");
   command.flag("--force", request.force,
                "Do not let the old program finish or save. What is only in its memory is lost");
@@ -86,6 +91,7 @@ void add_upgrade(Command root) {
       .value_name("ORIGIN");
   settings.flag("--no-calls", options.no_calls, "It may call none");
   settings.option("--caller-token", &options.caller_token, "A bearer token that callers must show");
+  options.secrets.add_caller_token_option(settings);
   settings.flag("--no-caller-token", options.no_caller_token, "Anyone may call it");
   settings.flag("--restart-on-crash", options.restart_on_crash, "As for `tercet deploy`");
   settings.flag("--hold-on-crash", options.hold_on_crash, "The opposite, which is the default");

@@ -225,6 +225,33 @@ Result<std::vector<api::LogEntry>> Cluster::logs(const std::string& name) const 
       .and_then(json::parse<std::vector<api::LogEntry>>);
 }
 
+Result<> Cluster::set_caller_token(const std::string& name,
+                                   const api::CallerTokenRequest& request) const {
+  return ask_leader("PUT", path_of("guests", name, "/caller-token"), json::print(request))
+      .and_then(discard);
+}
+
+Result<> Cluster::end_former_caller_token(const std::string& name) const {
+  return ask_leader("DELETE", path_of("guests", name, "/former-caller-token")).and_then(discard);
+}
+
+Result<std::vector<api::ActionView>> Cluster::history() const {
+  const auto books =
+      ask_leader("GET", "/v1/history").and_then(json::parse<std::vector<api::BookView>>);
+  TERCET_TRY(books);
+  std::vector<api::ActionView> all;
+  for (const api::BookView& book : *books) {
+    for (uint64_t page = book.first_page; page <= book.last_page; ++page) {
+      auto actions = ask_leader("GET", path_of("history", fmt::format("{}.{}", book.name, page)))
+                         .and_then(json::parse<std::vector<api::ActionView>>);
+      TERCET_TRY(actions);
+      std::ranges::move(*actions, std::back_inserter(all));
+    }
+  }
+  std::ranges::stable_sort(all, {}, &api::ActionView::at);
+  return all;
+}
+
 Result<std::string> Cluster::leader_for_operator() const {
   TERCET_TRY(ask_leader("GET", "/v1/targets"));
   Conversation conversation = messenger_.converse();
@@ -264,10 +291,26 @@ Result<api::RebuildView> Cluster::rebuild(const api::RebuildRequest& request) co
       .and_then(json::parse<api::RebuildView>);
 }
 
-Result<std::string> Cluster::issue_token(const std::string& tenant) const {
-  return ask_leader("POST", path_of("tenants", tenant, "/token"))
+Result<std::string> Cluster::issue_token(const std::string& tenant, bool overlap) const {
+  return ask_leader("POST", path_of("tenants", tenant, overlap ? "/next-token" : "/token"))
       .and_then(json::parse<api::Token>)
       .map([](const api::Token& issued) { return issued.token; });
+}
+
+Result<> Cluster::end_former_token(const std::string& tenant) const {
+  return ask_leader("DELETE", path_of("tenants", tenant, "/former-token")).and_then(discard);
+}
+
+Result<> Cluster::revoke(const std::string& node) const {
+  return ask_leader("PUT", path_of("revoked", node)).and_then(discard);
+}
+
+Result<std::vector<std::string>> Cluster::revoked() const {
+  return ask_leader("GET", "/v1/revoked").and_then(json::parse<std::vector<std::string>>);
+}
+
+Result<> Cluster::note_rotation(const api::RotationNote& note) const {
+  return ask_leader("POST", "/v1/rotations", json::print(note)).and_then(discard);
 }
 
 Result<> Cluster::revoke_token(const std::string& tenant) const {

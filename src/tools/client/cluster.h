@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/api/backup_file.h"
+#include "cluster/api/history.h"
 #include "cluster/api/rebuild.h"
 #include "cluster/api/requests.h"
 #include "cluster/api/status.h"
@@ -54,6 +55,10 @@ class Cluster {
   Result<api::GuestView> restore(const api::BackupFile& backup) const;
   // Its newest voted output to stdout and stderr, oldest first.
   Result<std::vector<api::LogEntry>> logs(const std::string& name) const;
+  Result<> set_caller_token(const std::string& name, const api::CallerTokenRequest& request) const;
+  Result<> end_former_caller_token(const std::string& name) const;
+  // All that the caller may read, oldest first.
+  Result<std::vector<api::ActionView>> history() const;
 
   // The rest is for the operator.
 
@@ -66,10 +71,14 @@ class Cluster {
   Result<> forget(const std::string& node) const;
   Result<> discard_kept(const std::string& guest_id) const;
   Result<api::RebuildView> rebuild(const api::RebuildRequest& request) const;
-  // Any earlier token of that tenant stops working.
-  Result<std::string> issue_token(const std::string& tenant) const;
+  // Any earlier token of that tenant stops working, but with `overlap` not the newest.
+  Result<std::string> issue_token(const std::string& tenant, bool overlap = false) const;
+  Result<> end_former_token(const std::string& tenant) const;
   Result<> revoke_token(const std::string& tenant) const;
   Result<> set_quota(const std::string& tenant, api::Quota quota) const;
+  Result<> revoke(const std::string& node) const;
+  Result<std::vector<std::string>> revoked() const;
+  Result<> note_rotation(const api::RotationNote& note) const;
 
   // These ask nodes directly. Take them from status().
 

@@ -166,9 +166,9 @@ TEST_F(Starting, ATokenWorksOnEveryControllerUntilItIsRevoked) {
   const auto known = [&](const std::string& id) {
     return controllers.at(id).controller->tenant_of("abc") == "acme";
   };
-  ASSERT_TRUE(ask([&](auto done) { leader().set_token("acme", "abc", done); }));
+  ASSERT_TRUE(ask([&](auto done) { leader().set_token("acme", {.hash = "abc"}, done); }));
   EXPECT_TRUE(eventually([&] { return known("c1") && known("c2"); }));
-  ASSERT_TRUE(ask([&](auto done) { leader().set_token("acme", "", done); }));
+  ASSERT_TRUE(ask([&](auto done) { leader().set_token("acme", {}, done); }));
   EXPECT_TRUE(eventually([&] { return !known("c1") && !known("c2"); }));
 }
 
