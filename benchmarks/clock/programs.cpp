@@ -182,6 +182,24 @@ Parts scattered_calls() {
           })};
 }
 
+// Jumps among a thousand places in each of many functions, as Go's compiler would write it.
+Parts scattered_gotos() {
+  constexpr int kFunctions = 64, kPlaces = 1 << 10;
+  const string padding = "(if (local.get 1) (then " + repeat(12, "memory.size drop") + "))";
+  const auto place = [&](int i) {
+    const int next = (i * 613 + 377) % kPlaces;
+    const string leave = fmt::format("i32.const {} local.set 0 br $table", next);
+    return fmt::format("end block local.get 1 br_if 0 {} end {}", next ? leave : "return", padding);
+  };
+  const string body = "loop $table " + repeat(kPlaces, "block") + "local.get 0 br_table " +
+                      join(kPlaces, [](int i) { return std::to_string(i); }) +
+                      join(kPlaces, place) + "end";
+  return {.loop = join(kFunctions, [](int i) { return fmt::format("call $f{}", i); }),
+          .declarations = join(kFunctions, [&](int i) {
+            return fmt::format("(func $f{} (local i32 i32) {})", i, body);
+          })};
+}
+
 // These are long, so they are written only when they are wanted.
 void add_large_code(Programs& all) {
   const auto shuffled = [](int count, std::vector<string> choices) {
@@ -205,6 +223,19 @@ void add_large_code(Programs& all) {
       return Parts{shuffled(count, choices)};
     });
   }
+  add("100000 shuffled idioms", [=] {
+    const string variable = "local.get $p i64.load", argument = "local.get $p i32.const 8 i32.add";
+    const string result = argument + " i64.load", field = variable + " i32.wrap_i64 i64.load";
+    std::vector<string> choices{"local.get $p local.set $i", "local.get $p local.get $x i64.store",
+                                argument + " local.set $i", argument + " local.get $x i64.store8",
+                                argument + " i64.const 0 i64.store"};
+    for (const string& value : {variable, result, field}) {
+      choices.push_back(value + " local.set $x");
+      choices.push_back("local.get $p " + value + " i64.store");
+    }
+    return Parts{shuffled(100'000, choices)};
+  });
+  add("chains of scattered gotos", scattered_gotos);
   add("65536 scattered functions", [] {
     return random_call(16, "(if (local.get 0) (then " + repeat(12, "memory.size drop") + "))");
   });

@@ -12,6 +12,7 @@
 #include "counter.h"
 #include "fuzz/module_mutator.h"
 #include "fuzz/second_opinion.h"
+#include "go_shapes.h"
 #include "oracle.h"
 #include "wasm_kit/sandbox.h"
 
@@ -76,26 +77,39 @@ void compare(const Program& program, const std::vector<kit::Invocation>& plan,
   ASSERT_TRUE(ours.memory() == theirs.memory("memory"));
 }
 
+kit::Sandbox check(const Program& program, uint64_t seed) {
+  const Result<Module> module = Module::load(program.binary);
+  EXPECT_TRUE(module) << module.error().message;
+  const std::vector<kit::Invocation> plan = plan_for(module.value(), seed);
+
+  kit::Sandbox ours = kit::Sandbox::start(*module, plan).value();
+  ours.run_to(std::numeric_limits<uint64_t>::max());
+  compare(program, plan, ours);
+  const Result<> sliced = kit::check_slicing(*module, plan, ours.instructions(), seed);
+  EXPECT_TRUE(sliced) << sliced.error().message;
+  return ours;
+}
+
 TEST(GeneratedPrograms, AgreeWithWabtAndWithThemselvesWhenSliced) {
   const uint64_t first = setting("TERCET_FIRST_SEED", 1);
   const uint64_t count = setting("TERCET_PROGRAMS", 200);
   uint64_t events = 0, instructions = 0;
   for (uint64_t seed = first; seed < first + count && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("TERCET_FIRST_SEED={}", seed));
-    const Program program = generate(seed);
-    const Result<Module> module = Module::load(program.binary);
-    ASSERT_TRUE(module) << module.error().message;
-    const std::vector<kit::Invocation> plan = plan_for(*module, seed);
-
-    kit::Sandbox ours = kit::Sandbox::start(*module, plan).value();
-    ours.run_to(std::numeric_limits<uint64_t>::max());
-    compare(program, plan, ours);
-    const Result<> sliced = kit::check_slicing(*module, plan, ours.instructions(), seed);
-    EXPECT_TRUE(sliced) << sliced.error().message;
+    const kit::Sandbox ours = check(generate(seed), seed);
     events += ours.events().size();
     instructions += ours.instructions();
   }
   fmt::print("{} programs, {} events, {} instructions\n", count, events, instructions);
+}
+
+TEST(ProgramsShapedLikeGos, AgreeWithWabtAndWithThemselvesWhenSliced) {
+  const uint64_t first = setting("TERCET_FIRST_SEED", 1);
+  for (uint64_t seed = first; seed < first + setting("TERCET_PROGRAMS", 200) / 4 && !HasFailure();
+       ++seed) {
+    SCOPED_TRACE(fmt::format("TERCET_FIRST_SEED={}", seed));
+    check({program_shaped_like_gos(seed), false}, seed);
+  }
 }
 
 // Most mutants are invalid by one small fault, which is where two validators might differ.

@@ -4,6 +4,7 @@
 
 #include "guest/wasm/costs.h"
 #include "guest/wasm/fusion.h"
+#include "guest/wasm/jumps.h"
 #include "guest/wasm/limits.h"
 #include "guest/wasm/steps.h"
 
@@ -25,7 +26,7 @@ void trim(Lists&... lists) {
 
 // Growing would copy all that there is, and touch its memory twice. Room that stays unused is never
 // touched at all.
-Assembler::Assembler(size_t code_bytes) {
+Assembler::Assembler(size_t code_bytes) : fusions_(fusion_table_for(code_bytes)) {
   const size_t cells = std::min(code_bytes / 2, limits::kCells);
   code_.cells.reserve(cells);
   code_.positions.reserve(cells);
@@ -36,6 +37,7 @@ Assembler::Assembler(size_t code_bytes) {
 void Assembler::begin_function(Slot parameters, Slot locals, uint32_t signature) {
   position_ = 0;
   steps_.clear();
+  first_safe_point_ = code_.safe_points.size();
   const uint32_t prologue = add_cell({.prologue = {parameters, locals, 0, signature, 0}});
   code_.prologues.push_back(prologue);
   code_.cells[prologue].prologue.safe_point = add_safe_point(locals, false);
@@ -53,7 +55,8 @@ void Assembler::count(int32_t instructions, int32_t cycles) {
 
 void Assembler::end_function(uint32_t frame_size) {
   code_.cells[code_.prologues.back()].prologue.frame_size = frame_size;
-  fuse(code_, steps_);
+  finish_jumps(code_, steps_, first_safe_point_);
+  fuse(code_, steps_, fusions_);
 }
 
 Code Assembler::finish() && {
@@ -86,18 +89,18 @@ void Assembler::add_call_edge(Slot height, std::optional<uint32_t> callee) {
 void Assembler::bind(Label& label, Slot height) {
   label.safe_point = add_safe_point(height, false);
   for (const auto& [step, edge] : label.waiting) resolve(step, edge, *label.safe_point);
-  // The first to wait is the furthest.
-  if (!label.waiting.empty() &&
-      distance(label.waiting.front().first, code_.cells.size()) > int64_t{costs::kCodeLineSize}) {
-    add_fetch();
-  }
+  const auto arrives_uncharged = [&](const auto& source) {
+    return distance(source.first, code_.cells.size()) > int64_t{costs::kCodeLineSize} &&
+           !can_be_far(code_.cells[source.first].step.handler);
+  };
+  if (std::ranges::any_of(label.waiting, arrives_uncharged)) add_fetch();
   label.waiting.clear();
 }
 
 void Assembler::add_fetch() {
   const auto offset = static_cast<uint32_t>(code_.cells.size() * sizeof(Cell));
   if (offset < costs::kCachedCodeBytes) return;
-  add_step({steps::handler<steps::FetchCode>, 0, 0, offset / costs::kCodeLineSize});
+  add_step({steps::handler<steps::FetchCode>, 0, 0, offset});
 }
 
 uint32_t Assembler::add_cell(const Cell& cell) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "guest/wasm/code.h"
+#include "guest/wasm/fusion.h"
 
 namespace tercet::wasm {
 
@@ -56,14 +57,16 @@ class Assembler {
 
   uint32_t add_cell(const Cell& cell);
   uint32_t add_safe_point(Slot height, bool follows_call);
-  // Comes where control may arrive from far away.
+  // Comes where a call or a conditional branch may arrive from far away.
   void add_fetch();
   void resolve(uint32_t step, uint32_t edge, uint32_t safe_point);
 
+  const FusionTable& fusions_;
   Code code_;
   int32_t position_ = 0;
   Stretch stretch_;
-  std::vector<uint32_t> steps_;  // Of the current function.
+  std::vector<uint32_t> steps_;    // Of the current function.
+  uint32_t first_safe_point_ = 0;  // Likewise.
   std::vector<DirectCall> direct_calls_;
 };
 

@@ -93,8 +93,9 @@ Outcome memory_copy(Machine& machine, Value* operands, Indices) {
 
 Outcome memory_init(Machine& machine, Value* operands, Indices indices) {
   const Transfer init(operands);
-  ByteView bytes = machine.definition.data_segments[indices.item].bytes;
-  if (machine.dropped_data[indices.item]) bytes = {};
+  const DataSegment& segment = machine.definition.data_segments[indices.item];
+  ByteView bytes = segment.bytes;
+  if (segment.offset || machine.dropped_data.has(indices.item)) bytes = {};
   if (!init.fits_target(machine.memory_size) || !init.fits_source(bytes.size())) {
     return kOutsideMemory;
   }
@@ -104,7 +105,7 @@ Outcome memory_init(Machine& machine, Value* operands, Indices indices) {
 }
 
 Outcome data_drop(Machine& machine, Value*, Indices indices) {
-  machine.dropped_data[indices.item] = true;
+  machine.dropped_data.add(indices.item);
   return {};
 }
 
@@ -150,8 +151,9 @@ Outcome table_copy(Machine& machine, Value* operands, Indices indices) {
 Outcome table_init(Machine& machine, Value* operands, Indices indices) {
   Table& table = *machine.tables[indices.table];
   const Transfer init(operands);
-  std::span elements(machine.definition.element_segments[indices.item].elements);
-  if (machine.dropped_elements[indices.item]) elements = {};
+  const ElementSegment& segment = machine.definition.element_segments[indices.item];
+  std::span elements(segment.elements);
+  if (!segment.is_passive || machine.dropped_elements.has(indices.item)) elements = {};
   if (!init.fits_target(table.entries.size()) || !init.fits_source(elements.size())) {
     return kOutsideTable;
   }
@@ -164,7 +166,7 @@ Outcome table_init(Machine& machine, Value* operands, Indices indices) {
 }
 
 Outcome element_drop(Machine& machine, Value*, Indices indices) {
-  machine.dropped_elements[indices.item] = true;
+  machine.dropped_elements.add(indices.item);
   return {};
 }
 

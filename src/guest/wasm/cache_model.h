@@ -41,6 +41,10 @@ class CacheModel {
     TERCET_FIELDS(first_level, second_level, streams, touched_pages)
   };
 
+  static uint64_t of_code(uint64_t offset) {
+    return kCodeBase + offset / costs::kCodeLineSize * kLineSize;
+  }
+
   // If so, access() would cost nothing and change nothing.
   bool hits(uint64_t address) const {
     const auto line = static_cast<uint32_t>(address / kLineSize);

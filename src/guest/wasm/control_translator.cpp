@@ -11,6 +11,7 @@
 namespace tercet::wasm {
 
 using steps::handler;
+using steps::Reach;
 
 namespace {
 
@@ -91,13 +92,14 @@ void ControlTranslator::branch_if(uint32_t depth) {
 }
 
 void ControlTranslator::branch_table(std::span<const uint32_t> depths) {
-  Operand choice = stack_.pop();
+  Operand choice = stack_.pop_loosely();
   const bool has_values = blocks_.enclosing(depths.back()).branch_arity() > 0;
   if (has_values) stack_.settle();
   stack_.materialize(choice);
-  assembler_.add_step({stack_.choose(choice, handler<steps::BranchTable<Source::kSlot>>,
-                                     handler<steps::BranchTable<Source::kLast>>),
-                       0, choice.slot, static_cast<uint32_t>(depths.size() - 1)});
+  assembler_.add_step(
+      {stack_.choose(choice, handler<steps::BranchTable<Source::kSlot, Reach::kNear>>,
+                     handler<steps::BranchTable<Source::kLast, Reach::kNear>>),
+       0, choice.slot, static_cast<uint32_t>(depths.size() - 1)});
 
   // Values are moved on a detour, one for each destination.
   std::map<uint32_t, Label> detours;
@@ -168,7 +170,7 @@ void ControlTranslator::ensure_safe_point() {
 }
 
 void ControlTranslator::jump(Label& label) {
-  assembler_.add_step({handler<steps::Jump>});
+  assembler_.add_step({handler<steps::Jump<Reach::kNear>>});
   assembler_.add_edge(label);
 }
 

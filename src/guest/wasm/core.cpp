@@ -13,7 +13,9 @@ namespace tercet::wasm {
 namespace {
 
 // Raise it when the translation numbers safe points differently, or a cost changes.
-constexpr uint32_t kVersion = 2;
+constexpr uint32_t kVersion = 3;
+// Backups are kept for years. This one numbers its safe points alike, and differs only in costs.
+constexpr uint32_t kOldestVersion = 2;
 
 struct Core {
   uint32_t version = kVersion;
@@ -45,10 +47,10 @@ std::vector<uint32_t> indices_of(const std::vector<bool>& flags) {
   return indices;
 }
 
-bool restore_flags(std::vector<bool>& flags, const std::vector<uint32_t>& indices) {
+bool restore_dropped(DroppedSegments& dropped, const std::vector<uint32_t>& indices, size_t count) {
   for (const uint32_t index : indices) {
-    if (index >= flags.size()) return false;
-    flags[index] = true;
+    if (index >= count) return false;
+    dropped.add(index);
   }
   return true;
 }
@@ -138,8 +140,8 @@ Bytes save_core(const Machine& machine) {
             .stack = {machine.stack.data(), machine.stack.data() + machine.live_slots()},
             .globals = machine.own_globals,
             .memory_size = machine.memory.size(),
-            .dropped_elements = indices_of(machine.dropped_elements),
-            .dropped_data = indices_of(machine.dropped_data),
+            .dropped_elements = indices_of(machine.dropped_elements.flags),
+            .dropped_data = indices_of(machine.dropped_data.flags),
             .surcharges = machine.surcharges,
             .cache = machine.cache.save()};
   if (machine.status == Stop::kHostCall) core.detail = machine.host_function;
@@ -160,15 +162,18 @@ Bytes save_core(const Machine& machine) {
 }
 
 Result<> restore_core(Machine& machine, ByteView bytes) {
-  if (const auto version = Decoder(bytes).take<uint32_t>(); version != kVersion) {
+  if (const auto version = Decoder(bytes).take<uint32_t>();
+      version < kOldestVersion || version > kVersion) {
     return fail("the saved machine is of version {}, and this program reads {}", version, kVersion);
   }
   const std::optional<Core> core = decode<Core>(bytes);
   if (!core) return fail("the saved machine is malformed");
   const bool fits = restore_memory_size(machine, core->memory_size) &&
                     restore_globals(machine, *core) && restore_tables(machine, *core) &&
-                    restore_flags(machine.dropped_elements, core->dropped_elements) &&
-                    restore_flags(machine.dropped_data, core->dropped_data) &&
+                    restore_dropped(machine.dropped_elements, core->dropped_elements,
+                                    machine.definition.element_segments.size()) &&
+                    restore_dropped(machine.dropped_data, core->dropped_data,
+                                    machine.definition.data_segments.size()) &&
                     machine.cache.restore(core->cache) && restore_execution(machine, *core);
   if (!fits) return fail("the saved machine does not fit the module or its limits");
   return {};

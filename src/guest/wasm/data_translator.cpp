@@ -45,17 +45,30 @@ void DataTranslator::unary(Opcode opcode) {
   if (opcode == Opcode::I32Eqz) return compare_with_zero(Opcode::I32Eq);
   if (opcode == Opcode::I64Eqz) return compare_with_zero(Opcode::I64Eq);
   const std::optional<catalog::OneOperand> forms = catalog::unary(opcode);
-  if (!forms) return;
+  if (!forms) return stack_.push(stack_.pop());
+  if (opcode == Opcode::I32WrapI64 && !local_set_by(blocks_.peek())) return wrap_lazily();
 
-  Operand operand = stack_.pop();
+  Operand operand = stack_.pop_loosely();
   const Slot target = choose_target();
   stack_.materialize(operand);
   produce({(*forms)[stack_.source_of(operand)], target, operand.slot});
 }
 
+// Go's pointers have 64 bits, and it wraps one for nearly every access.
+void DataTranslator::wrap_lazily() {
+  Operand operand = stack_.pop();
+  if (operand.constant) return stack_.push(Operand::of(static_cast<uint32_t>(*operand.constant)));
+  operand.needs_wrap = true;
+  stack_.push(operand);
+}
+
 void DataTranslator::binary(Opcode opcode) {
-  const Operand right = stack_.pop();
-  const Operation operation{opcode, stack_.pop(), right};
+  Operand right = stack_.pop_loosely();
+  if (opcode == Opcode::I64Add && right.constant && is(blocks_.peek(), Opcode::I32WrapI64)) {
+    opcode = Opcode::I32Add;  // An address, in Go. Its constant then needs no cell of its own.
+    right.constant = static_cast<uint32_t>(*right.constant);
+  }
+  const Operation operation{opcode, stack_.pop_loosely(), right};
   const bool feeds_branch = tests_condition(blocks_.peek()) ||
                             (negates_condition(blocks_.peek()) && tests_condition(blocks_.peek(1)));
   if (feeds_branch && catalog::negated(opcode)) {
@@ -77,7 +90,7 @@ void DataTranslator::compare_with_zero(Opcode equality) {
 }
 
 void DataTranslator::select() {
-  Operand condition = stack_.pop();
+  Operand condition = stack_.pop_loosely();
   Operand otherwise = stack_.pop();
   Operand chosen = stack_.pop();
   const Slot target = choose_target();
@@ -87,8 +100,8 @@ void DataTranslator::select() {
 }
 
 void DataTranslator::set_local(Slot local) {
-  const Operand value = stack_.pop();
-  if (value.is_in(local)) return;
+  const Operand value = stack_.pop_loosely();
+  if (value.is_in(local) && !value.needs_wrap) return;
   stack_.detach_from(local);
   stack_.copy(value, local);
 }
@@ -106,15 +119,15 @@ void DataTranslator::set_global(uint32_t global) {
 }
 
 void DataTranslator::load(Opcode opcode, uint32_t offset) {
-  Operand address = stack_.pop();
+  Operand address = stack_.pop_loosely();
   const Slot target = choose_target();
   if (!fold_address(address, offset)) stack_.materialize(address);
   produce({catalog::load(opcode)[stack_.source_of(address)], target, address.slot, offset});
 }
 
 void DataTranslator::store(Opcode opcode, uint32_t offset) {
-  Operand value = stack_.pop();
-  Operand address = stack_.pop();
+  Operand value = stack_.pop_loosely();
+  Operand address = stack_.pop_loosely();
   if (!fold_address(address, offset)) stack_.materialize(address);
   if (value.constant > std::numeric_limits<Slot>::max()) stack_.materialize(value);
   assembler_.add_step({catalog::store(opcode)[stack_.source_of(address)][stack_.source_of(value)],
@@ -135,13 +148,14 @@ void DataTranslator::bulk(Handler handler, size_t operands, size_t results, uint
 
 DataTranslator::Operation DataTranslator::pop_condition() {
   if (condition_) return *std::exchange(condition_, std::nullopt);
-  return {Opcode::I32Ne, stack_.pop(), Operand::of(0)};
+  return {Opcode::I32Ne, stack_.pop_loosely(), Operand::of(0)};
 }
 
 // A result goes straight to the local that the next instruction would put it in. This may add
 // steps, so it comes after the operands are popped and before their sources are read.
 Slot DataTranslator::choose_target() {
-  const std::optional<Slot> local = local_set_by(blocks_.peek());
+  const bool is_widened = is(blocks_.peek(), Opcode::I64ExtendI32U);  // Which changes no bit.
+  const std::optional<Slot> local = local_set_by(blocks_.peek(is_widened ? 1 : 0));
   if (!local) return stack_.height();
   stack_.detach_from(*local);
   return *local;

@@ -41,6 +41,7 @@ class DataTranslator {
   void add_branch(const Operation& condition) { add_operation(condition, catalog::branch); }
 
  private:
+  void wrap_lazily();
   Slot choose_target();
   void produce(const Step& step);
   void push_result(Slot target);

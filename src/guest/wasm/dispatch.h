@@ -99,12 +99,13 @@ TERCET_INLINE const Cell* destination(const Cell* step, const Edge& edge) {
   return reinterpret_cast<const Cell*>(reinterpret_cast<const char*>(step) + edge.distance);
 }
 
+template <class Next = Dispatch>
 TERCET_INLINE void follow(Registers r, const Edge& edge) {
   r.fuel -= edge.cost;
   if (r.fuel <= edge.position) [[unlikely]]
     return stop(r, edge.safe_point);
   r.cell = destination(r.cell, edge);
-  return Dispatch::run(r);
+  return Next::run(r);
 }
 
 }  // namespace tercet::wasm::steps

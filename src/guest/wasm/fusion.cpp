@@ -3,62 +3,64 @@
 #include <algorithm>
 #include <vector>
 
-#include "common/base/check.h"
 #include "guest/wasm/fusion_table.h"
+#include "guest/wasm/jumps.h"
 
 namespace tercet::wasm {
 namespace {
 
-FusionTable make_table() {
+FusionTable table_of(std::initializer_list<void (*)(FusionTable&)> lists) {
   FusionTable table;
-  add_idioms(table);
+  for (const auto add : lists) add(table);
   return table;
 }
 
 }  // namespace
 
-void FusionTable::add(std::span<const Handler> handlers) {
-  Run* run = nullptr;
-  for (const Handler step : handlers.subspan(1)) {
-    const Run fresh{.id = static_cast<uint32_t>(runs_.size() + 1)};
-    run = &runs_.try_emplace({run ? run->id : 0, step}, fresh).first->second;
+// A small guest is often woken with cold caches, and is then quicker with fewer handlers.
+const FusionTable& fusion_table_for(size_t code_bytes) {
+  constexpr size_t kLargeProgram = 128 << 10;
+  if (code_bytes < kLargeProgram) {
+    static const FusionTable for_small = table_of({add_c_idioms});
+    return for_small;
   }
-  TERCET_CHECK(run != nullptr);
-  run->fused = handlers.front();
-}
-
-const FusionTable::Run* FusionTable::extend(const Run& run, Handler step) const {
-  const auto found = runs_.find({run.id, step});
-  return found == runs_.end() ? nullptr : &found->second;
+  static const FusionTable for_large = table_of({add_c_idioms, add_wider_pairs, add_go_idioms});
+  return for_large;
 }
 
 // Each step gets the run that leaves the fewest jumps between it and the end of the function.
-void fuse(Code& code, std::span<const uint32_t> steps) {
-  static const FusionTable table = make_table();
-  static constexpr FusionTable::Run kEmpty;
-
-  std::vector<Cell>& cells = code.cells;
-  const auto cover = [&](size_t first, size_t last) {
-    const size_t end = last + 1 < steps.size() ? steps[last + 1] : cells.size();
-    code.spans[steps[first]] = std::min<size_t>(end - steps[first], UINT8_MAX);
+void fuse(Code& code, std::span<const uint32_t> steps, const FusionTable& table) {
+  struct Choice {
+    FusionTable::Kind kind = 0;
+    size_t successor = 0;  // The step with which it may be fused.
+    Handler handler = nullptr;
+    uint32_t jumps_after = 0;
   };
-  std::vector<Handler> chosen(steps.size());
-  std::vector<uint32_t> jumps_after(steps.size() + 1);
+  std::vector<Cell>& cells = code.cells;
+  std::vector<Choice> choices(steps.size() + 1);
   for (size_t first = steps.size(); first-- > 0;) {
-    chosen[first] = cells[steps[first]].step.handler;
-    cover(first, first);
-    jumps_after[first] = 1 + jumps_after[first + 1];
-    const FusionTable::Run* run = &kEmpty;
-    for (size_t last = first; last < steps.size(); ++last) {
-      run = table.extend(*run, cells[steps[last]].step.handler);
-      if (!run) break;
-      if (!run->fused || 1 + jumps_after[last + 1] > jumps_after[first]) continue;
-      chosen[first] = run->fused;
-      cover(first, last);
-      jumps_after[first] = 1 + jumps_after[last + 1];
+    Choice& choice = choices[first];
+    const Cell* step = &cells[steps[first]];
+    choice = {table.kind_of(step->step.handler), first + 1, step->step.handler};
+    if (const Cell* likely = likely_destination(step)) {
+      choice.successor = std::ranges::lower_bound(steps, likely - cells.data()) - steps.begin();
     }
+    choice.jumps_after = 1 + choices[choice.successor].jumps_after;
+
+    size_t end = first + 1;
+    FusionTable::Run run = FusionTable::empty_run();
+    for (size_t last = first; choices[last].kind && table.extend(run, choices[last].kind);
+         last = choices[last].successor) {
+      const uint32_t jumps = 1 + choices[choices[last].successor].jumps_after;
+      if (!run.fused || jumps > choice.jumps_after) continue;
+      choice.handler = run.fused;
+      choice.jumps_after = jumps;
+      end = last + 1;
+    }
+    const size_t span = (end < steps.size() ? steps[end] : cells.size()) - steps[first];
+    code.spans[steps[first]] = std::min<size_t>(span, UINT8_MAX);
   }
-  for (size_t i = 0; i < steps.size(); ++i) cells[steps[i]].step.handler = chosen[i];
+  for (size_t i = 0; i < steps.size(); ++i) cells[steps[i]].step.handler = choices[i].handler;
 }
 
 }  // namespace tercet::wasm

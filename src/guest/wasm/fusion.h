@@ -11,8 +11,13 @@
 
 namespace tercet::wasm {
 
+class FusionTable;
+
+// For a module whose functions take that much of its file.
+const FusionTable& fusion_table_for(size_t code_bytes);
+
 // `steps` are the indices of one function's steps among the cells, in order. That function is the
 // last.
-void fuse(Code& code, std::span<const uint32_t> steps);
+void fuse(Code& code, std::span<const uint32_t> steps, const FusionTable& table);
 
 }  // namespace tercet::wasm

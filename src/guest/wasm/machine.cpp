@@ -28,12 +28,6 @@ Machine::Machine(const Module& module, memory::PagedMemory& memory, const Linkag
         Table{.entries = std::vector<Reference>(type.extent.initial),
               .maximum = type.extent.maximum.value_or(std::numeric_limits<uint32_t>::max())}));
   }
-  for (const ElementSegment& segment : definition.element_segments) {
-    dropped_elements.push_back(!segment.is_passive);
-  }
-  for (const DataSegment& segment : definition.data_segments) {
-    dropped_data.push_back(segment.offset.has_value());
-  }
 }
 
 Result<> Machine::initialize_tables() {

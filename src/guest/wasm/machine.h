@@ -15,6 +15,18 @@
 
 namespace tercet::wasm {
 
+// Those that an instruction has dropped. A Go program has 100,000 active segments, which count as
+// dropped from the start, and are neither listed here nor saved.
+struct DroppedSegments {
+  bool has(uint32_t segment) const { return segment < flags.size() && flags[segment]; }
+  void add(uint32_t segment) {
+    if (segment >= flags.size()) flags.resize(segment + 1);
+    flags[segment] = true;
+  }
+
+  std::vector<bool> flags;
+};
+
 struct Machine {
   // Locals are cleared four at a time, so this many slots above a frame may be written.
   static constexpr size_t kStackSlack = 4;
@@ -80,8 +92,8 @@ struct Machine {
   memory::PagedMemory& memory;
   std::vector<Reference> imported_references;
   std::vector<Value> own_globals;
-  std::vector<bool> dropped_elements;
-  std::vector<bool> dropped_data;
+  DroppedSegments dropped_elements;
+  DroppedSegments dropped_data;
   std::vector<Value> stack;
 
   Stop status = Stop::kReturned;  // kLimit stands for "ready to go on".

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "guest/wasm/catalog.h"
 #include "guest/wasm/steps.h"
 
 namespace tercet::wasm {
@@ -21,6 +22,12 @@ void OperandStack::push(Operand operand) {
 }
 
 Operand OperandStack::pop() {
+  Operand operand = pop_loosely();
+  if (operand.needs_wrap) send_home(operand);
+  return operand;
+}
+
+Operand OperandStack::pop_loosely() {
   const Operand operand = operands_.back();
   operands_.pop_back();
   settled_ = std::min(settled_, operands_.size());
@@ -28,7 +35,7 @@ Operand OperandStack::pop() {
 }
 
 void OperandStack::reset(Slot height, size_t count) {
-  while (this->height() > height) pop();
+  while (this->height() > height) pop_loosely();
   for (size_t i = 0; i < count; ++i) push(Operand::in(this->height()));
 }
 
@@ -49,7 +56,10 @@ void OperandStack::materialize(Operand& operand) {
 void OperandStack::copy(const Operand& operand, Slot target) {
   using namespace steps;
   using enum Source;
-  if (source_of(operand) == kSlot) {
+  if (operand.needs_wrap) {
+    const catalog::OneOperand wrap = *catalog::unary(wabt::Opcode::I32WrapI64);
+    assembler_.add_step({wrap[source_of(operand)], target, operand.slot});
+  } else if (source_of(operand) == kSlot) {
     assembler_.add_step({handler<Copy<kSlot>>, target, 0, operand.slot});
   } else if (source_of(operand) == kLast) {
     assembler_.add_step({handler<Copy<kLast>>, target});
@@ -73,10 +83,9 @@ Source OperandStack::source_of(const Operand& operand) const {
 }
 
 void OperandStack::send_home(Operand& operand) {
-  if (operand.is_in(operand.home)) return;
+  if (operand.is_at_home()) return;
   copy(operand, operand.home);
-  operand.constant.reset();
-  operand.slot = operand.home;
+  operand = {.slot = operand.home, .home = operand.home};
 }
 
 }  // namespace tercet::wasm

@@ -16,10 +16,12 @@ struct Operand {
   static Operand of(Value constant) { return {.constant = constant}; }
 
   bool is_in(Slot place) const { return !constant && slot == place; }
+  bool is_at_home() const { return is_in(home) && !needs_wrap; }
 
   std::optional<Value> constant;
   Slot slot = 0;  // Where it is, unless it is a constant.
   Slot home = 0;
+  bool needs_wrap = false;  // It is an i32, and its slot has rubbish above that.
 };
 
 class OperandStack {
@@ -33,6 +35,8 @@ class OperandStack {
 
   void push(Operand operand);
   Operand pop();
+  // For a step that reads no more bits than the operand's type has, and so needs no wrap.
+  Operand pop_loosely();
   // Drops what is above `height`, and pushes `count` operands that are already at home.
   void reset(Slot height, size_t count);
 

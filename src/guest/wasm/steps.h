@@ -186,11 +186,9 @@ struct MemoryStore {
   }
 };
 
-// Charges for reaching this code from afar. `right` is its line among all the code's.
+// Charges for reaching this code from afar. `right` is its offset among all the code's.
 struct FetchCode {
-  static uint64_t code_address(Registers r) {
-    return CacheModel::kCodeBase + r.cell->step.right * CacheModel::kLineSize;
-  }
+  static uint64_t code_address(Registers r) { return CacheModel::of_code(r.cell->step.right); }
 
   template <class Next>
   TERCET_INLINE static void run(Registers r) {
@@ -201,11 +199,29 @@ struct FetchCode {
   }
 };
 
+// A far jump is charged for reaching its destination, which therefore needs no FetchCode.
+enum class Reach : uint8_t { kNear, kFar };
+
+template <const Edge& (*kEdge)(Registers)>
+TERCET_INLINE uint64_t destination_address(Registers r) {
+  return CacheModel::of_code((r.cell - r.machine->cells) * sizeof(Cell) + kEdge(r).distance);
+}
+
+template <const Edge& (*kEdge)(Registers), Reach kReach, class Next = Dispatch>
+TERCET_INLINE void jump(Registers r) {
+  if (kReach == Reach::kFar && !r.machine->cache.hits(destination_address<kEdge>(r))) [[unlikely]]
+    return miss<destination_address<kEdge>>(r);
+  return follow<Next>(r, kEdge(r));
+}
+
 // Follows the edge in the next cell.
+template <Reach kReach>
 struct Jump {
+  TERCET_INLINE static const Edge& edge(Registers r) { return r.cell[1].edge; }
+
   template <class>
   TERCET_INLINE static void run(Registers r) {
-    return follow(r, r.cell[1].edge);
+    return jump<edge, kReach>(r);
   }
 };
 
@@ -221,14 +237,41 @@ struct Branch {
   }
 };
 
-// Follows edge number `left` of those after it, or the last, which is number `right`.
-template <Source kLeft>
-struct BranchTable {
-  template <class>
+// A Branch that is nearly always taken, so it is fused with the steps at its destination.
+template <auto kComparison, Source kLeft, Source kRight>
+struct Guard {
+  template <class Next>
   TERCET_INLINE static void run(Registers r) {
+    using Test = Binary<kComparison, kLeft, kRight>;
+    if (Test::evaluate(r)) [[likely]]
+      return follow<Next>(r, r.cell[Test::kCells].edge);
+    r.cell += Test::kCells + 1;
+    return Dispatch::run(r);
+  }
+};
+
+// Follows edge number `left` of those after it, or the last, which is number `right`.
+template <Source kLeft, Reach kReach>
+struct BranchTable {
+  TERCET_INLINE static const Edge& edge(Registers r) {
     const u32 choice = read<u32, kLeft>(r, r.cell->step.left);
     const u32 last = r.cell->step.right;
-    return follow(r, r.cell[1 + (choice < last ? choice : last)].edge);
+    return r.cell[1 + (choice < last ? choice : last)].edge;
+  }
+
+  template <class>
+  TERCET_INLINE static void run(Registers r) {
+    return jump<edge, kReach>(r);
+  }
+};
+
+// Likewise a BranchTable that nearly always follows its first edge.
+struct EntryTable {
+  template <class Next>
+  TERCET_INLINE static void run(Registers r) {
+    if (read<u32, Source::kSlot>(r, r.cell->step.left) == 0) [[likely]]
+      return jump<Jump<Reach::kFar>::edge, Reach::kFar, Next>(r);
+    return BranchTable<Source::kSlot, Reach::kFar>::run<Dispatch>(r);
   }
 };
 

@@ -57,7 +57,7 @@ void Translator::translate(const Instruction& instruction) {
     case Opcode::Nop:
       return;
     case Opcode::Drop:
-      return void(stack_.pop());
+      return void(stack_.pop_loosely());
     case Opcode::RefNull:
       return stack_.push(Operand::of(0));
     case Opcode::RefIsNull:

@@ -83,5 +83,22 @@ TEST(Clock, ChargesForReachingColdCodeOnlyInALargeModule) {
   EXPECT_EQ(misses_of(jump_over(40'000)), costs::kMiss);
 }
 
+TEST(Clock, ChargesForEveryKindOfJumpToColdCode) {
+  const std::string filler =
+      "(if (local.get 0) (then " + repeat("(drop (i32.clz (local.get 0)))", 40'000) + "))";
+  const auto main = [](const std::string& code) {
+    return R"((func (export "main") (local i32) )" + code + ")";
+  };
+  const std::string skips[] = {"(br_if 0 (local.get 0)) (br 1)", "(br_table 1 0 (local.get 0))"};
+  for (const std::string& skip : skips) {
+    EXPECT_EQ(misses_of(main("(block (block " + skip + ")" + filler + ")")), costs::kMiss) << skip;
+  }
+  // The table's own first turn, and then a goto that passes it by.
+  EXPECT_EQ(misses_of(main("(loop (block (block (block (br_table 0 1 2 (local.get 0)))"
+                           "(local.set 0 (i32.const 2)) (br 2))" +
+                           filler + "))")),
+            2 * costs::kMiss);
+}
+
 }  // namespace
 }  // namespace tercet::wasm
