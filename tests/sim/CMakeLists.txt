@@ -1,14 +1,15 @@
 add_subdirectory(fakes)
 
-tercet_guest(tally tally/tally.c)
+tercet_guest(tally tally/tally.c tally/direct.c)
+tercet_guest(listening_tally tally/tally.c tally/sockets.c)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(simulate EXCLUDE_FROM_ALL ${sources})
 target_link_libraries(simulate PRIVATE tercet::fakes tercet::tools::lab::audit tercet::controller::core
                                        tercet::gateway::core tercet::host::core CLI11::CLI11)
 set_property(SOURCE simulation.cpp PROPERTY COMPILE_DEFINITIONS
-             TERCET_TALLY_WASM="${CMAKE_CURRENT_BINARY_DIR}/tally.wasm")
-add_dependencies(simulate tally_wasm)
+             TERCET_TALLY_FOLDER="${CMAKE_CURRENT_BINARY_DIR}")
+add_dependencies(simulate tally_wasm listening_tally_wasm)
 add_dependencies(tests simulate)
 
 # As many seeds as the stories have shares, so that a new story takes none from the others.
@@ -18,6 +19,10 @@ foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
               upgrades restores
               one-slow-host slow-replicas same-slips ladder-outlives)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
+endforeach()
+add_test(NAME sim.listen COMMAND simulate --listen --seeds 200)
+foreach(story upgrades restores)
+  add_test(NAME sim.listen-${story} COMMAND simulate --listen --story ${story} --seeds 50)
 endforeach()
 add_test(NAME sim.planted-bugs-apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/planted/run --check)
 # In another process, addresses and hash tables' seeds differ too.

@@ -15,6 +15,7 @@
 #include "common/base/check.h"
 #include "common/base/probe.h"
 #include "sim/narration.h"
+#include "sim/simulation.h"
 #include "sim/stories.h"
 
 namespace tercet::sim {
@@ -133,6 +134,7 @@ int main(int argc, char** argv) {
   app.add_option("--max-failures", options.max_failures, "Stop after so many")
       ->capture_default_str();
   app.add_option("--story", options.story, "Tell only this one")->check(CLI::IsMember(names));
+  app.add_flag("--listen", Simulation::guests_listen, "The guests take their requests on sockets");
   app.add_flag("--trace", options.tracing, "Print all that happens");
   app.add_flag("--probes", options.probes, "Print how many seeds reached each rare path");
   CLI11_PARSE(app, argc, argv);

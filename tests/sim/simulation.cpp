@@ -19,7 +19,10 @@ constexpr Duration kPollPeriod = 10ms;
 constexpr Duration kTimeToRecover = 20s;
 
 const Bytes& tally_module() {
-  static const Bytes module = read_file(TERCET_TALLY_WASM).value();
+  static const Bytes module =
+      read_file(Simulation::guests_listen ? TERCET_TALLY_FOLDER "/listening_tally.wasm"
+                                          : TERCET_TALLY_FOLDER "/tally.wasm")
+          .value();
   return module;
 }
 
@@ -42,6 +45,7 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
       custody(world, narration, fleet, census, clients),
       retention(world, narration, fleet, census),
       spec_(setup.spec) {
+  spec_.listen = guests_listen;
   world.fabric.latency = setup.latency;
   fleet.on_event = std::bind_front(&Simulation::observe, this);
   for (const auto& [label, error] : setup.calendar_errors) fleet.set_calendar_error(label, error);

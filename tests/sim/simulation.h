@@ -20,6 +20,9 @@ class Simulation {
     std::map<std::string, Duration> calendar_errors;  // By label, from before the deployments.
   };
 
+  // For every story of this process: the guests are servers, with --listen.
+  static inline bool guests_listen = false;
+
   // Returns when every guest serves.
   Simulation(uint64_t seed, bool tracing, const Setup& setup);
 

@@ -102,15 +102,22 @@ void Process::give_to_sockets(GuestEvent event) {
   const auto input = decode<Input>(event.input.view());
   const auto* client = input ? std::get_if<ClientInput>(&*input) : nullptr;
   charge(cost::of_socket_call(0) + cost::of_bytes(event.input.size()));
-  if (!client) return server.sockets.give_event(std::move(event));
   server.glances = 0;
+  if (event.input.empty() && overtaken_request() == event.id && event.id != 0) {
+    return server.sockets.give_overtaken_request(*blocked()->taker);
+  }
+  if (!client) return server.sockets.give_event(std::move(event));
   server.sockets.give_request(*blocked()->taker, event.id, client->request,
                               context_.arguments.front());
 }
 
 void Process::time_out() {
   TERCET_CHECK(phase() == Phase::kWaiting || phase() == Phase::kSleeping);
-  if (!context_.server) context_.instance.finish_host_call(0);
+  if (!context_.server) {
+    context_.instance.finish_host_call(0);
+  } else if (phase() == Phase::kWaiting && blocked()->waits) {
+    context_.server->glances = 0;  // A timer has fired.
+  }
   context_.state.phase = Phase::kRunning;
 }
 
@@ -119,7 +126,7 @@ void Process::charge_for_saving() {
   const SocketTable& sockets = context_.server->sockets;
   const SocketTable::Census census = sockets.census();
   charge(cost::of_saving_sockets(
-      sockets.slots(), census.request_bytes + census.reply_bytes + sockets.event_bytes()));
+      sockets.size(), census.request_bytes + census.reply_bytes + sockets.event_bytes()));
 }
 
 std::string Process::stack_trace() const {
@@ -196,7 +203,8 @@ Result<Bytes> Process::import_state(ByteView exported, const GuestSpec& spec) {
 Result<> Process::check_import() const {
   const bool is_blocked = phase() == Phase::kWaiting || phase() == Phase::kSleeping;
   if (instructions() != 0 || (is_blocked && !context_.instance.is_in_host_call()) ||
-      (is_blocked && context_.server && !blocked())) {
+      (is_blocked && context_.server && !blocked()) ||
+      (phase() == Phase::kSleeping && blocked() && blocked()->taker)) {
     return fail("its process is in no possible state");
   }
   if (context_.memory.extent() > context_.memory.size())

@@ -33,7 +33,17 @@ class Process {
   bool saves() const { return context_.state.saves; }
   // While waiting or halted. A listening guest may be able to take only the results of its calls.
   bool takes_requests() const {
-    return phase() == Phase::kHalted || !blocked() || blocked()->taker;
+    return phase() == Phase::kHalted || !blocked() || (blocked()->taker && !overtaken_request());
+  }
+  // While waiting: a request that it was given, but never saw, and would take now. Its deadline has
+  // then come, and an event with that number and no input gives it the request again.
+  std::optional<uint64_t> overtaken_request() const {
+    return blocked() && blocked()->taker ? context_.server->sockets.overtaken_request()
+                                         : std::nullopt;
+  }
+  // The request has been answered in its stead.
+  void forget_request(uint64_t number) {
+    if (context_.server) context_.server->sockets.drop_overtaken_request(number);
   }
   // Whether it waits for an event because it has nothing else to do.
   bool is_idle() const {

@@ -21,13 +21,14 @@ struct ServerState {
     uint64_t since = 0;                        // In uptime, which a restore carries on.
     std::optional<SocketTable::Socket> taker;  // Where a request would go. Empty if none may come.
     bool is_in_wait = false;                   // The call is tercet.wait.
+    bool waits = false;                        // It does more than glance.
 
-    TERCET_FIELDS(since, taker, is_in_wait)
+    TERCET_FIELDS(since, taker, is_in_wait, waits)
   };
 
   SocketTable sockets;
   std::optional<Blocked> blocked;
-  // How often it has looked for input without waiting, since it last got or answered a request.
+  // How often it has looked for input without waiting, since it last had something to do.
   uint32_t glances = 0;
 
   // Whether it has nothing to do but wait. A runtime may also glance at its sockets in passing.

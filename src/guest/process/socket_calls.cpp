@@ -9,14 +9,16 @@ namespace tercet::guest {
 namespace {
 
 bool is_worth_a_glance(const ServerState& server, const Interest& interest, size_t unanswered) {
+  if (server.is_idle()) return true;
   // The first read after a reply fails, so that a busy connection need not starve the timers.
-  return server.is_idle() || (unanswered == 0 && (interest.listener || server.glances > 1));
+  return unanswered == 0 && !interest.has_input && (interest.listener || server.glances > 1);
 }
 
 void block(ProcessContext& context, Phase phase, VirtualTime deadline,
            ServerState::Blocked blocked) {
   std::optional<ServerState::Blocked>& present = context.server->blocked;
   blocked.since = present ? present->since : context.uptime();
+  blocked.waits = deadline > context.now();
   present = blocked;
   context.state.has_waited |= phase == Phase::kWaiting;
   context.block(phase, deadline);
@@ -42,13 +44,15 @@ bool block_for(ProcessContext& context, const Interest& interest, VirtualTime de
   } else if (interest.listener && census.has_room_for_connection()) {
     blocked.taker = SocketTable::kListener;
   }
-  if (!census.has_room_for_request()) blocked.taker.reset();
+  const bool has_overtaken = server.sockets.overtaken_request().has_value();
+  if (!has_overtaken && !census.has_room_for_request()) blocked.taker.reset();
   const bool takes_input = blocked.taker || interest.events;
 
   server.note_look(waits);
   if (!waits && !(takes_input && is_worth_a_glance(server, interest, census.unanswered))) {
     return false;
   }
+  if (has_overtaken && blocked.taker) deadline = context.now();
   block(context, takes_input ? Phase::kWaiting : Phase::kSleeping, deadline, blocked);
   return true;
 }

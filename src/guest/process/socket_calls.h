@@ -10,6 +10,7 @@ struct Interest {
   std::optional<SocketTable::Socket> connection;  // An idle one.
   bool listener = false;
   bool events = false;
+  bool has_input = false;  // The same call has found something else to read.
 };
 
 // The virtual time of that long after the present call was first made.

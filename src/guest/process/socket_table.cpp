@@ -61,6 +61,7 @@ SocketTable::Census SocketTable::census() const {
   };
   std::ranges::for_each(connections_, count);
   count(unaccepted_);
+  for (const Delivery& delivery : overtaken_) census.request_bytes += delivery.unread.text.size();
   return census;
 }
 
@@ -72,17 +73,35 @@ size_t SocketTable::event_bytes() const {
 
 bool SocketTable::is_within_limits() const {
   const Census now = census();
-  return slots() <= 2 * kMaxConnections && events_.size() <= kMaxEvents &&
+  return size() <= 2 * kMaxConnections && events_.size() <= kMaxEvents &&
          now.request_bytes <= kMaxBytes + 2 * kMaxBody && now.reply_bytes <= kMaxBytes &&
          event_bytes() <= kMaxBytes;
 }
 
 void SocketTable::give_request(Socket socket, uint64_t number, const Request& request,
                                ByteView host) {
+  deliver(socket, {{print(request, host)}, {number, ReplyParser(request.method == "HEAD")}});
+}
+
+void SocketTable::deliver(Socket socket, Delivery delivery) {
   Connection* connection = find(socket);
   if (!connection) connection = &unaccepted_.emplace(Connection{});
-  connection->unread = {print(request, host)};
-  connection->exchange = {number, ReplyParser(request.method == "HEAD")};
+  connection->unread = std::move(delivery.unread);
+  connection->exchange = std::move(delivery.exchange);
+}
+
+std::optional<uint64_t> SocketTable::overtaken_request() const {
+  return overtaken_.empty() ? std::nullopt : std::optional(overtaken_.front().exchange.request);
+}
+
+void SocketTable::give_overtaken_request(Socket socket) {
+  if (overtaken_.empty()) return;
+  deliver(socket, std::move(overtaken_.front()));
+  overtaken_.erase(overtaken_.begin());
+}
+
+void SocketTable::drop_overtaken_request(uint64_t number) {
+  std::erase_if(overtaken_, [&](const Delivery& each) { return each.exchange.request == number; });
 }
 
 void SocketTable::give_event(GuestEvent event) {
@@ -143,20 +162,19 @@ void SocketTable::hang_up(Socket socket) {
   if (Connection* connection = find(socket)) connection->is_hung_up = true;
 }
 
-// A server may give up on an idle connection just as a request is put on it. Having seen nothing
-// of that request, it can safely get it on a new one.
-void SocketTable::move_overtaken_request(Connection& connection) {
+void SocketTable::take_back_if_overtaken(Connection& connection) {
   if (!connection.has_answered || !connection.exchange || !connection.unread ||
-      connection.unread->offset != 0 || !is_idle(kListener)) {
+      connection.unread->offset != 0 || !is_listening_) {
     return;
   }
-  unaccepted_ = {std::exchange(connection.unread, {}), std::exchange(connection.exchange, {})};
+  overtaken_.push_back(
+      {*std::exchange(connection.unread, {}), *std::exchange(connection.exchange, {})});
 }
 
 std::optional<Exchange> SocketTable::write(Socket socket, ByteView bytes) {
   Connection* connection = find(socket);
   if (!connection || bytes.empty()) return std::nullopt;
-  move_overtaken_request(*connection);
+  take_back_if_overtaken(*connection);
   if (!connection->exchange) {
     // What answers no request is thrown away, and could be taken for the next one's reply.
     connection->is_hung_up = true;
@@ -179,7 +197,7 @@ std::optional<Exchange> SocketTable::write(Socket socket, ByteView bytes) {
 std::optional<Exchange> SocketTable::end_writing(Socket socket) {
   Connection* connection = find(socket);
   if (!connection) return std::nullopt;
-  move_overtaken_request(*connection);
+  take_back_if_overtaken(*connection);
   connection->is_hung_up = true;
   connection->is_writable = false;
   if (connection->exchange) connection->exchange->reply.close();

@@ -46,9 +46,9 @@ class SocketTable {
 
   static bool is_connection(Socket socket) { return socket >= kFirstConnection; }
 
-  // It takes time in proportion to slots().
+  // It takes time in proportion to size().
   Census census() const;
-  size_t slots() const { return connections_.size(); }
+  size_t size() const { return slots() + overtaken_.size(); }
   size_t event_bytes() const;
   // For a state that came from outside.
   bool is_within_limits() const;
@@ -56,6 +56,12 @@ class SocketTable {
   // `socket` is the listener with nothing to accept, or an idle connection. `host` is for a request
   // that names none.
   void give_request(Socket socket, uint64_t number, const Request& request, ByteView host);
+  // A server may give up on an idle connection just as a request is put on it. Having seen nothing
+  // of that request, it is to be given it again, before any other. This is the first such.
+  std::optional<uint64_t> overtaken_request() const;
+  void give_overtaken_request(Socket socket);
+  void drop_overtaken_request(uint64_t number);
+
   // Beyond the limits the oldest are dropped, as the guest is not looking for them.
   void give_event(GuestEvent event);
   std::optional<GuestEvent> take_event();
@@ -76,7 +82,7 @@ class SocketTable {
   [[nodiscard]] std::optional<Exchange> end_writing(Socket socket);
   [[nodiscard]] std::optional<Exchange> close(Socket socket);
 
-  TERCET_FIELDS(connections_, unaccepted_, events_, is_listening_)
+  TERCET_FIELDS(connections_, unaccepted_, overtaken_, events_, is_listening_)
 
  private:
   static constexpr Socket kFirstConnection = 2;
@@ -86,6 +92,12 @@ class SocketTable {
     uint64_t offset = 0;
 
     TERCET_FIELDS(text, offset)
+  };
+  struct Delivery {
+    Unread unread;
+    Exchange exchange;
+
+    TERCET_FIELDS(unread, exchange)
   };
   struct Connection {
     std::optional<Unread> unread;
@@ -98,12 +110,15 @@ class SocketTable {
     TERCET_FIELDS(unread, exchange, has_answered, is_hung_up, is_writable)
   };
 
+  size_t slots() const { return connections_.size(); }
   const Connection* find(Socket socket) const;
   Connection* find(Socket socket);
-  void move_overtaken_request(Connection& connection);
+  void deliver(Socket socket, Delivery delivery);
+  void take_back_if_overtaken(Connection& connection);
 
   std::vector<std::optional<Connection>> connections_;
   std::optional<Connection> unaccepted_;
+  std::vector<Delivery> overtaken_;
   std::vector<GuestEvent> events_;
   bool is_listening_ = true;
 };

@@ -61,6 +61,7 @@ bool check_socket(const SocketTable& sockets, SocketTable::Socket socket, PollEv
   if (sockets.is_readable(socket)) {
     readiness.bytes = is_connection ? sockets.unread(socket).size() : 1;
     if (readiness.bytes == 0) readiness.flags = PollEvent::kHungUp;
+    interest.has_input = true;
     return true;
   }
   interest.listener |= socket == SocketTable::kListener;
@@ -104,7 +105,7 @@ Outcome<> poll_oneoff(ProcessContext& context, Arguments arguments) {
 
   VirtualTime returns_at = first;
   if (context.server) {
-    context.instance.charge(cost::of_socket_call(context.server->sockets.slots()));
+    context.instance.charge(cost::of_socket_call(context.server->sockets.size()));
     if (block_for(context, interest, first)) return {};
     returns_at = context.now();
   } else {

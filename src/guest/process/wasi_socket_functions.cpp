@@ -44,7 +44,7 @@ Outcome<OpenFile> socket_of(ProcessContext& context, uint64_t descriptor) {
   const auto open = context.state.descriptors.get(descriptor);
   TERCET_TRY(open);
   if (!context.is_socket(**open)) return refuse(files::kNotSocket);
-  context.instance.charge(cost::of_socket_call(context.server->sockets.slots()));
+  context.instance.charge(cost::of_socket_call(context.server->sockets.size()));
   return **open;
 }
 
@@ -162,7 +162,7 @@ Outcome<> write_socket(ProcessContext& context, Arguments arguments) {
 
 void close_socket(ProcessContext& context, Socket socket) {
   SocketTable& sockets = context.server->sockets;
-  context.instance.charge(cost::of_socket_call(sockets.slots()));
+  context.instance.charge(cost::of_socket_call(sockets.size()));
   answer(context, sockets.close(socket));
 }
 

@@ -77,6 +77,8 @@ void Supervisor::give_result(guest::GuestEvent result) {
 }
 
 void Supervisor::time_out() {
+  // It is taken only now, so from now on it is to blame for a crash.
+  if (const auto overtaken = process_->overtaken_request()) return give_request({*overtaken});
   savepoint_.note_waking(*process_, nullptr);
   // A guest that lives on its timers must not keep a copy of all that it writes.
   if (plain_.suspect == 0 && !savepoint_.has_journal()) savepoint_.drop();
@@ -161,6 +163,7 @@ void Supervisor::go_back(VirtualTime at) {
   } else {
     TERCET_PROBE("replica: contained a crash");
     process_->charge(cost::of_replay(spec_.data_mib, process_->file_count()));
+    process_->forget_request(suspect);
     effects_.on_contained(suspect);
   }
   if (!is_back) return halt(is_back.error().message, at);

@@ -2,12 +2,12 @@
 // reordered or retimed event shows in every later reply.
 #include "tally.h"
 
-#include <tercet.h>
-#include <unistd.h>
 #include <wasi/api.h>
 
+#include "transport.h"
+
 enum { kMaxEntries = 4096, kMaxWaiting = 64, kTicks = 4, kScratchPages = 8, kPage = 4096 };
-enum { kGrowth = 65536, kMaxCalls = 8192, kMaxOpenInBulk = 160, kDataFolder = 3 };
+enum { kMaxCalls = 8192, kMaxOpenInBulk = 160, kDataFolder = 3 };
 
 typedef struct {
   uint64_t request;  // Still to be answered, unless 0.
@@ -52,8 +52,7 @@ static TallyEntry observe(enum TallyCause cause, uint64_t token) {
 }
 
 static void reply(uint64_t request, const TallyEntry* first, size_t count) {
-  tercet_reply(request, 200, TERCET_TEXT(""),
-               tercet_text_of((const char*)first, count * sizeof *first));
+  send_reply(request, first, count * sizeof *first);
 }
 
 static int64_t call(tercet_text url, const void* body, size_t size) {
@@ -123,10 +122,10 @@ static void check_files(void) {
 
 // Zero if it has had none.
 static uint64_t last_upgrade(void) {
-  uint8_t *variables[1], text[sizeof TALLY_UPGRADE + 8] = {0};
+  uint8_t *variables[3], text[64] = {0};
   if (__wasi_environ_get(variables, text) != 0) abort();
   uint64_t token;
-  memcpy(&token, text + strlen(TALLY_UPGRADE), sizeof token);
+  memcpy(&token, text + kOwnVariablesSize + strlen(TALLY_UPGRADE), sizeof token);
   return token;
 }
 
@@ -214,16 +213,6 @@ static Waiting* first_due(void) {
     if (!waiter->call && (!first || waiter->due < first->due)) first = waiter;
   }
   return first;
-}
-
-// As tercet_next(), but without malloc, which would be most of the module. Every host of every run
-// has to load it.
-static bool next_event(tercet_event* event, int64_t timeout) {
-  static char* buffer;
-  static size_t capacity;
-  const size_t size = tercet_host_wait(timeout);
-  for (; capacity < size; capacity += kGrowth) buffer = (char*)sbrk(kGrowth) - capacity;
-  return size > 0 && tercet_host_read(event, buffer, capacity) == 0;
 }
 
 int main(void) {

@@ -1,0 +1,260 @@
+// A guest with --listen: docs/listening.md.
+#include <gtest/gtest.h>
+
+#include "guest/process/socket_table.h"
+#include "unit/guest/replica/driver.h"
+
+namespace tercet::replica {
+namespace {
+
+using guest::SocketTable;
+using testing::HasSubstr;
+
+GuestSpec listening(const std::string& style) {
+  GuestSpec spec = usual_spec({"STYLE=" + style});
+  spec.listen = true;
+  return spec;
+}
+
+struct Server : Driver {
+  explicit Server(const std::string& style, ByteView origin = {})
+      : Driver("server", listening(style), origin) {}
+
+  std::vector<InputId> send_many(size_t count, const Sent& request) {
+    std::vector<InputId> inputs;
+    while (inputs.size() < count) inputs.push_back(send(request));
+    run_for(1s);
+    return inputs;
+  }
+  size_t replies() const { return outputs_of(OutputKind::kReply).size(); }
+};
+
+class AnyServer : public testing::TestWithParam<std::string> {
+ protected:
+  Server server_{GetParam()};
+};
+INSTANTIATE_TEST_SUITE_P(Styles, AnyServer,
+                         testing::Values("close", "keep-alive", "poll", "close-idle", "spin"),
+                         [](const auto& style) { return std::to_string(style.index); });
+
+TEST_P(AnyServer, ReadsEachRequestAsHttp) {
+  EXPECT_EQ(server_.ask({.target = "/request?a", .body = "hi", .headers = "A: b\r\n"}).body,
+            "POST /request?a HTTP/1.1\r\nHost: test\r\nA: b\r\nContent-Length: 2\r\n\r\nhi");
+  EXPECT_EQ(server_.ask({.target = "/request", .method = "GET", .headers = "host: x\r\n"}).body,
+            "GET /request HTTP/1.1\r\nhost: x\r\n\r\n");
+  EXPECT_EQ(server_.replica().lifecycle(), Lifecycle::kReady);
+}
+
+TEST_P(AnyServer, NeverSeesARepeat) {
+  EXPECT_EQ(server_.ask({.target = "/count", .key = "k"}).number(), 1);
+  EXPECT_TRUE(server_.ask({.target = "/count", .key = "k"}).replayed);
+  EXPECT_EQ(server_.ask({"/count"}).number(), 2);
+}
+
+TEST_P(AnyServer, LosesOnlyTheRequestThatCrashesIt) {
+  std::vector<InputId> inputs;
+  for (int i = 0; i < 30; ++i) inputs.push_back(server_.send({i % 10 == 4 ? "/crash" : "/count"}));
+  server_.run_for(50ms);
+  for (int i = 0, counted = 0; i < 30; ++i) {
+    const Received reply = server_.reply_to(inputs[i]).value();
+    ASSERT_EQ(reply.status, i % 10 == 4 ? 500 : 200);
+    if (reply.status != 200) continue;
+    ASSERT_EQ(reply.number(), ++counted);
+  }
+}
+
+TEST_P(AnyServer, ComesToTheSameEndFromASnapshotOfAnyMoment) {
+  Server restored(GetParam());
+  for (Server* server : {&server_, &restored}) {
+    for (const char* target : {"/count", "/crash", "/request", "/forget", "/count"}) {
+      server->send({target});
+    }
+    server->deliver(CallResult{1, {200}});
+    for (int step = 0; step < 200; ++step) {
+      server->run_for(step % 50 == 49 ? 2500us : 3us);
+      server == &restored ? server->restore() : server->snapshot();
+    }
+  }
+  EXPECT_EQ(restored.replies(), 5);
+  EXPECT_EQ(restored.outputs_of(OutputKind::kReply), server_.outputs_of(OutputKind::kReply));
+  EXPECT_EQ(restored.snapshot(), server_.snapshot());
+}
+
+TEST_P(AnyServer, GoesOnAfterABackupAndAnUpgrade) {
+  server_.ask({"/count"});
+  Server copy(GetParam(), server_.replica().export_state().value());
+  EXPECT_EQ(copy.ask({"/count"}).number(), 2);
+  EXPECT_EQ(copy.upgrade(listening("poll")), "");
+  const bool saves = GetParam() == "poll" || GetParam() == "close-idle";
+  EXPECT_EQ(copy.ask({"/count"}).number(), saves ? 3 : 1);
+}
+
+TEST(Listening, AConnectionIsUsedAgainIfTheServerReadsFromIt) {
+  for (const auto& [style, connections] :
+       {std::pair("keep-alive", 1), {"poll", 1}, {"close", 21}}) {
+    Server server(style);
+    server.send_many(20, {"/count"});
+    EXPECT_EQ(server.ask({"/accepted"}).number(), connections) << style;
+  }
+}
+
+TEST(Listening, TimersFireBetweenRequests) {
+  Server server("poll");
+  server.run_for(1005ms);
+  EXPECT_EQ(server.ask({"/ticks"}).number(), 100);
+}
+
+TEST(Listening, ABlockingReadBeyondTheRequestFindsTheEnd) {
+  Server server("keep-alive");
+  EXPECT_EQ(server.ask({"/drain"}).number(), 0);
+  EXPECT_EQ(server.ask({"/accepted"}).number(), 2);
+}
+
+TEST(Listening, AnUpgradeCanBeginOrEndIt) {
+  Driver driver("payments");
+  GuestSpec next = listening("close");
+  next.module = "server";
+  ASSERT_EQ(driver.upgrade(next), "");
+  EXPECT_EQ(driver.ask({"/count"}).number(), 1);
+  driver.restore();
+  ASSERT_EQ(driver.upgrade(usual_spec()), "");
+  driver.restore();
+  EXPECT_EQ(driver.ask({.target = "/total", .method = "GET"}).status, 200);
+}
+
+struct Written {
+  std::string bytes;
+  uint16_t status;
+  std::string body;
+  std::string headers;
+};
+
+TEST(Listening, AReplyMayBeFramedInAnyWayAndWrittenInAnyPieces) {
+  const Written cases[] = {
+      {"HTTP/1.1 201 Created\r\nA: b\r\nDate: now\r\nConnection: x, Close\r\nIdempotency-Key: k\r\n"
+       "Idempotent-Replayed: true\r\ncontent-length:2\r\n\r\nhi",
+       201, "hi", "A: b\r\n"},
+      {"HTTP/1.0 404\nA: b\n\nto the end", 404, "to the end", "A: b\r\n"},
+      {"HTTP/1.1 200 OK\r\nTransfer-Encoding: Chunked\r\n\r\n1;x=y\r\na\r\nA\r\n0123456789\r\n"
+       "0\r\nB: c\r\n\r\n",
+       200, "a0123456789"},
+      {"HTTP/1.1 100 Continue\r\nA: b\r\n\r\nHTTP/1.1 204 No Content\r\n\r\n", 204},
+      {"HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\nxHTTP/1.1 500 Oh\r\n\r\n", 200, "x"},
+  };
+  Server server("keep-alive");
+  for (const Written& written : cases) {
+    for (const char* target : {"/last", "/last/1", "/last/7"}) {
+      const Received reply = server.ask({target, written.bytes});
+      EXPECT_EQ(std::tie(reply.status, reply.body, reply.headers),
+                std::tie(written.status, written.body, written.headers));
+    }
+  }
+}
+
+TEST(Listening, WhatFollowsAReplyIsNotTakenForTheNext) {
+  Server server("keep-alive");
+  const std::string head = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n";
+  for (const char* target : {"/write", "/write/1"}) {
+    EXPECT_EQ(server.ask({.target = target, .body = head + "hi", .method = "HEAD"}).body, "");
+    EXPECT_EQ(server.ask({target, head + "no" + head + "ha"}).body, "no");
+  }
+  EXPECT_EQ(server.ask({"/accepted"}).number(), 5);
+}
+
+TEST(Listening, ABadReplyGives502UnderItsKey) {
+  const std::string ok = "HTTP/1.1 200 OK\r\n", chunked = ok + "Transfer-Encoding: chunked\r\n";
+  const std::pair<std::string, const char*> cases[] = {
+      {"", "closed"},
+      {ok + "Content-Length: 5\r\n\r\nhalf", "closed"},
+      {chunked + "\r\n1\r\na\r\n", "closed"},
+      {"hello\n", "malformed"},
+      {"HTTP/1.1 101 Switching\r\n\r\n", "malformed"},
+      {"HTTP/1.1 600 New\r\n\r\n", "malformed"},
+      {"HTTP/1.1 2000 OK\r\n\r\n", "malformed"},
+      {ok + "No colon\r\n\r\n", "malformed"},
+      {ok + "Content-Length : 0\r\n\r\n", "malformed"},
+      {ok + "A: b\rC: d\r\n\r\n", "malformed"},
+      {ok + "Content-Length: -1\r\n\r\n", "malformed"},
+      {ok + "Content-Length: 1\r\nContent-Length: 2\r\n\r\nab", "malformed"},
+      {ok + "Transfer-Encoding: gzip\r\n\r\n", "malformed"},
+      {chunked + "Content-Length: 5\r\n\r\n0\r\n\r\n", "malformed"},
+      {chunked + "\r\n1\r\nab\r\n0\r\n\r\n", "malformed"},
+      {chunked + "\r\n10000000000000000\r\n", "malformed"},
+      {chunked + "\r\n100001\r\n", "too large"},
+      {ok + "Content-Length: 1048577\r\n\r\n", "too large"},
+      {ok + "A: " + std::string(kMaxHeaders, 'b'), "too large"},
+  };
+  Server server("keep-alive");
+  for (int number = 0; const auto& [bytes, complaint] : cases) {
+    const Sent request{"/last", bytes, std::to_string(++number)};
+    const Received reply = server.ask(request);
+    EXPECT_EQ(reply.status, 502) << bytes;
+    EXPECT_THAT(reply.body, HasSubstr(complaint)) << bytes;
+    EXPECT_TRUE(server.ask(request).replayed);
+  }
+  EXPECT_EQ(server.ask({"/count"}).number(), std::size(cases) + 1);
+}
+
+TEST(Listening, ABodyMayHaveAMebibyte) {
+  Server server("close");
+  EXPECT_EQ(server.ask({"/flood/1048576"}).body.size(), kMaxBody);
+  EXPECT_THAT(server.ask({"/flood/1048577"}).body, HasSubstr("too large"));
+}
+
+TEST(Listening, HalfRepliesAreBoundedTogether) {
+  Server server("never-close");
+  const std::vector<InputId> inputs = server.send_many(6, {"/flood/1000000"});
+  for (size_t i = 0; i < inputs.size(); ++i)
+    EXPECT_EQ(server.reply_to(inputs[i]).has_value(), i >= 4);
+}
+
+TEST(Listening, RequestsWaitOutsideAServerThatIsFull) {
+  Server deaf("never-accept");
+  deaf.send({"/count"});
+  deaf.run_for(1s);
+  EXPECT_EQ(deaf.replica().backlog(), 0);
+  deaf.send_many(1, {"/count"});
+  EXPECT_GT(deaf.replica().backlog(), 0);
+
+  Server leaky("never-close");
+  leaky.send_many(SocketTable::kMaxConnections + 5, {"/count"});
+  EXPECT_EQ(leaky.replies(), SocketTable::kMaxConnections);
+
+  Server hoarder("never-read");
+  hoarder.send_many(6, {"/count", std::string(kMaxBody, 'x')});
+  EXPECT_EQ(hoarder.replica().backlog() / kMaxBody, 2);
+}
+
+TEST(Listening, ClosingTheListenerAnswersWhatWasNotAccepted) {
+  EXPECT_EQ(Server("close-listener").ask({"/count"}).status, 502);
+}
+
+TEST(Listening, AResultOvertakesTheRequestsThatABlockedServerCannotTake) {
+  Server server("keep-alive");
+  const InputId caller = server.send({"/call"});
+  const InputId crasher = server.send({"/crash"});
+  const std::vector<InputId> later = server.send_many(3, {"/count"});
+  EXPECT_EQ(server.replies(), 0);
+  EXPECT_EQ(server.replica().oldest_waiting(), VirtualTime{});
+  Server copy("keep-alive", server.replica().export_state().value());
+  server.restore();
+  server.deliver(CallResult{1, {201}});
+  server.run_for(1s);
+  EXPECT_EQ(server.reply_to(caller)->number(), 201);
+  EXPECT_EQ(server.reply_to(crasher)->status, 500);
+  for (int count = 1; const InputId input : later)
+    EXPECT_EQ(server.reply_to(input)->number(), ++count);
+  EXPECT_EQ(copy.ask({"/count"}).number(), 5);
+}
+
+TEST(Listening, ResultsThatNobodyWaitsForAreKeptUpToALimit) {
+  Server server("keep-alive");
+  for (uint64_t call = 1; call <= SocketTable::kMaxEvents + 10; ++call) {
+    server.ask({"/forget"});
+    server.deliver(CallResult{call, {200}});
+  }
+  EXPECT_EQ(server.ask({"/events"}).number(), SocketTable::kMaxEvents);
+}
+
+}  // namespace
+}  // namespace tercet::replica

@@ -1,0 +1,142 @@
+// An ordinary C server for listen_test.cpp. STYLE says how it waits, and a path what it does.
+#include <errno.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <stdio.h>
+#include <sys/socket.h>
+#include <unistd.h>
+#include <wasi/api.h>
+
+#include "tercet.h"
+
+enum { kMaxRequest = 2 << 20, kMaxPolled = 1024 };
+
+static char request[kMaxRequest];
+static int count, accepted, ticks;
+static int listener, events;
+
+static void write_all(int connection, const char* bytes, size_t size, size_t piece) {
+  for (ssize_t done; size > 0; bytes += done, size -= done) {
+    if ((done = send(connection, bytes, size < piece ? size : piece, 0)) < 0) return;
+  }
+}
+
+static void reply(int connection, const char* body, size_t size) {
+  dprintf(connection, "HTTP/1.1 200 OK\r\nContent-Length: %zu\r\n\r\n", size);
+  write_all(connection, body, size, size);
+}
+
+static void reply_number(int connection, int number) {
+  char text[16];
+  reply(connection, text, sprintf(text, "%d", number));
+}
+
+static int call_and_wait(bool waits) {
+  tercet_call(TERCET_TEXT("GET"), TERCET_TEXT("http://bank/"), TERCET_TEXT(""), TERCET_TEXT(""),
+              60000000000);
+  tercet_event result = {0};
+  if (waits) tercet_next(&result, TERCET_FOREVER);
+  return result.status;
+}
+
+static int count_events(void) {
+  int found = 0;
+  for (tercet_event event; tercet_next(&event, 0);) ++found;
+  return found;
+}
+
+// False if the connection is to be closed.
+static bool act(int connection, const char* path, int number, const char* body, size_t size) {
+#define IS(name) (strncmp(path, name, strlen(name)) == 0)
+  ++count;
+  if (IS("/crash")) abort();
+  if (IS("/write") || IS("/last")) write_all(connection, body, size, number ? number : size);
+  if (IS("/flood")) {
+    dprintf(connection, "HTTP/1.1 200 OK\r\n\r\n");
+    write_all(connection, request, number, number);
+  }
+  if (IS("/request")) reply(connection, request, body + size - request);
+  if (IS("/count")) reply_number(connection, count);
+  if (IS("/accepted")) reply_number(connection, accepted);
+  if (IS("/ticks")) reply_number(connection, ticks);
+  if (IS("/call") || IS("/forget")) reply_number(connection, call_and_wait(IS("/call")));
+  if (IS("/events")) reply_number(connection, count_events());
+  if (IS("/drain")) reply_number(connection, read(connection, request, 1));
+  return !IS("/last");
+}
+
+// False if the connection is to be closed.
+static bool serve(int connection) {
+  size_t size = 0, length = 0;
+  const char* body = NULL;
+  while (!body || request + size < body + length) {
+    const ssize_t got = recv(connection, request + size, kMaxRequest - 1 - size, 0);
+    if (got <= 0) return got < 0 && errno == EAGAIN;
+    request[size += got] = '\0';
+    const char* end = strstr(request, "\r\n\r\n");
+    const char* header = strstr(request, "Content-Length: ");
+    if (end) body = end + 4;
+    if (header && header < end) length = atoi(strchr(header, ' '));
+  }
+  const char* path = strchr(request, '/');
+  return act(connection, path, atoi(path + strcspn(path + 1, "/ ") + 2), body, length);
+}
+
+static int take_connection(void) {
+  __wasi_fd_t connection;
+  if (__wasi_sock_accept(listener, 0, &connection) != 0) return -1;
+  ++accepted;
+  return connection;
+}
+
+static void save(void) {
+  FILE* file = fopen("/data/count", "w");
+  // A runtime may wait on its sockets before it is done.
+  poll(&(struct pollfd){listener, POLLIN, 0}, 1, 20);
+  fprintf(file, "%d", count);
+  exit(fclose(file));
+}
+
+static void serve_by_polling(bool closes_idle) {
+  static struct pollfd polled[kMaxPolled];
+  polled[0] = (struct pollfd){events, POLLIN, 0};
+  polled[1] = (struct pollfd){listener, POLLIN, 0};
+  tercet_ask_to_save();
+  for (int size = 2;;) {
+    if (poll(polled, size, 10) == 0) ++ticks;
+    for (int i = size; i-- > 2;) {
+      if (!polled[i].revents || (!closes_idle && serve(polled[i].fd))) continue;
+      close(polled[i].fd);
+      polled[i] = polled[--size];
+    }
+    if (polled[1].revents)
+      serve((polled[size++] = (struct pollfd){take_connection(), POLLIN, 0}).fd);
+    tercet_event event;
+    if (polled[0].revents && tercet_next(&event, 0) && event.kind == TERCET_SAVE) save();
+  }
+}
+
+int main(void) {
+  listener = atoi(getenv("LISTEN_FD"));
+  events = atoi(getenv("EVENTS_FD"));
+  FILE* saved = fopen("/data/count", "r");
+  if (saved) fscanf(saved, "%d", &count);
+
+  const tercet_text style = tercet_string(getenv("STYLE"));
+  const bool closes_idle = tercet_equals(style, "close-idle");
+  if (closes_idle || tercet_equals(style, "poll")) serve_by_polling(closes_idle);
+  if (tercet_equals(style, "never-accept") || tercet_equals(style, "close-listener")) {
+    poll(&(struct pollfd){listener, POLLIN, 0}, 1, -1);
+    if (tercet_equals(style, "close-listener")) close(listener);
+    for (;;) sleep(1);
+  }
+  const bool spins = tercet_equals(style, "spin");
+  if (spins) fcntl(listener, F_SETFL, O_NONBLOCK);
+  for (;;) {
+    const int connection = take_connection();
+    if (connection < 0 || tercet_equals(style, "never-read")) continue;
+    bool stays = serve(connection);
+    while (stays && tercet_equals(style, "keep-alive")) stays = serve(connection);
+    if (!stays || !(spins || tercet_equals(style, "never-close"))) close(connection);
+  }
+}
