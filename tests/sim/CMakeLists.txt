@@ -21,7 +21,7 @@ foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
 endforeach()
 add_test(NAME sim.listen COMMAND simulate --listen --seeds 200)
-foreach(story upgrades restores)
+foreach(story upgrades restores noisy-neighbour-calls)
   add_test(NAME sim.listen-${story} COMMAND simulate --listen --story ${story} --seeds 50)
 endforeach()
 add_test(NAME sim.planted-bugs-apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/planted/run --check)

@@ -108,8 +108,8 @@ void Savepoint::drop() {
 
 void Savepoint::before_request(guest::Process& process, uint32_t mips) {
   if (process.instructions() >= journal_.ends_at) [[unlikely]] {
-    set(process);
     process.charge_for_saving();
+    set(process);
     journal_.ends_at = process.instructions() + most_instructions(mips);
   }
   journal_.replay_end = journal_.records.size();

@@ -98,6 +98,14 @@ TEST(Listening, AConnectionIsUsedAgainIfTheServerReadsFromIt) {
   }
 }
 
+TEST(Listening, TheClockSettingThatACheckpointRepeatsDoesNotShowOnItsClock) {
+  Server plain("keep-alive"), checkpointed("keep-alive");
+  for (int request = 0; request < 5; ++request) {
+    checkpointed.replica().set_clocks({.calendar_origin = usual_spec().born});
+    EXPECT_EQ(checkpointed.ask({"/count"}).at, plain.ask({"/count"}).at);
+  }
+}
+
 TEST(Listening, TimersFireBetweenRequests) {
   Server server("poll");
   server.run_for(1005ms);
