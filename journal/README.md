@@ -95,6 +95,7 @@ before any code.
 - [Checking modules in a child](checking-modules-in-a-child.md): 48 bytes killed a controller.
 - [Reading as an attacker](reading-as-an-attacker.md): four holes, found and closed.
 - [Whose word counts](whose-word-counts.md): one tenant's slow guests kept another's on a paused host.
+- [One host is one host](one-host-is-one-host.md): a proxy in place of etcd's roles, and what a lying host did in the simulator.
 - [Confining a host](confining-a-host.md): seccomp and Landlock, and what root could still read.
 - [Telling of a dead guest](telling-of-a-dead-guest.md): when a guest has started, and why a halted one gives no 202.
 - [Shares of slips](shares-of-slips.md): why redeploying earns nothing, and which share a new guest takes.

@@ -170,10 +170,12 @@ class Access(ClusterTest):
         self.assertEqual({listening.get(port) for port in ports}, {"0100007F"})
 
     def test_a_node_refuses_to_listen_beyond_loopback_unprotected(self):
-        for role in (["host", "--data-dir", self.cluster.folder / "x"], ["gateway"], ["controller"]):
+        etcd = "--etcd=http://127.0.0.1:1"
+        for role in (["host", "--join=127.0.0.1:1", "--data-dir", self.cluster.folder / "x"],
+                     ["gateway", etcd], ["controller", etcd]):
             for exposed in (["--listen=0.0.0.0:0", "--admin=127.0.0.1:0"],
                             ["--listen=127.0.0.1:0", "--admin=0.0.0.0:0"]):
-                done = tercet(*role, "--id=x", "--etcd=http://127.0.0.1:1", *exposed, check=False)
+                done = tercet(*role, "--id=x", *exposed, check=False)
                 self.assertRefused(done, "beyond loopback", "--insecure")
 
 
@@ -182,10 +184,10 @@ class RealMachines(ClusterTest):
         cluster = self.start(hosts=2, client_tls=True)
         secrets = cluster.folder / "credentials"
         tercet("credentials", "--dir", secrets, "--node", "host:far@rack-7,127.0.0.1")
-        etcd = json.loads((cluster.folder / "layout.json").read_text())["places"][0]
+        controller = json.loads((cluster.folder / "layout.json").read_text())["places"][1]
         host = subprocess.Popen(
             [TERCET, "host", "--id=far", "--machine=rack-7", "--listen=0.0.0.0:0",
-             "--advertise=127.0.0.1", f"--etcd=https://127.0.0.1:{etcd['port']}",
+             "--advertise=127.0.0.1", f"--join=127.0.0.1:{controller['port']}",
              "--credentials", secrets / "nodes/far", "--data-dir", cluster.folder / "far"],
             stderr=subprocess.DEVNULL)
         self.addCleanup(host.wait)

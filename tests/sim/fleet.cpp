@@ -14,13 +14,15 @@ Record record_of(const Machine& machine) {
   Record record;
   record.id = machine.name;
   record.machine = machine.label;
-  if constexpr (requires { record.address; }) record.address = machine.name + ":7000";
+  if constexpr (requires { record.address; }) record.address = address_of(machine.name);
   return record;
 }
 
 template <class Kind>
 Kind& install(Fleet& fleet, Machine& machine, World& world, const Narration& narration) {
-  machine.node = std::make_unique<Kind>(world, narration, machine.name);
+  machine.node = std::make_unique<Kind>(
+      world, narration, machine.name,
+      machine.role == Role::kHost ? fleet.proxies() : std::vector<Address>());
   machine.node->process.loop.step_wall_clock(machine.calendar_error);
   machine.node->process.loop.pace = fleet.plan().pace;
   machine.node->on_rollback = [&] {
@@ -74,7 +76,7 @@ Fleet::Fleet(World& world, Narration& narration, Plan plan)
                            fmt::format("m{}", number % plan_.labels + 1),
                            FakeDisk(world.random.fork())});
       const Machine& added = machines_.back();
-      world.fabric.certify(added.name, {role, added.name, added.label, kSlots});
+      world.fabric.certify(added.name, {role, added.name, added.label, {kSlots}});
     }
   };
   add(Role::kHost, 'h', plan_.hosts);
@@ -175,6 +177,14 @@ std::vector<Machine*> Fleet::with_role(Role role) {
     if (machine.role == role) found.push_back(&machine);
   }
   return found;
+}
+
+std::vector<Address> Fleet::proxies() {
+  std::vector<Address> addresses;
+  for (const Role role : {Role::kController, Role::kGateway}) {
+    for (const Machine* machine : with_role(role)) addresses.push_back(address_of(machine->name));
+  }
+  return addresses;
 }
 
 Machine& Fleet::named(const std::string& name) {

@@ -54,6 +54,8 @@ class Fleet {
 
   std::deque<Machine>& machines() { return machines_; }
   std::vector<Machine*> with_role(Role role);
+  // What hosts are given as --join.
+  std::vector<Address> proxies();
   Machine& named(const std::string& name);
   // Null unless some controller believes that it leads.
   Machine* leader();

@@ -2,12 +2,18 @@
 
 namespace tercet::sim {
 
-Node::Node(World& world, const Narration& narration, const std::string& name)
+Node::Node(World& world, const Narration& narration, const std::string& name,
+           const std::vector<Address>& proxies)
     : process(world, name),
-      context_{process.loop, process.network, process.store,
-               [&narration, name](const std::string& line) {
-                 narration.say("{} logs: {}", name, line);
-               }} {
+      proxy_network_(world.fabric, process.loop, name, Etcd::kMachine),
+      remote_store_(proxies.empty() ? nullptr
+                                    : std::make_unique<cluster::RemoteStore>(
+                                          process.loop, proxy_network_, name, proxies)),
+      context_(remote_store_ ? remote_store_->context(process.network, [this] { on_rollback(); })
+                             : cluster::Context{process.loop, process.network, process.store}) {
+  context_.log = [&narration, name](const std::string& line) {
+    narration.say("{} logs: {}", name, line);
+  };
   context_.on_rollback = [this] { on_rollback(); };
 }
 
@@ -43,6 +49,10 @@ void GatewayNode::open(cluster::GatewayRecord self, gateway::GatewayOptions opti
   options.on_report = [this](const GuestReport& report) { agent_->report(report); };
   gateway_ = std::make_unique<Gateway>(process.loop, process.network, std::move(options));
   gateway_->set_trace_sink(&sink);
+  proxy_listener_ =
+      process.network
+          .listen(address_of(self.id), std::bind_front(&cluster::StoreProxy::accept, &proxy_))
+          .value();
   agent_ = std::make_unique<cluster::GatewayAgent>(
       context_, std::move(self),
       cluster::GatewayAgent::Handler{std::bind_front(&Gateway::assign, gateway_.get()),
@@ -52,6 +62,7 @@ void GatewayNode::open(cluster::GatewayRecord self, gateway::GatewayOptions opti
 }
 
 void ControllerNode::open(cluster::ControllerRecord self) {
+  context_.seal_key = "the controllers' secret";
   controller_ = controller::Controller::open(context_, std::move(self)).value();
 }
 

@@ -8,6 +8,8 @@
 
 #include "cluster/membership/gateway_agent.h"
 #include "cluster/membership/host_agent.h"
+#include "cluster/membership/remote_store.h"
+#include "cluster/membership/store_proxy.h"
 #include "controller/core/controller.h"
 #include "gateway/core/gateway.h"
 #include "host/core/host.h"
@@ -16,10 +18,14 @@
 
 namespace tercet::sim {
 
+inline Address address_of(const std::string& machine) { return machine + ":7000"; }
+
 // Stop its loop before destroying it.
 class Node {
  public:
-  Node(World& world, const Narration& narration, const std::string& name);
+  // With `proxies`, it reaches etcd only through them.
+  Node(World& world, const Narration& narration, const std::string& name,
+       const std::vector<Address>& proxies = {});
   virtual ~Node() = default;
 
   // The leading controller knows this process.
@@ -30,6 +36,8 @@ class Node {
   Task on_rollback;
 
  protected:
+  FakeNetwork proxy_network_;
+  std::unique_ptr<cluster::RemoteStore> remote_store_;
   cluster::Context context_;
 };
 
@@ -59,6 +67,8 @@ class GatewayNode final : public Node {
  private:
   std::unique_ptr<gateway::Gateway> gateway_;
   std::unique_ptr<cluster::GatewayAgent> agent_;
+  cluster::StoreProxy proxy_{context_};
+  std::unique_ptr<Listener> proxy_listener_;
 };
 
 class ControllerNode final : public Node {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "cluster/membership/records.h"
 #include "common/runtime/loop.h"
@@ -19,11 +20,14 @@ struct Context {
   Store& store;
   // Takes one line for the operator's log.
   std::function<void(const std::string&)> log = [](const std::string&) {};
-  // How long a host may leave etcd alone after timeouts, and so take to come back after an outage.
-  Duration max_backoff = 3s;
   // etcd has gone back in time: it was restored from a copy, or emptied. Nothing that this process
   // has learnt from it can be trusted, so it must start again.
   Task on_rollback = [] {};
+  // Where the controllers listen, and the one that has just answered as the leader.
+  std::function<void(std::vector<Address>)> on_controllers = [](const std::vector<Address>&) {};
+  std::function<void(const Address&)> on_leader = [](const Address&) {};
+  // The controllers' secret, with which they seal replica configs.
+  Bytes seal_key;
 
   // Empty for a deletion, and for a record that cannot be read, which is logged.
   template <class Record>

@@ -28,6 +28,7 @@ class ControllerLink {
   // Dropped if the controller is not taking messages.
   void send(const ToController& message);
 
+  const Address& address() const { return address_; }
   // What the controller last said on the present connection. Zero if it does not lead.
   Store::Revision term() const { return term_; }
   // It has not answered for several heartbeats.

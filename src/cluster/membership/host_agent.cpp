@@ -8,9 +8,7 @@ namespace tercet::cluster {
 
 HostAgent::HostAgent(Context context, HostRecord self, SetReplicaConfigs set_replica_configs,
                      DiskReader disk, OnStandBy on_stand_by)
-    : store_(context.loop, context.store, context.max_backoff),
-      context_{context.loop,           context.network,     store_,
-               std::move(context.log), context.max_backoff, std::move(context.on_rollback)},
+    : context_(std::move(context)),
       set_replica_configs_(std::move(set_replica_configs)),
       disk_(std::move(disk)),
       disk_id_key_(keys::disk_id({self.id})),
@@ -19,9 +17,7 @@ HostAgent::HostAgent(Context context, HostRecord self, SetReplicaConfigs set_rep
       publisher_(context_, {self.id}, mirror_),
       modules_(context_, [this](const std::string& module) { return needs(module); }),
       uplink_(context_, Uplink::identify(context_.loop, Role::kHost, keys::kHosts, self), mirror_,
-              {.on_accept = [this] { store_.relax(); },
-               .on_behind = [this] { store_.relax(); },
-               .on_want_holdings = std::bind_front(&HostAgent::answer, this),
+              {.on_want_holdings = std::bind_front(&HostAgent::answer, this),
                .on_want_chunk = std::bind_front(&HostAgent::send_chunk, this),
                .on_stand_by = std::move(on_stand_by)}) {}
 

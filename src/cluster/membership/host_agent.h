@@ -7,7 +7,6 @@
 #include <string>
 #include <vector>
 
-#include "cluster/membership/backoff_store.h"
 #include "cluster/membership/context.h"
 #include "cluster/membership/inventory_publisher.h"
 #include "cluster/membership/mirror.h"
@@ -61,7 +60,6 @@ class HostAgent {
   void answer(const WantHoldings& wanted);
   void send_chunk(const WantChunk& wanted);
 
-  BackoffStore store_;
   const Context context_;
   const SetReplicaConfigs set_replica_configs_;
   const DiskReader disk_;

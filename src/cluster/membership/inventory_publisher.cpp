@@ -8,7 +8,6 @@ namespace {
 constexpr Duration kRetry = 250ms;
 // Inside the store's limits on one transaction.
 constexpr size_t kMaxTombstones = 100;
-constexpr size_t kMaxKept = 512;
 
 }  // namespace
 
@@ -22,7 +21,7 @@ InventoryPublisher::InventoryPublisher(const Context& context, HostId host, Mirr
       })) {}
 
 void InventoryPublisher::publish(InventoryReport report) {
-  if (report.kept.size() > kMaxKept) report.kept.resize(kMaxKept);
+  report.kept.resize(std::min(report.kept.size(), KeptRecord::kMaxReplicas));
   report_ = std::move(report);
   reconcile();
 }

@@ -59,8 +59,16 @@ inline std::string own_kept(const HostId& host) { return replica_configs(host) +
 inline std::string disk_id(const HostId& host) { return replica_configs(host) + "deed"; }
 
 // Nobody follows these: they are read when needed.
+inline const std::string kChunks = "/tercet/chunks/";
 inline std::string chunk(const std::string& module, size_t number) {
-  return fmt::format("/tercet/chunks/{}/{:04}", module, number);
+  return fmt::format("{}{}/{:04}", kChunks, module, number);
+}
+// Empty unless `key` is the whole key of one chunk.
+inline std::optional<std::string> module_of_chunk(const std::string& key) {
+  const size_t end = key.find('/', kChunks.size());
+  if (!key.starts_with(kChunks) || end == std::string::npos) return std::nullopt;
+  std::string module = key.substr(kChunks.size(), end - kChunks.size());
+  return key.size() == chunk(module, 0).size() ? std::optional(module) : std::nullopt;
 }
 inline std::string page_of_book(const std::string& book, uint64_t page) {
   return fmt::format("/tercet/actions/{}/{}/", book, page);

@@ -14,7 +14,7 @@
 
 namespace tercet::cluster {
 
-constexpr uint32_t kLinkFormat = 4;
+constexpr uint32_t kLinkFormat = 5;
 
 // A host's silence alone sets off nothing, so the many hosts need not be quick.
 constexpr Duration heartbeat_period(Role role) { return role == Role::kHost ? 500ms : 100ms; }
@@ -28,6 +28,14 @@ struct Hello {
   uint64_t incarnation = 0;
 
   TERCET_FIELDS(format, role, id, incarnation)
+};
+
+// In its place, from a host that wants the link for its calls to etcd: see proxy_messages.h.
+struct ProxyHello {
+  uint32_t format = kLinkFormat;
+  std::string host;
+
+  TERCET_FIELDS(format, host)
 };
 
 struct Heartbeat {
@@ -110,7 +118,7 @@ struct Chunk {
   TERCET_FIELDS(module, number, bytes)
 };
 
-using ToController = std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk>;
+using ToController = std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk, ProxyHello>;
 using FromController = std::variant<Echo, Quiesce, News, WantHoldings, WantChunk, StandBy>;
 
 }  // namespace tercet::cluster

@@ -59,6 +59,8 @@ struct ControllerRecord : NodeRecord {
 
 // Written by a host while it keeps replicas that it does not serve.
 struct KeptRecord {
+  static constexpr size_t kMaxReplicas = 512;  // Inside the store's limit on one transaction.
+
   std::vector<KeptReplica> replicas;
 
   TERCET_FIELDS(replicas)

@@ -79,9 +79,11 @@ bool Uplink::is_predecessor(const Store::Item& record) const {
 
 void Uplink::follow_controllers() {
   auto old_links = std::exchange(links_, {});
+  std::vector<Address> addresses;
   for (const Store::Item& item : controllers_.under(keys::kControllers)) {
     const auto controller = context_.read<ControllerRecord>(item);
     if (!controller) continue;
+    addresses.push_back(controller->address);
     const uint64_t incarnation = controller->incarnation;
     if (links_.insert(old_links.extract(incarnation)).inserted) continue;
     links_[incarnation] = std::make_unique<ControllerLink>(
@@ -91,6 +93,7 @@ void Uplink::follow_controllers() {
             .on_break = [this] { timer_->set(context_.loop.now() + kReconnect); }});
     links_[incarnation]->beat({followed_.revision(), leaving_});
   }
+  context_.on_controllers(std::move(addresses));
 }
 
 void Uplink::beat() {
@@ -115,10 +118,8 @@ void Uplink::receive(uint64_t from, const FromController& message) {
 
 void Uplink::hear(const Echo& echo) {
   beats_without_leader_ = 0;
-  if (echo.behind) {
-    handler_.on_behind();
-    followed_.refresh();
-  }
+  context_.on_leader(leader()->address());
+  if (echo.behind) followed_.refresh();
   if (!echo.registered) {
     accepted_in_ = 0;
     register_self();

@@ -28,8 +28,6 @@ class Uplink {
   struct Handler {
     // A leader listens that may have missed whatever was sent before.
     std::function<void()> on_accept = [] {};
-    // The leader has written something that this node has not seen.
-    std::function<void()> on_behind = [] {};
     std::function<void(const Quiesce&)> on_quiesce = [](const Quiesce&) {};
     std::function<void(const WantHoldings&)> on_want_holdings = [](const WantHoldings&) {};
     std::function<void(const WantChunk&)> on_want_chunk = [](const WantChunk&) {};

@@ -23,11 +23,21 @@ constexpr std::optional<Role> role_named(std::string_view name) {
   return std::nullopt;
 }
 
+// Room for guests. Zero for no limit.
+struct HostOffer {
+  uint32_t slots = 0;
+  uint32_t memory_mib = 0;
+  uint32_t mips = 0;
+  uint32_t cores = 0;
+
+  bool operator==(const HostOffer&) const = default;
+};
+
 struct NodeIdentity {
   Role role = Role::kHost;
   std::string id;
   std::string machine;
-  uint32_t slots = 0;  // The most that a host may offer.
+  HostOffer most;  // That a host may claim.
 
   bool operator==(const NodeIdentity&) const = default;
 };

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <vector>
 
 #include "common/base/ids.h"
@@ -44,6 +45,7 @@ struct ReplicaConfig {
   Lineage lineage;
   std::vector<HostId> seats;  // So that the disks alone say where a guest lives.
   bool suspended = false;     // Some host has a later replica than etcd knows of: serve nothing.
+  std::string seal;           // See controller/core/seal.h.
 
   // Whether a replica that has served under `earlier` may serve under this.
   bool follows(const ReplicaConfig& earlier) const {
@@ -52,7 +54,7 @@ struct ReplicaConfig {
            (epoch > earlier.epoch || (same_epoch && version >= earlier.version));
   }
 
-  TERCET_FIELDS(spec, epoch, version, epoch_nonce, lineage, seats, suspended)
+  TERCET_FIELDS(spec, epoch, version, epoch_nonce, lineage, seats, suspended, seal)
 };
 
 // The word to delete a replica. It takes the replica config's place in etcd until the host has
@@ -80,9 +82,15 @@ struct KeptReplica {
   Epoch epoch;
   uint64_t version = 0;
   Lineage lineage;
+  std::string seal;
+
+  static KeptReplica under(const ReplicaConfig& config) {
+    return {config.spec.id, config.spec.name, config.epoch,
+            config.version, config.lineage,   config.seal};
+  }
 
   bool operator==(const KeptReplica&) const = default;
-  TERCET_FIELDS(guest, name, epoch, version, lineage)
+  TERCET_FIELDS(guest, name, epoch, version, lineage, seal)
 };
 
 // A host's answer to what etcd has told it.

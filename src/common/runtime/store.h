@@ -30,25 +30,35 @@ class Store {
   struct Listing {
     std::vector<Item> items;  // In key order.
     Revision revision = 0;
+
+    TERCET_FIELDS(items, revision)
   };
 
   // Holds if the key was last modified at `modified`, or for 0 if it does not exist.
   struct Condition {
     std::string key;
     Revision modified = 0;
+
+    TERCET_FIELDS(key, modified)
   };
   struct Write {
     std::string key;
     std::optional<Bytes> value;  // Empty to delete.
+
+    TERCET_FIELDS(key, value)
   };
   // At most 128 conditions, 128 writes and 1 MiB.
   struct Transaction {
     std::vector<Condition> conditions;
     std::vector<Write> writes;
+
+    TERCET_FIELDS(conditions, writes)
   };
   struct Outcome {
     bool committed = false;
     Revision revision = 0;
+
+    TERCET_FIELDS(committed, revision)
   };
 
   // Destroying a watch ends it, also from inside its own callbacks.

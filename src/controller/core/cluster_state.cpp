@@ -6,6 +6,7 @@
 
 #include "cluster/membership/keys.h"
 #include "common/base/hash.h"
+#include "controller/core/seal.h"
 #include "controller/policy/footprint.h"
 #include "controller/policy/timings.h"
 
@@ -44,10 +45,13 @@ Lineage lineage_after(const GuestRecord& record, const Assignment& next) {
   return lineage;
 }
 
-ReplicaConfig replica_config_of(const GuestRecord& record) {
+ReplicaConfig replica_config_of(const GuestRecord& record, const HostId& host, ByteView seal_key) {
   const Assignment& assignment = record.assignment;
-  return {record.spec,    assignment.epoch,        assignment.version, record.epoch_nonce,
-          record.lineage, assignment.seat_hosts(), record.suspended};
+  ReplicaConfig config{record.spec,        assignment.epoch, assignment.version,
+                       record.epoch_nonce, record.lineage,   assignment.seat_hosts(),
+                       record.suspended};
+  config.seal = seal_of(seal_key, host, KeptReplica::under(config));
+  return config;
 }
 
 }  // namespace
@@ -287,7 +291,7 @@ void ClusterState::write(const GuestRecord* before, const GuestRecord* after) {
                        before->assignment.epoch == after->assignment.epoch &&
                        encode(before->spec) == encode(spec) &&
                        !drops_learner(before->assignment, after->assignment);
-    if (!knows) place(host, {.config = replica_config_of(*after)});
+    if (!knows) place(host, {.config = replica_config_of(*after, host, context_.seal_key)});
   }
   chain_.append(std::move(writes));
 }

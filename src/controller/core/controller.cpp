@@ -16,17 +16,27 @@ Result<std::unique_ptr<Controller>> Controller::open(Context context, Controller
 }
 
 Controller::Controller(Context context, ControllerRecord self)
-    : context_(std::move(context)),
+    : context_(telling_hosts(std::move(context))),
       self_(std::move(self)),
-      detector_(context_),
+      proxy_(context_),
+      detector_(context_, proxy_),
       mirror_(context_, keys::kState, std::bind_front(&Controller::follow, this)),
       election_(context_, mirror_, self_,
                 [this](PulseRecord pulse, Store::Revision term) {
                   context_.log("elected leader");
-                  leader_ = std::make_unique<Leader>(context_, mirror_, detector_, pulse, term);
+                  leader_ =
+                      std::make_unique<Leader>(context_, mirror_, detector_, proxy_, pulse, term);
                   pulse_seen_at_ = context_.loop.now();
                 }),
       timer_(context_.loop.make_timer([this] { tick(); })) {}
+
+Context Controller::telling_hosts(Context context) {
+  context.on_rollback = [this, start_again = std::move(context.on_rollback)] {
+    proxy_.announce_rollback();
+    start_again();
+  };
+  return context;
+}
 
 Controller::~Controller() = default;
 

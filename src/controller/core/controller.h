@@ -84,6 +84,7 @@ class Controller {
  private:
   Controller(cluster::Context context, cluster::ControllerRecord self);
 
+  cluster::Context telling_hosts(cluster::Context context);
   Result<> join(const Advertise& advertise);
   void follow(const std::vector<Store::Item>& changes);
   void note_tokens(const std::string& tenant, const cluster::TenantRecord& tokens);
@@ -96,6 +97,7 @@ class Controller {
 
   const cluster::Context context_;
   cluster::ControllerRecord self_;
+  cluster::StoreProxy proxy_;
   FailureDetector detector_;
   cluster::Mirror mirror_;
   RealTime pulse_seen_at_;

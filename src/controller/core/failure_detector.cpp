@@ -147,6 +147,10 @@ FailureDetector::Member* FailureDetector::member_on(const Connection& connection
 void FailureDetector::receive(uint64_t number, const SharedBytes& message) {
   Connection& connection = connections_.at(number);
   const auto decoded = decode<ToController>(message);
+  if (decoded && !connection.hello && std::holds_alternative<ProxyHello>(*decoded)) {
+    return proxy_.serve(std::move(connections_.extract(number).mapped().link),
+                        std::get<ProxyHello>(*decoded));
+  }
   if (!decoded || std::holds_alternative<Hello>(*decoded) == connection.hello.has_value()) {
     return close(number);
   }

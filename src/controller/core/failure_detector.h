@@ -11,6 +11,7 @@
 
 #include "cluster/membership/context.h"
 #include "cluster/membership/messages.h"
+#include "cluster/membership/store_proxy.h"
 #include "controller/policy/liveness.h"
 
 namespace tercet::controller {
@@ -26,8 +27,9 @@ class FailureDetector {
     std::function<void(const HostId& from, const cluster::Chunk&)> on_chunk;
   };
 
-  explicit FailureDetector(const cluster::Context& context)
-      : context_(context), ticked_at_(context.loop.now()) {}
+  // Links that are not for heartbeats go to `proxy`.
+  FailureDetector(const cluster::Context& context, cluster::StoreProxy& proxy)
+      : context_(context), proxy_(proxy), ticked_at_(context.loop.now()) {}
 
   void accept(std::unique_ptr<Link> link);
   // What etcd says of a node. Zero if it has no record.
@@ -87,6 +89,7 @@ class FailureDetector {
   Member* member_on(const Connection& connection);
 
   const cluster::Context& context_;
+  cluster::StoreProxy& proxy_;
   std::map<uint64_t, Connection> connections_;
   uint64_t accepted_ = 0;
   std::map<Name, Member> members_;

@@ -6,6 +6,7 @@
 
 #include "cluster/membership/keys.h"
 #include "common/base/probe.h"
+#include "controller/core/seal.h"
 
 namespace tercet::controller {
 namespace {
@@ -50,7 +51,10 @@ void KeptReplicas::read_reports() {
   for (const Store::Item& item : items) {
     const HostId host{item.key.substr(keys::kKept.size())};
     const KeptRecord record = context_.read<KeptRecord>(item).value_or(KeptRecord{});
-    for (const KeptReplica& replica : record.replicas) kept_[replica.guest][host] = replica;
+    for (const KeptReplica& replica : record.replicas) {
+      if (replica.seal == seal_of(context_.seal_key, host, replica))
+        kept_[replica.guest][host] = replica;
+    }
   }
 }
 
@@ -66,7 +70,8 @@ void KeptReplicas::review(const Guest& guest, const ByHost& kept) {
   Epoch highest = assignment.epoch;
   for (const auto& [host, replica] : kept) {
     highest = std::max(highest, replica.epoch);
-    needs_epoch |= replica.epoch >= assignment.epoch && is_placed_on(&guest, host);
+    needs_epoch |= replica.epoch == assignment.epoch && is_placed_on(&guest, host) &&
+                   obliged_.emplace(guest.id(), host).second;
   }
   if (needs_epoch || highest > assignment.epoch) {
     context_.log(fmt::format("{}: its hosts have seen more of it than etcd has", guest.name()));
@@ -118,7 +123,6 @@ uint64_t KeptReplicas::most_forced_recoveries(GuestId guest) const {
 }
 
 Outcome<> KeptReplicas::discard(GuestId id) {
-  read_reports();
   const Guest* guest = state_.find(id);
   if (guest && guest->record.suspended) {
     return refuse(Refusal::Kind::kConflict,
@@ -126,11 +130,14 @@ Outcome<> KeptReplicas::discard(GuestId id) {
                   guest->name());
   }
   bool any = false;
-  for (const auto& [host, replica] : kept_[id]) {
-    if (is_placed_on(guest, host)) continue;
+  for (const Store::Item& item : mirror_.under(keys::kKept)) {
+    const HostId host{item.key.substr(keys::kKept.size())};
+    const std::vector<KeptReplica> kept = on(host);
+    const auto replica = std::ranges::find(kept, id, &KeptReplica::guest);
+    if (replica == kept.end() || is_placed_on(guest, host)) continue;
     any = true;
     state_.write_tombstone(
-        host, {.guest = id, .version = replica.version + 1, .lineage = replica.lineage});
+        host, {.guest = id, .version = replica->version + 1, .lineage = replica->lineage});
   }
   if (any) return {};
   return refuse(Refusal::Kind::kNotFound,

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -37,7 +38,10 @@ class KeptReplicas {
   const cluster::Mirror& mirror_;
   ClusterState& state_;
   std::map<std::string, Store::Revision> read_;  // The reports that `kept_` was made from.
-  std::map<GuestId, ByHost> kept_;
+  std::map<GuestId, ByHost> kept_;               // Only those that bear the seal.
+  // Each has had an epoch for keeping a replica under the present one. An honest host needs no
+  // second.
+  std::set<std::pair<GuestId, HostId>> obliged_;
 };
 
 }  // namespace tercet::controller

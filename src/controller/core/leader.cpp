@@ -10,7 +10,7 @@ namespace tercet::controller {
 using namespace cluster;
 
 Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& detector,
-               PulseRecord pulse, Store::Revision term)
+               StoreProxy& proxy, PulseRecord pulse, Store::Revision term)
     : context_(context),
       mirror_(mirror),
       detector_(detector),
@@ -25,7 +25,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       health_(std::bind_front(&FailureDetector::status_of, &detector), state_.fleet()),
       defragmenter_(context, state_, health_),
       seats_(context, state_, health_, defragmenter_),
-      standbys_(state_, health_, detector),
+      standbys_(state_, health_, detector, proxy),
       gateways_(context, state_, health_, detector),
       modules_(context, mirror, chain_, state_, term),
       shares_(context, mirror, chain_, state_),

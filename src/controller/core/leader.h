@@ -20,7 +20,7 @@ class Leader {
  public:
   // The election wrote `pulse` at revision `term`.
   Leader(const cluster::Context& context, const cluster::Mirror& mirror, FailureDetector& detector,
-         cluster::PulseRecord pulse, Store::Revision term);
+         cluster::StoreProxy& proxy, cluster::PulseRecord pulse, Store::Revision term);
   ~Leader();
 
   Store::Revision term() const { return term_; }

@@ -48,6 +48,7 @@ void StandbyKeeper::review(const Observation& seen, const Guest& guest) {
   }
   for (const HostId& host : guest.standbys) {
     TERCET_PROBE("controller: had a host stand by");
+    proxy_.lend(host, guest.record.spec.module, timings::kStandbyLease);
     detector_.send(Role::kHost, host.value,
                    cluster::StandBy{guest.record.spec.module, timings::kStandbyLease});
   }

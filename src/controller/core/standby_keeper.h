@@ -12,8 +12,9 @@ namespace tercet::controller {
 
 class StandbyKeeper {
  public:
-  StandbyKeeper(ClusterState& state, const Health& health, FailureDetector& detector)
-      : state_(state), health_(health), detector_(detector) {}
+  StandbyKeeper(ClusterState& state, const Health& health, FailureDetector& detector,
+                cluster::StoreProxy& proxy)
+      : state_(state), health_(health), detector_(detector), proxy_(proxy) {}
 
   void tick();
 
@@ -30,6 +31,7 @@ class StandbyKeeper {
   ClusterState& state_;
   const Health& health_;
   FailureDetector& detector_;
+  cluster::StoreProxy& proxy_;
   StandbyDuties duties_;
   std::map<GuestId, Review> reviews_;
   GuestId last_;  // The guests are gone through in turn, a few at each tick.

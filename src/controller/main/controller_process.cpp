@@ -47,8 +47,14 @@ class ControllerRole final : public node::NodeRole {
     cluster::ControllerRecord self;
     node_.describe(self);
     self.address = options_.listen;
+    cluster::Context context = node_.context();
+    if (!options_.credentials.empty()) {
+      const Result<std::string> key = node::Credentials{options_.credentials}.seal_key();
+      TERCET_TRY(key);
+      context.seal_key = *key;
+    }
     auto controller = Controller::open(
-        node_.context(), self, [this](const Address& bound) { return node_.advertised(bound); });
+        context, self, [this](const Address& bound) { return node_.advertised(bound); });
     TERCET_TRY(controller);
     controller_ = std::move(*controller);
     api_.emplace(node_, *controller_,

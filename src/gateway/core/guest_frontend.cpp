@@ -70,6 +70,11 @@ void GuestFrontend::reassign(const GuestSpec& spec, const Assignment& assignment
 
 void GuestFrontend::send(const Member& to, protocol::Session session,
                          const protocol::ToFollower& message) {
+  if (const auto* order = std::get_if<protocol::Rebuild>(&message)) {
+    for (const Member& supplier : order->suppliers) {
+      links_.send(supplier, spec_.id, {}, protocol::Supply{to.host});
+    }
+  }
   links_.send(to, spec_.id, session, message);
 }
 

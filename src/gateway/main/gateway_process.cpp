@@ -8,6 +8,7 @@
 #include "cluster/api/names.h"
 #include "cluster/api/views.h"
 #include "cluster/membership/gateway_agent.h"
+#include "cluster/membership/store_proxy.h"
 #include "gateway/core/gateway.h"
 #include "gateway/front/outbound_caller.h"
 #include "gateway/relay/relay.h"
@@ -93,6 +94,7 @@ class GatewayRole final : public node::NodeRole {
     TERCET_TRY(listen_for_clients());
     self_ = describe_self();
     TERCET_TRY(listen_for_gateways());
+    TERCET_TRY(listen_for_hosts());
     agent_.emplace(node_.context(), self_, agent_handler());
     add_guest_route("GET", "/v1/hosted/*/logs",
                     [this](GuestId guest, const node::Exchange& exchange) {
@@ -235,6 +237,16 @@ class GatewayRole final : public node::NodeRole {
     return {};
   }
 
+  Result<> listen_for_hosts() {
+    if (options_.proxy.empty()) return {};
+    TERCET_TRY(node_.check_link_exposure(options_.proxy));
+    auto listener = node_.network().listen(options_.proxy,
+                                           std::bind_front(&cluster::StoreProxy::accept, &proxy_));
+    TERCET_TRY(listener);
+    proxy_listener_ = std::move(*listener);
+    return {};
+  }
+
   GatewayOptions gateway_options() {
     GatewayOptions options;
     options.have_clients_been_read = [this](RealTime tick) {
@@ -354,6 +366,8 @@ class GatewayRole final : public node::NodeRole {
   std::optional<net::Poller::Vigil> vigil_;
   std::optional<Relay> relay_;
   std::optional<cluster::GatewayAgent> agent_;
+  cluster::StoreProxy proxy_{node_.context()};
+  std::unique_ptr<Listener> proxy_listener_;
   std::unique_ptr<Timer> last_replies_;
 };
 

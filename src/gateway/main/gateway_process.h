@@ -17,6 +17,7 @@ struct GatewayProcessOptions : node::NodeOptions {
   std::string tls_folder;
   std::string call_authority;
   Address relay;  // Empty for any free port beside the admin port.
+  Address proxy;  // For hosts' calls to etcd. Empty to take none.
   std::optional<double> hop_allowance_ms;
   uint32_t threads = 0;  // For clients. 0 to suit the cores that it may use.
 };

@@ -162,6 +162,7 @@ void Host::on_message(Connections::iterator connection, const SharedBytes& messa
   connection->silent_periods = 0;
   connection->heard_at = loop_.now();
   if (connection->upload) return connection->upload->on_part_taken();
+  if (connection->wanted) return close(connection);
   const bool understood =
       connection->gateway ? on_frame(*connection->gateway, message) : greet(connection, message);
   if (!understood) close(connection);
@@ -179,13 +180,23 @@ bool Host::greet(Connections::iterator connection, const SharedBytes& message) {
     connection->gateway.emplace(loop_, *connection->link, counters_.frames_sent);
     return true;
   }
+  connection->wanted = hello->snapshot;
+  return supply_snapshot(connection);
+}
 
-  const auto [guest, at_least] = *hello->snapshot;
+// A host may hear its gateway's order a moment before its supplier does. So it is left waiting.
+bool Host::supply_snapshot(Connections::iterator connection) {
+  const auto [guest, at_least] = *connection->wanted;
   HostedReplica* hosted = replica_of(guest);
   if (!hosted || !hosted->snapshots().reader() ||
       hosted->snapshots().checkpoint().index < at_least) {
     return false;
   }
+  const auto is_named = [&](const NodeIdentity& peer) {
+    return peer.role == Role::kHost && hosted->may_supply(HostId{peer.id});
+  };
+  if (!connection->link->peer_may_be(is_named)) return true;
+  connection->wanted.reset();
   connection->upload.emplace(loop_, *connection->link, *hosted->snapshots().reader(),
                              counters_.snapshot_bytes_supplied,
                              [this, connection, id = guest](const Error& error) {
@@ -195,6 +206,13 @@ bool Host::greet(Connections::iterator connection, const SharedBytes& message) {
                                close(connection);
                              });
   return true;
+}
+
+void Host::supply_awaited_snapshots() {
+  for (auto next = connections_.begin(); next != connections_.end();) {
+    const auto connection = next++;
+    if (connection->wanted && !supply_snapshot(connection)) close(connection);
+  }
 }
 
 bool Host::on_frame(GatewayLink& gateway, const SharedBytes& frame) {
@@ -212,7 +230,11 @@ bool Host::on_frame(GatewayLink& gateway, const SharedBytes& frame) {
   request_poll();
   const protocol::Follower::Arrival arrival{now, gateway.clock().lead()};
   return protocol::read_messages<protocol::ToFollower>(messages, [&](auto addressed) {
-    if (HostedReplica* hosted = replica_of(addressed.guest)) {
+    HostedReplica* hosted = replica_of(addressed.guest);
+    if (const auto* supply = std::get_if<protocol::Supply>(&addressed.message)) {
+      if (hosted) hosted->allow_supply(supply->to);
+      supply_awaited_snapshots();
+    } else if (hosted) {
       hosted->receive(gateway, addressed.session, std::move(addressed.message), arrival);
     } else {
       gateway.send(addressed.guest, addressed.session, protocol::Lost{});

@@ -85,6 +85,7 @@ class Host {
   struct Connection {
     std::unique_ptr<Link> link;
     std::optional<GatewayLink> gateway;
+    std::optional<protocol::SnapshotRequest> wanted;  // Until a gateway has named its peer.
     std::optional<Upload> upload;
     RealTime heard_at;
     unsigned silent_periods = 0;
@@ -101,6 +102,8 @@ class Host {
   void accept(std::unique_ptr<Link> link);
   void on_message(Connections::iterator connection, const SharedBytes& message);
   bool greet(Connections::iterator connection, const SharedBytes& message);
+  bool supply_snapshot(Connections::iterator connection);
+  void supply_awaited_snapshots();
   bool on_frame(GatewayLink& gateway, const SharedBytes& frame);
   void close(Connections::iterator connection);
   void announce_calendar();

@@ -43,6 +43,19 @@ void HostedReplica::receive(GatewayLink& from, protocol::Session session,
   follower_.receive(session, std::move(message), arrival);
 }
 
+void HostedReplica::allow_supply(const HostId& to) {
+  // A gateway repeats its order several times a second, until the snapshot has arrived.
+  constexpr Duration kLasts = 5s;
+  const RealTime now = context_.loop.now();
+  std::erase_if(receivers_, [&](const auto& entry) { return entry.second <= now; });
+  receivers_[to] = now + kLasts;
+}
+
+bool HostedReplica::may_supply(const HostId& to) const {
+  const auto found = receivers_.find(to);
+  return found != receivers_.end() && context_.loop.now() < found->second;
+}
+
 void HostedReplica::on_gateway_closed(const GatewayLink& gateway) {
   if (gateway_ != &gateway) return;
   gateway_ = nullptr;

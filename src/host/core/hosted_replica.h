@@ -48,6 +48,10 @@ class HostedReplica final : private protocol::Follower::Effects {
                const protocol::Follower::Arrival& arrival);
   void on_gateway_closed(const GatewayLink& gateway);
 
+  // Its snapshot may go only to hosts that its gateway has lately named.
+  void allow_supply(const HostId& to);
+  bool may_supply(const HostId& to) const;
+
   // Loads the module of an upgrade that is coming, so that the guest need not wait for that.
   void prepare(const std::optional<Upgrade>& upgrade);
 
@@ -94,6 +98,7 @@ class HostedReplica final : private protocol::Follower::Effects {
   uint64_t preparing_ = 0;
   SharedProgram prepared_;
 
+  std::map<HostId, RealTime> receivers_;  // Until when each may ask for its snapshot.
   bool installing_ = false;
   std::unique_ptr<Download> download_;
 

@@ -174,8 +174,8 @@ InventoryReport Inventory::report() const {
   InventoryReport report;
   for (const auto& [guest, replica] : replicas_) {
     if (replica.accepted) continue;
-    const ReplicaConfig last = replica.config.value_or(ReplicaConfig{});
-    report.kept.push_back({guest, last.spec.name, last.epoch, last.version, last.lineage});
+    report.kept.push_back(replica.config ? KeptReplica::under(*replica.config)
+                                         : KeptReplica{guest});
   }
   for (const auto& [guest, erasure] : erasures_) {
     if (erasure.has_snapshot || !log_.is_durable(erasure.logged)) continue;

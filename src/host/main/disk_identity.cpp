@@ -18,7 +18,6 @@ Bytes with_checksum(ByteView disk_id) {
 DiskIdentity::DiskIdentity(cluster::Context context, const std::filesystem::path& data_dir,
                            std::function<void(const Error&)> on_refused)
     : context_(std::move(context)),
-      store_(context_.loop, context_.store, context_.max_backoff),
       file_(data_dir / "deed"),
       on_refused_(std::move(on_refused)),
       retry_(context_.loop.make_timer([this] { enrol(); })) {
@@ -43,7 +42,7 @@ Result<bool> DiskIdentity::matches(const Store::Item& recorded) {
 
 Error DiskIdentity::mismatch() const {
   return {fmt::format(
-      "{} belongs to another host or cluster, or etcd has lost its data. Check --id and --etcd. "
+      "{} belongs to another host or cluster, or etcd has lost its data. Check --id and --join. "
       "If etcd is lost for good, `tercet rebuild` brings the guests back from the hosts' disks. To "
       "give up the replicas in that folder, empty it",
       file_.parent_path().string())};
@@ -53,7 +52,7 @@ Error DiskIdentity::mismatch() const {
 void DiskIdentity::enrol() {
   if (has_matched_ || std::exchange(registering_, true)) return;
   if (held_.empty()) return write(to_hex(context_.loop.random_bytes(16)));
-  store_.list(cluster::keys::kRebuilding, [this](const Result<Store::Listing>& listing) {
+  context_.store.list(cluster::keys::kRebuilding, [this](const Result<Store::Listing>& listing) {
     if (!listing) return retry();
     if (!listing->items.empty()) return write(held_);
     if (!has_matched_) on_refused_(mismatch());
@@ -61,9 +60,10 @@ void DiskIdentity::enrol() {
 }
 
 void DiskIdentity::write(const Bytes& disk_id) {
-  store_.commit({{{key_, 0}}, {{key_, disk_id}}}, [this](const Result<Store::Outcome>& outcome) {
-    if (!outcome) retry();
-  });
+  context_.store.commit({{{key_, 0}}, {{key_, disk_id}}},
+                        [this](const Result<Store::Outcome>& outcome) {
+                          if (!outcome) retry();
+                        });
 }
 
 void DiskIdentity::retry() {

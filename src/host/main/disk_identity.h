@@ -1,6 +1,6 @@
 // Ties a host's disk to its name in one etcd, by a random number that both hold.
 //
-// With a wrong --etcd or --id, or an etcd that has lost its data, a host would otherwise join as if
+// With a wrong --join or --id, or an etcd that has lost its data, a host would otherwise join as if
 // it were empty, and act on what is meant for another. Only an operator's `tercet rebuild` lets
 // a disk that has an id into an etcd that lacks it.
 #pragma once
@@ -8,7 +8,6 @@
 #include <filesystem>
 #include <string>
 
-#include "cluster/membership/backoff_store.h"
 #include "cluster/membership/context.h"
 
 namespace tercet::host {
@@ -30,7 +29,6 @@ class DiskIdentity {
   Error mismatch() const;
 
   const cluster::Context context_;
-  cluster::BackoffStore store_;
   const std::filesystem::path file_;
   const std::function<void(const Error&)> on_refused_;
   Bytes held_;  // Empty if the file is missing or damaged.

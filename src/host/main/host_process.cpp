@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 
 #include "cluster/membership/host_agent.h"
+#include "cluster/membership/host_rights.h"
 #include "host/core/host.h"
 #include "host/main/confinement.h"
 #include "host/main/disk_identity.h"
@@ -46,8 +47,8 @@ class HostRole final : public node::NodeRole {
     host_ = std::move(*host);
 
     recording_.emplace(node_, [this](trace::Sink* to) { host_->set_trace_sink(to); });
-    cluster::Context context = node_.context();
-    context.max_backoff = options_.etcd_backoff;
+    TERCET_TRY(check_claims());
+    const cluster::Context context = node_.context();
     disk_identity_.emplace(context, options_.data_dir,
                            std::bind_front(&node::Node::give_up, &node_));
     agent_.emplace(
@@ -106,6 +107,15 @@ class HostRole final : public node::NodeRole {
     confinement_ = *confined;
     if (!confinement_.of_files) node_.log().warning("it is not confined to its own folders");
     return {};
+  }
+
+  // The controllers would refuse its record, and it would wait for ever.
+  Result<> check_claims() const {
+    if (options_.credentials.empty()) return {};
+    const Result<> allowed = node::Credentials{options_.credentials}.identity().and_then(
+        std::bind_front(cluster::check_claims, self()));
+    if (allowed) return {};
+    return fail("{}. `tercet credentials` can allow more", allowed.error().message);
   }
 
   cluster::HostRecord self() const {
@@ -173,9 +183,8 @@ class HostRole final : public node::NodeRole {
 }  // namespace
 
 Result<> run_host(const HostProcessOptions& options) {
-  // Hosts are many, and the controller tells one whose watch has stalled, so they seldom ask.
-  return node::Node::run<HostRole>(
-      options, {.role = Role::kHost, .guest_threads = options.threads, .etcd_probe_interval = 30s});
+  return node::Node::run<HostRole>(options,
+                                   {.role = Role::kHost, .guest_threads = options.threads});
 }
 
 }  // namespace tercet::host

@@ -5,7 +5,6 @@
 #include <string>
 
 #include "common/base/result.h"
-#include "common/base/time.h"
 #include "node/core/options.h"
 
 namespace tercet::host {
@@ -17,7 +16,6 @@ struct HostProcessOptions : node::NodeOptions {
   uint32_t mips = 0;
   uint32_t threads = 0;
   bool unconfined = false;
-  Duration etcd_backoff = 3s;
 };
 
 // Runs until SIGTERM or SIGINT, or until it cannot go on.

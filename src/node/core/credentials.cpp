@@ -20,6 +20,7 @@ constexpr const char* kTokenFile = "operator.token";
 constexpr const char* kOperatorsFile = "operator.hashes";
 constexpr const char* kViewersFile = "viewer.hashes";
 constexpr const char* kKeyToNodesFile = "nodes.key";
+constexpr const char* kSealKeyFile = "seal.key";
 
 Result<std::string> read_secret(const fs::path& file) {
   Result<Bytes> secret = read_file(file);
@@ -74,6 +75,8 @@ Result<std::string> Credentials::key_to_nodes() const {
   return read_secret(folder / kKeyToNodesFile);
 }
 
+Result<std::string> Credentials::seal_key() const { return read_secret(folder / kSealKeyFile); }
+
 Result<> Credentials::admit(const NodeIdentity& node,
                             const std::vector<std::string>& operator_tokens) const {
   if (node.role == Role::kEtcd) return {};
@@ -114,6 +117,10 @@ Result<> ClusterCredentials::issue(const NodeIdentity& node,
   const Result<std::string> token = operator_token();
   TERCET_TRY(token);
   TERCET_TRY(credentials.admit(node, {*token}));
+  if (node.role == Role::kController) {
+    TERCET_TRY(draw_if_missing(folder / kSealKeyFile));
+    TERCET_TRY(copy_secret(folder / kSealKeyFile, credentials.folder / kSealKeyFile));
+  }
 
   addresses.insert(addresses.end(), {"localhost", "127.0.0.1", "::1"});
   TERCET_TRY(net::certify_node(folder, node, addresses, credentials.tls_files()));

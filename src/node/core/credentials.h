@@ -1,10 +1,12 @@
 // A cluster's secrets, each readable by its owner only:
 //
-//   ca.crt, ca.key, operator.token    stay with the operator
+//   ca.crt, ca.key, operator.token,   stay with the operator
+//   seal.key
 //   nodes/ID/                         goes to that node's machine, for its --credentials:
 //     ca.crt, node.crt, node.key      the certificate says who it is
 //     operator.hashes, viewer.hashes  of the tokens that its admin port takes, one on each line
-//     nodes.key                       only a controller's: see cluster/api/tokens.h
+//     nodes.key, seal.key             only a controller's: see cluster/api/tokens.h and
+//                                     controller/core/seal.h
 #pragma once
 
 #include <filesystem>
@@ -39,6 +41,7 @@ struct Credentials {
   Result<NodeIdentity> identity() const;
   Result<TokenHashes> token_hashes() const;
   Result<std::string> key_to_nodes() const;
+  Result<std::string> seal_key() const;
 
   // The node takes each of these and what is derived from it, and a controller uses the first.
   Result<> admit(const NodeIdentity& node, const std::vector<std::string>& operator_tokens) const;

@@ -36,7 +36,7 @@ Result<> agree_with_certificate(NodeOptions& options, Role role) {
   const Result<NodeIdentity> certified = Credentials{options.credentials}.identity();
   TERCET_TRY(certified);
   if (options.machine.empty()) options.machine = certified->machine;
-  if (*certified == NodeIdentity{role, options.id, options.machine, certified->slots}) return {};
+  if (*certified == NodeIdentity{role, options.id, options.machine, certified->most}) return {};
   return fail("{} is for the {} {} on {}. Make this node its own with `tercet credentials`",
               options.credentials, name_of(certified->role), certified->id, certified->machine);
 }
@@ -98,10 +98,20 @@ Result<> Node::join_network(const Settings& settings) {
   if (options_.allow_inject) faults_ = std::make_unique<net::Faults>(loop_);
   network_ = std::make_unique<net::TcpNetwork>(
       loop_, net::TcpNetwork::Options{options_.id, link_tls, faults()});
+  if (settings.role == Role::kHost) {
+    for (const Address& proxy : options_.join) {
+      TERCET_TRY(net::parse_address(proxy));
+      TERCET_TRY(check_link_exposure(proxy));
+    }
+    proxy_network_.emplace(
+        loop_, net::TcpNetwork::Options{options_.id, link_tls, faults(), /*leads_to_etcd=*/true});
+    remote_store_ =
+        std::make_unique<cluster::RemoteStore>(loop_, *proxy_network_, options_.id, options_.join);
+    return {};
+  }
   auto store = etcd::open_store(loop_, {.endpoints = options_.etcd,
                                         .tls = client_tls_,
                                         .faults = faults(),
-                                        .probe_interval = settings.etcd_probe_interval,
                                         .hedge_after = settings.etcd_hedge_after});
   TERCET_TRY(store);
   store_ = std::move(*store);
@@ -173,12 +183,16 @@ void Node::describe(cluster::NodeRecord& record) const {
 }
 
 cluster::Context Node::context() {
-  cluster::Context context{loop_, *network_, *store_};
-  context.log = [this](const std::string& line) { log_.info(line); };
-  context.on_rollback = [this] {
+  const auto on_rollback = [this] {
     log_.warning("etcd has gone back in time, as after a restore: starting again");
     give_up(restart_process());
   };
+  cluster::Context context = store_ ? cluster::Context{.loop = loop_,
+                                                       .network = *network_,
+                                                       .store = *store_,
+                                                       .on_rollback = on_rollback}
+                                    : remote_store_->context(*network_, on_rollback);
+  context.log = [this](const std::string& line) { log_.info(line); };
   return context;
 }
 

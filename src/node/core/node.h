@@ -9,6 +9,7 @@
 #include "cluster/api/requests.h"
 #include "cluster/api/status.h"
 #include "cluster/membership/context.h"
+#include "cluster/membership/remote_store.h"
 #include "node/core/logger.h"
 #include "node/core/metrics.h"
 #include "node/core/options.h"
@@ -44,7 +45,6 @@ class Node {
     Role role = Role::kHost;
     unsigned guest_threads = 0;
     unsigned bulk_threads = net::EventLoop::Options{}.bulk_threads;
-    Duration etcd_probe_interval = 2s;
     Duration etcd_hedge_after = 150ms;
     size_t largest_request = 64 << 10;  // On the admin port.
   };
@@ -106,7 +106,9 @@ class Node {
   std::shared_ptr<net::Tls> client_tls_;
   std::unique_ptr<net::Faults> faults_;
   std::unique_ptr<net::TcpNetwork> network_;
-  std::unique_ptr<Store> store_;
+  std::unique_ptr<Store> store_;  // A host has the next two in its place.
+  std::optional<net::TcpNetwork> proxy_network_;
+  std::unique_ptr<cluster::RemoteStore> remote_store_;
   std::optional<Router> router_;
   std::unique_ptr<http::Server> admin_;
   std::string admin_url_;

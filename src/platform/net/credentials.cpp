@@ -156,7 +156,8 @@ Result<TlsFiles> issue_certificate(const std::filesystem::path& folder, const st
 
 Result<> certify_node(const std::filesystem::path& folder, const NodeIdentity& node,
                       const std::vector<std::string>& hosts, const TlsFiles& into) {
-  return issue(folder, node, kBothUses, hosts, into);
+  // etcd lets in any client that the authority has certified as one, so a host is not.
+  return issue(folder, node, node.role == Role::kHost ? "serverAuth" : kBothUses, hosts, into);
 }
 
 Result<NodeIdentity> read_identity(const std::filesystem::path& certificate) {

@@ -1,6 +1,8 @@
 #include "platform/net/subject.h"
 
-#include <charconv>
+#include <fmt/core.h>
+
+#include <sstream>
 
 namespace tercet::net {
 namespace {
@@ -27,10 +29,12 @@ bool set_subject(X509* certificate, const std::string& name) {
 }
 
 bool set_subject(X509* certificate, const NodeIdentity& node) {
+  const auto [slots, memory_mib, mips, cores] = node.most;
   return set_subject(certificate, node.id) &&
          add_field(certificate, NID_title, std::string(name_of(node.role))) &&
          add_field(certificate, NID_localityName, node.machine) &&
-         add_field(certificate, NID_description, std::to_string(node.slots));
+         add_field(certificate, NID_description,
+                   fmt::format("{} {} {} {}", slots, memory_mib, mips, cores));
 }
 
 std::optional<NodeIdentity> identity_in(const X509* certificate) {
@@ -38,8 +42,9 @@ std::optional<NodeIdentity> identity_in(const X509* certificate) {
   if (!role) return std::nullopt;
   NodeIdentity node{*role, field_of(certificate, NID_organizationalUnitName),
                     field_of(certificate, NID_localityName)};
-  const std::string slots = field_of(certificate, NID_description);
-  std::from_chars(slots.data(), slots.data() + slots.size(), node.slots);
+  auto& [slots, memory_mib, mips, cores] = node.most;
+  std::istringstream(field_of(certificate, NID_description)) >> slots >> memory_mib >> mips >>
+      cores;
   return node;
 }
 

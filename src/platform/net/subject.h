@@ -1,5 +1,5 @@
 // How a certificate's subject says who a node is: OU is its id, title its role, L its machine, and
-// description its slots.
+// description the most that it may offer.
 #pragma once
 
 #include <openssl/x509.h>

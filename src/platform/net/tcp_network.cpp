@@ -194,8 +194,8 @@ std::unique_ptr<Link> TcpNetwork::connect(const Address& address, PeerCheck expe
     if (!tls) return stream;
     return secure_as_client(loop, std::move(stream), *tls, server->host, {}, check);
   };
-  std::unique_ptr<Stream> stream =
-      options_.faults ? options_.faults->afflict(address, open) : open();
+  const std::string name = options_.leads_to_etcd ? std::string(Faults::kEtcd) : address;
+  std::unique_ptr<Stream> stream = options_.faults ? options_.faults->afflict(name, open) : open();
   stream->write(fmt::format("{}{}\n", kGreeting, options_.name));
   return std::make_unique<TcpLink>(loop_, std::move(stream), peer);
 }

@@ -17,6 +17,7 @@ class TcpNetwork final : public Network {
     std::string name;          // This node's id, by which a peer's Faults can single it out.
     std::shared_ptr<Tls> tls;  // From Tls::for_peers(), or null for plain TCP.
     Faults* faults = nullptr;
+    bool leads_to_etcd = false;  // The links that it dials suffer the faults of etcd's traffic.
   };
 
   TcpNetwork(EventLoop& loop, Options options) : loop_(loop), options_(std::move(options)) {}

@@ -1,6 +1,7 @@
 #include "platform/net/tls.h"
 
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include "platform/net/openssl.h"
 #include "platform/net/traffic_secrets.h"
@@ -98,6 +99,8 @@ Result<std::shared_ptr<Tls>> Tls::for_peers(const TlsFiles& files) {
   Result<std::shared_ptr<Tls>> tls = for_server(files);
   TERCET_TRY(tls);
   SSL_CTX_set_min_proto_version((*tls)->context(), TLS1_3_VERSION);
+  // A host dials too, although it is certified only as a server.
+  SSL_CTX_set_purpose((*tls)->context(), X509_PURPOSE_ANY);
   // Links are few and busy, so they keep their buffers from one message to the next.
   SSL_CTX_clear_mode((*tls)->context(), SSL_MODE_RELEASE_BUFFERS);
   TrafficSecrets::ask_of((*tls)->context());

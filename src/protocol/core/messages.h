@@ -5,6 +5,7 @@
 //                      <-       LogStatus
 //   Fetch              <->      Fetched       only while a new gateway looks for the log
 //   Rebuild            ->       gets a snapshot from another host, then says Lost
+//   Supply             ->       lets that host have its snapshot
 //   Follow, Append...  ->
 //                      <-       Progress...
 //                      <-       Work...       until it is admitted
@@ -56,6 +57,13 @@ struct Rebuild {
   TERCET_FIELDS(at_least, suppliers)
 };
 
+// To each of those suppliers. A host gives a snapshot to nobody else. It belongs to no session.
+struct Supply {
+  HostId to;
+
+  TERCET_FIELDS(to)
+};
+
 struct Follow {
   Index keep = 0;           // The seat's log is right up to here, and no further.
   Duration clock_offset{};  // The guest's virtual time, less the gateway's real time.
@@ -86,7 +94,8 @@ struct Rewind {
   TERCET_FIELDS()
 };
 
-using ToFollower = std::variant<Fence, Fetch, Rebuild, Follow, Append, Admit, Rewind, SwapNotice>;
+using ToFollower =
+    std::variant<Fence, Fetch, Rebuild, Follow, Append, Admit, Rewind, SwapNotice, Supply>;
 
 // A guest's virtual time, as a host's monotonic clock has carried it on from one epoch's gateway.
 struct ClockReading {

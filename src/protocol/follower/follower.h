@@ -109,6 +109,7 @@ class Follower {
   void handle(const Follow& follow, const Arrival&);
   void handle(Append& append, const Arrival& arrival);
   void handle(const Admit& admit, const Arrival& arrival);
+  static void handle(const Supply&, const Arrival&) {}  // That is for its host.
   void handle(Rewind, const Arrival&);
   void handle(const SwapNotice& notice, const Arrival&);
   void give_up_session(Lost::Cause cause);

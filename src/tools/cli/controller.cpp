@@ -10,6 +10,7 @@ void add_controller(Command root) {
   auto& options = command.keep<controller::ControllerProcessOptions>();
   options.listen = "127.0.0.1:7000";
   add_node_options(command, options, "For other nodes; commands use --admin");
+  add_etcd_option(command, options);
   add_tenant_options(command, options.tenant_calls, options.tenant_domains);
   add_pacing_options(command.group("The timing of new guests: the same on every controller"),
                      options.pacing);

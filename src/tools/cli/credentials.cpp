@@ -14,13 +14,13 @@ namespace {
 struct CredentialsArguments {
   std::string folder;
   std::vector<std::string> nodes;
-  uint32_t slots = cluster::HostRecord{}.slots;
+  HostOffer most{.slots = cluster::HostRecord{}.slots};
   std::vector<std::string> controllers;
   bool json = false;
 };
 
 Result<> issue_one(const node::ClusterCredentials& credentials, const std::string& description,
-                   uint32_t slots) {
+                   const HostOffer& most) {
   const std::pair<std::string, std::string> head =
       absl::StrSplit(description, absl::MaxSplits('@', 1));
   const std::pair<std::string, std::string> who =
@@ -32,15 +32,15 @@ Result<> issue_one(const node::ClusterCredentials& credentials, const std::strin
                 description);
   }
   TERCET_TRY(cluster::check_name("machine", addresses.front()));
-  return credentials.issue({*role, who.second, addresses.front(), *role == Role::kHost ? slots : 0},
-                           addresses);
+  return credentials.issue(
+      {*role, who.second, addresses.front(), *role == Role::kHost ? most : HostOffer{}}, addresses);
 }
 
 Result<> issue(const CredentialsArguments& options) {
   for (const std::string& url : options.controllers) TERCET_TRY(net::parse_origin(url));
   const node::ClusterCredentials credentials{options.folder};
   for (const std::string& node : options.nodes)
-    TERCET_TRY(issue_one(credentials, node, options.slots));
+    TERCET_TRY(issue_one(credentials, node, options.most));
   std::string summary = fmt::format(
       "Copy each folder in {}/nodes to its node's machine alone, and give it as --credentials.",
       options.folder);
@@ -69,8 +69,12 @@ void add_credentials(Command root) {
               "A host, gateway, controller or etcd member, with any other names of its machine")
       .value_name("ROLE:ID@MACHINE[,ADDRESS...]")
       .required();
-  command.option("--slots", &options.slots, "The most slots that each of these hosts may offer")
+  command
+      .option("--slots", &options.most.slots, "The most slots that each of these hosts may offer")
       .between(1, 1000);
+  command.option("--memory-mib", &options.most.memory_mib, "Likewise, their budget; 0 for any");
+  command.option("--mips", &options.most.mips, "Likewise, their budget; 0 for any");
+  command.option("--threads", &options.most.cores, "Likewise, their cores; 0 for any");
   command
       .option("--controller", &options.controllers,
               "Each controller's admin URL, such as https://NAME:7001, for cluster.json")

@@ -9,6 +9,7 @@ void add_gateway(Command root) {
   auto& options = command.keep<gateway::GatewayProcessOptions>();
   options.listen = "127.0.0.1:8080";
   add_node_options(command, options, "For clients");
+  add_etcd_option(command, options);
   command.option("--url", &options.url, "Where clients reach it, if not at --listen")
       .value_name("ORIGIN");
   command.option("--tenant", &options.tenant, "Serve this tenant's guests, and nobody else's")
@@ -32,6 +33,10 @@ void add_gateway(Command root) {
       .value_name("FILE");
   command.option("--threads", &options.threads,
                  "The most threads that serve clients. 0 suits the cores, and is 7 at most");
+  command
+      .option("--proxy", &options.proxy,
+              "Where hosts may read their part of etcd, so that they can start with no controller")
+      .value_name("HOST:PORT");
   add_record_option(command, options);
   command.action([&] { return gateway::run_gateway(options); });
 }

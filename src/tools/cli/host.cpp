@@ -10,6 +10,11 @@ void add_host(Command root) {
   auto& options = command.keep<host::HostProcessOptions>();
   options.listen = "127.0.0.1:7100";
   add_node_options(command, options, "For gateways and other hosts");
+  command
+      .option("--join", &options.join, "Each controller's --listen, and then any gateway's --proxy")
+      .comma_separated()
+      .value_name("HOST:PORT,...")
+      .required();
   command.option("--data-dir", &options.data_dir, "For its log and snapshots, and nothing else")
       .value_name("DIR")
       .required();
@@ -20,9 +25,6 @@ void add_host(Command root) {
       "--mips", &options.mips,
       fmt::format("Budget for its guests' --mips: {} a core forbids overcommitting; 0 for none",
                   kMipsPerCore));
-  command.option(
-      "--etcd-backoff", &options.etcd_backoff,
-      "The longest wait after etcd timed out; give 1s for every 40 hosts, if that is more");
   command.option("--threads", &options.threads,
                  "Cores for guest code, which placement reserves; 0 for all, up to 8");
   command.flag("--unconfined", options.unconfined, "Do without seccomp and Landlock");

@@ -5,10 +5,6 @@ namespace tercet::cli {
 void add_node_options(Command command, node::NodeOptions& options, const std::string& listen) {
   command.option("--id", &options.id, "Its name, which no other node of the cluster has")
       .required();
-  command.option("--etcd", &options.etcd, "etcd's client URLs")
-      .comma_separated()
-      .value_name("URL,...")
-      .required();
   command.option("--listen", &options.listen, listen).value_name("HOST:PORT");
   command.option("--admin", &options.admin, "Its admin port; by default the one after --listen")
       .value_name("HOST:PORT");
@@ -23,6 +19,13 @@ void add_node_options(Command command, node::NodeOptions& options, const std::st
   command.flag("--no-tls", options.no_tls, "Take only the tokens from the credentials");
   command.flag("--insecure", options.insecure, "Allow unprotected traffic beyond loopback");
   command.flag("--allow-inject", options.allow_inject, "Obey `tercet inject`");
+}
+
+void add_etcd_option(Command command, node::NodeOptions& options) {
+  command.option("--etcd", &options.etcd, "etcd's client URLs")
+      .comma_separated()
+      .value_name("URL,...")
+      .required();
 }
 
 void add_record_option(Command command, node::NodeOptions& options) {

@@ -78,7 +78,10 @@ CommandLine for_node(const fs::path& folder, const Layout& layout, const Place& 
   line.add("id", place.id());
   line.add("listen", bound_address(settings, place.port));
   line.add("admin", bound_address(settings, place.admin_port));
-  for (const Place& member : layout.all("etcd")) line.add("etcd", etcd_url(settings, member.port));
+  if (place.role != "host") {
+    for (const Place& member : layout.all("etcd"))
+      line.add("etcd", etcd_url(settings, member.port));
+  }
   line.add("credentials", credentials.folder.string());
   line.add_if(settings.no_tls, "no-tls");
   line.add_if(settings.insecure, "insecure");
@@ -100,10 +103,15 @@ CommandLine for_node(const fs::path& folder, const Layout& layout, const Place& 
   if (place.role == "host") {
     line.add("data-dir", (folder / "hosts" / place.id()).string());
     line.add("slots", settings.slots);
-    if (const size_t seconds = layout.all("host").size() / 40; seconds > 3) {
-      line.add("etcd-backoff", seconds);
-    }
-  } else if (settings.client_tls) {
+    const auto join = [&](uint16_t port) {
+      line.add("join", net::HostPort{node::reachable_name(settings.bind), port}.address());
+    };
+    for (const Place& controller : layout.all("controller")) join(controller.port);
+    for (const Place& gateway : layout.all("gateway")) join(gateway.proxy_port);
+    return line;
+  }
+  line.add("proxy", bound_address(settings, place.proxy_port));
+  if (settings.client_tls) {
     line.add("tls-cert", credentials.tls_files().certificate.string());
     line.add("tls-key", credentials.tls_files().key.string());
   }
@@ -121,7 +129,7 @@ NodeIdentity identity_of(const ClusterSettings& settings, const Place& place) {
   const std::string machine = settings.machines > 1
                                   ? fmt::format("m{}", (place.number - 1) % settings.machines + 1)
                                   : node::this_machine();
-  return {role, place.id(), machine, role == Role::kHost ? settings.slots : 0};
+  return {role, place.id(), machine, {.slots = role == Role::kHost ? settings.slots : 0}};
 }
 
 std::string admin_url(const ClusterSettings& settings, const Place& place) {

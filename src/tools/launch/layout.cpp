@@ -38,7 +38,7 @@ Result<> Layout::grow_to(const Size& size, const std::filesystem::path& folder) 
   if (added.empty()) return {};
 
   std::set<uint16_t> ours;
-  for (const Place& place : places) ours.insert({place.port, place.admin_port});
+  for (const Place& place : places) ours.insert({place.port, place.admin_port, place.proxy_port});
   for (Place& place : added) {
     if (place.role != "gateway" || settings.port == 0) continue;
     const uint32_t port = settings.port + place.number - 1;
@@ -49,12 +49,14 @@ Result<> Layout::grow_to(const Size& size, const std::filesystem::path& folder) 
     ours.insert(port);
   }
 
-  const auto ports = reserve_ports(2 * added.size(), ours, folder);
+  const size_t gateways = std::ranges::count(added, "gateway", &Place::role);
+  const auto ports = reserve_ports(2 * added.size() + gateways, ours, folder);
   TERCET_TRY(ports);
   auto next = ports->begin();
   for (Place& place : added) {
     if (place.port == 0) place.port = *next++;
     place.admin_port = *next++;
+    if (place.role == "gateway") place.proxy_port = *next++;
     places.push_back(place);
   }
   return {};

@@ -46,9 +46,10 @@ struct Place {
   uint16_t port = 0;
   uint16_t admin_port = 0;  // For etcd, the one for its peers.
   std::string tenant;       // Of a dedicated gateway.
+  uint16_t proxy_port = 0;  // Of any gateway.
 
   std::string id() const { return role.front() + std::to_string(number); }
-  TERCET_FIELDS(role, number, port, admin_port, tenant)
+  TERCET_FIELDS(role, number, port, admin_port, tenant, proxy_port)
 };
 
 struct Layout {

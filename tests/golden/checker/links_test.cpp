@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/membership/messages.h"
+#include "cluster/membership/proxy_messages.h"
 #include "gateway/relay/messages.h"
 #include "golden/checker/listing.h"
 #include "protocol/core/frame.h"
@@ -75,6 +76,11 @@ TEST(Golden, TheMessagesToAController) {
 }
 TEST(Golden, TheMessagesFromAController) {
   check_each<cluster::FromController>("from_controller.hex", kControl);
+}
+
+TEST(Golden, TheCallsOfAHostToEtcd) {
+  check_each<cluster::ToProxy::Body>("to_proxy.hex", kControl);
+  check_each<cluster::FromProxy::Body>("from_proxy.hex", kControl);
 }
 
 TEST(Golden, TheMessagesBetweenGateways) {

@@ -40,6 +40,7 @@ struct Fabric::Connection : std::enable_shared_from_this<Connection> {
 
   Address address;
   PeerCheck expected;
+  const Machine* beyond = nullptr;
   End caller;
   End callee;
 };
@@ -119,7 +120,7 @@ void Fabric::carry(End& from) {
         std::max(from.outgoing.front().due, receiver ? receiver->paused_until() : 0ns);
     if (due > scheduler_.now()) return schedule(from, due);
     const bool handshake = from.outgoing.front().kind == Packet::Kind::kOpen;
-    if (!passes(*from.machine, *to.machine) || (handshake && !passes(*to.machine, *from.machine))) {
+    if (!is_open(from) || (handshake && !is_open(to))) {
       return stalled_.push_back(from.connection->share(from));
     }
 
@@ -192,6 +193,15 @@ bool Fabric::passes(const Machine& from, const Machine& to) {
   return to.powered && !from.cut_to.contains(&to);
 }
 
+bool Fabric::is_open(const End& from) {
+  if (!passes(*from.machine, *from.peer->machine)) return false;
+  const Connection& connection = *from.connection;
+  const Machine& caller = *connection.caller.machine;
+  if (!connection.beyond) return true;
+  return &from == &connection.caller ? passes(caller, *connection.beyond)
+                                     : passes(*connection.beyond, caller);
+}
+
 bool Fabric::passes(const std::string& from, const std::string& to) {
   return passes(machine(from), machine(to));
 }
@@ -242,6 +252,7 @@ std::unique_ptr<Link> FakeNetwork::connect(const Address& address, PeerCheck exp
   const auto connection = std::make_shared<Fabric::Connection>();
   connection->address = address;
   connection->expected = std::move(expected);
+  if (!beyond_.empty()) connection->beyond = &fabric_.machine(beyond_);
   connection->caller = {connection.get(), &connection->callee, &fabric_.machine(machine_), &loop_};
   connection->callee = {connection.get(), &connection->caller,
                         &fabric_.machine(address.substr(0, address.rfind(':')))};

@@ -61,6 +61,7 @@ class Fabric {
 
   Machine& machine(const std::string& name);
   static bool passes(const Machine& from, const Machine& to);
+  static bool is_open(const End& from);
   std::vector<std::shared_ptr<Connection>> connections();
   void send(End& from, Packet packet);
   void schedule(End& from, Instant when);
@@ -82,8 +83,9 @@ class Fabric {
 // One process's sockets.
 class FakeNetwork final : public Network {
  public:
-  FakeNetwork(Fabric& fabric, FakeLoop& loop, std::string machine)
-      : fabric_(fabric), loop_(loop), machine_(std::move(machine)) {}
+  // The links that it dials also suffer every cut between this machine and `beyond`.
+  FakeNetwork(Fabric& fabric, FakeLoop& loop, std::string machine, std::string beyond = {})
+      : fabric_(fabric), loop_(loop), machine_(std::move(machine)), beyond_(std::move(beyond)) {}
 
   // Only the port of `address` counts.
   Result<std::unique_ptr<Listener>> listen(const Address& address, OnAccept on_accept) override;
@@ -93,6 +95,7 @@ class FakeNetwork final : public Network {
   Fabric& fabric_;
   FakeLoop& loop_;
   std::string machine_;
+  std::string beyond_;
 };
 
 }  // namespace tercet::sim

@@ -81,6 +81,7 @@ void Printer::print_arrival(const HostId& to, const ToFollower& message) {
           [&](const Admit& admit) {
             say("sessions", admit.proposes ? "Admit" : "Admit: but do not propose");
           },
+          [&](const Supply& supply) { say("sessions", "Supply to " + supply.to.value); },
           [&](const Rewind&) { say("sessions", "Rewind"); },
           [&](const SwapNotice& notice) {
             say("sessions", fmt::format("SwapNotice: {} for {}", notice.learner, notice.leaver));

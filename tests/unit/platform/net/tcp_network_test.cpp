@@ -10,7 +10,7 @@ namespace {
 using testing::ElementsAre;
 
 NodeIdentity identity_of(const std::string& name) {
-  return {name.starts_with('h') ? Role::kHost : Role::kGateway, name, "m1", 7};
+  return {name.starts_with('h') ? Role::kHost : Role::kGateway, name, "m1", {7, 4096, 0, 2}};
 }
 
 TlsFiles certify(const test::TemporaryFolder& cluster, const std::string& name) {

@@ -1,0 +1,32 @@
+# One host is one host
+
+## The problem
+
+Every machine had the same kind of certificate, etcd took it, and each held the operator's token. So whoever broke out of the interpreter on one host could read every guest's
+secrets, rewrite placement, and speak for any node. [What a host may do](../docs/identity.md) describes the result.
+
+## Keeping hosts out of etcd
+
+Three designs were weighed. Only the last was built.
+
+| design | against it |
+| --- | --- |
+| etcd's own users and roles | They live in etcd, so a new, empty etcd would be open to all until somebody set them up, just when a rebuild needs it. Each placement would change a role. And a role limits keys, not values: a host could still claim a thousand slots. |
+| Controllers push everything over the heartbeats' link | A host finds that etcd has gone back by comparing linearizable listings, and enrols its disk with a conditional write. All of that would need a second design, and its proof. |
+| A proxy behind the `Store` interface | A host cannot start with no proxy. So gateways are proxies too, and without a gateway nothing serves anyway. |
+
+The proxy left the host's agent, its mirror and the rebuild unchanged. It also replaced the hosts' back-off, because it makes only eight calls at a time.
+
+One authority still serves for everything. A host's certificate just lacks the use `clientAuth`, which etcd demands and our links do not.
+
+## What failed on the way
+
+- **Seats learnt of a learner from etcd**, to know who may have a snapshot. The simulator's `etcd-lost` story failed in 11 of 26 seeds: seats that cannot hear etcd must still
+  supply a learner. Now the gateway names the receiver, with its order to rebuild. That also spares a failover three writes.
+- **Hosts moved to a new leader within 3 s**, at random, to spare it 600 handshakes during a failover. After a restore of etcd they then noticed one by one, restarted under a
+  working controller, and had their seats replaced. Now the spread is 8 ms for each host, and a controller that finds etcd restored tells its hosts before it restarts.
+
+## Believing a report of kept replicas
+
+One host's word can suspend a guest, and must: after a restore, it may be the only one that knows of a swap. Asking two hosts to agree would have weakened that. A check against
+etcd is impossible, since etcd is what has forgotten. So the controllers seal each replica config with a key that is not in etcd, and the host shows the seal.
