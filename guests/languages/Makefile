@@ -6,6 +6,7 @@ TESTS := $(ROOT)/tests/languages
 GUESTS := checkout-go ledger-go ledger-go-stock stock-go
 GUESTS += checkout-rust ledger-rust stock-rust
 GUESTS += ledger-sqlite
+GUESTS += ledger-hono javascript
 
 .PHONY: all always
 .DELETE_ON_ERROR:
@@ -48,3 +49,12 @@ $(OUT)/sqlite3.o: $(OUT)/sqlite3.c
 $(OUT)/ledger-sqlite.wasm: $(wildcard ledger-sqlite/*) ../common/json_reader.c $(OUT)/sqlite3.o
 	$(CLANG) -Wall -Wextra -Werror -funsigned-char -isystem $(OUT) -I.. -I$(ROOT)/sdk \
 	  $(filter-out %.h,$^) -Wl,--strip-debug -o $@
+
+# Both are built with the ledger's packages. The first also compiles QuickJS, so the second waits.
+ledger-hono/node_modules: ledger-hono/package-lock.json
+	cd ledger-hono && npm ci --no-audit --no-fund
+JS_BUILD := cd ledger-hono && node $(ROOT)/sdk/js/build.mjs
+$(OUT)/ledger-hono.wasm: ledger-hono/node_modules always
+	$(JS_BUILD) index.js $@
+$(OUT)/javascript.wasm: $(OUT)/ledger-hono.wasm
+	$(JS_BUILD) $(TESTS)/javascript/guest.js $@

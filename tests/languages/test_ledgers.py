@@ -69,3 +69,6 @@ class Ledgers(ClusterTest):
 
     def test_sqlite(self):
         self.check("ledger-sqlite")
+
+    def test_hono(self):
+        self.check("ledger-hono")

@@ -1,0 +1,23 @@
+# JavaScript
+
+Hono on QuickJS took 720,000 instructions for a request, through a bridge that was written by hand, and served 274 requests a second. The target was 1,000.
+
+## What was tried
+
+The figures are from `tercet run --profile`, for a transfer with a body of 508 bytes through `guests/languages/ledger-hono`. They include the clock's charges for cache misses.
+
+| step | instructions |
+| --- | --- |
+| Headers kept as Tercet's own lines and searched in C, `Headers` and streams made only on demand, an allocator with lists by size, and bytecode made at build time | 580,000 |
+| A table of the steps between shapes, a collection of young cycles after each event, a JSON parser, and the allocator inlined | 454,000 |
+| ASCII checked by words, `i++` without a call, no polling for interrupts, and a larger table of shapes | 398,000 |
+
+The last two rows replace functions inside QuickJS. None of its code may be in the project, so the build renames a function in a copy of its source, and appends ours. That ties us to one release of it, which the build checks.
+
+## What was wrong in the engine
+
+The only QuickJS whose source is in a package registry that we use is from 2021. Running the same cases in Node and in the guest found the third of these.
+
+- A class with a field named `get` or `set` does not parse, and Hono has both. The build mends that.
+- `toFixed` breaks ties by changing the processor's rounding, which WebAssembly cannot do. `(2.5).toFixed(0)` would have been 2, in software that formats money. `native/port.c` rounds the exact digits instead.
+- `JSON.parse` took escapes that are not JSON, such as `"\]"`. Our parser now checks each string and number.

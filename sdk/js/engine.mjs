@@ -1,0 +1,114 @@
+// Compiles QuickJS and native/ to WebAssembly, once for each user, and links programs with them.
+import { execFile } from "node:child_process";
+import { createHash } from "node:crypto";
+import fs from "node:fs";
+import os from "node:os";
+import path from "node:path";
+import { promisify } from "node:util";
+
+const QUICKJS_SOURCES = ["quickjs.c", "libregexp.c", "libunicode.c", "libbf.c", "cutils.c"];
+const TARGET = ["--target=wasm32-wasi", "-mbulk-memory", "-msign-ext", "-mnontrapping-fptoint"];
+// With a plain -O2, clang would also run wasm-opt wherever that happens to be installed.
+const COMPILE = ["-c", "-Xclang", "-O2", "-ftls-model=local-exec", "-funsigned-char", "-DNDEBUG"];
+const QUICKJS = ["-w", "-fwrapv", "-D_GNU_SOURCE", "-DCONFIG_BIGNUM", '-DCONFIG_VERSION="2021"'];
+const LINK = ["-Wl,--stack-first,-z,stack-size=1048576,--strip-debug"];
+
+async function clang(...options) {
+  try {
+    await promisify(execFile)(process.env.CLANG ?? "clang", [...TARGET, ...options]);
+  } catch (error) {
+    const packages = "clang, lld, wasi-libc and libclang-rt-14-dev-wasm32";
+    throw new Error(`${error.stderr || error.message}\nOn Debian, this needs ${packages}.`);
+  }
+}
+
+// This release takes a class's field that is named `get` or `set` for the start of an accessor.
+function mendParser(source) {
+  const endOfName = /(s->token\.val == '\(')(\) \{\s+is_non_reserved_ident = TRUE;)/g;
+  return source.replace(endOfName, "$1 || s->token.val == '=' || s->token.val == ';'$2");
+}
+
+// See tuning/tuning.h.
+function tune(source, sdk) {
+  const tuning = filesIn(sdk, "tuning").map((file) => fs.readFileSync(file, "utf8")).join("");
+  for (const [, name] of tuning.matchAll(/^REPLACES\((\w+)\)/gm)) {
+    const definition = new RegExp(`^(\\w[\\w *]*[ *])${name}(\\([^)]*\\))\\s*\\{`, "m");
+    if (!definition.test(source)) throw new Error(`This QuickJS has no ${name}: use qjsc 0.3.0`);
+    source = source.replace(definition, `$1${name}$2;\n$1stock_${name}$2 {`);
+  }
+  return `${source}\n#include ${JSON.stringify(path.join(sdk, "tuning/tuning.h"))}\n`;
+}
+
+const filesIn = (...folder) =>
+  fs.readdirSync(path.join(...folder)).sort().map((name) => path.join(...folder, name));
+const objectIn = (folder, source) => path.join(folder, `${path.parse(source).name}.o`);
+const objectsIn = (folder, except) =>
+  filesIn(folder).filter((file) => file.endsWith(".o") && path.basename(file) !== except);
+
+async function compileInto(folder, sdk, quickjs) {
+  const mended = path.join(folder, "quickjs.c");
+  const stock = fs.readFileSync(path.join(quickjs, "quickjs.c"), "utf8");
+  fs.writeFileSync(mended, tune(mendParser(stock), sdk));
+  const theirs = [mended, ...QUICKJS_SOURCES.slice(1).map((name) => path.join(quickjs, name))];
+  const compile = (options) => (source) =>
+    clang(...COMPILE, "-isystem", quickjs, ...options, source, "-o", objectIn(folder, source));
+  await Promise.all([
+    ...theirs.map(compile([...QUICKJS, "-include", path.join(sdk, "native/port.h")])),
+    ...filesIn(sdk, "native").filter((file) => file.endsWith(".c"))
+      .map(compile(["-Wall", "-Wextra", "-I", path.dirname(sdk)])),
+  ]);
+  const compiler = path.join(folder, "compiler.wasm");
+  await clang(...LINK, "-mexec-model=reactor", ...objectsIn(folder, "main.o"), "-o", compiler);
+}
+
+// Returns the folder of the results, which is named by all that they were made of.
+export async function buildEngine(sdk, quickjs) {
+  const ownFiles = [...filesIn(sdk, "native"), ...filesIn(sdk, "tuning")];
+  const hash = createHash("sha256");
+  const others = [path.join(sdk, "engine.mjs"), path.join(sdk, "../tercet.h"), path.join(quickjs, "quickjs.c")];
+  for (const file of [...ownFiles, ...others]) hash.update(fs.readFileSync(file));
+  const cache = path.join(process.env.XDG_CACHE_HOME || path.join(os.homedir(), ".cache"), "tercet");
+  const engine = path.join(cache, `quickjs-${hash.digest("hex").slice(0, 16)}`);
+  if (fs.existsSync(engine)) return engine;
+
+  console.error(`Compiling QuickJS into ${engine}. This is needed only once.`);
+  fs.mkdirSync(cache, { recursive: true });
+  const draft = fs.mkdtempSync(`${engine}-`);
+  try {
+    await compileInto(draft, sdk, quickjs);
+    // Another build may have been quicker.
+    if (!fs.existsSync(engine)) fs.renameSync(draft, engine);
+  } finally {
+    fs.rmSync(draft, { recursive: true, force: true });
+  }
+  return engine;
+}
+
+function toBytecode(engine, source) {
+  const module = new WebAssembly.Module(fs.readFileSync(path.join(engine, "compiler.wasm")));
+  // It has no use for a clock or a file, so each import may as well do nothing.
+  const imports = {};
+  for (const wanted of WebAssembly.Module.imports(module)) {
+    (imports[wanted.module] ??= {})[wanted.name] = () => 0;
+  }
+  const compiler = new WebAssembly.Instance(module, imports).exports;
+  const address = compiler.allocate(source.length);
+  new Uint8Array(compiler.memory.buffer).set(source, address);
+  const succeeded = compiler.compile(address, source.length);
+  const result = Buffer.from(compiler.memory.buffer, compiler.result_data(), compiler.result_size());
+  if (!succeeded) throw new Error(result.toString());
+  return result;
+}
+
+export async function linkGuest(engine, source, output) {
+  const bytecode = toBytecode(engine, source);
+  const scratch = fs.mkdtempSync(path.join(os.tmpdir(), "tercet-"));
+  try {
+    const program = path.join(scratch, "bytecode.c");
+    fs.writeFileSync(program, `const unsigned char kBytecode[] = {${bytecode.join()}};
+                               const unsigned long kBytecodeSize = sizeof kBytecode;`);
+    await clang(...LINK, program, ...objectsIn(engine, "compiler.o"), "-o", output);
+  } finally {
+    fs.rmSync(scratch, { recursive: true });
+  }
+}

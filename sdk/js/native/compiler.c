@@ -1,0 +1,27 @@
+// Turns a bundle into bytecode. build.mjs runs this in Node, so a guest need not parse at each
+// start.
+#include "runtime.h"
+
+#define EXPORT(name) __attribute__((export_name(#name)))
+
+static tercet_text result;
+
+EXPORT(allocate) char* allocate_source(size_t size) { return calloc(size + 1, 1); }
+EXPORT(result_data) const char* result_data(void) { return result.data; }
+EXPORT(result_size) size_t result_size(void) { return result.size; }
+
+// The result is the bytecode if this returns true, and otherwise the error.
+EXPORT(compile) bool compile(const char* source, size_t size) {
+  JSContext* js = JS_NewContext(JS_NewRuntime());
+  const JSValue program =
+      JS_Eval(js, source, size, "bundle.js", JS_EVAL_FLAG_STRICT | JS_EVAL_FLAG_COMPILE_ONLY);
+  if (!JS_IsException(program)) {
+    result.data = (const char*)JS_WriteObject(js, &result.size, program, JS_WRITE_OBJ_BYTECODE);
+    return true;
+  }
+  const JSValue global = JS_GetGlobalObject(js);
+  JS_SetPropertyStr(js, global, "error", JS_GetException(js));
+  const tercet_text describe = TERCET_TEXT("`${error}\n${error.stack}`");
+  result.data = JS_ToCStringLen(js, &result.size, JS_Eval(js, describe.data, describe.size, "", 0));
+  return false;
+}

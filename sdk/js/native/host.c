@@ -1,0 +1,88 @@
+// Tercet's own calls, as JavaScript functions. Times are in milliseconds.
+#include <stdio.h>
+#include <unistd.h>
+#include <wasi/api.h>
+#include <wasi/libc-environ.h>
+
+#include "runtime.h"
+
+// reply(request, status, lines, body): 0 or a tercet_error.
+NATIVE(reply) {
+  int64_t request;
+  int32_t status;
+  if (JS_ToInt64(js, &request, argv[0]) || JS_ToInt32(js, &status, argv[1])) return JS_EXCEPTION;
+  BORROWED lines = borrow_string(js, argv[2]);
+  BORROWED body = borrow_bytes(js, argv[3]);
+  if (!lines.text.data || !body.text.data) return JS_EXCEPTION;
+  return JS_NewInt32(js, tercet_reply(request, status, lines.text, body.text));
+}
+
+// call(method, url, lines, body, timeout): the call's id, or a tercet_error.
+NATIVE(call) {
+  int32_t timeout;
+  if (JS_ToInt32(js, &timeout, argv[4])) return JS_EXCEPTION;
+  BORROWED method = borrow_string(js, argv[0]);
+  BORROWED url = borrow_string(js, argv[1]);
+  BORROWED lines = borrow_string(js, argv[2]);
+  BORROWED body = borrow_bytes(js, argv[3]);
+  if (!method.text.data || !url.text.data || !lines.text.data || !body.text.data) {
+    return JS_EXCEPTION;
+  }
+  return JS_NewInt64(
+      js, tercet_call(method.text, url.text, lines.text, body.text, timeout * INT64_C(1000000)));
+}
+
+NATIVE(now) { return JS_NewFloat64(js, tercet_now() / 1e6); }
+
+// log(line)
+NATIVE(log_line) {
+  BORROWED line = borrow_string(js, argv[0]);
+  if (!line.text.data) return JS_EXCEPTION;
+  fwrite(line.text.data, 1, line.text.size, stdout);
+  fflush(stdout);
+  return JS_UNDEFINED;
+}
+
+// fillRandomly(buffer)
+NATIVE(fill_randomly) {
+  size_t size;
+  uint8_t* bytes = JS_GetArrayBuffer(js, &size, argv[0]);
+  if (!bytes) return JS_EXCEPTION;
+  if (__wasi_random_get(bytes, size) != 0) abort();
+  return JS_UNDEFINED;
+}
+
+// environment(): an array of "NAME=value".
+NATIVE(environment) {
+  const JSValue variables = JS_NewArray(js);
+  char** entries = __wasilibc_get_environ();
+  for (uint32_t i = 0; entries[i]; ++i) {
+    JS_SetPropertyUint32(js, variables, i, new_string(js, tercet_string(entries[i])));
+  }
+  return variables;
+}
+
+// exit(status)
+NATIVE(exit_with) {
+  int32_t status;
+  if (JS_ToInt32(js, &status, argv[0])) return JS_EXCEPTION;
+  _exit(status);
+}
+
+NATIVE(ask_to_save) {
+  (void)js;
+  tercet_ask_to_save();
+  return JS_UNDEFINED;
+}
+
+void define_host_functions(JSContext* js, JSValueConst native) {
+  static const JSCFunctionListEntry functions[] = {JS_CFUNC_DEF("reply", 4, reply),
+                                                   JS_CFUNC_DEF("call", 5, call),
+                                                   JS_CFUNC_DEF("now", 0, now),
+                                                   JS_CFUNC_DEF("log", 1, log_line),
+                                                   JS_CFUNC_DEF("fillRandomly", 1, fill_randomly),
+                                                   JS_CFUNC_DEF("environment", 0, environment),
+                                                   JS_CFUNC_DEF("exit", 1, exit_with),
+                                                   JS_CFUNC_DEF("askToSave", 0, ask_to_save)};
+  DEFINE_NATIVES(js, native, functions);
+}

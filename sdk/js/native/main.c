@@ -1,0 +1,120 @@
+// The guest's main loop. It runs the bundled program, and then gives each of Tercet's events to the
+// hook that web/serve.js has set for it. After each, all promises that can settle do.
+#include <math.h>
+#include <stdio.h>
+
+#include "runtime.h"
+
+// Made by build.mjs.
+extern const uint8_t kBytecode[];
+extern const size_t kBytecodeSize;
+
+// Low enough that deep recursion is an exception before it is a trap at Tercet's own limits.
+enum { kMostStack = 192 << 10 };
+
+static JSValue on_request, on_call_result, on_save, on_timer, on_rejection;
+static int64_t wake_at_ns = TERCET_FOREVER;
+
+// setHooks(onRequest, onCallResult, onSave, onTimer, onRejection)
+NATIVE(set_hooks) {
+  JSValue* hooks[] = {&on_request, &on_call_result, &on_save, &on_timer, &on_rejection};
+  for (size_t i = 0; i < sizeof hooks / sizeof hooks[0]; ++i) *hooks[i] = JS_DupValue(js, argv[i]);
+  return JS_UNDEFINED;
+}
+
+// wakeAt(time): when onTimer is next called, once.
+NATIVE(wake_at) {
+  double time;
+  if (JS_ToFloat64(js, &time, argv[0])) return JS_EXCEPTION;
+  wake_at_ns = (int64_t)ceil(time * 1e6) + 1;
+  return JS_UNDEFINED;
+}
+
+// The hooks catch what a handler throws, so this is for a program that fails to start.
+static _Noreturn void die_of_exception(JSContext* js) {
+  const JSValue error = JS_GetException(js);
+  const JSValue stack = JS_IsError(js, error) ? JS_GetPropertyStr(js, error, "stack") : JS_NULL;
+  fprintf(stderr, "Uncaught %s\n%s", JS_ToCString(js, error),
+          JS_IsString(stack) ? JS_ToCString(js, stack) : "");
+  exit(1);
+}
+
+static void finish_task(JSContext* js, JSValue result) {
+  if (JS_IsException(result)) die_of_exception(js);
+  JS_FreeValue(js, result);
+  JSContext* failed;
+  for (int ran; (ran = JS_ExecutePendingJob(JS_GetRuntime(js), &failed));) {
+    if (ran < 0) die_of_exception(failed);
+  }
+  collect_young_cycles(JS_GetRuntime(js));
+}
+
+static void call_hook(JSContext* js, JSValueConst hook, int count, JSValue* arguments) {
+  const JSValue result = JS_Call(js, hook, JS_UNDEFINED, count, arguments);
+  for (int i = 0; i < count; ++i) JS_FreeValue(js, arguments[i]);
+  finish_task(js, result);
+}
+
+static void track_rejection(JSContext* js, JSValueConst promise, JSValueConst reason,
+                            JS_BOOL is_handled, __attribute__((unused)) void* unused) {
+  JSValueConst arguments[] = {promise, reason, JS_NewBool(js, is_handled)};
+  JS_FreeValue(js, JS_Call(js, on_rejection, JS_UNDEFINED, 3, arguments));
+}
+
+static void dispatch(JSContext* js, const tercet_event* event) {
+  if (event->kind == TERCET_SAVE) {
+    call_hook(js, on_save, 0, NULL);
+    // The hook exits once it has saved. To wait for anything now would start the new program.
+    fputs("save() must not wait for a timer or a call. The upgrade is refused.\n", stderr);
+    exit(1);
+  }
+  const JSValue id = JS_NewInt64(js, event->id);
+  const JSValue lines = new_string(js, event->headers);
+  const JSValue body = new_buffer(js, event->body);
+  if (event->kind == TERCET_CALL_RESULT) {
+    return call_hook(js, on_call_result, 4,
+                     (JSValue[]){id, JS_NewInt32(js, event->status), lines, body});
+  }
+  call_hook(
+      js, on_request, 5,
+      (JSValue[]){id, new_string(js, event->method), new_string(js, event->target), lines, body});
+}
+
+static JSContext* start(const char* guest_name) {
+  JSRuntime* runtime = JS_NewRuntime();
+  JS_SetMaxStackSize(runtime, kMostStack);
+  JS_SetHostPromiseRejectionTracker(runtime, track_rejection, NULL);
+  JSContext* js = JS_NewContext(runtime);
+
+  static const JSCFunctionListEntry functions[] = {JS_CFUNC_DEF("setHooks", 5, set_hooks),
+                                                   JS_CFUNC_DEF("wakeAt", 1, wake_at)};
+  const JSValue native = JS_NewObject(js);
+  DEFINE_NATIVES(js, native, functions);
+  define_host_functions(js, native);
+  define_text_functions(js, native);
+  define_header_functions(js, native);
+  define_file_functions(js, native);
+  JS_SetPropertyStr(js, native, "guestName", JS_NewString(js, guest_name));
+  JS_SetPropertyStr(js, JS_GetGlobalObject(js), "tercetNative", native);
+
+  const JSValue program = JS_ReadObject(js, kBytecode, kBytecodeSize, JS_READ_OBJ_BYTECODE);
+  finish_task(js, JS_IsException(program) ? program : JS_EvalFunction(js, program));
+  return js;
+}
+
+int main(__attribute__((unused)) int argc, char** argv) {
+  JSContext* js = start(argv[0]);
+  // Timers and events take turns, so neither can starve the other.
+  for (tercet_event event;;) {
+    int64_t timeout = TERCET_FOREVER;
+    if (wake_at_ns != TERCET_FOREVER && wake_at_ns <= tercet_now()) {
+      wake_at_ns = TERCET_FOREVER;
+      call_hook(js, on_timer, 0, NULL);
+    }
+    if (wake_at_ns != TERCET_FOREVER) {
+      timeout = wake_at_ns - tercet_now();
+      if (timeout < 0) timeout = 0;
+    }
+    if (tercet_next(&event, timeout)) dispatch(js, &event);
+  }
+}

@@ -1,0 +1,89 @@
+// Strings to and from UTF-8, by the Encoding Standard. QuickJS's own conversions let surrogates by.
+#include "ascii.h"
+#include "runtime.h"
+
+static const char kReplacement[3] = {0xef, 0xbf, 0xbd};
+
+// How many bytes the character at `at` has, or, negated, how many one U+FFFD stands for.
+static int measure_character(const char* at, const char* end) {
+  const char lead = *at;
+  if (lead < 0x80) return 1;
+  if (lead < 0xc2 || lead > 0xf4) return -1;
+  const int length = lead < 0xe0 ? 2 : lead < 0xf0 ? 3 : 4;
+  char lowest = lead == 0xe0 ? 0xa0 : lead == 0xf0 ? 0x90 : 0x80;
+  char highest = lead == 0xed ? 0x9f : lead == 0xf4 ? 0x8f : 0xbf;
+  for (int taken = 1; taken < length; ++taken, lowest = 0x80, highest = 0xbf) {
+    if (at + taken == end || at[taken] < lowest || at[taken] > highest) return -taken;
+  }
+  return length;
+}
+
+static bool is_utf8(tercet_text text) {
+  const char* end = text.data + text.size;
+  int length = 1;
+  for (const char* at = text.data + ascii_prefix(text.data, text.size); at < end && length > 0;
+       at += length) {
+    length = measure_character(at, end);
+  }
+  return length > 0;
+}
+
+JSValue new_string(JSContext* js, tercet_text text) {
+  if (is_utf8(text)) return JS_NewStringLen(js, text.data, text.size);
+  char* mended = js_malloc(js, text.size * sizeof kReplacement);
+  size_t size = 0;
+  for (const char *at = text.data, *end = at + text.size; at < end;) {
+    const int length = measure_character(at, end);
+    const tercet_text character =
+        length > 0 ? tercet_text_of(at, length) : tercet_text_of(kReplacement, sizeof kReplacement);
+    memcpy(mended + size, character.data, character.size);
+    size += character.size;
+    at += abs(length);
+  }
+  const JSValue string = JS_NewStringLen(js, mended, size);
+  js_free(js, mended);
+  return string;
+}
+
+Borrowed borrow_string(JSContext* js, JSValueConst value) {
+  tercet_text text;
+  text.data = JS_ToCStringLen(js, &text.size, value);
+  // Only a string of ASCII is lent without a copy, so writing here harms none.
+  for (size_t at = ascii_prefix(text.data, text.size); at < text.size; ++at) {
+    const bool is_lone_surrogate = text.data[at] == 0xed && text.data[at + 1] >= 0xa0;
+    if (is_lone_surrogate) memcpy((char*)text.data + at, kReplacement, sizeof kReplacement);
+  }
+  return (Borrowed){js, text};
+}
+
+Borrowed borrow_bytes(JSContext* js, JSValueConst value) {
+  if (JS_IsNull(value)) return (Borrowed){NULL, TERCET_TEXT("")};
+  if (!JS_IsObject(value)) return borrow_string(js, value);
+  tercet_text bytes;
+  bytes.data = (const char*)JS_GetArrayBuffer(js, &bytes.size, value);
+  return (Borrowed){NULL, bytes};
+}
+
+// encode(string or buffer): a new ArrayBuffer.
+NATIVE(encode) {
+  BORROWED bytes = borrow_bytes(js, argv[0]);
+  return bytes.text.data ? new_buffer(js, bytes.text) : JS_EXCEPTION;
+}
+
+// decode(string or buffer, isFatal, keepsByteOrderMark)
+NATIVE(decode) {
+  BORROWED bytes = borrow_bytes(js, argv[0]);
+  tercet_text text = bytes.text;
+  if (!text.data) return JS_EXCEPTION;
+  if (JS_ToBool(js, argv[1]) && !is_utf8(text)) return JS_ThrowTypeError(js, "This is not UTF-8");
+  if (text.size >= 3 && memcmp(text.data, "\xef\xbb\xbf", 3) == 0 && !JS_ToBool(js, argv[2])) {
+    text = tercet_text_of(text.data + 3, text.size - 3);
+  }
+  return new_string(js, text);
+}
+
+void define_text_functions(JSContext* js, JSValueConst native) {
+  static const JSCFunctionListEntry functions[] = {JS_CFUNC_DEF("encode", 1, encode),
+                                                   JS_CFUNC_DEF("decode", 3, decode)};
+  DEFINE_NATIVES(js, native, functions);
+}

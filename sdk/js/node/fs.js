@@ -1,0 +1,64 @@
+// Node's functions on whole files, for the guest's /data. Where Node gives a Buffer, these give a
+// Uint8Array. Text is always UTF-8.
+import { copyOf, isBytes, native } from "../web/native.js";
+
+const contentOf = (data) => (isBytes(data) ? copyOf(data) : `${data}`);
+
+export function readFileSync(path, options) {
+  const encoding = typeof options === "string" ? options : options?.encoding;
+  if (!encoding) return new Uint8Array(native.readFile(path));
+  if (!/^utf-?8$/i.test(encoding)) throw new RangeError(`Only UTF-8 is read, and not ${encoding}`);
+  return native.decode(native.readFile(path), false, true);
+}
+
+export function writeFileSync(path, data, options) {
+  const { flag = "w", encoding = "utf8" } = typeof options === "string" ? { encoding: options } : { ...options };
+  if (!/^[wa]$/.test(flag) || !/^utf-?8$/i.test(encoding)) {
+    throw new RangeError("Only UTF-8 is written, and only with the flags w and a");
+  }
+  (flag === "a" ? native.appendFile : native.writeFile)(path, contentOf(data));
+}
+
+export function appendFileSync(path, data, options) {
+  writeFileSync(path, data, { ...(typeof options === "string" ? { encoding: options } : options), flag: "a" });
+}
+
+export function statSync(path) {
+  const { size, isFolder } = native.describeFile(path);
+  return { size, isFile: () => !isFolder, isDirectory: () => isFolder };
+}
+
+export function existsSync(path) {
+  try {
+    return Boolean(statSync(path));
+  } catch {
+    return false;
+  }
+}
+
+export function readdirSync(path) {
+  return native.listFolder(path).filter((name) => name !== "." && name !== "..").sort();
+}
+
+export function mkdirSync(path, { recursive = false } = {}) {
+  if (recursive) {
+    if (existsSync(path) && statSync(path).isDirectory()) return;
+    const parent = path.replace(/\/+[^/]+\/*$/, "");
+    if (parent && parent !== path) mkdirSync(parent, { recursive });
+  }
+  native.makeFolder(path);
+}
+
+export function rmSync(path, { force = false, recursive = false } = {}) {
+  if (force && !existsSync(path)) return;
+  if (!recursive || statSync(path).isFile()) return unlinkSync(path);
+  for (const name of readdirSync(path)) rmSync(`${path}/${name}`, { recursive });
+  rmdirSync(path);
+}
+
+export const { rename: renameSync, removeFolder: rmdirSync, unlink: unlinkSync } = native;
+
+export default {
+  appendFileSync, existsSync, mkdirSync, readdirSync, readFileSync, renameSync, rmdirSync, rmSync,
+  statSync, unlinkSync, writeFileSync,
+};

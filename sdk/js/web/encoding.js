@@ -1,0 +1,88 @@
+// Text as bytes: UTF-8, base 64, and the percent signs of URLs.
+import { DOMException } from "./events.js";
+import { copyOf, native } from "./native.js";
+
+export class TextEncoder {
+  encoding = "utf-8";
+
+  encode(text = "") {
+    return new Uint8Array(native.encode(String(text)));
+  }
+}
+
+// How many bytes at the end begin a character that they do not finish.
+function unfinished(bytes) {
+  for (let count = 1; count <= Math.min(3, bytes.length); count++) {
+    const byte = bytes[bytes.length - count];
+    if (byte < 0x80) break;
+    if (byte >= 0xc0) return count < (byte < 0xe0 ? 2 : byte < 0xf0 ? 3 : 4) ? count : 0;
+  }
+  return 0;
+}
+
+export class TextDecoder {
+  encoding = "utf-8";
+  #held = [];
+  #hasBegun = false;
+
+  constructor(label = "utf-8", { fatal = false, ignoreBOM = false } = {}) {
+    if (!/^utf-?8$/i.test(label)) throw new RangeError(`Only UTF-8 is decoded, and not ${label}`);
+    Object.assign(this, { fatal, ignoreBOM });
+  }
+
+  decode(input = new ArrayBuffer(0), { stream = false } = {}) {
+    const bytes = new Uint8Array(this.#held.length + input.byteLength);
+    bytes.set(this.#held);
+    bytes.set(new Uint8Array(copyOf(input)), this.#held.length);
+    const end = bytes.length - (stream ? unfinished(bytes) : 0);
+    const keepsMark = this.ignoreBOM || this.#hasBegun;
+    this.#held = bytes.slice(end);
+    this.#hasBegun = stream && (this.#hasBegun || end > 0);
+    return native.decode(bytes.buffer.slice(0, end), this.fatal, keepsMark);
+  }
+}
+
+const DIGITS = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
+
+// Reads `text` as digits of one width in bits, and writes digits of another. Returns the rest too.
+function regroup(text, valueOf, width, digitOf, newWidth) {
+  let [result, bits, count] = ["", 0, 0];
+  for (const character of text) {
+    const value = valueOf(character);
+    if (value >> width) throw new DOMException("Invalid character", "InvalidCharacterError");
+    bits = (bits << width) | value;
+    for (count += width; count >= newWidth; bits &= (1 << count) - 1) {
+      result += digitOf(bits >> (count -= newWidth));
+    }
+  }
+  return { result, bits, count };
+}
+
+export function btoa(text) {
+  const { result, bits, count } = regroup(`${text}`, (c) => c.charCodeAt(0), 8, (n) => DIGITS[n], 6);
+  return count ? result + DIGITS[bits << (6 - count)] + "=".repeat(3 - count / 2) : result;
+}
+
+export function atob(text) {
+  text = `${text}`.replace(/[\t\n\f\r ]/g, "");
+  if (text.length % 4 === 0) text = text.replace(/==?$/, "");
+  if (text.length % 4 === 1) throw new DOMException("Invalid length", "InvalidCharacterError");
+  return regroup(text, (c) => DIGITS.indexOf(c), 6, String.fromCharCode, 8).result;
+}
+
+export const toHex = (byte) => byte.toString(16).padStart(2, "0");
+
+// `unsafe` is a global pattern that matches runs of characters.
+export function percentEncode(text, unsafe) {
+  return text.replace(unsafe, (run) =>
+    Array.from(new Uint8Array(native.encode(run)), (byte) => `%${toHex(byte).toUpperCase()}`).join(""),
+  );
+}
+
+export function percentDecode(text) {
+  if (!text.includes("%")) return text;
+  return text.replace(/(%[0-9a-f]{2})+/gi, (run) => {
+    const bytes = Uint8Array.from(run.split("%").slice(1), (digits) => parseInt(digits, 16));
+    return native.decode(bytes.buffer, false, true);
+  });
+}

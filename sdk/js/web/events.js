@@ -1,0 +1,95 @@
+// Events, as far as abort signals need them.
+import { reportError } from "./console.js";
+import { setTimeout } from "./timers.js";
+
+export class DOMException extends Error {
+  constructor(message = "", name = "Error") {
+    super(message);
+    this.name = name;
+  }
+}
+
+export class Event {
+  constructor(type) {
+    this.type = type;
+    this.target = null;
+  }
+}
+
+export class EventTarget {
+  #listeners = [];
+
+  addEventListener(type, callback, options) {
+    if (!this.#find(type, callback)) this.#listeners.push({ type, callback, once: options?.once });
+  }
+
+  removeEventListener(type, callback) {
+    const found = this.#find(type, callback);
+    this.#listeners = this.#listeners.filter((listener) => listener !== found);
+  }
+
+  dispatchEvent(event) {
+    event.target = this;
+    for (const { type, callback, once } of [...this.#listeners]) {
+      if (type !== event.type || !this.#find(type, callback)) continue;
+      if (once) this.removeEventListener(type, callback);
+      try {
+        if (callback.handleEvent) callback.handleEvent(event);
+        else callback.call(this, event);
+      } catch (error) {
+        reportError(error);
+      }
+    }
+    return true;
+  }
+
+  #find(type, callback) {
+    return this.#listeners.find((other) => other.type === type && other.callback === callback);
+  }
+}
+
+function abort(signal, reason = new DOMException("This operation was aborted", "AbortError")) {
+  if (!signal.aborted) {
+    Object.assign(signal, { aborted: true, reason });
+    signal.addEventListener("abort", (event) => signal.onabort?.(event));
+    signal.dispatchEvent(new Event("abort"));
+  }
+  return signal;
+}
+
+export class AbortSignal extends EventTarget {
+  aborted = false;
+  reason;
+  onabort = null;
+
+  static abort(reason) {
+    return abort(new AbortSignal(), reason);
+  }
+
+  static timeout(delay) {
+    const signal = new AbortSignal();
+    setTimeout(() => abort(signal, new DOMException("The time is up", "TimeoutError")), delay);
+    return signal;
+  }
+
+  static any(signals) {
+    const signal = new AbortSignal();
+    for (const source of signals) {
+      if (source.aborted) return abort(signal, source.reason);
+      source.addEventListener("abort", () => abort(signal, source.reason));
+    }
+    return signal;
+  }
+
+  throwIfAborted() {
+    if (this.aborted) throw this.reason;
+  }
+}
+
+export class AbortController {
+  signal = new AbortSignal();
+
+  abort(reason) {
+    abort(this.signal, reason);
+  }
+}

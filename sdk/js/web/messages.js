@@ -1,0 +1,207 @@
+// The Fetch Standard's Request and Response.
+//
+// Every request passes through here, and QuickJS pays for each object and property that it makes.
+// So a message holds one record, and makes its Headers, stream and signal only when asked.
+import { AbortController } from "./events.js";
+import { headersOf, linesOf } from "./headers.js";
+import { copyOf, internal, isBytes, native } from "./native.js";
+import { drain, ReadableStream, streamOf } from "./streams.js";
+import { URLSearchParams } from "./search_params.js";
+import { URL } from "./url.js";
+
+const { decode, encode, headerValue } = native;
+
+const TEXT = "text/plain;charset=UTF-8";
+const FORM = "application/x-www-form-urlencoded;charset=UTF-8";
+const USED = Symbol("used");
+
+function withType(lines, type) {
+  return headerValue(lines, "content-type") === null ? `${lines}content-type: ${type}\r\n` : lines;
+}
+
+// `headers` is lines or a Headers. `content` is null, a string, an ArrayBuffer, a stream or USED.
+function recordOf(lines, body) {
+  if (typeof body === "string") return { headers: withType(lines, TEXT), content: body };
+  if (body === null || body === undefined) return { headers: lines, content: null };
+  if (isBytes(body)) return { headers: lines, content: copyOf(body) };
+  if (body instanceof ReadableStream) return { headers: lines, content: body };
+  const type = body instanceof URLSearchParams ? FORM : TEXT;
+  return { headers: withType(lines, type), content: String(body) };
+}
+
+export function linesIn(message) {
+  const { headers } = message[internal];
+  return typeof headers === "string" ? headers : headers[internal];
+}
+
+// Uses the body up. Gives null, a string, an ArrayBuffer, or a promise of an ArrayBuffer.
+export function takeContent(message) {
+  const record = message[internal];
+  const { content } = record;
+  if (content === null) return null;
+  if (content === USED) throw new TypeError("The body has already been read");
+  record.content = USED;
+  return content instanceof ReadableStream ? drain(content) : content;
+}
+
+function read(message, convert) {
+  try {
+    const content = takeContent(message);
+    return content instanceof Promise ? content.then(convert) : Promise.resolve(convert(content));
+  } catch (error) {
+    return Promise.reject(error);
+  }
+}
+
+function copyOfRecord(message) {
+  const record = message[internal];
+  let { content } = record;
+  if (content === USED) throw new TypeError("The body has already been read");
+  if (content instanceof ReadableStream) [record.content, content] = content.tee();
+  return { ...record, headers: linesIn(message), content };
+}
+
+const parseJson = (content) => JSON.parse(decode(content));
+
+class Body {
+  get headers() {
+    const record = this[internal];
+    if (typeof record.headers === "string") record.headers = headersOf(record.headers);
+    return record.headers;
+  }
+
+  get body() {
+    const record = this[internal];
+    if (record.content === USED) return streamOf(new ArrayBuffer(0));
+    if (record.content !== null && !(record.content instanceof ReadableStream)) {
+      record.content = streamOf(encode(record.content));
+    }
+    return record.content;
+  }
+
+  get bodyUsed() {
+    const { content } = this[internal];
+    return content === USED || content?.locked === true;
+  }
+
+  text() {
+    return read(this, decode);
+  }
+
+  json() {
+    return read(this, parseJson);
+  }
+
+  arrayBuffer() {
+    return read(this, encode);
+  }
+
+  bytes() {
+    return read(this, (content) => new Uint8Array(encode(content)));
+  }
+}
+
+function messageOf(kind, record) {
+  const message = Object.create(kind.prototype);
+  message[internal] = record;
+  return message;
+}
+
+// These two are for what Tercet delivers, which has been checked already.
+export const requestOf = (record) => messageOf(Request, record);
+export const responseOf = (record) => messageOf(Response, record);
+
+export class Request extends Body {
+  constructor(input, { method, headers, body, signal, redirect } = {}) {
+    super();
+    const base = input instanceof Request ? input[internal] : { url: new URL(input).href };
+    method = String(method ?? base.method ?? "GET");
+    if (/^(delete|get|head|options|post|put)$/i.test(method)) method = method.toUpperCase();
+    const lines = headers === undefined && input instanceof Request ? linesIn(input) : linesOf(headers);
+    const record = recordOf(lines, body);
+    if (record.content === null && input instanceof Request) {
+      if (base.content === USED) throw new TypeError("The body has already been read");
+      record.content = base.content;
+      if (base.content !== null) base.content = USED;
+    }
+    if (record.content !== null && (method === "GET" || method === "HEAD")) {
+      throw new TypeError(`A ${method} request cannot have a body`);
+    }
+    signal ??= base.signal;
+    redirect ??= base.redirect;
+    this[internal] = { ...record, method, url: base.url, signal, redirect };
+  }
+
+  get method() {
+    return this[internal].method;
+  }
+
+  get url() {
+    return this[internal].url;
+  }
+
+  get redirect() {
+    return this[internal].redirect ?? "follow";
+  }
+
+  get signal() {
+    return (this[internal].signal ??= new AbortController().signal);
+  }
+
+  clone() {
+    return requestOf(copyOfRecord(this));
+  }
+}
+
+export const allowsBody = (status) => status !== 204 && status !== 205 && status !== 304;
+
+export class Response extends Body {
+  constructor(body, init) {
+    super();
+    const record = (this[internal] = recordOf(linesOf(init?.headers), body));
+    const status = (record.status = init?.status === undefined ? 200 : init.status | 0);
+    if (status < 200 || status > 599) throw new RangeError("A status is from 200 to 599");
+    if (status !== 200 && record.content !== null && !allowsBody(status)) {
+      throw new TypeError(`A response with status ${status} cannot have a body`);
+    }
+    if (init?.statusText) record.statusText = String(init.statusText);
+  }
+
+  static json(data, init) {
+    const text = JSON.stringify(data);
+    if (text === undefined) throw new TypeError("This value cannot be JSON");
+    const headers = headersOf(withType(linesOf(init?.headers), "application/json"));
+    return new Response(text, { status: init?.status, statusText: init?.statusText, headers });
+  }
+
+  static redirect(url, status = 302) {
+    if (!REDIRECTS.includes(status)) throw new RangeError(`${status} is not a redirect's status`);
+    return new Response(null, { status, headers: { location: new URL(url).href } });
+  }
+
+  get status() {
+    return this[internal].status;
+  }
+
+  get statusText() {
+    return this[internal].statusText ?? "";
+  }
+
+  get ok() {
+    return this[internal].status < 300;
+  }
+
+  get url() {
+    return this[internal].url ?? "";
+  }
+
+  get redirected() {
+    return this[internal].redirected ?? false;
+  }
+
+  clone() {
+    return responseOf(copyOfRecord(this));
+  }
+}
+
+export const REDIRECTS = [301, 302, 303, 307, 308];

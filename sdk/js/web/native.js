@@ -1,0 +1,29 @@
+// The functions of ../native, which the program itself is not meant to see.
+export const native = globalThis.tercetNative;
+delete globalThis.tercetNative;
+
+// Parts of an object that only this runtime's other files reach for.
+export const internal = Symbol("internal");
+
+// The bytes of an ArrayBuffer or of a view, copied.
+export function copyOf(bytes) {
+  if (bytes instanceof ArrayBuffer) return bytes.slice(0);
+  return bytes.buffer.slice(bytes.byteOffset, bytes.byteOffset + bytes.byteLength);
+}
+
+export const isBytes = (value) => value instanceof ArrayBuffer || ArrayBuffer.isView(value);
+
+const REFUSALS = {
+  "-2": "its status is not from 200 to 599, or allows no body",
+  "-3": "a header is malformed, or is not for a guest to set",
+  "-4": "it has over 1 MiB of body or 16 KiB of headers",
+  "-5": "its method or URL is not valid",
+  "-6": "256 calls, or 4 MiB of them, are still unanswered",
+};
+
+export const BAD_HEADERS = -3;
+
+// `code` is a tercet_error.
+export function refusal(what, code) {
+  return new TypeError(`Tercet refused the ${what}: ${REFUSALS[code] ?? "it is no longer open"}`);
+}

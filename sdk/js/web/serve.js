@@ -1,0 +1,82 @@
+// Joins a program's default export to the main loop in native/main.c.
+import { env } from "./globals.js";
+
+import { reportError } from "./console.js";
+import { onCallResult } from "./fetch.js";
+import { linesIn, requestOf, Response, takeContent } from "./messages.js";
+import { BAD_HEADERS, native, refusal } from "./native.js";
+import { onTimer, setTimeout } from "./timers.js";
+
+const origin = `http://${native.guestName}`;
+// A guest lives on after it has replied, so a promise needs nothing to keep it going.
+const context = { waitUntil() {}, passThroughOnException() {} };
+let handler;
+
+function fail(id, error) {
+  reportError(error);
+  native.reply(id, 500, "Content-Type: text/plain\r\n", "Internal Server Error\n");
+}
+
+function send(id, response, content) {
+  const lines = linesIn(response);
+  let outcome = native.reply(id, response.status, lines, content);
+  if (outcome === BAD_HEADERS) {
+    const allowed = native.withoutHeader(native.withoutReservedHeaders(lines), "idempotency-key");
+    outcome = native.reply(id, response.status, allowed, content);
+  }
+  if (outcome < 0) fail(id, refusal("response", outcome));
+}
+
+function respond(id, response) {
+  try {
+    if (!(response instanceof Response)) throw new TypeError("fetch() must return a Response");
+    const content = takeContent(response);
+    if (!(content instanceof Promise)) return send(id, response, content);
+    content.then((bytes) => send(id, response, bytes), (error) => fail(id, error));
+  } catch (error) {
+    fail(id, error);
+  }
+}
+
+function onRequest(id, method, target, headers, body) {
+  const content = body.byteLength === 0 || method === "GET" || method === "HEAD" ? null : body;
+  try {
+    const result = handler.fetch(requestOf({ headers, content, method, url: origin + target }), env, context);
+    if (typeof result?.then !== "function") return respond(id, result);
+    result.then((response) => respond(id, response), (error) => fail(id, error));
+  } catch (error) {
+    fail(id, error);
+  }
+}
+
+async function onSave() {
+  try {
+    await handler.save(env);
+    native.exit(0);
+  } catch (error) {
+    reportError(error);
+    native.exit(1);
+  }
+}
+
+// A promise may be rejected before its handler is attached, so the verdict waits for a timer.
+const unhandled = new Map();
+
+function reportUnhandled() {
+  unhandled.forEach(reportError);
+  unhandled.clear();
+}
+
+function onRejection(promise, reason, isHandled) {
+  if (isHandled) return unhandled.delete(promise);
+  if (unhandled.size === 0) setTimeout(reportUnhandled);
+  unhandled.set(promise, reason);
+}
+
+native.setHooks(onRequest, onCallResult, onSave, onTimer, onRejection);
+
+export function serve(program) {
+  if (typeof program?.fetch !== "function") throw new TypeError("The default export has no fetch()");
+  handler = program;
+  if (handler.save) native.askToSave();
+}

@@ -1,0 +1,103 @@
+// Does what each path names, for test_javascript.py.
+import fs from "node:fs";
+import { readFile } from "node:fs/promises";
+
+import { run } from "./standard.js";
+
+const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+const recurse = (depth) => 1 + recurse(depth + 1);
+
+function codeOf(action) {
+  try {
+    return action();
+  } catch (error) {
+    return error.code ?? error.message;
+  }
+}
+
+let count = fs.existsSync("/data/count") ? Number(fs.readFileSync("/data/count", "utf8")) : 0;
+let ticks = 0;
+let saving = "well";
+
+const paths = {
+  standard: async (_, query) => Response.json(await run(query.get("case"))),
+  count: () => Response.json(++count),
+  env: (_, __, env) => Response.json([env.SETTING, process.env.SETTING]),
+  uuid: () => Response.json(crypto.randomUUID()),
+
+  // Its headers include those that no guest may set.
+  echo(request) {
+    const response = new Response(request.body, { status: 201, headers: request.headers });
+    response.headers.set("Content-Length", "1");
+    response.headers.set("X-Seen", `${request.method} ${request.url}`);
+    return response;
+  },
+
+  async sleep(_, query) {
+    const before = performance.now();
+    await sleep(query.get("ms"));
+    return Response.json(performance.now() - before);
+  },
+
+  startTicking: () => Response.json(setInterval(() => ticks++, 1)),
+  ticks: () => Response.json(ticks),
+
+  async call(request, query) {
+    const signal = query.has("ms") ? AbortSignal.timeout(query.get("ms")) : undefined;
+    try {
+      return await fetch(query.get("url"), { method: "POST", body: await request.text(), signal });
+    } catch (error) {
+      return Response.json(error.name, { status: 502 });
+    }
+  },
+
+  async files() {
+    fs.mkdirSync("/data/a/b", { recursive: true });
+    fs.writeFileSync("/data/a/b/draft", "é");
+    fs.appendFileSync("/data/a/b/draft", new Uint8Array([33]));
+    fs.renameSync("/data/a/b/draft", "/data/a/note");
+    const seen = [await readFile("/data/a/note", "utf8"), fs.statSync("/data/a/note").size, fs.readdirSync("/data/a")];
+    const errors = [() => fs.readFileSync("/data/no"), () => fs.rmdirSync("/data/a"), () => fs.readFileSync("/data/a"),
+      () => fs.writeFileSync("/data/a/large", new Uint8Array(3 << 20))].map(codeOf);
+    fs.rmSync("/data/a", { recursive: true });
+    return Response.json([seen, errors, fs.existsSync("/data/a")]);
+  },
+
+  throw: () => JSON.parse("thrown at once"),
+  reject: () => sleep(1).then(() => Promise.reject(new Error("rejected later"))),
+  nothing() {},
+  huge: () => new Response(new Uint8Array(2 << 20)),
+  recurse: () => Response.json(recurse(0)),
+
+  stray() {
+    Promise.reject(new Error("nobody waits for this"));
+    return new Response();
+  },
+
+  exhaust() {
+    for (const hoard = [count++]; ; ) hoard.push(new Uint8Array(1 << 20));
+  },
+
+  // Cycles that die young, and cycles that have outlived an event first.
+  async litter(_, query) {
+    const cycle = { ballast: new Uint8Array(1 << 20) };
+    cycle.self = cycle;
+    if (query.has("late")) await sleep(0);
+    return Response.json(cycle.ballast.length);
+  },
+
+  saving: (_, query) => Response.json((saving = query.get("how"))),
+};
+
+export default {
+  fetch(request, env) {
+    const url = new URL(request.url);
+    return paths[url.pathname.slice(1)](request, url.searchParams, env);
+  },
+
+  async save() {
+    await fs.writeFileSync("/data/count", `${count}`);
+    if (saving === "throwing") throw new Error("not now");
+    if (saving === "waiting") await sleep(1);
+  },
+};

@@ -1,0 +1,231 @@
+// Uses of the web's APIs and of the language, whose results must be the same here as in Node.
+
+// The same numbers in both, with no floating point.
+let state = 1;
+const below = (limit) => ((state = (Math.imul(state, 1103515245) + 12345) >>> 0) >>> 8) % limit;
+const anyOf = (choices) => choices[below(choices.length)];
+const times = (count, make) => Array.from({ length: count }, (_, index) => make(index));
+const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
+async function outcomeOf(action) {
+  try {
+    return await action();
+  } catch (error) {
+    return `throws ${error.name}`;
+  }
+}
+const outcomes = async (...actions) => Promise.all(actions.map(outcomeOf));
+const each = (inputs, action) => Promise.all(inputs.map(async (input) => [input, await outcomeOf(() => action(input))]));
+
+const URL_PARTS = ["href", "origin", "protocol", "username", "password", "host", "hostname", "port", "pathname", "search", "hash"];
+const partsOf = (url) => URL_PARTS.map((part) => url[part]);
+const URLS = [
+  "HTTP://Example.COM:80", "https://a:b@c:8443/d/./e/../f?g=h i#j k", "https://u@x:443/%2e%2E/é?é='#`", "http://[::1]:81/",
+  "http://a/b/..", "http://a//b//", "http:\\\\a\\b", " http://a/\tb ", "http://a:65536/", "http://a b/", "http://", "http://a:/?#",
+  "http://a@b@c/", "mailto:someone@example.com?subject=hi", "postgres://u:p@db:5432/ledger", "urn:isbn:1", "/no/base", "",
+];
+const REFERENCES = ["", "g", "./g", "g/", "/g", "//g", "?y", "g?y#s", "#s", ".", "..", "../..", "../../../g", "http:g", "https:g", "g:h"];
+
+function randomJson(depth) {
+  const scalars = ["0", "7", "-3", "-0", "123456789", "1234567890", "1.5", "2e3", "true", "false", "null", '""', '"plain text of some length"',
+    '"é€😀"', '"a\\"b\\\\"', '"\\u0041\\n"'];
+  const keys = ['"a"', '"amount"', '"amouNt"', '"0"', '"17"', '""', '"é"', '"\\u0061"', '"__proto__"', `"k${below(900)}"`];
+  const kind = depth > 3 ? 0 : below(3);
+  if (kind === 0) return anyOf(scalars);
+  const items = times(below(5), () => (kind === 1 ? "" : `${anyOf(keys)}${anyOf([":", " : "])}`) + randomJson(depth + 1));
+  return kind === 1 ? `[${items.join(",")}]` : `{${items.join(anyOf([",", ",\n\t"]))}}`;
+}
+
+function damaged(text) {
+  const at = below(text.length);
+  return text.slice(0, at) + anyOf(["", ",", "]", "}", '"', ":", "x", "\0", "\\", "0", ".", "-", "e", "'", "\n", "\v"]) + text.slice(at + below(2));
+}
+
+function streamOf(...texts) {
+  return new ReadableStream({
+    async pull(controller) {
+      await sleep(1);
+      if (texts.length) controller.enqueue(new TextEncoder().encode(texts.shift()));
+      else controller.close();
+    },
+  });
+}
+
+export const cases = {
+  urls: () => each(URLS, (text) => partsOf(new URL(text))),
+
+  references: () => each(REFERENCES, (text) => new URL(text, "http://a/b/c/d;p?q#f").href),
+
+  urlSetters: () =>
+    each(
+      [["protocol", "https"], ["protocol", "x"], ["username", "a@b"], ["password", ":"], ["host", "B:1"], ["host", "b"], ["hostname", "c"],
+        ["port", "80"], ["port", 99], ["pathname", "x y/../z?"], ["search", "?a=#"], ["search", ""], ["hash", "#h"], ["href", "ws://z/?k=v"]],
+      ([part, value]) => {
+        const url = new URL("http://a:8080/p?q=1#f");
+        const { searchParams } = url;
+        url[part] = value;
+        return [url.href, [...searchParams]];
+      },
+    ),
+
+  searchParams() {
+    const url = new URL("http://a/?b=2&a=x+y%20z&b=%E2%82%AC&c&d=%zz%ff&e=1=2");
+    const { searchParams } = url;
+    const read = [[...searchParams], searchParams.get("b"), searchParams.getAll("b"), searchParams.get("no"), searchParams.has("b", "3")];
+    searchParams.set("b", "&=+~*é");
+    searchParams.append("a", 1);
+    searchParams.delete("c");
+    searchParams.sort();
+    return [read, url.href, `${new URLSearchParams({ a: 1, "b c": null })}`, new URLSearchParams([["k", "v"]]).size];
+  },
+
+  headers() {
+    const headers = new Headers({ "X-B": " 1 ", "x-a": 2 });
+    headers.append("x-b", "3");
+    for (const cookie of ["a=1", "b=2"]) headers.append("Set-Cookie", cookie);
+    headers.set("X-Empty", "");
+    const copy = new Headers(headers);
+    copy.delete("X-A");
+    copy.set("x-B", "4");
+    return outcomes(
+      () => [[...headers], [...copy.keys()], headers.get("X-B"), headers.get("x-empty"), copy.has("x-a"), headers.getSetCookie()],
+      () => headers.set("a b", "1"),
+      () => headers.append("a", "1\r\nInjected: 1"),
+      () => headers.get(""),
+      () => new Headers([["a"]]),
+    );
+  },
+
+  responses: () =>
+    outcomes(
+      ...[undefined, "é", new Uint8Array([0, 104, 105, 0]).subarray(1, 3), new URLSearchParams("a=b"), 5, streamOf("x", "y")].map(
+        (body) => async () => {
+          const response = new Response(body);
+          return [response.status, [...response.headers], response.body === null, await response.clone().text(), await response.text(), response.bodyUsed];
+        },
+      ),
+      async () => {
+        const response = Response.json({ a: 1 }, { status: 402, statusText: "Pay", headers: { "X-A": "1" } });
+        const copy = new Response(response.body, response);
+        return [copy.ok, copy.status, copy.statusText, [...copy.headers], await copy.json()];
+      },
+      async () => {
+        const response = new Response("once");
+        await response.arrayBuffer();
+        return response.text();
+      },
+      () => new Response("{").json(),
+      () => new Response("x", { status: 204 }),
+      () => new Response("", { status: 99 }),
+      () => [...Response.redirect("http://a/b", 307).headers],
+      () => new Response(new ReadableStream({ pull: () => Promise.reject(new RangeError()) })).text(),
+    ),
+
+  requests: () =>
+    outcomes(
+      async () => {
+        const first = new Request("http://A/b c", { method: "post", body: "x", headers: { a: "1" } });
+        const second = new Request(first, { method: "PUT" });
+        return [first.url, first.method, first.bodyUsed, second.method, [...second.headers], await second.text()];
+      },
+      () => new Request("http://a", { body: "x" }),
+      () => new Request("/relative"),
+    ),
+
+  utf8: () =>
+    each(times(300, () => times(below(7), () => anyOf([0x41, 0x80, 0xbf, 0xc0, 0xc3, 0xe0, 0xa0, 0xed, 0x9f, 0xef, 0xbb, 0xf0, 0x90, 0xf4]))), (bytes) => {
+      const pieces = new TextDecoder();
+      const streamed = bytes.map((byte) => pieces.decode(new Uint8Array([byte]), { stream: true })).join("") + pieces.decode();
+      return outcomes(() => new TextDecoder().decode(new Uint8Array(bytes)), () => streamed,
+        () => new TextDecoder("utf-8", { fatal: true }).decode(new Uint8Array(bytes)));
+    }),
+
+  encoding: () => each(["", "ascii of more than eight", "é€😀", "\ud800x\udc00"], (text) => [...new TextEncoder().encode(text)]),
+
+  base64: () => each(["", "a", "ab", "abc", "\xff\0\xfe1", "€", "YQ==", "YQ", " Y W I=", "YQ=", "Y"], (text) => outcomes(() => btoa(text), () => atob(text))),
+
+  json: () => each(times(3000, () => (below(3) ? randomJson(0) : damaged(`[${randomJson(1)}]`))), (text) => JSON.stringify(JSON.parse(text))),
+
+  deepJson: () => JSON.stringify(JSON.parse(`${"[".repeat(100)}1${"]".repeat(100)}`)),
+
+  numbers: () =>
+    each([0.5, 1.5, 2.5, -2.5, 9.5, 0.125, -0.375, 1.005, 1.45, 99.995, 1234.5, 0.1 + 0.2, 1e21, -(2 ** 31), 2 ** 31 - 1, 2 ** 53], (number) => {
+      let [up, down] = [number, number];
+      return [`${number}`, number.toFixed(0), number.toFixed(2), number.toPrecision(1), number.toPrecision(4), up++, up, down--, down];
+    }),
+
+  bigIntegers: () => [`${2n ** 100n / 7n}`, `${BigInt.asIntN(64, 2n ** 63n)}`],
+
+  // Objects that share the steps between their shapes must stay apart.
+  shapes() {
+    const objects = times(400, () => ({}));
+    for (let step = 0; step < 8000; step++) {
+      const [object, name] = [anyOf(objects), `p${below(step % 2 ? 5 : 90)}`];
+      const action = below(40);
+      if (action === 0) delete object[name];
+      else if (action === 1) Object.defineProperty(object, name, { enumerable: false, configurable: true, writable: true });
+      else if (action === 2) Object.setPrototypeOf(object, { inherited: step });
+      else object[name] = step;
+    }
+    return objects.map((object) => [JSON.stringify(object), object.inherited ?? null]);
+  },
+
+  // Cycles are collected after every timer. Those that an old object still refers to must survive.
+  async cycles() {
+    const kept = times(20, () => ({ number: -1 }));
+    const notes = new WeakMap();
+    for (let round = 0; round < 300; round++) {
+      const node = { number: round, other: anyOf(kept), list: [round] };
+      node.self = () => node;
+      notes.set(node, { node });
+      if (below(2)) kept[below(kept.length)] = node;
+      if (below(2)) anyOf(kept).other = node;
+      await sleep(0);
+    }
+    return kept.map((node) => [node.self?.().list, node.other?.other?.number, notes.get(node)?.node.number]);
+  },
+
+  async order() {
+    const seen = [];
+    for (const delay of [90, 30, 60, 30]) setTimeout((index) => seen.push([delay, index]), delay, seen.push("set"));
+    clearTimeout(setTimeout(() => seen.push("cleared"), 45));
+    setTimeout(() => queueMicrotask(() => seen.push("its microtask")), 60);
+    setTimeout(() => seen.push("the next timer"), 60);
+    queueMicrotask(() => seen.push("microtask"));
+    await sleep(120);
+    await new Promise((resolve) => {
+      const interval = setInterval(() => seen.push("tick") > 14 && resolve(clearInterval(interval)), 1);
+    });
+    await sleep(10);
+    return seen;
+  },
+
+  async signals() {
+    const controller = new AbortController();
+    const any = AbortSignal.any([controller.signal]);
+    const heard = [];
+    any.addEventListener("abort", (event) => heard.push(event.type));
+    controller.abort();
+    controller.abort("again");
+    const timeout = AbortSignal.timeout(1);
+    await sleep(30);
+    return [heard, any.reason.name, timeout.reason.name];
+  },
+
+  newerLanguage() {
+    class Odd {
+      get;
+      set = 1;
+      #secret = 2;
+      static made;
+      static { Odd.made = true; }
+      static has = (object) => #secret in object;
+    }
+    return [new Odd(), Odd.made, Odd.has(new Odd()), Odd.has({}), [1, 2].at(-1), "ab".at(0), [1, 2, 3].findLast((n) => n < 3), Object.hasOwn({}, "toString")];
+  },
+};
+
+export function run(name) {
+  state = 1;
+  return cases[name]();
+}

@@ -1,0 +1,99 @@
+"""The JavaScript runtime: beside Node for what is standard, and on a cluster for the rest."""
+
+import concurrent.futures
+import json
+import os
+import pathlib
+import subprocess
+import uuid
+
+from harness import BUILD, ClusterTest, Outside, fresh_key, request, wait_until
+
+SOURCES = pathlib.Path(__file__).parent / "javascript"
+
+
+class JavaScript(ClusterTest):
+    SHARED = {"hosts": 3}
+    maxDiff = 2000
+
+    def setUp(self):
+        self.outside = self.enterContext(Outside(is_held=lambda path, *_: path == "/held"))
+        self.url = self.cluster.report(
+            "deploy", "app", BUILD / "languages/javascript.wasm", "--memory-mib=24", "--data-mib=2",
+            "--env=SETTING=a=b", "--allow-call", self.outside.origin)["url"]
+        self.addCleanup(self.cluster.run, "stop", "app")
+
+    def get(self, path):
+        return request("GET", self.url + path)
+
+    def await_log(self, text):
+        wait_until(f"the log says {text}", lambda: text in self.cluster.run("logs", "app").stdout)
+
+    def test_what_is_standard_gives_the_same_as_in_node(self):
+        in_node = json.loads(subprocess.check_output(["node", SOURCES / "in_node.js"]))
+        self.assertGreater(len(in_node), 15)
+        for case, expected in in_node.items():
+            with self.subTest(case):
+                self.assertEqual(self.get(f"/standard?case={case}").json, expected)
+
+    def test_a_request_and_its_reply_arrive_whole(self):
+        for size in (0, 100, 1 << 20):
+            body = os.urandom(size)
+            reply = request("PUT", self.url + "/echo?a=b", body, {"X-Sent": "yes", **fresh_key()})
+            self.assertEqual((reply.status, reply.headers["X-Seen"], reply.headers["X-Sent"]),
+                             (201, "PUT http://app/echo?a=b", "yes"))
+            self.assertEqual(reply.body, body)
+
+    def test_it_has_its_environment_and_randomness(self):
+        self.assertEqual(self.get("/env").json, ["a=b", "a=b"])
+        drawn = {uuid.UUID(self.get("/uuid").json) for _ in range(3)}
+        self.assertEqual([each.version for each in drawn], [4, 4, 4])
+
+    def test_timers_keep_virtual_time_while_other_requests_are_served(self):
+        self.get("/startTicking")
+        delays = range(400, 0, -20)
+        with concurrent.futures.ThreadPoolExecutor(len(delays)) as pool:
+            slept = list(pool.map(lambda ms: self.get(f"/sleep?ms={ms}").json, delays))
+        for delay, span in zip(delays, slept):
+            self.assertTrue(delay <= span < delay + 100, (delay, span))
+        self.assertGreater(self.get("/ticks").json, 100)
+
+    def test_a_call_is_answered_abandoned_or_refused(self):
+        def call(url, more=""):
+            reply = request("POST", f"{self.url}/call?url={url}{more}", "{}")
+            return reply.status, reply.body
+        self.assertEqual(call(self.outside.origin + "/held", "&ms=50"), (502, b'"TimeoutError"'))
+        self.assertEqual(call(self.outside.origin + "/ask")[0], 200)
+        self.assertEqual(call("http://127.0.0.1:1/"), (502, b'"TypeError"'))
+
+    def test_files_work_as_in_node(self):
+        self.assertEqual(self.get("/files").json,
+                         [["é!", 3, ["b", "note"]], ["ENOENT", "ENOTEMPTY", "EISDIR", "ENOSPC"], False])
+
+    def test_a_handler_that_fails_costs_its_request_and_says_why(self):
+        for path, said in (("/throw", "SyntaxError"), ("/reject", "rejected later"), ("/huge", "over 1 MiB"),
+                           ("/nothing", "must return a Response"), ("/recurse", "stack overflow")):
+            self.assertEqual(self.get(path).body, b"Internal Server Error\n")
+            self.await_log(said)
+        self.assertEqual(self.get("/stray").status, 200)
+        self.await_log("nobody waits for this")
+
+    def test_a_request_that_uses_up_the_memory_is_undone(self):
+        self.assertEqual(self.get("/count").json, 1)
+        self.assertProblem(self.get("/exhaust"), 500)
+        self.assertEqual(self.get("/count").json, 2)
+        self.await_log("--memory-mib")
+
+    def test_cycles_are_freed(self):
+        for path in ("/litter", "/litter?late"):
+            self.assertEqual({self.get(path).status for _ in range(50)}, {200})
+
+    def test_an_upgrade_stands_only_if_save_has_finished(self):
+        self.get("/count")
+        for how in ("throwing", "waiting"):
+            self.get(f"/saving?how={how}")
+            self.assertRefused(self.cluster.run("upgrade", "app", check=False), "was not upgraded")
+        self.get("/saving?how=well")
+        self.assertEqual(self.get("/count").json, 2)
+        self.cluster.run("upgrade", "app", "--env=SETTING=c")
+        self.assertEqual((self.get("/count").json, self.get("/env").json), (3, ["c", "c"]))
