@@ -39,3 +39,18 @@ function(tercet_unit_test name)
   add_dependencies(tests ${name}_test)
   add_test(NAME unit.${name} COMMAND ${name}_test)
 endfunction()
+
+# tercet_embed(TARGET FOLDER PATTERN...) writes files.inc for that target. It has {"path", "text"},
+# for each file below FOLDER that matches a pattern.
+function(tercet_embed target folder)
+  list(TRANSFORM ARGN PREPEND ${folder}/ OUTPUT_VARIABLE patterns)
+  file(GLOB_RECURSE files RELATIVE ${folder} CONFIGURE_DEPENDS ${patterns})
+  list(FILTER files EXCLUDE REGEX "(^|/)(node_modules|target)/")
+  foreach(file ${files})
+    set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${folder}/${file})
+    file(READ ${folder}/${file} contents)
+    string(APPEND entries "{\"${file}\", R\"asset(${contents})asset\"},\n")
+  endforeach()
+  file(CONFIGURE OUTPUT files.inc CONTENT "@entries@" @ONLY)
+  target_include_directories(${target} PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+endfunction()

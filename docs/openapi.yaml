@@ -212,6 +212,19 @@ paths:
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/LogEntry"}}}}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/guests/{guest}/usage:
+    parameters: [$ref: "#/components/parameters/guest"]
+    get:
+      summary: A guest's answers by status and by second, and its use of its clock.
+      operationId: getUsage
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "200":
+          description: Since it came to its gateway.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Usage"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/guests/{guest}/decisions:
     parameters: [$ref: "#/components/parameters/guest"]
     get:
@@ -340,8 +353,18 @@ paths:
 
   /v1/tenants/{tenant}/quota:
     parameters: [{name: tenant, in: path, required: true, schema: {type: string}}]
+    get:
+      summary: What a tenant may have, and has. A tenant may ask only for its own, and may write "-" for its name.
+      operationId: getQuota
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "200":
+          description: One line for each kind of limit.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/QuotaLine"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
     put:
-      summary: Set how many guests a tenant may run at once, which is its number of shares of slips.
+      summary: Change a tenant's quota. What is left out stays.
       operationId: setQuota
       tags: [controller]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/QuotaChange"}}}}
@@ -590,6 +613,18 @@ paths:
         "200":
           description: Oldest first.
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/LogEntry"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/hosted/{id}/usage:
+    parameters: [{name: id, in: path, required: true, schema: {type: integer}}]
+    get:
+      summary: The usage of a guest of this gateway, for controllers to relay.
+      operationId: getHostedUsage
+      tags: [gateway]
+      responses:
+        "200":
+          description: Since it came to this gateway.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Usage"}}}
         default: {$ref: "#/components/responses/Refusal"}
 
   /v1/hosted/{id}/snapshot:
@@ -904,8 +939,52 @@ components:
 
     QuotaChange:
       type: object
+      required: []
       properties:
-        max_guests: {type: integer, maximum: 10000}
+        max_guests: {type: integer, maximum: 10000, description: It is also the number of its shares of slips.}
+        max_mips: {type: integer}
+        max_memory_mib: {type: integer}
+        max_data_mib: {type: integer}
+        max_module_mib: {type: integer}
+        max_guest_mips: {type: integer}
+        max_guest_memory_mib: {type: integer}
+        max_guest_data_mib: {type: integer}
+        max_guest_rate_limit: {type: integer}
+        max_guest_bandwidth_mib: {type: integer}
+        max_guest_key_limit: {type: integer}
+        max_deployments: {type: integer, description: "Deployments, upgrades and restores in a minute."}
+
+    QuotaLine:
+      type: object
+      properties:
+        flag: {type: string, description: "Of `tercet token`."}
+        what: {type: string}
+        used: {type: [integer, "null"], description: "By all its guests, or by the one that has most. Null for a rate."}
+        most: {type: integer}
+
+    Usage:
+      type: object
+      properties:
+        mips: {type: integer}
+        instructions: {type: integer, description: From the guest's start to its latest reply.}
+        answers:
+          type: array
+          items:
+            type: object
+            properties:
+              status: {type: integer}
+              by_guest: {type: boolean, description: Or else the gateway answered for it.}
+              count: {type: integer}
+        seconds:
+          type: array
+          description: The last 60 whole seconds at most, oldest first.
+          items:
+            type: object
+            properties:
+              answers: {type: integer}
+              client_errors: {type: integer}
+              server_errors: {type: integer}
+              instructions: {type: integer}
 
     Replica:
       type: object

@@ -29,7 +29,7 @@ class Tenant:
     def __init__(self, cluster, name):
         self.cluster, self.name = cluster, name
         file = cluster.folder / f"{name}.json"
-        cluster.run("token", name, "--out", file)
+        cluster.run("token", name, "--out", file, "--max-deployments=100000")
         self.token = json.loads(file.read_text())["token"]
         self.leader = cluster.nodes[cluster.leader()]["admin_url"]
 

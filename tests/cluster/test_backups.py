@@ -73,14 +73,14 @@ class Backups(ClusterTest):
 
         def as_tenant(*arguments):
             return tercet(*arguments, "--cluster", file, check=False)
-        self.deploy("theirs", "probe", "--tenant=another", "--memory-mib=200", "--timing=none")
+        self.deploy("theirs", "probe", "--tenant=another", "--memory-mib=600", "--timing=none")
         self.deploy("own", "probe", "--tenant=acme")
         self.assertRefused(as_tenant("backup", "theirs", path), "no guest named")
-        self.assertRefused(as_tenant("restore", "copy", self.back_up("theirs")), "operator")
+        self.assertRefused(as_tenant("restore", "own-copy", self.back_up("theirs")), "operator")
         self.assertIn("Backed up", as_tenant("backup", "own", path).stdout)
         self.cluster.run("stop", "own")
         self.assertIn("is serving", as_tenant("restore", "own", path).stdout)
-        self.assertEqual(self.restore("copy", path)["tenant"], "acme")
+        self.assertEqual(self.restore("own-copy", path)["tenant"], "acme")
 
     def test_a_guest_that_is_held_is_backed_up_and_can_be_mended_after_a_restore(self):
         request("POST", self.deploy("held", "mortal") + "/trap")

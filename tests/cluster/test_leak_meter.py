@@ -9,7 +9,9 @@ from harness import ClusterTest, request, tercet, wait_until, wasm
 
 
 class LeakMeter(ClusterTest):
-    SHARED = {"hosts": 3, "gateways": 2}
+    def setUp(self):
+        """A cluster for each test, since one tenant may not take a name that another has had."""
+        self.start(hosts=3, gateways=2)
 
     def admit(self, tenant, *flags):
         """Returns a function that runs a command as that tenant."""

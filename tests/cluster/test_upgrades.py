@@ -54,7 +54,7 @@ class Upgrades(ClusterTest):
         self.deploy("theirs", "probe", "--tenant=another", "--timing=none")
         url = self.deploy("own", "probe", "--tenant=acme")
         self.assertRefused(upgrade("theirs"), "no guest named")
-        self.assertRefused(upgrade("own", "--memory-mib=129"), "operator")
+        self.assertRefused(upgrade("own", "--memory-mib=513"), "operator")
         self.assertRefused(upgrade("own", "--allow-call=http://localhost:1"), "operator")
         self.assertIn("is upgraded", upgrade("own", "--caller-token=secret").stdout)
         wait_until("callers need the token", lambda: request("GET", url).status == 401)

@@ -124,7 +124,8 @@ class Description(ClusterTest):
         self.call("getGuest", 404, guest="none")
         self.call("findLeader", 204)
         for name in ("getLogs", "getDecisions", "getHostedLogs", "getHostedDecisions",
-                     "getDeadlines", "getHostedDeadlines", "getEtcdCounters", "getTargets"):
+                     "getDeadlines", "getHostedDeadlines", "getEtcdCounters", "getTargets",
+                     "getUsage", "getHostedUsage"):
             wait_until(f"{name} lists something",
                        lambda: self.call(name, 200, guest="shop", id=guest["id"]).json)
         self.call("getPage", 200, file="index.html")
@@ -172,6 +173,7 @@ class Description(ClusterTest):
         self.call("noteRotation", 204, {"subject": "authority", "detail": "step 1"})
         self.call("getBooks", 200)
         self.assertTrue(self.call("getActions", 200, who="tenant", page="for-ann.0").json)
+        self.call("getQuota", 200, tenant="bob")
         self.call("revokeToken", 204, tenant="bob")
         self.call("forceRecovery", 409, guest="shop")
         self.call("upgradeGuest", 200, {"env": ["VERSION=2"]}, guest="shop")

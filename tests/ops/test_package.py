@@ -40,6 +40,11 @@ class Package(unittest.TestCase):
         run(tercet, "bench", "--cluster", cluster / "cluster.json", "--guests=1", "--rate=100",
             "--warmup=0", "--duration=500ms", cwd="/")
 
+    def test_its_program_makes_a_project_that_builds(self):
+        run(self.root / "usr/bin/tercet", "new", self.folder / "shop", cwd="/")
+        run("make", "-C", self.folder / "shop")
+        self.assertTrue((self.folder / "shop/shop.wasm").exists())
+
     def test_systemd_finds_no_fault_with_its_units(self):
         # systemd looks for programs only in the system's own folders.
         units = shutil.copytree(self.root / "usr/lib/systemd/system", self.folder / "units")

@@ -1,10 +1,11 @@
-"""`tercet run`, from outside."""
+"""`tercet run` and `tercet new`, from outside."""
 
 import http.server
 import json
 import pathlib
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 import unittest
@@ -81,6 +82,31 @@ class Run(unittest.TestCase):
         _, url = self.serve("checkout", *options)
         self.assertEqual(ask(url + "/charge", {"card": 1, "amount": 99})[0], 502)
 
+    def profile_of(self, guest, *options):
+        process, url = self.serve(guest, "--profile", "--json", *options)
+        clocks = [ask(url + "/miss/20000")[1]["spent_ns"] for _ in range(20)]
+        process.terminate()
+        return json.load(process.stdout), clocks
+
+    def test_the_profile_names_where_the_clock_went_and_does_not_move_it(self):
+        profile, spans = self.profile_of("spy", "--env", "CYCLE_MIB=4", "--seed", "1")
+        _, url = self.serve("spy", "--env", "CYCLE_MIB=4", "--seed", "1")
+        for span in spans:
+            self.assertAlmostEqual(ask(url + "/miss/20000")[1]["spent_ns"], span, delta=span / 100)
+        self.assertEqual(profile["requests"], 20)
+        self.assertAlmostEqual(profile["instructions"] / 0.832, sum(spans), delta=sum(spans) / 20)
+        self.assertAlmostEqual(sum(function["own"] for function in profile["functions"]),
+                               profile["instructions"], delta=5000)
+
+    def test_the_profile_tells_a_function_from_those_that_it_calls(self):
+        command_line = [BUILD / "tercet", "run", BUILD / "tests/tenant/thirds.wasm", "--port", "0",
+                        "--profile", "--json"]
+        printed = subprocess.run(command_line, capture_output=True, text=True, check=True).stdout
+        profile = json.loads(printed.partition("\n")[2])
+        shares = {function["name"]: [round(function[part] / profile["instructions"], 1) for part in ("own", "total")]
+                  for function in profile["functions"]}
+        self.assertEqual((shares["leaf"], shares["branch"]), ([0.7, 0.7], [0.3, 1]))
+
     def test_a_guest_that_never_waits_leaves_it_responsive(self):
         process, url = self.serve("spinner")
         self.assertEqual(ask(url + "s/")[0], 404)
@@ -93,6 +119,17 @@ class Run(unittest.TestCase):
         self.assertEqual(result.returncode, 1)
         self.assertIn("ACCOUNTS is not", result.stdout)
         self.assertIn("exited with status 1", result.stderr)
+
+
+class New(unittest.TestCase):
+    def test_it_overwrites_nothing_and_takes_only_a_guests_name(self):
+        folder = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))
+        (folder / "shop").mkdir()
+        (folder / "shop/main.c").write_text("mine")
+        for name, complaint in (("shop", "exists already"), ("my shop", "name must be")):
+            done = subprocess.run([BUILD / "tercet", "new", folder / name], capture_output=True, text=True)
+            self.assertIn(complaint, done.stderr)
+        self.assertEqual([path.read_text() for path in folder.glob("*/*")], ["mine"])
 
 
 if __name__ == "__main__":

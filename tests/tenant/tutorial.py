@@ -1,5 +1,7 @@
 """Runs the `sh` blocks of docs/tutorial.md in one shell, as a reader would.
 
+Usage: tutorial.py FOLDER_OF_TERCET LANGUAGE
+
 The lines of a `text` block must appear, in order, in the output of the block before it.
 """
 
@@ -13,6 +15,7 @@ import subprocess
 import sys
 import tempfile
 
+PAGE = pathlib.Path(__file__).resolve().parents[2] / "docs/tutorial.md"
 SEPARATOR = "--- end of block ---"
 
 
@@ -28,17 +31,15 @@ def read_steps(page):
     return [(commands, expected.splitlines()) for commands, expected in blocks]
 
 
-def run_script(script, source, build):
+def run_script(script, build):
     with tempfile.TemporaryDirectory() as scratch, tempfile.TemporaryFile("w+") as output:
-        clone = pathlib.Path(scratch)
-        (clone / "build").symlink_to(build)
-        (clone / "sdk").symlink_to(source / "sdk")
-        shell = subprocess.Popen(["bash", "-ec", script], cwd=clone, stdout=output,
-                                 env={**os.environ, "TMPDIR": scratch}, start_new_session=True)
+        environment = {**os.environ, "TMPDIR": scratch, "PATH": f"{build}:{os.environ['PATH']}"}
+        shell = subprocess.Popen(["bash", "-ec", script], cwd=scratch, stdin=subprocess.DEVNULL,
+                                 stdout=output, env=environment, start_new_session=True)
         try:
-            status = shell.wait(timeout=150)
+            status = shell.wait(timeout=600)
         finally:
-            for cluster in clone.glob("tmp.*/cluster"):
+            for cluster in pathlib.Path(scratch).glob("tmp.*/cluster"):
                 subprocess.run([build / "tercet", "down", "--dir", cluster], capture_output=True)
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(shell.pid, signal.SIGKILL)
@@ -46,12 +47,14 @@ def run_script(script, source, build):
         return status, output.read()
 
 
-def main(source, build):
-    page = (source / "docs/tutorial.md").read_text().replace("8080", str(free_port()))
+def main(build, language):
+    page = PAGE.read_text().replace("8080", str(free_port()))
+    page = page.replace("--language c\n", f"--language {language}\n")
+    assert f"--language {language}\n" in page
     steps = read_steps(page)
     assert len(steps) == page.count("```sh") > 0
     script = "".join(f"{commands}echo '{SEPARATOR}'\n" for commands, _ in steps)
-    status, output = run_script(script, source, build)
+    status, output = run_script(script, build)
     print(output)
     if status != 0:
         sys.exit(f"This failed:\n{steps[output.count(SEPARATOR)][0]}")
@@ -63,4 +66,4 @@ def main(source, build):
 
 
 if __name__ == "__main__":
-    main(*(pathlib.Path(folder).resolve() for folder in sys.argv[1:]))
+    main(pathlib.Path(sys.argv[1]).resolve(), sys.argv[2])

@@ -132,12 +132,6 @@ struct Sample {
   TERCET_FIELDS(one_in)
 };
 
-struct Quota {
-  uint32_t max_guests = 0;
-
-  TERCET_FIELDS(max_guests)
-};
-
 struct Token {
   std::string token;
 

@@ -28,6 +28,17 @@ LogEntry view(const Output& log) {
   return {log.id, nanoseconds(log.at), std::string(log.payload.view())};
 }
 
+UsageView view(const Usage& usage) {
+  UsageView shown{usage.mips, usage.instructions};
+  for (const auto& [status, by_guest, count] : usage.answers) {
+    shown.answers.push_back({status, by_guest, count});
+  }
+  for (const auto& [answers, client_errors, server_errors, instructions] : usage.seconds) {
+    shown.seconds.push_back({answers, client_errors, server_errors, instructions});
+  }
+  return shown;
+}
+
 DecisionView view(const trace::Decided& decided) {
   DecisionView decision{decided.batch.index, nanoseconds(decided.anchor),
                         nanoseconds(decided.time)};

@@ -5,15 +5,18 @@
 #include <vector>
 
 #include "cluster/api/status.h"
+#include "cluster/api/usage.h"
 #include "common/model/assignment.h"
 #include "common/model/trace.h"
 #include "common/model/trial_deadlines.h"
+#include "common/model/usage.h"
 
 namespace tercet::api {
 
 std::string name_of(GuestState state);
 
 LogEntry view(const Output& log);
+UsageView view(const Usage& usage);
 DecisionView view(const trace::Decided& decided);
 DeadlineTrialsView view(const DeadlineTrials& trials);
 

@@ -56,6 +56,8 @@ TERCET_RECORD(TenantRecord)
 TERCET_RECORD(SharesRecord)
 TERCET_RECORD(BookRecord)
 TERCET_RECORD(ActionRecord)
+TERCET_RECORD(QuotaRecord)
+TERCET_RECORD(HeldNameRecord)
 #undef TERCET_RECORD
 
 std::string GatewayRecord::host_name() const {

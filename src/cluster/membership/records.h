@@ -9,6 +9,7 @@
 #include "common/base/result.h"
 #include "common/model/action.h"
 #include "common/model/assignment.h"
+#include "common/model/quota.h"
 #include "common/model/replica_config.h"
 #include "common/model/spec.h"
 
@@ -136,10 +137,18 @@ struct ActionRecord {
 // A tenant has one share of slips for each guest that it may run. See
 // controller/core/slip_shares.h.
 struct SharesRecord {
-  std::optional<uint32_t> max_guests;  // Empty for the default.
-  std::vector<Duration> debts;         // What its free shares owed when this was written.
+  std::vector<Duration> debts;  // What its free shares owed when this was written.
 
-  TERCET_FIELDS(max_guests, debts)
+  TERCET_FIELDS(debts)
+};
+
+struct QuotaRecord : Quota {};
+
+// See controller/core/held_names.h.
+struct HeldNameRecord {
+  std::string tenant;
+
+  TERCET_FIELDS(tenant)
 };
 
 // Both exist for each record above. Parsing refuses a format that this program

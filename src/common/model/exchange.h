@@ -86,15 +86,16 @@ enum class OutputKind : uint8_t {
 // The reason of a halt that is no failure.
 constexpr ByteView kCleanExit = "exited with status 0";
 
-// Two copies of an output are identical if all four fields are.
+// Two copies of an output are identical if all fields are.
 struct Output {
   OutputKind kind = OutputKind::kReply;
   uint64_t id = 0;
   VirtualTime at;
   SharedBytes payload;
+  uint64_t instructions = 0;  // With a reply, all that the guest's clock had counted.
 
   bool operator==(const Output&) const = default;
-  TERCET_FIELDS(kind, id, at, payload)
+  TERCET_FIELDS(kind, id, at, payload, instructions)
 };
 
 // Where and when a client's request came in. No guest sees it.

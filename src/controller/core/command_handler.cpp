@@ -40,6 +40,7 @@ void CommandHandler::stop(const std::string& name, const std::optional<std::stri
 
 void CommandHandler::remove(const Guest& guest) {
   parts_.shares.give_back(guest);
+  parts_.names.hold(guest.name(), guest.tenant());
   parts_.state.remove(guest.id());
 }
 
@@ -163,10 +164,10 @@ void CommandHandler::revoke(const std::string& node, Done<> done, const Actor& b
   note({"revoke", node}, std::move(done), by);
 }
 
-void CommandHandler::set_quota(const std::string& tenant, uint32_t max_guests, Done<> done,
+void CommandHandler::set_quota(const std::string& tenant, const Quota& changes, Done<> done,
                                const Actor& by) {
-  if (const Outcome<> set = parts_.shares.set_quota(tenant, max_guests); !set) return done(set);
-  note({"quota", tenant, tenant, fmt::format("{} guests", max_guests)}, std::move(done), by);
+  if (const Outcome<> set = parts_.quotas.change(tenant, changes); !set) return done(set);
+  note({"quota", tenant, tenant, changes.describe()}, std::move(done), by);
 }
 
 void CommandHandler::note(Action action, Done<> done, const Actor& by) {

@@ -25,6 +25,8 @@ class CommandHandler {
     GatewayReconciler& gateways;
     Deployer& deployer;
     KeptReplicas& kept;
+    Quotas& quotas;
+    HeldNames& names;
     SlipShares& shares;
     ServingWaiters& waiters;
     ActionLog& actions;
@@ -48,7 +50,7 @@ class CommandHandler {
                         const Actor& by);
   void revoke(const std::string& node, Done<> done, const Actor& by);
   void note(Action action, Done<> done, const Actor& by);
-  void set_quota(const std::string& tenant, uint32_t max_guests, Done<> done, const Actor& by);
+  void set_quota(const std::string& tenant, const Quota& changes, Done<> done, const Actor& by);
 
  private:
   void remove(const Guest& guest);

@@ -206,9 +206,17 @@ void Controller::set_token(const std::string& tenant, const TokenChange& change,
   leader_->commands().set_token(tenant, after, change.describe(), on_stored, by);
 }
 
-void Controller::set_quota(const std::string& tenant, uint32_t max_guests, Done<> done,
+void Controller::set_quota(const std::string& tenant, const Quota& changes, Done<> done,
                            const Actor& by) {
-  if (takes_command(done)) leader_->commands().set_quota(tenant, max_guests, std::move(done), by);
+  if (takes_command(done)) leader_->commands().set_quota(tenant, changes, std::move(done), by);
+}
+
+Outcome<std::vector<QuotaUse>> Controller::quota_of(const std::string& tenant) const {
+  return check_leads().map([&] { return leader_->quotas().use_of(tenant); });
+}
+
+bool Controller::take_deployment(const std::string& tenant) {
+  return leads() && leader_->quotas().take_deployment(tenant);
 }
 
 void Controller::note_tokens(const std::string& tenant, const TenantRecord& tokens) {

@@ -78,8 +78,11 @@ class Controller {
                         const Actor& by = {});
   void set_token(const std::string& tenant, const TokenChange& change, Done<> done,
                  const Actor& by = {});
-  // How many guests the tenant may run at once, and so how many shares of slips it has.
-  void set_quota(const std::string& tenant, uint32_t max_guests, Done<> done, const Actor& by = {});
+  void set_quota(const std::string& tenant, const Quota& changes, Done<> done,
+                 const Actor& by = {});
+  Outcome<std::vector<QuotaUse>> quota_of(const std::string& tenant) const;
+  // Counts a deployment, upgrade or restore, before any work is done on it. False if it must wait.
+  bool take_deployment(const std::string& tenant);
 
  private:
   Controller(cluster::Context context, cluster::ControllerRecord self);

@@ -5,6 +5,7 @@
 #include "common/runtime/offload.h"
 #include "controller/core/fair_share.h"
 #include "controller/core/spec_check.h"
+#include "controller/placement/room.h"
 #include "controller/policy/footprint.h"
 #include "controller/policy/gateway_policy.h"
 #include "controller/policy/host_ranking.h"
@@ -22,13 +23,13 @@ constexpr size_t kMaxPendingBytes = 512 << 20;
 }  // namespace
 
 Deployer::Deployer(const cluster::Context& context, const FailureDetector& detector,
-                   ClusterState& state, ModuleStore& modules, SlipShares& shares,
+                   ClusterState& state, ModuleStore& modules, const Tenancy& tenancy,
                    const Health& health, Defragmenter& defragmenter, ActionLog& actions)
     : context_(context),
       detector_(detector),
       state_(state),
       modules_(modules),
-      shares_(shares),
+      tenancy_(tenancy),
       health_(health),
       defragmenter_(defragmenter),
       actions_(actions) {}
@@ -63,7 +64,7 @@ Outcome<> Deployer::check(const Deployment& deployment) const {
     return refuse(Kind::kConflict, "a guest or a gateway has the host name {}: choose another",
                   spec.host_name);
   }
-  TERCET_TRY(shares_.debt_for(spec));
+  TERCET_TRY(check_tenancy(deployment));
   size_t own = 1, own_bytes = deployment.wasm.size(), all_bytes = own_bytes;
   for (const auto& [name, pending] : pending_) {
     all_bytes += pending.module_size;
@@ -76,6 +77,17 @@ Outcome<> Deployer::check(const Deployment& deployment) const {
     return refuse(Kind::kUnavailable, "too many guests are starting: try again shortly");
   }
   return {};
+}
+
+Outcome<Duration> Deployer::check_tenancy(const Deployment& deployment) const {
+  const GuestSpec& spec = deployment.spec;
+  if (!deployment.by.tenant.empty()) {
+    if (tenancy_.names.is_held_from(spec.name, spec.tenant)) {
+      return refuse(Kind::kConflict, "another tenant has only just given up {}", spec.name);
+    }
+    TERCET_TRY(tenancy_.quotas.check(spec));
+  }
+  return tenancy_.shares.debt_for(spec);
 }
 
 void Deployer::start(Deployment deployment, Done<GuestId> done) {
@@ -145,7 +157,7 @@ void Deployer::place(const std::string& name) {
   const Pending& pending = pending_.at(name);
   const Deployment& deployment = pending.deployment;
   const bool may_wait = context_.loop.now() < *pending.deadline;
-  const Outcome<Duration> debt = shares_.debt_for(deployment.spec);
+  const Outcome<Duration> debt = check_tenancy(deployment);
   if (!debt) return finish(name, tl::unexpected(debt.error()));
   const auto seats = find_seats(deployment);
   if (!seats) {
@@ -155,6 +167,11 @@ void Deployer::place(const std::string& name) {
       return;
     }
     return finish(name, tl::unexpected(seats.error()));
+  }
+  if (!deployment.by.tenant.empty() &&
+      takes_spare_room(state_.fleet(), GuestId{}, {start_of(deployment.spec).demand, *seats})) {
+    if (may_wait && detector_.awaits(Role::kHost)) return;
+    return finish(name, room_is_spare());
   }
   Assignment assignment;
   const Observation seen = state_.observe(health_);
@@ -182,7 +199,8 @@ void Deployer::place(const std::string& name) {
                                   !deployment.on.empty());
   actions_.note(deployment.by, {deployment.spec.origin.empty() ? "deploy" : "restore", name,
                                 guest.tenant(), "module " + deployment.spec.module});
-  shares_.take(guest);
+  tenancy_.shares.take(guest);
+  tenancy_.names.release(name);
   finish(name, guest.id());
 }
 

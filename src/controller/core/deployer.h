@@ -10,6 +10,7 @@
 #include "controller/core/action_log.h"
 #include "controller/core/defragmenter.h"
 #include "controller/core/failure_detector.h"
+#include "controller/core/held_names.h"
 #include "controller/core/module_store.h"
 #include "controller/core/slip_shares.h"
 #include "controller/policy/health.h"
@@ -18,8 +19,15 @@ namespace tercet::controller {
 
 class Deployer {
  public:
+  // What says whether a tenant may have another guest.
+  struct Tenancy {
+    const Quotas& quotas;
+    HeldNames& names;
+    SlipShares& shares;
+  };
+
   Deployer(const cluster::Context& context, const FailureDetector& detector, ClusterState& state,
-           ModuleStore& modules, SlipShares& shares, const Health& health,
+           ModuleStore& modules, const Tenancy& tenancy, const Health& health,
            Defragmenter& defragmenter, ActionLog& actions);
 
   // Done once the guest is in the cluster's state.
@@ -40,6 +48,8 @@ class Deployer {
 
   bool is_taken(const std::string& host_name) const;
   Outcome<> check(const Deployment& deployment) const;
+  // What the guest would inherit, if its tenant may have it.
+  Outcome<Duration> check_tenancy(const Deployment& deployment) const;
   // Sets `hash`, which is a part of `pending`.
   void store(Pending& pending, SharedBytes bytes, std::string& hash, Task then);
   void place(const std::string& name);
@@ -50,7 +60,7 @@ class Deployer {
   const FailureDetector& detector_;
   ClusterState& state_;
   ModuleStore& modules_;
-  SlipShares& shares_;
+  const Tenancy tenancy_;
   const Health& health_;
   Defragmenter& defragmenter_;
   ActionLog& actions_;

@@ -28,16 +28,19 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       standbys_(state_, health_, detector, proxy),
       gateways_(context, state_, health_, detector),
       modules_(context, mirror, chain_, state_, term),
-      shares_(context, mirror, chain_, state_),
-      deployer_(context, detector, state_, modules_, shares_, health_, defragmenter_, actions_),
+      quotas_(context, mirror, chain_, state_),
+      names_(context, mirror, chain_),
+      shares_(context, mirror, chain_, state_, quotas_),
+      deployer_(context, detector, state_, modules_, {quotas_, names_, shares_}, health_,
+                defragmenter_, actions_),
       kept_(context, mirror, state_),
       rebuilder_(context, {mirror, detector, chain_, state_, health_, modules_, actions_}),
       sweeper_(context, state_),
       reporter_(context, mirror, detector, chain_, state_, health_, seats_, kept_, shares_),
       waiters_(context.loop, state_, reporter_),
-      upgrader_(context, chain_, state_, modules_, reporter_, actions_),
+      upgrader_(context, chain_, state_, modules_, quotas_, reporter_, actions_),
       commands_(context, {mirror, detector, chain_, state_, health_, seats_, gateways_, deployer_,
-                          kept_, shares_, waiters_, actions_}) {
+                          kept_, quotas_, names_, shares_, waiters_, actions_}) {
   detector.begin_term(term, {.on_change = std::bind_front(&Leader::follow_node, this),
                              .on_reports = std::bind_front(&Leader::take_reports, this),
                              .on_quiesced = std::bind_front(&Leader::take_quiesced, this),
@@ -98,6 +101,7 @@ void Leader::tick() {
     defragmenter_.tick();
     standbys_.tick();
     modules_.tick();
+    names_.tick();
     shares_.tick();
     sweeper_.tick();
   } else if (chain_.stuck()) {

@@ -38,6 +38,7 @@ class Leader {
   // Ask this before giving a command.
   Outcome<> check_writable() const;
   CommandHandler& commands() { return commands_; }
+  Quotas& quotas() { return quotas_; }
   Upgrader& upgrader() { return upgrader_; }
   Rebuilder& rebuilder() { return rebuilder_; }
 
@@ -68,6 +69,8 @@ class Leader {
   StandbyKeeper standbys_;
   GatewayReconciler gateways_;
   ModuleStore modules_;
+  Quotas quotas_;
+  HeldNames names_;
   SlipShares shares_;
   Deployer deployer_;
   KeptReplicas kept_;

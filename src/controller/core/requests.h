@@ -43,7 +43,7 @@ struct Deployment {
   std::vector<HostId> on;               // Empty to let the controller choose,
   std::optional<GatewayId> gateway;     // and likewise.
   std::shared_ptr<const Bytes> origin;  // For a restore, the backup's state. It is checked too.
-  Actor by;
+  Actor by;  // The operator is held to no quota but a tenant's number of guests.
 };
 
 struct UpgradeOrder {
@@ -159,6 +159,12 @@ struct QuotaStatus {
   uint32_t free_shares_in_debt = 0;
 };
 
+struct QuotaUse {
+  const QuotaKind* kind = nullptr;
+  uint64_t most = 0;
+  std::optional<uint64_t> used;  // By all guests, or by the one that has most. Empty for a rate.
+};
+
 struct Status {
   std::vector<HostStatus> hosts;
   std::vector<GatewayStatus> gateways;
@@ -180,6 +186,11 @@ template <class... Arguments>
 // Also for another tenant's guest, which must not be told from one that does not exist.
 [[nodiscard]] inline tl::unexpected<Refusal> no_such_guest(const std::string& name) {
   return refuse(Refusal::Kind::kNotFound, "there is no guest named {}: see `tercet status`", name);
+}
+
+inline tl::unexpected<Refusal> room_is_spare() {
+  return refuse(Refusal::Kind::kNoRoom,
+                "the room that is left is kept for replacements: add hosts");
 }
 
 inline tl::unexpected<Refusal> dedicated_to_another(const GatewayId& gateway) {

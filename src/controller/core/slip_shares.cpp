@@ -18,36 +18,22 @@ constexpr int kSlipsOutsideTheGateway = 2;
 }  // namespace
 
 SlipShares::SlipShares(const Context& context, const Mirror& mirror, CommitChain& chain,
-                       const ClusterState& state)
+                       const ClusterState& state, const Quotas& quotas)
     : context_(context),
       chain_(chain),
       state_(state),
+      quotas_(quotas),
       next_save_(context.loop.now() + timings::kSharesSavePeriod) {
   for (const Store::Item& item : mirror.under(keys::kShares)) {
     const auto record = context.read<SharesRecord>(item);
     if (!record) continue;
     Account& account = accounts_[item.key.substr(keys::kShares.size())];
-    account.max_guests = record->max_guests;
     for (const Duration debt : record->debts) account.paid_at.insert(context.loop.now() + debt);
   }
 }
 
-Outcome<> SlipShares::set_quota(const Tenant& tenant, uint32_t max_guests) {
-  if (const Result<> named = check_name("tenant", tenant); !named) {
-    return refuse(Kind::kInvalid, "{}", named.error().message);
-  }
-  if (max_guests > kLargestQuota) {
-    return refuse(Kind::kInvalid, "a tenant may have at most {} guests", kLargestQuota);
-  }
-  accounts_[tenant].max_guests = max_guests;
-  save(tenant);
-  return {};
-}
-
 uint32_t SlipShares::quota_of(const Tenant& tenant) const {
-  const auto account = accounts_.find(tenant);
-  return account == accounts_.end() ? kUsualQuota
-                                    : account->second.max_guests.value_or(kUsualQuota);
+  return static_cast<uint32_t>(quotas_.of(tenant).most(&Quota::max_guests));
 }
 
 int64_t SlipShares::free_shares(const Tenant& tenant) const {
@@ -60,10 +46,8 @@ Outcome<Duration> SlipShares::debt_for(const GuestSpec& spec) const {
   if (spec.tenant.empty()) return spec.slip_debt;
   const int64_t free = free_shares(spec.tenant);
   if (free <= 0) {
-    return refuse(Kind::kForbidden,
-                  "{0} has used its quota of guests, which is {1}: stop one, or have the operator "
-                  "run `tercet token {0} --max-guests N`",
-                  spec.tenant, quota_of(spec.tenant));
+    const uint32_t most = quota_of(spec.tenant);
+    return over_quota(spec.tenant, quota_kinds().front(), most - free + 1, most);
   }
   const auto account = accounts_.find(spec.tenant);
   if (account == accounts_.end() || std::ssize(account->second.paid_at) < free) return 0ns;
@@ -110,8 +94,8 @@ void SlipShares::save(const Tenant& tenant) {
   Account& account = accounts_.at(tenant);
   account.paid_at.erase(account.paid_at.lower_bound(now), account.paid_at.end());
   Store::Write write{keys::kShares + tenant};
-  if (account.max_guests || !account.paid_at.empty()) {
-    SharesRecord record{account.max_guests};
+  if (!account.paid_at.empty()) {
+    SharesRecord record;
     for (const RealTime paid_at : account.paid_at) record.debts.push_back(paid_at - now);
     write.value = print_record(record);
   } else {
@@ -135,6 +119,7 @@ std::vector<QuotaStatus> SlipShares::status() const {
   for (const auto& [id, guest] : state_.guests()) {
     if (!guest.tenant().empty()) in_debt.try_emplace(guest.tenant());
   }
+  for (const auto& [tenant, quota] : quotas_.all()) in_debt.try_emplace(tenant);
   for (const auto& [tenant, account] : accounts_) {
     const auto& paid_at = account.paid_at;
     in_debt[tenant] = std::distance(paid_at.begin(), paid_at.lower_bound(context_.loop.now()));

@@ -11,20 +11,14 @@
 #include <map>
 #include <set>
 
-#include "controller/core/cluster_state.h"
+#include "controller/core/quotas.h"
 
 namespace tercet::controller {
 
 class SlipShares {
  public:
-  static constexpr uint32_t kUsualQuota = 100;
-  static constexpr uint32_t kLargestQuota = 10'000;
-
   SlipShares(const cluster::Context& context, const cluster::Mirror& mirror, CommitChain& chain,
-             const ClusterState& state);
-
-  // Running guests stay, even if they are more.
-  Outcome<> set_quota(const Tenant& tenant, uint32_t max_guests);
+             const ClusterState& state, const Quotas& quotas);
 
   // What a new guest would be born with: the least that a free share owes. Refuses if no share is
   // free, or if the guest would start suspended.
@@ -39,7 +33,6 @@ class SlipShares {
 
  private:
   struct Account {
-    std::optional<uint32_t> max_guests;
     std::multiset<RealTime, std::greater<>> paid_at;  // Of its free shares that owe anything.
   };
 
@@ -50,6 +43,7 @@ class SlipShares {
   const cluster::Context& context_;
   CommitChain& chain_;
   const ClusterState& state_;
+  const Quotas& quotas_;
   std::map<Tenant, Account> accounts_;
   RealTime next_save_;
 };

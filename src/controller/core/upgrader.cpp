@@ -3,6 +3,7 @@
 #include "common/base/hash.h"
 #include "common/runtime/offload.h"
 #include "controller/core/spec_check.h"
+#include "controller/placement/room.h"
 #include "controller/policy/footprint.h"
 #include "controller/policy/timings.h"
 
@@ -85,11 +86,13 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
   if (print_record(record).size() > kMaxRecordSize) {
     return refuse(Kind::kInvalid, "its old and new settings are too long together: shorten --env");
   }
-  TERCET_TRY(check_room(*guest, spec));
+  const bool by_tenant = !order.by.tenant.empty();
+  if (by_tenant) TERCET_TRY(quotas_.check(spec));
+  TERCET_TRY(check_room(*guest, spec, by_tenant));
   return record;
 }
 
-Outcome<> Upgrader::check_room(const Guest& guest, const GuestSpec& next) const {
+Outcome<> Upgrader::check_room(const Guest& guest, const GuestSpec& next, bool by_tenant) const {
   const placement::Demand now = start_of(guest.record.spec).demand;
   const placement::Demand then = start_of(next).demand;
   const placement::Demand more{then.memory_mib - now.memory_mib, then.mips - now.mips};
@@ -103,6 +106,10 @@ Outcome<> Upgrader::check_room(const Guest& guest, const GuestSpec& next) const 
                     lacks_memory ? more.memory_mib : more.mips, lacks_memory ? "MiB" : "mips");
     }
   }
+  if (!by_tenant || (more.memory_mib == 0 && more.mips == 0)) return {};
+  placement::Footprint larger = state_.fleet().footprint(guest.id());
+  larger.demand = then;
+  if (takes_spare_room(state_.fleet(), guest.id(), std::move(larger))) return room_is_spare();
   return {};
 }
 

@@ -16,11 +16,13 @@ namespace tercet::controller {
 class Upgrader {
  public:
   Upgrader(const cluster::Context& context, CommitChain& chain, ClusterState& state,
-           ModuleStore& modules, const StatusReporter& reporter, ActionLog& actions)
+           ModuleStore& modules, const Quotas& quotas, const StatusReporter& reporter,
+           ActionLog& actions)
       : context_(context),
         chain_(chain),
         state_(state),
         modules_(modules),
+        quotas_(quotas),
         reporter_(reporter),
         actions_(actions) {}
 
@@ -43,7 +45,7 @@ class Upgrader {
 
   // The guest's record with the order in it.
   Outcome<cluster::GuestRecord> check(const UpgradeOrder& order) const;
-  Outcome<> check_room(const Guest& guest, const GuestSpec& next) const;
+  Outcome<> check_room(const Guest& guest, const GuestSpec& next, bool by_tenant) const;
   void place_order(Place caller);
   void conclude(const Guest& guest, const UpgradeOutcome& outcome);
   void answer_if_ended(Place caller);
@@ -54,6 +56,7 @@ class Upgrader {
   CommitChain& chain_;
   ClusterState& state_;
   ModuleStore& modules_;
+  const Quotas& quotas_;
   const StatusReporter& reporter_;
   ActionLog& actions_;
   std::list<Caller> callers_;

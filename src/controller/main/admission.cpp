@@ -50,10 +50,6 @@ Result<> check_tenant_may(const api::DeployRequest& asked, const Applicant& appl
       {"choose a gateway", !asked.gateway.empty()},
       {"change the timing", asked.timing != usual.timing || asked.changes_anything()},
       {"release outputs at once, which has no bound on its leak", asked.release != usual.release},
-      {"raise a limit above its default",
-       asked.mips > usual.mips || asked.memory_mib > usual.memory_mib ||
-           asked.data_mib > usual.data_mib || asked.rate_limit > usual.rate_limit ||
-           asked.key_limit > usual.key_limit || asked.bandwidth_mib > usual.bandwidth_mib},
   };
   for (const auto& [what, wanted] : privileges) {
     if (wanted) return fail("only the cluster's operator may {}: ask them to deploy it", what);
@@ -94,12 +90,6 @@ Result<Deployment> prepare(const api::DeployRequest& asked, const api::ModuleUpl
 
 // It may keep what the operator has given it.
 Result<> check_tenant_may(const Revision& next, const GuestSpec& now, const Applicant& applicant) {
-  const Revision usual = revision_of(GuestSpec{}), present = revision_of(now);
-  for (const auto limit : {&Revision::mips, &Revision::memory_mib, &Revision::data_mib,
-                           &Revision::rate_limit, &Revision::bandwidth_mib, &Revision::key_limit}) {
-    if (next.*limit <= std::max(usual.*limit, present.*limit)) continue;
-    return fail("only the cluster's operator may raise a limit above its default: ask them");
-  }
   for (const std::string& origin : next.allowed_calls) {
     if (std::ranges::count(now.allowed_calls, origin) != 0) continue;
     TERCET_TRY(check_tenant_may_call(origin, applicant));

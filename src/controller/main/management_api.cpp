@@ -71,6 +71,10 @@ void ManagementApi::add_guest_routes() {
         [this](const node::Exchange& exchange) { upgrade(exchange); });
   route("GET", "/v1/guests/*/logs",
         [this](const node::Exchange& exchange) { relay(exchange, "logs"); });
+  route("GET", "/v1/guests/*/usage",
+        [this](const node::Exchange& exchange) { relay(exchange, "usage"); });
+  route("GET", "/v1/tenants/*/quota",
+        [this](const node::Exchange& exchange) { show_quota(exchange); });
 }
 
 void ManagementApi::add_backup_routes() {
@@ -120,8 +124,8 @@ void ManagementApi::add_operator_routes() {
   });
   route("POST", "/v1/rebuild", [this](const node::Exchange& exchange) { rebuild(exchange); });
   route("PUT", "/v1/tenants/*/quota", [this](const node::Exchange& exchange) {
-    if (const auto quota = exchange.parse_body<api::Quota>()) {
-      controller_.set_quota(exchange.name, quota->max_guests, when_done(exchange), exchange.by);
+    if (const auto quota = exchange.parse_body<Quota>()) {
+      controller_.set_quota(exchange.name, *quota, when_done(exchange), exchange.by);
     }
   });
 }
@@ -252,10 +256,29 @@ void ManagementApi::back_up(const node::Exchange& exchange) {
   controller_.note({"backup", exchange.name, guest->spec.tenant}, on_noted, exchange.by);
 }
 
-void ManagementApi::deploy(const node::Exchange& exchange, std::shared_ptr<const Bytes> origin) {
+void ManagementApi::show_quota(const node::Exchange& exchange) {
+  const bool asks_for_own = exchange.name == api::kOwnTenant || exchange.name == exchange.tenant;
+  if (exchange.tenant && !asks_for_own)
+    return exchange.refuse(403, "a tenant sees only its own quota");
+  if (!exchange.tenant && asks_for_own) return exchange.refuse(400, "name the tenant");
+  const auto uses = controller_.quota_of(exchange.tenant.value_or(exchange.name));
+  uses ? exchange.reply(view(*uses)) : refuse(exchange, uses.error());
+}
+
+bool ManagementApi::lets_in(const node::Exchange& exchange) {
   if (!admissions_.has_room(exchange.tenant, exchange.body.size())) {
-    return exchange.refuse_for_now("too many deployments at once: try again");
+    exchange.refuse_for_now("too many deployments at once: try again");
+    return false;
   }
+  if (!exchange.tenant || controller_.take_deployment(*exchange.tenant)) return true;
+  exchange.responder.send_problem(
+      429, "that is over your quota of deployments a minute: wait, and see `tercet quota`",
+      "Retry-After: 1\r\n");
+  return false;
+}
+
+void ManagementApi::deploy(const node::Exchange& exchange, std::shared_ptr<const Bytes> origin) {
+  if (!lets_in(exchange)) return;
   admissions_.add(
       exchange.tenant, exchange.body.size(),
       [this, exchange, origin = std::move(origin)] { check_and_deploy(exchange, origin); });
@@ -285,9 +308,7 @@ void ManagementApi::check_and_deploy(const node::Exchange& exchange,
 void ManagementApi::upgrade(const node::Exchange& exchange) {
   Outcome<GuestStatus> guest = find_guest(exchange);
   if (!guest) return refuse(exchange, guest.error());
-  if (!admissions_.has_room(exchange.tenant, exchange.body.size())) {
-    return exchange.refuse_for_now("too many deployments at once: try again");
-  }
+  if (!lets_in(exchange)) return;
   admissions_.add(
       exchange.tenant, exchange.body.size(),
       [this, exchange, spec = std::move(guest->spec)] { check_and_upgrade(exchange, spec); });

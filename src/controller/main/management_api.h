@@ -37,6 +37,9 @@ class ManagementApi {
 
   void status(const node::Exchange& exchange);
   void print_status();
+  void show_quota(const node::Exchange& exchange);
+  // Whether a module may be checked now. If not, this has answered.
+  bool lets_in(const node::Exchange& exchange);
   void deploy(const node::Exchange& exchange, std::shared_ptr<const Bytes> origin = nullptr);
   // For a restore, `origin` is the upload that the exchange names.
   void check_and_deploy(const node::Exchange& exchange, std::shared_ptr<const Bytes> origin);

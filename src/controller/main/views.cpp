@@ -211,6 +211,15 @@ api::TenantView tenant_view(const Status& status, const std::string& tenant,
   return visible;
 }
 
+std::vector<api::QuotaLineView> view(const std::vector<QuotaUse>& uses) {
+  std::vector<api::QuotaLineView> lines;
+  lines.reserve(uses.size());
+  for (const auto& [kind, most, used] : uses) {
+    lines.push_back({std::string(kind->flag), std::string(kind->what), used, most});
+  }
+  return lines;
+}
+
 api::RebuildView view(const RebuildReport& report) {
   constexpr std::array kOutcomes = {"rebuilt", "pending", "refused"};
   api::RebuildView shown;

@@ -6,6 +6,7 @@
 
 #include "cluster/api/rebuild.h"
 #include "cluster/api/status.h"
+#include "cluster/api/usage.h"
 #include "controller/core/requests.h"
 #include "controller/main/answer_pacer.h"
 
@@ -27,6 +28,7 @@ api::TenantGuestView tenant_view(const GuestStatus& guest, const OpenDeployments
 api::TenantView tenant_view(const Status& status, const std::string& tenant,
                             const OpenDeployments& unanswered);
 
+std::vector<api::QuotaLineView> view(const std::vector<QuotaUse>& uses);
 api::RebuildView view(const RebuildReport& report);
 
 }  // namespace tercet::controller

@@ -108,6 +108,10 @@ constexpr Duration kRecoveryGrace = 3s;
 // What free shares owe is written this often. A new leader has them pay at most this much again.
 constexpr Duration kSharesSavePeriod = 60s;
 
+// A stopped guest's name is kept from other tenants for as long as its clients may retry a key.
+constexpr Duration kNameHold = 24h;
+constexpr Duration kNameSweepPeriod = 60s;
+
 // A caller waits this long for an upgrade to end: for hosts to load the module, and for the limits
 // that the two programs have.
 constexpr Duration kUpgradeLimit = 60s;

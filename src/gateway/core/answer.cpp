@@ -4,6 +4,22 @@
 
 namespace tercet::gateway {
 
+uint16_t status_of(const Answer& answer) {
+  switch (answer.verdict) {
+    case Verdict::kReplied:
+      return answer.reply.response.status;
+    case Verdict::kSaved:
+      return 202;
+    case Verdict::kRateLimited:
+      return 429;
+    case Verdict::kUnavailable:
+      return 503;
+    case Verdict::kUnknown:
+      break;
+  }
+  return 504;
+}
+
 KeptAnswer::KeptAnswer(const Answer& answer)
     : answer_(answer),
       bytes_(answer.owner ? *answer.owner

@@ -29,6 +29,9 @@ struct Answer {
   const SharedBytes* owner = nullptr;  // If not null, all the views lie in it.
 };
 
+// That its client gets.
+uint16_t status_of(const Answer& answer);
+
 // An answer that lasts. It shares or copies what the views point to.
 class KeptAnswer {
  public:

@@ -201,6 +201,11 @@ std::vector<GuestReport> Gateway::reports() const {
   return reports;
 }
 
+Usage Gateway::usage_of(GuestId guest) const {
+  const GuestFrontend* frontend = frontend_of(guest);
+  return frontend ? frontend->usage() : Usage{};
+}
+
 std::vector<Output> Gateway::log_of(GuestId guest) const {
   const GuestFrontend* frontend = frontend_of(guest);
   return frontend ? std::vector(frontend->log_lines().begin(), frontend->log_lines().end())

@@ -8,6 +8,7 @@
 
 #include "common/model/trace.h"
 #include "common/model/trial_deadlines.h"
+#include "common/model/usage.h"
 #include "common/runtime/loop.h"
 #include "common/runtime/network.h"
 #include "gateway/core/answer.h"
@@ -46,6 +47,7 @@ class Gateway {
   std::vector<GuestReport> reports() const;
   // The guest's newest voted log output, oldest first.
   std::vector<Output> log_of(GuestId guest) const;
+  Usage usage_of(GuestId guest) const;
   // The guest's newest decisions, oldest first, each with every proposal heard so far.
   std::vector<trace::Decided> decisions_of(GuestId guest) const;
   // As the Sequencer's. Empty too if the guest is not here.

@@ -94,6 +94,7 @@ void GuestFrontend::submit(const ClientInput& input, Await await, Respond respon
   const RealTime now = loop_.now();
   const auto refuse = [&](Verdict verdict, ByteView reason) {
     ++refused_;
+    usage_.count({verdict});
     respond({.verdict = verdict, .reason = reason});
   };
   if (sequencer_.deposed() && options_.pass_on) {
@@ -118,6 +119,11 @@ void GuestFrontend::submit(const ClientInput& input, Await await, Respond respon
   if (!pending_.has_unsealed() || arrival.time < round_down(now, spec_.timing.tick))
     request_poll_();
   pending_.add(input, await, std::move(respond), arrival);
+}
+
+void GuestFrontend::count_refusal() {
+  ++requests_, ++refused_;
+  usage_.count({Verdict::kUnavailable});
 }
 
 // When an input counts as having arrived. One that was read too late for its tick must not
@@ -315,6 +321,7 @@ void GuestFrontend::reply(const Output& output, RealTime leave_at) {
   if (!asker) return;
   const auto reply = decode<Reply>(output.payload.view());
   if (!reply) {
+    usage_.count({Verdict::kUnknown}, asker->clients);
     return asker->respond({.verdict = Verdict::kUnknown,
                            .reason = output.payload.empty()
                                          ? "too many replies were waiting to leave"
@@ -323,10 +330,13 @@ void GuestFrontend::reply(const Output& output, RealTime leave_at) {
   }
   ++replies_;
   latencies_.add(leave_at - asker->arrived);
-  asker->respond({.verdict = Verdict::kReplied,
-                  .reply = *reply,
-                  .leave_at = leave_at,
-                  .owner = &output.payload});
+  const Answer answer{.verdict = Verdict::kReplied,
+                      .reply = *reply,
+                      .leave_at = leave_at,
+                      .owner = &output.payload};
+  usage_.count(answer, asker->clients);
+  usage_.note_clock(output.instructions, leave_at);
+  asker->respond(answer);
 }
 
 void GuestFrontend::end_upgrade(const Output& output) {
@@ -344,6 +354,12 @@ void GuestFrontend::keep_log_line(const Output& output) {
   for (; log_bytes_ > kMaxLogBytes; log_lines_.pop_front()) {
     log_bytes_ -= sizeof(Output) + log_lines_.front().payload.size();
   }
+}
+
+Usage GuestFrontend::usage() const {
+  Usage usage = usage_.usage();
+  usage.mips = spec_.mips;
+  return usage;
 }
 
 GuestReport GuestFrontend::report(RealTime now) const {

@@ -30,7 +30,8 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void reassign(const GuestSpec& spec, const Assignment& assignment);
 
   void submit(const ClientInput& input, Await await, Respond respond, Arrival arrival);
-  void count_refusal() { ++requests_, ++refused_; }
+  // Of a request that the gateway had no time for.
+  void count_refusal();
   void quiesce(Task drained);
   // Passes on the requests that no host has seen, and answers everybody else who still waits.
   void close(ByteView reason);
@@ -48,6 +49,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   std::optional<RealTime> poll(protocol::Sequencer::Now now);
 
   GuestReport report(RealTime now) const;
+  Usage usage() const;
   uint64_t late_inputs() const { return late_inputs_; }
   const Latencies& latencies() const { return latencies_; }
   const std::deque<Output>& log_lines() const { return log_lines_; }
@@ -85,7 +87,8 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
 
   protocol::Sequencer sequencer_;
   TokenBucket rate_limit_;
-  PendingRequests pending_;
+  UsageMeter usage_{loop_};
+  PendingRequests pending_{usage_};
   OutboundCalls calls_;
   std::optional<Egress> egress_;  // Unless its outputs leave at once.
 

@@ -78,7 +78,9 @@ void PendingRequests::add(const ClientInput& input, Await await, Respond respond
 
 void PendingRequests::answer_all(Batch batch, const Answer& answer) {
   for (const Client& client : batch.clients) {
-    if (client.respond) client.respond(answer);
+    if (!client.respond) continue;
+    usage_.count(answer, 1 + client.joined);
+    client.respond(answer);
   }
 }
 
@@ -182,7 +184,7 @@ std::optional<PendingRequests::Asker> PendingRequests::take(InputId input) {
   Batch* batch = find(batch_of(input));
   if (!batch) return std::nullopt;
   Client& client = batch->clients[place_of(input)];
-  Asker asker{std::exchange(client.respond, nullptr), client.arrived};
+  Asker asker{std::exchange(client.respond, nullptr), client.arrived, 1u + client.joined};
   --batch->waiting;
   drop_answered();
   return asker;
@@ -204,7 +206,9 @@ bool PendingRequests::acknowledge_next(
     if (client.await != Await::kSaved) continue;
     trace({batch.id, input_id(batch.id.index, place)});
     --batch.waiting;
-    std::exchange(client.respond, nullptr)({.verdict = Verdict::kSaved, .leave_at = leave_at});
+    const Answer answer{.verdict = Verdict::kSaved, .leave_at = leave_at};
+    usage_.count(answer);
+    std::exchange(client.respond, nullptr)(answer);
   }
   drop_answered();
   return true;

@@ -7,6 +7,7 @@
 
 #include "common/model/trace.h"
 #include "gateway/core/overdue_requests.h"
+#include "gateway/core/usage_meter.h"
 #include "protocol/sequencer/sequencer.h"
 
 namespace tercet::gateway {
@@ -17,7 +18,11 @@ class PendingRequests {
   struct Asker {
     Respond respond;
     RealTime arrived;
+    uint32_t clients = 1;  // With the retries that have joined it.
   };
+
+  // It counts the answers that are given here, and not those that are left to an Asker.
+  explicit PendingRequests(UsageMeter& usage) : usage_(usage) {}
 
   // Inputs that no host has seen. They can still be refused as not saved.
   void add(const ClientInput& input, Await await, Respond respond, Arrival arrival);
@@ -104,8 +109,9 @@ class PendingRequests {
   const Batch* find(Index batch) const;
   Batch* find(Index batch) { return const_cast<Batch*>(std::as_const(*this).find(batch)); }
   void drop_answered();
-  static void answer_all(Batch batch, const Answer& answer);
+  void answer_all(Batch batch, const Answer& answer);
 
+  UsageMeter& usage_;
   std::deque<Batch> unsealed_;
   std::deque<Batch> sealed_;
   std::deque<Index> unacknowledged_;

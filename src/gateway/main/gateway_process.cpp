@@ -100,6 +100,10 @@ class GatewayRole final : public node::NodeRole {
                     [this](GuestId guest, const node::Exchange& exchange) {
                       exchange.reply(api::view_all(gateway_.log_of(guest)));
                     });
+    add_guest_route("GET", "/v1/hosted/*/usage",
+                    [this](GuestId guest, const node::Exchange& exchange) {
+                      exchange.reply(api::view(gateway_.usage_of(guest)));
+                    });
     add_guest_route("POST", "/v1/hosted/*/snapshot",
                     std::bind_front(&GatewayRole::order_snapshot, this));
     add_guest_route("GET", "/v1/hosted/*/decisions",

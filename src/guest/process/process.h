@@ -28,6 +28,9 @@ class Process {
 
   // Of a process that has halted: one line for each of its innermost calls.
   std::string stack_trace() const;
+  // As the Instance's.
+  std::vector<uint32_t> take_sample(size_t most) { return context_.instance.take_sample(most); }
+  std::string name_of(uint32_t function) const { return executable_.module.name_of(function); }
   bool has_waited() const { return context_.state.has_waited; }
   size_t file_count() const { return context_.files->names().size(); }
   bool saves() const { return context_.state.saves; }

@@ -486,7 +486,8 @@ void Engine::emit_reply(InputId id, VirtualTime at) {
 void Engine::emit(OutputKind kind, uint64_t id, VirtualTime at, ByteView payload) {
   fold(hasher_, plain_.outputs, payload, static_cast<uint64_t>(kind), id, nanoseconds_of(at),
        process().instructions());
-  outputs_->push_back({kind, id, at, arena_.copy(payload)});
+  outputs_->push_back({kind, id, at, arena_.copy(payload),
+                       kind == OutputKind::kReply ? process().instructions() : 0});
   process().charge(cost::of_output(payload.size()));
   // Beyond its allowance a guest waits, as on a full pipe. That is done here, on its own clock, so
   // that a flood is never even sent to the gateway.

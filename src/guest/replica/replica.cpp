@@ -271,6 +271,14 @@ bool Replica::is_about_to_crash() { return parts_->engine->is_about_to_crash(); 
 
 uint64_t Replica::instructions() const { return parts_->engine->instructions(); }
 
+std::vector<uint32_t> Replica::take_sample(size_t most_calls) {
+  return parts_->engine->supervisor().process().take_sample(most_calls);
+}
+
+std::string Replica::name_of(uint32_t function) const {
+  return parts_->engine->supervisor().process().name_of(function);
+}
+
 size_t Replica::memory_size() const {
   size_t size = 0;
   for (const memory::PagedMemory* memory : parts_->memories.all()) size += memory->size();

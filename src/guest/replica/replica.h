@@ -107,6 +107,10 @@ class Replica {
 
   // All that its clock has counted.
   uint64_t instructions() const;
+  // For a profile, after each run(): the functions that were running at its end, innermost first.
+  // Empty if the host was at work for the guest.
+  std::vector<uint32_t> take_sample(size_t most_calls);
+  std::string name_of(uint32_t function) const;
 
   // Rereads the next `fraction` of the pages that have not been written since the last checkpoint.
   // False if one has changed all the same.

@@ -133,6 +133,25 @@ std::vector<uint32_t> Instance::stack_trace() const {
   return machine.trace_from(machine.call_before(machine.place()));
 }
 
+// A safe point lies just beyond the call or the return at which the running stopped.
+std::vector<uint32_t> Instance::take_sample(size_t most_calls) {
+  Machine& machine = *machine_;
+  const Cell* step = std::exchange(machine.last_step, machine.cells);
+  const SafePoint& place = machine.place();
+  if (machine.status == Stop::kHostCall) {
+    return machine.trace_from(machine.call_before(place), most_calls);
+  }
+  if (machine.status != Stop::kLimit || step == machine.cells) return {};
+  std::vector<uint32_t> calls = machine.trace_from(machine.cells + place.cell, most_calls);
+  const uint32_t function = machine.function_at(step);
+  if (place.follows_call) {
+    calls.insert(calls.begin(), function);
+  } else if (calls.front() != function) {
+    calls.erase(calls.begin());
+  }
+  return calls;
+}
+
 void Instance::watch() {
   if (!machine_->survey) machine_->survey = std::make_unique<Survey>();
   machine_->survey->watch(*machine_);

@@ -73,6 +73,9 @@ class Instance {
   Trap trap() const;                       // After kTrapped.
   // After kTrapped or kHostCall: the functions of the innermost calls, innermost first.
   std::vector<uint32_t> stack_trace() const;
+  // The same for a profile: the calls that ran the last instructions before this stop. Empty if all
+  // that has been counted since the last sample was charged.
+  std::vector<uint32_t> take_sample(size_t most_calls);
 
   // Has the next short while of running watched, which makes it slower and changes nothing else.
   void watch();

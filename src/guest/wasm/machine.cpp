@@ -113,12 +113,16 @@ void Machine::stop_with_trap(Trap reason, const Cell* cell, int64_t fuel) {
   instructions -= fuel - definition.code.positions[cell - cells];
 }
 
-std::vector<uint32_t> Machine::trace_from(const Cell* cell) const {
+uint32_t Machine::function_at(const Cell* cell) const {
   const std::vector<uint32_t>& prologues = definition.code.prologues;
+  return std::ranges::upper_bound(prologues, cell - cells) - prologues.begin() - 1;
+}
+
+std::vector<uint32_t> Machine::trace_from(const Cell* cell, size_t most) const {
   std::vector<uint32_t> functions;
   for (size_t depth = call_depth();; cell = callers[--depth]) {
-    functions.push_back(std::ranges::upper_bound(prologues, cell - cells) - prologues.begin() - 1);
-    if (depth == 0 || functions.size() == limits::kTracedCalls) return functions;
+    functions.push_back(function_at(cell));
+    if (depth == 0 || functions.size() == most) return functions;
   }
 }
 

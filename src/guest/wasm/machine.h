@@ -9,6 +9,7 @@
 #include "guest/memory/working_set.h"
 #include "guest/wasm/cache_model.h"
 #include "guest/wasm/definition.h"
+#include "guest/wasm/limits.h"
 #include "guest/wasm/linkage.h"
 #include "guest/wasm/module.h"
 #include "guest/wasm/survey.h"
@@ -58,7 +59,8 @@ struct Machine {
   void stop_with_trap(Trap reason, const Cell* cell, int64_t fuel);
   void stop_with_results(int64_t fuel);
   // See Instance::stack_trace(). `cell` is in the innermost call.
-  std::vector<uint32_t> trace_from(const Cell* cell) const;
+  std::vector<uint32_t> trace_from(const Cell* cell, size_t most = limits::kTracedCalls) const;
+  uint32_t function_at(const Cell* cell) const;
 
   // Notes a cost that depends on the data, and returns it for the caller to count.
   uint64_t surcharge(uint64_t cost) {

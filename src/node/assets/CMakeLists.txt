@@ -1,10 +1,3 @@
 tercet_library(tercet::common::base)
 
-file(GLOB files RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} CONFIGURE_DEPENDS page/* prometheus/*)
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${files})
-foreach(file ${files})
-  file(READ ${file} contents)
-  string(APPEND entries "{\"${file}\", R\"asset(${contents})asset\"},\n")
-endforeach()
-file(CONFIGURE OUTPUT files.inc CONTENT "@entries@" @ONLY)
-target_include_directories(tercet_node_assets PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+tercet_embed(tercet_node_assets ${CMAKE_CURRENT_SOURCE_DIR} page/* prometheus/*)

@@ -23,6 +23,8 @@ void add_status(Command root);
 void add_page(Command root);
 void add_prometheus(Command root);
 void add_logs(Command root);
+void add_usage(Command root);
+void add_quota(Command root);
 void add_inject(Command root);
 void add_drain(Command root);
 void add_move(Command root);
@@ -35,6 +37,7 @@ void add_caller_token(Command root);
 void add_history(Command root);
 
 // Without a cluster.
+void add_new(Command root);
 void add_run(Command root);
 void add_plan(Command root);
 

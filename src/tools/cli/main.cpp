@@ -27,6 +27,8 @@ void add_commands(Command root) {
   add_page(root);
   add_prometheus(root);
   add_logs(root);
+  add_usage(root);
+  add_quota(root);
   add_inject(root);
   add_drain(root);
   add_move(root);
@@ -39,6 +41,7 @@ void add_commands(Command root) {
   add_history(root);
 
   // Without a cluster.
+  add_new(root);
   add_run(root);
   add_plan(root);
 

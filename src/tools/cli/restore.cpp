@@ -9,13 +9,21 @@ namespace {
 
 struct RestoreArguments {
   api::DeployRequest chosen;
+  // Empty to keep the backup's.
+  std::optional<uint32_t> mips;
+  std::optional<uint32_t> memory_mib;
+  std::optional<uint32_t> data_mib;
   std::string file;
   SecretFiles secrets;
   bool json = false;
 };
 
 // The file has no say in where the guest runs, or in its timing.
-api::DeployRequest settings_for(const api::DeployRequest& chosen, api::DeployRequest settings) {
+api::DeployRequest settings_for(const RestoreArguments& options, api::DeployRequest settings) {
+  const api::DeployRequest& chosen = options.chosen;
+  settings.mips = options.mips.value_or(settings.mips);
+  settings.memory_mib = options.memory_mib.value_or(settings.memory_mib);
+  settings.data_mib = options.data_mib.value_or(settings.data_mib);
   // A copy under another name must not claim the original's host name.
   if (!chosen.host_name.empty() || chosen.name != settings.name)
     settings.host_name = chosen.host_name;
@@ -37,7 +45,7 @@ Result<> restore(const client::Cluster& cluster, RestoreArguments options) {
   TERCET_TRY(file);
   Result<api::BackupFile> backup = api::BackupFile::parse(*file);
   if (!backup) return fail("cannot restore {}: {}", options.file, harmless(backup.error().message));
-  backup->settings = settings_for(options.chosen, std::move(backup->settings));
+  backup->settings = settings_for(options, std::move(backup->settings));
   const Result<api::GuestView> guest = cluster.restore(*backup);
   if (!guest) return fail("{}", harmless(guest.error().message));
   if (options.json) {
@@ -65,6 +73,9 @@ void add_restore(Command root) {
   command.option("--caller-token", &guest.caller_token,
                  "A bearer token for callers, in place of the one that it had");
   options.secrets.add_caller_token_option(command);
+  command.option("--mips", &options.mips, "Its speed, in place of the one that it had");
+  command.option("--memory-mib", &options.memory_mib, "Likewise. What it has used must fit");
+  command.option("--data-mib", &options.data_mib, "Likewise");
   command.flag("--protect", guest.protect, "Have `tercet stop` refuse it");
   add_json_flag(command, options.json);
   add_operator_options(command, guest);

@@ -18,6 +18,8 @@ struct RunArguments {
   SecretFiles secrets;
   uint32_t port = 8080;
   GuestSpec spec;
+  bool profile = false;
+  bool json = false;
 };
 
 // Its calls go only where the command allows, lest a trial reach the real ledger's partners.
@@ -61,6 +63,26 @@ void print_now(ByteView text) {
   std::fflush(stdout);
 }
 
+void print_profile(const solo::Profile& profile) {
+  constexpr size_t kMostRows = 30;
+  if (profile.requests == 0) {
+    fmt::print("\n{} instructions, and no request.\n", profile.instructions);
+  } else {
+    fmt::print("\n{} instructions to start, and then {} for each of {}.\n",
+               profile.instructions_before, profile.instructions / profile.requests,
+               counted(profile.requests, "request", "requests"));
+  }
+  const auto share = [&](uint64_t part) {
+    return fmt::format("{:5.1f}%", 100.0 * part / profile.instructions);
+  };
+  Table table{{"   OWN", " TOTAL", "FUNCTION"}};
+  for (const auto& function :
+       std::span(profile.functions).first(std::min(kMostRows, profile.functions.size()))) {
+    table.push_back({share(function.own), share(function.total), function.name});
+  }
+  print_table(table);
+}
+
 Result<> run(RunArguments options) {
   TERCET_TRY(options.secrets.read_env(options.spec.env));
   net::EventLoop loop;
@@ -89,7 +111,9 @@ Result<> run(RunArguments options) {
                                             solo::SoloGuest::Observer{print_now, on_halt});
   loop.on_signals({SIGINT, SIGTERM}, [&] { loop.stop(); });
   print_now(fmt::format("Serving at http://{}/g/{}\n", (*server)->address(), spec.name));
+  const solo::Profiler* profiler = options.profile ? &guest->start_profiling() : nullptr;
   loop.run();
+  if (profiler) options.json ? print_json(profiler->profile()) : print_profile(profiler->profile());
   return outcome;
 }
 
@@ -119,6 +143,8 @@ void add_run(Command root) {
   command.flag("--listen", spec.listen, "As for `tercet deploy`");
   command.flag("--restart-on-crash", spec.restart_on_crash, "As for `tercet deploy`");
   command.option("--seed", &spec.seed, "Makes its randomness the same in every run");
+  command.flag("--profile", options.profile, "When it ends, say which functions used its clock");
+  command.flag("--json", options.json, "Give that profile in JSON, with every function");
   command.action([&] { return run(options); });
 }
 

@@ -9,7 +9,7 @@ void add_token(Command root) {
   struct Options {
     std::string tenant;
     std::string out;
-    std::optional<uint32_t> max_guests;
+    Quota quota;
     bool keep = false;
     bool revoke = false;
     bool overlap = false;
@@ -19,25 +19,29 @@ void add_token(Command root) {
   auto& options = command.keep<Options>();
   command.option("TENANT", &options.tenant, "Any earlier token of theirs stops working").required();
   command.option("--out", &options.out, "Write it here, not to stdout").value_name("FILE");
-  command.option("--max-guests", &options.max_guests,
-                 "How many may run at once, each with a share of slips: as before, at first 100");
   command.flag("--keep", options.keep, "Make none, and let the present one work on");
   command.flag("--revoke", options.revoke, "Make none. Their guests keep running");
   command.flag("--overlap", options.overlap, "Let the present one work beside the new one");
   command.flag("--end-overlap", options.end_overlap, "Make none, and let only the newest work");
   add_json_flag(command, options.json);
+  for (const QuotaKind& kind : quota_kinds()) {
+    command.group("The quota, where what is not named stays")
+        .option(std::string(kind.flag), &(options.quota.*kind.limit),
+                fmt::format("The most {}: at first {}", kind.what, Quota{}.most(kind.limit)));
+  }
 
   cluster_action(command, [&](const client::Cluster& cluster) -> Result<> {
-    if (options.keep && (options.revoke || !options.max_guests)) {
-      return fail("--keep goes with --max-guests, and not with --revoke");
+    const bool changes_quota = options.quota != Quota{};
+    if (options.keep && (options.revoke || !changes_quota)) {
+      return fail(
+          "--keep goes with a change of the quota, such as --max-guests, and not with --revoke");
     }
     if (options.keep + options.revoke + options.overlap + options.end_overlap > 1) {
       return fail("give only one of --keep, --revoke, --overlap and --end-overlap");
     }
-    if (options.max_guests) TERCET_TRY(cluster.set_quota(options.tenant, {*options.max_guests}));
+    if (changes_quota) TERCET_TRY(cluster.set_quota(options.tenant, options.quota));
     if (options.keep) {
-      report_done(options.json, fmt::format("{} may run {}.", options.tenant,
-                                            counted(*options.max_guests, "guest", "guests")));
+      report_done(options.json, fmt::format("Changed the quota of {}.", options.tenant));
       return {};
     }
     if (options.end_overlap) {

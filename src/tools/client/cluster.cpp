@@ -317,8 +317,17 @@ Result<> Cluster::revoke_token(const std::string& tenant) const {
   return ask_leader("DELETE", path_of("tenants", tenant, "/token")).and_then(discard);
 }
 
-Result<> Cluster::set_quota(const std::string& tenant, api::Quota quota) const {
-  return ask_leader("PUT", path_of("tenants", tenant, "/quota"), json::print(quota))
+Result<api::UsageView> Cluster::usage(const std::string& name) const {
+  return ask_leader("GET", path_of("guests", name, "/usage")).and_then(json::parse<api::UsageView>);
+}
+
+Result<std::vector<api::QuotaLineView>> Cluster::quota(const std::string& tenant) const {
+  return ask_leader("GET", path_of("tenants", tenant, "/quota"))
+      .and_then(json::parse<std::vector<api::QuotaLineView>>);
+}
+
+Result<> Cluster::set_quota(const std::string& tenant, const Quota& changes) const {
+  return ask_leader("PUT", path_of("tenants", tenant, "/quota"), json::print(changes))
       .and_then(discard);
 }
 

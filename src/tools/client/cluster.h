@@ -10,7 +10,9 @@
 #include "cluster/api/rebuild.h"
 #include "cluster/api/requests.h"
 #include "cluster/api/status.h"
+#include "cluster/api/usage.h"
 #include "common/base/result.h"
+#include "common/model/quota.h"
 #include "tools/client/messenger.h"
 
 namespace tercet::client {
@@ -75,7 +77,9 @@ class Cluster {
   Result<std::string> issue_token(const std::string& tenant, bool overlap = false) const;
   Result<> end_former_token(const std::string& tenant) const;
   Result<> revoke_token(const std::string& tenant) const;
-  Result<> set_quota(const std::string& tenant, api::Quota quota) const;
+  Result<> set_quota(const std::string& tenant, const Quota& changes) const;
+  Result<std::vector<api::QuotaLineView>> quota(const std::string& tenant) const;
+  Result<api::UsageView> usage(const std::string& name) const;
   Result<> revoke(const std::string& node) const;
   Result<std::vector<std::string>> revoked() const;
   Result<> note_rotation(const api::RotationNote& note) const;

@@ -45,6 +45,7 @@ void SoloGuest::submit(const ClientInput& input, gateway::Await await, gateway::
   if (replica_->backlog() > kMaxBacklog) {
     return respond({Verdict::kUnavailable, {}, "The guest is not taking its requests."});
   }
+  if (profiler_) profiler_->count_request();
   const InputId id = deliver(input);
   if (await == gateway::Await::kSaved && !has_halted(replica_->lifecycle())) {
     return respond({Verdict::kSaved});
@@ -61,7 +62,11 @@ InputId SoloGuest::deliver(const Input& input) {
 
 void SoloGuest::advance() {
   std::vector<Output> outputs;
-  replica_->run(now(), kSlice, outputs);
+  if (profiler_) {
+    profiler_->run(now(), kSlice, outputs);
+  } else {
+    replica_->run(now(), kSlice, outputs);
+  }
   for (const Output& output : outputs) release(output);
 
   while (!clients_.empty() && clients_.begin()->second.deadline <= loop_.now()) {

@@ -5,10 +5,12 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "gateway/front/front.h"
 #include "gateway/front/outbound_caller.h"
 #include "guest/replica/replica.h"
+#include "tools/solo/profiler.h"
 
 namespace tercet::solo {
 
@@ -25,6 +27,9 @@ class SoloGuest final : private front::Directory {
 
   // An http::Server::Handler. The /g/NAME before a path may be left out.
   void handle(const Request& request, http::Responder responder);
+
+  // Before the loop runs. The guest notices nothing, though it takes more real time.
+  const Profiler& start_profiling() { return profiler_.emplace(*replica_); }
 
  private:
   struct Client {
@@ -43,6 +48,7 @@ class SoloGuest final : private front::Directory {
   const GuestSpec spec_;
   const RealTime origin_;
   std::unique_ptr<replica::Replica> replica_;
+  std::optional<Profiler> profiler_;
   Observer observer_;
   front::Front front_;
   front::OutboundCaller caller_;

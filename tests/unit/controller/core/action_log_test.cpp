@@ -32,7 +32,7 @@ TEST_F(ActionLogTest, AnEntryIsInTheTransactionOfItsChange) {
   constexpr uint64_t kChanges = 200;
   for (uint64_t number = 0; number < kChanges; ++number) {
     leader().revoke(fmt::format("n{:03}", number), [](const auto&) {});
-    if (number % 7 == 0) leader().set_quota("ann", 1, [](const auto&) {});
+    if (number % 7 == 0) leader().set_quota("ann", {.max_guests = 1}, [](const auto&) {});
   }
   ASSERT_TRUE(eventually([&] { return entries(books::kOfCluster).size() == kChanges; }));
   for (const ActionRecord& entry : entries(books::kOfCluster)) {
@@ -55,7 +55,7 @@ TEST_F(ActionLogTest, ANewLeaderWritesOnWhereTheLastOneStopped) {
 TEST_F(ActionLogTest, ATenantPushesOutOnlyItsOwnOldestEntries) {
   start_cluster(3);
   ASSERT_TRUE(note("bob"));
-  ASSERT_TRUE(ask([&](auto done) { leader().set_quota("ann", 1, done); }));
+  ASSERT_TRUE(ask([&](auto done) { leader().set_quota("ann", {.max_guests = 1}, done); }));
   for (uint64_t count = 0; count < books::kEntries + 4; ++count) {
     leader().note({"backup", "shop", "ann"}, [](const auto&) {}, {"ann"});
   }

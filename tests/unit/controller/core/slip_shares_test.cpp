@@ -19,7 +19,7 @@ class Shares : public Stage {
   Shares() { start_cluster(7); }
 
   void set_quota(uint32_t guests) {
-    ASSERT_TRUE(ask([&](auto done) { leader().set_quota("ann", guests, done); }));
+    ASSERT_TRUE(ask([&](auto done) { leader().set_quota("ann", {.max_guests = guests}, done); }));
   }
   Outcome<GuestStatus> start(const std::string& name, const std::string& tenant = "ann",
                              Timing timing = {}) {

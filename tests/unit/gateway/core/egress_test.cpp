@@ -44,7 +44,8 @@ class EgressTest : public testing::Test, private protocol::Sequencer::Effects {
   const SharedBytes large{Bytes(Egress::kMaxHeldBytes / 4, 'x')};
   protocol::Sequencer sequencer{spec, {}, {1s, 0s}, *this};
   protocol::Schedule& schedule = *sequencer.schedule();
-  PendingRequests pending;
+  UsageMeter usage{process.loop};
+  PendingRequests pending{usage};
   Egress egress{spec,
                 process.loop,
                 sequencer,

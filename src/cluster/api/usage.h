@@ -1,0 +1,53 @@
+// What a tenant may know of its own use of the cluster. docs/usage.md says why none of it tells of
+// a host.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/base/fields.h"
+
+namespace tercet::api {
+
+// In a path, it stands for the tenant that asks.
+constexpr const char* kOwnTenant = "-";
+
+struct QuotaLineView {
+  std::string flag;
+  std::string what;
+  std::optional<uint64_t> used;  // By all guests, or by the one that has most. Empty for a rate.
+  uint64_t most = 0;
+
+  TERCET_FIELDS(flag, what, used, most)
+};
+
+struct AnswerCountView {
+  uint16_t status = 0;
+  bool by_guest = false;  // Or else the gateway answered for it.
+  uint64_t count = 0;
+
+  TERCET_FIELDS(status, by_guest, count)
+};
+
+struct UsageSecondView {
+  uint64_t answers = 0;
+  uint64_t client_errors = 0;  // Of those, the 4xx
+  uint64_t server_errors = 0;  // and the 5xx.
+  uint64_t instructions = 0;
+
+  TERCET_FIELDS(answers, client_errors, server_errors, instructions)
+};
+
+// The counts begin again when the guest changes gateway.
+struct UsageView {
+  uint32_t mips = 0;
+  uint64_t instructions = 0;  // From the guest's start to its latest reply.
+  std::vector<AnswerCountView> answers;
+  std::vector<UsageSecondView> seconds;  // The last whole ones, oldest first.
+
+  TERCET_FIELDS(mips, instructions, answers, seconds)
+};
+
+}  // namespace tercet::api

@@ -1,0 +1,29 @@
+// What a guest's clients have been answered, and how far its clock has counted. It is for the
+// guest's tenant, so nothing may be added here that a host could sway: see docs/usage.md.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+namespace tercet {
+
+struct Usage {
+  struct Answers {
+    uint16_t status = 0;
+    bool by_guest = false;  // Or else the gateway answered for it.
+    uint64_t count = 0;
+  };
+  struct Second {
+    uint32_t answers = 0;
+    uint32_t client_errors = 0;
+    uint32_t server_errors = 0;
+    uint64_t instructions = 0;
+  };
+
+  uint32_t mips = 0;
+  uint64_t instructions = 0;  // From the guest's start to its latest reply.
+  std::vector<Answers> answers;
+  std::vector<Second> seconds;  // The last whole ones, oldest first.
+};
+
+}  // namespace tercet

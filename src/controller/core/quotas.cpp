@@ -1,0 +1,86 @@
+#include "controller/core/quotas.h"
+
+#include "cluster/membership/keys.h"
+
+namespace tercet::controller {
+
+using namespace cluster;
+using Kind = Refusal::Kind;
+using Scope = QuotaKind::Scope;
+
+Quotas::Quotas(const Context& context, const Mirror& mirror, CommitChain& chain,
+               const ClusterState& state)
+    : context_(context), chain_(chain), state_(state) {
+  for (const Store::Item& item : mirror.under(keys::kQuotas)) {
+    if (const auto record = context.read<QuotaRecord>(item)) {
+      quotas_[item.key.substr(keys::kQuotas.size())] = *record;
+    }
+  }
+}
+
+Outcome<> Quotas::change(const Tenant& tenant, const Quota& changes) {
+  if (const Result<> named = check_name("tenant", tenant); !named) {
+    return refuse(Kind::kInvalid, "{}", named.error().message);
+  }
+  if (changes.max_guests > kMostGuests) {
+    return refuse(Kind::kInvalid, "a tenant may have at most {} guests", kMostGuests);
+  }
+  quotas_[tenant].change(changes);
+  if (changes.max_deployments) deployments_.erase(tenant);
+  chain_.append({{keys::kQuotas + tenant, print_record(QuotaRecord{quotas_[tenant]})}});
+  return {};
+}
+
+Quota Quotas::of(const Tenant& tenant) const {
+  const auto found = quotas_.find(tenant);
+  return found == quotas_.end() ? Quota{} : found->second;
+}
+
+uint64_t Quotas::used_by(const Tenant& tenant, const QuotaKind& kind) const {
+  uint64_t used = 0;
+  for (const auto& [id, guest] : state_.guests()) {
+    if (guest.tenant() != tenant) continue;
+    const uint64_t taken = kind.taken_by(guest.record.spec);
+    used = kind.scope == Scope::kAllGuests ? used + taken : std::max(used, taken);
+  }
+  return used;
+}
+
+std::vector<QuotaUse> Quotas::use_of(const Tenant& tenant) const {
+  std::vector<QuotaUse> uses;
+  for (const QuotaKind& kind : quota_kinds()) {
+    uses.push_back({&kind, of(tenant).most(kind.limit)});
+    if (kind.amount) uses.back().used = used_by(tenant, kind);
+  }
+  return uses;
+}
+
+Outcome<> Quotas::check(const GuestSpec& spec) const {
+  const Quota quota = of(spec.tenant);
+  for (const QuotaKind& kind : quota_kinds()) {
+    if (!kind.amount) continue;
+    const uint64_t had = spec.upgrade ? kind.amount(spec) : 0;
+    uint64_t wanted = kind.taken_by(spec);
+    if (wanted <= had) continue;
+    if (kind.scope == Scope::kAllGuests) wanted += used_by(spec.tenant, kind) - had;
+    const uint64_t most = quota.most(kind.limit);
+    if (wanted > most) return over_quota(spec.tenant, kind, wanted, most);
+  }
+  return {};
+}
+
+bool Quotas::take_deployment(const Tenant& tenant) {
+  const auto most = static_cast<uint32_t>(of(tenant).most(&Quota::max_deployments));
+  return most > 0 &&
+         deployments_.try_emplace(tenant, most, 1min).first->second.take(context_.loop.now());
+}
+
+tl::unexpected<Refusal> over_quota(const Tenant& tenant, const QuotaKind& kind, uint64_t wanted,
+                                   uint64_t most) {
+  return refuse(Kind::kForbidden,
+                "that would make {1} {2}, and the quota of {0} is {3}: see `tercet quota`, or have "
+                "the operator run `tercet token {0} --keep {4} N`",
+                tenant, wanted, kind.what, most, kind.flag);
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,151 @@
+// What a tenant may take: its quota, no room that replacements need, and no name of another's.
+#include "controller/core/quotas.h"
+
+#include "cluster/membership/keys.h"
+#include "controller/core/held_names.h"
+#include "unit/controller/core/stage.h"
+
+namespace tercet::controller {
+namespace {
+
+using testing::HasSubstr;
+
+class Tenancy : public Stage {
+ protected:
+  void set_quota(const Quota& changes) {
+    ASSERT_TRUE(ask([&](auto done) { leader().set_quota("ann", changes, done); }));
+  }
+  static Deployment deployment_of(GuestSpec spec, bool by_tenant = true) {
+    if (spec.tenant.empty()) spec.tenant = "ann";
+    const Actor by{.tenant = by_tenant ? spec.tenant : ""};
+    return {.spec = std::move(spec), .wasm = "module", .by = by};
+  }
+  // Empty if it starts.
+  std::string refusal_of(const GuestSpec& spec, bool by_tenant = true) {
+    const auto outcome =
+        ask<GuestStatus>([&](auto done) { leader().deploy(deployment_of(spec, by_tenant), done); });
+    return outcome ? "" : outcome.error().message;
+  }
+  // Empty if it is ordered. No gateway of this stage ever ends it.
+  std::string refusal_to_upgrade(const std::string& name, uint32_t mips, uint32_t memory_mib) {
+    UpgradeOrder order{
+        .id = std::to_string(++orders), .from = status(name).spec, .by = {.tenant = "ann"}};
+    order.upgrade.to = revision_of(order.from);
+    order.upgrade.to.mips = mips;
+    order.upgrade.to.memory_mib = memory_mib;
+    const auto refusal = std::make_shared<std::string>();
+    leader().upgrade(order, [refusal](const auto& outcome) { *refusal = outcome.error().message; });
+    return *refusal;
+  }
+  void change_leader() {
+    kill(leader_id());
+    leader();
+  }
+
+  int orders = 0;
+};
+
+TEST_F(Tenancy, EachGuestAndAllTogetherAreBounded) {
+  start_cluster(9);
+  set_quota({.max_memory_mib = 600});
+  EXPECT_THAT(refusal_of({.name = "a", .memory_mib = 513}), HasSubstr("--max-guest-memory-mib"));
+  EXPECT_THAT(refusal_of({.name = "a", .mips = 1665}), HasSubstr("--max-guest-mips"));
+  EXPECT_THAT(refusal_of({.name = "a", .rate_limit = 10'001}), HasSubstr("--max-guest-rate-limit"));
+  EXPECT_THAT(refusal_of({.name = "a", .program_size = 7'000ULL << 20}),
+              HasSubstr("--max-module-mib"));
+  EXPECT_EQ(refusal_of({.name = "a", .mips = 1664, .memory_mib = 512}), "");
+  EXPECT_THAT(refusal_of({.name = "b", .memory_mib = 89}), HasSubstr("601 MiB of memory of all"));
+  EXPECT_EQ(refusal_of({.name = "b", .memory_mib = 88}), "");
+  EXPECT_EQ(refusal_of({.name = "c", .tenant = "bob", .memory_mib = 512}), "");
+  ASSERT_TRUE(stop("a"));
+  EXPECT_EQ(refusal_of({.name = "d", .memory_mib = 512}), "");
+}
+
+TEST_F(Tenancy, DeploymentsAtOneMomentCannotShareTheLastOfAQuota) {
+  start_cluster(9);
+  set_quota({.max_mips = 1000});
+  std::vector<bool> outcomes;
+  for (const char* name : {"a", "b", "c"}) {
+    leader().deploy(deployment_of({.name = name}),
+                    [&](const auto& outcome) { outcomes.push_back(outcome.has_value()); });
+  }
+  ASSERT_TRUE(eventually([&] { return outcomes.size() == 3; }));
+  EXPECT_EQ(std::ranges::count(outcomes, true), 1);
+}
+
+TEST_F(Tenancy, AnUpgradeCountsFromItsOrderOnAndMayKeepWhatTheOperatorGave) {
+  start_cluster(9);
+  set_quota({.max_mips = 2000});
+  ASSERT_EQ(refusal_of({.name = "a", .memory_mib = 1000}, false), "");
+  EXPECT_THAT(refusal_to_upgrade("a", 832, 1001), HasSubstr("--max-guest-memory-mib"));
+  EXPECT_EQ(refusal_to_upgrade("a", 1500, 1000), "");
+  EXPECT_THAT(refusal_of({.name = "b"}), HasSubstr("2332 mips of all"));
+  EXPECT_EQ(refusal_of({.name = "b", .mips = 500}), "");
+  EXPECT_THAT(refusal_to_upgrade("b", 501, 128), HasSubstr("2001 mips of all"));
+}
+
+TEST_F(Tenancy, AQuotaOutlivesTheLeaderAndAChangeKeepsTheRest) {
+  start_cluster(9);
+  set_quota({.max_guest_mips = 100});
+  change_leader();
+  set_quota({.max_guest_memory_mib = 64});
+  EXPECT_THAT(refusal_of({.name = "a", .memory_mib = 64}), HasSubstr("--max-guest-mips"));
+}
+
+TEST_F(Tenancy, DeploymentsAreRationedByTheMinute) {
+  start_cluster(3);
+  set_quota({.max_deployments = 2});
+  EXPECT_TRUE(leader().take_deployment("ann") && leader().take_deployment("ann"));
+  wait(29s);
+  EXPECT_FALSE(leader().take_deployment("ann"));
+  EXPECT_TRUE(leader().take_deployment("bob"));
+  wait(2s);
+  EXPECT_TRUE(leader().take_deployment("ann"));
+}
+
+TEST_F(Tenancy, OnlyTheOperatorMayTakeTheLastSpareHost) {
+  start_cluster(9);
+  int guests = 0;
+  while (refusal_of({.name = fmt::format("g{}", guests)}).empty()) ++guests;
+  EXPECT_EQ(guests, 8);
+  EXPECT_EQ(leader().status()->guests_without_spare, 0u);
+  EXPECT_THAT(refusal_of({.name = "more"}), HasSubstr("kept for replacements"));
+  EXPECT_EQ(refusal_of({.name = "more"}, false), "");
+}
+
+TEST_F(Tenancy, SlotsAreKeptForAllTheReplicasOfOneHost) {
+  start_cluster(30, 2, 2, 3);
+  int guests = 0;
+  while (refusal_of({.name = fmt::format("g{}", guests)}).empty()) ++guests;
+  EXPECT_THAT(guests, testing::AllOf(testing::Ge(27), testing::Le(29)));
+}
+
+TEST_F(Tenancy, ANameThatWasGivenUpIsKeptFromOthersUnderAnyLeader) {
+  start_cluster(9);
+  for (const char* name : {"shop", "till"}) {
+    ASSERT_EQ(refusal_of({.name = name}), "");
+    ASSERT_TRUE(stop(name));
+  }
+  EXPECT_THAT(refusal_of({.name = "shop", .tenant = "bob"}), HasSubstr("given up"));
+  change_leader();
+  EXPECT_THAT(refusal_of({.name = "shop", .tenant = "bob"}), HasSubstr("given up"));
+  EXPECT_EQ(refusal_of({.name = "shop"}), "");
+  EXPECT_EQ(refusal_of({.name = "till", .tenant = "bob"}, false), "");
+  EXPECT_EQ(count_keys(cluster::keys::kHeldNames), 0u);
+}
+
+TEST_F(Tenancy, NoTenantCanHoardNamesOrPushAnothersOut) {
+  start_cluster(3);
+  ASSERT_EQ(refusal_of({.name = "bobs", .tenant = "bob"}), "");
+  ASSERT_TRUE(stop("bobs"));
+  for (int guest = 0; guest <= HeldNames::kMostOfTenant; ++guest) {
+    ASSERT_EQ(refusal_of({.name = fmt::format("g{}", guest)}), "");
+    ASSERT_TRUE(stop(fmt::format("g{}", guest)));
+  }
+  EXPECT_EQ(count_keys(cluster::keys::kHeldNames), HeldNames::kMostOfTenant + 1);
+  EXPECT_THAT(refusal_of({.name = "bobs"}), HasSubstr("given up"));
+  EXPECT_EQ(refusal_of({.name = "g0", .tenant = "bob"}), "");
+}
+
+}  // namespace
+}  // namespace tercet::controller
