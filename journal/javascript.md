@@ -11,8 +11,9 @@ The figures are from `tercet run --profile`, for a transfer with a body of 508 b
 | Headers kept as Tercet's own lines and searched in C, `Headers` and streams made only on demand, an allocator with lists by size, and bytecode made at build time | 580,000 |
 | A table of the steps between shapes, a collection of young cycles after each event, a JSON parser, and the allocator inlined | 454,000 |
 | ASCII checked by words, `i++` without a call, no polling for interrupts, and a larger table of shapes | 398,000 |
+| Short cuts in making functions and promises and in reading properties, `JSON.stringify` from shapes, and headers made of an object in C | 338,000 |
 
-The last two rows replace functions inside QuickJS. None of its code may be in the project, so the build renames a function in a copy of its source, and appends ours. That ties us to one release of it, which the build checks.
+The last three rows replace functions inside QuickJS. None of its code may be in the project, so the build renames a function in a copy of its source, and appends ours. That ties us to one release of it, which the build checks.
 
 ## What was wrong in the engine
 

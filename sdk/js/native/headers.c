@@ -45,7 +45,12 @@ static bool take_line(tercet_text* lines, Line* line) {
 }
 
 static bool same_name(tercet_text left, tercet_text right) {
-  return left.size == right.size && strncasecmp(left.data, right.data, left.size) == 0;
+  if (left.size != right.size) return false;
+  for (size_t at = 0; at < left.size; ++at) {
+    const char c = left.data[at];
+    if (c != right.data[at] && !((c ^ right.data[at]) == 0x20 && isalpha(c))) return false;
+  }
+  return true;
 }
 
 // Throws unless it is one.
@@ -54,31 +59,82 @@ static bool check_name(JSContext* js, tercet_text name) {
   bool is_token = name.size > 0;
   for (size_t at = 0; at < name.size && is_token; ++at) {
     const char c = name.data[at];
-    is_token = isalpha(c) || isdigit(c) || (c && strchr("-!#$%&'*+.^_`|~", c));
+    is_token = isalpha(c) || c == '-' || isdigit(c) || (c && strchr("!#$%&'*+.^_`|~", c));
   }
   if (!is_token) JS_ThrowTypeError(js, "\"%s\" cannot be a header's name", name.data);
   return is_token;
 }
 
-// headerLine(name, value)
-NATIVE(header_line) {
-  BORROWED name = borrow_string(js, argv[0]);
-  if (!check_name(js, name.text)) return JS_EXCEPTION;
-  BORROWED padded = borrow_string(js, argv[1]);
-  if (!padded.text.data) return JS_EXCEPTION;
+// Gives `lines` the room for it. False if that has thrown.
+static bool add_line(JSContext* js, Builder* lines, tercet_text name, JSValueConst any_value) {
+  if (!check_name(js, name)) return false;
+  BORROWED padded = borrow_string(js, any_value);
+  if (!padded.text.data) return false;
   const tercet_text value = trim(padded.text.data, padded.text.data + padded.text.size);
   for (size_t at = 0; at < value.size; ++at) {
     const char c = value.data[at];
     if (c <= '\r' && (c == '\0' || c == '\r' || c == '\n')) {
-      return JS_ThrowTypeError(js, "The header %s has a line break or a zero", name.text.data);
+      JS_ThrowTypeError(js, "The header %s has a line break or a zero", name.data);
+      return false;
     }
   }
-  Builder line = {js_malloc(js, name.text.size + value.size + strlen(": \r\n")), 0};
-  append(&line, name.text);
-  append(&line, TERCET_TEXT(": "));
-  append(&line, value);
-  append(&line, TERCET_TEXT("\r\n"));
-  return finish(js, line);
+  lines->data =
+      js_realloc(js, lines->data, lines->size + name.size + value.size + strlen(": \r\n"));
+  append(lines, name);
+  append(lines, TERCET_TEXT(": "));
+  append(lines, value);
+  append(lines, TERCET_TEXT("\r\n"));
+  return true;
+}
+
+// headerLine(name, value)
+NATIVE(header_line) {
+  BORROWED name = borrow_string(js, argv[0]);
+  Builder line = {NULL, 0};
+  return add_line(js, &line, name.text, argv[1]) ? finish(js, line) : JS_EXCEPTION;
+}
+
+static bool add_member(JSContext* js, Builder* lines, JSValueConst object, JSAtom key) {
+  const JSValue value = JS_GetProperty(js, object, key);
+  const char* name = JS_AtomToCString(js, key);
+  const bool is_added = !JS_IsException(value) && add_line(js, lines, tercet_string(name), value);
+  JS_FreeCString(js, name);
+  JS_FreeValue(js, value);
+  return is_added;
+}
+
+// linesOfMembers(object)
+NATIVE(lines_of_members) {
+  JSPropertyEnum* members;
+  uint32_t count;
+  if (JS_GetOwnPropertyNames(js, &members, &count, argv[0],
+                             JS_GPN_STRING_MASK | JS_GPN_ENUM_ONLY)) {
+    return JS_EXCEPTION;
+  }
+  Builder lines = {NULL, 0};
+  bool is_sound = true;
+  for (uint32_t i = 0; i < count; ++i) {
+    is_sound = is_sound && add_member(js, &lines, argv[0], members[i].atom);
+    JS_FreeAtom(js, members[i].atom);
+  }
+  js_free(js, members);
+  if (is_sound) return finish(js, lines);
+  js_free(js, lines.data);
+  return JS_EXCEPTION;
+}
+
+// withType(lines, type): those lines, with this Content-Type unless they have one.
+NATIVE(with_type) {
+  const tercet_text name = TERCET_TEXT("content-type");
+  BORROWED lines = borrow_string(js, argv[0]);
+  Line line;
+  for (tercet_text rest = lines.text; take_line(&rest, &line);) {
+    if (same_name(line.name, name)) return JS_DupValue(js, argv[0]);
+  }
+  Builder more = {js_malloc(js, lines.text.size + 1), 0};
+  append(&more, lines.text);
+  add_line(js, &more, name, argv[1]);
+  return finish(js, more);
 }
 
 // headerValue(lines, name): the values of that name, joined, or null.
@@ -132,7 +188,10 @@ NATIVE(without_reserved_headers) {
 
 void define_header_functions(JSContext* js, JSValueConst native) {
   static const JSCFunctionListEntry functions[] = {
-      JS_CFUNC_DEF("headerLine", 2, header_line), JS_CFUNC_DEF("headerValue", 2, header_value),
+      JS_CFUNC_DEF("headerLine", 2, header_line),
+      JS_CFUNC_DEF("headerValue", 2, header_value),
+      JS_CFUNC_DEF("linesOfMembers", 1, lines_of_members),
+      JS_CFUNC_DEF("withType", 2, with_type),
       JS_CFUNC_DEF("withoutHeader", 2, without_header),
       JS_CFUNC_DEF("withoutReservedHeaders", 1, without_reserved_headers)};
   DEFINE_NATIVES(js, native, functions);

@@ -57,3 +57,26 @@ int JS_DefinePropertyValue(JSContext* js, JSValueConst target, JSAtom name, JSVa
   add_property(js, object, name, flags & JS_PROP_C_W_E)->u.value = value;
   return TRUE;
 }
+
+// Most are plain values, on ordinary objects. This is small enough to be inlined where they are
+// read.
+REPLACES(JS_GetPropertyInternal)
+inline JSValue JS_GetPropertyInternal(JSContext* js, JSValueConst target, JSAtom name,
+                                      JSValueConst receiver, BOOL must_exist) {
+  JSObject* object = JS_IsObject(target) ? JS_VALUE_GET_OBJ(target) : NULL;
+  for (; object; object = object->shape->proto) {
+    JSProperty* property;
+    const JSShapeProperty* found = find_own_property(&property, object, name);
+    if (found && !(found->flags & JS_PROP_TMASK)) return JS_DupValue(js, property->u.value);
+    if (found || object->is_exotic) break;
+    if (!object->shape->proto && !must_exist) return JS_UNDEFINED;
+  }
+  return stock_JS_GetPropertyInternal(js, object ? JS_MKPTR(JS_TAG_OBJECT, object) : target, name,
+                                      receiver, must_exist);
+}
+
+REPLACES(free_property)
+static force_inline void free_property(JSRuntime* runtime, JSProperty* property, int flags) {
+  if (flags & JS_PROP_TMASK) return stock_free_property(runtime, property, flags);
+  JS_FreeValueRT(runtime, property->u.value);
+}

@@ -10,7 +10,9 @@
 #include "allocator.h"
 #include "properties.h"
 #include "young_cycles.h"
-#include "json.h"
+#include "functions.h"
+#include "json_reader.h"
+#include "json_writer.h"
 #include "operators.h"
 #include "ascii_strings.h"
 // clang-format on

@@ -1,19 +1,16 @@
 // The Fetch Standard's Headers, over the lines of native/headers.c.
 import { internal, native } from "./native.js";
 
-const { headerLine, headerValue, withoutHeader } = native;
+const { headerLine, headerValue, linesOfMembers, withoutHeader } = native;
+const { iterator } = Symbol;
 
 // The lines for whatever a Headers may be made of.
 export function linesOf(init) {
   if (init === undefined) return "";
-  if (init instanceof Headers) return init[internal];
   if (typeof init !== "object" || init === null) throw new TypeError("Headers must be an object");
+  if (!init[iterator]) return linesOfMembers(init);
+  if (init instanceof Headers) return init[internal];
   let lines = "";
-  if (init[Symbol.iterator] === undefined) {
-    const names = Object.keys(init);
-    for (let i = 0; i < names.length; i++) lines += headerLine(names[i], init[names[i]]);
-    return lines;
-  }
   for (const pair of init) {
     if (typeof pair !== "object" || pair.length !== 2) throw new TypeError("A header is a pair");
     lines += headerLine(pair[0], pair[1]);

@@ -9,15 +9,13 @@ import { drain, ReadableStream, streamOf } from "./streams.js";
 import { URLSearchParams } from "./search_params.js";
 import { URL } from "./url.js";
 
-const { decode, encode, headerValue } = native;
+const { decode, encode, withType } = native;
 
+export const REDIRECTS = [301, 302, 303, 307, 308];
 const TEXT = "text/plain;charset=UTF-8";
 const FORM = "application/x-www-form-urlencoded;charset=UTF-8";
+const NO_OPTIONS = {};
 const USED = Symbol("used");
-
-function withType(lines, type) {
-  return headerValue(lines, "content-type") === null ? `${lines}content-type: ${type}\r\n` : lines;
-}
 
 // `headers` is lines or a Headers. `content` is null, a string, an ArrayBuffer, a stream or USED.
 function recordOf(lines, body) {
@@ -41,13 +39,13 @@ export function takeContent(message) {
   if (content === null) return null;
   if (content === USED) throw new TypeError("The body has already been read");
   record.content = USED;
-  return content instanceof ReadableStream ? drain(content) : content;
+  return content.getReader ? drain(content) : content;
 }
 
 function read(message, convert) {
   try {
     const content = takeContent(message);
-    return content instanceof Promise ? content.then(convert) : Promise.resolve(convert(content));
+    return content?.then ? content.then(convert) : Promise.resolve(convert(content));
   } catch (error) {
     return Promise.reject(error);
   }
@@ -63,6 +61,7 @@ function copyOfRecord(message) {
 
 const parseJson = (content) => JSON.parse(decode(content));
 
+// The members that both kinds have. A common base class would cost each message one more call.
 class Body {
   get headers() {
     const record = this[internal];
@@ -111,9 +110,8 @@ function messageOf(kind, record) {
 export const requestOf = (record) => messageOf(Request, record);
 export const responseOf = (record) => messageOf(Response, record);
 
-export class Request extends Body {
+export class Request {
   constructor(input, { method, headers, body, signal, redirect } = {}) {
-    super();
     const base = input instanceof Request ? input[internal] : { url: new URL(input).href };
     method = String(method ?? base.method ?? "GET");
     if (/^(delete|get|head|options|post|put)$/i.test(method)) method = method.toUpperCase();
@@ -155,16 +153,17 @@ export class Request extends Body {
 
 export const allowsBody = (status) => status !== 204 && status !== 205 && status !== 304;
 
-export class Response extends Body {
+export class Response {
   constructor(body, init) {
-    super();
-    const record = (this[internal] = recordOf(linesOf(init?.headers), body));
-    const status = (record.status = init?.status === undefined ? 200 : init.status | 0);
+    const { status: wanted = 200, statusText = "", headers } = init ?? NO_OPTIONS;
+    const status = wanted | 0;
+    const record = (this[internal] = recordOf(linesOf(headers), body));
+    record.status = status;
     if (status < 200 || status > 599) throw new RangeError("A status is from 200 to 599");
     if (status !== 200 && record.content !== null && !allowsBody(status)) {
       throw new TypeError(`A response with status ${status} cannot have a body`);
     }
-    if (init?.statusText) record.statusText = String(init.statusText);
+    if (statusText) record.statusText = String(statusText);
   }
 
   static json(data, init) {
@@ -204,4 +203,5 @@ export class Response extends Body {
   }
 }
 
-export const REDIRECTS = [301, 302, 303, 307, 308];
+const { constructor, ...membersOfBody } = Object.getOwnPropertyDescriptors(Body.prototype);
+for (const kind of [Request, Response]) Object.defineProperties(kind.prototype, membersOfBody);

@@ -4,7 +4,7 @@ import { env } from "./globals.js";
 import { reportError } from "./console.js";
 import { onCallResult } from "./fetch.js";
 import { linesIn, requestOf, Response, takeContent } from "./messages.js";
-import { BAD_HEADERS, native, refusal } from "./native.js";
+import { BAD_HEADERS, internal, native, refusal } from "./native.js";
 import { onTimer, setTimeout } from "./timers.js";
 
 const origin = `http://${native.guestName}`;
@@ -19,7 +19,7 @@ function fail(id, error) {
 
 function send(id, response, content) {
   const lines = linesIn(response);
-  let outcome = native.reply(id, response.status, lines, content);
+  let outcome = native.reply(id, response[internal].status, lines, content);
   if (outcome === BAD_HEADERS) {
     const allowed = native.withoutHeader(native.withoutReservedHeaders(lines), "idempotency-key");
     outcome = native.reply(id, response.status, allowed, content);
@@ -31,7 +31,7 @@ function respond(id, response) {
   try {
     if (!(response instanceof Response)) throw new TypeError("fetch() must return a Response");
     const content = takeContent(response);
-    if (!(content instanceof Promise)) return send(id, response, content);
+    if (!content?.then) return send(id, response, content);
     content.then((bytes) => send(id, response, bytes), (error) => fail(id, error));
   } catch (error) {
     fail(id, error);

@@ -146,6 +146,47 @@ export const cases = {
 
   json: () => each(times(3000, () => (below(3) ? randomJson(0) : damaged(`[${randomJson(1)}]`))), (text) => JSON.stringify(JSON.parse(text))),
 
+  stringify() {
+    const cycle = {};
+    cycle.self = cycle;
+    const thinned = { a: 1, b: 2, c: 3 };
+    delete thinned.b;
+    const long = [1];
+    long.length = 2;
+    class Money {
+      #hidden = 1;
+      cents = 5;
+      toJSON() {
+        return `$${this.cents}`;
+      }
+    }
+    const values = [cycle, thinned, long, [, 1], [undefined, () => 1], { a: undefined, [Symbol("s")]: 1, f() {} }, { b: 1, 4294967294: 2, 1: 3 },
+      { get computed() { return 1; } }, Object.defineProperty({}, "hidden", { value: 1 }), [new Money(), new Date(0), new Map(), Object(1)],
+      new (class { #hidden = 1; shown = 2; })(), Object.create({ inherited: 1 }), { 'é"\n': "\x7f\xe9\ud800\0" }, [NaN, -0, 1e21, 0.1], 1n, undefined, "", new Proxy({ a: 1 }, {})];
+    return outcomes(...values.map((value) => () => JSON.stringify(value) ?? "nothing"));
+  },
+
+  async promises() {
+    const seen = [];
+    class Counted extends Promise {
+      constructor(executor) {
+        super(executor);
+        seen.push("made");
+      }
+    }
+    const chains = [Promise.resolve(1), Promise.resolve({ then: (resolve) => resolve(2) }), (async () => Promise.resolve(3))(), Counted.resolve(4), Promise.reject(5)];
+    await Promise.all(chains.map((chain) => chain.then((n) => seen.push(n), (n) => seen.push(-n)).finally(() => seen.push("finally"))));
+    return seen;
+  },
+
+  functions() {
+    const object = { arrow: (a, b) => a + b, own: function inner() {}, Class: class {}, method(a) {}, async later() {} };
+    const changed = () => {};
+    Object.defineProperty(changed, "name", { value: "other" });
+    const inheritor = Object.create({ get self() { return this; } });
+    return [[...Object.values(object), changed, () => {}].map((f) => [f.name, f.length]), inheritor.self === inheritor, [7].length, "ab"[1]];
+  },
+
   deepJson: () => JSON.stringify(JSON.parse(`${"[".repeat(100)}1${"]".repeat(100)}`)),
 
   numbers: () =>
