@@ -484,6 +484,17 @@ paths:
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Counters"}}}}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/etcd/credentials:
+    get:
+      summary: Which certificate each member of etcd shows, and which authorities it trusts.
+      operationId: getEtcdCredentials
+      tags: [controller]
+      responses:
+        "200":
+          description: One for each member that the controller reaches by TLS.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/EtcdCredentials"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/targets:
     get:
       summary: Every node, for Prometheus's HTTP service discovery.
@@ -545,6 +556,17 @@ paths:
         "200":
           description: Totals since it started.
           content: {application/json: {schema: {$ref: "#/components/schemas/Counters"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/credentials:
+    get:
+      summary: Which credentials the node has in force.
+      operationId: getCredentials
+      tags: [controller, gateway, host]
+      responses:
+        "200":
+          description: "`tercet rotate` compares them with the operator's copy."
+          content: {application/json: {schema: {$ref: "#/components/schemas/Credentials"}}}
         default: {$ref: "#/components/responses/Refusal"}
 
   /v1/routes:
@@ -1093,6 +1115,22 @@ components:
       properties:
         token: {type: string, description: Empty to let anyone call the guest.}
         overlap: {type: boolean, description: The present token works on.}
+
+    Credentials:
+      type: object
+      properties:
+        digest: {type: string, description: Of the files that it has taken up.}
+        settled: {type: boolean, description: It has also checked each of its links against them.}
+        fault: {type: string, description: "Why it cannot use the files that are there now, if so."}
+
+    EtcdCredentials:
+      type: object
+      properties:
+        endpoint: {type: string}
+        node: {type: string}
+        fingerprint: {type: string, description: The SHA-256 of its certificate.}
+        authorities: {type: array, items: {type: string}, description: Their names.}
+        fault: {type: string, description: "Why it could not be asked, if so."}
 
     RotationNote:
       type: object

@@ -173,6 +173,7 @@ class Cluster:
     def check_no_crash(self):
         """The cluster would ride out a crash, and `up` would hide it."""
         dead = {node for node in self.ids("") if not is_running(self.pid(node))} - self.ended
+        dead -= {mark.parent.name for mark in self.folder.glob("credentials/nodes/*/revoked")}
         assert not dead, f"{dead} stopped unasked: see {self.folder}/logs"
 
     def close(self, keep=False):

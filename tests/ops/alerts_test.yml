@@ -154,3 +154,29 @@ tests:
               summary: shop keeps slipping, and is on rung 3. Its hosts are too slow for its deadline, or somebody is signalling.
       - {alertname: TercetGuestOnLadder, eval_time: 4m}
       - {alertname: TercetSlipBudgetLow, eval_time: 5m}
+
+  - name: a certificate raises an alert two weeks before it expires, and the authority three months before
+    interval: 5s
+    input_series:
+      - {series: 'tercet_certificate_expiry_seconds{holder="node", node="h1"}', values: 1100000x24}
+      - {series: 'tercet_certificate_expiry_seconds{holder="node", node="h2"}', values: 1300000x24}
+      - {series: 'tercet_certificate_expiry_seconds{holder="etcd at m1:2379", node="c1"}', values: 1100000x24}
+      - {series: 'tercet_certificate_expiry_seconds{holder="etcd at m2:2379", node="c1"}', values: 1300000x24}
+      - {series: 'tercet_certificate_expiry_seconds{holder="authority", node="h1"}', values: 7776060x24}
+    promql_expr_test:
+      - expr: sum by (holder, node) (ALERTS{alertname="TercetCertificateExpiring", alertstate="firing"})
+        eval_time: 30s
+        exp_samples: [{labels: '{holder="node", node="h1"}', value: 1}, {labels: '{holder="etcd at m1:2379"}', value: 1}]
+      - expr: sum(ALERTS{alertname="TercetCertificateExpiring", alertstate="firing", holder="authority"})
+        eval_time: 2m
+        exp_samples: [{labels: '{}', value: 1}]
+
+  - name: credentials that cannot be used raise an alert unless they were only being copied
+    interval: 5s
+    input_series:
+      - {series: 'tercet_credentials_fault{node="h1"}', values: 1x24}
+      - {series: 'tercet_credentials_fault{node="h2"}', values: 0x22 1 1}
+    promql_expr_test:
+      - expr: sum by (node) (ALERTS{alertname="TercetCredentialsUnusable", alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{node="h1"}', value: 1}]

@@ -125,12 +125,12 @@ class Description(ClusterTest):
         self.call("findLeader", 204)
         for name in ("getLogs", "getDecisions", "getHostedLogs", "getHostedDecisions",
                      "getDeadlines", "getHostedDeadlines", "getEtcdCounters", "getTargets",
-                     "getUsage", "getHostedUsage"):
+                     "getEtcdCredentials", "getUsage", "getHostedUsage"):
             wait_until(f"{name} lists something",
                        lambda: self.call(name, 200, guest="shop", id=guest["id"]).json)
         self.call("getPage", 200, file="index.html")
         for node in NODES.values():
-            for name in ("getHealth", "getMetrics", "getCounters", "getRoutes"):
+            for name in ("getHealth", "getMetrics", "getCounters", "getCredentials", "getRoutes"):
                 self.call(name, 200, node=node)
 
     def back_up_and_restore(self, guest):

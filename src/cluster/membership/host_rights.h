@@ -14,7 +14,7 @@
 namespace tercet::cluster {
 
 // Beside its own prefix, a host may list and watch these.
-inline const std::string kFollowedByAll[] = {keys::kControllers};
+inline const std::string kFollowedByAll[] = {keys::kControllers, keys::kRevoked};
 
 // Whether a host offers no more than its certificate allows, and from where that says.
 Result<> check_claims(const HostRecord& record, const NodeIdentity& certified);

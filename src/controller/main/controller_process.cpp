@@ -6,6 +6,7 @@
 #include "cluster/membership/module_fetcher.h"
 #include "controller/core/controller.h"
 #include "controller/core/host_name.h"
+#include "controller/main/etcd_certificates.h"
 #include "controller/main/etcd_usage.h"
 #include "controller/main/management_api.h"
 #include "controller/main/views.h"
@@ -37,7 +38,7 @@ void measure_yields(node::Metrics& metrics, const std::vector<api::GuestView>& g
 class ControllerRole final : public node::NodeRole {
  public:
   ControllerRole(node::Node& node, const ControllerProcessOptions& options)
-      : node_(node), options_(options), etcd_usage_(node) {}
+      : node_(node), options_(options), etcd_usage_(node), etcd_certificates_(node) {}
 
   Result<> start() {
     for (const std::string& domain : options_.tenant_domains) TERCET_TRY(check_host_name(domain));
@@ -65,6 +66,7 @@ class ControllerRole final : public node::NodeRole {
   bool ready() const override { return controller_->leader().has_value(); }
 
   void measure(node::Metrics& metrics) const override {
+    etcd_certificates_.measure(metrics);
     const auto status = controller_->status().map([](const auto& full) { return view(full); });
     metrics.gauge("tercet_controller_leader", "Whether this controller leads.", status.has_value());
     if (!status) return;
@@ -92,6 +94,7 @@ class ControllerRole final : public node::NodeRole {
   node::Node& node_;
   const ControllerProcessOptions& options_;
   EtcdUsage etcd_usage_;
+  EtcdCertificates etcd_certificates_;
   std::unique_ptr<Controller> controller_;
   std::optional<ManagementApi> api_;
 };

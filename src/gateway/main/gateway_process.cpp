@@ -165,6 +165,7 @@ class GatewayRole final : public node::NodeRole {
       metrics.gauge("tercet_gateway_certificate_expiry_seconds",
                     "When the first certificate in force expires, in Unix time.",
                     to_seconds(certificates_->first_expiry().time_since_epoch()));
+      node::measure_expiry(metrics, "site", certificates_->first_expiry());
     }
     metrics.gauge("tercet_gateway_http_connections", "Clients connected.", clients.connections);
     metrics.gauge("tercet_gateway_queue_seconds",

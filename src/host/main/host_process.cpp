@@ -52,7 +52,7 @@ class HostRole final : public node::NodeRole {
     disk_identity_.emplace(context, options_.data_dir,
                            std::bind_front(&node::Node::give_up, &node_));
     agent_.emplace(
-        context, self(), std::bind_front(&HostRole::adopt, this),
+        context, self(), std::bind_front(&HostRole::adopt_when_safe, this),
         cluster::HostAgent::DiskReader{std::bind_front(&Host::holdings, host_.get()),
                                        std::bind_front(&ModuleShelf::hashes, &host_->modules()),
                                        std::bind_front(&ModuleShelf::read, &host_->modules())},
@@ -151,6 +151,14 @@ class HostRole final : public node::NodeRole {
           return exchange.refuse(413, "the guest's state is too large for a backup");
       }
     });
+  }
+
+  // Else a revoked node could reach the replicas after each restart.
+  void adopt_when_safe(std::vector<ReplicaConfig> configs, std::vector<Tombstone> tombstones) {
+    node_.when_revoked_are_known(
+        [this, configs = std::move(configs), tombstones = std::move(tombstones)]() mutable {
+          adopt(std::move(configs), std::move(tombstones));
+        });
   }
 
   void adopt(std::vector<ReplicaConfig> configs, std::vector<Tombstone> tombstones) {

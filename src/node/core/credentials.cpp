@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 #include <sys/random.h>
 
 #include "cluster/api/tokens.h"
@@ -21,6 +22,7 @@ constexpr const char* kOperatorsFile = "operator.hashes";
 constexpr const char* kViewersFile = "viewer.hashes";
 constexpr const char* kKeyToNodesFile = "nodes.key";
 constexpr const char* kSealKeyFile = "seal.key";
+constexpr const char* kRevokedFile = "revoked";
 
 Result<std::string> read_secret(const fs::path& file) {
   Result<Bytes> secret = read_file(file);
@@ -77,6 +79,20 @@ Result<std::string> Credentials::key_to_nodes() const {
 
 Result<std::string> Credentials::seal_key() const { return read_secret(folder / kSealKeyFile); }
 
+std::string Credentials::digest() const {
+  const net::TlsFiles files = tls_files();
+  Bytes hashes;
+  for (const fs::path& file : {files.authority, files.certificate, folder / kOperatorsFile,
+                               folder / kViewersFile, folder / kKeyToNodesFile}) {
+    hashes += sha256(read_file(file).value_or(""));
+  }
+  return to_hex(sha256(hashes));
+}
+
+bool Credentials::is_revoked() const { return fs::exists(folder / kRevokedFile); }
+
+Result<> Credentials::mark_revoked() const { return write_private_file(folder / kRevokedFile, ""); }
+
 Result<> Credentials::admit(const NodeIdentity& node,
                             const std::vector<std::string>& operator_tokens) const {
   if (node.role == Role::kEtcd) return {};
@@ -100,23 +116,62 @@ fs::path ClusterCredentials::authority() const {
   return net::certificate_files(folder, "").authority;
 }
 
+Result<std::vector<std::string>> ClusterCredentials::operator_tokens() const {
+  return read_secret(folder / kTokenFile)
+      .map([](const std::string& lines) -> std::vector<std::string> {
+        return absl::StrSplit(lines, '\n', absl::SkipEmpty());
+      });
+}
+
 Result<std::string> ClusterCredentials::operator_token() const {
-  return read_secret(folder / kTokenFile);
+  return operator_tokens().map(
+      [](const std::vector<std::string>& tokens) { return tokens.front(); });
+}
+
+Result<> ClusterCredentials::set_operator_tokens(const std::vector<std::string>& tokens) const {
+  const auto all = nodes();
+  TERCET_TRY(all);
+  for (const NodeIdentity& node : *all) TERCET_TRY(of(node.id).admit(node, tokens));
+  return write_private_file(folder / kTokenFile, fmt::format("{}\n", fmt::join(tokens, "\n")));
+}
+
+Result<> ClusterCredentials::set_authorities(ByteView certificates) const {
+  const auto all = nodes();
+  TERCET_TRY(all);
+  for (const NodeIdentity& node : *all) {
+    TERCET_TRY(write_private_file(of(node.id).tls_files().authority, certificates));
+  }
+  return write_private_file(authority(), certificates);
+}
+
+Result<std::vector<NodeIdentity>> ClusterCredentials::nodes() const {
+  std::vector<NodeIdentity> found;
+  std::error_code error;
+  for (const fs::path& entry : fs::directory_iterator(folder / "nodes", error)) {
+    const Credentials credentials{entry};
+    if (credentials.is_revoked()) continue;
+    const Result<NodeIdentity> node = credentials.identity();
+    TERCET_TRY(node);
+    found.push_back(*node);
+  }
+  if (error) return fail("cannot list {}/nodes: {}", folder.string(), error.message());
+  return found;
 }
 
 Result<> ClusterCredentials::issue(const NodeIdentity& node,
                                    std::vector<std::string> addresses) const {
   TERCET_TRY(cluster::check_name(name_of(node.role), node.id));
   const Credentials credentials = of(node.id);
+  if (credentials.is_revoked()) return fail("{} is revoked for good: choose another id", node.id);
   if (const auto earlier = credentials.identity(); earlier && earlier->role != node.role) {
     return fail("{} is a {}: choose another id", node.id, name_of(earlier->role));
   }
   TERCET_TRY(make_private_folder(folder));
   TERCET_TRY(make_private_folder(credentials.folder));
   TERCET_TRY(draw_if_missing(folder / kTokenFile));
-  const Result<std::string> token = operator_token();
-  TERCET_TRY(token);
-  TERCET_TRY(credentials.admit(node, {*token}));
+  const auto tokens = operator_tokens();
+  TERCET_TRY(tokens);
+  TERCET_TRY(credentials.admit(node, *tokens));
   if (node.role == Role::kController) {
     TERCET_TRY(draw_if_missing(folder / kSealKeyFile));
     TERCET_TRY(copy_secret(folder / kSealKeyFile, credentials.folder / kSealKeyFile));

@@ -7,6 +7,7 @@
 //     operator.hashes, viewer.hashes  of the tokens that its admin port takes, one on each line
 //     nodes.key, seal.key             only a controller's: see cluster/api/tokens.h and
 //                                     controller/core/seal.h
+//     revoked                         is there once `tercet revoke` has been run
 #pragma once
 
 #include <filesystem>
@@ -42,6 +43,12 @@ struct Credentials {
   Result<TokenHashes> token_hashes() const;
   Result<std::string> key_to_nodes() const;
   Result<std::string> seal_key() const;
+  // It changes with any step of a rotation.
+  std::string digest() const;
+
+  // Only in the operator's copy, where it keeps the node from being certified or started again.
+  bool is_revoked() const;
+  Result<> mark_revoked() const;
 
   // The node takes each of these and what is derived from it, and a controller uses the first.
   Result<> admit(const NodeIdentity& node, const std::vector<std::string>& operator_tokens) const;
@@ -52,7 +59,15 @@ struct ClusterCredentials {
   std::filesystem::path folder;
 
   std::filesystem::path authority() const;
+  // There are two while one replaces the other. Commands use the first.
+  Result<std::vector<std::string>> operator_tokens() const;
   Result<std::string> operator_token() const;
+  // Also in every node's folder.
+  Result<> set_operator_tokens(const std::vector<std::string>& tokens) const;
+  Result<> set_authorities(ByteView certificates) const;
+
+  // Those that are not revoked.
+  Result<std::vector<NodeIdentity>> nodes() const;
   Credentials of(const std::string& node) const { return {folder / "nodes" / node}; }
 
   // Certifies the node for `addresses` and loopback. What the cluster lacks is made first.

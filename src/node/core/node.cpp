@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "cluster/api/tokens.h"
+#include "cluster/membership/keys.h"
 #include "cluster/membership/uplink.h"
 #include "node/core/credentials.h"
 #include "node/core/injection.h"
@@ -14,6 +15,7 @@
 #include "platform/etcd/etcd_store.h"
 #include "platform/http/headers.h"
 #include "platform/net/address.h"
+#include "platform/net/link_register.h"
 
 namespace tercet::node {
 namespace {
@@ -72,21 +74,56 @@ Result<std::unique_ptr<Node>> Node::open(NodeOptions options, const Settings& se
   }
 
   std::unique_ptr<Node> node(new Node(std::move(options), settings));
+  TERCET_TRY(node->watch_credentials());
   TERCET_TRY(node->join_network(settings));
   TERCET_TRY(node->open_admin_port(settings));
   return node;
 }
 
+Result<> Node::watch_credentials() {
+  if (options_.credentials.empty()) return {};
+  const Credentials files{options_.credentials};
+  Result<LoadedCredentials> first = LoadedCredentials::read(files);
+  TERCET_TRY(first);
+  credentials_.emplace(loop_, files, std::move(*first),
+                       std::bind_front(&Node::on_new_credentials, this));
+  return {};
+}
+
+void Node::on_new_credentials(const Result<>& taken) {
+  if (!taken) return log_.warning(taken.error().message);
+  log_.info("took up new credentials");
+  router_->set_hashes(credentials_->in_force().hashes);
+  if (links_) links_->review_all();
+}
+
+void Node::follow_revocations() {
+  using cluster::keys::kRevoked;
+  revoked_.emplace(context_.emplace(context()), kRevoked, [this](const auto&) {
+    std::set<std::string> nodes;
+    for (const Store::Item& item : revoked_->under(kRevoked))
+      nodes.insert(item.key.substr(kRevoked.size()));
+    if (nodes.contains(options_.id)) {
+      return give_up({options_.id + " is revoked for good: make a node with another id"});
+    }
+    if (links_) links_->set_revoked(std::move(nodes));
+    if (const Task task = std::exchange(awaits_revoked_, nullptr)) task();
+  });
+}
+
+void Node::when_revoked_are_known(Task task) {
+  if (revoked_ && revoked_->revision() != 0) return task();
+  awaits_revoked_ = std::move(task);
+}
+
 Result<> Node::join_network(const Settings& settings) {
   std::shared_ptr<net::Tls> link_tls;
   if (uses_tls()) {
-    const net::TlsFiles files = Credentials{options_.credentials}.tls_files();
-    const auto for_peers = net::Tls::for_peers(files);
-    if (!for_peers) return fail("{}. `tercet credentials` makes them", for_peers.error().message);
-    const auto for_client = net::Tls::for_client(files);
-    TERCET_TRY(for_client);
-    link_tls = *for_peers;
-    client_tls_ = *for_client;
+    link_tls = credentials_->in_force().for_links;
+    client_tls_ = credentials_->in_force().for_client;
+    links_ = std::make_shared<net::LinkRegister>(loop_, link_tls);
+    // A host may answer at once that it has nothing. It is its replicas that wait for the list.
+    if (settings.role == Role::kHost) links_->set_revoked({});
   }
   for (const std::string& endpoint : options_.etcd) {
     const Result<net::Origin> origin = net::parse_origin(endpoint);
@@ -97,14 +134,14 @@ Result<> Node::join_network(const Settings& settings) {
 
   if (options_.allow_inject) faults_ = std::make_unique<net::Faults>(loop_);
   network_ = std::make_unique<net::TcpNetwork>(
-      loop_, net::TcpNetwork::Options{options_.id, link_tls, faults()});
+      loop_, net::TcpNetwork::Options{options_.id, link_tls, faults(), links_});
   if (settings.role == Role::kHost) {
     for (const Address& proxy : options_.join) {
       TERCET_TRY(net::parse_address(proxy));
       TERCET_TRY(check_link_exposure(proxy));
     }
-    proxy_network_.emplace(
-        loop_, net::TcpNetwork::Options{options_.id, link_tls, faults(), /*leads_to_etcd=*/true});
+    proxy_network_.emplace(loop_, net::TcpNetwork::Options{options_.id, link_tls, faults(), links_,
+                                                           /*leads_to_etcd=*/true});
     remote_store_ =
         std::make_unique<cluster::RemoteStore>(loop_, *proxy_network_, options_.id, options_.join);
     return {};
@@ -120,23 +157,12 @@ Result<> Node::join_network(const Settings& settings) {
 
 Result<> Node::open_admin_port(const Settings& settings) {
   TERCET_TRY(check_exposure(options_.admin, uses_tls(), "--credentials"));
-  const Credentials credentials{options_.credentials};
-  const auto hashes = options_.credentials.empty() ? TokenHashes{} : credentials.token_hashes();
-  TERCET_TRY(hashes);
-  router_.emplace(*hashes);
-  if (!options_.credentials.empty() && settings.role == Role::kController) {
-    const Result<std::string> key = credentials.key_to_nodes();
-    TERCET_TRY(key);
-    key_to_nodes_ = *key;
-  }
+  router_.emplace(credentials_ ? credentials_->in_force().hashes : TokenHashes{});
 
   http::Server::Options server{.limits = {.body = settings.largest_request, .connections = 1024}};
   // On loopback there is nobody to overhear the token, and browsers are spared a warning.
   if (uses_tls() && !net::is_loopback(options_.admin)) {
-    const net::TlsFiles files = credentials.tls_files();
-    const auto tls = net::Tls::for_server({.certificate = files.certificate, .key = files.key});
-    TERCET_TRY(tls);
-    server.tls = *tls;
+    server.tls = credentials_->in_force().for_admin_port;
   }
   auto admin = http::Server::listen(loop_, options_.admin, server,
                                     [this](const Request& request, const http::Responder& back) {
@@ -149,7 +175,8 @@ Result<> Node::open_admin_port(const Settings& settings) {
 }
 
 std::string Node::token_for(const std::string& node) const {
-  return key_to_nodes_.empty() ? "" : api::node_token(key_to_nodes_, node);
+  const std::string key = credentials_ ? credentials_->in_force().key_to_nodes : "";
+  return key.empty() ? "" : api::node_token(key, node);
 }
 
 Bytes Node::headers_for(const std::string& node) const {
@@ -198,6 +225,7 @@ cluster::Context Node::context() {
 
 Result<> Node::serve(NodeRole& role) {
   add_routes(role);
+  follow_revocations();
   bool leaving = false;
   loop_.on_signals({SIGTERM, SIGINT}, [&] {
     if (std::exchange(leaving, true)) return loop_.stop();
@@ -234,15 +262,24 @@ void Node::add_routes(NodeRole& role) {
         metrics.counter("process_cpu_seconds_total", "User and system CPU time.", cpu_seconds());
         metrics.gauge("process_resident_memory_bytes", "Resident memory.", resident_bytes());
         metrics.gauge("tercet_ready", "Whether the node is ready for work.", role.ready());
+        if (credentials_) credentials_->measure(metrics);
         role.measure(metrics);
         exchange.reply_printed(
             loop_, "text/plain; version=0.0.4",
             [metrics = std::move(metrics)]() mutable { return std::move(metrics).print(); });
       },
       Audience::kViewersToo);
+  router_->add("GET", "/v1/credentials",
+               [&](const Exchange& exchange) { exchange.reply(credentials_view()); });
   router_->add("GET", "/v1/routes",
                [&](const Exchange& exchange) { exchange.reply(router_->describe()); });
   router_->add("PUT", "/v1/fault", [&](const Exchange& exchange) { inject_fault(role, exchange); });
+}
+
+api::CredentialsView Node::credentials_view() const {
+  if (!credentials_) return {.fault = "it was started without --credentials"};
+  return {credentials_->in_force().digest, !links_ || !links_->is_reviewing(),
+          credentials_->fault()};
 }
 
 api::NodeCounters Node::counters(const NodeRole& role) const {

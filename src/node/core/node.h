@@ -6,10 +6,13 @@
 #include <memory>
 #include <string>
 
+#include "cluster/api/credentials.h"
 #include "cluster/api/requests.h"
 #include "cluster/api/status.h"
 #include "cluster/membership/context.h"
+#include "cluster/membership/mirror.h"
 #include "cluster/membership/remote_store.h"
+#include "node/core/credential_watch.h"
 #include "node/core/logger.h"
 #include "node/core/metrics.h"
 #include "node/core/options.h"
@@ -63,6 +66,9 @@ class Node {
   }
   void give_up(const Error& error);
 
+  // Runs `task` now if the node has read who is revoked, and else then. It replaces one that waits.
+  void when_revoked_are_known(Task task);
+
   // Refuses an address that strangers could reach, unless `protection` is in place.
   Result<> check_exposure(const Address& address, bool is_protected, ByteView protection) const;
   Result<> check_link_exposure(const Address& address) const;
@@ -88,12 +94,16 @@ class Node {
  private:
   Node(NodeOptions options, const Settings& settings);
 
+  Result<> watch_credentials();
+  void on_new_credentials(const Result<>& taken);
+  void follow_revocations();
   Result<> join_network(const Settings& settings);
   Result<> open_admin_port(const Settings& settings);
   bool uses_tls() const { return !options_.credentials.empty() && !options_.no_tls; }
 
   Result<> serve(NodeRole& role);
   void add_routes(NodeRole& role);
+  api::CredentialsView credentials_view() const;
   api::NodeCounters counters(const NodeRole& role) const;
   void inject_fault(NodeRole& role, const Exchange& exchange);
 
@@ -102,13 +112,17 @@ class Node {
   const Logger log_;
   net::EventLoop loop_;
   const uint64_t incarnation_;
-  std::string key_to_nodes_;
+  std::optional<CredentialWatch> credentials_;
+  std::shared_ptr<net::LinkRegister> links_;  // Null without TLS.
   std::shared_ptr<net::Tls> client_tls_;
   std::unique_ptr<net::Faults> faults_;
   std::unique_ptr<net::TcpNetwork> network_;
   std::unique_ptr<Store> store_;  // A host has the next two in its place.
   std::optional<net::TcpNetwork> proxy_network_;
   std::unique_ptr<cluster::RemoteStore> remote_store_;
+  std::optional<cluster::Context> context_;
+  std::optional<cluster::Mirror> revoked_;
+  Task awaits_revoked_;
   std::optional<Router> router_;
   std::unique_ptr<http::Server> admin_;
   std::string admin_url_;

@@ -58,6 +58,7 @@ class Router {
   // One segment of `pattern` may be *.
   void add(std::string method, std::string pattern, Handler handler,
            Audience audience = Audience::kOperator);
+  void set_hashes(TokenHashes hashes) { hashes_ = std::move(hashes); }
   void admit_tenants(FindTenant find_tenant) { find_tenant_ = std::move(find_tenant); }
 
   // Each as "METHOD PATTERN".

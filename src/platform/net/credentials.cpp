@@ -1,21 +1,20 @@
 #include "platform/net/credentials.h"
 
 #include <openssl/pem.h>
+#include <openssl/rand.h>
 #include <openssl/x509v3.h>
 
 #include "common/base/files.h"
-#include "platform/net/openssl.h"
+#include "platform/net/certificate.h"
 #include "platform/net/subject.h"
 
 namespace tercet::net {
 namespace {
 
 using Key = Owned<EVP_PKEY, EVP_PKEY_free>;
-using Certificate = Owned<X509, X509_free>;
 using Bio = Owned<BIO, BIO_free_all>;
 
 constexpr char kAuthorityName[] = "ca";
-constexpr int kValidDays = 3650;
 
 struct Identity {
   Key key;
@@ -45,10 +44,20 @@ bool add_extensions(X509* certificate, X509* issuer,
   return true;
 }
 
+// The subject of a certificate that is being replaced, with its uses and its names.
+bool set_subject(X509* certificate, X509* former) {
+  for (const int kept : {NID_ext_key_usage, NID_subject_alt_name}) {
+    const int at = X509_get_ext_by_NID(former, kept, -1);
+    if (at >= 0 && !X509_add_ext(certificate, X509_get_ext(former, at), -1)) return false;
+  }
+  return X509_set_subject_name(certificate, X509_get_subject_name(former));
+}
+using net::set_subject;
+
 // Signs it itself if there is no issuer.
 template <class Subject>
 Result<Identity> create(const Subject& subject, const std::vector<CertificateExtension>& extensions,
-                        const Identity* issuer) {
+                        const Identity* issuer, int days = kValidDays) {
   Identity made{Key(EVP_EC_gen("P-256")), Certificate(X509_new())};
   if (!issuer) issuer = &made;
   X509* certificate = made.certificate.get();
@@ -58,7 +67,7 @@ Result<Identity> create(const Subject& subject, const std::vector<CertificateExt
       set_random_serial(certificate) && set_subject(certificate, subject) &&
       X509_set_issuer_name(certificate, X509_get_subject_name(issuer->certificate.get())) &&
       X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr) &&
-      X509_time_adj_ex(X509_getm_notAfter(certificate), kValidDays, 0, nullptr) &&
+      X509_time_adj_ex(X509_getm_notAfter(certificate), days, 0, nullptr) &&
       X509_set_pubkey(certificate, made.key.get()) &&
       add_extensions(certificate, issuer->certificate.get(), extensions) &&
       X509_sign(certificate, issuer->key.get(), EVP_sha256());
@@ -101,7 +110,10 @@ Result<Identity> authority_in(const std::filesystem::path& folder) {
   if (std::error_code ignored; std::filesystem::exists(files.certificate, ignored)) {
     return load(files);
   }
-  Result<Identity> made = create("authority",
+  // A server tells which authorities it trusts only by their names, so no two have the same.
+  Bytes mark(4, '\0');
+  RAND_bytes(reinterpret_cast<uint8_t*>(mark.data()), std::ssize(mark));
+  Result<Identity> made = create("authority " + to_hex(mark),
                                  {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                                   {NID_key_usage, "critical,keyCertSign"},
                                   {NID_subject_key_identifier, "hash"}},
@@ -124,15 +136,19 @@ std::string alternative_names(const std::vector<std::string>& hosts) {
 // etcd's JSON gateway dials its own member, with the server's certificate.
 constexpr char kBothUses[] = "serverAuth,clientAuth";
 
+std::vector<CertificateExtension> extensions_of_holder() {
+  return {{NID_basic_constraints, "critical,CA:FALSE"},
+          {NID_key_usage, "critical,digitalSignature"},
+          {NID_authority_key_identifier, "keyid"}};
+}
+
 template <class Subject>
 Result<> issue(const std::filesystem::path& folder, const Subject& subject, const char* uses,
                const std::vector<std::string>& hosts, const TlsFiles& into) {
   const Result<Identity> authority = authority_in(folder);
   TERCET_TRY(authority);
-  std::vector<CertificateExtension> extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
-                                                  {NID_key_usage, "critical,digitalSignature"},
-                                                  {NID_ext_key_usage, uses},
-                                                  {NID_authority_key_identifier, "keyid"}};
+  std::vector<CertificateExtension> extensions = extensions_of_holder();
+  extensions.push_back({NID_ext_key_usage, uses});
   if (!hosts.empty()) extensions.push_back({NID_subject_alt_name, alternative_names(hosts)});
   return create(subject, extensions, &*authority).and_then([&](const Identity& made) {
     return save(made, into);
@@ -160,11 +176,23 @@ Result<> certify_node(const std::filesystem::path& folder, const NodeIdentity& n
   return issue(folder, node, node.role == Role::kHost ? "serverAuth" : kBothUses, hosts, into);
 }
 
+Result<> certify_again(const std::filesystem::path& folder, const TlsFiles& files, int days) {
+  const auto former = read_certificates(files.certificate);
+  TERCET_TRY(former);
+  const Result<Identity> authority = load(certificate_files(folder, kAuthorityName));
+  TERCET_TRY(authority);
+  return create(former->front().get(), extensions_of_holder(), &*authority, days)
+      .and_then([&](const Identity& made) { return save(made, files); });
+}
+
+Result<> make_authority(const std::filesystem::path& folder) {
+  return authority_in(folder).map([](const Identity&) {});
+}
+
 Result<NodeIdentity> read_identity(const std::filesystem::path& certificate) {
-  const Bio file(BIO_new_file(certificate.c_str(), "r"));
-  const Certificate read(file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr);
-  if (!read) return fail("cannot read {}: {}", certificate.string(), take_openssl_error());
-  if (auto node = identity_in(read.get())) return std::move(*node);
+  const auto read = read_certificates(certificate);
+  TERCET_TRY(read);
+  if (auto node = identity_in(read->front().get())) return std::move(*node);
   return fail("{} names no node", certificate.string());
 }
 

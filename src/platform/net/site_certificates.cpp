@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "common/runtime/offload.h"
-#include "platform/net/openssl.h"
+#include "platform/net/certificate.h"
 
 namespace tercet::net {
 namespace {
@@ -44,13 +44,6 @@ std::vector<std::string> names_in(const X509* certificate) {
     absl::AsciiStrToLower(&names.back());
   }
   return names;
-}
-
-WallTime expiry_of(const X509* certificate) {
-  std::tm parts{};
-  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &parts);
-  // Some never expire, and say so with the year 9999.
-  return WallTime(std::min<std::chrono::seconds>(::timegm(&parts) * 1s, 24h * 365 * 250));
 }
 
 }  // namespace

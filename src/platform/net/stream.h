@@ -3,8 +3,9 @@
 #pragma once
 
 #include "common/base/bytes.h"
-#include "common/base/identity.h"
 #include "platform/net/priority.h"
+
+struct ssl_st;
 
 namespace tercet::net {
 
@@ -40,8 +41,8 @@ class Stream {
   virtual void set_reading(bool reading) = 0;
   // A hint, which a layer may ignore.
   virtual void join(Party) {}
-  // The node that the other end has proved to be. Only the layer of TLS knows.
-  virtual std::optional<NodeIdentity> peer() const { return std::nullopt; }
+  // Null but in the layer of TLS. Ask only once bytes have come.
+  virtual ssl_st* tls_session() const { return nullptr; }
   // Tells the peer, after the backlog, that no more will come.
   virtual void finish() = 0;
 };

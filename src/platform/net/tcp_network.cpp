@@ -1,5 +1,6 @@
 // On the wire, the dialler first sends one line, "tercet-link VERSION NAME\n". After that each
 // message, in either direction, follows its length as four bytes, least significant first.
+// If the length's top bit is set, what follows is no message but a proof: see certified_peer.h.
 #include "platform/net/tcp_network.h"
 
 #include <endian.h>
@@ -10,6 +11,7 @@
 
 #include "common/base/check.h"
 #include "platform/net/acceptor.h"
+#include "platform/net/link_register.h"
 #include "platform/net/sliced_stream.h"
 #include "platform/net/tcp_stream.h"
 #include "platform/net/tls_stream.h"
@@ -22,16 +24,27 @@ constexpr ByteView kGreeting = "tercet-link 1 ";
 constexpr size_t kLongestGreeting = 512;
 constexpr Duration kGreetingTimeout = 10s;
 constexpr size_t kMaxStrangers = 1024;
+constexpr uint32_t kProofBit = 1U << 31;
 
 // Shared with the handshake of a link that is dialled, which fills it in.
-using Peer = std::shared_ptr<std::optional<NodeIdentity>>;
+struct LinkPeer {
+  std::optional<CertifiedPeer> certified;
+  uint64_t number = 0;  // The link's, in the register.
+};
+using Peer = std::shared_ptr<LinkPeer>;
 
-class TcpLink final : public Link, private Stream::Reader {
+class TcpLink final : public Link, private Stream::Reader, private LinkRegister::Entry {
  public:
-  TcpLink(Loop& loop, std::unique_ptr<Stream> stream, Peer peer)
-      : stream_(std::make_unique<SlicedStream>(loop, std::move(stream))), peer_(std::move(peer)) {
+  TcpLink(Loop& loop, std::unique_ptr<Stream> stream, Peer peer,
+          std::shared_ptr<LinkRegister> links)
+      : loop_(loop),
+        stream_(std::make_unique<SlicedStream>(loop, std::move(stream))),
+        peer_(std::move(peer)),
+        links_(std::move(links)) {
     stream_->start(*this);
+    if (links_) peer_->number = links_->enter(*this);
   }
+  ~TcpLink() override { close(); }
 
   void start(Handler handler) override {
     handler_ = std::make_shared<const Handler>(std::move(handler));
@@ -39,39 +52,70 @@ class TcpLink final : public Link, private Stream::Reader {
 
   void send(Bytes message) override {
     TERCET_CHECK(message.size() <= kMaxMessage);
-    const uint32_t length = htole32(message.size());
-    const ByteView head(reinterpret_cast<const char*>(&length), sizeof length);
-    if (stream_) stream_->write_owned(head, std::move(message));
+    write(0, std::move(message));
   }
 
   size_t backlog() const override { return stream_ ? stream_->backlog() : 0; }
-  const NodeIdentity* peer() const override { return *peer_ ? &**peer_ : nullptr; }
+  const NodeIdentity* peer() const override {
+    return peer_->certified ? &peer_->certified->identity() : nullptr;
+  }
 
   // For bytes that came before the link had a handler. The stream is read again only after them.
-  void receive_soon(Loop& loop, Bytes bytes) {
-    if (bytes.empty()) return;
+  void receive_soon(Bytes bytes) {
+    const bool must_wait = links_ && !links_->knows_revoked();
+    if (bytes.empty() && !must_wait) return;
     stream_->set_reading(false);
-    loop.defer(lifetime_.guard([this, bytes = std::move(bytes)] {
+    held_ = std::move(bytes);
+    if (!must_wait) release();
+  }
+
+ private:
+  void write(uint32_t flags, Bytes bytes) {
+    const uint32_t length = htole32(bytes.size() | flags);
+    const ByteView head(reinterpret_cast<const char*>(&length), sizeof length);
+    if (stream_) stream_->write_owned(head, std::move(bytes));
+  }
+
+  void close() {
+    stream_.reset();
+    if (links_) links_->leave(peer_->number);
+  }
+
+  CertifiedPeer* certified_peer() override {
+    return peer_->certified ? &*peer_->certified : nullptr;
+  }
+  void send_proof(Bytes proof) override { write(kProofBit, std::move(proof)); }
+  void cut() override { on_error("the peer is not trusted"); }
+
+  void release() override {
+    if (!held_) return;
+    loop_.defer(lifetime_.guard([this, bytes = *std::exchange(held_, std::nullopt)] {
       if (!stream_) return;
       stream_->set_reading(true);
       on_bytes(bytes);
     }));
   }
 
- private:
   void on_bytes(ByteView bytes) override {
     const auto alive = lifetime_.observe();
     while (fill(length_, sizeof(uint32_t), bytes)) {
       uint32_t length;
       std::memcpy(&length, length_.data(), sizeof length);
       length = le32toh(length);
-      if (length > kMaxMessage) return on_error("a message is too long");
+      const bool is_proof = (length & kProofBit) != 0 && peer_->certified;
+      if (is_proof) length &= ~kProofBit;
+      if (length > (is_proof ? CertifiedPeer::kLongestProof : kMaxMessage))
+        return on_error("a message is too long");
       // Each message has a buffer of just its size, since its receiver may keep it for long.
       if (!fill(message_, length, bytes)) return;
       length_.clear();
+      if (is_proof) {
+        peer_->certified->take_proof(std::exchange(message_, {}));
+        continue;
+      }
       const std::shared_ptr<const Handler> handler = handler_;
       handler->on_message(SharedBytes(std::exchange(message_, {})));
-      if (alive.expired()) return;
+      if (alive.expired() || !stream_) return;
     }
   }
 
@@ -85,13 +129,16 @@ class TcpLink final : public Link, private Stream::Reader {
 
   void on_error(ByteView reason) override {
     if (reason.starts_with("TLS")) spdlog::warn("a link failed: {}", reason);
-    stream_.reset();
+    close();
     const std::shared_ptr<const Handler> handler = handler_;
     if (handler->on_close) handler->on_close();
   }
 
+  Loop& loop_;
   std::unique_ptr<SlicedStream> stream_;
   const Peer peer_;
+  const std::shared_ptr<LinkRegister> links_;
+  std::optional<Bytes> held_;
   std::shared_ptr<const Handler> handler_;  // Shared, to outlive a call that destroys the link.
   Bytes length_;
   Bytes message_;
@@ -102,8 +149,11 @@ class TcpLink final : public Link, private Stream::Reader {
 // stranger, and strangers are limited in number and time.
 class TcpListener final : public Listener {
  public:
-  TcpListener(EventLoop& loop, Faults* faults, Network::OnAccept on_accept)
-      : loop_(loop), faults_(faults), on_accept_(std::move(on_accept)) {}
+  TcpListener(EventLoop& loop, const TcpNetwork::Options& options, Network::OnAccept on_accept)
+      : loop_(loop),
+        faults_(options.faults),
+        links_(options.links),
+        on_accept_(std::move(on_accept)) {}
 
   Result<> open(const Address& address, std::shared_ptr<Tls> tls) {
     checks_peers_ = tls != nullptr;
@@ -156,19 +206,24 @@ class TcpListener final : public Listener {
   void admit(Stranger& stranger, std::string name, Bytes unread) {
     std::unique_ptr<Stream> stream = std::move(stranger.stream);
     strangers_.erase(stranger.place);
-    Peer peer = std::make_shared<Peer::element_type>(stream->peer());
-    if (checks_peers_ && !*peer)
-      return spdlog::warn("refused a link: its certificate is no node's");
+    const Peer peer = std::make_shared<LinkPeer>();
+    if (checks_peers_) {
+      peer->certified = CertifiedPeer::of(stream->tls_session());
+      if (!peer->certified) return spdlog::warn("refused a link: its certificate is no node's");
+      if (links_ && links_->is_revoked(peer->certified->identity().id)) return;
+    }
     if (faults_)
       stream = faults_->afflict(std::move(name), std::move(stream), std::exchange(unread, {}));
-    auto link = std::make_unique<TcpLink>(loop_, std::move(stream), std::move(peer));
-    link->receive_soon(loop_, std::move(unread));
+    auto link = std::make_unique<TcpLink>(loop_, std::move(stream), peer, links_);
+    if (links_) links_->on_met(peer->number, *peer->certified);
+    link->receive_soon(std::move(unread));
     const Network::OnAccept outlives_listener = on_accept_;
     outlives_listener(std::move(link));
   }
 
   EventLoop& loop_;
   Faults* faults_;
+  const std::shared_ptr<LinkRegister> links_;
   Network::OnAccept on_accept_;
   bool checks_peers_ = false;
   std::unique_ptr<Acceptor> acceptor_;
@@ -178,15 +233,21 @@ class TcpListener final : public Listener {
 }  // namespace
 
 Result<std::unique_ptr<Listener>> TcpNetwork::listen(const Address& address, OnAccept on_accept) {
-  auto listener = std::make_unique<TcpListener>(loop_, options_.faults, std::move(on_accept));
+  auto listener = std::make_unique<TcpListener>(loop_, options_, std::move(on_accept));
   TERCET_TRY(listener->open(address, options_.tls));
   return listener;
 }
 
 std::unique_ptr<Link> TcpNetwork::connect(const Address& address, PeerCheck expected) {
-  const Peer peer = std::make_shared<Peer::element_type>();
-  const auto check = [peer, expected = std::move(expected)](const NodeIdentity& node) {
-    return expected(peer->emplace(node));
+  const Peer peer = std::make_shared<LinkPeer>();
+  const auto check = [peer, links = options_.links,
+                      expected = std::move(expected)](ssl_st* session) {
+    std::optional<CertifiedPeer> met = CertifiedPeer::of(session);
+    if (!met || !expected(met->identity()) || (links && links->is_revoked(met->identity().id)))
+      return false;
+    peer->certified = std::move(met);
+    if (links) links->on_met(peer->number, *peer->certified);
+    return true;
   };
   const auto open = [&loop = loop_, tls = options_.tls, server = parse_address(address), check] {
     if (!server) return failed_stream(loop, server.error());
@@ -197,7 +258,7 @@ std::unique_ptr<Link> TcpNetwork::connect(const Address& address, PeerCheck expe
   const std::string name = options_.leads_to_etcd ? std::string(Faults::kEtcd) : address;
   std::unique_ptr<Stream> stream = options_.faults ? options_.faults->afflict(name, open) : open();
   stream->write(fmt::format("{}{}\n", kGreeting, options_.name));
-  return std::make_unique<TcpLink>(loop_, std::move(stream), peer);
+  return std::make_unique<TcpLink>(loop_, std::move(stream), peer, options_.links);
 }
 
 }  // namespace tercet::net

@@ -11,12 +11,15 @@
 
 namespace tercet::net {
 
+class LinkRegister;
+
 class TcpNetwork final : public Network {
  public:
   struct Options {
     std::string name;          // This node's id, by which a peer's Faults can single it out.
     std::shared_ptr<Tls> tls;  // From Tls::for_peers(), or null for plain TCP.
     Faults* faults = nullptr;
+    std::shared_ptr<LinkRegister> links;  // Optional, and only with `tls`.
     bool leads_to_etcd = false;  // The links that it dials suffer the faults of etcd's traffic.
   };
 

@@ -39,6 +39,9 @@ class Tls {
   Tls(std::shared_ptr<ssl_ctx_st> context, bool checks_host)
       : context_(std::move(context)), checks_host_(checks_host) {}
 
+  // Sessions that begin from now on are as those of `newer`. No other thread may be using this.
+  void replace(const Tls& newer) { context_ = newer.context_; }
+
   ssl_ctx_st* context() const { return context_.get(); }
   bool checks_host() const { return checks_host_; }
   // Null, or what a session must keep and have as its application data.

@@ -11,7 +11,6 @@
 #include "platform/net/openssl.h"
 #include "platform/net/poller.h"
 #include "platform/net/shared_buffer.h"
-#include "platform/net/subject.h"
 #include "platform/net/traffic_secrets.h"
 
 namespace tercet::net {
@@ -110,7 +109,7 @@ class TlsStream final : public Stream, private Stream::Reader {
     SSL_set_accept_state(ssl());
   }
 
-  void connect(const std::string& host, bool check_host, ByteView protocol, PeerCheck expected) {
+  void connect(const std::string& host, bool check_host, ByteView protocol, SessionCheck expected) {
     expected_ = std::move(expected);
     SSL* session = ssl();
     if (!protocol.empty()) {
@@ -158,9 +157,7 @@ class TlsStream final : public Stream, private Stream::Reader {
 
   void join(Party party) override { below_->join(party); }
 
-  std::optional<NodeIdentity> peer() const override {
-    return identity_in(SSL_get0_peer_certificate(ssl()));
-  }
+  SSL* tls_session() const override { return ssl(); }
 
   void finish() override {
     if (established_ && !failed_) say_farewell();
@@ -197,11 +194,6 @@ class TlsStream final : public Stream, private Stream::Reader {
   // Otherwise what the step finds is reported first: it may be the reason, or the last words.
   bool can_fail_now() const { return !stepping_ || (queue_ && !begun_); }
 
-  bool reached_expected() const {
-    const std::optional<NodeIdentity> node = peer();
-    return node && expected_(*node);
-  }
-
   void on_stepped() {
     stepping_ = false;
     if (failed_) return;
@@ -210,7 +202,8 @@ class TlsStream final : public Stream, private Stream::Reader {
     if (!session_->failure.empty()) return on_error(Bytes(session_->failure));
     const auto alive = lifetime_.observe();
     if (SSL_is_init_finished(ssl())) {
-      if (expected_ && !reached_expected()) return on_error("TLS: another node has that address");
+      if (expected_ && !expected_(ssl()))
+        return on_error("TLS: another node has that address, or a revoked one");
       established_ = true;
       records_ = session_->secrets.take_over_records();
       const bool had_backlog = !early_.empty();
@@ -328,7 +321,7 @@ class TlsStream final : public Stream, private Stream::Reader {
   std::shared_ptr<TlsSession> session_;
   std::unique_ptr<RecordLayer> records_;  // Null while they are OpenSSL's.
   std::shared_ptr<HandshakeQueue> queue_;
-  PeerCheck expected_;
+  SessionCheck expected_;
   Stream::Reader* reader_ = nullptr;
   Bytes early_;  // Written during the handshake.
   // What the stream below brought while a step of the handshake ran.
@@ -355,7 +348,7 @@ std::unique_ptr<Stream> secure_as_server(EventLoop& loop, std::unique_ptr<Stream
 
 std::unique_ptr<Stream> secure_as_client(EventLoop& loop, std::unique_ptr<Stream> plain,
                                          const Tls& tls, const std::string& host, ByteView protocol,
-                                         PeerCheck expected) {
+                                         SessionCheck expected) {
   auto stream = std::make_unique<TlsStream>(loop, std::move(plain), tls);
   stream->connect(host, tls.checks_host(), protocol, std::move(expected));
   return stream;

@@ -10,6 +10,7 @@ tercet_library(
   tercet::tools::lab::leak
   tercet::tools::lab::plan
   tercet::tools::launch
+  tercet::tools::rotation
   tercet::tools::scaffold
   tercet::tools::solo
 )

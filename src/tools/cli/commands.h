@@ -12,6 +12,8 @@ void add_host(Command root);
 void add_gateway(Command root);
 void add_controller(Command root);
 void add_credentials(Command root);
+void add_rotate(Command root);
+void add_revoke(Command root);
 
 // Using one.
 void add_deploy(Command root);

@@ -16,6 +16,8 @@ void add_commands(Command root) {
   add_gateway(root);
   add_controller(root);
   add_credentials(root);
+  add_rotate(root);
+  add_revoke(root);
 
   // Using one.
   add_deploy(root);

@@ -309,6 +309,11 @@ Result<std::vector<std::string>> Cluster::revoked() const {
   return ask_leader("GET", "/v1/revoked").and_then(json::parse<std::vector<std::string>>);
 }
 
+Result<std::vector<api::EtcdCredentialsView>> Cluster::etcd_credentials() const {
+  return ask_leader("GET", "/v1/etcd/credentials")
+      .and_then(json::parse<std::vector<api::EtcdCredentialsView>>);
+}
+
 Result<> Cluster::note_rotation(const api::RotationNote& note) const {
   return ask_leader("POST", "/v1/rotations", json::print(note)).and_then(discard);
 }
@@ -341,6 +346,19 @@ std::vector<Readiness> Cluster::health(const std::vector<api::NodeView>& nodes) 
                                            : Readiness::kAlive);
   }
   return health;
+}
+
+std::vector<Result<api::CredentialsView>> Cluster::credentials(
+    const std::vector<api::NodeView>& nodes) const {
+  std::vector<Question> questions;
+  for (const api::NodeView& node : nodes)
+    questions.push_back(question_for(node, "GET", "/v1/credentials"));
+  std::vector<Result<api::CredentialsView>> views;
+  for (const Result<ApiResponse>& answer : messenger_.converse().ask_all(questions, kNodeTimeout)) {
+    views.push_back(
+        answer.and_then(&ApiResponse::outcome).and_then(json::parse<api::CredentialsView>));
+  }
+  return views;
 }
 
 Result<> Cluster::inject(const api::NodeView& node, const api::FaultRequest& fault) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/api/backup_file.h"
+#include "cluster/api/credentials.h"
 #include "cluster/api/history.h"
 #include "cluster/api/rebuild.h"
 #include "cluster/api/requests.h"
@@ -22,11 +23,12 @@ struct ClusterFile {
   std::vector<std::string> controllers;  // Their admin URLs. Any one that answers will do.
   std::string token;                     // The operator's, or a tenant's.
   std::string authority;                 // The PEM certificate that signs the nodes', if any.
-  std::string record_dir;  // Where a local cluster's nodes keep ID.record, even when dead.
+  std::string record_dir;       // Where a local cluster's nodes keep ID.record, even when dead.
+  std::string credentials_dir;  // The operator's folder, which `tercet credentials` made.
 
   Result<> write(const std::filesystem::path& path) const;
 
-  TERCET_FIELDS(controllers, token, authority, record_dir)
+  TERCET_FIELDS(controllers, token, authority, record_dir, credentials_dir)
 };
 
 enum class Readiness { kSilent, kAlive, kReady };
@@ -82,11 +84,14 @@ class Cluster {
   Result<api::UsageView> usage(const std::string& name) const;
   Result<> revoke(const std::string& node) const;
   Result<std::vector<std::string>> revoked() const;
+  Result<std::vector<api::EtcdCredentialsView>> etcd_credentials() const;
   Result<> note_rotation(const api::RotationNote& note) const;
 
   // These ask nodes directly. Take them from status().
 
   std::vector<Readiness> health(const std::vector<api::NodeView>& nodes) const;
+  std::vector<Result<api::CredentialsView>> credentials(
+      const std::vector<api::NodeView>& nodes) const;
   Result<> inject(const api::NodeView& node, const api::FaultRequest& fault) const;
 
   // Of every process that answers, etcd's members included. They are asked side by side.

@@ -148,7 +148,8 @@ Result<api::ClusterView> LocalCluster::start_all_but(
   const bool was_running = is_running();
   std::vector<Member> all = members();
   std::erase_if(all, [&](const Member& member) {
-    return std::ranges::count(left_out, member.place.id()) > 0 ||
+    return local_credentials(folder_).of(member.place.id()).is_revoked() ||
+           std::ranges::count(left_out, member.place.id()) > 0 ||
            std::ranges::count(left_out, member.place.role) > 0;
   });
   Result<api::ClusterView> status = await_ready(all);
@@ -224,6 +225,14 @@ Result<api::ClusterView> LocalCluster::await_ready(std::vector<Member>& members)
   }
 }
 
+Result<> LocalCluster::restart(const std::string& id) const {
+  const auto lock = lock_folder(folder_);
+  std::vector<Member> one = members();
+  std::erase_if(one, [&](const Member& member) { return member.place.id() != id; });
+  TERCET_TRY(stop(one));
+  return await_ready(one).map([](const api::ClusterView&) {});
+}
+
 Result<size_t> LocalCluster::stop() const {
   const auto lock = lock_folder(folder_);
   return stop(members());
@@ -263,7 +272,7 @@ Result<client::ClusterFile> describe_cluster(const node::ClusterCredentials& cre
   TERCET_TRY(token);
   const Result<Bytes> authority = read_file(credentials.authority());
   TERCET_TRY(authority);
-  return client::ClusterFile{controllers, *token, *authority};
+  return client::ClusterFile{controllers, *token, *authority, {}, fs::absolute(credentials.folder)};
 }
 
 }  // namespace tercet::launch

@@ -30,6 +30,7 @@ class LocalCluster {
   Result<api::ClusterView> start() const { return start_all_but({}); }
   // Likewise, but the nodes with these ids, or with these roles, are left as they are.
   Result<api::ClusterView> start_all_but(const std::vector<std::string>& left_out) const;
+  Result<> restart(const std::string& id) const;
   // Returns how many processes were running.
   Result<size_t> stop() const;
   bool is_running() const;

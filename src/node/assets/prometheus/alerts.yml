@@ -103,6 +103,22 @@ groups:
         annotations:
           summary: "{{ $labels.node }} on {{ $labels.machine }} does not answer, or is not ready."
 
+      - alert: TercetCertificateExpiring
+        expr: >-
+          min by (holder, node) (tercet_certificate_expiry_seconds{holder=~"node|site"}) - time() < 14 * 86400
+          or min by (holder) (tercet_certificate_expiry_seconds{holder=~"etcd.*"}) - time() < 14 * 86400
+          or min by (holder) (tercet_certificate_expiry_seconds{holder="authority"}) - time() < 90 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of the {{ $labels.holder }} {{ $labels.node }} expires in {{ $value | humanizeDuration }}."
+
+      - alert: TercetCredentialsUnusable
+        expr: tercet_credentials_fault == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} cannot use the files in its credentials' folder, and would not start again."
+
       - alert: TercetKeptReplicas
         expr: tercet_host_kept_replicas > 0
         for: 1m

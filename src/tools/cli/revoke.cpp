@@ -1,0 +1,55 @@
+#include <algorithm>
+
+#include "node/core/credentials.h"
+#include "tools/cli/commands.h"
+#include "tools/cli/common.h"
+
+namespace tercet::cli {
+namespace {
+
+struct RevokeArguments {
+  std::string node;
+  bool force = false;
+};
+
+Result<std::string> revoke(const client::Cluster& cluster, const RevokeArguments& options) {
+  const std::string& id = options.node;
+  const Result<api::ClusterView> status = cluster.status();
+  TERCET_TRY(status);
+  const auto is_among = [&](const auto& nodes) {
+    return std::ranges::count(nodes, id, &api::NodeView::id) > 0;
+  };
+  const bool is_host = is_among(status->hosts);
+  if (!is_host && !is_among(status->gateways) && !is_among(status->controllers) && !options.force) {
+    return fail(
+        "the cluster knows no node {}. If it has not joined yet, or was forgotten, give --force",
+        id);
+  }
+  // A leader that revokes itself may stop before it has answered.
+  if (const Result<> revoked = cluster.revoke(id); !revoked) {
+    if (std::ranges::count(cluster.revoked().value_or(std::vector<std::string>()), id) == 0)
+      return tl::unexpected(revoked.error());
+  }
+  const std::string& folder = cluster.file().credentials_dir;
+  const node::Credentials files = node::ClusterCredentials{folder}.of(id);
+  if (!folder.empty() && std::filesystem::exists(files.folder)) TERCET_TRY(files.mark_revoked());
+  return fmt::format(
+      is_host ? fmt::runtime("Revoked {0}. Its replicas are being replaced. Then run `tercet "
+                             "forget {0}`, and change the secrets of the guests that it ran.")
+              : fmt::runtime("Revoked {0}. But etcd takes the key of a gateway or controller until "
+                             "`tercet rotate authority`."),
+      id);
+}
+
+}  // namespace
+
+void add_revoke(Command root) {
+  Command command =
+      root.subcommand("revoke", "Shut a node out of the cluster, at once and for good");
+  auto& options = command.keep<RevokeArguments>();
+  command.option("NODE", &options.node, "Its id can never be used again").required();
+  command.flag("--force", options.force, "Even if the cluster does not know it");
+  cluster_order(command, [&](const client::Cluster& cluster) { return revoke(cluster, options); });
+}
+
+}  // namespace tercet::cli

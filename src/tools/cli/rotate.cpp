@@ -1,0 +1,202 @@
+#include <algorithm>
+#include <set>
+#include <thread>
+
+#include "common/base/clock.h"
+#include "platform/net/credentials.h"
+#include "tools/cli/commands.h"
+#include "tools/cli/common.h"
+#include "tools/launch/command_lines.h"
+#include "tools/launch/local_cluster.h"
+#include "tools/rotation/laggards.h"
+#include "tools/rotation/rotation.h"
+
+namespace tercet::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using rotation::Laggard;
+using rotation::Rotation;
+
+struct RotateArguments {
+  std::string subject;
+  std::string folder;
+  uint32_t days = net::kValidDays;
+  std::vector<std::string> without;
+  Duration patience = 30s;
+  bool offline = false;
+  bool json = false;
+};
+
+struct RotationReport {
+  bool finished = false;
+  uint32_t step = 0;
+  uint32_t steps = 0;
+  bool restart_etcd = false;
+  std::string done;
+
+  TERCET_FIELDS(finished, step, steps, restart_etcd, done)
+};
+
+class Rotator {
+ public:
+  explicit Rotator(const RotateArguments& options)
+      : options_(options),
+        local_(launch::LocalCluster::find(options.folder)),
+        credentials_(local_ ? launch::local_credentials(options.folder)
+                            : node::ClusterCredentials{options.folder}) {}
+
+  // Takes as many steps as it can without the operator.
+  Result<RotationReport> run() const {
+    TERCET_TRY(open_cluster());
+    Result<Rotation> rotation = Rotation::open(credentials_, options_.subject, options_.days);
+    TERCET_TRY(rotation);
+    if (!options_.offline) TERCET_TRY(mark_revoked());
+    while (true) {
+      const bool is_whole = rotation->steps_taken() == rotation->steps_begun();
+      if (is_whole && rotation->steps_taken() > 0) TERCET_TRY(await_everybody());
+      if (rotation->steps_taken() == rotation->steps()) break;
+      TERCET_TRY(take_step(*rotation));
+      if (!local_ && !options_.offline) return instructions(*rotation);
+    }
+    TERCET_TRY(rotation->finish());
+    return RotationReport{true, rotation->steps(), rotation->steps(), false, farewell()};
+  }
+
+ private:
+  fs::path cluster_file() const { return fs::path(options_.folder) / "cluster.json"; }
+
+  // cluster.json follows the folder.
+  Result<client::Cluster> open_cluster() const {
+    Result<client::Cluster> cluster = client::Cluster::open(cluster_file());
+    TERCET_TRY(cluster);
+    Result<client::ClusterFile> file =
+        launch::describe_cluster(credentials_, cluster->file().controllers);
+    TERCET_TRY(file);
+    if (file->token == cluster->file().token && file->authority == cluster->file().authority)
+      return cluster;
+    file->record_dir = cluster->file().record_dir;
+    TERCET_TRY(file->write(cluster_file()));
+    return client::Cluster::open(std::move(*file));
+  }
+
+  // They may have been revoked from another machine.
+  Result<> mark_revoked() const {
+    const auto revoked = open_cluster().and_then(&client::Cluster::revoked);
+    if (!revoked)
+      return fail("{}. For a cluster that cannot run, see --offline", revoked.error().message);
+    for (const std::string& id : *revoked) {
+      if (fs::exists(credentials_.of(id).folder)) TERCET_TRY(credentials_.of(id).mark_revoked());
+    }
+    return {};
+  }
+
+  Result<> take_step(Rotation& rotation) const {
+    const std::string change = rotation.describe(rotation.steps_taken() + 1);
+    if (!options_.offline && rotation.steps_taken() == rotation.steps_begun()) {
+      TERCET_TRY(open_cluster().and_then([&](const client::Cluster& cluster) {
+        return cluster.note_rotation({options_.subject, change});
+      }));
+    }
+    TERCET_TRY(rotation.take_step());
+    return open_cluster().map([](const client::Cluster&) {});
+  }
+
+  // A local node that is down will read its files when it starts.
+  bool may_leave_out(const Laggard& laggard) const {
+    return (local_ && laggard.kind == Laggard::Kind::kDown) ||
+           std::ranges::count(options_.without, laggard.node) > 0;
+  }
+
+  Result<> await_everybody() const {
+    if (options_.offline) return {};
+    const Result<client::Cluster> cluster = open_cluster();
+    TERCET_TRY(cluster);
+    std::set<std::string> restarted;
+    for (RealTime deadline = real_now() + options_.patience;; std::this_thread::sleep_for(200ms)) {
+      auto laggards = rotation::find_laggards(*cluster, credentials_);
+      if (laggards) std::erase_if(*laggards, std::bind_front(&Rotator::may_leave_out, this));
+      if (laggards && laggards->empty()) return {};
+      // One at a time, and only while all the others answer.
+      const auto is_due = [](const Laggard& each) {
+        return each.kind == Laggard::Kind::kNeedsRestart;
+      };
+      if (local_ && laggards && std::ranges::all_of(*laggards, is_due) &&
+          restarted.insert(laggards->front().node).second) {
+        TERCET_TRY(local_->restart(laggards->front().node));
+        deadline = real_now() + options_.patience;
+      } else if (real_now() >= deadline) {
+        return laggards.and_then(complain);
+      }
+    }
+  }
+
+  static Result<> complain(const std::vector<Laggard>& laggards) {
+    std::string lines;
+    for (const Laggard& laggard : laggards)
+      lines += fmt::format("\n  {}: {}", laggard.node, laggard.reason);
+    return fail(
+        "the next step would shut these out. Mend that and run this again, or give --without for "
+        "each that is down or lost:{}",
+        harmless(lines));
+  }
+
+  RotationReport instructions(const Rotation& rotation) const {
+    const uint32_t step = rotation.steps_taken();
+    const bool restart = rotation.restarts_etcd(step);
+    const std::string holders =
+        options_.subject == rotation::kAuthority && step == 1
+            ? fmt::format(" Tenants and Prometheus must come to trust {} too.",
+                          credentials_.authority().string())
+            : "";
+    return {false, step, rotation.steps(), restart,
+            fmt::format("Wrote the files for {}. Copy each folder in {}/nodes to its machine.{}{} "
+                        "Then run this again.",
+                        rotation.describe(step), options_.folder,
+                        restart ? " Restart the members of etcd, one at a time." : "", holders)};
+  }
+
+  std::string farewell() const {
+    std::string what = fmt::format("Replaced the {}.", options_.subject);
+    if (options_.offline)
+      return what + " Give every node and member of etcd its folder before it starts.";
+    if (options_.subject == rotation::kCertificates) return what;
+    return fmt::format("{} Copies of {} are out of date, and so is what `tercet prometheus` wrote.",
+                       what, cluster_file().string());
+  }
+
+  const RotateArguments& options_;
+  const Result<launch::LocalCluster> local_;
+  const node::ClusterCredentials credentials_;
+};
+
+}  // namespace
+
+void add_rotate(Command root) {
+  Command command = root.subcommand(
+      "rotate",
+      "Replace the authority, the nodes' certificates or the operator's token, while running");
+  auto& options = command.keep<RotateArguments>();
+  command.option("WHAT", &options.subject, "A new authority brings new certificates")
+      .one_of({rotation::kAuthority, rotation::kCertificates, rotation::kToken})
+      .required();
+  command.option("--dir", &options.folder, "That of `tercet credentials`, or of `tercet up`")
+      .value_name("DIR")
+      .required();
+  command.option("--days", &options.days, "How long new certificates last")
+      .between(1, net::kValidDays);
+  command.option("--without", &options.without, "Do not wait for this node or member of etcd")
+      .value_name("NODE");
+  command.option("--patience", &options.patience,
+                 "How long to wait for nodes to take up their files");
+  command.flag("--offline", options.offline,
+               "Take all steps at once, for a cluster that is stopped. Nothing is recorded");
+  add_json_flag(command, options.json);
+  command.action([&] {
+    return Rotator(options).run().map([&](const RotationReport& report) {
+      options.json ? print_json(report) : fmt::print("{}\n", report.done);
+    });
+  });
+}
+
+}  // namespace tercet::cli

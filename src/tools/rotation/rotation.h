@@ -1,0 +1,66 @@
+// The steps by which the files in the operator's folder come to hold new credentials.
+//
+// After each step, nodes that have its files and nodes that have those of the step before still
+// trust each other. A step that was interrupted can be taken again.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "common/base/fields.h"
+#include "node/core/credentials.h"
+
+namespace tercet::rotation {
+
+inline const std::string kAuthority = "authority";
+inline const std::string kCertificates = "certificates";
+inline const std::string kToken = "token";
+
+class Rotation {
+ public:
+  // Goes on with the one that is under way, if that is of the same `subject`.
+  static Result<Rotation> open(node::ClusterCredentials credentials, const std::string& subject,
+                               uint32_t days);
+
+  uint32_t steps() const;
+  uint32_t steps_begun() const { return state_.begun; }
+  uint32_t steps_taken() const { return state_.taken; }
+  // Counted from 1.
+  std::string describe(uint32_t step) const;
+  // Members of etcd read which authorities to trust only when they start.
+  bool restarts_etcd(uint32_t step) const { return state_.subject == kAuthority && step != 2; }
+
+  Result<> take_step();
+  // Removes what was kept for the steps, the former token among it.
+  Result<> finish() const;
+
+ private:
+  struct State {
+    std::string subject;
+    uint32_t days = 0;
+    uint32_t begun = 0;
+    uint32_t taken = 0;
+    // Each is a token, or an authority's certificate.
+    std::string former;
+    std::string next;
+
+    TERCET_FIELDS(subject, days, begun, taken, former, next)
+  };
+
+  Rotation(node::ClusterCredentials credentials, State state)
+      : credentials_(std::move(credentials)), state_(std::move(state)) {}
+
+  std::filesystem::path folder() const { return credentials_.folder / "rotation"; }
+  Result<> save() const;
+  Result<> draw_next();
+  // Those that are trusted after the step that has begun, the one in use first.
+  std::vector<std::string> trusted() const;
+  Result<> change_authority() const;
+  Result<> certify_all() const;
+
+  node::ClusterCredentials credentials_;
+  State state_;
+};
+
+}  // namespace tercet::rotation

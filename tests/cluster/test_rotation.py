@@ -1,0 +1,310 @@
+"""Credentials are replaced and nodes are revoked while clients call, and no request fails."""
+
+import collections
+import contextlib
+import http.client
+import json
+import shutil
+import socket
+import ssl
+import subprocess
+import threading
+import time
+import urllib.parse
+
+import faults
+from harness import PATIENCE, TERCET, ClusterTest, request, tercet, wait_until
+
+
+class Caller(threading.Thread):
+    """It never repeats a request, so every failure shows."""
+
+    def __init__(self, url):
+        super().__init__(daemon=True)
+        self.url = urllib.parse.urlsplit(url)
+        self.outcomes = collections.Counter()
+        self.stopping = False
+        self.start()
+
+    def run(self):
+        connection = http.client.HTTPConnection(self.url.netloc, timeout=PATIENCE)
+        with contextlib.closing(connection):
+            while not self.stopping:
+                try:
+                    connection.request("GET", self.url.path)
+                    response = connection.getresponse()
+                    body = response.read()
+                    self.outcomes[200 if response.status == 200 else body] += 1
+                except (OSError, http.client.HTTPException) as error:
+                    self.outcomes[repr(error)] += 1
+                    return
+
+    def stop(self):
+        self.stopping = True
+        self.join()
+
+
+class Intruder:
+    """Holds a copy of a node's files, and takes no hint to stop."""
+
+    def __init__(self, cluster, node):
+        self.node = node
+        self.files = shutil.copytree(cluster.folder / "credentials/nodes" / node, cluster.folder / f"stolen-{node}")
+        self.tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        self.tls.check_hostname = False
+        self.tls.verify_mode = ssl.CERT_NONE
+        self.tls.load_cert_chain(self.files / "node.crt", self.files / "node.key")
+
+    @contextlib.contextmanager
+    def link_to(self, port):
+        with self.tls.wrap_socket(socket.create_connection(("127.0.0.1", port), PATIENCE)) as link:
+            link.sendall(f"tercet-link 1 {self.node}\n".encode())
+            yield link
+
+    def gets_link_to(self, port):
+        """A node says nothing on a new link, and waits for longer than this before it closes one."""
+        with contextlib.suppress(ssl.SSLError, ConnectionError), self.link_to(port) as link:
+            return not is_closed(link, 0.5)
+        return False
+
+    def is_refused_by(self, port):
+        return wait_until(f"port {port} refuses {self.node}", lambda: not self.gets_link_to(port), 5)
+
+    def reads_etcd(self, port):
+        with contextlib.suppress(ssl.SSLError, ConnectionError):
+            return request("POST", f"https://127.0.0.1:{port}/v3/kv/range", {"key": "AA=="}, tls=self.tls).status == 200
+        return False
+
+
+def is_closed(link, patience):
+    link.settimeout(patience)
+    try:
+        return link.recv(1) == b""
+    except TimeoutError:
+        return False
+    except (ssl.SSLError, ConnectionError):
+        return True
+
+
+class RotationTest(ClusterTest):
+    def port(self, node):
+        places = json.loads((self.cluster.folder / "layout.json").read_text())["places"]
+        return next(place["port"] for place in places if f"{place['role'][0]}{place['number']}" == node)
+
+    def rotate(self, *arguments, folder=None, check=True):
+        done = tercet("rotate", *arguments, "--dir", folder or self.cluster.folder, "--json", check=check)
+        self.cluster.token = json.loads(self.cluster.file.read_text())["token"]
+        return json.loads(done.stdout) if check else done
+
+    def start_callers(self, guests):
+        """Through every gateway, so that some requests are passed on."""
+        self.callers = []
+        for gateway in self.cluster.ids("g"):
+            for guest in guests:
+                url = f"{self.cluster.nodes[gateway]['url']}/g/{guest}/total"
+                wait_until(f"{url} answers", lambda url=url: request("GET", url).status == 200)
+                self.callers += [Caller(url), Caller(url)]
+        for caller in self.callers:
+            self.addCleanup(caller.stop)
+
+    def assertNoRequestFailed(self):
+        for caller in self.callers:
+            enough = caller.outcomes[200] + 10
+            wait_until("a caller has had more replies", lambda caller=caller, enough=enough:
+                       caller.outcomes[200] >= enough or not caller.is_alive())
+            caller.stop()
+        outcomes = sum((caller.outcomes for caller in self.callers), collections.Counter())
+        self.assertEqual(list(outcomes), [200], outcomes)
+        return outcomes[200]
+
+
+class UnderLoad(RotationTest):
+    def test_the_authority_is_replaced_and_a_host_revoked_and_no_request_fails(self):
+        cluster = self.start(hosts=12, gateways=2, controllers=2, etcd_members=3)
+        load = self.start_load(["h1,h2,h3", "h1,h4,h5", "h2,h4,h6"])
+        # The bench accounts for every request to its guests, so these callers have their own.
+        cluster.deploy("shop", "payments", "--on=h1,h6,h7")
+        guests = [*load.guests, "shop"]
+        self.start_callers(["shop"])
+        pids = {node: cluster.pid(node) for node in cluster.nodes}
+        old_gateway, old_controller = Intruder(cluster, "g1"), Intruder(cluster, "c1")
+        self.assertTrue(old_gateway.gets_link_to(self.port("h2")))
+        self.assertTrue(old_controller.reads_etcd(self.port("e1")))
+
+        began = time.monotonic()
+        self.assertTrue(self.rotate("authority")["finished"])
+        rotated = time.monotonic()
+        self.assertEqual({node: cluster.pid(node) for node in cluster.nodes}, pids)
+        for node in cluster.ids("h") + cluster.ids("c"):
+            self.assertTrue(old_gateway.is_refused_by(self.port(node)), node)
+        for member in cluster.ids("e"):
+            self.assertFalse(old_controller.reads_etcd(self.port(member)), member)
+        for log in cluster.folder.glob("logs/[hgc]*.log"):
+            self.assertNotIn("closed a link", log.read_text(), log)
+
+        cluster.run("revoke", "h1")
+        wait_until("h1 has no seat", lambda: not any("h1" in cluster.seats(guest) for guest in guests))
+        cluster.await_whole()
+        load.await_replies()
+        replies = self.assertNoRequestFailed()
+        report, _ = self.verify(max_pause="2s")
+        print(f"\nThe rotation took {rotated - began:.1f} s. Callers that never repeat had {replies} replies.")
+        print(f"The bench: {report['counts']}, and its longest stall {report['longest_stall_ms']} ms.")
+        self.assertEqual(report["counts"]["refused"], 0)
+        self.assertEqual([(action["action"], action["subject"]) for action in cluster.report("history")["actions"][len(guests):]],
+                         3 * [("rotate", "authority")] + [("revoke", "h1")])
+
+    def test_the_operators_token_and_the_certificates_are_replaced_and_no_request_fails(self):
+        cluster = self.start(hosts=3, gateways=2, controllers=2)
+        cluster.deploy("shop")
+        self.start_callers(["shop"])
+        old_token, old_page = cluster.token, cluster.report("page")["url"]
+        self.rotate("token")
+        for node in cluster.nodes.values():
+            self.assertEqual(request("GET", node["admin_url"] + "/health", token=old_token).status, 401)
+        self.assertEqual(request("GET", old_page).status, 401)
+        cluster.run("backup", "shop", cluster.folder / "shop.backup")
+
+        self.rotate("certificates", "--days=5")
+        for node in cluster.nodes:
+            days = {name.split('"')[1].split()[0]: round((expiry - time.time()) / 86400)
+                    for name, expiry in cluster.metrics(node).items() if name.startswith("tercet_certificate_expiry")}
+            self.assertEqual((days["node"], days["authority"]), (5, 3650))
+            if node == cluster.leader():
+                self.assertEqual(days["etcd"], 5)
+        self.assertNoRequestFailed()
+
+    def test_a_rotation_goes_on_after_it_and_some_nodes_have_been_killed_in_each_step(self):
+        cluster = self.start(hosts=6, gateways=2, controllers=2)
+        load = self.start_load(["h1,h2,h3", "h1,h4,h5"])
+        state = cluster.folder / "credentials/rotation/state.json"
+        for step, host in enumerate(("h1", "h2", "h4"), start=1):
+            with subprocess.Popen([TERCET, "rotate", "authority", "--dir", cluster.folder]) as command:
+                wait_until(f"step {step} has begun", lambda step=step: state.exists()
+                           and json.loads(state.read_text())["begun"] >= step)
+                command.kill()
+            with faults.killed(cluster, host, cluster.leader()):
+                load.await_replies()
+            cluster.await_whole()
+        self.assertTrue(self.rotate("authority")["finished"])
+        self.verify()
+
+
+class AdminPorts(RotationTest):
+    def test_those_under_tls_show_the_new_certificate(self):
+        # That is loopback, but nodes do not take it for such.
+        cluster = self.start(hosts=3, bind="127.1", client_tls=True)
+        before = shutil.copy(cluster.file, cluster.folder / "before.json")
+        cluster.deploy("shop")
+        self.rotate("authority")
+        self.assertRefused(tercet("status", "--cluster", before, check=False), "TLS")
+        cluster.run("backup", "shop", cluster.folder / "shop.backup")
+
+
+class Revocation(RotationTest):
+    def test_a_revoked_host_loses_its_links_and_stays_out_across_restarts_and_a_new_leader(self):
+        cluster = self.start(hosts=5, controllers=2)
+        cluster.deploy("shop", "payments", "--on=h1,h2,h3")
+        thief, honest = Intruder(cluster, "h1"), Intruder(cluster, "h5")
+        ports = [self.port(node) for node in ("h2", "c1", "c2")]
+        self.assertRefused(cluster.run("revoke", "h11", check=False), "--force")
+        for port in ports:
+            self.assertTrue(thief.gets_link_to(port))
+        # Stopped, it cannot leave of its own accord.
+        with faults.paused(cluster, "h1"), thief.link_to(ports[0]) as link:
+            self.assertFalse(is_closed(link, 0.2))
+            cluster.run("revoke", "h1")
+            self.assertTrue(is_closed(link, PATIENCE))
+            self.assertIn("closed a link to h1, which is revoked", (cluster.folder / "logs/h2.log").read_text())
+
+        # With a seat lost, another restarted and a new gateway, the guest would rightly wait.
+        wait_until("h1 has no seat", lambda: "h1" not in cluster.seats("shop"))
+        cluster.await_whole()
+        cluster.kill(cluster.leader(), "h2", "g1")
+        cluster.up()
+        for port in ports:
+            self.assertTrue(thief.is_refused_by(port))
+            self.assertTrue(honest.gets_link_to(port))
+        self.assertEqual(cluster.insist("shop", "GET", "/total").status, 200)
+        self.assertEqual({host["id"] for host in cluster.status()["hosts"] if host["state"] != "up"}, {"h1"})
+        self.assertRefused(tercet("credentials", "--dir", cluster.folder / "credentials", "--node=host:h1@m", check=False), "revoked")
+        self.rotate("certificates")
+        self.assertEqual((thief.files / "node.crt").read_text(), (cluster.folder / "credentials/nodes/h1/node.crt").read_text())
+
+    def test_the_leader_and_a_gateway_can_be_revoked_but_not_the_last_controller(self):
+        cluster = self.start(hosts=3, gateways=2, controllers=2)
+        cluster.deploy("shop", "payments", "--gateway=g1")
+        leader = cluster.leader()
+        self.assertIn("rotate authority", cluster.run("revoke", leader).stdout)
+        cluster.run("revoke", "g1")
+        cluster.await_exit(leader, "g1")
+        self.assertEqual(cluster.insist("shop", "GET", "/total").status, 200)
+        self.assertRefused(cluster.run("revoke", cluster.leader(), check=False), "only controller")
+        self.rotate("authority")
+
+
+class ByHand(RotationTest):
+    """As on real machines: the operator's folder is not the one that the nodes read."""
+
+    def setUp(self):
+        self.start(hosts=3)
+        self.read = self.cluster.folder / "credentials"
+        self.own = shutil.copytree(self.read, self.cluster.folder / "operator")
+        shutil.copy(self.cluster.file, self.own)
+
+    def step(self, *flags, **options):
+        return self.rotate("authority", *flags, folder=self.own, **options)
+
+    def copy(self, *nodes, files="*"):
+        for node in nodes or self.cluster.ids(""):
+            for file in (self.own / "nodes" / node).glob(files):
+                shutil.copy(file, self.read / "nodes" / node)
+
+    def restart_etcd(self):
+        self.cluster.kill("e1")
+        self.cluster.up()
+
+    def assertAwaits(self, *words):
+        wait_until(f"it awaits only {words}", lambda: self.awaited() == list(words))
+
+    def awaited(self):
+        refusal = self.step("--patience=0", check=False)
+        self.assertRefused(refusal)
+        return [line.split(":")[0].strip() for line in refusal.stderr.splitlines()[1:]]
+
+    def test_no_step_is_taken_until_everybody_has_the_last(self):
+        cluster = self.cluster
+        cluster.deploy("shop")
+        self.start_callers(["shop"])
+        self.assertTrue(self.step()["restart_etcd"])
+        self.assertRefused(self.rotate("token", folder=self.own, check=False), "under way")
+        self.copy("h1", "h2", "g1", "c1", "e1")
+        self.assertAwaits("h3", "e1")
+        self.restart_etcd()
+        self.copy("h3")
+
+        self.assertEqual(self.step()["step"], 2)
+        self.copy("h1", files="node.crt")
+        wait_until("h1 finds the key wrong", lambda: cluster.metrics("h1")["tercet_credentials_fault"])
+        self.copy("h1", "h2", "h3", "g1", "c1")
+        self.assertAwaits("e1")
+        self.copy("e1")
+
+        self.assertEqual(self.step()["step"], 3)
+        self.copy()
+        self.assertAwaits("e1")
+        self.restart_etcd()
+        self.assertTrue(self.step()["finished"])
+        self.assertFalse((self.own / "rotation").exists())
+        self.assertNoRequestFailed()
+
+    def test_a_cluster_that_is_stopped_gets_a_new_authority_at_once(self):
+        self.cluster.deploy("shop")
+        thief = Intruder(self.cluster, "g1")
+        self.cluster.down()
+        self.assertRefused(self.step(check=False), "--offline")
+        self.step("--offline")
+        self.copy()
+        self.cluster.up()
+        self.assertEqual(self.cluster.insist("shop", "GET", "/total").status, 200)
+        self.assertTrue(thief.is_refused_by(self.port("h1")))
