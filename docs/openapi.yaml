@@ -756,7 +756,7 @@ components:
       required: [name, wasm]
       properties:
         name: {type: string}
-        wasm: {type: string, description: "The module, in base64."}
+        wasm: {type: string, description: "The module, in base64. It may first be compressed, as one Zstandard frame that states its size."}
         env: {type: array, items: {type: string}, description: "Each is KEY=VALUE."}
         allowed_calls: {type: array, items: {type: string}, description: "The origins that the guest may call."}
         caller_token: {type: string, description: "Callers must then present it."}
@@ -794,7 +794,7 @@ components:
       required: []
       properties:
         id: {type: string, maxLength: 64, description: "Random. A request that is repeated with the same one is carried out once."}
-        wasm: {type: string, contentEncoding: base64}
+        wasm: {type: string, contentEncoding: base64, description: "As in a deployment."}
         env: {type: array, items: {type: string}, description: "Each is added, or replaces the variable of its name."}
         unset_env: {type: array, items: {type: string}}
         mips: {type: [integer, "null"]}

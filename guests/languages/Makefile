@@ -3,7 +3,7 @@ ROOT := $(abspath ../..)
 OUT ?= $(ROOT)/build/languages
 TESTS := $(ROOT)/tests/languages
 
-GUESTS := checkout-go ledger-go ledger-go-stock stock-go
+GUESTS := checkout-go ledger-go ledger-go-large ledger-go-stock stock-go
 GUESTS += checkout-rust ledger-rust stock-rust
 GUESTS += ledger-sqlite
 GUESTS += ledger-hono javascript
@@ -19,8 +19,8 @@ $(OUT):
 GO_BUILD := GOOS=wasip1 GOARCH=wasm GOTOOLCHAIN=local /usr/lib/go-1.23/bin/go build -buildvcs=false
 $(OUT)/%-go.wasm: always | $(OUT)
 	cd $*-go && $(GO_BUILD) -o $@ .
-$(OUT)/ledger-go-stock.wasm: always | $(OUT)
-	cd ledger-go && $(GO_BUILD) -tags stock -o $@ .
+$(OUT)/ledger-go-%.wasm: always | $(OUT)
+	cd ledger-go && $(GO_BUILD) -tags $* -o $@ .
 $(OUT)/stock-go.wasm: $(TESTS)/stock.go | $(OUT)
 	$(GO_BUILD) -o $@ $<
 

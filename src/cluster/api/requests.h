@@ -86,7 +86,7 @@ struct UpgradeRequest {
 
 // Beside the members of a DeployRequest or an UpgradeRequest, in the same object.
 struct ModuleUpload {
-  std::string wasm;  // In base64.
+  std::string wasm;  // In base64: the file, or one Zstandard frame of it.
 
   TERCET_FIELDS(wasm)
 };

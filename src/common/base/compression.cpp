@@ -23,6 +23,8 @@ Bytes compress(ByteView bytes) {
   return frame;
 }
 
+bool is_compressed(ByteView bytes) { return bytes.starts_with("\x28\xb5\x2f\xfd"); }
+
 Result<Bytes> decompress(ByteView frame, size_t most) {
   // An error, and a size that is not given, are the two highest numbers.
   const uint64_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());

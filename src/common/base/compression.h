@@ -7,6 +7,7 @@
 namespace tercet {
 
 Bytes compress(ByteView bytes);
+bool is_compressed(ByteView bytes);
 // `frame` need not be trusted. Fails if it holds more than `most` bytes.
 Result<Bytes> decompress(ByteView frame, size_t most);
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "cluster/api/names.h"
+#include "common/base/compression.h"
 #include "common/base/json.h"
 #include "controller/core/host_name.h"
 #include "controller/core/spec_check.h"
@@ -76,6 +77,15 @@ Result<> convert(Duration& duration, const char* name, double milliseconds) {
   return {};
 }
 
+Result<Bytes> module_in(const api::ModuleUpload& upload) {
+  Bytes file;
+  if (!absl::Base64Unescape(upload.wasm, &file)) return fail("wasm: expected base64");
+  if (!is_compressed(file)) return file;
+  return decompress(file, kMaxModuleSize).or_else([](const Error&) -> Result<Bytes> {
+    return fail("wasm: it is damaged, or larger than the limit of {} MiB", kMaxModuleSize >> 20);
+  });
+}
+
 Result<Deployment> prepare(const api::DeployRequest& asked, const api::ModuleUpload& module,
                            const Timing& usual) {
   Result<GuestSpec> spec = make_spec(asked, usual);
@@ -84,7 +94,9 @@ Result<Deployment> prepare(const api::DeployRequest& asked, const api::ModuleUpl
   for (const std::string& host : asked.on) deployment.on.push_back({host});
   if (!asked.gateway.empty()) deployment.gateway = GatewayId{asked.gateway};
 
-  if (!absl::Base64Unescape(module.wasm, &deployment.wasm)) return fail("wasm: expected base64");
+  Result<Bytes> wasm = module_in(module);
+  TERCET_TRY(wasm);
+  deployment.wasm = std::move(*wasm);
   return deployment;
 }
 
@@ -224,8 +236,9 @@ Outcome<UpgradeOrder> admit_upgrade(ByteView body, const Applicant& applicant,
   }
 
   UpgradeOrder order{asked.id.empty() ? node::draw_token() : asked.id, guest, {*next, asked.force}};
-  if (!absl::Base64Unescape(module.wasm, &order.wasm))
-    return refuse(Kind::kInvalid, "wasm: expected base64");
+  Result<Bytes> wasm = module_in(module);
+  if (!wasm) return refuse(Kind::kInvalid, "{}", wasm.error().message);
+  order.wasm = std::move(*wasm);
   // The module that it has was tried when it came. The replicas find out whether it still fits.
   if (order.wasm.empty()) return order;
   GuestSpec alone = revised(guest, *next);

@@ -39,8 +39,13 @@ constexpr Duration kSnapshotAge = 30s;
 // Sooner than that, a checkpoint has a snapshot only if the log has grown by the snapshot's size,
 // and by this much,
 constexpr size_t kLeastLogPerSnapshot = 256 << 10;
-// or if the guest's work since the last one would take long to repeat: half a second at worst.
-constexpr uint64_t kLongReplayInstructions = 400'000'000;
+// or if the guest's work since the last one would take long to repeat: a quarter of a second at
+// worst.
+constexpr uint64_t kLongReplayInstructions = 200'000'000;
+// That also brings it forward, but no nearer to the last than this, or than it takes to write it at
+// this many bytes a second.
+constexpr Duration kLeastSnapshotGap = 500ms;
+constexpr size_t kSnapshotBytesPerSecond = 16 << 20;
 // Much log brings a snapshot forward: this much, or up to twice as much if the snapshot is large.
 constexpr size_t kCheckpointBytes = 12 << 20;
 

@@ -31,6 +31,7 @@ void Checkpointer::note(const Entry& entry) {
   }
   if (entry.checkpoint && !entry.compares_only) {
     snapshot_ = entry.index;
+    snapshot_anchor_ = entry.anchor;
     snapshot_share_ = draw(snapshot_);
     snapshot_due_.reset();
     log_weight_ = 0;
@@ -49,6 +50,11 @@ void Checkpointer::hear_demand(Index executed, const GuestDemand& demand) {
   if (demand.has_run) note_run();
   replay_is_long_ = demand.replay_is_long;
   if (demand.snapshot_pages > 0) snapshot_size_ = demand.snapshot_pages * kPageSize;
+  if (replay_is_long_ && !is_upgrading_ && announced_ >= snapshot_) {
+    const Duration writing = share_of(1s, 1.0 * snapshot_size_ / kSnapshotBytesPerSecond);
+    const VirtualTime soonest = snapshot_anchor_ + std::max(kLeastSnapshotGap, writing);
+    checkpoint_due_ = std::min(checkpoint_due_.value_or(soonest), soonest);
+  }
 }
 
 void Checkpointer::on_upgrade_ended() {

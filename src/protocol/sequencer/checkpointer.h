@@ -64,6 +64,7 @@ class Checkpointer {
   std::optional<VirtualTime> checkpoint_due_;
 
   Index snapshot_ = 0;  // The last checkpoint that has one.
+  VirtualTime snapshot_anchor_;
   double snapshot_share_ = draw(0);
   std::optional<VirtualTime> snapshot_due_;
   size_t log_weight_ = 0;  // Since then.

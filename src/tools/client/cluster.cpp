@@ -6,6 +6,7 @@
 #include <random>
 #include <thread>
 
+#include "common/base/compression.h"
 #include "common/base/files.h"
 #include "common/base/json.h"
 
@@ -56,6 +57,12 @@ json::Value choices_of(const api::DeployRequest& deployment) {
     });
   });
   return choices;
+}
+
+json::Value upload_of(ByteView wasm) {
+  constexpr size_t kWorthCompressing = 1 << 20;
+  return json::to_value(
+      absl::Base64Escape(wasm.size() < kWorthCompressing ? Bytes(wasm) : compress(wasm)));
 }
 
 }  // namespace
@@ -142,8 +149,7 @@ Result<api::GuestView> Cluster::guest(const std::string& name) const {
 
 Result<api::GuestView> Cluster::deploy(const api::DeployRequest& deployment, ByteView wasm) const {
   json::Value body = choices_of(deployment);
-  std::get<json::Object>(body.held).emplace_back(
-      "wasm", json::to_value(absl::Base64Escape({wasm.data(), wasm.size()})));
+  std::get<json::Object>(body.held).emplace_back("wasm", upload_of(wasm));
   return ask_leader("POST", "/v1/guests", json::print_value(body, false))
       .and_then(json::parse<api::GuestView>);
 }
@@ -155,8 +161,7 @@ Result<api::GuestView> Cluster::upgrade(const std::string& name, api::UpgradeReq
   std::random_device entropy;
   upgrade.id = fmt::format("{:08x}{:08x}{:08x}", entropy(), entropy(), entropy());
   json::Value choices = json::to_value(upgrade);
-  std::get<json::Object>(choices.held)
-      .emplace_back("wasm", json::to_value(absl::Base64Escape({wasm.data(), wasm.size()})));
+  std::get<json::Object>(choices.held).emplace_back("wasm", upload_of(wasm));
   const Bytes body = json::print_value(choices, false);
 
   const RealTime deadline = real_now() + kLeaderTimeout;
@@ -213,7 +218,7 @@ Result<api::GuestView> Cluster::restore(const api::BackupFile& backup) const {
   }
   json::Value body = choices_of(backup.settings);
   auto& members = std::get<json::Object>(body.held);
-  members.emplace_back("wasm", json::to_value(absl::Base64Escape(backup.wasm)));
+  members.emplace_back("wasm", upload_of(backup.wasm));
   std::ranges::move(std::get<json::Object>(json::to_value(backup.provenance).held),
                     std::back_inserter(members));
   return ask_leader("POST", path_of("uploads", upload, "/restore"), json::print_value(body, false))

@@ -162,9 +162,9 @@ TEST(Executor, SaysWhenAReplayWouldBeLongUntilTheNextSnapshot) {
     Executor::Slice slice = executor.run({.plan = {{std::move(actions), VirtualTime(time)}}});
     return slice.outcome.demand.replay_is_long;
   };
-  EXPECT_FALSE(is_long_after(400ms, {}));
-  EXPECT_TRUE(is_long_after(500ms, {protocol::Mark{{}, VirtualTime(400ms), true}}));
-  EXPECT_FALSE(is_long_after(501ms, {protocol::Mark{{}, VirtualTime(500ms)}}));
+  EXPECT_FALSE(is_long_after(200ms, {}));
+  EXPECT_TRUE(is_long_after(250ms, {protocol::Mark{{}, VirtualTime(200ms), true}}));
+  EXPECT_FALSE(is_long_after(251ms, {protocol::Mark{{}, VirtualTime(250ms)}}));
 }
 
 TEST(Executor, SpreadsRereadingOverSlicesAndStillFindsAFlippedBit) {

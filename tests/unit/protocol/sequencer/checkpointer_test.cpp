@@ -126,6 +126,24 @@ TEST_F(CheckpointerTest, MuchWorkGetsASnapshotHoweverLittleTheLog) {
   EXPECT_TRUE(has_snapshot_after(1, {.replay_is_long = true, .snapshot_pages = 1000}));
 }
 
+TEST_F(CheckpointerTest, MuchWorkBringsASnapshotForwardAsFarAsItsSizeAllows) {
+  take_first_snapshot();
+  seal(batch(4, 14s + 16ms));
+  constexpr uint32_t kPagesOfASecond = kSnapshotBytesPerSecond / kPageSize;
+  checkpointer.hear_demand(4, {.snapshot_pages = 1});
+  EXPECT_GE(checkpointer.due().value(), at(14s + kAge / 2));
+  checkpointer.hear_demand(4, {.replay_is_long = true, .snapshot_pages = kPagesOfASecond});
+  EXPECT_EQ(checkpointer.due(), at(15s));
+  checkpointer.hear_demand(4, {.replay_is_long = true, .snapshot_pages = 1});
+  EXPECT_EQ(checkpointer.due(), at(14s + kLeastSnapshotGap));
+
+  const Entry mark = seal({.index = 5, .anchor = at(14s + kLeastSnapshotGap)});
+  EXPECT_TRUE(mark.checkpoint && !mark.compares_only);
+  // Not again until that one is agreed.
+  checkpointer.hear_demand(5, {.replay_is_long = true});
+  EXPECT_EQ(checkpointer.due(), std::nullopt);
+}
+
 TEST_F(CheckpointerTest, NoSnapshotIsSoLargeThatTheLogGrowsWithoutBound) {
   take_first_snapshot();
   checkpointer.hear_demand(3, {.snapshot_pages = 1 << 20});
