@@ -1,6 +1,11 @@
-add_executable(replica_benchmark EXCLUDE_FROM_ALL cold_host.cpp main.cpp shop.cpp)
-target_compile_definitions(replica_benchmark PRIVATE GUESTS="${PROJECT_BINARY_DIR}/guests")
-target_link_libraries(replica_benchmark PRIVATE tercet::guest::replica tercet::host::storage
-                      tercet::platform::net tercet::tools::lab::bench)
-add_dependencies(replica_benchmark guests)
-add_dependencies(benchmarks replica_benchmark)
+add_library(shop STATIC EXCLUDE_FROM_ALL shop.cpp)
+target_compile_definitions(shop PRIVATE GUESTS="${PROJECT_BINARY_DIR}/guests")
+target_link_libraries(shop PUBLIC tercet::guest::replica tercet::tools::lab::bench)
+add_dependencies(shop guests)
+
+add_executable(replica_benchmark EXCLUDE_FROM_ALL cold_host.cpp main.cpp)
+target_link_libraries(replica_benchmark PRIVATE shop tercet::host::storage tercet::platform::net)
+
+add_executable(program_benchmark EXCLUDE_FROM_ALL program_main.cpp)
+target_link_libraries(program_benchmark PRIVATE shop)
+add_dependencies(benchmarks replica_benchmark program_benchmark)

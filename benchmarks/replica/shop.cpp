@@ -15,6 +15,13 @@ constexpr Duration kPerByte = 40ns;
 constexpr uint32_t kAccounts = 1000;
 constexpr uint64_t kBalance = 1'000'000'000;
 
+GuestSpec completed(GuestSpec spec, int state_mib) {
+  spec.name = "shop";
+  spec.env = {fmt::format("STATE_MIB={}", state_mib), fmt::format("BALANCE={}", kBalance)};
+  spec.seed = std::to_string(load::Random::fresh_seed());
+  return spec;
+}
+
 }  // namespace
 
 std::shared_ptr<const replica::Program> load_guest(const std::string& name) {
@@ -31,17 +38,17 @@ Duration cpu_time_of(const std::function<void()>& work) {
 }
 
 Shop::Shop(std::shared_ptr<const replica::Program> payments, const bench::Bodies& bodies,
-           int state_mib)
+           int state_mib, GuestSpec settings)
     : program(std::move(payments)),
-      spec{.env = {fmt::format("STATE_MIB={}", state_mib), fmt::format("BALANCE={}", kBalance)},
-           .seed = std::to_string(load::Random::fresh_seed())},
+      spec(completed(std::move(settings), state_mib)),
       replica(replica::Replica::start(program, spec).value()),
       bodies_(bodies),
       balances_(kAccounts, kBalance) {}
 
 VirtualTime Shop::start() {
   std::vector<Output> outputs;
-  while (replica->next_activity()) replica->run(now_ += 100us, UINT64_MAX, outputs);
+  while (replica->lifecycle() == Lifecycle::kStartingUp)
+    replica->run(now_ += 100us, UINT64_MAX, outputs);
   TERCET_CHECK(outputs.empty());
   return now_;
 }

@@ -27,7 +27,7 @@ class Shop {
 
   // `bodies` must outlive the shop.
   Shop(std::shared_ptr<const replica::Program> payments, const bench::Bodies& bodies,
-       int state_mib = 1);
+       int state_mib = 1, GuestSpec settings = {});
 
   // Returns the virtual time at which the guest was ready.
   VirtualTime start();

@@ -8,6 +8,7 @@ namespace tercet::cluster {
 namespace {
 
 constexpr Duration kRetry = 250ms;
+constexpr size_t kChunksAtOnce = 4;
 
 }  // namespace
 
@@ -28,13 +29,30 @@ size_t ModuleFetcher::bytes_fetched(const std::string& hash) const {
   return found == fetches_.end() ? 0 : found->second.chunks.size() * kChunkSize;
 }
 
+// Most modules have one chunk. The rest of a large one is asked for several at a time, perhaps
+// beyond its end.
 void ModuleFetcher::read_next(const std::string& hash) {
-  const auto append = [this, hash](const Result<Store::Listing>& listing) {
-    if (!listing || listing->items.size() != 1) return start_over(hash);
-    const Bytes& chunk = fetches_.at(hash).chunks.emplace_back(*listing->items.front().value);
-    chunk.size() == kChunkSize ? read_next(hash) : verify(hash);
-  };
-  context_.store.list(keys::chunk(hash, fetches_.at(hash).chunks.size()), lifetime_.guard(append));
+  const size_t first = fetches_.at(hash).chunks.size();
+  const size_t count = first == 0 ? 1 : kChunksAtOnce;
+  const auto round =
+      std::make_shared<Round>(Round{std::vector<std::optional<Bytes>>(count), count});
+  for (size_t i = 0; i < count; ++i) {
+    const auto note = [this, hash, round, i](const Result<Store::Listing>& listing) {
+      if (listing && listing->items.size() == 1) round->chunks[i] = listing->items.front().value;
+      if (--round->unanswered == 0) append(hash, *round);
+    };
+    context_.store.list(keys::chunk(hash, first + i), lifetime_.guard(note));
+  }
+}
+
+void ModuleFetcher::append(const std::string& hash, Round& round) {
+  for (std::optional<Bytes>& chunk : round.chunks) {
+    if (!chunk) return start_over(hash);
+    const bool is_last = chunk->size() != kChunkSize;
+    fetches_.at(hash).chunks.push_back(std::move(*chunk));
+    if (is_last) return verify(hash);
+  }
+  read_next(hash);
 }
 
 void ModuleFetcher::verify(const std::string& hash) {

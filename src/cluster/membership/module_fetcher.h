@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -39,7 +40,13 @@ class ModuleFetcher {
     std::unique_ptr<Timer> retry;
   };
 
+  struct Round {
+    std::vector<std::optional<Bytes>> chunks;
+    size_t unanswered;
+  };
+
   void read_next(const std::string& hash);
+  void append(const std::string& hash, Round& round);
   void verify(const std::string& hash);
   void start_over(const std::string& hash);
 

@@ -23,6 +23,20 @@ struct SavedProcess {
 };
 
 // They come first, so that a tenant's variable of the same name does not hide them.
+// As variables, they are deployed, upgraded and backed up like any other setting.
+std::vector<std::string> arguments_of(const GuestSpec& spec) {
+  constexpr size_t kMostArguments = 32;
+  std::vector<std::string> all{spec.name};
+  while (all.size() <= kMostArguments) {
+    const std::string prefix = fmt::format("TERCET_ARG{}=", all.size());
+    const auto found = std::ranges::find_if(
+        spec.env, [&](const std::string& variable) { return variable.starts_with(prefix); });
+    if (found == spec.env.end()) break;
+    all.push_back(found->substr(prefix.size()));
+  }
+  return all;
+}
+
 std::vector<std::string> environment_of(const GuestSpec& spec) {
   if (!spec.listen) return spec.env;
   std::vector<std::string> all{fmt::format("LISTEN_FD={}", ServerState::kListenerDescriptor),
@@ -53,7 +67,7 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
       new Process(executable, ProcessContext{.instance = std::move(*instance),
                                              .memory = memory,
                                              .outside = outside,
-                                             .arguments = {spec.name},
+                                             .arguments = arguments_of(spec),
                                              .environment = environment_of(spec),
                                              .random_key = derive_secret(spec.seed, "random"),
                                              .state = std::move(past->state),
