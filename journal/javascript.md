@@ -15,6 +15,13 @@ The figures are from `tercet run --profile`, for a transfer with a body of 508 b
 
 The last three rows replace functions inside QuickJS. None of its code may be in the project, so the build renames a function in a copy of its source, and appends ours. That ties us to one release of it, which the build checks.
 
+Compiler options gained nothing: `-O3`, `-Os` and less inlining were all within 2%, and more inlining cost 5%. `wasm-opt -O3` gained 4%, which was not worth another tool.
+At the third row, an empty handler took 43,000, the same work with no framework 152,000, and with Hono and no ledger 366,000. So over half is Hono's, which makes a dozen closures for each request.
+
+## What real packages needed
+
+We bundled Stripe's SDK, Zod and thirteen of Hono's helpers. Without `crypto.subtle`, Hono's `bearerAuth` refused the right token and said nothing, so digests and HMAC were added. Its streaming helpers need `TransformStream`, and do not work.
+
 ## What was wrong in the engine
 
 The only QuickJS whose source is in a package registry that we use is from 2021. Running the same cases in Node and in the guest found the third of these.

@@ -2,8 +2,11 @@
 import { toHex } from "./encoding.js";
 import { DOMException } from "./events.js";
 import { native } from "./native.js";
+import { subtle } from "./subtle.js";
 
 export const crypto = {
+  subtle,
+
   getRandomValues(array) {
     if (array.byteLength > 65536) throw new DOMException("Over 65,536 bytes", "QuotaExceededError");
     const bytes = new Uint8Array(array.byteLength);

@@ -11,6 +11,7 @@ import { Request, Response } from "./messages.js";
 import { native } from "./native.js";
 import { URLSearchParams } from "./search_params.js";
 import { ReadableStream } from "./streams.js";
+import { CryptoKey } from "./subtle.js";
 import { clearTimeout, queueMicrotask, setInterval, setTimeout } from "./timers.js";
 import { URL } from "./url.js";
 
@@ -21,7 +22,7 @@ Object.assign(globalThis, {
   Headers, ReadableStream, Request, Response, fetch,
   TextDecoder, TextEncoder, URL, URLSearchParams, atob, btoa,
   clearInterval: clearTimeout, clearTimeout, queueMicrotask, setInterval, setTimeout,
-  console, crypto, reportError,
+  CryptoKey, console, crypto, reportError,
   performance: { now: native.now },
   process: { env, exit: native.exit },
   self: globalThis,

@@ -91,6 +91,16 @@ class Body {
     return read(this, parseJson);
   }
 
+  // With no files in it, a form is read as URLSearchParams are.
+  formData() {
+    return read(this, (content) => {
+      if (!/^application\/x-www-form-urlencoded\s*(;|$)/i.test(this.headers.get("content-type"))) {
+        throw new TypeError("Only a form that is URL-encoded can be read");
+      }
+      return new URLSearchParams(`?${decode(content)}`);
+    });
+  }
+
   arrayBuffer() {
     return read(this, encode);
   }

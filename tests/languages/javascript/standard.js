@@ -115,6 +115,8 @@ export const cases = {
         return response.text();
       },
       () => new Response("{").json(),
+      async () => [...(await new Response(new URLSearchParams("a=1&a=b+c")).formData())],
+      () => new Response("a=1").formData(),
       () => new Response("x", { status: 204 }),
       () => new Response("", { status: 99 }),
       () => [...Response.redirect("http://a/b", 307).headers],
@@ -193,6 +195,17 @@ export const cases = {
     each([0.5, 1.5, 2.5, -2.5, 9.5, 0.125, -0.375, 1.005, 1.45, 99.995, 1234.5, 0.1 + 0.2, 1e21, -(2 ** 31), 2 ** 31 - 1, 2 ** 53], (number) => {
       let [up, down] = [number, number];
       return [`${number}`, number.toFixed(0), number.toFixed(2), number.toPrecision(1), number.toPrecision(4), up++, up, down--, down];
+    }),
+
+  digests: () =>
+    each(["SHA-1", "sha-256", "MD5"].flatMap((hash) => [0, 1, 55, 56, 63, 64, 65, 119, 120, 1000].map((size) => [hash, size])), async ([hash, size]) => {
+      const { subtle } = crypto;
+      const [data, secret] = [size, size + 1].map((length) => Uint8Array.from({ length }, (_, at) => at * 7));
+      const digest = await subtle.digest(hash, data);
+      const key = await subtle.importKey("raw", secret, { name: "HMAC", hash }, false, ["sign", "verify"]);
+      const signature = new Uint8Array(await subtle.sign("HMAC", key, data));
+      const claims = [signature, signature.subarray(0, 8), signature.map((byte, at) => byte ^ (at === 19)), new Uint8Array(0)];
+      return [[...new Uint8Array(digest)], [...signature], await Promise.all(claims.map((claim) => subtle.verify("HMAC", key, claim, data)))];
     }),
 
   bigIntegers: () => [`${2n ** 100n / 7n}`, `${BigInt.asIntN(64, 2n ** 63n)}`],
