@@ -43,6 +43,7 @@ void Admissions::note_progress(const Machine& host, GuestId guest, Index reached
 // The gateway may be acting on word from a process that has since died, so any will do.
 void Admissions::check_admission(GuestId guest, const HostId& host, const EpochState& state,
                                  Instant away_since) {
+  if (host == liar) return;
   const auto& lives = lives_[{guest, host.value}];
   for (auto life = lives.begin(); life != lives.end(); ++life) {
     const auto next = std::next(life);

@@ -15,6 +15,8 @@ class Admissions {
 
   void observe(const Machine& machine, GuestId guest, const trace::Event& event);
 
+  HostId liar;  // Its word is not checked, and counts as it does for the gateway.
+
  private:
   // One gateway's epoch.
   struct EpochState {

@@ -25,6 +25,8 @@ class Custody {
 
   void observe(const Machine& machine, GuestId guest, const trace::Event& event);
 
+  HostId liar;  // Its word is not checked, and counts as it does for the gateway.
+
  private:
   struct Damage {
     Instant when;

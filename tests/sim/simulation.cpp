@@ -63,6 +63,7 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
 }
 
 void Simulation::observe(Machine& machine, GuestId guest, const trace::Event& event) {
+  if (written_off_.contains(guest)) return;
   custody.observe(machine, guest, event);
   admissions_.observe(machine, guest, event);
   clients.call_attempts().observe(machine.name, guest, event);
@@ -282,6 +283,15 @@ void Simulation::forgive(GuestId guest) {
   on_event = nullptr;
   clients.on_acknowledged = [](GuestId, const Errand&) {};
   census.on_swap = [](const cluster::GuestRecord&) {};
+}
+
+void Simulation::write_off(GuestId guest) {
+  forgive(guest);
+  written_off_.insert(guest);
+}
+
+void Simulation::distrust(const Machine& host) {
+  custody.liar = admissions_.liar = HostId{host.name};
 }
 
 void Simulation::audit(std::optional<Duration> max_pause) {

@@ -56,6 +56,10 @@ class Simulation {
 
   // From now on nothing is promised about this guest's past.
   void forgive(GuestId guest);
+  // Nor about its future: it may even halt.
+  void write_off(GuestId guest);
+  // What this host tells a gateway, of its disk or of how far it has come, may be false.
+  void distrust(const Machine& host);
 
   World world;
   Narration narration;
@@ -81,6 +85,7 @@ class Simulation {
 
   Admissions admissions_{world.scheduler, narration};
   GuestSpec spec_;
+  std::set<GuestId> written_off_;
   std::map<GuestId, trace::Produced> last_released_;
   std::map<std::pair<GuestId, std::string>, std::map<InputId, uint64_t>> replies_;
 };

@@ -9,6 +9,7 @@
 #include "sim/calls_story.h"
 #include "sim/etcd_lost.h"
 #include "sim/etcd_restored.h"
+#include "sim/hostile_host.h"
 #include "sim/many_tenants.h"
 #include "sim/noisy_neighbour.h"
 #include "sim/restores_story.h"
@@ -317,6 +318,8 @@ constexpr std::array kStories = {
     Story{"upgrades", 0, upgrades_among_faults},
     Story{"restores", 0, restores_among_faults},
     Story{"many-tenants", 0, many_tenants},
+    Story{"hostile-host", 0, hostile_host},
+    Story{"hostile-host-in-recovery", 0, hostile_host_in_recovery},
     Story{"etcd-restored", 0, etcd_restored},
     Story{"etcd-lost", 0, etcd_lost},
     Story{"learner-stalls", 0, learner_stalls},

@@ -44,7 +44,9 @@ void Replicator::on_work(const Work& work, bool needed, RealTime now) {
 }
 
 bool Replicator::is_possible(const Progress& progress) const {
-  return progress.synced <= sent_ && progress.executed <= sent_;
+  const auto was_sent = [&](Index index) { return index <= sent_; };
+  return was_sent(progress.synced) && was_sent(progress.executed) &&
+         std::ranges::all_of(progress.hashes, was_sent, &Checkpoint::index);
 }
 
 void Replicator::on_progress(const Progress& progress, VirtualTime horizon, RealTime now) {

@@ -17,6 +17,8 @@ constexpr Duration kPrunePeriod = 1s;
 constexpr Duration kMissedBy = 2ms;
 // A guest that was kept from running for longer than this finds that its clock has jumped.
 constexpr Duration kMaxTimeOwed = 250ms;
+// Longer than it takes to replace a seat.
+constexpr Duration kLoneRefusalPatience = 3s;
 
 ByteView why_not_serving(GuestState state, bool fresh, bool can_seal) {
   switch (state) {
@@ -68,6 +70,7 @@ void Sequencer::reassign(const Assignment& assignment, RealTime now) {
     decider_.close(slot);
     deadline_meter_.forget(slot);
     forget_votes(slot);
+    refused_since_[slot].reset();
   }
   for (const Slot slot : tracker_.slots()) {
     // Only a new session stops a seat from proposing.
@@ -444,9 +447,7 @@ void Sequencer::on_lost(Slot slot, Lost::Cause cause, RealTime now) {
   Replicator& follower = tracker_[slot];
   switch (cause) {
     case Lost::Cause::kDeposed:
-      TERCET_PROBE("sequencer: deposed");
-      deposed_ = true;
-      return;
+      return hear_of_later_epoch(slot, now);
     case Lost::Cause::kDiverged:
       return convict(slot, now);
     case Lost::Cause::kSnapshotLost:
@@ -460,6 +461,17 @@ void Sequencer::on_lost(Slot slot, Lost::Cause cause, RealTime now) {
       if (tracker_.is_leaving(slot) && follower.is_admitted() && tracker_.swap_is_safe()) return;
       return dismiss(slot, now);
   }
+}
+
+// One host's word would let it take the guest from its gateway at will. So it is only a seat that is
+// down, unless the guest has long been unable to do without it.
+void Sequencer::hear_of_later_epoch(Slot slot, RealTime now) {
+  const RealTime since = *(refused_since_[slot] = refused_since_[slot].value_or(now));
+  const Slots refusing = slots_where([&](Slot each) { return refused_since_[each].has_value(); });
+  const bool is_stuck = state() != GuestState::kServing && now - since > kLoneRefusalPatience;
+  if (!is_stuck && !Quorum{tracker_.quorum().seats}.met_by(refusing)) return mark_down(slot, now);
+  TERCET_PROBE("sequencer: deposed");
+  deposed_ = true;
 }
 
 // How a follower comes to count, and ceases to.
@@ -486,6 +498,7 @@ void Sequencer::admit(Slot slot, RealTime now) {
   Replicator& follower = tracker_[slot];
   const Decider::Batch* undecided = decider_.first_undecided();
   decider_.open(slot, follower.member().host);
+  refused_since_[slot].reset();
   counters_.rebuilds +=
       follower.admit({.proposes = tracker_.is_seat(slot),
                       .first_undecided = undecided ? undecided->id.index : log_.last() + 1,

@@ -132,6 +132,7 @@ class Sequencer {
   // An output whose second copy comes then or later counts in `missed_ticks`.
   VirtualTime late_from(const Output& output) const;
   void hear_hashes(Slot slot, const Progress& progress, RealTime now);
+  void hear_of_later_epoch(Slot slot, RealTime now);
   void on_lost(Slot slot, Lost::Cause cause, RealTime now);
 
   void supervise(Slot slot, RealTime now);
@@ -149,6 +150,7 @@ class Sequencer {
   Assignment assignment_;
   Effects& effects_;
   Tracer tracer_;
+  PerSlot<std::optional<RealTime>> refused_since_;  // Because it knows of a later epoch.
   bool deposed_ = false;
 
   SequencerLog log_;

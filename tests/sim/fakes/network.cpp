@@ -138,6 +138,7 @@ void Fabric::arrive(End& at, Packet packet) {
   const std::shared_ptr<Link::Handler> handler = at.handler;
   TERCET_CHECK(handler);
   if (packet.kind == Packet::Kind::kMessage) {
+    if (tamper) tamper(at.peer->machine->name, at.machine->name, packet.message);
     if (tap) tap(at.peer->machine->name, at.machine->name, packet.message);
     return handler->on_message(SharedBytes(std::move(packet.message)));
   }

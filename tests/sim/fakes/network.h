@@ -43,6 +43,8 @@ class Fabric {
   size_t kernel_buffer = 64 << 10;
   // Sees each message as it is delivered, with the names of the two machines.
   std::function<void(const std::string& from, const std::string& to, ByteView message)> tap;
+  // May change each message just before that.
+  std::function<void(const std::string& from, const std::string& to, Bytes& message)> tamper;
 
  private:
   friend class FakeNetwork;

@@ -1,0 +1,123 @@
+#include "sim/hostile_host.h"
+
+#include "cluster/membership/keys.h"
+#include "sim/intruder.h"
+#include "sim/scenes.h"
+
+namespace tercet::sim {
+namespace {
+
+constexpr Duration kRound = 100ms;
+
+// The intruder's host holds one guest. The bystander is on three others, and on the same gateway.
+struct Scene {
+  Scene(uint64_t seed, bool tracing) : run(seed, tracing, setup(seed)) {
+    run.deploy("held", {}, {{"h1"}, {"h2"}, {"h3"}});
+    run.pass(kRound);
+    run.deploy("bystander", {}, {{"h4"}, {"h5"}, {"h6"}});
+    run.await("both guests", 5s, [&] {
+      return run.census.guests().size() == 2 && run.healthy(held()) && run.healthy(bystander());
+    });
+    warm_up(run);
+  }
+
+  static Simulation::Setup setup(uint64_t seed) {
+    Simulation::Setup setup = draw_setup(seed);
+    setup.guests = 0;
+    setup.fleet.hosts = setup.fleet.labels = 9;
+    setup.fleet.gateways = 1;
+    return setup;
+  }
+
+  GuestId held() const { return run.census.guests().begin()->first; }
+  GuestId bystander() const { return run.census.guests().rbegin()->first; }
+
+  void check_the_host_is_as_certified() const {
+    const auto record = cluster::parse_record<cluster::HostRecord>(
+        *run.world.etcd.list(cluster::keys::kHosts + host.name).items.at(0).value);
+    if (record->slots > Fleet::kSlots || record->machine != host.label) {
+      run.narration.violation("the intruder's claims for its host are in etcd");
+    }
+  }
+
+  void attack_for_a_round(Intruder& intruder) {
+    send_burst(run, 3, kRound);
+    intruder.attack(*run.census.find(bystander()));
+    run.pass(kRound);
+    check_the_host_is_as_certified();
+  }
+
+  // What an operator does on finding it out.
+  void evict() {
+    run.fleet.kill(host);
+    host.disk.restore({});
+    run.world.etcd.commit({{}, {{cluster::keys::kKept + host.name, std::nullopt}}});
+    run.fleet.start(host);
+  }
+
+  Simulation run;
+  Machine& host = run.fleet.named("h1");
+};
+
+uint64_t draw_percent(Random& random) { return std::array{1, 5, 30, 100}[random.below(4)]; }
+
+}  // namespace
+
+uint64_t hostile_host(uint64_t seed, bool tracing) {
+  Scene scene(seed, tracing);
+  Simulation& run = scene.run;
+  const Epoch epoch = run.census.find(scene.held())->assignment.epoch;
+  const Assignment before = run.census.find(scene.bystander())->assignment;
+  run.on_event = [&](Machine&, GuestId, const trace::Event& event) {
+    const auto* diverged = std::get_if<trace::Diverged>(&event);
+    if (diverged && diverged->host.value != scene.host.name) {
+      run.narration.violation("{} is blamed for the intruder's lies", diverged->host);
+    }
+  };
+  {
+    Intruder intruder(run, scene.host, draw_percent(run.random));
+    for (uint64_t rounds = run.random.between(5, 60); rounds > 0; --rounds) {
+      scene.attack_for_a_round(intruder);
+    }
+    if (run.census.find(scene.bystander())->assignment != before) {
+      run.narration.violation("the intruder has moved a guest that it does not hold");
+    }
+    if (run.census.find(scene.held())->assignment.epoch != epoch) {
+      run.narration.violation("the intruder has taken a guest from its gateway");
+    }
+    scene.evict();
+  }
+  run.demand_progress();
+  return run.narration.fingerprint();
+}
+
+uint64_t hostile_host_in_recovery(uint64_t seed, bool tracing) {
+  Scene scene(seed, tracing);
+  Simulation& run = scene.run;
+  Machine& gateway = run.fleet.named("g1");
+  const GuestId held = scene.held();
+  run.write_off(held);
+  {
+    Intruder intruder(run, scene.host, 100);
+    for (uint64_t rounds = run.random.between(5, 30); rounds > 0; --rounds) {
+      if (run.random.percent(30)) {
+        run.fleet.kill(gateway);
+        run.fleet.start(gateway);
+      }
+      scene.attack_for_a_round(intruder);
+    }
+    scene.evict();
+  }
+  run.await("the guest to be stopped", 5s, [&] {
+    if (Machine* leader = run.fleet.leader()) {
+      leader->node->process.loop.defer([leader] {
+        leader->controller()->controller().stop("held", std::nullopt, [](const auto&) {});
+      });
+    }
+    return !run.census.find(held);
+  });
+  run.demand_progress();
+  return run.narration.fingerprint();
+}
+
+}  // namespace tercet::sim
