@@ -8,6 +8,7 @@ namespace tercet::sim {
 namespace {
 
 constexpr Duration kRound = 100ms;
+constexpr Duration kGlance = 5ms;
 
 // The intruder's host holds one guest. The bystander is on three others, and on the same gateway.
 struct Scene {
@@ -43,7 +44,12 @@ struct Scene {
   void attack_for_a_round(Intruder& intruder) {
     send_burst(run, 3, kRound);
     intruder.attack(*run.census.find(bystander()));
-    run.pass(kRound);
+    for (Duration passed = 0ns; passed < kRound; passed += kGlance) {
+      run.pass(kGlance);
+      const GuestReport report = run.report_of(bystander()).value_or(GuestReport{});
+      bystander_was_slow |=
+          std::ranges::count(report.replicas, ReplicaState::kSlow, &ReplicaReport::state) > 0;
+    }
     check_the_host_is_as_certified();
   }
 
@@ -57,6 +63,9 @@ struct Scene {
 
   Simulation run;
   Machine& host = run.fleet.named("h1");
+  // Its own load can do that to a seat, which is then replaced. The intruder shares no processor
+  // with it.
+  bool bystander_was_slow = false;
 };
 
 uint64_t draw_percent(Random& random) { return std::array{1, 5, 30, 100}[random.below(4)]; }
@@ -79,7 +88,8 @@ uint64_t hostile_host(uint64_t seed, bool tracing) {
     for (uint64_t rounds = run.random.between(5, 60); rounds > 0; --rounds) {
       scene.attack_for_a_round(intruder);
     }
-    if (run.census.find(scene.bystander())->assignment != before) {
+    const Assignment& after = run.census.find(scene.bystander())->assignment;
+    if (after.epoch != before.epoch || (after != before && !scene.bystander_was_slow)) {
       run.narration.violation("the intruder has moved a guest that it does not hold");
     }
     if (run.census.find(scene.held())->assignment.epoch != epoch) {
@@ -97,6 +107,7 @@ uint64_t hostile_host_in_recovery(uint64_t seed, bool tracing) {
   Machine& gateway = run.fleet.named("g1");
   const GuestId held = scene.held();
   run.write_off(held);
+  run.clients.calendar_may_be_wrong = [held](const GuestSpec& spec) { return spec.id == held; };
   {
     Intruder intruder(run, scene.host, 100);
     for (uint64_t rounds = run.random.between(5, 30); rounds > 0; --rounds) {

@@ -6,7 +6,8 @@
 namespace tercet::sim {
 
 // It sends arbitrary frames to gateways, controllers and other hosts, while its guests are under
-// load. No reply may be wrong, no node may crash, and a guest that it does not hold must not notice.
+// load. No reply may be wrong, no node may crash, and a guest that it does not hold must not
+// notice.
 uint64_t hostile_host(uint64_t seed, bool tracing);
 // The same while its guest changes gateways, when it is believed about the log. That guest's past
 // is forfeit, but no node may crash, and the other guest must not notice.

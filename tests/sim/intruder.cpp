@@ -19,7 +19,8 @@ Intruder::Intruder(Simulation& run, Machine& host, uint64_t percent)
       percent_(percent),
       random_(run.random.fork()),
       process_(run.world, host.name) {
-  run.narration.say("FAULT: {} is broken into, and changes {}% of its messages", host.name, percent);
+  run.narration.say("FAULT: {} is broken into, and changes {}% of its messages", host.name,
+                    percent);
   run.distrust(host);
   host.node->on_rollback = [] {};  // Changing its calls to etcd may well make it think so.
   run.world.fabric.tamper = [this](const std::string& from, const std::string& to, Bytes& message) {
@@ -57,15 +58,31 @@ Bytes Intruder::forge_frame(const Bytes& frame) {
   const auto forge = [&](const Addressed<ToSequencer>& honest) {
     for (uint64_t copies = random_.percent(80) ? 1 : random_.below(4); copies > 0; --copies) {
       Addressed<ToSequencer> lie = honest;
-      do {
+      invent_entries(lie.message);
+      for (uint64_t chance = 70; random_.percent(chance); chance = 30) {
         random_.percent(95) ? mangle_(lie.message) : mangle_(lie);
-      } while (random_.percent(30));
+      }
       forged.add(lie.guest, lie.session, lie.message);
     }
   };
   if (!read_messages<ToSequencer>(opened->second, forge)) return frame;
   if (random_.percent(10)) mangle_(opened->first);
   return forged.finish(opened->first);
+}
+
+// A new gateway adopts the longest log, so these reach the honest seats, which run them.
+void Intruder::invent_entries(ToSequencer& message) {
+  if (auto* status = std::get_if<LogStatus>(&message)) status->last += invented_ = random_.below(4);
+  auto* fetched = std::get_if<Fetched>(&message);
+  if (!fetched || fetched->entries.empty()) return;
+  for (Index count = 0; count < invented_; ++count) {
+    const Entry& last = fetched->entries.back();
+    Entry entry{last.index + 1, last.epoch, last.anchor + run_.timing().tick};
+    entry.inputs = random_.pick(fetched->entries).inputs;
+    if (entry.is_batch()) entry.decisions = {{entry.index, entry.anchor}};
+    while (random_.percent(60)) mangle_(entry);
+    fetched->entries.push_back(std::move(entry));
+  }
 }
 
 void Intruder::attack(const GuestRecord& victim) {
@@ -83,7 +100,8 @@ Link& Intruder::dial(const Machine& node, const GuestRecord& victim) {
   const auto inspect = [this, &node, name = victim.spec.name](const SharedBytes& answer) {
     if (node.role == Role::kHost || answer.view().find(name) != ByteView::npos) {
       const bool is_its_own_report = answer.view().find("\"replicas\"") != ByteView::npos;
-      if (!is_its_own_report) run_.narration.violation("{} told the intruder of {}", node.name, name);
+      if (!is_its_own_report)
+        run_.narration.violation("{} told the intruder of {}", node.name, name);
     }
   };
   link.start({.on_message = inspect, .on_close = [] {}});
@@ -109,15 +127,16 @@ void Intruder::pose_to_a_controller(const GuestRecord& victim) {
                                       .id = assignment.gateway.value,
                                       .incarnation = assignment.gateway_incarnation})));
   link.send(encode(ToController(Heartbeat{.leaving = true})));
-  link.send(encode(ToController(
-      Reports{{{victim.spec.id, assignment.version, GuestState::kDeposed}}})));
+  link.send(
+      encode(ToController(Reports{{{victim.spec.id, assignment.version, GuestState::kDeposed}}})));
 }
 
 void Intruder::ask_a_proxy(const GuestRecord& victim) {
   std::vector<Machine*> proxies =
       run_.fleet.with_role(random_.percent(70) ? Role::kController : Role::kGateway);
   Link& link = dial(*random_.pick(proxies), victim);
-  const std::string& name = random_.percent(80) ? host_.name : victim.assignment.seats[0].host.value;
+  const std::string& name =
+      random_.percent(80) ? host_.name : victim.assignment.seats[0].host.value;
   link.send(encode(ToController(ProxyHello{.host = name})));
   for (uint64_t number = 1; number <= 3; ++number) {
     link.send(encode(ToProxy{number, forge_call(victim)}));
@@ -127,8 +146,12 @@ void Intruder::ask_a_proxy(const GuestRecord& victim) {
 ToProxy::Body Intruder::forge_call(const GuestRecord& victim) {
   const HostId self{host_.name};
   const HostId& seat = victim.assignment.seats[0].host;
-  const std::string secrets[] = {"", "/tercet/", keys::kGuests, keys::kReplicaConfigs,
-                                 keys::replica_configs(seat), keys::kReplicaConfigs + host_.name};
+  const std::string secrets[] = {"",
+                                 "/tercet/",
+                                 keys::kGuests,
+                                 keys::kReplicaConfigs,
+                                 keys::replica_configs(seat),
+                                 keys::kReplicaConfigs + host_.name};
   HostRecord boast;
   boast.id = host_.name;
   boast.incarnation = 1;

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "cluster/membership/proxy_messages.h"
+#include "protocol/core/messages.h"
 #include "sim/mangle.h"
 #include "sim/simulation.h"
 
@@ -23,6 +24,7 @@ class Intruder {
  private:
   void tamper(const std::string& to, Bytes& message);
   Bytes forge_frame(const Bytes& frame);
+  void invent_entries(protocol::ToSequencer& message);
   template <class Message>
   void mangle_as(Bytes& message);
 
@@ -38,6 +40,7 @@ class Intruder {
   const uint64_t percent_;
   Random random_;
   Mangler mangle_{random_};
+  Index invented_ = 0;  // How many entries it has last claimed beyond its log.
   Process process_;
   std::deque<std::unique_ptr<Link>> links_;
 };

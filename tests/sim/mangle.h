@@ -22,7 +22,11 @@ class Mangler {
     using Limits = std::numeric_limits<T>;
     const auto bits = static_cast<uint64_t>(value);
     const uint64_t step = random_.percent(50) ? 1 : uint64_t{1} << random_.below(Limits::digits);
-    const uint64_t choices[] = {bits + step, bits - step, step, 0, static_cast<uint64_t>(Limits::max()),
+    const uint64_t choices[] = {bits + step,
+                                bits - step,
+                                step,
+                                0,
+                                static_cast<uint64_t>(Limits::max()),
                                 static_cast<uint64_t>(Limits::min())};
     value = static_cast<T>(choices[random_.below(std::size(choices))]);
   }
@@ -88,7 +92,8 @@ class Mangler {
   void operator()(T& record) {
     std::apply(
         [&]([[maybe_unused]] auto&... field) {
-          [[maybe_unused]] uint64_t countdown = random_.below(std::max<size_t>(sizeof...(field), 1));
+          [[maybe_unused]] uint64_t countdown =
+              random_.below(std::max<size_t>(sizeof...(field), 1));
           ((countdown-- == 0 ? (*this)(field) : void()), ...);
         },
         record.fields());

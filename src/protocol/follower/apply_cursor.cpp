@@ -26,10 +26,11 @@ bool ApplyCursor::play(const Entry& entry, ApplyPlan& plan) {
     plan.actions.push_back(BeginUpgrade{entry.anchor, entry.upgrade});
   }
   if (entry.is_batch()) {
-    if (decisions_.empty()) return false;
+    // Another batch's decision can come only from a log that a hostile seat has made up. That may
+    // hold its guest up, but not stop this host.
+    if (decisions_.empty() || decisions_.front().decision.batch != entry.index) return false;
     const auto [decision, in] = decisions_.front();
     decisions_.pop_front();
-    TERCET_CHECK(decision.batch == entry.index);
     plan.actions.push_back(Delivery{entry.id(), decision.time, entry.inputs, in});
   }
   horizon_ += tick_;

@@ -19,6 +19,16 @@ bool less_advanced(const LogStatus& left, const LogStatus& right);
 
 std::optional<Epoch> epoch_at(const LogStatus& status, Index index);
 
+// Whether a snapshot that the log can go on from has a hash that two replicas gave.
+template <class Note>
+bool is_vouched_for(const Checkpoint& snapshot, const EntryLog<Note>& log) {
+  if (snapshot.is_genesis() || snapshot.index < log.first()) return true;
+  for (Index index = snapshot.index; index <= log.last(); ++index) {
+    if (log[index].agreed == snapshot) return true;
+  }
+  return false;
+}
+
 // How much of a seat's log is right. Empty if the seat cannot go on without a snapshot.
 template <class Note>
 std::optional<Index> common_prefix(const LogStatus& status, const EntryLog<Note>& log) {

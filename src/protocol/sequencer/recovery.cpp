@@ -13,6 +13,12 @@ namespace {
 constexpr Duration kThirdSeatWait = 20ms;
 constexpr Duration kForcedWait = 1s;
 
+// A seat is believed about its log, but no more than the arithmetic of those who run it can bear.
+bool is_possible(const Entry& entry) {
+  constexpr Index kMaxIndex = Index{1} << 48;
+  return entry.index > 0 && entry.index < kMaxIndex;
+}
+
 }  // namespace
 
 bool Recovery::advance(const Assignment& assignment, RealTime now) {
@@ -66,9 +72,9 @@ bool Recovery::on_fetched(Slot slot, Fetched fetched, RealTime now) {
   if (source_ != slot || fetched_) return true;
   if (fetched.entries.empty()) return false;
   for (Entry& entry : fetched.entries) {
+    if (!is_possible(entry)) return false;
     // The seat's log starts at its checkpoint, which may even have moved on meanwhile.
-    if (entry.index != log_.last() + 1) log_.restart_at(std::max<Index>(entry.index, 1));
-    if (entry.index == 0) return false;
+    if (entry.index != log_.last() + 1) log_.restart_at(entry.index);
     log_.append(std::move(entry), {now});
   }
   fetched_ = log_.last() >= tracker_[slot].status().last;

@@ -139,6 +139,12 @@ void Replicator::fence(RealTime now) {
 bool Replicator::start_following(Duration clock_offset, RealTime now) {
   const std::optional<Index> keep = common_prefix(status_, shared_.log);
   if (!keep) return false;
+  // A supplier that made up a state would have a second replica to agree with it.
+  if (std::exchange(checks_snapshot_, false) && !is_vouched_for(*status_.stored, shared_.log)) {
+    TERCET_PROBE("sequencer: refused a snapshot that was not agreed");
+    ++snapshots_refused_;
+    return false;
+  }
   // The target covers whatever the seat said it had before it restarted.
   target_ = shared_.log.last();
   catch_up_.on_following(target_);
@@ -150,7 +156,12 @@ bool Replicator::start_following(Duration clock_offset, RealTime now) {
   return true;
 }
 
-void Replicator::order_rebuild(const Rebuild& order, RealTime now) {
+void Replicator::order_rebuild(Rebuild order, bool is_forced, RealTime now) {
+  if (std::vector<Member>& suppliers = order.suppliers; !suppliers.empty()) {
+    std::ranges::rotate(suppliers, suppliers.begin() + snapshots_refused_ % std::ssize(suppliers));
+  }
+  // A forced recovery may have cut the agreement off the log.
+  checks_snapshot_ = !is_forced;
   send(order);
   stored_ = 0;
   enter(Stage::kWaiting, now);
@@ -178,6 +189,7 @@ bool Replicator::admit(const Admit& admit, RealTime now) {
   enter(Stage::kAdmitted, now);
   down_ = false;
   failures_ = 0;
+  snapshots_refused_ = 0;
   catch_up_ = CatchUpMonitor();
   send(admit);
   return std::exchange(rebuilding_, false);

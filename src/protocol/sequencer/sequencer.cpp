@@ -463,8 +463,8 @@ void Sequencer::on_lost(Slot slot, Lost::Cause cause, RealTime now) {
   }
 }
 
-// One host's word would let it take the guest from its gateway at will. So it is only a seat that is
-// down, unless the guest has long been unable to do without it.
+// One host's word would let it take the guest from its gateway at will. So it is only a seat that
+// is down, unless the guest has long been unable to do without it.
 void Sequencer::hear_of_later_epoch(Slot slot, RealTime now) {
   const RealTime since = *(refused_since_[slot] = refused_since_[slot].value_or(now));
   const Slots refusing = slots_where([&](Slot each) { return refused_since_[each].has_value(); });
@@ -484,7 +484,7 @@ void Sequencer::supervise(Slot slot, RealTime now) {
     case Replicator::Due::kCompareLogs:
       if (recovery_ || follower.start_following(clock_.offset(), now)) return;
       if (tracker_.is_seat(slot)) follower.mark_rebuilding();
-      return follower.order_rebuild(tracker_.rebuild_order(slot, now), now);
+      return follower.order_rebuild(tracker_.rebuild_order(slot, now), assignment_.forced, now);
     case Replicator::Due::kAdmit:
       return admit(slot, now);
     case Replicator::Due::kDismiss:

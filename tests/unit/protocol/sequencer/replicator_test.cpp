@@ -96,13 +96,28 @@ TEST_F(ReplicatorTest, RepeatsARebuildByFencingAgain) {
   seal(9);
   log.drop_before(5);
   ASSERT_FALSE(follow_from(intact_log(2)));
-  replicator.order_rebuild({.at_least = 5}, now);
+  replicator.order_rebuild({.at_least = 5}, /*is_forced=*/false, now);
   EXPECT_THAT(transport.take<Rebuild>("a"), SizeIs(1));
   supervise();
   EXPECT_THAT(transport.take<Fence>("a"), IsEmpty());
   now = replicator.next_wake(true, now);
   supervise();
   EXPECT_THAT(transport.take<Fence>("a"), SizeIs(1));
+}
+
+TEST_F(ReplicatorTest, RefusesASuppliedSnapshotThatWasNotAgreedAndTriesTheNextSupplier) {
+  const Checkpoint agreed{5, {1}, {7, 7}};
+  seal(8);
+  log.append({.index = 9, .epoch = {1}, .agreed = agreed}, {now});
+  log.drop_before(5);
+  const auto first_supplier = [&] {
+    replicator.order_rebuild({5, {member("b"), member("c")}}, /*is_forced=*/false, now);
+    return transport.take<Rebuild>("a").at(0).suppliers.at(0);
+  };
+  EXPECT_EQ(first_supplier(), member("b"));
+  EXPECT_FALSE(follow_from({.stored = Checkpoint{5, {1}, {6, 6}}, .last = 4}));
+  EXPECT_EQ(first_supplier(), member("c"));
+  EXPECT_TRUE(follow_from({.stored = agreed, .last = 4}));
 }
 
 TEST_F(ReplicatorTest, BelievesNoProgressBeyondWhatItSent) {
@@ -112,6 +127,7 @@ TEST_F(ReplicatorTest, BelievesNoProgressBeyondWhatItSent) {
   EXPECT_TRUE(replicator.is_possible({.synced = 3, .executed = 3}));
   EXPECT_FALSE(replicator.is_possible({.synced = 4, .executed = 3}));
   EXPECT_FALSE(replicator.is_possible({.synced = 3, .executed = 4}));
+  EXPECT_FALSE(replicator.is_possible({.synced = 3, .executed = 3, .hashes = {{.index = 4}}}));
 }
 
 TEST_F(ReplicatorTest, FeedsALaggardALittleAtATime) {
