@@ -30,3 +30,19 @@ One authority still serves for everything. A host's certificate just lacks the u
 
 One host's word can suspend a guest, and must: after a restore, it may be the only one that knows of a swap. Asking two hosts to agree would have weakened that. A check against
 etcd is impossible, since etcd is what has forgotten. So the controllers seal each replica config with a key that is not in etcd, and the host shows the seal.
+
+## What a lying host did in the simulator
+
+The intruder changes one field of a message at a time, by the message's own list of fields, and most keep their session so that the gateway looks at them.
+
+| found | mended by |
+| --- | --- |
+| One seat could depose its gateway, again and again, by saying that it knew of a later epoch. | Two must say so, unless the guest has been stuck for 3 s. |
+| A made-up log with a decision for the wrong batch stopped the honest hosts, in 4 of 1,000 seeds. | That holds up the one guest. |
+| An entry with the index 2^64 - 1 stopped the gateway, in 1 of 1,000. | A recovery refuses it. |
+
+Reading the code for this found two more. Hashes for entries that did not exist were kept without bound. And a learner took any snapshot that matched its supplier's own hash, so a
+supplier could have made a second replica agree with its lies.
+
+One thing is not mended. A new gateway cannot tell a seat that invents the end of the log from two that lack it: three replicas survive one liar only if entries are signed.
+That would put a keyed hash of every batch on the request's way, and was not tried.

@@ -20,7 +20,7 @@ class Mangler {
   template <std::integral T>
   void operator()(T& value) {
     using Limits = std::numeric_limits<T>;
-    const auto bits = static_cast<uint64_t>(value);
+    const auto bits = uint64_t{static_cast<std::make_unsigned_t<T>>(value)};
     const uint64_t step = random_.percent(50) ? 1 : uint64_t{1} << random_.below(Limits::digits);
     const uint64_t choices[] = {bits + step,
                                 bits - step,
