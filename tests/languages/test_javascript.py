@@ -10,6 +10,7 @@ import uuid
 from harness import BUILD, ClusterTest, Outside, fresh_key, request, wait_until
 
 SOURCES = pathlib.Path(__file__).parent / "javascript"
+ENGINE = SOURCES.parents[2] / "guests/languages/ledger-hono/node_modules/qjsc/deps/quickjs_2021_03_27"
 
 
 class JavaScript(ClusterTest):
@@ -35,6 +36,11 @@ class JavaScript(ClusterTest):
         for case, expected in in_node.items():
             with self.subTest(case):
                 self.assertEqual(self.get(f"/standard?case={case}").json, expected)
+
+    def test_the_engines_own_tests_pass_with_the_functions_that_we_replace(self):
+        for name in ("language", "builtin", "closure", "loop"):
+            source = (ENGINE / f"tests/test_{name}.js").read_bytes()
+            self.assertEqual(request("POST", self.url + "/evaluate", source).body, b'"done"', name)
 
     def test_a_request_and_its_reply_arrive_whole(self):
         for size in (0, 100, 1 << 20):

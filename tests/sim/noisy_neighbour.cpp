@@ -12,6 +12,7 @@ struct Observed {
   std::vector<Bytes> histories;  // By the guests.
   std::vector<Instant> answers;  // By their clients: when each request was first answered.
   bool is_scheduled = false;
+  std::string usage;  // By the tenant, at the end.
 };
 
 // With the short tick, healthy hosts miss one now and then, and a third may be what hides that.
@@ -45,7 +46,7 @@ Observed collect(Simulation& run, GuestId guest, size_t noisy_hosts) {
     lasts.push_back(&run.clients.send(id, kTallyHistory, 0, {}));
   }
   run.pass(500ms);
-  Observed observed{.is_scheduled = run.timing().is_scheduled()};
+  Observed observed{.is_scheduled = run.timing().is_scheduled(), .usage = usage_of(run, guest)};
   for (const Errand* last : lasts) {
     if (!last->answered) run.narration.violation("{} noisy hosts hold up a reply", noisy_hosts);
     observed.histories.push_back(last->reply);
@@ -113,6 +114,9 @@ uint64_t compare_neighbours(Calls calls, uint64_t seed, bool tracing) {
   const Observed noisy = beside(1);
   if (noisy.histories != quiet.histories) {
     narration.violation("one noisy host changed what a guest observed");
+  }
+  if (noisy.usage != quiet.usage) {
+    narration.violation("one noisy host changed the usage from {} to {}", quiet.usage, noisy.usage);
   }
   if (quiet.is_scheduled && noisy.answers != quiet.answers) {
     narration.violation("one noisy host moved a scheduled answer");

@@ -5,6 +5,7 @@
 
 #include "common/base/hash.h"
 #include "sim/describe.h"
+#include "sim/scenes.h"
 
 namespace tercet::sim {
 
@@ -56,10 +57,11 @@ void Observer::note(const trace::Event& event) {
 }
 
 void Observer::hear(const Errand& errand, const gateway::Answer& answer) {
-  seen_.outside.push_back({run_.world.scheduler.now(),
-                           fmt::format("the answer to {:x}: verdict {} {} {:x}", errand.order.token,
-                                       static_cast<int>(answer.verdict), answer.reason,
-                                       checksum(answer.reply.response.body))});
+  seen_.outside.push_back(
+      {run_.world.scheduler.now(),
+       fmt::format("the answer to {:x}: verdict {} {} {:x}; {}", errand.order.token,
+                   static_cast<int>(answer.verdict), answer.reason,
+                   checksum(answer.reply.response.body), usage_of(run_, guest_))});
   if (&errand == in_loop_ && answer.verdict == gateway::Verdict::kReplied) {
     start_closed_loop(left_in_loop_);
   }

@@ -19,7 +19,8 @@ struct Sighting {
 using Sightings = std::vector<Sighting>;
 
 struct Observation {
-  Sightings outside;  // Every answer to a client, every call and every log line.
+  Sightings
+      outside;  // Every answer to a client with the usage then, every call and every log line.
   Sightings slips;
   std::vector<trace::Slipped> charges;
   std::vector<TallyEntry> history;  // By the guest itself.

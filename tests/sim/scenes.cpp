@@ -43,6 +43,18 @@ void send_burst(Simulation& run, int count, Duration span) {
     run.clients.send_burst(guest, count, span);
 }
 
+std::string usage_of(Simulation& run, GuestId guest) {
+  std::string told;
+  for (const Machine& machine : run.fleet.machines()) {
+    const Usage usage = machine.gateway() ? machine.gateway()->gateway().usage_of(guest) : Usage{};
+    if (usage.answers.empty()) continue;
+    told += fmt::format("{} instructions", usage.instructions);
+    for (const Usage::Answers& each : usage.answers)
+      told += fmt::format(", {} of {}", each.count, each.status);
+  }
+  return told;
+}
+
 std::vector<Machine*> seats_of(Simulation& run, GuestId guest) {
   std::vector<Machine*> seats;
   for (const Member& seat : run.census.find(guest)->assignment.seats) {

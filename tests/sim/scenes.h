@@ -16,6 +16,9 @@ Simulation::Setup draw_setup_of_one_guest(uint64_t seed);
 
 // To each guest.
 void send_burst(Simulation& run, int count, Duration span);
+// What its tenant would be told now, by whichever gateways have it.
+std::string usage_of(Simulation& run, GuestId guest);
+
 // In a random order.
 std::vector<Machine*> seats_of(Simulation& run, GuestId guest);
 // Leaves requests at every stage of their way.

@@ -21,6 +21,7 @@ let saving = "well";
 
 const paths = {
   standard: async (_, query) => Response.json(await run(query.get("case"))),
+  evaluate: async (request) => Response.json(new Function(await request.text())() ?? "done"),
   count: () => Response.json(++count),
   env: (_, __, env) => Response.json([env.SETTING, process.env.SETTING]),
   uuid: () => Response.json(crypto.randomUUID()),
