@@ -861,6 +861,9 @@ components:
         replies: {type: integer}
         refused: {type: integer}
         batches: {type: integer}
+        format: {type: integer, description: "Of its log, and of its snapshots from the next on."}
+        clock_format: {type: integer, description: "The format whose costs its clock has."}
+        crashes: {type: integer, description: "Those that cost only their request, in all epochs."}
         late_medians: {type: integer, description: "Decisions later than their anchor."}
         missed_ticks: {type: integer, description: "Outputs whose second copy missed its tick, or its deadline."}
         slips: {type: integer, description: "Times that the guest's schedule could not be kept."}
@@ -1024,6 +1027,7 @@ components:
         machine: {type: string}
         pid: {type: integer}
         admin_url: {type: string}
+        newest_format: {type: integer, description: "That its release knows."}
         state: {enum: [up, down, draining, drained]}
         address: {type: string}
         data_dir: {type: string}
@@ -1045,6 +1049,7 @@ components:
         machine: {type: string}
         pid: {type: integer}
         admin_url: {type: string}
+        newest_format: {type: integer, description: "That its release knows."}
         state: {enum: [up, down]}
         url: {type: string}
         guests: {type: integer}
@@ -1057,6 +1062,7 @@ components:
         machine: {type: string}
         pid: {type: integer}
         admin_url: {type: string}
+        newest_format: {type: integer, description: "That its release knows."}
         state: {enum: [up, down]}
         leader: {type: boolean}
 
@@ -1070,6 +1076,7 @@ components:
         quotas: {type: array, items: {$ref: "#/components/schemas/Quota"}, description: "Of the tenants that have guests, debts or a quota of their own."}
         guests_without_spare: {type: integer, description: "With a seat that no other host could take over now."}
         latency_bounds_ms: {type: array, items: {type: number}, description: "The last bucket has no bound."}
+        format: {type: integer, description: "The newest format that is in use."}
         etcd_silence_ms: {type: number, description: "Since etcd last confirmed a write of the leader's. The leader writes four times a second."}
 
     TenantStatus:

@@ -3,6 +3,12 @@ find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
 add_subdirectory(guests)
 
+# It stands for the last release: it neither reads nor writes the newest format.
+tercet_program(last_release ${PROJECT_BINARY_DIR}/last-release EXCLUDE_FROM_ALL
+               ${PROJECT_SOURCE_DIR}/src/common/base/format.cpp)
+target_compile_definitions(last_release PRIVATE TERCET_FORMATS_UNKNOWN=1)
+add_dependencies(tests last_release)
+
 file(GLOB suites CONFIGURE_DEPENDS test_*.py)
 foreach(suite ${suites})
   cmake_path(GET suite STEM module)

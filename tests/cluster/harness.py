@@ -50,8 +50,8 @@ def wait_until(what, condition, patience=PATIENCE):
     return value
 
 
-def tercet(*arguments, check=True, **options):
-    program = NODES_BUILD / "tercet" if arguments[:1] in (("up",), ("down",)) else TERCET
+def tercet(*arguments, check=True, nodes_build=NODES_BUILD, **options):
+    program = nodes_build / "tercet" if arguments[:1] in (("up",), ("down",)) else TERCET
     command = [str(word) for word in (program, *arguments)]
     done = subprocess.run(command, capture_output=True, text=True, timeout=600, **options)
     if check and done.returncode != 0:
@@ -153,12 +153,13 @@ class Cluster:
         self.up(port=0, **flags)
         self.token = json.loads(self.file.read_text())["token"]
 
-    def up(self, **flags):
+    def up(self, nodes_build=NODES_BUILD, **flags):
         self.check_no_crash()
         self.ended.clear()
         words = [f"--{name.replace('_', '-')}" + ("" if value is True else f"={value}")
                  for name, value in flags.items()]
-        status = json.loads(tercet("up", "--dir", self.folder, "--detach", "--json", *words).stdout)
+        status = json.loads(tercet("up", "--dir", self.folder, "--detach", "--json", *words,
+                                   nodes_build=nodes_build).stdout)
         # Their addresses never change, so these serve while no controller does.
         self.nodes = {node["id"]: node for role in ("hosts", "gateways", "controllers")
                       for node in status[role]}

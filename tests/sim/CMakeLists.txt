@@ -16,7 +16,7 @@ add_dependencies(tests simulate)
 add_test(NAME sim.seeds COMMAND simulate --seeds 2220 --probes)
 foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
               wrong-calendar all-calendars-wrong etcd-restored etcd-lost many-tenants
-              upgrades restores hostile-host hostile-host-in-recovery
+              upgrades new-format restores hostile-host hostile-host-in-recovery
               one-slow-host slow-replicas same-slips ladder-outlives)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
 endforeach()

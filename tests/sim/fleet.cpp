@@ -21,7 +21,7 @@ Record record_of(const Machine& machine) {
 template <class Kind>
 Kind& install(Fleet& fleet, Machine& machine, World& world, const Narration& narration) {
   machine.node = std::make_unique<Kind>(
-      world, narration, machine.name,
+      world, narration, machine.name, fleet.plan().formats,
       machine.role == Role::kHost ? fleet.proxies() : std::vector<Address>());
   machine.node->process.loop.step_wall_clock(machine.calendar_error);
   machine.node->process.loop.pace = fleet.plan().pace;

@@ -35,6 +35,7 @@ class Fleet {
     FakeLoop::Pace pace;
     host::Host::Options host;
     gateway::GatewayOptions gateway;
+    FormatRange formats = known_formats();  // That nodes say they know.
   };
   static constexpr uint32_t kSlots = 3;
 
@@ -44,6 +45,8 @@ class Fleet {
   // Does nothing if it runs, and may fail on a failing disk.
   void start(Machine& machine);
   void kill(Machine& machine);
+  // For the nodes that start from now on.
+  void install_release() { plan_.formats = known_formats(); }
   void cut_power(Machine& machine);
   // Its monotonic clock leaps. Events are stamped by the true clock, from which the audit infers a
   // gateway's schedule. So a gateway that releases on a schedule begins a new record.

@@ -2,7 +2,7 @@
 
 namespace tercet::sim {
 
-Node::Node(World& world, const Narration& narration, const std::string& name,
+Node::Node(World& world, const Narration& narration, const std::string& name, FormatRange formats,
            const std::vector<Address>& proxies)
     : process(world, name),
       proxy_network_(world.fabric, process.loop, name, Etcd::kMachine),
@@ -15,6 +15,10 @@ Node::Node(World& world, const Narration& narration, const std::string& name,
     narration.say("{} logs: {}", name, line);
   };
   context_.on_rollback = [this] { on_rollback(); };
+  context_.formats = formats;
+  context_.on_unfit = [&narration, name](const Error& error) {
+    narration.violation("{} is told that {}", name, error.message);
+  };
 }
 
 Result<> HostNode::open(Disk& disk, cluster::HostRecord self, host::Host::Options options,

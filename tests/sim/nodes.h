@@ -24,7 +24,7 @@ inline Address address_of(const std::string& machine) { return machine + ":7000"
 class Node {
  public:
   // With `proxies`, it reaches etcd only through them.
-  Node(World& world, const Narration& narration, const std::string& name,
+  Node(World& world, const Narration& narration, const std::string& name, FormatRange formats,
        const std::vector<Address>& proxies = {});
   virtual ~Node() = default;
 

@@ -316,6 +316,7 @@ constexpr std::array kStories = {
     Story{"wrong-calendar", 0, one_wrong_calendar},
     Story{"all-calendars-wrong", 0, all_calendars_wrong},
     Story{"upgrades", 0, upgrades_among_faults},
+    Story{"new-format", 0, new_format_among_faults},
     Story{"restores", 0, restores_among_faults},
     Story{"many-tenants", 0, many_tenants},
     Story{"hostile-host", 0, hostile_host},

@@ -19,28 +19,56 @@ void strike(Simulation& run, Nemesis& nemesis) {
   if (how >= 5) nemesis.strike();
 }
 
+Simulation::Setup draw_setup_for_upgrades(uint64_t seed, Random& random) {
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  // So that snapshots fall inside upgrades, and between a request and its crash.
+  if (random.percent(60)) setup.fleet.gateway.checkpoint_ages = {random.spread(4ms, 40ms), 0ms};
+  return setup;
+}
+
+void crash_upgrade_and_strike(Simulation& run, Nemesis& nemesis, Random& random) {
+  const GuestId guest = run.census.guests().begin()->first;
+  send_burst(run, 8, 100ms);
+  run.clients.send(guest, kTallyCrash, random.below(30'000), {});
+  if (random.percent(20)) run.clients.send(guest, kTallyCallFast, 300, {});
+  run.upgrade(guest, random);
+  run.pass(random.spread(1ms, 400ms));
+  if (random.percent(80)) strike(run, nemesis);
+  send_burst(run, 4, 100ms);
+  // Long enough, now and then, for etcd to let go of the modules that are retired.
+  run.pass(random.percent(5) ? 90s : random.spread(10ms, 3s));
+}
+
 }  // namespace
 
 uint64_t upgrades_among_faults(uint64_t seed, bool tracing) {
-  Simulation::Setup setup = draw_setup_of_one_guest(seed);
   Random random(seed * 31);
-  // So that snapshots fall inside upgrades, and between a request and its crash.
-  if (random.percent(60)) setup.fleet.gateway.checkpoint_ages = {random.spread(4ms, 40ms), 0ms};
-  Simulation run(seed, tracing, setup);
+  Simulation run(seed, tracing, draw_setup_for_upgrades(seed, random));
   Nemesis nemesis(run);
-  const GuestId guest = run.census.guests().begin()->first;
 
   warm_up(run);
   for (uint64_t rounds = random.between(1, 6); rounds > 0; --rounds) {
-    send_burst(run, 8, 100ms);
-    run.clients.send(guest, kTallyCrash, random.below(30'000), {});
-    if (random.percent(20)) run.clients.send(guest, kTallyCallFast, 300, {});
-    run.upgrade(guest, random);
-    run.pass(random.spread(1ms, 400ms));
-    if (random.percent(80)) strike(run, nemesis);
-    send_burst(run, 4, 100ms);
-    // Long enough, now and then, for etcd to let go of the modules that are retired.
-    run.pass(random.percent(5) ? 90s : random.spread(10ms, 3s));
+    crash_upgrade_and_strike(run, nemesis, random);
+  }
+  return conclude(run, nemesis);
+}
+
+uint64_t new_format_among_faults(uint64_t seed, bool tracing) {
+  Random random(seed * 37);
+  Simulation::Setup setup = draw_setup_for_upgrades(seed, random);
+  --setup.fleet.formats.newest;
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+
+  warm_up(run);
+  crash_upgrade_and_strike(run, nemesis, random);
+  run.fleet.install_release();
+  for (Machine& machine : run.fleet.machines()) {
+    nemesis.kill(machine, random.spread(1ms, 500ms));
+    send_burst(run, 2, random.spread(1ms, 1s));
+  }
+  for (uint64_t rounds = random.between(1, 4); rounds > 0; --rounds) {
+    crash_upgrade_and_strike(run, nemesis, random);
   }
   return conclude(run, nemesis);
 }

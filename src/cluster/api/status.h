@@ -18,6 +18,7 @@ struct NodeView {
   int64_t pid = 0;
   std::string state;  // "up" or "down"; a host may also be "draining" or "drained".
   std::string admin_url;
+  uint8_t newest_format = 0;  // That its release knows.
 };
 
 // On a host's disk, and served to nobody, because etcd does not list it or is older than it.
@@ -35,7 +36,8 @@ struct HostView : NodeView {
   uint32_t replicas = 0;
   std::vector<KeptReplicaView> kept;
 
-  TERCET_FIELDS(id, machine, pid, state, admin_url, address, data_dir, slots, replicas, kept)
+  TERCET_FIELDS(id, machine, pid, state, admin_url, newest_format, address, data_dir, slots,
+                replicas, kept)
 };
 
 struct GatewayView : NodeView {
@@ -43,13 +45,13 @@ struct GatewayView : NodeView {
   uint32_t guests = 0;
   std::string tenant;  // To which it is dedicated, if any.
 
-  TERCET_FIELDS(id, machine, pid, state, admin_url, url, guests, tenant)
+  TERCET_FIELDS(id, machine, pid, state, admin_url, newest_format, url, guests, tenant)
 };
 
 struct ControllerView : NodeView {
   bool leader = false;
 
-  TERCET_FIELDS(id, machine, pid, state, admin_url, leader)
+  TERCET_FIELDS(id, machine, pid, state, admin_url, newest_format, leader)
 };
 
 struct ReplicaView {
@@ -125,12 +127,15 @@ struct GuestView : TenantGuestView {
   std::vector<uint64_t> latencies;  // Replies in each bucket of ClusterView::latency_bounds_ms.
   double counted_for_ms = 0;
   YieldsView yields;
+  uint8_t format = 0;        // Of its log, and of its snapshots from the next on.
+  uint8_t clock_format = 0;  // Whose costs its clock has.
+  uint64_t crashes = 0;      // Those that cost only their request, in all epochs.
 
   TERCET_FIELDS(name, id, tenant, url, host_name, state, reason, timing, release, module, revision,
                 upgrading, gateway, displaced, epoch, replicas, requests, replies, refused, batches,
                 late_medians, missed_ticks, slips, slips_by_kind, slips_left, slip_budget, rung,
                 slowdown, suspended, leak_bound, divergences, last_diverged, rebuilds,
-                longest_pause_ms, latencies, counted_for_ms, yields)
+                longest_pause_ms, latencies, counted_for_ms, yields, format, clock_format, crashes)
 };
 
 // A tenant has one share of slips for each guest that it may run.
@@ -153,12 +158,13 @@ struct ClusterView {
   uint32_t guests_without_spare = 0;      // With a seat that no other host could take over now.
   std::vector<double> latency_bounds_ms;  // The last bucket has no bound.
   double etcd_silence_ms = 0;             // Since etcd last confirmed a write of the leader's.
+  uint8_t format = 0;                     // The newest that is in use.
 
   // It was read from a TenantView.
   bool is_for_tenant() const { return controllers.empty(); }
 
   TERCET_FIELDS(hosts, gateways, controllers, guests, quotas, guests_without_spare,
-                latency_bounds_ms, etcd_silence_ms)
+                latency_bounds_ms, etcd_silence_ms, format)
 };
 
 struct TenantView {

@@ -28,6 +28,19 @@ struct Context {
   std::function<void(const Address&)> on_leader = [](const Address&) {};
   // The controllers' secret, with which they seal replica configs.
   Bytes seal_key;
+  FormatRange formats = known_formats();
+  // The cluster uses a format that this node does not know, so it must end.
+  std::function<void(const Error&)> on_unfit = [](const Error&) {};
+
+  // False, after a call of `on_unfit`, if it does not know that format.
+  bool check_format(uint8_t in_use) const {
+    if (formats.contains(in_use)) return true;
+    on_unfit(
+        {fmt::format("the cluster uses format {}, and this release knows {} to {}: run {}", in_use,
+                     formats.oldest, formats.newest,
+                     in_use > formats.newest ? "a later one" : "each release in between first")});
+    return false;
+  }
 
   // Empty for a deletion, and for a record that cannot be read, which is logged.
   template <class Record>

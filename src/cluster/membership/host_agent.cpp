@@ -16,7 +16,7 @@ HostAgent::HostAgent(Context context, HostRecord self, SetReplicaConfigs set_rep
               [this](const std::vector<Store::Item>& changes) { follow(changes); }),
       publisher_(context_, {self.id}, mirror_),
       modules_(context_, [this](const std::string& module) { return needs(module); }),
-      uplink_(context_, Uplink::identify(context_.loop, Role::kHost, keys::kHosts, self), mirror_,
+      uplink_(context_, Uplink::identify(context_, Role::kHost, keys::kHosts, self), mirror_,
               {.on_want_holdings = std::bind_front(&HostAgent::answer, this),
                .on_want_chunk = std::bind_front(&HostAgent::send_chunk, this),
                .on_stand_by = std::move(on_stand_by)}) {}

@@ -18,6 +18,7 @@ namespace tercet::cluster::keys {
 // Controllers follow all of this.
 inline const std::string kState = "/tercet/state/";
 inline const std::string kPulse = kState + "pulse";
+inline const std::string kFormat = kState + "format";
 inline const std::string kHosts = kState + "hosts/";
 inline const std::string kControllers = kState + "controllers/";  // Every node follows this.
 inline const std::string kDrains = kState + "drains/";

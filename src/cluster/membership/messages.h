@@ -66,8 +66,9 @@ struct Echo {
   Store::Revision term = 0;  // Of its election, or zero. A new term begins with no reports.
   bool registered = false;   // The controller has seen this very process's record.
   bool behind = false;       // The node should have seen a change in etcd by now.
+  uint8_t format = number_of(Format::kFirst);  // The cluster's.
 
-  TERCET_FIELDS(term, registered, behind)
+  TERCET_FIELDS(term, registered, behind, format)
 };
 
 // Records that the leader has just committed, of those that the node follows. The node's own watch

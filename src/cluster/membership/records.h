@@ -23,8 +23,9 @@ struct NodeRecord {
   std::string admin;         // Its admin URL. A controller's also serves the management API.
   uint64_t incarnation = 0;  // Drawn by the node's agent: leave it zero.
   WallTime started;          // Likewise.
+  FormatRange formats;       // Likewise.
 
-  TERCET_FIELDS(id, machine, pid, admin, incarnation, started)
+  TERCET_FIELDS(id, machine, pid, admin, incarnation, started, formats)
 };
 
 struct HostRecord : NodeRecord {
@@ -36,8 +37,8 @@ struct HostRecord : NodeRecord {
   uint32_t mips = 0;
   uint32_t cores = 0;  // On which it runs guests. Zero if unknown.
 
-  TERCET_FIELDS(id, machine, pid, admin, incarnation, started, address, data_dir, slots, memory_mib,
-                mips, cores)
+  TERCET_FIELDS(id, machine, pid, admin, incarnation, started, formats, address, data_dir, slots,
+                memory_mib, mips, cores)
 };
 
 struct GatewayRecord : NodeRecord {
@@ -48,14 +49,14 @@ struct GatewayRecord : NodeRecord {
   // That of its URL, in lower case.
   std::string host_name() const;
   bool may_serve(const std::string& owner) const { return tenant.empty() || tenant == owner; }
-  TERCET_FIELDS(id, machine, pid, admin, incarnation, started, url, relay, tenant)
+  TERCET_FIELDS(id, machine, pid, admin, incarnation, started, formats, url, relay, tenant)
 };
 
 // The leader's is also kept under keys::kLeader.
 struct ControllerRecord : NodeRecord {
   Address address;  // Of its link listener.
 
-  TERCET_FIELDS(id, machine, pid, admin, incarnation, started, address)
+  TERCET_FIELDS(id, machine, pid, admin, incarnation, started, formats, address)
 };
 
 // Written by a host while it keeps replicas that it does not serve.
@@ -75,6 +76,13 @@ struct PulseRecord {
   GuestId last_guest;
 
   TERCET_FIELDS(leader, last_guest)
+};
+
+// Every node knows this format. It never falls.
+struct FormatRecord {
+  uint8_t number = number_of(Format::kFirst);
+
+  TERCET_FIELDS(number)
 };
 
 struct GuestRecord {

@@ -117,6 +117,7 @@ void Uplink::receive(uint64_t from, const FromController& message) {
 }
 
 void Uplink::hear(const Echo& echo) {
+  if (!context_.check_format(echo.format)) return;
   beats_without_leader_ = 0;
   context_.on_leader(leader()->address());
   if (echo.behind) followed_.refresh();

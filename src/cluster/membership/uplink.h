@@ -36,9 +36,11 @@ class Uplink {
 
   // Gives `record` its incarnation.
   template <class Record>
-  static Identity identify(Loop& loop, Role role, const std::string& prefix, Record& record) {
-    record.incarnation = draw_incarnation(loop);
-    record.started = loop.wall_time();
+  static Identity identify(const Context& context, Role role, const std::string& prefix,
+                           Record& record) {
+    record.incarnation = draw_incarnation(context.loop);
+    record.started = context.loop.wall_time();
+    record.formats = context.formats;
     return {{.role = role, .id = record.id, .incarnation = record.incarnation},
             prefix + record.id,
             print_record(record),

@@ -2,7 +2,8 @@
 //
 // Integers are LEB128 (signed ones zigzagged). Bytes and vectors follow their length, a variant
 // follows the number of its alternative, an optional follows a flag, and a struct is its
-// TERCET_FIELDS in order. Decoding never trusts its input and never copies into a ByteView.
+// TERCET_FIELDS in order, less those that its Format lacks. Decoding never trusts its input and
+// never copies into a ByteView.
 #pragma once
 
 #include <chrono>
@@ -15,7 +16,9 @@
 #include <vector>
 
 #include "common/base/bytes.h"
+#include "common/base/check.h"
 #include "common/base/fields.h"
+#include "common/base/format.h"
 
 namespace tercet {
 
@@ -87,11 +90,24 @@ class Encoder {
   }
   template <HasFields T>
   void put(const T& record) {
+    const std::optional<Format> outer = format_;
     std::apply([&](const auto&... field) { (put(field), ...); }, record.fields());
+    format_ = outer;
+  }
+
+  void put(Format format) {
+    format_ = format;
+    put(number_of(format));
+  }
+  template <Format First, class T>
+  void put(const Since<First, T>& field) {
+    TERCET_CHECK(format_);
+    if (format_ >= First) put(field.value);
   }
 
  private:
   Bytes& out_;
+  std::optional<Format> format_;
 };
 
 // After the first error, ok() stays false and whatever is read is meaningless but harmless.
@@ -162,7 +178,19 @@ class Decoder {
   }
   template <HasFields T>
   void get(T& record) {
+    const std::optional<Format> outer = format_;
     std::apply([&](auto&... field) { (get(field), ...); }, record.fields());
+    format_ = outer;
+  }
+
+  void get(Format& format) {
+    const auto number = take<uint8_t>();
+    if (!known_formats().contains(number)) reject();
+    format_ = format = Format{number};
+  }
+  template <Format First, class T>
+  void get(Since<First, T>& field) {
+    field.value = format_ >= First ? take<T>() : T{};
   }
 
   template <class T>
@@ -195,6 +223,7 @@ class Decoder {
 
   ByteView in_;
   const SharedBytes* owner_ = nullptr;
+  std::optional<Format> format_;
   bool ok_ = true;
 };
 

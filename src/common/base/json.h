@@ -109,6 +109,9 @@ Result<> from_value(const Value& from, T& into) {
   } else if constexpr (Enumeration<T>) {
     std::underlying_type_t<T> number{};
     TERCET_TRY(from_value(from, number));
+    if (std::same_as<T, Format> && !known_formats().contains(number)) {
+      return fail("format {} is not one that this release knows", number);
+    }
     into = static_cast<T>(number);
   } else if constexpr (detail::kIs<T, std::chrono::duration> ||
                        detail::kIs<T, std::chrono::time_point>) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "common/base/format.h"
 #include "common/base/ids.h"
 #include "common/base/time.h"
 #include "common/model/ladder.h"
@@ -63,6 +64,8 @@ struct Assignment {
   // Seats on hosts that an operator has declared gone for good. They hold no replica config, and a
   // recovery takes them for empty disks.
   std::vector<HostId> forgotten;
+  // Every node knows it, so the log and the state may use it.
+  Format format = Format::kFirst;
 
   std::vector<HostId> seat_hosts() const {
     std::vector<HostId> hosts;
@@ -78,7 +81,7 @@ struct Assignment {
 
   bool operator==(const Assignment&) const = default;
   TERCET_FIELDS(version, epoch, gateway, gateway_incarnation, gateway_machine, seats, learner,
-                fresh, forced, forgotten)
+                fresh, forced, forgotten, format)
 };
 
 enum class ReplicaState : uint8_t {
@@ -130,6 +133,7 @@ struct GuestCounters {
 
 // A gateway's view of one of its guests. It states facts, not events, so any may be lost.
 struct GuestReport {
+  Format format = Format::kFirst;  // The log's.
   GuestId guest;
   uint64_t version = 0;  // Of the assignment that this speaks of.
   GuestState state = GuestState::kRecovering;
@@ -152,10 +156,11 @@ struct GuestReport {
 
   bool is_restoring = false;   // It came from a backup, and takes no input yet.
   bool has_snapshots = false;  // Every seat has stored one, so no replica will start from genesis.
+  Since<Format::kSecond, uint64_t> crashes;
 
-  TERCET_FIELDS(guest, version, state, lifecycle, reason, halt_reason, replicas, wants_swap, slips,
-                rung, slowdown, slip_debt, counters, is_restoring, has_snapshots, upgrade,
-                settled_upgrade)
+  TERCET_FIELDS(format, guest, version, state, lifecycle, reason, halt_reason, replicas, wants_swap,
+                slips, rung, slowdown, slip_debt, counters, is_restoring, has_snapshots, upgrade,
+                settled_upgrade, crashes)
 };
 
 }  // namespace tercet

@@ -6,12 +6,14 @@
 #include <vector>
 
 #include "common/base/fields.h"
+#include "common/base/format.h"
 #include "common/base/time.h"
 
 namespace tercet {
 
 // GuestSpec explains the members.
 struct Revision {
+  Format format = Format::kFirst;
   uint64_t number = 0;  // Zero for what was deployed. An upgrade that fails uses one up.
   std::string module;
   uint64_t program_size = 0;
@@ -29,7 +31,7 @@ struct Revision {
   bool listen = false;
 
   bool operator==(const Revision&) const = default;
-  TERCET_FIELDS(number, module, program_size, env, mips, memory_mib, data_mib, rate_limit,
+  TERCET_FIELDS(format, number, module, program_size, env, mips, memory_mib, data_mib, rate_limit,
                 bandwidth_mib, key_limit, key_lifetime, allowed_calls, caller_token_hash,
                 restart_on_crash, listen)
 };

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/base/bytes.h"
+#include "common/base/format.h"
 #include "common/base/ids.h"
 #include "common/base/replication.h"
 #include "common/base/time.h"
@@ -60,6 +61,8 @@ struct Timing {
 struct GuestSpec {
   static constexpr uint32_t kUsualBandwidthMib = 16;
 
+  // The cluster's, when the guest was deployed or last upgraded. It fixes its clock's costs.
+  Format format = Format::kFirst;
   GuestId id;
   std::string name;
   std::string tenant;
@@ -100,11 +103,11 @@ struct GuestSpec {
   std::optional<Upgrade> upgrade;  // It has been ordered, and its outcome is not known yet.
   std::vector<RetiredModule> retired;
 
-  TERCET_FIELDS(id, name, tenant, module, program_size, env, seed, born, timing, slip_debt, mips,
-                memory_mib, rate_limit, key_limit, key_lifetime, allowed_calls, caller_token_hash,
-                credential_headers, ignored_headers, bandwidth_mib, data_mib, data_path, host_name,
-                restart_on_crash, revision, first_revision, upgrade, retired, protect, origin,
-                listen)
+  TERCET_FIELDS(format, id, name, tenant, module, program_size, env, seed, born, timing, slip_debt,
+                mips, memory_mib, rate_limit, key_limit, key_lifetime, allowed_calls,
+                caller_token_hash, credential_headers, ignored_headers, bandwidth_mib, data_mib,
+                data_path, host_name, restart_on_crash, revision, first_revision, upgrade, retired,
+                protect, origin, listen)
 };
 
 // All that a replica may have to load.

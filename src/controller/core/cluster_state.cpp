@@ -57,7 +57,10 @@ ReplicaConfig replica_config_of(const GuestRecord& record, const HostId& host, B
 }  // namespace
 
 ClusterState::ClusterState(const Context& context, const Mirror& mirror, CommitChain& chain)
-    : context_(context), chain_(chain) {
+    : context_(context),
+      chain_(chain),
+      format_{
+          context.read<FormatRecord>(mirror.get(keys::kFormat)).value_or(FormatRecord{}).number} {
   for (const Store::Item& item : mirror.under(keys::kDrains)) {
     draining_.insert({item.key.substr(keys::kDrains.size())});
   }
@@ -94,6 +97,7 @@ Guest& ClusterState::admit(GuestRecord record) {
 const Guest& ClusterState::add(GuestSpec spec, Assignment assignment,
                                std::optional<GatewayId> chosen_gateway, bool chosen_hosts) {
   spec.id = chain_.take_guest_id();
+  spec.format = assignment.format = format_;
   assignment.version = 1;
   Guest& guest = admit({.spec = std::move(spec),
                         .assignment = std::move(assignment),
@@ -160,6 +164,11 @@ void ClusterState::force_recovery(GuestId id, uint64_t earlier) {
   Assignment assignment = handed_to(record.assignment.gateway, record.assignment);
   assignment.forced = true;
   advance(guest, std::move(record), std::move(assignment));
+}
+
+void ClusterState::set_format(Format format) {
+  format_ = format;
+  chain_.append({{keys::kFormat, print_record(FormatRecord{number_of(format)})}});
 }
 
 uint64_t ClusterState::draw_nonce() const { return checksum(context_.loop.random_bytes(8)); }

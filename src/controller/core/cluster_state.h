@@ -68,6 +68,9 @@ class ClusterState {
   // `assignment` in its next epoch, on that gateway.
   Assignment handed_to(const GatewayId& gateway, Assignment assignment) const;
 
+  Format format() const { return format_; }
+  void set_format(Format format);
+
   placement::Fleet& fleet() { return fleet_; }
   const placement::Fleet& fleet() const { return fleet_; }
 
@@ -84,6 +87,7 @@ class ClusterState {
 
   const cluster::Context& context_;
   CommitChain& chain_;
+  Format format_;
   std::map<GuestId, Guest> guests_;
   std::map<std::string, GuestId> names_;
   std::map<HostId, cluster::HostRecord> hosts_;

@@ -47,8 +47,8 @@ Result<> Controller::join(const Advertise& advertise) {
   listener_ = std::move(*listener);
   self_.address = advertise(listener_->address());
   uplink_.emplace(context_,
-                  Uplink::identify(context_.loop, Role::kController, keys::kControllers, self_),
-                  mirror_, Uplink::Handler{});
+                  Uplink::identify(context_, Role::kController, keys::kControllers, self_), mirror_,
+                  Uplink::Handler{});
   tick();
   return {};
 }
@@ -56,6 +56,7 @@ Result<> Controller::join(const Advertise& advertise) {
 void Controller::follow(const std::vector<Store::Item>& changes) {
   for (const Store::Item& item : changes) {
     if (item.key == keys::kPulse) pulse_seen_at_ = context_.loop.now();
+    if (item.key == keys::kFormat) follow_format(item);
     if (item.key == keys::kLeader && leader_ && item.modified > leader_->term()) step_down();
     if (item.key.starts_with(keys::kTenants)) {
       note_tokens(item.key.substr(keys::kTenants.size()),
@@ -69,9 +70,16 @@ void Controller::follow(const std::vector<Store::Item>& changes) {
   }
 }
 
+void Controller::follow_format(const Store::Item& item) {
+  const uint8_t format = context_.read<FormatRecord>(item).value_or(FormatRecord{}).number;
+  detector_.set_format(format);
+  is_fit_ = context_.check_format(format);
+}
+
 void Controller::tick() {
   const RealTime now = context_.loop.now();
   timer_->set(now + timings::kTick);
+  if (!is_fit_) return;
   detector_.tick();
   if (!leader_) return election_.consider(uplink_->hears_leader());
   leader_->tick();

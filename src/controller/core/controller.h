@@ -91,6 +91,7 @@ class Controller {
   Result<> join(const Advertise& advertise);
   void follow(const std::vector<Store::Item>& changes);
   void note_tokens(const std::string& tenant, const cluster::TenantRecord& tokens);
+  void follow_format(const Store::Item& item);
   void tick();
   void step_down();
   Outcome<> check_leads() const;
@@ -103,6 +104,7 @@ class Controller {
   cluster::StoreProxy proxy_;
   FailureDetector detector_;
   cluster::Mirror mirror_;
+  bool is_fit_ = true;
   RealTime pulse_seen_at_;
   std::map<std::string, std::string> tenants_;           // By the hash of their token.
   std::map<std::string, cluster::TenantRecord> tokens_;  // By tenant.

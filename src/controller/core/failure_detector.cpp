@@ -209,7 +209,7 @@ void FailureDetector::hear(Member& member, const Heartbeat& heartbeat) {
 
 void FailureDetector::echo(Connection& connection) {
   const Member* member = member_on(connection);
-  const Echo answer{term_, member != nullptr, member && member->behind};
+  const Echo answer{term_, member != nullptr, member && member->behind, format_};
   send_on(*connection.link, encode(FromController(answer)));
 }
 

@@ -34,6 +34,8 @@ class FailureDetector {
   void accept(std::unique_ptr<Link> link);
   // What etcd says of a node. Zero if it has no record.
   void enrol(Role role, const std::string& id, uint64_t incarnation);
+  // The cluster's, of which it tells every node.
+  void set_format(uint8_t format) { format_ = format; }
 
   void begin_term(Store::Revision term, Handler handler);
   void end_term();
@@ -94,6 +96,7 @@ class FailureDetector {
   uint64_t accepted_ = 0;
   std::map<Name, Member> members_;
   Store::Revision term_ = 0;
+  uint8_t format_ = context_.formats.oldest;
   Handler handler_;
   RealTime ticked_at_;
   RealTime woke_at_;

@@ -36,6 +36,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       kept_(context, mirror, state_),
       rebuilder_(context, {mirror, detector, chain_, state_, health_, modules_, actions_}),
       sweeper_(context, state_),
+      formats_(context, mirror, state_),
       reporter_(context, mirror, detector, chain_, state_, health_, seats_, kept_, shares_),
       waiters_(context.loop, state_, reporter_),
       upgrader_(context, chain_, state_, modules_, quotas_, reporter_, actions_),
@@ -93,6 +94,7 @@ void Leader::tick() {
   ready_ = ready_ || now - elected_at_ >= timings::kMessageDelay || has_heard_everybody();
 
   if (decides()) {
+    formats_.tick();
     kept_.tick();
     rebuilder_.tick();
     gateways_.tick();

@@ -6,6 +6,7 @@
 
 #include "controller/core/command_handler.h"
 #include "controller/core/deployer.h"
+#include "controller/core/format_raiser.h"
 #include "controller/core/gateway_reconciler.h"
 #include "controller/core/kept_replicas.h"
 #include "controller/core/rebuilder.h"
@@ -76,6 +77,7 @@ class Leader {
   KeptReplicas kept_;
   Rebuilder rebuilder_;
   TombstoneSweeper sweeper_;
+  FormatRaiser formats_;
   StatusReporter reporter_;
   ServingWaiters waiters_;
   Upgrader upgrader_;

@@ -151,6 +151,8 @@ struct GuestStatus {
   unsigned slowdown = 0;
   Duration slip_debt{};
   GuestYields yields;
+  Format format = Format::kFirst;  // Of its log.
+  uint64_t crashes = 0;
 };
 
 struct QuotaStatus {
@@ -174,6 +176,7 @@ struct Status {
   // Guests with a seat that no host could take over now. Above zero, the cluster lacks spare room.
   uint32_t guests_without_spare = 0;
   Duration etcd_silence{};  // See CommitChain::silence().
+  Format format = Format::kFirst;
 };
 
 template <class... Arguments>

@@ -51,6 +51,8 @@ GuestStatus StatusReporter::describe(const Guest& guest) const {
     status.reason += (status.reason.empty() ? "" : "; ") + obstacle;
   }
   if (guest.record.suspended) status.reason = kept_.explain_suspension(guest);
+  status.format = report.format;
+  status.crashes = report.crashes.value;
   status.counters = report.counters;
   status.counters.rebuilds = guest.record.rebuilds;
   if (guest.ladder && status.spec.timing.is_scheduled()) {
@@ -82,7 +84,8 @@ bool StatusReporter::is_up(Role role, const std::string& id) const {
 }
 
 Status StatusReporter::status(const ControllerRecord& self) const {
-  Status status{.quotas = shares_.status(), .etcd_silence = chain_.silence()};
+  Status status{
+      .quotas = shares_.status(), .etcd_silence = chain_.silence(), .format = state_.format()};
   std::map<GatewayId, uint32_t> owned;
   for (const auto& [id, guest] : state_.guests()) {
     status.guests.push_back(describe(guest));

@@ -29,7 +29,8 @@ std::string name_of(ReplicaState state) {
 }
 
 api::NodeView view_node(const cluster::NodeRecord& record, bool up) {
-  return {record.id, record.machine, record.pid, up ? "up" : "down", record.admin};
+  return {record.id,          record.machine, record.pid,
+          up ? "up" : "down", record.admin,   record.formats.newest};
 }
 
 std::vector<std::string> names_of(const std::vector<HostId>& hosts) {
@@ -165,6 +166,9 @@ api::GuestView view(const GuestStatus& guest) {
   status.longest_pause_ms = to_milliseconds(counters.longest_pause);
   status.latencies = counters.latencies.counts;
   status.counted_for_ms = to_milliseconds(counters.counted_for);
+  status.format = number_of(guest.format);
+  status.clock_format = number_of(guest.spec.format);
+  status.crashes = guest.crashes;
   status.yields = {names_of(guest.yields.meets_own_on), guest.yields.covered_by,
                    names_of(guest.yields.shares_gateway_on)};
   return status;
@@ -180,7 +184,8 @@ api::ClusterView view(const Status& status, const Timing& usual) {
           view_quotas(status, usual),
           status.guests_without_spare,
           bounds,
-          to_milliseconds(status.etcd_silence)};
+          to_milliseconds(status.etcd_silence),
+          number_of(status.format)};
 }
 
 // Nodes that are down are listed too, so that Prometheus misses them.

@@ -130,6 +130,8 @@ constexpr Duration kModuleSweep = 2s;
 constexpr Duration kCompactedAfter = 60s;
 // Only forgotten hosts leave tombstones behind, and a sweep lists every host's keys.
 constexpr Duration kTombstoneSweep = 1h;
+// A look at which formats the nodes know reads every node's record.
+constexpr Duration kFormatLook = 1s;
 
 // In a rebuild. A host that takes longer to answer counts as away for that round.
 constexpr Duration kDiskQuestionPatience = 2s;

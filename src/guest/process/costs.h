@@ -1,5 +1,5 @@
-// What the host's work costs a guest. These are part of every replica's state: changing one makes
-// old and new replicas disagree. docs/guest-interface.md lists them for tenants.
+// What the host's work costs a guest. Replicas must agree on these, so one may change only for
+// guests of a new Format. docs/guest-interface.md lists them for tenants.
 #pragma once
 
 #include <algorithm>
@@ -7,6 +7,7 @@
 #include <cstdint>
 
 #include "common/base/bytes.h"
+#include "common/base/format.h"
 #include "common/base/time.h"
 
 namespace tercet::guest::cost {
@@ -15,7 +16,9 @@ namespace tercet::guest::cost {
 constexpr uint64_t kHostCall = 50;
 constexpr uint64_t kInput = 500;
 constexpr uint64_t of_bytes(size_t size) { return size / 4; }
-constexpr uint64_t of_random(size_t size) { return 200 + size / 8; }
+constexpr uint64_t of_random(size_t size, Format format) {
+  return 200 + size / (format >= Format::kSecond ? 4 : 8);
+}
 // With `--listen`. A call may go through the whole table of connections.
 constexpr uint64_t of_socket_call(size_t connections) { return 150 + 6 * connections; }
 constexpr uint64_t kPolledDescriptor = 20;

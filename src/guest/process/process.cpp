@@ -67,6 +67,7 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
       new Process(executable, ProcessContext{.instance = std::move(*instance),
                                              .memory = memory,
                                              .outside = outside,
+.format = spec.format,
                                              .arguments = arguments_of(spec),
                                              .environment = environment_of(spec),
                                              .random_key = derive_secret(spec.seed, "random"),

@@ -55,6 +55,7 @@ struct ProcessContext {
   wasm::Instance instance;
   memory::PagedMemory& memory;
   Outside& outside;
+  Format format;  // Of its costs.
   std::vector<std::string> arguments;
   std::vector<std::string> environment;
   Secret random_key;

@@ -26,13 +26,14 @@ void fold(const memory::PageHasher& hasher, Digest& digest, ByteView bytes, Numb
 }  // namespace
 
 struct Engine::Core {
+  Format format = Format::kFirst;
   Supervisor::State supervisor;
   Inbox::State inbox;
   OpenRequests::State requests;
   KeyTable::State keys;
   Plain plain;
 
-  TERCET_FIELDS(supervisor, inbox, requests, keys, plain)
+  TERCET_FIELDS(format, supervisor, inbox, requests, keys, plain)
 };
 
 Result<std::unique_ptr<Engine>> Engine::open(Executables& executables, const GuestSpec& spec,
@@ -40,6 +41,7 @@ Result<std::unique_ptr<Engine>> Engine::open(Executables& executables, const Gue
   auto past = core.empty() ? Core{} : decode<Core>(core);
   if (!past) return fail("the snapshot's core is malformed");
   const GuestSpec in_force = Supervisor::spec_in(past->supervisor.plain, spec);
+  if (core.empty()) past->format = in_force.format;
   TERCET_TRY(memories.make_room_for_keys(in_force, ByteQueue::memory_in_use(past->keys.records)));
   std::unique_ptr<Engine> engine(new Engine(in_force, executables, memories, *past));
   TERCET_TRY(engine->supervisor_.open(std::move(past->supervisor)));
@@ -48,12 +50,15 @@ Result<std::unique_ptr<Engine>> Engine::open(Executables& executables, const Gue
 
 std::optional<std::string> Engine::missing_module(const Executables& executables,
                                                   const GuestSpec& spec, ByteView core) {
-  const auto plain = core.empty() ? Supervisor::Plain{} : Decoder(core).take<Supervisor::Plain>();
+  Decoder decoder(core);
+  decoder.take<Format>();
+  const auto plain = core.empty() ? Supervisor::Plain{} : decoder.take<Supervisor::Plain>();
   return Supervisor::missing_module(plain, Supervisor::spec_in(plain, spec), executables);
 }
 
 Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memories, Core& core)
-    : hasher_(memories.hasher),
+    : format_(core.format),
+      hasher_(memories.hasher),
       bandwidth_mib_(spec.bandwidth_mib),
       key_hasher_(spec, core.keys.inherited_seed),
       supervisor_(spec, executables, memories, *this),
@@ -67,7 +72,7 @@ Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memori
 
 Bytes Engine::save() const {
   return encode(
-      Core{supervisor_.state(), inbox_.state(), requests_.state(), keys_.state(), plain_});
+      Core{format_, supervisor_.state(), inbox_.state(), requests_.state(), keys_.state(), plain_});
 }
 
 void Engine::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
@@ -332,6 +337,12 @@ void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
 }
 
 // Crashes.
+
+void Engine::on_contained(uint64_t request) {
+  plain_.crashed = request;
+  // What a snapshot would leave out must not be in the state, or a restored replica would differ.
+  if (format_ >= plain_.crashes.kFormat) ++plain_.crashes.value;
+}
 
 void Engine::on_memory_lost() {
   plain_.has_orphans = requests_.size() > 0;

@@ -38,10 +38,12 @@ class Engine final : private Supervisor::Effects {
   bool run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outputs);
   void skip_to(VirtualTime time) { supervisor_.skip_to(time); }
   void set_clocks(const ClockSetting& clocks);
+  void raise_format(Format format) { format_ = std::max(format_, format); }
   std::vector<Output> open_outputs() const;
   // `fits` says whether its limits are allowed.
   void upgrade(Upgrade upgrade, VirtualTime at, const Result<>& fits);
   Lifecycle lifecycle() const;
+  uint64_t crashes() const { return plain_.crashes.value; }
   const Supervisor& supervisor() const { return supervisor_; }
 
   uint64_t instructions() const { return process().instructions(); }
@@ -90,9 +92,10 @@ class Engine final : private Supervisor::Effects {
     // Two digests, as how deliveries and outputs interleave depends on real time.
     Digest deliveries;
     Digest outputs;
+    Since<Format::kSecond, uint64_t> crashes;
 
     TERCET_FIELDS(calls, owed, crashed, has_orphans, orphaned_calls, calls_before_upgrade, refusal,
-                  log, allowance, halt, upgrade_ended, deliveries, outputs)
+                  log, allowance, halt, upgrade_ended, deliveries, outputs, crashes)
   };
   struct Core;
 
@@ -102,7 +105,7 @@ class Engine final : private Supervisor::Effects {
   std::optional<uint64_t> call(const Call& call) override;
   void log(ByteView text) override;
   void tell_tenant(ByteView text, VirtualTime at) override;
-  void on_contained(uint64_t request) override { plain_.crashed = request; }
+  void on_contained(uint64_t request) override;
   void on_memory_lost() override;
   void on_halted(ByteView reason, VirtualTime at) override;
   void on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) override;
@@ -140,6 +143,7 @@ class Engine final : private Supervisor::Effects {
     emit(output.kind, output.id, output.at, output.payload.view());
   }
 
+  Format format_;
   const memory::PageHasher& hasher_;
   uint32_t bandwidth_mib_;
   KeyHasher key_hasher_;

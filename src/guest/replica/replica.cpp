@@ -212,6 +212,10 @@ void Replica::skip_to(VirtualTime time) { parts_->engine->skip_to(time); }
 
 Lifecycle Replica::lifecycle() const { return parts_->engine->lifecycle(); }
 
+uint64_t Replica::crashes() const { return parts_->engine->crashes(); }
+
+void Replica::raise_format(Format format) { parts_->engine->raise_format(format); }
+
 void Replica::set_clocks(const ClockSetting& clocks) { parts_->engine->set_clocks(clocks); }
 
 std::optional<VirtualTime> Replica::next_activity() const {

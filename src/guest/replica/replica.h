@@ -52,6 +52,8 @@ class Replica {
   void skip_to(VirtualTime time);
   // Corrects its calendar and the age of its keys. Only at a reached horizon.
   void set_clocks(const ClockSetting& clocks);
+  // For its state, from now on. An earlier one than it has changes nothing.
+  void raise_format(Format format);
 
   // From `time` on, the guest finishes what it has taken and is replaced, or else goes on. An
   // output says which. Only at a reached horizon. An order that it has had before does nothing.
@@ -68,6 +70,8 @@ class Replica {
   // Whether an upgrade has been ordered, and has not ended.
   bool is_upgrading() const;
   Lifecycle lifecycle() const;
+  // Those that cost only their request, since its format began to count them.
+  uint64_t crashes() const;
   // When it next has something to do, given no more deliveries. Empty if never.
   std::optional<VirtualTime> next_activity() const;
 

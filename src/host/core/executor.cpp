@@ -91,6 +91,7 @@ bool Executor::take(const protocol::Mark& mark, Slice& slice) {
   snapshotting_ = true;
   if (!repeat([&] { return continue_checkpoint(slice); })) return false;
   checkpoint_ = mark;
+  replica_->raise_format(mark.format);
   snapshot_size_ = replica_->begin_checkpoint(!mark.compares_only);
   has_run_ = false;
   if (!mark.compares_only) instructions_at_snapshot_ = replica_->instructions();
@@ -171,7 +172,8 @@ protocol::GuestDemand Executor::demand() const {
           .lifecycle = replica_->lifecycle(),
           .replay_is_long = replica_->instructions() - instructions_at_snapshot_ >=
                             protocol::kLongReplayInstructions,
-          .snapshot_pages = static_cast<uint32_t>(snapshot_size_ / kPageSize)};
+          .snapshot_pages = static_cast<uint32_t>(snapshot_size_ / kPageSize),
+          .crashes = {replica_->crashes()}};
 }
 
 }  // namespace tercet::host

@@ -220,6 +220,7 @@ cluster::Context Node::context() {
                                                        .on_rollback = on_rollback}
                                     : remote_store_->context(*network_, on_rollback);
   context.log = [this](const std::string& line) { log_.info(line); };
+  context.on_unfit = [this](const Error& error) { give_up(error); };
   return context;
 }
 

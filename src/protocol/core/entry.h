@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/base/bytes.h"
+#include "common/base/format.h"
 #include "common/base/ids.h"
 #include "common/base/time.h"
 #include "common/model/clock_setting.h"
@@ -32,6 +33,8 @@ struct Decision {
 
 // Two logs that hold an entry of the same index and epoch are the same up to it.
 struct Entry {
+  // It never falls. Replicas take it for their state at a checkpoint.
+  Format format = Format::kFirst;
   Index index = 0;
   Epoch epoch;
   // No proposal for this entry is earlier, and the next entry's anchor is at least a tick later.
@@ -54,7 +57,7 @@ struct Entry {
   // Roughly the memory that it takes.
   size_t weight() const { return sizeof(Entry) + inputs.size() + upgrade.size(); }
 
-  TERCET_FIELDS(index, epoch, anchor, inputs, decisions, skips, withholds, checkpoint,
+  TERCET_FIELDS(format, index, epoch, anchor, inputs, decisions, skips, withholds, checkpoint,
                 compares_only, agreed, clocks, ladder, upgrade)
 };
 

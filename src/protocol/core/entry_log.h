@@ -21,6 +21,8 @@ class EntryLog {
     return contains(checkpoint.index) && (*this)[checkpoint.index].epoch == checkpoint.epoch;
   }
 
+  Format format() const { return empty() ? Format::kFirst : lines_.back().entry.format; }
+
   const Entry& operator[](Index index) const { return lines_[offset(index)].entry; }
   const Note& note(Index index) const { return lines_[offset(index)].note; }
   Note& note(Index index) { return lines_[offset(index)].note; }

@@ -149,13 +149,15 @@ struct GuestDemand {
   // What a snapshot at its last checkpoint had, or would have had. A replica that has been restored
   // since then says 0.
   uint32_t snapshot_pages = 0;
+  Since<Format::kSecond, uint64_t> crashes;
 
-  TERCET_FIELDS(next_activity, backlog, has_run, lifecycle, replay_is_long, snapshot_pages)
+  TERCET_FIELDS(next_activity, backlog, has_run, lifecycle, replay_is_long, snapshot_pages, crashes)
 };
 
 // Whatever it carries rests on synced entries alone, but for the offer. That need not outlive the
 // session, since a decision that rests on it is logged in one piece with its batch.
 struct Progress {
+  Format format = Format::kFirst;  // That of the follower's last entry.
   Index synced = 0;
   Index executed = 0;  // The replica has reached the horizon that this entry gives.
   Index stored = 0;    // The checkpoint on its disk.
@@ -171,8 +173,8 @@ struct Progress {
   Duration overrun{};
   uint64_t prepared = 0;  // The last upgrade whose module its host has loaded.
 
-  TERCET_FIELDS(synced, executed, stored, demand, proposals, offer, outputs, hashes, owes_outputs,
-                overrun, prepared)
+  TERCET_FIELDS(format, synced, executed, stored, demand, proposals, offer, outputs, hashes,
+                owes_outputs, overrun, prepared)
 };
 
 // What a host has done towards a replica since that was last admitted. See CatchUpMonitor.

@@ -18,7 +18,7 @@ bool ApplyCursor::play(const Entry& entry, ApplyPlan& plan) {
     }
     if (entry.clocks) plan.actions.push_back(SetClocks{entry.anchor, *entry.clocks});
     if (entry.checkpoint)
-      plan.actions.push_back(Mark{entry.id(), entry.anchor, entry.compares_only});
+      plan.actions.push_back(Mark{entry.id(), entry.anchor, entry.compares_only, entry.format});
   }
   horizon_ = entry.anchor;
   // After the checkpoint, so a replica that starts from that must be told too.

@@ -26,6 +26,7 @@ struct Mark {
   trace::EntryId entry;
   VirtualTime time;
   bool compares_only = false;
+  Format format = Format::kFirst;
 };
 
 // Run to `time`, then give the replica this encoded Upgrade.

@@ -185,7 +185,8 @@ std::optional<RealTime> Follower::next_report() const {
 void Follower::report(RealTime now) {
   if (tracer_.enabled()) trace_logged();
   reported_ = log_.synced();
-  Progress progress{.synced = log_.synced(),
+  Progress progress{.format = log().format(),
+                    .synced = log_.synced(),
                     .executed = executed_,
                     .stored = log_.snapshot()->index,
                     .demand = demand_,

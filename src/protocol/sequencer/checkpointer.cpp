@@ -32,6 +32,7 @@ void Checkpointer::note(const Entry& entry) {
   if (entry.checkpoint && !entry.compares_only) {
     snapshot_ = entry.index;
     snapshot_anchor_ = entry.anchor;
+    format_ = entry.format;
     snapshot_share_ = draw(snapshot_);
     snapshot_due_.reset();
     log_weight_ = 0;

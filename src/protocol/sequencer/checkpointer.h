@@ -24,7 +24,8 @@ class Checkpointer {
 
   // Guests that start together must not all write their snapshots together, so each interval is
   // cut short by up to half, by a draw that depends on the guest and its log alone.
-  Checkpointer(GuestId guest, Ages ages) : guest_(guest), ages_(ages) {}
+  Checkpointer(GuestId guest, Ages ages, Format first_format = Format::kFirst)
+      : guest_(guest), ages_(ages), format_(first_format) {}
 
   // Each entry of the log in order.
   void note(const Entry& entry);
@@ -34,6 +35,10 @@ class Checkpointer {
   void on_upgrade_ended();
   // Replicas disagree about something, so look now.
   void hurry() { checkpoint_due_ = VirtualTime{}; }
+  // So that even an idle guest's disks come to hold nothing older.
+  void want_format(Format format) {
+    if (format_ < format) checkpoint_due_ = snapshot_due_ = VirtualTime{};
+  }
   // Unless the log has one from that index on already.
   void want_snapshot(Index at_least) {
     if (snapshot_ < at_least) checkpoint_due_ = snapshot_due_ = VirtualTime{};
@@ -58,6 +63,7 @@ class Checkpointer {
 
   GuestId guest_;
   Ages ages_;
+  Format format_;  // Of the last snapshot.
   VirtualTime last_anchor_;
 
   Index marked_ = 0;

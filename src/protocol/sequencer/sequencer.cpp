@@ -53,7 +53,8 @@ Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, Checkp
       is_first_epoch_(assignment.fresh),
       is_restoring_(!spec.origin.empty()),
       decider_(spec.timing),
-      checkpointer_(spec.id, ages) {
+      checkpointer_(spec.id, ages,
+                    spec.first_revision ? spec.first_revision->format : spec.format) {
   tracker_.apply(assignment);
   upgrades_.order(spec.upgrade);
   if (timing_.is_scheduled()) schedule_.emplace(timing_, VirtualTime(spec.slip_debt), &tracer_);
@@ -63,6 +64,7 @@ void Sequencer::reassign(const Assignment& assignment, RealTime now) {
   TERCET_CHECK(assignment.epoch == assignment_.epoch);
   if (assignment.version <= assignment_.version) return;
   assignment_ = assignment;
+  if (!recovery_) checkpointer_.want_format(format());
   const ProgressTracker::Change change = tracker_.apply(assignment);
 
   for (Slot slot = 0; slot < kSlots; ++slot) {
@@ -161,10 +163,12 @@ void Sequencer::begin_epoch(Now now) {
   if (decider_.first_undecided()) TERCET_PROBE("recovery: adopted an undecided batch");
   is_restoring_ = is_restoring_ && !tracker_.quorum().met_by(tracker_.with_snapshots());
   if (is_restoring_) checkpointer_.want_snapshot(Checkpoint{}.index + 1);
+  checkpointer_.want_format(format());
 
   // A fresh guest may yet be started over, so its first entry is the same in every epoch.
   Entry first = next_entry(VirtualTime{});
   if (log_.empty()) {
+    first.format = Format::kFirst;
     clock_.resume_at(timekeeper_.start(now.wall), now.real);
   } else {
     const CalendarVote vote = effects_.calendar_vote(assignment_);
@@ -303,8 +307,12 @@ void Sequencer::meter_step(const Entry& entry, RealTime now) {
   deadline_meter_.count(tracker_.quorum().seats, clock_.virtual_time(now));
 }
 
+// A copy of etcd may be older than the log.
+Format Sequencer::format() const { return std::max(assignment_.format, log_.format()); }
+
 Entry Sequencer::next_entry(VirtualTime anchor) const {
-  return {.index = log_.last() + 1, .epoch = assignment_.epoch, .anchor = anchor};
+  return {
+      .format = format(), .index = log_.last() + 1, .epoch = assignment_.epoch, .anchor = anchor};
 }
 
 const Entry& Sequencer::append(Entry entry, Sealing sealing) {
@@ -381,6 +389,9 @@ void Sequencer::hear_demand(const Progress& progress) {
   const Lifecycle said = progress.demand.lifecycle;
   const auto says_so = [&](const GuestDemand& demand) { return demand.lifecycle == said; };
   if (said > lifecycle_ && tracker_.seats_agree(says_so)) lifecycle_ = said;
+  const uint64_t crashes = progress.demand.crashes.value;
+  const auto has_seen = [&](const GuestDemand& demand) { return demand.crashes.value >= crashes; };
+  if (crashes > crashes_ && tracker_.seats_agree(has_seen)) crashes_ = crashes;
 }
 
 bool Sequencer::hear_proposals(Slot slot, const Progress& progress, RealTime now) {
@@ -572,7 +583,8 @@ std::optional<Index> Sequencer::order_snapshot(Index at_least) {
 }
 
 GuestReport Sequencer::report(RealTime now) const {
-  GuestReport report{.guest = guest_,
+  GuestReport report{.format = log_.format(),
+                     .guest = guest_,
                      .version = assignment_.version,
                      .state = state(),
                      .lifecycle = lifecycle_,
@@ -580,6 +592,7 @@ GuestReport Sequencer::report(RealTime now) const {
                      .wants_swap = !deposed_ && tracker_.swap_is_safe(),
                      .counters = counters_,
                      .settled_upgrade = upgrades_.settled()};
+  report.crashes = {crashes_};
   report.is_restoring = is_restoring_;
   report.has_snapshots =
       (tracker_.with_snapshots() & tracker_.quorum().seats) == tracker_.quorum().seats;

@@ -115,6 +115,7 @@ class Sequencer {
   bool time_is_withheld(RealTime now) const;
   std::optional<RealTime> next_entry_due(RealTime now) const;
   std::optional<RealTime> upgrade_due(RealTime now) const;
+  Format format() const;
   Entry next_entry(VirtualTime anchor) const;
   const Entry& append(Entry entry, Sealing sealing);
   void meter_step(const Entry& entry, RealTime now);
@@ -177,6 +178,7 @@ class Sequencer {
   RealTime prune_at_;
 
   Lifecycle lifecycle_ = Lifecycle::kStartingUp;
+  uint64_t crashes_ = 0;
   std::optional<RealTime> paused_since_;
   GuestCounters counters_;
 };

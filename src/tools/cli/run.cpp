@@ -17,7 +17,7 @@ struct RunArguments {
   std::string file;
   SecretFiles secrets;
   uint32_t port = 8080;
-  GuestSpec spec;
+  GuestSpec spec{.format = Format{known_formats().newest}};
   bool profile = false;
   bool json = false;
 };

@@ -144,6 +144,22 @@ void print_yields(const api::ClusterView& status) {
                "with another tenant on both a host and the gateway", "on ");
 }
 
+void print_upgrade_under_way(const api::ClusterView& status) {
+  std::vector<std::string> behind;
+  size_t ahead = 0;
+  const auto sort = [&](const auto& nodes) {
+    for (const api::NodeView& node : nodes) {
+      node.newest_format > status.format ? void(++ahead) : behind.push_back(node.id);
+    }
+  };
+  sort(status.controllers);
+  sort(status.gateways);
+  sort(status.hosts);
+  if (ahead == 0 || behind.empty()) return;
+  fmt::print("The cluster keeps format {} until these run the new release, or are forgotten: {}.\n",
+             status.format, fmt::join(behind, " "));
+}
+
 void print_kept_replicas(const api::ClusterView& status) {
   std::map<uint64_t, std::vector<std::string>> rows;
   for (const api::HostView& host : status.hosts) {
@@ -178,6 +194,7 @@ void add_status(Command root) {
       print_nodes(*status);
       print_guests(*status);
       print_yields(*status);
+      print_upgrade_under_way(*status);
       print_kept_replicas(*status);
     } else if (status->is_for_tenant()) {
       print_json(api::TenantView{{status->guests.begin(), status->guests.end()}});

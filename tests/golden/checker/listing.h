@@ -34,6 +34,8 @@ class Listing {
     } else if constexpr (kIs<T, std::optional>) {
       add_bytes(encode(value.has_value()), name + (value ? " is set" : " is empty"));
       if (value) add(name, *value);
+    } else if constexpr (IsSince<T>) {
+      add(fmt::format("{} (since format {})", name, number_of(T::kFormat)), value.value);
     } else if constexpr (kIs<T, Id>) {
       add(name, value.value);
     } else if constexpr (HasFields<T>) {

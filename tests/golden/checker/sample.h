@@ -14,6 +14,11 @@ constexpr bool kIs = false;
 template <template <class...> class Template, class... Arguments>
 constexpr bool kIs<Template<Arguments...>, Template> = true;
 
+template <class T>
+concept IsSince = requires {
+  T::kFormat;
+};
+
 // `place` is the value's position in its struct. Neighbours so differ, and a field that is added at
 // the end changes no other.
 template <class T>
@@ -21,6 +26,10 @@ T sample(int place = 1) {
   T value{};
   if constexpr (std::same_as<T, bool>) {
     value = true;
+  } else if constexpr (std::same_as<T, Format>) {
+    value = Format{known_formats().newest};
+  } else if constexpr (IsSince<T>) {
+    value.value = sample<decltype(value.value)>(place);
   } else if constexpr (Enumeration<T>) {
     value = static_cast<T>(1);
   } else if constexpr (std::integral<T>) {

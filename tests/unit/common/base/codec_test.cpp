@@ -40,6 +40,33 @@ TEST(Codec, RejectsWhatDoesNotFitItsType) {
   EXPECT_FALSE(decode<std::vector<uint64_t>>(encode(UINT64_MAX)));
 }
 
+struct Grown {
+  Format format = Format::kFirst;
+  Since<Format::kSecond, uint32_t> added;
+
+  TERCET_FIELDS(format, added)
+};
+
+struct Holder {
+  Format format = Format::kFirst;
+  Grown held;
+  Since<Format::kSecond, uint32_t> added;
+
+  TERCET_FIELDS(format, held, added)
+};
+
+TEST(Codec, EachStructHasTheFieldsOfItsOwnFormat) {
+  const Bytes old_in_new = encode(Holder{Format::kSecond, {Format::kFirst, {7}}, {9}});
+  EXPECT_EQ(old_in_new, "\2\1\11");
+  EXPECT_EQ(decode<Holder>(old_in_new)->held.added.value, 0);
+  EXPECT_EQ(decode<Holder>(old_in_new)->added.value, 9);
+  EXPECT_EQ(encode(Holder{Format::kFirst, {Format::kSecond, {7}}, {9}}), "\1\2\7");
+}
+
+TEST(Codec, RejectsAFormatOfALaterRelease) {
+  EXPECT_FALSE(decode<Grown>(encode(known_formats().newest + 1U, 7U)));
+}
+
 TEST(Codec, SharedBytesAreSlicesOfTheirMessage) {
   const SharedBytes message(encode(Output{.payload = SharedBytes(Bytes("hello"))}));
   const auto output = decode<Output>(message);

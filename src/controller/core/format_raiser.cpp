@@ -1,0 +1,53 @@
+#include "controller/core/format_raiser.h"
+
+#include <algorithm>
+
+#include "cluster/membership/keys.h"
+#include "common/base/probe.h"
+#include "controller/policy/timings.h"
+
+namespace tercet::controller {
+
+using namespace cluster;
+
+FormatRaiser::FormatRaiser(const Context& context, const Mirror& mirror, ClusterState& state)
+    : context_(context), mirror_(mirror), state_(state) {}
+
+void FormatRaiser::tick() {
+  if (number_of(state_.format()) < context_.formats.newest) raise_cluster();
+  raise_one_guest();
+}
+
+void FormatRaiser::raise_cluster() {
+  if (context_.loop.now() < next_look_) return;
+  next_look_ = context_.loop.now() + timings::kFormatLook;
+  const Format known = newest_known_to_all();
+  if (known <= state_.format()) return;
+  context_.log(fmt::format("every node knows format {}, so the cluster uses it", number_of(known)));
+  state_.set_format(known);
+}
+
+// A node that is down counts too, until it is forgotten. It may be on its way back.
+Format FormatRaiser::newest_known_to_all() const {
+  uint8_t newest = context_.formats.newest;
+  for (const auto& [role, prefix] : keys::kRegisters) {
+    for (const Store::Item& item : mirror_.under(prefix)) {
+      const auto node = context_.read<NodeRecord>(item);
+      newest = std::min(newest, node.value_or(NodeRecord{}).formats.newest);
+    }
+  }
+  return Format{newest};
+}
+
+// One at a time, since each then writes a snapshot.
+void FormatRaiser::raise_one_guest() {
+  for (const auto& [id, guest] : state_.guests()) {
+    if (guest.assignment().format >= state_.format()) continue;
+    TERCET_PROBE("controller: raised a guest's format");
+    Assignment assignment = guest.assignment();
+    assignment.format = state_.format();
+    return state_.reassign(id, std::move(assignment));
+  }
+}
+
+}  // namespace tercet::controller

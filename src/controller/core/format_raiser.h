@@ -1,0 +1,25 @@
+// Raises the cluster's format once every node knows a newer one, and then each guest's in turn.
+#pragma once
+
+#include "controller/core/cluster_state.h"
+
+namespace tercet::controller {
+
+class FormatRaiser {
+ public:
+  FormatRaiser(const cluster::Context& context, const cluster::Mirror& mirror, ClusterState& state);
+
+  void tick();
+
+ private:
+  void raise_cluster();
+  Format newest_known_to_all() const;
+  void raise_one_guest();
+
+  const cluster::Context& context_;
+  const cluster::Mirror& mirror_;
+  ClusterState& state_;
+  RealTime next_look_;
+};
+
+}  // namespace tercet::controller

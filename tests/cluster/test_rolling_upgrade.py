@@ -1,0 +1,77 @@
+"""A cluster goes from one release to the next, node by node, across a change of format."""
+
+import json
+import os
+import pathlib
+import signal
+
+from harness import BUILD, ClusterTest, fresh_key, wait_until, wasm
+
+# A real build of an earlier commit may be given instead.
+LAST_RELEASE = pathlib.Path(os.environ.get("TERCET_LAST_RELEASE", BUILD / "last-release"))
+TRANSFER = json.dumps({"from": 0, "to": 1, "amount": 5})
+CRASH = json.dumps({"crash": 1})
+
+
+class RollingUpgrade(ClusterTest):
+    def setUp(self):
+        self.start(nodes_build=LAST_RELEASE, hosts=7, gateways=2, controllers=2)
+        self.cluster.deploy("quiet", "payments", "--env=MAY_CRASH=1", "--on=h1,h6,h7")
+
+    def restart(self, node, build):
+        self.cluster.kill(node, how=signal.SIGTERM)
+        self.cluster.up(nodes_build=build)
+        self.cluster.await_whole()
+
+    def restart_under_load(self, nodes, build):
+        for node in nodes:
+            self.restart(node, build)
+            self.load.await_replies(count=50)
+
+    def crash(self):
+        self.assertEqual(self.cluster.insist("quiet", "POST", "/transfer", CRASH, fresh_key()).status, 500)
+
+    def formats(self):
+        status = self.cluster.status()
+        return {status["format"], *(guest["format"] for guest in status["guests"])}
+
+    def test_under_load_it_is_rolled_back_halfway_and_then_completed(self):
+        self.start_load(["h1,h2,h3", "h1,h4,h5", "h2,h4,h6"])
+        key = fresh_key()
+        paid = self.cluster.insist("quiet", "POST", "/transfer", TRANSFER, key)
+        half, rest = ["c1", "g1", "h1", "h2", "h6"], ["c2", "g2", "h3", "h4", "h5", "h7"]
+
+        self.restart_under_load(half, BUILD)
+        self.crash()
+        self.assertIn("c2 g2 h3 h4 h5 h7", self.cluster.run("status").stdout)
+        self.restart_under_load(reversed(half), LAST_RELEASE)
+
+        self.restart_under_load(half + rest[:-1], BUILD)
+        self.assertEqual(self.formats(), {1})
+        self.restart_under_load(rest[-1:], BUILD)
+        wait_until("all is in the new format", lambda: self.formats() == {2})
+
+        # What only the new format holds outlives the hosts, so the snapshots have been migrated.
+        self.crash()
+        self.restart_under_load(["h1", "h6", "h7"], BUILD)
+        wait_until("the crash is counted", lambda: self.cluster.guest("quiet")["crashes"] == 1)
+        self.assertEqual(self.cluster.insist("quiet", "POST", "/transfer", TRANSFER, key).body, paid.body)
+        self.assertEqual({guest["divergences"] for guest in self.cluster.status()["guests"]}, {0})
+        self.verify(max_pause="2s")
+
+    def test_afterwards_guests_keep_their_costs_and_the_last_release_is_refused(self):
+        self.cluster.down()
+        self.cluster.up()
+        wait_until("all is in the new format", lambda: self.formats() == {2})
+        self.cluster.deploy("new", "probe")
+        self.assertEqual([self.cluster.guest(name)["clock_format"] for name in ("quiet", "new")], [1, 2])
+        self.cluster.run("upgrade", "quiet", wasm("payments"))
+        self.assertEqual(self.cluster.guest("quiet")["clock_format"], 2)
+
+        for node in ("c2", "g2", "h1"):
+            self.cluster.kill(node)
+            with self.assertRaisesRegex(AssertionError, "uses format 2|another release"):
+                self.cluster.up(nodes_build=LAST_RELEASE)
+            self.cluster.ended.add(node)
+            self.cluster.up()
+        self.assertEqual(self.cluster.insist("quiet", "GET", "/total").status, 200)
