@@ -98,7 +98,8 @@ struct Sealed {
   VirtualTime anchor;
   uint32_t inputs = 0;
   uint64_t inputs_checksum = 0;
-  TERCET_FIELDS(batch, anchor, inputs, inputs_checksum)
+  Duration after_tick{};  // How far into its tick the gateway came to seal it.
+  TERCET_FIELDS(batch, anchor, inputs, inputs_checksum, after_tick)
 };
 
 struct HeardProposal {

@@ -10,7 +10,7 @@ namespace tercet::trace {
 namespace {
 
 // Raise the number whenever an Event's fields change.
-constexpr ByteView kMagic = "tercet record 2\n";
+constexpr ByteView kMagic = "tercet record 3\n";
 
 // On success `file` is moved past the block.
 std::optional<TraceBlock> take_block(ByteView& file) {

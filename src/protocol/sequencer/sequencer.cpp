@@ -263,7 +263,8 @@ const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
     ++counters_.batches;
     if (tracer_.enabled()) {
       tracer_.trace(trace::Sealed{entry.id(), entry.anchor, static_cast<uint32_t>(inputs.count),
-                                  checksum(entry.inputs.view())});
+                                  checksum(entry.inputs.view()),
+                                  now - round_down(now, timing_.tick)});
     }
     if (tracker_.all_seats_vote()) {
       if (const auto* batch = decider_.decide_ahead(entry.id(), entry.anchor)) announce(*batch);

@@ -44,7 +44,8 @@ class ReleaseChecker {
     if (sealed.batch.epoch != epoch_) virtual_zero_ = WallTime::max();
     epoch_ = sealed.batch.epoch;
     const VirtualTime tick = sealed.anchor - history_.timing->delay;
-    virtual_zero_ = std::min(virtual_zero_, now_.time - tick.time_since_epoch());
+    virtual_zero_ =
+        std::min(virtual_zero_, now_.time - sealed.after_tick - tick.time_since_epoch());
     sealed_when_[sealed.batch.index] = now_;
     ++seals_;
   }
@@ -142,7 +143,7 @@ class ReleaseChecker {
     const Timing& timing = *history_.timing;
     const Duration tolerance = std::min<Duration>(timing.tick, 2ms);
     if (timing.is_scheduled()) {
-      // Sealing is stamped a little after its tick, which makes `due` a little late.
+      // Sealing is stamped a little after it begins, which makes `due` a little late.
       if (seals_ < kSealsToLearnClock) return tally_.unchecked(kPromise, "too few batches yet");
       const VirtualTime step = round_down(output.at, timing.tick);
       const WallTime due = virtual_zero_ + step.time_since_epoch() + timing.deadline;

@@ -178,6 +178,21 @@ TEST(Audit, CatchesAnOutputThatLeavesBeforeItsSchedule) {
   expect_broken(story, Promise::kReleaseTime);
 }
 
+TEST(Audit, KnowsTheScheduleOfAGatewayThatAlwaysSealsLate) {
+  Story story({.release = ReleaseRule::kScheduled, .deadline = 15ms});
+  const auto seal_late = [&](Duration admitted) {
+    for (Index batch = 1; batch <= Story::kBatches; ++batch) {
+      story.doctor<Sealed>("g", batch, [&](auto& event, auto&) { event.after_tick = admitted; });
+    }
+  };
+  story.doctor<Released>("g", kBatch, [](auto&, auto& at) { at -= 4ms; });
+  expect_broken(story, Promise::kReleaseTime);
+  seal_late(4ms);
+  expect_clean(story);
+  story.doctor<Released>("g", kBatch, [](auto&, auto& at) { at -= 4ms; });
+  expect_broken(story, Promise::kReleaseTime);
+}
+
 TEST(Audit, AWrongReplicaMustBeRebuilt) {
   Story story;
   story.doctor<Produced>("c", kBatch, [](auto& event, auto&) { ++event.payload_checksum; });
