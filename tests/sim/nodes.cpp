@@ -16,11 +16,8 @@ Result<> HostNode::open(Disk& disk, cluster::HostRecord self, host::Host::Option
   options.id = HostId{self.id};
   options.on_warning = context_.log;
   options.listen = self.address;
-  options.fetch_module = [this](const std::string& hash, std::function<void(Bytes)> done) {
-    agent_->fetch_module(hash, std::move(done));
-  };
-  options.fetch_origin = [this](const std::string& hash, auto done, std::weak_ptr<char> asker) {
-    agent_->fetch_origin(hash, std::move(done), std::move(asker));
+  options.fetch = [this](const std::string& hash, auto done, std::weak_ptr<char> asker) {
+    agent_->fetch(hash, std::move(done), std::move(asker));
   };
   options.bytes_fetched = [this](const std::string& hash) { return agent_->bytes_fetched(hash); };
   options.on_inventory = [this](const InventoryReport& report) { agent_->publish(report); };

@@ -45,4 +45,28 @@ uint64_t upgrades_among_faults(uint64_t seed, bool tracing) {
   return conclude(run, nemesis);
 }
 
+uint64_t upgrades_unheard(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  setup.fleet.hosts = setup.fleet.labels = kSeats;
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  const GuestId guest = run.census.guests().begin()->first;
+
+  warm_up(run);
+  Machine& deaf = *seats_of(run, guest).front();
+  run.narration.say("FAULT: {} hears neither etcd nor the controllers", deaf.name);
+  nemesis.cut(Etcd::kMachine, deaf.name, kForGood);
+  for (const Machine* controller : run.fleet.with_role(Role::kController)) {
+    nemesis.cut(controller->name, deaf.name, kForGood);
+  }
+  for (uint64_t rounds = run.random.between(1, 3); rounds > 0; --rounds) {
+    run.upgrade(guest, run.random);
+    send_burst(run, 4, 2s);
+    // Long enough, now and then, for etcd to let go of a module that nobody seems to need.
+    run.pass(run.random.percent(10) ? 90s : run.random.spread(1s, 10s));
+    if (run.random.percent(30)) strike(run, nemesis);
+  }
+  return conclude(run, nemesis);
+}
+
 }  // namespace tercet::sim

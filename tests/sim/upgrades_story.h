@@ -1,10 +1,13 @@
-// One upgrade after another, each with a fault at some moment of its way.
+// Upgrades that meet faults.
 #pragma once
 
 #include <cstdint>
 
 namespace tercet::sim {
 
+// One after another, each with a fault at some moment of its way.
 uint64_t upgrades_among_faults(uint64_t seed, bool tracing);
+// A seat that cannot be replaced finds them in its log, while etcd tells it nothing.
+uint64_t upgrades_unheard(uint64_t seed, bool tracing);
 
 }  // namespace tercet::sim

@@ -1,7 +1,5 @@
 #include "cluster/membership/host_agent.h"
 
-#include <algorithm>
-
 #include "cluster/membership/keys.h"
 
 namespace tercet::cluster {
@@ -17,16 +15,12 @@ HostAgent::HostAgent(Context context, HostRecord self, SetReplicaConfigs set_rep
       mirror_(context_, keys::replica_configs({self.id}),
               [this](const std::vector<Store::Item>& changes) { follow(changes); }),
       publisher_(context_, {self.id}, mirror_),
-      modules_(context_, [this](const std::string& module) { return needs(module); }),
+      modules_(context_),
       uplink_(context_, Uplink::identify(context_.loop, Role::kHost, keys::kHosts, self), mirror_,
               {.on_accept = [this] { store_.relax(); },
                .on_behind = [this] { store_.relax(); },
                .on_want_holdings = std::bind_front(&HostAgent::answer, this),
                .on_want_chunk = std::bind_front(&HostAgent::send_chunk, this)}) {}
-
-void HostAgent::fetch_module(const std::string& hash, std::function<void(Bytes)> done) {
-  modules_.fetch(hash, std::move(done));
-}
 
 bool HostAgent::ready() const { return mirror_.revision() != 0 && uplink_.accepted(); }
 
@@ -44,13 +38,6 @@ void HostAgent::follow(const std::vector<Store::Item>& changes) {
   }
   set_replica_configs_(std::move(configs), std::move(tombstones));
   publisher_.reconcile();
-}
-
-bool HostAgent::needs(const std::string& module) const {
-  return std::ranges::any_of(placements_, [&](const auto& entry) {
-    const auto& config = entry.second.config;
-    return config && std::ranges::count(modules_of(config->spec), module) != 0;
-  });
 }
 
 void HostAgent::answer(const WantHoldings& wanted) {

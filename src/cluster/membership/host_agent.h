@@ -35,12 +35,8 @@ class HostAgent {
   HostAgent(Context context, HostRecord self, SetReplicaConfigs set_replica_configs,
             DiskReader disk = {});
 
-  // Tries for as long as a guest here needs the module. Calls `done` with verified bytes only.
-  void fetch_module(const std::string& hash, std::function<void(Bytes wasm)> done);
-  // The same for a restored guest's origin, which etcd may no longer have. So it is sought only for
-  // as long as `asker` lives.
-  void fetch_origin(const std::string& hash, std::function<void(Bytes)> done,
-                    std::weak_ptr<char> asker) {
+  // A module, or a restored guest's origin. Calls `done` with verified bytes only.
+  void fetch(const std::string& hash, ModuleFetcher::Done done, std::weak_ptr<char> asker) {
     modules_.fetch(hash, std::move(done), std::move(asker));
   }
   size_t bytes_fetched(const std::string& hash) const { return modules_.bytes_fetched(hash); }
@@ -55,7 +51,6 @@ class HostAgent {
 
  private:
   void follow(const std::vector<Store::Item>& changes);
-  bool needs(const std::string& module) const;
   void answer(const WantHoldings& wanted);
   void send_chunk(const WantChunk& wanted);
 

@@ -2,7 +2,6 @@
 
 #include "cluster/membership/keys.h"
 #include "common/base/hash.h"
-
 #include "common/runtime/offload.h"
 
 namespace tercet::cluster {
@@ -12,13 +11,10 @@ constexpr Duration kRetry = 250ms;
 
 }  // namespace
 
-ModuleFetcher::ModuleFetcher(const Context& context, Needed needed)
-    : context_(context), needed_(std::move(needed)) {}
-
 void ModuleFetcher::fetch(const std::string& hash, Done done, std::weak_ptr<char> asker) {
   const auto [at, is_new] = fetches_.try_emplace(hash);
   at->second.waiting.push_back(std::move(done));
-  if (!asker.expired()) at->second.askers.push_back(std::move(asker));
+  at->second.askers.push_back(std::move(asker));
   if (!is_new) return;
   at->second.retry = context_.loop.make_timer([this, hash] { read_next(hash); });
   read_next(hash);
@@ -60,7 +56,7 @@ void ModuleFetcher::verify(const std::string& hash) {
 void ModuleFetcher::start_over(const std::string& hash) {
   Fetch& fetch = fetches_.at(hash);
   std::erase_if(fetch.askers, [](const auto& asker) { return asker.expired(); });
-  if (!needed_(hash) && fetch.askers.empty()) {
+  if (fetch.askers.empty()) {
     fetches_.erase(hash);
     return;
   }

@@ -22,13 +22,12 @@ constexpr size_t count_chunks(size_t module_size) { return module_size / kChunkS
 class ModuleFetcher {
  public:
   using Done = std::function<void(Bytes wasm)>;
-  // A fetch that fails is tried again while this holds of its module, and else dropped.
-  using Needed = std::function<bool(const std::string& hash)>;
 
-  ModuleFetcher(const Context& context, Needed needed);
+  explicit ModuleFetcher(const Context& context) : context_(context) {}
 
-  // It is also tried again for as long as `asker` lives.
-  void fetch(const std::string& hash, Done done, std::weak_ptr<char> asker = {});
+  // Tries for as long as `asker` lives. Only the asker can tell whether it still needs the module,
+  // for a guest's log may name one that this node has yet to hear of from etcd.
+  void fetch(const std::string& hash, Done done, std::weak_ptr<char> asker);
   // Of a fetch that is under way.
   size_t bytes_fetched(const std::string& hash) const;
 
@@ -45,7 +44,6 @@ class ModuleFetcher {
   void start_over(const std::string& hash);
 
   const Context& context_;
-  const Needed needed_;
   std::map<std::string, Fetch> fetches_;
   Lifetime lifetime_;
 };

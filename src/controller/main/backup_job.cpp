@@ -24,7 +24,7 @@ BackupJob::BackupJob(node::Node& node, const Controller& controller, http::Clien
       nodes_(nodes),
       done_(std::move(done)),
       context_(node.context()),
-      modules_(context_, [](const std::string&) { return true; }),
+      modules_(context_),
       guest_{.spec = guest},
       retry_(node.loop().make_timer([this] { order_snapshot(); })),
       patience_(node.loop().make_timer([this] {
@@ -79,7 +79,8 @@ void BackupJob::ask_for_export() {
 void BackupJob::download() {
   if (state_.size() >= parcel_.size) {
     trouble_ = "its module could not be read from etcd";
-    return modules_.fetch(guest_.spec.module, [this](Bytes wasm) { assemble(std::move(wasm)); });
+    return modules_.fetch(
+        guest_.spec.module, [this](Bytes wasm) { assemble(std::move(wasm)); }, lifetime_.observe());
   }
   send("GET", fmt::format("{}/v1/exports/{}.{}", host_, parcel_.id, state_.size()), {},
        kNodeTimeout, [this](const Response& answer) {

@@ -39,7 +39,7 @@ Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
                .network = network,
                .log = log_,
                .programs = programs_,
-               .fetch_origin = options_.fetch_origin,
+               .fetch_origin = options_.fetch,
                .pages_at_once = options_.checkpoint_pages_at_once,
                .request_poll = [this](HostedReplica& hosted) { request_poll(hosted); },
                .write_notice = std::bind_front(&Inventory::write_notice, &inventory_),
@@ -116,11 +116,13 @@ void Host::serve(const ReplicaConfig& config) {
   follower.note_config_version(config.version);
 }
 
-void Host::fetch_module(const std::string& hash, std::function<void(Bytes)> done) {
-  options_.fetch_module(hash, lifetime_.guard([this, hash, done = std::move(done)](Bytes wasm) {
+void Host::fetch_module(const std::string& hash, std::function<void(Bytes)> done,
+                        std::weak_ptr<char> asker) {
+  const auto keep = [this, hash, done = std::move(done)](Bytes wasm) {
     modules_.put(hash, wasm);
     done(std::move(wasm));
-  }));
+  };
+  options_.fetch(hash, lifetime_.guard(keep), std::move(asker));
 }
 
 std::optional<std::vector<Holding>> Host::holdings() const {

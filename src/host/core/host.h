@@ -35,9 +35,8 @@ class Host {
     HostId id;
     Address listen;
     size_t segment_size = 8 << 20;
-    // Finds a module by its hash, however long that takes.
-    Programs::Fetch fetch_module;
-    FetchOrigin fetch_origin;
+    // Of modules, and of restored guests' origins.
+    Programs::Fetch fetch;
     // How far either has come. Optional.
     Programs::BytesFetched bytes_fetched;
     // The disk failed. The host has closed its links and will do nothing more.
@@ -89,7 +88,8 @@ class Host {
   using Connections = std::list<Connection>;
 
   Host(Loop& loop, Network& network, Disk& disk, Options options);
-  void fetch_module(const std::string& hash, std::function<void(Bytes)> done);
+  void fetch_module(const std::string& hash, std::function<void(Bytes)> done,
+                    std::weak_ptr<char> asker);
   void reconcile();
   void serve(const ReplicaConfig& config);
   void report_inventory();

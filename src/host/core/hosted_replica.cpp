@@ -123,11 +123,11 @@ void HostedReplica::on_slice(Executor::Slice slice) {
   }
   if (slice.missing_module) {
     awaits_module_ = true;
-    load(*slice.missing_module, replica_lifetime_.guard([this](SharedProgram program) {
+    load(*slice.missing_module, replica_lifetime_, [this](SharedProgram program) {
       awaits_module_ = false;
       order_.program = std::move(program);
       context_.request_poll(*this);
-    }));
+    });
   }
   if (!slice.checkpointing || !slice.outcome.hashes.empty()) checkpointing_since_.reset();
   if (slice.checkpointing && !checkpointing_since_) checkpointing_since_ = context_.loop.now();
@@ -163,18 +163,19 @@ void HostedReplica::discard_replica() {
   feed_.forget();
 }
 
-void HostedReplica::load(const std::string& module, std::function<void(SharedProgram)> take) {
+void HostedReplica::load(const std::string& module, const Lifetime& asker,
+                         std::function<void(SharedProgram)> take) {
   loading_module_ = module;
   context_.programs.get(
-      module, lifetime_.guard([this, take = std::move(take)](Result<SharedProgram> program) {
+      module, asker, [this, take = std::move(take)](Result<SharedProgram> program) {
         if (program) return take(std::move(*program));
         context_.warn(fmt::format("cannot load guest {}: {}", spec_.name, program.error().message));
-      }));
+      });
 }
 
 void HostedReplica::when_loaded(Task task) {
   if (program_) return task();
-  load(spec_.module, [this, task = std::move(task)](SharedProgram program) {
+  load(spec_.module, lifetime_, [this, task = std::move(task)](SharedProgram program) {
     program_ = std::move(program);
     task();
   });
@@ -212,23 +213,23 @@ void HostedReplica::adopt(std::unique_ptr<replica::Replica> replica) {
 void HostedReplica::complete(const std::string& module, std::unique_ptr<replica::Replica> replica) {
   TERCET_PROBE("host: a replica needed another module than its spec's");
   const auto held = std::make_shared<std::unique_ptr<replica::Replica>>(std::move(replica));
-  load(module, replica_lifetime_.guard([this, module, held](const SharedProgram& program) {
+  load(module, replica_lifetime_, [this, module, held](const SharedProgram& program) {
     offload(
         *replay_cpu_, Lane::kBulk,
         [module, held, program] { return (*held)->provide(module, program); },
         replica_lifetime_.guard([this, held](const Result<>& opened) {
           opened ? adopt(std::move(*held)) : lose_snapshot(opened.error());
         }));
-  }));
+  });
 }
 
 void HostedReplica::prepare(const std::optional<Upgrade>& upgrade) {
   const uint64_t number = upgrade ? upgrade->to.number : 0;
   if (std::exchange(preparing_, number) == number) return;
   prepared_.reset();
+  preparation_lifetime_.renew();
   if (!upgrade) return;
-  load(upgrade->to.module, [this, number](SharedProgram program) {
-    if (number != preparing_) return;
+  load(upgrade->to.module, preparation_lifetime_, [this, number](SharedProgram program) {
     prepared_ = std::move(program);
     follower_.on_prepared(number);
     context_.request_poll(*this);

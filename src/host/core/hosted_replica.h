@@ -18,16 +18,12 @@ namespace tercet::host {
 class HostedReplica;
 
 // What a host's replicas share.
-// Finds the state that a restored guest starts from, by its hash, for as long as `asker` lives.
-using FetchOrigin = std::function<void(const std::string& hash, std::function<void(Bytes)> done,
-                                       std::weak_ptr<char> asker)>;
-
 struct HostContext {
   Loop& loop;
   Network& network;
   GroupLog& log;
   Programs& programs;
-  FetchOrigin fetch_origin;
+  Programs::Fetch fetch_origin;
   size_t pages_at_once;  // See Executor.
   // Asks for a call of that replica's poll() soon.
   std::function<void(HostedReplica&)> request_poll;
@@ -73,7 +69,8 @@ class HostedReplica final : private protocol::Follower::Effects {
   void repeat_open_outputs() override { order_.repeat_open_outputs = true; }
 
   protocol::Work measure_work();
-  void load(const std::string& module, std::function<void(SharedProgram)> take);
+  void load(const std::string& module, const Lifetime& asker,
+            std::function<void(SharedProgram)> take);
   void when_loaded(Task task);
   void restore_from(SharedBytes origin);
   void download(const protocol::Rebuild& order);
@@ -93,6 +90,7 @@ class HostedReplica final : private protocol::Follower::Effects {
   SharedProgram program_;  // That of `spec_`. The replica may have others.
   uint64_t preparing_ = 0;
   SharedProgram prepared_;
+  Lifetime preparation_lifetime_;
 
   bool installing_ = false;
   std::unique_ptr<Download> download_;

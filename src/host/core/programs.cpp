@@ -5,14 +5,16 @@
 
 namespace tercet::host {
 
-void Programs::get(const std::string& hash, Ready ready) {
+void Programs::get(const std::string& hash, const Lifetime& asker, Ready ready) {
+  ready = asker.guard(std::move(ready));
   std::erase_if(loaded_, [](const auto& item) { return item.second.expired(); });
   if (SharedProgram program = loaded_[hash].lock()) {
     return loop_.defer([ready = std::move(ready), program] { ready(program); });
   }
-  // Each asks anew: an earlier fetch was given up if its guest left meanwhile.
+  // Each asks anew: an earlier fetch was given up if its asker left meanwhile.
   waiting_[hash].ready.push_back(std::move(ready));
-  fetch_(hash, lifetime_.guard([this, hash](Bytes wasm) { translate(hash, std::move(wasm)); }));
+  fetch_(hash, lifetime_.guard([this, hash](Bytes wasm) { translate(hash, std::move(wasm)); }),
+         asker.observe());
 }
 
 protocol::Work Programs::work_on(const std::string& hash) const {

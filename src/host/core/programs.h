@@ -19,15 +19,17 @@ using SharedProgram = std::shared_ptr<const replica::Program>;
 
 class Programs {
  public:
-  using Fetch = std::function<void(const std::string& hash, std::function<void(Bytes wasm)>)>;
+  // Seeks what has this hash in etcd, for as long as `asker` lives.
+  using Fetch = std::function<void(const std::string& hash, std::function<void(Bytes)> done,
+                                   std::weak_ptr<char> asker)>;
   using BytesFetched = std::function<size_t(const std::string& hash)>;
   using Ready = std::function<void(Result<SharedProgram>)>;
 
   Programs(Loop& loop, Fetch fetch, BytesFetched bytes_fetched = {})
       : loop_(loop), fetch_(std::move(fetch)), bytes_fetched_(std::move(bytes_fetched)) {}
 
-  // Calls `ready` later.
-  void get(const std::string& hash, Ready ready);
+  // Calls `ready` later, if `asker` still lives.
+  void get(const std::string& hash, const Lifetime& asker, Ready ready);
   // Null unless some replica here has it.
   SharedProgram find(const std::string& hash) const {
     return loaded_.contains(hash) ? loaded_.at(hash).lock() : nullptr;

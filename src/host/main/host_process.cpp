@@ -26,11 +26,8 @@ class HostRole final : public node::NodeRole {
     disk_ = std::move(*disk);
 
     Host::Options options{.id = HostId{options_.id}, .listen = options_.listen};
-    options.fetch_module = [this](const std::string& hash, std::function<void(Bytes)> done) {
-      agent_->fetch_module(hash, std::move(done));
-    };
-    options.fetch_origin = [this](const std::string& hash, auto done, std::weak_ptr<char> asker) {
-      agent_->fetch_origin(hash, std::move(done), std::move(asker));
+    options.fetch = [this](const std::string& hash, auto done, std::weak_ptr<char> asker) {
+      agent_->fetch(hash, std::move(done), std::move(asker));
     };
     options.bytes_fetched = [this](const std::string& hash) { return agent_->bytes_fetched(hash); };
     options.on_warning = [this](const std::string& warning) { node_.log().warning(warning); };

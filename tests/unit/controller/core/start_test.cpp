@@ -1,4 +1,5 @@
 #include "cluster/membership/keys.h"
+#include "common/base/hash.h"
 #include "unit/controller/core/stage.h"
 
 namespace tercet::controller {
@@ -102,11 +103,29 @@ TEST_F(Starting, AHostGetsALargeModuleOnlyIfItMatchesItsHash) {
   const Bytes chunk = *world.etcd.list(key).items.at(0).value;
   world.etcd.commit({{}, {{key, Bytes(chunk.size(), 'x')}}});
   std::optional<Bytes> fetched;
-  hosts.at("h1").agent->fetch_module(hash, [&](Bytes bytes) { fetched = bytes; });
+  const Lifetime asker;
+  hosts.at("h1").agent->fetch(
+      hash, [&](Bytes bytes) { fetched = bytes; }, asker.observe());
   EXPECT_FALSE(eventually([&] { return fetched.has_value(); }, 1s));
   world.etcd.commit({{}, {{key, chunk}}});
   ASSERT_TRUE(eventually([&] { return fetched.has_value(); }));
   EXPECT_TRUE(*fetched == wasm);
+}
+
+// A host may find an upgrade in its guest's log before etcd has told it of that.
+TEST_F(Starting, AHostSeeksAModuleThatItHasNotHeardOfForAsLongAsItIsAskedTo) {
+  start_cluster(3);
+  std::vector<Bytes> fetched;
+  const auto take = [&](const Bytes& wasm) { fetched.push_back(wasm); };
+  const Lifetime asker;
+  hosts.at("h1").agent->fetch(to_hex(sha256("wanted")), take, asker.observe());
+  hosts.at("h1").agent->fetch(to_hex(sha256("given up")), take, Lifetime().observe());
+  wait(1s);
+  for (const Bytes wasm : {"wanted", "given up"}) {
+    world.etcd.commit({{}, {{cluster::keys::chunk(to_hex(sha256(wasm)), 0), wasm}}});
+  }
+  wait(1s);
+  EXPECT_EQ(fetched, std::vector<Bytes>{"wanted"});
 }
 
 TEST_F(Starting, ModulesThatComeAndGoCannotFillEtcd) {

@@ -49,7 +49,7 @@ class Stage : public testing::Test {
   void start_host(size_t host) {
     Machine& machine = machines[host];
     auto& process = *(machine.process = std::make_unique<sim::Process>(world, name(host)));
-    const auto fetch = [this](const std::string&, std::function<void(Bytes)> done) {
+    const auto fetch = [this](const std::string&, std::function<void(Bytes)> done, auto) {
       done(read_file(BUILD_FOLDER "/guests/" + spec.name + ".wasm").value());
     };
     machine.host = host::Host::open(process.loop, process.network, machine.disk,
