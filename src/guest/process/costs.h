@@ -2,6 +2,7 @@
 // old and new replicas disagree. docs/guest-interface.md lists them for tenants.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
@@ -14,6 +15,12 @@ constexpr uint64_t kHostCall = 50;
 constexpr uint64_t kInput = 500;
 constexpr uint64_t of_bytes(size_t size) { return size / 4; }
 constexpr uint64_t of_random(size_t size) { return 200 + size / 8; }
+// Of saving a process of `size` bytes. Only a deep stack or large tables take it past what is free.
+constexpr uint64_t of_savepoint(size_t size) { return size - std::min<size_t>(size, 32 << 10); }
+// Of opening and saving it twice for a replay, beside of_replay().
+constexpr uint64_t of_reopening(size_t size, size_t elements) {
+  return 4 * of_savepoint(size) + 8 * elements;
+}
 
 // In time, so that no `mips` lets a guest send faster than a link and a gateway can bear.
 constexpr Duration of_output(size_t size) { return 1us + 16ns * size; }

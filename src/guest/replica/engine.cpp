@@ -381,11 +381,15 @@ void Engine::take_request(InputId id, const std::optional<Key>& key, SharedBytes
 bool Engine::settle_by_key(InputId id, const Key& key, VirtualTime now) {
   const OpenRequests::Open* unanswered = requests_.find(key);
   Bytes response;
-  switch (unanswered ? KeyTable::compare(*unanswered->key, key) : keys_.find(key, now, response)) {
+  KeyTable::Finding finding =
+      unanswered ? KeyTable::compare(*unanswered->key, key) : keys_.find(key, now, response);
+  // A request that came with a backup was saved in time, however long the backup has lain.
+  if (finding == KeyTable::Finding::kNew && batch_of(id) != kImportedBatch) {
+    finding = keys_.judge_age(key, now);
+  }
+  switch (finding) {
     case KeyTable::Finding::kNew:
-      if (!keys_.predates_restore(key) || batch_of(id) == kImportedBatch) return false;
-      send(id, problem::kKeyTooOld, now);
-      break;
+      return false;
     case KeyTable::Finding::kRepeat:
       if (!unanswered) {
         replay(id, response, now);

@@ -36,9 +36,16 @@ KeyTable::KeyTable(const GuestSpec& spec, memory::PagedMemory& memory, State sta
 
 KeyTable::Finding KeyTable::find(const Key& key, VirtualTime now, Bytes& response) const {
   if (const auto place = place_of(key.name)) return check(position_of(*place), key, now, response);
+  const bool is_forgotten = key.stamp != kNoStamp && forgotten_.contains(key, stamp_at(now));
+  return is_forgotten ? Finding::kTooOld : Finding::kNew;
+}
+
+KeyTable::Finding KeyTable::judge_age(const Key& key, VirtualTime now) const {
   if (key.stamp == kNoStamp) return Finding::kNew;
-  if (forgotten_.contains(key, stamp_at(now)) || key.stamp < stamp_at(now - lifetime_))
-    return Finding::kTooOld;
+  // The guest that this one was restored from may have taken it after the backup. That goes by the
+  // voted calendar, so a controller's wrong one shuts no fresh key out.
+  const bool predates_restore = !inherited_seed_.empty() && key.stamp <= stamp_at({});
+  if (predates_restore || key.stamp < stamp_at(now - lifetime_)) return Finding::kTooOld;
   return key.stamp > stamp_at(now + kMaxClockLead) ? Finding::kTooNew : Finding::kNew;
 }
 

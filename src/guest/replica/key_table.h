@@ -55,8 +55,11 @@ class KeyTable {
   // Its memory must have the capacity for them.
   void set_limits(const GuestSpec& spec);
 
-  // For kRepeat, `response` becomes what was remembered.
+  // For kRepeat, `response` becomes what was remembered. It says kNew of any key that this guest
+  // cannot have answered, whatever its age.
   Finding find(const Key& key, VirtualTime now, Bytes& response) const;
+  // What the age of such a key makes of it, if it has come from a client just now.
+  Finding judge_age(const Key& key, VirtualTime now) const;
   // Forgets the oldest keys as the limits demand.
   void remember(const Key& key, VirtualTime now, ByteView response);
   // Asks the processor for the lines that finding and remembering this key will touch.
@@ -68,11 +71,6 @@ class KeyTable {
                 const std::function<void(const Key&, Duration, Bytes)>& visit) const;
   // From the guest that this one is restored from.
   void inherit(Bytes seed, const ForgottenKeys::State& forgotten);
-  // Whether that guest may have taken it after the backup. It goes by the voted calendar, so a
-  // controller's wrong one shuts no fresh key out.
-  bool predates_restore(const Key& key) const {
-    return !inherited_seed_.empty() && key.stamp != kNoStamp && key.stamp <= stamp_at({});
-  }
 
  private:
   // In paged memory, followed by the response.

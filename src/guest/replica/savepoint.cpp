@@ -30,9 +30,8 @@ class Savepoint::Player final : public guest::Outside {
  public:
   explicit Player(ByteView records) : rest_(records) {}
 
-  Result<> play(guest::Process& process) {
+  Result<> play(guest::Process& process, uint64_t limit) {
     process_ = &process;
-    const uint64_t limit = process.instructions() + most_instructions(kMipsPerCore);
     while (is_faithful_ && process.phase() != Phase::kHalted && process.instructions() < limit) {
       if (process.phase() == Phase::kRunning) {
         process.run(guest::kNever, limit);
@@ -106,9 +105,10 @@ void Savepoint::drop() {
   undo_.end();
 }
 
-void Savepoint::before_request(const guest::Process& process, uint32_t mips) {
+void Savepoint::before_request(guest::Process& process, uint32_t mips) {
   if (process.instructions() >= journal_.ends_at) [[unlikely]] {
     set(process);
+    process.charge(guest::cost::of_savepoint(process_.size()));
     journal_.ends_at = process.instructions() + most_instructions(mips);
   }
   journal_.replay_end = journal_.records.size();
@@ -144,7 +144,8 @@ Result<Bytes> Savepoint::replay(const Open& open) {
   Player player(records);
   const auto process = open(player, saved);
   TERCET_TRY(process);
-  TERCET_TRY(player.play(**process));
+  const uint64_t start = (*process)->instructions() + guest::cost::of_savepoint(saved.size());
+  TERCET_TRY(player.play(**process, start + most_instructions(kMipsPerCore)));
   return (*process)->save();
 }
 

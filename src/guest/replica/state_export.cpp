@@ -126,7 +126,8 @@ Result<> check(const ExportedCore& core) {
   if (core.batches.size() > kMaxBatches || !std::ranges::all_of(core.batches, is_valid_batch)) {
     return fail("its waiting inputs are malformed");
   }
-  if (!is_valid(core.requests) || (core.has_orphans && core.requests.requests.empty())) {
+  if (!is_valid(core.requests) ||
+      (core.has_orphans && (core.requests.requests.empty() || core.crashed != 0))) {
     return fail("its open requests are malformed");
   }
   if (core.key_seed.size() != sizeof(guest::Secret) || !core.forgotten.is_valid()) {

@@ -147,9 +147,10 @@ void Supervisor::halt(ByteView reason, VirtualTime at) {
 }
 
 void Supervisor::go_back(VirtualTime at) {
+  const Result<Bytes> saved =
+      savepoint_.replay(std::bind_front(&Supervisor::open_process, this, spec_));
   const Result<> is_back =
-      savepoint_.replay(std::bind_front(&Supervisor::open_process, this, spec_))
-          .and_then([&](const Bytes& saved) { return replace_process(spec_, saved); });
+      saved.and_then([&](const Bytes& process) { return replace_process(spec_, process); });
   const uint64_t suspect = std::exchange(plain_.suspect, 0);
   const Stage stage = std::exchange(plain_.stage, Stage::kServing);
   plain_.runs_successor = false;
@@ -161,6 +162,8 @@ void Supervisor::go_back(VirtualTime at) {
   } else {
     TERCET_PROBE("replica: contained a crash");
     process_->charge(cost::of_replay(spec_.data_mib, process_->file_count()));
+    process_->charge(cost::of_reopening(saved ? saved->size() : 0,
+                                        executables_.at(spec_.module)->module.element_count()));
     effects_.on_contained(suspect);
   }
   if (!is_back) return halt(is_back.error().message, at);

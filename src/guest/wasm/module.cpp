@@ -45,6 +45,12 @@ const std::optional<Extent>& Module::memory() const { return definition_->memory
 
 std::optional<uint32_t> Module::start_function() const { return definition_->start_function; }
 
+size_t Module::element_count() const {
+  size_t count = 0;
+  for (const ElementSegment& one : definition_->element_segments) count += one.elements.size();
+  return count;
+}
+
 std::string Module::name_of(uint32_t function) const { return definition_->names.of(function); }
 
 size_t Module::size_in_memory() const {

@@ -32,6 +32,9 @@ class Module {
   // The function of the start section. The embedder calls it before any other.
   std::optional<uint32_t> start_function() const;
 
+  // In all its element segments. Each new instance may copy them to its tables.
+  size_t element_count() const;
+
   // For people to read.
   std::string name_of(uint32_t function) const;
 

@@ -121,6 +121,18 @@ TEST_F(Backups, HoldRequestsThatWereTakenOrWaitingAndAnswerThemUnderTheirKeys) {
   EXPECT_EQ(copy.ask(held).number(), 2);
 }
 
+TEST_F(Backups, CarryOutAWaitingRequestWhateverTheCalendarSaysOfItsKey) {
+  const Sent waiting{.target = "/count", .key = uuid_at({}, 1)};
+  original_.send(waiting);
+  for (const Duration passed : {2 * usual_spec().key_lifetime, Duration(-1h)}) {
+    GuestSpec spec = later_spec();
+    spec.born = usual_spec().born + passed;
+    Driver copy("puppet", spec, state());
+    EXPECT_EQ(copy.ask({"/count"}).number(), 2);
+    EXPECT_TRUE(copy.ask(waiting).replayed);
+  }
+}
+
 TEST_F(Backups, EndOpenCallsAsUnknownAndPlaceNoneAgain) {
   original_.ask({"/call/2", "http://bank/"});
   original_.deliver(CallResult{1, {200, "", "paid"}});
@@ -195,6 +207,11 @@ TEST_F(Backups, CannotForgeACoreThatBreaksTheEngine) {
   original_.ask({"/count"});
   const std::function<void(ExportedCore&)> forgeries[] = {
       [](ExportedCore& core) { core.has_orphans = true; },
+      [](ExportedCore& core) {
+        core.requests.requests = {{.number = 1}};
+        core.has_orphans = true;
+        core.crashed = 1;
+      },
       [](ExportedCore& core) { core.halt_reason = "trapped"; },
       [](ExportedCore& core) {
         core.requests.requests = {{.number = 1}, {.number = 1}};

@@ -1,4 +1,5 @@
 #include "unit/guest/replica/driver.h"
+#include "wasm_kit/text.h"
 
 namespace tercet::replica {
 namespace {
@@ -59,6 +60,30 @@ TEST(Crash, PausesForAFixedTimeHoweverMuchIsReplayed) {
   const Duration pause = pause_after(0);
   EXPECT_GE(pause, 5ms);
   for (const int requests : {1, 50, 1000}) EXPECT_LE(abs(pause_after(requests) - pause), 2ns);
+}
+
+// It changes a table of that size and waits. It passes over two requests, and traps on the third.
+Duration pause_with_a_table_of(size_t entries) {
+  const Bytes wasm = wasm::kit::assemble(fmt::format(R"((module
+      (import "tercet" "wait" (func $wait (param i64) (result i32)))
+      (table $table 0 funcref)
+      (func $take (drop (call $wait (i64.const -1))))
+      (func (export "_start")
+        (drop (table.grow $table (ref.null func) (i32.const {})))
+        (call $take) (call $take) (call $take) unreachable)))",
+                                                     entries));
+  Driver driver(load_program(wasm).value(), usual_spec(), {});
+  driver.run_for(1s);
+  const VirtualTime sent = driver.now();
+  driver.send({"/"});
+  driver.send({"/"});
+  const Received crashed = driver.ask({"/"});
+  EXPECT_EQ(crashed.status, 500);
+  return crashed.at - sent;
+}
+
+TEST(Crash, CostsAGuestMoreIfItsProcessIsLargeToSave) {
+  EXPECT_GT(pause_with_a_table_of(130'000) - pause_with_a_table_of(1), 500us);
 }
 
 TEST(Crash, IsContainedByAReplicaThatWasRestoredInTheMiddleOfTheRequest) {
