@@ -91,6 +91,16 @@ bool Engine::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outp
   return next >= horizon;
 }
 
+void Engine::skip_to(VirtualTime time) {
+  supervisor_.skip_to(time);
+  plain_.resumed_at = std::max(plain_.resumed_at, time);
+}
+
+std::optional<VirtualTime> Engine::oldest_waiting() const {
+  if (inbox_.empty()) return std::nullopt;
+  return std::max(inbox_.next_time(), plain_.resumed_at);
+}
+
 void Engine::set_clocks(const ClockSetting& clocks) {
   supervisor_.set_clocks(clocks);
   keys_.set_clocks(clocks);
@@ -144,7 +154,7 @@ bool Engine::has_answers_due() const {
 
 bool Engine::takes_input_next() const {
   return process().phase() != Phase::kSleeping && !inbox_.empty() &&
-         inbox_.next_time() <= process().deadline();
+         inbox_.next_time() <= std::max(process().deadline(), plain_.resumed_at);
 }
 
 bool Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {

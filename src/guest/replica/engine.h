@@ -36,7 +36,8 @@ class Engine final : private Supervisor::Effects {
   // As Replica's.
   void deliver(Index batch, VirtualTime time, SharedBytes inputs);
   bool run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outputs);
-  void skip_to(VirtualTime time) { supervisor_.skip_to(time); }
+  void skip_to(VirtualTime time);
+  std::optional<VirtualTime> oldest_waiting() const;
   void set_clocks(const ClockSetting& clocks);
   std::vector<Output> open_outputs() const;
   // `fits` says whether its limits are allowed.
@@ -83,6 +84,9 @@ class Engine final : private Supervisor::Effects {
     // An upgrade waits for the calls up to this one. Once it has begun, it holds back later ones.
     uint64_t calls_before_upgrade = 0;
     std::string refusal;  // Of the upgrade that has been ordered, if it cannot be tried.
+    // The end of the last skip. When an input came before that must not show, for a late median
+    // there is no slip.
+    VirtualTime resumed_at;
     LogTail log;
     ByteAllowance<VirtualTime> allowance;  // For outputs.
     std::optional<Output> halt;
@@ -92,7 +96,7 @@ class Engine final : private Supervisor::Effects {
     Digest outputs;
 
     TERCET_FIELDS(calls, owed, crashed, has_orphans, orphaned_calls, calls_before_upgrade, refusal,
-                  log, allowance, halt, upgrade_ended, deliveries, outputs)
+                  resumed_at, log, allowance, halt, upgrade_ended, deliveries, outputs)
   };
   struct Core;
 

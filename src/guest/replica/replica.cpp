@@ -224,8 +224,7 @@ size_t Replica::backlog(VirtualTime before) const {
 }
 
 std::optional<VirtualTime> Replica::oldest_waiting() const {
-  const Inbox& inbox = parts_->engine->inbox();
-  return inbox.empty() ? std::nullopt : std::optional(inbox.next_time());
+  return parts_->engine->oldest_waiting();
 }
 
 std::vector<Output> Replica::open_outputs() const { return parts_->engine->open_outputs(); }

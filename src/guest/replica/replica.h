@@ -49,6 +49,7 @@ class Replica {
   bool run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outputs);
 
   // Moves the clock forward without running, as after a suspension. Only at a reached horizon.
+  // Inputs that are due by `time` all seem to have come then, and ahead of any timeout.
   void skip_to(VirtualTime time);
   // Corrects its calendar and the age of its keys. Only at a reached horizon.
   void set_clocks(const ClockSetting& clocks);
@@ -73,7 +74,7 @@ class Replica {
 
   // Bytes of delivered inputs that the guest has not taken, of those due before this time.
   size_t backlog(VirtualTime before = VirtualTime::max()) const;
-  // When the first of those was delivered. Empty if there is none.
+  // When the first of those was delivered, or the last skip ended. Empty if there is none.
   std::optional<VirtualTime> oldest_waiting() const;
 
   // The outputs that a new gateway must still hear of: how the last upgrade ended, calls whose

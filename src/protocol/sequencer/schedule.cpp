@@ -80,7 +80,15 @@ void Schedule::hear_samples(const BacklogSample& latest) {
 // The batches after a late one get the same time, until the anchors have caught up with it.
 void Schedule::on_late_median(VirtualTime anchor, VirtualTime time) {
   if (std::exchange(last_late_median_, time) == time) return;
-  unseen_.emplace(anchor, Unseen{SlipKind::kLateMedian, time});
+  // To the guest, all that was delivered in a gap came at its end. Nor could the ladder stop these,
+  // for in a pause it hears of them only afterwards, and of all at once.
+  if (runs_between(anchor, time)) unseen_.emplace(anchor, Unseen{SlipKind::kLateMedian, time});
+}
+
+bool Schedule::runs_between(VirtualTime from, VirtualTime to) const {
+  auto gap = std::ranges::upper_bound(gaps_, from, {}, &Gap::to);
+  for (; from < to && gap != gaps_.end() && gap->from <= from; ++gap) from = gap->to;
+  return from < to;
 }
 
 void Schedule::on_overflow(VirtualTime step) {

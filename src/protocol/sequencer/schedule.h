@@ -92,6 +92,7 @@ class Schedule {
   void notice_quorum(bool can_seal, VirtualTime now);
   void notice_congestion(std::optional<Congestion> cause, VirtualTime now);
   bool begins_congestion(std::optional<Congestion> cause, VirtualTime now) const;
+  bool runs_between(VirtualTime from, VirtualTime to) const;
   void hear_samples(const BacklogSample& latest);
   VirtualTime settled() const;
   ReleaseGate::Watermarks watermarks(VirtualTime oldest_held) const;

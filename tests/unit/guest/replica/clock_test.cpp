@@ -1,4 +1,5 @@
 #include "guest/process/clock.h"
+#include "common/base/codec.h"
 
 #include "unit/guest/replica/driver.h"
 
@@ -129,6 +130,22 @@ TEST(Clock, ASkipMovesItWithoutRunning) {
   EXPECT_EQ(driver.replica().next_activity(), VirtualTime(1h));
   driver.replica().skip_to(VirtualTime(1s));
   EXPECT_EQ(driver.replica().next_activity(), VirtualTime(1h));
+}
+
+TEST(Clock, ASkipHidesWhenTheInputsInItCame) {
+  const auto outputs_after = [](Duration delivered_at) {
+    Driver driver("puppet", usual_spec({"TIMEOUT_NS=500000000"}));
+    driver.run_for(1ms);
+    Replica& replica = driver.replica();
+    replica.skip_to(VirtualTime(1s));
+    replica.deliver(1, VirtualTime(delivered_at), SharedBytes(encode(Sent{"/now"}.input())));
+    EXPECT_EQ(replica.oldest_waiting(), VirtualTime(1s));
+    std::vector<Output> outputs;
+    replica.run(VirtualTime(1100ms), UINT64_MAX, outputs);
+    return outputs;
+  };
+  EXPECT_THAT(outputs_after(100ms), testing::SizeIs(1));
+  EXPECT_EQ(outputs_after(100ms), outputs_after(1s));
 }
 
 }  // namespace

@@ -27,13 +27,13 @@ constexpr Duration kSlowMachine = 1ms;
 constexpr Duration kInstantMachine = 0ms;
 
 // A guest with 16 MiB of memory, which sleeps for ever after `body`.
-Executor executor_of(std::string_view body, Duration per_reading) {
+Executor executor_of(std::string_view body, Duration per_reading, const GuestSpec& spec = {}) {
   const Bytes module = wasm::kit::assemble(fmt::format(
       R"((import "tercet" "wait" (func $wait (param i64) (result i32)))
          (memory (export "memory") 256)
          (func (export "_start") {} (drop (call $wait (i64.const -1)))))",
       body));
-  return {replica::Replica::start(replica::load_program(module).value(), {}).value(),
+  return {replica::Replica::start(replica::load_program(module).value(), spec).value(),
           std::make_unique<SteadyStopwatch>(per_reading)};
 }
 
@@ -88,13 +88,13 @@ TEST(OverrunMeter, DoesNotBlameTheGuestForASliceThatItsMachineHeldUp) {
 
 TEST(Executor, SamplesTheBacklogAtTheSameTimesHoweverItsPlansAreCut) {
   const auto sample = [](Duration plan_length) {
-    Executor executor = executor_of("(loop (br 0))", kInstantMachine);
+    Executor executor = executor_of("(loop (br 0))", kInstantMachine, {.mips = 1});
     const protocol::Delivery request{
         {1}, VirtualTime(1ms), SharedBytes(encode(Input(ClientInput{})))};
-    // It never takes the request. Skipping spares the test seconds of spinning.
+    // It never takes the request.
     Played played = play(executor, {.actions = {request}, .horizon = VirtualTime(1ms)});
     for (VirtualTime end(plan_length); end <= VirtualTime(2400ms); end += plan_length) {
-      played = play(executor, {.actions = {protocol::Skip{{}, end}}, .horizon = end});
+      played = play(executor, {.horizon = end});
     }
     return played.last.outcome.demand.backlog;
   };

@@ -81,6 +81,19 @@ TEST_F(ScheduleTest, ChargesALateMedianOnceAndOnlyWhenItsStepLeaves) {
   EXPECT_EQ(slips(), 1u);
 }
 
+TEST_F(ScheduleTest, ChargesNoLateMedianThatLiesWhollyInTimeThatWasWithheld) {
+  schedule.note({.index = 100, .anchor = at(2s)});
+  for (int tick = 1; tick <= 20; ++tick) {
+    schedule.note({.index = Index(100 + tick), .anchor = at(2s + tick * 5ms), .withholds = true});
+  }
+  schedule.on_late_median(at(2s), at(2040ms));  // The guest could have run at its anchor.
+  schedule.on_late_median(at(2005ms), at(2045ms));
+  schedule.on_late_median(at(2050ms), at(2105ms));
+  schedule.on_late_median(at(2100ms), at(2140ms));  // It ends after the gap.
+  schedule.release_outputs(at(3s), kNever);
+  EXPECT_EQ(schedule.budget().slips_by_kind()[static_cast<size_t>(SlipKind::kLateMedian)], 2u);
+}
+
 TEST_F(ScheduleTest, ShowsNoLateMedianThatItCouldNotCharge) {
   suspend(at(2s));
   schedule.on_late_median(at(2s), at(3s));
