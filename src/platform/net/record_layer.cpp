@@ -1,5 +1,6 @@
 #include "platform/net/record_layer.h"
 
+#include <openssl/crypto.h>
 #include <openssl/hmac.h>
 
 #include <algorithm>
@@ -15,10 +16,11 @@ constexpr size_t kMaxPlaintext = 16 << 10;
 constexpr size_t kMinSealed = 1 + AesGcm::kTagSize;
 constexpr size_t kMaxSealed = kMaxPlaintext + 256;
 constexpr ByteView kCloseNotify{"\x01\x00", 2};
+constexpr ByteView kKeyUpdate{"\x18\x00\x00\x01\x00", 5};  // It asks for none in return.
 
 // HKDF-Expand-Label, for at most one block of SHA-256 (RFC 8446, 7.1).
 template <class Array>
-Array expand(ByteView secret, ByteView label) {
+Array expand(std::span<const char> secret, ByteView label) {
   Array result;
   const Bytes name = "tls13 " + Bytes(label);
   const Bytes info = Bytes{0, result.size(), static_cast<char>(name.size())} + name + Bytes{0, 1};
@@ -27,6 +29,7 @@ Array expand(ByteView secret, ByteView label) {
                     reinterpret_cast<const uint8_t*>(info.data()), info.size(), block.data(),
                     nullptr));
   std::copy_n(block.begin(), result.size(), result.begin());
+  OPENSSL_cleanse(block.data(), block.size());
   return result;
 }
 
@@ -45,8 +48,24 @@ ByteView take(ByteView& bytes, size_t most) {
 
 }  // namespace
 
-RecordLayer::Direction::Direction(ByteView secret)
-    : iv_(expand<AesGcm::Nonce>(secret, "iv")), cipher_(expand<AesGcm::Key>(secret, "key")) {}
+RecordLayer::Direction::Direction(ByteView secret) {
+  TERCET_CHECK(secret.size() == secret_.size());
+  secret.copy(secret_.data(), secret_.size());
+  derive_key();
+}
+
+RecordLayer::Direction::~Direction() { OPENSSL_cleanse(secret_.data(), secret_.size()); }
+
+void RecordLayer::Direction::renew() {
+  secret_ = expand<Secret>(secret_, "traffic upd");
+  derive_key();
+}
+
+void RecordLayer::Direction::derive_key() {
+  iv_ = expand<AesGcm::Nonce>(secret_, "iv");
+  cipher_.emplace(expand<AesGcm::Key>(secret_, "key"));
+  sequence_ = 0;
+}
 
 AesGcm::Nonce RecordLayer::Direction::next_nonce() {
   AesGcm::Nonce nonce = iv_;
@@ -57,6 +76,10 @@ AesGcm::Nonce RecordLayer::Direction::next_nonce() {
 
 void RecordLayer::seal(ByteView head, ByteView body, Bytes& out) {
   while (!head.empty() || !body.empty()) {
+    if (sending_.is_worn()) {
+      seal_record(Content::kHandshake, kKeyUpdate, {}, out);
+      sending_.renew();
+    }
     const ByteView first = take(head, kMaxPlaintext);
     seal_record(Content::kData, first, take(body, kMaxPlaintext - first.size()), out);
   }
@@ -111,6 +134,8 @@ void RecordLayer::open_record(ByteView record, char* into, Opened& opened) {
   const auto content = size == ByteView::npos ? Content{} : static_cast<Content>(padded[size]);
   if (content == Content::kData) {
     opened.plaintext = {opened.plaintext.data(), opened.plaintext.size() + size};
+  } else if (content == Content::kHandshake && padded.substr(0, size) == kKeyUpdate) {
+    receiving_.renew();
   } else if (content != Content::kAlert) {
     opened.failure = "TLS: the peer sent a message that links have no use for";
   } else if (padded.substr(0, size) == kCloseNotify) {

@@ -4,7 +4,7 @@
 // layers then costs several times what the cipher does. So OpenSSL shakes hands and hands the keys
 // over, as it does to a kernel that offloads TLS. The peer cannot tell the difference.
 //
-// It knows data and alerts only, so the peer must send neither tickets nor new keys.
+// It knows data, alerts and new keys. The peer must send no ticket, and must not ask for a new key.
 #pragma once
 
 #include <optional>
@@ -15,6 +15,10 @@ namespace tercet::net {
 
 class RecordLayer {
  public:
+  // A link can last for years, and a key is safe for 2^24 records (RFC 8446, 5.5). Far fewer cost
+  // nothing, and make the change of key an everyday path.
+  static constexpr uint64_t kRecordsPerKey = 1 << 16;
+
   // The application traffic secrets, of the two directions. No record may have used them yet.
   RecordLayer(ByteView own_secret, ByteView peers_secret)
       : sending_(own_secret), receiving_(peers_secret) {}
@@ -32,18 +36,28 @@ class RecordLayer {
   Opened open(ByteView bytes, Bytes& room);
 
  private:
-  enum class Content : char { kAlert = 21, kData = 23 };
+  enum class Content : char { kAlert = 21, kHandshake = 22, kData = 23 };
 
   class Direction {
    public:
     explicit Direction(ByteView secret);
+    ~Direction();
+
+    // Goes on to the next key, and forgets this one (RFC 8446, 7.2).
+    void renew();
+    bool is_worn() const { return sequence_ >= kRecordsPerKey; }
     AesGcm::Nonce next_nonce();
-    const AesGcm& cipher() const { return cipher_; }
+    const AesGcm& cipher() const { return *cipher_; }
 
    private:
+    using Secret = std::array<char, 32>;
+
+    void derive_key();
+
+    Secret secret_{};
     AesGcm::Nonce iv_;
     uint64_t sequence_ = 0;
-    AesGcm cipher_;
+    std::optional<AesGcm> cipher_;
   };
 
   void seal_record(Content content, ByteView head, ByteView body, Bytes& out);

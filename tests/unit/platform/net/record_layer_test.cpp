@@ -80,11 +80,22 @@ TEST_F(RecordLayerTest, RefusesARecordThatIsRepeatedSkippedOrReflected) {
   EXPECT_NE(sender->open(first, room).failure, "");
 }
 
+TEST_F(RecordLayerTest, TakesANewKeyBeforeTheOldOneWearsOut) {
+  const size_t usual_size = seal("x").size();
+  sender.emplace(kOne, kOther);
+  for (uint64_t record = 0; record <= 2 * RecordLayer::kRecordsPerKey; ++record) {
+    const Bytes wire = seal("x");
+    const bool has_new_key = record > 0 && record % RecordLayer::kRecordsPerKey == 0;
+    ASSERT_EQ(wire.size() > usual_size, has_new_key) << record;
+    ASSERT_EQ(open(wire).plaintext, "x") << record;
+  }
+}
+
 // The parameter says whether the client's records are ours. The other end's are OpenSSL's.
 class BesideOpenSsl : public test::LoopTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(AsServerAndAsClient, BesideOpenSsl, testing::Bool());
 
-TEST_P(BesideOpenSsl, EachUnderstandsTheOthersRecordsAndFarewell) {
+TEST_P(BesideOpenSsl, EachUnderstandsTheOthersRecordsNewKeysAndFarewell) {
   const test::TemporaryFolder folder;
   const TlsFiles files = *issue_certificate(folder.path(), "node", {"127.0.0.1"});
   const auto for_client = *(GetParam() ? Tls::for_peers(files) : Tls::for_client(files));
@@ -98,6 +109,13 @@ TEST_P(BesideOpenSsl, EachUnderstandsTheOthersRecordsAndFarewell) {
   const Bytes text = pattern(300'000);
   client.stream->write("early", text);
   ASSERT_TRUE(eventually([&] { return server && server->heard == "early" + text; }));
+  test::RawPeer& ours = GetParam() ? client : *server;
+  test::RawPeer& theirs = GetParam() ? *server : client;
+  theirs.heard.clear();
+  for (uint64_t record = 0; record < RecordLayer::kRecordsPerKey; ++record) ours.stream->write("x");
+  ASSERT_TRUE(eventually([&] { return theirs.heard.size() == RecordLayer::kRecordsPerKey; }));
+
+  client.heard.clear();
   server->stream->write(text);
   server->stream->finish();
   ASSERT_TRUE(eventually([&] { return client.closed; }));
