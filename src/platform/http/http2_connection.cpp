@@ -226,7 +226,9 @@ void Http2Connection::refuse(StreamId stream, Exchange& exchange, Parser::Fault 
   });
 }
 
-bool Http2Connection::has_room() const { return reply_bytes_ + stream_->backlog() < kMaxUnsent; }
+size_t Http2Connection::unsent_bytes() const {
+  return reply_bytes_ + session_.buffered() + stream_->backlog();
+}
 
 // Replies.
 
@@ -293,7 +295,7 @@ void Http2Connection::settle() {
   if (phase_ == Phase::kClosed) return;
   if (!is_finished() && !changed_.empty() && has_room()) settle_soon();
 
-  const size_t buffered = request_bytes_ + reply_bytes_ + stream_->backlog();
+  const size_t buffered = request_bytes_ + unsent_bytes();
   if (buffered == buffered_) return;
   if (buffered_ == 0) buffering_since_ = loop_.now();
   owner_.note_buffered(std::exchange(buffered_, buffered), buffered);

@@ -88,7 +88,8 @@ class Http2Connection final : public Connection,
   bool has_its_turn(StreamId stream, Exchange& exchange);
   Responder await_answer(StreamId stream, Exchange& exchange);
   void refuse(StreamId stream, Exchange& exchange, Parser::Fault fault, ByteView headers = {});
-  bool has_room() const;
+  size_t unsent_bytes() const;
+  bool has_room() const { return unsent_bytes() < kMaxUnsent; }
 
   void settle_soon();
   void settle();

@@ -47,7 +47,7 @@ void Http2Request::refuse(uint16_t status, ByteView reason) {
 
 void Http2Request::drop() {
   dropped_ = true;
-  for (Bytes* part : {&target_, &headers_, &cookies_, &body_}) Bytes().swap(*part);
+  for (Bytes* part : {&method_, &target_, &headers_, &cookies_, &body_}) Bytes().swap(*part);
 }
 
 }  // namespace tercet::http

@@ -32,7 +32,7 @@ class Http2Request {
   size_t expected_size() const { return head_size_ + std::max(body_.size(), stated_length_); }
   size_t stated_bytes_to_come() const { return expected_size() - head_size_ - body_.size(); }
   size_t buffered() const {
-    return target_.size() + headers_.size() + cookies_.size() + body_.size();
+    return method_.size() + target_.size() + headers_.size() + cookies_.size() + body_.size();
   }
 
  private:

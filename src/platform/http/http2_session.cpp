@@ -1,8 +1,10 @@
 #include "platform/http/http2_session.h"
 
+#include <malloc.h>
 #include <nghttp2/nghttp2.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <vector>
 
 #include "common/base/check.h"
@@ -12,6 +14,8 @@ namespace {
 
 // Streams are held back one by one, so the connection's window need only not be in the way.
 constexpr int32_t kWideWindow = 16 << 20;
+// For the tables of fields and of streams, which grow with use and do not shrink.
+constexpr size_t kTableBytes = 32 << 10;
 
 ByteView view(const uint8_t* bytes, size_t size) {
   return {reinterpret_cast<const char*>(bytes), size};
@@ -142,6 +146,33 @@ struct Http2Session::Callbacks {
   }
 };
 
+// The C library's, with a count of the bytes in use.
+struct Http2Session::Heap {
+  static size_t& count(void* user) { return *static_cast<size_t*>(user); }
+
+  static void* counted(void* block, void* user) {
+    TERCET_CHECK(block);
+    count(user) += malloc_usable_size(block);
+    return block;
+  }
+
+  static void* allocate(size_t size, void* user) { return counted(std::malloc(size), user); }
+
+  static void* allocate_zeros(size_t items, size_t size, void* user) {
+    return counted(std::calloc(items, size), user);
+  }
+
+  static void* resize(void* block, size_t size, void* user) {
+    count(user) -= malloc_usable_size(block);
+    return counted(std::realloc(block, std::max<size_t>(size, 1)), user);
+  }
+
+  static void release(void* block, void* user) {
+    count(user) -= malloc_usable_size(block);
+    std::free(block);
+  }
+};
+
 void Http2Session::Delete::operator()(nghttp2_session* session) const {
   nghttp2_session_del(session);
 }
@@ -158,8 +189,9 @@ Http2Session::Http2Session(Side side, Events& events, size_t most_streams, size_
     nghttp2_option_set_max_deflate_dynamic_table_size(option, 0);
   }
   nghttp2_session* session = nullptr;
-  const auto make = serves ? nghttp2_session_server_new2 : nghttp2_session_client_new2;
-  TERCET_CHECK(make(&session, Callbacks::table(), this, option) == 0);
+  const auto make = serves ? nghttp2_session_server_new3 : nghttp2_session_client_new3;
+  nghttp2_mem heap{&heap_bytes_, Heap::allocate, Heap::release, Heap::allocate_zeros, Heap::resize};
+  TERCET_CHECK(make(&session, Callbacks::table(), this, option, &heap) == 0);
   nghttp2_option_del(option);
   session_.reset(session);
 
@@ -172,6 +204,7 @@ Http2Session::Http2Session(Side side, Events& events, size_t most_streams, size_
   }
   nghttp2_submit_settings(session, NGHTTP2_FLAG_NONE, settings.data(), settings.size());
   nghttp2_session_set_local_window_size(session, NGHTTP2_FLAG_NONE, 0, kWideWindow);
+  quiet_heap_bytes_ = heap_bytes_ + kTableBytes;
 }
 
 bool Http2Session::receive(ByteView bytes) {

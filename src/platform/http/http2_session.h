@@ -1,6 +1,7 @@
 // nghttp2's state for one connection, at either end, with no I/O and none of its C interface.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <initializer_list>
 #include <memory>
@@ -67,6 +68,9 @@ class Http2Session {
   // Both ends have said all that they will.
   bool is_over() const;
   bool has_output() const;
+  // What nghttp2 holds beyond the needs of a quiet connection: open streams, a field that has come
+  // in part, and frames that are not sent yet, even those of a stream that has been reset.
+  size_t buffered() const { return heap_bytes_ - std::min(heap_bytes_, quiet_heap_bytes_); }
 
   // `headers` are lines, as everywhere. A request gets 0 if no more streams can be opened.
   StreamId send_request(std::initializer_list<Header> first, ByteView headers, bool has_body);
@@ -86,12 +90,15 @@ class Http2Session {
 
  private:
   struct Callbacks;
+  struct Heap;
   struct Delete {
     void operator()(nghttp2_session* session) const;
   };
 
   const Side side_;
   Events& events_;
+  size_t heap_bytes_ = 0;
+  size_t quiet_heap_bytes_ = 0;
   std::unique_ptr<nghttp2_session, Delete> session_;
   bool broken_ = false;
 };

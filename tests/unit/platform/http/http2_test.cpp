@@ -1,6 +1,7 @@
 #include <deque>
 
 #include "platform/http/client.h"
+#include "platform/http/connection.h"
 #include "platform/http/frame_allowance.h"
 #include "platform/http/server.h"
 #include "support/http2_frames.h"
@@ -37,6 +38,8 @@ class Http2Test : public test::LoopTest {
           if (request.target == "/later") return unanswered.push_back(responder);
           if (request.target == "/big")
             return responder.send({.status = 200, .body = Bytes(1 << 20, 'x')});
+          if (request.target == "/wide")
+            return responder.send({200, "X-Wide: " + Bytes(kMaxHeaders / 2, '~') + "\r\n"});
           responder.send({200, "X-Kept: 1\r\n",
                           fmt::format("<{} {}|{}|{}>", request.method, request.target,
                                       request.headers, request.body)});
@@ -258,6 +261,35 @@ TEST_F(Http2Test, AClientThatTakesNoRepliesHasNoMoreRequestsHandled) {
   EXPECT_EQ(arrivals.size(), 1u);
   peer.stream->write(cancel(1));
   await_frame(peer, Frame::kHeaders, 3);
+}
+
+// Its resets end the streams, but nghttp2 keeps each head until its turn to be sent.
+TEST_F(Http2Test, RepliesHeadsDoNotPileUpForAClientThatResetsAndNeverReads) {
+  serve();
+  RawPeer& peer = raw({});
+  peer.stream->set_reading(false);
+  constexpr uint32_t kTries = 4000;
+  uint32_t stream = 1;
+  for (; stream < 2 * kTries && arrivals.size() == stream / 2; stream += 2) {
+    peer.stream->write((stream > 1 ? cancel(stream - 2) : "") + get(stream, "/wide"));
+    ASSERT_TRUE(eventually([&] {
+      return arrivals.size() > stream / 2 ||
+             server->counters().buffered_bytes >= Connection::kMaxUnsent;
+    }));
+  }
+  EXPECT_LT(arrivals.size(), kTries);
+}
+
+TEST_F(Http2Test, WhateverAnUnfinishedRequestHoldsCountsAsBuffered) {
+  serve();
+  const Bytes method(4000, 'M');
+  Bytes requests;
+  for (uint32_t stream = 1; stream < 200; stream += 2) {
+    requests +=
+        Frame{Frame::kHeaders, Frame::kEndHeaders, stream, pack_request(method, "/")}.print();
+  }
+  raw(requests);
+  EXPECT_TRUE(eventually([&] { return server->counters().buffered_bytes > 100 * method.size(); }));
 }
 
 TEST_F(Http2Test, DrainingAnswersWhatWasTakenAndRefusesTheRest) {
