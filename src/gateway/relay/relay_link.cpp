@@ -30,8 +30,13 @@ bool RelayLink::is_usable() const {
   return was_heard_ && !peer_is_leaving_ && loop_.now() - heard_at_ < kDoubt;
 }
 
-bool RelayLink::is_full() const {
-  return unsent_.size() + bytes_to_slice_ + link_->backlog() > kMaxWaitingBytes;
+bool RelayLink::has_room(GuestId guest, size_t size) const {
+  const size_t ahead = must_slice(guest, size) ? bytes_to_slice_ : 0;
+  return unsent_.size() + link_->backlog() + ahead <= kMaxWaitingBytes;
+}
+
+bool RelayLink::must_slice(GuestId guest, size_t size) const {
+  return size > kLargestUnsliced || to_slice_.contains(guest);
 }
 
 RealTime RelayLink::allow_for(GuestId guest, size_t size, RealTime ready) {
@@ -47,7 +52,7 @@ void RelayLink::send(GuestId guest, const RelayMessage& message) {
   const size_t start = unsent_.size();
   encode_to(unsent_, message);
   const size_t size = unsent_.size() - start;
-  if (size <= kLargestUnsliced && !to_slice_.contains(guest)) return flush_soon();
+  if (!must_slice(guest, size)) return flush_soon();
 
   if (to_slice_.empty()) slice_timer_->set(loop_.now());
   to_slice_[guest].messages.push_back(unsent_.substr(start));

@@ -34,7 +34,8 @@ class RelayLink {
 
   // The peer has been heard lately, and takes requests.
   bool is_usable() const;
-  bool is_full() const;
+  // For a message of about this size. Others' large messages keep no small one out.
+  bool has_room(GuestId guest, size_t size) const;
   Duration lag() const { return clock_.lag(); }
 
   // When a message of this size, which was ready at `ready`, is due at the other end. That depends
@@ -50,6 +51,7 @@ class RelayLink {
     size_t sent = 0;  // Of the first.
   };
 
+  bool must_slice(GuestId guest, size_t size) const;
   void flush_soon();
   void flush();
   void send_slices();

@@ -44,17 +44,14 @@ void RelayListener::answer(uint64_t caller, GuestId guest, uint64_t number, cons
   const auto found = callers_.find(caller);
   if (found == callers_.end()) return;
   RelayLink& link = *found->second.link;
-  if (answer.verdict == Verdict::kReplied && link.is_full()) {
+  const size_t size = answer.reply.response.headers.size() + answer.reply.response.body.size();
+  if (answer.verdict == Verdict::kReplied && !link.has_room(guest, size)) {
     return link.send(
         guest, PassedAnswer{.number = number, .reason = "too many replies were waiting to leave"});
   }
   PassedAnswer passed{number, answer.verdict, answer.reply, answer.reason};
   passed.gateway_url = answer.gateway_url.empty() ? ByteView(url_) : answer.gateway_url;
-  if (answer.leave_at) {
-    const Response& response = answer.reply.response;
-    passed.due =
-        link.allow_for(guest, response.headers.size() + response.body.size(), *answer.leave_at);
-  }
+  if (answer.leave_at) passed.due = link.allow_for(guest, size, *answer.leave_at);
   link.send(guest, passed);
 }
 

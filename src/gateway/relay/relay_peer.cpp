@@ -39,14 +39,16 @@ bool RelayPeer::prepare() {
 }
 
 void RelayPeer::pass_on(PassedRequest request, Respond respond) {
-  if (link_->is_full() || unanswered_of_[request.guest] == kMaxUnansweredOfGuest) {
+  const size_t size = size_of(request.input);
+  if (!link_->has_room(request.guest, size) ||
+      unanswered_of_[request.guest] == kMaxUnansweredOfGuest) {
     return respond({.verdict = Verdict::kUnavailable,
                     .reason = "too many requests are on their way to the guest's gateway"});
   }
   ++counters_.passed_on;
   ++unanswered_of_[request.guest];
   request.number = ++last_number_;
-  request.due = link_->allow_for(request.guest, size_of(request.input), request.due);
+  request.due = link_->allow_for(request.guest, size, request.due);
   unanswered_.emplace(request.number, Unanswered{request.guest, std::move(respond)});
   link_->send(request.guest, request);
 }

@@ -264,6 +264,23 @@ TEST_F(RelayTest, AGuestThatFillsItsQueueIsRefusedAndItsNeighbourIsNot) {
   EXPECT_FALSE(send(large, kNeighbour).verdict);
 }
 
+TEST_F(RelayTest, LargeMessagesThatFillALinkCostANeighbourNoSmallOneEitherWay) {
+  warm_up();
+  const Bytes large(kMaxBody, 'x');
+  constexpr size_t kTooMany = 70;
+  for (size_t sent = 0; sent < kTooMany; ++sent) send();
+  const Heard& last_large = answers.back();
+  const Heard& neighbours = send("pay", kNeighbour);
+  ASSERT_TRUE(gets(b, kTooMany + 1));
+  for (Submitted& request : b.submitted) reply(b, request, request.guest == kShop ? large : "paid");
+  EXPECT_EQ(verdict_of(neighbours), Verdict::kReplied);
+  EXPECT_EQ(verdict_of(last_large), Verdict::kUnknown);
+
+  for (size_t sent = 0; sent < kTooMany; ++sent) send(large);
+  EXPECT_EQ(answers.back().verdict, Verdict::kUnavailable);
+  EXPECT_FALSE(send("pay", kNeighbour).verdict);
+}
+
 TEST_F(RelayTest, AGatewayThatLeavesIsPassedNoMoreAndAnswersWhatItHas) {
   const Heard& heard = send();
   ASSERT_TRUE(gets(b, 1));
