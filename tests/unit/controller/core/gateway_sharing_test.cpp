@@ -161,6 +161,7 @@ TEST_F(Sharing, AGuestThatIsPausedMovesOnlyOnceItServes) {
 
   start_host("h1");
   wait(20s);
+  EXPECT_EQ(moves(), 1u);
   start_host("h4");
   wait(20s);
   EXPECT_EQ(moves(), 1u);

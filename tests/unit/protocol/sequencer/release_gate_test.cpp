@@ -2,9 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
 #include <functional>
 #include <map>
 #include <random>
+#include <ranges>
 
 namespace tercet::protocol {
 namespace {
@@ -54,24 +56,47 @@ BusyGuest::Arrival stalling(VirtualTime from, Duration span) {
   };
 }
 
-TEST(ReleaseGate, ReleasesAtTheDeadlineHoweverEarlyTheCopiesAre) {
-  for (const Duration delay : {1ms, 4ms, 10ms}) {
-    BusyGuest guest({.tick = 5ms});
+// The gate counts whole ticks. What the deadline has beyond those is left to its caller.
+struct Grid {
+  Duration tick;
+  std::array<Duration, 4> on_rung;
+  std::map<Duration, Duration> wait_after_stall;
+};
+const Grid kTickDividesDeadline{
+    5ms,
+    {10ms, 20ms, 40ms, 80ms},
+    {{11ms, 20ms}, {20ms, 20ms}, {21ms, 40ms}, {300ms, 320ms}, {321ms, 640ms}, {1900ms, 1920ms}}};
+const Grid kDefaultTick{
+    Timing{}.tick,
+    {8ms, 24ms, 40ms, 80ms},
+    {{9ms, 16ms}, {16ms, 16ms}, {17ms, 32ms}, {300ms, 512ms}, {513ms, 832ms}, {1900ms, 2112ms}}};
+
+class ReleaseGateOn : public testing::TestWithParam<const Grid*> {
+ protected:
+  const Grid& grid = *GetParam();
+};
+INSTANTIATE_TEST_SUITE_P(EitherTick, ReleaseGateOn,
+                         testing::Values(&kTickDividesDeadline, &kDefaultTick),
+                         [](const auto& each) {
+                           return std::to_string(each.param->tick / 1ms) + "ms";
+                         });
+
+TEST_P(ReleaseGateOn, ReleasesAtTheDeadlineHoweverEarlyTheCopiesAre) {
+  for (const Duration delay : std::array<Duration, 3>{1ms, 4ms, grid.on_rung[0]}) {
+    BusyGuest guest({.tick = grid.tick});
     guest.run_for(1s, after(delay));
-    for (const auto& [step, wait] : guest.waits) ASSERT_EQ(wait, 10ms);
+    for (const auto& [step, wait] : guest.waits) ASSERT_EQ(wait, grid.on_rung[0]);
     EXPECT_EQ(guest.budget.slips(), 0u);
   }
 }
 
-TEST(ReleaseGate, MakesALateStepWaitForTheNextRung) {
-  const std::map<Duration, Duration> waits = {{11ms, 20ms},   {20ms, 20ms},   {21ms, 40ms},
-                                              {300ms, 320ms}, {321ms, 640ms}, {1900ms, 1920ms}};
-  for (const auto& [stall, wait] : waits) {
-    BusyGuest guest({.tick = 5ms});
+TEST_P(ReleaseGateOn, MakesALateStepWaitForTheNextRung) {
+  for (const auto& [stall, wait] : grid.wait_after_stall) {
+    BusyGuest guest({.tick = grid.tick});
     guest.run_for(4s, stalling(at(1s), stall));
     EXPECT_EQ(guest.waits.at(at(1s)), wait);
     EXPECT_EQ(guest.budget.slips(), 1u) << "one stall is one slip";
-    EXPECT_EQ(guest.waits.at(at(1s + wait)), 10ms) << "and then it is back at once";
+    EXPECT_EQ(guest.waits.at(at(1s + wait)), grid.on_rung[0]) << "and then it is back at once";
   }
 }
 
@@ -103,19 +128,19 @@ TEST(ReleaseGate, ChargesNothingForAGatewayThatIsLateWhenAllIsIn) {
   EXPECT_EQ(budget.slips(), 0u);
 }
 
-TEST(ReleaseGate, SettlesOnTheRungThatSlowHostsCanMeetAndThenSlipsOnlyByTheTimetable) {
-  const Timing timing{.tick = 5ms, .slip_burst = 10};
+TEST_P(ReleaseGateOn, SettlesOnTheRungThatSlowHostsCanMeetAndThenSlipsOnlyByTheTimetable) {
+  const Timing timing{.tick = grid.tick, .slip_burst = 10};
   BusyGuest guest(timing);
   guest.run_for(10min, after(35ms));
-  EXPECT_EQ(guest.last_wait(), 40ms);
+  EXPECT_EQ(guest.last_wait(), grid.on_rung[2]);
   EXPECT_LE(guest.budget.slips(), 10 + 2 + 10min / timing.slip_refill);
 }
 
-TEST(ReleaseGate, LengthensTheDeadlineForHiccupsBeforeTheyHaveSpentTheBudget) {
-  const Timing timing{.tick = 5ms};
+TEST_P(ReleaseGateOn, LengthensTheDeadlineForHiccupsBeforeTheyHaveSpentTheBudget) {
+  const Timing timing{.tick = grid.tick};
   BusyGuest guest(timing);
   for (int second = 0; second < 1200; ++second) guest.run_for(1s, stalling(guest.now, 35ms));
-  EXPECT_EQ(guest.last_wait(), 40ms);
+  EXPECT_EQ(guest.last_wait(), grid.on_rung[2]);
   EXPECT_GT(slips_left(timing, guest.budget.paid_at() - guest.now), timing.slip_burst * 7 / 8);
   EXPECT_EQ(guest.budget.overdraft(guest.now), 0u);
 }
@@ -155,30 +180,30 @@ TEST(ReleaseGate, LetsOneHostsOverrunChangeNothingWithoutASlip) {
   EXPECT_EQ(guest.budget.speed_halvings(guest.now), 0u);
 }
 
-TEST(ReleaseGate, KeepsTheDeadlineThroughOutagesWhileTheBudgetLasts) {
-  BusyGuest guest({.tick = 5ms});
+TEST_P(ReleaseGateOn, KeepsTheDeadlineThroughOutagesWhileTheBudgetLasts) {
+  BusyGuest guest({.tick = grid.tick});
   for (int outage = 0; outage < 400; ++outage) guest.run_for(1s, stalling(guest.now, 300ms));
-  EXPECT_EQ(guest.last_wait(), 10ms);
+  EXPECT_EQ(guest.last_wait(), grid.on_rung[0]);
 }
 
-TEST(ReleaseGate, ComesDownOneRungInEachRefill) {
-  const Timing timing{.tick = 5ms, .slip_burst = 0};
+TEST_P(ReleaseGateOn, ComesDownOneRungInEachRefill) {
+  const Timing timing{.tick = grid.tick, .slip_burst = 0};
   BusyGuest guest(timing);
   for (int slip = 0; slip < 3; ++slip) guest.budget.charge(guest.now);
-  for (const Duration wait : {80ms, 40ms, 20ms, 10ms}) {
+  for (const Duration wait : std::views::reverse(grid.on_rung)) {
     guest.run_for(timing.slip_refill, after(1ms));
     EXPECT_EQ(guest.last_wait(), wait);
   }
 }
 
-TEST(ReleaseGate, ReleasesNothingOnTheTopRung) {
-  const Timing timing{.tick = 5ms, .slip_burst = 0, .slip_refill = 1s};
+TEST_P(ReleaseGateOn, ReleasesNothingOnTheTopRung) {
+  const Timing timing{.tick = grid.tick, .slip_burst = 0, .slip_refill = 1s};
   BusyGuest guest(timing);
   for (int slip = 0; slip < 100; ++slip) guest.budget.charge(guest.now);
   guest.run_for(1s, after(1ms));
   EXPECT_TRUE(guest.waits.empty());
   guest.run_for(top_rung(timing) * timing.slip_refill, after(1ms));
-  EXPECT_EQ(guest.last_wait(), 10ms);
+  EXPECT_EQ(guest.last_wait(), grid.on_rung[0]);
 }
 
 TEST(ReleaseGate, KeepsAnyAttackerWithinTheBudget) {
