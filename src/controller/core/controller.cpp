@@ -117,7 +117,12 @@ Outcome<GuestStatus> Controller::guest_status(const std::string& name) const {
 }
 
 void Controller::deploy(Deployment deployment, Done<GuestStatus> done) {
-  if (takes_command(done)) leader_->commands().deploy(std::move(deployment), std::move(done));
+  if (!takes_command(done)) return;
+  if (leader_->rebuilder().is_under_way()) {
+    return done(refuse(Refusal::Kind::kNotYet,
+                       "the cluster is being rebuilt: try again once `tercet rebuild` has ended"));
+  }
+  leader_->commands().deploy(std::move(deployment), std::move(done));
 }
 
 void Controller::upgrade(UpgradeOrder order, Done<GuestStatus> done) {

@@ -25,6 +25,7 @@ Rebuilder::Rebuilder(const Context& context, const Parts& parts)
     : context_(context), parts_(parts), retriever_(context, parts.detector, parts.modules) {
   if (parts.mirror.get(keys::kRebuilding).value) {
     open_until_ = context.loop.now() + timings::kRebuildOpen;
+    under_way_until_ = context.loop.now() + timings::kRebuildGap;
   }
 }
 
@@ -102,7 +103,12 @@ void Rebuilder::conclude(Round round) {
     verdict = {guest, spec.name, spec.tenant, Verdict::kPending, revival->forced, revival->seats};
     revivals.emplace(guest, *revival);
   }
-  if (may_write) retriever_.forget_failures();
+  if (may_write) {
+    retriever_.forget_failures();
+    under_way_until_ = RealTime::min();
+  } else {
+    expect_another_round(report);
+  }
   for (RebuildVerdict& verdict : report.guests) {
     if (!may_write || verdict.kind != Verdict::kPending) continue;
     const Result<> revived = revive(round, revivals.at(verdict.guest));
@@ -112,6 +118,13 @@ void Rebuilder::conclude(Round round) {
   parts_.chain.when_committed([done = std::move(round.done), report](const Outcome<>& committed) {
     done(committed.map([&] { return report; }));
   });
+}
+
+// An operator may take minutes to read a dry run. That must not hold up a cluster that serves.
+void Rebuilder::expect_another_round(const RebuildReport& report) {
+  const bool has_lost_all = parts_.state.guests().empty() && !report.guests.empty();
+  under_way_until_ =
+      context_.loop.now() + (has_lost_all ? timings::kRebuildOpen : timings::kRebuildGap);
 }
 
 Result<Revival> Rebuilder::judge(const Round& round, GuestId guest) const {

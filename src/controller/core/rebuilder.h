@@ -33,6 +33,9 @@ class Rebuilder {
   }
   void tick();
   void cancel(const Refusal& why);
+  // Meanwhile no guest may start: it could take the name, or two hosts, of one that is to come
+  // back.
+  bool is_under_way() const { return round_ || context_.loop.now() < under_way_until_; }
 
  private:
   struct Round {
@@ -48,6 +51,7 @@ class Rebuilder {
   };
 
   void conclude(Round round);
+  void expect_another_round(const RebuildReport& report);
   Result<Revival> judge(const Round& round, GuestId guest) const;
   Result<> check_fits(const Round& round, const Revival& revival) const;
   Result<bool> has_modules(Round& round, const GuestSpec& spec);
@@ -59,6 +63,7 @@ class Rebuilder {
   ModuleRetriever retriever_;
   std::optional<Round> round_;
   std::optional<RealTime> open_until_;  // While etcd has keys::kRebuilding.
+  RealTime under_way_until_ = RealTime::min();
 };
 
 }  // namespace tercet::controller

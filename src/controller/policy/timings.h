@@ -128,5 +128,7 @@ constexpr Duration kDiskQuestionPatience = 2s;
 // After the last round, hosts may bring their disks for this long: time for an operator to start
 // one that was missed, and no standing leave for a host that is pointed at the wrong etcd.
 constexpr Duration kRebuildOpen = 10min;
+// A command that is still at work begins its next round within this.
+constexpr Duration kRebuildGap = 5s;
 
 }  // namespace tercet::controller::timings

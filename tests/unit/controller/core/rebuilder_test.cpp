@@ -45,6 +45,28 @@ TEST_F(Rebuild, ADryRunChangesNoGuestAndARepeatFindsNothingToDo) {
   EXPECT_GT(deploy("later")->spec.id, record("shop").spec.id);
 }
 
+TEST_F(Rebuild, NoNewGuestTakesTheHostsOfOneThatIsComingBack) {
+  keep({.id = {7}, .name = "shop"}, kFree);
+  rebuild({.dry_run = true});
+  EXPECT_THAT(deploy("usurper", kFree).error().message, HasSubstr("being rebuilt"));
+  EXPECT_EQ(rebuild().at(0).kind, Verdict::kRebuilt);
+  EXPECT_TRUE(deploy("later"));
+}
+
+TEST_F(Rebuild, ADryRunHoldsUpNewGuestsForLongOnlyIfEtcdListsNone) {
+  keep({.id = {7}, .name = "shop"}, kFree);
+  rebuild({.dry_run = true});
+  wait(timings::kRebuildGap);
+  ASSERT_TRUE(deploy("second", {{"h1"}, {"h4"}, {"h7"}}));
+
+  ASSERT_TRUE(stop("listed") && stop("second"));
+  rebuild({.dry_run = true});
+  wait(timings::kRebuildOpen / 2);
+  EXPECT_FALSE(deploy("third"));
+  wait(timings::kRebuildOpen / 2);
+  EXPECT_TRUE(deploy("third"));
+}
+
 TEST_F(Rebuild, KeepsThePlacementRuleAndSaysHowToMakeRoom) {
   keep({.id = {7}, .name = "shop"}, {{"h1"}, {"h2"}, {"h4"}});
   EXPECT_THAT(rebuild({.forced = {{7}}}).at(0).reason, HasSubstr("`tercet drain h2`"));
