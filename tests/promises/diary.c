@@ -51,13 +51,16 @@ int main(void) {
 
     uint32_t drawn = 0;
     if (tercet_equals(event.target, "/draw") && __wasi_random_get((uint8_t*)&drawn, 4)) abort();
+    __wasi_timestamp_t now;
+    if (__wasi_clock_time_get(__WASI_CLOCKID_MONOTONIC, 1, &now)) abort();
     char reply[200];
     const int size = snprintf(
         reply, sizeof reply,
         "{\"seq\":%u,\"chain\":%u,\"recalled\":%u,\"kept\":%u,\"edition\":%u,\"starts\":%u,"
-        "\"drawn\":%u}",
-        seq, chain, number_at(diary, word % seq), kept, edition, count_of(starts), drawn);
+        "\"drawn\":%u,\"now_ns\":%llu}",
+        seq, chain, number_at(diary, word % seq), kept, edition, count_of(starts), drawn, now);
     tercet_reply(event.id, 200, TERCET_TEXT(""), tercet_text_of(reply, size));
+    if (tercet_equals(event.target, "/fall")) abort();  // Too late to be undone.
   }
   append(saved, kept);
 }

@@ -71,8 +71,9 @@ def _status(record):
 
 @forges("documented-answer")
 def a_running_guest_is_not_found(record):
+    """Before any episode, for some allow it."""
     request = _payment(record)
-    request.exchanges.append(_refusal(request.reply, 404))
+    request.exchanges.append(replace(_refusal(request.reply, 404), sent=0, ended=0))
 
 
 @forges("faulty-refused")
@@ -760,6 +761,21 @@ def a_copy_carries_out_what_its_original_did_later(original):
 def a_copy_repeats_its_originals_random_numbers(original):
     drawn = json.loads(original.requests[-1].reply.body)["drawn"]
     _rewrite(original.copies[0].requests[0].reply, "drawn", lambda _: drawn)
+
+
+@forges("copy-keeps-time", of="original")
+def a_copys_clock_starts_again(original):
+    _rewrite(original.copies[0].requests[0].reply, "now_ns", lambda _: 0)
+
+
+@forges("right-diary")
+def a_guest_that_starts_again_keeps_its_memory(record):
+    _entry(record).path = "/fall"
+
+
+@forges("trace-is-kept")
+def a_stack_trace_is_lost_with_the_gateway(record):
+    _window(record, "traced", _payment(record))["traced"] = False
 
 
 @forges("damaged-backup-refused")

@@ -117,7 +117,7 @@ class Faults:
 
     def operate(self, *arguments):
         result = self.cluster.tercet(*arguments)
-        self.note(*arguments, result.stderr.strip())
+        self.note(*arguments, result.stdout.strip(), result.stderr.strip())
         return result.returncode == 0
 
     def inject(self, node, *options):

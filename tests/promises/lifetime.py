@@ -7,6 +7,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager, nullcontext
 from dataclasses import replace
+from functools import partial
 from time import monotonic
 
 import aimed
@@ -57,8 +58,9 @@ def _upgrade(faults, name, is_faulty=False):
         window["stands"] = _settled(faults, name)["revision"] != before["revision"]
 
 
-def upgrade(how, faults):
-    """Under load, one upgrade follows another until nodes die, so that they do at any step.
+@contextmanager
+def _upgrading(faults):
+    """One upgrade follows another until `struck` is set, so that a fault may come at any step.
 
     The diary's programs are faulty and sound by turns.
     """
@@ -71,21 +73,37 @@ def upgrade(how, faults):
                 return
 
     struck = threading.Event()
-    victims = VICTIMS[how](faults.cluster, faults.guests[faults.random.choice(UPGRADED)])
-    with ThreadPoolExecutor() as pool, \
-            faults.short_pause() if how != "everything" else nullcontext():
+    with ThreadPoolExecutor() as pool:
         upgrades = [pool.submit(upgrade_on, name) for name in UPGRADED]
         faults.linger(0.1, 0.6)
+        yield struck, upgrades
+        for each in upgrades:
+            each.result()
+
+
+def upgrade(how, faults):
+    victims = VICTIMS[how](faults.cluster, faults.guests[faults.random.choice(UPGRADED)])
+    with faults.short_pause() if how != "everything" else nullcontext(), \
+            _upgrading(faults) as (struck, upgrades):
         faults.kill(*victims)
         struck.set()
         if how == "gateway" or (how == "host" and faults.has_spares):  # They end without it.
             wait(upgrades)
         faults.heal()
-        for each in upgrades:
-            each.result()
 
 
-async def _write_on(client, is_done):
+def _strike(how, faults, guest):
+    if victims := VICTIMS[how](faults.cluster, guest):
+        faults.kill(*victims)
+        faults.heal()
+
+
+async def _strike_soon(how, faults, guest, *seconds):
+    await asyncio.sleep(faults.random.uniform(*seconds))
+    await asyncio.to_thread(_strike, how, faults, guest)
+
+
+async def _write_on(client, is_done, share_that_falls=0):
     """Keeps some requests under way at every moment. Returns them all, answered."""
     async def write(request):
         if client.random.random() < 0.3:
@@ -96,10 +114,70 @@ async def _write_on(client, is_done):
     async with asyncio.TaskGroup() as tasks:
         while last:
             last -= is_done()
-            requests.append(client.make(client.uuid7(), "POST", "/", str(len(requests))))
+            path = "/fall" if share_that_falls and client.random.random() < share_that_falls else "/"
+            requests.append(client.make(client.uuid7(), "POST", path, str(len(requests))))
             tasks.create_task(write(requests[-1]))
             await asyncio.sleep(0.004 if len(requests) < 300 else 0.05)
     return requests
+
+
+def _look_for_trace(faults, name):
+    with faults.claim("traced", [name]) as window:
+        window["traced"] = bool(wait_for(
+            lambda: "the guest trapped" in faults.cluster.tercet("logs", name).stdout, 30))
+
+
+def restart_on_crash(how, faults):
+    """A diary often traps just after a reply, and starts again on its files, while nodes die."""
+    async def play():
+        async with aimed.own_guest(faults, "restarting", "diary", "--restart-on-crash") as client:
+            guest, _ = aimed.once_whole(faults, client)
+            await client.insist(client.make("first", "POST", "/fall", "0"))
+            strike = asyncio.create_task(_strike_soon(how, faults, guest, 0.2, 0.6))
+            requests, _ = await asyncio.gather(_write_on(client, strike.done, 0.02), strike)
+            for request in requests[::10]:
+                await client.insist(request)
+            _look_for_trace(faults, guest["name"])
+
+    asyncio.run(play())
+
+
+def revive(how, faults):
+    """A diary that is held outlives some nodes. More die while `upgrade --force` revives it."""
+    def held(name):
+        guest = faults.cluster.manage(f"/v1/guests/{name}")
+        return guest and guest["state"] == "halted" and guest
+
+    def force(name, revision):
+        """The command is repeated only if the status says that it was not carried out."""
+        guest = faults.cluster.manage(f"/v1/guests/{name}")
+        if guest and not guest["upgrading"] and guest["revision"] == revision:
+            faults.operate("upgrade", name, faults.cluster.module("diary"), "--force")
+        return guest and guest["revision"] != revision
+
+    async def play():
+        async with aimed.own_guest(faults, "held", "diary") as client:
+            name = client.guest.name
+            _, port = aimed.once_whole(faults, client)
+            requests = await _write_on(client, lambda: True)
+            requests.append(client.make("last", "POST", "/fall", "0"))
+            await client.pipeline(requests[-1:], port)
+            _strike(how, faults, _await(faults, partial(held, name)))
+            guest = _await(faults, partial(held, name))
+            _look_for_trace(faults, name)
+            await asyncio.gather(
+                asyncio.to_thread(_await, faults, partial(force, name, guest["revision"])),
+                _strike_soon(how, faults, guest, 0, 0.15))
+            _settled(faults, name)
+            await asyncio.gather(_write_on(client, lambda: True), *map(client.insist, requests))
+
+    asyncio.run(play())
+
+
+def backup_under_load(faults):
+    with faults.claim("no_pause", ["large"]):
+        for _ in range(3):
+            _back_up(faults, "large", faults.cluster.folder.parent / "large.backup")
 
 
 def _back_up(faults, name, path):
@@ -140,15 +218,9 @@ def restore(how, faults):
     """A diary is backed up while it is written. Its copy is then asked for every reply again.
 
     The same kind of node dies during the backup, and again as soon as the restore has returned.
+    Or else etcd is lost at that second moment.
     """
-    def strike(guest):
-        if victims := VICTIMS[how](faults.cluster, guest):
-            faults.kill(*victims)
-            faults.heal()
-
-    async def strike_soon(guest):
-        await asyncio.sleep(faults.random.uniform(0.3, 0.4))
-        await asyncio.to_thread(strike, guest)
+    deaths = "quiet" if how == "etcd" else how
 
     async def ask_copy(client, requests):
         await client.insist(client.make("first", "POST", "/draw", "0"))
@@ -164,11 +236,13 @@ def restore(how, faults):
             path = faults.cluster.folder.parent / f"{guest['name']}.backup"
             backup = asyncio.create_task(asyncio.to_thread(_back_up, faults, guest["name"], path))
             requests, *_ = await asyncio.gather(_write_on(client, backup.done), backup,
-                                                strike_soon(guest))
+                                                _strike_soon(deaths, faults, guest, 0.3, 0.4))
             await client.insist(client.make("draw", "POST", "/draw", "0"))
             _restore_damaged(faults, path)
             with _copy_of(faults, client.guest, path) as copy:
-                strike(_settled(faults, copy.guest.name))
+                if how == "etcd":
+                    etcd_lost("alone", faults)
+                _strike(deaths, faults, _settled(faults, copy.guest.name))
                 await ask_copy(copy, requests)
 
     asyncio.run(play())
@@ -195,3 +269,9 @@ def etcd_lost(how, faults):
             window["seats"] = len(lost) // 2
             faults.operate("rebuild", "--dir", faults.cluster.folder, *lost)
         faults.heal()
+
+
+def etcd_lost_in_an_upgrade(faults):
+    with _upgrading(faults) as (struck, _):
+        struck.set()
+        etcd_lost("alone", faults)

@@ -84,7 +84,7 @@ def probes_take_each_input_once(record):
 
 
 def clocks_go_forward(record):
-    for guest in record.running("probe"):
+    for guest in record.running("probe", "diary"):
         for (_, _, earlier), (_, _, later) in pairwise(guest.deliveries()):
             if json.loads(later.body)["now_ns"] < json.loads(earlier.body)["now_ns"]:
                 yield "clock-goes-forward", f"{guest.name}: {earlier.body}, then {later.body}"

@@ -8,13 +8,16 @@ from .windows import label
 
 def _wrong_entry(deliveries):
     """The first reply that does not follow from all those before it, if there is one."""
-    chains = [0]
+    chains, kept = [0], 0
     for seq, (_, request, reply) in enumerate(deliveries, 1):
         word = int(request.body)
         chains.append((chains[-1] * 1000003 + word) % 2**32)
-        wanted = {"seq": seq, "chain": chains[-1], "recalled": chains[1 + word % seq], "kept": seq}
+        kept += 1
+        wanted = {"seq": seq, "chain": chains[-1], "recalled": chains[1 + word % seq], "kept": kept}
         if not wanted.items() <= json.loads(reply.body).items():
             return f"wanted {wanted} for {request}"
+        if request.path == "/fall":
+            kept = 0
     return None
 
 
@@ -50,15 +53,16 @@ def upgrades_happen_at_one_point(record):
         begun = [-inf, *(each["start"] for each in upgrades)]
         # From then on, no request may reach the edition before.
         ended = [each["returned"] if each["said"] == "done" else each["end"] for each in upgrades]
-        latest = 0
+        latest = falls = 0
         for _, request, reply in guest.deliveries():
             fields = json.loads(reply.body)
             if fields["edition"] not in editions:
                 yield "undone-leaves-nothing", f"{guest.name}: {request}"
                 continue
             place = editions.index(fields["edition"])
-            if fields["starts"] != place + 1:
-                yield "upgraded-once", f"{guest.name}: wanted {place + 1} starts: {request}"
+            if fields["starts"] != (starts := 1 + place + falls):
+                yield "upgraded-once", f"{guest.name}: wanted {starts} starts: {request}"
+            falls += request.path == "/fall"
             if place < latest or reply.ended < begun[place] or \
                     request.offered_at > [*ended, inf][place]:
                 yield "upgrade-is-one-point", f"{guest.name}: {request}"
@@ -100,6 +104,15 @@ def copies_go_on_from_one_moment(record):
                 yield "copy-gives-410", f"{copy.name}: {repeat}"
         if json.loads(own[0][2].body)["drawn"] == json.loads(deliveries[-1][2].body)["drawn"]:
             yield "copy-draws-anew", f"{copy.name}: {own[0][1]}"
+        times = [json.loads(reply.body)["now_ns"] for _, _, reply in deliveries[:count] + own]
+        if times != sorted(times):
+            yield "copy-keeps-time", f"{copy.name}: {own[0][1]}"
+
+
+def crashes_leave_a_trace(record):
+    for window in record.windows("traced"):
+        if not window["traced"]:
+            yield "trace-is-kept", f"{window['guests']}, {label(window)}"
 
 
 def damaged_backups_are_refused(record):
@@ -110,4 +123,4 @@ def damaged_backups_are_refused(record):
 
 CHECKS = [files_hold_what_was_answered, crashes_get_500, upgrades_end_as_they_say,
           upgrades_happen_at_one_point, copies_answer, copies_go_on_from_one_moment,
-          damaged_backups_are_refused]
+          crashes_leave_a_trace, damaged_backups_are_refused]
