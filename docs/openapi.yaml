@@ -152,6 +152,7 @@ paths:
     parameters: [$ref: "#/components/parameters/guest"]
     post:
       summary: Make a backup, which then waits for 30 s to be downloaded.
+      description: A tenant may make ten of a guest at once, and then one a minute. Any more get 429.
       operationId: backUpGuest
       tags: [controller]
       security: [operator: [], tenant: []]

@@ -82,6 +82,17 @@ class Backups(ClusterTest):
         self.assertIn("is serving", as_tenant("restore", "own", path).stdout)
         self.assertEqual(self.restore("copy", path)["tenant"], "acme")
 
+    def test_a_tenant_cannot_time_a_host_with_backups_as_often_as_it_likes(self):
+        file, path = self.cluster.folder / "eager.json", self.cluster.folder / "eager.backup"
+        self.cluster.run("token", "eager", "--out", file)
+        self.deploy("own", "probe", "--tenant=eager")
+        for _ in range(20):
+            answer = tercet("backup", "own", path, "--cluster", file, check=False)
+            if answer.returncode != 0:
+                break
+        self.assertRefused(answer, "too many backups of late")
+        self.back_up("own")
+
     def test_a_guest_that_is_held_is_backed_up_and_can_be_mended_after_a_restore(self):
         request("POST", self.deploy("held", "mortal") + "/trap")
         wait_until("it is held", lambda: self.cluster.guest("held")["state"] == "halted")

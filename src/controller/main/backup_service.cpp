@@ -5,6 +5,9 @@ namespace {
 
 using Kind = Refusal::Kind;
 
+constexpr Duration kTenantsInterval = 1min;
+constexpr uint32_t kTenantsBurst = 10;
+
 // How long a backup took tells of a host's load, so a tenant learns only its power of two.
 Duration as_told_to_a_tenant(Duration taken) {
   Duration told = 2s;
@@ -21,6 +24,12 @@ BackupService::BackupService(node::Node& node, const Controller& controller,
       transfers_(transfers),
       nodes_(node.loop(),
              {.tls = node.client_tls(), .connections = 2 * AdmissionQueue::kMaxRunning}) {}
+
+bool BackupService::allows_tenant(GuestId guest) {
+  const RealTime now = node_.loop().now();
+  std::erase_if(allowances_, [&](const auto& entry) { return entry.second.is_full(now); });
+  return allowances_.try_emplace(guest, kTenantsInterval, kTenantsBurst).first->second.take(now);
+}
 
 void BackupService::back_up(const GuestSpec& guest, const AdmissionQueue::Tenant& tenant,
                             Done<api::Parcel> done) {

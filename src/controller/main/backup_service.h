@@ -2,7 +2,9 @@
 #pragma once
 
 #include <list>
+#include <map>
 
+#include "common/base/token_bucket.h"
 #include "controller/main/admission_queue.h"
 #include "controller/main/backup_job.h"
 #include "node/core/transfers.h"
@@ -13,6 +15,9 @@ class BackupService {
  public:
   BackupService(node::Node& node, const Controller& controller, node::Transfers& transfers);
 
+  // Each backup tells a tenant a little of one host, and is no slip. So a tenant may make only a
+  // few of each guest. This counts one, unless it is too many.
+  bool allows_tenant(GuestId guest);
   // The caller has checked that the guest is `tenant`'s, if there is one.
   void back_up(const GuestSpec& guest, const AdmissionQueue::Tenant& tenant,
                Done<api::Parcel> done);
@@ -31,6 +36,7 @@ class BackupService {
   node::Transfers& transfers_;
   http::Client nodes_;
   AdmissionQueue queue_;
+  std::map<GuestId, TokenBucket> allowances_;
   std::list<Running> running_;
 };
 

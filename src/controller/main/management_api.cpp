@@ -194,6 +194,9 @@ void ManagementApi::stop(const node::Exchange& exchange, bool even_if_protected)
 void ManagementApi::back_up(const node::Exchange& exchange) {
   const Outcome<GuestStatus> guest = find_guest(exchange);
   if (!guest) return refuse(exchange, guest.error());
+  if (exchange.tenant && !backups_.allows_tenant(guest->spec.id)) {
+    return exchange.refuse(429, "this guest has had too many backups of late: wait for a minute");
+  }
   backups_.back_up(guest->spec, exchange.tenant,
                    [this, exchange](const Outcome<api::Parcel>& parcel) {
                      parcel ? exchange.reply(*parcel) : refuse(exchange, parcel.error());

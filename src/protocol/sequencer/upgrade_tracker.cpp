@@ -6,9 +6,19 @@
 
 namespace tercet::protocol {
 
+Duration UpgradeTracker::beginning(Duration loading) {
+  constexpr Duration kLongestStep = 4s;
+  constexpr Duration kLongestPatience = 1s;
+  Duration allowed = 250ms;
+  while (allowed < loading) allowed += std::min(allowed, kLongestStep);
+  // So that the third seat too has most likely loaded it, and does not fall behind.
+  return allowed + std::min(allowed, kLongestPatience);
+}
+
 void UpgradeTracker::order(const std::optional<Upgrade>& upgrade) {
   if (upgrade == unlogged_) return;
   unlogged_ = upgrade;
+  ordered_at_.reset();
   due_.reset();
   forget_through(logged_);
 }
@@ -38,14 +48,13 @@ void UpgradeTracker::poll(RealTime now) {
 
 // It waits for the third seat to vote too, for no input is delivered meanwhile.
 void UpgradeTracker::look_at_modules(RealTime now) {
+  if (!ordered_at_) ordered_at_ = now;
   Slots prepared;
   for (const Slot slot : followers_.slots()) {
     prepared[slot] = followers_[slot].prepared() == unlogged_->to.number;
   }
-  const Slots seats = followers_.quorum().seats;
   if (!followers_.all_seats_vote() || !followers_.quorum().met_by(prepared)) return due_.reset();
-  const RealTime by = (prepared & seats) == seats ? now : now + kPatience;
-  due_ = std::min(due_.value_or(by), by);
+  if (!due_) due_ = *ordered_at_ + beginning(now - *ordered_at_);
 }
 
 void UpgradeTracker::look_at_snapshots() {

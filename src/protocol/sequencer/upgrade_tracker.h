@@ -12,8 +12,9 @@ namespace tercet::protocol {
 
 class UpgradeTracker {
  public:
-  // How long two seats that have loaded the module wait for the third.
-  static constexpr Duration kPatience = 1s;
+  // When an upgrade that was ordered at time 0 begins, if two seats had loaded its module after
+  // `loading`. The guest sees that, so it is one of a few times, and the third seat has no say.
+  static Duration beginning(Duration loading);
 
   explicit UpgradeTracker(const ProgressTracker& followers) : followers_(followers) {}
 
@@ -41,6 +42,7 @@ class UpgradeTracker {
 
   const ProgressTracker& followers_;
   std::optional<Upgrade> unlogged_;
+  std::optional<RealTime> ordered_at_;
   std::optional<RealTime> due_;
   uint64_t logged_ = 0;
   // Only two are kept, however many upgrades there are between two snapshots.
