@@ -1,7 +1,8 @@
 // Backups whose checksums are right and whose content is forged.
 //
 // The input is a list of edits to the parts of a real state, which are then compressed again. What
-// is accepted must run, take requests, and start alike twice. It is also tried as a file's body.
+// is accepted must run, take requests, be upgraded, and start alike twice. It is also tried as a
+// file's body.
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "cluster/api/backup_file.h"
@@ -40,6 +41,15 @@ void drive(Replica& replica, std::initializer_list<ByteView> targets, Duration s
     if (output.kind == OutputKind::kReply)
       TERCET_CHECK(batch_of(output.id) == 1 && decode<Reply>(output.payload));
   }
+}
+
+void upgrade(Replica& replica, bool force) {
+  Revision next = revision_of(kSpec);
+  ++next.number;
+  replica.upgrade({next, force}, {});
+  std::vector<Output> outputs;
+  for (int slice = 0; slice < 20 && !replica.run(VirtualTime(10s), 100'000, outputs);) ++slice;
+  replica.snapshot();
 }
 
 std::vector<Bytes> parts_after(ByteView last_target) {
@@ -88,6 +98,7 @@ void fuzz_state(FuzzedDataProvider input) {
     (*replica)->open_outputs();
     hashes.push_back((*replica)->snapshot().hash);
     if ((*replica)->is_settled()) (*replica)->export_state();
+    upgrade(**replica, /*force=*/copy == 0);
   }
   TERCET_CHECK(hashes[0] == hashes[1]);
 }

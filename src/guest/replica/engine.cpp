@@ -234,9 +234,15 @@ Bytes Engine::core_from(ExportedCore exported, KeyTable::State keys) {
   return encode(core);
 }
 
-Result<> Engine::check_import() const {
+Result<> Engine::finish_import() {
   if (is_halted() != (process().phase() == Phase::kHalted)) return fail("it is halted, and is not");
-  return process().check_import();
+  TERCET_TRY(process().check_import());
+  if (is_halted() && process().halt_reason() != kCleanExit) {
+    plain_.log.add(fmt::format("[tercet: before its backup, the guest {}.]\n{}",
+                               plain_.halt->payload.view(), process().stack_trace()),
+                   {});
+  }
+  return {};
 }
 
 // Upgrades.

@@ -63,8 +63,8 @@ class Engine final : private Supervisor::Effects {
   bool is_about_to_crash();
   // What open() takes. `exported` has been checked, and its process imported.
   static Bytes core_from(ExportedCore exported, KeyTable::State keys);
-  // What only an engine that has been opened from that can judge.
-  Result<> check_import() const;
+  // Once it has been opened from that. It refuses what only an engine can judge.
+  Result<> finish_import();
 
  private:
   // A reply that repeats were waiting for. They get it one to a step, as it may be large.

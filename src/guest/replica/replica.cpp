@@ -166,7 +166,7 @@ Result<> Replica::provide(const std::string& module,
   if (parts.engine || missing_module()) return {};
   auto engine = Engine::open(parts.executables, parts.spec, parts.memories, parts.core);
   TERCET_TRY(engine);
-  if (parts.is_imported) TERCET_TRY((*engine)->check_import());
+  if (parts.is_imported) TERCET_TRY((*engine)->finish_import());
   parts.engine = std::move(*engine);
   parts.core = {};
   return {};

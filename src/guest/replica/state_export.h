@@ -12,7 +12,7 @@ namespace tercet::replica {
 std::optional<Bytes> write_export(Engine& engine, const Memories& memories);
 
 // Fills `memories`, which must be new, and returns a core for Engine::open(). `state` may be
-// hostile. What only the module can judge is left to Engine::check_import().
+// hostile. What only the module can judge is left to Engine::finish_import().
 Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memories);
 
 }  // namespace tercet::replica

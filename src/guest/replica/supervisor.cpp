@@ -32,12 +32,22 @@ Result<> Supervisor::open(State state) {
     return fail("the guest's saved state is malformed");
   }
   TERCET_TRY(savepoint_.restore(std::move(state.savepoint)));
-  auto process =
-      open_process(plain_.runs_successor ? revised(spec_, plain_.order->upgrade.to) : spec_,
-                   effects_, state.process);
+  auto process = open_process(spec_of_process(), effects_, state.process);
   TERCET_TRY(process);
   process_ = std::move(*process);
   return {};
+}
+
+// The old program saves with the larger of each limit. Otherwise one that has outgrown its room to
+// save could never be given more.
+GuestSpec Supervisor::spec_of_process() const {
+  if (!plain_.is_trial) return spec_;
+  const Revision& next = plain_.order->upgrade.to;
+  if (plain_.runs_successor) return revised(spec_, next);
+  GuestSpec roomy = spec_;
+  roomy.memory_mib = std::max(spec_.memory_mib, next.memory_mib);
+  roomy.data_mib = std::max(spec_.data_mib, next.data_mib);
+  return roomy;
 }
 
 Result<std::unique_ptr<guest::Process>> Supervisor::open_process(const GuestSpec& spec,
@@ -193,7 +203,9 @@ void Supervisor::begin_upgrade() {
   savepoint_.set(*process_);
   const bool saves = process_->saves() && !plain_.order->upgrade.force;
   plain_.stage = saves ? Stage::kSaving : Stage::kClearing;
-  if (saves) process_->wake({});
+  if (!saves) return;
+  const Result<> reopened = replace_process(spec_of_process(), process_->save());
+  reopened ? process_->wake({}) : abort("the old program cannot save: " + reopened.error().message);
 }
 
 VirtualTime Supervisor::next_step() const {

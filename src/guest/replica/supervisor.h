@@ -127,6 +127,7 @@ class Supervisor {
   bool step(VirtualTime time, VirtualTime horizon, uint64_t limit);
 
  private:
+  GuestSpec spec_of_process() const;
   Result<std::unique_ptr<guest::Process>> open_process(const GuestSpec& spec,
                                                        guest::Outside& outside, ByteView saved);
   Result<> replace_process(const GuestSpec& spec, ByteView saved);

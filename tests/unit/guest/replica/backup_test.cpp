@@ -154,6 +154,13 @@ TEST_F(Backups, OfAHaltedGuestAreHaltedWithTheirKeys) {
   EXPECT_TRUE(copy.ask({.target = "/count", .key = "first"}).replayed);
 }
 
+TEST_F(Backups, OfAHeldGuestShowWhereItCrashed) {
+  original_.ask({"/trap", "after a call"});
+  const Output line = restored().replica().open_outputs().front();
+  EXPECT_EQ(line.kind, OutputKind::kLog);
+  EXPECT_THAT(Bytes(line.payload.view()), testing::ContainsRegex("trapped.*\n  in _start"));
+}
+
 // If this fails, so would every tenant's backups. To allow that, raise the format in
 // backup_file.cpp, say so in the changelog, and run this once with TERCET_REWRITE_BACKUP=1.
 TEST_F(Backups, OfAnEarlierBuildAreStillRestored) {

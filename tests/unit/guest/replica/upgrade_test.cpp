@@ -178,5 +178,33 @@ TEST(Upgrade, KeepsThePaymentsLedger) {
             R"({"seq":2,"balance":999930,"merchant_balance":1000070})");
 }
 
+TEST(Upgrade, GivesTheOldProgramTheRoomToSaveThatTheNewOneIsToHave) {
+  GuestSpec spec = usual_spec({"STATE_MIB=3"});
+  spec.data_mib = 1;
+  Driver driver("payments", spec);
+  driver.ask({"/transfer", R"({"from":0,"to":1,"amount":7})"});
+  EXPECT_THAT(driver.upgrade(spec), HasSubstr("as it saved"));
+
+  spec.data_mib = 4;
+  driver.order_upgrade(spec, driver.now());
+  while (driver.replica().is_upgrading()) {
+    driver.run_for(1ms);
+    driver.restore();
+  }
+  EXPECT_EQ(driver.replica().spec().data_mib, 4);
+  EXPECT_THAT(driver.ask({"/balance/1", "", "", "GET"}).body, HasSubstr("1000007"));
+}
+
+TEST(Upgrade, ThatFailsTakesThatRoomBack) {
+  GuestSpec spec = usual_spec({"SAVE=mess"});
+  spec.memory_mib = 4;
+  spec.data_mib = 1;
+  Driver driver("puppet", spec);
+  driver.ask({"/append/1000000"});
+  EXPECT_THAT(driver.upgrade(usual_spec({"START=trap"})), HasSubstr("as it started"));
+  EXPECT_LT(driver.ask({"/append/100000"}).number(), 0);
+  EXPECT_EQ(driver.ask({"/allocate/8000000"}).number(), 0);
+}
+
 }  // namespace
 }  // namespace tercet::replica
