@@ -43,3 +43,7 @@ burst, so it now grows the table first, as the gateway does. On so busy a machin
 
 A sale that the gateway had too little CPU for also never ended, although the gateway was by then two thirds idle, had no queue, and was being sent next to no requests. The bench counts the wait for one of its own connections
 in a try's timeout. Once that wait was a second, each try expired as it got its connection, and closed it. No gateway can cure that, so the scenarios' clients drop a request for which they have no connection, and count it.
+
+Other scenarios sometimes ended with a p99 of 22 to 44 s on a crowded machine. Their records were not kept, but this cause alone gives such a figure. One guest was offered 5,000 requests/s on 200 connections, with tries of 500 ms, and its three hosts were
+stopped for 2.5 s. The run never recovered: the p99 was 36.9 s, and 74,616 requests were given up. All that while the gateway's queue was under 1 ms, the guest was on rung 0, and another guest there answered in 15 to 43 ms. With 1,024 connections
+the same stall was over in 2 s. So the bench now starts a try's timeout again when it is sent. On 200 connections the backlog is then gone 2.5 s after the stall, with a p99 of 3.3 s and nothing given up. The load average was 70 to 80 in all three runs.

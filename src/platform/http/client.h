@@ -27,8 +27,12 @@ class Client {
     // busy, and then a slow reply holds up those behind it.
     size_t pipeline = 1;
     size_t waiting = 100'000;  // Requests waiting for a connection to an origin. More fail.
-    size_t body = 64 << 20;    // A longer response fails.
-    Duration idle = 30s;       // An unused connection is closed after this long.
+    // Whether a request that has waited for a connection gets its whole timeout again when it is
+    // sent. Otherwise, once the wait is as long as the timeout, every request expires just after it
+    // is sent and closes its connection, and a queue that is fed at a steady rate never drains.
+    bool restarts_timeout = false;
+    size_t body = 64 << 20;  // A longer response fails.
+    Duration idle = 30s;     // An unused connection is closed after this long.
     // By prior knowledge, for send() alone. The server then says how many requests share a
     // connection.
     bool http2 = false;
@@ -57,7 +61,7 @@ class Client {
   ~Client();
 
   // Copies `request`, whose target is a whole URL, and adds Host and Content-Length to it.
-  // Calls `done` exactly once, within `timeout`.
+  // Calls `done` exactly once, within `timeout`, or twice that with `restarts_timeout`.
   void send(const Request& request, Duration timeout, Done done);
 
   // For a response that comes piece by piece, on a connection of its own and with no timeout.

@@ -14,6 +14,7 @@ constexpr size_t kKeptCapacity = 16 << 10;
 struct ConnectionPool::Call {
   Client::Done done;  // Null once it has timed out: its response, if any, is then thrown away.
   bool head_only = false;
+  Duration timeout;
   std::unique_ptr<Timer> deadline;
   Bytes request;                     // While it waits.
   Connection* connection = nullptr;  // Once it is sent.
@@ -129,7 +130,8 @@ void ConnectionPool::send(const Request& request, Duration timeout, Client::Done
     }));
   }
 
-  const auto call = waiting_.insert(waiting_.end(), {std::move(done), request.method == "HEAD"});
+  const auto call =
+      waiting_.insert(waiting_.end(), {std::move(done), request.method == "HEAD", timeout});
   call->deadline = loop_.make_timer([this, call] { time_out(call); });
   call->deadline->set(loop_.now() + timeout);
   Bytes& out = connection ? connection->outbox() : call->request;
@@ -156,7 +158,9 @@ void ConnectionPool::serve_waiting() {
   while (!waiting_.empty()) {
     Connection* connection = find_connection();
     if (!connection) return;
-    connection->outbox().append(Bytes(std::move(waiting_.front().request)));
+    Call& call = waiting_.front();
+    if (options_.restarts_timeout) call.deadline->set(loop_.now() + call.timeout);
+    connection->outbox().append(Bytes(std::move(call.request)));
     connection->take(waiting_, waiting_.begin());
   }
 }

@@ -18,6 +18,11 @@ bool is_problem(const Response& response) {
   return http::find_header(response.headers, "Content-Type") == "application/problem+json";
 }
 
+http::Client::Options patient(http::Client::Options options) {
+  options.restarts_timeout = true;
+  return options;
+}
+
 http::Client::Options unpipelined(http::Client::Options options) {
   options.pipeline = 1;
   return options;
@@ -46,8 +51,8 @@ GuestClient::GuestClient(net::EventLoop& loop, ByteView guest_url, Gateways& gat
       origin_(net::split_url(guest_url).origin),
       prefix_(net::split_url(guest_url).target),
       agenda_(loop),
-      client_(loop, options_.http),
-      one_shot_client_(loop, unpipelined(options_.http)) {}
+      client_(loop, patient(options_.http)),
+      one_shot_client_(loop, unpipelined(patient(options_.http))) {}
 
 void GuestClient::call(std::shared_ptr<const Message> message, Done done) {
   try_once(

@@ -78,6 +78,15 @@ TEST_F(ClientTest, ATimeoutFreesTheConnectionForTheNextRequest) {
   EXPECT_EQ(ask(client, {"POST", url, {}, "next"}), "next");
 }
 
+TEST_F(ClientTest, ARequestThatWaitedForItsConnectionMayBeGivenItsWholeTimeoutAgain) {
+  const std::string url = echo_server() + "/never";
+  Client client(loop, {.connections = 1, .restarts_timeout = true});
+  const RealTime began = loop.now();
+  client.send({"GET", url}, 100ms, [](const auto&) {});
+  EXPECT_THAT(ask(client, {"GET", url}, 200ms), HasSubstr("in time"));
+  EXPECT_GE(loop.now() - began, 300ms);
+}
+
 TEST_F(ClientTest, OnlySoManyRequestsMayWait) {
   const std::string url = echo_server() + "/never";
   Client client(loop, {.connections = 1, .waiting = 1});
