@@ -2,6 +2,7 @@
 
 #include "common/base/codec.h"
 #include "common/base/hash.h"
+#include "common/model/problems.h"
 
 namespace tercet::gateway {
 
@@ -27,9 +28,7 @@ Respond join_retry(Respond original, Respond retry) {
   return [original = std::move(original), retry = std::move(retry)](const Answer& answer) {
     original(answer);
     Answer again = answer;
-    // A replica's own refusal, as of a key that was used for something else, is never a replay.
-    const ByteView headers = answer.reply.response.headers;
-    again.reply.replayed |= headers.find("application/problem+json") == ByteView::npos;
+    again.reply.replayed |= !problem::is_refusal(answer.reply.response);
     retry(again);
   };
 }

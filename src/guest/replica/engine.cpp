@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/base/codec.h"
-#include "guest/replica/problems.h"
+#include "common/model/problems.h"
 
 namespace tercet::replica {
 namespace {

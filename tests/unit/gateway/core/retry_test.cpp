@@ -1,4 +1,6 @@
 // A client tries again while its first try is still owed a reply.
+#include "common/model/problems.h"
+#include "gateway/core/overdue_requests.h"
 #include "stage.h"
 
 namespace tercet::gateway {
@@ -41,6 +43,19 @@ TEST_F(Retries, RequestsWithNoKeyAreNeverJoined) {
   const Heard& second = send("");
   ASSERT_TRUE(is_answered(first, 5s) && is_answered(second, 5s));
   EXPECT_NE(second.body, first.body);
+}
+
+bool is_replayed_to_a_retry(const Response& response) {
+  bool replayed = false;
+  join_retry([](const Answer&) {}, [&](const Answer& answer) { replayed = answer.reply.replayed; })(
+      {.verdict = Verdict::kReplied, .reply = {false, response}});
+  return replayed;
+}
+
+TEST(JoinedRetry, IsMarkedAsAReplayJustWhenTheKeyTableWouldMarkIt) {
+  EXPECT_TRUE(is_replayed_to_a_retry({422, problem::kOtherRequest.headers, "the guest's own"}));
+  EXPECT_TRUE(is_replayed_to_a_retry(problem::kCrashed));
+  EXPECT_FALSE(is_replayed_to_a_retry(problem::kOtherRequest));
 }
 
 }  // namespace

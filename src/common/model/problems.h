@@ -1,9 +1,11 @@
 // The answers that a replica gives in the guest's stead, in the form of platform/http/problem.h.
 #pragma once
 
+#include <algorithm>
+
 #include "common/model/exchange.h"
 
-namespace tercet::replica::problem {
+namespace tercet::problem {
 
 #define TERCET_PROBLEM(status, title, type, detail)                            \
   {                                                                            \
@@ -47,4 +49,12 @@ constexpr Response kHalted = TERCET_PROBLEM(503, "Service Unavailable", "api_err
 
 #undef TERCET_PROBLEM
 
-}  // namespace tercet::replica::problem
+// Whether it is one of those that are not remembered under the request's key, and so never
+// replayed.
+inline bool is_refusal(const Response& response) {
+  static constexpr Response kRefusals[] = {kKeyTooNew,    kTooManyRepeats, kKeyTooOld,
+                                           kOtherRequest, kOtherCaller,    kHalted};
+  return std::ranges::count(kRefusals, response.body, &Response::body) > 0;
+}
+
+}  // namespace tercet::problem
