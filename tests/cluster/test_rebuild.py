@@ -109,6 +109,12 @@ class AtRest(RebuildTest):
         self.cluster.deploy("later", "probe")
         self.assertGreater(self.cluster.guest("later")["id"], self.guest)
 
+    def test_a_restore_that_meets_a_dry_run_waits_for_it(self):
+        backup = self.cluster.folder / "shop.backup"
+        self.cluster.run("backup", "shop", backup)
+        self.cluster.run("rebuild", "--dry-run", "--wait=0")
+        self.cluster.run("restore", "copy", backup)
+
     def test_a_guest_that_was_stopped_behind_two_backs_is_refused(self):
         self.cluster.kill("h1", "h2")
         self.cluster.run("stop", "shop")

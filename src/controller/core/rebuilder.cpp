@@ -25,7 +25,8 @@ Rebuilder::Rebuilder(const Context& context, const Parts& parts)
     : context_(context), parts_(parts), retriever_(context, parts.detector, parts.modules) {
   if (parts.mirror.get(keys::kRebuilding).value) {
     open_until_ = context.loop.now() + timings::kRebuildOpen;
-    under_way_until_ = context.loop.now() + timings::kRebuildGap;
+    const bool has_written = !parts.mirror.under(keys::kGuests).empty();
+    if (!has_written) under_way_until_ = context.loop.now() + timings::kRebuildGap;
   }
 }
 

@@ -223,11 +223,21 @@ void ManagementApi::check_and_deploy(const node::Exchange& exchange,
            node::Exchange{exchange.path, exchange.name, exchange.tenant, {}, exchange.responder}](
           Outcome<Deployment> admitted) {
         admissions_.finish(exchange.tenant);
-        if (admitted || admitted.error().kind != Kind::kNotYet)
-          transfers_.drop(exchange.tenant, exchange.name);
-        if (!admitted) return refuse(exchange, admitted.error());
-        Done<GuestStatus> done = when_deployed(exchange, admitted->spec.name);
-        controller_.deploy(std::move(*admitted), std::move(done));
+        // A restore that is told to try again will need its upload.
+        const auto drop_upload = [this, exchange](const auto& outcome) {
+          if (outcome || outcome.error().kind != Kind::kNotYet)
+            transfers_.drop(exchange.tenant, exchange.name);
+        };
+        if (!admitted) {
+          drop_upload(admitted);
+          return refuse(exchange, admitted.error());
+        }
+        const Done<GuestStatus> answer = when_deployed(exchange, admitted->spec.name);
+        controller_.deploy(std::move(*admitted),
+                           [drop_upload, answer](Outcome<GuestStatus> outcome) {
+                             drop_upload(outcome);
+                             answer(std::move(outcome));
+                           });
       });
 }
 

@@ -67,6 +67,15 @@ TEST_F(Rebuild, ADryRunHoldsUpNewGuestsForLongOnlyIfEtcdListsNone) {
   EXPECT_TRUE(deploy("third"));
 }
 
+TEST_F(Rebuild, ANewLeaderHoldsUpNoGuestOnceItIsOver) {
+  rebuild();
+  const std::string former = leader_id();
+  kill(former);
+  ASSERT_TRUE(eventually([&] { return !leader_id().empty() && leader_id() != former; }));
+  wait(timings::kRebuildGap / 2);
+  EXPECT_TRUE(deploy("later"));
+}
+
 TEST_F(Rebuild, KeepsThePlacementRuleAndSaysHowToMakeRoom) {
   keep({.id = {7}, .name = "shop"}, {{"h1"}, {"h2"}, {"h4"}});
   EXPECT_THAT(rebuild({.forced = {{7}}}).at(0).reason, HasSubstr("`tercet drain h2`"));
