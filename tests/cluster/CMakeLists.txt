@@ -3,6 +3,9 @@ find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
 add_subdirectory(guests)
 
+add_library(calendar_ahead MODULE EXCLUDE_FROM_ALL calendar_ahead.c)
+add_dependencies(tests calendar_ahead)
+
 file(GLOB suites CONFIGURE_DEPENDS test_*.py)
 foreach(suite ${suites})
   cmake_path(GET suite STEM module)

@@ -201,11 +201,8 @@ Bytes EventLoop::random_bytes(size_t count) {
 }
 
 RealTime EventLoop::received_at() const {
-  const std::optional<WallTime> stamp = parts_->poller.receive_stamp;
-  if (!stamp) return now();
-  // The kernel stamps by the calendar, which may have been stepped back since.
-  const Duration age = std::max(0ns, wall_time() - *stamp);
-  return now() - age;
+  const std::optional<RealTime>& stamp = parts_->poller.receive_stamp;
+  return stamp ? *stamp : now();
 }
 
 bool EventLoop::has_read_until(RealTime time) const { return parts_->poller.has_read_until(time); }

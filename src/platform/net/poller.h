@@ -110,7 +110,7 @@ class Poller {
   // Every socket reads into this, so that an idle one has no buffer.
   std::span<char> read_buffer() { return buffer_; }
   // The kernel's, for the bytes that a watcher has read. It lasts until that watcher returns.
-  std::optional<WallTime> receive_stamp;
+  std::optional<RealTime> receive_stamp;
   // While a watcher is being called: its peer has sent all that it will.
   bool peer_has_ended = false;
   // And the last look that did not find it ready. RealTime::max() if that is not known.

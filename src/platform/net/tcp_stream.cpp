@@ -24,6 +24,11 @@ constexpr size_t kUnidentifiedFirstRead = 1024;
 // Nearly the window that a new connection offers.
 constexpr ssize_t kBulkRead = 48 << 10;
 
+// A packet is stamped a little before it can be read,
+constexpr Duration kStampedAhead = 100ms;
+// and a connection may have waited this long to be accepted.
+constexpr Duration kLongestUnaccepted = 10s;
+
 bool must_wait(int error) { return error == EAGAIN || error == EINTR; }
 
 // Dialling leaves the last descriptors for files and event loops, which cannot do without them.
@@ -62,6 +67,7 @@ class TcpStream final : public Stream, private Poller::Watcher {
     socket_ = std::move(socket);
     watch_.emplace(loop_.poller(), socket_.get(), static_cast<Watcher&>(*this), party_);
     connected_ = connected;
+    emptied_at_ = loop_.now() - (connected ? kLongestUnaccepted : 0ns);
     update_watch();
     if (connected) watch_->expect_bytes();
   }
@@ -182,12 +188,15 @@ class TcpStream final : public Stream, private Poller::Watcher {
     std::span<char> buffer = loop_.poller().read_buffer();
     if (party_ == Party::kUnidentified) buffer = buffer.first(unidentified_read_);
     reader_->prefetch();
-    const ssize_t size = receive_stamped(socket_, buffer, loop_.poller().receive_stamp);
+    std::optional<WallTime> stamp;
+    const ssize_t size = receive_stamped(socket_, buffer, stamp);
+    if (stamp) loop_.poller().receive_stamp = in_real_time(*stamp);
     if (size >= kBulkRead) loop_.poller().note_bulk();
     const bool filled = size == std::ssize(buffer);
     if (filled)
       unidentified_read_ = std::min(2 * unidentified_read_, loop_.poller().read_buffer().size());
     if (filled) watch_->expect_bytes();
+    if (!filled) emptied_at_ = loop_.now();
     if (write_error_) watch_->rearm();
     if (size > 0) return reader_->on_bytes({buffer.data(), static_cast<size_t>(size)});
     if (write_error_) return fail_now(error_text(write_error_));
@@ -197,6 +206,14 @@ class TcpStream final : public Stream, private Poller::Watcher {
       return reader_->on_end();
     }
     if (!must_wait(errno)) fail_now(error_text());
+  }
+
+  // The kernel stamps by the calendar, which may have been stepped since. Bytes that seemed days
+  // old would move a guest's clock by as much, and so age its keys.
+  RealTime in_real_time(WallTime stamp) const {
+    const Duration age = std::max(0ns, loop_.wall_time() - stamp);
+    const RealTime now = loop_.now();
+    return now - age >= emptied_at_ - kStampedAhead ? now - age : now;
   }
 
   void fail_now(const std::string& reason) {
@@ -221,6 +238,7 @@ class TcpStream final : public Stream, private Poller::Watcher {
   std::vector<Endpoint> untried_;
 
   size_t unidentified_read_ = kUnidentifiedFirstRead;
+  RealTime emptied_at_;  // Nothing that is unread came before this.
   Bytes unsent_;
   size_t sent_ = 0;  // Of `unsent_`.
   int write_error_ = 0;

@@ -206,7 +206,7 @@ class TlsStream final : public Stream, private Stream::Reader {
       if (had_backlog && backlog() == 0) reader_->on_drained();
       if (alive.expired()) return;
       // A request that came with the handshake's end is dated as any other.
-      std::optional<WallTime>& stamp = loop_.poller().receive_stamp;
+      std::optional<RealTime>& stamp = loop_.poller().receive_stamp;
       stamp = last_stamp_;
       on_bytes(std::exchange(session_->unread, {}) + take_arrived());
       stamp.reset();
@@ -320,7 +320,7 @@ class TlsStream final : public Stream, private Stream::Reader {
   Bytes early_;  // Written during the handshake.
   // What the stream below brought while a step of the handshake ran.
   Bytes arrived_;
-  std::optional<WallTime> last_stamp_;
+  std::optional<RealTime> last_stamp_;
   Task closing_;
   bool stepping_ = false;
   bool begun_ = false;  // The peer has been answered, which is most of the work.
