@@ -176,7 +176,9 @@ void Nemesis::upset_clock(Machine& machine, Duration) {
   FakeLoop& loop = machine.node->process.loop;
   const int sign = random_.percent(50) ? 1 : -1;
   loop.step_wall_clock(sign * random_.spread(1ms, 100s));
-  loop.set_drift(sign * static_cast<int64_t>(random_.below(1000)));
+  const int64_t drift = sign * static_cast<int64_t>(random_.below(1000));
+  loop.set_drift(drift);
+  if (machine.gateway()) simulation_.gateway_drift = std::max(simulation_.gateway_drift, drift);
   if (random_.percent(50)) return;
   gave_cause_to_diverge_ = true;  // It may propose far in the future.
   fleet_.leap(machine, random_.spread(1ms, 10s), simulation_.timing().release);

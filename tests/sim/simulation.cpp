@@ -277,7 +277,8 @@ void Simulation::forgive(GuestId guest) {
 }
 
 void Simulation::audit(std::optional<Duration> max_pause) {
-  const audit::AuditReport report = audit::check(fleet.traces(), {.max_pause = max_pause});
+  const audit::AuditReport report =
+      audit::check(fleet.traces(), {.max_pause = max_pause, .drift = gateway_drift});
   if (narration.tracing()) narration.say("{}", audit::describe(report));
   for (const audit::Finding& finding : report.findings) {
     if (finding.violated > 0) {

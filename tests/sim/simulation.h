@@ -64,6 +64,8 @@ class Simulation {
   Retention retention;
   // Hosts may be left with replicas that etcd does not list, even if their disks were not damaged.
   bool may_keep_replicas = false;
+  // The most by which a gateway's clock has been made to run fast, in parts per million.
+  int64_t gateway_drift = 0;
   // Lets a story strike at the worst moment.
   std::function<void(Machine&, GuestId, const trace::Event&)> on_event;
 

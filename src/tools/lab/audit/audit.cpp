@@ -48,7 +48,7 @@ AuditReport check(std::span<const trace::Trace> traces, const AuditOptions& opti
     report.events += history.events;
     check_decisions(history, timeline, options, tally);
     check_deliveries(history, tally);
-    check_releases(history, timeline, tally);
+    check_releases(history, timeline, options, tally);
     check_divergence(history, tally);
   }
   return report;

@@ -58,6 +58,9 @@ struct AuditOptions {
   // The traces cannot tell whether a host was free to take a replica, so a long pause is a
   // violation only for a caller who knows that one was.
   std::optional<Duration> max_pause;
+  // How much faster a gateway's own clock may run than the one that stamps its trace, in parts per
+  // million. On a real machine the two are slewed alike.
+  int64_t drift = 0;
 };
 
 AuditReport check(std::span<const trace::Trace> traces, const AuditOptions& options = {});

@@ -37,7 +37,8 @@ class Tally {
 void check_decisions(const History& history, const Timeline& timeline, const AuditOptions& options,
                      Tally& tally);
 void check_deliveries(const History& history, Tally& tally);
-void check_releases(const History& history, const Timeline& timeline, Tally& tally);
+void check_releases(const History& history, const Timeline& timeline, const AuditOptions& options,
+                    Tally& tally);
 void check_divergence(const History& history, Tally& tally);
 
 inline std::string name_of(trace::EntryId batch) {

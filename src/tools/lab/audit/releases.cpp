@@ -11,8 +11,8 @@ using namespace trace;
 
 class ReleaseChecker {
  public:
-  ReleaseChecker(const History& history, const Timeline& timeline, Tally& tally)
-      : history_(history), timeline_(timeline), tally_(tally) {}
+  ReleaseChecker(const History& history, const Timeline& timeline, int64_t drift, Tally& tally)
+      : history_(history), timeline_(timeline), drift_(drift), tally_(tally) {}
 
   void check(const GatewayRun& gateway_run) {
     for (const auto& [when, event] : gateway_run.acts) {
@@ -47,6 +47,7 @@ class ReleaseChecker {
     virtual_zero_ =
         std::min(virtual_zero_, now_.time - sealed.after_tick - tick.time_since_epoch());
     sealed_when_[sealed.batch.index] = now_;
+    last_sealed_ = now_.time;
     ++seals_;
   }
 
@@ -146,7 +147,8 @@ class ReleaseChecker {
       // Sealing is stamped a little after it begins, which makes `due` a little late.
       if (seals_ < kSealsToLearnClock) return tally_.unchecked(kPromise, "too few batches yet");
       const VirtualTime step = round_down(output.at, timing.tick);
-      const WallTime due = virtual_zero_ + step.time_since_epoch() + timing.deadline;
+      const Duration gained = (now_.time - last_sealed_) / 1'000'000 * drift_;
+      const WallTime due = virtual_zero_ - gained + step.time_since_epoch() + timing.deadline;
       if (now_.time + tolerance >= due) return tally_.held(kPromise);
       return tally_.violated(kPromise, "{} left {:.1f} ms before its schedule", name_of(output),
                              to_milliseconds(due - now_.time));
@@ -162,11 +164,13 @@ class ReleaseChecker {
 
   const History& history_;
   const Timeline& timeline_;
+  const int64_t drift_;
   Tally& tally_;
   Moment now_;
   const Seated* seated_ = nullptr;
   Epoch epoch_;
   uint64_t seals_ = 0;
+  WallTime last_sealed_;
   std::optional<VirtualTime> first_anchor_;
   WallTime virtual_zero_ = WallTime::max();
   absl::flat_hash_map<Index, Moment> sealed_when_;
@@ -175,9 +179,10 @@ class ReleaseChecker {
 
 }  // namespace
 
-void check_releases(const History& history, const Timeline& timeline, Tally& tally) {
+void check_releases(const History& history, const Timeline& timeline, const AuditOptions& options,
+                    Tally& tally) {
   for (const GatewayRun& gateway_run : history.gateway_runs)
-    ReleaseChecker(history, timeline, tally).check(gateway_run);
+    ReleaseChecker(history, timeline, options.drift, tally).check(gateway_run);
 }
 
 }  // namespace tercet::audit
