@@ -29,6 +29,9 @@ Much of that was the encoding of the cache model for each savepoint, a byte at a
 The pause was first 5 ms for every guest. Under `tercet run` a crash took 0.5 ms of CPU with no files, 2.1 ms with a file of 120 MiB, and 22 ms with 30,000 files, nearly all of it in mounting
 them twice. So the pause now grows with the quota and the number of files, both of which the guest knows already.
 
+A hostile guest can also make its process large to save. With 2 MB of stack a crash took 5.3 ms of CPU in a pause of 5, and with a changed table of 130,000 entries too, 7.4 ms.
+Each byte beyond 32 KiB is now charged, at each savepoint and at each crash. Those two guests' crashes then come 21 ms apart.
+
 ## An upgrade is the same mechanism
 
 Saving, clearing the memory and starting all run under one savepoint. Two memories side by side would spare the copy of the old one. But the files need undoing anyway, and the same memory keeps its page ids:
@@ -38,6 +41,9 @@ The order is a field of an entry, and not an input. A guest that loops for ever 
 
 Undoing takes no virtual time, and is charged afterwards. Otherwise a snapshot could hold half a file system, which cannot be mounted.
 Kept pages are charged only where the guest has stopped by itself. Charging after each slice would have put the host's slicing on the guest's clock.
+
+At first the old program saved under its old limits. A ledger that had outgrown `--data-mib` could then never be upgraded, not even to raise that, except by `--force`, which loses it.
+The old program now saves with the larger of each limit, which placement was counting anyway.
 
 A guest must ask to be told. Programs that were built with the old SDKs take any event that is not a request for a call's result, or the other way round. For the same reason Rust's `Event` has no new variant.
 

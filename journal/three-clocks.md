@@ -34,3 +34,11 @@ a span covers earlier time only once it has begun. What remains is that fresh ke
 
 **A false alarm.** One new unit test got 400 for a fresh key, though no vote had moved anything. The test's stage gave its hosts the guest's spec before it had filled in the time of deployment, so their replicas lived
 in 1970. No test had looked at a replica's calendar there before.
+
+## A fourth way in for the calendar
+
+Later the gateway began to date what it reads by the kernel's stamp, which is a calendar time. If the calendar was stepped forward between stamp and read, a frame seemed older by the whole step.
+A new gateway adds that age to a seat's reading of the guest's clock. So a step of two days moved that clock by two days, every key expired, and a repeated payment was charged twice.
+
+The simulator has no kernel, and the check of the promises shifts the stamps with the calendar, so neither saw it. An old script that steps only the process's calendar failed every time.
+A fixed limit on a stamp's age would have left every smaller step. Instead a stream drops any stamp from before it last emptied its socket, which it knows by the monotonic clock. `test_calendars.py` holds that.

@@ -34,6 +34,8 @@ faults that come every few milliseconds, and one that strands a gateway's last e
 | A guest that was never called has no checkpoint, so its memory has no hash to be compared with. | 9 of 1,500 flipped bits, after a test from outside had shown it | Any running brings a checkpoint. |
 | A host's fetch of a module fails, and is given up because the guest has left. The host still believes that it is fetching, and never loads that module again. | 1 of 60,000 | Every request fetches. |
 | After an outage of etcd, a restarted host sits out up to 16 s of its back-off. | seeds 2817 and 32936 | See [a fleet on one machine](a-fleet-on-one-machine.md). |
+| A host that is cut off from etcd finds an upgrade in its log. Its first read of the module fails, and is given up because etcd has not told it of that module. The replica waits for good, and with no spare host so does the guest. | 1 of 100,000 | A fetch lasts as long as whoever asked for it. The story `upgrades-unheard` aims at this. |
+| Two hosts are 40 ms away during a pause of 11 s. Each of 600 batches gets a late median, and all are charged when the pause ends. No rung could rise meanwhile to stop them, so the guest is suspended for an hour. | 1 of 100,000 | The guest is given no time in such a pause, and now cannot tell when in it an input came. So those are no slips. One slip for the whole pause would have been simpler, but a guest could still have read the medians from its timeouts and its backlog. |
 
 ### Empty is not the same as lost
 
@@ -56,6 +58,8 @@ Each of these failed a correct run. Each check was replaced, not dropped.
   against the replica (1 of 40,000). Deliveries now name the epoch of their decision.
 - It rounded the schedule of `--timing paper` to a tick, and inferred a gateway's schedule across a leap of its clock,
   and across a new epoch on the same gateway.
+- It learnt a gateway's clock from when that sealed, and a starved gateway sealed 20 times over 2 ms late (1 of 100,000). The trace now says how late.
+- It took a gateway's clock for true through 4 s without a batch, while the nemesis ran that clock 0.09% fast. It now allows for just the drift that was given.
 - A rotten bit destroys data when the log is next opened, not when it flips.
 - The placement check counted forgotten seats, and demanded three machines of a cluster that had two.
 - One story gave a guest of 2 million instructions a second 17 s of work, and demanded replies in 20 s.
