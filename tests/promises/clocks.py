@@ -31,6 +31,20 @@ def one_wrong_calendar(how, faults):
     faults.step_calendars([machine], 0)
 
 
+def calendar_stepped_in_a_pause(faults):
+    """What waits in a machine's sockets meanwhile bears stamps that now seem days old, or to come."""
+    gateway = faults.guests["busy"]["gateway"]
+    machine = faults.nodes[gateway]["machine"]
+    nodes = [name for name, node in faults.nodes.items() if node["machine"] == machine]
+    with faults.short_pause():
+        for days in (faults.random.randint(2, 400), 0):
+            faults.pause(*nodes)
+            faults.linger(0.05)
+            faults.step_calendars([machine], days * DAY)
+            faults.resume(*nodes)
+            faults.linger(2)
+
+
 def all_calendars_wrong(faults):
     """They outvote the truth, through a blackout too. Fresh UUIDv7s may be refused meanwhile."""
     with faults.claim("calendar_is_wrong"):

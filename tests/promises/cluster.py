@@ -64,7 +64,7 @@ class Cluster:
             raise RuntimeError(f"Run: cmake --build {self.build} --target promises_calendar")
         self._calendars.mkdir()
         for machine in MACHINES:
-            (self._calendars / machine).write_bytes(struct.pack("q", 0))
+            (self._calendars / machine).write_bytes(struct.pack("qqq", 0, 0, 0))
         self.tercet("up", "--dir", self.folder, "--detach", "--port", 0, "--hosts", len(HOSTS),
                     "--gateways", len(self.gateways), "--controllers", len(self.controllers),
                     "--etcd-members", len(ETCD), "--machines", len(MACHINES),
@@ -120,7 +120,9 @@ class Cluster:
 
     def set_calendar_error(self, machine, seconds):
         with open(self._calendars / machine, "r+b") as file:  # In place, for nodes have it mapped.
-            file.write(struct.pack("q", seconds))
+            *_, before = struct.unpack("qqq", file.read())
+            file.seek(0)
+            file.write(struct.pack("qqq", before, time.time_ns(), seconds))
 
     def disk(self, host):
         return self.folder / "hosts" / host

@@ -381,6 +381,7 @@ AS_STARTED = {
         planned_handover, slow_syncs, right_after_a_kill, aimed.overload, storm,
         door.retries_join, door.too_many_streams, lifetime.backup_under_load,
         lifetime.etcd_lost_in_an_upgrade,
+        clocks.calendar_stepped_in_a_pause,
         clocks.all_calendars_wrong, clocks.ladder, tenants.hostile_modules,
         tenants.slow_tenant, tenants.nearly_full, tenants.slow_learner, tenants.halted_guest)},
 }
