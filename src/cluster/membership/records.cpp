@@ -8,7 +8,7 @@
 namespace tercet::cluster {
 namespace {
 
-constexpr uint32_t kFormat = 3;
+constexpr uint32_t kFormat = 4;
 constexpr size_t kMaxName = 63;
 
 struct Stamp {

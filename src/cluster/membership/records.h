@@ -87,9 +87,11 @@ struct GuestRecord {
   bool suspended = false;
   UpgradeOutcome upgraded;  // The last that has ended.
   std::string upgrade_id;   // What its caller named the last that was ordered.
+  // Of the last few that took over. A caller may repeat its order after another's has come.
+  std::vector<uint64_t> upgrade_nonces;
 
   TERCET_FIELDS(spec, assignment, rebuilds, rebuilds_before_epoch, chosen_gateway, chosen_hosts,
-                epoch_nonce, lineage, suspended, upgraded, upgrade_id)
+                epoch_nonce, lineage, suspended, upgraded, upgrade_id, upgrade_nonces)
 };
 
 // Of one guest on one host: one or the other. They share a key, so each replaces the other.

@@ -14,12 +14,19 @@ using Kind = Refusal::Kind;
 
 constexpr ptrdiff_t kMaxCallersOfGuest = 4;
 constexpr size_t kMaxRetiredModules = 64;
+constexpr size_t kNoncesKept = 16;
 // The most that one deployment's record can take: see spec_check.cpp.
 constexpr size_t kMaxRecordSize = 144 << 10;
 
 void retire(GuestSpec& spec, const std::string& module, uint64_t by_upgrade) {
   std::erase_if(spec.retired, [&](const RetiredModule& old) { return old.module == module; });
   spec.retired.push_back({module, by_upgrade});
+}
+
+uint64_t nonce_of(const UpgradeOrder& order) { return checksum(order.id); }
+
+bool has_taken_over(const UpgradeOrder& order, const GuestRecord& record) {
+  return std::ranges::count(record.upgrade_nonces, nonce_of(order)) != 0;
 }
 
 tl::unexpected<Refusal> was_stopped(const UpgradeOrder& order) {
@@ -67,7 +74,7 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
   // A copy of etcd may be older than the guest's log.
   const uint64_t reported = guest->report ? guest->report->upgrade.number : 0;
   spec.upgrade->to.number = std::max({record.upgraded.number, spec.revision, reported}) + 1;
-  spec.upgrade->nonce = checksum(order.id);
+  spec.upgrade->nonce = nonce_of(order);
   if (!spec.first_revision) spec.first_revision = revision_of(spec);
   record.upgrade_id = order.id;
 
@@ -104,7 +111,9 @@ Outcome<> Upgrader::check_room(const Guest& guest, const GuestSpec& next) const 
 
 void Upgrader::place_order(Place caller) {
   const Guest* guest = state_.find(caller->order.from.id);
-  if (!guest || guest->record.upgrade_id != caller->order.id) {
+  const bool is_known = guest && (guest->record.upgrade_id == caller->order.id ||
+                                  has_taken_over(caller->order, guest->record));
+  if (!is_known) {
     const Outcome<GuestRecord> record = check(caller->order);
     if (!record) return finish(caller, tl::unexpected(record.error()));
     context_.log(
@@ -141,6 +150,9 @@ void Upgrader::conclude(const Guest& guest, const UpgradeOutcome& outcome) {
   const bool stands = record.upgraded.failure.empty();
   retire(record.spec, stands ? record.spec.module : tried.module, outcome.number);
   if (stands) record.spec = revised(record.spec, tried);
+  std::vector<uint64_t>& nonces = record.upgrade_nonces;
+  if (stands) nonces.push_back(order.nonce);
+  if (nonces.size() > kNoncesKept) nonces.erase(nonces.begin());
   context_.log(fmt::format("{}: upgrade {} {}", guest.name(), tried.number,
                            stands ? "has taken over" : "is undone"));
 
@@ -171,8 +183,8 @@ void Upgrader::answer_if_ended(Place caller) {
   const Guest* guest = state_.find(caller->order.from.id);
   if (!guest) return finish_once_committed(caller, was_stopped(caller->order));
   const UpgradeOutcome& ended = guest->record.upgraded;
-  if (ended.number < *caller->number) return;
-  if (!ended.failure.empty()) {
+  if (!has_taken_over(caller->order, guest->record)) {
+    if (ended.number < *caller->number) return;
     return finish_once_committed(
         caller, refuse(Kind::kUndone, "{} was not upgraded, and is as it was: {}", guest->name(),
                        ended.failure));

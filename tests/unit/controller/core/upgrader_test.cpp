@@ -62,6 +62,16 @@ TEST_F(Upgrading, IsFinishedByTheNextLeaderAndCarriedOutOnce) {
   EXPECT_FALSE(record("shop").spec.upgrade);
 }
 
+TEST_F(Upgrading, IsNotCarriedOutAgainThoughOthersHaveComeSince) {
+  for (const auto& [id, failure] : {std::pair("one", ""), {"two", ""}, {"three", "it trapped"}}) {
+    const Answer answer = order(id, id);
+    end(failure);
+    await(answer);
+  }
+  EXPECT_EQ(await(order("one", "one")).value().spec.module, to_hex(sha256("two")));
+  EXPECT_FALSE(record("shop").spec.upgrade);
+}
+
 TEST_F(Upgrading, CountsTheLargerOfTheOldAndTheNewLimits) {
   EXPECT_EQ(await(order("too much", "", 1001)).error().kind, Refusal::Kind::kNoRoom);
   const auto deploy_beside = [&] {
