@@ -15,7 +15,7 @@ add_dependencies(tests simulate)
 add_test(NAME sim.seeds COMMAND simulate --seeds 2220 --probes)
 foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
               wrong-calendar all-calendars-wrong etcd-restored etcd-lost many-tenants
-              upgrades upgrades-unheard restores
+              upgrades upgrade-outlives upgrades-unheard restores
               one-slow-host slow-replicas same-slips ladder-outlives)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
 endforeach()

@@ -315,6 +315,7 @@ constexpr std::array kStories = {
     Story{"wrong-calendar", 0, one_wrong_calendar},
     Story{"all-calendars-wrong", 0, all_calendars_wrong},
     Story{"upgrades", 0, upgrades_among_faults},
+    Story{"upgrade-outlives", 0, upgrade_outlives_gateway},
     Story{"upgrades-unheard", 0, upgrades_unheard},
     Story{"restores", 0, restores_among_faults},
     Story{"many-tenants", 0, many_tenants},

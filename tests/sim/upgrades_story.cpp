@@ -45,6 +45,28 @@ uint64_t upgrades_among_faults(uint64_t seed, bool tracing) {
   return conclude(run, nemesis);
 }
 
+uint64_t upgrade_outlives_gateway(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  // So that the next gateway's log no longer has the order.
+  setup.fleet.gateway.checkpoint_ages = {20ms, 0ms};
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  const GuestId guest = run.census.guests().begin()->first;
+
+  warm_up(run);
+  run.clients.send(guest, kTallyDefer, run.random.between(800'000, 2'000'000), {});
+  run.upgrade(guest, run.random);
+  send_burst(run, 20, 1s);
+  run.pass(1s);
+  nemesis.kill(nemesis.some_gateway(), 1s);
+  run.await("another gateway", 5s, [&] { return run.healthy(guest); });
+  for (Machine* seat : seats_of(run, guest))
+    nemesis.stall_guests(*seat, run.random.spread(100ms, 1s));
+  send_burst(run, 10, 1s);
+  run.pass(2s);
+  return conclude(run, nemesis);
+}
+
 uint64_t upgrades_unheard(uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_setup_of_one_guest(seed);
   setup.fleet.hosts = setup.fleet.labels = kSeats;

@@ -7,6 +7,8 @@ namespace tercet::sim {
 
 // One after another, each with a fault at some moment of its way.
 uint64_t upgrades_among_faults(uint64_t seed, bool tracing);
+// The gateway dies while the old program finishes, and its successor hears the outcome late.
+uint64_t upgrade_outlives_gateway(uint64_t seed, bool tracing);
 // A seat that cannot be replaced finds them in its log, while etcd tells it nothing.
 uint64_t upgrades_unheard(uint64_t seed, bool tracing);
 

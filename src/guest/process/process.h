@@ -51,6 +51,7 @@ class Process {
   // Does nothing if it is already that late.
   void jump_to(VirtualTime time) { context_.state.clock.jump(instructions(), time); }
   void set_speed(uint32_t mips) { context_.state.clock.set_speed(instructions(), mips); }
+  WallTime calendar_origin() const { return context_.state.calendar_origin; }
   void set_calendar_origin(WallTime origin) { context_.state.calendar_origin = origin; }
   // All that jumps and charges change.
   struct Moment {

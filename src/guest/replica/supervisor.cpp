@@ -112,7 +112,12 @@ void Supervisor::skip_to(VirtualTime time) {
   note_interruption();
 }
 
+// The same setting comes again with each checkpoint, and when those are taken depends on the hosts.
+// It must not bring a savepoint forward, since the guest may be charged for that.
 void Supervisor::set_clocks(const ClockSetting& clocks) {
+  if (clocks.calendar_origin == process_->calendar_origin() && clocks.slowdown == plain_.slowdown) {
+    return;
+  }
   process_->set_calendar_origin(clocks.calendar_origin);
   plain_.slowdown = clocks.slowdown;
   set_speed();

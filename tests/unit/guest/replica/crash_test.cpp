@@ -63,7 +63,7 @@ TEST(Crash, PausesForAFixedTimeHoweverMuchIsReplayed) {
 }
 
 // It changes a table of that size and waits. It passes over two requests, and traps on the third.
-Duration pause_with_a_table_of(size_t entries) {
+Duration pause_with_a_table_of(size_t entries, bool repeats_clocks = false) {
   const Bytes wasm = wasm::kit::assemble(fmt::format(R"((module
       (import "tercet" "wait" (func $wait (param i64) (result i32)))
       (table $table 0 funcref)
@@ -76,6 +76,8 @@ Duration pause_with_a_table_of(size_t entries) {
   driver.run_for(1s);
   const VirtualTime sent = driver.now();
   driver.send({"/"});
+  driver.run_for(1us);
+  if (repeats_clocks) driver.replica().set_clocks({usual_spec().born});
   driver.send({"/"});
   const Received crashed = driver.ask({"/"});
   EXPECT_EQ(crashed.status, 500);
@@ -84,6 +86,11 @@ Duration pause_with_a_table_of(size_t entries) {
 
 TEST(Crash, CostsAGuestMoreIfItsProcessIsLargeToSave) {
   EXPECT_GT(pause_with_a_table_of(130'000) - pause_with_a_table_of(1), 500us);
+}
+
+// Each checkpoint repeats the setting, and those follow the hosts' pace.
+TEST(Crash, CostsNoMoreAfterAClockSettingThatChangesNothing) {
+  EXPECT_EQ(pause_with_a_table_of(130'000, true), pause_with_a_table_of(130'000));
 }
 
 TEST(Crash, IsContainedByAReplicaThatWasRestoredInTheMiddleOfTheRequest) {
