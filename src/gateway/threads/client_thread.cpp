@@ -24,6 +24,7 @@ ClientThread::ClientThread(Surroundings surroundings)
       front_(routes_, std::bind_front(&ClientThread::submit, this),
              std::bind_front(&ClientThread::admits, this), departures_.hold()),
       load_timer_(loop_.make_punctual_timer([this] { measure_load(); })) {
+  loop_.poller().keep_bulk_apart();
   const auto pace = [this, &uploads = surroundings.uploads](const Request& head, size_t bytes,
                                                             const http::Responder& client) {
     routes_.refresh();

@@ -65,11 +65,15 @@ struct EventLoop::Parts {
 
   void turn(RealTime deadline) {
     RealTime now = real_now();
-    const RealTime until = poller.is_resting()    ? RealTime::max()
-                           : poller.may_doze(now) ? doze_until
-                                                  : now;
+    const bool for_bulk = poller.may_wait_for_bulk(now);
+    const RealTime until = poller.is_resting()                ? RealTime::max()
+                           : for_bulk || poller.may_doze(now) ? doze_until
+                                                              : now;
     if (now >= until) return look(deadline);
-    if (now < deadline) {
+    if (for_bulk && now < timers.earliest()) {
+      poller.wait_for_bulk(std::min(deadline, until), std::min(curfew(), timers.earliest()));
+      now = real_now();
+    } else if (now < deadline) {
       poller.doze(std::min(deadline, until));
       now = real_now();
     }
@@ -77,10 +81,14 @@ struct EventLoop::Parts {
     now < std::min(until, timers.earliest()) ? catch_up(now) : look(now);
   }
 
-  void look(RealTime deadline) {
+  RealTime curfew() const {
     const RealTime punctual = punctual_timers.earliest();
     const bool in_time = punctual != RealTime::max() && real_now() < punctual + kPunctuality;
-    poller.wait(deadline, in_time ? punctual : RealTime::max());
+    return in_time ? punctual : RealTime::max();
+  }
+
+  void look(RealTime deadline) {
+    poller.wait(deadline, curfew());
     catch_up(real_now());
   }
 

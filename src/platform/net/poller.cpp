@@ -22,6 +22,11 @@ constexpr Duration kBulkMemory = 100ms;
 
 }  // namespace
 
+Poller::Watch::~Watch() {
+  want(false, false);
+  if (place_aside_) poller_.aside_.erase(*place_aside_);
+}
+
 // One that wants nothing leaves the set, or an error would be reported all the same.
 void Poller::Watch::want(bool read, bool write) {
   const uint32_t wanted = (read ? EPOLLIN | EPOLLRDHUP : 0u) | (write ? uint32_t{EPOLLOUT} : 0);
@@ -40,12 +45,29 @@ void Poller::Watch::expect_bytes() {
   line_up(real_now());
 }
 
+void Poller::Watch::note_bulk() {
+  const RealTime now = real_now();
+  poller_.watchful_until_ = bulk_until_ = now + kBulkMemory;
+  bring_back(now);
+}
+
 void Poller::Watch::note(uint32_t events, RealTime last_look, RealTime now) {
   if (reported_ == 0) unready_at_ = last_look;
   // One that waits for long would be reported for every packet.
   if (reported_ != 0 && !std::exchange(muted_, true))
     poller_.change(EPOLL_CTL_MOD, descriptor_, 0, this);
   reported_ |= events;
+  poller_.takes_only_bulk_&& now >= bulk_until_ ? set_aside() : line_up(now);
+}
+
+void Poller::Watch::set_aside() {
+  if (!place_aside_) place_aside_ = poller_.aside_.insert(poller_.aside_.end(), this);
+}
+
+void Poller::Watch::bring_back(RealTime now) {
+  if (!place_aside_) return;
+  poller_.aside_.erase(*place_aside_);
+  place_aside_.reset();
   line_up(now);
 }
 
@@ -74,7 +96,18 @@ void Poller::change(int how, int descriptor, uint32_t events, void* tag) {
 }
 
 void Poller::wait(RealTime deadline, RealTime curfew) {
-  RealTime now = collect(deadline);
+  while (!aside_.empty()) aside_.front()->bring_back(real_now());
+  serve(collect(deadline), curfew);
+}
+
+void Poller::wait_for_bulk(RealTime deadline, RealTime curfew) {
+  takes_only_bulk_ = true;
+  const RealTime now = collect(deadline);
+  takes_only_bulk_ = false;
+  serve(now, curfew);
+}
+
+void Poller::serve(RealTime now, RealTime curfew) {
   const RealTime latest = std::min(now + kSpell, curfew);
   while (has_undelivered() && now < latest && !resting_) {
     static_cast<Watch&>(queue_.take()).deliver();
@@ -96,8 +129,6 @@ void Poller::doze(RealTime until) {
   }
   sleeper_.exchange(kAwake);
 }
-
-void Poller::note_bulk() { watchful_until_ = real_now() + kBulkMemory; }
 
 RealTime Poller::collect(RealTime deadline) {
   const RealTime last_look = std::exchange(collected_until_, real_now());

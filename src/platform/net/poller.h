@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <list>
 #include <optional>
 #include <span>
 
@@ -40,7 +41,7 @@ class Poller {
           poller_(poller),
           descriptor_(descriptor),
           watcher_(watcher) {}
-    ~Watch() { want(false, false); }
+    ~Watch();
 
     void want(bool read, bool write);
     // Asks for another call, if what it wants is still ready.
@@ -48,12 +49,16 @@ class Poller {
     // Asks for another call as readable, without asking the kernel: there are likely to be bytes,
     // and has_read_until() must not overlook them.
     void expect_bytes();
+    // It has more to move than the kernel will hold, so a doze would stall it.
+    void note_bulk();
     using Member::join;
 
    private:
     friend class Poller;
 
     void note(uint32_t events, RealTime last_look, RealTime now);
+    void set_aside();
+    void bring_back(RealTime now);
     void deliver();
 
     Poller& poller_;
@@ -63,6 +68,8 @@ class Poller {
     uint32_t reported_ = 0;  // And not yet delivered.
     bool muted_ = false;
     RealTime unready_at_ = RealTime::max();
+    RealTime bulk_until_;
+    std::optional<std::list<Watch*>::iterator> place_aside_;
   };
 
   // While one lasts, the loop should not doze: something is under way that takes round trips.
@@ -82,18 +89,24 @@ class Poller {
   // If they run for long or past the deadline, the rest are left for the next call. Some are called
   // even if the deadline has passed, but none from `curfew` on.
   void wait(RealTime deadline, RealTime curfew = RealTime::max());
+  // The same, but what becomes ready and is not moving bulk is left for the next wait().
+  void wait_for_bulk(RealTime deadline, RealTime curfew);
   // Sleeps whatever becomes ready, until then or until wake() is called. It may return sooner.
   void doze(RealTime until);
   bool may_doze(RealTime now) const {
     return !has_undelivered() && vigils_ == 0 && now >= watchful_until_;
+  }
+  // From now on one socket's bulk does not make the loop read the others any sooner. A peer that
+  // pipelines can tell when it is read, and would so see its neighbours' uploads.
+  void keep_bulk_apart() { keeps_bulk_apart_ = true; }
+  bool may_wait_for_bulk(RealTime now) const {
+    return keeps_bulk_apart_ && !resting_ && vigils_ == 0 && now < watchful_until_;
   }
   // While it rests it calls no watcher, and what becomes ready waits in the queue.
   void set_resting(bool resting) { resting_ = resting; }
   bool is_resting() const { return resting_; }
   // For how long its loop has had work without a break. Any thread may ask.
   Duration busy_for(RealTime now) const { return now - std::min(now, awake_since_.load()); }
-  // Some socket has more to move than the kernel will hold, so a doze would stall it.
-  void note_bulk();
   // Ends the current wait or doze, or else the next. Any thread may call.
   void wake();
 
@@ -103,7 +116,7 @@ class Poller {
   void set_alarm(RealTime deadline);
   bool has_undelivered() const { return queue_.size() > 0; }
   bool has_read_until(RealTime time) const {
-    return collected_until_ >= time && !has_undelivered();
+    return collected_until_ >= time && !has_undelivered() && aside_.empty();
   }
   FairQueue& queue() { return queue_; }
 
@@ -122,6 +135,7 @@ class Poller {
   void change(int how, int descriptor, uint32_t events, void* tag);
   // Lines up all that is ready, and returns the time.
   RealTime collect(RealTime deadline);
+  void serve(RealTime now, RealTime curfew);
 
   Descriptor set_;
   Descriptor bell_;
@@ -132,6 +146,9 @@ class Poller {
   std::atomic<uint32_t> sleeper_ = kAwake;  // A futex.
   size_t vigils_ = 0;
   RealTime watchful_until_;
+  bool keeps_bulk_apart_ = false;
+  bool takes_only_bulk_ = false;
+  std::list<Watch*> aside_;  // Ready, but not yet in the queue.
   std::atomic<RealTime> awake_since_ = RealTime::max();
   bool resting_ = false;
   std::array<epoll_event, 256> events_;

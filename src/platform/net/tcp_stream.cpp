@@ -94,7 +94,7 @@ class TcpStream final : public Stream, private Poller::Watcher {
       head.remove_prefix(std::min(sent, head.size()));
     }
     if (!write_error_) unsent_.append(head).append(body);
-    loop_.poller().note_bulk();
+    if (watch_) watch_->note_bulk();
     update_watch();
   }
 
@@ -174,7 +174,7 @@ class TcpStream final : public Stream, private Poller::Watcher {
 
   // True if all of it went.
   bool send_backlog() {
-    loop_.poller().note_bulk();
+    watch_->note_bulk();
     sent_ += send(ByteView(unsent_).substr(sent_), {});
     if (sent_ >= backlog()) unsent_ = unsent_.substr(std::exchange(sent_, 0));
     if (backlog() > 0) return false;
@@ -191,7 +191,7 @@ class TcpStream final : public Stream, private Poller::Watcher {
     std::optional<WallTime> stamp;
     const ssize_t size = receive_stamped(socket_, buffer, stamp);
     if (stamp) loop_.poller().receive_stamp = in_real_time(*stamp);
-    if (size >= kBulkRead) loop_.poller().note_bulk();
+    if (size >= kBulkRead) watch_->note_bulk();
     const bool filled = size == std::ssize(buffer);
     if (filled)
       unidentified_read_ = std::min(2 * unidentified_read_, loop_.poller().read_buffer().size());

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "common/base/clock.h"
+#include "platform/net/event_loop.h"
 
 namespace tercet::net {
 namespace {
@@ -59,6 +60,42 @@ TEST(PollerTest, AVigilForbidsDozingWhileItLasts) {
   EXPECT_FALSE(poller.may_doze(real_now()));
   vigil.reset();
   EXPECT_TRUE(poller.may_doze(real_now()));
+}
+
+TEST(PollerTest, WaitingForBulkLeavesTheOtherSocketsForTheNextWait) {
+  Poller poller;
+  int uploads = 0, requests = 0;
+  Busy upload(poller, party_of(GuestId{1}), [&] { ++uploads; });
+  const Busy request(poller, party_of(GuestId{2}), [&] { ++requests; });
+  std::optional<Busy> closed(std::in_place, poller, party_of(GuestId{2}), [] { FAIL(); });
+  while (uploads < 3) {
+    upload.watch.note_bulk();
+    poller.wait_for_bulk(RealTime{}, RealTime::max());
+  }
+  EXPECT_EQ(requests, 0);
+  EXPECT_FALSE(poller.has_read_until(RealTime{}));
+
+  closed.reset();
+  while (requests == 0) poller.wait(RealTime{});
+}
+
+TEST(PollerTest, ALoopThatKeepsBulkApartReadsTheOtherSocketsOnlyForATimer) {
+  EventLoop loop;
+  loop.poller().keep_bulk_apart();
+  loop.doze_until(RealTime::max());
+  const RealTime pass_at = loop.now() + 20ms;
+  const auto pass = loop.make_timer([] {});
+  pass->set(pass_at);
+
+  std::optional<RealTime> read_at;
+  Busy upload(loop.poller(), party_of(GuestId{1}), [] {});
+  const Busy request(loop.poller(), party_of(GuestId{2}), [&] {
+    read_at = read_at.value_or(loop.now());
+    loop.stop();
+  });
+  upload.watch.note_bulk();
+  loop.run();
+  EXPECT_GE(read_at, pass_at);
 }
 
 TEST(PollerTest, WhatComesWhileASocketWaitsOrAfterItsTurnIsReported) {
