@@ -36,6 +36,7 @@ faults that come every few milliseconds, and one that strands a gateway's last e
 | After an outage of etcd, a restarted host sits out up to 16 s of its back-off. | seeds 2817 and 32936 | See [a fleet on one machine](a-fleet-on-one-machine.md). |
 | A host that is cut off from etcd finds an upgrade in its log. Its first read of the module fails, and is given up because etcd has not told it of that module. The replica waits for good, and with no spare host so does the guest. | 1 of 100,000 | A fetch lasts as long as whoever asked for it. The story `upgrades-unheard` aims at this. |
 | Two hosts are 40 ms away during a pause of 11 s. Each of 600 batches gets a late median, and all are charged when the pause ends. No rung could rise meanwhile to stop them, so the guest is suspended for an hour. | 1 of 100,000 | The guest is given no time in such a pause, and now cannot tell when in it an input came. So those are no slips. One slip for the whole pause would have been simpler, but a guest could still have read the medians from its timeouts and its backlog. |
+| A host is forgotten while its guest is recovering. That frees its pairs, and a new guest takes the last that could have repaired the old one, which stays paused. | 1 of 300,000 | A deployment that would leave such a guest no replacement waits for it, and is then refused. |
 
 ### Empty is not the same as lost
 

@@ -21,6 +21,24 @@ using Kind = Refusal::Kind;
 constexpr size_t kMaxPending = 2048;
 constexpr size_t kMaxPendingBytes = 512 << 20;
 
+// A forgotten seat reserves no pair of hosts, and its guest may be unable to take a learner just
+// yet. A new guest must not use up the last room for that, or the old one would be paused for good.
+bool would_strand_a_guest(const Observation& seen, const placement::Start& start,
+                          const std::vector<placement::Place>& seats) {
+  std::optional<placement::Fleet> after;
+  for (const auto& [id, guest] : seen.guests) {
+    if (guest.assignment().forgotten.empty() || guest.assignment().learner) continue;
+    const placement::Replacement repair{id};
+    if (!can_replace(seen.fleet, repair)) continue;
+    if (!after) {
+      after = seen.fleet;
+      after->put(GuestId{}, {.demand = start.demand, .seats = seats, .tenant = start.tenant});
+    }
+    if (!can_replace(*after, repair)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Deployer::Deployer(const cluster::Context& context, const FailureDetector& detector,
@@ -156,8 +174,15 @@ void Deployer::place(const std::string& name) {
     }
     return finish(name, tl::unexpected(seats.error()));
   }
-  Assignment assignment;
   const Observation seen = state_.observe(health_);
+  if (would_strand_a_guest(seen, start_of(deployment.spec), *seats)) {
+    if (may_wait) return;
+    return finish(
+        name,
+        refuse(Kind::kNoRoom,
+               "cannot place {}: a guest that has lost a seat needs that room: add a host", name));
+  }
+  Assignment assignment;
   for (const placement::Place seat : *seats) {
     assignment.seats.push_back(state_.member_on(seen.fleet.host(seat).id));
   }

@@ -173,6 +173,29 @@ TEST_F(Seats, AForgottenHostThatComesBackAfterAllTakesItsSeatAgain) {
   EXPECT_EQ(learners_added, 0u);
 }
 
+TEST_F(Seats, ANewGuestDoesNotTakeTheLastRoomOfOneWhoseSeatIsForgotten) {
+  start_cluster(4, 1);
+  ASSERT_TRUE(deploy("old", {{"h1"}, {"h2"}, {"h3"}}));
+  recoveries_held = true;
+  kill("g1");
+  start_gateway("g1");
+  wait(1s);
+  kill("h1");
+  wait(1s);
+  ASSERT_TRUE(ask([&](auto done) { leader().forget("h1", done); }));
+  kill("h4");
+  wait(1s);
+  start_host("h5");
+  start_host("h6");
+  wait(1s);
+  const Outcome<GuestStatus> greedy = deploy("new", {{"h2"}, {"h5"}, {"h6"}});
+  ASSERT_FALSE(greedy);
+  EXPECT_THAT(greedy.error().message, testing::HasSubstr("needs that room"));
+
+  recoveries_held = false;
+  EXPECT_TRUE(eventually([&] { return sits_on("old", "h5") || sits_on("old", "h6"); }));
+}
+
 TEST_F(Seats, TwoLostSeatsAreReplacedInTurn) {
   crowd_first_host(1, 2);
   kill("h1");
