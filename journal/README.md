@@ -25,6 +25,7 @@ before any code.
 - [Attacking with guests](attacking-with-guests.md): receivers that steer, a figure that counts rare slips, and what they found.
 - [Attacking the schedule](attacking-the-schedule.md): the third copy shows in a gateway's 404s, and one host can decide a slip.
 - [The ladder](the-ladder.md): how a slip ends, and how the first ladder collapsed under load.
+- [Attacking again](attacking-again.md): the hosts' channels have closed; uploads, upgrades and backups had opened others.
 - [Overruns](overruns.md): slowing a guest whose own code makes it late, and how to tell that it did.
 - [A replacement could be seen](a-replacement-could-be-seen.md): no median moved, and the guest read 85% of the bits.
 

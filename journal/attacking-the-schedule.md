@@ -3,7 +3,7 @@
 ## The problem
 
 The attacks had been tuned against a system that released at the second copy and charged nothing for a cache miss. Against the schedule they were too weak to judge it:
-even one copy was decoded at only 70% to 86%. [docs/timing.md](../docs/timing.md) has the results. This is how they came about, and the runs that its table leaves out.
+even one copy was decoded at only 70% to 86%. `docs/timing.md` as it was at 19c53e1 has the results. This is how they came about, and the runs that its table leaves out. [Attacking again](attacking-again.md) has what followed.
 
 ## Why one copy had become hard to read
 

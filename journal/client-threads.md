@@ -68,4 +68,4 @@ Dozing would have made these worse, since a neighbour could switch a thread betw
 a reply's place because a client can ask for thousands a second, and what a shift gives away grows with their number. A TLS flight has a narrower one, because every new connection pays for it.
 
 The close that answers a client's close, TLS alerts and the windows of an upload are not held. And a neighbour's upload still makes the thread read everybody's sockets between passes, which a pair of pings can see.
-The cure is to read only the uploading sockets then. It is not built.
+The cure is to read only the uploading sockets then. That was [built later](attacking-again.md#uploads-woke-the-thread-for-everybody).
