@@ -3,7 +3,8 @@
 //   POST /v1/charges    with the form field description=NUMBER
 //   POST /v1/refunds    likewise, but it is never answered
 //   GET  /counts        a line "NUMBER COUNT" for each that it has taken
-//   POST /v1/payouts    traps
+//   POST /v1/topups     traps
+//   POST /v1/payouts    ends the program
 #include <stdio.h>
 
 #include "tercet.h"
@@ -47,6 +48,7 @@ int main(void) {
     if (tercet_equals(request.target, "/v1/charges")) charge(&request);
     if (tercet_equals(request.target, "/v1/refunds")) count(&request);
     if (tercet_equals(request.target, "/counts")) list_counts(&request);
-    if (tercet_equals(request.target, "/v1/payouts")) __builtin_trap();
+    if (tercet_equals(request.target, "/v1/topups")) __builtin_trap();
+    if (tercet_equals(request.target, "/v1/payouts")) return 0;
   }
 }

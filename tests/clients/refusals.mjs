@@ -24,6 +24,7 @@ const cases = {
     const stripe = at("slow");
     for (let round = 0; round < 20; ++round) await Promise.all([1, 2, 3].map(() => charge(stripe)));
   },
+  crashed_on_it: () => at(halting).topups.create({ amount: 1 }),
   halted_on_it: () => at(halting).payouts.create({ amount: 1 }),
   halted: () => charge(at(halting)),
   unanswered: () => at("shop").refunds.create({ description: "2" }),

@@ -27,6 +27,7 @@ RAISED = {
     "too_long": ["StripeAPIError", 413, "invalid_request_error"],
     "reused_key": ["StripeAPIError", 422, "idempotency_error"],
     "too_fast": ["StripeRateLimitError", 429, "rate_limit_error"],
+    "crashed_on_it": ["StripeAPIError", 500, "api_error"],
     "halted_on_it": ["StripeAPIError", 502, "api_error"],
     "halted": ["StripeAPIError", 503, "api_error"],
     "unanswered": ["StripeAPIError", 504, "api_error"],

@@ -77,7 +77,7 @@ void Intruder::invent_entries(ToSequencer& message) {
   if (!fetched || fetched->entries.empty()) return;
   for (Index count = 0; count < invented_; ++count) {
     const Entry& last = fetched->entries.back();
-    Entry entry{last.index + 1, last.epoch, last.anchor + run_.timing().tick};
+    Entry entry{last.format, last.index + 1, last.epoch, last.anchor + run_.timing().tick};
     entry.inputs = random_.pick(fetched->entries).inputs;
     if (entry.is_batch()) entry.decisions = {{entry.index, entry.anchor}};
     while (random_.percent(60)) mangle_(entry);
@@ -127,8 +127,8 @@ void Intruder::pose_to_a_controller(const GuestRecord& victim) {
                                       .id = assignment.gateway.value,
                                       .incarnation = assignment.gateway_incarnation})));
   link.send(encode(ToController(Heartbeat{.leaving = true})));
-  link.send(
-      encode(ToController(Reports{{{victim.spec.id, assignment.version, GuestState::kDeposed}}})));
+  link.send(encode(ToController(
+      Reports{{{assignment.format, victim.spec.id, assignment.version, GuestState::kDeposed}}})));
 }
 
 void Intruder::ask_a_proxy(const GuestRecord& victim) {

@@ -79,6 +79,11 @@ class Mangler {
     (*this)(maybe ? *maybe : maybe.emplace());
   }
 
+  template <Format First, class T>
+  void operator()(Since<First, T>& field) {
+    (*this)(field.value);
+  }
+
   template <class... Ts>
   void operator()(std::variant<Ts...>& choice) {
     if (random_.percent(15)) {

@@ -317,6 +317,8 @@ constexpr std::array kStories = {
     Story{"all-calendars-wrong", 0, all_calendars_wrong},
     Story{"upgrades", 0, upgrades_among_faults},
     Story{"new-format", 0, new_format_among_faults},
+    Story{"upgrade-outlives", 0, upgrade_outlives_gateway},
+    Story{"upgrades-unheard", 0, upgrades_unheard},
     Story{"restores", 0, restores_among_faults},
     Story{"many-tenants", 0, many_tenants},
     Story{"hostile-host", 0, hostile_host},

@@ -1,7 +1,5 @@
 #include "cluster/membership/host_agent.h"
 
-#include <algorithm>
-
 #include "cluster/membership/keys.h"
 
 namespace tercet::cluster {
@@ -15,15 +13,11 @@ HostAgent::HostAgent(Context context, HostRecord self, SetReplicaConfigs set_rep
       mirror_(context_, keys::replica_configs({self.id}),
               [this](const std::vector<Store::Item>& changes) { follow(changes); }),
       publisher_(context_, {self.id}, mirror_),
-      modules_(context_, [this](const std::string& module) { return needs(module); }),
+      modules_(context_),
       uplink_(context_, Uplink::identify(context_, Role::kHost, keys::kHosts, self), mirror_,
               {.on_want_holdings = std::bind_front(&HostAgent::answer, this),
                .on_want_chunk = std::bind_front(&HostAgent::send_chunk, this),
                .on_stand_by = std::move(on_stand_by)}) {}
-
-void HostAgent::fetch_module(const std::string& hash, ModuleFetcher::Done done) {
-  modules_.fetch(hash, std::move(done));
-}
 
 bool HostAgent::ready() const { return mirror_.revision() != 0 && uplink_.accepted(); }
 
@@ -41,13 +35,6 @@ void HostAgent::follow(const std::vector<Store::Item>& changes) {
   }
   set_replica_configs_(std::move(configs), std::move(tombstones));
   publisher_.reconcile();
-}
-
-bool HostAgent::needs(const std::string& module) const {
-  return std::ranges::any_of(placements_, [&](const auto& entry) {
-    const auto& config = entry.second.config;
-    return config && std::ranges::count(modules_of(config->spec), module) != 0;
-  });
 }
 
 void HostAgent::answer(const WantHoldings& wanted) {

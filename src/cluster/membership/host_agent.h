@@ -37,11 +37,8 @@ class HostAgent {
       Context context, HostRecord self, SetReplicaConfigs set_replica_configs, DiskReader disk = {},
       OnStandBy on_stand_by = [](const StandBy&) {});
 
-  // Tries for as long as a guest here needs the module. Calls `done` with verified bytes only.
-  void fetch_module(const std::string& hash, ModuleFetcher::Done done);
-  // The same for a restored guest's origin, which etcd may no longer have. So it is sought only for
-  // as long as `asker` lives.
-  void fetch_origin(const std::string& hash, ModuleFetcher::Done done, std::weak_ptr<char> asker) {
+  // A module, or a restored guest's origin. Calls `done` with verified bytes only.
+  void fetch(const std::string& hash, ModuleFetcher::Done done, std::weak_ptr<char> asker) {
     modules_.fetch(hash, std::move(done), std::move(asker));
   }
   size_t bytes_fetched(const std::string& hash) const { return modules_.bytes_fetched(hash); }
@@ -56,7 +53,6 @@ class HostAgent {
 
  private:
   void follow(const std::vector<Store::Item>& changes);
-  bool needs(const std::string& module) const;
   void answer(const WantHoldings& wanted);
   void send_chunk(const WantChunk& wanted);
 

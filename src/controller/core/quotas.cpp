@@ -71,8 +71,8 @@ Outcome<> Quotas::check(const GuestSpec& spec) const {
 
 bool Quotas::take_deployment(const Tenant& tenant) {
   const auto most = static_cast<uint32_t>(of(tenant).most(&Quota::max_deployments));
-  return most > 0 &&
-         deployments_.try_emplace(tenant, most, 1min).first->second.take(context_.loop.now());
+  return most > 0 && deployments_.try_emplace(tenant, Duration(1min) / most, most)
+                         .first->second.take(context_.loop.now());
 }
 
 tl::unexpected<Refusal> over_quota(const Tenant& tenant, const QuotaKind& kind, uint64_t wanted,

@@ -246,6 +246,9 @@ void ManagementApi::back_up(const node::Exchange& exchange) {
   if (!guest) return refuse(exchange, guest.error());
   if (!backups_.has_room(exchange.tenant))
     return exchange.refuse_for_now("too many backups at once: try again");
+  if (exchange.tenant && !backups_.allows_tenant(guest->spec.id)) {
+    return exchange.refuse(429, "this guest has had too many backups of late: wait for a minute");
+  }
   const auto answer = [this, exchange](const Outcome<api::Parcel>& parcel) {
     parcel ? exchange.reply(*parcel) : refuse(exchange, parcel.error());
   };
@@ -296,12 +299,22 @@ void ManagementApi::check_and_deploy(const node::Exchange& exchange,
                exchange.path, exchange.name, exchange.tenant, {}, exchange.responder, exchange.by}](
           Outcome<Deployment> admitted) {
         admissions_.finish(exchange.tenant);
-        if (admitted || admitted.error().kind != Kind::kNotYet)
-          transfers_.drop(exchange.tenant, exchange.name);
-        if (!admitted) return refuse(exchange, admitted.error());
+        // A restore that is told to try again will need its upload.
+        const auto drop_upload = [this, exchange](const auto& outcome) {
+          if (outcome || outcome.error().kind != Kind::kNotYet)
+            transfers_.drop(exchange.tenant, exchange.name);
+        };
+        if (!admitted) {
+          drop_upload(admitted);
+          return refuse(exchange, admitted.error());
+        }
         admitted->by = exchange.by;
-        Done<GuestStatus> done = when_deployed(exchange, admitted->spec.name);
-        controller_.deploy(std::move(*admitted), std::move(done));
+        const Done<GuestStatus> answer = when_deployed(exchange, admitted->spec.name);
+        controller_.deploy(std::move(*admitted),
+                           [drop_upload, answer](Outcome<GuestStatus> outcome) {
+                             drop_upload(outcome);
+                             answer(std::move(outcome));
+                           });
       });
 }
 

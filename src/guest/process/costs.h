@@ -25,9 +25,11 @@ constexpr uint64_t kPolledDescriptor = 20;
 constexpr uint64_t of_parsing(ByteView reply) {
   return reply.size() / 2 + 60 * std::ranges::count(reply, '\n');
 }
-// Of copying what the sockets hold into a savepoint.
-constexpr uint64_t of_saving_sockets(size_t connections, size_t bytes) {
-  return 60 * connections + bytes / 2;
+// Of saving a process of `size` bytes. Only a deep stack or large tables take it past what is free.
+constexpr uint64_t of_savepoint(size_t size) { return size - std::min<size_t>(size, 32 << 10); }
+// Of opening and saving it twice for a replay, beside of_replay().
+constexpr uint64_t of_reopening(size_t size, size_t elements) {
+  return 4 * of_savepoint(size) + 8 * elements;
 }
 
 // In time, so that no `mips` lets a guest send faster than a link and a gateway can bear.

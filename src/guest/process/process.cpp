@@ -67,7 +67,7 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
       new Process(executable, ProcessContext{.instance = std::move(*instance),
                                              .memory = memory,
                                              .outside = outside,
-.format = spec.format,
+                                             .format = spec.format,
                                              .arguments = arguments_of(spec),
                                              .environment = environment_of(spec),
                                              .random_key = derive_secret(spec.seed, "random"),
@@ -134,14 +134,6 @@ void Process::time_out() {
     context_.server->glances = 0;  // A timer has fired.
   }
   context_.state.phase = Phase::kRunning;
-}
-
-void Process::charge_for_saving() {
-  if (!context_.server) return;
-  const SocketTable& sockets = context_.server->sockets;
-  const SocketTable::Census census = sockets.census();
-  charge(cost::of_saving_sockets(
-      sockets.size(), census.request_bytes + census.reply_bytes + sockets.event_bytes()));
 }
 
 std::string Process::stack_trace() const {

@@ -95,9 +95,6 @@ class Process {
   void charge(uint64_t instructions) { context_.instance.charge(instructions); }
   void charge(Duration time) { charge(context_.state.clock.worth(time)); }
 
-  // For a save() that the guest has caused, beyond what that takes for any guest.
-  void charge_for_saving();
-
   // As the Instance's.
   void watch() { context_.instance.watch(); }
   void add_to(memory::GuestLines& lines);

@@ -1,6 +1,6 @@
 // The WASI functions for sockets. Only a guest with `--listen` has any.
+#include "common/model/problems.h"
 #include "guest/process/message_rules.h"
-#include "guest/process/problem.h"
 #include "guest/process/socket_calls.h"
 
 namespace tercet::guest {

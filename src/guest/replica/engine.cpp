@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/base/codec.h"
-#include "guest/replica/problems.h"
+#include "common/model/problems.h"
 
 namespace tercet::replica {
 namespace {
@@ -96,6 +96,16 @@ bool Engine::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outp
   return next >= horizon;
 }
 
+void Engine::skip_to(VirtualTime time) {
+  supervisor_.skip_to(time);
+  plain_.resumed_at = std::max(plain_.resumed_at, time);
+}
+
+std::optional<VirtualTime> Engine::oldest_waiting() const {
+  const std::optional<VirtualTime> oldest = inbox_.oldest_time();
+  return oldest ? std::max(*oldest, plain_.resumed_at) : oldest;
+}
+
 void Engine::set_clocks(const ClockSetting& clocks) {
   supervisor_.set_clocks(clocks);
   keys_.set_clocks(clocks);
@@ -149,7 +159,7 @@ bool Engine::has_answers_due() const {
 
 bool Engine::has_input_in_time() const {
   return process().phase() != Phase::kSleeping && !inbox_.empty() &&
-         inbox_.next_time() <= process().deadline();
+         inbox_.next_time() <= std::max(process().deadline(), plain_.resumed_at);
 }
 
 // A guest that has no use for a request may need the result that is queued behind one.
@@ -255,9 +265,15 @@ Bytes Engine::core_from(ExportedCore exported, KeyTable::State keys) {
   return encode(core);
 }
 
-Result<> Engine::check_import() const {
+Result<> Engine::finish_import() {
   if (is_halted() != (process().phase() == Phase::kHalted)) return fail("it is halted, and is not");
-  return process().check_import();
+  TERCET_TRY(process().check_import());
+  if (is_halted() && process().halt_reason() != kCleanExit) {
+    plain_.log.add(fmt::format("[tercet: before its backup, the guest {}.]\n{}",
+                               plain_.halt->payload.view(), process().stack_trace()),
+                   {});
+  }
+  return {};
 }
 
 // Upgrades.
@@ -413,11 +429,15 @@ void Engine::take_request(InputId id, const std::optional<Key>& key, SharedBytes
 bool Engine::settle_by_key(InputId id, const Key& key, VirtualTime now) {
   const OpenRequests::Open* unanswered = requests_.find(key);
   Bytes response;
-  switch (unanswered ? KeyTable::compare(*unanswered->key, key) : keys_.find(key, now, response)) {
+  KeyTable::Finding finding =
+      unanswered ? KeyTable::compare(*unanswered->key, key) : keys_.find(key, now, response);
+  // A request that came with a backup was saved in time, however long the backup has lain.
+  if (finding == KeyTable::Finding::kNew && batch_of(id) != kImportedBatch) {
+    finding = keys_.judge_age(key, now);
+  }
+  switch (finding) {
     case KeyTable::Finding::kNew:
-      if (!keys_.predates_restore(key) || batch_of(id) == kImportedBatch) return false;
-      send(id, problem::kKeyTooOld, now);
-      break;
+      return false;
     case KeyTable::Finding::kRepeat:
       if (!unanswered) {
         replay(id, response, now);

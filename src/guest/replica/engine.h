@@ -36,7 +36,8 @@ class Engine final : private Supervisor::Effects {
   // As Replica's.
   void deliver(Index batch, VirtualTime time, SharedBytes inputs);
   bool run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outputs);
-  void skip_to(VirtualTime time) { supervisor_.skip_to(time); }
+  void skip_to(VirtualTime time);
+  std::optional<VirtualTime> oldest_waiting() const;
   void set_clocks(const ClockSetting& clocks);
   void raise_format(Format format) { format_ = std::max(format_, format); }
   std::vector<Output> open_outputs() const;
@@ -64,8 +65,8 @@ class Engine final : private Supervisor::Effects {
   bool is_about_to_crash();
   // What open() takes. `exported` has been checked, and its process imported.
   static Bytes core_from(ExportedCore exported, KeyTable::State keys);
-  // What only an engine that has been opened from that can judge.
-  Result<> check_import() const;
+  // Once it has been opened from that. It refuses what only an engine can judge.
+  Result<> finish_import();
 
  private:
   // A reply that repeats were waiting for. They get it one to a step, as it may be large.
@@ -85,6 +86,9 @@ class Engine final : private Supervisor::Effects {
     // An upgrade waits for the calls up to this one. Once it has begun, it holds back later ones.
     uint64_t calls_before_upgrade = 0;
     std::string refusal;  // Of the upgrade that has been ordered, if it cannot be tried.
+    // The end of the last skip. When an input came before that must not show, for a late median
+    // there is no slip.
+    VirtualTime resumed_at;
     LogTail log;
     ByteAllowance<VirtualTime> allowance;  // For outputs.
     std::optional<Output> halt;
@@ -95,7 +99,7 @@ class Engine final : private Supervisor::Effects {
     Since<Format::kSecond, uint64_t> crashes;
 
     TERCET_FIELDS(calls, owed, crashed, has_orphans, orphaned_calls, calls_before_upgrade, refusal,
-                  log, allowance, halt, upgrade_ended, deliveries, outputs, crashes)
+                  resumed_at, log, allowance, halt, upgrade_ended, deliveries, outputs, crashes)
   };
   struct Core;
 

@@ -166,7 +166,7 @@ Result<> Replica::provide(const std::string& module,
   if (parts.engine || missing_module()) return {};
   auto engine = Engine::open(parts.executables, parts.spec, parts.memories, parts.core);
   TERCET_TRY(engine);
-  if (parts.is_imported) TERCET_TRY((*engine)->check_import());
+  if (parts.is_imported) TERCET_TRY((*engine)->finish_import());
   parts.engine = std::move(*engine);
   parts.core = {};
   return {};
@@ -228,7 +228,7 @@ size_t Replica::backlog(VirtualTime before) const {
 }
 
 std::optional<VirtualTime> Replica::oldest_waiting() const {
-  return parts_->engine->inbox().oldest_time();
+  return parts_->engine->oldest_waiting();
 }
 
 std::vector<Output> Replica::open_outputs() const { return parts_->engine->open_outputs(); }

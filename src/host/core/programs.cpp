@@ -7,12 +7,13 @@
 
 namespace tercet::host {
 
-void Programs::get(const std::string& hash, Ready ready) {
+void Programs::get(const std::string& hash, const Lifetime& asker, Ready ready) {
+  ready = asker.guard(std::move(ready));
   Module& module = modules_[hash];
   if (module.program) {
     return loop_.defer([ready = std::move(ready), program = module.program] { ready(program); });
   }
-  module.waiting.push_back(std::move(ready));
+  module.waiting.push_back({std::move(ready), asker.observe()});
   module.is_fetched() ? start_translations() : fetch(hash);
 }
 
@@ -22,9 +23,9 @@ void Programs::stand_by(const std::string& hash, Duration lease) {
   if (!module.is_fetched()) fetch(hash);
 }
 
-// Each asks anew: an earlier fetch was given up if it failed while no guest here needed it.
+// It is sought until sweep() finds that nobody needs it.
 void Programs::fetch(const std::string& hash) {
-  fetch_(hash, lifetime_.guard([this, hash](SharedBytes wasm) {
+  const auto take = [this, hash](SharedBytes wasm) {
     const auto found = modules_.find(hash);
     if (found == modules_.end() || found->second.is_fetched()) return;
     Module& module = found->second;
@@ -32,7 +33,8 @@ void Programs::fetch(const std::string& hash) {
     module.wasm = std::move(wasm);
     module.ticket = ++tickets_;
     module.size < kLargeModule ? translate(hash) : start_translations();
-  }));
+  };
+  fetch_(hash, lifetime_.guard(take), modules_.at(hash).lifetime.observe());
 }
 
 // One that no replica waits for comes last, and never takes the last turn.
@@ -72,7 +74,7 @@ void Programs::finish(const std::string& hash, const Result<SharedProgram>& prog
     if (other.wasm) other.others_work += work;
   }
   module.program = program.value_or(nullptr);
-  for (const Ready& ready : std::exchange(module.waiting, {})) ready(program);
+  for (const Waiter& waiter : std::exchange(module.waiting, {})) waiter.ready(program);
   start_translations();
 }
 
@@ -81,6 +83,7 @@ void Programs::sweep() {
   for (auto next = modules_.begin(); next != modules_.end();) {
     const auto at = next++;
     Module& module = at->second;
+    std::erase_if(module.waiting, [](const Waiter& waiter) { return waiter.asker.expired(); });
     if (!module.waiting.empty() || module.translation || module.program.use_count() > 1 ||
         module.leased_until > loop_.now()) {
       continue;

@@ -21,7 +21,9 @@ using SharedProgram = std::shared_ptr<const replica::Program>;
 
 class Programs {
  public:
-  using Fetch = std::function<void(const std::string& hash, std::function<void(SharedBytes wasm)>)>;
+  // Seeks what has this hash in etcd, for as long as `asker` lives.
+  using Fetch = std::function<void(const std::string& hash, std::function<void(SharedBytes)> done,
+                                   std::weak_ptr<char> asker)>;
   using BytesFetched = std::function<size_t(const std::string& hash)>;
   using Ready = std::function<void(Result<SharedProgram>)>;
 
@@ -32,8 +34,8 @@ class Programs {
   Programs(Loop& loop, Fetch fetch, BytesFetched bytes_fetched = {})
       : loop_(loop), fetch_(std::move(fetch)), bytes_fetched_(std::move(bytes_fetched)) {}
 
-  // Calls `ready` later.
-  void get(const std::string& hash, Ready ready);
+  // Calls `ready` later, if `asker` still lives.
+  void get(const std::string& hash, const Lifetime& asker, Ready ready);
   // Has it ready for that long, though no replica needs it yet.
   void stand_by(const std::string& hash, Duration lease);
   // Drops those that nobody needs any more.
@@ -48,9 +50,13 @@ class Programs {
   size_t count_loaded() const;
 
  private:
+  struct Waiter {
+    Ready ready;
+    std::weak_ptr<char> asker;
+  };
   // It is fetched, waits for its turn, is translated, and then is loaded.
   struct Module {
-    std::vector<Ready> waiting;
+    std::vector<Waiter> waiting;
     RealTime leased_until;
     size_t size = 0;
     std::optional<SharedBytes> wasm;  // While it waits for its turn.
@@ -58,6 +64,7 @@ class Programs {
     std::unique_ptr<CpuMeter> translation;  // While that lasts.
     Duration others_work{};                 // Of the translations that ended while it waited.
     SharedProgram program;
+    Lifetime lifetime;
 
     bool is_fetched() const { return wasm || translation || program; }
   };

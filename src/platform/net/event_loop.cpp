@@ -65,11 +65,15 @@ struct EventLoop::Parts {
 
   void turn(RealTime deadline) {
     RealTime now = real_now();
-    const RealTime until = poller.is_resting()    ? RealTime::max()
-                           : poller.may_doze(now) ? doze_until
-                                                  : now;
+    const bool for_bulk = poller.may_wait_for_bulk(now);
+    const RealTime until = poller.is_resting()                ? RealTime::max()
+                           : for_bulk || poller.may_doze(now) ? doze_until
+                                                              : now;
     if (now >= until) return look(deadline);
-    if (now < deadline) {
+    if (for_bulk && now < timers.earliest()) {
+      poller.wait_for_bulk(std::min(deadline, until), std::min(curfew(), timers.earliest()));
+      now = real_now();
+    } else if (now < deadline) {
       poller.doze(std::min(deadline, until));
       now = real_now();
     }
@@ -77,10 +81,14 @@ struct EventLoop::Parts {
     now < std::min(until, timers.earliest()) ? catch_up(now) : look(now);
   }
 
-  void look(RealTime deadline) {
+  RealTime curfew() const {
     const RealTime punctual = punctual_timers.earliest();
     const bool in_time = punctual != RealTime::max() && real_now() < punctual + kPunctuality;
-    poller.wait(deadline, in_time ? punctual : RealTime::max());
+    return in_time ? punctual : RealTime::max();
+  }
+
+  void look(RealTime deadline) {
+    poller.wait(deadline, curfew());
     catch_up(real_now());
   }
 
@@ -201,11 +209,8 @@ Bytes EventLoop::random_bytes(size_t count) {
 }
 
 RealTime EventLoop::received_at() const {
-  const std::optional<WallTime> stamp = parts_->poller.receive_stamp;
-  if (!stamp) return now();
-  // The kernel stamps by the calendar, which may have been stepped back since.
-  const Duration age = std::max(0ns, wall_time() - *stamp);
-  return now() - age;
+  const std::optional<RealTime>& stamp = parts_->poller.receive_stamp;
+  return stamp ? *stamp : now();
 }
 
 bool EventLoop::has_read_until(RealTime time) const { return parts_->poller.has_read_until(time); }

@@ -103,8 +103,9 @@ TEST_F(Starting, AHostGetsALargeModuleOnlyIfItMatchesItsHash) {
   const Bytes chunk = *world.etcd.list(key).items.at(0).value;
   world.etcd.commit({{}, {{key, Bytes(chunk.size(), 'x')}}});
   std::optional<Bytes> fetched;
-  hosts.at("h1").agent->fetch_module(hash,
-                                     [&](const SharedBytes& bytes) { fetched = bytes.view(); });
+  const Lifetime asker;
+  hosts.at("h1").agent->fetch(
+      hash, [&](const SharedBytes& bytes) { fetched = bytes.view(); }, asker.observe());
   EXPECT_FALSE(eventually([&] { return fetched.has_value(); }, 1s));
   world.etcd.commit({{}, {{key, chunk}}});
   ASSERT_TRUE(eventually([&] { return fetched.has_value(); }));
@@ -119,8 +120,26 @@ TEST_F(Starting, AModuleIsCompressedInEtcdAndReachesAHostAsItWas) {
   EXPECT_EQ(count_keys("/tercet/chunks/"), 5u);
 
   Bytes fetched;
-  hosts.at("h1").agent->fetch_module(hash, [&](const SharedBytes& got) { fetched = got.view(); });
+  const Lifetime asker;
+  hosts.at("h1").agent->fetch(
+      hash, [&](const SharedBytes& got) { fetched = got.view(); }, asker.observe());
   EXPECT_TRUE(eventually([&] { return fetched == wasm; }));
+}
+
+// A host may find an upgrade in its guest's log before etcd has told it of that.
+TEST_F(Starting, AHostSeeksAModuleThatItHasNotHeardOfForAsLongAsItIsAskedTo) {
+  start_cluster(3);
+  std::vector<Bytes> fetched;
+  const auto take = [&](const SharedBytes& wasm) { fetched.emplace_back(wasm.view()); };
+  const Lifetime asker;
+  hosts.at("h1").agent->fetch(to_hex(sha256("wanted")), take, asker.observe());
+  hosts.at("h1").agent->fetch(to_hex(sha256("given up")), take, Lifetime().observe());
+  wait(1s);
+  for (const Bytes wasm : {"wanted", "given up"}) {
+    world.etcd.commit({{}, {{cluster::keys::chunk(to_hex(sha256(wasm)), 0), wasm}}});
+  }
+  wait(1s);
+  EXPECT_EQ(fetched, std::vector<Bytes>{"wanted"});
 }
 
 TEST_F(Starting, ModulesThatComeAndGoCannotFillEtcd) {

@@ -19,7 +19,7 @@ SharedBytes module_of(size_t padding) {
 class ProgramsTest : public testing::Test {
  protected:
   void get(const std::string& hash) {
-    programs.get(hash, [this, hash](const Result<SharedProgram>& program) {
+    programs.get(hash, asker, [this, hash](const Result<SharedProgram>& program) {
       answered.push_back(hash);
       held.push_back(program.value_or(nullptr));
     });
@@ -32,16 +32,22 @@ class ProgramsTest : public testing::Test {
     programs.sweep();
   }
 
+  const Lifetime asker;
   sim::World world;
   sim::Process process{world, "h1"};
   std::vector<std::function<void(SharedBytes)>> fetches;
-  Programs programs{process.loop,
-                    [this](const std::string&, const auto& done) { fetches.push_back(done); }};
+  Programs programs{process.loop, [this](const std::string&, const auto& done, const auto&) {
+                      fetches.push_back(done);
+                    }};
   std::vector<std::string> answered;
   std::vector<SharedProgram> held;
 };
 
 TEST_F(ProgramsTest, AFetchThatWasGivenUpDoesNotBlockTheNext) {
+  programs.get("module", Lifetime(), [](const auto&) { ADD_FAILURE(); });
+  wait(1s);
+  EXPECT_FALSE(programs.is_in_use("module"));
+  fetches.clear();
   get("module");
   get("module");
   ASSERT_EQ(fetches.size(), 2u);

@@ -1,9 +1,18 @@
-// The answers that a replica gives in the guest's stead.
+// The answers that a replica gives in the guest's stead, in the form of platform/http/problem.h.
 #pragma once
 
-#include "guest/process/problem.h"
+#include <algorithm>
 
-namespace tercet::replica::problem {
+#include "common/model/exchange.h"
+
+#define TERCET_PROBLEM(status, title, type, detail)                            \
+  {                                                                            \
+    status, "Content-Type: application/problem+json\r\n",                      \
+        R"({"title":")" title R"(","status":)" #status R"(,"detail":")" detail \
+        R"(","error":{"type":")" type R"(","message":")" detail "\"}}\n"       \
+  }
+
+namespace tercet::problem {
 
 constexpr Response kKeyTooNew = TERCET_PROBLEM(
     400, "Bad Request", "idempotency_error",
@@ -38,4 +47,12 @@ constexpr Response kHalted = TERCET_PROBLEM(503, "Service Unavailable", "api_err
                                             "The guest has trapped or exited, and did not see the "
                                             "request. It must be upgraded or deployed again.");
 
-}  // namespace tercet::replica::problem
+// Whether it is one of those that are not remembered under the request's key, and so never
+// replayed.
+inline bool is_refusal(const Response& response) {
+  static constexpr Response kRefusals[] = {kKeyTooNew,    kTooManyRepeats, kKeyTooOld,
+                                           kOtherRequest, kOtherCaller,    kHalted};
+  return std::ranges::count(kRefusals, response.body, &Response::body) > 0;
+}
+
+}  // namespace tercet::problem
