@@ -97,6 +97,7 @@ before any code.
 - [Reading as an attacker](reading-as-an-attacker.md): four holes, found and closed.
 - [Whose word counts](whose-word-counts.md): one tenant's slow guests kept another's on a paused host.
 - [One host is one host](one-host-is-one-host.md): a proxy in place of etcd's roles, and what a lying host did in the simulator.
+- [A format is a field](formats-as-fields.md): rolling upgrades, and why a guest has two formats.
 - [Confining a host](confining-a-host.md): seccomp and Landlock, and what root could still read.
 - [Links that outlast their authority](links-that-outlast-their-authority.md): new certificates without closing a link, etcd's restarts, and a book of history for each tenant.
 - [Telling of a dead guest](telling-of-a-dead-guest.md): when a guest has started, and why a halted one gives no 202.

@@ -46,6 +46,14 @@ measure ourselves against does so.
 But a frame that comes after that moment would wait for the next tick, and miss its deadline. One allowance of 10 ms becomes two fixed ones, of perhaps 4 for the way down and 6 for the rest. By [the measured curve](../docs/timing.md), that makes slips several times as common.
 Listening again after the turn does not help, since the next tick's first frame then wakes the host. A gateway could ring a second bell for a frame that it knows to be late, but it does not know what the network will add. We kept the slack.
 
+## Profile-guided optimisation, not kept
+
+We expected it to pack a turn's cold code into fewer lines. We trained on `everyday` and `uneven`, kept the hot section in the huge page, and ran it beside the ordinary build, on a busy machine.
+The hosts took 0.93 and 0.95 CPU-seconds a second, against 0.94 and 0.96. `busy` gained 1%, and `uneven` lost 4% at a rate that was 7% lower.
+
+Those runs showed something else. The hosts took the same CPU at 4,200 and at 4,900 requests/s: 37 ms a second each, or 300 us a tick. On everyday traffic a host is paid for by the tick, and hardly by the request.
+It makes 35 allocations in a turn, and a better allocator [gave 2%](the-build-and-the-allocator.md), so we left those.
+
 ## Smaller
 
 A host used to look at all of its replicas five times in a turn, and at all of their logs for each commit. It now polls those that are in the middle of something, and reclaims the log ten times a second. A timer for a report that had

@@ -46,25 +46,25 @@ std::optional<Block> parse_block(ByteView in, Chain before) {
   return block;
 }
 
-Chain append_preamble(Bytes& out, const Format& format, uint64_t subject, Chain follows) {
-  Bytes payload(format.magic);
-  append_fixed(payload, format.version);
+Chain append_preamble(Bytes& out, const FileKind& kind, uint64_t subject, Chain follows) {
+  Bytes payload(kind.magic);
+  append_fixed(payload, kind.version);
   append_fixed(payload, subject);
   append_fixed(payload, follows);
   return append_block(out, 0, payload);
 }
 
-Result<std::optional<Preamble>> parse_preamble(ByteView in, const Format& format,
+Result<std::optional<Preamble>> parse_preamble(ByteView in, const FileKind& kind,
                                                const std::string& file_name) {
   const std::optional<Block> block = parse_block(in, 0);
-  if (!block || block->size() != Preamble::kSize || !block->payload.starts_with(format.magic)) {
+  if (!block || block->size() != Preamble::kSize || !block->payload.starts_with(kind.magic)) {
     return std::nullopt;
   }
-  if (const auto version = fixed_at<uint32_t>(block->payload, 8); version != format.version) {
+  if (const auto version = fixed_at<uint32_t>(block->payload, 8); version != kind.version) {
     return fail(
         "{} is in format version {}, and this program reads version {}: run the release that "
         "wrote it, or drain the host and start it on an empty folder",
-        file_name, version, format.version);
+        file_name, version, kind.version);
   }
   return Preamble{fixed_at<uint64_t>(block->payload, 12), fixed_at<Chain>(block->payload, 20),
                   block->chain};

@@ -32,7 +32,7 @@ struct Block {
 // Empty unless `in` begins with a whole block that was written right after `before`.
 std::optional<Block> parse_block(ByteView in, Chain before);
 
-struct Format {
+struct FileKind {
   ByteView magic;  // Eight bytes.
   uint32_t version = 0;
 };
@@ -45,9 +45,9 @@ struct Preamble {
   Chain follows = 0;     // Where the file before this one ended.
   Chain chain = 0;       // Set by parsing: where this file begins.
 };
-Chain append_preamble(Bytes& out, const Format& format, uint64_t subject, Chain follows);
+Chain append_preamble(Bytes& out, const FileKind& kind, uint64_t subject, Chain follows);
 // Empty if it is missing or damaged, and an error if it is whole but of another version.
-Result<std::optional<Preamble>> parse_preamble(ByteView in, const Format& format,
+Result<std::optional<Preamble>> parse_preamble(ByteView in, const FileKind& kind,
                                                const std::string& file_name);
 
 }  // namespace tercet::storage

@@ -15,7 +15,7 @@
 
 namespace tercet::storage {
 
-constexpr Format kSnapshotFormat{"TercetSn", 3};
+constexpr FileKind kSnapshotFormat{"TercetSn", 3};
 constexpr size_t kPagesPerPiece = 256;
 
 struct StoredCore {

@@ -71,7 +71,7 @@ TEST(Codec, SharedBytesAreSlicesOfTheirMessage) {
   const SharedBytes message(encode(Output{.payload = SharedBytes(Bytes("hello"))}));
   const auto output = decode<Output>(message);
   ASSERT_TRUE(output);
-  EXPECT_EQ(output->payload.view().end(), message.view().end());
+  EXPECT_EQ(output->payload.view().data(), &message.view()[message.view().find("hello")]);
 }
 
 }  // namespace
