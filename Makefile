@@ -34,7 +34,7 @@ languages: language-guests
 	cd tests/languages && TERCET_BUILD=$(CURDIR)/$(BUILD) PYTHONPATH=../cluster python3 -m unittest --verbose
 
 language-guests: all
-	@tools/install-packages tests/packages.txt guests/languages/packages.txt
+	@tools/install-packages guests/languages/packages.txt
 	@command -v npm >/dev/null || tools/install-packages <(echo npm)
 	$(MAKE) -C guests/languages --jobs $$(nproc) OUT=$(CURDIR)/$(BUILD)/languages
 

@@ -28,13 +28,29 @@ func cutLine(text string) (line, rest string) {
 // The lines come from the host, so they are well formed.
 func parseHeader(lines string) http.Header {
 	header := http.Header{}
+	values := make([]string, 0, 8) // One allocation serves the first few.
 	for lines != "" {
 		var line string
 		line, lines = cutLine(lines)
-		name, value, _ := strings.Cut(line, ":")
-		header.Add(name, strings.TrimLeft(value, " "))
+		colon := strings.IndexByte(line, ':')
+		name := canonical(line[:colon])
+		values = append(values, strings.TrimPrefix(line[colon+1:], " "))
+		if earlier := header[name]; earlier != nil {
+			header[name] = append(earlier, values[len(values)-1])
+		} else {
+			header[name] = values[len(values)-1 : len(values) : len(values)]
+		}
 	}
 	return header
+}
+
+// Most requests have these, and a comparison costs less than a look at each letter.
+func canonical(name string) string {
+	switch name {
+	case "Host", "Content-Type", "Content-Length", "Idempotency-Key", "Authorization", "User-Agent":
+		return name
+	}
+	return http.CanonicalHeaderKey(name)
 }
 
 // readRequest completes the request that begins with first, whose bytes it does not keep.
