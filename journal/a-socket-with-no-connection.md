@@ -40,5 +40,19 @@ Counted instructions for one transfer in the Go ledger, cache misses included, b
 `net/http` parses what the gateway has already checked, starts a goroutine to watch each connection while its handler runs, and sets deadlines. In WebAssembly each switch of goroutines unwinds and rebuilds a stack.
 So the SDK has a small server of its own for the same `http.Handler`. `wasm-opt` took 28 s for 3%, and was dropped.
 
-What is left is mostly `encoding/json`: `Unmarshal` alone takes 271,000 for 500 bytes, since it calls a function for each byte, twice. The interpreter runs such code at about one counted instruction a nanosecond,
+What is left is mostly `encoding/json`: `Unmarshal` alone takes 271,000 for 500 bytes, since it calls a function for each byte, twice. The interpreter runs such code at 1 to 2 ns for a counted instruction,
 and 5,000 requests a second leave 200 µs for each. A higher `--mips` does not help, because the host is then slower than the clock, and the guest slips. [languages.md](../docs/languages.md#what-each-costs) has the rates that it does reach.
+
+Whole clusters at 5,000 requests a second collapsed with every `--mips` from 1,660 to 5,000, and with either size of body. `GOGC=800` saved 3% of the instructions, and raised no rate.
+
+## SQLite's journal
+
+One transfer in a replica alone, on a busy machine, with three runs of each:
+
+| `journal_mode` | counted instructions | µs |
+| --- | --- | --- |
+| `WAL` | 66,300 | 52 to 58 |
+| **`PERSIST`**, with `pread` and `pwrite` | 57,600 | 48 to 50 |
+| `OFF`, likewise | 43,900 | 37 to 42 |
+
+`OFF` is tempting, since a crash takes the files back anyway. But `upgrade --force` may stop a program in mid-commit, and the next would find half a transfer.

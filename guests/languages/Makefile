@@ -45,7 +45,8 @@ $(OUT)/sqlite3.c: | $(OUT)
 CLANG := clang-14 --target=wasm32-wasi -Xclang -O2 -mbulk-memory -msign-ext -ftls-model=local-exec
 $(OUT)/sqlite3.o: $(OUT)/sqlite3.c
 	$(CLANG) -DSQLITE_THREADSAFE=0 -DSQLITE_OMIT_LOAD_EXTENSION -DSQLITE_DEFAULT_MEMSTATUS=0 \
-	  -DSQLITE_BYTEORDER=1234 -c $< -o $@
+	  -DSQLITE_BYTEORDER=1234 -DUSE_PREAD -DSQLITE_OMIT_SHARED_CACHE -DSQLITE_OMIT_PROGRESS_CALLBACK \
+	  -c $< -o $@
 $(OUT)/ledger-sqlite.wasm: $(wildcard ledger-sqlite/*) ../common/json_reader.c $(OUT)/sqlite3.o
 	$(CLANG) -Wall -Wextra -Werror -funsigned-char -isystem $(OUT) -I.. -I$(ROOT)/sdk \
 	  $(filter-out %.h,$^) -Wl,--strip-debug -o $@

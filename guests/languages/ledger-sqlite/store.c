@@ -4,11 +4,12 @@
 
 #include "common/setting.h"
 
-// One program has the folder, so it never has to look for another's changes. The journal is there
-// for --restart-on-crash, which starts from the files as they were in mid-transaction.
+// One program has the folder, so it never has to look for another's changes. The journal is for
+// `upgrade --force`, which may stop it in mid-commit. A write-ahead log would cost more: its
+// checksums run in the interpreter, while the journal's extra writes are the host's work.
 static const char kSchema[] =
-    "PRAGMA page_size = 1024; PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL;"
-    "PRAGMA synchronous = OFF; PRAGMA wal_autocheckpoint = 256; PRAGMA cache_size = -8192;"
+    "PRAGMA page_size = 1024; PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = PERSIST;"
+    "PRAGMA synchronous = OFF; PRAGMA cache_size = -8192;"
     "CREATE TABLE IF NOT EXISTS counter(requests INTEGER);"
     "CREATE TABLE IF NOT EXISTS account(id INTEGER PRIMARY KEY, balance INTEGER, held INTEGER);"
     "CREATE TABLE IF NOT EXISTS payment(id INTEGER PRIMARY KEY, account INTEGER, merchant INTEGER,"
