@@ -95,7 +95,8 @@ def two_slow_hosts(how, faults):
         faults.pause(*faults.cluster.controllers)
         window["slowed"] = monotonic()
         if how == "network":
-            faults.inject_directly(*hosts, delay_ms=80 + 1000 * more_grace)
+            window["delay_ms"] = 80 + 1000 * more_grace
+            faults.inject_directly(*hosts, delay_ms=window["delay_ms"])
             faults.linger(2)
         else:
             for _ in range(4):
