@@ -43,7 +43,7 @@ So the SDK has a small server of its own for the same `http.Handler`. `wasm-opt`
 What is left is mostly `encoding/json`: `Unmarshal` alone takes 271,000 for 500 bytes, since it calls a function for each byte, twice. The interpreter runs such code at 1 to 2 ns for a counted instruction,
 and 5,000 requests a second leave 200 µs for each. A higher `--mips` does not help, because the host is then slower than the clock, and the guest slips. [languages.md](../docs/languages.md#what-each-costs) has the rates that it does reach.
 
-Whole clusters at 5,000 requests a second collapsed with every `--mips` from 1,660 to 5,000, and with either size of body. `GOGC=800` saved 3% of the instructions, and raised no rate.
+Whole clusters at 5,000 requests a second collapsed with each `--mips` that was tried, from 1,660 to 5,000, and with either size of body. `GOGC=800` saved 3% of the instructions, and the guest was still slowed down.
 
 ## SQLite's journal
 

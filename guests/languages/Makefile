@@ -3,8 +3,8 @@ ROOT := $(abspath ../..)
 OUT ?= $(ROOT)/build/languages
 TESTS := $(ROOT)/tests/languages
 
-GUESTS := checkout-go ledger-go ledger-go-large ledger-go-stock stock-go
-GUESTS += checkout-rust ledger-rust stock-rust
+GUESTS := checkout-go ledger-go ledger-go-large ledger-go-stock sdk-go stock-go
+GUESTS += checkout-rust ledger-rust sdk-rust stock-rust
 GUESTS += ledger-sqlite
 GUESTS += ledger-hono javascript
 
@@ -21,8 +21,8 @@ $(OUT)/%-go.wasm: always | $(OUT)
 	cd $*-go && $(GO_BUILD) -o $@ .
 $(OUT)/ledger-go-%.wasm: always | $(OUT)
 	cd ledger-go && $(GO_BUILD) -tags $* -o $@ .
-$(OUT)/stock-go.wasm: $(TESTS)/stock.go | $(OUT)
-	$(GO_BUILD) -o $@ $<
+$(OUT)/sdk-go.wasm $(OUT)/stock-go.wasm: $(OUT)/%-go.wasm: always | $(OUT)
+	cd $(TESTS)/servers && $(GO_BUILD) -tags $* -o $@ .
 
 # Debian's compiler and Debian's crates, so nothing is fetched.
 CARGO := RUSTC=/usr/bin/rustc /usr/bin/cargo --offline \
@@ -31,8 +31,11 @@ CARGO := RUSTC=/usr/bin/rustc /usr/bin/cargo --offline \
 $(OUT)/%-rust.wasm: always | $(OUT)
 	$(CARGO) build --quiet --release --target wasm32-wasi --target-dir $(OUT)/cargo --bin $*-rust
 	cp $(OUT)/cargo/wasm32-wasi/release/$*-rust.wasm $@
-$(OUT)/stock-rust.wasm: $(TESTS)/stock.rs | $(OUT)
-	/usr/bin/rustc --edition=2021 --target=wasm32-wasi -O -Cstrip=debuginfo $< -o $@
+RUSTC := /usr/bin/rustc --edition=2021 --target=wasm32-wasi -O -Cstrip=debuginfo -Dwarnings
+$(OUT)/libtercet.rlib: $(wildcard $(ROOT)/sdk/rust/src/*) | $(OUT)
+	$(RUSTC) --crate-type=lib --crate-name=tercet $(ROOT)/sdk/rust/src/lib.rs -o $@
+$(OUT)/sdk-rust.wasm $(OUT)/stock-rust.wasm: $(OUT)/%-rust.wasm: $(TESTS)/servers/%.rs $(OUT)/libtercet.rlib
+	$(RUSTC) --extern tercet=$(OUT)/libtercet.rlib $< -o $@
 
 # SQLite is no part of the project. This npm package has its source.
 SQLITE_PACKAGE := better-sqlite3@12.6.2

@@ -1,4 +1,4 @@
-"""Servers that use only their language's standard library, deployed with --listen."""
+"""Servers that use only their language's standard library, and the same on each SDK."""
 
 import concurrent.futures
 import os
@@ -6,13 +6,14 @@ import os
 from harness import BUILD, ClusterTest, fresh_key, request, wait_until
 
 
-class Rust(ClusterTest):
+class StockRust(ClusterTest):
     SHARED = {"hosts": 3}
     GUEST = "stock-rust"
+    FLAGS = ("--listen",)
 
     def setUp(self):
         module = BUILD / "languages" / f"{self.GUEST}.wasm"
-        self.url = self.cluster.report("deploy", "server", module, "--listen")["url"]
+        self.url = self.cluster.report("deploy", "server", module, *self.FLAGS)["url"]
         self.addCleanup(self.cluster.run, "stop", "server")
         self.pool = self.enterContext(concurrent.futures.ThreadPoolExecutor(100))
 
@@ -45,8 +46,9 @@ class Rust(ClusterTest):
         self.assertEqual(self.get("/count").body, b"1")
 
 
-class Go(Rust):
-    GUEST = "stock-go"
+class RustSdk(StockRust):
+    GUEST = "sdk-rust"
+    FLAGS = ()
 
     def test_its_timers_fire_between_requests(self):
         first = int(self.get("/ticks").body)
@@ -58,6 +60,22 @@ class Go(Rust):
         self.get("/open")
         self.assertEqual({each.result().body for each in waiting}, {b"passed"})
 
-    def test_a_panic_that_net_http_recovers_from_gives_502(self):
+
+class StockGo(RustSdk):
+    GUEST = "stock-go"
+    FLAGS = ("--listen",)
+
+    def test_a_panic_in_a_handler_gives_502(self):
         self.assertProblem(self.get("/panic"), 502)
         self.assertEqual(self.get("/count").body, b"1")
+
+    def test_long_headers_and_a_head_leave_the_connection_in_step(self):
+        long = "x" * 10_000
+        self.assertEqual(self.get("/echo", {"x-sent": long}).headers["X-Seen"], f"GET /echo {long}")
+        self.assertEqual(request("HEAD", f"{self.url}/count").status, 200)
+        self.assertEqual(self.get("/%zz").status, 400)
+        self.assertEqual(self.get("/count").body, b"2")
+
+
+class GoSdk(StockGo):
+    GUEST = "sdk-go"

@@ -1,20 +1,17 @@
-// A Go server that knows nothing of Tercet. stock.rs has the routes that need no concurrency.
+// The routes of test_servers.py, for stock.go and sdk.go.
 package main
 
 import (
 	"fmt"
 	"io"
-	"log"
-	"net"
 	"net/http"
 	"os"
 	"runtime"
-	"strconv"
 	"sync/atomic"
 	"time"
 )
 
-func main() {
+func addRoutes() {
 	var count, ticks atomic.Int64
 	go func() {
 		for range time.Tick(10 * time.Millisecond) {
@@ -43,12 +40,4 @@ func main() {
 	})
 	http.HandleFunc("/open", func(http.ResponseWriter, *http.Request) { close(gate) })
 	http.HandleFunc("/peek", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, count.Load()) })
-
-	descriptor, _ := strconv.Atoi(os.Getenv("LISTEN_FD"))
-	listener, err := net.FileListener(os.NewFile(uintptr(descriptor), "listener"))
-	if err != nil {
-		log.Fatal(err)
-	}
-	server := http.Server{IdleTimeout: 8 * time.Millisecond, ReadTimeout: time.Minute}
-	log.Fatal(server.Serve(listener))
 }

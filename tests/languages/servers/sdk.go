@@ -1,0 +1,14 @@
+//go:build sdk
+
+package main
+
+import (
+	"log"
+
+	"tercet"
+)
+
+func main() {
+	addRoutes()
+	log.Fatal(tercet.Serve(nil))
+}

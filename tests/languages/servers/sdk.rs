@@ -1,0 +1,53 @@
+//! The routes of test_servers.py, on the `tercet` crate.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tercet::{Request, Response};
+
+#[derive(Default)]
+struct State {
+    count: Cell<u64>,
+    ticks: Cell<u64>,
+    is_open: Cell<bool>,
+}
+
+fn add_one(number: &Cell<u64>) -> u64 {
+    number.replace(number.get() + 1) + 1
+}
+
+async fn handle(state: &State, request: Request) -> Response {
+    let text = match request.path() {
+        "/count" => add_one(&state.count).to_string(),
+        "/peek" => state.count.get().to_string(),
+        "/ticks" => state.ticks.get().to_string(),
+        "/open" => state.is_open.replace(true).to_string(),
+        "/wait" => {
+            add_one(&state.count);
+            while !state.is_open.get() {
+                tercet::sleep(Duration::from_millis(20)).await;
+            }
+            "passed".into()
+        }
+        "/echo" => {
+            let sent = request.headers.get("x-sent").unwrap_or("");
+            let seen = format!("{} {} {sent}", request.method, request.target);
+            return Response::new(200, request.body).with_header("X-Seen", seen);
+        }
+        _ => panic!("after {} requests", add_one(&state.count)),
+    };
+    Response::new(200, text)
+}
+
+fn main() {
+    let state = Rc::new(State::default());
+    let ticking = state.clone();
+    tercet::spawn(async move {
+        loop {
+            tercet::sleep(Duration::from_millis(10)).await;
+            add_one(&ticking.ticks);
+        }
+    });
+    tercet::serve(|request| handle(&state, request));
+}
