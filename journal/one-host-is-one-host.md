@@ -26,6 +26,20 @@ One authority still serves for everything. A host's certificate just lacks the u
 - **Hosts moved to a new leader within 3 s**, at random, to spare it 600 handshakes during a failover. After a restore of etcd they then noticed one by one, restarted under a
   working controller, and had their seats replaced. Now the spread is 8 ms for each host, and a controller that finds etcd restored tells its hosts before it restarts.
 
+## What it costs
+
+`benchmarks/cluster/run machine-loss -- --rate 1200`, with both builds side by side on a machine of 32 cores at a load of about 35. The figures are the longest stall at a client in a round: least, median and most.
+
+| | killed, 6 rounds, s | frozen, 18 rounds, s |
+| --- | --- | --- |
+| hosts call etcd (dcded70) | 0.84, 0.85, 0.87 | 0.81, 0.92, 1.43 |
+| through the proxy | 0.84, 0.86, 1.18 | 0.79, 0.92, 1.80 |
+
+At the scenario's own 6,000 requests/s, that machine gave no figure for either build: in most runs all replies stopped after the fault, and the cause was not found.
+
+A new cluster of 600 hosts on the same machine was up in 31 s, the making of its credentials included. While it started, 87 times a host was briefly taken for down. With 200 idle guests,
+the leader and six hosts were then killed. Their seats were replaced in 0.9 s, and no other host was taken for down.
+
 ## Believing a report of kept replicas
 
 One host's word can suspend a guest, and must: after a restore, it may be the only one that knows of a swap. Asking two hosts to agree would have weakened that. A check against
