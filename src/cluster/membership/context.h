@@ -25,7 +25,7 @@ struct Context {
   Task on_rollback = [] {};
   // Where the controllers listen, and the one that has just answered as the leader.
   std::function<void(std::vector<Address>)> on_controllers = [](const std::vector<Address>&) {};
-  std::function<void(const Address&)> on_leader = [](const Address&) {};
+  std::function<void(const Address&, Store::Revision term)> on_leader = [](const auto&...) {};
   // The controllers' secret, with which they seal replica configs.
   Bytes seal_key;
   FormatRange formats = known_formats();

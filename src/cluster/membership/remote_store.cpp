@@ -99,10 +99,13 @@ void RemoteStore::call(ToProxy::Body body, decltype(Call::done) done) {
   link_->send(made.message);
 }
 
-// The present proxy may have gone with the last leader's machine, and would never say so.
-void RemoteStore::prefer(const Address& leader) {
+// The present proxy may have gone with the last leader's machine, and would never say so. That
+// holds even at the new leader's own address, where the link may be to its predecessor.
+void RemoteStore::prefer(const Address& leader, Revision term) {
   leader_ = leader;
-  if (address_ != leader) calls_.empty() ? move_soon() : connect(leader);
+  const bool is_new = std::exchange(term_, term) != term;
+  if (address_ != leader) return calls_.empty() ? move_soon() : connect(leader);
+  if (is_new) call(ProxyPing{}, [](const FromProxy::Body&, bool) {});
 }
 
 std::vector<Address> RemoteStore::candidates() const {

@@ -39,7 +39,7 @@ class RemoteStore final : public Store {
   };
 
   void call(ToProxy::Body body, decltype(Call::done) done);
-  void prefer(const Address& leader);
+  void prefer(const Address& leader, Revision term);
   std::vector<Address> candidates() const;
   void connect(Address address);
   void disconnect();
@@ -57,6 +57,7 @@ class RemoteStore final : public Store {
   const std::vector<Address> given_;
   std::vector<Address> controllers_;
   Address leader_;  // Empty if none is known to answer.
+  Revision term_ = 0;
   size_t next_candidate_ = 0;
 
   Address address_;

@@ -119,7 +119,7 @@ void Uplink::receive(uint64_t from, const FromController& message) {
 void Uplink::hear(const Echo& echo) {
   if (!context_.check_format(echo.format)) return;
   beats_without_leader_ = 0;
-  context_.on_leader(leader()->address());
+  context_.on_leader(leader()->address(), echo.term);
   if (echo.behind) followed_.refresh();
   if (!echo.registered) {
     accepted_in_ = 0;
