@@ -24,15 +24,13 @@ void measure(const std::string& path, bool listens) {
   Shop shop(program, bodies, 1, {.mips = kMips, .listen = listens});
   shop.start();
   shop.serve(2 * kRequests, kPerBatch, true);
-  const uint64_t before = shop.replica->instructions();
   std::vector<Duration> rounds(kRounds);
   for (Duration& round : rounds) round = shop.serve(kRequests, kPerBatch, true).cpu / kRequests;
   std::ranges::sort(rounds);
-  fmt::print("{}: loads in {} ms, as {} MiB; a payment counts {} and takes {} us ({} to {})\n",
+  fmt::print("{}: loads in {} ms, as {} MiB; a payment takes {} us ({} to {})\n",
              std::filesystem::path(path).stem().string(), loading / 1ms,
-             replica::size_in_memory(*program) >> 20,
-             (shop.replica->instructions() - before) / (kRounds * kRequests),
-             rounds[kRounds / 2] / 1us, rounds.front() / 1us, rounds.back() / 1us);
+             replica::size_in_memory(*program) >> 20, rounds[kRounds / 2] / 1us,
+             rounds.front() / 1us, rounds.back() / 1us);
 }
 
 }  // namespace

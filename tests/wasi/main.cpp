@@ -20,8 +20,6 @@ constexpr int kSkipped = 77;
 constexpr uint64_t kMaxInstructions = 1'000'000'000;
 
 const std::map<std::string, std::string> kKnownFailures = {
-    {"args_get-multiple-arguments", "a guest has no arguments but its name"},
-    {"args_sizes_get-multiple-arguments", "a guest has no arguments but its name"},
     {"sock_shutdown-invalid_fd", "it expects descriptor 3 to be closed, and that is always /data"},
 };
 
@@ -56,6 +54,10 @@ Result<> run(const fs::path& module) {
   const auto environment = wanted.value("env", nlohmann::json::object());
   for (const auto& [key, value] : environment.items()) {
     spec.env.push_back(key + "=" + value.get<std::string>());
+  }
+  size_t number = 0;
+  for (const auto& argument : wanted.value("args", nlohmann::json::array())) {
+    spec.env.push_back(fmt::format("TERCET_ARG{}={}", ++number, argument.get<std::string>()));
   }
   const auto executable = read_file(module).and_then(guest::Executable::load);
   TERCET_TRY(executable);

@@ -1,0 +1,38 @@
+# Large modules: a loader of our own, and standbys
+
+## The problem
+
+A Go service with the usual libraries is 16 MB, and was refused: wabt's tree of a module took over 200 bytes for each instruction, so code was limited to 4,000,000 of them.
+And a host that took over a seat first fetched and translated the module, while the guest's inputs waited. The pause was to stay under 500 ms.
+
+Figures are for Go modules of 17 and 18 MB, on a machine whose 32 processors had a load of 20 to 70. [The documentation](../docs/large-modules.md#figures) has those of a quiet one.
+
+## Loading
+
+| option | why not, or why |
+| --- | --- |
+| Raise the limit | About 3 GB for each 16 million instructions, on every host that loads such a module. Not tried. |
+| Translate a function at its first call | Loading would be quick. But a guest could make its replicas do long work that its clock does not count, and safe points would have to be numbered anew, which old backups would not survive. Not built. |
+| wabt's streaming reader and type checker | Each instruction still needs a callback of ours, which is as much code as checking it. Not built. |
+| **Our own reader and validator for functions, and wabt for the rest** | Chosen. 370 to 480 ms, and no more memory than the 80 MiB of the result and one function. |
+
+A validator is what keeps the interpreter safe, so ours is checked against wabt's: 1.8 million mutated modules, of which 555,000 were valid. We accepted none that wabt refuses. wabt accepts two things
+that the specification and we refuse: a `call_indirect` through a table of `externref`, and a typed `select` in dead code whose result is then misused. Its table of opcodes also gives `f32.abs` and its relatives two operands, which we believed at first.
+
+## Deploying
+
+A deployment took 2.1 to 2.6 s, and a tenant's, which is answered on a ladder of times, 2.9 to 3.4 s. Of a run of 2.0 s, 0.5 went into the JSON of the upload, 0.55 into the check, 0.4 into writing to etcd and reading from it, and 0.45 into the hosts' translation.
+Compressing the upload took the first to 0.25 s. Modules were compressed in etcd from the start, where the cost is mostly etcd's own JSON. We left the ladder alone, since its times are part of the bound on the leak.
+
+## Failing over
+
+| option | why not, or why |
+| --- | --- |
+| Let the newcomer propose as soon as it has the log, before it can run | Proposing needs no module. But outputs would then leave by the slower of two hosts, and one neighbour could time them. The design forbids that. |
+| Only load quickly | 0.6 s with the fetch, and four times that at 64 MiB. |
+| Every host keeps every module | 2,000 guests of 80 MiB each. |
+| **The hosts that would take over keep it** | Chosen. The choice is the failover's own, made early, so nothing new can break the placement rule. |
+
+With standbys alone, the longest pause in 8 kills was still 773 ms, at 500 requests a second. Most were 100 to 300 ms, and the rest went into replay: a snapshot came only at a checkpoint, every 2 to 4 s, and a Go request costs a hundred times what one in C does.
+Now 200 million instructions bring a snapshot forward, though never nearer than 0.5 s to the last, nor so near that snapshots would write over 16 MiB a second. The longest pause in 15 kills was then 402 ms.
+A guest that keeps its core busy, or changes much of its memory, still has more to repeat.

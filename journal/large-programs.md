@@ -1,0 +1,44 @@
+# Interpreting large programs
+
+## The problem
+
+Our kernels ran at about 3,000 million instructions a second, and a ledger in Go or on QuickJS at under 1,000. A scratch build counted the steps that ran, the jumps between handlers, and the misses of the cache model.
+
+Go's ledger, through net/http's own server, ran about 37,000 different steps for each request. So the processor can neither predict the jumps between them, nor keep their cells in its second cache.
+The machine has no performance counters, so this is an inference from counts and profiles.
+
+## What we did
+
+| change | why |
+| --- | --- |
+| A saved machine lists only the passive segments that were dropped | Go has 100,000 active ones, and listing them at each savepoint took 13% of the time. |
+| `i32.wrap_i64` is left to the step that uses it | Go wraps a pointer for nearly every access. With the sums of addresses narrowed too, a Go module's cells fell by a fifth. |
+| A goto goes straight to its place, and not through the function's `br_table` | It counts the same instructions as before. |
+| A far jump pays for cold code itself | A step at the label did that, and ran also when code merely fell into the label, which in Go is at nearly every block. |
+| Go's checks of pointers and of the stack are fused with the code after them | They are branches that are nearly always taken. |
+| About 2,500 more fused handlers, for Go's statements and for rarer pairs of C | They add about 45 s of processor time to the build. |
+
+For each request, with bodies of 500 bytes:
+
+| | steps | jumps between handlers, before the new handlers | after |
+| --- | --- | --- | --- |
+| Go | 178,000 | 136,000 | 64,000 |
+| Hono on QuickJS | 228,000 | 154,000 | 123,000 |
+| SQLite | 23,000 | | 12,000 |
+
+TIMES
+
+## What did not work
+
+- **Halving Go's jumps gained little that we could measure.** With a load of 60 on 32 processors, the first four changes took it from 980 to 600 us, and the new handlers left it at 600. We had guessed that time would follow the jumps.
+- **The new handlers slowed the payments guest** by 6% when its caches are cold, partly because `wrap` had vanished from two of its idioms. Those were mended, and a module with under 128 KiB of code uses only the old handlers.
+- **Huge pages for the cells**, and **leaving the bounds check to the cache model**, each gained 0 to 5%, which was within the noise. The first can stall a host while the kernel compacts memory, and the second is a risk to safety. Neither was kept.
+
+What remains is flat: no handler has 3% of the time. Going much further means keeping values in machine registers, which is a compiler's job.
+
+## The clock does not overcharge them
+
+A third of Go's count was for cache misses, and we suspected the model. Part of that was the steps at labels, and is gone: 780,000 counted instructions became 665,000. The rest is deserved. At the default speed, these programs take 0.6 to 0.9 s of
+a loaded processor for each virtual second, where the kernels take 0.25. Charging them less would only let them overrun their clocks. So no cost was changed.
+
+`clock_benchmark` has two more programs for the new paths. A chain of scattered gotos takes 0.8 s for each virtual second, and Go's idioms in a random order 1.2 s. The slowest of all is still shuffled arithmetic, at about 3.
