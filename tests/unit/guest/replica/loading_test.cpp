@@ -58,6 +58,19 @@ TEST(Loading, RunsTheStartSectionBeforeMain) {
   EXPECT_EQ(run_for_a_second(program.value()).back().payload.view(), "exited with status 7");
 }
 
+TEST(Loading, TakesArgumentsFromVariablesThatAreNumberedWithoutAGap) {
+  const auto program = load(
+      R"((import "wasi_snapshot_preview1" "args_sizes_get" (func $sizes (param i32 i32) (result i32)))
+         (import "wasi_snapshot_preview1" "proc_exit" (func $exit (param i32))) (memory 1))",
+      R"((func (export "_start") (drop (call $sizes (i32.const 0) (i32.const 4)))
+           (call $exit (i32.load (i32.const 4)))))");
+  const GuestSpec spec{.name = "n", .env = {"TERCET_ARG2=a b", "TERCET_ARG4=x", "TERCET_ARG1=-c"}};
+  std::vector<Output> outputs;
+  Replica::start(program.value(), spec).value()->run(VirtualTime(1s), UINT64_MAX, outputs);
+  // The bytes of "n", "-c" and "a b", each with its zero.
+  EXPECT_EQ(outputs.back().payload.view(), "exited with status 9");
+}
+
 // Every host function, called with the arguments most likely to overflow something.
 TEST(HostileGuest, CannotHarmTheHostWithAnyArguments) {
   const int64_t awkward[] = {0,     1,  2,  8,         1024,      65528,     65535,
