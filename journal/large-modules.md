@@ -5,7 +5,7 @@
 A Go service with the usual libraries is 16 MB, and was refused: wabt's tree of a module took over 200 bytes for each instruction, so code was limited to 4,000,000 of them.
 And a host that took over a seat first fetched and translated the module, while the guest's inputs waited. The pause was to stay under 500 ms.
 
-Figures are for Go modules of 17 and 18 MB, on a machine whose 32 processors had a load of 20 to 70. [The documentation](../docs/large-modules.md#figures) has those of a quiet one.
+Figures are for Go modules of 17 and 18 MB, on a machine whose 32 processors had a load of 20 to 70. [The documentation](../docs/large-modules.md#figures) has the present ones.
 
 ## Loading
 
@@ -33,6 +33,6 @@ Compressing the upload took the first to 0.25 s. Modules were compressed in etcd
 | Every host keeps every module | 2,000 guests of 80 MiB each. |
 | **The hosts that would take over keep it** | Chosen. The choice is the failover's own, made early, so nothing new can break the placement rule. |
 
-With standbys alone, the longest pause in 8 kills was still 773 ms, at 500 requests a second. Most were 100 to 300 ms, and the rest went into replay: a snapshot came only at a checkpoint, every 2 to 4 s, and a Go request costs a hundred times what one in C does.
+With standbys alone, the longest pause in 8 kills was still 773 ms, at 500 requests a second. In another run most were 100 to 300 ms. We put the rest down to replay: a snapshot came only at a checkpoint, every 2 to 4 s, and a Go request costs a hundred times what one in C does.
 Now 200 million instructions bring a snapshot forward, though never nearer than 0.5 s to the last, nor so near that snapshots would write over 16 MiB a second. The longest pause in 15 kills was then 402 ms.
 A guest that keeps its core busy, or changes much of its memory, still has more to repeat.

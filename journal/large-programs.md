@@ -16,7 +16,7 @@ The machine has no performance counters, so this is an inference from counts and
 | A goto goes straight to its place, and not through the function's `br_table` | It counts the same instructions as before. |
 | A far jump pays for cold code itself | A step at the label did that, and ran also when code merely fell into the label, which in Go is at nearly every block. |
 | Go's checks of pointers and of the stack are fused with the code after them | They are branches that are nearly always taken. |
-| About 2,500 more fused handlers, for Go's statements and for rarer pairs of C | They add about 45 s of processor time to the build. |
+| About 2,500 more fused handlers, for Go's statements and for rarer pairs of C | They add about 45 s of processor time to the build, and minutes to one with sanitizers. |
 
 For each request, with bodies of 500 bytes:
 
@@ -26,7 +26,17 @@ For each request, with bodies of 500 bytes:
 | Hono on QuickJS | 228,000 | 154,000 | 123,000 |
 | SQLite | 23,000 | | 12,000 |
 
-TIMES
+Processor time for each request, before and after, run side by side twice on a machine with a load of about 55 on its 32 processors:
+
+| | before, us | after, us |
+| --- | --- | --- |
+| Go, through net/http's own server | 1,073 and 1,168 | 605 and 658 |
+| Hono on QuickJS, with its first runtime | 858 and 901 | 757 and 825 |
+| SQLite | 69 and 82 | 52 and 67 |
+| The payments guest, cold, in batches of one (three runs) | 46 to 48 | 47 to 51 |
+| The same in batches of 40 | 5.5 to 5.6 | 5.6 |
+
+`program_benchmark` measures any ledger. Through `tercet.Serve`, Go's took 270 to 480 us on two machines. For 5,000 requests a second it would have to take under 200.
 
 ## What did not work
 
@@ -41,4 +51,4 @@ What remains is flat: no handler has 3% of the time. Going much further means ke
 A third of Go's count was for cache misses, and we suspected the model. Part of that was the steps at labels, and is gone: 780,000 counted instructions became 665,000. The rest is deserved. At the default speed, these programs take 0.6 to 0.9 s of
 a loaded processor for each virtual second, where the kernels take 0.25. Charging them less would only let them overrun their clocks. So no cost was changed.
 
-`clock_benchmark` has two more programs for the new paths. A chain of scattered gotos takes 0.8 s for each virtual second, and Go's idioms in a random order 1.2 s. The slowest of all is still shuffled arithmetic, at about 3.
+`clock_benchmark` has two more programs for the new paths. A chain of scattered gotos takes 0.8 s for each virtual second, and Go's idioms in a random order 1.2 s. The slowest of all is still shuffled arithmetic, at 2.4 to 3.
