@@ -58,6 +58,8 @@ class Uplink {
   bool accepted() const;
   // It has done so in the last few heartbeats.
   bool hears_leader() const;
+  // The highest in which a controller now says that it leads, or zero.
+  Store::Revision latest_term() const { return leader() ? leader()->term() : 0; }
   uint64_t incarnation() const { return self_.hello.incarnation; }
 
  private:

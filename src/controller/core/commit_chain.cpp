@@ -31,6 +31,7 @@ CommitChain::CommitChain(const Context& context, PulseRecord pulse, Store::Revis
       handler_(std::move(handler)),
       sent_at_(context.loop.now()),
       confirmed_at_(sent_at_),
+      led_at_(sent_at_),
       retry_(context.loop.make_timer([this] { send(); })) {}
 
 void CommitChain::append(std::vector<Store::Write> writes) {
@@ -128,6 +129,7 @@ void CommitChain::finish(Store::Revision revision) {
   }
   revision_ = revision;
   confirmed_at_ = context_.loop.now();
+  led_at_ = sent_at_;
   handler_.on_commit(in_flight_->writes, revision);
   for (; steps_in_flight_ > 0; --steps_in_flight_) {
     const Done<> done = std::move(steps_.front().done);

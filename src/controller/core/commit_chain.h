@@ -48,6 +48,8 @@ class CommitChain {
   bool stuck() const;
   // Since etcd last confirmed a commit. While all is well, it confirms one with every pulse.
   Duration silence() const { return context_.loop.now() - confirmed_at_; }
+  // No other controller had been elected by then: the last commit that held was sent at that time.
+  RealTime led_at() const { return led_at_; }
 
  private:
   struct Step {
@@ -71,6 +73,7 @@ class CommitChain {
   size_t steps_in_flight_ = 0;
   RealTime sent_at_;
   RealTime confirmed_at_;
+  RealTime led_at_;
   std::unique_ptr<Timer> retry_;
   Lifetime lifetime_;
 };

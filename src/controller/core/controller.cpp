@@ -83,7 +83,7 @@ void Controller::tick() {
   detector_.tick();
   if (!leader_) return election_.consider(uplink_->hears_leader());
   leader_->tick();
-  if (leader_->is_deposed()) return step_down();
+  if (is_replaced()) return step_down();
   if (leader_->is_out_of_touch() && now >= next_resignation_) {
     next_resignation_ = now + timings::kResignationGap;
     return step_down();
@@ -100,7 +100,19 @@ void Controller::step_down() {
   std::exchange(leader_, nullptr)->end();
 }
 
-bool Controller::leads() const { return leader_ && leader_->is_ready(); }
+// One that is cut off from etcd hears of it only from its successor. Where etcd does answer, that
+// decides, since a term from before a restore of etcd may be higher.
+bool Controller::is_replaced() const {
+  return leader_->is_deposed() ||
+         (!leader_->is_confirmed() && uplink_->latest_term() > leader_->term());
+}
+
+// It does not wait for etcd to confirm it, unless it was paused: the status is needed most while
+// etcd is away.
+bool Controller::leads() const {
+  return leader_ && leader_->is_ready() && !is_replaced() &&
+         (leader_->is_confirmed() || !leader_->is_waking());
+}
 
 std::optional<ControllerRecord> Controller::leader() const {
   if (leads()) return self_;

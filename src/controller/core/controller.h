@@ -29,6 +29,7 @@ class Controller {
                                                   const Advertise& advertise = std::identity());
   ~Controller();
 
+  // False, too, while it cannot tell whether it was replaced during a pause of its own.
   bool leads() const;
   // As last heard from etcd. Empty if that names this controller, and it does not lead.
   std::optional<cluster::ControllerRecord> leader() const;
@@ -94,6 +95,7 @@ class Controller {
   void follow_format(const Store::Item& item);
   void tick();
   void step_down();
+  bool is_replaced() const;
   Outcome<> check_leads() const;
   // If not, it has told `done` why.
   template <class T>

@@ -17,6 +17,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       term_(term),
       elected_at_(context.loop.now()),
       in_touch_at_(elected_at_),
+      ticked_at_(elected_at_),
       chain_(context, pulse, term,
              {.on_commit = std::bind_front(&Leader::tell_followers, this),
               .on_deposed = [this] { deposed_ = true; }}),
@@ -57,6 +58,16 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
 
 Leader::~Leader() { detector_.end_term(); }
 
+bool Leader::is_confirmed() const {
+  return context_.loop.now() - chain_.led_at() < timings::kUnheardLeaderTimeout;
+}
+
+// After a pause, a request may be read before the next tick.
+bool Leader::is_waking() const {
+  const RealTime now = context_.loop.now();
+  return now - ticked_at_ > timings::kOwnPause || now < waking_until_;
+}
+
 bool Leader::is_out_of_touch() const {
   const Duration limit = chain_.stalled() ? 0s : timings::kIsolationLimit;
   return context_.loop.now() - in_touch_at_ > limit + timings::kPulsePeriod &&
@@ -88,6 +99,9 @@ bool Leader::has_heard_everybody() const {
 
 void Leader::tick() {
   const RealTime now = context_.loop.now();
+  if (now - std::exchange(ticked_at_, now) > timings::kOwnPause) {
+    waking_until_ = now + timings::kWakingDoubt;
+  }
   const bool cut_off =
       detector_.is_cut_off_from(Role::kGateway) || detector_.is_cut_off_from(Role::kHost);
   if (!cut_off || state_.guests().empty()) in_touch_at_ = now;

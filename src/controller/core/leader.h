@@ -28,6 +28,10 @@ class Leader {
   // It has heard enough of the cluster to answer for it.
   bool is_ready() const { return ready_; }
   bool is_deposed() const { return deposed_; }
+  // etcd has taken its pulse too lately for another controller to have stood since.
+  bool is_confirmed() const;
+  // It was paused, and has not yet had time to hear whether another was elected meanwhile.
+  bool is_waking() const;
   // It hears so little that another controller might do better.
   bool is_out_of_touch() const;
   // Answers everybody who still waits. Nothing may follow but the destructor.
@@ -58,6 +62,8 @@ class Leader {
   const Store::Revision term_;
   const RealTime elected_at_;
   RealTime in_touch_at_;
+  RealTime ticked_at_;
+  RealTime waking_until_;
   bool ready_ = false;
   bool deposed_ = false;
 

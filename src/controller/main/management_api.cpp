@@ -222,8 +222,10 @@ void ManagementApi::print_status() {
       },
       [this, texts, callers] {
         printing_status_ = false;
+        const bool still_leads = controller_.leads();  // It may have been paused meanwhile.
         for (const node::Exchange& caller : callers) {
-          caller.reply_bytes("application/json", texts->at(caller.tenant));
+          still_leads ? caller.reply_bytes("application/json", texts->at(caller.tenant))
+                      : refuse(caller, {Kind::kNotLeader});
         }
         if (!status_callers_.empty()) print_status();
       });

@@ -24,6 +24,9 @@ constexpr Duration kPulsePeriod = 250ms;
 constexpr Duration kLeaderTimeout = 1s;
 // The same if the leader does not answer on its link either: two missed pulses, and a little more.
 constexpr Duration kUnheardLeaderTimeout = 600ms;
+// A leader that was paused answers nobody until etcd confirms it, or for this long. By then it has
+// heard from its successor, if it has one, and else it is etcd that is away.
+constexpr Duration kWakingDoubt = 1s;
 // A leader that hears no host or no gateway for this long resigns, since another may do better,
 constexpr Duration kIsolationLimit = 3s;
 // but only this often. If the nodes are really gone, all find so, and one had better stay.

@@ -146,6 +146,43 @@ TEST_F(Failover, ADeposedControllerCommitsNothing) {
   EXPECT_EQ(new_leader.status()->guests.size(), 2u);
 }
 
+TEST_F(Failover, ALeaderThatWasReplacedWhileFrozenGivesNoStatusWhenItWakes) {
+  const std::string old = leader_id();
+  Chief& frozen = controllers.at(old);
+  frozen.process.loop.pause_for(3s);
+  wait(2900ms);
+  ASSERT_TRUE(controllers.at(other_than(old)).controller->leads());
+  EXPECT_FALSE(eventually([&] { return frozen.controller->status().has_value(); }, 3s));
+}
+
+TEST_F(Failover, ALeaderThatWasFrozenAndNotReplacedGivesTheStatusOnceEtcdHasConfirmedIt) {
+  const std::string id = leader_id();
+  kill(other_than(id));
+  Chief& frozen = controllers.at(id);
+  frozen.process.loop.pause_for(3s);
+  wait(2999ms);
+  EXPECT_TRUE(eventually([&] { return frozen.controller->status().has_value(); }, 100ms));
+}
+
+TEST_F(Failover, ALeaderThatIsCutOffFromEtcdGivesNoStatusOnceItHasASuccessor) {
+  const std::string old = leader_id();
+  cut_from_etcd(old);
+  ASSERT_TRUE(eventually([&] { return controllers.at(other_than(old)).controller->leads(); }));
+  wait(50ms);
+  EXPECT_FALSE(eventually([&] { return controllers.at(old).controller->status().has_value(); }));
+}
+
+TEST_F(Failover, WithEtcdAwayTheLeaderGivesTheStatusThroughoutAndSoonAfterAFreeze) {
+  Chief& chief = controllers.at(leader_id());
+  const auto answers = [&] { return chief.controller->status().has_value(); };
+  world.etcd.available = false;
+  EXPECT_FALSE(eventually(std::not_fn(answers), 5s));
+  chief.process.loop.pause_for(3s);
+  wait(3s);
+  EXPECT_TRUE(eventually(answers, 1100ms));
+  EXPECT_FALSE(eventually(std::not_fn(answers), 5s));
+}
+
 TEST_F(Failover, WithEtcdAwayNothingMovesAndAfterwardsRepairsGoOn) {
   world.etcd.available = false;
   wait(5s);
