@@ -174,8 +174,13 @@ class Cluster:
     def check_no_crash(self):
         """The cluster would ride out a crash, and `up` would hide it."""
         dead = {node for node in self.ids("") if not is_running(self.pid(node))} - self.ended
-        dead -= {mark.parent.name for mark in self.folder.glob("credentials/nodes/*/revoked")}
+        dead = {node for node in dead if not self.has_left_as_revoked(node)}
         assert not dead, f"{dead} stopped unasked: see {self.folder}/logs"
+
+    def has_left_as_revoked(self, node):
+        """A crash on hearing of it is still a crash."""
+        log = (self.folder / "logs" / f"{node}.log").read_text()
+        return (self.folder / "credentials/nodes" / node / "revoked").exists() and "is revoked for good" in log
 
     def close(self, keep=False):
         self.down()

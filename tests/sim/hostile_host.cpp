@@ -1,5 +1,7 @@
 #include "sim/hostile_host.h"
 
+#include <set>
+
 #include "cluster/membership/keys.h"
 #include "sim/intruder.h"
 #include "sim/scenes.h"
@@ -47,10 +49,22 @@ struct Scene {
     for (Duration passed = 0ns; passed < kRound; passed += kGlance) {
       run.pass(kGlance);
       const GuestReport report = run.report_of(bystander()).value_or(GuestReport{});
-      bystander_was_slow |=
-          std::ranges::count(report.replicas, ReplicaState::kSlow, &ReplicaReport::state) > 0;
+      for (const ReplicaReport& replica : report.replicas) {
+        if (replica.state == ReplicaState::kSlow) slow_hosts.insert(replica.host);
+      }
     }
     check_the_host_is_as_certified();
+  }
+
+  // Only a seat that was slow may have been replaced.
+  bool has_moved_without_cause(const Assignment& before) const {
+    const Assignment& after = run.census.find(bystander())->assignment;
+    if (slow_hosts.empty()) return after != before;
+    return after.epoch != before.epoch ||
+           std::ranges::any_of(before.seats, [&](const Member& seat) {
+             return !slow_hosts.contains(seat.host) &&
+                    std::ranges::count(after.seats, seat.host, &Member::host) == 0;
+           });
   }
 
   // What an operator does on finding it out.
@@ -63,9 +77,8 @@ struct Scene {
 
   Simulation run;
   Machine& host = run.fleet.named("h1");
-  // Its own load can do that to a seat, which is then replaced. The intruder shares no processor
-  // with it.
-  bool bystander_was_slow = false;
+  // Of the bystander's. Its own load can slow them, and the intruder shares no processor with it.
+  std::set<HostId> slow_hosts;
 };
 
 uint64_t draw_percent(Random& random) { return std::array{1, 5, 30, 100}[random.below(4)]; }
@@ -88,8 +101,7 @@ uint64_t hostile_host(uint64_t seed, bool tracing) {
     for (uint64_t rounds = run.random.between(5, 60); rounds > 0; --rounds) {
       scene.attack_for_a_round(intruder);
     }
-    const Assignment& after = run.census.find(scene.bystander())->assignment;
-    if (after.epoch != before.epoch || (after != before && !scene.bystander_was_slow)) {
+    if (scene.has_moved_without_cause(before)) {
       run.narration.violation("the intruder has moved a guest that it does not hold");
     }
     if (run.census.find(scene.held())->assignment.epoch != epoch) {

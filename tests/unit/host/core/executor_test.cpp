@@ -106,6 +106,22 @@ TEST(Executor, SamplesTheBacklogAtTheSameTimesHoweverItsPlansAreCut) {
   }
 }
 
+TEST(Executor, SamplesTheBacklogInSkippedTimeTooWhereNoRequestAges) {
+  for (const Duration plan_length : {5ms, 800ms, 2400ms}) {
+    Executor executor = executor_of("(loop (br 0))", kInstantMachine);
+    const protocol::Delivery request{
+        {1}, VirtualTime(1ms), SharedBytes(encode(Input(ClientInput{})))};
+    Played played = play(executor, {.actions = {request}, .horizon = VirtualTime(1ms)});
+    for (VirtualTime end(plan_length); end <= VirtualTime(2400ms); end += plan_length) {
+      played = play(executor, {.actions = {protocol::Skip{{}, end}}, .horizon = end});
+    }
+    const protocol::BacklogSample last = played.last.outcome.demand.backlog;
+    EXPECT_EQ(last.at, VirtualTime(2400ms));
+    EXPECT_FALSE(last.is_full);
+    EXPECT_EQ(last.earlier, 0u);
+  }
+}
+
 TEST(Executor, SpreadsALargeSnapshotOverSlicesWithoutChangingIt) {
   const auto snapshot = [](Duration per_reading) {
     Executor executor = executor_of(kFillMemory, per_reading);
