@@ -4,7 +4,8 @@ find_program(TERCET_DEBIAN_PYTHON python3 HINTS /usr/bin REQUIRED)
 
 add_library(promises_calendar MODULE EXCLUDE_FROM_ALL calendar.c)
 tercet_guest(diary diary.c)
-add_dependencies(promises_calendar diary_wasm)
+tercet_guest(diary_server server.c)
+add_dependencies(promises_calendar diary_wasm diary_server_wasm)
 add_dependencies(tests promises_calendar)
 
 add_test(NAME promises COMMAND ${TERCET_DEBIAN_PYTHON} -B run.py --build ${PROJECT_BINARY_DIR}

@@ -38,6 +38,7 @@ class Cluster:
         self.address = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
         self.gateways = ["g1", "g2", "g3"]
         self.controllers = ["c1", "c2"]
+        self.revoked = set()
         self._calendars = folder.parent / "calendars"
         self._environment = os.environ | {
             "LD_PRELOAD": str(build / "tests" / "promises" / "libpromises_calendar.so"),
@@ -45,7 +46,8 @@ class Cluster:
 
     @property
     def nodes(self):
-        return HOSTS + self.gateways + self.controllers + ETCD
+        return [node for node in HOSTS + self.gateways + self.controllers + ETCD
+                if node not in self.revoked]
 
     def command(self, *arguments):
         return [str(self.build / "tercet"), *map(str, arguments)]
@@ -88,9 +90,9 @@ class Cluster:
         self.tercet("down", "--dir", self.folder)
 
     def module(self, name):
-        """An example guest's or the diary's, or else the name is a file's."""
-        if name == "diary":
-            return self.build / "tests" / "promises" / "diary.wasm"
+        """An example guest's or a diary's, or else the name is a file's."""
+        if name in ("diary", "diary_server"):
+            return self.build / "tests" / "promises" / f"{name}.wasm"
         return Path(name) if "/" in name else self.build / "guests" / f"{name}.wasm"
 
     def deploy(self, guest, *more):
@@ -102,8 +104,9 @@ class Cluster:
                 options += ["--" + name.replace("_", "-"), f"{value}{unit}"]
         for name, value in guest.env.items():
             options += ["--env", f"{name}={value}"]
-        return json.loads(self.tercet("deploy", guest.name, self.module(guest.module), "--json",
-                                      *options, check=True).stdout)
+        module = self.module(guest.module + "_server" * ("--listen" in options))
+        return json.loads(self.tercet("deploy", guest.name, module, "--json", *options,
+                                      check=True).stdout)
 
     def stop(self, name):
         """Whether the guest is gone, now or already."""
@@ -176,21 +179,30 @@ class Cluster:
     def status(self):
         return self.manage("/v1/status")
 
-    def etcd_leader(self):
-        """By etcd's own account. None unless every member answers, and names the same."""
-        keys = self.folder / "credentials" / "nodes" / "e1"
-        context = ssl.create_default_context(cafile=keys / "ca.crt")
+    def credentials(self, node):
+        return self.folder / "credentials" / "nodes" / node
+
+    def etcd_statuses(self, keys):
+        """What each member tells the holder of this folder's key, or None."""
+        context = ssl.create_default_context(cafile=self.credentials("e1") / "ca.crt")
         context.load_cert_chain(keys / "node.crt", keys / "node.key")
-        members, leaders = {}, set()
-        for place in json.loads((self.folder / "layout.json").read_text())["places"]:
-            if place["role"] != "etcd":
-                continue
+
+        def ask(port):
             try:
-                with urlopen(f"https://127.0.0.1:{place['port']}/v3/maintenance/status", b"{}",
+                with urlopen(f"https://127.0.0.1:{port}/v3/maintenance/status", b"{}",
                              timeout=2, context=context) as response:
-                    status = json.load(response)
+                    return json.load(response)
             except OSError:
                 return None
-            members[status["header"]["member_id"]] = f"e{place['number']}"
-            leaders.add(status.get("leader"))
+
+        places = json.loads((self.folder / "layout.json").read_text())["places"]
+        return {f"e{each['number']}": ask(each["port"]) for each in places if each["role"] == "etcd"}
+
+    def etcd_leader(self):
+        """By etcd's own account. None unless every member answers, and names the same."""
+        statuses = self.etcd_statuses(self.credentials("e1"))
+        if not all(statuses.values()):
+            return None
+        members = {status["header"]["member_id"]: name for name, status in statuses.items()}
+        leaders = {status.get("leader") for status in statuses.values()}
         return members.get(leaders.pop()) if len(leaders) == 1 else None

@@ -76,6 +76,14 @@ def a_running_guest_is_not_found(record):
     request.exchanges.append(replace(_refusal(request.reply, 404), sent=0, ended=0))
 
 
+@forges("documented-answer")
+def a_guest_is_not_found_after_it_is_listed_again(record):
+    request = _payment(record)
+    _window(record, "unlisted", request)
+    after = max(window["end"] for window in record.events["window"])
+    request.exchanges.append(replace(_refusal(request.reply, 404), sent=after, ended=after))
+
+
 @forges("faulty-refused")
 def an_oversized_body_is_taken(record):
     _payment(record).must_get = 413
@@ -496,6 +504,24 @@ def two_slow_hosts_stay_within_their_offers(record):
     _shift(record, "shifted", 1, 24_000_000)
 
 
+def _outgrow_delay(record, first_seconds):
+    """The probe ends on a high rung, and its first request to slow hosts comes so late."""
+    _shift(record, "shifted", 1, 24_000_000)
+    window = record.events["window"][-1]
+    window.update(delay_ms=80, slowed=window["slowed"] - first_seconds)
+    record.events["status"].append({"time": inf, "guests": [{"name": "clock", "rung": 3}]})
+
+
+@forges("two-move-the-median")
+def a_guest_climbs_though_its_median_never_moved(record):
+    _outgrow_delay(record, 0)
+
+
+@forges("two-move-the-median")
+def a_guest_climbs_before_any_request_can_show_its_median(record):
+    _outgrow_delay(record, 1)
+
+
 @forges("release-unshifted")
 def a_slow_host_moves_releases_by_two_milliseconds(record):
     _shift(record, "unshifted", 100, 0)
@@ -781,6 +807,34 @@ def a_stack_trace_is_lost_with_the_gateway(record):
 @forges("damaged-backup-refused")
 def a_cut_off_backup_is_restored(record):
     _window(record, "refuses_backup", _payment(record))["admitted"] = 1
+
+
+def _rotate(record, **outcome):
+    request = _payment(record)
+    _window(record, "rotates", request).update({"finished": True, "restarted": []} | outcome)
+    return request
+
+
+@forges("rotation-fails-nothing")
+def a_rotation_breaks_a_connection(record):
+    request = _rotate(record)
+    request.exchanges.insert(0, replace(request.reply, status=SILENCE, ended=request.reply.sent))
+
+
+@forges("rotates-in-place")
+def a_rotation_restarts_a_host(record):
+    _rotate(record, restarted=["h1"])
+
+
+@forges("former-is-refused")
+def one_member_of_etcd_takes_the_former_key(record):
+    _window(record, "shuts_out", _payment(record)).update(opened=[True, True], opens=[False, True])
+
+
+@forges("revoked-stays-out")
+def a_revoked_host_has_a_seat(record):
+    host = _status(record)["guests"][0]["replicas"][0]["host"]
+    _window(record, "stays_out", _payment(record)).update(start=0, host=host)
 
 
 def _shift(record, claim, count, nanoseconds, moves=False, passed_to=0):

@@ -12,12 +12,13 @@ from urllib.request import urlopen
 import aimed
 import clocks
 import control
+import credentials
 import door
 import lifetime
 import sharing
 import tenants
 from cluster import ETCD, HOSTS, wait_for
-from faults import seats
+from faults import RECOVERY_SECONDS, is_whole, seats
 from record import Guest
 
 DISKS = ("old", "wiped", "damaged")
@@ -349,6 +350,26 @@ def storm(faults):
         faults.linger(0, 0.6)
 
 
+def listening_guest(faults):
+    """An ordinary server loses a seat, then its gateway, and then every node."""
+    def whole():
+        guest = faults.cluster.manage(f"/v1/guests/{names[0]}")
+        return guest and is_whole(guest) and guest
+
+    with sharing.lodgers(faults, 1, "--listen", module="diary", rate=150) as names:
+        for how in ("host", "gateway", "everything"):
+            faults.linger(2)
+            with faults.claim("recovers", names) as window:
+                guest = wait_for(whole, RECOVERY_SECONDS)
+                window["recovered"] = bool(guest)
+            if not guest:
+                return
+            with faults.claim("short_pause", names if how != "everything" else []):
+                faults.kill(*lifetime.VICTIMS[how](faults.cluster, guest))
+                faults.linger(2.5)
+                faults.heal()
+
+
 def _each(episode, *ways):
     return {f"{episode.__name__}:{how.replace('--', '').replace(' ', '-')}": partial(episode, how)
             for how in ways}
@@ -395,7 +416,13 @@ GROWING = {
     **_each(sharing.quiet_beside_flood, *sharing.FLOODS),
     "most_gateways_silent": sharing.most_gateways_silent,
 }
-ALL = AS_STARTED | GROWING
+# These come after those, and in this order, for a revoked host never returns.
+LAST = {
+    "listening_guest": listening_guest,
+    **_each(credentials.rotation, "certificates", "token", "authority"),
+    "revoked_host": credentials.revoked_host,
+}
+ALL = AS_STARTED | GROWING | LAST
 SHORT = ["one_slow_host:cpu", "one_host:kill", "one_gateway:pause", "flipped_bit:idle",
          "stranded", "amnesia:old", "blackout:wiped", "two_slow_hosts:network", "slow_syncs",
          "after_sealing:two-seats", "overload", "one_wrong_calendar:ahead", "owner_lost:kill",

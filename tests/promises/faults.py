@@ -192,7 +192,8 @@ class Faults:
         guests = {each["name"]: each for each in status["guests"]
                   if each["name"] in self._all_names}
         whole = len(guests) == len(self._all_names) and all(map(is_whole, guests.values()))
-        nodes = {node["id"]: node for node in status["hosts"] + status["gateways"]}
+        nodes = {node["id"]: node for node in status["hosts"] + status["gateways"]
+                 if node["id"] not in self.cluster.revoked}
         if not whole or any(node["state"] != "up" for node in nodes.values()):
             return False
         self.nodes = nodes

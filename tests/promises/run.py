@@ -41,7 +41,7 @@ def draw_episodes(arguments):
         shuffled = list(part)
         random.Random(arguments.seed).shuffle(shuffled)
         names += shuffled
-    return names
+    return names + list(episodes.LAST) if arguments.long else names
 
 
 def make_record(arguments, folder):

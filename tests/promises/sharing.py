@@ -22,10 +22,10 @@ _numbers = itertools.count(1)
 
 
 @contextmanager
-def lodgers(faults, count, *options):
-    """Deploys payments guests, which have clients of every habit meanwhile. Yields their names."""
+def lodgers(faults, count, *options, module="payments", rate=30):
+    """Deploys guests, which have clients of every habit meanwhile. Yields their names."""
     ledger = {"ACCOUNTS": 2_000, "BALANCE": 20_000, "STATE_MIB": 1}
-    guests = [Guest(f"lodger-{next(_numbers)}", "payments", 30, ledger) for _ in range(count)]
+    guests = [Guest(f"lodger-{next(_numbers)}", module, rate, ledger) for _ in range(count)]
     urls = [faults.nodes[each]["url"] for each in faults.cluster.gateways]
     processes = multiprocessing.get_context("spawn")
     stop = processes.Event()

@@ -146,6 +146,12 @@ def _has_outgrown_delay(record, window, guest):
     return GRACE_MS * 2**next(rungs, 0) > window.get("delay_ms", inf)
 
 
+def _before_climbing(window, replies):
+    """All of them if that would leave nothing to judge."""
+    early = [each for each in replies if each.sent < window["slowed"] + BEFORE_CLIMBING]
+    return early if any(each.sent >= window["slowed"] for each in early) else replies
+
+
 def _offsets(record, claim):
     """A probe's clock less the time of sending, in ms, before and after hosts were slowed.
 
@@ -153,9 +159,10 @@ def _offsets(record, claim):
     host is slowed. A move after that counts against the system like any other shift.
     """
     for window, guest, requests in claims(record, claim):
-        if _has_outgrown_delay(record, window, guest):
-            requests = [each for each in requests if each.made < window["slowed"] + BEFORE_CLIMBING]
+        has_climbed = _has_outgrown_delay(record, window, guest)
         for way, replies in first_replies_by_way(requests):
+            if has_climbed:
+                replies = _before_climbing(window, replies)
             quiet, slowed, owner = [], [], None
             for reply in sorted(replies, key=lambda each: each.sent):
                 if reply.ended < window["slowed"] and reply.owner != owner:
