@@ -115,10 +115,10 @@ class Cluster:
         status = self.status()
         return status and all(guest["name"] != name for guest in status["guests"])
 
-    def token(self, tenant):
+    def token(self, tenant, *quota):
         """The tenant's `access`."""
         file = self.folder.parent / f"{tenant}.json"
-        wait_for(lambda: self.tercet("token", tenant, "--out", file).returncode == 0, 60)
+        wait_for(lambda: self.tercet("token", tenant, "--out", file, *quota).returncode == 0, 60)
         return file
 
     def set_calendar_error(self, machine, seconds):

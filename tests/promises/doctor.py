@@ -809,6 +809,16 @@ def a_cut_off_backup_is_restored(record):
     _window(record, "refuses_backup", _payment(record))["admitted"] = 1
 
 
+@forges("quota-holds")
+def a_new_leader_grants_the_same_room_again(record):
+    _window(record, "rationed", _payment(record))["deployed"] = ["first", "second"]
+
+
+@forges("name-is-held")
+def a_rival_gets_a_stopped_guests_name(record):
+    _window(record, "holds_name", _payment(record)).update(rival_is_told="", owner_is_told="")
+
+
 def _rotate(record, **outcome):
     request = _payment(record)
     _window(record, "rotates", request).update({"finished": True, "restarted": []} | outcome)

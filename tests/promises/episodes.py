@@ -419,6 +419,7 @@ GROWING = {
 # These come after those, and in this order, for a revoked host never returns.
 LAST = {
     "listening_guest": listening_guest,
+    "quota_and_name": tenants.quota_and_name,
     **_each(credentials.rotation, "certificates", "token", "authority"),
     "revoked_host": credentials.revoked_host,
 }

@@ -51,6 +51,42 @@ def hostile_modules(faults):
     faults.heal()
 
 
+def quota_and_name(faults):
+    """A tenant with room for one guest deploys several at once, while the leader dies.
+
+    She stops what she got, and every node dies. Her name must still be hers alone.
+    """
+    cluster, names = faults.cluster, [f"rationed-{number}" for number in range(6)]
+    owner, rival = cluster.token("kim", "--max-guests", 1), cluster.token("lee")
+
+    def deploy(access, name):
+        return cluster.tercet("deploy", name, cluster.module("probe"), access=access)
+
+    def deployed():
+        guests = wait_for(cluster.status, RECOVERY_SECONDS)["guests"]
+        return [guest["name"] for guest in guests if guest["name"] in names]
+
+    leaders = [each["id"] for each in wait_for(cluster.status, RECOVERY_SECONDS)["controllers"]
+               if each["leader"]]
+    with faults.claim("rationed", []) as window:
+        with ThreadPoolExecutor(len(names)) as pool:
+            pool.map(partial(deploy, owner), names)
+            faults.linger(0.01, 0.15)
+            faults.kill(*leaders)
+            faults.heal()
+            list(pool.map(partial(deploy, owner), names))
+        got = window["deployed"] = deployed()
+    for name in got:
+        _stop(faults, name)
+    faults.kill(*cluster.nodes)
+    faults.heal()
+    for name in got:
+        with faults.claim("holds_name", []) as window:
+            window["rival_is_told"] = deploy(rival, name).stderr
+            window["owner_is_told"] = deploy(owner, name).stderr
+        _stop(faults, name)
+
+
 @contextmanager
 def _slow_guests(faults):
     """Each has a clock that no host can keep up with, so its tenant finds fault with any host."""

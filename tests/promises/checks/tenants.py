@@ -43,5 +43,14 @@ def halted_guests_take_nothing(record):
                 yield "halted-gives-no-202", f"{guest.name}, {label(window)}: {request}"
 
 
+def quotas_outlast_failures(record):
+    for window in record.windows("rationed"):
+        if len(window["deployed"]) != 1:
+            yield "quota-holds", f"{window['deployed']}, {label(window)}"
+    for window in record.windows("holds_name"):
+        if "name is taken" not in window["rival_is_told"] or window["owner_is_told"]:
+            yield "name-is-held", f"{window}"
+
+
 CHECKS = [no_node_dies_unasked, hostile_modules_harm_nobody, slow_guests_hold_up_nobody,
-          learners_that_advance_are_kept, halted_guests_take_nothing]
+          learners_that_advance_are_kept, halted_guests_take_nothing, quotas_outlast_failures]
