@@ -28,7 +28,7 @@ Http2Connection::Http2Connection(Loop& loop, ConnectionOwner& owner, const Limit
       allowance_(loop.now()),
       arrival_{number, RealTime::min(), true},
       waiting_since_(loop.now()),
-      stalled_since_(waiting_since_) {
+      stall_(waiting_since_) {
   stream_->start(*this);
 }
 
@@ -355,9 +355,7 @@ void Http2Connection::close() {
 
 bool Http2Connection::is_overdue(RealTime now) {
   const size_t backlog = stream_->backlog();
-  if (backlog == 0 || written_ - backlog != taken_by_then_) stalled_since_ = now;
-  taken_by_then_ = written_ - backlog;
-  if (now - stalled_since_ > limits_.reply) return true;
+  if (stall_.look(now, written_, backlog) > limits_.reply) return true;
 
   const Duration waited = now - waiting_since_;
   if (phase_ == Phase::kLingering) return waited > kLinger;

@@ -10,6 +10,7 @@
 #include "platform/http/frame_allowance.h"
 #include "platform/http/http2_request.h"
 #include "platform/http/http2_session.h"
+#include "platform/http/stall_watch.h"
 
 namespace tercet::http {
 
@@ -121,8 +122,7 @@ class Http2Connection final : public Connection,
 
   RealTime waiting_since_;
   RealTime buffering_since_;
-  RealTime stalled_since_;
-  uint64_t taken_by_then_ = 0;
+  StallWatch stall_;
 
   bool holds_output_ = false;
   bool settling_ = false;

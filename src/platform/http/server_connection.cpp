@@ -72,7 +72,7 @@ ServerConnection::ServerConnection(Loop& loop, ConnectionOwner& owner, const Lim
       parser_(Parser::Side::kRequests, limits.head, limits.body),
       arrival_{number, RealTime::min()},
       waiting_since_(loop.now()),
-      stalled_since_(waiting_since_) {
+      stall_(waiting_since_) {
   stream_->start(*this);
 }
 
@@ -314,9 +314,7 @@ void ServerConnection::say_too_slow() {
 
 bool ServerConnection::is_overdue(RealTime now) {
   const size_t backlog = stream_->backlog();
-  if (backlog == 0 || written_ - backlog != taken_by_then_) stalled_since_ = now;
-  taken_by_then_ = written_ - backlog;
-  if (now - stalled_since_ > limits_.reply) return true;
+  if (stall_.look(now, written_, backlog) > limits_.reply) return true;
 
   const Duration waited = now - waiting_since_;
   if (phase_ == Phase::kLingering) return waited > kLinger;

@@ -8,6 +8,7 @@
 #include "platform/http/connection.h"
 #include "platform/http/parser.h"
 #include "platform/http/small_queue.h"
+#include "platform/http/stall_watch.h"
 #include "platform/net/stream.h"
 
 namespace tercet::http {
@@ -94,8 +95,7 @@ class ServerConnection final : public Connection,
 
   RealTime waiting_since_;  // For the client: to begin a request, to end it, or to go.
   RealTime buffering_since_;
-  RealTime stalled_since_;
-  uint64_t taken_by_then_ = 0;
+  StallWatch stall_;
 
   std::optional<uint8_t> preface_heard_ = 0;  // How much of it, while this may yet be HTTP/2.
   bool reading_ = true;
