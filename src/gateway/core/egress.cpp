@@ -7,6 +7,8 @@ namespace {
 
 constexpr VirtualTime kNever = VirtualTime::max();
 constexpr Duration kReadingPatience = 2ms;
+// The loop reads for as long in so many turns. A stall uses up the time, but not these.
+constexpr unsigned kReadingTurns = 8;
 
 size_t weight_of(const Output& output) { return sizeof(Output) + output.payload.size(); }
 
@@ -39,8 +41,12 @@ void Egress::overflow_at(VirtualTime step) {
   }
 }
 
+// Nothing is late for a judging that the gateway has yet to get round to. Nor would its date be
+// true: what lay unread bears that of the last frame behind it.
 void Egress::hold(Output output) {
-  sequencer_.schedule()->on_voted(output.at, tick_at(loop_.received_at()));
+  const VirtualTime came = tick_at(loop_.received_at());
+  sequencer_.schedule()->on_voted(output.at,
+                                  std::min(came, timer_set_for_.value_or(kNever) - tick_));
   if (output.at >= overflows_until_ && held_bytes_ + weight_of(output) > kMaxHeldBytes) {
     overflow_at(round_down(output.at, tick_));
   }
@@ -61,24 +67,31 @@ void Egress::keep(Output output) {
 }
 
 // The deadline is the hosts' time. A gateway that has used up much of it gives that back, or its
-// own lack of CPU would be charged to its guests as slips. It gives back less than a tick.
+// own lack of CPU would be charged to its guests as slips. No host has a say in how much.
 void Egress::on_sent(RealTime tick, RealTime now) {
-  const Duration excess = std::min(now - tick - deadline_ / 3, tick_ - 1us);
+  const Duration excess = now - tick - deadline_ / 3;
   if (excess <= 0ns) return;
   const VirtualTime step = sequencer_.clock().anchor(tick);
-  postponed_.erase(postponed_.begin(), postponed_.lower_bound(step - tick_));
-  postponed_.emplace(step + deadline_ - phase_, excess);
+  while (!postponed_.empty() && postponed_.begin()->second < tick - tick_) {
+    postponed_.erase(postponed_.begin());
+  }
+  postponed_.emplace(step + deadline_ - phase_,
+                     sequencer_.clock().real_time(step + deadline_) + excess);
 }
 
+// A tick is judged no sooner than those before it.
 RealTime Egress::instant_of(VirtualTime tick) const {
-  const auto late = postponed_.find(tick);
-  return sequencer_.clock().real_time(tick + phase_) +
-         (late == postponed_.end() ? 0ns : late->second);
+  const RealTime usual = sequencer_.clock().real_time(tick + phase_);
+  const auto later = postponed_.upper_bound(tick);
+  return later == postponed_.begin() ? usual : std::max(usual, std::prev(later)->second);
 }
 
 VirtualTime Egress::tick_at(RealTime now) const {
-  const VirtualTime tick = round_down(sequencer_.clock().virtual_time(now) - phase_, tick_);
-  return now < instant_of(tick) ? tick - tick_ : tick;
+  const VirtualTime usual = round_down(sequencer_.clock().virtual_time(now) - phase_, tick_);
+  for (const auto& [tick, instant] : postponed_) {
+    if (now < instant) return std::min(usual, tick - tick_);
+  }
+  return usual;
 }
 
 VirtualTime Egress::oldest_held() const { return held_.empty() ? kNever : held_.front().at; }
@@ -118,19 +131,23 @@ void Egress::on_tick(RealTime now) {
 }
 
 // A copy that has reached this machine is in time, however late the gateway is in reading it.
-bool Egress::waits_for_reading(RealTime now) {
-  if (loop_.has_read_until(instant_of(tick_at(now)))) return false;
-  if (!read_by_) read_by_ = now + kReadingPatience;
-  return now < *read_by_;
+std::optional<VirtualTime> Egress::tick_to_judge(RealTime now) {
+  const VirtualTime latest = tick_at(now);
+  if (loop_.has_read_until(instant_of(latest))) return latest;
+  if (!reading_) reading_ = {latest, now + kReadingPatience};
+  const bool gives_up = ++reading_->turns > kReadingTurns && now >= reading_->until;
+  if (gives_up || loop_.has_read_until(instant_of(reading_->tick))) return reading_->tick;
+  return std::nullopt;
 }
 
 void Egress::on_timer() {
   const RealTime real_now = loop_.now();
-  if (waits_for_reading(real_now)) return timer_->set(real_now + 1us);
-  read_by_.reset();
+  const std::optional<VirtualTime> tick = tick_to_judge(real_now);
+  if (!tick) return timer_->set(real_now + 1us);
+  reading_.reset();
   timer_set_for_.reset();
   protocol::Schedule& schedule = *sequencer_.schedule();
-  const VirtualTime now = tick_at(real_now);
+  const VirtualTime now = *tick;
   const RealTime leave_at = instant_of(now) + places_.at(now);
 
   const VirtualTime due = schedule.release_outputs(now, oldest_held());

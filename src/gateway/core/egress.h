@@ -42,6 +42,13 @@ class Egress {
   bool is_empty() const { return held_.empty() && calls_.empty(); }
 
  private:
+  // The judging of a tick waits for the hosts' sockets to be read.
+  struct Reading {
+    VirtualTime tick;
+    RealTime until;
+    unsigned turns = 0;
+  };
+
   void overflow_at(VirtualTime step);
   void keep(Output output);
   // When the gates are to be judged on this tick.
@@ -50,7 +57,8 @@ class Egress {
   VirtualTime tick_at(RealTime now) const;
   VirtualTime oldest_held() const;
   protocol::ReleaseGate::Watermarks acknowledgements() const;
-  bool waits_for_reading(RealTime now);
+  // None, while it waits.
+  std::optional<VirtualTime> tick_to_judge(RealTime now);
   void on_timer();
   void release_calls();
 
@@ -68,8 +76,8 @@ class Egress {
   VirtualTime overflows_until_;
   const std::unique_ptr<Timer> timer_;
   std::optional<VirtualTime> timer_set_for_;
-  std::map<VirtualTime, Duration> postponed_;  // Ticks to come, and by how much.
-  std::optional<RealTime> read_by_;            // While the judging waits.
+  std::map<VirtualTime, RealTime> postponed_;  // Ticks, and until when.
+  std::optional<Reading> reading_;
 
   std::deque<std::pair<RealTime, Output>> calls_;  // They have passed, and wait for their place.
   const std::unique_ptr<Timer> call_timer_;
