@@ -382,8 +382,10 @@ Result<std::vector<api::NodeCounters>> Cluster::counters(const api::ClusterView&
   add_questions(questions, nodes.gateways, "GET", "/v1/counters");
   add_questions(questions, nodes.controllers, "GET", "/v1/counters");
   for (const Result<ApiResponse>& answer : messenger_.converse().ask_all(questions, kNodeTimeout)) {
-    auto one = answer.and_then(&ApiResponse::outcome).and_then(json::parse<api::NodeCounters>);
-    if (one) all->push_back(std::move(*one));
+    if (!answer) continue;  // It is down. One that refuses runs, and its CPU must not go uncounted.
+    auto one = answer->outcome().and_then(json::parse<api::NodeCounters>);
+    if (!one) return fail("a node does not give its counters: {}", one.error().message);
+    all->push_back(std::move(*one));
   }
   return all;
 }
