@@ -57,3 +57,11 @@ It could commit none of that, but a leader that still reached etcd would have. S
 
 Reading this code, we saw an older race. A host that is made a newcomer, given up and named again could hear of the second step after the gateway had built on its replica, and
 would then delete it. That is only a wiped disk, but one that no fault had caused. No seed had shown it. A fence now names the version that made the host a newcomer, and an older residency does not answer.
+
+## With clients that do not pipeline
+
+Since `tercet bench` stopped pipelining, `machine-loss` often fails on a busy machine: 7 runs of 8 at a load of 35, and 2 of 4 later. All replies stop a second after the fault, and never come back.
+During one such stall the generator's thread was at 97% of a core, in its retries, while every guest was serving and `curl` got its answers in 12 to 19 ms. Each try that times out after 250 ms costs a connection, and the generator never catches up.
+
+The runs that did finish had stalls of 0.86 to 1.2 s. With `-- --pipeline 32 --connections 256`, ten rounds all finished, with 0.82 to 1.23 s. We first made that the scenario's default, and took it back,
+because it also spares the gateways the storm of new connections. The generator is still to be mended.
