@@ -72,8 +72,10 @@ bool make_code() {
 TEST_F(SystemCalls, AServerKeepsThreadsAndTheNetwork) {
   EXPECT_TRUE(is_allowed(Needs::kServing, [] {
     addrinfo* found = nullptr;
-    std::thread([&] { getaddrinfo("localhost", "80", nullptr, &found); }).join();
-    return found && socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0) >= 0 && raise(SIGCONT) == 0;
+    int error = 0;
+    std::thread([&] { error = getaddrinfo("localhost", "80", nullptr, &found); }).join();
+    return error == 0 && socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0) >= 0 &&
+           raise(SIGCONT) == 0;
   }));
 }
 
