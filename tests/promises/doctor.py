@@ -459,10 +459,13 @@ def a_new_gateway_gets_a_single_guest(record):
 
 @forges("no-stray-delivery", of="flooded")
 def a_shed_request_is_delivered(guest):
-    """One more than the requests whose fate nobody knows, which are seldom any."""
-    unknown = sum(bool(each.offered_at) and not each.confirmed_at for each in guest.requests)
-    for request in _plain(guest)[:unknown + 1]:
-        request.exchanges = [_refusal(request.reply, 503)]
+    """Of the unanswered requests, only so many are kept as explain the deliveries before this."""
+    deliveries = guest.deliveries()
+    unseen = deliveries[-1][0] - len(deliveries)
+    unanswered = [each for each in guest.requests if each.offered_at and not each.reply]
+    guest.requests = [each for each in guest.requests if each.reply] + unanswered[:unseen]
+    request = _plain(guest)[0]
+    request.exchanges = [_refusal(request.reply, 503)]
 
 
 @forges("same-reply", of="sealed")
