@@ -158,7 +158,8 @@ bool Replicator::start_following(Duration clock_offset, RealTime now) {
 
 void Replicator::order_rebuild(Rebuild order, bool is_forced, RealTime now) {
   if (std::vector<Member>& suppliers = order.suppliers; !suppliers.empty()) {
-    std::ranges::rotate(suppliers, suppliers.begin() + snapshots_refused_ % std::ssize(suppliers));
+    const auto first = suppliers.begin() + snapshots_refused_ % std::ssize(suppliers);
+    std::rotate(suppliers.begin(), first, suppliers.end());
   }
   // A forced recovery may have cut the agreement off the log.
   checks_snapshot_ = !is_forced;
