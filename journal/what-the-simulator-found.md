@@ -100,3 +100,4 @@ All 17 planted bugs are caught. The late ones show how thin the cover of that ru
 - **Seed 1041, and seed 89 of `etcd-lost`.** Hosts follow etcd through the leader, on a link that is silent while nothing changes. A leader that lost power and was elected again had the same address, so hosts kept the dead link, and never heard of a change that it had not lived to announce. A host now pings that link at each new term.
 - **Seed 26386.** A rebuilt replica counted only if the log held the agreement on its snapshot. But a seat stores a snapshot when it hears of the agreement, and a blackout lost that entry before any disk had it. Two seats then fetched the only snapshot, and were refused, for ever.
   A checkpoint of an earlier epoch is now taken on trust until the next agreement. That is the moment at which the log itself is taken on trust.
+- **Seed 80809 was the audit's mistake.** It took a batch for saved once two seats had proposed for it. One of the two was about to lose its seat, so the gateway rightly never called it saved, and released nothing of it. The audit now asks for both quorums there.

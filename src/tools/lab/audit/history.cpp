@@ -16,6 +16,12 @@ void drop_last_delivery(ReplicaRun& run) {
   run.deliveries.pop_back();
 }
 
+bool has_quorum_of(const std::set<HostId>& hosts, const std::vector<HostId>& seats) {
+  const size_t present =
+      std::ranges::count_if(seats, [&](const HostId& seat) { return hosts.contains(seat); });
+  return present >= kQuorum;
+}
+
 // Files the events of one trace.
 class Clerk {
  public:
@@ -76,12 +82,23 @@ class Clerk {
           Batch& batch = history_.batches[decided.batch];
           batch.decisions.push_back(
               {decided.time, history_.gateway_runs.size() - 1, epoch_, seating_});
-          batch.saved = batch.saved || !decided.ahead;
+          batch.saved = batch.saved || shows_saved(decided);
         },
         [&](const Acknowledged& ack) { history_.batches[ack.batch].saved = true; },
         [&](const Saved& saved) { history_.batches[saved.batch].saved = true; },
         [](const auto&) {},
     }(event);
+  }
+
+  // Those who proposed have logged it. While a swap may happen, the next seats need two copies too.
+  bool shows_saved(const Decided& decided) const {
+    if (decided.ahead) return false;
+    const auto seatings = history_.seatings.find(epoch_);
+    if (seatings == history_.seatings.end()) return true;
+    const std::vector<HostId>& next_seats = seatings->second.back().next_seats;
+    std::set<HostId> proposers;
+    for (const auto& proposal : decided.proposals) proposers.insert(proposal.host);
+    return next_seats.empty() || has_quorum_of(proposers, next_seats);
   }
 
   void saw(Epoch epoch) { history_.last_epoch = std::max(history_.last_epoch, epoch); }
@@ -110,12 +127,6 @@ std::span<const Seated> seatings_for(const Delivered& delivery, const History& h
   const std::vector<Batch::Decision>& decisions = batch->second.decisions;
   const auto made = std::ranges::find(decisions, epoch, &Batch::Decision::epoch);
   return std::span(known->second).subspan(made == decisions.end() ? 0 : made->seating);
-}
-
-bool has_quorum_of(const std::set<HostId>& hosts, const std::vector<HostId>& seats) {
-  const size_t present =
-      std::ranges::count_if(seats, [&](const HostId& seat) { return hosts.contains(seat); });
-  return present >= kQuorum;
 }
 
 // Whether what these hosts have logged must survive. Any two will do, unless the trace shows that
