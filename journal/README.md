@@ -64,6 +64,7 @@ before any code.
 ## Cost and scale
 
 - [Where the CPU goes](where-the-cpu-goes.md): v0.1.0's figures; wake-ups and our own checkpoints, not the interpreter.
+- [Earlier speeds](earlier-speeds.md): the figures of older versions, on two kinds of machine, and a profile from before the schedule.
 - [A cadence for each guest](a-cadence-for-each-guest.md): a third more replies for the CPU, at 7 ms for quiet guests.
 - [Even ticks for quiet guests](even-ticks-for-quiet-guests.md): the cadence again, without a rate or a second delay.
 - [One tick, and standing offers](one-tick-and-standing-offers.md): the renewal of offers woke hosts on the very ticks that they were to sleep through.

@@ -48,5 +48,5 @@ segments but freed more than that at a time, so it kept zeroing new files. Each 
 
 ## What is left
 
-[docs/performance.md](../docs/performance.md) has the profile. It is flat. The ideas that we did not get to: store snapshots less often than they are hashed, which
+[Earlier speeds](earlier-speeds.md#where-a-requests-microseconds-go) has the profile. It is flat. The ideas that we did not get to: store snapshots less often than they are hashed, which
 would take perhaps a quarter off the disk; and a gateway with several threads behind one set of links, so that more capacity does not mean more frames.
