@@ -42,7 +42,7 @@ void Checkpointer::note(const Entry& entry) {
   if (entry.is_batch()) note_run();
   is_upgrading_ = is_upgrading_ || !entry.upgrade.empty();
   log_weight_ += entry.weight();
-  if (log_weight_ >= most_log()) checkpoint_due_ = snapshot_due_ = VirtualTime{};
+  if (log_weight_ >= most_log()) snapshot_at_once();
 }
 
 void Checkpointer::hear_demand(Index executed, const GuestDemand& demand) {
@@ -59,7 +59,7 @@ void Checkpointer::hear_demand(Index executed, const GuestDemand& demand) {
 }
 
 void Checkpointer::on_upgrade_ended() {
-  if (std::exchange(is_upgrading_, false)) checkpoint_due_ = snapshot_due_ = VirtualTime{};
+  if (std::exchange(is_upgrading_, false)) snapshot_at_once();
 }
 
 void Checkpointer::note_run() {

@@ -37,11 +37,11 @@ class Checkpointer {
   void hurry() { checkpoint_due_ = VirtualTime{}; }
   // So that even an idle guest's disks come to hold nothing older.
   void want_format(Format format) {
-    if (format_ < format) checkpoint_due_ = snapshot_due_ = VirtualTime{};
+    if (format_ < format) snapshot_at_once();
   }
   // Unless the log has one from that index on already.
   void want_snapshot(Index at_least) {
-    if (snapshot_ < at_least) checkpoint_due_ = snapshot_due_ = VirtualTime{};
+    if (snapshot_ < at_least) snapshot_at_once();
   }
 
   // The anchor from which on it needs an entry. Empty while the guest is idle.
@@ -54,6 +54,7 @@ class Checkpointer {
   void withdraw(Slot slot);
 
  private:
+  void snapshot_at_once() { checkpoint_due_ = snapshot_due_ = VirtualTime{}; }
   void note_run();
   // From a half to one.
   double draw(Index checkpoint) const;
