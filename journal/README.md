@@ -16,6 +16,7 @@ before any code.
 - [Following the gateway's clock](following-the-gateways-clock.md): by bounds, since a neighbour could move an average.
 - [No calendar may age a key](three-clocks.md): one machine with two votes charged a payment twice, so a guest now has three times.
 - [Calls across restarts](calls-across-restarts.md): a result can be in four places, and each needs its rule.
+- [Signing the log](signing-the-log.md): one flipped bit turned a payment of 100 into 900, and a MAC alone did not mend it.
 - [The log on disk](log-on-disk.md): zeroed, reused segments and plain `fdatasync`; `O_DIRECT` did not pay.
 
 ## Timing

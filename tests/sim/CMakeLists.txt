@@ -17,7 +17,7 @@ add_test(NAME sim.seeds COMMAND simulate --seeds 2220 --probes)
 foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
               wrong-calendar all-calendars-wrong etcd-restored etcd-lost many-tenants
               upgrades upgrade-outlives upgrades-unheard restores
-              new-format hostile-host hostile-host-in-recovery
+              new-format hostile-host hostile-host-in-recovery damaged-log
               one-slow-host slow-replicas same-slips ladder-outlives)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
 endforeach()

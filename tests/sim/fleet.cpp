@@ -133,6 +133,7 @@ void Fleet::start_host(Machine& machine, Source& source) {
 
 void Fleet::start_gateway(Machine& machine, Source& source) {
   gateway::GatewayOptions options = plan_.gateway;
+  options.log_key = "the gateways' secret";
   options.place_call = std::bind_front(std::ref(on_call), std::ref(machine));
   install<GatewayNode>(*this, machine, world_, narration_)
       .open(record_of<cluster::GatewayRecord>(machine), options, source);

@@ -117,9 +117,6 @@ uint64_t hostile_host_in_recovery(uint64_t seed, bool tracing) {
   Scene scene(seed, tracing);
   Simulation& run = scene.run;
   Machine& gateway = run.fleet.named("g1");
-  const GuestId held = scene.held();
-  run.write_off(held);
-  run.clients.calendar_may_be_wrong = [held](const GuestSpec& spec) { return spec.id == held; };
   {
     Intruder intruder(run, scene.host, 100);
     for (uint64_t rounds = run.random.between(5, 30); rounds > 0; --rounds) {
@@ -129,16 +126,12 @@ uint64_t hostile_host_in_recovery(uint64_t seed, bool tracing) {
       }
       scene.attack_for_a_round(intruder);
     }
+    run.await("a gateway to adopt the log in spite of the intruder", 5s, [&] {
+      const std::optional<GuestReport> report = run.report_of(scene.held());
+      return report && report->state != GuestState::kRecovering;
+    });
     scene.evict();
   }
-  run.await("the guest to be stopped", 5s, [&] {
-    if (Machine* leader = run.fleet.leader()) {
-      leader->node->process.loop.defer([leader] {
-        leader->controller()->controller().stop("held", std::nullopt, [](const auto&) {});
-      });
-    }
-    return !run.census.find(held);
-  });
   run.demand_progress();
   return run.narration.fingerprint();
 }

@@ -1,6 +1,7 @@
 #include "sim/intruder.h"
 
 #include "cluster/membership/keys.h"
+#include "protocol/core/authenticator.h"
 #include "protocol/core/frame.h"
 
 namespace tercet::sim {
@@ -18,17 +19,19 @@ Intruder::Intruder(Simulation& run, Machine& host, uint64_t percent)
       host_(host),
       percent_(percent),
       random_(run.random.fork()),
-      process_(run.world, host.name) {
+      process_(run.world, host.name),
+      tamper_before_(run.world.fabric.tamper) {
   run.narration.say("FAULT: {} is broken into, and changes {}% of its messages", host.name,
                     percent);
   run.distrust(host);
   host.node->on_rollback = [] {};  // Changing its calls to etcd may well make it think so.
   run.world.fabric.tamper = [this](const std::string& from, const std::string& to, Bytes& message) {
+    tamper_before_(from, to, message);
     if (from == host_.name && random_.percent(percent_)) tamper(to, message);
   };
 }
 
-Intruder::~Intruder() { run_.world.fabric.tamper = nullptr; }
+Intruder::~Intruder() { run_.world.fabric.tamper = tamper_before_; }
 
 void Intruder::tamper(const std::string& to, Bytes& message) {
   const Role role = run_.fleet.named(to).role;
@@ -58,7 +61,7 @@ Bytes Intruder::forge_frame(const Bytes& frame) {
   const auto forge = [&](const Addressed<ToSequencer>& honest) {
     for (uint64_t copies = random_.percent(80) ? 1 : random_.below(4); copies > 0; --copies) {
       Addressed<ToSequencer> lie = honest;
-      invent_entries(lie.message);
+      forge_log(lie.message);
       for (uint64_t chance = 70; random_.percent(chance); chance = 30) {
         random_.percent(95) ? mangle_(lie.message) : mangle_(lie);
       }
@@ -70,18 +73,36 @@ Bytes Intruder::forge_frame(const Bytes& frame) {
   return forged.finish(opened->first);
 }
 
-// A new gateway adopts the longest log, so these reach the honest seats, which run them.
-void Intruder::invent_entries(ToSequencer& message) {
-  if (auto* status = std::get_if<LogStatus>(&message)) status->last += invented_ = random_.below(4);
+// A new gateway asks for the most advanced log, so the intruder claims that. It then gives a log
+// that is changed as someone would who knows the format, and lacks only the key.
+void Intruder::forge_log(ToSequencer& message) {
+  if (auto* status = std::get_if<LogStatus>(&message)) {
+    status->last += invented_ = random_.below(4);
+    if (status->clock && random_.percent(30)) status->clock->time += 48h;
+  }
   auto* fetched = std::get_if<Fetched>(&message);
   if (!fetched || fetched->entries.empty()) return;
+  std::vector<Entry>& entries = fetched->entries;
+  const LogAuthenticator guess("", run_.census.guests().begin()->first);
+
+  const uint64_t how = random_.below(4);
+  const auto some = entries.begin() + static_cast<ptrdiff_t>(random_.below(entries.size()));
+  if (how == 0) entries.erase(entries.begin(), some);
+  if (how == 1) {
+    some->inputs = random_.pick(entries).inputs;
+    mangle_(*some);
+    for (auto entry = some; entry != entries.end(); ++entry) {
+      guess.sign(*entry, entry == some ? entry->previous : (entry - 1)->mac);
+    }
+  }
   for (Index count = 0; count < invented_; ++count) {
-    const Entry& last = fetched->entries.back();
+    const Entry& last = entries.back();
     Entry entry{last.format, last.index + 1, last.epoch, last.anchor + run_.timing().tick};
-    entry.inputs = random_.pick(fetched->entries).inputs;
+    entry.inputs = random_.pick(entries).inputs;
     if (entry.is_batch()) entry.decisions = {{entry.index, entry.anchor}};
     while (random_.percent(60)) mangle_(entry);
-    fetched->entries.push_back(std::move(entry));
+    guess.sign(entry, last.mac);
+    entries.push_back(std::move(entry));
   }
 }
 

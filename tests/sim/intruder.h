@@ -24,7 +24,7 @@ class Intruder {
  private:
   void tamper(const std::string& to, Bytes& message);
   Bytes forge_frame(const Bytes& frame);
-  void invent_entries(protocol::ToSequencer& message);
+  void forge_log(protocol::ToSequencer& message);
   template <class Message>
   void mangle_as(Bytes& message);
 
@@ -42,6 +42,7 @@ class Intruder {
   Mangler mangle_{random_};
   Index invented_ = 0;  // How many entries it has last claimed beyond its log.
   Process process_;
+  const decltype(Fabric::tamper) tamper_before_;
   std::deque<std::unique_ptr<Link>> links_;
 };
 

@@ -1,6 +1,7 @@
 #include "sim/nemesis.h"
 
 #include "common/base/probe.h"
+#include "sim/mangle.h"
 
 namespace tercet::sim {
 
@@ -32,6 +33,8 @@ const std::vector<Nemesis::Fault> Nemesis::kFaults = {
     {"old disk", &Nemesis::restore_old_disk, Aim::kHost},
     {"bit rot", &Nemesis::rot, Aim::kHost},
     {"flipped bit", &Nemesis::corrupt, Aim::kHost},
+    {"damaged log", &Nemesis::damage_log, Aim::kHost},
+    {"damaged frames", &Nemesis::damage_frames, Aim::kHost},
     {"drain", &Nemesis::drain, Aim::kHost},
     {"move", &Nemesis::move_guest, Aim::kGateway},
     {"churn", &Nemesis::churn, Aim::kGateway},
@@ -375,6 +378,39 @@ void Nemesis::flip_bit(Machine& host, GuestId guest) {
   if (!host.node || !host.host()->host().corrupt(guest)) return;
   TERCET_PROBE("fault: a bit flips in a replica");
   gave_cause_to_diverge_ = true;
+}
+
+// Half the time it is one bit of a batch's inputs, and otherwise any field.
+void Nemesis::damage(protocol::Entry& entry) {
+  simulation_.narration.say("FAULT: a copy of entry {} is damaged", entry.index);
+  if (!entry.is_batch() || random_.percent(50)) return Mangler(random_)(entry);
+  Bytes inputs(entry.inputs.view());
+  inputs[random_.below(inputs.size())] ^= static_cast<char>(1 << random_.below(8));
+  entry.inputs = SharedBytes(std::move(inputs));
+}
+
+// The newest entries are the ones that no third seat may have yet.
+void Nemesis::damage_log(Machine& host, Duration) {
+  const cluster::GuestRecord* guest = some_guest();
+  if (!guest || !host.node || !simulation_.custody.may_damage(host)) return;
+  const protocol::FollowerLog* log = host.host()->host().log_of(guest->spec.id);
+  if (!log || log->empty()) return;
+  TERCET_PROBE("fault: an entry is damaged in a host's memory");
+  simulation_.custody.note_damage(host);
+  gave_cause_to_diverge_ = true;
+  const Index kept = log->last() - log->first() + 1;
+  const Index back = random_.below(random_.percent(70) ? std::min<Index>(kept, 3) : kept);
+  damage(const_cast<protocol::Entry&>((*log)[log->last() - back]));  // NOLINT(*-const-cast)
+}
+
+void Nemesis::damage_frames(Machine& host, Duration lasts) {
+  Originals& originals = simulation_.originals;
+  originals.damage = [this, &host](const Machine& receiver, protocol::Entry& entry) {
+    if (&receiver != &host || random_.percent(80)) return false;
+    damage(entry);
+    return true;
+  };
+  mend_after(lasts, [&originals] { originals.damage = nullptr; });
 }
 
 // The operator.

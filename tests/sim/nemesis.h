@@ -39,6 +39,8 @@ class Nemesis {
   void slow_network(Machine& machine, Duration lasts);
   void retire(Machine& gateway, Duration lasts);
   void flip_bit(Machine& host, GuestId guest);
+  // One entry, in its memory.
+  void damage_log(Machine& host, Duration);
   void stop_etcd(Machine&, Duration lasts);
 
   // Of a random guest: one of its hosts, or its gateway.
@@ -78,6 +80,8 @@ class Nemesis {
   void rot(Machine& host, Duration lasts);
   void destroy(Machine& host, Duration lasts);
   void corrupt(Machine& host, Duration);
+  void damage(protocol::Entry& entry);
+  void damage_frames(Machine& host, Duration lasts);
   void drain(Machine& host, Duration lasts);
   void move_guest(Machine&, Duration);
   void churn(Machine&, Duration);

@@ -63,7 +63,7 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
 }
 
 void Simulation::observe(Machine& machine, GuestId guest, const trace::Event& event) {
-  if (written_off_.contains(guest)) return;
+  originals.observe(guest, event);
   custody.observe(machine, guest, event);
   admissions_.observe(machine, guest, event);
   clients.call_attempts().observe(machine.name, guest, event);
@@ -283,11 +283,6 @@ void Simulation::forgive(GuestId guest) {
   on_event = nullptr;
   clients.on_acknowledged = [](GuestId, const Errand&) {};
   census.on_swap = [](const cluster::GuestRecord&) {};
-}
-
-void Simulation::write_off(GuestId guest) {
-  forgive(guest);
-  written_off_.insert(guest);
 }
 
 void Simulation::distrust(const Machine& host) {

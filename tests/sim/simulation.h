@@ -6,6 +6,7 @@
 
 #include "sim/admissions.h"
 #include "sim/custody.h"
+#include "sim/originals.h"
 #include "sim/retention.h"
 
 namespace tercet::sim {
@@ -56,8 +57,6 @@ class Simulation {
 
   // From now on nothing is promised about this guest's past.
   void forgive(GuestId guest);
-  // Nor about its future: it may even halt.
-  void write_off(GuestId guest);
   // What this host tells a gateway, of its disk or of how far it has come, may be false.
   void distrust(const Machine& host);
 
@@ -69,6 +68,7 @@ class Simulation {
   Clients clients;
   Custody custody;
   Retention retention;
+  Originals originals{world, narration, fleet};
   // Hosts may be left with replicas that etcd does not list, even if their disks were not damaged.
   bool may_keep_replicas = false;
   // The most by which a gateway's clock has been made to run fast, in parts per million.
@@ -87,7 +87,6 @@ class Simulation {
 
   Admissions admissions_{world.scheduler, narration};
   GuestSpec spec_;
-  std::set<GuestId> written_off_;
   std::map<GuestId, trace::Produced> last_released_;
   std::map<std::pair<GuestId, std::string>, std::map<InputId, uint64_t>> replies_;
 };

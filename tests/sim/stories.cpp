@@ -220,6 +220,24 @@ uint64_t flipped_bit(uint64_t seed, bool tracing) {
   return conclude(run, nemesis, 2s);
 }
 
+// An input is saved on two seats while the third is down, and one of the two copies is damaged.
+// Then the gateway is lost.
+uint64_t damaged_log(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_setup_of_one_guest(seed));
+  Nemesis nemesis(run);
+  warm_up(run);
+  std::vector<Machine*> seats = seats_of(run, run.census.guests().begin()->first);
+  const Duration outage = run.random.spread(50ms, 2s);
+  if (run.random.percent(70)) nemesis.kill(*seats[0], outage);
+  send_burst(run, 10, 30ms);
+  run.pass(run.random.spread(10ms, 300ms));
+  nemesis.damage_log(*seats[1], outage);
+  if (run.random.percent(30)) nemesis.cut_power(*seats[1], run.random.spread(1ms, outage));
+  nemesis.kill(nemesis.some_gateway(), run.random.spread(1ms, outage));
+  run.pass(outage);
+  return conclude(run, nemesis);
+}
+
 // The operator gives up what may be lost, so only progress can be demanded.
 void force_recovery(Simulation& run, GuestId guest) {
   run.forgive(guest);
@@ -304,6 +322,7 @@ constexpr std::array kStories = {
     Story{"gateway-leaves", 10, gateway_leaves},
     Story{"control-lost", 10, control_lost},
     Story{"flipped-bit", 40, flipped_bit},
+    Story{"damaged-log", 0, damaged_log},
     Story{"two-disks-lost", 80, two_disks_lost},
     Story{"slow-tenant", 10, slow_tenant},
     Story{"noisy-neighbour", 100, noisy_neighbour},

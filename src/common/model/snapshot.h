@@ -44,10 +44,14 @@ struct Checkpoint {
   Index index = 1;
   Epoch epoch;  // Of that entry.
   Digest hash;
+  Digest mac;  // A gateway's proof that two replicas gave this hash. Zero until they have.
 
   bool is_genesis() const { return index == 1; }
-  bool operator==(const Checkpoint&) const = default;
-  TERCET_FIELDS(index, epoch, hash)
+  // Whether the two name the same state.
+  bool operator==(const Checkpoint& other) const {
+    return index == other.index && epoch == other.epoch && hash == other.hash;
+  }
+  TERCET_FIELDS(index, epoch, hash, mac)
 };
 
 }  // namespace tercet

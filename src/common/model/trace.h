@@ -102,6 +102,13 @@ struct Sealed {
   TERCET_FIELDS(batch, anchor, inputs, inputs_checksum, after_tick)
 };
 
+// By a new gateway: it has taken this entry from a host. The checksum is of the whole entry.
+struct Adopted {
+  EntryId entry;
+  uint64_t entry_checksum = 0;
+  TERCET_FIELDS(entry, entry_checksum)
+};
+
 struct HeardProposal {
   HostId host;
   VirtualTime time;
@@ -171,7 +178,7 @@ struct SlipEnded {
 
 using Event = std::variant<Proposed, Delivered, Produced, Restarted, Truncated, Seated, Voting,
                            Sealed, Decided, Acknowledged, CopyArrived, Released, Diverged, Logged,
-                           Offered, Saved, Slipped, SlipEnded>;
+                           Offered, Saved, Slipped, SlipEnded, Adopted>;
 
 // One node's trace. It is called on the loop, and stamps the time itself.
 class Sink {

@@ -34,7 +34,7 @@ GuestFrontend::GuestFrontend(const GuestSpec& spec, const Assignment& assignment
       loop_(loop),
       links_(links),
       request_poll_(std::move(request_poll)),
-      sequencer_(spec, assignment, options.checkpoint_ages, *this),
+      sequencer_(spec, assignment, options.log_key, options.checkpoint_ages, *this),
       rate_limit_(spec.rate_limit),
       calls_(spec_, options, [this] {
         request_poll_();

@@ -13,6 +13,7 @@ namespace tercet::gateway {
 
 struct GatewayOptions {
   Duration reply_timeout = 10s;
+  Bytes log_key;  // The secret of protocol::LogAuthenticator.
   protocol::Checkpointer::Ages checkpoint_ages;
   // If other threads read the clients: whether they have submitted all that arrived before a tick.
   // After a false, Gateway::on_clients_read() must follow.

@@ -79,15 +79,22 @@ void measure_leak(node::Metrics& metrics, const GuestSpec& spec, const GuestRepo
   }
 }
 
+// Without credentials the key is empty, so that MACs find accidents but stop no liar.
+Result<std::string> read_log_key(const node::NodeOptions& options) {
+  return options.credentials.empty() ? "" : node::Credentials{options.credentials}.log_key();
+}
+
 class GatewayRole final : public node::NodeRole {
  public:
   GatewayRole(node::Node& node, const GatewayProcessOptions& options)
       : node_(node),
         options_(options),
+        log_key_(read_log_key(options)),
         gateway_(node.loop(), node.network(), gateway_options()),
         recording_(node, [this](trace::Sink* to) { gateway_.set_trace_sink(to); }) {}
 
   Result<> start() {
+    TERCET_TRY(log_key_);
     if (!options_.tenant.empty()) TERCET_TRY(cluster::check_name("tenant", options_.tenant));
     if (options_.threads > kMaxThreads) return fail("give at most {} threads", kMaxThreads);
     TERCET_TRY(prepare_calls());
@@ -253,7 +260,7 @@ class GatewayRole final : public node::NodeRole {
   }
 
   GatewayOptions gateway_options() {
-    GatewayOptions options;
+    GatewayOptions options{.log_key = log_key_.value_or("")};
     options.have_clients_been_read = [this](RealTime tick) {
       return clients_->have_been_read(tick);
     };
@@ -361,6 +368,7 @@ class GatewayRole final : public node::NodeRole {
   node::Node& node_;
   const GatewayProcessOptions& options_;
   std::unordered_map<GuestId, std::string> names_;
+  const Result<std::string> log_key_;
   Gateway gateway_;
   node::Recording recording_;
   std::optional<front::OutboundCaller> caller_;

@@ -420,6 +420,11 @@ void Host::export_state(GuestId guest, Index at_least, uint64_t revision,
       }));
 }
 
+const protocol::FollowerLog* Host::log_of(GuestId guest) {
+  HostedReplica* hosted = replica_of(guest);
+  return hosted ? &hosted->follower().log() : nullptr;
+}
+
 bool Host::corrupt(GuestId guest) {
   HostedReplica* hosted = replica_of(guest);
   if (hosted) request_poll(*hosted);

@@ -78,6 +78,8 @@ class Host {
 
   // Fault injection: flips a bit in the memory of this guest's replica. False if there is none.
   bool corrupt(GuestId guest);
+  // The entries that it holds in memory for this guest. Null if it has no replica.
+  const protocol::FollowerLog* log_of(GuestId guest);
 
  private:
   // After its HostHello it is a gateway's link or an upload.

@@ -96,7 +96,9 @@ void Download::expect_message(Duration extra_patience) {
 void Download::on_message(SharedBytes message) {
   if (!checkpoint_) {
     const auto header = decode<TransferHeader>(message);
-    if (!header || header->checkpoint.index < order_.at_least) return try_next_supplier();
+    // Genesis needs no MAC, so no state may come under its name.
+    const Index least = std::max(order_.at_least, Checkpoint{}.index + 1);
+    if (!header || header->checkpoint.index < least) return try_next_supplier();
     checkpoint_ = header->checkpoint;
     handler_.on_received(header->core_size);
     return expect_message(header->core_size * kPatiencePerCoreByte);

@@ -15,7 +15,7 @@
 
 namespace tercet::storage {
 
-constexpr FileKind kSnapshotFormat{"TercetSn", 3};
+constexpr FileKind kSnapshotFormat{"TercetSn", 4};
 constexpr size_t kPagesPerPiece = 256;
 
 struct StoredCore {

@@ -7,7 +7,7 @@
 namespace tercet::storage {
 namespace {
 
-constexpr FileKind kFormat{"TercetLg", 4};
+constexpr FileKind kFormat{"TercetLg", 5};
 constexpr std::string_view kPrefix = "log";
 // A busy log frees segments in bursts, and removing one can stall the whole disk for milliseconds.
 constexpr Segment kSparesWhenBusy = 12;

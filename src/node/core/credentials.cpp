@@ -22,6 +22,7 @@ constexpr const char* kOperatorsFile = "operator.hashes";
 constexpr const char* kViewersFile = "viewer.hashes";
 constexpr const char* kKeyToNodesFile = "nodes.key";
 constexpr const char* kSealKeyFile = "seal.key";
+constexpr const char* kLogKeyFile = "log.key";
 constexpr const char* kRevokedFile = "revoked";
 
 Result<std::string> read_secret(const fs::path& file) {
@@ -78,6 +79,8 @@ Result<std::string> Credentials::key_to_nodes() const {
 }
 
 Result<std::string> Credentials::seal_key() const { return read_secret(folder / kSealKeyFile); }
+
+Result<std::string> Credentials::log_key() const { return read_secret(folder / kLogKeyFile); }
 
 std::string Credentials::digest() const {
   const net::TlsFiles files = tls_files();
@@ -172,9 +175,11 @@ Result<> ClusterCredentials::issue(const NodeIdentity& node,
   const auto tokens = operator_tokens();
   TERCET_TRY(tokens);
   TERCET_TRY(credentials.admit(node, *tokens));
-  if (node.role == Role::kController) {
-    TERCET_TRY(draw_if_missing(folder / kSealKeyFile));
-    TERCET_TRY(copy_secret(folder / kSealKeyFile, credentials.folder / kSealKeyFile));
+  // What these two keys have signed is on hosts' disks, so no rotation replaces them.
+  if (node.role == Role::kController || node.role == Role::kGateway) {
+    const char* key = node.role == Role::kController ? kSealKeyFile : kLogKeyFile;
+    TERCET_TRY(draw_if_missing(folder / key));
+    TERCET_TRY(copy_secret(folder / key, credentials.folder / key));
   }
 
   addresses.insert(addresses.end(), {"localhost", "127.0.0.1", "::1"});

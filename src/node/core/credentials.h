@@ -1,12 +1,13 @@
 // A cluster's secrets, each readable by its owner only:
 //
 //   ca.crt, ca.key, operator.token,   stay with the operator
-//   seal.key
+//   seal.key, log.key
 //   nodes/ID/                         goes to that node's machine, for its --credentials:
 //     ca.crt, node.crt, node.key      the certificate says who it is
 //     operator.hashes, viewer.hashes  of the tokens that its admin port takes, one on each line
 //     nodes.key, seal.key             only a controller's: see cluster/api/tokens.h and
 //                                     controller/core/seal.h
+//     log.key                         only a gateway's: see protocol/core/authenticator.h
 //     revoked                         is there once `tercet revoke` has been run
 #pragma once
 
@@ -43,6 +44,7 @@ struct Credentials {
   Result<TokenHashes> token_hashes() const;
   Result<std::string> key_to_nodes() const;
   Result<std::string> seal_key() const;
+  Result<std::string> log_key() const;
   // It changes with any step of a rotation.
   std::string digest() const;
 

@@ -1,1 +1,1 @@
-tercet_library(tercet::common::model)
+tercet_library(tercet::common::model PkgConfig::sodium)

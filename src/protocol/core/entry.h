@@ -50,6 +50,10 @@ struct Entry {
   std::optional<ClockSetting> clocks;  // It holds from the anchor on.
   LadderState ladder;
   SharedBytes upgrade;  // An encoded Upgrade, which begins at the anchor. Usually empty.
+  // These three are set last, by LogAuthenticator.
+  Digest previous;  // The MAC of the entry before.
+  Digest mac;
+  uint64_t checksum = 0;
 
   bool is_batch() const { return !inputs.empty(); }
   bool decides_itself() const { return !decisions.empty() && decisions.back().batch == index; }
@@ -58,7 +62,7 @@ struct Entry {
   size_t weight() const { return sizeof(Entry) + inputs.size() + upgrade.size(); }
 
   TERCET_FIELDS(format, index, epoch, anchor, inputs, decisions, skips, withholds, checkpoint,
-                compares_only, agreed, clocks, ladder, upgrade)
+                compares_only, agreed, clocks, ladder, upgrade, previous, mac, checksum)
 };
 
 }  // namespace tercet::protocol

@@ -11,7 +11,7 @@
 
 namespace tercet::protocol {
 
-constexpr uint32_t kWireVersion = 6;
+constexpr uint32_t kWireVersion = 7;
 
 struct SnapshotRequest {
   GuestId guest;

@@ -59,6 +59,7 @@ class ApplyCursor {
       : tick_(tick), read_(start - 1), next_(start), begun_(start), decided_(start - 1) {}
 
   Index read() const { return read_; }
+  Index next_to_play() const { return next_; }
 
   // Reads on to `through`, which is after read().
   template <class Note>

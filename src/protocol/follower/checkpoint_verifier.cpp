@@ -25,7 +25,7 @@ CheckpointVerifier::Comparison CheckpointVerifier::compare() {
       ++own;
     } else if (*agreed == *own) {
       if (own->index >= disagreed_at_) disagreed_at_ = 0;
-      comparison.confirmed.push_back(*own);
+      comparison.confirmed.push_back(*agreed);
       // A hash covers all that went before, so earlier checkpoints need no agreement of their own.
       sent_ -= std::min<size_t>(sent_, own + 1 - own_.begin());
       own = own_.erase(own_.begin(), own + 1);

@@ -19,7 +19,7 @@ class CheckpointVerifier {
   };
 
   struct Comparison {
-    std::vector<Checkpoint> confirmed;  // In order. These are safe to store.
+    std::vector<Checkpoint> confirmed;  // In order, and with their MACs. These are safe to store.
     Culprit culprit = Culprit::kNone;   // For a checkpoint after those.
   };
 

@@ -35,6 +35,14 @@ Fetched DurableLog::read_from(Index first) const {
   return fetched;
 }
 
+// The disk is left as it is until the next append. Its copy may well be sound, and if no other seat
+// has these entries any more, a restart brings them back.
+void DurableLog::lose_entries_from(Index damaged) {
+  entries_.drop_after(damaged - 1);
+  synced_ = std::min(synced_, damaged - 1);
+  entries_.whole = intact_ = false;
+}
+
 bool DurableLog::can_follow(Index keep) const {
   return snapshot_ && keep + 1 >= entries_.first() && keep <= entries_.last();
 }

@@ -33,6 +33,9 @@ class DurableLog {
   // As many entries as one message should carry.
   Fetched read_from(Index first) const;
 
+  // That entry is damaged. The log is now neither intact nor whole, like that of a damaged disk.
+  void lose_entries_from(Index damaged);
+
   // Whether the log can go on from entry `keep`.
   bool can_follow(Index keep) const;
   // Drops the entries after `keep`. The sequencer's own log ends at `end`.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/probe.h"
+#include "protocol/core/authenticator.h"
 #include "protocol/core/median.h"
 
 namespace tercet::protocol {
@@ -85,6 +86,7 @@ void Follower::give_up_session(Lost::Cause cause) {
 void Follower::handle(Fence, const Arrival& arrival) {
   end_session();
   stage_ = Stage::kFenced;
+  if (!check_entries(log().first(), log().last())) return;
   LogStatus status = log_.status();
   if (followed_) {
     const auto [epoch, lead] = *followed_;
@@ -128,6 +130,10 @@ void Follower::handle(const Follow& follow, const Arrival&) {
 void Follower::handle(Append& append, const Arrival& arrival) {
   const Index index = append.entry.index;
   if (stage_ < Stage::kFollowing || index != log().last() + 1) {
+    return give_up_session(Lost::Cause::kUnknown);
+  }
+  if (is_damaged(append.entry)) {
+    TERCET_PROBE("follower: was sent a damaged entry");
     return give_up_session(Lost::Cause::kUnknown);
   }
   log_.append(std::move(append.entry), arrival.now);
@@ -218,8 +224,12 @@ void Follower::on_replica_ready() {
 
 std::optional<ApplyPlan> Follower::next_plan() {
   while (cursor_ && cursor_->read() < log_.synced()) {
-    ApplyPlan plan =
-        cursor_->read_to(std::min(log_.synced(), cursor_->read() + kMaxPlanEntries), log());
+    const Index through = std::min(log_.synced(), cursor_->read() + kMaxPlanEntries);
+    const Index first_read = cursor_->read() + 1, first_played = cursor_->next_to_play();
+    if (!check_entries(first_read, through)) break;
+    ApplyPlan plan = cursor_->read_to(through, log());
+    // A batch may have waited long for its decision since it was read.
+    if (!check_entries(first_played, std::min(first_read, cursor_->next_to_play()) - 1)) break;
     const bool idle = demand_.next_activity.value_or(plan.horizon) >= plan.horizon;
     if (executed_ == 0 || !idle || !plan.actions.empty()) {
       if (tracer_.enabled()) trace_deliveries(plan, tracer_);
@@ -264,6 +274,20 @@ void Follower::on_memory_corrupt() {
   if (log_.snapshot()) restart_replica();
 }
 
+// Entries are checked whenever they are about to be used, so that a bit that has flipped in this
+// host's memory is neither run nor offered to a new gateway. False if one has.
+bool Follower::check_entries(Index first, Index last) {
+  for (Index index = std::max(first, log().first()); index <= last; ++index) {
+    if (!is_damaged(log()[index])) continue;
+    TERCET_PROBE("follower: found its log damaged");
+    log_.lose_entries_from(index);
+    relearn_agreements();
+    on_memory_corrupt();
+    return false;
+  }
+  return true;
+}
+
 void Follower::on_prepared(uint64_t upgrade) {
   prepared_ = upgrade;
   timer_.report_by(kAtOnce);
@@ -294,6 +318,11 @@ void Follower::learn_agreements(Index first) {
   }
 }
 
+void Follower::relearn_agreements() {
+  verifier_.forget_agreed_after(0);
+  learn_agreements(log().first());
+}
+
 void Follower::verify_checkpoints() {
   const auto [confirmed, culprit] = verifier_.compare();
   for (const Checkpoint& checkpoint : confirmed) {
@@ -322,9 +351,8 @@ void Follower::on_stored(const Checkpoint& checkpoint) {
 
 void Follower::on_installed(const Checkpoint& checkpoint) {
   TERCET_PROBE("follower: installed a snapshot");
-  verifier_.forget_agreed_after(0);
   start_from(checkpoint);
-  learn_agreements(log().first());
+  relearn_agreements();
   give_up_session(Lost::Cause::kRebuilt);
 }
 

@@ -116,7 +116,9 @@ class Follower {
 
   void start_from(const Checkpoint& checkpoint);
   void learn_agreements(Index first);
+  void relearn_agreements();
   void verify_checkpoints();
+  bool check_entries(Index first, Index last);
   void forget_replica();
   void restart_replica();
   void trace_logged() const;

@@ -19,22 +19,6 @@ bool less_advanced(const LogStatus& left, const LogStatus& right);
 
 std::optional<Epoch> epoch_at(const LogStatus& status, Index index);
 
-// Whether a snapshot that the log can go on from has a hash that two replicas gave.
-//
-// A seat stores a snapshot when it hears of the agreement, which may then be lost with its gateway.
-// So a checkpoint of an earlier epoch is taken on trust until the log has an agreement from it on.
-template <class Note>
-bool is_vouched_for(const Checkpoint& snapshot, const EntryLog<Note>& log) {
-  if (snapshot.is_genesis() || snapshot.index < log.first()) return true;
-  bool may_be_lost = log[snapshot.index].checkpoint && snapshot.epoch < log[log.last()].epoch;
-  for (Index index = snapshot.index; index <= log.last(); ++index) {
-    const std::optional<Checkpoint>& agreed = log[index].agreed;
-    if (agreed == snapshot) return true;
-    if (agreed && agreed->index >= snapshot.index) may_be_lost = false;
-  }
-  return may_be_lost;
-}
-
 // How much of a seat's log is right. Empty if the seat cannot go on without a snapshot.
 template <class Note>
 std::optional<Index> common_prefix(const LogStatus& status, const EntryLog<Note>& log) {

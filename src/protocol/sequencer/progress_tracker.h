@@ -22,8 +22,9 @@ class ProgressTracker {
     Slots unseated;  // These had seats, and are learners now.
   };
 
-  ProgressTracker(Epoch epoch, const SequencerLog& log, Transport& transport)
-      : shared_{log, transport, {epoch}} {}
+  ProgressTracker(Epoch epoch, const SequencerLog& log, const LogAuthenticator& authenticator,
+                  Transport& transport)
+      : shared_{log, authenticator, transport, {epoch}} {}
   ProgressTracker(const ProgressTracker&) = delete;
 
   // A follower that stays keeps its slot.

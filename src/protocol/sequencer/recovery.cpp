@@ -13,25 +13,37 @@ namespace {
 constexpr Duration kThirdSeatWait = 20ms;
 constexpr Duration kForcedWait = 1s;
 
-// A seat is believed about its log, but no more than the arithmetic of those who run it can bear.
-bool is_possible(const Entry& entry) {
-  constexpr Index kMaxIndex = Index{1} << 48;
-  return entry.index > 0 && entry.index < kMaxIndex;
-}
+// A source has this long to give its log, and more for each byte that it has given.
+constexpr Duration kFetchPatience = 500ms;
+constexpr Duration kFetchPatiencePerByte = 250ns;
 
 }  // namespace
 
 bool Recovery::advance(const Assignment& assignment, RealTime now) {
-  if (assignment.fresh) return true;
-  if (!source_ && may_adopt(assignment, now)) fetch_most_advanced();
-  return source_ && fetched_;
+  if (assignment.fresh || (source_ && source_->has_given_all)) return true;
+  if (source_ && is_overdue(*source_, now)) doubted_.set(source_->slot);
+
+  Slots seats = fenced_seats();
+  if (are_enough(seats & ~doubted_, assignment)) seats &= ~doubted_;
+  if (source_ && !seats[source_->slot]) {
+    TERCET_PROBE("recovery: gave up on a slow source");
+    source_.reset();
+  }
+  if (!source_ && may_adopt(seats, assignment, now)) fetch_most_advanced(seats, now);
+  return false;
 }
 
-std::vector<LogStatus> Recovery::statuses(const Assignment& assignment) const {
+Slots Recovery::fenced_seats() const {
+  return slots_where(
+      [&](Slot slot) { return tracker_.is_seat(slot) && tracker_[slot].is_fenced(); });
+}
+
+// With an empty disk for each other seat that an operator has declared gone.
+std::vector<LogStatus> Recovery::statuses(Slots seats, const Assignment& assignment) const {
   std::vector<LogStatus> statuses;
   for (const Slot slot : tracker_.slots()) {
     const Replicator& follower = tracker_[slot];
-    if (tracker_.is_seat(slot) && follower.is_fenced()) {
+    if (seats[slot]) {
       statuses.push_back(follower.status());
     } else if (std::ranges::count(assignment.forgotten, follower.member().host) > 0) {
       statuses.emplace_back();
@@ -40,16 +52,21 @@ std::vector<LogStatus> Recovery::statuses(const Assignment& assignment) const {
   return statuses;
 }
 
-bool Recovery::may_adopt(const Assignment& assignment, RealTime now) {
-  const std::vector<LogStatus> heard = statuses(assignment);
-  const size_t seats = assignment.seats.size();
-  const bool safe = covers_all_saved(heard, seats);
-  if ((!safe && !assignment.forced) || std::ranges::all_of(heard, &LogStatus::blank)) {
+bool Recovery::are_enough(Slots seats, const Assignment& assignment) const {
+  const std::vector<LogStatus> heard = statuses(seats, assignment);
+  return !std::ranges::all_of(heard, &LogStatus::blank) &&
+         (assignment.forced || covers_all_saved(heard, assignment.seats.size()));
+}
+
+bool Recovery::may_adopt(Slots seats, const Assignment& assignment, RealTime now) {
+  if (!are_enough(seats, assignment)) {
     adopt_at_.reset();
     return false;
   }
+  const std::vector<LogStatus> heard = statuses(seats, assignment);
+  const bool safe = covers_all_saved(heard, assignment.seats.size());
   adopt_at_ = adopt_at_.value_or(now + (safe ? kThirdSeatWait : kForcedWait));
-  if (heard.size() < seats && now < *adopt_at_) return false;
+  if (heard.size() < assignment.seats.size() && now < *adopt_at_) return false;
 
   if (!safe) TERCET_PROBE("recovery: forced");
   const size_t intact = std::ranges::count_if(heard, &LogStatus::intact);
@@ -57,33 +74,83 @@ bool Recovery::may_adopt(const Assignment& assignment, RealTime now) {
   return true;
 }
 
-void Recovery::fetch_most_advanced() {
+void Recovery::fetch_most_advanced(Slots seats, RealTime now) {
+  const auto is_better = [&](Slot one, Slot other) {
+    const LogStatus &mine = tracker_[one].status(), &theirs = tracker_[other].status();
+    return less_advanced(theirs, mine) ||
+           (!less_advanced(mine, theirs) && doubted_[other] && !doubted_[one]);
+  };
   for (const Slot slot : tracker_.slots()) {
-    const Replicator& follower = tracker_[slot];
-    if (!tracker_.is_seat(slot) || !follower.is_fenced()) continue;
-    if (!source_ || less_advanced(tracker_[*source_].status(), follower.status())) source_ = slot;
+    if (seats[slot] && (!source_ || is_better(slot, source_->slot))) source_ = {slot, now};
   }
   log_.restart_at(1);
-  fetched_ = false;
-  tracker_[*source_].send(Fetch{0});
+  tracker_[source_.value().slot].send(Fetch{0});
+}
+
+bool Recovery::is_overdue(const Source& source, RealTime now) const {
+  return now - source.asked >
+         kFetchPatience + kFetchPatiencePerByte * static_cast<int64_t>(log_.weight());
 }
 
 bool Recovery::on_fetched(Slot slot, Fetched fetched, RealTime now) {
-  if (source_ != slot || fetched_) return true;
-  if (fetched.entries.empty()) return false;
+  if (!source_ || source_->slot != slot || source_->has_given_all) return true;
+  const LogStatus& claimed = tracker_[slot].status();
+  if (take(std::move(fetched), now)) {
+    if (log_.last() < claimed.last) {
+      tracker_[slot].send(Fetch{log_.last() + 1});
+      return true;
+    }
+    const bool ends_as_claimed = epoch_at(claimed, claimed.last) <= log_[log_.last()].epoch;
+    source_->has_given_all = ends_as_claimed && reaches_back_far_enough();
+    if (source_->has_given_all) return true;
+  }
+  TERCET_PROBE("recovery: refused a log");
+  doubted_.set(slot);
+  return false;
+}
+
+bool Recovery::take(Fetched fetched, RealTime now) {
   for (Entry& entry : fetched.entries) {
-    if (!is_possible(entry)) return false;
+    if (!authenticator_.is_authentic(entry)) {
+      has_met_a_forgery_ = true;
+      return false;
+    }
+    if (entry.epoch > epoch_) return false;
     // The seat's log starts at its checkpoint, which may even have moved on meanwhile.
     if (entry.index != log_.last() + 1) log_.restart_at(entry.index);
+    if (!log_.empty() && entry.previous != log_[log_.last()].mac) return false;
     log_.append(std::move(entry), {now});
   }
-  fetched_ = log_.last() >= tracker_[slot].status().last;
-  if (!fetched_) tracker_[slot].send(Fetch{log_.last() + 1});
-  return true;
+  return !fetched.entries.empty();
+}
+
+// A liar could give only the last few entries. The sequencer would then miss a batch that still
+// waits for its decision, and no snapshot would lead a new replica to where the log starts.
+bool Recovery::reaches_back_far_enough() const {
+  const auto is_a_start = [&](const std::optional<Checkpoint>& checkpoint) {
+    return checkpoint && log_.contains(*checkpoint) && !log_[checkpoint->index].compares_only &&
+           authenticator_.is_agreed(*checkpoint);
+  };
+  bool found = log_.first() == Checkpoint{}.index;
+  // A seat stores a snapshot when it hears of the agreement, whose entry may then be lost.
+  for (const Slot slot : tracker_.slots()) found |= is_a_start(tracker_[slot].status().stored);
+  for (Index index = log_.first(); !found && index <= log_.last(); ++index) {
+    found = is_a_start(log_[index].agreed);
+  }
+  return found;
 }
 
 void Recovery::on_session_closed(Slot slot) {
-  if (source_ == slot) source_.reset();
+  if (source_ && source_->slot == slot) source_.reset();
+}
+
+ByteView Recovery::why_it_waits() const {
+  if (has_met_a_forgery_) {
+    return "a seat gave a log that no gateway sealed, and the other two are needed. If every seat "
+           "does that, this gateway's log.key is not the one that the guest's last gateway had";
+  }
+  return "its log must be read from two seats that have not restarted, or else from all three, of "
+         "which two must have their disks";
 }
 
 // The clock of any other epoch than the adopted log's last may have been set differently.

@@ -1,5 +1,10 @@
 // How a new sequencer comes by the log: it waits until enough seats are fenced, and then fetches
 // the most advanced of their logs.
+//
+// A seat's word is taken for what it has not got, and never for what it has. The log that it gives
+// must be an unbroken chain of authentic entries, from a place where a log can start to the end
+// that the seat claimed. A seat that gives anything else, or is slow to give it, is *doubted*: the
+// recovery goes on as if that seat had not answered, as soon as the other two are enough.
 #pragma once
 
 #include <optional>
@@ -12,27 +17,45 @@ namespace tercet::protocol {
 class Recovery {
  public:
   // The adopted entries go into `log`.
-  Recovery(ProgressTracker& tracker, SequencerLog& log) : tracker_(tracker), log_(log) {}
+  Recovery(Epoch epoch, const LogAuthenticator& authenticator, ProgressTracker& tracker,
+           SequencerLog& log)
+      : epoch_(epoch), authenticator_(authenticator), tracker_(tracker), log_(log) {}
 
   // Takes whatever step is due. True once the log holds every entry that was ever saved.
   bool advance(const Assignment& assignment, RealTime now);
-  // False if the follower has no log to give after all, so that its session should be closed.
+  // False if the follower's log is not what it claimed, so that it should be rebuilt.
   [[nodiscard]] bool on_fetched(Slot slot, Fetched fetched, RealTime now);
   void on_session_closed(Slot slot);
+  // For the operator.
+  ByteView why_it_waits() const;
 
   // What the seats' monotonic clocks make of the guest's clock, once the log is adopted.
   std::vector<VirtualTime> clock_readings(RealTime now) const;
 
  private:
-  std::vector<LogStatus> statuses(const Assignment& assignment) const;
-  bool may_adopt(const Assignment& assignment, RealTime now);
-  void fetch_most_advanced();
+  struct Source {
+    Slot slot;
+    RealTime asked;
+    bool has_given_all = false;
+  };
 
+  Slots fenced_seats() const;
+  std::vector<LogStatus> statuses(Slots seats, const Assignment& assignment) const;
+  bool are_enough(Slots seats, const Assignment& assignment) const;
+  bool may_adopt(Slots seats, const Assignment& assignment, RealTime now);
+  void fetch_most_advanced(Slots seats, RealTime now);
+  bool is_overdue(const Source& source, RealTime now) const;
+  bool take(Fetched fetched, RealTime now);
+  bool reaches_back_far_enough() const;
+
+  const Epoch epoch_;
+  const LogAuthenticator& authenticator_;
   ProgressTracker& tracker_;
   SequencerLog& log_;
   std::optional<RealTime> adopt_at_;  // When to stop waiting for the remaining seats.
-  std::optional<Slot> source_;        // Whose log is being adopted.
-  bool fetched_ = false;
+  std::optional<Source> source_;      // Whose log is being adopted.
+  Slots doubted_;
+  bool has_met_a_forgery_ = false;
 };
 
 }  // namespace tercet::protocol

@@ -137,14 +137,14 @@ void Replicator::fence(RealTime now) {
 }
 
 bool Replicator::start_following(Duration clock_offset, RealTime now) {
-  const std::optional<Index> keep = common_prefix(status_, shared_.log);
-  if (!keep) return false;
   // A supplier that made up a state would have a second replica to agree with it.
-  if (std::exchange(checks_snapshot_, false) && !is_vouched_for(*status_.stored, shared_.log)) {
+  if (status_.stored && !shared_.authenticator.is_agreed(*status_.stored)) {
     TERCET_PROBE("sequencer: refused a snapshot that was not agreed");
     ++snapshots_refused_;
     return false;
   }
+  const std::optional<Index> keep = common_prefix(status_, shared_.log);
+  if (!keep) return false;
   // The target covers whatever the seat said it had before it restarted.
   target_ = shared_.log.last();
   catch_up_.on_following(target_);
@@ -156,13 +156,11 @@ bool Replicator::start_following(Duration clock_offset, RealTime now) {
   return true;
 }
 
-void Replicator::order_rebuild(Rebuild order, bool is_forced, RealTime now) {
+void Replicator::order_rebuild(Rebuild order, RealTime now) {
   if (std::vector<Member>& suppliers = order.suppliers; !suppliers.empty()) {
     const auto first = suppliers.begin() + snapshots_refused_ % std::ssize(suppliers);
     std::rotate(suppliers.begin(), first, suppliers.end());
   }
-  // A forced recovery may have cut the agreement off the log.
-  checks_snapshot_ = !is_forced;
   send(order);
   stored_ = 0;
   enter(Stage::kWaiting, now);

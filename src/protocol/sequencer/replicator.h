@@ -9,6 +9,7 @@
 
 #include <optional>
 
+#include "protocol/core/authenticator.h"
 #include "protocol/core/messages.h"
 #include "protocol/sequencer/catch_up_monitor.h"
 #include "protocol/sequencer/sequencer_log.h"
@@ -39,6 +40,7 @@ class Replicator {
   // What the replicators of one sequencer share.
   struct Shared {
     const SequencerLog& log;
+    const LogAuthenticator& authenticator;
     Transport& transport;
     Session last_session;  // A host may leave and come back, and its sessions must still rise.
   };
@@ -75,7 +77,7 @@ class Replicator {
   // Has it follow from where its log agrees with the sequencer's. False if it needs a snapshot.
   [[nodiscard]] bool start_following(Duration clock_offset, RealTime now);
   // The order is repeated, with whoever can supply by then, until the follower has a snapshot.
-  void order_rebuild(Rebuild order, bool is_forced, RealTime now);
+  void order_rebuild(Rebuild order, RealTime now);
   void feed(RealTime now);
   // True if this ends a rebuild.
   bool admit(const Admit& admit, RealTime now);
@@ -122,11 +124,10 @@ class Replicator {
   RealTime heard_at_;
   RealTime fed_at_;
 
-  CatchUpMonitor catch_up_;       // Until it is admitted.
-  unsigned failures_ = 0;         // Sessions in a row that came to nothing.
-  bool down_ = false;             // From a failure until it is admitted again.
-  bool at_work_ = false;          // Its host has reported work on it since that failure.
-  bool checks_snapshot_ = false;  // It was told to get one from another host.
+  CatchUpMonitor catch_up_;  // Until it is admitted.
+  unsigned failures_ = 0;    // Sessions in a row that came to nothing.
+  bool down_ = false;        // From a failure until it is admitted again.
+  bool at_work_ = false;     // Its host has reported work on it since that failure.
   int snapshots_refused_ = 0;
   bool rebuilding_ = false;
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/base/codec.h"
 #include "common/base/overloaded.h"
 #include "common/base/probe.h"
 #include "protocol/core/limits.h"
@@ -20,33 +21,18 @@ constexpr Duration kMaxTimeOwed = 250ms;
 // Longer than it takes to replace a seat.
 constexpr Duration kLoneRefusalPatience = 3s;
 
-ByteView why_not_serving(GuestState state, bool fresh, bool can_seal) {
-  switch (state) {
-    case GuestState::kDeposed:
-      return "another gateway has taken it over";
-    case GuestState::kPaused:
-      return can_seal ? "inputs are saved, but wait for a third replica to vote"
-                      : "too few replicas are up to save an input";
-    case GuestState::kRecovering:
-      return fresh ? "its replicas are starting"
-                   : "its log must be read from two seats that have not restarted, or else "
-                     "from all three, of which two must have their disks";
-    default:
-      return {};
-  }
-}
-
 }  // namespace
 
-Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, Checkpointer::Ages ages,
-                     Effects& effects)
+Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, ByteView log_key,
+                     Checkpointer::Ages ages, Effects& effects)
     : guest_(spec.id),
       timing_(spec.timing),
       assignment_(assignment),
       effects_(effects),
       tracer_(spec.id),
-      tracker_(assignment.epoch, log_, effects),
-      recovery_(std::in_place, tracker_, log_),
+      authenticator_(log_key, spec.id),
+      tracker_(assignment.epoch, log_, authenticator_, effects),
+      recovery_(std::in_place, assignment.epoch, authenticator_, tracker_, log_),
       clock_(spec.timing),
       timekeeper_(spec.born),
       backpressure_(log_, tracker_),
@@ -101,7 +87,7 @@ void Sequencer::receive(const HostId& from, Session session, ToSequencer message
                  [&](LogStatus& status) { follower.on_status(std::move(status), now); },
                  [&](Fetched& fetched) {
                    if (!recovery_ || recovery_->on_fetched(*slot, std::move(fetched), now)) return;
-                   dismiss(*slot, now);
+                   convict(*slot, now);
                  },
                  [&](Progress& progress) { on_progress(*slot, progress, now); },
                  [&](Work& work) { follower.on_work(work, !tracker_.all_seats_vote(), now); },
@@ -159,6 +145,9 @@ void Sequencer::begin_epoch(Now now) {
     upgrades_.note(log_[index]);
     if (schedule_) schedule_->note(log_[index]);
     effects_.on_adopted(log_[index].inputs.view());
+    if (tracer_.enabled()) {
+      tracer_.trace(trace::Adopted{log_[index].id(), checksum(encode(log_[index]))});
+    }
   }
   if (decider_.first_undecided()) TERCET_PROBE("recovery: adopted an undecided batch");
   is_restoring_ = is_restoring_ && !tracker_.quorum().met_by(tracker_.with_snapshots());
@@ -317,6 +306,8 @@ Entry Sequencer::next_entry(VirtualTime anchor) const {
 }
 
 const Entry& Sequencer::append(Entry entry, Sealing sealing) {
+  if (entry.agreed) authenticator_.sign(*entry.agreed);
+  authenticator_.sign(entry, log_.empty() ? Digest{} : log_[log_.last()].mac);
   decider_.note(entry);
   checkpointer_.note(entry);
   upgrades_.note(entry);
@@ -496,7 +487,7 @@ void Sequencer::supervise(Slot slot, RealTime now) {
     case Replicator::Due::kCompareLogs:
       if (recovery_ || follower.start_following(clock_.offset(), now)) return;
       if (tracker_.is_seat(slot)) follower.mark_rebuilding();
-      return follower.order_rebuild(tracker_.rebuild_order(slot, now), assignment_.forced, now);
+      return follower.order_rebuild(tracker_.rebuild_order(slot, now), now);
     case Replicator::Due::kAdmit:
       return admit(slot, now);
     case Replicator::Due::kDismiss:
@@ -565,6 +556,20 @@ GuestState Sequencer::state() const {
   return tracker_.all_seats_vote() ? GuestState::kServing : GuestState::kPaused;
 }
 
+ByteView Sequencer::why_not_serving() const {
+  switch (state()) {
+    case GuestState::kDeposed:
+      return "another gateway has taken it over";
+    case GuestState::kPaused:
+      return can_seal() ? "inputs are saved, but wait for a third replica to vote"
+                        : "too few replicas are up to save an input";
+    case GuestState::kRecovering:
+      return assignment_.fresh ? "its replicas are starting" : recovery_->why_it_waits();
+    default:
+      return {};
+  }
+}
+
 uint64_t Sequencer::report_signature(RealTime now) const {
   uint64_t signature = assignment_.version << 4 | static_cast<uint64_t>(state()) << 1;
   signature |= tracker_.swap_is_safe();
@@ -589,7 +594,7 @@ GuestReport Sequencer::report(RealTime now) const {
                      .version = assignment_.version,
                      .state = state(),
                      .lifecycle = lifecycle_,
-                     .reason = Bytes(why_not_serving(state(), assignment_.fresh, can_seal())),
+                     .reason = Bytes(why_not_serving()),
                      .wants_swap = !deposed_ && tracker_.swap_is_safe(),
                      .counters = counters_,
                      .settled_upgrade = upgrades_.settled()};

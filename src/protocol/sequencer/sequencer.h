@@ -49,8 +49,9 @@ class Sequencer {
     bool prompt = false;  // Some client waits only to hear that it is saved.
   };
 
-  Sequencer(const GuestSpec& spec, const Assignment& assignment, Checkpointer::Ages ages,
-            Effects& effects);
+  // `log_key` is the secret of LogAuthenticator.
+  Sequencer(const GuestSpec& spec, const Assignment& assignment, ByteView log_key,
+            Checkpointer::Ages ages, Effects& effects);
 
   // A later version, of the same epoch.
   void reassign(const Assignment& assignment, RealTime now);
@@ -107,6 +108,7 @@ class Sequencer {
 
  private:
   void begin_epoch(Now now);
+  ByteView why_not_serving() const;
 
   // Under the other rules nothing is due on a tick, so nothing can be late.
   bool is_anchored() const { return timing_.rule == TimingRule::kAnchored; }
@@ -154,6 +156,7 @@ class Sequencer {
   PerSlot<std::optional<RealTime>> refused_since_;  // Because it knows of a later epoch.
   bool deposed_ = false;
 
+  const LogAuthenticator authenticator_;
   SequencerLog log_;
   ProgressTracker tracker_;
   std::optional<Recovery> recovery_;  // Until the epoch has begun,

@@ -14,13 +14,21 @@ VirtualTime Timekeeper::start(WallTime own_calendar) const {
 
 VirtualTime Timekeeper::resume(VirtualTime earliest, std::vector<VirtualTime> readings,
                                const CalendarVote& vote, RealTime now) {
+  const auto calendars_lead_at = [&](VirtualTime time) {
+    const WallTime expected = setting_.calendar(time) - now.time_since_epoch();
+    return vote.outcome(expected) - expected;
+  };
+  // The lower median of two readings is no later than an honest one. A lone reading may be a lie,
+  // and a day added to it would have the guest forget every idempotency key.
+  if (readings.size() == 1 && readings[0] > earliest + calendars_lead_at(earliest) + kTolerance) {
+    readings.clear();
+  }
   std::ranges::sort(readings);
   const VirtualTime measured =
       readings.empty() ? earliest : std::max(earliest, readings[(readings.size() - 1) / 2]);
   measured_until_ = measured;
 
-  const WallTime expected = setting_.calendar(measured) - now.time_since_epoch();
-  const Duration ahead = vote.outcome(expected) - expected;
+  const Duration ahead = calendars_lead_at(measured);
   // Calendars alone know how long an outage lasted. Otherwise they only refine the readings, each
   // of which is short by the time that it took to arrive.
   if (readings.empty()) TERCET_PROBE("timekeeper: no seat has measured the outage");

@@ -51,7 +51,7 @@ ScriptedGateway::ScriptedGateway(const GuestSpec& spec, const Assignment& assign
                                  Duration checkpoint_age, Printer& printer)
     : tick_(spec.timing.tick),
       printer_(printer),
-      sequencer_(spec, assignment, {checkpoint_age, 0ms}, *this) {
+      sequencer_(spec, assignment, "the log key", {checkpoint_age, 0ms}, *this) {
   sequencer_.set_trace_sink(this);
 }
 

@@ -42,7 +42,7 @@ class EgressTest : public testing::Test, private protocol::Sequencer::Effects {
   const VirtualTime start{2000h};
   const GuestSpec spec{.timing = {.tick = 5ms}};
   const SharedBytes large{Bytes(Egress::kMaxHeldBytes / 4, 'x')};
-  protocol::Sequencer sequencer{spec, {}, {1s, 0s}, *this};
+  protocol::Sequencer sequencer{spec, {}, "", {1s, 0s}, *this};
   protocol::Schedule& schedule = *sequencer.schedule();
   UsageMeter usage{process.loop};
   PendingRequests pending{usage};

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/core/authenticator.h"
 #include "support/times.h"
 
 namespace tercet::protocol {
@@ -16,6 +17,17 @@ class FencedFollower : public testing::Test, private Follower::Effects {
 
   bool has_given_up() const {
     return std::holds_alternative<Lost>(sent.back()) && seat.refusal(kSession, Append{});
+  }
+
+  static Entry signed_entry(Entry entry) {
+    entry.epoch = kSession.epoch;
+    LogAuthenticator("", {}).sign(entry, {});
+    return entry;
+  }
+  void append(const Entry& entry) {
+    seat.receive(kSession, Append{signed_entry(entry)},
+                 {.now = RealTime(entry.anchor.time_since_epoch())});
+    seat.on_synced(1);
   }
 
   std::vector<ToSequencer> sent;
@@ -49,6 +61,52 @@ TEST_F(FencedFollower, DoesNotFollowOnceItHasGivenUpItsSnapshot) {
   EXPECT_TRUE(has_given_up());
 }
 
+// It has logged a batch that waits for its decision.
+class FollowerWithABatch : public FencedFollower {
+ protected:
+  FollowerWithABatch() {
+    seat.on_replica_ready();
+    seat.receive(kSession, Follow{}, {});
+    append({.index = 1});
+    append({.index = 2, .anchor = at(8ms), .inputs = SharedBytes(inputs)});
+    seat.on_outcome({.executed = seat.next_plan().value().through});
+    seat.receive(kSession, Admit{}, {});
+  }
+
+  LogStatus status_for_a_new_gateway() {
+    for (uint64_t number = 1; number <= 2; ++number) seat.receive({{2}, number}, Fence{}, {});
+    return std::get<LogStatus>(sent.back());
+  }
+
+  const std::shared_ptr<Bytes> inputs = std::make_shared<Bytes>("pay 100");
+};
+
+TEST_F(FollowerWithABatch, VouchesForASoundLog) {
+  const LogStatus status = status_for_a_new_gateway();
+  EXPECT_EQ(std::tuple(status.last, status.intact, status.whole), std::tuple(2, true, true));
+}
+
+TEST_F(FollowerWithABatch, OffersNoDamagedEntryToANewGateway) {
+  (*inputs)[4] = '9';
+  const LogStatus status = status_for_a_new_gateway();
+  EXPECT_EQ(std::tuple(status.last, status.intact, status.whole), std::tuple(1, false, false));
+}
+
+TEST_F(FollowerWithABatch, RunsNoBatchThatWasDamagedWhileItWaited) {
+  (*inputs)[4] = '9';
+  append({.index = 3, .anchor = at(16ms), .decisions = {{2, at(8ms)}}});
+  EXPECT_FALSE(seat.next_plan());
+  EXPECT_EQ(std::get<Lost>(sent.back()).cause, Lost::Cause::kDiverged);
+}
+
+TEST_F(FollowerWithABatch, LogsNoEntryThatArrivesDamaged) {
+  Entry entry = signed_entry({.index = 3, .anchor = at(16ms)});
+  entry.skips = true;
+  seat.receive(kSession, Append{entry}, {});
+  EXPECT_TRUE(has_given_up());
+  EXPECT_EQ(seat.log().last(), 2);
+}
+
 // Its replica is stuck in a plan, just past a checkpoint that the others have agreed on. So the
 // log has been cut beyond the last entry that the replica finished.
 class FollowerStuckPastACheckpoint : public FencedFollower {
@@ -68,12 +126,6 @@ class FollowerStuckPastACheckpoint : public FencedFollower {
     EXPECT_TRUE(seat.next_plan());
     seat.on_outcome({.hashes = {kAgreed}});
     seat.on_stored(kAgreed);
-  }
-
-  void append(Entry entry) {
-    entry.epoch = kSession.epoch;
-    seat.receive(kSession, Append{entry}, {.now = RealTime(entry.anchor.time_since_epoch())});
-    seat.on_synced(1);
   }
 
   Progress report_later() {

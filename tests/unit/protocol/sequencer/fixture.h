@@ -61,6 +61,7 @@ class WithLog : public testing::Test {
   }
 
   RealTime now{100s};
+  const LogAuthenticator authenticator{"the log key", GuestId{1}};
   SequencerLog log;
   RecordingTransport transport;
 };
@@ -93,7 +94,7 @@ class WithThreeSeats : public WithLog {
                         .epoch = kEpoch,
                         .seats = {member("a"), member("b"), member("c")},
                         .fresh = false};
-  ProgressTracker tracker{kEpoch, log, transport};
+  ProgressTracker tracker{kEpoch, log, authenticator, transport};
 };
 
 }  // namespace tercet::protocol

@@ -26,18 +26,6 @@ LogStatus status(std::vector<trace::EntryId> runs, Index last, bool intact = fal
           .whole = whole};
 }
 
-TEST(LogComparison, ASnapshotNeedsItsAgreementUnlessThatMayHaveGoneWithTheLastGateway) {
-  const Checkpoint honest{5, Epoch{1}, {7}}, forged{5, Epoch{1}, {8}};
-  SequencerLog log = log_of(4, {1});
-  log.append({.index = 5, .epoch = Epoch{1}, .checkpoint = true});
-  EXPECT_FALSE(is_vouched_for(honest, log));
-  log.append({.index = 6, .epoch = Epoch{2}});
-  EXPECT_TRUE(is_vouched_for(honest, log));
-  log.append({.index = 7, .epoch = Epoch{2}, .agreed = honest});
-  EXPECT_TRUE(is_vouched_for(honest, log));
-  EXPECT_FALSE(is_vouched_for(forged, log));
-}
-
 TEST(LogComparison, NeedsTwoIntactSeatsOrAllThree) {
   const LogStatus intact = status({{1, Epoch{1}}}, 5, true);
   const LogStatus restarted = status({{1, Epoch{1}}}, 5);

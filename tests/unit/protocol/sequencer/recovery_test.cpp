@@ -15,14 +15,6 @@ LogStatus restarted_log(Index last) {
 
 LogStatus wiped_disk() { return {.stored = Checkpoint{}}; }
 
-Fetched entries(Index first, Index last) {
-  Fetched fetched;
-  for (Index index = first; index <= last; ++index) {
-    fetched.entries.push_back({.index = index, .epoch = {1}});
-  }
-  return fetched;
-}
-
 class RecoveryTest : public WithThreeSeats {
  protected:
   // The hosts that one step asks for their logs.
@@ -49,7 +41,27 @@ class RecoveryTest : public WithThreeSeats {
     return recovery.on_fetched(slot(host), std::move(fetched), now);
   }
 
-  Recovery recovery{tracker, log};
+  // Of the log that the last gateway sealed. Entry 7 has a snapshot, which entry 8 says was agreed.
+  Fetched entries(Index first, Index last) const {
+    Fetched fetched;
+    Digest previous;
+    for (Index index = 1; index <= last; ++index) {
+      Entry entry{.index = index, .epoch = {1}, .inputs = SharedBytes(Bytes("pay 100"))};
+      entry.checkpoint = index == 7;
+      if (index == 8) authenticator.sign(entry.agreed.emplace(Checkpoint{7, {1}}));
+      authenticator.sign(entry, previous);
+      previous = entry.mac;
+      if (index >= first) fetched.entries.push_back(entry);
+    }
+    return fetched;
+  }
+  // As the sequencer would.
+  void close_session(const std::string& host) {
+    recovery.on_session_closed(slot(host));
+    follower(host).close_session(now);
+  }
+
+  Recovery recovery{kEpoch, authenticator, tracker, log};
 };
 
 TEST_F(RecoveryTest, HasNothingToRecoverForAFreshGuest) {
@@ -154,15 +166,74 @@ TEST_F(RecoveryTest, IgnoresEntriesThatItDidNotAskFor) {
 TEST_F(RecoveryTest, RefusesAnAnswerThatIsNoLog) {
   ask_a_for(5);
   EXPECT_FALSE(give("a", Fetched{}));
-  EXPECT_FALSE(give("a", entries(0, 1)));
+  EXPECT_FALSE(give("a", Fetched{{Entry{}}}));
+}
+
+TEST_F(RecoveryTest, RefusesAChangedEntry) {
+  ask_a_for(5);
+  Fetched changed = entries(1, 5);
+  changed.entries[3].inputs = SharedBytes(Bytes("pay 900"));
+  EXPECT_FALSE(give("a", changed));
+  EXPECT_THAT(recovery.why_it_waits(), testing::HasSubstr("no gateway sealed"));
+}
+
+TEST_F(RecoveryTest, RefusesATrueEntryThatFollowsAnotherThanItsOwnPredecessor) {
+  ask_a_for(5);
+  Fetched spliced = entries(1, 5);
+  Entry& never_saved = spliced.entries[3];
+  never_saved.inputs = SharedBytes(Bytes("pay 5"));
+  authenticator.sign(never_saved, never_saved.previous);
+  EXPECT_FALSE(give("a", spliced));
+}
+
+TEST_F(RecoveryTest, RefusesALogThatStartsAtNoAgreedSnapshot) {
+  ask_a_for(9);
+  EXPECT_FALSE(give("a", entries(8, 9)));
+}
+
+TEST_F(RecoveryTest, TakesALogFromAStoredSnapshotWhoseAgreementWasLost) {
+  LogStatus status = intact_log(7);
+  status.stored = entries(8, 8).entries[0].agreed;
+  fence("a", status);
+  fence("b", intact_log(1));
+  ASSERT_EQ(asked_within(1s), "a");
+  EXPECT_TRUE(give("a", entries(7, 7)));
+}
+
+TEST_F(RecoveryTest, RefusesAnOlderLogThanWasClaimed) {
+  fence("a", intact_log(3, Epoch{2}));
+  fence("b", intact_log(9));
+  ASSERT_EQ(asked_within(1s), "a");
+  EXPECT_FALSE(give("a", entries(1, 3)));
+}
+
+TEST_F(RecoveryTest, GoesOnWithoutALiarOnceTheOthersAreEnough) {
+  const auto lie = [&] {
+    fence("a", intact_log(9));
+    EXPECT_EQ(asked_within(100ms), "a");
+    EXPECT_FALSE(give("a", Fetched{}));
+    close_session("a");
+  };
+  fence("b", intact_log(5));
+  lie();
+  lie();
+  fence("a", intact_log(9));
+  fence("c", intact_log(4));
+  EXPECT_EQ(asked_within(100ms), "b");
+}
+
+TEST_F(RecoveryTest, GoesOnWithoutASourceThatNeverGivesItsLog) {
+  ask_a_for(5);
+  EXPECT_EQ(asked_within(400ms), "");
+  EXPECT_EQ(asked_within(200ms), "b");
+  EXPECT_EQ(asked_within(1h), "");
 }
 
 TEST_F(RecoveryTest, KeepsNothingOfASourceThatWentAway) {
   ask_a_for(5);
   ASSERT_TRUE(give("a", entries(1, 3)));
   ASSERT_EQ(asked(), "a");
-  recovery.on_session_closed(slot("a"));
-  follower("a").close_session(now);
+  close_session("a");
   EXPECT_EQ(asked_within(1s), "b");
   EXPECT_TRUE(log.empty());
 }

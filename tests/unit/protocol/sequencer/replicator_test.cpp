@@ -37,7 +37,7 @@ class ReplicatorTest : public WithLog {
     return replicator.next_wake(true, now) - now;
   }
 
-  Replicator::Shared shared{log, transport, {kEpoch}};
+  Replicator::Shared shared{log, authenticator, transport, {kEpoch}};
   Replicator replicator{member("a"), shared};
 };
 
@@ -96,7 +96,7 @@ TEST_F(ReplicatorTest, RepeatsARebuildByFencingAgain) {
   seal(9);
   log.drop_before(5);
   ASSERT_FALSE(follow_from(intact_log(2)));
-  replicator.order_rebuild({.at_least = 5}, /*is_forced=*/false, now);
+  replicator.order_rebuild({.at_least = 5}, now);
   EXPECT_THAT(transport.take<Rebuild>("a"), SizeIs(1));
   supervise();
   EXPECT_THAT(transport.take<Fence>("a"), IsEmpty());
@@ -106,16 +106,16 @@ TEST_F(ReplicatorTest, RepeatsARebuildByFencingAgain) {
 }
 
 TEST_F(ReplicatorTest, RefusesASuppliedSnapshotThatWasNotAgreedAndTriesTheNextSupplier) {
-  const Checkpoint agreed{5, {1}, {7, 7}};
-  seal(8);
-  log.append({.index = 9, .epoch = {1}, .agreed = agreed}, {now});
+  Checkpoint agreed{5, {1}, {7, 7}};
+  authenticator.sign(agreed);
+  seal(9);
   log.drop_before(5);
   const auto first_supplier = [&] {
-    replicator.order_rebuild({5, {member("b"), member("c")}}, /*is_forced=*/false, now);
+    replicator.order_rebuild({5, {member("b"), member("c")}}, now);
     return transport.take<Rebuild>("a").at(0).suppliers.at(0);
   };
   EXPECT_EQ(first_supplier(), member("b"));
-  EXPECT_FALSE(follow_from({.stored = Checkpoint{5, {1}, {6, 6}}, .last = 4}));
+  EXPECT_FALSE(follow_from({.stored = Checkpoint{5, {1}, {6, 6}, agreed.mac}, .last = 4}));
   EXPECT_EQ(first_supplier(), member("c"));
   EXPECT_TRUE(follow_from({.stored = agreed, .last = 4}));
 }

@@ -1,0 +1,84 @@
+#include "protocol/core/authenticator.h"
+
+#include <sodium.h>
+
+#include <array>
+#include <bit>
+
+#include "common/base/codec.h"
+
+namespace tercet::protocol {
+namespace {
+
+enum class Subject : uint8_t { kEntry, kCheckpoint };
+
+using Tag = std::array<unsigned char, crypto_onetimeauth_BYTES>;
+
+const unsigned char* data_of(ByteView bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes.data());
+}
+
+bool equal_in_constant_time(const Digest& one, const Digest& other) {
+  return sodium_memcmp(&one, &other, sizeof(Digest)) == 0;
+}
+
+// Every field but the inputs, which are large, and the two that are computed from the rest.
+Bytes header_of(Entry entry) {
+  entry.inputs = {};
+  entry.mac = {};
+  entry.checksum = 0;
+  return encode(Subject::kEntry, entry);
+}
+
+uint64_t checksum_of(const Entry& entry) {
+  Bytes header = header_of(entry);
+  encode_to(header, entry.mac);
+  return checksum(entry.inputs.view(), checksum(header));
+}
+
+}  // namespace
+
+LogAuthenticator::LogAuthenticator(ByteView secret, GuestId guest)
+    : key_(keyed_hash(secret, encode(guest))) {
+  TERCET_CHECK(sodium_init() >= 0);
+}
+
+void LogAuthenticator::sign(Entry& entry, const Digest& previous) const {
+  entry.previous = previous;
+  entry.mac = mac_of(entry);
+  entry.checksum = checksum_of(entry);
+}
+
+bool LogAuthenticator::is_authentic(const Entry& entry) const {
+  return equal_in_constant_time(entry.mac, mac_of(entry)) && !is_damaged(entry);
+}
+
+bool LogAuthenticator::is_agreed(const Checkpoint& checkpoint) const {
+  return checkpoint == Checkpoint{} || equal_in_constant_time(checkpoint.mac, mac_of(checkpoint));
+}
+
+Digest LogAuthenticator::mac_of(const Entry& entry) const {
+  return mac_of(header_of(entry), entry.inputs.view());
+}
+
+Digest LogAuthenticator::mac_of(const Checkpoint& checkpoint) const {
+  return mac_of(encode(Subject::kCheckpoint, checkpoint.index, checkpoint.epoch, checkpoint.hash),
+                {});
+}
+
+// Poly1305 of the body, under a one-time key that BLAKE2b derives from the header. That is how
+// ChaCha20-Poly1305 uses its nonce, and the same rule holds: no header may be signed with two
+// bodies. None is, since an epoch belongs to one gateway, which seals each index once.
+Digest LogAuthenticator::mac_of(ByteView header, ByteView body) const {
+  std::array<unsigned char, crypto_onetimeauth_KEYBYTES> one_time_key;
+  crypto_generichash(one_time_key.data(), one_time_key.size(), data_of(header), header.size(),
+                     data_of(key_), key_.size());
+  Tag tag;
+  crypto_onetimeauth(tag.data(), data_of(body.empty() ? "" : body), body.size(),
+                     one_time_key.data());
+  return std::bit_cast<Digest>(tag);
+}
+
+bool is_damaged(const Entry& entry) { return entry.checksum != checksum_of(entry); }
+
+}  // namespace tercet::protocol

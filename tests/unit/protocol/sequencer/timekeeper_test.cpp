@@ -1,0 +1,31 @@
+#include "protocol/sequencer/timekeeper.h"
+
+#include <gtest/gtest.h>
+
+#include "support/times.h"
+
+namespace tercet::protocol {
+namespace {
+
+// The log ends at 10 s, and every calendar says that the guest is 12 s old.
+Duration measured_age(const std::vector<VirtualTime>& readings) {
+  constexpr WallTime kBorn(1000h);
+  const CalendarVote vote{{"g", kBorn + 12s}, {{"a", kBorn + 12s}, {"b", kBorn + 12s}}};
+  Timekeeper timekeeper(kBorn);
+  Entry first{.anchor = timekeeper.resume(at(10s), readings, vote, RealTime{}), .checkpoint = true};
+  timekeeper.set_clocks(first, vote, first.anchor.time_since_epoch());
+  return first.clocks.value().measured(first.anchor);
+}
+
+TEST(Timekeeper, AgesKeysByWhatSeatsHaveMeasured) {
+  EXPECT_EQ(measured_age({at(12s)}), 12s);
+  EXPECT_EQ(measured_age({}), 10s);
+}
+
+TEST(Timekeeper, LetsNoSingleSeatAgeTheKeysByADay) {
+  EXPECT_EQ(measured_age({at(12s), at(25h)}), 12s);
+  EXPECT_EQ(measured_age({at(25h)}), 10s);
+}
+
+}  // namespace
+}  // namespace tercet::protocol
