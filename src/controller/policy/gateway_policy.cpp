@@ -127,23 +127,26 @@ std::optional<Handover> review_gateway(const Observation& seen, const Guest& gue
   return Handover{guest.id(), *to, deposed ? Cause::kDeposed : Cause::kCutOff};
 }
 
-// When all gateways come back together, the first must not be given everybody's guests. So until
-// one has been up for a while, none is given too many, and those that have registered are awaited.
+// When all gateways come back from an outage, the first must not be given everybody's guests. So
+// until one has been up for a while, none is given too many, and those that have registered are
+// awaited. That is only for guests that the outage has stopped for long already. One that was
+// served a moment ago goes to any gateway, however young, since its pause still has a bound.
 OrphanPlan place_orphans(const Observation& seen) {
   OrphanPlan plan;
-  RealTime settled_at = RealTime::max();
+  RealTime first_up = RealTime::max();
   for (const auto& [id, record] : seen.gateways) {
-    if (!seen.takes_guests(id)) continue;
-    settled_at = std::min(settled_at, seen.health.up_since(id) + timings::kSettlingTime);
+    if (seen.takes_guests(id)) first_up = std::min(first_up, seen.health.up_since(id));
   }
-  if (settled_at == RealTime::max()) return plan;
+  if (first_up == RealTime::max()) return plan;
+  const RealTime settled_at = first_up + timings::kSettlingTime;
   const bool settling = seen.now < settled_at;
   if (settling) plan.ask_again_at = settled_at;
 
-  const size_t shared = std::ranges::count_if(
-      seen.gateways, [](const auto& entry) { return entry.second.tenant.empty(); });
-  const GatewayShare share({.guests = seen.guests_that_share()}, std::max<size_t>(shared, 1));
-  std::vector<GatewayId> open = seen.shared_gateways();
+  const auto is_shared = [](const auto& entry) { return entry.second.tenant.empty(); };
+  const size_t shared = std::max<size_t>(std::ranges::count_if(seen.gateways, is_shared), 1);
+  // Rounded up, so that half of the gateways have room for every guest.
+  const GatewayShare share({.guests = seen.guests_that_share() + shared - 1}, shared);
+  const std::vector<GatewayId> available = seen.shared_gateways();
   GatewayForecast forecast(seen);
   for (const Guest* guest : list_orphans(seen)) {
     const GatewayId& own = guest->assignment().gateway;
@@ -152,9 +155,11 @@ OrphanPlan place_orphans(const Observation& seen) {
       continue;
     }
     if (settling && seen.health.is_expected(own)) continue;
-    std::erase_if(open, [&](const GatewayId& id) {
-      return settling && share.has_too_many(forecast.load_of(id));
-    });
+    std::vector<GatewayId> open = available;
+    if (settling && !seen.health.was_heard_after(own, first_up - timings::kOutage)) {
+      std::erase_if(open,
+                    [&](const GatewayId& id) { return share.has_too_many(forecast.load_of(id)); });
+    }
     const auto dedicated =
         guest->tenant().empty() ? std::vector<GatewayId>{} : seen.gateways_of(guest->tenant());
     if (const auto to = choose_among(seen, forecast, dedicated.empty() ? open : dedicated,

@@ -177,6 +177,11 @@ bool Health::is_expected(const GatewayId& gateway) const {
   return status_of(gateway).liveness == Liveness::kUnknown;
 }
 
+bool Health::was_heard_after(const GatewayId& gateway, RealTime time) const {
+  const RealTime heard_at = status_of(gateway).heard_at;
+  return heard_at != RealTime() && heard_at > time;
+}
+
 bool Health::is_orphan(const Guest& guest) const {
   const NodeStatus status = status_of(guest.assignment().gateway);
   return status.liveness == Liveness::kDown ||

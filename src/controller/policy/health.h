@@ -63,6 +63,8 @@ class Health {
   // It has registered, and has not yet had its chance to call.
   bool is_expected(const GatewayId& gateway) const;
   RealTime up_since(const GatewayId& gateway) const { return status_of(gateway).up_since; }
+  // By this controller, which hears heartbeats also while it does not lead.
+  bool was_heard_after(const GatewayId& gateway, RealTime time) const;
   // The process that the guest was given to is gone.
   bool is_orphan(const Guest& guest) const;
   // Its gateway cannot reach a quorum of its hosts, and another gateway could.

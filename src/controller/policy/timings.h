@@ -89,6 +89,9 @@ constexpr Duration kStandbyLease = 3 * kStandbyReview;
 // How long a state of affairs must last before guests are moved for it, since each move refuses a
 // guest's requests for a moment: a gateway that has come, one that stays away, an uneven load.
 constexpr Duration kSettlingTime = 5s;
+// The longest pause that a failover may cost. A guest that has had no gateway for longer is in an
+// outage, and can be asked to wait while the other gateways come back.
+constexpr Duration kOutage = 2s;
 // Between two moves, so that a gateway's recoveries do not crowd each other.
 constexpr Duration kMoveGap = 50ms;
 // Between two moves of one guest. This is what bounds all that moves can tell it, and what they

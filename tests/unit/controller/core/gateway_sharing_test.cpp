@@ -111,6 +111,24 @@ TEST_F(Sharing, AGatewayThatStaysUpTakesAllGuestsAtOnce) {
   EXPECT_TRUE(eventually([&] { return counts().front() == 80; }, 200ms));
 }
 
+TEST_F(Sharing, AGatewayThatHasJustRestartedTakesAllGuestsAtOnceToo) {
+  start_with(4, 80);
+  kill("g1");
+  wait(2s);
+  start_gateway("g1");
+  wait(200ms);
+  for (const char* id : {"g2", "g3", "g4"}) kill(id);
+  EXPECT_TRUE(eventually([&] { return counts().front() == 80; }, 200ms));
+}
+
+TEST_F(Sharing, AGatewayThatComesJustAfterTheOthersHaveDiedTakesAllGuestsAtOnce) {
+  start_with(4, 80);
+  for (const char* id : {"g1", "g2", "g3", "g4"}) kill(id);
+  wait(500ms);
+  start_gateway("g1");
+  EXPECT_TRUE(eventually([&] { return counts().front() == 80; }, 500ms));
+}
+
 TEST_F(Sharing, ANewGatewayGetsItsShareGentlyAndWithTheFewestMoves) {
   start_with(2, 90);
   start_gateway("g3");

@@ -99,9 +99,29 @@ TEST_F(Gateways, OrphansGoToTheirGatewaysSuccessor) {
               ElementsAre(Handover({1}, gateway(1), Cause::kGatewayRestarted)));
 }
 
-TEST_F(Gateways, OneThatHasJustComeIsGivenTwiceItsShareAndTheRestLater) {
+TEST_F(Gateways, OneThatHasJustComeIsGivenAllTheGuestsOfOneThatHasJustGone) {
   add_guests(1, 90);
   for (const int number : {1, 2}) status_of(gateway(number)).liveness = Liveness::kDown;
+  status_of(gateway(1)).heard_at = now - 1s;
+  status_of(gateway(3)).up_since = now;
+  hand_over_orphans();
+  EXPECT_THAT(counts(), ElementsAre(0, 0, 90));
+}
+
+TEST_F(Gateways, AfterAnOutageHalfOfThemHaveRoomForEveryGuest) {
+  dedicate_gateway(3, "bank");
+  add_guests(1, 35);
+  for (const int number : {1, 3}) status_of(gateway(number)) = {.liveness = Liveness::kDown};
+  status_of(gateway(2)).up_since = now;
+  hand_over_orphans();
+  EXPECT_THAT(counts(), ElementsAre(0, 35, 0));
+}
+
+TEST_F(Gateways, TheFirstAfterAnOutageIsGivenTwiceItsShareAndTheRestLater) {
+  add_guests(1, 90);
+  for (const int number : {1, 2}) {
+    status_of(gateway(number)) = {.liveness = Liveness::kDown, .heard_at = now - 3s};
+  }
   status_of(gateway(3)).up_since = now;
   const RealTime again_at = hand_over_orphans();
   EXPECT_THAT(counts(), ElementsAre(30, 0, 60));
