@@ -17,6 +17,7 @@ from links import Etcd, Link, Proxy
 
 SECRET = "PASSWORD=only-its-own-hosts-know"
 GUEST = "/tercet/state/routes/guests/victim"
+SPEC = "/tercet/state/routes/specs/victim"
 
 
 def sha256(text):
@@ -54,7 +55,7 @@ class AnothersGuest(Intrusion):
         self.start_load(["h1,h2,h3"])
         self.call_victim()
         self.victim = self.operators_etcd.record(GUEST)
-        self.id = self.victim["spec"]["id"]
+        self.id = self.cluster.guest("victim")["id"]
         self.ways_to_etcd = [self.etcd(self.stolen), *self.proxies(self.stolen, "h1"),
                              *self.proxies(self.stolen, "h4")]
 
@@ -111,9 +112,9 @@ class AnothersGuest(Intrusion):
             self.assertNotIn(secret.encode(), loot)
         self.assertIn(SECRET.encode(), self.everything_on("h4"))
 
-        module = f"/tercet/chunks/{self.victim['spec']['module']}/0000"
+        module = f"/tercet/chunks/{self.cluster.guest('victim')['module']}/0000"
         for way in self.ways_to_etcd:
-            for prefix in ("/tercet/", GUEST, "/tercet/tenancies/", "/tercet/tenancies/h4/",
+            for prefix in ("/tercet/", GUEST, SPEC, "/tercet/tenancies/", "/tercet/tenancies/h4/",
                            "/tercet/chunks/", module):
                 self.assertIsNone(way.read(prefix), prefix)
         for way in (self.operators_etcd, *self.proxies(self.keys("h4"), "h4")):
@@ -179,11 +180,12 @@ class AnothersGuest(Intrusion):
         config = f"/tercet/tenancies/h4/{self.id}"
         tombstone = {"format": self.victim["format"], "tombstone": {"guest": self.id, "stopped": True}}
         for way in self.ways_to_etcd:
-            for key, value in [(GUEST, None), (config, None), (config, tombstone)]:
+            for key, value in [(GUEST, None), (SPEC, None), (config, None), (f"{config}.spec", None),
+                               (config, tombstone)]:
                 time.sleep(0.1)
                 self.assertFalse(way.write(key, value), key)
         # Not even a guest's own host may take its replica config away.
-        [(_, revision)] = self.operators_etcd.items(config).values()
+        _, revision = self.operators_etcd.items(config)[config]
         self.assertIsNone(self.proxies(self.keys("h4"), "h4")[0].write(config, None, revision))
         self.assertNoTokenOpens("c1", "DELETE /v1/guests/victim")
         self.assertNoTokenOpens("g1", "PUT /v1/fault")

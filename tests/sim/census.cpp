@@ -27,6 +27,14 @@ bool is_swapped_for(const Assignment& assignment, const HostId& one, const HostI
          assignment.learner->replaces == other;
 }
 
+GuestRecord read_guest(const Etcd& etcd, const Store::Item& item) {
+  GuestRecord record = cluster::parse_record<GuestRecord>(*item.value).value();
+  const std::string name = item.key.substr(cluster::keys::kGuests.size());
+  const Store::Item spec = etcd.list(cluster::keys::kSpecs + name).items.at(0);
+  record.spec = cluster::spec_named(record.spec_checksum, spec.value).value();
+  return record;
+}
+
 }  // namespace
 
 std::vector<HostId> members_of(const Assignment& assignment) {
@@ -53,7 +61,7 @@ void Census::follow(const std::vector<Store::Item>& changes) {
     if (!item.key.starts_with(cluster::keys::kGuests)) continue;
     changed = true;
     std::optional<GuestRecord> record;
-    if (item.value) record = cluster::parse_record<GuestRecord>(*item.value).value();
+    if (item.value) record = read_guest(etcd_, item);
 
     if (const auto old = ids_.extract(item.key);
         old && (!record || record->spec.id != old.mapped())) {
@@ -89,7 +97,7 @@ void Census::recount() {
   guests_.clear();
   stopped_.clear();
   for (const Store::Item& item : etcd_.list(cluster::keys::kGuests).items) {
-    const GuestRecord record = cluster::parse_record<GuestRecord>(*item.value).value();
+    const GuestRecord record = read_guest(etcd_, item);
     guests_[ids_[item.key] = record.spec.id] = record;
   }
 }

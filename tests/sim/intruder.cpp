@@ -170,6 +170,7 @@ ToProxy::Body Intruder::forge_call(const GuestRecord& victim) {
   const std::string secrets[] = {"",
                                  "/tercet/",
                                  keys::kGuests,
+                                 keys::kSpecs,
                                  keys::kReplicaConfigs,
                                  keys::replica_configs(seat),
                                  keys::kReplicaConfigs + host_.name};

@@ -1,6 +1,7 @@
 #include "cluster/membership/gateway_agent.h"
 
 #include <algorithm>
+#include <set>
 
 #include "cluster/membership/keys.h"
 
@@ -63,10 +64,11 @@ GatewayAgent::Route GatewayAgent::route_of(const GuestRecord& guest) const {
 
 void GatewayAgent::follow(const std::vector<Store::Item>& changes) {
   std::vector<std::string> rerouted;
+  std::set<std::string> followed;
   for (const Store::Item& item : changes) {
-    if (item.key.starts_with(keys::kGuests)) {
-      rerouted.push_back(item.key.substr(keys::kGuests.size()));
-      follow_guest(rerouted.back(), context_.read<GuestRecord>(item));
+    if (item.key.starts_with(keys::kGuests) || item.key.starts_with(keys::kSpecs)) {
+      std::string name = item.key.substr(item.key.rfind('/') + 1);
+      if (followed.insert(name).second) follow_guest(rerouted.emplace_back(std::move(name)));
     } else if (item.key.starts_with(keys::kGateways)) {
       const auto gateway = context_.read<GatewayRecord>(item);
       const GatewayId id{item.key.substr(keys::kGateways.size())};
@@ -78,7 +80,13 @@ void GatewayAgent::follow(const std::vector<Store::Item>& changes) {
   finish_leaving();
 }
 
-void GatewayAgent::follow_guest(const std::string& name, std::optional<GuestRecord> record) {
+void GatewayAgent::follow_guest(const std::string& name) {
+  std::optional<GuestRecord> record = context_.read<GuestRecord>(mirror_.get(keys::kGuests + name));
+  if (record) {
+    auto spec = spec_named(record->spec_checksum, mirror_.get(keys::kSpecs + name).value);
+    if (!spec) return;  // Until the watch brings it.
+    record->spec = std::move(*spec);
+  }
   const bool ours = record && record->assignment.gateway == id_ &&
                     record->assignment.gateway_incarnation == uplink_.incarnation();
   if (const auto old = guests_.extract(name)) {

@@ -60,7 +60,7 @@ class GatewayAgent {
 
   Route route_of(const GuestRecord& guest) const;
   void follow(const std::vector<Store::Item>& changes);
-  void follow_guest(const std::string& name, std::optional<GuestRecord> record);
+  void follow_guest(const std::string& name);
   void quiesce(const Quiesce& order);
   void report_all();
   void finish_leaving();

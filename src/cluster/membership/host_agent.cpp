@@ -23,9 +23,9 @@ bool HostAgent::ready() const { return mirror_.revision() != 0 && uplink_.accept
 
 void HostAgent::follow(const std::vector<Store::Item>& changes) {
   for (const Store::Item& item : changes) {
-    if (!keys::is_replica_config(item.key)) continue;
-    placements_.erase(item.key);
-    if (auto record = context_.read<PlacementRecord>(item)) placements_[item.key] = *record;
+    std::string key = item.key;
+    if (key.ends_with(keys::kSpecSuffix)) key.resize(key.size() - keys::kSpecSuffix.size());
+    if (keys::is_replica_config(key)) follow_placement(key);
   }
   std::vector<ReplicaConfig> configs;
   std::vector<Tombstone> tombstones;
@@ -35,6 +35,18 @@ void HostAgent::follow(const std::vector<Store::Item>& changes) {
   }
   set_replica_configs_(std::move(configs), std::move(tombstones));
   publisher_.reconcile();
+}
+
+void HostAgent::follow_placement(const std::string& key) {
+  std::optional<PlacementRecord> record = context_.read<PlacementRecord>(mirror_.get(key));
+  if (record && record->config) {
+    auto spec =
+        spec_named(record->config->spec_checksum, mirror_.get(key + keys::kSpecSuffix).value);
+    if (!spec) return;  // Until the watch brings it.
+    record->config->spec = std::move(*spec);
+  }
+  placements_.erase(key);
+  if (record) placements_.emplace(key, std::move(*record));
 }
 
 void HostAgent::answer(const WantHoldings& wanted) {

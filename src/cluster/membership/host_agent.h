@@ -53,6 +53,7 @@ class HostAgent {
 
  private:
   void follow(const std::vector<Store::Item>& changes);
+  void follow_placement(const std::string& key);
   void answer(const WantHoldings& wanted);
   void send_chunk(const WantChunk& wanted);
 

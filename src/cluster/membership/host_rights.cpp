@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/base/codec.h"
+
 namespace tercet::cluster {
 namespace {
 
@@ -27,7 +29,6 @@ bool is_origin(ByteView url) {
 }
 
 PlacementRecord placement_in(const Store::Item& item) {
-  if (!keys::is_replica_config(item.key)) return {};
   return parse_record<PlacementRecord>(*item.value).value_or(PlacementRecord{});
 }
 
@@ -126,10 +127,11 @@ Result<> HostRights::check_record(ByteView value) const {
 std::set<std::string> modules_in(const Store::Listing& own) {
   std::set<std::string> hashes;
   for (const Store::Item& item : own.items) {
-    const std::optional<ReplicaConfig> config = placement_in(item).config;
-    if (!config) continue;
-    for (std::string& hash : modules_of(config->spec)) hashes.insert(std::move(hash));
-    if (!config->spec.origin.empty()) hashes.insert(config->spec.origin);
+    if (!item.key.ends_with(keys::kSpecSuffix)) continue;
+    const std::optional<GuestSpec> spec = decode<GuestSpec>(ByteView(*item.value));
+    if (!spec) continue;
+    for (std::string& hash : modules_of(*spec)) hashes.insert(std::move(hash));
+    if (!spec->origin.empty()) hashes.insert(spec->origin);
   }
   return hashes;
 }

@@ -38,6 +38,7 @@ inline const std::string kRoutes = kState + "routes/";
 inline const std::string kLeader = kRoutes + "leader";
 inline const std::string kGateways = kRoutes + "gateways/";
 inline const std::string kGuests = kRoutes + "guests/";
+inline const std::string kSpecs = kRoutes + "specs/";  // By the same names.
 
 // Where each kind of node registers.
 inline const std::pair<Role, std::string> kRegisters[] = {
@@ -56,6 +57,8 @@ inline std::string replica_config(const HostId& host, GuestId guest) {
   return fmt::format("{}{}", replica_configs(host), guest);
 }
 inline bool is_replica_config(const std::string& key) { return std::isdigit(key.back()) != 0; }
+// After the key of a replica config, it makes that of the config's spec.
+inline const std::string kSpecSuffix = ".spec";
 // The host's copy of its record under kKept, which it does not follow.
 inline std::string own_kept(const HostId& host) { return replica_configs(host) + "kept"; }
 // Written by the host itself: see host/main/disk_identity.h.

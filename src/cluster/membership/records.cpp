@@ -3,18 +3,26 @@
 #include <algorithm>
 #include <cctype>
 
+#include "common/base/codec.h"
+#include "common/base/hash.h"
 #include "common/base/json.h"
 
 namespace tercet::cluster {
 namespace {
 
-constexpr uint32_t kFormat = 4;
+constexpr uint32_t kFormat = 5;
 constexpr size_t kMaxName = 63;
 
 struct Stamp {
   uint32_t format = 0;
   TERCET_FIELDS(format)
 };
+
+template <class Struct>
+constexpr size_t kFieldCount = std::tuple_size_v<decltype(std::declval<Struct>().fields())>;
+static_assert(
+    kFieldCount<ConfigRecord> == kFieldCount<ReplicaConfig>,
+    "a ConfigRecord must list every field of a ReplicaConfig, with a checksum for the spec");
 
 }  // namespace
 
@@ -60,6 +68,11 @@ TERCET_RECORD(ActionRecord)
 TERCET_RECORD(QuotaRecord)
 TERCET_RECORD(HeldNameRecord)
 #undef TERCET_RECORD
+
+std::optional<GuestSpec> spec_named(uint64_t spec_checksum, const std::optional<Bytes>& stored) {
+  if (!stored || checksum(*stored) != spec_checksum) return std::nullopt;
+  return decode<GuestSpec>(ByteView(*stored));
+}
 
 std::string GatewayRecord::host_name() const {
   std::string name = url.substr(url.find("//") == std::string::npos ? 0 : url.find("//") + 2);

@@ -85,8 +85,17 @@ struct FormatRecord {
   TERCET_FIELDS(number)
 };
 
+// A guest's spec is not printed with the records that hold it. It is stored beside each, encoded,
+// under a key of its own, and the record names it by a checksum. A tenant chooses how large a spec
+// is, and a failover rewrites four records for each guest of the gateway: with the specs inside,
+// one tenant's settings would hold up every other's failover.
+//
+// This gives the spec that a record names, from the value beside it. Empty if that is another: a
+// node can hear of a later record from the leader before its watch has brought the spec.
+std::optional<GuestSpec> spec_named(uint64_t spec_checksum, const std::optional<Bytes>& stored);
+
 struct GuestRecord {
-  GuestSpec spec;
+  GuestSpec spec;  // See spec_named().
   Assignment assignment;
   uint64_t rebuilds = 0;
   uint64_t rebuilds_before_epoch = 0;
@@ -101,14 +110,21 @@ struct GuestRecord {
   std::string upgrade_id;   // What its caller named the last that was ordered.
   // Of the last few that took over. A caller may repeat its order after another's has come.
   std::vector<uint64_t> upgrade_nonces;
+  uint64_t spec_checksum = 0;
 
-  TERCET_FIELDS(spec, assignment, rebuilds, rebuilds_before_epoch, chosen_gateway, chosen_hosts,
-                epoch_nonce, lineage, suspended, upgraded, upgrade_id, upgrade_nonces)
+  TERCET_FIELDS(spec_checksum, assignment, rebuilds, rebuilds_before_epoch, chosen_gateway,
+                chosen_hosts, epoch_nonce, lineage, suspended, upgraded, upgrade_id, upgrade_nonces)
+};
+
+struct ConfigRecord : ReplicaConfig {
+  uint64_t spec_checksum = 0;  // See spec_named().
+
+  TERCET_FIELDS(spec_checksum, epoch, version, epoch_nonce, lineage, seats, suspended, seal)
 };
 
 // Of one guest on one host: one or the other. They share a key, so each replaces the other.
 struct PlacementRecord {
-  std::optional<ReplicaConfig> config;
+  std::optional<ConfigRecord> config;
   std::optional<Tombstone> tombstone;
 
   TERCET_FIELDS(config, tombstone)

@@ -45,13 +45,13 @@ Lineage lineage_after(const GuestRecord& record, const Assignment& next) {
   return lineage;
 }
 
-ReplicaConfig replica_config_of(const GuestRecord& record, const HostId& host, ByteView seal_key) {
+ConfigRecord replica_config_of(const GuestRecord& record, const HostId& host, ByteView seal_key) {
   const Assignment& assignment = record.assignment;
   ReplicaConfig config{record.spec,        assignment.epoch, assignment.version,
                        record.epoch_nonce, record.lineage,   assignment.seat_hosts(),
                        record.suspended};
   config.seal = seal_of(seal_key, host, KeptReplica::under(config));
-  return config;
+  return {std::move(config), record.spec_checksum};
 }
 
 }  // namespace
@@ -65,7 +65,15 @@ ClusterState::ClusterState(const Context& context, const Mirror& mirror, CommitC
     draining_.insert({item.key.substr(keys::kDrains.size())});
   }
   for (const Store::Item& item : mirror.under(keys::kGuests)) {
-    if (auto record = context.read<GuestRecord>(item)) admit(std::move(*record));
+    auto record = context.read<GuestRecord>(item);
+    if (!record) continue;
+    const std::string spec_key = keys::kSpecs + item.key.substr(keys::kGuests.size());
+    if (auto spec = spec_named(record->spec_checksum, mirror.get(spec_key).value)) {
+      record->spec = std::move(*spec);
+      admit(std::move(*record));
+    } else {
+      context.log(fmt::format("cannot read {} in etcd", spec_key));
+    }
   }
 }
 
@@ -110,10 +118,10 @@ const Guest& ClusterState::add(GuestSpec spec, Assignment assignment,
 }
 
 void ClusterState::revive(GuestSpec spec, Assignment assignment, Lineage lineage) {
-  const Guest& guest = admit({.spec = std::move(spec),
-                              .assignment = std::move(assignment),
-                              .epoch_nonce = draw_nonce(),
-                              .lineage = std::move(lineage)});
+  Guest& guest = admit({.spec = std::move(spec),
+                        .assignment = std::move(assignment),
+                        .epoch_nonce = draw_nonce(),
+                        .lineage = std::move(lineage)});
   write(nullptr, &guest.record);
 }
 
@@ -280,27 +288,37 @@ void ClusterState::rewrite(Guest& guest, GuestRecord record) {
   enter(guest);
 }
 
-void ClusterState::write(const GuestRecord* before, const GuestRecord* after) {
+// A spec is written only where it is new: see spec_named().
+void ClusterState::write(const GuestRecord* before, GuestRecord* after) {
   const GuestSpec& spec = (after ? after : before)->spec;
+  const std::optional<Bytes> stored_spec = after ? std::optional(encode(spec)) : std::nullopt;
+  const bool is_revised = !before || encode(before->spec) != stored_spec;
+  if (after) after->spec_checksum = checksum(*stored_spec);
   const std::set<HostId> old_hosts = hosts_of(before);
   const std::set<HostId> new_hosts = hosts_of(after);
   std::vector<Store::Write> writes{
       {keys::kGuests + spec.name, after ? std::optional(print_record(*after)) : std::nullopt}};
-  const auto place = [&](const HostId& host, const PlacementRecord& record) {
-    writes.push_back({keys::replica_config(host, spec.id), print_record(record)});
-  };
+  if (is_revised) writes.push_back({keys::kSpecs + spec.name, stored_spec});
   const Tombstone tombstone =
       after ? Tombstone{spec.id, false, after->assignment.version, after->lineage}
             : Tombstone{.guest = spec.id, .stopped = true};
   for (const HostId& host : old_hosts) {
-    if (!new_hosts.contains(host)) place(host, {.tombstone = tombstone});
+    if (new_hosts.contains(host)) continue;
+    const std::string key = keys::replica_config(host, spec.id);
+    writes.push_back({key, print_record(PlacementRecord{.tombstone = tombstone})});
+    writes.push_back({key + keys::kSpecSuffix, std::nullopt});
   }
   for (const HostId& host : new_hosts) {
-    const bool knows = old_hosts.contains(host) && before->lineage == after->lineage &&
-                       before->assignment.epoch == after->assignment.epoch &&
-                       encode(before->spec) == encode(spec) &&
-                       !drops_learner(before->assignment, after->assignment);
-    if (!knows) place(host, {.config = replica_config_of(*after, host, context_.seal_key)});
+    const bool has_spec = old_hosts.contains(host) && !is_revised;
+    if (has_spec && before->lineage == after->lineage &&
+        before->assignment.epoch == after->assignment.epoch &&
+        !drops_learner(before->assignment, after->assignment)) {
+      continue;
+    }
+    const std::string key = keys::replica_config(host, spec.id);
+    const ConfigRecord config = replica_config_of(*after, host, context_.seal_key);
+    writes.push_back({key, print_record(PlacementRecord{.config = config})});
+    if (!has_spec) writes.push_back({key + keys::kSpecSuffix, stored_spec});
   }
   chain_.append(std::move(writes));
 }

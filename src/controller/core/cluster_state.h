@@ -82,7 +82,7 @@ class ClusterState {
   void enter(const Guest& guest);
   void withdraw(const Guest& guest);
   void rewrite(Guest& guest, cluster::GuestRecord record);
-  void write(const cluster::GuestRecord* before, const cluster::GuestRecord* after);
+  void write(const cluster::GuestRecord* before, cluster::GuestRecord* after);
   void sample_rate(Guest& guest);
 
   const cluster::Context& context_;

@@ -7,7 +7,7 @@
 namespace tercet::controller {
 namespace {
 
-// A spec is written five times in one transaction, and JSON may take six bytes for one.
+// A spec is written five times in one transaction, and during an upgrade it holds three revisions.
 constexpr size_t kMaxSpecSize = 24 << 10;
 // Well inside the bound on the gap between replicas.
 constexpr Duration kMaxTiming = 500ms;

@@ -16,8 +16,6 @@ using Kind = Refusal::Kind;
 constexpr ptrdiff_t kMaxCallersOfGuest = 4;
 constexpr size_t kMaxRetiredModules = 64;
 constexpr size_t kNoncesKept = 16;
-// The most that one deployment's record can take: see spec_check.cpp.
-constexpr size_t kMaxRecordSize = 144 << 10;
 
 void retire(GuestSpec& spec, const std::string& module, uint64_t by_upgrade) {
   std::erase_if(spec.retired, [&](const RetiredModule& old) { return old.module == module; });
@@ -90,9 +88,6 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
   next.retired.clear();
   if (const Result<> valid = check_spec(next); !valid) {
     return refuse(Kind::kInvalid, "{}", valid.error().message);
-  }
-  if (print_record(record).size() > kMaxRecordSize) {
-    return refuse(Kind::kInvalid, "its old and new settings are too long together: shorten --env");
   }
   const bool by_tenant = !order.by.tenant.empty();
   if (by_tenant) TERCET_TRY(quotas_.check(spec));

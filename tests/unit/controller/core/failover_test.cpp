@@ -328,7 +328,8 @@ TEST_F(Failover, TheRuleHoldsThroughChurnCrashesAndLostAnswers) {
   for (const GuestStatus& guest : healed.guests) {
     EXPECT_EQ(guest.state, GuestState::kServing) << guest.spec.name << ": " << guest.reason;
   }
-  EXPECT_EQ(count_keys("/tercet/tenancies/"), 3 * healed.guests.size());
+  // A config and a spec for each seat.
+  EXPECT_EQ(count_keys("/tercet/tenancies/"), 2 * (3 * healed.guests.size()));
 }
 
 }  // namespace

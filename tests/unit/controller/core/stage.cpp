@@ -170,7 +170,10 @@ void Stage::check_revision(const std::vector<Store::Item>& changes) {
     referee_.remove(before.spec.id.value);
     records_.erase(item.key);
     if (!item.value) continue;
-    const GuestRecord& after = records_[item.key] = parse_record<GuestRecord>(*item.value).value();
+    GuestRecord& after = records_[item.key] = parse_record<GuestRecord>(*item.value).value();
+    const std::string spec_key = keys::kSpecs + item.key.substr(keys::kGuests.size());
+    after.spec =
+        spec_named(after.spec_checksum, world.etcd.list(spec_key).items.at(0).value).value();
     learners_added += after.assignment.learner && !before.assignment.learner;
     changed.push_back(&after);
   }

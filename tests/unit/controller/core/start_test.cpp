@@ -77,8 +77,9 @@ TEST_F(Starting, AStopAtAnyMomentOfAStartLeavesNothingBehind) {
     ASSERT_TRUE(eventually([&] { return answered; }));
   }
   wait(30s);
-  for (const std::string& prefix : {cluster::keys::kGuests, cluster::keys::kReplicaConfigs,
-                                    cluster::keys::kModules, std::string("/tercet/chunks/")}) {
+  for (const std::string& prefix :
+       {cluster::keys::kGuests, cluster::keys::kSpecs, cluster::keys::kReplicaConfigs,
+        cluster::keys::kModules, std::string("/tercet/chunks/")}) {
     EXPECT_EQ(count_keys(prefix), 0u) << prefix;
   }
 }
