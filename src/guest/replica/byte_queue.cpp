@@ -43,6 +43,12 @@ void ByteQueue::drop_blocks(size_t count) {
   state_.blocks.erase(state_.blocks.begin(), first_kept);
 }
 
+void ByteQueue::discard_spare_blocks() {
+  for (const size_t block : state_.spare_blocks) {
+    memory_.discard(block * kBlockSize, (block + 1) * kBlockSize);
+  }
+}
+
 void ByteQueue::add_to(memory::WorkingSet::Builder& set) const {
   set.add_object(memory_);
   if (state_.blocks.empty()) return;

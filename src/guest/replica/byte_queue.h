@@ -40,6 +40,8 @@ class ByteQueue {
   void append(const void* bytes, size_t size);
   void read(uint64_t position, void* out, size_t size) const;
   void drop(size_t size);
+  // Frees the pages of the blocks that hold nothing.
+  void discard_spare_blocks();
 
   // Asks the processor for a few lines: from `position` on, which may be end().
   void prefetch(uint64_t position) const {

@@ -343,7 +343,7 @@ void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
 
   const GuestSpec& spec = supervisor_.spec();
   TERCET_CHECK(memories_.make_room_for_keys(spec).has_value());
-  keys_.set_limits(spec);
+  keys_.set_limits(spec, at);
   bandwidth_mib_ = spec.bandwidth_mib;
   plain_.halt.reset();
   plain_.calls.redate_after(plain_.calls_before_upgrade, at);

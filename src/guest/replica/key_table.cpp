@@ -27,6 +27,10 @@ KeyTable::KeyTable(const GuestSpec& spec, memory::PagedMemory& memory, State sta
   static_assert(KeyIndex::kBytesPerKey <= ReplicaMemory::kIndexBytesPerKey);
   TERCET_CHECK(byte_limit_ <= std::numeric_limits<KeyIndex::Place>::max());
   if (count_ > 0) oldest_ = record_at(records_.begin());
+  index_all();
+}
+
+void KeyTable::index_all() {
   for (uint64_t position = records_.begin(); position < records_.end();) {
     const Record record = record_at(position);
     index(record.key.name, position);
@@ -49,10 +53,16 @@ KeyTable::Finding KeyTable::judge_age(const Key& key, VirtualTime now) const {
   return key.stamp > stamp_at(now + kMaxClockLead) ? Finding::kTooNew : Finding::kNew;
 }
 
-void KeyTable::set_limits(const GuestSpec& spec) {
+void KeyTable::set_limits(const GuestSpec& spec, VirtualTime now) {
+  const bool shrinks = spec.key_limit < count_limit_;
   lifetime_ = spec.key_lifetime;
   count_limit_ = spec.key_limit;
   byte_limit_ = ReplicaMemory(spec).key_records;
+  if (!shrinks) return;
+  while (count_ > count_limit_ || records_.size() > byte_limit_) forget_oldest(now);
+  records_.discard_spare_blocks();
+  index_ = KeyIndex(count_);
+  index_all();
 }
 
 KeyTable::Finding KeyTable::check(uint64_t position, const Key& key, VirtualTime now,

@@ -52,8 +52,9 @@ class KeyTable {
 
   void set_clocks(const ClockSetting& clocks) { clocks_ = clocks; }
 
-  // Its memory must have the capacity for them.
-  void set_limits(const GuestSpec& spec);
+  // Its memory must have the capacity for them. What lower limits leave no room for is forgotten
+  // and freed at once, since placement counts only what the limits allow.
+  void set_limits(const GuestSpec& spec, VirtualTime now);
 
   // For kRepeat, `response` becomes what was remembered. It says kNew of any key that this guest
   // cannot have answered, whatever its age.
@@ -85,6 +86,7 @@ class KeyTable {
   std::optional<KeyIndex::Place> place_of(const Digest& name) const;
   Finding check(uint64_t position, const Key& key, VirtualTime now, Bytes& response) const;
   void index(const Digest& name, uint64_t position);
+  void index_all();
   Record record_at(uint64_t position) const;
   Duration age_of(const Record& record, VirtualTime now) const;
   bool has_expired(const Record& record, VirtualTime now) const;

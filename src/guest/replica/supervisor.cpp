@@ -35,7 +35,16 @@ Result<> Supervisor::open(State state) {
   auto process = open_process(spec_of_process(), effects_, state.process);
   TERCET_TRY(process);
   process_ = std::move(*process);
+  // The state may be from after the revision whose module the host began with.
+  drop_unused_executables();
   return {};
+}
+
+void Supervisor::drop_unused_executables() {
+  std::erase_if(executables_, [&](const auto& item) {
+    const std::string& module = item.first;
+    return module != spec_.module && !(plain_.order && module == plain_.order->upgrade.to.module);
+  });
 }
 
 // The old program saves with the larger of each limit. Otherwise one that has outgrown its room to
@@ -317,7 +326,7 @@ void Supervisor::end_upgrade(VirtualTime at) {
                     plain_.order->upgrade.nonce};
   plain_.order.reset();
   plain_.is_trial = false;
-  std::erase_if(executables_, [&](const auto& item) { return item.first != spec_.module; });
+  drop_unused_executables();
   effects_.on_upgrade_ended(plain_.outcome, at);
 }
 

@@ -132,6 +132,7 @@ class Supervisor {
                                                        guest::Outside& outside, ByteView saved);
   Result<> replace_process(const GuestSpec& spec, ByteView saved);
   void set_speed();
+  void drop_unused_executables();
 
   [[gnu::cold]] void on_halt();
   void report_halt(ByteView consequence);

@@ -110,7 +110,7 @@ void Host::serve(const ReplicaConfig& config) {
     replica_of(spec.id)->follower().tracer().set_trace_sink(sink_);
   }
   shortest_tick_ = std::min(shortest_tick_, spec.timing.tick);
-  replica_of(spec.id)->prepare(spec.upgrade);
+  replica_of(spec.id)->follow(spec);
   protocol::Follower& follower = replica_of(spec.id)->follower();
   follower.promise(config.epoch);
   follower.note_config_version(config.version);

@@ -154,7 +154,10 @@ void HostedReplica::schedule_scrub(RealTime now, Duration at_least_every) {
   order_.scrub_fraction = std::min(kMaxScrubFraction, order_.scrub_fraction + owed);
 }
 
-void HostedReplica::do_housekeeping(RealTime now) { schedule_scrub(now, kIdleScrubStep); }
+void HostedReplica::do_housekeeping(RealTime now) {
+  schedule_scrub(now, kIdleScrubStep);
+  adopt_revision();
+}
 
 bool HostedReplica::corrupt(uint64_t entropy) {
   if (executor_) order_.corrupt_with = entropy;
@@ -234,6 +237,23 @@ void HostedReplica::complete(const std::string& module, std::unique_ptr<replica:
           opened ? adopt(std::move(*held)) : lose_snapshot(opened.error());
         }));
   });
+}
+
+void HostedReplica::follow(const GuestSpec& spec) {
+  if (spec.revision != spec_.revision) revised_ = spec;
+  adopt_revision();
+  prepare(spec.upgrade);
+}
+
+// Quotas and placement count only the present module, so the one that it replaced must be freed.
+// A replica is built from `spec_` and `program_`, which therefore change together, and only while
+// none is being built. If the new module is not here yet, the replica's log will call for it.
+void HostedReplica::adopt_revision() {
+  if (!revised_ || !executor_ || installing_) return;
+  SharedProgram program = context_.programs.find(revised_->module);
+  if (!program) return;
+  program_ = std::move(program);
+  spec_ = *std::exchange(revised_, std::nullopt);
 }
 
 void HostedReplica::prepare(const std::optional<Upgrade>& upgrade) {

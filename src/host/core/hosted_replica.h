@@ -48,8 +48,9 @@ class HostedReplica final : private protocol::Follower::Effects {
   void allow_supply(const HostId& to);
   bool may_supply(const HostId& to) const;
 
-  // Loads the module of an upgrade that is coming, so that the guest need not wait for that.
-  void prepare(const std::optional<Upgrade>& upgrade);
+  // Takes the spec as etcd has it now. It loads the module of an upgrade that is coming, so that
+  // the guest need not wait for that, and lets go of the one that an upgrade has replaced.
+  void follow(const GuestSpec& spec);
 
   // Reports and runs whatever is due. Returns when it is next to be called, at the latest.
   std::optional<RealTime> poll(RealTime now);
@@ -73,6 +74,8 @@ class HostedReplica final : private protocol::Follower::Effects {
   void repeat_open_outputs() override { order_.repeat_open_outputs = true; }
 
   protocol::Work measure_work();
+  void prepare(const std::optional<Upgrade>& upgrade);
+  void adopt_revision();
   void load(const std::string& module, const Lifetime& asker,
             std::function<void(SharedProgram)> take);
   void when_loaded(Task task);
@@ -87,7 +90,9 @@ class HostedReplica final : private protocol::Follower::Effects {
   void schedule_scrub(RealTime now, Duration at_least_every);
 
   const HostContext& context_;
-  const GuestSpec spec_;
+  GuestSpec spec_;
+  std::optional<GuestSpec>
+      revised_;  // Of a later revision, until it can take the place of `spec_`.
   const std::shared_ptr<SnapshotStore> snapshots_;
   GatewayLink* gateway_ = nullptr;  // Where the session is.
   protocol::Ticket last_write_ = 0;

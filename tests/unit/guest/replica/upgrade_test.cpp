@@ -1,3 +1,5 @@
+#include <map>
+
 #include "unit/guest/replica/driver.h"
 
 namespace tercet::replica {
@@ -26,6 +28,29 @@ TEST(Upgrade, KeepsFilesKeysAndTheClockAndGivesTheNewSettings) {
   EXPECT_TRUE(driver.ask({"/count", "", "key"}).replayed);
   EXPECT_GT(driver.ask({"/now"}).number(), before.time_since_epoch().count());
   EXPECT_NE(driver.ask({"/random"}).number(), random);
+}
+
+TEST(Upgrade, ToALowerKeyLimitFreesTheRepliesThatNoLongerFit) {
+  Driver driver("puppet");
+  const auto ask = [&](int key) { return driver.ask({"/large/1000000", "", std::to_string(key)}); };
+  const auto mebibytes_in_use = [&] {
+    driver.restore();
+    std::map<PageId, bool> is_used;
+    for (const Delta& delta : driver.deltas()) {
+      for (size_t at = 0; at < delta.pages.size(); ++at) {
+        is_used[delta.pages[at]] = !is_zero_page(&delta.data[at * kPageSize]);
+      }
+    }
+    return std::ranges::count_if(is_used, [](auto page) { return page.second; }) * kPageSize >> 20;
+  };
+  for (int key = 1; key <= 30; ++key) ask(key);
+  ASSERT_GT(mebibytes_in_use(), 28u);
+  GuestSpec next = usual_spec();
+  next.key_limit = 2;
+  ASSERT_EQ(driver.upgrade(next), "");
+  EXPECT_TRUE(ask(29).replayed);
+  EXPECT_LE(mebibytes_in_use(), 3u);
+  EXPECT_TRUE(ask(30).replayed);
 }
 
 TEST(Upgrade, NeverTellsAGuestThatHasNotAskedToSave) {
