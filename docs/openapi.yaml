@@ -775,7 +775,7 @@ components:
         data_mib: {type: integer, default: 128}
         data_path: {type: string, default: /data}
         rate_limit: {type: integer, default: 10000, description: "Requests per second."}
-        bandwidth_mib: {type: integer, default: 16, description: "MiB per second of large requests, and as much of outputs. More wait."}
+        bandwidth_mib: {type: integer, default: 16, description: "MiB per second of large requests, and as much of the results of calls and of outputs. More wait."}
         key_limit: {type: integer, default: 300000, description: "How many idempotency keys are remembered."}
         key_lifetime_s: {type: number, default: 86400}
         tenant: {type: string, description: "The operator's."}

@@ -134,7 +134,10 @@ void Fleet::start_host(Machine& machine, Source& source) {
 void Fleet::start_gateway(Machine& machine, Source& source) {
   gateway::GatewayOptions options = plan_.gateway;
   options.log_key = "the gateways' secret";
-  options.place_call = std::bind_front(std::ref(on_call), std::ref(machine));
+  options.place_call = [this, &machine](const GuestSpec& spec, uint64_t number, const Call& call,
+                                        gateway::CallHandler handler) {
+    on_call(machine, spec, number, call, std::move(handler.on_end));
+  };
   install<GatewayNode>(*this, machine, world_, narration_)
       .open(record_of<cluster::GatewayRecord>(machine), options, source);
 }

@@ -20,7 +20,7 @@ constexpr ByteView kNotNow = "the guest cannot take requests just now";
 
 ByteView tell_client(protocol::Congestion why) {
   using enum protocol::Congestion;
-  return why == kBacklog || why == kSuspended ? explain(why) : kNotNow;
+  return why == kBacklog || why == kUnread || why == kSuspended ? explain(why) : kNotNow;
 }
 
 }  // namespace
@@ -138,8 +138,16 @@ bool GuestFrontend::has_bulk_waiting() const {
   return pending_.next_batch_bytes() + calls_.waiting_bytes() > kBulkBytes;
 }
 
+// A result cannot be refused, so it waits. Its guest learns no more of the hosts from that than its
+// clients do from the refusals, which begin and end at the same times.
+bool GuestFrontend::takes_results(RealTime now) const {
+  const auto why = sequencer_.congestion(now);
+  return !why || why == protocol::Congestion::kBacklog;
+}
+
 bool GuestFrontend::has_inputs_for(RealTime tick) const {
-  return (!quiescing_ && pending_.has_inputs_for(tick)) || calls_.has_results_for(tick);
+  return (!quiescing_ && pending_.has_inputs_for(tick)) ||
+         (calls_.has_results_for(tick) && takes_results(tick));
 }
 
 bool GuestFrontend::is_eager() const {
@@ -153,7 +161,7 @@ void GuestFrontend::seal(RealTime now) {
   const RealTime tick = round_down(now, spec_.timing.tick);
   if (!has_inputs_for(tick) || !sequencer_.takes_batch(now)) return sequencer_.seal_if_needed(now);
 
-  const OutboundCalls::Results results = calls_.take_results(tick);
+  const auto results = takes_results(tick) ? calls_.take_results(tick) : OutboundCalls::Results{};
   // Those who are already in may be waiting for these results.
   if (quiescing_) pending_.hold_back();
   auto batch = pending_.take_batch(tick, results.inputs, results.count);

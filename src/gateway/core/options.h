@@ -6,10 +6,18 @@
 #include "common/model/assignment.h"
 #include "common/model/exchange.h"
 #include "common/model/spec.h"
+#include "common/runtime/loop.h"
 #include "gateway/core/answer.h"
 #include "protocol/sequencer/checkpointer.h"
 
 namespace tercet::gateway {
+
+struct CallHandler {
+  // Called once. That may be while `read_on` is still awaited, if the call times out.
+  std::function<void(const Response&)> on_end;
+  // Optional. The response is large, and no more of it is read until `read_on` is called.
+  std::function<void(Task read_on)> on_large;
+};
 
 struct GatewayOptions {
   Duration reply_timeout = 10s;
@@ -23,11 +31,9 @@ struct GatewayOptions {
   std::function<void(GuestId, Epoch ended, const ClientInput&, Await, Respond, Arrival)> pass_on;
   // A guest's report changed in more than its lags and counters.
   std::function<void(const GuestReport&)> on_report;
-  // Makes a voted outbound call, and reports once how it ended. The call's views last only
-  // until this returns. Every gateway that makes it is given the same `number`.
-  std::function<void(const GuestSpec&, uint64_t number, const Call&,
-                     std::function<void(const Response&)> done)>
-      place_call;
+  // Makes a voted outbound call. The call's views last only until this returns. Every gateway that
+  // makes it is given the same `number`.
+  std::function<void(const GuestSpec&, uint64_t number, const Call&, CallHandler)> place_call;
 };
 
 }  // namespace tercet::gateway

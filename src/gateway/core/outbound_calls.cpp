@@ -7,6 +7,9 @@ namespace {
 
 constexpr size_t kMaxResultsPerBatch = 256;
 constexpr size_t kMaxResultBytesPerBatch = 1 << 20;
+// The room for large responses is a second of the allowance, but no less than this, so that a few
+// slow servers cannot take all of it.
+constexpr uint32_t kLeastRoomMib = 8;
 
 }  // namespace
 
@@ -25,23 +28,55 @@ void OutboundCalls::place(uint64_t number, ByteView encoded_call) {
     return add_result(number, {.body = "this gateway makes no outbound calls"});
   }
   options_.place_call(spec_, number, *call,
-                      lifetime_.guard(std::bind_front(&OutboundCalls::add_result, this, number)));
+                      {lifetime_.guard(std::bind_front(&OutboundCalls::add_result, this, number)),
+                       lifetime_.guard(std::bind_front(&OutboundCalls::await_room, this, number))});
+}
+
+void OutboundCalls::await_room(uint64_t number, Task read_on) {
+  awaiting_room_[number] = std::move(read_on);
+  read_on_while_there_is_room();
+}
+
+void OutboundCalls::read_on_while_there_is_room() {
+  const size_t room = size_t{std::max(spec_.bandwidth_mib, kLeastRoomMib)} << 20;
+  while (!awaiting_room_.empty() && waiting_bytes_ + being_read_.size() * kMaxBody < room) {
+    const auto oldest = awaiting_room_.extract(awaiting_room_.begin());
+    being_read_.insert(oldest.key());
+    oldest.mapped()();
+  }
 }
 
 void OutboundCalls::add_result(uint64_t number, const Response& response) {
   const RealTime arrived = on_result_();
   const auto result = results_.emplace(arrived, encode(Input(CallResult{number, response})));
   waiting_bytes_ += result->second.size();
+  // Otherwise a guest could have the gateway read without limit, from a server whose responses are
+  // all too long or too late.
+  if (response.status == 0 && being_read_.contains(number)) {
+    allowance_.take(kMaxBody, spec_.bandwidth_mib, arrived);
+  }
+  awaiting_room_.erase(number);
+  being_read_.erase(number);
+  read_on_while_there_is_room();
+}
+
+bool OutboundCalls::has_results_for(RealTime tick) const {
+  if (results_.empty()) return false;
+  const auto& [arrived, result] = *results_.begin();
+  return arrived < tick && allowance_.turn_of(result.size(), spec_.bandwidth_mib, tick) <= tick;
 }
 
 OutboundCalls::Results OutboundCalls::take_results(RealTime tick) {
   Results taken;
-  while (!results_.empty() && results_.begin()->first < tick && taken.count < kMaxResultsPerBatch &&
+  while (has_results_for(tick) && taken.count < kMaxResultsPerBatch &&
          taken.inputs.size() < kMaxResultBytesPerBatch) {
-    taken.inputs += results_.extract(results_.begin()).mapped();
+    const auto result = results_.extract(results_.begin());
+    allowance_.take(result.mapped().size(), spec_.bandwidth_mib, tick);
+    taken.inputs += result.mapped();
     ++taken.count;
   }
   waiting_bytes_ -= taken.inputs.size();
+  read_on_while_there_is_room();
   return taken;
 }
 

@@ -4,11 +4,17 @@
 // A call is placed once in each epoch that finds it open, and never once its result is in the log.
 // The seats offer only calls whose result their replicas have not been given. That leaves the
 // results that are logged but not yet delivered, which are read from the adopted log.
+//
+// A guest chooses how much it fetches: 256 calls of a few bytes each can bring in 256 MiB. So
+// results are sealed no faster than its allowance of bytes, and large responses are read only while
+// there is room for them here. The rest wait in their servers' sockets.
 #pragma once
 
 #include <functional>
 #include <map>
+#include <set>
 
+#include "common/base/byte_allowance.h"
 #include "common/runtime/lifetime.h"
 #include "gateway/core/number_set.h"
 #include "gateway/core/options.h"
@@ -38,15 +44,15 @@ class OutboundCalls {
 
   bool has_results() const { return !results_.empty(); }
   size_t waiting_bytes() const { return waiting_bytes_; }
-  // Whether any arrived before this tick.
-  bool has_results_for(RealTime tick) const {
-    return has_results() && results_.begin()->first < tick;
-  }
+  // Whether any arrived before this tick, and is within the allowance.
+  bool has_results_for(RealTime tick) const;
   // The oldest of those, and no more than one batch should carry.
   Results take_results(RealTime tick);
 
  private:
   void add_result(uint64_t number, const Response& response);
+  void await_room(uint64_t number, Task read_on);
+  void read_on_while_there_is_room();
 
   const GuestSpec& spec_;
   const GatewayOptions& options_;
@@ -57,6 +63,10 @@ class OutboundCalls {
   NumberSet settled_;
   std::multimap<RealTime, Bytes> results_;  // By arrival. At most one for each open call.
   size_t waiting_bytes_ = 0;
+  ByteAllowance<RealTime> allowance_;
+  // Calls with a large response, by their numbers. Each that is being read counts as kMaxBody.
+  std::map<uint64_t, Task> awaiting_room_;
+  std::set<uint64_t> being_read_;
   Lifetime lifetime_;
 };
 

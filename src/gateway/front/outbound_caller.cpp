@@ -67,24 +67,38 @@ http::Client& OutboundCaller::client_of(const std::string& tenant) {
 }
 
 void OutboundCaller::place(const GuestSpec& spec, uint64_t number, const Call& call,
-                           std::function<void(const Response&)> done) {
+                           gateway::CallHandler handler) {
   const Result<std::string> url = allowed_url(spec, call.request);
   if (!url) {
-    return loop_.defer(lifetime_.guard(
-        [error = url.error(), done = std::move(done)] { report(tl::unexpected(error), done); }));
+    return loop_.defer(lifetime_.guard([error = url.error(), done = std::move(handler.on_end)] {
+      report(tl::unexpected(error), done);
+    }));
   }
 
   const CallId id{spec.id, number, checksum(encode(call))};
-  if (!under_way_.insert_or_assign(id, std::move(done)).second) return;
+  const auto [entry, is_new] = under_way_.try_emplace(id);
+  entry->second.handler = std::move(handler);
+  if (!is_new) return ask_for_room(entry->second);
   vigil_.emplace(loop_.poller());
   const Request& request = call.request;
   client_of(spec.tenant)
-      .send({request.method, *url, outbound_headers(spec, number, request.headers), request.body},
-            std::clamp<Duration>(call.timeout, 0ns, kLongestTimeout),
-            [this, id](const Result<Response>& response) {
-              report(response, under_way_.extract(id).mapped());
-              if (under_way_.empty()) vigil_.reset();
-            });
+      .send(
+          {request.method, *url, outbound_headers(spec, number, request.headers), request.body},
+          std::clamp<Duration>(call.timeout, 0ns, kLongestTimeout),
+          [this, id](const Result<Response>& response) {
+            report(response, under_way_.extract(id).mapped().handler.on_end);
+            if (under_way_.empty()) vigil_.reset();
+          },
+          [this, id](Task read_on) {
+            UnderWay& large = under_way_.at(id);
+            large.read_on = std::move(read_on);
+            ask_for_room(large);
+          });
+}
+
+void OutboundCaller::ask_for_room(const UnderWay& call) {
+  if (!call.read_on) return;
+  call.handler.on_large ? call.handler.on_large(call.read_on) : call.read_on();
 }
 
 }  // namespace tercet::front

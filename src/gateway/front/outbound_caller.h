@@ -8,6 +8,7 @@
 
 #include "common/model/spec.h"
 #include "common/runtime/lifetime.h"
+#include "gateway/core/options.h"
 #include "platform/http/client.h"
 #include "platform/net/poller.h"
 
@@ -21,10 +22,11 @@ class OutboundCaller {
   explicit OutboundCaller(net::EventLoop& loop, std::shared_ptr<net::Tls> tls = nullptr);
 
   // GatewayOptions::place_call. A call that is refused, fails or times out ends with status 0.
-  // If the same call is under way for an earlier epoch, it is not sent again: this `done` takes the
-  // other's place. A guest's replica limits how many calls it has open, so there is no limit here.
+  // If the same call is under way for an earlier epoch, it is not sent again: this handler takes
+  // the other's place. A guest's replica limits how many calls it has open, so there is no limit
+  // here.
   void place(const GuestSpec& spec, uint64_t number, const Call& call,
-             std::function<void(const Response&)> done);
+             gateway::CallHandler handler);
 
  private:
   // Shorter than the 5 s after which many servers close a connection, perhaps just as it is reused.
@@ -39,11 +41,17 @@ class OutboundCaller {
     auto operator<=>(const CallId&) const = default;
   };
 
+  struct UnderWay {
+    gateway::CallHandler handler;
+    Task read_on;  // Once the response has proved large. A later epoch must find room for it too.
+  };
+
   http::Client& client_of(const std::string& tenant);
+  static void ask_for_room(const UnderWay& call);
 
   net::EventLoop& loop_;
   const std::shared_ptr<net::Tls> tls_;
-  std::map<CallId, std::function<void(const Response&)>> under_way_;
+  std::map<CallId, UnderWay> under_way_;
   std::optional<net::Poller::Vigil> vigil_;  // While any is.
   // Tenants share no connection, or one could confuse a server into giving it another's response.
   std::unordered_map<std::string, http::Client> clients_;

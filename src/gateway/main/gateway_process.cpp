@@ -269,8 +269,8 @@ class GatewayRole final : public node::NodeRole {
     };
     options.on_report = [this](const GuestReport& report) { agent_->report(report); };
     options.place_call = [this](const GuestSpec& spec, uint64_t number, const Call& call,
-                                std::function<void(const Response&)> done) {
-      caller_->place(spec, number, call, std::move(done));
+                                gateway::CallHandler handler) {
+      caller_->place(spec, number, call, std::move(handler));
     };
     return options;
   }

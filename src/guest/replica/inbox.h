@@ -53,6 +53,7 @@ class Inbox {
   // The same for the first of it alone, which must be taken before anything else is set aside.
   void put_back_first();
   bool has_aside() const { return !aside_.empty(); }
+  size_t aside_bytes() const { return aside_bytes_; }
   // Of the input that has waited longest.
   std::optional<VirtualTime> oldest_time() const;
 

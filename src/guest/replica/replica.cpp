@@ -227,6 +227,8 @@ size_t Replica::backlog(VirtualTime before) const {
   return parts_->engine->inbox().bytes_before(before);
 }
 
+size_t Replica::bytes_set_aside() const { return parts_->engine->inbox().aside_bytes(); }
+
 std::optional<VirtualTime> Replica::oldest_waiting() const {
   return parts_->engine->oldest_waiting();
 }

@@ -78,7 +78,9 @@ class Replica {
 
   // Bytes of delivered inputs that the guest has not taken, of those due before this time.
   size_t backlog(VirtualTime before = VirtualTime::max()) const;
-  // When the first of those was delivered, or the last skip ended. Empty if there is none.
+  // Of those, the requests that it has passed over on its way to a call's result.
+  size_t bytes_set_aside() const;
+  // When the first untaken input was delivered, or the last skip ended. Empty if there is none.
   std::optional<VirtualTime> oldest_waiting() const;
 
   // The outputs that a new gateway must still hear of: how the last upgrade ended, calls whose

@@ -154,8 +154,10 @@ std::optional<VirtualTime> Executor::next_sample(VirtualTime up_to) const {
 bool Executor::sample_backlog(VirtualTime time, Slice& slice) {
   while (const auto at = next_sample(time)) {
     if (!execute(*at, slice)) return false;
-    backlog_.add(*at, replica_->backlog(*at) > protocol::kMaxUntakenBytes ||
-                          *at - replica_->oldest_waiting().value_or(*at) > protocol::kMaxInputAge);
+    const size_t untaken = replica_->backlog(*at);
+    const Duration age = *at - replica_->oldest_waiting().value_or(*at);
+    backlog_.add(*at, untaken > protocol::kMaxUntakenBytes || age > protocol::kMaxInputAge,
+                 untaken - replica_->bytes_set_aside() > protocol::kMaxUntakenBytes);
   }
   return true;
 }

@@ -106,8 +106,9 @@ Client::Client(net::EventLoop& loop, Options options)
 
 Client::~Client() = default;
 
-void Client::send(const Request& request, Duration timeout, Done done) {
-  parts_->pool_for(net::split_url(request.target).origin).send(request, timeout, std::move(done));
+void Client::send(const Request& request, Duration timeout, Done done, OnLarge on_large) {
+  parts_->pool_for(net::split_url(request.target).origin)
+      .send(request, timeout, std::move(done), std::move(on_large));
 }
 
 std::unique_ptr<Client::Download> Client::download(const Request& request,

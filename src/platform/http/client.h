@@ -45,6 +45,12 @@ class Client {
   // The response's views last only for the call. After an error the outcome is unknown.
   using Done = std::function<void(const Result<Response>&)>;
 
+  // A response has more than kLargeResponse bytes, and is not yet whole. No more of it is read
+  // until `read_on` is called, which must not be after its request has ended. The timeout runs
+  // meanwhile.
+  using OnLarge = std::function<void(Task read_on)>;
+  static constexpr size_t kLargeResponse = 16 << 10;
+
   // Destroying a download ends it, also from inside its own callbacks.
   class Download {
    public:
@@ -62,7 +68,8 @@ class Client {
 
   // Copies `request`, whose target is a whole URL, and adds Host and Content-Length to it.
   // Calls `done` exactly once, within `timeout`, or twice that with `restarts_timeout`.
-  void send(const Request& request, Duration timeout, Done done);
+  // `on_large` is not for HTTP/2.
+  void send(const Request& request, Duration timeout, Done done, OnLarge on_large = {});
 
   // For a response that comes piece by piece, on a connection of its own and with no timeout.
   std::unique_ptr<Download> download(const Request& request, DownloadHandler handler);

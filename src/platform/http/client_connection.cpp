@@ -30,6 +30,10 @@ void ClientConnection::write(ByteView head, ByteView body) {
   if (stream_) stream_->write(head, body);
 }
 
+void ClientConnection::set_reading(bool reading) {
+  if (stream_) stream_->set_reading(reading);
+}
+
 void ClientConnection::on_bytes(ByteView bytes) {
   const auto alive = lifetime().observe();
   for (bool more = true; more && !alive.expired();) {
@@ -40,7 +44,11 @@ void ClientConnection::on_bytes(ByteView bytes) {
     }
     if (parser_.status() < 200) continue;
     if (step == Parser::Step::kHead) on_head();
-    if (step == Parser::Step::kMessage) on_response();
+    if (step == Parser::Step::kMessage) {
+      on_response();
+      // Or each connection would keep its last body while it waits.
+      if (!alive.expired()) parser_.drop_body();
+    }
     if (step == Parser::Step::kNeedsMore && parser_.is_inside_message()) on_part();
   }
 }

@@ -30,6 +30,7 @@ class ClientConnection : private net::Stream::Reader {
   virtual void on_failure(ByteView reason) = 0;
 
   void write(ByteView head, ByteView body = {});
+  void set_reading(bool reading);
   Parser& parser() { return parser_; }
   const Lifetime& lifetime() const { return lifetime_; }
 

@@ -15,6 +15,7 @@ struct ConnectionPool::Call {
   Client::Done done;  // Null once it has timed out: its response, if any, is then thrown away.
   bool head_only = false;
   Duration timeout;
+  Client::OnLarge on_large;  // Null once it has been called.
   std::unique_ptr<Timer> deadline;
   Bytes request;                     // While it waits.
   Connection* connection = nullptr;  // Once it is sent.
@@ -73,8 +74,21 @@ class ConnectionPool::Connection final : public ClientConnection {
     if (list != list_) list->splice(list->end(), *std::exchange(list_, list), place);
   }
 
+  void on_part() override {
+    if (calls_.empty()) return on_failure("a response came unasked");
+    Call& call = calls_.front();
+    if (!call.done || !call.on_large || parser().buffered() <= Client::kLargeResponse) return;
+    pause(true);
+    std::exchange(call.on_large, nullptr)(lifetime().guard([this] { pause(false); }));
+  }
+
+  void pause(bool paused) {
+    if (std::exchange(paused_, paused) != paused) set_reading(!paused);
+  }
+
   void on_response() override {
     if (calls_.empty()) return on_failure("a response came unasked");
+    pause(false);  // The layer of TLS may have had the rest already.
     const Client::Done done = std::move(calls_.front().done);
     calls_.pop_front();
     const Response response{parser().status(), parser().headers(), parser().body()};
@@ -115,6 +129,7 @@ class ConnectionPool::Connection final : public ClientConnection {
   Bytes outbox_;
   bool flushing_soon_ = false;
   bool retired_ = false;
+  bool paused_ = false;
 };
 
 ConnectionPool::ConnectionPool(Loop& loop, const Client::Options& options, Dial dial)
@@ -122,7 +137,8 @@ ConnectionPool::ConnectionPool(Loop& loop, const Client::Options& options, Dial 
 
 ConnectionPool::~ConnectionPool() = default;
 
-void ConnectionPool::send(const Request& request, Duration timeout, Client::Done done) {
+void ConnectionPool::send(const Request& request, Duration timeout, Client::Done done,
+                          Client::OnLarge on_large) {
   Connection* connection = waiting_.empty() ? find_connection() : nullptr;
   if (!connection && waiting_.size() >= options_.waiting) {
     return loop_.defer(lifetime_.guard([done = std::move(done)] {
@@ -130,8 +146,8 @@ void ConnectionPool::send(const Request& request, Duration timeout, Client::Done
     }));
   }
 
-  const auto call =
-      waiting_.insert(waiting_.end(), {std::move(done), request.method == "HEAD", timeout});
+  const auto call = waiting_.insert(
+      waiting_.end(), {std::move(done), request.method == "HEAD", timeout, std::move(on_large)});
   call->deadline = loop_.make_timer([this, call] { time_out(call); });
   call->deadline->set(loop_.now() + timeout);
   Bytes& out = connection ? connection->outbox() : call->request;

@@ -17,7 +17,8 @@ class OriginPool {
   using Dial = std::function<std::unique_ptr<net::Stream>()>;
 
   virtual ~OriginPool() = default;
-  virtual void send(const Request& request, Duration timeout, Client::Done done) = 0;
+  virtual void send(const Request& request, Duration timeout, Client::Done done,
+                    Client::OnLarge on_large) = 0;
   // Closes the connections that have been unused for too long. True if nothing is left.
   virtual bool tidy(RealTime now) = 0;
 };
@@ -28,7 +29,8 @@ class ConnectionPool final : public OriginPool {
   ConnectionPool(Loop& loop, const Client::Options& options, Dial dial);
   ~ConnectionPool() override;
 
-  void send(const Request& request, Duration timeout, Client::Done done) override;
+  void send(const Request& request, Duration timeout, Client::Done done,
+            Client::OnLarge on_large) override;
   bool tidy(RealTime now) override;
 
  private:

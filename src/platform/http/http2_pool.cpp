@@ -1,5 +1,7 @@
 #include "platform/http/http2_pool.h"
 
+#include "common/base/check.h"
+
 #include <algorithm>
 #include <charconv>
 #include <map>
@@ -176,7 +178,9 @@ Http2Pool::Http2Pool(Loop& loop, const Client::Options& options, Dial dial)
 
 Http2Pool::~Http2Pool() = default;
 
-void Http2Pool::send(const Request& request, Duration timeout, Client::Done done) {
+void Http2Pool::send(const Request& request, Duration timeout, Client::Done done,
+                     Client::OnLarge on_large) {
+  TERCET_CHECK(!on_large);
   Channel& channel = choose_channel();
   if (channel.load() < options_.waiting) return channel.send(request, timeout, std::move(done));
   loop_.defer(lifetime_.guard(

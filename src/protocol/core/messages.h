@@ -131,12 +131,18 @@ struct BacklogSample {
   VirtualTime at;
   bool is_full = false;
   uint64_t earlier = 0;  // One bit for each sample before, the newest lowest.
+  // Likewise, but with this sample lowest: whether it was full of inputs that the guest had not
+  // even looked at. One that waits for a call's result sets requests aside, and so is never that.
+  uint64_t unread = 0;
 
-  void add(VirtualTime time, bool full) { *this = {time, full, earlier << 1 | (is_full ? 1 : 0)}; }
+  void add(VirtualTime time, bool full, bool is_unread = false) {
+    *this = {time, full, earlier << 1 | (is_full ? 1 : 0), unread << 1 | (is_unread ? 1 : 0)};
+  }
   bool was_full(int64_t periods_ago) const {
     return periods_ago == 0 ? is_full : (earlier >> (periods_ago - 1) & 1) != 0;
   }
-  TERCET_FIELDS(at, is_full, earlier)
+  bool was_unread(int64_t periods_ago) const { return (unread >> periods_ago & 1) != 0; }
+  TERCET_FIELDS(at, is_full, earlier, unread)
 };
 
 // How the guest stood at some horizon. It is the same on every replica that is right.

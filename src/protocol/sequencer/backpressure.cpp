@@ -13,11 +13,17 @@ constexpr Duration kBusyWithin = 1ms;
 
 }  // namespace
 
+std::optional<Congestion> congestion_in(const BacklogSample& sample, int64_t periods_ago) {
+  if (sample.was_unread(periods_ago)) return Congestion::kUnread;
+  return sample.was_full(periods_ago) ? std::optional(Congestion::kBacklog) : std::nullopt;
+}
+
 ByteView explain(Congestion congestion) {
   switch (congestion) {
     case Congestion::kLogFull:
       return "too many of its inputs are waiting to be delivered";
     case Congestion::kBacklog:
+    case Congestion::kUnread:
       return "it is not taking its requests";
     case Congestion::kSuspended:
       return "it is suspended for missing its schedule too often";
@@ -45,6 +51,10 @@ std::optional<Congestion> Backpressure::past_a_bound(RealTime now) const {
 std::optional<Congestion> Backpressure::at_present(RealTime now) const {
   if (const auto congestion = past_a_bound(now)) return congestion;
   if (overload_.should_refuse(now)) return Congestion::kHostsBehind;
+  if (tracker_.seats_agree(
+          [](const GuestDemand& demand) { return demand.backlog.was_unread(0); })) {
+    return Congestion::kUnread;
+  }
   if (tracker_.seats_agree([](const GuestDemand& demand) { return demand.backlog.is_full; })) {
     return Congestion::kBacklog;
   }

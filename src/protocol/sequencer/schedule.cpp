@@ -24,7 +24,7 @@ void Schedule::note(const Entry& entry) {
   const VirtualTime from = std::exchange(horizon_, entry.anchor + timing_.tick);
   if (entry.skips || entry.withholds) {
     gaps_.push_back({entry.index, from, entry.withholds ? horizon_ : entry.anchor});
-    if (!withheld_) samples_[gaps_.back().to] = false;
+    if (!withheld_) samples_[gaps_.back().to] = std::nullopt;
   }
   withheld_ = entry.withholds;
   if (entry.is_batch()) {
@@ -73,7 +73,8 @@ void Schedule::hear_samples(const BacklogSample& latest) {
     const BacklogSample sample{latest.at - age * kBacklogSamplePeriod, latest.was_full(age)};
     const bool matters = std::exchange(last_sample_, sample).is_full || sample.is_full;
     const auto covers = [&](const Gap& gap) { return gap.from < sample.at && sample.at <= gap.to; };
-    if (matters && std::ranges::none_of(gaps_, covers)) samples_[sample.at] = sample.is_full;
+    if (!matters || std::ranges::any_of(gaps_, covers)) continue;
+    samples_[sample.at] = congestion_in(latest, age);
   }
 }
 
@@ -184,7 +185,7 @@ VirtualTime Schedule::release_outputs(VirtualTime now, VirtualTime oldest_held) 
     if (budget_.is_suspended(now)) due = step;
   }
   for (; !samples_.empty() && samples_.begin()->first <= due; samples_.erase(samples_.begin())) {
-    backlogged_ = samples_.begin()->second;
+    backlog_ = samples_.begin()->second;
   }
   return due;
 }
@@ -196,7 +197,7 @@ std::optional<VirtualTime> Schedule::next_release(VirtualTime now, VirtualTime o
 std::optional<Congestion> Schedule::congestion(VirtualTime now) const {
   if (budget_.is_suspended(now)) return Congestion::kSuspended;
   if (congested_ && congested_->cause != Congestion::kLongPause) return congested_->cause;
-  return backlogged_ ? std::optional(Congestion::kBacklog) : std::nullopt;
+  return backlog_;
 }
 
 bool Schedule::withholds_time(VirtualTime now) const {

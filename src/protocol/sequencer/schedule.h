@@ -115,9 +115,9 @@ class Schedule {
 
   // A guest's own backlog is no slip, since all replicas sample it at the same virtual times. But a
   // sample must take effect on the schedule, like an output.
-  std::map<VirtualTime, bool> samples_;
+  std::map<VirtualTime, std::optional<Congestion>> samples_;
   BacklogSample last_sample_;
-  bool backlogged_ = false;
+  std::optional<Congestion> backlog_;
 
   // Each is charged when its step leaves. The moment at which the gateway learnt of it would tell
   // more, through the rung.

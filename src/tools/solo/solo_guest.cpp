@@ -90,9 +90,9 @@ void SoloGuest::release(const Output& output) {
       return;
     case OutputKind::kCall:
       return caller_.place(spec_, output.id, decode<Call>(payload).value(),
-                           [this, call = output.id](const Response& response) {
+                           {.on_end = [this, call = output.id](const Response& response) {
                              deliver(CallResult{call, response});
-                           });
+                           }});
     case OutputKind::kLog:
       return observer_.on_log(payload);
     case OutputKind::kUpgrade:

@@ -23,10 +23,26 @@ class OutboundCallsTest : public testing::Test {
  protected:
   void place(uint64_t number) { calls->place(number, encode(Call{1s, {"GET", "http://a/"}})); }
 
-  const GuestSpec spec{};
+  // Places a call whose response proves large, and notes when that may be read.
+  void place_large(uint64_t number) {
+    place(number);
+    on_large[number]([this, number] { read.push_back(number); });
+  }
+  size_t count_sealed(RealTime from, Duration length) {
+    size_t count = 0;
+    for (RealTime now = from; now < from + length; now += 8ms)
+      count += calls->take_results(now).count;
+    return count;
+  }
+
+  GuestSpec spec{};
   std::map<uint64_t, std::function<void(const Response&)>> under_way;
-  const GatewayOptions options{
-      .place_call = [this](auto&, uint64_t number, auto&, auto done) { under_way[number] = done; }};
+  std::map<uint64_t, std::function<void(Task)>> on_large;
+  std::vector<uint64_t> read;
+  const GatewayOptions options{.place_call = [this](auto&, uint64_t number, auto&, auto handler) {
+    under_way[number] = handler.on_end;
+    on_large[number] = handler.on_large;
+  }};
   int wakings = 0;
   RealTime arrival;
   const RealTime tick{5ms};
@@ -68,6 +84,38 @@ TEST_F(OutboundCallsTest, AResultGoesByWhenItArrivedAndNotByWhenItWasRead) {
   }
   EXPECT_THAT(calls_answered_in(calls->take_results(tick).inputs), ElementsAre(3, 2));
   EXPECT_THAT(calls_answered_in(calls->take_results(tick + 5ms).inputs), ElementsAre(1));
+}
+
+TEST_F(OutboundCallsTest, SmallResultsTooAreSealedNoFasterThanTheAllowance) {
+  spec.bandwidth_mib = 1;
+  for (uint64_t number = 1; number <= 2000; ++number) {
+    place(number);
+    under_way[number]({200, "", Bytes(4 << 10, 'x')});
+  }
+  EXPECT_NEAR(count_sealed(tick, 1s), 512 + 256, 10) << "the burst, and a second";
+  EXPECT_NEAR(count_sealed(tick + 1s, 1s), 256, 5);
+}
+
+TEST_F(OutboundCallsTest, ALargeResponseIsReadOnlyWhenAnotherHasBeenSealed) {
+  spec.bandwidth_mib = 1;
+  for (uint64_t number = 1; number <= 20; ++number) place_large(number);
+  ASSERT_EQ(read.size(), 8u);
+  for (uint64_t number = 1; number <= 8; ++number)
+    under_way[number]({200, "", Bytes(kMaxBody, 'x')});
+  EXPECT_EQ(read.size(), 8u);
+  under_way[9]({.body = "no response in time"});
+  EXPECT_EQ(calls->take_results(tick).count, 1u);
+  EXPECT_THAT(read, ElementsAre(1, 2, 3, 4, 5, 6, 7, 8, 10));
+}
+
+TEST_F(OutboundCallsTest, ALargeResponseThatFailsUsesTheAllowanceAllTheSame) {
+  spec.bandwidth_mib = 1;
+  for (uint64_t number = 1; number <= 5; ++number) {
+    place_large(number);
+    under_way[number]({.body = "bad response: too long"});
+  }
+  EXPECT_EQ(count_sealed(tick, 2900ms), 0u);
+  EXPECT_EQ(count_sealed(tick + 2900ms, 200ms), 5u);
 }
 
 TEST_F(OutboundCallsTest, AResultThatOutlivesItsEpochIsDropped) {

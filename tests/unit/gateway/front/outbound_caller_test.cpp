@@ -14,15 +14,16 @@ class OutboundCallerTest : public test::LoopTest {
   void serve(const Request& request, http::Responder responder) {
     heard.emplace_back(request.headers);
     if (request.target == "/never") return;
+    if (request.target == "/largest") return responder.send({200, "", Bytes(kMaxBody, 'x')});
     responder.send(
         {201, "X-Code: 7\r\n", request.target == "/big" ? Bytes(kMaxBody + 1, 'x') : "approved"});
   }
 
   http::OwnedResponse place(const Request& request, uint64_t number = 1, Duration timeout = 30s) {
     std::optional<http::OwnedResponse> outcome;
-    caller.place(spec, number, {timeout, request}, [&](const Response& response) {
-      outcome = {response.status, Bytes(response.headers), Bytes(response.body)};
-    });
+    caller.place(spec, number, {timeout, request}, {[&](const Response& response) {
+                   outcome = {response.status, Bytes(response.headers), Bytes(response.body)};
+                 }});
     EXPECT_TRUE(eventually([&] { return outcome.has_value(); }));
     return outcome.value();
   }
@@ -31,7 +32,7 @@ class OutboundCallerTest : public test::LoopTest {
   void place_stuck_calls() {
     for (size_t number = 0; number < 256; ++number) {
       caller.place(spec, number, {60s, {"GET", url + "/never"}},
-                   [](const Response&) { ADD_FAILURE(); });
+                   {[](const Response&) { ADD_FAILURE(); }});
     }
   }
 
@@ -114,6 +115,29 @@ TEST_F(OutboundCallerTest, ALateOrOversizedResponseEndsTheCallWithTheReason) {
   EXPECT_THAT(big.body, HasSubstr("too long"));
 }
 
+TEST_F(OutboundCallerTest, ALargeResponseWaitsUnreadUntilTheLatestEpochHasRoomForIt) {
+  Task read_on;
+  std::optional<size_t> size;
+  const gateway::CallHandler handler{[&](const Response& response) { size = response.body.size(); },
+                                     [&](Task task) { read_on = std::move(task); }};
+  for (int epoch = 1; epoch <= 2; ++epoch) {
+    read_on = nullptr;
+    caller.place(spec, 1, {30s, {"GET", url + "/largest"}}, handler);
+    ASSERT_TRUE(eventually([&] { return read_on != nullptr; }));
+  }
+  for (uint64_t other = 2; other < 50; ++other) EXPECT_EQ(place({"GET", url}, other).status, 201);
+  EXPECT_EQ(size, std::nullopt);
+  read_on();
+  EXPECT_TRUE(eventually([&] { return size == kMaxBody; }));
+}
+
+TEST_F(OutboundCallerTest, ALargeResponseThatFindsNoRoomTimesOut) {
+  Bytes reason;
+  caller.place(spec, 1, {100ms, {"GET", url + "/largest"}},
+               {[&](const Response& response) { reason = response.body; }, [](const Task&) {}});
+  EXPECT_TRUE(eventually([&] { return reason == "no response in time"; }));
+}
+
 TEST_F(OutboundCallerTest, OneGuestsStuckCallsLeaveRoomForAnothers) {
   place_stuck_calls();
   spec.id = {43};
@@ -126,7 +150,7 @@ TEST_F(OutboundCallerTest, CallsThatAnEarlierEpochLeftUnderWayFailNoNewOne) {
 }
 
 TEST_F(OutboundCallerTest, ANewEpochTakesOverACallThatIsUnderWay) {
-  caller.place(spec, 1, {30s, {"POST", url}}, [](const Response&) {});
+  caller.place(spec, 1, {30s, {"POST", url}}, {[](const Response&) {}});
   EXPECT_EQ(place({"POST", url}, 1).status, 201);
   place({"POST", url}, 2);
   EXPECT_EQ(heard.size(), 2);

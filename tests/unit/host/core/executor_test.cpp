@@ -103,6 +103,18 @@ TEST(Executor, SamplesTheBacklogAtTheSameTimesHoweverItsPlansAreCut) {
     EXPECT_EQ(last.at, VirtualTime(2400ms));
     EXPECT_TRUE(last.is_full);
     EXPECT_EQ(last.earlier, 0b111u) << "the request was two seconds old from 2.1 s on";
+    EXPECT_EQ(last.unread, 0u) << "it takes little room, so results may follow it";
+  }
+}
+
+TEST(Executor, SaysThatABacklogIsUnreadOnceItTakesMuchRoom) {
+  Executor executor = executor_of("(loop (br 0))", kInstantMachine, {.mips = 1});
+  const SharedBytes result(encode(Input(CallResult{1, {200, "", Bytes(1'000'000, 'x')}})));
+  for (Index batch = 1; batch <= 17; ++batch) {
+    const VirtualTime time(batch * 100ms);
+    const protocol::Delivery delivery{{batch}, time - 1ms, result};
+    const Played played = play(executor, {.actions = {delivery}, .horizon = time});
+    EXPECT_EQ(played.last.outcome.demand.backlog.was_unread(0), batch == 17);
   }
 }
 

@@ -155,5 +155,20 @@ TEST_F(ScheduleTest, AppliesEachChangeOfTheBacklogOnTheScheduleWhicheverReportBr
   EXPECT_EQ(slips(), 0u);
 }
 
+TEST_F(ScheduleTest, SaysOnTheScheduleTooWhetherTheBacklogIsUnread) {
+  BacklogSample sample;
+  sample.add(at(1100ms), true, /*is_unread=*/true);
+  sample.add(at(1200ms), true);
+  schedule.on_executed(seal(at(1200ms)).index, {.backlog = sample});
+  EXPECT_EQ(schedule.congestion(at(1s)), std::nullopt);
+  for (const auto& [time, why] :
+       {std::pair{1105ms, Congestion::kUnread}, {1205ms, Congestion::kBacklog}}) {
+    EXPECT_EQ(schedule.next_release(at(1s), kNever), at(time));
+    schedule.release_outputs(at(time), kNever);
+    EXPECT_EQ(schedule.congestion(at(time)), why);
+  }
+  EXPECT_EQ(slips(), 0u);
+}
+
 }  // namespace
 }  // namespace tercet::protocol

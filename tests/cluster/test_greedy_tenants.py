@@ -1,0 +1,80 @@
+"""A tenant who keeps to its quota cannot make hosts or gateways hold more than that counts."""
+
+import pathlib
+import re
+import time
+
+import modules
+from harness import ClusterTest, Outside, wait_until, wasm
+
+MIB = 1 << 20
+SMALL = ("--memory-mib=4", "--data-mib=1", "--key-limit=1")
+
+
+class Greed(ClusterTest):
+    def mebibytes(self, node, figure):
+        status = pathlib.Path(f"/proc/{self.cluster.pid(node)}/status").read_text()
+        return int(re.search(rf"{figure}:\s*(\d+)", status)[1]) >> 10
+
+
+class Documents(Outside.Handler):
+    def do_GET(self):
+        self.send_response(200)
+        self.send_header("Content-Length", str(MIB))
+        self.end_headers()
+        self.wfile.write(bytes(MIB))
+
+
+class Fetching(Greed):
+    """The guest keeps 256 calls open, each for a document of 1 MiB."""
+
+    def begin(self, *flags):
+        self.start(hosts=3)
+        outside = Outside(is_held=None)
+        outside.RequestHandlerClass = Documents
+        origin = self.enterContext(outside).origin
+        self.cluster.deploy("greedy", "fetcher", f"--env=URL={origin}/", f"--allow-call={origin}",
+                            *SMALL, *flags)
+        self.cluster.insist("greedy", "POST", "/")
+
+    def await_results(self, count):
+        def outcomes():
+            reply = self.cluster.insist("greedy", "GET", "/").json
+            return reply["answered"] >= count and reply
+        outcome = wait_until(f"{count} calls are answered", outcomes)
+        self.assertEqual(outcome["failed"], 0)
+        return outcome
+
+    def test_results_come_at_the_allowance_and_the_rest_wait_outside_the_gateway(self):
+        began = time.monotonic()
+        self.begin("--bandwidth-mib=2")
+        answered = self.await_results(6)["answered"]
+        self.assertLessEqual(answered, 2 + 2 * (time.monotonic() - began))
+        self.assertLess(self.mebibytes("g1", "VmHWM"), 200)
+
+    def test_results_that_the_guest_leaves_untaken_wait_outside_its_hosts_and_none_is_lost(self):
+        # The allowance alone would let 64 of them in during the nap. The bound is 16 MiB, and what
+        # comes until the gateway has heard of that.
+        self.begin("--env=NAP_SECONDS=4")
+        self.assertLess(self.await_results(50)["hoarded"], 40)
+
+
+class Upgrading(Greed):
+    def test_hosts_free_the_module_that_an_upgrade_has_replaced_and_need_it_no_more(self):
+        self.start(hosts=3)
+        large = self.cluster.folder / "large.wasm"
+        large.write_bytes(modules.enlarged(wasm("probe").read_bytes(), 16 * MIB))
+        idle = self.mebibytes("h1", "VmRSS")
+        self.cluster.run("deploy", "shop", large, *SMALL)
+        taken = self.mebibytes("h1", "VmRSS") - idle
+        self.cluster.run("upgrade", "shop", wasm("probe"))
+        for host in self.cluster.ids("h"):
+            wait_until(f"{host} has one module",
+                       lambda host=host: self.cluster.metrics(host)["tercet_host_modules"] == 1)
+        wait_until("h1 has given the memory back",
+                   lambda: self.mebibytes("h1", "VmRSS") - idle < taken / 2)
+
+        self.cluster.run("inject", "h1", "--corrupt", "shop")
+        wait_until("its replica is rebuilt", lambda: self.cluster.guest("shop")["rebuilds"])
+        self.cluster.await_whole()
+        self.assertEqual(self.cluster.insist("shop", "GET", "/").status, 200)
