@@ -53,6 +53,7 @@ before any code.
 - [Sharing guests among gateways](sharing-guests-among-gateways.md): the first to come back got them all; moves that no host can cause.
 - [Sharing guests by load](sharing-guests-by-load.md): one standing rule replaced filling up once, and a rest bounds what moves can tell.
 - [Tests that failed now and then](tests-that-failed-now-and-then.md): what repeating them on starved cores found, and one real bug.
+- [What a failover waits for](what-a-failover-waits-for.md): a neighbour's settings, and a rule that was meant for power cuts.
 - [Gathering a gateway's guests](gathering-a-gateways-guests.md): a third fewer messages, little gain, and an easier aim for an attacker. Not kept.
 - [Taking the controller apart](taking-the-controller-apart.md): one judge of health, pure policies, one table of timings, and the same simulated runs to the bit.
 - [One key for leadership](one-key-for-leadership.md): the leader's heartbeat, fence and check in one.
@@ -83,6 +84,7 @@ before any code.
 - [Fair shares of a gateway](fair-shares-of-a-gateway.md): a line for each guest replaced working out who is to blame.
 - [Client threads](client-threads.md): connections belong to threads and guests do not, and the threads meet once a tick.
 - [Ending a flood](ending-a-flood.md): a refusal costs as much as a reply, and the queue moved to where nobody saw it.
+- [An allowance for what a guest fetches](an-allowance-for-results.md): a guest of 4 MiB took its host to 2.2 GiB, and why an ordinary backlog must not hold results back.
 - [Sharing a gateway](sharing-a-gateway.md): receive times, an allowance of bytes, and why a fixed place in the tick still leaked 5 bit/s.
 - [Passing requests on](passing-requests-on.md): over links, with a fixed allowance, and never twice.
 - [One bound for HTTP/2's floods](one-bound-for-http2-floods.md): frames spend what answers earn.
