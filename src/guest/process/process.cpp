@@ -130,10 +130,21 @@ void Process::time_out() {
   TERCET_CHECK(phase() == Phase::kWaiting || phase() == Phase::kSleeping);
   if (!context_.server) {
     context_.instance.finish_host_call(0);
+  } else if (blocked()->first_read) {
+    context_.server->sockets.mark_as_seen(*blocked()->first_read);
   } else if (phase() == Phase::kWaiting && blocked()->waits) {
     context_.server->glances = 0;  // A timer has fired.
   }
   context_.state.phase = Phase::kRunning;
+}
+
+Result<> Process::recover_sockets_from(const Process& crashed, uint64_t culprit) {
+  if (!context_.server) return {};
+  if (!context_.server->sockets.recover_from(crashed.context_.server->sockets, culprit)) {
+    return fail("it had left too many requests unread when it crashed");
+  }
+  if (overtaken_request()) context_.state.deadline = now();
+  return {};
 }
 
 std::string Process::stack_trace() const {

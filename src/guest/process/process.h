@@ -44,10 +44,13 @@ class Process {
     return blocked() && blocked()->taker ? context_.server->sockets.overtaken_request()
                                          : std::nullopt;
   }
-  // The request has been answered in its stead.
-  void forget_request(uint64_t number) {
-    if (context_.server) context_.server->sockets.drop_overtaken_request(number);
+  // While sleeping: the request on a socket that it will begin to read once it has timed out.
+  std::optional<uint64_t> request_about_to_be_read() const {
+    if (!blocked() || !blocked()->first_read) return std::nullopt;
+    return context_.server->sockets.unseen_request(*blocked()->first_read);
   }
+  // This is `crashed`, taken back to before it took the request `culprit`. As the SocketTable's.
+  Result<> recover_sockets_from(const Process& crashed, uint64_t culprit);
   // Whether it waits for an event because it has nothing else to do.
   bool is_idle() const {
     return phase() == Phase::kWaiting && (!context_.server || context_.server->is_idle());

@@ -22,8 +22,9 @@ struct ServerState {
     std::optional<SocketTable::Socket> taker;  // Where a request would go. Empty if none may come.
     bool is_in_wait = false;                   // The call is tercet.wait.
     bool waits = false;                        // It does more than glance.
+    std::optional<SocketTable::Socket> first_read;  // It is about to see the request there.
 
-    TERCET_FIELDS(since, taker, is_in_wait, waits)
+    TERCET_FIELDS(since, taker, is_in_wait, waits, first_read)
   };
 
   SocketTable sockets;

@@ -1,8 +1,9 @@
 // When a listening guest is given its next input.
 //
-// A crash is blamed on the request that the guest took last. So it gets a second request while one
-// is unanswered only when it has nothing else to do, and not because its runtime looks at the
-// sockets in passing, as Go's does after each accept and each garbage collection.
+// A crash is blamed on the request that the guest took last, and a runtime reads whatever it is
+// given. So the guest gets a second request while one is unanswered only when it has nothing else
+// to do, and not because its runtime looks at the sockets in passing, as Go's does after each
+// accept and each garbage collection.
 #include "guest/process/socket_calls.h"
 
 namespace tercet::guest {
@@ -62,6 +63,10 @@ void block_for_event(ProcessContext& context, VirtualTime deadline) {
   if (!waits && context.server->blocked) return;
   context.server->note_look(waits);
   block(context, Phase::kWaiting, deadline, {.is_in_wait = true});
+}
+
+void block_before_first_read(ProcessContext& context, SocketTable::Socket socket) {
+  block(context, Phase::kSleeping, context.now(), {.first_read = socket});
 }
 
 }  // namespace tercet::guest

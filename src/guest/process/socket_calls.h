@@ -20,6 +20,8 @@ VirtualTime deadline_of_call(const ProcessContext& context, uint64_t nanoseconds
 bool block_for(ProcessContext& context, const Interest& interest, VirtualTime deadline);
 // The same for tercet.wait.
 void block_for_event(ProcessContext& context, VirtualTime deadline);
+// Stops the process for no time, so that it can be taken back to just before it saw the request.
+void block_before_first_read(ProcessContext& context, SocketTable::Socket socket);
 
 // For fd_read and fd_write, with their arguments.
 files::Outcome<> read_socket(ProcessContext& context, Arguments arguments);

@@ -100,8 +100,50 @@ void SocketTable::give_overtaken_request(Socket socket) {
   overtaken_.erase(overtaken_.begin());
 }
 
-void SocketTable::drop_overtaken_request(uint64_t number) {
-  std::erase_if(overtaken_, [&](const Delivery& each) { return each.exchange.request == number; });
+std::optional<uint64_t> SocketTable::unseen_request(Socket socket) const {
+  const Connection* connection = find(socket);
+  if (!connection || !connection->has_unseen_request()) return std::nullopt;
+  return connection->exchange->request;
+}
+
+void SocketTable::mark_as_seen(Socket socket) {
+  if (unseen_request(socket)) find(socket)->unread->is_seen = true;
+}
+
+// By their numbers, which is the order in which they came.
+std::map<uint64_t, SocketTable::Delivery> SocketTable::unseen_requests() const {
+  std::map<uint64_t, Delivery> unseen;
+  const auto add = [&](const std::optional<Connection>& connection) {
+    if (!connection || !connection->has_unseen_request()) return;
+    unseen.emplace(connection->exchange->request,
+                   Delivery{*connection->unread, *connection->exchange});
+  };
+  std::ranges::for_each(connections_, add);
+  add(unaccepted_);
+  for (const Delivery& delivery : overtaken_) unseen.emplace(delivery.exchange.request, delivery);
+  return unseen;
+}
+
+bool SocketTable::recover_from(const SocketTable& crashed, uint64_t culprit) {
+  std::erase_if(overtaken_, [&](const Delivery& each) { return each.exchange.request == culprit; });
+  for (std::optional<Connection>& connection : connections_) {
+    if (connection && connection->exchange && connection->exchange->request == culprit) {
+      connection = Connection{.is_hung_up = true, .is_writable = connection->is_writable};
+    }
+  }
+  std::map<uint64_t, Delivery> later = crashed.unseen_requests();
+  later.erase(culprit);
+  if (later.empty()) return true;
+  for (const auto& [number, delivery] : unseen_requests()) later.erase(number);
+  const size_t earlier = overtaken_.size();
+  for (auto& [number, delivery] : later) {
+    delivery.exchange.reply = ReplyParser(delivery.unread.text.starts_with("HEAD "));
+    overtaken_.push_back(std::move(delivery));
+  }
+  // Each crash brings back what the guest had read since, so it could hoard requests without end.
+  if (is_within_limits()) return true;
+  overtaken_.resize(earlier);
+  return false;
 }
 
 void SocketTable::give_event(GuestEvent event) {
@@ -147,8 +189,8 @@ SocketTable::Socket SocketTable::accept() {
 ByteView SocketTable::unread(Socket socket) const {
   const Connection* connection = find(socket);
   if (!connection || !connection->unread) return {};
-  const auto& [text, offset] = *connection->unread;
-  return ByteView(text).substr(std::min<uint64_t>(offset, text.size()));
+  const ByteView text = connection->unread->text;
+  return text.substr(std::min<uint64_t>(connection->unread->offset, text.size()));
 }
 
 void SocketTable::consume(Socket socket, size_t size) {
@@ -163,10 +205,7 @@ void SocketTable::hang_up(Socket socket) {
 }
 
 void SocketTable::take_back_if_overtaken(Connection& connection) {
-  if (!connection.has_answered || !connection.exchange || !connection.unread ||
-      connection.unread->offset != 0 || !is_listening_) {
-    return;
-  }
+  if (!connection.has_answered || !connection.has_unseen_request() || !is_listening_) return;
   overtaken_.push_back(
       {*std::exchange(connection.unread, {}), *std::exchange(connection.exchange, {})});
 }

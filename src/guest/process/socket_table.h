@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -60,7 +61,14 @@ class SocketTable {
   // of that request, it is to be given it again, before any other. This is the first such.
   std::optional<uint64_t> overtaken_request() const;
   void give_overtaken_request(Socket socket);
-  void drop_overtaken_request(uint64_t number);
+
+  // The request on that socket, if the guest has yet to read or peek at any of it.
+  std::optional<uint64_t> unseen_request(Socket socket) const;
+  void mark_as_seen(Socket socket);
+  // This table has been taken back to before the guest saw the request `culprit`, and `crashed` is
+  // the table as it was at the crash. The culprit's client goes away. Requests that came later,
+  // which the guest has not seen, are to be given again. False if there is no room for them.
+  [[nodiscard]] bool recover_from(const SocketTable& crashed, uint64_t culprit);
 
   // Beyond the limits the oldest are dropped, as the guest is not looking for them.
   void give_event(GuestEvent event);
@@ -90,8 +98,9 @@ class SocketTable {
   struct Unread {
     Bytes text;
     uint64_t offset = 0;
+    bool is_seen = false;
 
-    TERCET_FIELDS(text, offset)
+    TERCET_FIELDS(text, offset, is_seen)
   };
   struct Delivery {
     Unread unread;
@@ -107,6 +116,7 @@ class SocketTable {
     bool is_writable = true;
 
     bool is_idle() const { return !unread && !exchange && !is_hung_up; }
+    bool has_unseen_request() const { return exchange && unread && !unread->is_seen; }
     TERCET_FIELDS(unread, exchange, has_answered, is_hung_up, is_writable)
   };
 
@@ -114,6 +124,7 @@ class SocketTable {
   const Connection* find(Socket socket) const;
   Connection* find(Socket socket);
   void deliver(Socket socket, Delivery delivery);
+  std::map<uint64_t, Delivery> unseen_requests() const;
   void take_back_if_overtaken(Connection& connection);
 
   std::vector<std::optional<Connection>> connections_;

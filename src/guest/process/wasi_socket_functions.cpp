@@ -83,6 +83,10 @@ Outcome<uint32_t> receive(ProcessContext& context, Arguments arguments, bool pee
   SocketTable& sockets = context.server->sockets;
   const Socket socket = open->socket();
   if (sockets.is_idle(socket)) return block_or_refuse(context, *open, {.connection = socket});
+  if (sockets.unseen_request(socket)) {
+    block_before_first_read(context, socket);
+    return refuse(files::kAgain);
+  }
   if (!sockets.is_readable(socket)) {
     if (!open->blocks()) return refuse(files::kAgain);
     // Nothing more can come before the guest answers, so to block would be to hang for ever.

@@ -37,7 +37,7 @@ class Savepoint::Player final : public guest::Outside {
         process.run(guest::kNever, limit);
       } else if (!rest_.empty()) {
         resume();
-      } else if (process.phase() == Phase::kWaiting) {
+      } else if (process.phase() == Phase::kWaiting || process.request_about_to_be_read()) {
         return {};
       } else {
         break;

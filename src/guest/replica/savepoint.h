@@ -44,7 +44,7 @@ class Savepoint {
   void drop();
   size_t pages_kept() const { return undo_.size(); }
 
-  // The process is about to be woken by a request. A replay will end just here.
+  // The process is about to take a request. A replay will end just here.
   void before_request(guest::Process& process, uint32_t mips);
   // These follow the process until the next request. A null `event` is a timeout.
   void note_waking(const guest::Process& process, const guest::GuestEvent* event);

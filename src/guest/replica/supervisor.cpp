@@ -58,12 +58,12 @@ Result<std::unique_ptr<guest::Process>> Supervisor::open_process(const GuestSpec
                               *memories_.files, outside, saved);
 }
 
-Result<> Supervisor::replace_process(const GuestSpec& spec, ByteView saved) {
+Result<> Supervisor::replace_process(const GuestSpec& spec, ByteView saved, uint64_t culprit) {
   auto process = open_process(spec, effects_, saved);
   TERCET_TRY(process);
   (*process)->carry_on_from(*process_);
-  process_ = std::move(*process);
-  return {};
+  const auto last = std::exchange(process_, std::move(*process));
+  return culprit == 0 ? Result<>() : process_->recover_sockets_from(*last, culprit);
 }
 
 void Supervisor::set_speed() {
@@ -73,10 +73,18 @@ void Supervisor::set_speed() {
 
 // Serving.
 
-void Supervisor::give_request(guest::GuestEvent request) {
+// From now on a crash is blamed on that request, and takes the process back to where it is now.
+void Supervisor::make_suspect(uint64_t request) {
   savepoint_.before_request(*process_, spec_.mips);
+  plain_.suspect = request;
+}
+
+// A server takes a request when it first reads it: see time_out(). It may answer others before
+// that, or crash on one that it read earlier. But while no other request is suspect, the way back
+// begins here already, since a server that is taken back this far never sees the connection.
+void Supervisor::give_request(guest::GuestEvent request) {
+  if (!spec_.listen || plain_.suspect == 0) make_suspect(request.id);
   savepoint_.note_waking(*process_, &request);
-  plain_.suspect = request.id;
   process_->wake(std::move(request));
 }
 
@@ -87,8 +95,11 @@ void Supervisor::give_result(guest::GuestEvent result) {
 }
 
 void Supervisor::time_out() {
-  // It is taken only now, so from now on it is to blame for a crash.
   if (const auto overtaken = process_->overtaken_request()) return give_request({*overtaken});
+  if (const auto read = process_->request_about_to_be_read(); read && *read != plain_.suspect) {
+    TERCET_PROBE("replica: a server read a request after other work");
+    make_suspect(*read);
+  }
   savepoint_.note_waking(*process_, nullptr);
   // A guest that lives on its timers must not keep a copy of all that it writes.
   if (plain_.suspect == 0 && !savepoint_.has_journal()) savepoint_.drop();
@@ -156,7 +167,7 @@ void Supervisor::report_halt(ByteView consequence) {
                        process_->stopped_at());
 }
 
-// Only a replica that has gone wrong comes here, and it will be outvoted.
+// For a server that hoards unread requests, or a replica that has gone wrong and will be outvoted.
 void Supervisor::halt(ByteView reason, VirtualTime at) {
   plain_.stage = Stage::kServing;
   process_->halt(fmt::format("could not go on: {}", reason));
@@ -166,9 +177,9 @@ void Supervisor::halt(ByteView reason, VirtualTime at) {
 void Supervisor::go_back(VirtualTime at) {
   const Result<Bytes> saved =
       savepoint_.replay(std::bind_front(&Supervisor::open_process, this, spec_));
-  const Result<> is_back =
-      saved.and_then([&](const Bytes& process) { return replace_process(spec_, process); });
   const uint64_t suspect = std::exchange(plain_.suspect, 0);
+  const Result<> is_back = saved.and_then(
+      [&](const Bytes& process) { return replace_process(spec_, process, suspect); });
   const Stage stage = std::exchange(plain_.stage, Stage::kServing);
   plain_.runs_successor = false;
   set_speed();
@@ -179,7 +190,6 @@ void Supervisor::go_back(VirtualTime at) {
   } else {
     TERCET_PROBE("replica: contained a crash");
     process_->charge(cost::of_replay(spec_.data_mib, process_->file_count()));
-    process_->forget_request(suspect);
     process_->charge(cost::of_reopening(saved ? saved->size() : 0,
                                         executables_.at(spec_.module)->module.element_count()));
     effects_.on_contained(suspect);

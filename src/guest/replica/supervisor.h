@@ -130,9 +130,11 @@ class Supervisor {
   GuestSpec spec_of_process() const;
   Result<std::unique_ptr<guest::Process>> open_process(const GuestSpec& spec,
                                                        guest::Outside& outside, ByteView saved);
-  Result<> replace_process(const GuestSpec& spec, ByteView saved);
+  // `culprit` is the request that crashed it, if `saved` is from before that.
+  Result<> replace_process(const GuestSpec& spec, ByteView saved, uint64_t culprit = 0);
   void set_speed();
 
+  void make_suspect(uint64_t request);
   [[gnu::cold]] void on_halt();
   void report_halt(ByteView consequence);
   void halt(ByteView reason, VirtualTime at);

@@ -29,10 +29,11 @@ static void write_number(__wasi_fd_t connection, size_t number, size_t base) {
   write_all(connection, &"0123456789abcdef"[number % base], 1);
 }
 
-// Content-Length is the last header.
-static void read_request(__wasi_fd_t connection, tercet_event* event) {
+// Content-Length is the last header. False if the request has gone, because it crashed the guest.
+static bool read_request(__wasi_fd_t connection, tercet_event* event) {
   char first[kFirstRead];
   const size_t got = read_some(connection, first, sizeof first);
+  if (got == 0) return __wasi_fd_close(connection) != 0;
   size_t head = 0, size = 0;
   for (; memcmp(first + head, "\r\n\r\n", 4) != 0; ++head) {
     size = first[head] == ' ' ? 0 : size * 10 + (first[head] - '0');
@@ -44,6 +45,7 @@ static void read_request(__wasi_fd_t connection, tercet_event* event) {
     done += read_some(connection, body + done, size - done);
   memset(body + size, 0, 8);
   *event = (tercet_event){.id = connection, .kind = TERCET_REQUEST, .body = {body, size}};
+  return true;
 }
 
 static __wasi_subscription_t readable(__wasi_fd_t descriptor) {
@@ -70,12 +72,13 @@ bool next_event(tercet_event* event, int64_t timeout) {
   if (connection == kListener && __wasi_sock_accept(kListener, 0, &connection) != 0) abort();
   for (int i = 0; i < idle_count; ++i) {
     if (idle[i] != connection) continue;
+    // It sees to its timers first, and may answer other requests before it reads this one.
+    if (turn % 3 == 0) return false;
     idle[i] = idle[--idle_count];
     // It gives up on the connection just as a request has come.
     if (turn % 7 == 0) return __wasi_fd_close(connection) != 0;
   }
-  read_request(connection, event);
-  return true;
+  return read_request(connection, event);
 }
 
 void send_reply(uint64_t request, const void* body, size_t size) {

@@ -89,6 +89,71 @@ TEST_P(AnyServer, GoesOnAfterABackupAndAnUpgrade) {
   EXPECT_EQ(copy.ask({"/count"}).number(), saves ? 3 : 1);
 }
 
+// It follows a script of server.c's, and then serves one request at a time.
+Driver concurrent_server(const std::string& script) {
+  GuestSpec spec = listening("close");
+  spec.env.push_back("SCRIPT=" + script);
+  return Driver("server", spec);
+}
+
+// Sends them all at once. Each reply is told as its count, or else as its status.
+std::vector<int> outcomes_of(Driver& server, const std::vector<Sent>& requests, bool restores) {
+  std::vector<InputId> inputs;
+  for (const Sent& request : requests) inputs.push_back(server.send(request));
+  for (int step = 0; step < 300; ++step) {
+    server.run_for(step % 100 == 99 ? 20ms : 500ns);
+    if (restores) server.restore();
+  }
+  server.run_for(1s);
+  std::vector<int> outcomes;
+  for (const InputId input : inputs) {
+    const Received reply = server.reply_to(input).value();
+    outcomes.push_back(reply.status == 200 ? static_cast<int>(reply.number()) : reply.status);
+  }
+  return outcomes;
+}
+
+struct Interleaving {
+  const char* name;
+  std::string script;
+  std::vector<Sent> requests;
+  std::vector<int> outcomes;
+};
+
+class ConcurrentServer : public testing::TestWithParam<Interleaving> {};
+const Sent kGood{"/count"}, kBad{"/crash"};
+INSTANTIATE_TEST_SUITE_P(
+    Crashes, ConcurrentServer,
+    testing::ValuesIn(std::vector<Interleaving>{
+        {"AnswersAnotherFirst", "ar1as1r2s2", {kGood, kBad, kGood}, {1, 500, 2}},
+        {"AnswersAnotherAndPeeks", "ar1as1p2s2", {kGood, kBad, kGood}, {1, 500, 2}},
+        {"AcceptsAnotherBeforeItReads", "aar1s1r2s2", {kBad, kGood, kGood}, {500, 1, 2}},
+        {"AcceptsTwoMoreAfterItReads",
+         "ar1aas1r2s2r3s3",
+         {kBad, kGood, kGood, kGood},
+         {500, 1, 2, 3}},
+        {"ReadsOutOfOrder", "aaar3s3r1s1r2s2", {kBad, kGood, kGood}, {500, 2, 1}},
+        {"MeetsTwoBadOnes", "aaar1s1r2s2r3s3", {kGood, kBad, kBad, kGood}, {1, 500, 500, 2}},
+        // To go back to before the bad request would take back the other's reply.
+        {"IsHeldIfItAnswersAfterItReads", "ar1ar2s1s2", {kGood, kBad, kGood}, {1, 502, 503}}}),
+    [](const auto& interleaving) { return interleaving.param.name; });
+
+TEST_P(ConcurrentServer, TakesARequestWhenItFirstReadsIt) {
+  Driver plain = concurrent_server(GetParam().script);
+  Driver restored = concurrent_server(GetParam().script);
+  EXPECT_EQ(outcomes_of(plain, GetParam().requests, false), GetParam().outcomes);
+  EXPECT_EQ(outcomes_of(restored, GetParam().requests, true), GetParam().outcomes);
+  EXPECT_EQ(restored.outputs_of(OutputKind::kReply), plain.outputs_of(OutputKind::kReply));
+}
+
+TEST(Listening, CrashesDoNotLetAServerHoardRequests) {
+  const Sent large{"/count", std::string(kMaxBody, 'x')};
+  Driver server = concurrent_server("ar1ar2ar3ar4d1d2d3aaaas4");
+  outcomes_of(server, {large, large, large, kBad, large, large, large, large}, false);
+  EXPECT_EQ(server.replica().lifecycle(), Lifecycle::kHalted);
+  EXPECT_THAT(server.outputs_of(OutputKind::kHalt).at(0).payload.view(), HasSubstr("unread"));
+}
+
 TEST(Listening, AConnectionIsUsedAgainIfTheServerReadsFromIt) {
   for (const auto& [style, connections] :
        {std::pair("keep-alive", 1), {"poll", 1}, {"close", 21}}) {

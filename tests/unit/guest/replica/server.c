@@ -116,6 +116,28 @@ static void serve_by_polling(bool closes_idle) {
   }
 }
 
+// A concurrent server, step by step. Its script is a letter for each step, and the digits name
+// connections in the order in which they were accepted: "a" accepts, "r1" reads the head of a
+// request, "p1" peeks at it, "d1" reads to its end, and "s1" acts on it.
+static void follow_script(const char* script) {
+  enum { kMaxOpen = 10, kMaxHead = 200 };
+  static int open[kMaxOpen];
+  static char heads[kMaxOpen][kMaxHead];
+  for (; *script; ++script) {
+    const char step = *script;
+    if (step == 'a') {
+      const int connection = take_connection();
+      open[accepted] = connection;
+      continue;
+    }
+    const int which = *++script - '0';
+    if (step == 'r') read(open[which], heads[which], kMaxHead - 1);
+    if (step == 'p') recv(open[which], heads[which], kMaxHead - 1, MSG_PEEK);
+    while (step == 'd' && read(open[which], request, kMaxRequest) > 0) continue;
+    if (step == 's' && heads[which][0]) act(open[which], strchr(heads[which], '/'), 0, "", 0);
+  }
+}
+
 int main(void) {
   listener = atoi(getenv("LISTEN_FD"));
   events = atoi(getenv("EVENTS_FD"));
@@ -130,6 +152,7 @@ int main(void) {
     if (tercet_equals(style, "close-listener")) close(listener);
     for (;;) sleep(1);
   }
+  if (getenv("SCRIPT")) follow_script(getenv("SCRIPT"));
   const bool spins = tercet_equals(style, "spin");
   if (spins) fcntl(listener, F_SETFL, O_NONBLOCK);
   for (;;) {
