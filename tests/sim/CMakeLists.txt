@@ -18,11 +18,12 @@ foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
               wrong-calendar all-calendars-wrong etcd-restored etcd-lost many-tenants
               upgrades upgrade-outlives upgrades-unheard restores
               new-format hostile-host hostile-host-in-recovery damaged-log
+              upgrade-old-disk held forced
               one-slow-host slow-replicas same-slips ladder-outlives)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
 endforeach()
 add_test(NAME sim.listen COMMAND simulate --listen --seeds 200)
-foreach(story upgrades restores noisy-neighbour-calls)
+foreach(story upgrades held forced restores noisy-neighbour-calls)
   add_test(NAME sim.listen-${story} COMMAND simulate --listen --story ${story} --seeds 50)
 endforeach()
 add_test(NAME sim.planted-bugs-apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/planted/run --check)

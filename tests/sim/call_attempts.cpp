@@ -34,8 +34,9 @@ void CallAttempts::check_report(GuestId guest, ByteView report) {
     TallyCallOutcome outcome;
     std::memcpy(&outcome, report.data(), sizeof outcome);
     report.remove_prefix(sizeof outcome);
+    if (outcome.lost && outcome.results == 0) continue;
     if (outcome.skipped && !attempts_.contains({guest, number})) continue;
-    if (outcome.results != 1) {
+    if (outcome.results != 1 || outcome.lost) {
       narration_.violation("call {} of guest {} got {} results", number, guest, outcome.results);
     }
     const std::vector<Epoch>& attempts = attempts_[{guest, number}];

@@ -160,6 +160,10 @@ void Clients::hear(Client& client, const gateway::Answer& answer) {
   if (on_answer) on_answer(errand, answer);
   const uint16_t status = answer.reply.response.status;
   if (status == 400 || status == 410) return hear_key_refused(client, status);
+  if (status == 503) {
+    history_of(client.guest).note_held(errand);
+    return try_again(client);
+  }
   const bool saved = answer.verdict == Verdict::kReplied || answer.verdict == Verdict::kSaved;
   if (saved && !errand.acknowledged) {
     errand.acknowledged = scheduler_.now();
@@ -183,6 +187,10 @@ void Clients::hear_key_refused(Client& client, uint16_t status) {
   if (record && !calendar_may_be_wrong(record->spec)) {
     narration_.violation("the fresh key of {:x} got {}", client.errand.order.token, status);
   }
+  try_again(client);
+}
+
+void Clients::try_again(Client& client) {
   --client.errand.attempts_not_refused;
   if (client.waiting) attempt_after(reactions_.spread(50ms, 800ms), client);
 }

@@ -72,6 +72,8 @@ class Clients {
   void hear_when_due(Client& client, const gateway::Answer& answer, FakeLoop& loop);
   void hear(Client& client, const gateway::Answer& answer);
   void hear_key_refused(Client& client, uint16_t status);
+  // After a refusal by the replicas.
+  void try_again(Client& client);
   void finish(Client& client);
   void serve_call(Machine& gateway, const GuestSpec& spec, uint64_t number, const Call& call,
                   std::function<void(const Response&)> done);

@@ -94,6 +94,8 @@ void Custody::check_saved(GuestId guest, const Errand& errand) {
   const cluster::GuestRecord* record = census_.find(guest);
   // One that crashed the guest is undone there, so no snapshot has its token.
   if (!record || errand.order.action == kTallyCrash) return;
+  // Nor has it the token of one that got 502 or 503, whether or not its client has heard that.
+  if (errand.reply.empty() && clients_.history_of(guest).meets_trouble(errand)) return;
   size_t copies = 0;
   for (const Member& seat : record->assignment.seats) {
     if (holds(guest, seat.host, errand) && ++copies == 2) return;

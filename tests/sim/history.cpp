@@ -47,12 +47,35 @@ void History::note_entry(const TallyEntry& entry) {
   }
 }
 
+bool History::meets_trouble(const Errand& errand) const {
+  return std::ranges::any_of(troubles_, [&](const Trouble& trouble) {
+    return errand.first_sent < trouble.end &&
+           errand.answered.value_or(Instant::max()) > trouble.begin;
+  });
+}
+
+// An input that has had its 202 may still find the guest held, and be delivered only as a repeat.
+std::optional<Instant> History::sure_of_delivery(const Errand& errand) const {
+  if (errand.is_orphaned) return std::nullopt;
+  return meets_trouble(errand) ? errand.answered : errand.acknowledged;
+}
+
+void History::note_held(const Errand& errand) const {
+  if (!meets_trouble(errand))
+    narration_.violation("{:x} got 503 for no reason", errand.order.token);
+}
+
 void History::note_reply(Errand& errand, const Response& response, Instant now) {
+  const bool is_orphaned = response.status == 502 && meets_trouble(errand);
+  if (errand.answered && errand.is_orphaned != is_orphaned) {
+    narration_.violation("{:x} got 502, and also another reply", errand.order.token);
+  }
+  errand.is_orphaned = is_orphaned;
   const bool crashes = errand.order.action == kTallyCrash;
-  if (response.status != (crashes ? 500 : 200)) {
+  if (!is_orphaned && response.status != (crashes ? 500 : 200)) {
     narration_.violation("{:x} got status {}", errand.order.token, response.status);
   }
-  if (crashes) {
+  if (crashes || is_orphaned) {
     errand.answered = errand.answered.value_or(now);
     return;
   }
@@ -110,7 +133,7 @@ void History::check_against(const Errand& last) {
     delivered.push_back(errand.mapped());
   }
   for (const auto& [token, errand] : undelivered) {
-    if (errand->acknowledged && *errand->acknowledged < last.first_sent) {
+    if (sure_of_delivery(*errand).value_or(Instant::max()) < last.first_sent) {
       narration_.violation("{:x} was acknowledged and is lost", token);
     }
   }
@@ -120,8 +143,19 @@ void History::check_against(const Errand& last) {
 
 void History::check_upgrades(const Errand& last) {
   auto unseen = upgrades_;
+  uint64_t previous = 0;
   for (const TallyEntry& entry : parse(last.reply)) {
-    if (entry.cause != kTallyUpgrade) continue;
+    const auto is_fatal = [token = std::exchange(previous, entry.token)](const Errand& errand) {
+      return errand.order.token == token && errand.order.action == kTallyDie;
+    };
+    if (entry.cause == kTallyRestart && std::ranges::none_of(errands_, is_fatal)) {
+      narration_.violation("guest {} started again, and had not crashed", guest_);
+    }
+    if (entry.cause != kTallyUpgrade && entry.cause != kTallyForcedUpgrade) continue;
+    if ((entry.cause == kTallyForcedUpgrade) != forced_.contains(entry.token)) {
+      narration_.violation(
+          "upgrade {:x} lost the guest's memory unforced, or saved it though forced", entry.token);
+    }
     const auto told = unseen.extract(last_upgrade_ = entry.token);
     if (!told || told.mapped().stands == false) {
       narration_.violation("upgrade {:x} took over twice, or though it had failed", entry.token);
@@ -136,7 +170,7 @@ void History::check_upgrades(const Errand& last) {
 void History::check_order(const std::vector<const Errand*>& delivered) const {
   const Errand* latest = delivered.front();
   for (const Errand* errand : delivered) {
-    if (errand->acknowledged && *errand->acknowledged < latest->first_sent) {
+    if (sure_of_delivery(*errand).value_or(Instant::max()) < latest->first_sent) {
       narration_.violation("{:x} overtook {:x}, which was saved before it was sent",
                            latest->order.token, errand->order.token);
     }

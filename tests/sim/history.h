@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "common/base/ids.h"
@@ -22,6 +23,7 @@ struct Errand {
   std::optional<Instant> acknowledged;  // When a client first heard that it is saved.
   std::optional<Instant> answered;
   Bytes reply;
+  bool is_orphaned = false;  // It got 502.
 };
 
 class History {
@@ -35,6 +37,8 @@ class History {
   void inherit_upgrades(const History& original, Instant began);
   void note_reply(Errand& errand, const Response& response, Instant now);
   void note_call(uint64_t number, ByteView body);
+  // It got the 503 of a guest that is held.
+  void note_held(const Errand& errand) const;
   const Errand& errand_behind(ByteView call) const;
 
   // `last` asked for the guest's history, and was answered.
@@ -51,9 +55,22 @@ class History {
   bool is_forgiven() const { return forgiven_; }
   void forgive() { forgiven_ = true; }
 
+  // Between these two the guest may be held, or lose its memory. At no other time may a request
+  // that is under way get 502 or 503.
+  void begin_trouble(Instant now) { troubles_.push_back({now, Instant::max()}); }
+  void end_trouble(Instant now) { troubles_.back().end = now; }
+  bool meets_trouble(const Errand& errand) const;
+  bool has_had_trouble() const { return !troubles_.empty(); }
+  void note_force(uint64_t token) { forced_.insert(token); }
+
   const std::deque<Errand>& errands() const { return errands_; }
 
  private:
+  struct Trouble {
+    Instant begin, end;
+  };
+
+  std::optional<Instant> sure_of_delivery(const Errand& errand) const;
   std::vector<TallyEntry> parse(ByteView body) const;
   void note_entry(const TallyEntry& entry);
   void check_upgrades(const Errand& last);
@@ -67,6 +84,8 @@ class History {
   std::map<uint64_t, Bytes> calls_;      // By number.
   std::map<uint64_t, Told> upgrades_;
   uint64_t last_upgrade_ = 0;
+  std::set<uint64_t> forced_;
+  std::vector<Trouble> troubles_;
 };
 
 }  // namespace tercet::sim

@@ -73,7 +73,10 @@ void Simulation::observe(Machine& machine, GuestId guest, const trace::Event& ev
     }
   } else if (const auto* released = std::get_if<trace::Released>(&event)) {
     if (released->output.kind == OutputKind::kReply) last_released_[guest] = released->output;
-    if (released->output.kind == OutputKind::kHalt) narration.violation("guest {} halted", guest);
+    if (released->output.kind == OutputKind::kHalt &&
+        !clients.history_of(guest).has_had_trouble()) {
+      narration.violation("guest {} halted", guest);
+    }
   }
   if (on_event) on_event(machine, guest, event);
 }
@@ -133,9 +136,9 @@ void Simulation::start(controller::Deployment deployment) {
   });
 }
 
-void Simulation::upgrade(GuestId guest, Random& choices) {
+uint64_t Simulation::upgrade(GuestId guest, Random& choices, bool force) {
   Machine* leader = fleet.leader();
-  if (!leader) return;
+  if (!leader) return 0;
   const GuestSpec& spec = census.find(guest)->spec;
   controller::UpgradeOrder order{to_hex(choices.bytes(4)), spec, {revision_of(spec)}};
   const bool is_bad = choices.percent(25);
@@ -150,7 +153,9 @@ void Simulation::upgrade(GuestId guest, Random& choices) {
 
   const uint64_t token = token_of(next.env);
   clients.history_of(guest).note_upgrade(token, {});
-  narration.say("upgrade {:x} of guest {} is asked for", token, guest);
+  order.upgrade.force = force;
+  if (force) clients.history_of(guest).note_force(token);
+  narration.say("upgrade {:x} of guest {} is {}", token, guest, force ? "forced" : "asked for");
   const auto hear = [=, this](const controller::Outcome<controller::GuestStatus>& outcome) {
     narration.say("upgrade {:x}: {}", token, outcome ? "done" : outcome.error().message);
     if (outcome && is_bad) narration.violation("upgrade {:x} traps, and took over", token);
@@ -160,6 +165,11 @@ void Simulation::upgrade(GuestId guest, Random& choices) {
   };
   leader->node->process.loop.defer(
       [leader, order, hear] { leader->controller()->controller().upgrade(order, hear); });
+  return token;
+}
+
+uint64_t Simulation::revision_in_etcd(GuestId guest) const {
+  return token_of(census.find(guest)->spec.env);
 }
 
 bool Simulation::upgrades_have_ended() {
@@ -170,7 +180,7 @@ bool Simulation::upgrades_have_ended() {
 void Simulation::check_revision(GuestId guest) {
   const cluster::GuestRecord* record = census.find(guest);
   if (!record || clients.history_of(guest).is_forgiven()) return;
-  if (token_of(record->spec.env) != clients.history_of(guest).last_upgrade()) {
+  if (revision_in_etcd(guest) != clients.history_of(guest).last_upgrade()) {
     narration.violation("etcd says that guest {} runs another revision than it does", guest);
   }
 }

@@ -40,7 +40,10 @@ class Simulation {
   void restore(const std::string& name, const GuestSpec& original,
                std::shared_ptr<const Bytes> origin);
   // Likewise. It may bring a new module and new limits, and may be one that fails.
-  void upgrade(GuestId guest, Random& choices);
+  // Returns the token that the new program will find in its environment, or zero if nobody leads.
+  uint64_t upgrade(GuestId guest, Random& choices, bool force = false);
+  // The token of the last upgrade that etcd knows to have taken over.
+  uint64_t revision_in_etcd(GuestId guest) const;
   // A few requests a second to each guest, in clumps.
   void send_traffic(Duration span);
 

@@ -9,6 +9,7 @@
 #include "sim/calls_story.h"
 #include "sim/etcd_lost.h"
 #include "sim/etcd_restored.h"
+#include "sim/held_story.h"
 #include "sim/hostile_host.h"
 #include "sim/many_tenants.h"
 #include "sim/noisy_neighbour.h"
@@ -338,6 +339,8 @@ constexpr std::array kStories = {
     Story{"new-format", 0, new_format_among_faults},
     Story{"upgrade-outlives", 0, upgrade_outlives_gateway},
     Story{"upgrades-unheard", 0, upgrades_unheard},
+    Story{"held", 0, held_and_revived},
+    Story{"forced", 0, forced_at_any_moment},
     Story{"restores", 0, restores_among_faults},
     Story{"many-tenants", 0, many_tenants},
     Story{"hostile-host", 0, hostile_host},

@@ -29,6 +29,11 @@ static TallyCallOutcome outcomes[kMaxCalls];
 static uint32_t calls_made, calls_open, fast_calls_owed;
 static bool report_owed;
 
+static bool keeps, was_told_to_save;
+static uint64_t saved_upgrade;
+
+static void keep(void);
+
 static void mix(uint64_t word) {
   hash = (hash ^ word) * 0x9e3779b97f4a7c15;
   hash ^= hash >> 29;
@@ -52,15 +57,18 @@ static TallyEntry observe(enum TallyCause cause, uint64_t token) {
 }
 
 static void reply(uint64_t request, const TallyEntry* first, size_t count) {
+  keep();
   send_reply(request, first, count * sizeof *first);
 }
 
 static int64_t call(tercet_text url, const void* body, size_t size) {
+  keep();
   const int64_t id = tercet_call(TERCET_TEXT("POST"), url, TERCET_TEXT(""),
                                  tercet_text_of(body, size), 20000000000);
   if (id <= calls_made || id > kMaxCalls) abort();
   // Each upgrade that fails uses up a number.
-  while (++calls_made < id) outcomes[calls_made - 1].skipped = true;
+  while (++calls_made < id)
+    outcomes[calls_made - 1] = (TallyCallOutcome){.skipped = 1, .lost = keeps};
   ++calls_open;
   return id;
 }
@@ -93,18 +101,33 @@ static void move_part(__wasi_fd_t file, bool saves, volatile void* data, size_t 
   if (error != 0 || moved != size) abort();
 }
 
-// To its file, or back. The file is there from one upgrade to the next.
+// To its file, or back. The file is there from one upgrade to the next. It is replaced whole, since
+// a forced upgrade may come between any two writes.
 static bool move_state(bool saves) {
 #define MOVE(part) move_part(file, saves, &part, sizeof part)
   __wasi_fd_t file;
-  if (!open_file("state", saves ? __WASI_OFLAGS_CREAT : 0, &file)) return false;
+  if (!open_file(saves ? "next" : "state", saves ? __WASI_OFLAGS_CREAT : 0, &file)) return false;
   MOVE(entries), MOVE(hash), MOVE(waiters), MOVE(calls_made), MOVE(calls_open);
-  MOVE(fast_calls_owed), MOVE(report_owed);
+  MOVE(fast_calls_owed), MOVE(report_owed), MOVE(keeps), MOVE(was_told_to_save);
+  MOVE(saved_upgrade);
   move_part(file, saves, history, entries * sizeof *history);
   move_part(file, saves, waiting, waiters * sizeof *waiting);
   move_part(file, saves, outcomes, calls_made * sizeof *outcomes);
   for (int page = 0; page < kScratchPages; ++page) move_part(file, saves, scratch[page], 32);
-  return __wasi_fd_close(file) == 0;
+  if (__wasi_fd_close(file) != 0) abort();
+  return !saves || __wasi_path_rename(kDataFolder, "next", kDataFolder, "state") == 0;
+}
+
+static void keep(void) {
+  if (keeps && !move_state(true)) abort();
+}
+
+// The last program was cut short, so its requests and calls have gone with it.
+static void forget_what_was_open(void) {
+  waiters = calls_open = 0;
+  for (uint32_t at = 0; at < calls_made; ++at) outcomes[at].lost |= outcomes[at].results == 0;
+  // It may have been on its way to a crash.
+  (void)!__wasi_path_unlink_file(kDataFolder, "spoilt");
 }
 
 // Whatever fails must leave no trace, so this file must never be found.
@@ -132,12 +155,25 @@ static uint64_t last_upgrade(void) {
 static void start_up(void) {
   if (!move_state(false)) return;
   const uint64_t token = last_upgrade();
+  if (!was_told_to_save) forget_what_was_open();
   check_files();
-  observe(kTallyUpgrade, token);
+  const enum TallyCause sudden = token == saved_upgrade ? kTallyRestart : kTallyForcedUpgrade;
+  observe(was_told_to_save ? kTallyUpgrade : sudden, token);
+  was_told_to_save = false;
+  saved_upgrade = token;
+  keep();
   if ((char)token != TALLY_BAD_UPGRADE) return;
   spoil_everything();
   tercet_call(TERCET_TEXT("POST"), TERCET_TEXT(TALLY_FORBIDDEN_URL), TERCET_TEXT(""),
               TERCET_TEXT(""), 1000000);
+  __builtin_trap();
+}
+
+static void trap_after(int64_t period) {
+  const __wasi_subscription_t nap = {.u.u.clock = {.id = 1, .timeout = period}};
+  __wasi_event_t woken;
+  size_t count;
+  if (period > 0 && __wasi_poll_oneoff(&nap, &woken, 1, &count) != 0) abort();
   __builtin_trap();
 }
 
@@ -167,11 +203,12 @@ static void take_request(const tercet_event* event) {
   } else if (order.action == kTallyCrash) {
     spoil_everything();
     write(STDOUT_FILENO, "crash\n", 6);
-    const __wasi_subscription_t nap = {.u.u.clock = {.id = 1, .timeout = period}};
-    __wasi_event_t woken;
-    size_t count;
-    if (period > 0 && __wasi_poll_oneoff(&nap, &woken, 1, &count) != 0) abort();
-    __builtin_trap();
+    trap_after(period);
+  } else if (order.action == kTallyKeep) {
+    keeps = true;
+  } else if (order.action == kTallyDie) {
+    reply(event->id, &entry, 1);
+    trap_after(period);
   } else if (order.action == kTallyTick && has_room) {
     waiting[waiters++] = (Waiting){0, entry, 0, entry.now + period, period, kTicks};
   } else if (order.action == kTallyDefer && has_room) {
@@ -228,7 +265,8 @@ int main(void) {
       sleeper->due += sleeper->period;
       if (--sleeper->wakings == 0) finish(sleeper);
     } else if (next_event(&event, timeout)) {
-      if (event.kind == TERCET_SAVE) return !move_state(true);
+      was_told_to_save = event.kind == TERCET_SAVE;
+      if (was_told_to_save) return !move_state(true);
       (event.kind == TERCET_REQUEST ? take_request : take_call_result)(&event);
     }
   }

@@ -17,6 +17,8 @@ enum TallyAction {
   kTallyCallSlow,  // Replies, and calls TALLY_SLOW_URL.
   kTallyReport,  // Replies, and when no call is open, sends TALLY_REPORT_URL every call's outcome.
   kTallyCrash,   // Spoils its memory and its files, sleeps for `amount` microseconds, and traps.
+  kTallyKeep,    // From now on it writes its state to its file before it tells anybody anything.
+  kTallyDie,     // Replies, sleeps for `amount` microseconds, and traps.
 };
 
 // The start of a request's body. The rest is padding, and is hashed too.
@@ -26,7 +28,14 @@ typedef struct {
   uint32_t amount;
 } TallyOrder;
 
-enum TallyCause { kTallyRequest, kTallyTimer, kTallyCallResult, kTallyUpgrade };
+enum TallyCause {
+  kTallyRequest,
+  kTallyTimer,
+  kTallyCallResult,
+  kTallyUpgrade,
+  kTallyForcedUpgrade,  // The last program was not told to save.
+  kTallyRestart,        // Nor was it here, and the environment is the same.
+};
 
 // After an upgrade, its environment is this and eight letters, which it writes down as a token.
 #define TALLY_UPGRADE "UPGRADE="
@@ -54,6 +63,7 @@ typedef struct {
   uint8_t results;
   uint8_t awaited : 1;  // A request waits for it.
   uint8_t skipped : 1;  // No call had this number.
+  uint8_t lost : 1;     // A program that has gone may have made it, so it is to get no result.
 } TallyCallOutcome;
 
 #endif  // TALLY_H
