@@ -339,6 +339,7 @@ constexpr std::array kStories = {
     Story{"new-format", 0, new_format_among_faults},
     Story{"upgrade-outlives", 0, upgrade_outlives_gateway},
     Story{"upgrades-unheard", 0, upgrades_unheard},
+    Story{"upgrade-old-disk", 0, upgrade_and_old_disk},
     Story{"held", 0, held_and_revived},
     Story{"forced", 0, forced_at_any_moment},
     Story{"restores", 0, restores_among_faults},

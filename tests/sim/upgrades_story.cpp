@@ -119,4 +119,35 @@ uint64_t upgrades_unheard(uint64_t seed, bool tracing) {
   return conclude(run, nemesis);
 }
 
+uint64_t upgrade_and_old_disk(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  setup.fleet.hosts = setup.fleet.labels = kSeats;
+  setup.fleet.gateway.checkpoint_ages = {20ms, 0ms};
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  const GuestId guest = run.census.guests().begin()->first;
+  const auto spec = [&]() -> const GuestSpec& { return run.census.find(guest)->spec; };
+
+  warm_up(run);
+  run.pass(1s);
+  Machine& host = *seats_of(run, guest).front();
+  run.upgrade(guest, run.random);
+  run.await("the order", 1s, [&] { return spec().upgrade.has_value(); });
+  // It logs the upgrade and the checkpoint after that, and has run neither when its disk is copied.
+  run.pass(480ms);
+  nemesis.stall_guests(host, 400ms);
+  run.pass(run.random.between(100ms, 390ms));
+  const FakeDisk::Image old = host.disk.image();
+  run.await("etcd to let go of the retired module", 20s,
+            [&] { return !spec().upgrade && spec().retired.empty(); });
+
+  run.narration.say("FAULT: {} comes back with an old disk", host.name);
+  nemesis.kill(host, run.random.spread(1ms, 1s));
+  host.disk.restore(old);
+  run.custody.note_damage(host);
+  run.pass(run.random.spread(1ms, 2s));
+  send_burst(run, 5, 1s);
+  return conclude(run, nemesis);
+}
+
 }  // namespace tercet::sim

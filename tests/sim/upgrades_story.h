@@ -13,5 +13,7 @@ uint64_t new_format_among_faults(uint64_t seed, bool tracing);
 uint64_t upgrade_outlives_gateway(uint64_t seed, bool tracing);
 // A seat that cannot be replaced finds them in its log, while etcd tells it nothing.
 uint64_t upgrades_unheard(uint64_t seed, bool tracing);
+// A seat that cannot be replaced comes back with a disk from the middle of one.
+uint64_t upgrade_and_old_disk(uint64_t seed, bool tracing);
 
 }  // namespace tercet::sim

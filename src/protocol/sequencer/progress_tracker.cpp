@@ -118,6 +118,20 @@ Index ProgressTracker::first_needed(RealTime now) const {
   return std::min(first, log.last());
 }
 
+// A disk that comes back old may hold a snapshot, or a log, from before an upgrade. Its replica
+// then waits for a module that etcd let go of when every seat had a later snapshot. A rebuild costs
+// that seat its log, so both of the others must hold all of it.
+bool ProgressTracker::is_outdated(Slot slot) const {
+  const Replicator& seat = (*this)[slot];
+  if (!seat.is_stuck() || seat.is_admitted() || !is_seat(slot)) return false;
+  return std::ranges::all_of(order_, [&](Slot each) {
+    const Replicator& other = (*this)[each];
+    return each == slot || !is_seat(each) ||
+           (other.is_admitted() && other.stored() > seat.stored() &&
+            other.synced() >= seat.status().last);
+  });
+}
+
 Rebuild ProgressTracker::rebuild_order(Slot slot, RealTime now) const {
   Rebuild order{.at_least = shared_.log.first()};
   std::vector<Slot> able;
@@ -135,6 +149,7 @@ Rebuild ProgressTracker::rebuild_order(Slot slot, RealTime now) const {
 Replicator::Due ProgressTracker::supervise(Slot slot, RealTime now) {
   // Delivery may be waiting for it. If not, it can take the time to get close.
   const Duration allowed_lag = all_seats_vote() ? kSlowLag / 3 : kMaxGap / 2;
+  if ((*this)[slot].is_following() && is_outdated(slot)) return Replicator::Due::kDismiss;
   return (*this)[slot].supervise(lag(slot, now), allowed_lag, now);
 }
 

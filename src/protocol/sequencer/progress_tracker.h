@@ -58,6 +58,8 @@ class ProgressTracker {
   // The sequencer's log is not needed before this entry.
   Index first_needed(RealTime now) const;
   // Who can give this follower a snapshot, best first.
+  // Whether a seat that gets nowhere from its own snapshot is to be given a later one.
+  bool is_outdated(Slot slot) const;
   Rebuild rebuild_order(Slot slot, RealTime now) const;
 
   Replicator::Due supervise(Slot slot, RealTime now);

@@ -19,6 +19,8 @@ constexpr Duration kLongestSilence = 1s;
 constexpr Duration kWatchPeriod = 20ms;
 // A replica that has just been admitted may still be working off what it missed.
 constexpr Duration kProbation = 1s;
+// Longer than it takes to replace a seat, where a host is free.
+constexpr Duration kStuckAfter = 3s;
 
 }  // namespace
 
@@ -41,6 +43,15 @@ void Replicator::on_work(const Work& work, bool needed, RealTime now) {
   if (is_admitted()) return;
   catch_up_.on_work(work, needed, now);
   at_work_ = true;
+  const Work before = std::exchange(work_, work);
+  if (work.bytes_fetched != before.bytes_fetched || work.cpu_time != before.cpu_time) {
+    note_advance(now);
+  }
+}
+
+void Replicator::note_advance(RealTime now) {
+  advanced_at_ = now;
+  is_stuck_ = false;
 }
 
 bool Replicator::is_possible(const Progress& progress) const {
@@ -51,6 +62,7 @@ bool Replicator::is_possible(const Progress& progress) const {
 
 void Replicator::on_progress(const Progress& progress, VirtualTime horizon, RealTime now) {
   if (!is_admitted()) catch_up_.on_replay(measure_replay(progress, horizon), now);
+  if (progress.executed > executed_) note_advance(now);
   synced_ = progress.synced;
   executed_ = progress.executed;
   stored_ = progress.stored;
@@ -93,6 +105,7 @@ Replicator::Due Replicator::supervise(Duration lag, Duration allowed_lag, RealTi
       if (executed_ >= target_ && lag <= allowed_lag) return Due::kAdmit;
       if (needs_dropped_entries()) return Due::kDismiss;
       if (now - heard_at_ > kLongestSilence) mark_down();
+      if (heard_at_ > std::max(since_, advanced_at_) + kStuckAfter) is_stuck_ = true;
       break;
     case Stage::kAdmitted:
       if (lag <= kMaxGap && !needs_dropped_entries()) break;
@@ -161,6 +174,7 @@ void Replicator::order_rebuild(Rebuild order, RealTime now) {
     const auto first = suppliers.begin() + snapshots_refused_ % std::ssize(suppliers);
     std::rotate(suppliers.begin(), first, suppliers.end());
   }
+  note_advance(now);
   send(order);
   stored_ = 0;
   enter(Stage::kWaiting, now);

@@ -92,6 +92,8 @@ class Replicator {
   bool is_fenced() const { return stage_ == Stage::kFenced; }
   bool is_following() const { return stage_ >= Stage::kFollowing; }
   bool is_admitted() const { return stage_ == Stage::kAdmitted; }
+  // It has followed for a while, and its host has neither run an entry nor done any work for it.
+  bool is_stuck() const { return is_stuck_; }
   ReplicaState state(bool lags, bool is_learner, RealTime now) const;
 
   RealTime stage_since() const { return since_; }
@@ -109,6 +111,7 @@ class Replicator {
 
  private:
   void enter(Stage stage, RealTime now);
+  void note_advance(RealTime now);
   bool can_feed() const;
   bool needs_dropped_entries() const { return sent_ + 1 < shared_.log.first(); }
   CatchUpMonitor::Replay measure_replay(const Progress& progress, VirtualTime horizon) const;
@@ -130,6 +133,10 @@ class Replicator {
   bool at_work_ = false;     // Its host has reported work on it since that failure.
   int snapshots_refused_ = 0;
   bool rebuilding_ = false;
+
+  Work work_;
+  RealTime advanced_at_;
+  bool is_stuck_ = false;  // It outlasts the session.
 
   LogStatus status_;
   Index target_ = 0;  // It has caught up when it has executed this.

@@ -485,7 +485,8 @@ void Sequencer::supervise(Slot slot, RealTime now) {
     case Replicator::Due::kNothing:
       return;
     case Replicator::Due::kCompareLogs:
-      if (recovery_ || follower.start_following(clock_.offset(), now)) return;
+      if (recovery_) return;
+      if (!tracker_.is_outdated(slot) && follower.start_following(clock_.offset(), now)) return;
       if (tracker_.is_seat(slot)) follower.mark_rebuilding();
       return follower.order_rebuild(tracker_.rebuild_order(slot, now), now);
     case Replicator::Due::kAdmit:
