@@ -27,14 +27,17 @@ constexpr Duration kSlowMachine = 1ms;
 constexpr Duration kInstantMachine = 0ms;
 
 // A guest with 16 MiB of memory, which sleeps for ever after `body`.
-Executor executor_of(std::string_view body, Duration per_reading, const GuestSpec& spec = {}) {
+std::unique_ptr<replica::Replica> replica_of(std::string_view body, const GuestSpec& spec = {}) {
   const Bytes module = wasm::kit::assemble(fmt::format(
       R"((import "tercet" "wait" (func $wait (param i64) (result i32)))
          (memory (export "memory") 256)
          (func (export "_start") {} (drop (call $wait (i64.const -1)))))",
       body));
-  return {replica::Replica::start(replica::load_program(module).value(), spec).value(),
-          std::make_unique<SteadyStopwatch>(per_reading)};
+  return replica::Replica::start(replica::load_program(module).value(), spec).value();
+}
+
+Executor executor_of(std::string_view body, Duration per_reading, const GuestSpec& spec = {}) {
+  return {replica_of(body, spec), std::make_unique<SteadyStopwatch>(per_reading)};
 }
 
 constexpr std::string_view kFillMemory =
@@ -120,6 +123,23 @@ TEST(Executor, SamplesTheBacklogInSkippedTimeTooWhereNoRequestAges) {
     EXPECT_FALSE(last.is_full);
     EXPECT_EQ(last.earlier, 0u);
   }
+}
+
+TEST(Executor, AsksForTimeUntilARestoredReplicaHasTakenASampleOfItsOwn) {
+  const VirtualTime snapshot(950ms);
+  auto replica = replica_of("");
+  std::vector<Output> outputs;
+  replica->run(snapshot, UINT64_MAX, outputs);
+  Executor restored(std::move(replica), std::make_unique<SteadyStopwatch>(kInstantMachine));
+  const auto asks_until = [](Executor& executor, VirtualTime horizon) {
+    return play(executor, {.horizon = horizon}).last.outcome.demand.next_activity;
+  };
+  EXPECT_EQ(asks_until(restored, snapshot), VirtualTime(1s - 1ns));
+  EXPECT_EQ(asks_until(restored, VirtualTime(990ms)), VirtualTime(1s - 1ns));
+  EXPECT_EQ(asks_until(restored, VirtualTime(1s)), std::nullopt);
+
+  Executor fresh = executor_of("", kInstantMachine);
+  EXPECT_EQ(asks_until(fresh, snapshot), std::nullopt);
 }
 
 TEST(Executor, SpreadsALargeSnapshotOverSlicesWithoutChangingIt) {
