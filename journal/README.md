@@ -127,6 +127,7 @@ before any code.
 - [Checking the bound](checking-the-bound.md): what the hosts' pace could still move, a suspension that never ended, and what a strict budget costs.
 - [Files in pages](files-in-pages.md): why all of `/data` is one paged memory, and its index is thrown away.
 - [A socket with no connection](a-socket-with-no-connection.md): where `--listen` plays the client, when a request is handed over, and what Go costs.
+- [Taken when first read](taken-when-first-read.md): which request a concurrent server's crash is blamed on, and what held guests showed in the simulator.
 - [Going back](going-back.md): one savepoint for crashes and upgrades, and why it is in the replicated state.
 - [A backup is a deployment](a-backup-is-a-deployment.md): how a state gets to three hosts, what a backup must not tell, and a restore that was confirmed too early.
 - [What a tenant may choose, and see](quotas-and-usage.md): a table of quotas, a count in each reply, and a profiler that the interpreter knows nothing of.

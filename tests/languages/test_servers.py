@@ -77,5 +77,22 @@ class StockGo(RustSdk):
         self.assertEqual(self.get("/count").body, b"2")
 
 
+class ThrottledGo(ClusterTest):
+    """It often answers other requests between accepting a connection and reading from it."""
+    SHARED = {"hosts": 3}
+
+    def test_a_crash_costs_only_the_request_that_was_read_last(self):
+        # A garbage collection could let another request be answered after the bad one is read.
+        url = self.cluster.report("deploy", "server", BUILD / "languages" / "stock-go.wasm",
+                                  "--listen", "--env=THROTTLE=1", "--env=GOGC=off")["url"]
+        paths = ["/exit" if number % 10 == 5 else "/slow" for number in range(600)]
+        with concurrent.futures.ThreadPoolExecutor(20) as pool:
+            replies = list(pool.map(lambda path: request("GET", url + path), paths))
+        self.assertEqual([reply.status for reply in replies],
+                         [500 if path == "/exit" else 200 for path in paths])
+        self.assertEqual(sorted(int(reply.body) for reply in replies if reply.status == 200),
+                         list(range(1, 541)))
+
+
 class GoSdk(StockGo):
     GUEST = "sdk-go"

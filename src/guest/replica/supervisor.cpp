@@ -150,15 +150,18 @@ void Supervisor::on_halt() {
   plain_.suspect = 0;
   savepoint_.drop();
   if (has_crashed && spec_.restart_on_crash && process_->has_waited()) {
-    TERCET_PROBE("replica: restarted a guest on its files");
     report_halt("It starts again on its files.");
-    effects_.on_memory_lost();
-    process_->charge(cost::kRestart);
-    plain_.stage = Stage::kClearing;
-    return;
+    return restart();
   }
   if (has_crashed) report_halt("It is held as it is.");
   effects_.on_halted(process_->halt_reason(), process_->stopped_at());
+}
+
+void Supervisor::restart() {
+  TERCET_PROBE("replica: restarted a guest on its files");
+  effects_.on_memory_lost();
+  process_->charge(cost::kRestart);
+  plain_.stage = Stage::kClearing;
 }
 
 void Supervisor::report_halt(ByteView consequence) {
@@ -194,6 +197,7 @@ void Supervisor::go_back(VirtualTime at) {
                                         executables_.at(spec_.module)->module.element_count()));
     effects_.on_contained(suspect);
   }
+  if (!is_back && suspect != 0 && spec_.restart_on_crash) return restart();
   if (!is_back) return halt(is_back.error().message, at);
   memories_.discard_beyond_guest();
 }

@@ -136,6 +136,7 @@ class Supervisor {
 
   void make_suspect(uint64_t request);
   [[gnu::cold]] void on_halt();
+  void restart();
   void report_halt(ByteView consequence);
   void halt(ByteView reason, VirtualTime at);
   void go_back(VirtualTime at);

@@ -4,6 +4,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"math/rand"
 	"net/http"
 	"os"
 	"runtime"
@@ -31,6 +32,15 @@ func addRoutes() {
 		count.Add(1000)
 		runtime.GC() // This looks at the sockets in passing.
 		os.Exit(1)
+	})
+	http.HandleFunc("/exit", func(http.ResponseWriter, *http.Request) {
+		count.Add(1000)
+		os.Exit(1)
+	})
+	http.HandleFunc("/slow", func(w http.ResponseWriter, _ *http.Request) {
+		time.Sleep(time.Duration(rand.Intn(10_000)) * time.Microsecond)
+		w.Header().Set("Connection", "close")
+		fmt.Fprint(w, count.Add(1))
 	})
 	http.HandleFunc("/panic", func(http.ResponseWriter, *http.Request) { panic("on request") })
 	http.HandleFunc("/wait", func(w http.ResponseWriter, _ *http.Request) {

@@ -90,9 +90,10 @@ TEST_P(AnyServer, GoesOnAfterABackupAndAnUpgrade) {
 }
 
 // It follows a script of server.c's, and then serves one request at a time.
-Driver concurrent_server(const std::string& script) {
+Driver concurrent_server(const std::string& script, bool restarts = false) {
   GuestSpec spec = listening("close");
   spec.env.push_back("SCRIPT=" + script);
+  spec.restart_on_crash = restarts;
   return Driver("server", spec);
 }
 
@@ -148,10 +149,12 @@ TEST_P(ConcurrentServer, TakesARequestWhenItFirstReadsIt) {
 
 TEST(Listening, CrashesDoNotLetAServerHoardRequests) {
   const Sent large{"/count", std::string(kMaxBody, 'x')};
-  Driver server = concurrent_server("ar1ar2ar3ar4d1d2d3aaaas4");
-  outcomes_of(server, {large, large, large, kBad, large, large, large, large}, false);
-  EXPECT_EQ(server.replica().lifecycle(), Lifecycle::kHalted);
-  EXPECT_THAT(server.outputs_of(OutputKind::kHalt).at(0).payload.view(), HasSubstr("unread"));
+  for (const bool restarts : {false, true}) {
+    Driver server = concurrent_server("ar1ar2ar3ar4d1d2d3aaaas4", restarts);
+    EXPECT_THAT(outcomes_of(server, {large, large, large, kBad, large, large, large, large}, false),
+                testing::ElementsAre(502, 502, 502, 500, 502, 502, 502, 502));
+    EXPECT_EQ(server.replica().lifecycle(), restarts ? Lifecycle::kReady : Lifecycle::kHalted);
+  }
 }
 
 TEST(Listening, AConnectionIsUsedAgainIfTheServerReadsFromIt) {

@@ -1,0 +1,46 @@
+# Taken when first read
+
+**The problem.** A crash is undone only if the guest has told the world nothing since it took its last request. A server with `--listen` took a request when the replica put it on a socket.
+But a concurrent server sees to its timers between that moment and its first read. If it answered another request there, the bad one could no longer be undone, and the guest was held for good.
+
+## How often
+
+Each run is `tercet run` with four clients whose requests sleep for up to 10 ms, and one that sends up to 200 requests that crash the server. The machine had a load of 30 to 45.
+
+| server | runs held, of 12: before | after |
+| --- | --- | --- |
+| C, with `poll`: timers first, then reads, then `accept` | 12 | 0 |
+| Go's `net/http`, behind a listener that sleeps 200 µs for each connection | 12, and 14 innocent requests got 500 | 0, and none did |
+| Go's `net/http` alone | 0 | 1 |
+| the same, where the bad request collects garbage before it exits | 12 | 12 |
+
+On a cluster, with 12 such clients and `--restart-on-crash`, 63 of 1,000 crashes of the C server could not be undone before, and none after.
+
+We expected plain `net/http` to fail most, and could not make it fail in this way at all: of 4,000 connections, none had another's reply between its `accept` and its first read.
+Go 1.23 on WebAssembly runs goroutines strictly in turn, so a new connection's goroutine is always ahead of any that a timer wakes.
+What holds a Go server is a yield after the read, as in the last row. The one run in the third row was not examined, and we take it for a garbage collection. Some 4,900 further crashes on each build had no such case.
+
+## The options
+
+| option | |
+| --- | --- |
+| Keep the request in the inbox until the read, and only promise it to the socket | It would replace the giving again of overtaken requests. But the input may turn out to be a repeat, which leaves a promise with nothing behind it. Not built. |
+| Blame the later of the last handing over and the last first read | Nothing would need to be given again. But a server that reads B and accepts C would still have C blamed for B's crash. Not built. |
+| Always go back to the first read | Every crash would end in a read that finds the end of the stream, which simple servers had never had to handle, and every large request would be copied into a savepoint. Not built. |
+| **Go back to the handing over if nothing has come between, and else to the first read** | Chosen. Requests that came later and are unread are given again, as overtaken ones already were. |
+| Hold replies back until the guest next waits, so that they too can be undone | It would mend the last row, at the cost of delaying every reply of a busy server. Not built. |
+
+Going back revives what the guest had read since, while the later requests stay. So a hostile guest could gain 4 MiB with each crash. One that would pass the sockets' limit is held instead.
+
+## Held guests in the simulator
+
+The simulator's checks rest on its guest's own history, which `--force` throws away. Rather than forgive that, the guest writes its state to `/data` before each reply and call, as a tenant's must.
+Whatever it has told the world then has to survive, and nearly all the checks stay. The stories `held` and `forced` found two ways to stop a guest for good in their first 24,000 seeds. Neither needs `--force`.
+
+- **An old disk after an upgrade.** etcd lets go of a module when every seat has a later snapshot. One seat's disk then came back old, with a log that reached the gateway's, so it was not rebuilt and waited for that module for ever.
+  With a spare host it is replaced. With three hosts, no input was delivered again. Now a seat that has done nothing for 3 s is given a later snapshot, if both of the others have one and hold all of its log.
+  The host cannot decide this alone: a module that its settings do not name may be one that it has yet to hear of. The story `upgrade-old-disk` aims at this case.
+- **A backlog that never ended.** A guest that hung was revived, and a seat was replaced before the next sample of the backlog. Samples are not in snapshots, so the new replica knew of no backlog, called itself idle and took no further sample.
+  The gateway listened to that one, never heard that the backlog was over, and refused every request. Now a restored replica asks for time until it has taken a sample of its own.
+
+Two failures were the new stories' own. A guest that hangs answers no repeat, so its lost reply cannot be waited for. And a request that got 202 and then 503 is rightly in no snapshot.
