@@ -57,6 +57,8 @@ class ProgressTracker {
   }
   // The sequencer's log is not needed before this entry.
   Index first_needed(RealTime now) const;
+  // Whether a seat that gets nowhere from its own snapshot is to be given a later one.
+  bool is_outdated(Slot slot) const;
   // Who can give this follower a snapshot, best first.
   Rebuild rebuild_order(Slot slot, RealTime now) const;
 
