@@ -62,6 +62,9 @@ func exitWith(err error) {
 }
 
 func call(method, url, headers string, body []byte, timeout int64) (<-chan event, error) {
+	if isInTransaction() {
+		return nil, ErrInTransaction
+	}
 	if err := watchEvents(); err != nil {
 		return nil, err
 	}

@@ -8,7 +8,7 @@ import (
 	"unsafe"
 )
 
-// The host's functions and constants, which sdk/tercet.h describes.
+// The host's functions and constants, which sdk/tercet.h and sdk/tercet_store.h describe.
 
 //go:wasmimport tercet wait
 func hostWait(timeout int64) uint32
@@ -25,6 +25,20 @@ func hostCall(method unsafe.Pointer, methodSize uint32, url unsafe.Pointer, urlS
 
 //go:wasmimport tercet ask_to_save
 func hostAskToSave()
+
+//go:wasmimport tercet store_get
+//go:noescape
+func hostStoreGet(writes unsafe.Pointer, writesSize uint32, key unsafe.Pointer, keySize uint32,
+	buffer unsafe.Pointer, capacity uint32) int32
+
+//go:wasmimport tercet store_seek
+//go:noescape
+func hostStoreSeek(writes unsafe.Pointer, writesSize uint32, from unsafe.Pointer, fromSize uint32,
+	buffer unsafe.Pointer, capacity uint32) int32
+
+//go:wasmimport tercet store_commit
+//go:noescape
+func hostStoreCommit(writes unsafe.Pointer, writesSize uint32) int32
 
 const (
 	kindSave = 3
@@ -69,6 +83,22 @@ func startCall(method, url, headers string, body []byte, timeout int64) (uint64,
 		unsafe.Pointer(unsafe.StringData(headers)), uint32(len(headers)),
 		unsafe.Pointer(unsafe.SliceData(body)), uint32(len(body)), timeout)
 	return uint64(id), refusals[id]
+}
+
+func storeGet(writes []byte, key string, buffer []byte) int32 {
+	return hostStoreGet(unsafe.Pointer(unsafe.SliceData(writes)), uint32(len(writes)),
+		unsafe.Pointer(unsafe.StringData(key)), uint32(len(key)),
+		unsafe.Pointer(unsafe.SliceData(buffer)), uint32(len(buffer)))
+}
+
+func storeSeek(writes []byte, from string, buffer []byte) int32 {
+	return hostStoreSeek(unsafe.Pointer(unsafe.SliceData(writes)), uint32(len(writes)),
+		unsafe.Pointer(unsafe.StringData(from)), uint32(len(from)),
+		unsafe.Pointer(unsafe.SliceData(buffer)), uint32(len(buffer)))
+}
+
+func storeCommit(writes []byte) int32 {
+	return hostStoreCommit(unsafe.Pointer(unsafe.SliceData(writes)), uint32(len(writes)))
 }
 
 func preopened(variable string) (*os.File, error) {

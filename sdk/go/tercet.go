@@ -1,8 +1,8 @@
 // Package tercet runs a net/http server as a Tercet guest. See docs/languages.md.
 //
 // Build with GOOS=wasip1 GOARCH=wasm, and deploy with --listen. A server needs this package only to
-// call the outside, or to be told of an upgrade. Built for any other system, the same program is
-// an ordinary server on loopback, so go run and go test work as usual.
+// use the store or to call the outside. Built for any other system, the same program is an
+// ordinary server on loopback, so go run and go test work as usual.
 package tercet
 
 import (
@@ -38,7 +38,9 @@ func Listen() (net.Listener, error) { return listen() }
 // it may or may not have acted. To retry safely, give every attempt the same random key of your own.
 var Transport http.RoundTripper = newTransport()
 
-// OnUpgrade has save called when the guest is about to be replaced, with no request open. It must
+// OnUpgrade is for state that is not in the store, and that a crash may lose.
+//
+// It has save called when the guest is about to be replaced, with no request open. It must
 // write what is to last to /data. If it returns an error, or the new program fails to start, this
 // program goes on as if save had never been called.
 //

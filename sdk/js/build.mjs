@@ -13,6 +13,7 @@ const requireOfProject = createRequire(path.resolve("package.json"));
 
 async function bundle(entry) {
   const [fs, promises] = ["fs.js", "fs_promises.js"].map((name) => path.join(sdk, "node", name));
+  const tercet = path.join(sdk, "tercet.js");
   const { outputFiles } = await requireOfProject("esbuild").build({
     stdin: {
       contents: `import { serve } from ${JSON.stringify(path.join(sdk, "web/serve.js"))};
@@ -20,7 +21,7 @@ async function bundle(entry) {
                  serve(handler);`,
       resolveDir: process.cwd(),
     },
-    alias: { fs, "node:fs": fs, "fs/promises": promises, "node:fs/promises": promises },
+    alias: { fs, "node:fs": fs, "fs/promises": promises, "node:fs/promises": promises, tercet },
     bundle: true,
     write: false,
     format: "iife",

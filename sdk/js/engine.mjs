@@ -65,8 +65,8 @@ async function compileInto(folder, sdk, quickjs) {
 export async function buildEngine(sdk, quickjs) {
   const ownFiles = [...filesIn(sdk, "native"), ...filesIn(sdk, "tuning")];
   const hash = createHash("sha256");
-  const others = [path.join(sdk, "engine.mjs"), path.join(sdk, "../tercet.h"), path.join(quickjs, "quickjs.c")];
-  for (const file of [...ownFiles, ...others]) hash.update(fs.readFileSync(file));
+  const others = ["engine.mjs", "../tercet.h", "../tercet_store.h"].map((name) => path.join(sdk, name));
+  for (const file of [...ownFiles, ...others, path.join(quickjs, "quickjs.c")]) hash.update(fs.readFileSync(file));
   const cache = path.join(process.env.XDG_CACHE_HOME || path.join(os.homedir(), ".cache"), "tercet");
   const engine = path.join(cache, `quickjs-${hash.digest("hex").slice(0, 16)}`);
   if (fs.existsSync(engine)) return engine;

@@ -5,7 +5,8 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"sync"
+
+	"tercet"
 )
 
 type order struct {
@@ -29,54 +30,62 @@ type reply struct {
 	Total           *uint64 `json:"total,omitempty"`
 }
 
-type api struct {
-	sync.Mutex
-	book *ledger
-}
+type endpoint func(ledger, *http.Request, *reply) *refusal
 
-type endpoint func(*http.Request, *reply) *refusal
-
-func (api *api) routes() http.Handler {
+func routes(first settings) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("/transfer", api.serve(post(api.transfer)))
-	mux.Handle("/authorize", api.serve(post(api.authorize)))
-	mux.Handle("/capture", api.serve(post(api.advanceTo(captured))))
-	mux.Handle("/void", api.serve(post(api.advanceTo(voided))))
-	mux.Handle("/refund", api.serve(post(api.advanceTo(refunded))))
-	mux.Handle("/balance/{id...}", api.serve(get(api.balance)))
-	mux.Handle("/total", api.serve(get(api.total)))
-	mux.Handle("/", api.serve(func(*http.Request, *reply) *refusal { return unknownPath }))
+	for pattern, handle := range map[string]endpoint{
+		"/transfer":        post(transfer),
+		"/authorize":       post(authorize),
+		"/capture":         post(advanceTo(captured)),
+		"/void":            post(advanceTo(voided)),
+		"/refund":          post(advanceTo(refunded)),
+		"/balance/{id...}": get(balance),
+		"/total":           get(total),
+		"/":                func(ledger, *http.Request, *reply) *refusal { return unknownPath },
+	} {
+		mux.Handle(pattern, inTransaction(first, handle))
+	}
 	return mux
 }
 
-// A reply points into the ledger, so it is encoded under the lock.
-func (api *api) serve(handle endpoint) http.HandlerFunc {
+// A refused request commits too, since it is counted.
+func inTransaction(first settings, handle endpoint) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		api.Lock()
-		defer api.Unlock()
-		api.book.Requests++
-		answer := &reply{Seq: api.book.Requests}
+		var answer reply
+		var refused *refusal
+		err := tercet.Transact(func(tx *tercet.Tx) error {
+			book := ledger{tx, first}
+			answer.Seq = book.count("requests")
+			refused = handle(book, request, &answer)
+			return nil
+		})
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusInternalServerError)
+			return
+		}
 		writer.Header().Set("Content-Type", "application/json")
-		if refused := handle(request, answer); refused != nil {
+		if refused != nil {
 			answer.Error = refused.name
 			writer.WriteHeader(refused.status)
 		}
-		body, _ := json.Marshal(answer)
+		body, _ := json.Marshal(&answer)
 		writer.Write(body)
 	}
 }
 
 func get(handle endpoint) endpoint {
-	return func(request *http.Request, answer *reply) *refusal {
+	return func(book ledger, request *http.Request, answer *reply) *refusal {
 		if request.Method != http.MethodGet {
 			return wrongMethod
 		}
-		return handle(request, answer)
+		return handle(book, request, answer)
 	}
 }
 
-func post(handle func(*order, *reply) *refusal) endpoint {
-	return func(request *http.Request, answer *reply) *refusal {
+// The whole body is there before a handler starts, so reading it does not wait.
+func post(handle func(ledger, *order, *reply) *refusal) endpoint {
+	return func(book ledger, request *http.Request, answer *reply) *refusal {
 		if request.Method != http.MethodPost {
 			return wrongMethod
 		}
@@ -85,57 +94,57 @@ func post(handle func(*order, *reply) *refusal) endpoint {
 		if err != nil || json.Unmarshal(body, &asked) != nil {
 			return malformedBody
 		}
-		return handle(&asked, answer)
+		return handle(book, &asked, answer)
 	}
 }
 
-func (api *api) transfer(asked *order, answer *reply) *refusal {
+func transfer(book ledger, asked *order, answer *reply) *refusal {
 	if asked.From == nil || asked.To == nil || asked.Amount == 0 {
 		return malformedBody
 	}
-	if refused := api.book.transfer(*asked.From, *asked.To, asked.Amount); refused != nil {
-		return refused
+	payer, payee, refused := book.transfer(*asked.From, *asked.To, asked.Amount)
+	if refused == nil {
+		answer.FromBalance, answer.ToBalance = &payer.balance, &payee.balance
 	}
-	answer.FromBalance = &api.book.Accounts[*asked.From].Balance
-	answer.ToBalance = &api.book.Accounts[*asked.To].Balance
-	return nil
+	return refused
 }
 
-func (api *api) authorize(asked *order, answer *reply) *refusal {
+func authorize(book ledger, asked *order, answer *reply) *refusal {
 	if asked.Account == nil || asked.Merchant == nil || asked.Amount == 0 {
 		return malformedBody
 	}
-	if refused := api.book.authorize(*asked.Account, *asked.Merchant, asked.Amount); refused != nil {
-		return refused
+	number, payer, refused := book.authorize(*asked.Account, *asked.Merchant, asked.Amount)
+	if refused == nil {
+		answer.Payment, answer.Balance = number, &payer.balance
 	}
-	answer.Payment, answer.Balance = api.book.LastPayment, &api.book.Accounts[*asked.Account].Balance
-	return nil
+	return refused
 }
 
-func (api *api) advanceTo(next state) func(*order, *reply) *refusal {
-	return func(asked *order, answer *reply) *refusal {
+func advanceTo(next uint64) func(ledger, *order, *reply) *refusal {
+	return func(book ledger, asked *order, answer *reply) *refusal {
 		if asked.Payment == nil {
 			return malformedBody
 		}
-		payer, merchant, refused := api.book.advance(*asked.Payment, next)
+		payer, merchant, refused := book.advance(*asked.Payment, next)
 		if refused == nil {
-			answer.Balance, answer.MerchantBalance = &payer.Balance, &merchant.Balance
+			answer.Balance, answer.MerchantBalance = &payer.balance, &merchant.balance
 		}
 		return refused
 	}
 }
 
-func (api *api) balance(request *http.Request, answer *reply) *refusal {
+func balance(book ledger, request *http.Request, answer *reply) *refusal {
 	number, err := strconv.ParseUint(request.PathValue("id"), 10, 64)
-	if err != nil || !api.book.has(number) {
+	if err != nil || number >= book.accounts {
 		return unknownAccount
 	}
-	answer.Balance, answer.Held = &api.book.Accounts[number].Balance, &api.book.Accounts[number].Held
+	found := book.account(number)
+	answer.Balance, answer.Held = &found.balance, &found.held
 	return nil
 }
 
-func (api *api) total(_ *http.Request, answer *reply) *refusal {
-	total := api.book.total()
+func total(book ledger, _ *http.Request, answer *reply) *refusal {
+	total := book.total()
 	answer.Total = &total
 	return nil
 }

@@ -1,4 +1,5 @@
-// The ledger of docs/payments.md. A method that fails throws a Refusal, and has changed nothing.
+// The ledger of docs/payments.md, in one transaction. docs/languages.md lists its keys.
+// A method that fails throws a Refusal, and has changed nothing.
 export class Refusal extends Error {
   constructor(status, code) {
     super(code);
@@ -7,39 +8,52 @@ export class Refusal extends Error {
 }
 
 const [AUTHORIZED, CAPTURED, VOIDED, REFUNDED] = [0, 1, 2, 3];
-const PAYMENT_FIELDS = 4;
+
+function take(account, amount) {
+  if (account.balance < amount) throw new Refusal(402, "insufficient_funds");
+  account.balance -= amount;
+}
 
 export class Ledger {
-  // Payments are a ring of numbers and not objects, which the garbage collector would have to visit.
-  constructor({ balances, held, payments, lastPayment }) {
-    Object.assign(this, { balances, held, payments, lastPayment });
+  constructor(tx, settings) {
+    this.tx = tx;
+    this.settings = settings;
   }
 
-  static open(accounts, balance, capacity) {
-    return new Ledger({
-      balances: new Float64Array(accounts).fill(balance),
-      held: new Float64Array(accounts),
-      payments: new Float64Array(capacity * PAYMENT_FIELDS),
-      lastPayment: 0,
-    });
+  // Returns the settings of the first start, which may be this one.
+  open() {
+    const given = this.settings;
+    const [accounts, balance, capacity] = this.#load("settings") ?? [given.accounts, given.balance, given.capacity];
+    this.tx.put("settings", `${accounts} ${balance} ${capacity}`);
+    return { accounts, balance, capacity };
+  }
+
+  count(key) {
+    const count = Number(this.tx.get(key) ?? 0) + 1;
+    this.tx.put(key, `${count}`);
+    return count;
   }
 
   transfer(from, to, amount) {
-    this.#check(from);
-    this.#check(to);
-    this.#take(from, amount);
-    this.balances[to] += amount;
-    return { from_balance: this.balances[from], to_balance: this.balances[to] };
+    const payer = this.balance(from);
+    const payee = from === to ? payer : this.balance(to);
+    take(payer, amount);
+    payee.balance += amount;
+    this.#saveAccount(from, payer);
+    this.#saveAccount(to, payee);
+    return { from_balance: payer.balance, to_balance: payee.balance };
   }
 
   authorize(account, merchant, amount) {
-    this.#check(account);
     this.#check(merchant);
-    this.#take(account, amount);
-    this.held[account] += amount;
-    const payment = ++this.lastPayment;
-    this.payments.set([AUTHORIZED, account, merchant, amount], this.#placeOf(payment));
-    return { payment, balance: this.balances[account] };
+    const payer = this.balance(account);
+    take(payer, amount);
+    payer.held += amount;
+    this.#saveAccount(account, payer);
+    const payment = this.count("payments");
+    this.tx.put(`payment/${payment}`, `${AUTHORIZED} ${account} ${merchant} ${amount}`);
+    if (payment > this.settings.capacity) this.tx.delete(`payment/${payment - this.settings.capacity}`);
+    return { payment, balance: payer.balance };
   }
 
   capture(payment) {
@@ -56,42 +70,45 @@ export class Ledger {
 
   balance(account) {
     this.#check(account);
-    return { balance: this.balances[account], held: this.held[account] };
+    const stored = this.#load(`account/${account}`);
+    return stored ? { balance: stored[0], held: stored[1] } : { balance: this.settings.balance, held: 0 };
   }
 
   total() {
-    const sum = (amounts) => amounts.reduce((a, b) => a + b);
-    return { total: sum(this.balances) + sum(this.held) };
+    let total = this.settings.accounts * this.settings.balance;
+    for (const key of this.tx.keys("account/")) {
+      const [balance, held] = this.#load(key);
+      total += balance + held - this.settings.balance;
+    }
+    return { total };
   }
 
   #advance(payment, before, after) {
-    const { payments, balances } = this;
-    const age = this.lastPayment - payment;
-    if (payment === 0 || age < 0 || age >= payments.length / PAYMENT_FIELDS) {
-      throw new Refusal(404, "unknown_payment");
-    }
-    const at = this.#placeOf(payment);
-    if (payments[at] !== before) throw new Refusal(409, "wrong_state");
-    const account = payments[at + 1];
-    const merchant = payments[at + 2];
-    const amount = payments[at + 3];
-    if (after === REFUNDED) this.#take(merchant, amount);
-    else this.held[account] -= amount;
-    balances[after === CAPTURED ? merchant : account] += amount;
-    payments[at] = after;
-    return { balance: balances[account], merchant_balance: balances[merchant] };
+    const stored = this.#load(`payment/${payment}`);
+    if (!stored) throw new Refusal(404, "unknown_payment");
+    const [state, account, merchant, amount] = stored;
+    if (state !== before) throw new Refusal(409, "wrong_state");
+    const payer = this.balance(account);
+    const payee = account === merchant ? payer : this.balance(merchant);
+    if (after === REFUNDED) take(payee, amount);
+    else payer.held -= amount;
+    (after === CAPTURED ? payee : payer).balance += amount;
+    this.#saveAccount(account, payer);
+    this.#saveAccount(merchant, payee);
+    this.tx.put(`payment/${payment}`, `${after} ${account} ${merchant} ${amount}`);
+    return { balance: payer.balance, merchant_balance: payee.balance };
   }
 
-  #placeOf(payment) {
-    return (payment * PAYMENT_FIELDS) % this.payments.length;
+  // Every value is numbers with spaces between.
+  #load(key) {
+    return this.tx.get(key)?.split(" ").map(Number);
+  }
+
+  #saveAccount(account, { balance, held }) {
+    this.tx.put(`account/${account}`, `${balance} ${held}`);
   }
 
   #check(account) {
-    if (!(account < this.balances.length)) throw new Refusal(404, "unknown_account");
-  }
-
-  #take(account, amount) {
-    if (this.balances[account] < amount) throw new Refusal(402, "insufficient_funds");
-    this.balances[account] -= amount;
+    if (!(account < this.settings.accounts)) throw new Refusal(404, "unknown_account");
   }
 }

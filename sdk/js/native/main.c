@@ -95,6 +95,7 @@ static JSContext* start(const char* guest_name) {
   define_header_functions(js, native);
   define_digest_functions(js, native);
   define_file_functions(js, native);
+  define_store_functions(js, native);
   JS_SetPropertyStr(js, native, "guestName", JS_NewString(js, guest_name));
   JS_SetPropertyStr(js, JS_GetGlobalObject(js), "tercetNative", native);
 

@@ -20,6 +20,7 @@ void define_text_functions(JSContext* js, JSValueConst native);
 void define_header_functions(JSContext* js, JSValueConst native);
 void define_digest_functions(JSContext* js, JSValueConst native);
 void define_file_functions(JSContext* js, JSValueConst native);
+void define_store_functions(JSContext* js, JSValueConst native);
 
 // See tuning/young_cycles.h.
 void collect_young_cycles(JSRuntime* runtime);

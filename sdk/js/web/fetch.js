@@ -1,6 +1,7 @@
 // fetch(), as Tercet's outbound calls.
 import { allowsBody, linesIn, REDIRECTS, Request, responseOf, takeContent } from "./messages.js";
 import { internal, native, refusal } from "./native.js";
+import { checkNoTransaction } from "./store.js";
 import { URL } from "./url.js";
 
 // The longest that Tercet allows. A signal can end the wait sooner, though not the call.
@@ -44,7 +45,13 @@ function follow({ method, url, lines, content }, status, location) {
   return { method, url: withoutFragment(target.href), lines, content };
 }
 
-export async function fetch(input, init) {
+export function fetch(input, init) {
+  // It throws, where a rejected promise would let the transaction commit.
+  checkNoTransaction();
+  return send(input, init);
+}
+
+async function send(input, init) {
   const request = new Request(input, init);
   let next = {
     method: request.method,

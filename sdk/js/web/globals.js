@@ -1,6 +1,7 @@
 // The names that a program finds defined. docs/javascript.md lists them.
 import "./language.js";
 
+import { structuredClone } from "./clone.js";
 import { console, reportError } from "./console.js";
 import { crypto } from "./crypto.js";
 import { atob, btoa, TextDecoder, TextEncoder } from "./encoding.js";
@@ -22,7 +23,7 @@ Object.assign(globalThis, {
   Headers, ReadableStream, Request, Response, fetch,
   TextDecoder, TextEncoder, URL, URLSearchParams, atob, btoa,
   clearInterval: clearTimeout, clearTimeout, queueMicrotask, setInterval, setTimeout,
-  CryptoKey, console, crypto, reportError,
+  CryptoKey, console, crypto, reportError, structuredClone,
   performance: { now: native.now },
   process: { env, exit: native.exit },
   self: globalThis,

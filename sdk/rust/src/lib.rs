@@ -8,9 +8,9 @@
 //! }
 //!
 //! tercet::serve(greet);
-//! // An upgrade has begun. Write what must last to /data, and return from `main`.
 //! ```
 //!
+//! Keep what must last in the store, with [`transact`]: a crash or an upgrade empties the memory.
 //! There is one thread, so nothing needs to be `Send`, and a `RefCell` is enough for shared state.
 //! Clocks, files, randomness and logging come from `std`.
 
@@ -18,11 +18,13 @@ mod executor;
 mod message;
 mod raw;
 mod reactor;
+mod store;
 
 use std::future::Future;
 use std::time::Duration;
 
 pub use message::{Error, Headers, Request, Response};
+pub use store::{transact, StoreError, Transaction};
 
 /// Gives each request to `handler`, and runs the futures concurrently.
 ///
@@ -53,6 +55,7 @@ pub fn serve<Answer: Future<Output = Response>>(mut handler: impl FnMut(Request)
 /// [`Error::NoResponse`] it may or may not have acted. To retry safely, give every attempt the same
 /// random key of your own. `timeout` is a minute at most.
 pub fn fetch(request: &Request, timeout: Duration) -> impl Future<Output = Result<Response, Error>> {
+    store::assert_no_transaction();
     let headers: Vec<_> = request.headers.iter().collect();
     let started = raw::call(&request.method, &request.target, &headers, &request.body, timeout)
         .map(reactor::Call::new);

@@ -1,33 +1,30 @@
 #include <stdio.h>
 
 #include "tercet.h"
+#include "tercet_store.h"
 
-// Variables outlive the crash of any host. Only an upgrade needs them in a file.
-static const char kSaved[] = "/data/issued";
-static int issued;
-
-static bool load(void) {
-  FILE* file = fopen(kSaved, "r");
-  return !file || (fscanf(file, "%d", &issued) == 1 && fclose(file) == 0);
-}
-
-static bool save(void) {
-  FILE* file = fopen(kSaved, "w");
-  return file && fprintf(file, "%d", issued) > 0 && fclose(file) == 0;
-}
-
+// A crash or an upgrade empties the variables. What must last goes in the store.
 static void handle(const tercet_event* request) {
-  char body[32];
-  snprintf(body, sizeof body, "Ticket %d\n", ++issued);
-  printf("Issued number %d\n", issued);
-  tercet_reply(request->id, 200, TERCET_TEXT("Content-Type: text/plain\r\n"), tercet_string(body));
+  tercet_text issued;
+  const long long number = (tercet_get(TERCET_TEXT("issued"), &issued) ? atoll(issued.data) : 0) + 1;
+  char text[32];
+  snprintf(text, sizeof text, "%lld", number);
+  tercet_put(TERCET_TEXT("issued"), tercet_string(text));
+
+  const tercet_text headers = TERCET_TEXT("Content-Type: text/plain\r\n");
+  const int error = tercet_commit();
+  if (error) {
+    tercet_reply(request->id, 500, headers, tercet_string(tercet_store_describe(error)));
+    return;
+  }
+  printf("Issued number %lld\n", number);
+  snprintf(text, sizeof text, "Ticket %lld\n", number);
+  tercet_reply(request->id, 200, headers, tercet_string(text));
 }
 
 int main(void) {
-  if (!load()) return 1;
-  tercet_ask_to_save();
   tercet_event event;
-  while (tercet_next(&event, TERCET_FOREVER) && event.kind == TERCET_REQUEST) handle(&event);
-  // An upgrade has begun. Any status but 0 refuses it.
-  return save() ? 0 : 1;
+  while (tercet_next(&event, TERCET_FOREVER)) {
+    if (event.kind == TERCET_REQUEST) handle(&event);
+  }
 }

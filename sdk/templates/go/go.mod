@@ -1,6 +1,7 @@
 module guest
 
-go 1.21
+// Before 1.22, a pattern such as "POST /charge" matches nothing.
+go 1.22
 
 require tercet v0.0.0
 

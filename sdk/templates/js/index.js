@@ -1,17 +1,14 @@
-import fs from "node:fs";
-
-// Variables outlive the crash of any host. Only an upgrade needs them in a file.
-const SAVED = "/data/issued";
-let issued = fs.existsSync(SAVED) ? Number(fs.readFileSync(SAVED, "utf8")) : 0;
+import { transact } from "tercet";
 
 export default {
+  // A crash or an upgrade empties the variables. What must last goes in the store.
   fetch(request) {
-    console.log(`Issued number ${++issued}`);
-    return new Response(`Ticket ${issued}\n`);
-  },
-
-  // An upgrade has begun. An exception refuses it.
-  save() {
-    fs.writeFileSync(SAVED, `${issued}`);
+    const number = transact((tx) => {
+      const next = Number(tx.get("issued") ?? 0) + 1;
+      tx.put("issued", `${next}`);
+      return next;
+    });
+    console.log(`Issued number ${number}`);
+    return new Response(`Ticket ${number}\n`);
   },
 };

@@ -16,4 +16,11 @@ constexpr uint64_t of_lookup(size_t length) { return 2000 + 8 * length; }
 // The list of a file's blocks may have to be copied when it changes length.
 constexpr uint64_t of_block_list(size_t blocks) { return 3 * blocks; }
 
+// Of the key-value store.
+constexpr uint64_t kCopiedPage = 1000;
+constexpr uint64_t kChangedPage = 3000;  // Making a copy of it, and later writing that to the file.
+constexpr uint64_t of_cell(size_t key_size) { return 40 + key_size / 8; }
+// Each call of a transaction sorts all of its writes so far.
+constexpr uint64_t of_listed_write(size_t key_size) { return 200 + key_size; }
+
 }  // namespace tercet::files::cost

@@ -8,8 +8,10 @@ namespace tercet::files {
 
 enum Errno : uint16_t {
   kSuccess = 0,
+  kTooBig = 1,
   kAgain = 6,
   kBadFile = 8,
+  kDamaged = 9,
   kExists = 20,
   kInvalid = 28,
   kIsDirectory = 31,

@@ -24,6 +24,7 @@ class FileSystem {
   // For the attributes and bytes of a node that has a name or is held.
   NodeTable& nodes() { return nodes_; }
   const NameTable& names() const { return names_; }
+  void charge(uint64_t instructions) { volume_.charge(instructions); }
   uint64_t take_cost() { return volume_.take_cost(); }
 
   // A node that is held outlives its last name.

@@ -129,16 +129,17 @@ void NodeTable::set_block_count(NodeId id, size_t count) {
   volume_.charge(cost::of_block_list(crosses ? more : more - fewer));
 }
 
+ByteView NodeTable::block(NodeId id, uint32_t place) const {
+  static constexpr std::array<char, kBlockSize> kZeros{};
+  volume_.charge(cost::kBlock);
+  const uint32_t slot = indexes_[id].blocks.at(place);
+  return slot == kHole ? ByteView(kZeros.data(), kZeros.size()) : volume_.block(slot);
+}
+
 void NodeTable::read(NodeId id, uint64_t offset, std::span<char> out) const {
   while (!out.empty()) {
-    volume_.charge(cost::kBlock);
-    const uint32_t slot = indexes_[id].blocks.at(offset / kBlockSize);
-    const size_t length = std::min(out.size(), kBlockSize - offset % kBlockSize);
-    if (slot == kHole) {
-      std::memset(out.data(), 0, length);
-    } else {
-      std::memcpy(out.data(), volume_.block(slot).data() + offset % kBlockSize, length);
-    }
+    const size_t length =
+        block(id, offset / kBlockSize).copy(out.data(), out.size(), offset % kBlockSize);
     offset += length;
     out = out.subspan(length);
   }

@@ -41,6 +41,8 @@ class NodeTable {
   // Both need a range that lies within the node's size.
   void read(NodeId id, uint64_t offset, std::span<char> out) const;
   void write(NodeId id, uint64_t offset, ByteView bytes);
+  // One block within the node's size, without a copy. The view is good until any file is changed.
+  ByteView block(NodeId id, uint32_t place) const;
 
   // What keeps a node alive. These are not stored, as they follow from names and descriptors.
   struct References {

@@ -1,9 +1,10 @@
-// The host's side of sdk/tercet.h.
+// The host's side of sdk/tercet.h and sdk/tercet_store.h.
 #include <algorithm>
 #include <array>
 
 #include "common/base/codec.h"
 #include "common/base/overloaded.h"
+#include "guest/files/transaction.h"
 #include "guest/process/host_functions.h"
 #include "guest/process/message_rules.h"
 #include "guest/process/socket_calls.h"
@@ -125,10 +126,52 @@ Value ask_to_save(ProcessContext& context, Arguments) {
   return 0;
 }
 
+// A size, or else a tercet_store_error. It also charges for the file system's work.
+Value store_result(ProcessContext& context, files::Outcome<size_t> outcome) {
+  context.instance.charge(context.files->take_cost());
+  if (outcome) return *outcome;
+  switch (outcome.error()) {
+    case files::kNoEntry:
+      return static_cast<uint32_t>(-1);
+    case files::kTooBig:
+      return static_cast<uint32_t>(-2);
+    case files::kNoSpace:
+      return static_cast<uint32_t>(-3);
+    default:
+      return static_cast<uint32_t>(-4);
+  }
+}
+
+// The arguments are the transaction's writes, a key and a buffer, each with its size.
+template <files::Outcome<Bytes> (files::Transaction::*find)(ByteView)>
+Value store_read(ProcessContext& context, Arguments arguments) {
+  const ByteView writes = context.view(arguments[0], arguments[1]);
+  // No key is longer, so the rest makes no difference to which is found.
+  const ByteView key =
+      context.view(arguments[2], arguments[3]).substr(0, files::StoreTree::kMaxKey + 1);
+  context.view(arguments[4], arguments[5]);
+  files::Transaction transaction(*context.files, writes);
+  return store_result(context, (transaction.*find)(key).map([&](const Bytes& found) {
+    if (found.size() <= arguments[5]) {
+      std::ranges::copy(found, context.writable(arguments[4], found.size()));
+    }
+    return found.size();
+  }));
+}
+
+Value store_commit(ProcessContext& context, Arguments arguments) {
+  files::Transaction transaction(*context.files, context.view(arguments[0], arguments[1]));
+  return store_result(context,
+                      transaction.commit(context.calendar_time()).map([] { return size_t{0}; }));
+}
+
 constexpr HostFunction kFunctions[] = {
     {"wait", "I", "i", wait},        {"read", "iii", "i", read},
     {"reply", "Iiiiii", "i", reply}, {"call", "iiiiiiiiI", "I", call},
     {"now", "", "I", now},           {"ask_to_save", "", "", ask_to_save},
+    {"store_get", "iiiiii", "i", store_read<&files::Transaction::get>},
+    {"store_seek", "iiiiii", "i", store_read<&files::Transaction::seek>},
+    {"store_commit", "ii", "i", store_commit},
 };
 
 }  // namespace

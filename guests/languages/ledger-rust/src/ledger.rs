@@ -1,8 +1,9 @@
-//! The money. docs/payments.md gives the rules.
+//! The money. docs/payments.md gives the rules, and docs/languages.md lists the keys.
 
-use std::collections::VecDeque;
+use std::fmt::Write;
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
+use tercet::Transaction;
 
 /// A request that fails changes nothing.
 #[derive(Clone, Copy, Serialize)]
@@ -17,7 +18,7 @@ pub enum Refusal {
     InsufficientFunds,
 }
 
-#[derive(Clone, Copy, Deserialize, Serialize)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum State {
     Authorized,
     Captured,
@@ -25,23 +26,23 @@ pub enum State {
     Refunded,
 }
 
-#[derive(Clone, Copy, Deserialize, Serialize)]
+#[derive(Clone, Copy, Serialize)]
 pub struct Account {
     pub balance: u64,
     pub held: u64,
 }
 
-/// The payer, the merchant, the amount and the state.
-#[derive(Clone, Copy, Deserialize, Serialize)]
-struct Payment(usize, usize, u64, State);
+#[derive(Clone, Copy)]
+pub struct Settings {
+    pub accounts: u64,
+    pub balance: u64,
+    pub capacity: u64,
+}
 
-#[derive(Deserialize, Serialize)]
-pub struct Ledger {
-    pub requests: u64,
-    accounts: Vec<Account>,
-    capacity: usize,
-    dropped: u64,
-    payments: VecDeque<Payment>,
+/// The ledger in one transaction.
+pub struct Ledger<'a> {
+    pub tx: &'a mut Transaction,
+    pub settings: Settings,
 }
 
 /// The two numbers of a reply.
@@ -52,60 +53,102 @@ fn take(from: &mut u64, amount: u64) -> Result<u64, Refusal> {
     Ok(amount)
 }
 
-impl Ledger {
-    pub fn new(accounts: usize, balance: u64, capacity: usize) -> Self {
-        let accounts = vec![Account { balance, held: 0 }; accounts];
-        Ledger { requests: 0, accounts, capacity, dropped: 0, payments: VecDeque::new() }
+impl Ledger<'_> {
+    /// Every value is numbers with spaces between.
+    fn load<const N: usize>(&self, key: impl AsRef<[u8]>) -> Option<[u64; N]> {
+        let text = String::from_utf8(self.tx.get(key)?).expect("a value is text");
+        let mut words = text.split(' ');
+        Some([(); N].map(|()| words.next().and_then(|word| word.parse().ok()).expect("a number")))
     }
 
-    fn index(&self, number: u64) -> Result<usize, Refusal> {
-        let exists = number < self.accounts.len() as u64;
-        exists.then_some(number as usize).ok_or(Refusal::UnknownAccount)
+    fn save(&mut self, key: impl AsRef<[u8]>, numbers: &[u64]) {
+        let mut text = String::with_capacity(64);
+        numbers.iter().for_each(|number| write!(text, "{number} ").expect("a string has room"));
+        self.tx.put(key, &text[..text.len() - 1]);
+    }
+
+    /// Returns the settings of the first start, which may be this one.
+    pub fn open(mut self) -> Settings {
+        let Settings { accounts, balance, capacity } = self.settings;
+        let first = self.load("settings").unwrap_or([accounts, balance, capacity]);
+        self.save("settings", &first);
+        Settings { accounts: first[0], balance: first[1], capacity: first[2] }
+    }
+
+    pub fn count(&mut self, key: &str) -> u64 {
+        let [count] = self.load(key).unwrap_or([0]);
+        self.save(key, &[count + 1]);
+        count + 1
+    }
+
+    fn check(&self, number: u64) -> Result<(), Refusal> {
+        (number < self.settings.accounts).then_some(()).ok_or(Refusal::UnknownAccount)
     }
 
     pub fn account(&self, number: u64) -> Result<Account, Refusal> {
-        Ok(self.accounts[self.index(number)?])
+        self.check(number)?;
+        let stored = self.load(format!("account/{number}"));
+        let [balance, held] = stored.unwrap_or([self.settings.balance, 0]);
+        Ok(Account { balance, held })
+    }
+
+    fn save_account(&mut self, number: u64, account: Account) {
+        self.save(format!("account/{number}"), &[account.balance, account.held]);
     }
 
     pub fn total(&self) -> u64 {
-        self.accounts.iter().map(|account| account.balance + account.held).sum()
+        let stored = self.tx.keys("account/", "").filter_map(|key| self.load(key));
+        let (count, sum) =
+            stored.fold((0, 0), |(count, sum), [balance, held]| (count + 1, sum + balance + held));
+        sum + (self.settings.accounts - count) * self.settings.balance
+    }
+
+    /// Pays from an account's balance, or from what it holds. Returns both balances.
+    fn pay(&mut self, from: u64, is_held: bool, to: u64, amount: u64) -> Pair {
+        let (mut payer, mut payee) = (self.account(from)?, self.account(to)?);
+        take(if is_held { &mut payer.held } else { &mut payer.balance }, amount)?;
+        if from == to {
+            payee = payer;
+        }
+        payee.balance += amount;
+        self.save_account(from, payer);
+        self.save_account(to, payee);
+        Ok((if from == to { payee.balance } else { payer.balance }, payee.balance))
     }
 
     /// Returns both balances.
     pub fn transfer(&mut self, from: u64, to: u64, amount: u64) -> Pair {
-        let (from, to) = (self.index(from)?, self.index(to)?);
-        self.accounts[to].balance += take(&mut self.accounts[from].balance, amount)?;
-        Ok((self.accounts[from].balance, self.accounts[to].balance))
+        self.pay(from, false, to, amount)
     }
 
     /// Returns the payment's number, and the payer's balance.
     pub fn authorize(&mut self, payer: u64, merchant: u64, amount: u64) -> Pair {
-        let (payer, merchant) = (self.index(payer)?, self.index(merchant)?);
-        let account = &mut self.accounts[payer];
+        self.check(merchant)?;
+        let mut account = self.account(payer)?;
         account.held += take(&mut account.balance, amount)?;
-        self.payments.push_back(Payment(payer, merchant, amount, State::Authorized));
-        if self.payments.len() > self.capacity {
-            self.payments.pop_front();
-            self.dropped += 1;
+        self.save_account(payer, account);
+        let number = self.count("payments");
+        self.save(format!("payment/{number}"), &[State::Authorized as u64, payer, merchant, amount]);
+        if number > self.settings.capacity {
+            self.tx.delete(format!("payment/{}", number - self.settings.capacity));
         }
-        Ok((self.dropped + self.payments.len() as u64, account.balance))
+        Ok((number, account.balance))
     }
 
     /// Returns the balances of the payer and of the merchant.
     pub fn advance(&mut self, number: u64, next: State) -> Pair {
-        let index = number.checked_sub(self.dropped + 1).and_then(|index| index.try_into().ok());
-        let payment = index.and_then(|index| self.payments.get_mut(index));
-        let payment = payment.ok_or(Refusal::UnknownPayment)?;
-        let Payment(payer, merchant, amount, state) = *payment;
-        let (from, to) = match (state, next) {
-            (State::Authorized, State::Captured) => (&mut self.accounts[payer].held, merchant),
-            (State::Authorized, State::Voided) => (&mut self.accounts[payer].held, payer),
-            (State::Captured, State::Refunded) => (&mut self.accounts[merchant].balance, payer),
-            _ => return Err(Refusal::WrongState),
+        let key = format!("payment/{number}");
+        let [state, payer, merchant, amount] = self.load(&key).ok_or(Refusal::UnknownPayment)?;
+        let (needed, from, to) = match next {
+            State::Refunded => (State::Captured, merchant, payer),
+            State::Captured => (State::Authorized, payer, merchant),
+            _ => (State::Authorized, payer, payer),
         };
-        take(from, amount)?;
-        self.accounts[to].balance += amount;
-        payment.3 = next;
-        Ok((self.accounts[payer].balance, self.accounts[merchant].balance))
+        if state != needed as u64 {
+            return Err(Refusal::WrongState);
+        }
+        self.pay(from, needed == State::Authorized, to, amount)?;
+        self.save(key, &[next as u64, payer, merchant, amount]);
+        Ok((self.account(payer)?.balance, self.account(merchant)?.balance))
     }
 }

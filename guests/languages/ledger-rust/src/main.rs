@@ -2,20 +2,18 @@
 
 mod ledger;
 
+use std::env;
 use std::error::Error;
 use std::future::ready;
 use std::num::NonZeroU64;
-use std::str::FromStr;
-use std::{env, fs, io};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tercet::{Request, Response};
+use tercet::{Request, Response, StoreError};
 
-use ledger::{Account, Ledger, Refusal, State};
+use ledger::{Account, Ledger, Refusal, Settings, State};
 
-const SAVED_PATH: &str = "/data/ledger.json";
-const PAYMENTS_PER_MIB: usize = 65536;
+const PAYMENTS_PER_MIB: u64 = 65536;
 
 #[derive(Deserialize)]
 struct Transfer {
@@ -106,39 +104,33 @@ fn status_of(refusal: Refusal) -> u16 {
     }
 }
 
-fn handle(ledger: &mut Ledger, request: &Request) -> Response {
-    ledger.requests += 1;
-    let (status, outcome) = match carry_out(ledger, request) {
-        Ok(outcome) => (200, outcome),
-        Err(error) => (status_of(error), Outcome::Refused { error }),
+/// A refused request commits too, since it is counted.
+fn handle(settings: Settings, request: &Request) -> Response {
+    let committed = tercet::transact(|tx| {
+        let mut ledger = Ledger { tx, settings };
+        Ok::<_, StoreError>((ledger.count("requests"), carry_out(&mut ledger, request)))
+    });
+    let (status, seq, outcome) = match committed {
+        Ok((seq, Ok(outcome))) => (200, seq, outcome),
+        Ok((seq, Err(error))) => (status_of(error), seq, Outcome::Refused { error }),
+        Err(error) => return Response::new(500, error.to_string()),
     };
-    let reply = serde_json::to_vec(&Reply { seq: ledger.requests, outcome });
+    let reply = serde_json::to_vec(&Reply { seq, outcome });
     Response::json(status, reply.expect("a reply is always valid JSON"))
 }
 
-fn setting<Number: FromStr>(name: &str, usual: Number) -> Result<Number, String> {
+fn setting(name: &str, usual: u64) -> Result<u64, String> {
     let parse = |text: String| text.parse().map_err(|_| format!("{name} is not a whole number"));
     env::var(name).map_or(Ok(usual), parse)
 }
 
-fn load() -> Result<Ledger, Box<dyn Error>> {
-    match fs::read(SAVED_PATH) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Ledger::new(
-            setting("ACCOUNTS", 1000)?,
-            setting("BALANCE", 1_000_000)?,
-            setting("STATE_MIB", 1)? * PAYMENTS_PER_MIB,
-        )),
-        saved => {
-            let ledger = serde_json::from_slice(&saved?)?;
-            // The file is out of date from the next request on, so no later start may find it.
-            fs::remove_file(SAVED_PATH)?;
-            Ok(ledger)
-        }
-    }
-}
-
 fn main() -> Result<(), Box<dyn Error>> {
-    let mut ledger = load()?;
-    tercet::serve(|request| ready(handle(&mut ledger, &request)));
-    Ok(fs::write(SAVED_PATH, serde_json::to_vec(&ledger)?)?)
+    let settings = Settings {
+        accounts: setting("ACCOUNTS", 1000)?,
+        balance: setting("BALANCE", 1_000_000)?,
+        capacity: setting("STATE_MIB", 1)? * PAYMENTS_PER_MIB,
+    };
+    let settings = tercet::transact(|tx| Ok::<_, StoreError>(Ledger { tx, settings }.open()))?;
+    tercet::serve(|request| ready(handle(settings, &request)));
+    Ok(())
 }

@@ -2,6 +2,9 @@
 .PHONY: run deploy upgrade always
 .DELETE_ON_ERROR:
 
+# What must last is in the store, so after any crash the program can start again.
+START_FLAGS += --restart-on-crash
+
 run: $(NAME).wasm
 	tercet run $< $(START_FLAGS) $(FLAGS)
 

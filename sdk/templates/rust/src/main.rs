@@ -1,22 +1,28 @@
 use std::error::Error;
-use std::{fs, io};
 
-use tercet::Response;
+use tercet::{Request, Response, Transaction};
 
-// Variables outlive the crash of any host. Only an upgrade needs them in a file.
-const SAVED: &str = "/data/issued";
-
-fn main() -> Result<(), Box<dyn Error>> {
-    let mut issued: u64 = match fs::read_to_string(SAVED) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
-        text => text?.parse()?,
+// A crash or an upgrade empties the variables. What must last goes in the store.
+fn issue(tx: &mut Transaction) -> Result<u64, Box<dyn Error>> {
+    let issued: u64 = match tx.get("issued") {
+        Some(text) => String::from_utf8(text)?.parse()?,
+        None => 0,
     };
-    tercet::serve(|_request| {
-        issued += 1;
-        println!("Issued number {issued}");
-        let body = format!("Ticket {issued}\n");
-        async { Response::new(200, body).with_header("Content-Type", "text/plain") }
-    });
-    // An upgrade has begun. An error refuses it.
-    Ok(fs::write(SAVED, issued.to_string())?)
+    tx.put("issued", (issued + 1).to_string());
+    Ok(issued + 1)
+}
+
+async fn handle(_request: Request) -> Response {
+    let response = match tercet::transact(issue) {
+        Ok(number) => {
+            println!("Issued number {number}");
+            Response::new(200, format!("Ticket {number}\n"))
+        }
+        Err(error) => Response::new(500, error.to_string()),
+    };
+    response.with_header("Content-Type", "text/plain")
+}
+
+fn main() {
+    tercet::serve(handle);
 }

@@ -1,0 +1,147 @@
+package tercet
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"reflect"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+)
+
+// Why a transaction was not committed. The store is then as it was.
+var (
+	ErrTooLarge = errors.New("tercet: a key may have 512 bytes, a value 1 MiB, and a transaction 1,000 writes or 2 MiB")
+	ErrFull     = errors.New("tercet: the store is full: delete some keys, or raise --data-mib")
+	ErrDamaged  = errors.New("tercet: /data/tercet.store is damaged: restore a backup")
+	// A crash would drop the transaction, and could not take back the call or the inner transaction.
+	ErrInTransaction = errors.New("tercet: a transaction must end before a call or another transaction")
+)
+
+// The host's results and the form of a write, which sdk/tercet_store.h describes.
+const (
+	noKey    = -1
+	deletion = math.MaxUint32
+)
+
+var storeErrors = map[int32]error{-2: ErrTooLarge, -3: ErrFull, -4: ErrDamaged}
+
+var store struct {
+	sync.Mutex
+	isOpen atomic.Bool
+	writes []byte // Both are kept from one transaction to the next, to spare the garbage collector.
+	found  []byte
+}
+
+// A Tx reads and writes the store, until the function that it was given to returns. Its reads see
+// its own writes. A read panics with ErrDamaged or ErrTooLarge if it cannot tell the answer.
+type Tx struct{ hasEnded bool }
+
+// Transact runs body on the guest's key-value store, which outlives any crash and any upgrade. See
+// docs/store.md. If Transact returns nil, all of body's writes stand. If it returns an error or
+// panics, none does. So reply with success only afterwards.
+//
+// Transactions run one at a time, and body must not wait for anything. Outside Tercet the store is
+// in memory, and begins empty.
+func Transact(body func(*Tx) error) error {
+	if isInTransaction() {
+		return ErrInTransaction
+	}
+	store.Lock()
+	store.isOpen.Store(true)
+	store.writes = store.writes[:0]
+	tx := &Tx{}
+	defer func() {
+		tx.hasEnded = true
+		store.isOpen.Store(false)
+		store.Unlock()
+	}()
+	return runAndCommit(tx, body)
+}
+
+//go:noinline
+func runAndCommit(tx *Tx, body func(*Tx) error) error {
+	if err := body(tx); err != nil || len(store.writes) == 0 {
+		return err
+	}
+	if result := storeCommit(store.writes); result != 0 {
+		return storeErrors[result]
+	}
+	return nil
+}
+
+// Whether this goroutine is the one with the open transaction. Only its stack can say.
+func isInTransaction() bool {
+	if !store.isOpen.Load() {
+		return false
+	}
+	entry := reflect.ValueOf(runAndCommit).Pointer()
+	name := runtime.FuncForPC(entry).Name()
+	var callers [64]uintptr
+	for skip := 0; ; skip += len(callers) {
+		count := runtime.Callers(skip, callers[:])
+		for _, caller := range callers[:count] {
+			if runtime.FuncForPC(caller-1).Name() == name {
+				return true
+			}
+		}
+		if count < len(callers) {
+			return false
+		}
+	}
+}
+
+// Get returns a copy of the key's value, and whether there is one.
+func (tx *Tx) Get(key string) ([]byte, bool) {
+	value, isFound := tx.read(storeGet, key)
+	return append([]byte(nil), value...), isFound
+}
+
+// Put gives the key a copy of value.
+func (tx *Tx) Put(key string, value []byte) { tx.write(key, value, uint32(len(value))) }
+
+// Delete removes the key, if it is there.
+func (tx *Tx) Delete(key string) { tx.write(key, nil, deletion) }
+
+// Keys gives visit the keys that begin with prefix and are not before from, in the order of their
+// bytes, for as long as it returns true. It may read and write meanwhile.
+func (tx *Tx) Keys(prefix, from string, visit func(key string) bool) {
+	for from = max(prefix, from); ; {
+		found, isFound := tx.read(storeSeek, from)
+		key := string(found)
+		if !isFound || !strings.HasPrefix(key, prefix) || !visit(key) {
+			return
+		}
+		from = key + "\x00"
+	}
+}
+
+func (tx *Tx) checkOpen() {
+	if tx.hasEnded {
+		panic("tercet: the transaction has ended")
+	}
+}
+
+func (tx *Tx) read(find func(writes []byte, key string, buffer []byte) int32, key string) ([]byte, bool) {
+	tx.checkOpen()
+	for {
+		switch result := find(store.writes, key, store.found); {
+		case result == noKey:
+			return nil, false
+		case result < 0:
+			panic(storeErrors[result])
+		case int(result) > len(store.found):
+			store.found = make([]byte, result+result/2)
+		default:
+			return store.found[:result], true
+		}
+	}
+}
+
+func (tx *Tx) write(key string, value []byte, markedSize uint32) {
+	tx.checkOpen()
+	store.writes = binary.LittleEndian.AppendUint64(store.writes, uint64(markedSize)<<32|uint64(len(key)))
+	store.writes = append(append(store.writes, key...), value...)
+}

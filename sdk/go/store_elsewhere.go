@@ -1,0 +1,67 @@
+//go:build !wasip1
+
+package tercet
+
+import (
+	"encoding/binary"
+	"maps"
+)
+
+// Stands in for the host's store in go run and go test. It has no limits, and is not fast.
+var stored = map[string]string{}
+
+// A deleted key has nil.
+func parseWrites(writes []byte) map[string][]byte {
+	parsed := map[string][]byte{}
+	for len(writes) > 0 {
+		keySize, valueSize := binary.LittleEndian.Uint32(writes), binary.LittleEndian.Uint32(writes[4:])
+		key := string(writes[8:][:keySize])
+		writes = writes[8+keySize:]
+		parsed[key] = nil
+		if valueSize != deletion {
+			parsed[key], writes = writes[:valueSize], writes[valueSize:]
+		}
+	}
+	return parsed
+}
+
+func apply(writes []byte, values map[string]string) map[string]string {
+	for key, value := range parseWrites(writes) {
+		values[key] = string(value)
+		if value == nil {
+			delete(values, key)
+		}
+	}
+	return values
+}
+
+func give(text string, isFound bool, buffer []byte) int32 {
+	if !isFound {
+		return noKey
+	}
+	copy(buffer, text)
+	return int32(len(text))
+}
+
+func storeGet(writes []byte, key string, buffer []byte) int32 {
+	if value, isWritten := parseWrites(writes)[key]; isWritten {
+		return give(string(value), value != nil, buffer)
+	}
+	value, isFound := stored[key]
+	return give(value, isFound, buffer)
+}
+
+func storeSeek(writes []byte, from string, buffer []byte) int32 {
+	first, isFound := "", false
+	for key := range apply(writes, maps.Clone(stored)) {
+		if key >= from && (!isFound || key < first) {
+			first, isFound = key, true
+		}
+	}
+	return give(first, isFound, buffer)
+}
+
+func storeCommit(writes []byte) int32 {
+	apply(writes, stored)
+	return 0
+}

@@ -1,0 +1,155 @@
+//! The guest's key-value store. sdk/tercet_store.h describes the host's side.
+
+use std::cell::Cell;
+use std::fmt;
+
+thread_local! {
+    static IS_OPEN: Cell<bool> = Cell::default();
+}
+
+/// Runs `body` on the guest's key-value store, which outlives any crash and any upgrade. See
+/// docs/store.md.
+///
+/// If this returns `Ok`, all of the body's writes stand. If it returns `Err` or panics, none does.
+/// The body cannot await, so transactions run one at a time. It panics if it begins another, or
+/// calls [`fetch`](crate::fetch): a crash would drop its writes, and could not take those back.
+pub fn transact<T, E: From<StoreError>>(
+    body: impl FnOnce(&mut Transaction) -> Result<T, E>,
+) -> Result<T, E> {
+    assert_no_transaction();
+    let mut transaction = Transaction { writes: Vec::new() };
+    IS_OPEN.with(|is_open| is_open.set(true));
+    let result = body(&mut transaction);
+    IS_OPEN.with(|is_open| is_open.set(false));
+    let (result, writes) = (result?, transaction.writes);
+    if writes.is_empty() {
+        return Ok(result);
+    }
+    match unsafe { host::store_commit(writes.as_ptr(), writes.len()) } {
+        0 => Ok(result),
+        code => Err(StoreError::of(code).into()),
+    }
+}
+
+pub(crate) fn assert_no_transaction() {
+    assert!(!IS_OPEN.with(Cell::get), "a transaction must end before a call or another transaction");
+}
+
+/// Its reads see its own writes. A read panics with a [`StoreError`] if it cannot tell the answer.
+pub struct Transaction {
+    writes: Vec<u8>,
+}
+
+impl Transaction {
+    pub fn get(&self, key: impl AsRef<[u8]>) -> Option<Vec<u8>> {
+        self.read(host::store_get, key.as_ref())
+    }
+
+    pub fn put(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
+        self.write(key.as_ref(), value.as_ref(), value.as_ref().len() as u32);
+    }
+
+    pub fn delete(&mut self, key: impl AsRef<[u8]>) {
+        self.write(key.as_ref(), &[], host::DELETION);
+    }
+
+    /// The keys that begin with `prefix` and are not before `from`, in the order of their bytes.
+    pub fn keys(
+        &self,
+        prefix: impl AsRef<[u8]>,
+        from: impl AsRef<[u8]>,
+    ) -> impl Iterator<Item = Vec<u8>> + '_ {
+        let prefix = prefix.as_ref().to_vec();
+        let mut from = from.as_ref().max(&prefix).to_vec();
+        std::iter::from_fn(move || {
+            let key = self.read(host::store_seek, &from).filter(|key| key.starts_with(&prefix))?;
+            from = [&key[..], &[0]].concat();
+            Some(key)
+        })
+    }
+
+    fn read(&self, find: host::Find, key: &[u8]) -> Option<Vec<u8>> {
+        let (writes, mut found) = (&self.writes, Vec::with_capacity(512));
+        loop {
+            let (buffer, capacity) = (found.as_mut_ptr(), found.capacity());
+            match unsafe {
+                find(writes.as_ptr(), writes.len(), key.as_ptr(), key.len(), buffer, capacity)
+            } {
+                host::NO_KEY => return None,
+                code if code < 0 => panic!("{}", StoreError::of(code)),
+                size if size as usize > capacity => found.reserve(size as usize),
+                size => {
+                    unsafe { found.set_len(size as usize) };
+                    return Some(found);
+                }
+            }
+        }
+    }
+
+    fn write(&mut self, key: &[u8], value: &[u8], marked_size: u32) {
+        self.writes.reserve(8 + key.len() + value.len());
+        for part in [&(key.len() as u32).to_le_bytes(), &marked_size.to_le_bytes(), key, value] {
+            self.writes.extend_from_slice(part);
+        }
+    }
+}
+
+/// Why a transaction was not committed. The store is then as it was.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum StoreError {
+    TooLarge,
+    Full,
+    Damaged,
+}
+
+impl StoreError {
+    fn of(code: i32) -> Self {
+        match code {
+            -2 => StoreError::TooLarge,
+            -3 => StoreError::Full,
+            _ => StoreError::Damaged,
+        }
+    }
+}
+
+impl fmt::Display for StoreError {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str(match self {
+            StoreError::TooLarge => {
+                "a key may have 512 bytes, a value 1 MiB, and a transaction 1,000 writes or 2 MiB"
+            }
+            StoreError::Full => "the store is full: delete some keys, or raise --data-mib",
+            StoreError::Damaged => "/data/tercet.store is damaged: restore a backup",
+        })
+    }
+}
+
+impl std::error::Error for StoreError {}
+
+mod host {
+    pub const NO_KEY: i32 = -1;
+    pub const DELETION: u32 = u32::MAX;
+
+    pub type Find = unsafe extern "C" fn(*const u8, usize, *const u8, usize, *mut u8, usize) -> i32;
+
+    #[link(wasm_import_module = "tercet")]
+    extern "C" {
+        pub fn store_get(
+            writes: *const u8,
+            writes_size: usize,
+            key: *const u8,
+            key_size: usize,
+            buffer: *mut u8,
+            capacity: usize,
+        ) -> i32;
+        pub fn store_seek(
+            writes: *const u8,
+            writes_size: usize,
+            from: *const u8,
+            from_size: usize,
+            buffer: *mut u8,
+            capacity: usize,
+        ) -> i32;
+        pub fn store_commit(writes: *const u8, writes_size: usize) -> i32;
+    }
+}

@@ -1,0 +1,95 @@
+#include "guest/files/store_pages.h"
+
+#include <algorithm>
+
+#include "guest/files/costs.h"
+
+namespace tercet::files {
+
+StorePages::StorePages(FileSystem& files) : files_(files) {
+  const Outcome<NodeId> file = files_.find({kRoot, kFileName}, /*follow_link=*/false);
+  if (!file) return;
+  const Inode node = files_.nodes().get(*file);
+  if (node.type != NodeType::kFile || node.size % kBlockSize != 0) {
+    set_error(kDamaged);
+    return;
+  }
+  file_ = *file;
+  if (node.size == 0) return;
+  end_ = pages_in_file_ = node.size / kBlockSize;
+  header_ = load_at<Header>(files_.nodes().block(*file_, 0), 0);
+  if (header_.magic != kMagic) set_error(kDamaged);
+}
+
+ByteView StorePages::read(PageId page) {
+  static constexpr Page kZeros{};
+  if (page == 0 || page >= end_) set_error(kDamaged);
+  if (const auto found = changed_.find(page); found != changed_.end()) {
+    charge(cost::kBlock);
+    return bytes_of(found->second);
+  }
+  return page < pages_in_file_ ? files_.nodes().block(*file_, page) : bytes_of(kZeros);
+}
+
+char* StorePages::change(PageId page) {
+  const ByteView before = read(page);
+  const auto [copy, is_new] = changed_.try_emplace(page);
+  if (changed_.size() > kMostChanged) set_error(kTooBig);
+  if (is_new) {
+    charge(cost::kChangedPage);
+    before.copy(copy->second.data(), kBlockSize);
+  }
+  return copy->second.data();
+}
+
+PageId StorePages::allocate() {
+  const PageId page = header_.first_free;
+  if (page == 0) return end_++;
+  header_.first_free = load_at<PageId>(read(page), 0);
+  return page;
+}
+
+void StorePages::free(PageId first, PageId last) {
+  std::ranges::copy(bytes_of(header_.first_free), change(last));
+  header_.first_free = first;
+}
+
+StorePages::Chain StorePages::write_chain(ByteView bytes) {
+  const PageId first = allocate();
+  for (Chain chain{static_cast<uint32_t>(bytes.size()), first, first};;) {
+    char* const page = change(chain.last);
+    bytes.remove_prefix(bytes.copy(page + sizeof(PageId), kChainedBytes));
+    if (bytes.empty()) return chain;
+    chain.last = allocate();
+    std::ranges::copy(bytes_of(chain.last), page);
+  }
+}
+
+Bytes StorePages::read_chain(Chain chain) {
+  Bytes bytes;
+  for (PageId next = chain.first; bytes.size() < chain.size && !error_;) {
+    const ByteView page = read(next);
+    charge(cost::kCopiedPage);
+    bytes += page.substr(sizeof(PageId), chain.size - bytes.size());
+    next = load_at<PageId>(page, 0);
+  }
+  return bytes;
+}
+
+Outcome<> StorePages::flush(Timestamp now) {
+  TERCET_TRY(check());
+  if (changed_.empty()) return {};
+  const Outcome<NodeId> file =
+      file_ ? *file_ : files_.open({kRoot, kFileName}, {.create = true, .write = true}, now);
+  TERCET_TRY(file);
+  NodeTable& nodes = files_.nodes();
+  // A file takes its quota as it grows, so nothing can fail after this.
+  TERCET_TRY(nodes.resize(*file, uint64_t{end_} * kBlockSize, now));
+  nodes.write(*file, 0, bytes_of(header_));
+  for (const auto& [page, bytes] : changed_) {
+    nodes.write(*file, uint64_t{page} * kBlockSize, bytes_of(bytes));
+  }
+  return {};
+}
+
+}  // namespace tercet::files

@@ -1,0 +1,88 @@
+// The store's file, as numbered pages, for the length of one call. Changes are made to copies, and
+// reach the file together or not at all.
+//
+// The file is the tenant's, who may have written anything to it. So a page that is out of range
+// or makes no sense sets an error, which stays, and the caller goes on with zeros and checks once.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <optional>
+
+#include "guest/files/file_system.h"
+
+namespace tercet::files {
+
+using PageId = uint32_t;
+
+// Of a number or a struct that begins at `offset`. Bytes beyond the end count as zeros.
+template <class T>
+T load_at(ByteView bytes, size_t offset) {
+  T value{};
+  bytes.copy(reinterpret_cast<char*>(&value), sizeof value, std::min(offset, bytes.size()));
+  return value;
+}
+
+template <class T>
+ByteView bytes_of(const T& value) {
+  static_assert(std::has_unique_object_representations_v<T>);
+  return {reinterpret_cast<const char*>(&value), sizeof value};
+}
+
+class StorePages {
+ public:
+  static constexpr ByteView kFileName = "tercet.store";
+  // It bounds the time of a commit, whatever the file holds.
+  static constexpr size_t kMostChanged = 4096;
+
+  // A list of pages, each of which begins with the number of the next. The free pages are one too,
+  // so a chain of any length is freed by changing its last page.
+  struct Chain {
+    uint32_t size;  // In bytes.
+    PageId first;
+    PageId last;
+  };
+
+  // Nothing else may change `files` while this object lives.
+  explicit StorePages(FileSystem& files);
+
+  // The root of the tree, or 0 if there is none yet.
+  PageId& root() { return header_.root; }
+
+  // Both stay valid as long as this object does.
+  ByteView read(PageId page);
+  char* change(PageId page);
+
+  PageId allocate();
+  void free(PageId first, PageId last);
+  Chain write_chain(ByteView bytes);
+  Bytes read_chain(Chain chain);
+
+  // The last use of this object, if there is one.
+  Outcome<> flush(Timestamp now);
+
+  void set_error(Errno error) { error_ = error_.value_or(error); }
+  Outcome<> check() const { return error_ ? refuse(*error_) : Outcome<>(); }
+  void charge(uint64_t instructions) { files_.charge(instructions); }
+
+ private:
+  using Page = std::array<char, kBlockSize>;
+  struct Header {
+    std::array<char, 8> magic;
+    PageId root;
+    PageId first_free;
+  };
+  static constexpr std::array<char, 8> kMagic = {'T', 'e', 'r', 'c', 'e', 't', 'K', 'V'};
+  static constexpr size_t kChainedBytes = kBlockSize - sizeof(PageId);
+
+  FileSystem& files_;
+  std::optional<NodeId> file_;
+  Header header_{kMagic, 0, 0};  // It is page 0.
+  PageId pages_in_file_ = 0;
+  PageId end_ = 1;
+  std::map<PageId, Page> changed_;
+  std::optional<Errno> error_;
+};
+
+}  // namespace tercet::files

@@ -1,0 +1,209 @@
+#include "guest/files/store_tree.h"
+
+#include <algorithm>
+
+#include "guest/files/costs.h"
+
+namespace tercet::files {
+namespace {
+
+// A leaf's value begins with one of these.
+constexpr char kInline = 0, kChained = 1;
+
+// Where a cell's key and its value end. A node has a table of these after its header.
+struct Ends {
+  uint16_t key;
+  uint16_t value;
+};
+
+constexpr size_t kHeaderSize = 4;
+constexpr size_t kRoomForCells = kBlockSize - kHeaderSize;
+constexpr size_t kMaxInline = 1500;
+// So the cells of a full node, and one more, can always be divided between two nodes.
+static_assert(sizeof(Ends) + StoreTree::kMaxKey + 1 + kMaxInline <= kRoomForCells / 2);
+// A split leaves four cells or more in each branch, so this takes over 4^15 splits of leaves.
+constexpr uint16_t kMaxHeight = 16;
+
+size_t size_of(const auto& cell) { return sizeof(Ends) + cell.key.size() + cell.value.size(); }
+
+// How many cells stay in a node. It is all that fit, or else those that divide it most evenly.
+size_t count_to_keep(const auto& cells) {
+  size_t total = 0;
+  for (const auto& cell : cells) total += size_of(cell);
+  if (total <= kRoomForCells) return cells.size();
+  size_t count = 0;
+  for (size_t kept = 0; 2 * kept + size_of(cells[count]) < total; ++count) {
+    kept += size_of(cells[count]);
+  }
+  return count;
+}
+
+}  // namespace
+
+StoreTree::Cell StoreTree::cell_of(const Step& node, size_t index) {
+  const auto ends_of = [&](size_t cell) {
+    return load_at<Ends>(node.bytes, kHeaderSize + cell * sizeof(Ends));
+  };
+  const size_t start =
+      index == 0 ? kHeaderSize + node.header.count * sizeof(Ends) : ends_of(index - 1).value;
+  const auto [middle, end] = ends_of(index);
+  if (index >= node.header.count || start > middle || middle > end || end > kBlockSize ||
+      middle - start > kMaxKey || size_t{end} - middle > 1 + kMaxInline) {
+    pages_.set_error(kDamaged);
+    return {};
+  }
+  pages_.charge(cost::of_cell(middle - start));
+  return {node.bytes.substr(start, middle - start), node.bytes.substr(middle, end - middle)};
+}
+
+std::vector<StoreTree::Cell> StoreTree::cells_of(const Step& node) {
+  std::vector<Cell> cells;
+  for (size_t index = 0; index < node.header.count && pages_.check(); ++index) {
+    cells.push_back(cell_of(node, index));
+  }
+  return cells;
+}
+
+StoreTree::Descent StoreTree::descend(ByteView key) {
+  Descent descent;
+  for (PageId page = pages_.root(); pages_.root() != 0 && pages_.check();) {
+    const ByteView bytes = pages_.read(page);
+    Step node{page, bytes, load_at<NodeHeader>(bytes, 0), 0};
+    const bool is_leaf = node.header.height == 0;
+    if (descent.empty() ? node.header.height > kMaxHeight
+                        : node.header.height + 1 != descent.back().header.height) {
+      pages_.set_error(kDamaged);
+    }
+    // The cells that come before the key. In a branch, those include an equal one, and the first.
+    for (size_t end = node.header.count; node.at < end;) {
+      const size_t middle = (node.at + end) / 2;
+      const int order = cell_of(node, middle).key.compare(key);
+      const bool is_before = order < 0 || (!is_leaf && (order == 0 || middle == 0));
+      is_before ? node.at = middle + 1 : end = middle;
+    }
+    if (!is_leaf) page = load_at<PageId>(cell_of(node, --node.at).value, 0);
+    descent.push_back(node);
+    if (is_leaf) break;
+  }
+  return pages_.check() ? std::move(descent) : Descent();
+}
+
+std::optional<ByteView> StoreTree::value_in(const Step& leaf, ByteView key) {
+  if (leaf.at == leaf.header.count) return std::nullopt;
+  const Cell cell = cell_of(leaf, leaf.at);
+  return cell.key == key ? std::optional(cell.value) : std::nullopt;
+}
+
+std::optional<Bytes> StoreTree::get(ByteView key) {
+  const Descent descent = descend(key);
+  const auto stored = descent.empty() ? std::nullopt : value_in(descent.back(), key);
+  if (!stored) return std::nullopt;
+  if (stored->starts_with(kInline)) return Bytes(stored->substr(1));
+  const auto chain = load_at<StorePages::Chain>(*stored, 1);
+  if (!stored->starts_with(kChained) || chain.size > kMaxValue) pages_.set_error(kDamaged);
+  return pages_.read_chain(chain);
+}
+
+std::optional<ByteView> StoreTree::seek(ByteView from) {
+  Descent descent = descend(from);
+  if (!descent.empty() && descent.back().at == descent.back().header.count) {
+    // The key is the first of the next leaf, which the next cell of some branch leads to.
+    while (!descent.empty() && descent.back().at + 1 >= descent.back().header.count) {
+      descent.pop_back();
+    }
+    if (!descent.empty()) descent = descend(cell_of(descent.back(), descent.back().at + 1).key);
+  }
+  if (descent.empty()) return std::nullopt;
+  const ByteView key = cell_of(descent.back(), descent.back().at).key;
+  if (key < from) pages_.set_error(kDamaged);
+  return pages_.check() ? std::optional(key) : std::nullopt;
+}
+
+void StoreTree::set(ByteView key, std::optional<ByteView> value) {
+  TERCET_CHECK(key.size() <= kMaxKey && value.value_or("").size() <= kMaxValue);
+  if (pages_.root() == 0 && value) write_node(pages_.root() = pages_.allocate(), 0, {});
+  Descent descent = descend(key);
+  if (descent.empty()) return;
+  const Step leaf = descent.back();
+  const std::optional<ByteView> old = value_in(leaf, key);
+  if (!old && !value) return;
+  if (old && old->starts_with(kChained)) {
+    const auto chain = load_at<StorePages::Chain>(*old, 1);
+    pages_.free(chain.first, chain.last);
+  }
+
+  Bytes stored;
+  if (value && value->size() <= kMaxInline) {
+    stored.append(1, kInline).append(*value);
+  } else if (value) {
+    stored.append(1, kChained).append(bytes_of(pages_.write_chain(*value)));
+  }
+  if (!pages_.check()) return;
+  // Counters and balances seldom change their length, and then no other cell has to move.
+  if (old && value && old->size() == stored.size()) {
+    std::ranges::copy(stored, pages_.change(leaf.page) + (old->data() - leaf.bytes.data()));
+    return;
+  }
+
+  std::vector<Cell> cells = cells_of(leaf);
+  if (!pages_.check()) return;
+  if (old) cells.erase(cells.begin() + leaf.at);
+  if (value) cells.insert(cells.begin() + leaf.at, {key, stored});
+  rewrite(std::move(descent), std::move(cells));
+}
+
+// Gives the last node of `descent` these cells. If that splits or empties it, its parent is next.
+void StoreTree::rewrite(Descent descent, std::vector<Cell> cells) {
+  const Step node = descent.back();
+  descent.pop_back();
+  const uint16_t height = node.header.height;
+  const size_t kept = count_to_keep(cells);
+
+  if (descent.empty() && height > 0 && cells.size() == 1) {
+    pages_.root() = load_at<PageId>(cells.front().value, 0);
+    return pages_.free(node.page, node.page);
+  }
+  if (kept == cells.size() && (descent.empty() || !cells.empty())) {
+    return write_node(node.page, cells.empty() ? 0 : height, cells);
+  }
+
+  Bytes separator;
+  PageId sibling = 0;
+  if (cells.empty()) {
+    pages_.free(node.page, node.page);
+  } else {
+    separator = cells[kept].key;
+    sibling = pages_.allocate();
+    write_node(sibling, height, std::span(cells).subspan(kept));
+    write_node(node.page, height, std::span(cells).first(kept));
+  }
+  const Cell link{separator, bytes_of(sibling)};
+  if (descent.empty()) {
+    if (height == kMaxHeight) pages_.set_error(kNoSpace);
+    const std::array<Cell, 2> halves{Cell{"", bytes_of(node.page)}, link};
+    return write_node(pages_.root() = pages_.allocate(), height + 1, halves);
+  }
+
+  std::vector<Cell> parents = cells_of(descent.back());
+  if (!pages_.check()) return;
+  const auto followed = parents.begin() + descent.back().at;
+  cells.empty() ? parents.erase(followed) : parents.insert(followed + 1, link);
+  rewrite(std::move(descent), std::move(parents));
+}
+
+void StoreTree::write_node(PageId page, uint16_t height, std::span<const Cell> cells) {
+  // The cells may lie in the page that is being written.
+  Bytes table(bytes_of(NodeHeader{height, static_cast<uint16_t>(cells.size())})), contents;
+  const size_t start = kHeaderSize + cells.size() * sizeof(Ends);
+  for (const Cell& cell : cells) {
+    const auto end_of = [&](ByteView text) -> uint16_t {
+      return start + contents.append(text).size();
+    };
+    table += bytes_of(Ends{end_of(cell.key), end_of(cell.value)});
+  }
+  TERCET_CHECK(start + contents.size() <= kBlockSize);
+  pages_.charge(cost::kCopiedPage);
+  std::ranges::copy(contents, std::ranges::copy(table, pages_.change(page)).out);
+}
+
+}  // namespace tercet::files

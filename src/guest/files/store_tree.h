@@ -1,0 +1,62 @@
+// Keys in the order of their bytes, and their values: a B+ tree in the store's pages.
+//
+// A node is a page of sorted cells, each a key and a value. A leaf's value is the tenant's, or
+// names the chain of pages that holds it. A branch's value is the number of a child, which has the
+// keys from that cell's up to the next cell's. The key of a branch's first cell is not looked at.
+//
+// A node that overflows is split in two. Nodes are never merged, but one that is empty is freed.
+// docs/formats.md has the bytes. Errors are left in the pages, for the caller to check.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "guest/files/store_pages.h"
+
+namespace tercet::files {
+
+class StoreTree {
+ public:
+  static constexpr size_t kMaxKey = 512;
+  static constexpr size_t kMaxValue = 1 << 20;
+
+  // `pages` must outlive it.
+  explicit StoreTree(StorePages& pages) : pages_(pages) {}
+
+  std::optional<Bytes> get(ByteView key);
+  // The first key that is not before `from`. The view is good until the next change.
+  std::optional<ByteView> seek(ByteView from);
+  // With no value, it deletes the key. Both must be within the limits.
+  void set(ByteView key, std::optional<ByteView> value);
+
+ private:
+  struct Cell {
+    ByteView key;
+    ByteView value;
+  };
+  struct NodeHeader {
+    uint16_t height;  // A leaf's is 0.
+    uint16_t count;   // Of its cells.
+  };
+  // A node on the way from the root to a key.
+  struct Step {
+    PageId page;
+    ByteView bytes;
+    NodeHeader header;
+    size_t at;  // In a branch, the cell that was followed. In a leaf, where the key is or belongs.
+  };
+  // Empty if there is no tree, or after an error.
+  using Descent = std::vector<Step>;
+
+  Descent descend(ByteView key);
+  Cell cell_of(const Step& node, size_t index);
+  std::vector<Cell> cells_of(const Step& node);
+  std::optional<ByteView> value_in(const Step& leaf, ByteView key);
+  void rewrite(Descent descent, std::vector<Cell> cells);
+  void write_node(PageId page, uint16_t height, std::span<const Cell> cells);
+
+  StorePages& pages_;
+};
+
+}  // namespace tercet::files

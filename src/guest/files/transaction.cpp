@@ -1,0 +1,61 @@
+#include "guest/files/transaction.h"
+
+#include "guest/files/costs.h"
+
+namespace tercet::files {
+
+Transaction::Transaction(FileSystem& files, ByteView writes) : pages_(files) {
+  for (size_t count = 1, total = 0; !writes.empty(); ++count) {
+    const auto [key_size, marked_size] = load_at<WriteHeader>(writes, 0);
+    const size_t value_size = marked_size == kDeletion ? 0 : marked_size;
+    const size_t size = sizeof(WriteHeader) + key_size + value_size;
+    total += key_size + value_size;
+    if (size > writes.size() || count > kMaxWrites || total > kMaxBytes ||
+        key_size > StoreTree::kMaxKey || value_size > StoreTree::kMaxValue) {
+      pages_.set_error(size > writes.size() ? kInvalid : kTooBig);
+      break;
+    }
+    pages_.charge(cost::of_listed_write(key_size));
+    std::optional<ByteView>& value = writes_[writes.substr(sizeof(WriteHeader), key_size)];
+    value = writes.substr(size - value_size, value_size);
+    if (marked_size == kDeletion) value.reset();
+    writes.remove_prefix(size);
+  }
+}
+
+Outcome<Bytes> Transaction::outcome_of(std::optional<ByteView> found) const {
+  TERCET_TRY(pages_.check());
+  if (!found) return refuse(kNoEntry);
+  return Bytes(*found);
+}
+
+Outcome<Bytes> Transaction::get(ByteView key) {
+  const auto written = writes_.find(key);
+  if (written == writes_.end()) return outcome_of(tree_.get(key));
+  pages_.charge(written->second.value_or("").size() / 4);
+  return outcome_of(written->second);
+}
+
+Outcome<Bytes> Transaction::seek(ByteView from) {
+  std::optional<ByteView> stored = tree_.seek(from);
+  for (auto write = writes_.lower_bound(from); write != writes_.end(); ++write) {
+    const auto& [key, value] = *write;
+    if (stored && *stored < key) break;
+    if (value) return outcome_of(key);
+    if (stored == key) stored = tree_.seek(Bytes(key) + '\0');
+  }
+  return outcome_of(stored);
+}
+
+Outcome<> Transaction::commit(Timestamp now) {
+  // Deletions go first, so that the rest can have the pages that they free.
+  for (const bool deletes : {true, false}) {
+    for (const auto& [key, value] : writes_) {
+      TERCET_TRY(pages_.check());
+      if (deletes != value.has_value()) tree_.set(key, value);
+    }
+  }
+  return pages_.flush(now);
+}
+
+}  // namespace tercet::files

@@ -1,0 +1,48 @@
+// A transaction on a guest's key-value store, which docs/store.md describes for tenants.
+//
+// The store is one file of /data, so it is replicated, undone, upgraded and backed up as files are.
+// An open transaction is only a list of writes in the guest's own memory. The guest shows that list
+// to each read, and hands it over in one call to commit. A guest cannot crash inside a call, so the
+// file never holds half of a transaction, and there is no journal and nothing to recover.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "guest/files/store_tree.h"
+
+namespace tercet::files {
+
+// One object serves one call. Each fails with kTooBig if the writes are beyond a limit, kInvalid if
+// they are malformed, or kDamaged if the file is not a store.
+class Transaction {
+ public:
+  static constexpr size_t kMaxWrites = 1000;
+  static constexpr size_t kMaxBytes = 2 << 20;  // Of all keys and values.
+
+  // A write is this, its key and its value.
+  struct WriteHeader {
+    uint32_t key_size;
+    uint32_t value_size;
+  };
+  static constexpr uint32_t kDeletion = UINT32_MAX;  // As the size of a value.
+
+  // Both must outlive it.
+  Transaction(FileSystem& files, ByteView writes);
+
+  // These two see the store as it would be after a commit, and fail with kNoEntry.
+  Outcome<Bytes> get(ByteView key);
+  // The first key that is not before `from`.
+  Outcome<Bytes> seek(ByteView from);
+  // It may also fail with kNoSpace. After any failure, the store is as it was.
+  Outcome<> commit(Timestamp now);
+
+ private:
+  Outcome<Bytes> outcome_of(std::optional<ByteView> found) const;
+
+  StorePages pages_;
+  StoreTree tree_{pages_};
+  std::map<ByteView, std::optional<ByteView>> writes_;  // The last to each key.
+};
+
+}  // namespace tercet::files
