@@ -31,7 +31,7 @@ clients: configure-tests
 
 # Guests in Go, Rust, JavaScript and on SQLite, on real clusters.
 languages: language-guests
-	cd tests/languages && TERCET_BUILD=$(CURDIR)/$(BUILD) PYTHONPATH=../cluster python3 -m unittest --verbose
+	cd tests/languages && TERCET_BUILD=$(CURDIR)/$(BUILD) PYTHONPATH=../cluster:../tenant python3 -m unittest --verbose
 
 language-guests: all
 	@tools/install-packages guests/languages/packages.txt

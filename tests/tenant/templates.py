@@ -1,0 +1,183 @@
+"""A project from `tercet new`, deployed by its own Makefile, keeps every acknowledged write.
+
+The project gets the files of additions/, whose paths crash it or run a script on its store. The
+template's own code answers all other requests. tests/languages runs this in the other languages.
+"""
+
+import concurrent.futures
+import os
+import pathlib
+import shutil
+import subprocess
+import tempfile
+import threading
+import time
+import unittest
+
+from harness import BUILD, ClusterTest, Outside, fresh_key, tercet, wait_until
+
+ADDITIONS = pathlib.Path(__file__).parent / "additions"
+CLIENTS = 8
+
+
+class Clients:
+    """They take tickets inside a `with`. Each repeats a request with its key until it is answered."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.answers = []  # Each is (when it was first sent, when it was answered, key, reply).
+        self.ending = threading.Event()
+        self.pool = concurrent.futures.ThreadPoolExecutor(CLIENTS)
+        self.running = []
+
+    def __enter__(self):
+        self.running = [self.pool.submit(self.take_tickets) for _ in range(CLIENTS)]
+        return self
+
+    def __exit__(self, *_):
+        self.ending.set()
+        self.pool.shutdown()
+        for client in self.running:
+            client.result()
+
+    def take_tickets(self):
+        while not self.ending.is_set():
+            sent, key = time.monotonic(), fresh_key()
+            reply = self.cluster.insist("tickets", "POST", "/", headers=key)
+            self.answers.append((sent, time.monotonic(), key, reply))
+
+    def with_status(self, status):
+        return [answer for answer in self.answers if answer[-1].status == status]
+
+    def await_tickets(self):
+        goal = len(self.with_status(200)) + 100
+        wait_until("more tickets are issued", lambda: len(self.with_status(200)) >= goal)
+
+
+def number_in(reply):
+    return int(reply.body.removeprefix(b"Ticket "))
+
+
+class C(ClusterTest):
+    SHARED = {"hosts": 5, "gateways": 1}
+    LANGUAGE = "c"
+    # What joins the additions to the template: a file, some of its text, and what replaces that.
+    EDITS = [("main.c", "tercet_next(&event, TERCET_FOREVER)", "next_ordinary(&event)"),
+             ("main.c", "#include <stdio.h>", '#include "additions.h"')]
+
+    @classmethod
+    def setUpClass(cls):
+        super().setUpClass()
+        cls.project = pathlib.Path(cls.enterClassContext(tempfile.TemporaryDirectory())) / "tickets"
+        tercet("new", cls.project, "--language", cls.LANGUAGE)
+        shutil.copytree(ADDITIONS / cls.LANGUAGE, cls.project, dirs_exist_ok=True)
+        for name, old, new in cls.EDITS:
+            text = (cls.project / name).read_text()
+            assert text.count(old) == 1, (name, old)
+            (cls.project / name).write_text(text.replace(old, new))
+
+    def make(self, target, flags=""):
+        environment = {**os.environ, "TERCET_CLUSTER": self.cluster.file,
+                       "PATH": f"{BUILD}:{os.environ['PATH']}"}
+        done = subprocess.run(["make", target, f"FLAGS={flags}"], cwd=self.project, env=environment,
+                              capture_output=True, text=True)
+        self.assertEqual(done.returncode, 0, done.stdout + done.stderr)
+
+    def deploy_project(self, flags=""):
+        self.make("deploy", flags)
+        self.addCleanup(self.cluster.run, "stop", "tickets")
+
+    def post(self, path, body=None, key=None):
+        return self.cluster.insist("tickets", "POST", path, body, key)
+
+    def script(self, *lines):
+        """Runs one transaction. A line is a verb and up to two words."""
+        reply = self.post("/script", "\n".join(line + " " * (2 - line.count(" ")) for line in lines).encode())
+        return reply.status, reply.body.decode().splitlines()
+
+    def await_restarts(self, count):
+        wait_until(f"it has started again {count} times", lambda: count == self.cluster.run(
+            "logs", "tickets").stdout.count("It starts again on its files."))
+
+    def test_every_acknowledged_write_outlives_crashes_a_killed_host_and_an_upgrade(self):
+        self.deploy_project()
+
+        def crash_in_each_way(restarts):
+            self.assertEqual(self.post("/crash/timer").status, 200)
+            self.await_restarts(restarts + 1)
+            clients.await_tickets()
+            # It waits until another request has had its ticket.
+            self.assertProblem(self.post("/crash/between"), 502)
+            self.await_restarts(restarts + 2)
+            clients.await_tickets()
+            # It commits a count of 0 first. The world has not heard of that, so it is undone.
+            self.assertProblem(self.post("/crash/now"), 500)
+            clients.await_tickets()
+
+        with Clients(self.cluster) as clients:
+            clients.await_tickets()
+            crash_in_each_way(restarts=0)
+            first, second, _ = self.cluster.seats("tickets")
+            self.cluster.kill(first)
+            clients.await_tickets()
+            self.make("upgrade", "--env=RELEASE=2")
+            clients.await_tickets()
+            # From here on the vote needs the replica that was built from a snapshot.
+            self.cluster.await_whole()
+            self.cluster.kill(second)
+            crash_in_each_way(restarts=2)
+            self.make("upgrade", "--force --env=RELEASE=3")
+            clients.await_tickets()
+        self.cluster.up()
+        self.check(clients, losses_of_memory=5)
+
+    def check(self, clients, losses_of_memory):
+        issued, unknown, undone = (clients.with_status(status) for status in (200, 502, 500))
+        self.assertEqual(len(issued + unknown + undone), len(clients.answers))
+        self.assertLessEqual(len(unknown + undone), CLIENTS * losses_of_memory)
+        # A lost write would give a number out twice, or after a higher one had been acknowledged.
+        numbers = [number_in(reply) for *_, reply in issued]
+        self.assertEqual(len(set(numbers)), len(numbers))
+        latest_sent = 0
+        for sent, answered, _, _ in sorted(issued, key=lambda answer: number_in(answer[-1])):
+            self.assertGreater(answered, latest_sent)
+            latest_sent = max(latest_sent, sent)
+        # Only a request that got 502 may have taken a number that nobody has seen.
+        count = number_in(self.post("/")) - 1
+        self.assertTrue(max(numbers) <= count <= len(issued + unknown), (max(numbers), count))
+        for _, _, key, reply in issued[::50]:
+            self.assertEqual(self.post("/", key=key).body, reply.body)
+
+    def test_a_transaction_sees_its_own_writes_and_commits_all_or_none(self):
+        self.deploy_project()
+        self.assertEqual(self.script("put a/1 one", "put a/2 two", "put a/3 é", "put a0", "put a x"), (200, []))
+        self.assertEqual(self.script("put a/1 lost", "delete a/2", "fail"), (409, ["failed"]))
+        self.assertEqual(self.script("get a/1", "get a/3", "get a0", "get b"), (200, ["one", "é", "", "none"]))
+        self.assertEqual(self.script("delete a/1", "put a/25 new", "put a/2 2", "get a/1", "get a/2", "keys a/"),
+                         (200, ["none", "2", "a/2", "a/25", "a/3"]))
+        self.assertEqual(self.script("keys a/ a/21", "keys a/ b", "keys"),
+                         (200, ["a/25", "a/3", "a", "a/2", "a/25", "a/3", "a0"]))
+
+    def test_a_transaction_beyond_a_limit_changes_nothing_and_says_why(self):
+        self.deploy_project("--data-mib=1")
+        longest, large = "k" * 512, "v" * 600_000
+        self.assertEqual(self.script(f"put {longest} {large}", *["put count 1"] * 999), (200, []))
+        for lines, said in (([f"put {longest}k"], "512 bytes"), (["put count 1"] * 1000, "1,000 writes"),
+                            ([f"put other {large}"], "--data-mib")):
+            status, [message] = self.script("put count 2", *lines)
+            self.assertEqual(status, 409)
+            self.assertIn(said, message)
+        self.assertEqual(self.script("get count", f"get {longest}", f"get {longest}k", "keys k"),
+                         (200, ["1", large, "none", longest]))
+        self.assertEqual(self.script(f"put other {large}", f"delete {longest}"), (200, []))
+
+    def test_no_call_leaves_from_inside_a_transaction(self):
+        called = []
+        outside = self.enterContext(Outside(is_held=lambda *call: called.append(call)))
+        self.deploy_project(f"--allow-call {outside.origin}")
+        self.assertIn(self.script("put a 1", f"call {outside.origin}/")[0], (409, 500))
+        self.assertEqual((self.script("get a"), called), ((200, ["none"]), []))
+
+
+if __name__ == "__main__":
+    unittest.main()
