@@ -22,6 +22,7 @@ async function bundle(entry) {
       resolveDir: process.cwd(),
     },
     alias: { fs, "node:fs": fs, "fs/promises": promises, "node:fs/promises": promises, tercet },
+    nodePaths: [path.resolve("node_modules")], // For an entry that is outside the project.
     bundle: true,
     write: false,
     format: "iife",

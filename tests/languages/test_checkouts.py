@@ -1,4 +1,4 @@
-"""The SDKs' outbound calls and upgrade event, in the same checkout for each language."""
+"""The SDKs' outbound calls, through upgrades, in the same checkout for each language."""
 
 import concurrent.futures
 import json

@@ -1,6 +1,8 @@
 """The JavaScript runtime: beside Node for what is standard, and on a cluster for the rest."""
 
+import base64
 import concurrent.futures
+import hmac
 import json
 import os
 import pathlib
@@ -71,6 +73,19 @@ class JavaScript(ClusterTest):
         self.assertEqual(call(self.outside.origin + "/held", "&ms=50"), (502, b'"TimeoutError"'))
         self.assertEqual(call(self.outside.origin + "/ask")[0], 200)
         self.assertEqual(call("http://127.0.0.1:1/"), (502, b'"TypeError"'))
+
+    def test_jose_signs_and_verifies_with_hs256(self):
+        secret = os.urandom(32)
+        token, card = request("POST", self.url + "/sign", secret).json
+        signed, _, signature = token.encode().rpartition(b".")
+        self.assertEqual((base64.urlsafe_b64decode(signature + b"="), card),
+                         (hmac.digest(secret, signed, "sha256"), 7))
+
+    def test_the_store_keeps_bytes_and_refuses_what_it_could_not_keep(self):
+        self.assertEqual(self.get("/store").json, [
+            ["A transaction cannot await anything", "A key or a value must be a string or bytes",
+             "The transaction has ended", "A transaction must end before a call or another transaction"],
+            ["bytes"], [255, 0]])
 
     def test_files_work_as_in_node(self):
         self.assertEqual(self.get("/files").json,

@@ -58,6 +58,15 @@ class Ledgers(ClusterTest):
         cluster.kill(cluster.guest("load-1")["gateway"])
         self.verify()
 
+    def test_a_ledger_in_the_store_goes_on_in_another_language_without_saving(self):
+        cluster = self.start(hosts=5, gateways=1)
+        cluster.deploy("model")
+        cluster.run("deploy", "ledger", BUILD / "languages/ledger-rust.wasm")
+        for guest, flag in (("go", "--listen"), ("hono", "--no-listen"), ("rust", "--no-listen")):
+            self.assertEqual(self.answers("ledger"), self.answers("model"))
+            cluster.run("upgrade", "ledger", BUILD / f"languages/ledger-{guest}.wasm", flag, "--force")
+        self.assertEqual(self.answers("ledger"), self.answers("model"))
+
     def test_go(self):
         self.check("ledger-go", "--listen")
 

@@ -46,10 +46,7 @@ class StockRust(ClusterTest):
         self.assertEqual(self.get("/count").body, b"1")
 
 
-class RustSdk(StockRust):
-    GUEST = "sdk-rust"
-    FLAGS = ()
-
+class Concurrent:
     def test_its_timers_fire_between_requests(self):
         first = int(self.get("/ticks").body)
         wait_until("the ticker has gone on", lambda: int(self.get("/ticks").body) >= first + 50)
@@ -61,7 +58,19 @@ class RustSdk(StockRust):
         self.assertEqual({each.result().body for each in waiting}, {b"passed"})
 
 
-class StockGo(RustSdk):
+class Saving:
+    def test_it_is_told_of_an_upgrade_and_can_save(self):
+        self.assertEqual(self.get("/saved").body, b"")
+        self.cluster.run("upgrade", "server", "--env=RELEASE=2")
+        self.assertEqual(self.get("/saved").body, b"yes")
+
+
+class RustSdk(Concurrent, Saving, StockRust):
+    GUEST = "sdk-rust"
+    FLAGS = ()
+
+
+class StockGo(Concurrent, StockRust):
     GUEST = "stock-go"
     FLAGS = ("--listen",)
 
@@ -77,5 +86,5 @@ class StockGo(RustSdk):
         self.assertEqual(self.get("/count").body, b"2")
 
 
-class GoSdk(StockGo):
+class GoSdk(Saving, StockGo):
     GUEST = "sdk-go"

@@ -95,20 +95,15 @@ class C(ClusterTest):
         reply = self.post("/script", "\n".join(line + " " * (2 - line.count(" ")) for line in lines).encode())
         return reply.status, reply.body.decode().splitlines()
 
-    def await_restarts(self, count):
-        wait_until(f"it has started again {count} times", lambda: count == self.cluster.run(
-            "logs", "tickets").stdout.count("It starts again on its files."))
-
     def test_every_acknowledged_write_outlives_crashes_a_killed_host_and_an_upgrade(self):
         self.deploy_project()
 
-        def crash_in_each_way(restarts):
+        def crash_in_each_way():
             self.assertEqual(self.post("/crash/timer").status, 200)
-            self.await_restarts(restarts + 1)
+            wait_until("it has started again, with empty memory", lambda: self.post("/armed").body == b"false")
             clients.await_tickets()
             # It waits until another request has had its ticket.
             self.assertProblem(self.post("/crash/between"), 502)
-            self.await_restarts(restarts + 2)
             clients.await_tickets()
             # It commits a count of 0 first. The world has not heard of that, so it is undone.
             self.assertProblem(self.post("/crash/now"), 500)
@@ -116,7 +111,7 @@ class C(ClusterTest):
 
         with Clients(self.cluster) as clients:
             clients.await_tickets()
-            crash_in_each_way(restarts=0)
+            crash_in_each_way()
             first, second, _ = self.cluster.seats("tickets")
             self.cluster.kill(first)
             clients.await_tickets()
@@ -125,7 +120,7 @@ class C(ClusterTest):
             # From here on the vote needs the replica that was built from a snapshot.
             self.cluster.await_whole()
             self.cluster.kill(second)
-            crash_in_each_way(restarts=2)
+            crash_in_each_way()
             self.make("upgrade", "--force --env=RELEASE=3")
             clients.await_tickets()
         self.cluster.up()

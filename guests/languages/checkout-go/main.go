@@ -1,29 +1,34 @@
 // The checkout of docs/payments.md in Go: it asks an issuer before it approves a charge, and keeps
-// its sum through upgrades.
+// its sum in the store.
 package main
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"log"
 	"net/http"
 	"os"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"tercet"
 )
 
-const savedPath = "/data/approved"
+var issuer = &http.Client{Transport: tercet.Transport, Timeout: 2 * time.Second}
 
-var (
-	issuer   = &http.Client{Transport: tercet.Transport, Timeout: 2 * time.Second}
-	approved atomic.Uint64
-)
+// Returns the new sum.
+func addToApproved(amount uint64) (sum uint64, err error) {
+	err = tercet.Transact(func(tx *tercet.Tx) (err error) {
+		if text, found := tx.Get("approved"); found {
+			sum, err = strconv.ParseUint(string(text), 10, 64)
+		}
+		sum += amount
+		tx.Put("approved", strconv.AppendUint(nil, sum, 10))
+		return err
+	})
+	return sum, err
+}
 
 func charge(writer http.ResponseWriter, request *http.Request) {
 	var asked struct{ Card, Amount uint64 }
@@ -44,7 +49,9 @@ func charge(writer http.ResponseWriter, request *http.Request) {
 	status, outcome := http.StatusBadGateway, "issuer_failed"
 	if said == http.StatusOK {
 		status, outcome = http.StatusOK, "approved"
-		approved.Add(asked.Amount)
+		if _, err := addToApproved(asked.Amount); err != nil {
+			panic(err)
+		}
 	} else if said/100 == 4 {
 		status, outcome = http.StatusPaymentRequired, "declined"
 	}
@@ -57,30 +64,14 @@ func send(writer http.ResponseWriter, status int, body any) {
 	json.NewEncoder(writer).Encode(body)
 }
 
-func load() error {
-	text, err := os.ReadFile(savedPath)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	sum, err := strconv.ParseUint(string(text), 10, 64)
-	approved.Store(sum)
-	return err
-}
-
-func save() error {
-	return os.WriteFile(savedPath, strconv.AppendUint(nil, approved.Load(), 10), 0o600)
-}
-
 func main() {
-	if err := load(); err != nil {
-		log.Fatal(err)
-	}
-	tercet.OnUpgrade(save)
 	http.HandleFunc("POST /charge", charge)
 	http.HandleFunc("GET /approved", func(writer http.ResponseWriter, _ *http.Request) {
-		send(writer, http.StatusOK, map[string]any{"approved": approved.Load()})
+		sum, err := addToApproved(0)
+		if err != nil {
+			panic(err)
+		}
+		send(writer, http.StatusOK, map[string]any{"approved": sum})
 	})
 	log.Fatal(tercet.Serve(nil))
 }

@@ -2,6 +2,9 @@
 import fs from "node:fs";
 import { readFile } from "node:fs/promises";
 
+import { jwtVerify, SignJWT } from "jose";
+import { transact } from "tercet";
+
 import { run } from "./standard.js";
 
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
@@ -25,6 +28,19 @@ const paths = {
   count: () => Response.json(++count),
   env: (_, __, env) => Response.json([env.SETTING, process.env.SETTING]),
   uuid: () => Response.json(crypto.randomUUID()),
+
+  async sign(request) {
+    const secret = new Uint8Array(await request.arrayBuffer());
+    const token = await new SignJWT({ card: 7 }).setProtectedHeader({ alg: "HS256" }).setExpirationTime("1h").sign(secret);
+    return Response.json([token, (await jwtVerify(token, secret)).payload.card]);
+  },
+
+  store() {
+    const ended = transact((tx) => (tx.put("bytes", new Uint8Array([0, 255, 0]).subarray(1)), tx));
+    const misuses = [async (tx) => tx.put("a", "1"), (tx) => tx.put("a", {}), () => ended.put("a", "1"), () => transact(() => {})];
+    const said = misuses.map((body) => codeOf(() => transact(body)));
+    return Response.json(transact((tx) => [said, [...tx.keys()], [...tx.getBytes("bytes")]]));
+  },
 
   // Its headers include those that no guest may set.
   echo(request) {

@@ -266,6 +266,25 @@ export const cases = {
     return [heard, any.reason.name, timeout.reason.name];
   },
 
+  structuredClone() {
+    const bytes = new Uint8Array([1, 2, 3, 4]);
+    const original = {
+      list: [1, , -0, 2n], date: new Date(5), pattern: /a/gi, map: new Map(), set: new Set([bytes]), boxed: Object("ab"),
+      bytes, tail: bytes.subarray(2), view: new DataView(bytes.buffer, 1, 2), error: new RangeError("far"), [Symbol()]: 1,
+      own: JSON.parse('{"__proto__":{"a":1}}'), instance: new (class { field = 1; method() {} })(), get got() { return 7; },
+    };
+    original.map.set(original, original.list);
+    const copy = structuredClone(original);
+    bytes[2] = 9;
+    return outcomes(
+      () => [Reflect.ownKeys(copy), Object.keys(copy.list), copy.list.map(String), +copy.date, `${copy.pattern}`, typeof copy.boxed],
+      () => [copy.map.get(copy) === copy.list, copy.list === original.list, copy.set.has(copy.bytes), copy.tail.buffer === copy.bytes.buffer],
+      () => [[...copy.tail], copy.view.byteLength, copy.view.getUint8(1), copy.error instanceof RangeError, copy.error.message],
+      () => [copy.own, copy.own.a, copy.instance, "method" in copy.instance, Object.getOwnPropertyDescriptor(copy, "got").value],
+      ...[null, "text", { f() {} }, Symbol(), new WeakMap(), Promise.resolve()].map((value) => () => structuredClone(value)),
+    );
+  },
+
   newerLanguage() {
     class Odd {
       get;

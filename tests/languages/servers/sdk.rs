@@ -22,6 +22,7 @@ async fn handle(state: &State, request: Request) -> Response {
         "/count" => add_one(&state.count).to_string(),
         "/peek" => state.count.get().to_string(),
         "/ticks" => state.ticks.get().to_string(),
+        "/saved" => std::fs::read_to_string("/data/saved").unwrap_or_default(),
         "/open" => state.is_open.replace(true).to_string(),
         "/wait" => {
             add_one(&state.count);
@@ -50,4 +51,5 @@ fn main() {
         }
     });
     tercet::serve(|request| handle(&state, request));
+    std::fs::write("/data/saved", "yes").unwrap();
 }

@@ -1,16 +1,14 @@
 //! The checkout of docs/payments.md in Rust: it asks an issuer before it approves a charge, and
-//! keeps its sum through upgrades.
+//! keeps its sum in the store.
 
-use std::cell::Cell;
+use std::env;
 use std::error::Error;
 use std::time::Duration;
-use std::{env, fs, io};
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tercet::{Request, Response};
 
-const SAVED_PATH: &str = "/data/approved";
 const TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Deserialize, Serialize)]
@@ -21,7 +19,16 @@ struct Charge {
 
 struct Checkout {
     issuer_url: String,
-    approved: Cell<u64>,
+}
+
+/// Returns the new sum.
+fn add_to_approved(amount: u64) -> u64 {
+    let committed = tercet::transact(|tx| {
+        let before: u64 = tx.get("approved").map_or(Ok(0), |text| serde_json::from_slice(&text))?;
+        tx.put("approved", (before + amount).to_string());
+        Ok::<_, Box<dyn Error>>(before + amount)
+    });
+    committed.expect("the store has room for one number")
 }
 
 impl Checkout {
@@ -32,7 +39,7 @@ impl Checkout {
                 Err(error) => Response::new(400, error.to_string()),
             },
             ("GET", "/approved") => {
-                Response::json(200, json!({ "approved": self.approved.get() }).to_string())
+                Response::json(200, json!({ "approved": add_to_approved(0) }).to_string())
             }
             _ => Response::new(404, "There is no such path.\n"),
         }
@@ -54,18 +61,14 @@ impl Checkout {
             _ => (502, "issuer_failed"),
         };
         if status == 200 {
-            self.approved.set(self.approved.get() + charge.amount);
+            add_to_approved(charge.amount);
         }
         Response::json(status, json!({ "outcome": outcome, "issuer_status": said }).to_string())
     }
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let approved = match fs::read_to_string(SAVED_PATH) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
-        saved => saved?.parse()?,
-    };
-    let checkout = Checkout { issuer_url: env::var("ISSUER_URL")?, approved: Cell::new(approved) };
+    let checkout = Checkout { issuer_url: env::var("ISSUER_URL")? };
     tercet::serve(|request| checkout.handle(request));
-    Ok(fs::write(SAVED_PATH, checkout.approved.get().to_string())?)
+    Ok(())
 }

@@ -58,6 +58,8 @@ static bool next_ordinary(tercet_event* event) {
     } else if (tercet_equals(event->target, "/crash/timer")) {
       crash_at = tercet_now() + 30000000;
       tercet_reply(event->id, 200, NO_HEADERS, TERCET_TEXT(""));
+    } else if (tercet_equals(event->target, "/armed")) {
+      tercet_reply(event->id, 200, NO_HEADERS, tercet_string(crash_at == INT64_MAX ? "false" : "true"));
     } else if (tercet_equals(event->target, "/crash/between")) {
       tickets_until_crash = 1;
     } else if (tercet_equals(event->target, "/script")) {

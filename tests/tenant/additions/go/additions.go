@@ -71,12 +71,16 @@ func runScript(script string) (string, error) {
 
 // With a go.mod from before Go 1.22, none of these patterns would match.
 func init() {
+	var timer *time.Timer
 	http.HandleFunc("POST /crash/now", func(http.ResponseWriter, *http.Request) {
 		runScript("put issued 0")
 		os.Exit(1)
 	})
 	http.HandleFunc("POST /crash/timer", func(http.ResponseWriter, *http.Request) {
-		time.AfterFunc(30*time.Millisecond, crashInATransaction)
+		timer = time.AfterFunc(30*time.Millisecond, crashInATransaction)
+	})
+	http.HandleFunc("POST /armed", func(reply http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(reply, timer != nil)
 	})
 	http.HandleFunc("POST /crash/between", func(http.ResponseWriter, *http.Request) {
 		for before := string(issued()); string(issued()) == before; {

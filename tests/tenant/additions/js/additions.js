@@ -25,6 +25,8 @@ function runLine(tx, verb, key, argument) {
 const runScript = (script) =>
   transact((tx) => script.split("\n").flatMap((line) => runLine(tx, ...line.split(" "))));
 
+let timer;
+
 const paths = {
   "/crash/now"() {
     runScript("put issued 0");
@@ -32,9 +34,11 @@ const paths = {
   },
 
   "/crash/timer"() {
-    setTimeout(crashInATransaction, 30);
+    timer = setTimeout(crashInATransaction, 30);
     return new Response();
   },
+
+  "/armed": () => Response.json(timer !== undefined),
 
   async "/crash/between"() {
     for (const before = issued(); issued() === before; ) await new Promise((wake) => setTimeout(wake, 1));

@@ -1,9 +1,12 @@
 //! What templates.py adds to the project in Rust. The other languages' files do the same.
 
 use std::error::Error;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tercet::{sleep, transact, Request, Response, StoreError, Transaction};
+
+static IS_ARMED: AtomicBool = AtomicBool::new(false);
 
 fn crash_in_a_transaction() {
     let _ = transact::<(), StoreError>(|tx| {
@@ -38,9 +41,11 @@ pub async fn handle(request: Request) -> Response {
             panic!("planted")
         }
         "/crash/timer" => tercet::spawn(async {
+            IS_ARMED.store(true, Ordering::Relaxed);
             sleep(Duration::from_millis(30)).await;
             crash_in_a_transaction();
         }),
+        "/armed" => return Response::new(200, IS_ARMED.load(Ordering::Relaxed).to_string()),
         "/crash/between" => {
             let before = issued();
             while issued() == before {

@@ -1,0 +1,190 @@
+#include "guest/files/transaction.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <random>
+
+namespace tercet::files {
+namespace {
+
+constexpr size_t kMib = 1 << 20;
+
+Bytes put(ByteView key, ByteView value) {
+  const Transaction::WriteHeader header{static_cast<uint32_t>(key.size()),
+                                        static_cast<uint32_t>(value.size())};
+  return Bytes(bytes_of(header)).append(key).append(value);
+}
+
+Bytes erase(ByteView key) {
+  const Transaction::WriteHeader header{static_cast<uint32_t>(key.size()), Transaction::kDeletion};
+  return Bytes(bytes_of(header)).append(key);
+}
+
+class KeyValues : public testing::Test {
+ protected:
+  using Model = std::map<Bytes, Bytes>;
+  static constexpr uint32_t kLargestQuotaMib = 64;
+
+  void mount(uint32_t quota_mib) { files_ = FileSystem::mount(*memory_, quota_mib, {}).value(); }
+  Outcome<> commit(ByteView writes) { return Transaction(*files_, writes).commit(0); }
+  Outcome<Bytes> get(ByteView key, ByteView writes = "") {
+    return Transaction(*files_, writes).get(key);
+  }
+  Outcome<Bytes> seek(ByteView from, ByteView writes = "") {
+    return Transaction(*files_, writes).seek(from);
+  }
+  Model contents() {
+    Model found;
+    for (auto key = seek(""); key; key = seek(*key + '\0')) found[*key] = get(*key).value();
+    return found;
+  }
+  NodeId file() { return files_->open({kRoot, StorePages::kFileName}, {.create = true}, 0).value(); }
+  size_t file_size() { return files_->nodes().get(file()).size; }
+  size_t count_changed_pages() {
+    Delta delta;
+    memory_->commit(delta);
+    return delta.pages.size();
+  }
+
+  size_t below(size_t limit) { return random_() % limit; }
+  // Long keys make a deep tree of few keys.
+  Bytes random_key() {
+    const size_t number = below(1500);
+    return fmt::format("{:\xff<{}}", number, number % 3 == 0 ? 1 : StoreTree::kMaxKey - number % 99);
+  }
+  Bytes random_value() {
+    const size_t sizes[] = {0, 8, 8, below(100), 1499 + below(3), 4091 + below(3), below(20'000)};
+    Bytes value(sizes[below(std::size(sizes))], '\0');
+    for (size_t at = 0; at < value.size(); at += 97) value[at] = static_cast<char>(random_());
+    return value;
+  }
+  Bytes random_writes(Model& model, size_t deletions_in_ten) {
+    Bytes writes;
+    for (size_t count = below(40); count > 0; --count) {
+      Bytes key = random_key();
+      if (below(10) >= deletions_in_ten) {
+        writes += put(key, model[key] = random_value());
+        continue;
+      }
+      if (const auto near = model.lower_bound(key); near != model.end()) key = near->first;
+      model.erase(key);
+      writes += erase(key);
+    }
+    return writes;
+  }
+
+  std::mt19937 random_{static_cast<uint32_t>(testing::UnitTest::GetInstance()->random_seed())};
+  std::unique_ptr<memory::PagedMemory> memory_ =
+      memory::PagedMemory::reserve(Volume::memory_for(kLargestQuotaMib), 0, memory::PageHasher(""))
+          .value();
+  std::unique_ptr<FileSystem> files_ = FileSystem::mount(*memory_, kLargestQuotaMib, {}).value();
+};
+
+TEST_F(KeyValues, TakeNoMemoryUntilThereAreSome) {
+  EXPECT_EQ(get("a"), refuse(kNoEntry));
+  EXPECT_EQ(seek(""), refuse(kNoEntry));
+  EXPECT_TRUE(commit(erase("a")));
+  EXPECT_EQ(memory_->size(), 0);
+}
+
+TEST_F(KeyValues, AreThoseOfAMapAsItGrowsAndShrinksToNothing) {
+  Model model;
+  for (const size_t deletions_in_ten : {1, 5, 10, 2, 9}) {
+    for (int round = 0; round < 120; ++round) {
+      const Bytes writes = random_writes(model, deletions_in_ten);
+      for (int read = 0; read < 10; ++read) {
+        const Bytes key = random_key();
+        const auto next = model.lower_bound(key);
+        ASSERT_EQ(seek(key, writes), next == model.end() ? refuse(kNoEntry) : Outcome<Bytes>(next->first));
+        ASSERT_EQ(get(key, writes), model.contains(key) ? Outcome<Bytes>(model[key]) : refuse(kNoEntry));
+      }
+      ASSERT_TRUE(commit(writes));
+    }
+    mount(kLargestQuotaMib);
+    ASSERT_TRUE(contents() == model);
+  }
+}
+
+TEST_F(KeyValues, ThatPassThroughAQueueLeaveNoPageBehind) {
+  const auto key = [](int number) { return fmt::format("{:0500}", number); };
+  size_t settled_size = 0;
+  for (int number = 0; number < 5000; ++number) {
+    ASSERT_TRUE(commit(put(key(number), Bytes(5000, 'v')) + erase(key(number - 200))));
+    if (number == 1000) settled_size = file_size();
+  }
+  EXPECT_LE(file_size(), settled_size + 4 * kBlockSize);
+}
+
+TEST_F(KeyValues, ThatDoNotFitChangeNoPageUntilOthersAreDeleted) {
+  mount(1);
+  const auto both = [](int number) {
+    return put("count", std::to_string(number)) + put(fmt::format("k{}", number), Bytes(9000, 'v'));
+  };
+  int count = 0;
+  while (commit(both(count + 1))) ++count;
+  count_changed_pages();
+  EXPECT_EQ(commit(both(count + 1)), refuse(kNoSpace));
+  EXPECT_EQ(count_changed_pages(), 0);
+  EXPECT_EQ(get("count"), std::to_string(count));
+  EXPECT_TRUE(commit(both(count + 1) + erase("k9")));
+}
+
+TEST_F(KeyValues, HaveTheLimitsThatAreDocumented) {
+  const Bytes longest(512, 'k'), largest(kMib, 'v');
+  Bytes most;
+  for (int number = 0; number < 1000; ++number) most += put(fmt::format("{:512}", number), Bytes(1585, 'v'));
+  const Bytes heaviest = put(longest, largest) + put("", Bytes(kMib - 512, 'v'));
+  for (const Bytes& writes : {put(longest + 'k', ""), put("a", largest + 'v'), most + erase(""),
+                              heaviest + erase("a")}) {
+    EXPECT_EQ(get("a", writes), refuse(kTooBig));
+    EXPECT_EQ(commit(writes), refuse(kTooBig));
+  }
+  EXPECT_EQ(commit(put("a", "b") + "rest"), refuse(kInvalid));
+  EXPECT_EQ(memory_->size(), 0);
+  EXPECT_TRUE(commit(most));
+  EXPECT_TRUE(commit(heaviest));
+  EXPECT_TRUE(get(longest) == largest);
+  EXPECT_EQ(contents().size(), 1002);
+}
+
+TEST_F(KeyValues, AreNeverWrittenOverAFileThatIsNotAStore) {
+  ASSERT_TRUE(files_->nodes().resize(file(), kBlockSize, 0));
+  files_->nodes().write(file(), 0, "something else");
+  EXPECT_EQ(get("a"), refuse(kDamaged));
+  EXPECT_EQ(commit(put("a", "b")), refuse(kDamaged));
+}
+
+// The file is the tenant's. The sanitizers and the checks in the code are the judges here.
+TEST_F(KeyValues, CannotHarmTheHostWhateverTheFileHolds) {
+  Model ignored;
+  for (int round = 0; round < 15; ++round) ASSERT_TRUE(commit(random_writes(ignored, 2)));
+  Bytes sound(file_size(), '\0');
+  files_->nodes().read(file(), 0, sound);
+  const size_t pages = sound.size() / kBlockSize;
+
+  int refusals = 0;
+  for (int round = 0; round < 400; ++round) {
+    ASSERT_TRUE(files_->nodes().resize(file(), sound.size(), 0));
+    files_->nodes().write(file(), 0, sound);
+    for (size_t count = below(200); count > 0; --count) {
+      // Mostly where headers, tables and links are, and with numbers that could be a page's.
+      const size_t place = below(4) == 0 ? below(kBlockSize - 1) : 2 * below(8);
+      const uint16_t number = below(2) == 0 ? below(pages) : random_() >> below(32);
+      files_->nodes().write(file(), below(pages) * kBlockSize + place, bytes_of(number));
+    }
+    for (int call = 0; call < 3; ++call) {
+      const Bytes writes = random_writes(ignored, 5), from = random_key();
+      EXPECT_GE(seek(from, writes).value_or(from), from);
+      EXPECT_LE(get(from).value_or("").size(), kMib);
+      count_changed_pages();
+      if (commit(writes)) continue;
+      ++refusals;
+      EXPECT_EQ(count_changed_pages(), 0);
+    }
+  }
+  EXPECT_GT(refusals, 0);
+}
+
+}  // namespace
+}  // namespace tercet::files
