@@ -45,7 +45,7 @@ type ledger struct {
 
 func keyOf(prefix string, number uint64) string { return prefix + strconv.FormatUint(number, 10) }
 
-// Every value is numbers with spaces between. If there is no such key, they are left as they are.
+// Every value is numbers with commas between. If there is no such key, they are left as they are.
 func (book ledger) load(key string, numbers ...*uint64) bool {
 	value, found := book.Get(key)
 	if !found {
@@ -55,7 +55,7 @@ func (book ledger) load(key string, numbers ...*uint64) bool {
 	for _, number := range numbers {
 		var word string
 		var err error
-		word, rest, _ = strings.Cut(rest, " ")
+		word, rest, _ = strings.Cut(rest, ",")
 		if *number, err = strconv.ParseUint(word, 10, 64); err != nil {
 			panic(err)
 		}
@@ -66,7 +66,7 @@ func (book ledger) load(key string, numbers ...*uint64) bool {
 func (book ledger) save(key string, numbers ...uint64) {
 	value := make([]byte, 0, 64)
 	for _, number := range numbers {
-		value = append(strconv.AppendUint(value, number, 10), ' ')
+		value = append(strconv.AppendUint(value, number, 10), ',')
 	}
 	book.Put(key, value[:len(value)-1])
 }

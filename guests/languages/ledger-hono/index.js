@@ -14,7 +14,7 @@ const settings = transact((tx) => new Ledger(tx, given).open());
 function reply(c, operation, status) {
   const fields = transact((tx) => {
     const ledger = new Ledger(tx, settings);
-    return { seq: ledger.count("requests"), ...operation(ledger) };
+    return Object.assign({ seq: ledger.count("requests") }, operation(ledger));
   });
   return c.json(fields, status);
 }

@@ -24,12 +24,12 @@ export class Ledger {
   open() {
     const given = this.settings;
     const [accounts, balance, capacity] = this.#load("settings") ?? [given.accounts, given.balance, given.capacity];
-    this.tx.put("settings", `${accounts} ${balance} ${capacity}`);
+    this.tx.put("settings", `${accounts},${balance},${capacity}`);
     return { accounts, balance, capacity };
   }
 
   count(key) {
-    const count = Number(this.tx.get(key) ?? 0) + 1;
+    const count = (this.#load(key)?.[0] ?? 0) + 1;
     this.tx.put(key, `${count}`);
     return count;
   }
@@ -51,7 +51,7 @@ export class Ledger {
     payer.held += amount;
     this.#saveAccount(account, payer);
     const payment = this.count("payments");
-    this.tx.put(`payment/${payment}`, `${AUTHORIZED} ${account} ${merchant} ${amount}`);
+    this.tx.put(`payment/${payment}`, `${AUTHORIZED},${account},${merchant},${amount}`);
     if (payment > this.settings.capacity) this.tx.delete(`payment/${payment - this.settings.capacity}`);
     return { payment, balance: payer.balance };
   }
@@ -95,17 +95,18 @@ export class Ledger {
     (after === CAPTURED ? payee : payer).balance += amount;
     this.#saveAccount(account, payer);
     this.#saveAccount(merchant, payee);
-    this.tx.put(`payment/${payment}`, `${after} ${account} ${merchant} ${amount}`);
+    this.tx.put(`payment/${payment}`, `${after},${account},${merchant},${amount}`);
     return { balance: payer.balance, merchant_balance: payee.balance };
   }
 
-  // Every value is numbers with spaces between.
+  // Every value is numbers with commas between.
   #load(key) {
-    return this.tx.get(key)?.split(" ").map(Number);
+    const text = this.tx.get(key);
+    return text && JSON.parse("[" + text + "]");
   }
 
   #saveAccount(account, { balance, held }) {
-    this.tx.put(`account/${account}`, `${balance} ${held}`);
+    this.tx.put(`account/${account}`, `${balance},${held}`);
   }
 
   #check(account) {

@@ -5,7 +5,6 @@
 // or makes no sense sets an error, which stays, and the caller goes on with zeros and checks once.
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <map>
 #include <optional>
@@ -16,11 +15,13 @@ namespace tercet::files {
 
 using PageId = uint32_t;
 
-// Of a number or a struct that begins at `offset`. Bytes beyond the end count as zeros.
+// Of a number or a struct that begins at `offset`. It is zero if it does not lie within `bytes`.
 template <class T>
 T load_at(ByteView bytes, size_t offset) {
   T value{};
-  bytes.copy(reinterpret_cast<char*>(&value), sizeof value, std::min(offset, bytes.size()));
+  if (offset <= bytes.size() && sizeof value <= bytes.size() - offset) {
+    std::memcpy(&value, bytes.data() + offset, sizeof value);
+  }
   return value;
 }
 

@@ -58,6 +58,7 @@ StoreTree::Cell StoreTree::cell_of(const Step& node, size_t index) {
 
 std::vector<StoreTree::Cell> StoreTree::cells_of(const Step& node) {
   std::vector<Cell> cells;
+  cells.reserve(std::min<size_t>(node.header.count, kBlockSize / sizeof(Ends)) + 1);
   for (size_t index = 0; index < node.header.count && pages_.check(); ++index) {
     cells.push_back(cell_of(node, index));
   }
@@ -192,18 +193,20 @@ void StoreTree::rewrite(Descent descent, std::vector<Cell> cells) {
 }
 
 void StoreTree::write_node(PageId page, uint16_t height, std::span<const Cell> cells) {
-  // The cells may lie in the page that is being written.
-  Bytes table(bytes_of(NodeHeader{height, static_cast<uint16_t>(cells.size())})), contents;
-  const size_t start = kHeaderSize + cells.size() * sizeof(Ends);
+  // The cells may lie in the page that is being written, so it is made elsewhere first.
+  std::array<char, kBlockSize> node;
+  size_t end = kHeaderSize + cells.size() * sizeof(Ends);
+  const auto append = [&](ByteView text) -> uint16_t {
+    TERCET_CHECK(end + text.size() <= node.size());
+    return end += text.copy(node.data() + end, text.size());
+  };
+  const NodeHeader header{height, static_cast<uint16_t>(cells.size())};
+  char* table = node.data() + bytes_of(header).copy(node.data(), kHeaderSize);
   for (const Cell& cell : cells) {
-    const auto end_of = [&](ByteView text) -> uint16_t {
-      return start + contents.append(text).size();
-    };
-    table += bytes_of(Ends{end_of(cell.key), end_of(cell.value)});
+    table += bytes_of(Ends{append(cell.key), append(cell.value)}).copy(table, sizeof(Ends));
   }
-  TERCET_CHECK(start + contents.size() <= kBlockSize);
   pages_.charge(cost::kCopiedPage);
-  std::ranges::copy(contents, std::ranges::copy(table, pages_.change(page)).out);
+  std::copy_n(node.begin(), end, pages_.change(page));
 }
 
 }  // namespace tercet::files

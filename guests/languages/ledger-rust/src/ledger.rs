@@ -54,16 +54,16 @@ fn take(from: &mut u64, amount: u64) -> Result<u64, Refusal> {
 }
 
 impl Ledger<'_> {
-    /// Every value is numbers with spaces between.
+    /// Every value is numbers with commas between.
     fn load<const N: usize>(&self, key: impl AsRef<[u8]>) -> Option<[u64; N]> {
         let text = String::from_utf8(self.tx.get(key)?).expect("a value is text");
-        let mut words = text.split(' ');
+        let mut words = text.split(',');
         Some([(); N].map(|()| words.next().and_then(|word| word.parse().ok()).expect("a number")))
     }
 
     fn save(&mut self, key: impl AsRef<[u8]>, numbers: &[u64]) {
         let mut text = String::with_capacity(64);
-        numbers.iter().for_each(|number| write!(text, "{number} ").expect("a string has room"));
+        numbers.iter().for_each(|number| write!(text, "{number},").expect("a string has room"));
         self.tx.put(key, &text[..text.len() - 1]);
     }
 
