@@ -128,6 +128,7 @@ before any code.
 - [Files in pages](files-in-pages.md): why all of `/data` is one paged memory, and its index is thrown away.
 - [A socket with no connection](a-socket-with-no-connection.md): where `--listen` plays the client, when a request is handed over, and what Go costs.
 - [Going back](going-back.md): one savepoint for crashes and upgrades, and why it is in the replicated state.
+- [One store for four languages](one-store-for-four-languages.md): a panic in a timer lost a ledger. A tree in the host needs no journal, since a guest cannot crash inside a call.
 - [A backup is a deployment](a-backup-is-a-deployment.md): how a state gets to three hosts, what a backup must not tell, and a restore that was confirmed too early.
 - [What a tenant may choose, and see](quotas-and-usage.md): a table of quotas, a count in each reply, and a profiler that the interpreter knows nothing of.
 - [JavaScript](javascript.md): an interpreter on an interpreter, and where its instructions went.

@@ -18,7 +18,7 @@ Only the last was built. The others were rejected on paper, so they have no meas
 | A file for each key | A file takes 4 KiB, so the default quota holds 32,768 keys, and two files cannot change together. |
 | A log of commits and a map in memory, in each SDK | Three implementations, if JavaScript borrows C's. Every restart and upgrade reads the whole log in the interpreter, and an upgrade has 10 s. The state is held twice, and Go's and QuickJS's collectors visit it. |
 | A tree in a file, in each SDK | No loading, but three trees and three journals: guest code can stop at any instruction, by a trap or by `--force`. |
-| **A tree in a file, in the host** | It adds about 550 lines to `src`, and the host parses a file that a tenant can write. |
+| **A tree in a file, in the host** | It adds about 620 lines to `src`, and the host parses a file that a tenant can write. |
 
 What decided it is that a guest cannot stop inside a call to the host. So a commit that is one call is atomic with no journal, no checksum and no recovery.
 And because the tree is in an ordinary file, snapshots, undoing, upgrades, backups and quotas needed no change at all. No library was taken, since LMDB and its kind trust their file, and do their own I/O, whose cost would have to be the same on three hosts.

@@ -153,7 +153,8 @@ typedef struct {
 // It leaves out the keys that are before `from`. The prefix's bytes must outlive the cursor.
 static inline tercet_cursor tercet_keys(tercet_text prefix, tercet_text from) {
   tercet_cursor cursor = {prefix, 0, {0}};
-  const int order = memcmp(from.data, prefix.data, from.size < prefix.size ? from.size : prefix.size);
+  const int order =
+      memcmp(from.data, prefix.data, from.size < prefix.size ? from.size : prefix.size);
   if (order < 0 || (order == 0 && from.size < prefix.size)) from = prefix;
   cursor.from_size = from.size < sizeof cursor.from ? from.size : sizeof cursor.from;
   memcpy(cursor.from, from.data, cursor.from_size);

@@ -18,7 +18,8 @@ NATIVE(store_get) {
   if (!key.text.data) return JS_EXCEPTION;
   tercet_text value;
   const int result = tercet_try_get(key.text, &value);
-  if (result < 0) return result == TERCET_STORE_NO_KEY ? JS_UNDEFINED : throw_store_error(js, result);
+  if (result < 0)
+    return result == TERCET_STORE_NO_KEY ? JS_UNDEFINED : throw_store_error(js, result);
   return JS_ToBool(js, argv[1]) ? new_string(js, value) : new_buffer(js, value);
 }
 
@@ -31,7 +32,8 @@ NATIVE(store_next_key) {
   tercet_cursor cursor = tercet_keys(prefix.text, from.text);
   tercet_text key;
   const int result = tercet_try_next_key(&cursor, &key);
-  if (result < 0) return result == TERCET_STORE_NO_KEY ? JS_UNDEFINED : throw_store_error(js, result);
+  if (result < 0)
+    return result == TERCET_STORE_NO_KEY ? JS_UNDEFINED : throw_store_error(js, result);
   const JSValue pair = JS_NewArray(js);
   JS_SetPropertyUint32(js, pair, 0, new_string(js, key));
   JS_SetPropertyUint32(js, pair, 1, new_buffer(js, tercet_text_of(cursor.from, cursor.from_size)));

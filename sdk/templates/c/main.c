@@ -6,7 +6,8 @@
 // A crash or an upgrade empties the variables. What must last goes in the store.
 static void handle(const tercet_event* request) {
   tercet_text issued;
-  const long long number = (tercet_get(TERCET_TEXT("issued"), &issued) ? atoll(issued.data) : 0) + 1;
+  const long long number =
+      (tercet_get(TERCET_TEXT("issued"), &issued) ? atoll(issued.data) : 0) + 1;
   char text[32];
   snprintf(text, sizeof text, "%lld", number);
   tercet_put(TERCET_TEXT("issued"), tercet_string(text));

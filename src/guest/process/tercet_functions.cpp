@@ -166,9 +166,12 @@ Value store_commit(ProcessContext& context, Arguments arguments) {
 }
 
 constexpr HostFunction kFunctions[] = {
-    {"wait", "I", "i", wait},        {"read", "iii", "i", read},
-    {"reply", "Iiiiii", "i", reply}, {"call", "iiiiiiiiI", "I", call},
-    {"now", "", "I", now},           {"ask_to_save", "", "", ask_to_save},
+    {"wait", "I", "i", wait},
+    {"read", "iii", "i", read},
+    {"reply", "Iiiiii", "i", reply},
+    {"call", "iiiiiiiiI", "I", call},
+    {"now", "", "I", now},
+    {"ask_to_save", "", "", ask_to_save},
     {"store_get", "iiiiii", "i", store_read<&files::Transaction::get>},
     {"store_seek", "iiiiii", "i", store_read<&files::Transaction::seek>},
     {"store_commit", "ii", "i", store_commit},

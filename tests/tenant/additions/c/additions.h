@@ -40,7 +40,8 @@ static void run_script(const tercet_event* request) {
   const int error = tercet_commit();
   if (error) failure = tercet_store_describe(error);
   fclose(out);
-  tercet_reply(request->id, failure ? 409 : 200, NO_HEADERS, tercet_string(failure ? failure : said));
+  tercet_reply(request->id, failure ? 409 : 200, NO_HEADERS,
+               tercet_string(failure ? failure : said));
   free(said);
 }
 
@@ -59,7 +60,8 @@ static bool next_ordinary(tercet_event* event) {
       crash_at = tercet_now() + 30000000;
       tercet_reply(event->id, 200, NO_HEADERS, TERCET_TEXT(""));
     } else if (tercet_equals(event->target, "/armed")) {
-      tercet_reply(event->id, 200, NO_HEADERS, tercet_string(crash_at == INT64_MAX ? "false" : "true"));
+      tercet_reply(event->id, 200, NO_HEADERS,
+                   tercet_string(crash_at == INT64_MAX ? "false" : "true"));
     } else if (tercet_equals(event->target, "/crash/between")) {
       tickets_until_crash = 1;
     } else if (tercet_equals(event->target, "/script")) {

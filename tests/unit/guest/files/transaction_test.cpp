@@ -39,7 +39,9 @@ class KeyValues : public testing::Test {
     for (auto key = seek(""); key; key = seek(*key + '\0')) found[*key] = get(*key).value();
     return found;
   }
-  NodeId file() { return files_->open({kRoot, StorePages::kFileName}, {.create = true}, 0).value(); }
+  NodeId file() {
+    return files_->open({kRoot, StorePages::kFileName}, {.create = true}, 0).value();
+  }
   size_t file_size() { return files_->nodes().get(file()).size; }
   size_t count_changed_pages() {
     Delta delta;
@@ -51,7 +53,8 @@ class KeyValues : public testing::Test {
   // Long keys make a deep tree of few keys.
   Bytes random_key() {
     const size_t number = below(1500);
-    return fmt::format("{:\xff<{}}", number, number % 3 == 0 ? 1 : StoreTree::kMaxKey - number % 99);
+    return fmt::format("{:\xff<{}}", number,
+                       number % 3 == 0 ? 1 : StoreTree::kMaxKey - number % 99);
   }
   Bytes random_value() {
     const size_t sizes[] = {0, 8, 8, below(100), 1499 + below(3), 4091 + below(3), below(20'000)};
@@ -96,8 +99,10 @@ TEST_F(KeyValues, AreThoseOfAMapAsItGrowsAndShrinksToNothing) {
       for (int read = 0; read < 10; ++read) {
         const Bytes key = random_key();
         const auto next = model.lower_bound(key);
-        ASSERT_EQ(seek(key, writes), next == model.end() ? refuse(kNoEntry) : Outcome<Bytes>(next->first));
-        ASSERT_EQ(get(key, writes), model.contains(key) ? Outcome<Bytes>(model[key]) : refuse(kNoEntry));
+        ASSERT_EQ(seek(key, writes),
+                  next == model.end() ? refuse(kNoEntry) : Outcome<Bytes>(next->first));
+        ASSERT_EQ(get(key, writes),
+                  model.contains(key) ? Outcome<Bytes>(model[key]) : refuse(kNoEntry));
       }
       ASSERT_TRUE(commit(writes));
     }
@@ -133,10 +138,11 @@ TEST_F(KeyValues, ThatDoNotFitChangeNoPageUntilOthersAreDeleted) {
 TEST_F(KeyValues, HaveTheLimitsThatAreDocumented) {
   const Bytes longest(512, 'k'), largest(kMib, 'v');
   Bytes most;
-  for (int number = 0; number < 1000; ++number) most += put(fmt::format("{:512}", number), Bytes(1585, 'v'));
+  for (int number = 0; number < 1000; ++number)
+    most += put(fmt::format("{:512}", number), Bytes(1585, 'v'));
   const Bytes heaviest = put(longest, largest) + put("", Bytes(kMib - 512, 'v'));
-  for (const Bytes& writes : {put(longest + 'k', ""), put("a", largest + 'v'), most + erase(""),
-                              heaviest + erase("a")}) {
+  for (const Bytes& writes :
+       {put(longest + 'k', ""), put("a", largest + 'v'), most + erase(""), heaviest + erase("a")}) {
     EXPECT_EQ(get("a", writes), refuse(kTooBig));
     EXPECT_EQ(commit(writes), refuse(kTooBig));
   }
