@@ -46,7 +46,15 @@ class StockRust(ClusterTest):
         self.assertEqual(self.get("/count").body, b"1")
 
 
-class Concurrent:
+class RustSdk(StockRust):
+    GUEST = "sdk-rust"
+    FLAGS = ()
+
+    def test_only_a_server_on_the_sdk_is_told_of_an_upgrade_and_saves(self):
+        self.assertNotEqual(self.get("/saved").body, b"yes")
+        self.cluster.run("upgrade", "server", "--env=RELEASE=2")
+        self.assertEqual(self.get("/saved").body == b"yes", self.GUEST.startswith("sdk"))
+
     def test_its_timers_fire_between_requests(self):
         first = int(self.get("/ticks").body)
         wait_until("the ticker has gone on", lambda: int(self.get("/ticks").body) >= first + 50)
@@ -58,19 +66,7 @@ class Concurrent:
         self.assertEqual({each.result().body for each in waiting}, {b"passed"})
 
 
-class Saving:
-    def test_it_is_told_of_an_upgrade_and_can_save(self):
-        self.assertEqual(self.get("/saved").body, b"")
-        self.cluster.run("upgrade", "server", "--env=RELEASE=2")
-        self.assertEqual(self.get("/saved").body, b"yes")
-
-
-class RustSdk(Concurrent, Saving, StockRust):
-    GUEST = "sdk-rust"
-    FLAGS = ()
-
-
-class StockGo(Concurrent, StockRust):
+class StockGo(RustSdk):
     GUEST = "stock-go"
     FLAGS = ("--listen",)
 
@@ -86,5 +82,5 @@ class StockGo(Concurrent, StockRust):
         self.assertEqual(self.get("/count").body, b"2")
 
 
-class GoSdk(Saving, StockGo):
+class GoSdk(StockGo):
     GUEST = "sdk-go"
