@@ -50,6 +50,11 @@ class RustSdk(StockRust):
     GUEST = "sdk-rust"
     FLAGS = ()
 
+    def test_only_a_server_on_the_sdk_is_told_of_an_upgrade_and_saves(self):
+        self.assertNotEqual(self.get("/saved").body, b"yes")
+        self.cluster.run("upgrade", "server", "--env=RELEASE=2")
+        self.assertEqual(self.get("/saved").body == b"yes", self.GUEST.startswith("sdk"))
+
     def test_its_timers_fire_between_requests(self):
         first = int(self.get("/ticks").body)
         wait_until("the ticker has gone on", lambda: int(self.get("/ticks").body) >= first + 50)
