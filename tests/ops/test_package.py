@@ -1,13 +1,17 @@
 """The Debian package holds a program that runs from there, and units that systemd accepts."""
 
+import json
 import os
 import pathlib
+import pwd
+import re
 import shutil
+import ssl
 import subprocess
 import tempfile
 import unittest
 
-from harness import BUILD
+from harness import BUILD, Cluster, free_port, wait_until
 
 
 def run(*command, **options):
@@ -15,6 +19,13 @@ def run(*command, **options):
                           stderr=subprocess.STDOUT, text=True, **options)
     assert done.returncode == 0, f"{command} failed:\n{done.stdout}"
     return done.stdout
+
+
+def certificate_at(port):
+    try:
+        return ssl.get_server_certificate(("127.0.0.1", port), timeout=5)
+    except OSError:
+        return None
 
 
 class Package(unittest.TestCase):
@@ -57,3 +68,99 @@ class Package(unittest.TestCase):
             # An unconfined service scores 96, so this shows that the common settings apply.
             run("systemd-analyze", "security", "--offline=true", "--threshold=30",
                 units / unit, env=environment)
+
+    def unit(self, role, node):
+        """The values of each setting, as in {"Unit.After": [...]}, for one instance."""
+        units = self.root / "usr/lib/systemd/system"
+        settings, section = {}, None
+        for file in (units / f"tercet-{role}@.service", units / "tercet-.service.d/common.conf"):
+            for line in file.read_text().replace("\\\n", "").replace("%i", node).splitlines():
+                if line.startswith("["):
+                    section = line.strip("[]")
+                elif line and not line.startswith("#"):
+                    name, value = line.split("=", 1)
+                    settings.setdefault(f"{section}.{name}", []).append(value)
+        return settings
+
+    def documented(self, page, beginning):
+        """The command in that page of the manual which begins so, without its sudo."""
+        text = (self.root / "usr/share/doc/tercet/docs" / page).read_text().replace("\\\n", "")
+        [command] = re.findall(f"^sudo (?:-u etcd )?({beginning}.*)", text, re.M)
+        return command
+
+    def start(self, command, **options):
+        process = subprocess.Popen(["bash", "-c", f"exec {command}"], **options)
+        self.addCleanup(process.wait)
+        self.addCleanup(process.kill)
+        return process
+
+    def test_systemd_never_gives_up_on_a_node(self):
+        for role in ("host", "gateway", "controller"):
+            unit = self.unit(role, "one")
+            self.assertEqual(unit["Service.Restart"], ["on-failure"])
+            self.assertEqual(unit.get("Unit.StartLimitIntervalSec"), ["0"])
+
+    def test_its_gateway_takes_up_a_certificate_that_is_renewed_as_the_manual_says(self):
+        """The unit's command runs without systemd, so a link stands for the folder that it binds."""
+        cluster = Cluster(hosts=1)
+        self.addCleanup(cluster.close)
+        machine, tercet = cluster.folder / "machine", self.root / "usr/bin/tercet"
+        secrets = cluster.folder / "credentials"
+        run(tercet, "credentials", "--dir", secrets, "--node", "gateway:edge@localhost")
+        shutil.copytree(secrets / "nodes/edge", machine / "etc/tercet/edge")
+        unit = self.unit("gateway", "edge")
+        [(source, target)] = [paths.split(":") for paths in unit["Service.BindReadOnlyPaths"]]
+        (machine / "run").mkdir()
+        pathlib.Path(f"{machine}{target}").symlink_to(f"{machine}{source}")
+
+        def renew():
+            run(tercet, "credentials", "--dir", machine / "ca", "--node", "gateway:site@shop.test")
+            for kind in ("crt", "key"):
+                os.rename(machine / f"ca/nodes/site/node.{kind}", machine / f"site.{kind}")
+            install = self.documented("operations.md", "install")
+            run("bash", "-c", install.replace("/etc/tercet/g1", "etc/tercet/edge"), cwd=machine)
+            return (machine / "site.crt").read_text()
+
+        first, port = renew(), free_port()
+        etcd = json.loads((cluster.folder / "layout.json").read_text())["places"][0]["port"]
+        [command] = unit["Service.ExecStart"]
+        self.start(f"{tercet.parent}/" + command.replace("/run/", f"{machine}/run/"), env={
+            "LISTEN": f"127.0.0.1:{port}", "PROXY": "127.0.0.1:0", "OPTIONS": "--admin 127.0.0.1:0",
+            "ETCD": f"https://127.0.0.1:{etcd}"})
+        wait_until("it shows the first", lambda: certificate_at(port) == first)
+        second = renew()
+        wait_until("it shows the second", lambda: certificate_at(port) == second)
+
+    def test_etcd_can_read_its_keys_where_the_manual_puts_them(self):
+        """Only root can run etcd as its own user. Others close /etc/tercet to themselves."""
+        machine = pathlib.Path(tempfile.mkdtemp(prefix="tercet-test-"))
+        self.addCleanup(shutil.rmtree, machine)
+        machine.chmod(0o755)
+        for folder in ("etc/tercet", "var/lib/etcd"):
+            (machine / folder).mkdir(parents=True)
+        user = "etcd" if os.getuid() == 0 else pwd.getpwuid(os.getuid()).pw_name
+        shutil.chown(machine / "var/lib/etcd", user)
+        client_port, peer_port = free_port(), free_port()
+
+        def here(command):
+            for old, new in ((" -o etcd", f" -o {user}"), ("/etc/", f"{machine}/etc/"),
+                             ("/var/", f"{machine}/var/"), ("0.0.0.0", "127.0.0.1"),
+                             (",m2=https://m2:2380,m3=https://m3:2380", ""), ("//m1", "//127.0.0.1"),
+                             (":2379", f":{client_port}"), (":2380", f":{peer_port}")):
+                command = command.replace(old, new)
+            return command
+
+        run(self.root / "usr/bin/tercet", "credentials", "--dir", machine / "C",
+            "--node", "etcd:e1@m1", "--node", "controller:c1@m1")
+        run("bash", "-c", here(self.documented("cluster.md", "install")), cwd=machine)
+        (machine / "etc/tercet").chmod(0)
+        self.addCleanup((machine / "etc/tercet").chmod, 0o700)
+        etcd = self.start(here(self.documented("cluster.md", "etcd")), user=user, cwd=machine)
+
+        def is_healthy():
+            self.assertIsNone(etcd.poll(), "etcd has stopped")
+            return '"true"' in subprocess.run(
+                ["curl", "--silent", "--noproxy", "*", "--cacert", "ca.crt", "--cert", "node.crt",
+                 "--key", "node.key", f"https://127.0.0.1:{client_port}/health"],
+                cwd=machine / "C/nodes/c1", capture_output=True, text=True, check=False).stdout
+        wait_until("etcd is healthy", is_healthy)
