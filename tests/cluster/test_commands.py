@@ -3,23 +3,19 @@
 import json
 import os
 import pathlib
+import re
 import shutil
 import signal
 import socket
 import subprocess
 import tempfile
 
-from harness import (PATIENCE, TERCET, ClusterTest, fresh_key, is_running, request, tercet,
-                     wait_until, wasm)
+from harness import (PATIENCE, TERCET, ClusterTest, free_port, fresh_key, is_running, request,
+                     tercet, wait_until, wasm)
 
 COMMANDS = ("up down host gateway controller credentials deploy stop status logs inject drain move "
             "recover forget token run bench leak audit plan").split()
 TRANSFER = {"from": 1, "to": 2, "amount": 100}
-
-
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
 
 
 class WithoutACluster(ClusterTest):
@@ -166,6 +162,56 @@ class UpAndDown(ClusterTest):
         cluster.down()
         status = json.loads(tercet("up", "--dir", cluster.folder, "--detach", "--json").stdout)
         self.assertNotEqual(status["guests"][0]["state"], "recovering")
+
+    def test_up_on_a_running_cluster_changes_what_tenants_may_do_and_the_timing(self):
+        cluster = self.start(hosts=7, controllers=2, tenant_call="https://old.test", grace="30ms")
+        url, key = cluster.deploy("shop"), fresh_key()
+        first = request("POST", url + "/transfer", TRANSFER, key)
+        anns = cluster.folder / "ann.json"
+        cluster.run("token", "ann", "--out", anns)
+        others = {node: cluster.pid(node) for node in cluster.ids("[hge]")}
+
+        def deploy(origin):
+            return tercet("deploy", "anns", wasm("probe"), "--allow-call", origin, "--host-name",
+                          "ann.guests.test", "--cluster", anns, check=False)
+        cluster.up(tenant_call="https://new.test", tenant_domain="guests.test", tick="16ms")
+        self.assertRefused(deploy("https://old.test"), "--tenant-call")
+        done = deploy("https://new.test")
+        self.assertEqual(done.returncode, 0, done.stderr)
+        self.assertEqual({node: cluster.pid(node) for node in others}, others)
+        self.assertEqual(request("POST", url + "/transfer", TRANSFER, key).body, first.body)
+        for controller in cluster.ids("c"):
+            self.assertLessEqual({"--tick=16ms", "--grace=30ms"}, self.arguments_of(controller))
+
+    def arguments_of(self, node):
+        return set(pathlib.Path(f"/proc/{self.cluster.pid(node)}/cmdline").read_text().split("\0"))
+
+    def test_no_flag_of_up_is_ignored_on_a_cluster_that_exists(self):
+        made_with = {"hosts": 3, "gateways": 2, "controllers": 2, "slots": 5, "deadline": "11ms"}
+        cluster = self.start(**made_with)
+        fixed = ["--slots=12", "--port=8080", "--etcd-members=3", "--machines=2", "--bind=127.0.0.2",
+                 "--client-tls", "--no-tls", "--insecure", "--hosts=2", "--gateways=1",
+                 "--controllers=1"]
+        changing = ["--tenant-call=https://a.test", "--tenant-domain=b.test", "--tick=9ms",
+                    "--delay=1ms", "--grace=30ms", "--deadline=12ms", "--slip-burst=400",
+                    "--slip-refill=20000ms"]
+        self.assertEqual(set(re.findall(r"^  (--[a-z-]+)", tercet("up", "--help").stdout, re.M)),
+                         {flag.split("=")[0] for flag in fixed + changing} |
+                         {"--dir", "--detach", "--json", "--gateway-for"})
+
+        def up(*flags):
+            return tercet("up", "--dir", cluster.folder, "--detach", *flags, check=False)
+        before = {node: cluster.pid(node) for node in cluster.ids("")}
+        for flag in fixed:
+            self.assertRefused(up(flag, "--tick=9ms"), flag.split("=")[0], "new --dir")
+        for flag in ("--tenant-call=a.test", "--tenant-domain=B C", "--tick=0"):
+            self.assertRefused(up(flag))
+        cluster.up(port=0, **made_with)
+        self.assertEqual({node: cluster.pid(node) for node in cluster.ids("")}, before)
+
+        self.assertEqual(up(*changing, "--gateway-for=ann").returncode, 0)
+        self.assertLessEqual(set(changing), self.arguments_of("c1"))
+        self.assertIn("--tenant=ann", self.arguments_of("g3"))
 
     def make_folder(self):
         folder = pathlib.Path(tempfile.mkdtemp(prefix="tercet-test-"))

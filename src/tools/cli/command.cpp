@@ -112,6 +112,8 @@ void Command::flag(const std::string& name, bool& target, const std::string& hel
   app_->add_flag(name, target, help)->group(group_);
 }
 
+bool Command::was_given(const std::string& name) const { return app_->count(name) > 0; }
+
 void Command::action(std::function<Result<>()> run) {
   app_->callback([run = std::move(run), app = app_] {
     const Result<> outcome = run();

@@ -69,6 +69,8 @@ class Command {
   // `name` is "--name", or "NAME" for a positional argument. What `target` holds is the default.
   Option option(const std::string& name, Target target, const std::string& help);
   void flag(const std::string& name, bool& target, const std::string& help);
+  // For the action, to tell a default from the same value on the command line.
+  bool was_given(const std::string& name) const;
 
   // An error goes to stderr and makes the exit status 1. It should say what to do next.
   void action(std::function<Result<>()> run);

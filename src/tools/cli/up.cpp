@@ -45,7 +45,7 @@ Result<> attend(const launch::LocalCluster& cluster, const sigset_t& stop_signal
   return {};
 }
 
-Result<> up(const UpArguments& options) {
+Result<> up(const UpArguments& options, const launch::WasGiven& was_given) {
   // Held back, so that an early Ctrl-C does not leave half a cluster behind.
   sigset_t stop_signals;
   sigemptyset(&stop_signals);
@@ -57,7 +57,7 @@ Result<> up(const UpArguments& options) {
   if (!options.detach) sigprocmask(SIG_BLOCK, &stop_signals, nullptr);
 
   const auto cluster =
-      launch::LocalCluster::prepare(options.folder, options.settings, options.size);
+      launch::LocalCluster::prepare(options.folder, options.settings, was_given, options.size);
   TERCET_TRY(cluster);
   const Result<api::ClusterView> status = cluster->start();
   TERCET_TRY(status);
@@ -104,9 +104,13 @@ void add_up(Command root) {
   once.flag("--client-tls", settings.client_tls, "Serve HTTPS; trust DIR/credentials/ca.crt");
   once.flag("--no-tls", settings.no_tls, "No TLS between nodes or to etcd");
   once.flag("--insecure", settings.insecure, "Allow unprotected traffic beyond loopback");
-  add_tenant_options(once, settings.tenant_calls, settings.tenant_domains);
-  add_pacing_options(once, settings.pacing);
-  command.action([&] { return up(options); });
+
+  Command rules = command.group("Giving one again replaces it, and restarts the controllers");
+  add_tenant_options(rules, settings.tenant_calls, settings.tenant_domains);
+  add_pacing_options(rules, settings.pacing);
+  command.action([&options, command] {
+    return up(options, [&](const std::string& flag) { return command.was_given(flag); });
+  });
 }
 
 }  // namespace tercet::cli

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -13,8 +14,11 @@
 
 namespace tercet::launch {
 
-// What is chosen once, when the cluster is made.
+// Whether the command line has a flag, such as "--slots".
+using WasGiven = std::function<bool(const std::string& flag)>;
+
 struct ClusterSettings {
+  // These are in certificates, addresses and etcd's data, so they are chosen once.
   uint32_t slots = 12;
   uint32_t port = 8080;  // Of the first gateway; the others follow. 0 for any free ports.
   uint32_t etcd_members = 1;
@@ -23,9 +27,14 @@ struct ClusterSettings {
   bool no_tls = false;
   bool client_tls = false;
   bool insecure = false;
+  // Only controllers read these, as they start.
   std::vector<std::string> tenant_calls;
   std::vector<std::string> tenant_domains;
   api::Pacing pacing;
+
+  // Takes what was given of `asked`, and returns whether that changed what controllers read.
+  // Fails if it would change one of the others.
+  Result<bool> amend(const ClusterSettings& asked, const WasGiven& was_given);
 
   TERCET_FIELDS(slots, port, etcd_members, machines, bind, no_tls, client_tls, insecure,
                 tenant_calls, tenant_domains, pacing)
@@ -56,7 +65,7 @@ struct Layout {
   ClusterSettings settings;
   std::vector<Place> places;
 
-  // Adds places, on ports reserved for `folder`, until there are at least this many.
+  // Adds places, on ports reserved for `folder`, until there are this many. It removes none.
   Result<> grow_to(const Size& size, const std::filesystem::path& folder);
   std::vector<Place> all(std::string_view role) const;
 

@@ -11,8 +11,10 @@
 
 #include "common/base/files.h"
 #include "common/base/json.h"
+#include "controller/core/host_name.h"
 #include "controller/main/admission.h"
 #include "node/core/node.h"
+#include "platform/net/address.h"
 #include "tools/client/cluster.h"
 #include "tools/launch/command_lines.h"
 
@@ -44,6 +46,16 @@ std::string last_line_of(const fs::path& log) {
   return last;
 }
 
+// So that no setting is saved with which controllers cannot start, or which matches no call.
+Result<> check_controllers_settings(const ClusterSettings& settings) {
+  TERCET_TRY(controller::paced({}, settings.pacing));
+  for (const std::string& origin : settings.tenant_calls) TERCET_TRY(net::parse_origin(origin));
+  for (const std::string& domain : settings.tenant_domains) {
+    TERCET_TRY(controller::check_host_name(domain));
+  }
+  return {};
+}
+
 // The pids of the processes that the leading controller hears from.
 std::set<int64_t> joined(const api::ClusterView& status) {
   std::set<int64_t> pids;
@@ -69,8 +81,7 @@ Result<LocalCluster> LocalCluster::find(const fs::path& folder) {
 }
 
 Result<LocalCluster> LocalCluster::prepare(const fs::path& folder, const ClusterSettings& settings,
-                                           const Size& size) {
-  TERCET_TRY(controller::paced({}, settings.pacing));
+                                           const WasGiven& was_given, const Size& size) {
   for (const char* part : {"logs", "run", "hosts", "etcd", "records"}) {
     TERCET_TRY(make_private_folder(folder / part));
   }
@@ -80,6 +91,9 @@ Result<LocalCluster> LocalCluster::prepare(const fs::path& folder, const Cluster
                                      : LocalCluster(fs::canonical(folder), {settings});
   TERCET_TRY(cluster);
   Layout& layout = cluster->layout_;
+  const Result<bool> controllers_change = layout.settings.amend(settings, was_given);
+  TERCET_TRY(controllers_change);
+  TERCET_TRY(check_controllers_settings(layout.settings));
   TERCET_TRY(layout.grow_to(size, cluster->folder_));
   const node::ClusterCredentials credentials = local_credentials(folder);
   for (const Place& place : layout.places) {
@@ -87,6 +101,12 @@ Result<LocalCluster> LocalCluster::prepare(const fs::path& folder, const Cluster
     if (fs::exists(credentials.of(place.id()).tls_files().authority)) continue;
     TERCET_TRY(credentials.issue(identity_of(layout.settings, place),
                                  {node::reachable_name(layout.settings.bind)}));
+  }
+  if (*controllers_change) {
+    // Before the layout is written, so that none runs on with the old if this command is killed.
+    std::vector<Member> controllers = cluster->members();
+    std::erase_if(controllers, [](const Member& one) { return one.place.role != "controller"; });
+    TERCET_TRY(stop(controllers));
   }
   TERCET_TRY(write_private_file(folder / "layout.json", json::print_indented(layout) + '\n'));
   TERCET_TRY(cluster->write_cluster_file());

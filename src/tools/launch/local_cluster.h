@@ -17,9 +17,11 @@ namespace tercet::launch {
 
 class LocalCluster {
  public:
-  // Makes the folder a cluster with `settings` unless it is one, and grows that to `size`.
+  // Makes the folder a cluster with `settings`, or amends the one that it is by those that were
+  // given, and grows it to `size`. Controllers whose settings change are stopped, for start().
   static Result<LocalCluster> prepare(const std::filesystem::path& folder,
-                                      const ClusterSettings& settings, const Size& size);
+                                      const ClusterSettings& settings, const WasGiven& was_given,
+                                      const Size& size);
   static Result<LocalCluster> find(const std::filesystem::path& folder);
 
   std::filesystem::path cluster_file() const { return folder_ / "cluster.json"; }
