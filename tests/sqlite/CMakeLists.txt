@@ -1,6 +1,9 @@
-# SQLite is no part of the project. docs/files.md says where to get it.
+# SQLite is no part of the project. `make sqlite-source` fetches it.
 set(TERCET_SQLITE ${PROJECT_SOURCE_DIR}/../shared/sqlite CACHE PATH
     "A folder with SQLite's amalgamation: sqlite3.c and sqlite3.h")
+if(NOT EXISTS ${TERCET_SQLITE}/sqlite3.c)
+  set(TERCET_SQLITE ${PROJECT_BINARY_DIR}/languages)
+endif()
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
 if(EXISTS ${TERCET_SQLITE}/sqlite3.c)

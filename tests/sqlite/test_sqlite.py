@@ -28,7 +28,7 @@ def transfer(number):
         COMMIT"""
 
 
-@unittest.skipUnless(MODULE.exists(), "SQLite's source was not found: see docs/files.md")
+@unittest.skipUnless(MODULE.exists(), "there is no source of SQLite: run `make sqlite-source`")
 class Ledger(ClusterTest):
     def setUp(self):
         self.numbers = itertools.count()
