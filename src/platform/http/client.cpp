@@ -82,7 +82,8 @@ struct Client::Parts {
     if (options.http2) {
       pool = std::make_unique<Http2Pool>(loop, options, dialler(origin, "h2"));
     } else {
-      pool = std::make_unique<ConnectionPool>(loop, options, dialler(origin));
+      pool = std::make_unique<ConnectionPool>(loop, options, dialler(origin),
+                                              /*is_secure=*/origin.starts_with("https:"));
     }
     return *pool;
   }

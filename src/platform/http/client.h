@@ -23,14 +23,19 @@ class Client {
     // From Tls::for_client(). If null, https trusts the authorities that the system does.
     std::shared_ptr<net::Tls> tls;
     size_t connections = 1024;  // To each origin. They are opened as needed.
+    // How many of those may be in their TLS handshake at once, for HTTP/1.1. A handshake costs as
+    // much as a hundred requests. If every request that finds all connections busy begins one, the
+    // handshakes outlast their requests, whose repeats begin more, and nothing is ever answered.
+    size_t handshakes = SIZE_MAX;
     // Requests under way on one connection. More than one is used only once all connections are
     // busy, and then a slow reply holds up those behind it.
     size_t pipeline = 1;
     size_t waiting = 100'000;  // Requests waiting for a connection to an origin. More fail.
-    // Whether a request that has waited for a connection gets its whole timeout again when it is
-    // sent. Otherwise, once the wait is as long as the timeout, every request expires just after it
-    // is sent and closes its connection, and a queue that is fed at a steady rate never drains.
-    bool restarts_timeout = false;
+    // Whether a timeout measures only the server's silence, and not the client's own queue. A
+    // request then waits for a connection for as long as others are being answered, and has its
+    // whole timeout when it is sent. Otherwise, once the wait is as long as the timeout, every
+    // request expires, and a server that is doing its best looks dead.
+    bool excuses_waiting = false;
     size_t body = 64 << 20;  // A longer response fails.
     Duration idle = 30s;     // An unused connection is closed after this long.
     // By prior knowledge, for send() alone. The server then says how many requests share a
@@ -67,7 +72,7 @@ class Client {
   ~Client();
 
   // Copies `request`, whose target is a whole URL, and adds Host and Content-Length to it.
-  // Calls `done` exactly once, within `timeout`, or twice that with `restarts_timeout`.
+  // Calls `done` exactly once, within `timeout` unless the options excuse waiting.
   // `on_large` is not for HTTP/2.
   void send(const Request& request, Duration timeout, Done done, OnLarge on_large = {});
 

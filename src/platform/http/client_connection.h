@@ -21,6 +21,8 @@ class ClientConnection : private net::Stream::Reader {
   virtual ~ClientConnection() = default;
 
  protected:
+  // What had to wait, for the connection to open or for room, has now been written.
+  void on_drained() override {}
   // None is called for an interim (1xx) response.
   virtual void on_head() {}
   // More of the body has come, but not all.

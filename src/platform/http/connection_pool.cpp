@@ -24,7 +24,15 @@ struct ConnectionPool::Call {
 class ConnectionPool::Connection final : public ClientConnection {
  public:
   explicit Connection(ConnectionPool& pool)
-      : ClientConnection(pool.dial_(), pool.options_.body), pool_(pool), list_(&pool.idle_) {}
+      : ClientConnection(pool.dial_(), pool.options_.body),
+        pool_(pool),
+        list_(&pool.idle_),
+        in_handshake_(pool.is_secure_) {
+    if (in_handshake_) ++pool_.handshakes_;
+  }
+  ~Connection() override {
+    if (in_handshake_) --pool_.handshakes_;
+  }
 
   Connections::iterator place;
   RealTime idle_since;
@@ -86,11 +94,20 @@ class ConnectionPool::Connection final : public ClientConnection {
     if (std::exchange(paused_, paused) != paused) set_reading(!paused);
   }
 
+  // The first request is written as soon as the handshake has ended.
+  void on_drained() override {
+    if (!in_handshake_) return;
+    in_handshake_ = false;
+    --pool_.handshakes_;
+    pool_.serve_waiting();
+  }
+
   void on_response() override {
     if (calls_.empty()) return on_failure("a response came unasked");
     pause(false);  // The layer of TLS may have had the rest already.
     const Client::Done done = std::move(calls_.front().done);
     calls_.pop_front();
+    pool_.last_response_ = pool_.loop_.now();
     const Response response{parser().status(), parser().headers(), parser().body()};
     if (parser().keeps_alive() && !retired_) {
       refile();
@@ -125,6 +142,7 @@ class ConnectionPool::Connection final : public ClientConnection {
 
   ConnectionPool& pool_;
   Connections* list_;
+  bool in_handshake_;
   Calls calls_;
   Bytes outbox_;
   bool flushing_soon_ = false;
@@ -132,8 +150,9 @@ class ConnectionPool::Connection final : public ClientConnection {
   bool paused_ = false;
 };
 
-ConnectionPool::ConnectionPool(Loop& loop, const Client::Options& options, Dial dial)
-    : loop_(loop), options_(options), dial_(std::move(dial)) {}
+ConnectionPool::ConnectionPool(Loop& loop, const Client::Options& options, Dial dial,
+                               bool is_secure)
+    : loop_(loop), options_(options), dial_(std::move(dial)), is_secure_(is_secure) {}
 
 ConnectionPool::~ConnectionPool() = default;
 
@@ -162,7 +181,8 @@ bool ConnectionPool::tidy(RealTime now) {
 }
 
 ConnectionPool::Connection* ConnectionPool::find_connection() {
-  if (idle_.empty() && busy_.size() + full_.size() < options_.connections) {
+  if (idle_.empty() && busy_.size() + full_.size() < options_.connections &&
+      handshakes_ < options_.handshakes) {
     idle_.emplace_back(*this);
     idle_.back().place = idle_.begin();
   }
@@ -175,13 +195,17 @@ void ConnectionPool::serve_waiting() {
     Connection* connection = find_connection();
     if (!connection) return;
     Call& call = waiting_.front();
-    if (options_.restarts_timeout) call.deadline->set(loop_.now() + call.timeout);
+    if (options_.excuses_waiting) call.deadline->set(loop_.now() + call.timeout);
     connection->outbox().append(Bytes(std::move(call.request)));
     connection->take(waiting_, waiting_.begin());
   }
 }
 
 void ConnectionPool::time_out(Calls::iterator call) {
+  const RealTime silent_enough = last_response_ + call->timeout;
+  if (options_.excuses_waiting && !call->connection && loop_.now() < silent_enough) {
+    return call->deadline->set(silent_enough);
+  }
   const Client::Done done = std::exchange(call->done, nullptr);
   if (call->connection) {
     call->connection->note_timeout();

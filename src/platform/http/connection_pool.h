@@ -26,7 +26,7 @@ class OriginPool {
 // For HTTP/1.1.
 class ConnectionPool final : public OriginPool {
  public:
-  ConnectionPool(Loop& loop, const Client::Options& options, Dial dial);
+  ConnectionPool(Loop& loop, const Client::Options& options, Dial dial, bool is_secure);
   ~ConnectionPool() override;
 
   void send(const Request& request, Duration timeout, Client::Done done,
@@ -39,7 +39,7 @@ class ConnectionPool final : public OriginPool {
   using Connections = std::list<Connection>;
   using Calls = std::list<Call>;
 
-  // Null if all are full and no more may be opened.
+  // Null if all are full and no more may be opened now.
   Connection* find_connection();
   void serve_waiting();
   void time_out(Calls::iterator call);
@@ -47,10 +47,13 @@ class ConnectionPool final : public OriginPool {
   Loop& loop_;
   const Client::Options& options_;
   Dial dial_;
-  Connections idle_;  // The latest used is last.
-  Connections busy_;  // With room for more requests.
+  const bool is_secure_;
+  size_t handshakes_ = 0;  // Under way. Connections count themselves, so it must outlive them.
+  Connections idle_;       // The latest used is last.
+  Connections busy_;       // With room for more requests.
   Connections full_;
   Calls waiting_;
+  RealTime last_response_;
   Lifetime lifetime_;
 };
 

@@ -13,13 +13,19 @@ namespace {
 constexpr Duration kFirstBackoff = 10ms;
 constexpr Duration kLongestBackoff = 160ms;
 constexpr int kTriesBeforeDoubt = 4;
+constexpr size_t kHandshakesAtOnce = 4;  // To each gateway.
 
 bool is_problem(const Response& response) {
   return http::find_header(response.headers, "Content-Type") == "application/problem+json";
 }
 
 http::Client::Options patient(http::Client::Options options) {
-  options.restarts_timeout = true;
+  options.excuses_waiting = true;
+  return options;
+}
+
+http::Client::Options paced(http::Client::Options options) {
+  options.handshakes = kHandshakesAtOnce;
   return options;
 }
 
@@ -51,7 +57,7 @@ GuestClient::GuestClient(net::EventLoop& loop, ByteView guest_url, Gateways& gat
       origin_(net::split_url(guest_url).origin),
       prefix_(net::split_url(guest_url).target),
       agenda_(loop),
-      client_(loop, patient(options_.http)),
+      client_(loop, paced(patient(options_.http))),
       one_shot_client_(loop, unpipelined(patient(options_.http))) {}
 
 void GuestClient::call(std::shared_ptr<const Message> message, Done done) {

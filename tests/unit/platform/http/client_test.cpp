@@ -80,11 +80,65 @@ TEST_F(ClientTest, ATimeoutFreesTheConnectionForTheNextRequest) {
 
 TEST_F(ClientTest, ARequestThatWaitedForItsConnectionMayBeGivenItsWholeTimeoutAgain) {
   const std::string url = echo_server() + "/never";
-  Client client(loop, {.connections = 1, .restarts_timeout = true});
+  Client client(loop, {.connections = 1, .excuses_waiting = true});
   const RealTime began = loop.now();
   client.send({"GET", url}, 100ms, [](const auto&) {});
   EXPECT_THAT(ask(client, {"GET", url}, 200ms), HasSubstr("in time"));
   EXPECT_GE(loop.now() - began, 300ms);
+}
+
+TEST_F(ClientTest, ARequestMayWaitBeyondItsTimeoutWhileThoseAheadAreAnswered) {
+  std::deque<Responder> held;
+  server = *Server::listen(loop, test::kAnyPort, {}, [&](const Request&, Responder responder) {
+    held.push_back(std::move(responder));
+  });
+  const std::string url = "http://" + server->address();
+  Client client(loop, {.connections = 1, .excuses_waiting = true});
+  constexpr int kAhead = 30;
+  for (int sent = 0; sent < kAhead; ++sent) client.send({"GET", url}, 60s, [](const auto&) {});
+  std::optional<bool> answered;
+  client.send({"GET", url}, 1s, [&](const auto& response) { answered = response.has_value(); });
+
+  for (int served = 0; served <= kAhead && !answered; ++served) {
+    ASSERT_TRUE(eventually([&] { return !held.empty(); }));
+    run_for(50ms);
+    held.front().send({.status = 200});
+    held.pop_front();
+  }
+  ASSERT_TRUE(eventually([&] { return answered.has_value(); }));
+  EXPECT_TRUE(*answered);
+}
+
+TEST_F(ClientTest, AWaitingRequestStillTimesOutIfTheServerFallsSilent) {
+  const std::string url = echo_server();
+  Client client(loop, {.connections = 1, .excuses_waiting = true});
+  client.send({"GET", url}, 60s, [](const auto&) {});
+  client.send({"GET", url + "/never"}, 60s, [](const auto&) {});
+  EXPECT_THAT(ask(client, {"GET", url}, 100ms), HasSubstr("in time"));
+}
+
+TEST_F(ClientTest, OnlySoManyHandshakesAreUnderWayAndOneThatFailsMakesRoom) {
+  const std::string url = "https" + scripted_server("", false).substr(4);
+  Client client(loop, {.handshakes = 3});
+  for (int sent = 0; sent < 20; ++sent) client.send({"GET", url}, 60s, [](const auto&) {});
+  ASSERT_TRUE(eventually([&] { return peers.size() >= 3; }));
+  run_for(50ms);
+  ASSERT_EQ(peers.size(), 3u);
+  peers.pop_front();
+  EXPECT_TRUE(eventually([&] { return peers.size() == 3; }));
+}
+
+TEST_F(ClientTest, AHandshakeThatEndsMakesRoomAlthoughNothingIsAnswered) {
+  const test::TemporaryFolder folder;
+  const net::TlsFiles own = *net::issue_certificate(folder.path(), "own", {"127.0.0.1"});
+  std::deque<Responder> held;
+  server = *Server::listen(
+      loop, test::kAnyPort, {.tls = *net::Tls::for_server(own)},
+      [&](const Request&, Responder responder) { held.push_back(std::move(responder)); });
+  const std::string url = "https://" + server->address();
+  Client client(loop, {.tls = *net::Tls::for_client(own), .handshakes = 1});
+  for (int sent = 0; sent < 20; ++sent) client.send({"GET", url}, 60s, [](const auto&) {});
+  EXPECT_TRUE(eventually([&] { return held.size() == 20; }));
 }
 
 TEST_F(ClientTest, OnlySoManyRequestsMayWait) {
