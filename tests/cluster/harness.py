@@ -13,6 +13,7 @@ import http.server
 import json
 import os
 import pathlib
+import re
 import shutil
 import signal
 import socket
@@ -184,9 +185,11 @@ class Cluster:
         assert not dead, f"{dead} stopped unasked: see {self.folder}/logs"
 
     def has_left_as_revoked(self, node):
-        """A crash on hearing of it is still a crash."""
+        """A node logs that it is revoked as soon as it hears so, and may yet crash. Only one that
+        has stopped in good order says it again, as the command's error."""
         log = (self.folder / "logs" / f"{node}.log").read_text()
-        return (self.folder / "credentials/nodes" / node / "revoked").exists() and "is revoked for good" in log
+        return ((self.folder / "credentials/nodes" / node / "revoked").exists() and
+                bool(re.search(rf"^tercet \w+: {node} is revoked for good.*\n\Z", log, re.M)))
 
     def close(self, keep=False):
         self.down()

@@ -1,5 +1,6 @@
 #include "sim/hostile_host.h"
 
+#include <map>
 #include <set>
 
 #include "cluster/membership/keys.h"
@@ -11,6 +12,8 @@ namespace {
 
 constexpr Duration kRound = 100ms;
 constexpr Duration kGlance = 5ms;
+// Less than a gateway waits, since hosts record only the entries that have inputs.
+constexpr Duration kPlainLag = 50ms;
 
 // The intruder's host holds one guest. The bystander is on three others, and on the same gateway.
 struct Scene {
@@ -48,22 +51,37 @@ struct Scene {
     intruder.attack(*run.census.find(bystander()));
     for (Duration passed = 0ns; passed < kRound; passed += kGlance) {
       run.pass(kGlance);
-      const GuestReport report = run.report_of(bystander()).value_or(GuestReport{});
-      for (const ReplicaReport& replica : report.replicas) {
-        if (replica.state == ReplicaState::kSlow) slow_hosts.insert(replica.host);
-      }
+      look_for_slow_hosts();
     }
     check_the_host_is_as_certified();
   }
 
-  // Only a seat that was slow may have been replaced.
+  // The gateway's word is not enough, since the intruder talks to the gateway. The host's own
+  // records must show that it has been behind two others.
+  void look_for_slow_hosts() {
+    const GuestReport report = run.report_of(bystander()).value_or(GuestReport{});
+    for (const ReplicaReport& replica : report.replicas) {
+      const Index own = last_delivered[replica.host];
+      const auto ahead = std::ranges::count_if(
+          last_delivered, [&](const auto& other) { return other.second > own; });
+      Duration& lag = behind_for[replica.host];
+      lag = ahead >= 2 ? lag + kGlance : 0ns;
+      if (replica.state == ReplicaState::kSlow && lag >= kPlainLag) slow_hosts.insert(replica.host);
+    }
+  }
+
+  // Only a seat that was slow may have been replaced, or have a learner beside it.
   bool has_moved_without_cause(const Assignment& before) const {
     const Assignment& after = run.census.find(bystander())->assignment;
     if (slow_hosts.empty()) return after != before;
-    return after.epoch != before.epoch ||
+    Assignment but_for_members = after;
+    but_for_members.version = before.version;
+    but_for_members.seats = before.seats;
+    but_for_members.learner = before.learner;
+    return but_for_members != before ||
+           (after.learner && !slow_hosts.contains(after.learner->replaces)) ||
            std::ranges::any_of(before.seats, [&](const Member& seat) {
-             return !slow_hosts.contains(seat.host) &&
-                    std::ranges::count(after.seats, seat.host, &Member::host) == 0;
+             return !slow_hosts.contains(seat.host) && std::ranges::count(after.seats, seat) == 0;
            });
   }
 
@@ -79,6 +97,8 @@ struct Scene {
   Machine& host = run.fleet.named("h1");
   // Of the bystander's. Its own load can slow them, and the intruder shares no processor with it.
   std::set<HostId> slow_hosts;
+  std::map<HostId, Index> last_delivered;
+  std::map<HostId, Duration> behind_for;
 };
 
 uint64_t draw_percent(Random& random) { return std::array{1, 5, 30, 100}[random.below(4)]; }
@@ -90,7 +110,11 @@ uint64_t hostile_host(uint64_t seed, bool tracing) {
   Simulation& run = scene.run;
   const Epoch epoch = run.census.find(scene.held())->assignment.epoch;
   const Assignment before = run.census.find(scene.bystander())->assignment;
-  run.on_event = [&](Machine&, GuestId, const trace::Event& event) {
+  run.on_event = [&](Machine& machine, GuestId guest, const trace::Event& event) {
+    const auto* delivered = std::get_if<trace::Delivered>(&event);
+    if (delivered && guest == scene.bystander()) {
+      scene.last_delivered[{machine.name}] = delivered->batch.index;
+    }
     const auto* diverged = std::get_if<trace::Diverged>(&event);
     if (diverged && diverged->host.value != scene.host.name) {
       run.narration.violation("{} is blamed for the intruder's lies", diverged->host);

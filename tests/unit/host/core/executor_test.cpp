@@ -5,6 +5,7 @@
 #include <map>
 
 #include "common/base/codec.h"
+#include "protocol/core/limits.h"
 #include "wasm_kit/text.h"
 
 namespace tercet::host {
@@ -131,6 +132,23 @@ TEST(Executor, SamplesTheBacklogInSkippedTimeTooWhereNoRequestAges) {
     EXPECT_EQ(last.at, VirtualTime(2400ms));
     EXPECT_FALSE(last.is_full);
     EXPECT_EQ(last.earlier, 0u);
+  }
+}
+
+TEST(Executor, LeavesOutNoSampleOfTheBacklogInSkippedTime) {
+  const Bytes body(protocol::kMaxUntakenBytes, 'x');
+  const protocol::Delivery too_much{
+      {1}, VirtualTime(2050ms), SharedBytes(encode(Input(ClientInput{.request = {.body = body}})))};
+  for (const Duration plan_length : {5ms, 800ms, 2400ms}) {
+    Executor executor = executor_of("(loop (br 0))", kInstantMachine);
+    Played played = play(executor, {.actions = {too_much}, .horizon = VirtualTime(1ms)});
+    for (VirtualTime end(plan_length); end <= VirtualTime(2400ms); end += plan_length) {
+      played = play(executor, {.actions = {protocol::Skip{{}, end}}, .horizon = end});
+    }
+    const protocol::BacklogSample last = played.last.outcome.demand.backlog;
+    EXPECT_EQ(last.at, VirtualTime(2400ms));
+    EXPECT_TRUE(last.is_full);
+    EXPECT_EQ(last.earlier, 0b111u) << "it was full from 2.1 s on";
   }
 }
 
