@@ -238,6 +238,7 @@ class Revocation(RotationTest):
         self.assertIn("rotate authority", cluster.run("revoke", leader).stdout)
         cluster.run("revoke", "g1")
         cluster.await_exit(leader, "g1")
+        self.assertTrue(cluster.has_left_as_revoked(leader) and cluster.has_left_as_revoked("g1"))
         self.assertEqual(cluster.insist("shop", "GET", "/total").status, 200)
         self.assertRefused(cluster.run("revoke", cluster.leader(), check=False), "only controller")
         self.rotate("authority")
