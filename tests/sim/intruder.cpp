@@ -118,7 +118,12 @@ Link& Intruder::dial(const Machine& node, const GuestRecord& victim) {
   if (links_.size() == kMaxLinks) links_.pop_front();
   Link& link = *links_.emplace_back(
       process_.network.connect(address_of(node.name), [](const NodeIdentity&) { return true; }));
-  const auto inspect = [this, &node, name = victim.spec.name](const SharedBytes& answer) {
+  const auto inspect = [this, &node, guest = victim.spec.id,
+                        name = victim.spec.name](const SharedBytes& answer) {
+    // The controller may since have chosen this host to replace a slow seat of the victim's.
+    const GuestRecord* now = run_.census.find(guest);
+    if (now && std::ranges::count(now->assignment.members(), HostId{host_.name}, &Member::host))
+      return;
     if (node.role == Role::kHost || answer.view().find(name) != ByteView::npos) {
       const bool is_its_own_report = answer.view().find("\"replicas\"") != ByteView::npos;
       if (!is_its_own_report)
