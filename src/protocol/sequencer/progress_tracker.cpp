@@ -105,6 +105,16 @@ const GuestDemand& ProgressTracker::demand_at(Index settled) const {
   return *latest;
 }
 
+bool ProgressTracker::is_borne_out(const BacklogSample& sample) const {
+  const Slots witnesses = slots_where([&](Slot slot) {
+    const BacklogSample& own = (*this)[slot].settled_demand().backlog;
+    if (!(*this)[slot].is_admitted() || own.at < sample.at) return false;
+    const int64_t age = (own.at - sample.at) / kBacklogSamplePeriod;
+    return !sample.is_full || age > BacklogSample::kKept || own.was_full(age);
+  });
+  return witnesses.count() >= kQuorum;
+}
+
 Index ProgressTracker::first_needed(RealTime now) const {
   const SequencerLog& log = shared_.log;
   Index first = reached(quorum_, &Replicator::stored);

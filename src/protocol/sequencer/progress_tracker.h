@@ -48,6 +48,8 @@ class ProgressTracker {
   Index reached(const Quorum& quorum, Index (Replicator::*measure)() const) const;
   // What an admitted follower says of the guest at this entry, which it must have executed last.
   const GuestDemand& demand_at(Index settled) const;
+  // Whether two replicas have come as far as the sample, and found the backlog full if it says so.
+  bool is_borne_out(const BacklogSample& sample) const;
   // Whether two admitted seats say something of the guest.
   template <class Predicate>
   bool seats_agree(Predicate holds) const {

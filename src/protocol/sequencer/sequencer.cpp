@@ -361,7 +361,12 @@ void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
 void Sequencer::advance_schedule() {
   if (!schedule_) return;
   const Index settled = tracker_.reached(tracker_.quorum(), &Replicator::settled);
-  if (settled != 0) schedule_->on_executed(settled, tracker_.demand_at(settled));
+  if (settled == 0) return;
+  GuestDemand demand = tracker_.demand_at(settled);
+  // One seat's word is not enough. If it falsely called an idle guest's backlog full, every request
+  // would be refused, and so the guest would never run again to give a truer sample.
+  if (!tracker_.is_borne_out(demand.backlog)) demand.backlog = {};
+  schedule_->on_executed(settled, demand);
 }
 
 void Sequencer::advance_commit_index() {

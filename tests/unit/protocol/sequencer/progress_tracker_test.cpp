@@ -46,6 +46,20 @@ TEST_F(ProgressTrackerTest, ASeatCountsOnlyOnceItIsAdmitted) {
   EXPECT_TRUE(tracker.all_seats_vote());
 }
 
+TEST_F(ProgressTrackerTest, ASampleOfTheBacklogNeedsASecondWitness) {
+  admit({"a", "b", "c"});
+  const VirtualTime at(10 * kBacklogSamplePeriod);
+  const BacklogSample full{.at = at, .is_full = true};
+  report("a", {.demand = {.backlog = full}});
+  report("b", {.demand = {.backlog = {.at = at}}});
+  EXPECT_FALSE(tracker.is_borne_out(full));
+
+  const VirtualTime later = at + 2 * kBacklogSamplePeriod;
+  report("c", {.demand = {.backlog = {.at = later, .earlier = 0b10}}});
+  EXPECT_TRUE(tracker.is_borne_out(full)) << "c found it full two samples ago";
+  EXPECT_FALSE(tracker.is_borne_out({.at = later})) << "only c has come so far";
+}
+
 TEST_F(ProgressTrackerTest, ALearnerIsNoPartOfTheQuorum) {
   name_d_to_replace_c();
   admit({"a", "d"});
