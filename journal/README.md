@@ -120,6 +120,8 @@ before any code.
 - [A second reading](a-second-reading.md): three bugs that the simulator could not see.
 - [A third reading](a-third-reading.md): four bugs around offers and swaps, and one in the audit.
 - [Checking replies as they come](checking-replies-as-they-come.md): the guest names the order, and a model replays it.
+- [The generator's handshakes](the-generators-handshakes.md): `tercet bench` drowned itself over TLS, and took its own queue for a dead gateway.
+- [Four tests, read again](four-tests-read-again.md): three were still weaker than those that they replaced, and one hid a bug.
 - [Auditing incomplete records](auditing-incomplete-records.md): a missing event counts only while the node was recording.
 - [Denying the CPU](denying-the-cpu.md): slowing one host of many, and no other.
 - [What the lints and sanitizers found](lints-and-sanitizers.md): very little, and five planted bugs that the tests alone let pass.
