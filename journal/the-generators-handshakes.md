@@ -36,4 +36,12 @@ We could not call up that load again, so we made a queue on purpose: 12,000 requ
 The first row's rate is probably higher because its clients strayed to other gateways, where they had ten more connections.
 With both changes, 60,000 a second went through a pause of one gateway for 2.5 s with every reply right. So did the limit alone, at a load of 31.
 
+## Nor was that
+
+Two later runs at 100,000 a second, at a load average of 65 to 82, got 10,469 and 43,169 replies a second. Between them HTTP/2 got 99,972, so the cluster was not to blame.
+The run began 200 ms after the streams were made, whether their connections were open or not. It began behind, and then opened all 10,000 that it was allowed in order to catch up.
+
+So the run now starts once the connections are open. At first that helped little, with a p99 of 996 and 754 ms: under the limit, the requests that were meant to open connections reused the first few. Now each opens its own.
+Two runs then got 100,060 and 100,040 replies a second, with no retry and a p99 of 143 and 22 ms. The load average had fallen to 19 by then, so this does not show what happens at 70.
+
 Pipelining would avoid the handshakes, but real clients do not pipeline. Resuming TLS sessions would only make them cheaper, and gateways do not offer it. Neither was tried.

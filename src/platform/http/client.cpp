@@ -112,6 +112,10 @@ void Client::send(const Request& request, Duration timeout, Done done, OnLarge o
       .send(request, timeout, std::move(done), std::move(on_large));
 }
 
+void Client::open_ahead(ByteView origin, size_t count) {
+  parts_->pool_for(origin).open_ahead(count);
+}
+
 std::unique_ptr<Client::Download> Client::download(const Request& request,
                                                    DownloadHandler handler) {
   return std::make_unique<StreamedDownload>(

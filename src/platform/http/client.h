@@ -76,6 +76,10 @@ class Client {
   // `on_large` is not for HTTP/2.
   void send(const Request& request, Duration timeout, Done done, OnLarge on_large = {});
 
+  // The next `count` requests to this origin each open a connection, even if another is free.
+  // HTTP/2 ignores it.
+  void open_ahead(ByteView origin, size_t count);
+
   // For a response that comes piece by piece, on a connection of its own and with no timeout.
   std::unique_ptr<Download> download(const Request& request, DownloadHandler handler);
 

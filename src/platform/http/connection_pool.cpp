@@ -181,10 +181,15 @@ bool ConnectionPool::tidy(RealTime now) {
 }
 
 ConnectionPool::Connection* ConnectionPool::find_connection() {
-  if (idle_.empty() && busy_.size() + full_.size() < options_.connections &&
-      handshakes_ < options_.handshakes) {
-    idle_.emplace_back(*this);
-    idle_.back().place = idle_.begin();
+  const bool has_room = idle_.size() + busy_.size() + full_.size() < options_.connections;
+  if (has_room && (idle_.empty() || to_open_ > 0)) {
+    if (handshakes_ < options_.handshakes) {
+      if (to_open_ > 0) --to_open_;
+      const auto opened = idle_.emplace(idle_.end(), *this);
+      opened->place = opened;
+    } else if (to_open_ > 0) {
+      return nullptr;
+    }
   }
   if (!idle_.empty()) return &idle_.back();
   return busy_.empty() ? nullptr : &busy_.front();

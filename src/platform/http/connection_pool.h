@@ -19,6 +19,7 @@ class OriginPool {
   virtual ~OriginPool() = default;
   virtual void send(const Request& request, Duration timeout, Client::Done done,
                     Client::OnLarge on_large) = 0;
+  virtual void open_ahead(size_t /*count*/) {}
   // Closes the connections that have been unused for too long. True if nothing is left.
   virtual bool tidy(RealTime now) = 0;
 };
@@ -31,6 +32,7 @@ class ConnectionPool final : public OriginPool {
 
   void send(const Request& request, Duration timeout, Client::Done done,
             Client::OnLarge on_large) override;
+  void open_ahead(size_t count) override { to_open_ = count; }
   bool tidy(RealTime now) override;
 
  private:
@@ -53,6 +55,7 @@ class ConnectionPool final : public OriginPool {
   Connections busy_;       // With room for more requests.
   Connections full_;
   Calls waiting_;
+  size_t to_open_ = 0;  // Before any that is free is used again.
   RealTime last_response_;
   Lifetime lifetime_;
 };

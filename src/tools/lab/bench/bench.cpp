@@ -42,6 +42,7 @@ class GuestPool {
     }
     BenchSession session(plan_, places_.size(), plan_.skew);
     for (size_t place = 0; place < places_.size(); ++place) start_stream(session, place);
+    TERCET_TRY(session.start());
 
     std::jthread churner([&] { churn(session); });
     TERCET_TRY(
@@ -172,7 +173,7 @@ class GuestPool {
     const BenchRun& run = session.run();
     const auto turns = static_cast<size_t>(plan_.churn * to_seconds(plan_.duration) / 60);
     load::side_by_side(turns, kManagementThreads, [&](size_t turn) -> Result<> {
-      if (!session.wait_until(run.measured_from + plan_.duration / turns * turn)) {
+      if (!session.wait_until(run.measured_from.load() + plan_.duration / turns * turn)) {
         return fail("the run is over");
       }
       replace(session, load::Random(plan_.seed ^ turn).below(places_.size()));
@@ -234,6 +235,7 @@ Result<Observations> run_on_etcd(const std::vector<std::string>& members, const 
                                           plan.seed + place);
     });
   }
+  TERCET_TRY(session.start());
   TERCET_TRY(session.watch([&] { return etcd_counters(members); }, [] {}));
   for (size_t place = 0; place < members.size(); ++place) {
     session.add({.name = members[place], .rate = session.pace_of(place).mean},

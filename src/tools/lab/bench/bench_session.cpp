@@ -21,6 +21,7 @@ constexpr double kFewestConnections = 4;
 constexpr double kBurstFactor = 8;
 constexpr Duration kSamplePeriod = 5s;
 constexpr Duration kTimeToSetUp = 200ms;
+constexpr Duration kLongestOpening = 20s;  // A guest that is not serving must not hold up the rest.
 
 double own_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
@@ -52,15 +53,27 @@ BenchSession::BenchSession(const Plan& plan, size_t places, double skew)
   for (size_t place = 0; place < places; ++place) wanted += connections_wanted(pace_of(place));
   connection_supply_ = connections_allowed() / wanted;
 
-  const WallTime wall = wall_now();
-  const WallTime start = std::max(wall + kTimeToSetUp, plan.start_at.value_or(wall));
-  run_.start = real_now() + (start - wall);
-  run_.measured_from = run_.start + plan.warmup;
-  run_.end = run_.measured_from + plan.duration;
+  run_.start = run_.measured_from = run_.end = RealTime::max();
   run_.overload = plan.payments.caller.accept_refusal;
   run_.most_unanswered = plan.most_unanswered;
   observed_.seeds = {plan.seed};
-  observed_.measured_from = start + plan.warmup;
+}
+
+// Load that began sooner would queue up behind the handshakes, and open many more connections to
+// catch up.
+Result<> BenchSession::start() {
+  const RealTime give_up = real_now() + kLongestOpening;
+  while (!plan_.start_at && run_.ready < rates_.size() && real_now() < give_up) {
+    TERCET_TRY(load::wait_until(real_now() + 10ms));
+  }
+  const WallTime wall = wall_now();
+  const WallTime wall_start = std::max(wall + kTimeToSetUp, plan_.start_at.value_or(wall));
+  const RealTime start = real_now() + (wall_start - wall);
+  run_.end = start + plan_.warmup + plan_.duration;
+  run_.measured_from = start + plan_.warmup;
+  run_.start = start;
+  observed_.measured_from = wall_start + plan_.warmup;
+  return {};
 }
 
 load::ArrivalRate BenchSession::pace_of(size_t place) const {
@@ -104,7 +117,7 @@ Result<Meter> BenchSession::meter(const ReadCounters& read_counters) {
 }
 
 Result<> BenchSession::watch(const ReadCounters& read_counters, const Task& each_second) {
-  wait_until(run_.measured_from);
+  wait_until(run_.measured_from.load());
   // Sampling waits for nodes that are paused, and must not hold up the rest.
   auto metering = std::async(std::launch::async, [&] { return meter(read_counters); });
   const double cpu_before = own_cpu_seconds();
@@ -113,13 +126,13 @@ Result<> BenchSession::watch(const ReadCounters& read_counters, const Task& each
     const RealTime earlier = std::exchange(last, real_now());
     const uint64_t before = std::exchange(replies, run_.replies);
     plan_.on_progress(fmt::format(
-        "{:4.0f} s {:8.0f} replies/s {:7} unanswered", to_seconds(last - run_.measured_from),
+        "{:4.0f} s {:8.0f} replies/s {:7} unanswered", to_seconds(last - run_.measured_from.load()),
         static_cast<double>(replies - before) / to_seconds(last - earlier),
         run_.unanswered.load()));
     each_second();
   }
   TERCET_TRY(load::wait_until(real_now()));
-  observed_.duration = std::max(0ns, run_.end.load() - run_.measured_from);
+  observed_.duration = std::max(0ns, run_.end.load() - run_.measured_from.load());
   observed_.generator_cpu_seconds = own_cpu_seconds() - cpu_before;
   if (const Result<Meter> metered = metering.get()) {
     observed_.cost = metered->cost();

@@ -12,7 +12,6 @@ class BenchSession {
  public:
   using ReadCounters = std::function<Result<std::vector<api::NodeCounters>>()>;
 
-  // The run starts in a moment, or when the plan says.
   BenchSession(const Plan& plan, size_t places, double skew);
 
   BenchRun& run() { return run_; }
@@ -23,6 +22,9 @@ class BenchSession {
   // How many connections its load needs while nothing stalls.
   size_t usual_connections_of(size_t place) const;
 
+  // Call it once every place has its stream. The run starts when the plan says, or else when they
+  // have opened their connections.
+  Result<> start();
   // Returns at the end of the run. Calls `each_second` meanwhile.
   Result<> watch(const ReadCounters& read_counters, const Task& each_second);
 

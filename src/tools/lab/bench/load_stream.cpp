@@ -7,16 +7,31 @@ namespace {
 
 // A generator that has fallen behind must still read its replies.
 constexpr int kMaxSendsPerTurn = 256;
+constexpr Duration kPollPeriod = 5ms;
 
 }  // namespace
 
 LoadStream::LoadStream(Loop& loop, BenchRun& run, load::ArrivalRate pace, uint64_t seed)
-    : loop_(loop),
-      run_(run),
-      arrivals_(pace, std::max(run.start, loop.now()), seed),
-      // A guest that starts mid-run is asked at once, to see how soon it answers.
-      next_(loop.now() > run.start ? loop.now() : arrivals_.next()),
-      timer_(loop.make_timer([this] { on_finished_ ? poll_for_finish() : send_due(); })) {
+    : loop_(loop), run_(run), pace_(pace), seed_(seed), timer_(loop.make_timer([this] {
+        if (on_finished_) return poll_for_finish();
+        arrivals_ ? send_due() : poll_for_start();
+      })) {
+  timer_->set(loop.now());
+}
+
+void LoadStream::poll_for_start() {
+  const RealTime now = loop_.now();
+  const RealTime start = run_.start;
+  if (start == RealTime::max()) {
+    if (!is_ready_ && holds_.use_count() == 1) {
+      is_ready_ = true;
+      ++run_.ready;
+    }
+    return timer_->set(now + kPollPeriod);
+  }
+  arrivals_.emplace(pace_, std::max(start, now), seed_);
+  // A guest that starts mid-run is asked at once, to see how soon it answers.
+  next_ = now > start ? now : arrivals_->next();
   timer_->set(next_);
 }
 
@@ -33,14 +48,14 @@ void LoadStream::send_due() {
     } else {
       issue(next_);
     }
-    next_ = arrivals_.next();
+    next_ = arrivals_->next();
   }
   if (next_ < run_.end.load()) timer_->set(next_);
 }
 
 void LoadStream::answered() {
   const RealTime now = loop_.now();
-  if (now >= run_.measured_from) {
+  if (now >= run_.measured_from.load()) {
     figures_.longest_stall = std::max(figures_.longest_stall, now - owed_since_);
   }
   owed_since_ = now;
@@ -63,12 +78,12 @@ void LoadStream::abandoned(bool refused) {
 void LoadStream::count_reply() {
   const RealTime now = loop_.now();
   if (!first_reply_) first_reply_ = now;
-  figures_.counts.replies += now >= run_.measured_from && now < run_.end.load();
+  figures_.counts.replies += now >= run_.measured_from.load() && now < run_.end.load();
   ++run_.replies;
 }
 
 void LoadStream::add_time(load::Histogram& histogram, RealTime intended) {
-  if (intended >= run_.measured_from) histogram.add(loop_.now() - intended);
+  if (intended >= run_.measured_from.load()) histogram.add(loop_.now() - intended);
 }
 
 void LoadStream::finish(std::function<void(Outcome)> done) {
@@ -79,7 +94,7 @@ void LoadStream::finish(std::function<void(Outcome)> done) {
 void LoadStream::poll_for_finish() {
   const auto settled = [this] { return unanswered_ == 0 && holds_.use_count() == 1; };
   if (settled() && !std::exchange(wound_up_, true)) wind_up();
-  if (!settled()) return timer_->set(loop_.now() + 5ms);
+  if (!settled()) return timer_->set(loop_.now() + kPollPeriod);
   conclude();
   std::exchange(on_finished_, nullptr)({std::move(figures_), first_reply_});
 }

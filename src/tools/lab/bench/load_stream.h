@@ -15,11 +15,14 @@ constexpr uint64_t kMostUnanswered = 100'000;
 
 // What the streams of one run share.
 struct BenchRun {
-  RealTime start;
-  RealTime measured_from;
+  // Streams wait while this is max(). It is set after the other two times.
+  std::atomic<RealTime> start;
+  std::atomic<RealTime> measured_from;
   std::atomic<RealTime> end;                   // It may be brought forward.
   bool overload = false;                       // Refusals are counted, and are no failure.
   uint64_t most_unanswered = kMostUnanswered;  // By one guest. A request beyond that is not sent.
+
+  std::atomic<size_t> ready = 0;  // Streams that are waiting, and have opened their connections.
 
   // For showing progress.
   std::atomic<uint64_t> replies = 0;
@@ -61,11 +64,15 @@ class LoadStream {
   Figures figures_;
 
  private:
+  void poll_for_start();
   void send_due();
   void strike_off();
   void poll_for_finish();
 
-  load::Arrivals arrivals_;
+  const load::ArrivalRate pace_;
+  const uint64_t seed_;
+  bool is_ready_ = false;
+  std::optional<load::Arrivals> arrivals_;  // From the start on.
   RealTime next_;
   std::unique_ptr<Timer> timer_;
   uint64_t unanswered_ = 0;

@@ -24,7 +24,8 @@ PaymentStream::PaymentStream(net::EventLoop& loop, BenchRun& run, load::Gateways
       agenda_(loop),
       caller_(loop, target.url, gateways, options.caller) {
   // Opens the connections now, so that a hiccup in mid-run is not made worse by opening them then.
-  if (loop.now() >= run.start) return;
+  if (loop.now() >= run.start.load()) return;
+  caller_.open_ahead(options.opened_ahead);
   for (size_t opened = 0; opened < options.opened_ahead; ++opened) {
     repeat(begin({Verb::kBalance}, loop.now()), false);
   }

@@ -64,6 +64,9 @@ class GuestClient {
   // Does not take a refusal for an answer, whatever the options say.
   void insist(std::shared_ptr<const Message> message, Done done);
 
+  // The next `count` calls each open a connection, and leave it for later ones.
+  void open_ahead(size_t count) { client_.open_ahead(origin_, count); }
+
   uint64_t retries() const { return retries_; }
 
  private:

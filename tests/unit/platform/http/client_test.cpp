@@ -141,6 +141,15 @@ TEST_F(ClientTest, AHandshakeThatEndsMakesRoomAlthoughNothingIsAnswered) {
   EXPECT_TRUE(eventually([&] { return held.size() == 20; }));
 }
 
+TEST_F(ClientTest, ConnectionsThatAreOpenedAheadAreNewAlthoughOthersAreFree) {
+  const std::string url = scripted_server("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok", false);
+  Client client(loop);
+  client.open_ahead(url, 3);
+  for (int sent = 0; sent < 3; ++sent) EXPECT_EQ(ask(client, {"GET", url}), "ok");
+  EXPECT_THAT(ask(client, {"GET", url}, 50ms), HasSubstr("in time")) << "each answers only once";
+  EXPECT_EQ(peers.size(), 3u);
+}
+
 TEST_F(ClientTest, OnlySoManyRequestsMayWait) {
   const std::string url = echo_server() + "/never";
   Client client(loop, {.connections = 1, .waiting = 1});

@@ -13,7 +13,7 @@ class Bench : public testing::Test {
   Counts load(FakeGateway& gateway, const std::string& first_origin) {
     run_.start = run_.measured_from = loop_.now();
     // About 700 requests. A load with no end would bury a gateway that is short of CPU.
-    run_.end = run_.start + 140ms;
+    run_.end = run_.start.load() + 140ms;
     options_.caller.accept_refusal = run_.overload;
     gateways_.set({gateway.origin()});
     PaymentStream stream(
