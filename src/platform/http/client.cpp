@@ -82,7 +82,8 @@ struct Client::Parts {
     if (options.http2) {
       pool = std::make_unique<Http2Pool>(loop, options, dialler(origin, "h2"));
     } else {
-      pool = std::make_unique<ConnectionPool>(loop, options, dialler(origin));
+      pool = std::make_unique<ConnectionPool>(loop, options, dialler(origin),
+                                              /*is_secure=*/origin.starts_with("https:"));
     }
     return *pool;
   }
@@ -109,6 +110,10 @@ Client::~Client() = default;
 void Client::send(const Request& request, Duration timeout, Done done, OnLarge on_large) {
   parts_->pool_for(net::split_url(request.target).origin)
       .send(request, timeout, std::move(done), std::move(on_large));
+}
+
+void Client::open_ahead(ByteView origin, size_t count) {
+  parts_->pool_for(origin).open_ahead(count);
 }
 
 std::unique_ptr<Client::Download> Client::download(const Request& request,

@@ -19,6 +19,7 @@ class OriginPool {
   virtual ~OriginPool() = default;
   virtual void send(const Request& request, Duration timeout, Client::Done done,
                     Client::OnLarge on_large) = 0;
+  virtual void open_ahead(size_t /*count*/) {}
   // Closes the connections that have been unused for too long. True if nothing is left.
   virtual bool tidy(RealTime now) = 0;
 };
@@ -26,11 +27,12 @@ class OriginPool {
 // For HTTP/1.1.
 class ConnectionPool final : public OriginPool {
  public:
-  ConnectionPool(Loop& loop, const Client::Options& options, Dial dial);
+  ConnectionPool(Loop& loop, const Client::Options& options, Dial dial, bool is_secure);
   ~ConnectionPool() override;
 
   void send(const Request& request, Duration timeout, Client::Done done,
             Client::OnLarge on_large) override;
+  void open_ahead(size_t count) override { to_open_ = count; }
   bool tidy(RealTime now) override;
 
  private:
@@ -39,7 +41,7 @@ class ConnectionPool final : public OriginPool {
   using Connections = std::list<Connection>;
   using Calls = std::list<Call>;
 
-  // Null if all are full and no more may be opened.
+  // Null if all are full and no more may be opened now.
   Connection* find_connection();
   void serve_waiting();
   void time_out(Calls::iterator call);
@@ -47,10 +49,14 @@ class ConnectionPool final : public OriginPool {
   Loop& loop_;
   const Client::Options& options_;
   Dial dial_;
-  Connections idle_;  // The latest used is last.
-  Connections busy_;  // With room for more requests.
+  const bool is_secure_;
+  size_t handshakes_ = 0;  // Under way. Connections count themselves, so it must outlive them.
+  Connections idle_;       // The latest used is last.
+  Connections busy_;       // With room for more requests.
   Connections full_;
   Calls waiting_;
+  size_t to_open_ = 0;  // Before any that is free is used again.
+  RealTime last_response_;
   Lifetime lifetime_;
 };
 
