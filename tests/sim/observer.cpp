@@ -41,7 +41,7 @@ void Observer::note(const trace::Event& event) {
     const trace::Produced& output = released->output;
     if (virtual_zero_) {
       const Duration wait =
-          now - *virtual_zero_ - round_down(output.at, run_.timing().tick).time_since_epoch();
+          now - *virtual_zero_ - step_of_release(run_.timing(), output.at).time_since_epoch();
       seen_.shortest_wait = std::min(seen_.shortest_wait, wait);
       seen_.longest_wait = std::max(seen_.longest_wait, wait);
     }

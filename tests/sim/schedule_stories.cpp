@@ -15,7 +15,9 @@ Simulation::Setup draw_scheduled_setup(uint64_t seed) {
   Timing& timing = setup.spec.timing;
   timing.release = ReleaseRule::kScheduled;
   if (Random(seed).percent(20)) timing.grace = 2 * timing.tick - 1ms;
-  timing.deadline = std::max(timing.deadline, timing.usual_deadline());
+  // Without offers a batch is first decided, and only then run.
+  if (!timing.takes_offers()) timing.deadline += 2 * timing.tick;
+  timing.deadline_is_fixed = !timing.takes_offers();
   return setup;
 }
 
@@ -102,8 +104,9 @@ void demand_within_budget(const Simulation& run, const Observation& seen) {
   for (size_t first = 0; first < charges.size() && !seen.gateway_changed; ++first) {
     for (size_t last = first; last < charges.size(); ++last) {
       // The gates' ticks and the anchors are a little apart.
-      const Duration span = charges[last].at - charges[first].at + timing.delay + 2 * timing.tick;
-      const size_t allowed = timing.slip_burst + top_rung(timing) + span / timing.slip_refill;
+      const Duration span =
+          charges[last].at - charges[first].at + timing.delay + timing.deadline + timing.tick;
+      const size_t allowed = timing.slip_burst + kSlipsToSuspension + span / timing.slip_refill;
       if (last - first < allowed + (first > 0)) continue;
       run.narration.violation("{} slips in {} s", last - first + 1, to_seconds(span));
     }
@@ -186,7 +189,7 @@ uint64_t slow_replicas(uint64_t seed, bool tracing) {
   VirtualTime alike_until = VirtualTime::max();
   for (const trace::Slipped& slip : slow.charges) {
     if (slip.kind == SlipKind::kLateStep) continue;
-    if (slip.kind != SlipKind::kCongestion && alike_until == VirtualTime::max()) {
+    if (slip.kind != SlipKind::kCongestion && slip.kind != SlipKind::kLongEnd && alike_until == VirtualTime::max()) {
       comparison.narration.violation("slow replicas made a slip of kind {}",
                                      static_cast<int>(slip.kind));
     }
@@ -206,7 +209,7 @@ uint64_t same_slips(uint64_t seed, bool tracing) {
   const auto observe = [&](Random variant) {
     comparison.narration.say("ONE WAY OF DELAYING HOSTS");
     Simulation::Setup setup = draw_scheduled_setup(seed);
-    setup.spec.timing.slip_burst = std::array{0, 0, 16, 500}[seed % 4];
+    setup.spec.timing.slip_burst = std::array{0, 0, 16, 64}[seed % 4];
     setup.spec.timing.slip_refill = 1s;
     if (seed % 5 < 2) setup.fleet.hosts = 3;
     Telling telling(seed, tracing, setup);
@@ -256,12 +259,12 @@ uint64_t ladder_outlives(uint64_t seed, bool tracing) {
   run.pass(600ms);
   run.await("the guest to serve again", 10s, [&] { return run.healthy(telling.guest); });
   const GuestReport after = run.report_of(telling.guest).value();
-  if (after.rung <= before.rung || after.slip_debt < before.slip_debt + 59min) {
+  if (after.rung < before.rung || after.slip_debt < before.slip_debt + 59min) {
     run.narration.violation("a new gateway took it from rung {} to {}", before.rung, after.rung);
   }
   const Errand& errand = run.clients.send(telling.guest, kTallyCount, 0, {});
   run.await("a reply", 20s, [&] { return errand.answered.has_value(); });
-  if (*errand.answered - errand.first_sent < deadline_on(run.timing(), after.rung)) {
+  if (*errand.answered - errand.first_sent < after.deadline + wait_on(run.timing(), after.rung)) {
     run.narration.violation("a reply came too soon for rung {}", after.rung);
   }
   run.audit();

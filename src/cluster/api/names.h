@@ -10,9 +10,5 @@ namespace tercet::api {
 inline const std::vector<std::string> kTimingRules = {"anchored", "paper", "none"};
 inline const std::vector<std::string> kReleaseRules = {"at-once", "scheduled"};
 inline const std::string kOldNameOfAtOnce = "second-copy";
-// In the order of SlipKind.
-inline const std::vector<std::string> kSlipNames = {"late-step",   "late-save",  "resumption",
-                                                    "late-median", "congestion", "clock-jump",
-                                                    "overflow",    "upgrade"};
 
 }  // namespace tercet::api

@@ -74,6 +74,9 @@ void GatewayAgent::follow(const std::vector<Store::Item>& changes) {
       const GatewayId id{item.key.substr(keys::kGateways.size())};
       relays_.erase(id);
       if (gateway) relays_.emplace(id, gateway->relay);
+    } else if (item.key == keys::kDeadline && handler_.set_cluster_deadline) {
+      const auto record = context_.read<DeadlineRecord>(item);
+      if (record) handler_.set_cluster_deadline(record->deadline);
     }
   }
   if (handler_.on_routes) handler_.on_routes(rerouted);

@@ -23,6 +23,7 @@ class GatewayAgent {
     std::function<void(GuestId)> release;
     std::function<void(GuestId, Task drained)> quiesce;
     std::function<std::vector<GuestReport>()> reports;
+    std::function<void(Duration)> set_cluster_deadline;
     // Optional. The routes are known, and these guests' records have changed, or some gateway's.
     std::function<void(const std::vector<std::string>& names)> on_routes;
   };

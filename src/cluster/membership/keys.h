@@ -36,6 +36,7 @@ inline const std::string kRebuilding = kState + "rebuilding";
 // Gateways follow this part of it.
 inline const std::string kRoutes = kState + "routes/";
 inline const std::string kLeader = kRoutes + "leader";
+inline const std::string kDeadline = kRoutes + "deadline";
 inline const std::string kGateways = kRoutes + "gateways/";
 inline const std::string kGuests = kRoutes + "guests/";
 inline const std::string kSpecs = kRoutes + "specs/";  // By the same names.

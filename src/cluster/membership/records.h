@@ -168,6 +168,15 @@ struct SharesRecord {
   TERCET_FIELDS(debts)
 };
 
+// See controller/policy/deadline_policy.h.
+struct DeadlineRecord {
+  Duration deadline = Timing{}.deadline;
+  uint32_t samples = 0;  // At least so many have been taken, by any leader.
+
+  bool operator==(const DeadlineRecord&) const = default;
+  TERCET_FIELDS(deadline, samples)
+};
+
 struct QuotaRecord : Quota {};
 
 // See controller/core/held_names.h.

@@ -13,9 +13,8 @@ class TokenBucket {
   explicit TokenBucket(uint32_t per_second) : cost_(Duration(1s) / std::max(per_second, 1u)) {}
   TokenBucket(Duration one_in, uint32_t burst) : cost_(one_in), depth_(burst * one_in) {}
 
-  // However many tokens it costs, one is given whenever the bucket is full.
-  bool take(RealTime now, unsigned tokens = 1) {
-    const RealTime paid_until = std::max(paid_until_, now) + tokens * cost_;
+  bool take(RealTime now) {
+    const RealTime paid_until = std::max(paid_until_, now) + cost_;
     if (paid_until > now + depth_ && paid_until_ > now) return false;
     paid_until_ = paid_until;
     return true;

@@ -9,10 +9,10 @@
 #include "common/base/format.h"
 #include "common/base/ids.h"
 #include "common/base/time.h"
-#include "common/model/ladder.h"
 #include "common/model/latency.h"
 #include "common/model/lifecycle.h"
 #include "common/model/revision.h"
+#include "common/model/slips.h"
 #include "common/model/spec.h"
 
 namespace tercet {
@@ -144,11 +144,15 @@ struct GuestReport {
   // Everything saved is on two of the seats that the swap would leave, and will be from now on.
   // The controller may give the learner its seat if the assignment still has this version.
   bool wants_swap = false;
-  // These four are known only once the gateway has the log.
-  uint64_t slips = 0;  // Since it was deployed, but for its start.
-  unsigned rung = 0;
-  unsigned slowdown = 0;  // How often its speed is halved.
-  Duration slip_debt{};   // How long its slips will yet take to pay off.
+  // These are known only once the gateway has the log, and only of a guest on a schedule.
+  uint64_t slips = 0;    // Since it was deployed, but for its start.
+  Duration slip_debt{};  // How long its slips will yet take to pay off.
+  Duration deadline{};   // On rung 0.
+  Rung rung = 0;
+  unsigned slowdown = 0;  // See slowed_mips().
+  // How long its steps have lately taken to their second copy, at the 99th percentile. Zero if it
+  // has had too few to tell.
+  Duration second_copy{};
   GuestCounters counters;
   UpgradeOutcome upgrade;  // Of the last, once that has been released.
   // Every replica has a snapshot from after this upgrade.
@@ -159,7 +163,7 @@ struct GuestReport {
   Since<Format::kSecond, uint64_t> crashes;
 
   TERCET_FIELDS(format, guest, version, state, lifecycle, reason, halt_reason, replicas, wants_swap,
-                slips, rung, slowdown, slip_debt, counters, is_restoring, has_snapshots, upgrade,
+                slips, slip_debt, deadline, rung, slowdown, second_copy, counters, is_restoring, has_snapshots, upgrade,
                 settled_upgrade, crashes)
 };
 

@@ -12,7 +12,7 @@ struct ClockSetting {
   WallTime calendar_origin;
   // How much of the virtual time so far has passed on the word of calendars alone.
   Duration unmeasured{};
-  // How often the speed that it was deployed with is halved: see ladder.h.
+  // How often the speed that it was deployed with is cut by a sixth: see slowed_mips().
   unsigned slowdown = 0;
 
   WallTime calendar(VirtualTime time) const { return calendar_origin + time.time_since_epoch(); }

@@ -1,73 +1,53 @@
-// The ladder: what each rung allows a guest's hosts, and takes from the guest.
+// The times that a guest's schedule may use: its deadline, and the rungs that lengthen it.
 //
-// A guest on rung 0 has the settings that it was deployed with. One that has spent its budget of
-// slips climbs a rung with each further slip, and each rung makes the next slip harder to cause.
-// docs/schedule.md has the argument.
+// Every one of them comes from a short list. So a time of release says only which of the list it
+// was, and slips.h can count what that tells. docs/schedule.md has the argument.
 #pragma once
 
-#include "common/model/debt.h"
+#include <array>
+
 #include "common/model/spec.h"
 
 namespace tercet {
 
+// The deadlines that a cluster chooses from. Each ends 1 to 5 ms after a tick of 8 ms, so that a
+// gateway is not writing one tick's replies just when it should be reading the next tick's requests.
+constexpr std::array<Duration, 16> kDeadlines = {12ms, 13ms, 17ms, 19ms, 21ms, 25ms, 27ms, 29ms,
+                                                 33ms, 35ms, 37ms, 42ms, 45ms, 51ms, 60ms, 76ms};
+static_assert(Timing{}.deadline == kDeadlines.front());
+
+// What a guest makes in this much of a step leaves at that step's deadline. What it makes later in
+// the step leaves a tick after. So its own work can use up no more of a deadline than this.
+constexpr Duration head_of_step(const Timing& timing) { return timing.tick / 4; }
+// The step at whose deadline something leaves that was made at this time.
+constexpr VirtualTime step_of_release(const Timing& timing, VirtualTime made) {
+  return round_down(made - head_of_step(timing), timing.tick) + timing.tick;
+}
+
+// With a tick of 8 ms, rungs 1 to 6 add 8, 16, 32, ... 256 ms to the deadline. A wait that doubled
+// for ever would double every outage, so rungs 7 to 13 add one more *stride* of 256 ms each.
 using Rung = unsigned;
+Duration stride(const Timing& timing);
+Rung top_rung(const Timing& timing);
+Duration wait_on(const Timing& timing, Rung rung);
 
-// A guest's place on the ladder. Each entry of its log carries it, so it outlives a gateway.
-struct LadderState {
-  VirtualTime paid_at;  // When all of its slips so far will have been paid off.
-  Rung rung = 0;
-  uint64_t slips = 0;           // Since it was deployed, its start included.
-  VirtualTime hiccups_paid_at;  // See protocol::SlipBudget.
-  VirtualTime overruns_paid_at;
-
-  TERCET_FIELDS(paid_at, rung, slips, hiccups_paid_at, overruns_paid_at)
-};
-
-// As in the table of docs/schedule.md.
-enum class SlipKind : uint8_t {
-  kLateStep,
-  kLateSave,
-  kResumption,  // A change of gateway, or a quorum that is lost or returns.
-  kLateMedian,
-  kCongestion,
-  kClockJump,
-  kOverflow,
-  kUpgrade,
-};
-constexpr size_t kSlipKinds = 8;
-
-// A guest's budget of slips. Its levels are the rungs.
-Debt::Terms slip_terms(const Timing& timing);
-// What it means for a guest that its slips take `debt` to pay off.
-uint32_t slips_left(const Timing& timing, Duration debt);
-Rung rung_for(const Timing& timing, Duration debt);
-
-// From the start of a step to the release of what the guest made in it.
-Duration deadline_on(const Timing& timing, Rung rung);
 // How late a seat may be in logging a batch, and still propose its anchor.
 Duration grace_on(const Timing& timing, Rung rung);
-// How often the guest's speed and its admitted rate are halved, this far beyond its budget.
-unsigned slowdown_on(Rung rung);
-// On this rung a guest is suspended, so that nothing more can slip until it comes down.
-Rung top_rung(const Timing& timing);
 
-// What is late waits twice as long, then four times, and so on. But a wait that doubled for ever
-// would double every outage, so from this length on it grows in equal steps.
-constexpr Duration kLongestLadderStep = 320ms;
+// What is left of a guest's speed after so many slowdowns. Four of them halve it.
+uint32_t slowed_mips(uint32_t mips, unsigned slowdown);
 
-// A change of gateway is one slip if sealing resumes within this many ticks of the log's recovery.
-constexpr int kTicksToResume = 4;
+// Where a guest stands. Each entry of its log carries this, so that it outlives a gateway.
+struct LadderState {
+  uint64_t slips = 0;   // Since it was deployed, its start included.
+  VirtualTime paid_at;  // When all of them will have been paid off.
+  Rung rung = 0;
+  VirtualTime held_until;  // It keeps that rung until then.
+  VirtualTime slowed_until;
+  Duration deadline{};  // On rung 0.
 
-// The most that a guest's slips can tell anybody in a time t is `burst_bits + bits_per_second * t`.
-// That holds even against an attacker who chooses the moment and the size of each.
-struct LeakBound {
-  double burst_bits = 0;
-  double bits_per_second = 0;
-
-  TERCET_FIELDS(burst_bits, bits_per_second)
+  bool operator==(const LadderState&) const = default;
+  TERCET_FIELDS(slips, paid_at, rung, held_until, slowed_until, deadline)
 };
-LeakBound leak_bound(const Timing& timing);
-// The bits a second that slips can tell if they come at this rate. The budget is left aside.
-double leak_at(const Timing& timing, double slips_per_second);
 
 }  // namespace tercet

@@ -41,10 +41,12 @@ struct Timing {
   Duration tick = 8ms;    // How often inputs are sealed. Whole milliseconds.
   Duration delay = 0ms;   // From a batch's sealing to its anchor: slack for a slow network.
   Duration grace = 25ms;  // How late a seat may be in logging, and still propose the anchor.
-  // From a step to its outputs' release: for the way down, the sync, the run and the way up.
-  Duration deadline = 10ms;
-  uint32_t slip_burst = 500;   // How many slips a guest may owe before it climbs the ladder,
-  Duration slip_refill = 30s;  // and how long each takes to pay off.
+  // From a step to its outputs' release: for the way down, the sync, the run and the way up. Unless
+  // an operator has fixed it, the guest only begins with this one, and then follows its cluster's.
+  Duration deadline = 12ms;
+  bool deadline_is_fixed = false;
+  uint32_t slip_burst = 64;    // How many slips a guest may owe and still let go of a rung,
+  Duration slip_refill = 20s;  // and how long each takes to pay off.
 
   // The other rules are controls for measurement, and hide nothing.
   bool is_scheduled() const {
@@ -52,10 +54,8 @@ struct Timing {
   }
   // Whether seats propose in advance. A shorter grace would not outlast the offer's own journey.
   bool takes_offers() const { return rule == TimingRule::kAnchored && grace >= 2 * tick; }
-  // Time to run a whole step, and first to decide its batch if no offer can.
-  Duration usual_deadline() const { return (takes_offers() ? 1 : 3) * tick + 2ms; }
   size_t seats() const { return rule == TimingRule::kNone ? 1 : kSeats; }
-  TERCET_FIELDS(rule, release, tick, delay, grace, deadline, slip_burst, slip_refill)
+  TERCET_FIELDS(rule, release, tick, delay, grace, deadline, deadline_is_fixed, slip_burst, slip_refill)
 };
 
 struct GuestSpec {

@@ -10,7 +10,7 @@
 #include "common/base/ids.h"
 #include "common/base/time.h"
 #include "common/model/exchange.h"
-#include "common/model/ladder.h"
+#include "common/model/slips.h"
 
 namespace tercet::trace {
 
@@ -170,10 +170,8 @@ struct Slipped {
 struct SlipEnded {
   SlipKind kind = SlipKind::kLateStep;
   VirtualTime at;
-  // The rung that a gate rests on, or how many ticks late a median was.
-  uint32_t size = 0;
-  bool overran = false;  // The guest's own code made the step late.
-  TERCET_FIELDS(kind, at, size, overran)
+  uint32_t size = 0;  // One of those in kSlipTypes.
+  TERCET_FIELDS(kind, at, size)
 };
 
 using Event = std::variant<Proposed, Delivered, Produced, Restarted, Truncated, Seated, Voting,

@@ -8,6 +8,7 @@
 
 #include "common/runtime/lifetime.h"
 #include "controller/core/action_log.h"
+#include "controller/core/deadline_keeper.h"
 #include "controller/core/defragmenter.h"
 #include "controller/core/failure_detector.h"
 #include "controller/core/held_names.h"
@@ -24,6 +25,7 @@ class Deployer {
     const Quotas& quotas;
     HeldNames& names;
     SlipShares& shares;
+    const DeadlineKeeper& deadlines;
   };
 
   Deployer(const cluster::Context& context, const FailureDetector& detector, ClusterState& state,

@@ -32,7 +32,8 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       quotas_(context, mirror, chain_, state_),
       names_(context, mirror, chain_),
       shares_(context, mirror, chain_, state_, quotas_),
-      deployer_(context, detector, state_, modules_, {quotas_, names_, shares_}, health_,
+      deadlines_(context, mirror, chain_, state_),
+      deployer_(context, detector, state_, modules_, {quotas_, names_, shares_, deadlines_}, health_,
                 defragmenter_, actions_),
       kept_(context, mirror, state_),
       rebuilder_(context, {mirror, detector, chain_, state_, health_, modules_, actions_}),
@@ -119,6 +120,7 @@ void Leader::tick() {
     modules_.tick();
     names_.tick();
     shares_.tick();
+    deadlines_.tick();
     sweeper_.tick();
   } else if (chain_.stuck()) {
     deployer_.cancel_all(check_writable().error());

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "controller/core/command_handler.h"
+#include "controller/core/deadline_keeper.h"
 #include "controller/core/deployer.h"
 #include "controller/core/format_raiser.h"
 #include "controller/core/gateway_reconciler.h"
@@ -79,6 +80,7 @@ class Leader {
   Quotas quotas_;
   HeldNames names_;
   SlipShares shares_;
+  DeadlineKeeper deadlines_;
   Deployer deployer_;
   KeptReplicas kept_;
   Rebuilder rebuilder_;

@@ -147,6 +147,7 @@ struct GuestStatus {
   std::string halt_reason;              // but this is: why the guest trapped or exited.
   std::vector<ReplicaReport> replicas;  // The seats that count, in order, then any learner.
   GuestCounters counters;  // `slips` and `rebuilds` count from the deployment, not the epoch.
+  Duration deadline{};
   unsigned rung = 0;
   unsigned slowdown = 0;
   Duration slip_debt{};

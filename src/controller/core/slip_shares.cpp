@@ -55,7 +55,7 @@ Outcome<Duration> SlipShares::debt_for(const GuestSpec& spec) const {
       std::max(0ns, *std::next(account->second.paid_at.begin(), free - 1) - context_.loop.now());
 
   const Timing& timing = spec.timing;
-  const Duration most = (timing.slip_burst + top_rung(timing) - 2) * timing.slip_refill;
+  const Duration most = most_debt(timing) - timing.slip_refill;
   if (!timing.is_scheduled() || debt <= most) return debt;
   return refuse(Kind::kForbidden,
                 "{} has spent its budget of slips, and a new guest would be suspended: wait {} s",
@@ -82,7 +82,7 @@ void SlipShares::give_back(const Guest& guest) {
     paid_at = std::max(now, guest.ladder->paid_at);
   } else if (timing.is_scheduled()) {
     // No gateway has told this leader of it, so it may have spent everything.
-    paid_at = std::max(paid_at, now + (timing.slip_burst + top_rung(timing)) * timing.slip_refill);
+    paid_at = std::max(paid_at, now + most_debt(timing) + timing.slip_refill);
   }
   if (timing.is_scheduled()) paid_at += kSlipsOutsideTheGateway * timing.slip_refill;
   accounts_[guest.tenant()].paid_at.insert(paid_at);

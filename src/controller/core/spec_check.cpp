@@ -23,8 +23,8 @@ Result<> check_timing(const Timing& timing) {
   TERCET_TRY(check("tick", timing.tick, 1ms));
   if (timing.tick % 1ms != 0ns) return fail("the tick must be whole milliseconds");
   TERCET_TRY(check("delay", timing.delay, 0ns));
-  if (timing.deadline < timing.tick || timing.deadline > 4 * kMaxTiming) {
-    return fail("the deadline must be from one tick to {} ms", to_milliseconds(4 * kMaxTiming));
+  if (timing.deadline < 1ms || timing.deadline > 4 * kMaxTiming) {
+    return fail("the deadline must be from 1 to {} ms", to_milliseconds(4 * kMaxTiming));
   }
   if (timing.slip_burst > 100'000) return fail("the burst of slips must be at most 100,000");
   if (timing.slip_refill < 1s || timing.slip_refill > 24h) {

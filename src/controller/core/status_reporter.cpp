@@ -58,7 +58,8 @@ GuestStatus StatusReporter::describe(const Guest& guest) const {
   if (guest.ladder && status.spec.timing.is_scheduled()) {
     status.counters.slips = guest.ladder->slips;
     status.slip_debt = std::max(0ns, guest.ladder->paid_at - context_.loop.now());
-    status.rung = std::max(report.rung, rung_for(status.spec.timing, status.slip_debt));
+    status.deadline = report.deadline == 0ns ? status.spec.timing.deadline : report.deadline;
+    status.rung = report.rung;
     status.slowdown = report.slowdown;
   }
   for (const Member& member : assignment.members()) {

@@ -178,14 +178,19 @@ Result<Timing> paced(Timing timing, const api::Pacing& pacing) {
   if (pacing.grace_ms) TERCET_TRY(convert(timing.grace, "the grace", *pacing.grace_ms));
   if (pacing.deadline_ms) {
     TERCET_TRY(convert(timing.deadline, "the deadline", *pacing.deadline_ms));
-  } else if (pacing.tick_ms || pacing.grace_ms) {
-    timing.deadline = std::max(timing.deadline, timing.usual_deadline());
+    timing.deadline_is_fixed = true;
   }
   timing.slip_burst = pacing.slip_burst.value_or(timing.slip_burst);
   if (pacing.slip_refill_ms) {
     TERCET_TRY(convert(timing.slip_refill, "the refill of slips", *pacing.slip_refill_ms));
   }
   TERCET_TRY(check_timing(timing));
+  if (timing.grace < 2 * timing.tick) {
+    return fail(
+        "with a grace under two ticks no seat could propose in advance, and every reply would be a "
+        "tick late: give --grace {}ms or more",
+        to_milliseconds(2 * timing.tick));
+  }
   return timing;
 }
 

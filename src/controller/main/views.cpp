@@ -62,13 +62,15 @@ void show_slips(const GuestStatus& guest, api::GuestView& view) {
   view.slips = guest.counters.slips;
   for (size_t kind = 0; kind < std::min(kSlipKinds, guest.counters.slips_by_kind.size()); ++kind) {
     const uint64_t slips = guest.counters.slips_by_kind[kind];
-    if (slips > 0) view.slips_by_kind.push_back({api::kSlipNames[kind], slips});
+    if (slips > 0) view.slips_by_kind.push_back({std::string(kSlipTypes.at(kind).name), slips});
   }
   view.slips_left = slips_left(timing, guest.slip_debt);
   view.slip_budget = timing.slip_burst;
   view.rung = guest.rung;
   view.slowdown = guest.slowdown;
-  view.suspended = guest.rung == top_rung(timing);
+  view.suspended = guest.slip_debt > most_debt(timing);
+  view.deadline_ms = to_milliseconds(guest.deadline);
+  view.debt_s = to_seconds(guest.slip_debt);
   view.leak_bound = leak_bound(timing);
 }
 

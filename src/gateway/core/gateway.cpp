@@ -55,6 +55,7 @@ void Gateway::assign(const GuestSpec& spec, const Assignment& assignment) {
   auto frontend = std::make_unique<GuestFrontend>(spec, assignment, options_, loop_, *links_,
                                                   [this, id] { request_poll(id); });
   frontend->sequencer().set_trace_sink(sink_);
+  if (cluster_deadline_) frontend->on_cluster_deadline(*cluster_deadline_);
   guests_[id].frontend = std::move(frontend);
   request_poll(id);
 }
@@ -69,6 +70,14 @@ void Gateway::unassign(GuestId guest) {
   unassigned_late_inputs_ += node.mapped().frontend->late_inputs();
   unassigned_latencies_.add(node.mapped().frontend->latencies());
   node.mapped().frontend->close("the guest has stopped or moved");
+}
+
+void Gateway::set_cluster_deadline(Duration deadline) {
+  cluster_deadline_ = deadline;
+  for (auto& [id, guest] : guests_) {
+    guest.frontend->on_cluster_deadline(deadline);
+    request_poll(id);
+  }
 }
 
 void Gateway::count_shed(GuestId guest) {

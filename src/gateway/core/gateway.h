@@ -30,6 +30,8 @@ class Gateway {
   void assign(const GuestSpec& spec, const Assignment& assignment);
   // The guest was stopped or given to another. Whoever still waits for it is told so.
   void unassign(GuestId guest);
+  // For every guest whose own is not fixed, now and later.
+  void set_cluster_deadline(Duration deadline);
 
   // Copies `input`. Calls `respond` exactly once, perhaps before returning.
   void submit(GuestId guest, const ClientInput& input, Await await, Respond respond,
@@ -88,6 +90,7 @@ class Gateway {
   Latencies unassigned_latencies_;
   uint64_t unassigned_late_inputs_ = 0;
   trace::Sink* sink_ = nullptr;
+  std::optional<Duration> cluster_deadline_;
 
   uint64_t shed_ = 0;
   size_t eager_guests_ = 0;

@@ -39,13 +39,12 @@ GuestFrontend::GuestFrontend(const GuestSpec& spec, const Assignment& assignment
       calls_(spec_, options, [this] {
         request_poll_();
         return note_arrival(loop_.received_at());
-      }) {
+      }),
+      egress_(Egress::choose(spec, loop, sequencer_, pending_,
+                             {std::bind_front(&GuestFrontend::release, this),
+                              std::bind_front(&GuestFrontend::acknowledge_before, this),
+                              request_poll_})) {
   set_members(assignment.members());
-  if (!spec.timing.is_scheduled()) return;
-  egress_.emplace(
-      spec, loop, sequencer_, pending_,
-      Egress::Handler{std::bind_front(&GuestFrontend::release, this),
-                      std::bind_front(&GuestFrontend::acknowledge_before, this), request_poll_});
 }
 
 GuestFrontend::~GuestFrontend() { set_members({}); }
@@ -66,6 +65,10 @@ void GuestFrontend::reassign(const GuestSpec& spec, const Assignment& assignment
   sequencer_.order_upgrade(spec_.upgrade);
   set_members(assignment.members());
   sequencer_.reassign(assignment, loop_.now());
+}
+
+void GuestFrontend::on_cluster_deadline(Duration deadline) {
+  if (protocol::Schedule* schedule = sequencer_.schedule()) schedule->on_cluster_deadline(deadline);
 }
 
 void GuestFrontend::send(const Member& to, protocol::Session session,
@@ -108,11 +111,10 @@ void GuestFrontend::submit(const ClientInput& input, Await await, Respond respon
     return;
   }
   if (pending_.full()) return refuse(Verdict::kUnavailable, "too many inputs are waiting");
-  if (const auto why = sequencer_.congestion(now)) {
+  if (!rate_limit_.take(now)) return refuse(Verdict::kRateLimited, "over the guest's rate limit");
+  if (const auto why = sequencer_.refusal(now)) {
     return refuse(Verdict::kUnavailable, tell_client(*why));
   }
-  if (!rate_limit_.take(now, 1u << sequencer_.rate_halvings(now)))
-    return refuse(Verdict::kRateLimited, "over the guest's rate limit");
 
   // One that was passed on is dated at the end of its allowance, which may be yet to come.
   arrival.time = note_arrival(arrival.time == RealTime::max() ? now : arrival.time);
@@ -151,7 +153,7 @@ bool GuestFrontend::has_inputs_for(RealTime tick) const {
 }
 
 bool GuestFrontend::is_eager() const {
-  return !egress_ || sequencer_.state() != GuestState::kServing ||
+  return egress_->needs_prompt_reads() || sequencer_.state() != GuestState::kServing ||
          members_.size() > spec_.timing.seats();
 }
 
@@ -191,26 +193,16 @@ void GuestFrontend::acknowledge_before(VirtualTime anchor, RealTime leave_at) {
   }
 }
 
-// A guest on a high rung gets as much longer as its replies are held.
-Duration GuestFrontend::reply_timeout(RealTime now) {
-  if (!egress_) return options_.reply_timeout;
-  return options_.reply_timeout + sequencer_.schedule()->delay(sequencer_.clock().anchor(now));
-}
-
 void GuestFrontend::tick(RealTime now) {
   const RealTime tick = round_down(now, spec_.timing.tick);
   if (std::exchange(last_tick_, tick) == tick) return;
   sequencer_.on_tick(now);
-  if (egress_) egress_->on_tick(now);
-  // Acknowledgements leave on a tick in any case, so that they do not tell which disks were fast.
-  if (!egress_) {
-    acknowledge_before(round_down(sequencer_.clock().virtual_time(now), spec_.timing.tick), now);
-  }
-  const bool was_free = egress_ && sequencer_.can_seal() && sequencer_.tick_is_free(now);
+  egress_->on_tick(now);
+  const bool was_free = sequencer_.can_seal() && sequencer_.tick_is_free(now);
   seal(now);
   if (was_free && !sequencer_.tick_is_free(now)) unsent_tick_ = tick;
   pending_.refuse_unsealed(now - kUnsealedPatience, quiescing_ ? "the guest is moving" : kNotNow);
-  pending_.abandon_sealed(now - reply_timeout(now), "the guest has not answered in time");
+  pending_.abandon_sealed(now - options_.reply_timeout, "the guest has not answered in time");
 }
 
 void GuestFrontend::on_frames_sent(RealTime now) {
@@ -220,22 +212,20 @@ void GuestFrontend::on_frames_sent(RealTime now) {
 std::optional<RealTime> GuestFrontend::poll(protocol::Sequencer::Now now) {
   sequencer_.poll(now);
   if (sequencer_.deposed()) close("the guest has moved");
-  if (egress_) egress_->set_timer();
-  if (drained_ &&
-      ((!pending_.has_sealed() && (!egress_ || egress_->is_empty())) || now.real >= drain_until_)) {
+  const std::optional<RealTime> for_egress = egress_->poll();
+  if (drained_ && ((!pending_.has_sealed() && egress_->is_empty()) || now.real >= drain_until_)) {
     loop_.defer(std::exchange(drained_, {}));
   }
 
-  // A slip is reported at once, so that a guest cannot be stopped before its share knows of it.
   const Signature signature{sequencer_.report_signature(now.real), halt_reason_.has_value(),
-                            egress_ ? sequencer_.schedule()->slips() : 0, upgrade_.number};
+                            upgrade_.number};
   if (std::exchange(reported_, signature) != signature && options_.on_report) {
     options_.on_report(report(now.real));
   }
-  return next_tick(now.real);
+  return next_tick(for_egress, now.real);
 }
 
-std::optional<RealTime> GuestFrontend::next_tick(RealTime now) {
+std::optional<RealTime> GuestFrontend::next_tick(std::optional<RealTime> for_egress, RealTime now) {
   // An input may have been read only after the tick for which it came in time.
   const RealTime tick = round_down(now, spec_.timing.tick);
   if (last_tick_ < tick && has_inputs_for(tick)) return tick;
@@ -243,18 +233,9 @@ std::optional<RealTime> GuestFrontend::next_tick(RealTime now) {
   RealTime next = sequencer_.next_wake(now).value_or(RealTime::max());
   const auto by = [&](RealTime time) { next = std::min(next, time); };
   if (pending_.has_unsealed() || calls_.has_results()) by(now);
-  if (const auto anchor = egress_ ? std::nullopt : pending_.first_to_acknowledge_after(0)) {
-    by(sequencer_.clock().real_time(*anchor + spec_.timing.tick));
-  }
+  if (for_egress) by(*for_egress);
   if (drained_) by(drain_until_);
-  if (const auto sealed = pending_.oldest_sealed()) {
-    by(*sealed + reply_timeout(now));
-    // Otherwise some host's news would decide when a shorter timeout is noticed.
-    const protocol::EpochClock& clock = sequencer_.clock();
-    const auto shorter =
-        egress_ ? sequencer_.schedule()->next_shorter_delay(clock.anchor(now)) : std::nullopt;
-    if (shorter) by(clock.tick_for(*shorter));
-  }
+  if (const auto sealed = pending_.oldest_sealed()) by(*sealed + options_.reply_timeout);
   if (next == RealTime::max()) return std::nullopt;
   return round_up(std::max(next, now + 1ns), spec_.timing.tick);
 }
@@ -302,7 +283,7 @@ void GuestFrontend::on_voted(Output output) {
       voted_upgrade_ = output.id;
       break;
   }
-  egress_ ? egress_->hold(std::move(output)) : release(output, loop_.now());
+  egress_->take(std::move(output));
 }
 
 void GuestFrontend::release(const Output& output, RealTime leave_at) {

@@ -28,6 +28,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   protocol::Sequencer& sequencer() { return sequencer_; }
   const protocol::Sequencer& sequencer() const { return sequencer_; }
   void reassign(const GuestSpec& spec, const Assignment& assignment);
+  void on_cluster_deadline(Duration deadline);
 
   void submit(const ClientInput& input, Await await, Respond respond, Arrival arrival);
   // Of a request that the gateway had no time for.
@@ -75,8 +76,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void keep_log_line(const Output& output);
   void end_upgrade(const Output& output);
   void adopt(const GuestSpec& spec);
-  Duration reply_timeout(RealTime now);
-  std::optional<RealTime> next_tick(RealTime now);
+  std::optional<RealTime> next_tick(std::optional<RealTime> for_egress, RealTime now);
 
   GuestSpec spec_;
   const Epoch epoch_;
@@ -91,7 +91,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   UsageMeter usage_{loop_};
   PendingRequests pending_{usage_};
   OutboundCalls calls_;
-  std::optional<Egress> egress_;  // Unless its outputs leave at once.
+  const std::unique_ptr<Egress> egress_;
 
   RealTime last_tick_;
   std::optional<RealTime> unsent_tick_;  // It was sealed, and the egress is to hear when it left.
@@ -110,7 +110,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   bool halt_voted_ = false;
   std::optional<std::string> halt_reason_;  // Once released, and so after its last log lines.
 
-  using Signature = std::tuple<uint64_t, bool, uint64_t, uint64_t>;
+  using Signature = std::tuple<uint64_t, bool, uint64_t>;
   std::optional<Signature> reported_;
   uint64_t requests_ = 0;
   uint64_t replies_ = 0;

@@ -70,12 +70,16 @@ void measure_leak(node::Metrics& metrics, const GuestSpec& spec, const GuestRepo
   gauge("slip_budget", "The slips that it may owe.", timing.slip_burst);
   gauge("slips_left", "The slips left of that budget.", slips_left(timing, report.slip_debt));
   gauge("rung", "Its rung of the ladder.", report.rung);
-  gauge("slowdown", "How often its speed is halved.", report.slowdown);
-  gauge("suspended", "1 if that is the top rung.", report.rung == top_rung(timing));
-  for (size_t kind = 0; kind < kSlipKinds; ++kind) {
+  gauge("deadline_seconds", "Its deadline on rung 0.", to_seconds(report.deadline));
+  gauge("second_copy_seconds", "How long its steps take to their second copy, at p99.",
+        to_seconds(report.second_copy));
+  gauge("slowdown", "How often its speed is cut by a sixth.", report.slowdown);
+  gauge("suspended", "1 if it owes so many slips that it is given nothing.",
+        report.slip_debt > most_debt(timing));
+  for (const SlipType& type : kSlipTypes) {
     metrics.counter("tercet_guest_slips_total", "Times that its schedule could not be kept.",
-                    report.counters.slips_by_kind[kind],
-                    {{"guest", spec.name}, {"kind", api::kSlipNames[kind]}});
+                    report.counters.slips_by_kind[static_cast<size_t>(type.kind)],
+                    {{"guest", spec.name}, {"kind", std::string(type.name)}});
   }
 }
 
@@ -288,6 +292,7 @@ class GatewayRole final : public node::NodeRole {
                 },
             .quiesce = std::bind_front(&Gateway::quiesce, &gateway_),
             .reports = std::bind_front(&Gateway::reports, &gateway_),
+            .set_cluster_deadline = std::bind_front(&Gateway::set_cluster_deadline, &gateway_),
             .on_routes = std::bind_front(&GatewayRole::publish_routes, this)};
   }
 

@@ -1,6 +1,7 @@
 #include "guest/replica/supervisor.h"
 
 #include "common/base/probe.h"
+#include "common/model/ladder.h"
 
 namespace tercet::replica {
 namespace {
@@ -77,7 +78,7 @@ Result<> Supervisor::replace_process(const GuestSpec& spec, ByteView saved, uint
 
 void Supervisor::set_speed() {
   const uint32_t mips = plain_.runs_successor ? plain_.order->upgrade.to.mips : spec_.mips;
-  process_->set_speed(std::max(1u, mips >> std::min(plain_.slowdown, 31u)));
+  process_->set_speed(slowed_mips(mips, plain_.slowdown));
 }
 
 // Serving.

@@ -35,7 +35,7 @@ Executor::Slice Executor::run(Order order) {
     next_action_ = 0;
   }
   const bool runs = plan_.has_value();
-  snapshotting_ = runs && replica_->is_upgrading();
+  snapshotting_ = runs && (replica_->is_upgrading() || is_starting());
   const bool is_played = runs && play(slice);
   if (runs) meter(slice);
   if (is_played) {
@@ -67,12 +67,20 @@ bool Executor::play(Slice& slice) {
   return run_to(plan_->horizon, slice);
 }
 
-// A snapshot is the host's work, and a slower guest would not make it cheaper. Nor is an upgrade
-// a sign of how the guest usually runs.
+// A guest that never finishes starting must not be excused for ever.
+bool Executor::is_starting() const {
+  constexpr VirtualTime kLongestStart{5s};
+  return replica_->lifecycle() == Lifecycle::kStartingUp && running_to_ < kLongestStart;
+}
+
+// A snapshot is the host's work, and a slower guest would not make it cheaper. Nor is an upgrade, or
+// a start, which touches all its memory for the first time, a sign of how the guest usually runs.
 void Executor::meter(Slice& slice) {
   const Duration took = std::exchange(snapshotting_, false) ? 0ns : stopwatch_->elapsed();
-  const VirtualTime reached = replica_->next_activity().value_or(plan_->horizon);
-  slice.outcome.overrun = overrun_.note(took, std::min(reached, plan_->horizon));
+  protocol::Follower::Outcome& outcome = slice.outcome;
+  outcome.reached = std::min(running_to_, replica_->next_activity().value_or(running_to_));
+  outcome.demand.backlog = backlog_;
+  if (overrun_.note(took, outcome.reached)) outcome.overran = outcome.reached;
 }
 
 bool Executor::take(const protocol::Skip& skip, Slice& slice) {
@@ -131,6 +139,7 @@ bool Executor::run_to(VirtualTime time, Slice& slice) {
 }
 
 bool Executor::execute(VirtualTime time, Slice& slice) {
+  running_to_ = time;
   return repeat([&] { return replica_->run(time, kInstructionsAtOnce, slice.outcome.outputs); });
 }
 
@@ -166,7 +175,7 @@ bool Executor::sample_backlog(VirtualTime time, Slice& slice) {
 
 protocol::GuestDemand Executor::demand() const {
   std::optional<VirtualTime> next = replica_->next_activity();
-  if (backlog_.is_full || owes_sample_ || replica_->oldest_waiting()) {
+  if (backlog_.was_full() || owes_sample_ || replica_->oldest_waiting()) {
     const VirtualTime sample = backlog_.at + protocol::kBacklogSamplePeriod - 1ns;
     next = std::min(next.value_or(sample), sample);
   }

@@ -66,6 +66,7 @@ class Executor {
   // Calls `piece` until it returns true, and at least once. False if the slice ran out first.
   template <class Piece>
   bool repeat(Piece piece);
+  bool is_starting() const;
   void meter(Slice& slice);
   // Each does one short piece, and is true if no more is left.
   bool continue_checkpoint(Slice& slice);
@@ -78,6 +79,7 @@ class Executor {
   const size_t pages_at_once_;
   std::optional<protocol::ApplyPlan> plan_;
   size_t next_action_ = 0;
+  VirtualTime running_to_;  // No action that is yet to be taken is earlier.
   protocol::BacklogSample backlog_;
   // A snapshot does not hold the samples, so a restored replica cannot know whether the last one
   // was full. Until it has taken one of its own, it must not say that it needs no more time: the

@@ -17,7 +17,7 @@ VirtualTime propose(const Timing& timing, const Lateness& seat) {
   if (behind <= grace_on(timing, seat.rung)) return seat.anchor;
 
   Duration grid = timing.tick;
-  while (2 * grid <= std::min(behind, kLongestLadderStep)) grid *= 2;
+  while (2 * grid <= std::min(behind, stride(timing))) grid *= 2;
   return round_up(seat.anchor + behind, grid);
 }
 

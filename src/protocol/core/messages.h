@@ -26,6 +26,7 @@
 #include "common/model/exchange.h"
 #include "common/model/holding.h"
 #include "protocol/core/entry.h"
+#include "protocol/core/limits.h"
 
 namespace tercet::protocol {
 
@@ -124,25 +125,29 @@ struct Fetched {
   TERCET_FIELDS(entries)
 };
 
-// Whether the guest was leaving its inputs untaken, at the last multiple of kBacklogSamplePeriod.
+// Whether the guest was leaving its inputs untaken, at the last multiples of kBacklogSamplePeriod.
 struct BacklogSample {
   static constexpr int64_t kKept = 64;
 
-  VirtualTime at;
-  bool is_full = false;
-  uint64_t earlier = 0;  // One bit for each sample before, the newest lowest.
-  // Likewise, but with this sample lowest: whether it was full of inputs that the guest had not
-  // even looked at. One that waits for a call's result sets requests aside, and so is never that.
+  VirtualTime at;  // Of the newest.
+  // One bit for each, the newest lowest: whether it had too many that it had not taken,
+  uint64_t full = 0;
+  // and too many that it had not even looked at. One that waits for a call's result sets requests
+  // aside, and so is never that.
   uint64_t unread = 0;
 
-  void add(VirtualTime time, bool full, bool is_unread = false) {
-    *this = {time, full, earlier << 1 | (is_full ? 1 : 0), unread << 1 | (is_unread ? 1 : 0)};
+  void add(VirtualTime time, bool is_full, bool is_unread = false) {
+    *this = {time, full << 1 | (is_full ? 1 : 0), unread << 1 | (is_unread ? 1 : 0)};
   }
-  bool was_full(int64_t periods_ago) const {
-    return periods_ago == 0 ? is_full : (earlier >> (periods_ago - 1) & 1) != 0;
+  bool was_full(int64_t periods_ago = 0) const { return (full >> periods_ago & 1) != 0; }
+  bool was_unread(int64_t periods_ago = 0) const { return (unread >> periods_ago & 1) != 0; }
+  // As it stood at an earlier sample. Those that are no longer kept may have been full.
+  BacklogSample as_of(VirtualTime time) const {
+    const int64_t age = (at - time) / kBacklogSamplePeriod;
+    const auto older = [age](uint64_t bits) { return age < kKept ? ~(~bits >> age) : UINT64_MAX; };
+    return {time, older(full), older(unread)};
   }
-  bool was_unread(int64_t periods_ago) const { return (unread >> periods_ago & 1) != 0; }
-  TERCET_FIELDS(at, is_full, earlier, unread)
+  TERCET_FIELDS(at, full, unread)
 };
 
 // How the guest stood at some horizon. It is the same on every replica that is right.
@@ -167,20 +172,23 @@ struct Progress {
   Index synced = 0;
   Index executed = 0;  // The replica has reached the horizon that this entry gives.
   Index stored = 0;    // The checkpoint on its disk.
-  GuestDemand demand;  // As of `executed`.
+  // It has made all outputs before this time. That may be in the middle of a later entry.
+  VirtualTime reached;
+  GuestDemand demand;  // As of `executed`, but for the backlog, which is as of `reached`.
   std::vector<Proposal> proposals;
   // It proposes the anchor for any batch that is decided at its sealing, from this anchor on, and
   // until `grace` after the entry that follows `synced`. So an idle guest's offers stand.
   std::optional<VirtualTime> offer;
   std::vector<Output> outputs;
   std::vector<Checkpoint> hashes;
-  bool owes_outputs = false;  // Some that it has made up to `executed` are yet to be sent.
-  // The furthest that the guest's own code has put the replica behind, since the last report.
-  Duration overrun{};
+  bool owes_outputs = false;  // Some that it has made are yet to be sent.
+  // Where the guest's own work has put the replica behind the guest's clock, if it has since the
+  // last report.
+  std::optional<VirtualTime> overran;
   uint64_t prepared = 0;  // The last upgrade whose module its host has loaded.
 
-  TERCET_FIELDS(format, synced, executed, stored, demand, proposals, offer, outputs, hashes,
-                owes_outputs, overrun, prepared)
+  TERCET_FIELDS(format, synced, executed, stored, reached, demand, proposals, offer, outputs, hashes,
+                owes_outputs, overran, prepared)
 };
 
 // What a host has done towards a replica since that was last admitted. See CatchUpMonitor.

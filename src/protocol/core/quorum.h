@@ -38,9 +38,10 @@ struct Quorum {
   }
 
   // The furthest point that a quorum has reached.
-  Index reached(const PerSlot<Index>& points) const {
-    Index best = 0;
-    for (const Index point : points) {
+  template <class Point = Index>
+  Point reached(const PerSlot<Point>& points) const {
+    Point best{};
+    for (const Point point : points) {
       if (point > best && met_by(slots_where([&](Slot slot) { return points[slot] >= point; }))) {
         best = point;
       }

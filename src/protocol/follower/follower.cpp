@@ -195,6 +195,7 @@ void Follower::report(RealTime now) {
                     .synced = log_.synced(),
                     .executed = executed_,
                     .stored = log_.snapshot()->index,
+                    .reached = reached_,
                     .demand = demand_,
                     .proposals = proposer_.take_synced_proposals(),
                     .offer = proposer_.renew_offer()};
@@ -203,7 +204,7 @@ void Follower::report(RealTime now) {
     progress.hashes = verifier_.take_unsent();
   }
   progress.owes_outputs = !admitted() || outbox_.next_due();
-  progress.overrun = std::exchange(overrun_, 0ns);
+  progress.overran = std::exchange(overran_, std::nullopt);
   progress.prepared = prepared_;
   timer_.on_reported();
   effects_.send(session_, std::move(progress));
@@ -247,7 +248,16 @@ void Follower::on_outcome(Outcome outcome) {
     outbox_.add(std::move(output));
   }
   outbox_.trim(admitted());
-  overrun_ = std::max(overrun_, outcome.overrun);
+  if (outcome.overran && admitted()) overran_ = outcome.overran;
+  if (outcome.reached > reached_) {
+    // What is due at one deadline is complete, though the guest computes on.
+    if (timing_.is_scheduled() && admitted() &&
+        step_of_release(timing_, outcome.reached) > step_of_release(timing_, reached_)) {
+      timer_.report_by(kAtOnce);
+    }
+    reached_ = outcome.reached;
+    demand_.backlog = outcome.demand.backlog;
+  }
 
   if (outcome.executed) {
     // The gateway must hear at once that the guest needs time sooner than it thought, or that a
@@ -298,6 +308,7 @@ void Follower::forget_replica() {
   cursor_.reset();
   executed_ = 0;
   demand_ = {};
+  reached_ = {};
   outbox_.clear();
   verifier_.forget_own();
 }

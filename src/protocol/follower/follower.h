@@ -53,8 +53,10 @@ class Follower {
     std::vector<Output> outputs;
     std::vector<Checkpoint> hashes;
     std::optional<Index> executed;  // Set once it has reached the plan's horizon.
+    // These three are as in Progress.
     GuestDemand demand;
-    Duration overrun{};  // See Progress.
+    VirtualTime reached;
+    std::optional<VirtualTime> overran;
   };
 
   // `found` and `stored` are what the disk holds, which may be old. `promised` is from etcd.
@@ -149,7 +151,8 @@ class Follower {
   std::optional<ApplyCursor> cursor_;  // Empty while there is no replica.
   Index executed_ = 0;
   GuestDemand demand_;
-  Duration overrun_{};
+  VirtualTime reached_;
+  std::optional<VirtualTime> overran_;
   uint64_t prepared_ = 0;
   Outbox outbox_;
   CheckpointVerifier verifier_;

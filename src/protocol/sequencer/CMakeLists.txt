@@ -1,1 +1,2 @@
-tercet_library(absl::flat_hash_map absl::inlined_vector tercet::protocol::core)
+tercet_library(absl::flat_hash_map absl::inlined_vector tercet::protocol::core
+               tercet::protocol::schedule)

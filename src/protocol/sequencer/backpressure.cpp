@@ -13,11 +13,6 @@ constexpr Duration kBusyWithin = 1ms;
 
 }  // namespace
 
-std::optional<Congestion> congestion_in(const BacklogSample& sample, int64_t periods_ago) {
-  if (sample.was_unread(periods_ago)) return Congestion::kUnread;
-  return sample.was_full(periods_ago) ? std::optional(Congestion::kBacklog) : std::nullopt;
-}
-
 ByteView explain(Congestion congestion) {
   switch (congestion) {
     case Congestion::kLogFull:
@@ -55,7 +50,7 @@ std::optional<Congestion> Backpressure::at_present(RealTime now) const {
           [](const GuestDemand& demand) { return demand.backlog.was_unread(0); })) {
     return Congestion::kUnread;
   }
-  if (tracker_.seats_agree([](const GuestDemand& demand) { return demand.backlog.is_full; })) {
+  if (tracker_.seats_agree([](const GuestDemand& demand) { return demand.backlog.was_full(); })) {
     return Congestion::kBacklog;
   }
   return std::nullopt;

@@ -5,25 +5,12 @@
 
 #include <optional>
 
+#include "protocol/schedule/congestion.h"
 #include "protocol/sequencer/overload.h"
 #include "protocol/sequencer/progress_tracker.h"
 
 namespace tercet::protocol {
 
-// In all of these but the last, new requests are refused, and the results of calls wait at the
-// gateway. A mere backlog lets results through, since the guest may need one to get on.
-enum class Congestion {
-  kLogFull,
-  kBacklog,      // The guest is not taking the inputs that it has.
-  kUnread,       // Nor even looking at them, and they take much room.
-  kCannotRun,    // Its hosts log its entries, but do not keep up with its computing.
-  kHostsBehind,  // For any other reason.
-  kSuspended,    // It is on the ladder's top rung.
-  kLongPause,    // Delivery has been paused for so long that the guest is given no more time.
-};
-
-// What the guest's own backlog amounted to, so many samples before this one.
-std::optional<Congestion> congestion_in(const BacklogSample& sample, int64_t periods_ago = 0);
 // For the operator.
 ByteView explain(Congestion congestion);
 

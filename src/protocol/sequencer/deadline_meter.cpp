@@ -2,12 +2,30 @@
 
 #include <algorithm>
 
+#include "common/model/ladder.h"
 #include "protocol/core/limits.h"
 
 namespace tercet::protocol {
+namespace {
 
-void DeadlineMeter::on_executed(Slot slot, Index executed, VirtualTime now) {
-  const auto beyond = std::ranges::upper_bound(open_, executed, {}, &Step::entry);
+// The third slowest of so many is their 99th percentile. A busy guest has them in two seconds.
+constexpr uint32_t kStepsInWindow = 256;
+constexpr Duration kWindowStaysFresh = 30s;
+
+// Healthy seats on noisy machines were late on up to 9% of their steps.
+constexpr Duration kMinute = 1min;
+constexpr uint32_t kLateOneStepIn = 10;
+// One stall would be a tenth of a very quiet guest's steps.
+constexpr uint32_t kFewestLateSteps = 20;
+constexpr Duration kOverrunCountsFor = 10s;
+
+}  // namespace
+
+void DeadlineMeter::on_progress(Slot slot, Index executed, VirtualTime reached, VirtualTime now) {
+  const auto is_complete = [&](const Step& step) {
+    return step.entry <= executed || step.began + head_of_step(timing_) <= reached;
+  };
+  const auto beyond = std::ranges::partition_point(open_, is_complete);
   for (auto step = std::reverse_iterator(beyond); step != open_.rend(); ++step) {
     if (step->completed[slot]) return;
     step->completed[slot] = true;
@@ -15,15 +33,15 @@ void DeadlineMeter::on_executed(Slot slot, Index executed, VirtualTime now) {
   }
 }
 
-void DeadlineMeter::count(Slots seats, VirtualTime now) {
+void DeadlineMeter::count(Slots seats, Duration deadline, VirtualTime now) {
   for (; !open_.empty(); open_.pop_front()) {
     const Step& step = open_.front();
     if ((step.completed & seats) != seats && now - step.began < kMaxGap) return;
-    count(step, seats, now);
+    count(step, seats, deadline, now);
   }
 }
 
-void DeadlineMeter::count(const Step& step, Slots seats, VirtualTime now) {
+void DeadlineMeter::count(const Step& step, Slots seats, Duration deadline, VirtualTime now) {
   static_assert(kSeats == 3);
   if (seats.count() != kSeats) return;
   std::array<std::pair<Duration, Slot>, kSeats> arrivals;
@@ -35,9 +53,43 @@ void DeadlineMeter::count(const Step& step, Slots seats, VirtualTime now) {
   const auto& [first, second, third] = arrivals;
   ++steps_;
   as_it_was_.add(step.began, second.first);
-  without_[first.second].add(step.began, third.first);
-  without_[second.second].add(step.began, third.first);
-  without_[third.second].add(step.began, second.first);
+  seats_[first.second].without.add(step.began, third.first);
+  seats_[second.second].without.add(step.began, third.first);
+  seats_[third.second].without.add(step.began, second.first);
+
+  add_to_window(second.first, now);
+  if (now - minute_began_ >= kMinute) end_minute(now);
+  ++steps_in_minute_;
+  // If two are late, it is more likely the guest, the gateway or the deadline than their hosts.
+  if (third.first > deadline && second.first <= deadline) ++seats_[third.second].late_steps;
+}
+
+void DeadlineMeter::add_to_window(Duration second_copy, VirtualTime now) {
+  for (Duration& slow : window_.slowest) {
+    if (second_copy > slow) std::swap(second_copy, slow);
+  }
+  if (++window_.steps < kStepsInWindow) return;
+  second_copy_ = std::exchange(window_, {}).slowest.back();
+  window_ended_ = now;
+}
+
+void DeadlineMeter::end_minute(VirtualTime now) {
+  const uint32_t steps = std::exchange(steps_in_minute_, 0);
+  for (Seat& seat : seats_) {
+    const uint32_t late = std::exchange(seat.late_steps, 0);
+    seat.was_late = late >= kFewestLateSteps && late * kLateOneStepIn > steps;
+  }
+  minute_began_ = now;
+}
+
+Duration DeadlineMeter::second_copy(VirtualTime now) const {
+  return now - window_ended_ < kWindowStaysFresh ? second_copy_ : 0ns;
+}
+
+bool DeadlineMeter::is_late(Slot slot, VirtualTime now) const {
+  const Seat& seat = seats_[slot];
+  return (seat.was_late && now - minute_began_ < 2 * kMinute) ||
+         (seat.overran_at && now - *seat.overran_at < kOverrunCountsFor);
 }
 
 // One stall is one slip, as it is at a ReleaseGate: the steps that began during it are part of it.

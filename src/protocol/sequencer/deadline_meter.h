@@ -1,12 +1,14 @@
-// Counts the slips that a guest would have had at other deadlines, and without any one of its
-// hosts.
+// Measures how close to its deadline each of a guest's seats comes. That costs no slips.
 //
-// A sequencer hears from each seat when it has completed a step. The second of the three is when
-// the step could have left, and the later of the other two is when it could have if one had been
-// silent. So this measures what a neighbour could gain by slowing a host, and no host need be
-// slowed.
+// A sequencer hears from each seat when it has sent all that is due at a step's deadline. Three things
+// follow from those times:
 //
-// It works on steps and not on requests, and nothing that it counts has any effect on the guest.
+//   - The second of the three is when the step could have left. The cluster's deadline is chosen from
+//     its 99th percentile.
+//   - A seat that is often late while the other two are not leaves each slip to one neighbour on one
+//     of those. It should be replaced.
+//   - The slips that the guest would have had at other deadlines, and with any one host silent, are
+//     what `tercet deadline` shows.
 #pragma once
 
 #include <deque>
@@ -18,17 +20,26 @@ namespace tercet::protocol {
 
 class DeadlineMeter {
  public:
-  // A replica has completed the step that began at `began` once it has executed `entry`.
+  explicit DeadlineMeter(const Timing& timing) : timing_(timing) {}
+
+  // A replica has completed the step that began at `began` once it has executed `entry`, or has come
+  // past the step's head.
   void add_step(Index entry, VirtualTime began) { open_.push_back({entry, began}); }
-  void on_executed(Slot slot, Index executed, VirtualTime now);
+  void on_progress(Slot slot, Index executed, VirtualTime reached, VirtualTime now);
+  void on_overrun(Slot slot, VirtualTime now) { seats_[slot].overran_at = now; }
   // Counts the steps that all of `seats` have completed, or that have waited too long for one.
-  void count(Slots seats, VirtualTime now);
+  void count(Slots seats, Duration deadline, VirtualTime now);
   // The slot is another host's from now on.
-  void forget(Slot slot) { without_[slot] = {}; }
+  void forget(Slot slot) { seats_[slot] = {}; }
+
+  // See GuestReport::second_copy.
+  Duration second_copy(VirtualTime now) const;
+  // Whether it was late on over a tenth of the last minute's steps, or has just overrun.
+  bool is_late(Slot slot, VirtualTime now) const;
 
   uint64_t steps() const { return steps_; }
   const SlipsByDeadline& as_it_was() const { return as_it_was_.slips; }
-  const SlipsByDeadline& without(Slot slot) const { return without_[slot].slips; }
+  const SlipsByDeadline& without(Slot slot) const { return seats_[slot].without.slips; }
 
  private:
   struct Step {
@@ -43,13 +54,33 @@ class DeadlineMeter {
     SlipsByDeadline slips{};
     std::array<VirtualTime, kTrialDeadlines.size()> slipping_until{};
   };
+  struct Seat {
+    Trial without;
+    uint32_t late_steps = 0;  // In the present minute.
+    bool was_late = false;    // In the last one.
+    std::optional<VirtualTime> overran_at;
+  };
+  // Of some hundreds of steps in a row.
+  struct Window {
+    uint32_t steps = 0;
+    std::array<Duration, 3> slowest{};  // In falling order.
+  };
 
-  void count(const Step& step, Slots seats, VirtualTime now);
+  void count(const Step& step, Slots seats, Duration deadline, VirtualTime now);
+  void add_to_window(Duration second_copy, VirtualTime now);
+  void end_minute(VirtualTime now);
 
+  const Timing timing_;
   std::deque<Step> open_;
   uint64_t steps_ = 0;
   Trial as_it_was_;
-  PerSlot<Trial> without_;
+  PerSlot<Seat> seats_;
+
+  Window window_;
+  Duration second_copy_{};  // Of the last full window.
+  VirtualTime window_ended_;
+  uint32_t steps_in_minute_ = 0;
+  VirtualTime minute_began_;
 };
 
 }  // namespace tercet::protocol

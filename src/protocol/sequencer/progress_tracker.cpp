@@ -81,11 +81,11 @@ Slots ProgressTracker::with_snapshots() const {
 }
 
 Index ProgressTracker::reached(const Quorum& quorum, Index (Replicator::*measure)() const) const {
-  PerSlot<Index> points{};
-  for (const Slot slot : order_) {
-    if ((*this)[slot].is_admitted()) points[slot] = ((*this)[slot].*measure)();
-  }
-  return quorum.reached(points);
+  return quorum.reached(points_of(measure));
+}
+
+VirtualTime ProgressTracker::time_reached() const {
+  return quorum_.reached(points_of(&Replicator::reached));
 }
 
 // They differ only if one is wrong. The guest is given time for the earliest plan that any of them
@@ -105,14 +105,21 @@ const GuestDemand& ProgressTracker::demand_at(Index settled) const {
   return *latest;
 }
 
-bool ProgressTracker::is_borne_out(const BacklogSample& sample) const {
-  const Slots witnesses = slots_where([&](Slot slot) {
-    const BacklogSample& own = (*this)[slot].settled_demand().backlog;
-    if (!(*this)[slot].is_admitted() || own.at < sample.at) return false;
-    const int64_t age = (own.at - sample.at) / kBacklogSamplePeriod;
-    return !sample.is_full || age > BacklogSample::kKept || own.was_full(age);
-  });
-  return witnesses.count() >= kQuorum;
+BacklogSample ProgressTracker::agreed_backlog() const {
+  const auto sampled_at = [](const Replicator& each) { return each.settled_demand().backlog.at; };
+  const PerSlot<VirtualTime> points = points_of(sampled_at);
+  BacklogSample by_one{.at = round_down(quorum_.reached(points), kBacklogSamplePeriod)};
+  BacklogSample by_two = by_one;
+  if (by_two.at == VirtualTime{}) return by_two;
+  for (const Slot slot : order_) {
+    if (points[slot] < by_two.at) continue;
+    const BacklogSample own = (*this)[slot].settled_demand().backlog.as_of(by_two.at);
+    by_two.full |= by_one.full & own.full;
+    by_two.unread |= by_one.unread & own.unread;
+    by_one.full |= own.full;
+    by_one.unread |= own.unread;
+  }
+  return by_two;
 }
 
 Index ProgressTracker::first_needed(RealTime now) const {

@@ -2,6 +2,7 @@
 // and how far a quorum has come.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -46,10 +47,14 @@ class ProgressTracker {
 
   // The furthest that the admitted members of `quorum` have come, by one measure.
   Index reached(const Quorum& quorum, Index (Replicator::*measure)() const) const;
+  // A quorum has sent every output that was made before this.
+  VirtualTime time_reached() const;
   // What an admitted follower says of the guest at this entry, which it must have executed last.
   const GuestDemand& demand_at(Index settled) const;
-  // Whether two replicas have come as far as the sample, and found the backlog full if it says so.
-  bool is_borne_out(const BacklogSample& sample) const;
+  // The samples of the guest's backlog that a quorum has taken. One is full only if two say so: a
+  // liar could otherwise have an idle guest's requests refused, and it would never run again to give
+  // a truer sample.
+  BacklogSample agreed_backlog() const;
   // Whether two admitted seats say something of the guest.
   template <class Predicate>
   bool seats_agree(Predicate holds) const {
@@ -85,6 +90,15 @@ class ProgressTracker {
   void trace_seats(const Timing& timing, const Tracer& tracer) const;
 
  private:
+  // How far each follower has come by one measure. Zero for one that is not admitted.
+  template <class Measure, class Point = std::invoke_result_t<Measure, const Replicator&>>
+  PerSlot<Point> points_of(Measure measure) const {
+    PerSlot<Point> points{};
+    for (const Slot slot : order_) {
+      if ((*this)[slot].is_admitted()) points[slot] = std::invoke(measure, (*this)[slot]);
+    }
+    return points;
+  }
   bool swap_is_noted() const;
 
   Replicator::Shared shared_;

@@ -71,6 +71,7 @@ void Replicator::on_progress(const Progress& progress, VirtualTime horizon, Real
   if (!progress.owes_outputs) {
     settled_ = executed_;
     settled_demand_ = demand_;
+    reached_ = progress.reached;
   }
   feed(now);
 }
@@ -215,6 +216,7 @@ void Replicator::give_notice(const SwapNotice& notice) {
 void Replicator::close_session(RealTime now) {
   session_ = 0;
   sent_ = synced_ = executed_ = settled_ = 0;
+  reached_ = {};
   enter(Stage::kWaiting, now);
   retry_at_ = now + std::min(kLongestRetry, kFirstRetry * (1 << std::min(failures_++, 8u)));
 }

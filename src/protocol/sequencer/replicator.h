@@ -107,6 +107,8 @@ class Replicator {
   // The last entry of which it has sent every output, and how the guest stood there.
   Index settled() const { return settled_; }
   const GuestDemand& settled_demand() const { return settled_demand_; }
+  // It has sent every output that was made before this.
+  VirtualTime reached() const { return reached_; }
   CatchUpMonitor& catch_up() { return catch_up_; }
 
  private:
@@ -148,6 +150,7 @@ class Replicator {
   GuestDemand demand_;
   Index settled_ = 0;
   GuestDemand settled_demand_;
+  VirtualTime reached_;
   uint64_t notice_given_ = 0;  // The versions of SwapNotices, in this session.
   uint64_t noted_ = 0;
 };

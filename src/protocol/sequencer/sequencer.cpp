@@ -14,8 +14,6 @@ namespace tercet::protocol {
 namespace {
 
 constexpr Duration kPrunePeriod = 1s;
-// An output that leaves at once has missed its tick if its second copy is this long after it.
-constexpr Duration kMissedBy = 2ms;
 // A guest that was kept from running for longer than this finds that its clock has jumped.
 constexpr Duration kMaxTimeOwed = 250ms;
 // Longer than it takes to replace a seat.
@@ -35,15 +33,13 @@ Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, ByteVi
       recovery_(std::in_place, assignment.epoch, authenticator_, tracker_, log_),
       clock_(spec.timing),
       timekeeper_(spec.born),
-      backpressure_(log_, tracker_),
-      is_first_epoch_(assignment.fresh),
+      release_(ReleasePolicy::choose(spec, {log_, tracker_, clock_, tracer_})),
       is_restoring_(!spec.origin.empty()),
       decider_(spec.timing),
       checkpointer_(spec.id, ages,
                     spec.first_revision ? spec.first_revision->format : spec.format) {
   tracker_.apply(assignment);
   upgrades_.order(spec.upgrade);
-  if (timing_.is_scheduled()) schedule_.emplace(timing_, VirtualTime(spec.slip_debt), &tracer_);
 }
 
 void Sequencer::reassign(const Assignment& assignment, RealTime now) {
@@ -56,7 +52,6 @@ void Sequencer::reassign(const Assignment& assignment, RealTime now) {
   for (Slot slot = 0; slot < kSlots; ++slot) {
     if (!change.left[slot]) continue;
     decider_.close(slot);
-    deadline_meter_.forget(slot);
     forget_votes(slot);
     refused_since_[slot].reset();
   }
@@ -76,7 +71,7 @@ void Sequencer::reassign(const Assignment& assignment, RealTime now) {
     TERCET_PROBE("sequencer: an output passed when the seats changed");
     count_copy(slot, copy, now);
   }
-  advance_schedule();
+  release_->on_reassigned(change.left);
 }
 
 void Sequencer::receive(const HostId& from, Session session, ToSequencer message, RealTime now) {
@@ -127,11 +122,9 @@ void Sequencer::poll(Now now) {
 
 std::optional<RealTime> Sequencer::next_wake(RealTime now) const {
   if (deposed_) return std::nullopt;
-  RealTime wake = std::min(tracker_.next_wake(now), next_entry_due(now).value_or(RealTime::max()));
-  if (schedule_ && !recovery_) {
-    const auto tick = schedule_->next_tick(look_at_hosts(now), clock_.anchor(now));
-    if (tick) wake = std::min(wake, clock_.tick_for(*tick));
-  }
+  const RealTime wake =
+      std::min({tracker_.next_wake(now), next_entry_due(now).value_or(RealTime::max()),
+                release_->next_tick(position(now)).value_or(RealTime::max())});
   return wake == RealTime::max() ? std::nullopt : std::optional(wake);
 }
 
@@ -143,7 +136,7 @@ void Sequencer::begin_epoch(Now now) {
     checkpointer_.note(log_[index]);
     timekeeper_.note(log_[index]);
     upgrades_.note(log_[index]);
-    if (schedule_) schedule_->note(log_[index]);
+    release_->adopt(log_[index]);
     effects_.on_adopted(log_[index].inputs.view());
     if (tracer_.enabled()) {
       tracer_.trace(trace::Adopted{log_[index].id(), checksum(encode(log_[index]))});
@@ -167,11 +160,10 @@ void Sequencer::begin_epoch(Now now) {
                      now.real);
     first.anchor = clock_.anchor(now.real);
     first.skips = first.anchor - horizon > kMaxGap;
-    timekeeper_.set_clocks(first, vote, clock_.offset(), slowdown(now.real));
+    timekeeper_.set_clocks(first, vote, clock_.offset(), release_->slowdown(now.real));
   }
-  if (schedule_) schedule_->begin_epoch(first);
+  release_->begin_epoch(first);
   epoch_start_ = append(std::move(first), {now.real}).index;
-  backpressure_.begin_epoch(epoch_start_);
   recovery_.reset();
 }
 
@@ -181,40 +173,9 @@ bool Sequencer::can_seal() const {
   return !deposed_ && !assignment_.fresh && tracker_.quorum().met_by(tracker_.admitted());
 }
 
-void Sequencer::on_tick(RealTime now) {
-  if (schedule_ && !recovery_) schedule_->on_tick(look_at_hosts(now), clock_.anchor(now));
-}
-
-bool Sequencer::has_long_been_paused(RealTime now) const {
+ReleasePolicy::Position Sequencer::position(RealTime now) const {
   const Decider::Batch* undecided = decider_.first_undecided();
-  return undecided && clock_.virtual_time(now) - undecided->anchor > kMaxGap;
-}
-
-Schedule::Hosts Sequencer::look_at_hosts(RealTime now) const {
-  if (!can_seal()) return {};
-  std::optional<Congestion> congestion = backpressure_.past_a_bound(now);
-  if (!congestion && has_long_been_paused(now)) congestion = Congestion::kLongPause;
-  return {.can_seal = true, .congestion = congestion};
-}
-
-std::optional<Congestion> Sequencer::congestion(RealTime now) const {
-  if (schedule_ && !recovery_) return schedule_->congestion(clock_.anchor(now));
-  return can_seal() ? backpressure_.at_present(now) : std::nullopt;
-}
-
-unsigned Sequencer::rate_halvings(RealTime now) const {
-  return schedule_ ? schedule_->budget().rate_halvings(clock_.anchor(now)) : 0;
-}
-
-unsigned Sequencer::slowdown(RealTime now) const {
-  return schedule_ ? schedule_->budget().speed_halvings(clock_.anchor(now)) : 0;
-}
-
-// A guest that its hosts cannot run, or that has long been paused, gets no more time for now.
-// Otherwise it would pile up a debt of computation that it could never repay.
-bool Sequencer::time_is_withheld(RealTime now) const {
-  if (schedule_) return schedule_->withholds_time(clock_.anchor(now));
-  return backpressure_.quorum_is_behind(now) || has_long_been_paused(now);
+  return {now, can_seal(), undecided && clock_.virtual_time(now) - undecided->anchor > kMaxGap};
 }
 
 std::optional<RealTime> Sequencer::next_entry_due(RealTime now) const {
@@ -223,13 +184,13 @@ std::optional<RealTime> Sequencer::next_entry_due(RealTime now) const {
     return round_up(log_.note(index).when + 1ns, timing_.tick);
   };
   if (!unannounced_.empty()) return tick_after(unannounced_.front().batch);
-  if (schedule_ && schedule_->has_news()) return tick_after(log_.last());
+  if (release_->has_news()) return tick_after(log_.last());
 
   std::optional<VirtualTime> anchor = checkpointer_.due();
   if (const auto due = upgrade_due(now)) {
     anchor = std::min(anchor.value_or(VirtualTime::max()), clock_.anchor(*due) + timing_.tick);
   }
-  if (const auto activity = forecast_.next(); activity && !time_is_withheld(now)) {
+  if (const auto activity = forecast_.next(); activity && !is_frozen(now)) {
     anchor = std::min(anchor.value_or(VirtualTime::max()), round_down(*activity, timing_.tick));
   }
   if (!anchor) return std::nullopt;
@@ -237,7 +198,7 @@ std::optional<RealTime> Sequencer::next_entry_due(RealTime now) const {
 }
 
 std::optional<RealTime> Sequencer::upgrade_due(RealTime now) const {
-  return upgrades_.due() && !time_is_withheld(now) ? upgrades_.due() : std::nullopt;
+  return upgrades_.due() && !is_frozen(now) ? upgrades_.due() : std::nullopt;
 }
 
 void Sequencer::seal_if_needed(RealTime now) {
@@ -271,30 +232,20 @@ const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
   entry.skips =
       activity && entry.anchor - std::max(*activity, log_[log_.last()].anchor) > kMaxTimeOwed;
   entry.decisions = std::exchange(unannounced_, {});
-  if (schedule_) meter_step(entry, now);
-  if (schedule_ && !entry.decisions.empty()) forecast_.expect_work(entry.index, entry.anchor);
+  if (timing_.is_scheduled() && !entry.decisions.empty()) {
+    forecast_.expect_work(entry.index, entry.anchor);
+  }
   if (const auto due = upgrade_due(now); due && clock_.anchor(*due) < entry.anchor) {
     upgrades_.stamp(entry);
     forecast_.expect_work(entry.index, entry.anchor);
   }
+  release_->stamp(entry, activity, now);
   checkpointer_.stamp(entry);
   // The log may come to start here, and whoever adopts it must know the last decision.
   if (entry.checkpoint && entry.decisions.empty()) entry.decisions = {decider_.last_decision()};
-  if (schedule_) schedule_->stamp(entry);
   timekeeper_.set_clocks(entry, effects_.calendar_vote(assignment_), clock_.offset(),
-                         slowdown(now));
+                         release_->slowdown(now));
   return append(std::move(entry), {now, inputs.prompt});
-}
-
-// A batch's step needs the entry that holds its decision, which may be a later one.
-void Sequencer::meter_step(const Entry& entry, RealTime now) {
-  if (!entry.decisions.empty()) {
-    const Index batch = entry.decisions.front().batch;
-    deadline_meter_.add_step(entry.index, log_.contains(batch) ? log_[batch].anchor : entry.anchor);
-  } else if (const auto next = forecast_.next(); next && *next < entry.anchor + timing_.tick) {
-    deadline_meter_.add_step(entry.index, entry.anchor);
-  }
-  deadline_meter_.count(tracker_.quorum().seats, clock_.virtual_time(now));
 }
 
 // A copy of etcd may be older than the log.
@@ -311,7 +262,6 @@ const Entry& Sequencer::append(Entry entry, Sealing sealing) {
   decider_.note(entry);
   checkpointer_.note(entry);
   upgrades_.note(entry);
-  if (schedule_) schedule_->note(entry);
   log_.append(std::move(entry), sealing);
   for (const Slot slot : tracker_.slots()) tracker_[slot].feed(sealing.when);
   return log_[log_.last()];
@@ -326,7 +276,7 @@ void Sequencer::announce(const Decider::Batch& batch) {
   unannounced_.push_back({batch.id.index, batch.time});
   if (is_anchored() && batch.time > batch.anchor) {
     ++counters_.late_medians;
-    if (schedule_) schedule_->on_late_median(batch.anchor, batch.time);
+    release_->on_late_median(batch.anchor, batch.time);
   }
   if (tracer_.enabled()) tracer_.trace(batch.describe());
 }
@@ -344,29 +294,13 @@ void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
   if (is_restoring_) is_restoring_ = !tracker_.quorum().met_by(tracker_.with_snapshots());
   advance_commit_index();
   tracker_.measure_pace(now);
-  deadline_meter_.on_executed(slot, progress.executed, clock_.virtual_time(now));
-  backpressure_.observe(commit_index_, now);
   hear_demand(progress);
-  if (schedule_ && progress.overrun > 0ns) {
-    schedule_->on_overrun(progress.overrun, clock_.virtual_time(now));
-  }
   log_.drop_before(tracker_.first_needed(now));
 
   if (!hear_proposals(slot, progress, now)) return convict(slot, now);
   for (Output& copy : progress.outputs) count_copy(slot, copy, now);
-  advance_schedule();
+  release_->on_progress(slot, progress, commit_index_, now);
   hear_hashes(slot, progress, now);
-}
-
-void Sequencer::advance_schedule() {
-  if (!schedule_) return;
-  const Index settled = tracker_.reached(tracker_.quorum(), &Replicator::settled);
-  if (settled == 0) return;
-  GuestDemand demand = tracker_.demand_at(settled);
-  // One seat's word is not enough. If it falsely called an idle guest's backlog full, every request
-  // would be refused, and so the guest would never run again to give a truer sample.
-  if (!tracker_.is_borne_out(demand.backlog)) demand.backlog = {};
-  schedule_->on_executed(settled, demand);
 }
 
 void Sequencer::advance_commit_index() {
@@ -422,7 +356,7 @@ void Sequencer::count_copy(Slot slot, Output& copy, RealTime now) {
   if (tally.disputed) checkpointer_.hurry();
   if (!tally.passed) return;
 
-  if (is_anchored() && clock_.virtual_time(now) >= late_from(copy)) ++counters_.missed_ticks;
+  if (is_anchored() && clock_.virtual_time(now) >= release_->late_from(copy)) ++counters_.missed_ticks;
   if (copy.kind == OutputKind::kUpgrade) {
     upgrades_.on_ended(copy.id, log_.last());
     checkpointer_.on_upgrade_ended();
@@ -433,11 +367,6 @@ void Sequencer::count_copy(Slot slot, Output& copy, RealTime now) {
     TERCET_PROBE("sequencer: an output was outvoted");
     rewind(other, now);
   }
-}
-
-VirtualTime Sequencer::late_from(const Output& output) const {
-  return schedule_ ? round_down(output.at, timing_.tick) + timing_.deadline
-                   : output_tick(timing_, output.at) + kMissedBy;
 }
 
 void Sequencer::hear_hashes(Slot slot, const Progress& progress, RealTime now) {
@@ -584,7 +513,8 @@ uint64_t Sequencer::report_signature(RealTime now) const {
   for (const Slot slot : tracker_.slots()) {
     signature = signature << 3 | static_cast<uint64_t>(tracker_.state(slot, now));
   }
-  return signature;
+  // A slip is reported at once, so that a guest cannot be stopped before its tenant's debt has it.
+  return signature << 16 | release_->slips() % (1 << 16);
 }
 
 std::optional<Index> Sequencer::order_snapshot(Index at_least) {
@@ -612,18 +542,9 @@ GuestReport Sequencer::report(RealTime now) const {
     report.replicas.push_back(
         {tracker_[slot].member().host, tracker_.state(slot, now), tracker_.lag(slot, now)});
   }
-  if (schedule_ && !recovery_) {
-    const SlipBudget& budget = schedule_->budget();
-    report.rung = budget.rung(clock_.anchor(now));
-    report.slowdown = slowdown(now);
-    report.slip_debt = std::max(0ns, budget.paid_at() - clock_.anchor(now));
-    // A guest's start is charged to its budget, but is no sign of trouble.
-    report.counters.slips = budget.slips() - is_first_epoch_;
-    std::ranges::copy(budget.slips_by_kind(), report.counters.slips_by_kind.begin());
-    report.counters.slips_by_kind[static_cast<size_t>(SlipKind::kResumption)] -= is_first_epoch_;
-    report.slips = schedule_->slips() - 1;
-  }
-  if (const auto why = congestion(now); why && report.state == GuestState::kServing) {
+  release_->describe(report, now);
+  if (const auto why = congestion(now);
+      why && report.state == GuestState::kServing) {
     report.reason = fmt::format("it refuses requests, because {}", explain(*why));
   }
   return report;
@@ -639,16 +560,8 @@ std::vector<trace::Decided> Sequencer::recent_decisions() const {
 }
 
 DeadlineTrials Sequencer::deadline_trials() const {
-  DeadlineTrials trials{.timing = timing_,
-                        .epoch = assignment_.epoch,
-                        .steps = deadline_meter_.steps(),
-                        .as_it_was = deadline_meter_.as_it_was()};
-  if (!schedule_) return trials;
-  trials.late_steps = schedule_->budget().slips_by_kind()[static_cast<size_t>(SlipKind::kLateStep)];
-  for (const Slot slot : tracker_.slots()) {
-    if (!tracker_.is_seat(slot)) continue;
-    trials.without.push_back({tracker_[slot].member().host, deadline_meter_.without(slot)});
-  }
+  DeadlineTrials trials{.timing = timing_, .epoch = assignment_.epoch};
+  release_->describe(trials);
   return trials;
 }
 

@@ -8,14 +8,12 @@
 
 #include "protocol/core/tracer.h"
 #include "protocol/sequencer/activity_forecast.h"
-#include "protocol/sequencer/backpressure.h"
 #include "protocol/sequencer/checkpointer.h"
-#include "protocol/sequencer/deadline_meter.h"
 #include "protocol/sequencer/decider.h"
 #include "protocol/sequencer/epoch_clock.h"
 #include "protocol/sequencer/progress_tracker.h"
 #include "protocol/sequencer/recovery.h"
-#include "protocol/sequencer/schedule.h"
+#include "protocol/sequencer/release_policy.h"
 #include "protocol/sequencer/timekeeper.h"
 #include "protocol/sequencer/upgrade_tracker.h"
 #include "protocol/sequencer/vote.h"
@@ -68,9 +66,13 @@ class Sequencer {
   // Whether two seats can log an entry.
   bool can_seal() const;
   // Call it first, on every tick that next_wake() asks for.
-  void on_tick(RealTime now);
+  void on_tick(RealTime now) { release_->on_tick(position(now)); }
   // Why no new input should be taken just now, if none should.
-  std::optional<Congestion> congestion(RealTime now) const;
+  std::optional<Congestion> congestion(RealTime now) const {
+    return release_->congestion(position(now));
+  }
+  // Why the request that has just come should not be, if it should not. Ask once for each.
+  std::optional<Congestion> refusal(RealTime now) { return release_->refusal(position(now)); }
   // Whether this tick has no entry yet.
   bool tick_is_free(RealTime now) const { return clock_.anchor(now) > log_[log_.last()].anchor; }
   // Whether waiting inputs may be sealed now. Otherwise they wait for a later tick.
@@ -85,10 +87,7 @@ class Sequencer {
   bool deposed() const { return deposed_; }
   const EpochClock& clock() const { return clock_; }
   // Null unless the guest's releases are scheduled.
-  Schedule* schedule() { return schedule_ ? &*schedule_ : nullptr; }
-  // How often the guest's admitted rate is halved just now, and how often its speed.
-  unsigned rate_halvings(RealTime now) const;
-  unsigned slowdown(RealTime now) const;
+  Schedule* schedule() { return release_->schedule(); }
 
   GuestState state() const;
   // The furthest that two replicas have said. No input counts as saved before they have said it.
@@ -112,28 +111,23 @@ class Sequencer {
 
   // Under the other rules nothing is due on a tick, so nothing can be late.
   bool is_anchored() const { return timing_.rule == TimingRule::kAnchored; }
-  bool has_long_been_paused(RealTime now) const;
-  Schedule::Hosts look_at_hosts(RealTime now) const;
-  bool time_is_withheld(RealTime now) const;
+  ReleasePolicy::Position position(RealTime now) const;
+  bool is_frozen(RealTime now) const { return release_->freezes_guest(position(now)); }
   std::optional<RealTime> next_entry_due(RealTime now) const;
   std::optional<RealTime> upgrade_due(RealTime now) const;
   Format format() const;
   Entry next_entry(VirtualTime anchor) const;
   const Entry& append(Entry entry, Sealing sealing);
-  void meter_step(const Entry& entry, RealTime now);
   void decide();
   void announce(const Decider::Batch& batch);
 
   void on_progress(Slot slot, Progress& progress, RealTime now);
   void advance_commit_index();
-  void advance_schedule();
   void hear_demand(const Progress& progress);
   // False if no honest seat could have made them.
   bool hear_proposals(Slot slot, const Progress& progress, RealTime now);
   void hear_offer(Slot slot, const Progress& progress);
   void count_copy(Slot slot, Output& copy, RealTime now);
-  // An output whose second copy comes then or later counts in `missed_ticks`.
-  VirtualTime late_from(const Output& output) const;
   void hear_hashes(Slot slot, const Progress& progress, RealTime now);
   void hear_of_later_epoch(Slot slot, RealTime now);
   void on_lost(Slot slot, Lost::Cause cause, RealTime now);
@@ -166,10 +160,7 @@ class Sequencer {
   EpochClock clock_;
   Timekeeper timekeeper_;
   ActivityForecast forecast_;
-  Backpressure backpressure_;
-  std::optional<Schedule> schedule_;
-  DeadlineMeter deadline_meter_;  // Only on a schedule do followers report each step at once.
-  const bool is_first_epoch_;
+  const std::unique_ptr<ReleasePolicy> release_;
   // A guest that is restored takes no input until its state is on two disks, as any input would be.
   bool is_restoring_;
 

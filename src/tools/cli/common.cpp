@@ -96,12 +96,13 @@ void add_pacing_options(Command command, api::Pacing& pacing) {
   add("--delay", pacing.delay_ms, usual.delay, "From a batch's sealing to its anchor");
   add("--grace", pacing.grace_ms, usual.grace,
       "How late a seat may be in logging, and still propose the anchor");
-  add("--deadline", pacing.deadline_ms, usual.deadline,
-      "From a step to the release of its outputs");
+  command.option("--deadline", Command::Milliseconds{&pacing.deadline_ms},
+                 "Fixes the time from a step to the release of its outputs, which the cluster "
+                 "otherwise measures for itself");
   command.option(
       "--slip-burst", &pacing.slip_burst,
       fmt::format(
-          "How many slips a guest may owe before it climbs the ladder: the cluster's, or else {}",
+          "How many slips a guest may owe and still let go of a rung: the cluster's, or else {}",
           usual.slip_burst));
   add("--slip-refill", pacing.slip_refill_ms, usual.slip_refill,
       "How long a slip takes to pay off");

@@ -50,11 +50,11 @@ std::string describe(const std::optional<LeakBound>& bound) {
 }
 
 void print_leaks(const api::ClusterView& status) {
-  Table guests = {{"GUEST", "SLIPS", "LEFT", "RUNG", "LEAKS AT MOST", "SLIPS ON THIS GATEWAY"}};
+  Table guests = {{"GUEST", "SLIPS", "LEFT", "DEADLINE", "RUNG", "LEAKS AT MOST", "SLIPS ON THIS GATEWAY"}};
   for (const api::GuestView& guest : status.guests) {
     if (!guest.leak_bound) {
       const bool control = guest.timing != api::kTimingRules.front();
-      guests.push_back({guest.name, "-", "-", "-", describe(guest.leak_bound),
+      guests.push_back({guest.name, "-", "-", "-", "-", describe(guest.leak_bound),
                         control ? "it has --timing " + guest.timing : "it has --release at-once"});
       continue;
     }
@@ -66,10 +66,11 @@ void print_leaks(const api::ClusterView& status) {
     if (guest.suspended) {
       rung += ", suspended";
     } else if (guest.slowdown > 0) {
-      rung += fmt::format(", at 1/{} speed", 1u << std::min(guest.slowdown, 31u));
+      rung += fmt::format(", at {}% of its speed", slowed_mips(100, guest.slowdown));
     }
     guests.push_back({guest.name, std::to_string(guest.slips),
-                      fmt::format("{} of {}", guest.slips_left, guest.slip_budget), rung,
+                      fmt::format("{} of {}", guest.slips_left, guest.slip_budget),
+fmt::format("{} ms", guest.deadline_ms), rung,
                       describe(guest.leak_bound), fmt::to_string(fmt::join(kinds, ", "))});
   }
   print_table(guests);

@@ -26,7 +26,7 @@ void check_records(const std::string& path) {
 
 TEST(Golden, TheRecordsInEtcd) {
   check_records<HostRecord, GatewayRecord, ControllerRecord, KeptRecord, PulseRecord, GuestRecord,
-                PlacementRecord, ModuleRecord, TenantRecord, SharesRecord, QuotaRecord,
+                PlacementRecord, ModuleRecord, TenantRecord, SharesRecord, DeadlineRecord, QuotaRecord,
                 HeldNameRecord, BookRecord, ActionRecord>(GOLDEN_FILES "/etcd_records.json");
 }
 

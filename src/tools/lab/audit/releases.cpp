@@ -146,9 +146,10 @@ class ReleaseChecker {
     if (timing.is_scheduled()) {
       // Sealing is stamped a little after it begins, which makes `due` a little late.
       if (seals_ < kSealsToLearnClock) return tally_.unchecked(kPromise, "too few batches yet");
-      const VirtualTime step = round_down(output.at, timing.tick);
+      const Duration head = timing.tick / 4;
+      const VirtualTime step = round_up(output.at + 1ns - head, timing.tick);
       const Duration gained = (now_.time - last_sealed_) / 1'000'000 * drift_;
-      const WallTime due = virtual_zero_ - gained + step.time_since_epoch() + timing.deadline;
+      const WallTime due = virtual_zero_ - gained + step.time_since_epoch() + deadline_of(timing);
       if (now_.time + tolerance >= due) return tally_.held(kPromise);
       return tally_.violated(kPromise, "{} left {:.1f} ms before its schedule", name_of(output),
                              to_milliseconds(due - now_.time));
@@ -158,6 +159,11 @@ class ReleaseChecker {
     if (seals_ == ballot.seals_by_then || waited < tolerance) return tally_.held(kPromise);
     tally_.violated(kPromise, "{} was kept {:.1f} ms after its second copy", name_of(output),
                     to_milliseconds(waited));
+  }
+
+  // The shortest that the guest may have had.
+  static Duration deadline_of(const Timing& timing) {
+    return timing.deadline_is_fixed ? timing.deadline : kDeadlines.front();
   }
 
   static constexpr uint64_t kSealsToLearnClock = 20;

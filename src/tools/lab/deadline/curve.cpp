@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/model/ladder.h"
+#include "common/model/slips.h"
 
 namespace tercet::deadline {
 namespace {

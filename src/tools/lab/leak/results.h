@@ -32,7 +32,7 @@ struct TrialResult {
   uint64_t missed_ticks = 0;
   uint64_t slips = 0;
   unsigned highest_rung = 0;
-  unsigned most_slowdown = 0;  // Halvings of speed.
+  unsigned most_slowdown = 0;  // Cuts of its speed by a sixth.
   uint64_t refused = 0;
   double longest_pause_ms = 0;
   double burst_size = 0;                // Cache misses or bytes, where the steering ended.

@@ -1,0 +1,44 @@
+// Chooses the deadline that fits the cluster's machines, from how close its guests' steps come.
+//
+// A deadline that is too short is far worse than one too long: guests spend their slips, and then
+// stay on rungs. So it is a multiple of the time that 99% of steps take to their second copy. That
+// time is taken as a median three times over, so that no few can move it:
+//
+//   over a tenant's guests,   since some are heavy, or are failing over;
+//   over tenants,             since one may have many guests, and make them all slow on purpose;
+//   over five minutes,        since a flood of some seconds says nothing of the next hour.
+//
+// Each change is a slip for every guest. A cluster that has just begun to measure has no better
+// knowledge to protect, so it follows after six seconds. The wait grows with the time measured, to
+// five minutes.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "controller/policy/guest.h"
+
+namespace tercet::controller {
+
+class DeadlinePolicy {
+ public:
+  static constexpr Duration kSamplePeriod = 2s;
+
+  explicit DeadlinePolicy(const cluster::DeadlineRecord& record)
+      : record_(record), samples_taken_(record.samples) {}
+
+  // Call it once in each period.
+  void sample(const std::map<GuestId, Guest>& guests);
+  // What etcd should hold. It seldom changes.
+  const cluster::DeadlineRecord& record() const { return record_; }
+
+ private:
+  Duration choose() const;
+
+  cluster::DeadlineRecord record_;
+  std::deque<Duration> recent_;
+  uint32_t samples_taken_;
+  uint32_t since_change_ = 0;  // Or since this leader's election.
+};
+
+}  // namespace tercet::controller

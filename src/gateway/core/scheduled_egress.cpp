@@ -1,0 +1,151 @@
+#include "gateway/core/scheduled_egress.h"
+
+#include <algorithm>
+
+namespace tercet::gateway {
+namespace {
+
+constexpr VirtualTime kNever = VirtualTime::max();
+constexpr Duration kReadingPatience = 2ms;
+// The loop reads for as long in so many turns. A stall uses up the time, but not these.
+constexpr unsigned kReadingTurns = 8;
+
+size_t weight_of(const Output& output) { return sizeof(Output) + output.payload.size(); }
+
+}  // namespace
+
+ScheduledEgress::ScheduledEgress(const GuestSpec& spec, Loop& loop, protocol::Sequencer& sequencer,
+               const PendingRequests& pending, Handler handler)
+    : timing_(spec.timing),
+      places_(spec),
+      loop_(loop),
+      sequencer_(sequencer),
+      schedule_(*sequencer.schedule()),
+      pending_(pending),
+      handler_(std::move(handler)),
+      timer_(loop.make_timer([this] { on_timer(); })),
+      call_timer_(loop.make_punctual_timer([this] { release_calls(); })) {}
+
+// How much is held at any moment depends on when copies come, so an overflow is a slip. It takes
+// whole steps, for a fixed time, so that it tells nothing but the first of them.
+void ScheduledEgress::overflow_at(VirtualTime step) {
+  schedule_.on_overflow(step);
+  overflows_until_ = step + stride(timing_);
+  const auto first = std::ranges::lower_bound(held_, step, {}, &Output::at);
+  std::vector<Output> recent(first, held_.end());
+  held_.erase(first, held_.end());
+  for (Output& output : recent) {
+    held_bytes_ -= weight_of(output);
+    keep(std::move(output));
+  }
+}
+
+// Nothing is late for a judging that the gateway has yet to get round to. Nor would its date be
+// true: what lay unread bears that of the last frame behind it.
+void ScheduledEgress::take(Output output) {
+  const VirtualTime came = step_at(loop_.received_at());
+  schedule_.on_voted(output.at, std::min(came, timer_set_for_.value_or(kNever) - timing_.tick));
+  if (output.at >= overflows_until_ && held_bytes_ + weight_of(output) > kMaxHeldBytes) {
+    overflow_at(round_down(output.at, timing_.tick));
+  }
+  keep(std::move(output));
+}
+
+// A guest can have only so many calls open, so those need no bound here.
+void ScheduledEgress::keep(Output output) {
+  if (output.at < overflows_until_) {
+    if (output.kind == OutputKind::kLog) return;
+    if (output.kind == OutputKind::kReply) output.payload = {};
+  }
+  held_bytes_ += weight_of(output);
+  const bool in_order = held_.empty() || held_.back().at <= output.at;
+  const auto place =
+      in_order ? held_.end() : std::ranges::upper_bound(held_, output.at, {}, &Output::at);
+  held_.insert(place, std::move(output));
+}
+
+void ScheduledEgress::on_sent(RealTime tick, RealTime now) {
+  schedule_.timetable().on_sent(sequencer_.clock().anchor(tick), now - tick);
+}
+
+RealTime ScheduledEgress::instant_of(VirtualTime step) const {
+  return sequencer_.clock().real_time(schedule_.timetable().instant_of(step));
+}
+
+VirtualTime ScheduledEgress::step_at(RealTime now) const {
+  return schedule_.timetable().step_at(sequencer_.clock().virtual_time(now));
+}
+
+VirtualTime ScheduledEgress::oldest_held() const { return held_.empty() ? kNever : held_.front().at; }
+
+protocol::ReleaseGate::Watermarks ScheduledEgress::acknowledgements() const {
+  return {
+      .settled = pending_.first_to_acknowledge_after(sequencer_.commit_index()).value_or(kNever),
+      .oldest_held = pending_.first_to_acknowledge_after(0).value_or(kNever)};
+}
+
+std::optional<RealTime> ScheduledEgress::poll() {
+  if (!schedule_.has_sealed()) return std::nullopt;
+  // The deadline may have grown since a step was last judged.
+  const VirtualTime now = std::max(last_judged_, step_at(loop_.now()));
+  const VirtualTime next =
+      std::min(schedule_.next_release(now, oldest_held()).value_or(kNever),
+               schedule_.acknowledgements().next_try(now, acknowledgements()).value_or(kNever));
+  // What is overdue waits for a tick too, or its release would show when it came.
+  const VirtualTime step = std::max(next, now + timing_.tick);
+  if (step < timer_set_for_.value_or(kNever)) {
+    timer_set_for_ = step;
+    timer_->set(instant_of(step));
+  }
+  return std::nullopt;
+}
+
+// A copy that has reached this machine is in time, however late the gateway is in reading it.
+std::optional<VirtualTime> ScheduledEgress::step_to_judge(RealTime now) {
+  const VirtualTime latest = step_at(now);
+  if (loop_.has_read_until(instant_of(latest))) return latest;
+  if (!reading_) reading_ = {latest, now + kReadingPatience};
+  const bool gives_up = ++reading_->turns > kReadingTurns && now >= reading_->until;
+  if (gives_up || loop_.has_read_until(instant_of(reading_->step))) return reading_->step;
+  return std::nullopt;
+}
+
+void ScheduledEgress::on_timer() {
+  const RealTime real_now = loop_.now();
+  // The step may have been postponed since the timer was set.
+  if (const RealTime instant = instant_of(timer_set_for_.value()); real_now < instant) {
+    return timer_->set(instant);
+  }
+  const std::optional<VirtualTime> step = step_to_judge(real_now);
+  if (!step) return timer_->set(real_now + 1us);
+  reading_.reset();
+  timer_set_for_.reset();
+  const VirtualTime now = last_judged_ = std::max(last_judged_, *step);
+  const RealTime leave_at = instant_of(now) + places_.at(now);
+
+  const VirtualTime due = schedule_.release_outputs(now, oldest_held());
+  while (oldest_held() < due) {
+    Output output = std::move(held_.front());
+    held_.pop_front();
+    held_bytes_ -= weight_of(output);
+    if (output.kind == OutputKind::kCall) {
+      calls_.emplace_back(leave_at, std::move(output));
+    } else {
+      handler_.release(output, leave_at);
+    }
+  }
+  if (!calls_.empty()) call_timer_->set(calls_.front().first);
+  handler_.acknowledge_before(schedule_.acknowledgements().advance(now, acknowledgements()),
+                              leave_at);
+  handler_.on_done();
+}
+
+void ScheduledEgress::release_calls() {
+  for (; !calls_.empty() && calls_.front().first <= loop_.now(); calls_.pop_front()) {
+    handler_.release(calls_.front().second, calls_.front().first);
+  }
+  if (!calls_.empty()) call_timer_->set(calls_.front().first);
+  handler_.on_done();
+}
+
+}  // namespace tercet::gateway

@@ -1,0 +1,68 @@
+// Holds one guest's voted outputs and its acknowledgements until its Schedule lets them leave.
+//
+// The gates are judged at the deadline itself, so that guests of one timing share a wake-up. What
+// passes is handed on with the instant at which it is to leave: the guest's place after that.
+#pragma once
+
+#include <deque>
+
+#include "gateway/core/egress.h"
+#include "gateway/core/release_places.h"
+
+namespace tercet::gateway {
+
+class ScheduledEgress final : public Egress {
+ public:
+  // Beyond this, log lines and replies are not kept. The clients are told to ask again.
+  static constexpr size_t kMaxHeldBytes = 64 << 20;
+
+  ScheduledEgress(const GuestSpec& spec, Loop& loop, protocol::Sequencer& sequencer,
+                  const PendingRequests& pending, Handler handler);
+
+  void take(Output output) override;
+  void on_sent(RealTime tick, RealTime now) override;
+  std::optional<RealTime> poll() override;
+  bool is_empty() const override { return held_.empty() && calls_.empty(); }
+  bool needs_prompt_reads() const override { return false; }
+
+ private:
+  // The judging of a step waits for the hosts' sockets to be read.
+  struct Reading {
+    VirtualTime step;
+    RealTime until;
+    unsigned turns = 0;
+  };
+
+  void overflow_at(VirtualTime step);
+  void keep(Output output);
+  // These two are the Timetable's, in real time.
+  RealTime instant_of(VirtualTime step) const;
+  VirtualTime step_at(RealTime now) const;
+  VirtualTime oldest_held() const;
+  protocol::ReleaseGate::Watermarks acknowledgements() const;
+  // None, while it waits.
+  std::optional<VirtualTime> step_to_judge(RealTime now);
+  void on_timer();
+  void release_calls();
+
+  const Timing timing_;
+  ReleasePlaces places_;
+  Loop& loop_;
+  const protocol::Sequencer& sequencer_;
+  protocol::Schedule& schedule_;
+  const PendingRequests& pending_;
+  const Handler handler_;
+
+  std::deque<Output> held_;  // In the order in which they were made.
+  size_t held_bytes_ = 0;
+  VirtualTime overflows_until_;
+  const std::unique_ptr<Timer> timer_;
+  std::optional<VirtualTime> timer_set_for_;  // A step.
+  VirtualTime last_judged_ = VirtualTime::min();
+  std::optional<Reading> reading_;
+
+  std::deque<std::pair<RealTime, Output>> calls_;  // They have passed, and wait for their place.
+  const std::unique_ptr<Timer> call_timer_;
+};
+
+}  // namespace tercet::gateway

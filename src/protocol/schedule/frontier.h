@@ -1,0 +1,58 @@
+// How much of a guest's virtual time is *settled*: two replicas have sent all that it made before.
+//
+// A replica that is at work says how far it has come. One that has finished says nothing more, and an
+// idle guest is sent no entries. Its frontier is then the next thing that could make it run: its own
+// timer, or a batch that two replicas have yet to be given.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "protocol/core/entry.h"
+
+namespace tercet::protocol {
+
+class Frontier {
+ public:
+  explicit Frontier(Duration tick) : tick_(tick) {}
+
+  // Each entry of the log in order. Returns the end of the time that it makes the guest skip, if
+  // the guest was not frozen before.
+  std::optional<VirtualTime> note(const Entry& entry);
+  // Two replicas have sent all up to this entry's horizon, where the guest had these plans.
+  void on_executed(Index executed, std::optional<VirtualTime> next_activity);
+  // Two have sent all before this time, though they may be in the middle of an entry.
+  void on_reached(VirtualTime time) { reached_ = std::max(reached_, time); }
+
+  // VirtualTime::max() if nothing more is expected.
+  VirtualTime settled() const;
+  // Whether the last entry gave the guest no time.
+  bool is_frozen() const { return is_frozen_; }
+  // Whether the guest is given any of this time. Only of spans that are not yet settled.
+  bool runs_between(VirtualTime from, VirtualTime to) const;
+
+ private:
+  struct Undelivered {
+    Index batch = 0;
+    VirtualTime anchor;
+    std::optional<Index> decided_in;
+  };
+  // The guest's clock jumps from one end to the other.
+  struct FrozenSpan {
+    Index entry = 0;
+    VirtualTime from;
+    VirtualTime to;
+  };
+
+  const Duration tick_;
+  std::deque<Undelivered> undelivered_;
+  std::deque<FrozenSpan> frozen_;
+  Index executed_ = 0;
+  VirtualTime next_activity_;
+  VirtualTime reached_;
+  // Of the last entry.
+  VirtualTime horizon_;
+  bool is_frozen_ = false;
+};
+
+}  // namespace tercet::protocol

@@ -1,0 +1,90 @@
+#include "protocol/schedule/release_gate.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/base/check.h"
+#include "common/base/probe.h"
+
+namespace tercet::protocol {
+namespace {
+
+constexpr VirtualTime kNothing = VirtualTime::min();
+constexpr VirtualTime kNever = VirtualTime::max();
+// So n slips in a row take n * n / 8 seconds, and a bad half minute costs about 16 of them.
+constexpr Duration kHoldPerSlipOwed = 250ms;
+constexpr Duration kLongestHold = 8s;
+
+}  // namespace
+
+VirtualTime ReleaseGate::due_before(VirtualTime now, Rung rung) const {
+  return now - wait_on(timing_, rung) + head_of_step(timing_);
+}
+
+// What comes while nothing may leave anyway is not late.
+void ReleaseGate::note_arrival(VirtualTime made, VirtualTime now) {
+  if (!slip_ && !budget_.is_suspended(now) && made < due_before(now, rung(now))) {
+    has_latecomer_ = true;
+  }
+}
+
+VirtualTime ReleaseGate::advance(VirtualTime now, const Watermarks& watermarks) {
+  TERCET_CHECK(now == round_down(now, timing_.tick));
+  const bool had_latecomer = std::exchange(has_latecomer_, false);
+  if (budget_.is_suspended(now) || (slip_ && now < slip_->next_try)) return kNothing;
+
+  const VirtualTime due = due_before(now, rung(now));
+  if (!slip_ && (watermarks.settled < due || had_latecomer)) {
+    TERCET_PROBE("gate: slipped");
+    budget_.charge(kind_, now);
+    slip_ = {.kind = kind_, .rung = rung(now)};
+    climb(now);
+    return kNothing;
+  }
+  if (watermarks.settled < due) {
+    climb(now);
+    return kNothing;
+  }
+  if (slip_) end_slip(now);
+  return budget_.is_suspended(now) ? kNothing : due;
+}
+
+// The next try is when the same step is due on the next rung.
+void ReleaseGate::climb(VirtualTime now) {
+  if (slip_->rung == top_rung(timing_)) {
+    slip_->outlasted_top_rung = true;
+    slip_->next_try = now + stride(timing_);
+    return;
+  }
+  const Rung from = slip_->rung++;
+  slip_->next_try = now + wait_on(timing_, slip_->rung) - wait_on(timing_, from);
+}
+
+void ReleaseGate::end_slip(VirtualTime now) {
+  const Slip slip = std::exchange(slip_, std::nullopt).value();
+  budget_.note_size(slip.kind, now, slip.rung + slip.outlasted_top_rung);
+  if (slip.outlasted_top_rung) budget_.charge_long_end(slip.kind, now, now);
+  const Duration lasts = std::min(budget_.owed(now) * kHoldPerSlipOwed, kLongestHold);
+  const VirtualTime until = std::max(now + lasts, budget_.within_burst_at());
+  hold_ = {slip.rung, now, round_up(until, timing_.tick)};
+}
+
+// A slip that was under way needs no end of its own, for this one's tick says when it was.
+void ReleaseGate::resume_at(VirtualTime step) {
+  slip_.reset();
+  const Rung held = rung(step);
+  slip_ = {.kind = SlipKind::kResumption, .next_try = step + wait_on(timing_, held), .rung = held};
+}
+
+std::optional<VirtualTime> ReleaseGate::next_try(VirtualTime now,
+                                                 const Watermarks& watermarks) const {
+  const VirtualTime first = std::min(watermarks.settled, watermarks.oldest_held);
+  if (!slip_ && first == kNever) return std::nullopt;
+  if (slip_) return std::max(slip_->next_try, budget_.unsuspended_at());
+
+  const VirtualTime step = step_of_release(timing_, first);
+  const VirtualTime on_its_rung = step + wait_on(timing_, rung(now));
+  return std::max(std::min(on_its_rung, std::max(step, hold_.until)), budget_.unsuspended_at());
+}
+
+}  // namespace tercet::protocol

@@ -1,0 +1,95 @@
+// Says when the things that a guest has made may leave.
+//
+// The gate is asked once a tick. Its `now` is always the start of a step: the one whose deadline has
+// just come. On rung 0 it then lets out all that was made up to the head of that step, provided that
+// two replicas have sent all of it. On a higher rung it does the same for a step that is older by
+// that rung's wait.
+//
+//                    all has come                           the missed step has come
+//                    +----------+                    +-------------------------------------+
+//                    v          |       it has not   |                                     v
+//                  ON RUNG 0 ---+---------------> SLIPPING <-------------------------- HOLDING
+//                    ^                 (a slip)    |    ^     a later step has not         |
+//                    |                             +----+     (another slip)               |
+//                    |                      still not: up a rung                           |
+//                    +---------------------------------------------------------------------+
+//                                         the hold is over
+//
+// For example, with a tick of 8 ms, the copies of step 80 come 20 ms after its deadline. The gate
+// finds them missing at 80, at 88 on rung 1, and at 96 on rung 2. At 112, on rung 3, they are there,
+// and leave. Every later step now waits 32 ms too, so hosts that stay late make no more slips. The
+// hold lasts a quarter of a second for each slip that the guest owes, and 8 s at most, or for as
+// long as it owes more than its burst. Then it goes straight back to rung 0.
+//
+// So all that the times of release say of the hosts is on which tick each slip began, and on which
+// rung it ended. A slip that outlasts the top rung is tried after each further stride, and its end is
+// charged as a second slip.
+#pragma once
+
+#include <optional>
+
+#include "protocol/schedule/slip_budget.h"
+
+namespace tercet::protocol {
+
+class ReleaseGate {
+ public:
+  struct Watermarks {
+    // All that was made before this has come. VirtualTime::max() if nothing more is expected.
+    VirtualTime settled = VirtualTime::max();
+    // When the oldest thing that waits at the gate was made.
+    VirtualTime oldest_held = VirtualTime::max();
+  };
+
+  // The rung on which the last slip ended.
+  struct Hold {
+    Rung rung = 0;
+    VirtualTime since;
+    VirtualTime until;
+
+    Rung rung_at(VirtualTime now) const { return now < until ? rung : 0; }
+  };
+
+  // A late step is charged as `kind`.
+  ReleaseGate(const Timing& timing, SlipBudget& budget, SlipKind kind)
+      : timing_(timing), budget_(budget), kind_(kind) {}
+
+  // Something has come to wait at the gate. It can be late even though its step was settled, as
+  // when a dispute between copies held it up.
+  void note_arrival(VirtualTime made, VirtualTime now);
+  // Whatever was made before the time that this returns is to leave now.
+  VirtualTime advance(VirtualTime now, const Watermarks& watermarks);
+  // When advance() is next needed, unless the watermarks move. That may be in the past.
+  std::optional<VirtualTime> next_try(VirtualTime now, const Watermarks& watermarks) const;
+
+  // Sealing has resumed at this step. Nothing leaves until the step has come. The caller has
+  // charged that as a resumption.
+  void resume_at(VirtualTime step);
+
+  bool is_slipping() const { return slip_.has_value(); }
+  Rung rung(VirtualTime now) const { return slip_ ? slip_->rung : hold_.rung_at(now); }
+  const Hold& hold() const { return hold_; }
+  // From the log of an earlier gateway.
+  void inherit(const Hold& hold) { hold_ = hold; }
+
+ private:
+  struct Slip {
+    SlipKind kind;
+    VirtualTime next_try;
+    Rung rung = 0;  // Of that try.
+    bool outlasted_top_rung = false;
+  };
+
+  VirtualTime due_before(VirtualTime now, Rung rung) const;
+  void climb(VirtualTime now);
+  void end_slip(VirtualTime now);
+
+  const Timing timing_;
+  SlipBudget& budget_;
+  const SlipKind kind_;
+  bool has_latecomer_ = false;  // Since the last advance().
+  std::optional<Slip> slip_;
+  Hold hold_;
+};
+
+}  // namespace tercet::protocol

@@ -1,0 +1,247 @@
+#include "protocol/schedule/schedule.h"
+
+#include <algorithm>
+
+#include "common/base/check.h"
+#include "common/base/probe.h"
+#include "protocol/core/limits.h"
+
+namespace tercet::protocol {
+namespace {
+
+constexpr VirtualTime kNever = VirtualTime::max();
+// A guest that has left its hosts a second behind loses half its speed at once.
+constexpr unsigned kSixthsToHalve = 4;
+
+static_assert(static_cast<uint32_t>(Congestion::kLongPause) + 1 == kCongestionCauses);
+
+}  // namespace
+
+Schedule::Schedule(const Timing& timing, VirtualTime paid_at, const Tracer* tracer)
+    : timing_(timing), budget_(timing, paid_at, tracer) {
+  TERCET_CHECK(timing.is_scheduled());
+}
+
+// The log.
+
+void Schedule::adopt(const Entry& entry) {
+  TERCET_CHECK(budget_.slips() == 0);
+  const LadderState& ladder = entry.ladder;
+  slips_before_epoch_ = ladder.slips;
+  budget_.owe_at_least(ladder.paid_at);
+  outputs_.inherit({.rung = ladder.rung, .until = ladder.held_until});
+  governor_.inherit(ladder.slowed_until);
+  timetable_.set_deadline(ladder.deadline);
+  note(entry);
+}
+
+// Nothing is seen of a new guest before it first serves, so its start is one slip, paid in advance.
+// Any other's clock may jump to this tick.
+void Schedule::begin_epoch(Entry& first) {
+  is_starting_ = first.index == 1;
+  budget_.charge(is_starting_ ? SlipKind::kResumption : SlipKind::kNewGateway, first.anchor);
+  first.withholds = freezes_guest(first.anchor);
+  first.skips |= frontier_.is_frozen();
+  first.ladder = state(first.anchor);
+  note(first);
+}
+
+// Entries are sealed at the hosts' pace even while the guest is frozen, to carry decisions and
+// checkpoints. So they give it no time at all, and it sees one jump, which the congestion paid for.
+void Schedule::stamp(Entry& entry) {
+  entry.withholds = freezes_guest(entry.anchor);
+  if (entry.skips && !entry.withholds && !frontier_.is_frozen()) {
+    budget_.charge(SlipKind::kClockJump, entry.anchor);
+  }
+  if (!entry.upgrade.empty()) budget_.charge(SlipKind::kUpgrade, entry.anchor);
+  entry.skips |= frontier_.is_frozen();
+  entry.ladder = state(entry.anchor);
+  note(entry);
+}
+
+// A frozen guest takes no samples of its backlog, so refusals for that end where its clock jumps.
+void Schedule::note(const Entry& entry) {
+  logged_ = entry.ladder;
+  if (const auto jump = frontier_.note(entry)) samples_[*jump] = std::nullopt;
+}
+
+bool Schedule::has_news() const {
+  return budget_.paid_at() != logged_.paid_at || outputs_.hold().until != logged_.held_until;
+}
+
+LadderState Schedule::state(VirtualTime now) const {
+  return {.slips = slips_before_epoch_ + budget_.slips(),
+          .paid_at = budget_.paid_at(),
+          .rung = outputs_.hold().rung_at(now),
+          .held_until = outputs_.hold().until,
+          .slowed_until = governor_.slowed_until(),
+          .deadline = timetable_.deadline()};
+}
+
+// What the hosts do.
+
+// Which samples are reported depends on the hosts' pace, so each report has the earlier ones too.
+// Nothing waits for those of a frozen guest, so they do not count.
+void Schedule::on_backlog(const BacklogSample& latest) {
+  const int64_t unheard = (latest.at - last_sample_.at) / kBacklogSamplePeriod;
+  for (int64_t age = std::min(unheard, BacklogSample::kKept) - 1; age >= 0; --age) {
+    const BacklogSample sample = latest.as_of(latest.at - age * kBacklogSamplePeriod);
+    const bool matters = last_sample_.was_full() || sample.was_full();
+    last_sample_ = sample;
+    if (matters && frontier_.runs_between(sample.at - 1ns, sample.at)) {
+      samples_[sample.at] = congestion_in(sample);
+    }
+  }
+}
+
+// The batches after a late one get the same time, until the anchors have caught up with it. And to a
+// frozen guest all inputs come at the moment that it resumes, so it cannot tell which were late.
+void Schedule::on_late_median(VirtualTime anchor, VirtualTime time) {
+  TERCET_CHECK(time > anchor);
+  if (last_late_median_ == time) return;
+  last_late_median_ = time;
+  if (!frontier_.runs_between(anchor, time)) return;
+  pending_.emplace(anchor, PendingSlip{SlipKind::kLateMedian, time});
+  if (!size_of_late_median(timing_, anchor, time)) {
+    pending_.emplace(anchor, PendingSlip{SlipKind::kLongEnd, time});
+  }
+}
+
+void Schedule::on_cluster_deadline(Duration deadline) {
+  const bool is_listed = std::ranges::count(kDeadlines, deadline) > 0;
+  if (is_listed && !timing_.deadline_is_fixed) cluster_deadline_ = deadline;
+}
+
+// Whatever befalls a suspended guest is noticed when its suspension ends.
+void Schedule::on_tick(const Hosts& hosts, VirtualTime now) {
+  if (!budget_.is_suspended(now)) notice_quorum(hosts.can_seal, now);
+  if (!budget_.is_suspended(now)) notice_congestion(hosts.congestion, now);
+  if (!budget_.is_suspended(now)) notice_overrun(now);
+  if (!budget_.is_suspended(now)) notice_deadline(now);
+}
+
+std::optional<VirtualTime> Schedule::next_tick(const Hosts& hosts, VirtualTime now) const {
+  if (budget_.is_suspended(now)) return budget_.unsuspended_at();
+  const bool has_new_deadline = cluster_deadline_ && cluster_deadline_ != timetable_.deadline();
+  if (hosts.can_seal != can_seal_ || governor_.wants_slowdown() || has_new_deadline) return now;
+  if (congested_) return congested_->until;
+  return begins_congestion(hosts.congestion) ? std::optional(now) : std::nullopt;
+}
+
+// Inputs show the tick on which sealing stopped, and the one on which it resumed.
+void Schedule::notice_quorum(bool can_seal, VirtualTime now) {
+  if (can_seal == can_seal_) return;
+  can_seal_ = can_seal;
+  has_sealed_ = true;
+  if (!is_starting_) budget_.charge(can_seal ? SlipKind::kResumption : SlipKind::kQuorumLost, now);
+  is_starting_ = false;
+  if (can_seal) outputs_.resume_at(now);
+}
+
+// Hosts that meet the guest's rung may rightly be far behind.
+bool Schedule::begins_congestion(std::optional<Congestion> cause) const {
+  return cause == Congestion::kLogFull || (cause && outputs_.is_slipping());
+}
+
+void Schedule::notice_congestion(std::optional<Congestion> cause, VirtualTime now) {
+  if (congested_ ? now < congested_->until : !begins_congestion(cause)) return;
+  if (congested_ && congested_->cause != cause) end_congestion(now);
+  if (!cause || budget_.is_suspended(now)) return;
+  if (!congested_) {
+    TERCET_PROBE("schedule: congested");
+    budget_.charge(SlipKind::kCongestion, now, static_cast<uint8_t>(*cause));
+    if (cause == Congestion::kCannotRun) governor_.slow_down(now, kSixthsToHalve);
+    congested_ = {.cause = *cause, .since = now};
+  }
+  congested_->until = now + stride(timing_);
+}
+
+void Schedule::end_congestion(VirtualTime now) {
+  const auto [cause, since, until] = std::exchange(congested_, std::nullopt).value();
+  const auto strides = std::min<int64_t>((now - since) / stride(timing_), kCongestionLengths);
+  const auto size = static_cast<uint32_t>(cause) * kCongestionLengths + strides - 1;
+  budget_.note_size(SlipKind::kCongestion, now, size);
+  if (strides == kCongestionLengths) budget_.charge_long_end(SlipKind::kCongestion, now, now);
+}
+
+void Schedule::notice_overrun(VirtualTime now) {
+  if (!governor_.wants_slowdown()) return;
+  TERCET_PROBE("schedule: slowed a guest that overran");
+  budget_.charge(SlipKind::kOverrun, now);
+  governor_.slow_down(now);
+}
+
+// The cluster's deadline follows its hosts' pace, so it could carry a signal like any other slip.
+void Schedule::notice_deadline(VirtualTime now) {
+  if (!cluster_deadline_ || cluster_deadline_ == timetable_.deadline()) return;
+  budget_.charge(SlipKind::kNewDeadline, now);
+  budget_.note_size(SlipKind::kNewDeadline, now,
+                    std::ranges::find(kDeadlines, *cluster_deadline_) - kDeadlines.begin());
+  timetable_.set_deadline(*cluster_deadline_);
+}
+
+// What leaves.
+
+void Schedule::on_overflow(VirtualTime step) {
+  pending_.emplace(step, PendingSlip{SlipKind::kOverflow});
+}
+
+ReleaseGate::Watermarks Schedule::watermarks(VirtualTime oldest_held) const {
+  return {frontier_.settled(),
+          std::min({oldest_held, samples_.empty() ? kNever : samples_.begin()->first,
+                    pending_.empty() ? kNever : pending_.begin()->first})};
+}
+
+VirtualTime Schedule::release_outputs(VirtualTime now, VirtualTime oldest_held) {
+  const bool was_slipping = outputs_.is_slipping();
+  VirtualTime due = outputs_.advance(now, watermarks(oldest_held));
+  TERCET_CHECK(due <= frontier_.settled());
+  if (outputs_.is_slipping() && !was_slipping) governor_.on_late_step(now);
+  if (was_slipping && !outputs_.is_slipping()) throttle_.on_slip(outputs_.hold());
+
+  while (!pending_.empty() && pending_.begin()->first < due) {
+    const auto [step, slip] = *pending_.begin();
+    pending_.erase(pending_.begin());
+    charge(step, slip, now);
+    if (budget_.is_suspended(now)) due = step;
+  }
+  for (; !samples_.empty() && samples_.begin()->first < due; samples_.erase(samples_.begin())) {
+    backlog_ = samples_.begin()->second;
+  }
+  return due;
+}
+
+void Schedule::charge(VirtualTime step, const PendingSlip& slip, VirtualTime now) {
+  if (slip.kind == SlipKind::kLongEnd) {
+    return budget_.charge_long_end(SlipKind::kLateMedian, now, slip.until);
+  }
+  budget_.charge(slip.kind, now);
+  if (slip.kind != SlipKind::kLateMedian) return;
+  const uint32_t on_no_grid = sizes_of_a_late_median(timing_) - 1;
+  budget_.note_size(slip.kind, step,
+                    size_of_late_median(timing_, step, slip.until).value_or(on_no_grid));
+}
+
+std::optional<VirtualTime> Schedule::next_release(VirtualTime now, VirtualTime oldest_held) const {
+  return outputs_.next_try(now, watermarks(oldest_held));
+}
+
+// What the guest is given.
+
+std::optional<Congestion> Schedule::refusal(VirtualTime now) {
+  const bool is_admitted = throttle_.admits(now, budget_);
+  const std::optional<Congestion> why = congestion(now);
+  return why || is_admitted ? why : Congestion::kHostsBehind;
+}
+
+std::optional<Congestion> Schedule::congestion(VirtualTime now) const {
+  if (budget_.is_suspended(now)) return Congestion::kSuspended;
+  if (congested_ && congested_->cause != Congestion::kLongPause) return congested_->cause;
+  return backlog_;
+}
+
+bool Schedule::freezes_guest(VirtualTime now) const {
+  return budget_.is_suspended(now) || (congested_ && congested_->cause != Congestion::kLogFull);
+}
+
+}  // namespace tercet::protocol

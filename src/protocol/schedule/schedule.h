@@ -1,0 +1,157 @@
+// Keeps all that a guest and its clients can observe on a public schedule, or else counts a slip.
+//
+// The problem: if a reply left when its second copy came, a client could time the hosts, and so hear
+// a neighbour on one of them. So a reply leaves at a time that follows from the guest's own clock. A
+// request that is sealed at 80 ms, and answered at 80.3 by that clock, leaves at 92, whether its copies
+// came at 83 or at 91. If they come at 95 the schedule cannot be kept, and that is a slip.
+//
+//   what the hosts do                  part             what is seen
+//   -----------------                  ----             ------------
+//   send outputs         -> Frontier -> ReleaseGate  -> when outputs leave
+//   sync entries         -------------> ReleaseGate  -> when 202s leave
+//   overrun              -------------> SpeedGovernor-> the guest's speed
+//   propose late, fall   -------------> Schedule     -> delivery times, refusals, jumps of the clock
+//   behind, go down                         |
+//                                       SlipBudget   -> Throttle, holds and suspension
+//
+// Invariants:
+//
+//   - The hosts are looked at only on a tick, and whatever is then seen of them is charged as a slip
+//     before it has any effect. Each slip has one of the sizes in kSlipTypes.
+//   - Everything else here is a function of the slips, the guest's program and its clients' arrivals.
+//   - Nothing leaves while the guest is suspended, and it is given no input and no time.
+//
+// It does no I/O and reads no clock. Every `now` is a whole number of ticks: an anchor for the
+// sequencer's calls, and for the gates' the step whose deadline has come, which is a little earlier.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "protocol/core/messages.h"
+#include "protocol/schedule/congestion.h"
+#include "protocol/schedule/frontier.h"
+#include "protocol/schedule/release_gate.h"
+#include "protocol/schedule/speed_governor.h"
+#include "protocol/schedule/throttle.h"
+#include "protocol/schedule/timetable.h"
+
+namespace tercet::protocol {
+
+class Schedule {
+ public:
+  struct Hosts {
+    bool can_seal = false;
+    std::optional<Congestion> congestion;
+  };
+
+  // `paid_at` is the debt that the guest was born with. An adopted log overrides it.
+  Schedule(const Timing& timing, VirtualTime paid_at, const Tracer* tracer = nullptr);
+  Schedule(const Schedule&) = delete;
+
+  // The log.
+
+  // Each entry of the log that a new gateway adopts, in order.
+  void adopt(const Entry& entry);
+  // Then the epoch's first entry, and after it each other one, just before it is sealed. These write
+  // into the entry where the guest stands, and whether it is frozen.
+  void begin_epoch(Entry& first);
+  void stamp(Entry& entry);
+  // Whether a new gateway would miss something that the next entry will say.
+  bool has_news() const;
+
+  // What the hosts do.
+
+  // The guest's backlog, as two replicas have sampled it. Call this before the next two.
+  void on_backlog(const BacklogSample& latest);
+  // These are the Frontier's.
+  void on_executed(Index executed, std::optional<VirtualTime> next_activity) {
+    frontier_.on_executed(executed, next_activity);
+  }
+  void on_reached(VirtualTime time) { frontier_.on_reached(time); }
+  void on_overrun(const HostId& host, VirtualTime made) { governor_.on_overrun(host, made); }
+  void on_late_median(VirtualTime anchor, VirtualTime time);
+  // One of kDeadlines. The guest takes it up on a tick, unless its own is fixed.
+  void on_cluster_deadline(Duration deadline);
+  // Call it on each tick that next_tick() asks for, with how the hosts stand on that tick.
+  void on_tick(const Hosts& hosts, VirtualTime now);
+  std::optional<VirtualTime> next_tick(const Hosts& hosts, VirtualTime now) const;
+  // Whether two seats have been able to log an entry, on any tick of this epoch.
+  bool has_sealed() const { return has_sealed_; }
+
+  // What leaves.
+
+  void on_voted(VirtualTime made, VirtualTime now) { outputs_.note_arrival(made, now); }
+  // The replies and log lines from this step on are not kept, for one stride.
+  void on_overflow(VirtualTime step);
+  // Outputs that were made before the time returned are to leave now.
+  VirtualTime release_outputs(VirtualTime now, VirtualTime oldest_held);
+  std::optional<VirtualTime> next_release(VirtualTime now, VirtualTime oldest_held) const;
+  // Acknowledgements have a gate of their own, since they go on while delivery is paused.
+  ReleaseGate& acknowledgements() { return acknowledgements_; }
+  Timetable& timetable() { return timetable_; }
+  Duration deadline() const { return timetable_.deadline(); }
+
+  // What the guest is given.
+
+  // Why a request that comes now is refused, if it is. Ask once for each.
+  std::optional<Congestion> refusal(VirtualTime now);
+  // Why every request is, if so.
+  std::optional<Congestion> congestion(VirtualTime now) const;
+  bool freezes_guest(VirtualTime now) const;
+  Rung rung(VirtualTime now) const { return outputs_.rung(now); }
+  unsigned slowdown(VirtualTime now) const { return governor_.slowdown(now); }
+
+  LadderState state(VirtualTime now) const;
+  const SlipBudget& budget() const { return budget_; }
+
+ private:
+  struct Congested {
+    Congestion cause;
+    VirtualTime since;
+    VirtualTime until;
+  };
+  // A slip that lies in what the guest makes from some step on. It is charged when that step
+  // leaves: the moment at which the gateway learnt of it would show in the length of a hold.
+  struct PendingSlip {
+    SlipKind kind;
+    VirtualTime until;
+  };
+
+  void note(const Entry& entry);
+  void notice_quorum(bool can_seal, VirtualTime now);
+  void notice_congestion(std::optional<Congestion> cause, VirtualTime now);
+  bool begins_congestion(std::optional<Congestion> cause) const;
+  void end_congestion(VirtualTime now);
+  void notice_overrun(VirtualTime now);
+  void notice_deadline(VirtualTime now);
+  void charge(VirtualTime step, const PendingSlip& slip, VirtualTime now);
+  ReleaseGate::Watermarks watermarks(VirtualTime oldest_held) const;
+
+  const Timing timing_;
+  SlipBudget budget_;
+  ReleaseGate outputs_{timing_, budget_, SlipKind::kLateStep};
+  ReleaseGate acknowledgements_{timing_, budget_, SlipKind::kLateSave};
+  Frontier frontier_{timing_.tick};
+  Timetable timetable_{timing_};
+  SpeedGovernor governor_{timing_};
+  Throttle throttle_{timing_};
+  LadderState logged_;
+  uint64_t slips_before_epoch_ = 0;
+
+  // A guest's own backlog is no slip, since all replicas sample it at the same virtual times. But a
+  // sample must take effect on the schedule, like an output.
+  std::map<VirtualTime, std::optional<Congestion>> samples_;
+  BacklogSample last_sample_;
+  std::optional<Congestion> backlog_;
+
+  std::multimap<VirtualTime, PendingSlip> pending_;  // By step.
+  std::optional<VirtualTime> last_late_median_;
+  std::optional<Congested> congested_;
+  std::optional<Duration> cluster_deadline_;
+  bool can_seal_ = false;  // On the last tick.
+  bool has_sealed_ = false;
+  bool is_starting_ = false;
+};
+
+}  // namespace tercet::protocol

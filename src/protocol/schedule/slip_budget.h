@@ -1,0 +1,57 @@
+// Counts a guest's slips, and keeps its one debt.
+//
+// Each slip takes one refill to pay off, one after another. So the whole debt is one instant, the
+// one by which all are paid, and the way out of it is a timetable that nobody can hurry.
+//
+// The bound rests on one invariant: a slip is charged before anything of it is observed, and nothing
+// is observed of a suspended guest. So by any time t, at most
+//
+//   slip_burst + kSlipsToSuspension + t / slip_refill
+//
+// slips have been observed.
+#pragma once
+
+#include <array>
+
+#include "common/model/slips.h"
+#include "protocol/core/tracer.h"
+
+namespace tercet::protocol {
+
+class SlipBudget {
+ public:
+  // `paid_at` is the debt that the guest was born with.
+  SlipBudget(const Timing& timing, VirtualTime paid_at, const Tracer* tracer = nullptr)
+      : timing_(timing), paid_at_(paid_at), tracer_(tracer) {}
+
+  // A slip begins on this tick. `cause` is only for the trace.
+  void charge(SlipKind kind, VirtualTime now, uint8_t cause = 0);
+  // The size of the last slip of that kind has become known. A kind of one size needs no such call.
+  void note_size(SlipKind kind, VirtualTime at, uint32_t size) const;
+  // A slip of that kind, whose size said only "long", ends at `at`. That tells a second tick.
+  void charge_long_end(SlipKind kind, VirtualTime now, VirtualTime at);
+
+  // From the log of an earlier gateway.
+  void owe_at_least(VirtualTime paid_at) { paid_at_ = std::max(paid_at_, paid_at); }
+
+  VirtualTime paid_at() const { return paid_at_; }
+  int64_t owed(VirtualTime now) const { return slips_owed(timing_, paid_at_ - now); }
+  // From when on it owes no more than its burst.
+  VirtualTime within_burst_at() const { return paid_at_ - timing_.slip_burst * timing_.slip_refill; }
+  // The first tick on which it is not suspended.
+  VirtualTime unsuspended_at() const { return round_up(paid_at_ - most_debt(timing_), timing_.tick); }
+  bool is_suspended(VirtualTime now) const { return now < unsuspended_at(); }
+
+  // Since this object was made.
+  uint64_t slips() const { return slips_; }
+  uint64_t slips_of(SlipKind kind) const { return by_kind_[static_cast<size_t>(kind)]; }
+
+ private:
+  const Timing timing_;
+  VirtualTime paid_at_;
+  const Tracer* tracer_;
+  uint64_t slips_ = 0;
+  std::array<uint64_t, kSlipKinds> by_kind_{};
+};
+
+}  // namespace tercet::protocol

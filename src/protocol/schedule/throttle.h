@@ -1,0 +1,40 @@
+// Refuses the part of a guest's requests that its hosts cannot run. Without that, an overloaded
+// guest would spend its budget of slips in a minute, and be suspended.
+//
+// It reads only the guest's own arrivals and slips, so its refusals tell nothing new. An outage is one
+// slip that climbs many rungs. Overload looks different: the hosts fall steadily behind, so slip
+// follows slip, each ending one rung above the last. How fast they climb says what share of the work
+// gets done. If it takes 400 ms to fall 100 ms further behind, that share is three quarters.
+#pragma once
+
+#include <optional>
+
+#include "protocol/schedule/release_gate.h"
+
+namespace tercet::protocol {
+
+class Throttle {
+ public:
+  explicit Throttle(const Timing& timing) : timing_(timing) {}
+
+  // A late step has ended in this hold.
+  void on_slip(const ReleaseGate::Hold& hold);
+  // Asked once for each request, with the tick in which it came.
+  bool admits(VirtualTime now, const SlipBudget& budget);
+
+ private:
+  void pass_time(VirtualTime now, const SlipBudget& budget);
+
+  const Timing timing_;
+  ReleaseGate::Hold last_;
+  unsigned climbs_ = 0;  // Slips in a row that each ended one rung higher.
+  VirtualTime cut_at_;
+
+  // In requests a second.
+  double offered_ = 0;
+  std::optional<double> limit_;
+  double tokens_ = 0;
+  VirtualTime counted_until_;
+};
+
+}  // namespace tercet::protocol

@@ -1,0 +1,176 @@
+#include "protocol/sequencer/release_policy.h"
+
+#include "protocol/sequencer/deadline_meter.h"
+
+namespace tercet::protocol {
+namespace {
+
+// Refusals follow the hosts from moment to moment, and nothing is counted.
+class AtOncePolicy final : public ReleasePolicy {
+ public:
+  AtOncePolicy(const Timing& timing, const Dependencies& parts)
+      : timing_(timing), backpressure_(parts.log, parts.tracker) {}
+
+  void begin_epoch(Entry& first) override { backpressure_.begin_epoch(first.index); }
+  void on_progress(Slot, const Progress&, Index saved, RealTime now) override {
+    backpressure_.observe(saved, now);
+  }
+  std::optional<Congestion> congestion(const Position& position) const override {
+    return position.can_seal ? backpressure_.at_present(position.now) : std::nullopt;
+  }
+  bool freezes_guest(const Position& position) const override {
+    return position.has_long_been_paused || backpressure_.quorum_is_behind(position.now);
+  }
+  VirtualTime late_from(const Output& output) const override {
+    constexpr Duration kMissedBy = 2ms;
+    return output_tick(timing_, output.at) + kMissedBy;
+  }
+
+ private:
+  const Timing timing_;
+  Backpressure backpressure_;
+};
+
+// Tells a Schedule what the followers do, and measures how close to its deadline they come.
+class ScheduledPolicy final : public ReleasePolicy {
+ public:
+  ScheduledPolicy(const GuestSpec& spec, const Dependencies& parts)
+      : timing_(spec.timing),
+        log_(parts.log),
+        tracker_(parts.tracker),
+        clock_(parts.clock),
+        backpressure_(parts.log, parts.tracker),
+        schedule_(spec.timing, VirtualTime(spec.slip_debt), &parts.tracer),
+        meter_(spec.timing) {}
+
+  Schedule* schedule() override { return &schedule_; }
+
+  void adopt(const Entry& entry) override { schedule_.adopt(entry); }
+  void begin_epoch(Entry& first) override {
+    backpressure_.begin_epoch(first.index);
+    schedule_.begin_epoch(first);
+    is_first_epoch_ = first.index == 1;
+    has_begun_ = true;
+  }
+  // A batch's step needs the entry that holds its decision, which may be a later one.
+  void stamp(Entry& entry, std::optional<VirtualTime> next_activity, RealTime now) override {
+    if (!entry.decisions.empty()) {
+      const Index batch = entry.decisions.front().batch;
+      meter_.add_step(entry.index, log_.contains(batch) ? log_[batch].anchor : entry.anchor);
+    } else if (next_activity && *next_activity < entry.anchor + timing_.tick) {
+      meter_.add_step(entry.index, entry.anchor);
+    }
+    schedule_.stamp(entry);
+    meter_.count(tracker_.quorum().seats, entry.ladder.deadline, clock_.virtual_time(now));
+  }
+  bool has_news() const override { return schedule_.has_news(); }
+
+  void on_progress(Slot slot, const Progress& progress, Index saved, RealTime now) override {
+    backpressure_.observe(saved, now);
+    meter_.on_progress(slot, progress.executed, progress.reached, clock_.virtual_time(now));
+    if (progress.overran) {
+      meter_.on_overrun(slot, clock_.virtual_time(now));
+      schedule_.on_overrun(tracker_[slot].member().host, *progress.overran);
+    }
+    advance_frontier();
+  }
+  void on_reassigned(Slots left) override {
+    for (Slot slot = 0; slot < kSlots; ++slot) {
+      if (left[slot]) meter_.forget(slot);
+    }
+    advance_frontier();
+  }
+  void on_late_median(VirtualTime anchor, VirtualTime time) override {
+    schedule_.on_late_median(anchor, time);
+  }
+  void on_tick(const Position& position) override {
+    if (has_begun_) schedule_.on_tick(look_at_hosts(position), clock_.anchor(position.now));
+  }
+  std::optional<RealTime> next_tick(const Position& position) const override {
+    if (!has_begun_) return std::nullopt;
+    const auto tick = schedule_.next_tick(look_at_hosts(position), clock_.anchor(position.now));
+    return tick ? std::optional(clock_.tick_for(*tick)) : std::nullopt;
+  }
+
+  std::optional<Congestion> congestion(const Position& position) const override {
+    return has_begun_ ? schedule_.congestion(clock_.anchor(position.now)) : std::nullopt;
+  }
+  std::optional<Congestion> refusal(const Position& position) override {
+    return has_begun_ ? schedule_.refusal(clock_.anchor(position.now)) : std::nullopt;
+  }
+  bool freezes_guest(const Position& position) const override {
+    return schedule_.freezes_guest(clock_.anchor(position.now));
+  }
+  unsigned slowdown(RealTime now) const override { return schedule_.slowdown(clock_.anchor(now)); }
+  VirtualTime late_from(const Output& output) const override {
+    return step_of_release(timing_, output.at) + schedule_.deadline();
+  }
+
+  bool is_late(Slot slot, RealTime now) const override {
+    return meter_.is_late(slot, clock_.virtual_time(now));
+  }
+  uint64_t slips() const override { return schedule_.budget().slips(); }
+
+  // A guest's start is charged to its budget, but is no sign of trouble.
+  void describe(GuestReport& report, RealTime now) const override {
+    if (!has_begun_) return;
+    const LadderState ladder = schedule_.state(clock_.anchor(now));
+    const uint64_t start = is_first_epoch_ ? 1 : 0;
+    report.slips = ladder.slips - 1;
+    report.slip_debt = std::max(0ns, ladder.paid_at - clock_.anchor(now));
+    report.deadline = ladder.deadline;
+    report.rung = schedule_.rung(clock_.anchor(now));
+    report.slowdown = slowdown(now);
+    report.second_copy = meter_.second_copy(clock_.virtual_time(now));
+    report.counters.slips = slips() - start;
+    for (const SlipType& type : kSlipTypes) {
+      report.counters.slips_by_kind[static_cast<size_t>(type.kind)] =
+          schedule_.budget().slips_of(type.kind) - (type.kind == SlipKind::kResumption ? start : 0);
+    }
+  }
+  void describe(DeadlineTrials& trials) const override {
+    trials.timing.deadline = schedule_.deadline();
+    trials.steps = meter_.steps();
+    trials.late_steps = schedule_.budget().slips_of(SlipKind::kLateStep);
+    trials.as_it_was = meter_.as_it_was();
+    for (const Slot slot : tracker_.slots()) {
+      if (!tracker_.is_seat(slot)) continue;
+      trials.without.push_back({tracker_[slot].member().host, meter_.without(slot)});
+    }
+  }
+
+ private:
+  Schedule::Hosts look_at_hosts(const Position& position) const {
+    if (!position.can_seal) return {};
+    std::optional<Congestion> congestion = backpressure_.past_a_bound(position.now);
+    if (!congestion && position.has_long_been_paused) congestion = Congestion::kLongPause;
+    return {.can_seal = true, .congestion = congestion};
+  }
+
+  void advance_frontier() {
+    schedule_.on_backlog(tracker_.agreed_backlog());
+    schedule_.on_reached(tracker_.time_reached());
+    const Index settled = tracker_.reached(tracker_.quorum(), &Replicator::settled);
+    if (settled != 0) schedule_.on_executed(settled, tracker_.demand_at(settled).next_activity);
+  }
+
+  const Timing timing_;
+  const SequencerLog& log_;
+  const ProgressTracker& tracker_;
+  const EpochClock& clock_;
+  Backpressure backpressure_;
+  Schedule schedule_;
+  DeadlineMeter meter_;
+  bool has_begun_ = false;  // Until then the guest's clock is not known.
+  bool is_first_epoch_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<ReleasePolicy> ReleasePolicy::choose(const GuestSpec& spec,
+                                                     const Dependencies& parts) {
+  if (spec.timing.is_scheduled()) return std::make_unique<ScheduledPolicy>(spec, parts);
+  return std::make_unique<AtOncePolicy>(spec.timing, parts);
+}
+
+}  // namespace tercet::protocol
