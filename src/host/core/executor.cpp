@@ -39,7 +39,6 @@ Executor::Slice Executor::run(Order order) {
   const bool is_played = runs && play(slice);
   if (runs) meter(slice);
   if (is_played) {
-    has_played_ = true;
     slice.outcome.executed = plan_->through;
     slice.outcome.demand = demand();
     plan_.reset();
@@ -164,7 +163,6 @@ std::optional<VirtualTime> Executor::next_sample(VirtualTime up_to) const {
 bool Executor::sample_backlog(VirtualTime time, Slice& slice) {
   while (const auto at = next_sample(time)) {
     if (!execute(*at, slice)) return false;
-    if (has_played_) owes_sample_ = false;
     const size_t untaken = replica_->backlog(*at);
     const Duration age = *at - replica_->oldest_waiting().value_or(*at);
     backlog_.add(*at, untaken > protocol::kMaxUntakenBytes || age > protocol::kMaxInputAge,
@@ -175,7 +173,7 @@ bool Executor::sample_backlog(VirtualTime time, Slice& slice) {
 
 protocol::GuestDemand Executor::demand() const {
   std::optional<VirtualTime> next = replica_->next_activity();
-  if (backlog_.was_full() || owes_sample_ || replica_->oldest_waiting()) {
+  if (backlog_.was_full() || replica_->oldest_waiting()) {
     const VirtualTime sample = backlog_.at + protocol::kBacklogSamplePeriod - 1ns;
     next = std::min(next.value_or(sample), sample);
   }

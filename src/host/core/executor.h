@@ -81,11 +81,6 @@ class Executor {
   size_t next_action_ = 0;
   VirtualTime running_to_;  // No action that is yet to be taken is earlier.
   protocol::BacklogSample backlog_;
-  // A snapshot does not hold the samples, so a restored replica cannot know whether the last one
-  // was full. Until it has taken one of its own, it must not say that it needs no more time: the
-  // gateway might then never hear of a sample that is not full, and refuse requests for good.
-  bool owes_sample_ = replica_->instructions() != 0;
-  bool has_played_ = false;  // Its first plan also makes up the samples from before the snapshot.
   OverrunMeter overrun_{kSlice};
   bool snapshotting_ = false;                 // In this slice.
   std::optional<protocol::Mark> checkpoint_;  // Begun, and not yet hashed.

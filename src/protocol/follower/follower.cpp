@@ -231,7 +231,8 @@ std::optional<ApplyPlan> Follower::next_plan() {
     ApplyPlan plan = cursor_->read_to(through, log());
     // A batch may have waited long for its decision since it was read.
     if (!check_entries(first_played, std::min(first_read, cursor_->next_to_play()) - 1)) break;
-    const bool idle = demand_.next_activity.value_or(plan.horizon) >= plan.horizon;
+    const bool idle = demand_.next_activity.value_or(plan.horizon) >= plan.horizon &&
+                      plan.horizon < demand_.backlog.at + kBacklogSamplePeriod;
     if (executed_ == 0 || !idle || !plan.actions.empty()) {
       if (tracer_.enabled()) trace_deliveries(plan, tracer_);
       return plan;

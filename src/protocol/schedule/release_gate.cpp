@@ -64,7 +64,9 @@ void ReleaseGate::end_slip(VirtualTime now) {
   const Slip slip = std::exchange(slip_, std::nullopt).value();
   budget_.note_size(slip.kind, now, slip.rung + slip.outlasted_top_rung);
   if (slip.outlasted_top_rung) budget_.charge_long_end(slip.kind, now, now);
-  const Duration lasts = std::min(budget_.owed(now) * kHoldPerSlipOwed, kLongestHold);
+  Duration lasts = std::min(budget_.owed(now) * kHoldPerSlipOwed, kLongestHold);
+  // Nothing new would leave during such a hold, so it would only lengthen an outage.
+  if (lasts < wait_on(timing_, slip.rung)) lasts = 0ns;
   const VirtualTime until = std::max(now + lasts, budget_.within_burst_at());
   hold_ = {slip.rung, now, round_up(until, timing_.tick)};
 }

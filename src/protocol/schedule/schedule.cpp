@@ -65,8 +65,15 @@ void Schedule::note(const Entry& entry) {
   if (const auto jump = frontier_.note(entry)) samples_[*jump] = std::nullopt;
 }
 
-bool Schedule::has_news() const {
-  return budget_.paid_at() != logged_.paid_at || outputs_.hold().until != logged_.held_until;
+std::optional<VirtualTime> Schedule::needs_entry_for(VirtualTime now) const {
+  // Or a new gateway would not know.
+  if (budget_.paid_at() != logged_.paid_at || outputs_.hold().until != logged_.held_until) {
+    return VirtualTime{};
+  }
+  // Only a later sample ends the refusals. The replicas ask for that too, unless they have been
+  // restored from a snapshot since, which holds no samples.
+  if (!last_sample_.was_full() || freezes_guest(now)) return std::nullopt;
+  return last_sample_.at + kBacklogSamplePeriod - 1ns;
 }
 
 LadderState Schedule::state(VirtualTime now) const {

@@ -57,8 +57,8 @@ class Schedule {
   // into the entry where the guest stands, and whether it is frozen.
   void begin_epoch(Entry& first);
   void stamp(Entry& entry);
-  // Whether a new gateway would miss something that the next entry will say.
-  bool has_news() const;
+  // The guest's time for which it needs an entry, even if the guest is idle.
+  std::optional<VirtualTime> needs_entry_for(VirtualTime now) const;
 
   // What the hosts do.
 

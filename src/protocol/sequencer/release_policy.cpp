@@ -63,7 +63,9 @@ class ScheduledPolicy final : public ReleasePolicy {
     schedule_.stamp(entry);
     meter_.count(tracker_.quorum().seats, entry.ladder.deadline, clock_.virtual_time(now));
   }
-  bool has_news() const override { return schedule_.has_news(); }
+  std::optional<VirtualTime> needs_entry_for(RealTime now) const override {
+    return schedule_.needs_entry_for(clock_.anchor(now));
+  }
 
   void on_progress(Slot slot, const Progress& progress, Index saved, RealTime now) override {
     backpressure_.observe(saved, now);

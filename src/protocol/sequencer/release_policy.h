@@ -40,8 +40,8 @@ class ReleasePolicy {
   virtual void adopt(const Entry&) {}
   virtual void begin_epoch(Entry& first) = 0;
   virtual void stamp(Entry&, std::optional<VirtualTime> /*next_activity*/, RealTime /*now*/) {}
-  // Whether it needs an entry to be sealed.
-  virtual bool has_news() const { return false; }
+  // The guest's time for which it needs an entry, even if the guest is idle.
+  virtual std::optional<VirtualTime> needs_entry_for(RealTime /*now*/) const { return std::nullopt; }
 
   // An admitted follower has reported, and its outputs have been counted.
   virtual void on_progress(Slot slot, const Progress& progress, Index saved, RealTime now) = 0;

@@ -184,17 +184,16 @@ std::optional<RealTime> Sequencer::next_entry_due(RealTime now) const {
     return round_up(log_.note(index).when + 1ns, timing_.tick);
   };
   if (!unannounced_.empty()) return tick_after(unannounced_.front().batch);
-  if (release_->has_news()) return tick_after(log_.last());
 
-  std::optional<VirtualTime> anchor = checkpointer_.due();
-  if (const auto due = upgrade_due(now)) {
-    anchor = std::min(anchor.value_or(VirtualTime::max()), clock_.anchor(*due) + timing_.tick);
-  }
-  if (const auto activity = forecast_.next(); activity && !is_frozen(now)) {
-    anchor = std::min(anchor.value_or(VirtualTime::max()), round_down(*activity, timing_.tick));
-  }
-  if (!anchor) return std::nullopt;
-  return std::max(tick_after(log_.last()), clock_.tick_for(*anchor));
+  VirtualTime anchor = checkpointer_.due().value_or(VirtualTime::max());
+  const auto cover = [&](std::optional<VirtualTime> time) {
+    if (time) anchor = std::min(anchor, round_down(*time, timing_.tick));
+  };
+  if (const auto due = upgrade_due(now)) cover(clock_.anchor(*due) + timing_.tick);
+  if (!is_frozen(now)) cover(forecast_.next());
+  cover(release_->needs_entry_for(now));
+  if (anchor == VirtualTime::max()) return std::nullopt;
+  return std::max(tick_after(log_.last()), clock_.tick_for(anchor));
 }
 
 std::optional<RealTime> Sequencer::upgrade_due(RealTime now) const {

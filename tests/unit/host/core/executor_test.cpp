@@ -138,23 +138,6 @@ TEST(Executor, SamplesTheBacklogInSkippedTimeTooWhereNoRequestAges) {
   }
 }
 
-TEST(Executor, AsksForTimeUntilARestoredReplicaHasTakenASampleOfItsOwn) {
-  const VirtualTime snapshot(950ms);
-  auto replica = replica_of("");
-  std::vector<Output> outputs;
-  replica->run(snapshot, UINT64_MAX, outputs);
-  Executor restored(std::move(replica), std::make_unique<SteadyStopwatch>(kInstantMachine));
-  const auto asks_until = [](Executor& executor, VirtualTime horizon) {
-    return play(executor, {.horizon = horizon}).last.outcome.demand.next_activity;
-  };
-  EXPECT_EQ(asks_until(restored, snapshot), VirtualTime(1s - 1ns));
-  EXPECT_EQ(asks_until(restored, VirtualTime(990ms)), VirtualTime(1s - 1ns));
-  EXPECT_EQ(asks_until(restored, VirtualTime(1s)), std::nullopt);
-
-  Executor fresh = executor_of("", kInstantMachine);
-  EXPECT_EQ(asks_until(fresh, snapshot), std::nullopt);
-}
-
 TEST(Executor, LeavesOutNoSampleOfTheBacklogInSkippedTime) {
   const Bytes body(protocol::kMaxUntakenBytes, 'x');
   const protocol::Delivery too_much{
