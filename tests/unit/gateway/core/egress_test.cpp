@@ -1,4 +1,4 @@
-#include "gateway/core/egress.h"
+#include "gateway/core/scheduled_egress.h"
 
 #include <gtest/gtest.h>
 
@@ -13,6 +13,7 @@ class EgressTest : public testing::Test, private protocol::Sequencer::Effects {
   struct Left {
     uint64_t id = 0;
     size_t size = 0;
+    VirtualTime leaves;
     Duration wait;  // From its step.
   };
 
@@ -22,18 +23,18 @@ class EgressTest : public testing::Test, private protocol::Sequencer::Effects {
     schedule.begin_epoch(first);
     schedule.on_tick({.can_seal = true}, start);
     schedule.on_executed(1, {});
-    egress.set_timer();
+    egress.poll();
   }
 
   // Replies are numbered from zero.
   void hold(Duration made, size_t size = 1, OutputKind kind = OutputKind::kReply) {
-    egress.hold({kind, held++, start + 1s + made, large.slice(large.view().substr(0, size))});
-    egress.set_timer();
+    egress.take({kind, held++, start + 1s + made, large.slice(large.view().substr(0, size))});
+    egress.poll();
   }
   void note(const Output& output, RealTime leave_at) {
     const VirtualTime now = sequencer.clock().virtual_time(leave_at);
     left.push_back(
-        {output.id, output.payload.size(), now - round_down(output.at, spec.timing.tick)});
+        {output.id, output.payload.size(), now, now - step_of_release(spec.timing, output.at)});
   }
   uint64_t slips() const { return schedule.budget().slips() - 1; }
 
@@ -41,17 +42,17 @@ class EgressTest : public testing::Test, private protocol::Sequencer::Effects {
   sim::Process process{world, "g"};
   const VirtualTime start{2000h};
   const GuestSpec spec{.timing = {.tick = 5ms}};
-  const SharedBytes large{Bytes(Egress::kMaxHeldBytes / 4, 'x')};
+  const SharedBytes large{Bytes(ScheduledEgress::kMaxHeldBytes / 4, 'x')};
   protocol::Sequencer sequencer{spec, {}, "", {1s, 0s}, *this};
   protocol::Schedule& schedule = *sequencer.schedule();
   UsageMeter usage{process.loop};
   PendingRequests pending{usage};
-  Egress egress{spec,
+  ScheduledEgress egress{spec,
                 process.loop,
                 sequencer,
                 pending,
                 {std::bind_front(&EgressTest::note, this), [](VirtualTime, RealTime) {},
-                 [this] { egress.set_timer(); }}};
+                 [this] { egress.poll(); }}};
   uint64_t held = 0;
   std::vector<Left> left;
 
@@ -65,11 +66,12 @@ class EgressTest : public testing::Test, private protocol::Sequencer::Effects {
 };
 
 TEST_F(EgressTest, ReleasesAStepTogetherInTheOrderOfMakingAtItsDeadline) {
-  for (const Duration made : {4ms, 5ms, 0ms}) hold(made);
+  for (const Duration made : {1ms, 2ms, 0ms}) hold(made);
   world.scheduler.run_for(2s);
   ASSERT_EQ(left.size(), 3u);
   EXPECT_EQ(std::tuple(left[0].id, left[1].id, left[2].id), std::tuple(2u, 0u, 1u));
-  EXPECT_EQ(left[0].wait, left[1].wait);
+  EXPECT_EQ(left[1].leaves, left[0].leaves);
+  EXPECT_GT(left[2].leaves, left[0].leaves + spec.timing.tick / 2) << "it is past the step's head";
   for (const Left& each : left) {
     EXPECT_GE(each.wait, spec.timing.deadline);
     EXPECT_LT(each.wait, spec.timing.deadline + spec.timing.tick / 2);

@@ -18,7 +18,7 @@ class Ladder : public Stage {
   }
   // Up to two ticks until it is sealed, the anchor's delay, and the guest's place in the tick.
   Duration latency_on(Rung rung) const {
-    return deadline_on(spec.timing, rung) + 3 * spec.timing.tick;
+    return spec.timing.deadline + wait_on(spec.timing, rung) + 3 * spec.timing.tick;
   }
   void pause_two_hosts(Duration span) {
     for (const size_t host : {0, 1}) machines[host].process->loop.pause_for(span);
@@ -46,11 +46,11 @@ TEST_F(Ladder, AStallWithinGraceIsOneSlip) {
   EXPECT_EQ(report().counters.slips, 1u);
 }
 
-TEST_F(Ladder, AChangeOfGatewayIsOneSlip) {
+TEST_F(Ladder, AChangeOfGatewayIsTwoSlips) {
   send_steadily(100ms);
   start_gateway();
   send_steadily(500ms);
-  EXPECT_EQ(report().counters.slips, 1u);
+  EXPECT_EQ(report().counters.slips, 2u) << "the new gateway, and the tick on which it first seals";
 }
 
 class LadderWithNoBurst : public Ladder {
@@ -76,15 +76,17 @@ class SuspendedGuest : public Ladder {
 };
 
 TEST_F(SuspendedGuest, ComesDownAgainAndAnswersWhatItHeld) {
-  for (; report().rung + 1 < top_rung(spec.timing); world.scheduler.run_for(50ms)) start_gateway();
+  const Duration most = most_debt(spec.timing);
+  for (; report().slip_debt + 2 * spec.timing.slip_refill < most; world.scheduler.run_for(50ms)) {
+    start_gateway();
+  }
   const Heard& held = send();
-  pause_two_hosts(2 * deadline_on(spec.timing, top_rung(spec.timing)));
-  ASSERT_TRUE(
-      comes_to([&](const GuestReport& guest) { return guest.rung == top_rung(spec.timing); }));
+  pause_two_hosts(2500ms);
+  ASSERT_TRUE(comes_to([&](const GuestReport& guest) { return guest.slip_debt > most; }));
   EXPECT_EQ(send().verdict, Verdict::kUnavailable);
   ASSERT_TRUE(is_answered(held, 15s));
   EXPECT_EQ(held.verdict, Verdict::kReplied);
-  world.scheduler.run_for(top_rung(spec.timing) * spec.timing.slip_refill);
+  world.scheduler.run_for(kSlipsToSuspension * spec.timing.slip_refill);
   EXPECT_LE(time_a_call(), latency_on(0));
 }
 
@@ -98,6 +100,7 @@ class StrictBudget : public Ladder {
   struct Day {
     uint64_t slips = 0;
     Rung highest = 0;
+    bool was_suspended = false;
     int unanswered = 0;
   };
 
@@ -111,6 +114,7 @@ class StrictBudget : public Ladder {
       pause_two_hosts(std::min(longest_delay, enough));
       day.unanswered += time_a_call() == Duration::max();
       day.highest = std::max(day.highest, report().rung);
+      day.was_suspended = day.was_suspended || report().slip_debt > most_debt(spec.timing);
       world.scheduler.run_for(longest_delay + 1ms * (random() % 240'000));
     }
     day.slips = report().counters.slips + 1;
@@ -128,8 +132,8 @@ TEST_F(StrictBudget, IsBoundToUnderSixtyBitsAnHourOverADay) {
 
 TEST_F(StrictBudget, SuspendsAGuestRatherThanLetDelaysOfAnyLengthSayMore) {
   const Day day = attack_for_a_day(10s);
-  EXPECT_EQ(day.highest, top_rung(spec.timing));
-  EXPECT_LE(day.slips, slips_allowed_up_to(day.highest));
+  EXPECT_TRUE(day.was_suspended);
+  EXPECT_LE(day.slips, slips_allowed_up_to(kSlipsToSuspension));
 }
 
 class StrictBudgetAgainstDelays : public StrictBudget, public testing::WithParamInterface<int> {};
@@ -140,7 +144,7 @@ TEST_P(StrictBudgetAgainstDelays, ServesAllDayOnARungJustAboveThem) {
   const Day day = attack_for_a_day(longest_delay);
   EXPECT_GT(day.highest, 1u);
   EXPECT_LE(day.slips, slips_allowed_up_to(day.highest));
-  EXPECT_LE(deadline_on(spec.timing, day.highest), 4 * longest_delay);
+  EXPECT_LE(wait_on(spec.timing, day.highest), 4 * longest_delay);
   EXPECT_EQ(day.unanswered, 0);
 }
 

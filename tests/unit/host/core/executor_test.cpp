@@ -76,18 +76,33 @@ TEST(Executor, EndsASliceByTimeAndNotByInstructions) {
   EXPECT_EQ(play(instant, {.horizon = VirtualTime(20ms)}).slices, 1);
 }
 
-TEST(Executor, SaysHowFarTheGuestsOwnCodePutsItBehindUntilItHasCaughtUp) {
-  const std::string_view count_down = R"((local $left i32) (local.set $left (i32.const 1000000))
-      (loop (br_if 0 (local.tee $left (i32.sub (local.get $left) (i32.const 1))))))";
-  Executor fast = executor_of(count_down, 10us), slow = executor_of(count_down, 100us);
-  EXPECT_EQ(play(fast, {.horizon = VirtualTime(4ms)}).last.outcome.overrun, 0ns);
-  EXPECT_GT(play(slow, {.horizon = VirtualTime(4ms)}).last.outcome.overrun, 8ms);
-  EXPECT_EQ(play(slow, {.horizon = VirtualTime(1s)}).last.outcome.overrun, 0ns);
+TEST(Executor, SaysThatAGuestOverranOnlyIfItsCodeTakesLongerThanItsClock) {
+  // It has long started, by its clock, when it begins to compute.
+  const protocol::Skip start{{}, VirtualTime(10s)};
+  for (const auto& [piece, overruns] : {std::pair{10us, false}, {100us, true}}) {
+    Executor executor = executor_of("(loop (br 0))", piece);
+    bool overran = false;
+    Executor::Order order{.plan = {{.actions = {start}, .horizon = start.to + 4ms}}};
+    for (bool unfinished = true; unfinished; order = {}) {
+      const Executor::Slice slice = executor.run(order);
+      overran = overran || slice.outcome.overran;
+      unfinished = slice.unfinished;
+    }
+    EXPECT_EQ(overran, overruns);
+  }
+}
+
+TEST(Executor, SaysHowFarItHasComeInTheMiddleOfAPlan) {
+  Executor slow = executor_of("(loop (br 0))", kSlowMachine);
+  const Executor::Slice first = slow.run({.plan = {{.horizon = VirtualTime(8ms)}}});
+  EXPECT_TRUE(first.unfinished);
+  EXPECT_GT(first.outcome.reached, VirtualTime{});
+  EXPECT_LT(first.outcome.reached, VirtualTime(8ms));
 }
 
 TEST(OverrunMeter, DoesNotBlameTheGuestForASliceThatItsMachineHeldUp) {
   OverrunMeter meter(Executor::kSlice);
-  EXPECT_EQ(meter.note(2s, VirtualTime(1ms)), 0ns);
+  for (int slice = 1; slice <= 100; ++slice) EXPECT_FALSE(meter.note(2s, VirtualTime(slice * 1ms)));
 }
 
 TEST(Executor, SamplesTheBacklogAtTheSameTimesHoweverItsPlansAreCut) {
@@ -105,8 +120,7 @@ TEST(Executor, SamplesTheBacklogAtTheSameTimesHoweverItsPlansAreCut) {
   for (const Duration plan_length : {5ms, 800ms, 2400ms}) {
     const protocol::BacklogSample last = sample(plan_length);
     EXPECT_EQ(last.at, VirtualTime(2400ms));
-    EXPECT_TRUE(last.is_full);
-    EXPECT_EQ(last.earlier, 0b111u) << "the request was two seconds old from 2.1 s on";
+    EXPECT_EQ(last.full, 0b1111u) << "the request was two seconds old from 2.1 s on";
     EXPECT_EQ(last.unread, 0u) << "it takes little room, so results may follow it";
   }
 }
@@ -133,8 +147,7 @@ TEST(Executor, SamplesTheBacklogInSkippedTimeTooWhereNoRequestAges) {
     }
     const protocol::BacklogSample last = played.last.outcome.demand.backlog;
     EXPECT_EQ(last.at, VirtualTime(2400ms));
-    EXPECT_FALSE(last.is_full);
-    EXPECT_EQ(last.earlier, 0u);
+    EXPECT_EQ(last.full, 0u);
   }
 }
 
@@ -150,8 +163,7 @@ TEST(Executor, LeavesOutNoSampleOfTheBacklogInSkippedTime) {
     }
     const protocol::BacklogSample last = played.last.outcome.demand.backlog;
     EXPECT_EQ(last.at, VirtualTime(2400ms));
-    EXPECT_TRUE(last.is_full);
-    EXPECT_EQ(last.earlier, 0b111u) << "it was full from 2.1 s on";
+    EXPECT_EQ(last.full, 0b1111u) << "it was full from 2.1 s on";
   }
 }
 

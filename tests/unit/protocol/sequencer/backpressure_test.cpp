@@ -66,9 +66,9 @@ TEST_F(BackpressureTest, DoesNotHoldAdoptedEntriesAgainstTheHosts) {
 }
 
 TEST_F(BackpressureTest, RefusesOnlyWhenTwoReplicasSayThatTheGuestIsBacklogged) {
-  report("a", {.demand = {.backlog = {.is_full = true}}});
+  report("a", {.demand = {.backlog = {.full = 1}}});
   EXPECT_EQ(refusal(), "");
-  report("c", {.demand = {.backlog = {.is_full = true}}});
+  report("c", {.demand = {.backlog = {.full = 1}}});
   EXPECT_EQ(refusal(), "it is not taking its requests");
 }
 

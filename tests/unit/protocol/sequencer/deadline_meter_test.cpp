@@ -7,6 +7,7 @@ namespace {
 
 constexpr Slots kThreeSeats{0b0111};
 constexpr Duration kTick = 5ms;
+constexpr Duration kDeadline = 12ms;
 constexpr Duration kSilent = 1h;
 
 uint64_t at(const SlipsByDeadline& slips, Duration deadline) {
@@ -19,12 +20,12 @@ class DeadlineMeters : public testing::Test {
     now += kTick;
     meter.add_step(++entry, now);
     for (Slot slot = 0; slot < kSeats; ++slot) {
-      if (took[slot] != kSilent) meter.on_executed(slot, entry, now + took[slot]);
+      if (took[slot] != kSilent) meter.on_progress(slot, entry, {}, now + took[slot]);
     }
-    meter.count(kThreeSeats, now);
+    meter.count(kThreeSeats, kDeadline, now);
   }
 
-  DeadlineMeter meter;
+  DeadlineMeter meter{{.tick = kTick}};
   VirtualTime now;
   Index entry = 0;
 };
@@ -59,12 +60,46 @@ TEST_F(DeadlineMeters, AReportCompletesEveryEarlierStepOnce) {
   meter.add_step(1, now);
   meter.add_step(2, now + 50ms);
   for (Slot slot = 0; slot < kSeats; ++slot) {
-    meter.on_executed(slot, 2, now + 51ms);
-    meter.on_executed(slot, 2, now + 500ms);
+    meter.on_progress(slot, 2, {}, now + 51ms);
+    meter.on_progress(slot, 2, {}, now + 500ms);
   }
-  meter.count(kThreeSeats, now + 500ms);
+  meter.count(kThreeSeats, kDeadline, now + 500ms);
   EXPECT_EQ(at(meter.as_it_was(), 40ms), 1u);
   EXPECT_EQ(at(meter.as_it_was(), 60ms), 0u);
+}
+
+TEST_F(DeadlineMeters, AStepIsCompleteOnceItsHeadIs) {
+  meter.add_step(1, now);
+  for (Slot slot = 0; slot < kSeats; ++slot) {
+    meter.on_progress(slot, 0, now + kTick / 4 - 1ns, now + 2ms);
+    meter.on_progress(slot, 0, now + kTick / 4, now + 4ms);
+  }
+  meter.count(kThreeSeats, kDeadline, now + 4ms);
+  EXPECT_EQ(at(meter.as_it_was(), 3ms), 1u);
+  EXPECT_EQ(at(meter.as_it_was(), 4ms), 0u);
+}
+
+TEST_F(DeadlineMeters, GivesTheSecondCopyOfAllButTheSlowestHundredthOfRecentSteps) {
+  for (const Duration second : {90ms, 9ms, 80ms}) step({1ms, second, 100ms});
+  EXPECT_EQ(meter.second_copy(now), 0ns);
+  for (int steps = 3; steps < 256; ++steps) step({1ms, 2ms, 100ms});
+  EXPECT_EQ(meter.second_copy(now), 9ms);
+  EXPECT_EQ(meter.second_copy(now + 1min), 0ns);
+}
+
+TEST_F(DeadlineMeters, ASeatIsLateIfItAloneMissesOverATenthOfAMinutesSteps) {
+  const auto pass_a_minute = [&](int one_in, Duration second) {
+    for (int steps = 0; steps < 1min / kTick; ++steps) {
+      steps % one_in == 0 ? step({1ms, second, 20ms}) : step({1ms, 2ms, 3ms});
+    }
+    return meter.is_late(2, now);
+  };
+  EXPECT_FALSE(pass_a_minute(11, 2ms));
+  EXPECT_FALSE(pass_a_minute(2, 19ms)) << "a second seat was late too";
+  EXPECT_TRUE(pass_a_minute(9, 2ms));
+  EXPECT_FALSE(meter.is_late(1, now));
+  meter.forget(2);
+  EXPECT_FALSE(meter.is_late(2, now));
 }
 
 }  // namespace

@@ -34,8 +34,8 @@ TEST_F(ProgressTrackerTest, ASeatCountsOnlyOnceItIsAdmitted) {
   fence("b", intact_log(10));
   ASSERT_TRUE(follower("b").start_following(0ns, now));
   for (const char* host : {"a", "b"})
-    report(host, {.synced = 9, .demand = {.backlog = {.is_full = true}}});
-  const auto backlogged = [](const GuestDemand& demand) { return demand.backlog.is_full; };
+    report(host, {.synced = 9, .demand = {.backlog = {.full = 1}}});
+  const auto backlogged = [](const GuestDemand& demand) { return demand.backlog.was_full(); };
   EXPECT_EQ(saved(), 0u);
   EXPECT_FALSE(tracker.seats_agree(backlogged));
   EXPECT_FALSE(tracker.all_seats_vote());
@@ -49,15 +49,24 @@ TEST_F(ProgressTrackerTest, ASeatCountsOnlyOnceItIsAdmitted) {
 TEST_F(ProgressTrackerTest, ASampleOfTheBacklogNeedsASecondWitness) {
   admit({"a", "b", "c"});
   const VirtualTime at(10 * kBacklogSamplePeriod);
-  const BacklogSample full{.at = at, .is_full = true};
-  report("a", {.demand = {.backlog = full}});
+  report("a", {.demand = {.backlog = {.at = at, .full = 1}}});
+  EXPECT_EQ(tracker.agreed_backlog().at, VirtualTime{}) << "only a has come so far";
   report("b", {.demand = {.backlog = {.at = at}}});
-  EXPECT_FALSE(tracker.is_borne_out(full));
+  EXPECT_EQ(tracker.agreed_backlog().at, at);
+  EXPECT_FALSE(tracker.agreed_backlog().was_full());
 
-  const VirtualTime later = at + 2 * kBacklogSamplePeriod;
-  report("c", {.demand = {.backlog = {.at = later, .earlier = 0b10}}});
-  EXPECT_TRUE(tracker.is_borne_out(full)) << "c found it full two samples ago";
-  EXPECT_FALSE(tracker.is_borne_out({.at = later})) << "only c has come so far";
+  report("c", {.demand = {.backlog = {.at = at + 2 * kBacklogSamplePeriod, .full = 0b100}}});
+  EXPECT_EQ(tracker.agreed_backlog().at, at);
+  EXPECT_TRUE(tracker.agreed_backlog().was_full()) << "c found it full two samples ago";
+}
+
+TEST_F(ProgressTrackerTest, ATimeIsReachedWhenTwoSeatsHaveSentAllBeforeIt) {
+  admit({"a", "b", "c"});
+  report("a", {.reached = at(9ms)});
+  report("b", {.reached = at(7ms), .owes_outputs = true});
+  EXPECT_EQ(tracker.time_reached(), VirtualTime{});
+  report("c", {.reached = at(5ms)});
+  EXPECT_EQ(tracker.time_reached(), at(5ms));
 }
 
 TEST_F(ProgressTrackerTest, ALearnerIsNoPartOfTheQuorum) {

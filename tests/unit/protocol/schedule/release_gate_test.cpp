@@ -1,0 +1,137 @@
+#include "protocol/schedule/release_gate.h"
+
+#include <random>
+
+#include "busy_guest.h"
+
+namespace tercet::protocol {
+namespace {
+
+TEST(ReleaseGate, ReleasesAtTheDeadlineHoweverEarlyTheCopiesAre) {
+  for (const Duration delay : {-11ms, -4ms, 0ms}) {
+    BusyGuest guest({});
+    guest.run_for(1s, late_by(delay));
+    for (const auto& [step, wait] : guest.waits) ASSERT_EQ(wait, 0ns);
+    EXPECT_EQ(guest.budget.slips(), 0u);
+  }
+}
+
+TEST(ReleaseGate, AsksOnlyForTheHeadOfAStepAtItsDeadline) {
+  SlipBudget budget({}, {});
+  ReleaseGate gate({}, budget, SlipKind::kLateStep);
+  EXPECT_EQ(gate.next_try(at(0ms), {.oldest_held = at(82ms) - 1ns}), at(80ms));
+  EXPECT_EQ(gate.next_try(at(0ms), {.oldest_held = at(82ms)}), at(88ms));
+  EXPECT_EQ(gate.advance(at(80ms), {.settled = at(82ms)}), at(82ms));
+  EXPECT_EQ(budget.slips(), 0u);
+  EXPECT_LT(gate.advance(at(88ms), {.settled = at(90ms) - 1ns}), at(0ms));
+  EXPECT_EQ(budget.slips(), 1u);
+}
+
+TEST(ReleaseGate, MakesALateStepWaitForTheNextRung) {
+  const std::map<Duration, std::map<Duration, Duration>> wait_after_stall = {
+      {8ms, {{1ms, 8ms}, {8ms, 8ms}, {9ms, 16ms}, {300ms, 512ms}, {513ms, 768ms}, {1900ms, 2048ms}}},
+      {5ms, {{1ms, 5ms}, {6ms, 10ms}, {300ms, 320ms}, {321ms, 640ms}, {1900ms, 1920ms}}}};
+  for (const auto& [tick, waits] : wait_after_stall) {
+    for (const auto& [stall, wait] : waits) {
+      BusyGuest guest({.tick = tick});
+      guest.run_for(4s, stalling(at(1s), stall));
+      EXPECT_EQ(guest.waits.at(at(1s)), wait);
+      EXPECT_EQ(guest.budget.slips(), 1u) << "one stall is one slip";
+      const Duration hold = wait <= 250ms ? 250ms : tick;
+      EXPECT_EQ(guest.waits.at(round_up(at(1s + wait + hold), tick)), 0ns) << "and then it is back";
+    }
+  }
+}
+
+TEST(ReleaseGate, ShowsNothingOfWhenCopiesCameBetweenTwoTries) {
+  for (const auto& [tick, one_try] : {std::pair{5ms, 160ms}, {8ms, 128ms}}) {
+    BusyGuest one({.tick = tick});
+    BusyGuest other({.tick = tick});
+    one.run_for(2s, stalling(at(1s), one_try + 1ms));
+    other.run_for(2s, stalling(at(1s), 2 * one_try - 1ms));
+    EXPECT_EQ(one.waits, other.waits);
+  }
+}
+
+TEST(ReleaseGate, ChargesAnOutageOfAnyLengthTwiceAndEndsItWithinAStride) {
+  BusyGuest guest({});
+  guest.run_for(10min, stalling(at(1s), 9min));
+  EXPECT_LE(guest.waits.at(at(1s)), 9min + 256ms);
+  EXPECT_EQ(guest.budget.slips_of(SlipKind::kLateStep), 1u);
+  EXPECT_EQ(guest.budget.slips_of(SlipKind::kLongEnd), 1u);
+}
+
+TEST(ReleaseGate, ChargesNothingForAGatewayThatIsLateWhenAllIsIn) {
+  SlipBudget budget({}, {});
+  ReleaseGate gate({}, budget, SlipKind::kLateStep);
+  EXPECT_EQ(gate.advance(at(0ms), {.oldest_held = at(0ms)}), at(2ms));
+  EXPECT_EQ(gate.advance(at(48ms), {.oldest_held = at(8ms)}), at(50ms));
+  EXPECT_EQ(budget.slips(), 0u);
+}
+
+TEST(ReleaseGate, ABadHalfMinuteCostsAboutSixteenSlipsAndIsOverWithinFiveSeconds) {
+  for (Duration bad = 26s; bad < 34s; bad += 500ms) {
+    BusyGuest guest({});
+    guest.run_for(bad, late_by(200ms));
+    guest.run_for(5s, late_by(0ms));
+    EXPECT_LE(guest.budget.slips(), 17u);
+    EXPECT_EQ(guest.last_wait(), 0ns);
+  }
+}
+
+TEST(ReleaseGate, StaysOnTheRungThatSlowHostsCanMeetAndThenSlipsOnlyByTheTimetable) {
+  const Timing timing;
+  BusyGuest guest(timing);
+  guest.run_for(30min, late_by(25ms));
+  EXPECT_EQ(guest.gate.hold().rung, 3u);
+  EXPECT_LE(guest.budget.owed(guest.now), timing.slip_burst + 1);
+}
+
+TEST(ReleaseGate, LetsGoWithinEightSecondsWhileTheBudgetLasts) {
+  BusyGuest guest({});
+  for (int slip = 0; slip < 62; ++slip) guest.budget.charge(SlipKind::kUpgrade, guest.now);
+  guest.run_for(8s, stalling(guest.now, 100ms));
+  EXPECT_EQ(guest.last_wait(), 128ms);
+  guest.run_for(200ms, late_by(0ms));
+  EXPECT_EQ(guest.last_wait(), 0ns);
+}
+
+TEST(ReleaseGate, KeepsItsRungUntilItOwesNoMoreThanItsBurst) {
+  const Timing timing{.slip_burst = 1};
+  BusyGuest guest(timing);
+  for (int slip = 0; slip < 3; ++slip) guest.budget.charge(SlipKind::kUpgrade, guest.now);
+  guest.run_for(3 * timing.slip_refill, stalling(guest.now, 10ms));
+  EXPECT_EQ(guest.last_wait(), 16ms);
+  guest.run_for(timing.tick, late_by(0ms));
+  EXPECT_EQ(guest.last_wait(), 0ns);
+}
+
+TEST(ReleaseGate, ReleasesNothingWhileTheGuestIsSuspended) {
+  const Timing timing{.slip_burst = 0, .slip_refill = 1s};
+  BusyGuest guest(timing);
+  while (!guest.budget.is_suspended(guest.now)) guest.budget.charge(SlipKind::kUpgrade, guest.now);
+  guest.run_for(1s, late_by(0ms));
+  EXPECT_TRUE(guest.waits.empty());
+  guest.run_for(timing.tick, late_by(0ms));
+  EXPECT_EQ(guest.last_wait(), 0ns);
+  EXPECT_EQ(guest.budget.slips(), kSlipsToSuspension) << "what waited that out was not late";
+}
+
+TEST(ReleaseGate, KeepsAnyAttackerWithinTheBudget) {
+  for (unsigned trial = 0; trial < 40; ++trial) {
+    const unsigned seed = trial / 2;
+    const Duration tick = trial % 2 == 0 ? 5ms : Timing{}.tick;
+    const Timing timing{.tick = tick, .slip_burst = 5, .slip_refill = 20s};
+    std::minstd_rand random(seed);
+    BusyGuest guest(timing);
+    while (guest.now < at(10min)) {
+      const Duration stall = 1ms * (1 << random() % (5 + seed % 9));
+      guest.run_for(stall + tick * (random() % 8), stalling(guest.now, stall));
+      ASSERT_LE(guest.budget.slips(),
+                5 + kSlipsToSuspension + guest.now.time_since_epoch() / timing.slip_refill);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tercet::protocol

@@ -1,0 +1,212 @@
+#include "protocol/schedule/schedule.h"
+
+#include <gtest/gtest.h>
+
+#include "support/times.h"
+
+namespace tercet::protocol {
+namespace {
+
+constexpr VirtualTime kNever = VirtualTime::max();
+
+// The guest began at time zero, and its hosts have just run an entry at one second.
+class ScheduleTest : public testing::Test {
+ protected:
+  ScheduleTest() {
+    Entry first{.index = ++last};
+    schedule.begin_epoch(first);
+    schedule.on_tick({.can_seal = true}, {});
+    schedule.on_executed(seal(at(1s)).index, {});
+    schedule.release_outputs(at(1s), kNever);
+  }
+
+  Entry seal(VirtualTime anchor, bool skips = false) {
+    Entry entry{.index = ++last, .anchor = anchor, .skips = skips};
+    schedule.stamp(entry);
+    return entry;
+  }
+  uint64_t slips() const { return schedule.budget().slips() - 1; }
+  uint64_t slips(SlipKind kind) const { return schedule.budget().slips_of(kind); }
+  void suspend(VirtualTime now) {
+    for (size_t count = 0; !schedule.budget().is_suspended(now); ++count) {
+      schedule.on_cluster_deadline(kDeadlines.at(1 - count % 2));
+      schedule.on_tick({.can_seal = true}, now);
+    }
+  }
+  // The guest has work from one second on, and its hosts do none of it.
+  void slip() {
+    schedule.on_executed(last, at(1005ms));
+    schedule.release_outputs(at(1005ms), kNever);
+  }
+
+  const Timing timing{.tick = 5ms};
+  Schedule schedule{timing, {}};
+  Index last = 0;
+};
+
+TEST_F(ScheduleTest, AGuestThatComputesOnIsOnTimeIfItsHostsHaveComePastEachHead) {
+  schedule.on_executed(last, at(1005ms));
+  for (VirtualTime step = at(1005ms); step < at(2s); step += timing.tick) {
+    seal(step);
+    schedule.on_reached(step + head_of_step(timing));
+    ASSERT_EQ(schedule.release_outputs(step, kNever), step + head_of_step(timing));
+  }
+  EXPECT_EQ(slips(), 0u);
+}
+
+TEST_F(ScheduleTest, ChargesALateMedianOnceAndOnlyWhenItsStepLeaves) {
+  schedule.on_late_median(at(2s), at(2080ms));
+  schedule.on_late_median(at(2005ms), at(2080ms));
+  EXPECT_EQ(slips(), 0u);
+  EXPECT_EQ(schedule.next_release(at(1990ms), kNever), at(2s));
+  schedule.release_outputs(at(2s), kNever);
+  EXPECT_EQ(slips(), 1u);
+}
+
+TEST_F(ScheduleTest, ChargesALateMedianTwiceIfItsTimeIsOnNoGrid) {
+  schedule.on_late_median(at(2s), at(2085ms));
+  schedule.release_outputs(at(2s), kNever);
+  EXPECT_EQ(slips(SlipKind::kLateMedian), 1u);
+  EXPECT_EQ(slips(SlipKind::kLongEnd), 1u);
+}
+
+TEST_F(ScheduleTest, ChargesNoLateMedianThatLiesWhollyInTimeThatTheGuestWasFrozen) {
+  slip();
+  seal(at(2s));
+  schedule.on_tick({true, Congestion::kLongPause}, at(2005ms));
+  for (int tick = 1; tick <= 20; ++tick) seal(at(2s + tick * 5ms));
+  schedule.on_late_median(at(2s), at(2040ms));  // The guest could have run at its anchor.
+  schedule.on_late_median(at(2005ms), at(2045ms));
+  schedule.on_late_median(at(2050ms), at(2105ms));
+  schedule.on_late_median(at(2100ms), at(2140ms));  // It ends after the frozen time.
+  schedule.on_executed(last, {});
+  schedule.release_outputs(at(3s), kNever);
+  EXPECT_EQ(slips(SlipKind::kLateMedian), 2u);
+}
+
+TEST_F(ScheduleTest, ShowsNoLateMedianThatItCouldNotCharge) {
+  suspend(at(2s));
+  schedule.on_late_median(at(2s), at(2080ms));
+  schedule.on_late_median(at(4s), at(4080ms));
+  const VirtualTime end = schedule.budget().unsuspended_at();
+  EXPECT_EQ(schedule.release_outputs(end, kNever), at(2s));
+  EXPECT_EQ(schedule.release_outputs(end + timing.slip_refill, kNever), at(4s));
+}
+
+TEST_F(ScheduleTest, ChargesTheLossOfAQuorumItsReturnAndAJumpOfTheClock) {
+  EXPECT_EQ(schedule.next_tick({}, at(2s)), at(2s));
+  schedule.on_tick({}, at(2s));
+  EXPECT_EQ(slips(), 1u);
+  schedule.on_tick({.can_seal = true}, at(9s));
+  EXPECT_EQ(slips(), 2u);
+  seal(at(9s), /*skips=*/true);
+  EXPECT_EQ(slips(), 3u);
+}
+
+TEST_F(ScheduleTest, ANewGatewayGoesOnFromTheLogAndIsTwoSlips) {
+  schedule.on_cluster_deadline(27ms);
+  schedule.on_overrun({"a"}, at(1s));
+  schedule.on_overrun({"b"}, at(1s));
+  schedule.on_tick({.can_seal = true}, at(1005ms));
+  const Entry logged = seal(at(1005ms));
+
+  Schedule successor(timing, {});
+  successor.adopt(logged);
+  Entry first{.index = last + 1, .anchor = at(2s)};
+  successor.begin_epoch(first);
+  successor.on_tick({.can_seal = true}, at(2005ms));
+  EXPECT_EQ(successor.deadline(), 27ms);
+  EXPECT_EQ(successor.slowdown(at(2s)), 1u);
+  EXPECT_EQ(successor.budget().paid_at(), schedule.budget().paid_at() + 2 * timing.slip_refill);
+}
+
+TEST_F(ScheduleTest, GivesNoTimeInACongestionHoweverManyEntriesAreSealed) {
+  slip();
+  schedule.on_tick({true, Congestion::kLongPause}, at(3s));
+  for (const Duration anchor : {3000ms, 3300ms}) EXPECT_TRUE(seal(at(anchor), true).withholds);
+  schedule.on_tick({.can_seal = true}, at(3320ms));
+  const Entry after = seal(at(3320ms));
+  EXPECT_TRUE(after.skips && !after.withholds);
+  EXPECT_EQ(slips(), 2u) << "a late step and a congestion";
+}
+
+TEST_F(ScheduleTest, ChargesALongCongestionTwice) {
+  VirtualTime now = at(3s);
+  for (; now < at(1h); now += stride(timing)) schedule.on_tick({true, Congestion::kLogFull}, now);
+  schedule.on_tick({.can_seal = true}, now);
+  EXPECT_EQ(slips(), 2u);
+  EXPECT_FALSE(schedule.congestion(now));
+}
+
+TEST_F(ScheduleTest, ExpectsNothingOfTheTimeThatTheGuestWasFrozen) {
+  suspend(at(1s));
+  schedule.on_executed(seal(at(1005ms)).index, at(1010ms));
+  const VirtualTime end = schedule.budget().unsuspended_at();
+  schedule.on_executed(seal(end, /*skips=*/true).index - 1, at(1010ms));
+  schedule.on_reached(end + timing.tick);
+  EXPECT_GT(schedule.release_outputs(end, at(1s)), at(1s));
+  EXPECT_FALSE(schedule.budget().is_suspended(end));
+}
+
+TEST_F(ScheduleTest, AppliesEachChangeOfTheBacklogOnTheScheduleWhicheverReportBroughtIt) {
+  BacklogSample sample;
+  sample.add(at(1100ms), true);
+  sample.add(at(1200ms), false);
+  schedule.on_backlog(sample);
+  for (const auto& [time, refuses] : {std::pair{1100ms, true}, {1200ms, false}}) {
+    EXPECT_EQ(schedule.next_release(at(1s), kNever), at(time));
+    schedule.release_outputs(at(time), kNever);
+    EXPECT_EQ(schedule.congestion(at(time)) == Congestion::kBacklog, refuses);
+  }
+  EXPECT_EQ(slips(), 0u);
+}
+
+TEST_F(ScheduleTest, AsksForTheNextSampleWhileTheBacklogIsFull) {
+  schedule.on_backlog({.at = at(1100ms), .full = 1});
+  EXPECT_EQ(schedule.needs_entry_for(seal(at(1100ms)).anchor), at(1200ms) - 1ns);
+  schedule.on_backlog({.at = at(1200ms), .full = 0b10});
+  EXPECT_FALSE(schedule.needs_entry_for(at(1200ms)));
+}
+
+TEST_F(ScheduleTest, OneHostsOverrunsChangeNothing) {
+  for (int report = 0; report < 20; ++report) schedule.on_overrun({"a"}, at(1s + report * 100ms));
+  EXPECT_FALSE(schedule.next_tick({.can_seal = true}, at(3s)));
+}
+
+TEST_F(ScheduleTest, ASecondHostsOverrunIsASlipAndCostsASixthOfTheSpeedForTwoMinutes) {
+  schedule.on_overrun({"a"}, at(1s));
+  schedule.on_overrun({"b"}, at(2s));
+  schedule.on_tick({.can_seal = true}, at(2s));
+  EXPECT_EQ(slips(SlipKind::kOverrun), 1u);
+  EXPECT_EQ(slowed_mips(1024, schedule.slowdown(at(2min + 2s) - 1ns)), 861u);
+  EXPECT_EQ(schedule.slowdown(at(2min + 2s)), 0u);
+
+  for (const char* host : {"a", "c"}) schedule.on_overrun({host}, at(2s));
+  EXPECT_FALSE(schedule.next_tick({.can_seal = true}, at(3s))) << "that was at the old speed";
+}
+
+TEST_F(ScheduleTest, ALateStepConfirmsOneHostsOverrun) {
+  schedule.on_overrun({"a"}, at(1s));
+  slip();
+  schedule.on_tick({.can_seal = true}, at(1020ms));
+  EXPECT_EQ(schedule.slowdown(at(1020ms)), 1u);
+}
+
+TEST_F(ScheduleTest, TakesUpOnlyAListedDeadlineAndThatIsASlip) {
+  for (const Duration deadline : {12ms, 26ms}) schedule.on_cluster_deadline(deadline);
+  EXPECT_FALSE(schedule.next_tick({.can_seal = true}, at(2s)));
+  schedule.on_cluster_deadline(27ms);
+  EXPECT_EQ(schedule.deadline(), 12ms);
+  schedule.on_tick({.can_seal = true}, at(2s));
+  EXPECT_EQ(schedule.timetable().instant_of(at(2s)), at(2027ms));
+  EXPECT_EQ(slips(), 1u);
+}
+
+TEST(Schedule, KeepsADeadlineThatAnOperatorHasFixed) {
+  Schedule schedule({.deadline_is_fixed = true}, {});
+  schedule.on_cluster_deadline(27ms);
+  EXPECT_FALSE(schedule.next_tick({}, at(2s)));
+}
+
+}  // namespace
+}  // namespace tercet::protocol
