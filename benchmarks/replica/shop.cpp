@@ -94,8 +94,8 @@ Bytes Shop::add_transfer(Bytes& batch, bool with_key, Usage& usage) {
   Bytes body = fmt::format(R"({{"from":{},"to":{},"amount":{},)", from, to, amount);
   bodies_.finish(body, random_);
   const int64_t stamp = now_.time_since_epoch() / 1ms;
-  const Bytes key = fmt::format("{:08x}-{:04x}-7000-8000-{:012x}", stamp >> 16, stamp & 0xffff,
-                                random_.bits() >> 16);
+  const Bytes key = fmt::format("{:08x}-{:04x}-{}000-8000-{:012x}", stamp >> 16, stamp & 0xffff,
+                                uuid_version, random_.bits() >> 16);
   const Bytes headers =
       fmt::format("Content-Type: application/json\r\nIdempotency-Key: {}\r\n", key);
   const Request request{"POST", "/transfer", headers, body};

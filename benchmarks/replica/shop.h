@@ -41,6 +41,7 @@ class Shop {
   const std::shared_ptr<const replica::Program> program;
   const GuestSpec spec;
   std::unique_ptr<replica::Replica> replica;
+  char uuid_version = '7';  // With any other, a key tells nothing of its age.
 
  private:
   // Appends to `batch`, and returns the body of the right reply.

@@ -8,7 +8,7 @@ import subprocess
 import time
 import uuid
 
-from harness import TERCET, ClusterTest, fresh_key, request, tercet, wait_until, wasm
+from harness import TERCET, ClusterTest, Outside, fresh_key, request, tercet, wait_until, wasm
 
 TRANSFER = json.dumps({"from": 0, "to": 1, "amount": 5})
 
@@ -50,6 +50,24 @@ class Backups(ClusterTest):
         self.assertProblem(request("POST", copy + "/transfer", TRANSFER, after, "secret"), 410)
         self.assertEqual(request("GET", copy + "/balance/1", token="secret").json,
                          {"seq": 2, "balance": 1000005, "held": 0})
+
+    def test_orders_that_waited_at_a_backup_are_charged_once_and_so_is_each_new_one(self):
+        charges = set()
+
+        def note(_, key, order):
+            charges.add((order, key))
+            return True
+        issuer = self.enterContext(Outside(is_held=note))
+        url = self.deploy("shop", "till", "--listen", f"--env=ISSUER={issuer.origin}/", "--allow-call", issuer.origin)
+        for order in "ABC":
+            self.assertEqual(request("POST", url + "/", order, uuid7() | {"Prefer": "respond-async"}).status, 202)
+        path = self.back_up("shop")
+        issuer.answering.set()
+        self.assertEqual(request("POST", url + "/", "L").status, 200)
+        for name, order in (("copy", "X"), ("another", "Y")):
+            self.assertEqual(request("POST", self.restore(name, path)["url"] + "/", order).status, 200)
+        self.assertEqual(b"".join(sorted(order for order, _ in charges)), b"ABCLXY")
+        self.assertEqual(len({key for _, key in charges}), 6)
 
     def test_a_bad_file_gets_a_clear_error_and_changes_nothing(self):
         self.deploy("shop")

@@ -94,6 +94,14 @@ class Calling(ClusterTest):
         self.assertProblem(self.transfer(keys[0], few), 410)
         self.assertEqual(self.transfer(keys[-1], few).json["seq"], 5)
 
+    def test_an_ordinary_key_whose_reply_is_gone_gets_410_and_is_not_charged_again(self):
+        few = self.deploy("few", "payments", "--key-limit=3")
+        keys = [{"Idempotency-Key": f"order-{number}"} for number in range(20)]
+        for key in keys:
+            self.assertEqual(self.transfer(key, few).status, 200)
+        self.assertProblem(self.transfer(keys[0], few), 410)
+        self.assertEqual(self.transfer(None, few).json["seq"], 21)
+
     def test_a_key_is_forgotten_after_its_lifetime(self):
         brief = self.deploy("brief", "payments", "--key-lifetime=1s")
         key = {"Idempotency-Key": uuid7()}

@@ -32,4 +32,6 @@ class HostWithABudget(ClusterTest):
         plan = tercet("plan", "--hosts=3", "--guests=1", "--memory-mib=2", "--data-mib=1",
                       "--program-mib=0")
         self.assertIn(f"{counted} MiB counted", plan.stdout)
-        self.cluster.deploy("shop", "probe", *small, "--key-limit=1000")
+        refused = self.cluster.run("deploy", "shop", wasm("probe"), *small, "--key-limit=1000", check=False)
+        self.assertRefused(refused, "--key-history")
+        self.cluster.deploy("shop", "probe", *small, "--key-limit=1000", "--key-history=1000")

@@ -26,9 +26,11 @@ const std::map<std::string, std::string> kKnownFailures = {
 struct Terminal final : guest::Outside {
   bool reply(uint64_t, const Response&) override { return false; }
   std::optional<uint64_t> call(const Call&) override { return std::nullopt; }
+  guest::Draw draw() override { return {guest::derive_secret({}, "random"), draws++}; }
   void log(ByteView more) override { text += more; }
 
   Bytes text;
+  uint64_t draws = 0;
 };
 
 void copy_in(const fs::path& folder, memory::PagedMemory& memory, uint32_t quota_mib) {

@@ -9,7 +9,7 @@ namespace tercet::api {
 namespace {
 
 constexpr ByteView kMagic = "TercetBk";
-constexpr uint32_t kFormat = 1;
+constexpr uint32_t kFormat = 2;
 constexpr size_t kChecksumSize = 32;
 constexpr size_t kMaxSettingsSize = 1 << 20;
 constexpr size_t kMaxWasmSize = 32 << 20;
@@ -52,6 +52,7 @@ BackupFile BackupFile::of(const GuestSpec& spec, Bytes wasm, Bytes state) {
   settings.rate_limit = spec.rate_limit;
   settings.bandwidth_mib = spec.bandwidth_mib;
   settings.key_limit = spec.key_limit;
+  settings.key_history = spec.key_history;
   settings.key_lifetime_s = to_seconds(spec.key_lifetime);
   settings.allowed_calls = spec.allowed_calls;
   settings.credential_headers = spec.credential_headers;

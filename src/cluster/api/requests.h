@@ -44,6 +44,7 @@ struct DeployRequest : Pacing {
   uint32_t rate_limit = GuestSpec{}.rate_limit;
   uint32_t bandwidth_mib = GuestSpec{}.bandwidth_mib;
   uint32_t key_limit = GuestSpec{}.key_limit;
+  uint32_t key_history = GuestSpec{}.key_history;
   double key_lifetime_s = to_seconds(GuestSpec{}.key_lifetime);
   std::vector<std::string> allowed_calls;
   std::string caller_token;  // Callers must present it as a bearer token. Only its hash is kept.
@@ -56,7 +57,7 @@ struct DeployRequest : Pacing {
 
   TERCET_FIELDS(name, tenant, restart_on_crash, listen, env, on, gateway, timing, release, tick_ms,
                 delay_ms, grace_ms, deadline_ms, slip_burst, slip_refill_ms, mips, memory_mib,
-                rate_limit, key_limit, key_lifetime_s, allowed_calls, caller_token,
+                rate_limit, key_limit, key_history, key_lifetime_s, allowed_calls, caller_token,
                 credential_headers, ignored_headers, bandwidth_mib, data_mib, data_path, host_name,
                 protect)
 };
@@ -72,6 +73,7 @@ struct UpgradeRequest {
   std::optional<uint32_t> rate_limit;
   std::optional<uint32_t> bandwidth_mib;
   std::optional<uint32_t> key_limit;
+  std::optional<uint32_t> key_history;
   std::optional<double> key_lifetime_s;
   std::optional<std::vector<std::string>> allowed_calls;
   std::optional<std::string> caller_token;  // Empty to let anyone call it.
@@ -80,8 +82,8 @@ struct UpgradeRequest {
   bool force = false;
 
   TERCET_FIELDS(id, env, unset_env, mips, memory_mib, data_mib, rate_limit, bandwidth_mib,
-                key_limit, key_lifetime_s, allowed_calls, caller_token, restart_on_crash, listen,
-                force)
+                key_limit, key_history, key_lifetime_s, allowed_calls, caller_token,
+                restart_on_crash, listen, force)
 };
 
 // Beside the members of a DeployRequest or an UpgradeRequest, in the same object.

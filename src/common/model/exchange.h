@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/base/bytes.h"
+#include "common/base/hash.h"
 #include "common/base/ids.h"
 #include "common/base/time.h"
 
@@ -71,8 +72,9 @@ struct Reply {
 struct Call {
   Duration timeout{};
   Request request;
+  Digest key;  // Sent as the Idempotency-Key, unless the guest's headers have one.
 
-  TERCET_FIELDS(timeout, request)
+  TERCET_FIELDS(timeout, request, key)
 };
 
 enum class OutputKind : uint8_t {

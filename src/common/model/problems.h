@@ -22,8 +22,8 @@ constexpr Response kTooManyRepeats =
                    "The first request with this key is still unanswered. Repeat it later.");
 constexpr Response kKeyTooOld = TERCET_PROBLEM(
     410, "Gone", "idempotency_error",
-    "The Idempotency-Key is older than the keys that are remembered, so this request was not "
-    "carried out now. It may have been before.");
+    "The Idempotency-Key is older than the replies that are remembered, so this request was not "
+    "carried out now. It may have been before: look up its outcome before you use a new key.");
 constexpr Response kOtherRequest = TERCET_PROBLEM(
     422, "Unprocessable Content", "idempotency_error",
     "The Idempotency-Key was used with another method, path or body. Use a new key.");

@@ -44,6 +44,9 @@ std::span<const QuotaKind> quota_kinds() {
        kEachGuest, setting<&GuestSpec::bandwidth_mib>, usual.bandwidth_mib},
       {"--max-guest-key-limit", "idempotency keys of one guest", &Quota::max_guest_key_limit,
        kEachGuest, setting<&GuestSpec::key_limit>, usual.key_limit},
+      {"--max-guest-key-history", "fingerprints of keys of one guest",
+       &Quota::max_guest_key_history, kEachGuest, setting<&GuestSpec::key_history>,
+       usual.key_history},
       {"--max-deployments", "deployments, upgrades and restores a minute", &Quota::max_deployments,
        kEachMinute, nullptr, 300}};
   return kinds;

@@ -27,6 +27,7 @@ struct Quota {
   Limit max_guest_rate_limit;
   Limit max_guest_bandwidth_mib;
   Limit max_guest_key_limit;
+  Limit max_guest_key_history;
   Limit max_deployments;
 
   // The value in force of one of those members.
@@ -39,7 +40,8 @@ struct Quota {
   bool operator==(const Quota&) const = default;
   TERCET_FIELDS(max_guests, max_mips, max_memory_mib, max_data_mib, max_module_mib, max_guest_mips,
                 max_guest_memory_mib, max_guest_data_mib, max_guest_rate_limit,
-                max_guest_bandwidth_mib, max_guest_key_limit, max_deployments)
+                max_guest_bandwidth_mib, max_guest_key_limit, max_guest_key_history,
+                max_deployments)
 };
 
 struct QuotaKind {

@@ -24,6 +24,7 @@ struct Revision {
   uint32_t rate_limit = 0;
   uint32_t bandwidth_mib = 0;
   uint32_t key_limit = 0;
+  uint32_t key_history = 0;
   Duration key_lifetime{};
   std::vector<std::string> allowed_calls;
   std::string caller_token_hash;
@@ -32,8 +33,8 @@ struct Revision {
 
   bool operator==(const Revision&) const = default;
   TERCET_FIELDS(format, number, module, program_size, env, mips, memory_mib, data_mib, rate_limit,
-                bandwidth_mib, key_limit, key_lifetime, allowed_calls, caller_token_hash,
-                restart_on_crash, listen)
+                bandwidth_mib, key_limit, key_history, key_lifetime, allowed_calls,
+                caller_token_hash, restart_on_crash, listen)
 };
 
 // A replica obeys each number once, so a new gateway may log the same order again.

@@ -79,8 +79,9 @@ struct GuestSpec {
   std::string data_path = "/data";              // and where it finds them.
   uint32_t rate_limit = 10'000;                 // Requests per second.
   uint32_t bandwidth_mib = kUsualBandwidthMib;  // A second, in and out each.
-  uint32_t key_limit = 300'000;                 // How many idempotency keys are remembered,
-  Duration key_lifetime = 24h;                  // and for how long.
+  uint32_t key_limit = 300'000;                 // How many idempotency keys keep their replies,
+  uint32_t key_history = 5'000'000;             // how many older ones are still recognised,
+  Duration key_lifetime = 24h;                  // and for how long both are.
   std::vector<std::string> allowed_calls;       // Origins that it may call, as "https://host:port".
   std::string caller_token_hash;                // See caller_token_hashes().
   // A repeated key must come with the same credentials. Beside the usual headers,
@@ -104,7 +105,7 @@ struct GuestSpec {
   std::vector<RetiredModule> retired;
 
   TERCET_FIELDS(format, id, name, tenant, module, program_size, env, seed, born, timing, slip_debt,
-                mips, memory_mib, rate_limit, key_limit, key_lifetime, allowed_calls,
+                mips, memory_mib, rate_limit, key_limit, key_history, key_lifetime, allowed_calls,
                 caller_token_hash, credential_headers, ignored_headers, bandwidth_mib, data_mib,
                 data_path, host_name, restart_on_crash, revision, first_revision, upgrade, retired,
                 protect, origin, listen)

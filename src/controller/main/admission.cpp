@@ -126,6 +126,7 @@ Result<Revision> make_revision(const api::UpgradeRequest& asked, const GuestSpec
   next.rate_limit = asked.rate_limit.value_or(next.rate_limit);
   next.bandwidth_mib = asked.bandwidth_mib.value_or(next.bandwidth_mib);
   next.key_limit = asked.key_limit.value_or(next.key_limit);
+  next.key_history = asked.key_history.value_or(next.key_history);
   next.allowed_calls = asked.allowed_calls.value_or(next.allowed_calls);
   next.restart_on_crash = asked.restart_on_crash.value_or(next.restart_on_crash);
   next.listen = asked.listen.value_or(next.listen);
@@ -155,6 +156,7 @@ Result<GuestSpec> make_spec(const api::DeployRequest& asked, const Timing& usual
                  .rate_limit = asked.rate_limit,
                  .bandwidth_mib = asked.bandwidth_mib,
                  .key_limit = asked.key_limit,
+                 .key_history = asked.key_history,
                  .allowed_calls = asked.allowed_calls,
                  .credential_headers = asked.credential_headers,
                  .ignored_headers = asked.ignored_headers,

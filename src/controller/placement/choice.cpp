@@ -127,7 +127,8 @@ std::optional<std::string> explain_budgets(const Fleet& fleet, const Demand& dem
     return shortage(
         with_memory,
         fmt::format("with {} MiB free for its memory, files, keys and program", demand.memory_mib),
-        "add hosts, stop a guest, or ask for less --memory-mib, --data-mib or --key-limit");
+        "add hosts, stop a guest, or ask for less --memory-mib, --data-mib, --key-limit or "
+        "--key-history");
   }
   if (with_mips < wanted) {
     return shortage(with_mips, fmt::format("with {} mips of its budget free", demand.mips),

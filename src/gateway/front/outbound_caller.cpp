@@ -29,21 +29,16 @@ Result<std::string> allowed_url(const GuestSpec& spec, const Request& request) {
   return fail("this guest was not deployed with leave to call {}", origin->server.address());
 }
 
-// From the guest's secret: ids can be guessed, and a new cluster gives out the same ones again.
-std::string key_of_call(const GuestSpec& spec, uint64_t number) {
-  const Bytes hash = sha256(fmt::format("call {} of {} {}", number, spec.id.value, spec.seed));
-  return fmt::format("\"tercet-{}\"", to_hex(hash.substr(0, 16)));
-}
-
 // A guest's own Host could reach another site behind an allowed address.
 bool is_ours_to_say(const http::Header& header) { return header.is("host"); }
 
-Bytes outbound_headers(const GuestSpec& spec, uint64_t number, ByteView given) {
+Bytes outbound_headers(const Call& call) {
   Bytes headers;
-  http::append_end_to_end(headers, given, is_ours_to_say);
+  http::append_end_to_end(headers, call.request.headers, is_ours_to_say);
   // A gateway that takes over repeats the call with the same key.
   if (!http::find_header(headers, "idempotency-key")) {
-    http::append_header(headers, "Idempotency-Key", key_of_call(spec, number));
+    http::append_header(headers, "Idempotency-Key",
+                        fmt::format("\"tercet-{:016x}{:016x}\"", call.key.high, call.key.low));
   }
   return headers;
 }
@@ -83,7 +78,7 @@ void OutboundCaller::place(const GuestSpec& spec, uint64_t number, const Call& c
   const Request& request = call.request;
   client_of(spec.tenant)
       .send(
-          {request.method, *url, outbound_headers(spec, number, request.headers), request.body},
+          {request.method, *url, outbound_headers(call), request.body},
           std::clamp<Duration>(call.timeout, 0ns, kLongestTimeout),
           [this, id](const Result<Response>& response) {
             report(response, under_way_.extract(id).mapped().handler.on_end);

@@ -4,10 +4,18 @@
 #include <optional>
 
 #include "common/model/exchange.h"
+#include "guest/process/secret.h"
 
 namespace tercet::guest {
 
-// Where a guest's outputs go, once they have been checked. The views last only for the call.
+// The ChaCha20 stream from which one call of `random_get` takes its bytes.
+struct Draw {
+  Secret key;
+  uint64_t nonce = 0;
+};
+
+// Where a guest's outputs go, once they have been checked, and where its randomness comes from.
+// The views last only for the call.
 class Outside {
  public:
   virtual ~Outside() = default;
@@ -17,6 +25,7 @@ class Outside {
   // The call's number, or empty if too many are unanswered.
   virtual std::optional<uint64_t> call(const Call& call) = 0;
   virtual void log(ByteView text) = 0;
+  virtual Draw draw() = 0;
 };
 
 }  // namespace tercet::guest

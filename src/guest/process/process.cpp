@@ -70,7 +70,6 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
                                              .format = spec.format,
                                              .arguments = arguments_of(spec),
                                              .environment = environment_of(spec),
-                                             .random_key = derive_secret(spec.seed, "random"),
                                              .state = std::move(past->state),
                                              .files = std::move(*mounted),
                                              .data_path = spec.data_path,
@@ -161,7 +160,6 @@ void Process::carry_on_from(const Process& last) {
   set_moment(last.moment());
   context_.state.calendar_origin = state.calendar_origin;
   context_.state.earlier_uptime = state.earlier_uptime;
-  context_.state.random_draws = state.random_draws;
   context_.state.log_limiter = state.log_limiter;
 }
 
@@ -184,7 +182,6 @@ Bytes Process::export_state() {
   state.calendar_origin = WallTime(Duration(context_.calendar_time()));
   state.earlier_uptime = context_.uptime();
   if (state.deadline != kNever) state.deadline = VirtualTime(std::max(0ns, state.deadline - now()));
-  state.random_draws = 0;
   state.log_limiter = {};
 
   const uint64_t count = instructions();

@@ -90,8 +90,8 @@ class Process {
     context_.state.clock.set_base(moment.clock);
   }
 
-  // Takes over what must not go back when a program is replaced or rolled back: the clocks, the
-  // place in the random stream, and the allowance for its log.
+  // Takes over what must not go back when a program is replaced or rolled back: the clocks, and
+  // the allowance for its log.
   void carry_on_from(const Process& last);
 
   // For work that is done on the guest's behalf.

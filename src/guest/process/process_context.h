@@ -39,13 +39,12 @@ struct ProcessState {
   bool saves = false;       // It has asked to be told of an upgrade.
   VirtualTime deadline;
   std::optional<GuestEvent> unread;
-  uint64_t random_draws = 0;
   LogLimiter log_limiter;
   std::string halt_reason;
   files::DescriptorTable descriptors;
 
   TERCET_FIELDS(clock, calendar_origin, earlier_uptime, phase, in_main, has_waited, saves, deadline,
-                unread, random_draws, log_limiter, halt_reason, descriptors)
+                unread, log_limiter, halt_reason, descriptors)
 };
 
 // Thrown at a bad pointer, and ends the guest. So it happens once at most.
@@ -58,7 +57,6 @@ struct ProcessContext {
   Format format;  // Of its costs.
   std::vector<std::string> arguments;
   std::vector<std::string> environment;
-  Secret random_key;
   ProcessState state;
   std::unique_ptr<files::FileSystem> files;
   std::string data_path;

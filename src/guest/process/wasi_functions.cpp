@@ -61,10 +61,10 @@ Value clock_time_get(ProcessContext& context, Arguments arguments) {
 Value random_get(ProcessContext& context, Arguments arguments) {
   if (arguments[1] > kMaxRandom) return kInvalid;
   context.instance.charge(cost::of_random(arguments[1], context.format));
-  const uint64_t nonce = context.state.random_draws++;
+  const Draw draw = context.outside.draw();
   char* const out = context.writable(arguments[0], arguments[1]);
   crypto_stream_chacha20(reinterpret_cast<unsigned char*>(out), arguments[1],
-                         reinterpret_cast<const unsigned char*>(&nonce), context.random_key.data());
+                         reinterpret_cast<const unsigned char*>(&draw.nonce), draw.key.data());
   return kSuccess;
 }
 

@@ -31,9 +31,10 @@ struct Engine::Core {
   Inbox::State inbox;
   OpenRequests::State requests;
   KeyTable::State keys;
+  RandomStreams::State streams;
   Plain plain;
 
-  TERCET_FIELDS(format, supervisor, inbox, requests, keys, plain)
+  TERCET_FIELDS(format, supervisor, inbox, requests, keys, streams, plain)
 };
 
 Result<std::unique_ptr<Engine>> Engine::open(Executables& executables, const GuestSpec& spec,
@@ -42,7 +43,9 @@ Result<std::unique_ptr<Engine>> Engine::open(Executables& executables, const Gue
   if (!past) return fail("the snapshot's core is malformed");
   const GuestSpec in_force = Supervisor::spec_in(past->supervisor.plain, spec);
   if (core.empty()) past->format = in_force.format;
-  TERCET_TRY(memories.make_room_for_keys(in_force, ByteQueue::memory_in_use(past->keys.records)));
+  TERCET_TRY(
+      memories.make_room_for_keys(in_force, ByteQueue::memory_in_use(past->keys.records),
+                                  ByteQueue::memory_in_use(past->keys.history.fingerprints)));
   std::unique_ptr<Engine> engine(new Engine(in_force, executables, memories, *past));
   TERCET_TRY(engine->supervisor_.open(std::move(past->supervisor)));
   return engine;
@@ -64,15 +67,16 @@ Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memori
       supervisor_(spec, executables, memories, *this),
       inbox_(core.inbox),
       requests_(core.requests),
-      keys_(spec, *memories.keys, std::move(core.keys)),
+      keys_(spec, memories, std::move(core.keys)),
+      streams_(spec.seed, std::move(core.streams)),
       plain_(std::move(core.plain)),
       memories_(memories) {
   look_ahead();
 }
 
 Bytes Engine::save() const {
-  return encode(
-      Core{format_, supervisor_.state(), inbox_.state(), requests_.state(), keys_.state(), plain_});
+  return encode(Core{format_, supervisor_.state(), inbox_.state(), requests_.state(), keys_.state(),
+                     streams_.state(), plain_});
 }
 
 void Engine::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
@@ -97,6 +101,7 @@ bool Engine::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outp
 }
 
 void Engine::skip_to(VirtualTime time) {
+  streams_.extend_inheritance(std::max(0ns, time - process().now()));
   supervisor_.skip_to(time);
   plain_.resumed_at = std::max(plain_.resumed_at, time);
 }
@@ -149,7 +154,8 @@ VirtualTime Engine::next_step() const {
     return supervisor_.is_serving() ? next_step_to_finish() : supervisor_.next_step();
   }
   if (process().phase() == Phase::kRunning || takes_up_aside()) return now;
-  return std::max(now, takes_input_next() ? inbox_.next_time() : process().deadline());
+  const VirtualTime event = takes_input_next() ? inbox_.next_time() : process().deadline();
+  return std::max(now, std::min(event, streams_.inherits_until()));
 }
 
 bool Engine::has_answers_due() const {
@@ -162,13 +168,17 @@ bool Engine::has_input_in_time() const {
          inbox_.next_time() <= std::max(process().deadline(), plain_.resumed_at);
 }
 
+bool Engine::takes_requests() const {
+  return process().takes_requests() && !streams_.holds_requests_back();
+}
+
 // A guest that has no use for a request may need the result that is queued behind one.
 bool Engine::takes_input_next() const {
-  return has_input_in_time() && (process().takes_requests() || !plain_.calls.outputs().empty());
+  return has_input_in_time() && (takes_requests() || !plain_.calls.outputs().empty());
 }
 
 bool Engine::takes_up_aside() const {
-  return inbox_.has_aside() && process().phase() != Phase::kSleeping && process().takes_requests();
+  return inbox_.has_aside() && process().phase() != Phase::kSleeping && takes_requests();
 }
 
 bool Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
@@ -184,14 +194,20 @@ bool Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
     look_ahead();
     take_input(time);
   } else {
-    process().jump_to(time);
-    if (!takes_input_next()) {
-      supervisor_.time_out();
-    } else {
-      process().takes_requests() ? take_input(time) : take_result_or_set_aside(time);
-    }
+    wake(time);
   }
   return true;
+}
+
+void Engine::wake(VirtualTime time) {
+  const bool has_waited = time > process().now();
+  process().jump_to(time);
+  if (time >= streams_.inherits_until()) return streams_.stop_inheriting();
+  if (takes_input_next())
+    return takes_requests() ? take_input(time) : take_result_or_set_aside(time);
+  // A timer that was overdue at a restore is inherited work, and so is a pause in a request.
+  if (has_waited && requests_.size() == 0) streams_.begin_new_work();
+  supervisor_.time_out();
 }
 
 void Engine::take_result_or_set_aside(VirtualTime now) {
@@ -217,11 +233,34 @@ ExportedCore Engine::export_core() {
                     .orphaned_calls = plain_.orphaned_calls};
   if (plain_.halt) core.halt_reason = plain_.halt->payload.view();
   core.requests.forget_clients();
-  const Inbox::State waiting = inbox_.state();
-  for (const Inbox::Batch& batch : waiting.aside) core.batches.push_back(batch.rest);
-  for (const Inbox::Batch& batch : waiting.batches) core.batches.push_back(batch.rest);
-  for (const Output& call : plain_.calls.outputs()) core.open_calls.push_back(call.id);
+  RandomStreams streams = streams_;
+  core.streams = streams.export_begun_work(process().now());
+  export_inbox(std::move(streams), core);
   return core;
+}
+
+// A restored guest carries out what waits, however old its key is by then. So a request that this
+// guest is going to refuse for its key's age is left out: it may have been carried out before.
+void Engine::export_inbox(RandomStreams streams, ExportedCore& core) const {
+  Inbox::State waiting = inbox_.state();
+  waiting.batches.insert(waiting.batches.begin(), waiting.aside.begin(), waiting.aside.end());
+  for (const Inbox::Batch& batch : waiting.batches) {
+    const VirtualTime now = std::max(process().now(), batch.time);
+    Bytes kept;
+    for (Inbox inbox({.batches = {batch}}); inbox.peek() != nullptr;) {
+      const Inbox::Taken taken = *inbox.take();
+      if (const auto* request = std::get_if<ClientInput>(&taken.input)) {
+        const RandomStreams::Seed seed = streams.seed_of(streams.next_request());
+        if (batch_of(taken.id) != kImportedBatch && !request->key.empty() &&
+            keys_.judge_age(key_hasher_(*request), now) != KeyTable::Finding::kNew) {
+          continue;
+        }
+        core.streams.waiting.push_back(seed);
+      }
+      kept += taken.encoded.view();
+    }
+    if (!kept.empty()) core.batches.emplace_back(std::move(kept));
+  }
 }
 
 bool Engine::is_about_to_crash() {
@@ -242,11 +281,13 @@ bool Engine::is_about_to_crash() {
 Bytes Engine::core_from(ExportedCore exported, KeyTable::State keys) {
   constexpr Response kUnknown{
       .body = "the guest was restored from a backup, so the outcome of this call is unknown"};
+  const std::vector<uint64_t> open_calls = exported.streams.call_numbers();
   Core core{.supervisor = {.plain = {.was_ready = exported.was_ready},
                            .process = std::move(exported.process)},
             .requests = std::move(exported.requests),
             .keys = std::move(keys),
-            .plain = {.calls = OpenCalls(exported.last_call, exported.open_calls),
+            .streams = RandomStreams::import_state(std::move(exported.streams)),
+            .plain = {.calls = OpenCalls(exported.last_call, open_calls),
                       .crashed = exported.crashed,
                       .has_orphans = exported.has_orphans,
                       .orphaned_calls = exported.orphaned_calls}};
@@ -256,8 +297,7 @@ Bytes Engine::core_from(ExportedCore exported, KeyTable::State keys) {
   core.requests.forget_clients();
   // These come last, so a real result that was waiting is the one that counts.
   Bytes results;
-  for (const uint64_t call : exported.open_calls)
-    encode_to(results, Input(CallResult{call, kUnknown}));
+  for (const uint64_t call : open_calls) encode_to(results, Input(CallResult{call, kUnknown}));
   exported.batches.emplace_back(std::move(results));
   for (const SharedBytes& batch : exported.batches) {
     core.inbox.batches.push_back({.next = input_id(kImportedBatch, 0), .rest = batch});
@@ -280,6 +320,7 @@ Result<> Engine::finish_import() {
 
 void Engine::upgrade(Upgrade upgrade, VirtualTime at, const Result<>& fits) {
   if (!supervisor_.order(std::move(upgrade), at)) return;
+  streams_.stop_inheriting();  // A new program may seed a generator of its own.
   plain_.calls_before_upgrade = plain_.calls.last_number();
   plain_.refusal = fits ? "" : fits.error().message;
 }
@@ -339,7 +380,10 @@ void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
       at);
   emit(plain_.upgrade_ended.emplace(
       Output{OutputKind::kUpgrade, outcome.number, at, SharedBytes(encode(outcome))}));
-  if (!stands) return plain_.calls.close_after(plain_.calls_before_upgrade);
+  if (!stands) {
+    streams_.drop_calls(plain_.calls_before_upgrade + 1, plain_.calls.last_number());
+    return plain_.calls.close_after(plain_.calls_before_upgrade);
+  }
 
   const GuestSpec& spec = supervisor_.spec();
   TERCET_CHECK(memories_.make_room_for_keys(spec).has_value());
@@ -361,6 +405,7 @@ void Engine::on_contained(uint64_t request) {
 }
 
 void Engine::on_memory_lost() {
+  streams_.stop_inheriting();
   plain_.has_orphans = requests_.size() > 0;
   plain_.orphaned_calls = is_trial() ? plain_.calls_before_upgrade : plain_.calls.last_number();
 }
@@ -412,16 +457,25 @@ void Engine::take_input(VirtualTime now) {
   if (std::holds_alternative<ClientInput>(taken->input)) {
     return take_request(taken->id, key, std::move(taken->encoded), now);
   }
-  const uint64_t call = std::get<CallResult>(taken->input).call;
-  if (plain_.calls.close(call) && !is_halted() && call > plain_.orphaned_calls) {
-    supervisor_.give_result({call, std::move(taken->encoded)});
-  }
+  take_result(std::get<CallResult>(taken->input), std::move(taken->encoded));
+}
+
+void Engine::take_result(const CallResult& result, SharedBytes encoded) {
+  const uint64_t call = result.call;
+  if (!plain_.calls.close(call)) return;
+  if (is_halted() || call <= plain_.orphaned_calls) return streams_.drop_calls(call, call);
+  // A server that replays its answer gives it new headers, such as the date.
+  const Response& response = result.response;
+  streams_.begin_result(call, key_hasher_.fingerprint({encode(response.status), response.body}));
+  supervisor_.give_result({call, std::move(encoded)});
 }
 
 void Engine::take_request(InputId id, const std::optional<Key>& key, SharedBytes encoded,
                           VirtualTime now) {
+  const RandomStreams::Stream stream = streams_.next_request();
   if (key && settle_by_key(id, *key, now)) return;
   if (is_halted()) return send(id, problem::kHalted, now);
+  streams_.begin(stream, now);
   supervisor_.give_request({requests_.open(id, key), std::move(encoded)});
 }
 
@@ -473,7 +527,12 @@ std::optional<uint64_t> Engine::call(const Call& call) {
     supervisor_.note_result(0);
     return std::nullopt;
   }
-  const Output& output = plain_.calls.open(process().stopped_at(), encode(call));
+  const VirtualTime now = process().stopped_at();
+  const Request& request = call.request;
+  const Digest key = streams_.open_call(
+      plain_.calls.last_number() + 1,
+      key_hasher_.fingerprint({request.method, request.target, request.body}), now);
+  const Output& output = plain_.calls.open(now, encode(Call{call.timeout, request, key}));
   if (!is_trial()) emit(output);
   process().charge(cost::kCall);
   supervisor_.note_result(output.id);
@@ -483,6 +542,12 @@ std::optional<uint64_t> Engine::call(const Call& call) {
 void Engine::log(ByteView text) {
   tell_tenant(text, process().stopped_at());
   supervisor_.note_result(0);
+}
+
+guest::Draw Engine::draw() {
+  const guest::Draw draw = streams_.draw(process().stopped_at());
+  supervisor_.note_draw(draw);
+  return draw;
 }
 
 bool Engine::answer(uint64_t request, const Response& response, VirtualTime at) {

@@ -19,6 +19,7 @@
 #include "guest/replica/open_calls.h"
 #include "guest/replica/open_requests.h"
 #include "guest/replica/output_arena.h"
+#include "guest/replica/random_streams.h"
 #include "guest/replica/supervisor.h"
 
 namespace tercet::replica {
@@ -108,6 +109,7 @@ class Engine final : private Supervisor::Effects {
   bool reply(uint64_t request, const Response& response) override;
   std::optional<uint64_t> call(const Call& call) override;
   void log(ByteView text) override;
+  guest::Draw draw() override;
   void tell_tenant(ByteView text, VirtualTime at) override;
   void on_contained(uint64_t request) override;
   void on_memory_lost() override;
@@ -119,6 +121,7 @@ class Engine final : private Supervisor::Effects {
   bool is_trial() const { return supervisor_.plain().is_trial; }
   bool has_answers_due() const;
   bool has_input_in_time() const;
+  bool takes_requests() const;
   bool takes_input_next() const;
   bool takes_up_aside() const;
 
@@ -131,11 +134,14 @@ class Engine final : private Supervisor::Effects {
   bool has_finished() const;
   bool looks_for_results() const;
   void conclude_finishing(VirtualTime time);
+  void wake(VirtualTime time);
   void look_ahead();
   void take_input(VirtualTime now);
   void take_result_or_set_aside(VirtualTime now);
   void take_request(InputId id, const std::optional<Key>& key, SharedBytes encoded,
                     VirtualTime now);
+  void take_result(const CallResult& result, SharedBytes encoded);
+  void export_inbox(RandomStreams streams, ExportedCore& core) const;
   bool settle_by_key(InputId id, const Key& key, VirtualTime now);
 
   bool answer(uint64_t request, const Response& response, VirtualTime at);
@@ -155,6 +161,7 @@ class Engine final : private Supervisor::Effects {
   Inbox inbox_;
   OpenRequests requests_;
   KeyTable keys_;
+  RandomStreams streams_;
   Plain plain_;
 
   std::optional<Key> next_key_;  // Of the input that is next in the inbox, if it has one.

@@ -9,6 +9,7 @@
 
 #include "guest/replica/forgotten_keys.h"
 #include "guest/replica/open_requests.h"
+#include "guest/replica/random_streams.h"
 
 namespace tercet::replica {
 
@@ -29,11 +30,11 @@ struct ExportedCore {
   std::vector<SharedBytes> batches;  // Of the inputs that it had not taken.
 
   uint64_t last_call = 0;
-  std::vector<uint64_t> open_calls;
   uint64_t orphaned_calls = 0;
+  RandomStreams::Exported streams;  // It lists the open calls too.
 
   TERCET_FIELDS(process, was_ready, halt_reason, key_seed, forgotten, requests, crashed,
-                has_orphans, batches, last_call, open_calls, orphaned_calls)
+                has_orphans, batches, last_call, orphaned_calls, streams)
 };
 
 }  // namespace tercet::replica

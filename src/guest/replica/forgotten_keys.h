@@ -1,4 +1,4 @@
-// Recognises, in bounded space, every UUIDv7 that the key table has dropped. It may also claim an
+// Recognises, in bounded space, every UUIDv7 that is remembered no more. It may also claim an
 // old key that was never used; it never misses one that was.
 //
 // Mostly that takes only the dropped keys' timestamps. But one key from a fast clock would push
@@ -60,6 +60,9 @@ class ForgottenKeys {
       listed_.erase(listed_.begin());
     }
   }
+
+  // For the key history, which keeps only stamps that are harmless.
+  StampSpans& stamps() { return stamps_; }
 
   void add_all(const State& others) {
     stamps_.add_all(others.stamps);

@@ -42,6 +42,10 @@ class KeyHasher {
   explicit KeyHasher(const GuestSpec& spec, ByteView inherited_seed = {});
 
   Key operator()(const ClientInput& input) const;
+  // It stays the same across a restore, as a key's does.
+  uint64_t fingerprint(std::initializer_list<ByteView> texts) const {
+    return fingerprinter_(texts);
+  }
 
  private:
   uint64_t hash_credentials(ByteView headers) const;
@@ -52,6 +56,10 @@ class KeyHasher {
 };
 
 // A tenant who has a backup can choose names, so a table must not take them as they are.
+inline uint64_t scatter_name(const Digest& name, const Digest& secret) {
+  const auto product = static_cast<__uint128_t>(name.low ^ secret.low) * (name.high ^ secret.high);
+  return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
+}
 struct NameHash {
   size_t operator()(const Digest& name) const {
     return absl::Hash<std::pair<uint64_t, uint64_t>>()({name.low, name.high});

@@ -12,13 +12,14 @@ size_t KeyTable::memory_for(const GuestSpec& spec) {
   return ByteQueue::memory_for(ReplicaMemory(spec).key_records);
 }
 
-KeyTable::KeyTable(const GuestSpec& spec, memory::PagedMemory& memory, State state)
+KeyTable::KeyTable(const GuestSpec& spec, const Memories& memories, State state)
     : clocks_(state.clocks.value_or(ClockSetting{spec.born})),
       lifetime_(spec.key_lifetime),
       count_limit_(spec.key_limit),
       byte_limit_(ReplicaMemory(spec).key_records),
-      records_(memory, std::move(state.records)),
+      records_(*memories.keys, std::move(state.records)),
       count_(state.count),
+      history_(spec, *memories.key_history, std::move(state.history)),
       forgotten_(state.forgotten),
       index_(count_),
       inherited_seed_(std::move(state.inherited_seed)) {
@@ -40,7 +41,10 @@ void KeyTable::index_all() {
 
 KeyTable::Finding KeyTable::find(const Key& key, VirtualTime now, Bytes& response) const {
   if (const auto place = place_of(key.name)) return check(position_of(*place), key, now, response);
-  const bool is_forgotten = key.stamp != kNoStamp && forgotten_.contains(key, stamp_at(now));
+  const KeyHistory::Finding past = history_.find(key, clocks_.measured(now));
+  if (past == KeyHistory::Finding::kKnown) return Finding::kTooOld;
+  const bool is_forgotten = key.stamp != kNoStamp && (past == KeyHistory::Finding::kExpired ||
+                                                      forgotten_.contains(key, stamp_at(now)));
   return is_forgotten ? Finding::kTooOld : Finding::kNew;
 }
 
@@ -58,6 +62,7 @@ void KeyTable::set_limits(const GuestSpec& spec, VirtualTime now) {
   lifetime_ = spec.key_lifetime;
   count_limit_ = spec.key_limit;
   byte_limit_ = ReplicaMemory(spec).key_records;
+  history_.set_limits(spec, forgotten_.stamps());
   if (!shrinks) return;
   while (count_ > count_limit_ || records_.size() > byte_limit_) forget_oldest(now);
   records_.discard_spare_blocks();
@@ -83,6 +88,7 @@ void KeyTable::remember(const Key& key, VirtualTime now, ByteView response) {
   }
   // Two for one clears expired keys away in time, without a stall after a long idle spell.
   for (int i = 0; i < 2 && count_ > 0 && has_expired(oldest_, now); ++i) forget_oldest(now);
+  history_.expire(record.answered, forgotten_.stamps());
   index(key.name, records_.end());
   records_.append(&record, sizeof record);
   records_.append(response.data(), response.size());
@@ -91,8 +97,10 @@ void KeyTable::remember(const Key& key, VirtualTime now, ByteView response) {
 
 void KeyTable::prefetch(const Key& key) const {
   index_.prefetch(scatter(key.name));
+  history_.prefetch_for_find(key);
   if (count_ == count_limit_) {
     index_.prefetch(scatter(oldest_.key.name));
+    history_.prefetch_for_add(oldest_.key);
     records_.prefetch(records_.begin() + sizeof oldest_ + oldest_.response_size);
   }
   records_.prefetch(records_.end());
@@ -109,6 +117,15 @@ void KeyTable::for_each(VirtualTime now,
   }
 }
 
+void KeyTable::for_each_run(VirtualTime now,
+                            const std::function<void(KeyHistory::Run, Bytes)>& visit) const {
+  history_.for_each([&](KeyHistory::Run run, Bytes fingerprints) {
+    run.first_answered -= clocks_.measured(now);
+    run.last_answered -= clocks_.measured(now);
+    visit(std::move(run), std::move(fingerprints));
+  });
+}
+
 void KeyTable::inherit(Bytes seed, const ForgottenKeys::State& forgotten) {
   inherited_seed_ = std::move(seed);
   forgotten_.add_all(forgotten);
@@ -117,9 +134,7 @@ void KeyTable::inherit(Bytes seed, const ForgottenKeys::State& forgotten) {
 // A tenant who has a backup can choose names. It cannot choose where they fall in the index, since
 // that goes by the guest's own seed, which no backup holds.
 Digest KeyTable::scatter(const Digest& name) const {
-  const auto product =
-      static_cast<__uint128_t>(name.low ^ index_secret_.low) * (name.high ^ index_secret_.high);
-  const uint64_t folded = static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
+  const uint64_t folded = scatter_name(name, index_secret_);
   return {folded, folded >> 32};
 }
 
@@ -161,8 +176,15 @@ Stamp KeyTable::stamp_at(VirtualTime time) const {
 
 void KeyTable::forget_oldest(VirtualTime now) {
   index_.erase(scatter(oldest_.key.name), static_cast<KeyIndex::Place>(records_.begin()));
-  if (oldest_.key.stamp != kNoStamp) {
-    forgotten_.add(oldest_.key, stamp_at(now - age_of(oldest_, now) / 2));
+  // A stamp from a fast clock must not go into the history. It might still be ahead when its run is
+  // dropped, and would then keep fresh keys out.
+  const Key& key = oldest_.key;
+  const Stamp harmless =
+      key.stamp == kNoStamp ? kNoStamp : stamp_at(now - age_of(oldest_, now) / 2);
+  if (key.stamp <= harmless && !has_expired(oldest_, now)) {
+    history_.add(key, oldest_.answered, forgotten_.stamps());
+  } else if (key.stamp != kNoStamp) {
+    forgotten_.add(key, harmless);
   }
   records_.drop(sizeof oldest_ + oldest_.response_size);
   if (--count_ > 0) oldest_ = record_at(records_.begin());

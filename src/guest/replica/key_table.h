@@ -1,4 +1,5 @@
-// The answered idempotency keys and their responses, oldest first.
+// The answered idempotency keys and their responses, oldest first. When a response has to make
+// room, its key goes on to the KeyHistory.
 //
 // The records are replicated state. The index over them is not: it is written all over, which would
 // make every delta as large as the table, so it is rebuilt after a restore instead.
@@ -12,7 +13,9 @@
 #include "guest/replica/byte_queue.h"
 #include "guest/replica/forgotten_keys.h"
 #include "guest/replica/key.h"
+#include "guest/replica/key_history.h"
 #include "guest/replica/key_index.h"
+#include "guest/replica/memories.h"
 
 namespace tercet::replica {
 
@@ -25,11 +28,12 @@ class KeyTable {
   struct State {
     ByteQueue::State records;
     uint64_t count = 0;
+    KeyHistory::State history;
     ForgottenKeys::State forgotten;
     std::optional<ClockSetting> clocks;  // Empty for a new guest.
     Bytes inherited_seed;                // Empty unless the guest was restored: see KeyHasher.
 
-    TERCET_FIELDS(records, count, forgotten, clocks, inherited_seed)
+    TERCET_FIELDS(records, count, history, forgotten, clocks, inherited_seed)
   };
 
   enum class Finding : uint8_t { kNew, kRepeat, kOtherCaller, kOtherRequest, kTooOld, kTooNew };
@@ -44,15 +48,16 @@ class KeyTable {
   // The capacity that its memory needs.
   static size_t memory_for(const GuestSpec& spec);
 
-  // `memory` must outlive the table, and hold the pages that go with `state`.
-  KeyTable(const GuestSpec& spec, memory::PagedMemory& memory, State state);
+  // `memories` must outlive the table, and hold the pages that go with `state`.
+  KeyTable(const GuestSpec& spec, const Memories& memories, State state);
   State state() const {
-    return {records_.state(), count_, forgotten_.state(), clocks_, inherited_seed_};
+    return {records_.state(),   count_,  history_.state(),
+            forgotten_.state(), clocks_, inherited_seed_};
   }
 
   void set_clocks(const ClockSetting& clocks) { clocks_ = clocks; }
 
-  // Its memory must have the capacity for them. What lower limits leave no room for is forgotten
+  // Its memories must have the capacity for them. What lower limits leave no room for is forgotten
   // and freed at once, since placement counts only what the limits allow.
   void set_limits(const GuestSpec& spec, VirtualTime now);
 
@@ -70,7 +75,14 @@ class KeyTable {
   // Oldest first, each with its age and its response.
   void for_each(VirtualTime now,
                 const std::function<void(const Key&, Duration, Bytes)>& visit) const;
-  // From the guest that this one is restored from.
+  // The history's runs, oldest first, with their times counted from `now`.
+  void for_each_run(VirtualTime now,
+                    const std::function<void(KeyHistory::Run, Bytes)>& visit) const;
+  // These two take from the guest that this one is restored from. Runs come before any remember(),
+  // and the table is then good only for its state().
+  void inherit_run(const KeyHistory::Run& run, ByteView fingerprints) {
+    history_.import_run(run, fingerprints, forgotten_.stamps());
+  }
   void inherit(Bytes seed, const ForgottenKeys::State& forgotten);
 
  private:
@@ -100,6 +112,7 @@ class KeyTable {
 
   ByteQueue records_;
   uint64_t count_;
+  KeyHistory history_;
   ForgottenKeys forgotten_;
   Record oldest_{};  // A copy, unless the table is empty. Every request looks at its age.
   KeyIndex index_;

@@ -13,6 +13,7 @@ Result<Memories> Memories::reserve(const GuestSpec& spec) {
   // Each has room among the page ids for the most that any upgrade could ask.
   constexpr size_t kSpan = size_t{kMaxGuestMebibytes} << 20;
   constexpr PageId kFirstKeyPage = kSpan / kPageSize;
+  constexpr PageId kFirstHistoryPage = 2 * kFirstKeyPage;
   constexpr PageId kFirstFilePage = 3 * kFirstKeyPage;
   constexpr PageId kFirstUndoPage = 8 * kFirstKeyPage;
   const memory::PageHasher hasher(spec.seed);
@@ -21,13 +22,18 @@ Result<Memories> Memories::reserve(const GuestSpec& spec) {
   auto keys =
       memory::PagedMemory::reserve(KeyTable::memory_for(spec), kFirstKeyPage, hasher, kSpan);
   TERCET_TRY(keys);
+  auto history =
+      memory::PagedMemory::reserve(KeyHistory::memory_for(spec), kFirstHistoryPage, hasher, kSpan);
+  TERCET_TRY(history);
   auto files = memory::PagedMemory::reserve(files::Volume::memory_for(spec.data_mib),
                                             kFirstFilePage, hasher, kSpan);
   TERCET_TRY(files);
   auto undo =
       memory::PagedMemory::reserve(ReplicaMemory(spec).undo(), kFirstUndoPage, hasher, 4 * kSpan);
   TERCET_TRY(undo);
-  return Memories{hasher, std::move(*guest), std::move(*keys), std::move(*files), std::move(*undo)};
+  return Memories{
+      hasher,          std::move(*guest), std::move(*keys), std::move(*history), std::move(*files),
+      std::move(*undo)};
 }
 
 Result<> Memories::prepare_process(const GuestSpec& spec) const {
@@ -41,7 +47,10 @@ Result<> Memories::prepare_process(const GuestSpec& spec) const {
 }
 
 // The records stay where a higher limit put them.
-Result<> Memories::make_room_for_keys(const GuestSpec& spec, size_t in_use) const {
+Result<> Memories::make_room_for_keys(const GuestSpec& spec, size_t in_use,
+                                      size_t history_in_use) const {
+  TERCET_TRY(key_history->set_capacity(
+      std::max({key_history->capacity(), KeyHistory::memory_for(spec), history_in_use})));
   return keys->set_capacity(std::max({keys->capacity(), KeyTable::memory_for(spec), in_use}));
 }
 
@@ -68,8 +77,8 @@ Result<> Memories::apply(const Delta& delta) {
 }
 
 Digest Memories::hash(ByteView core) const {
-  return hasher.bytes(
-      encode(hasher.bytes(core), guest->hash(), keys->hash(), files->hash(), undo->hash()));
+  return hasher.bytes(encode(hasher.bytes(core), guest->hash(), keys->hash(), key_history->hash(),
+                             files->hash(), undo->hash()));
 }
 
 }  // namespace tercet::replica

@@ -1,5 +1,5 @@
-// A replica's paged state: the guest's own memory, the key table's, that of its files, and what
-// the first and the last held at the savepoint.
+// A replica's paged state: the guest's own memory, the key table's two, that of its files, and
+// what the first and the last held at the savepoint.
 #pragma once
 
 #include <array>
@@ -18,7 +18,8 @@ struct Memories {
 
   // Sets the limits for a process that is about to be opened. No earlier one may run again.
   Result<> prepare_process(const GuestSpec& spec) const;
-  Result<> make_room_for_keys(const GuestSpec& spec, size_t in_use = 0) const;
+  Result<> make_room_for_keys(const GuestSpec& spec, size_t in_use = 0,
+                              size_t history_in_use = 0) const;
   // What a program has left beyond the memory of the one that has replaced it.
   void discard_beyond_guest() const { guest->discard(guest->size()); }
   // What deleted files have left. A file that carried a program's state is as large as that state.
@@ -26,8 +27,8 @@ struct Memories {
 
   // Those that a process writes to.
   std::vector<memory::PagedMemory*> undoable() const { return {guest.get(), files.get()}; }
-  std::array<memory::PagedMemory*, 4> all() const {
-    return {guest.get(), keys.get(), files.get(), undo.get()};
+  std::array<memory::PagedMemory*, 5> all() const {
+    return {guest.get(), keys.get(), key_history.get(), files.get(), undo.get()};
   }
 
   Result<> apply(const Delta& delta);
@@ -37,6 +38,7 @@ struct Memories {
   memory::PageHasher hasher;
   std::unique_ptr<memory::PagedMemory> guest;
   std::unique_ptr<memory::PagedMemory> keys;
+  std::unique_ptr<memory::PagedMemory> key_history;
   std::unique_ptr<memory::PagedMemory> files;
   std::unique_ptr<memory::PagedMemory> undo;  // See UndoLog.
 };

@@ -57,6 +57,7 @@ Result<> check_limits(const GuestSpec& spec) {
     return fail("data-path must begin with /, and be {} bytes at most", files::kMaxName);
   }
   TERCET_TRY(check_range("key-limit", spec.key_limit, kMaxKeyLimit));
+  TERCET_TRY(check_range("key-history", spec.key_history, KeyHistory::kMaxLimit));
   if (spec.key_lifetime <= 0ns || spec.key_lifetime > kMaxKeyLifetime) {
     return fail("key-lifetime must be above zero, and ten years at most");
   }
@@ -108,6 +109,7 @@ Result<> check_fits(const Program& program, const GuestSpec& spec, ByteView orig
 
 size_t address_space_for(const GuestSpec& spec) {
   return (size_t{spec.memory_mib} << 20) + ReplicaMemory(spec).undo() + KeyTable::memory_for(spec) +
+         KeyHistory::memory_for(spec) + ReplicaMemory(spec).key_index +
          files::Volume::memory_for(spec.data_mib);
 }
 
@@ -292,8 +294,13 @@ size_t Replica::memory_size() const {
 }
 
 bool Replica::scrub(double fraction) {
-  return std::ranges::all_of(parts_->memories.all(),
-                             [&](memory::PagedMemory* memory) { return memory->scrub(fraction); });
+  // At the others' pace, rereading a full history would cost more than all else that it does.
+  constexpr double kPaceOfHistory = 1.0 / 16;
+  const Memories& memories = parts_->memories;
+  return std::ranges::all_of(memories.all(), [&](memory::PagedMemory* memory) {
+    return memory->scrub(memory == memories.key_history.get() ? fraction * kPaceOfHistory
+                                                              : fraction);
+  });
 }
 
 void Replica::corrupt(uint64_t entropy) { parts_->memories.guest->corrupt(entropy); }

@@ -120,7 +120,7 @@ class Replica {
   std::string name_of(uint32_t function) const;
 
   // Rereads the next `fraction` of the pages that have not been written since the last checkpoint.
-  // False if one has changed all the same.
+  // False if one has changed all the same. Of the keys' fingerprints it reads a sixteenth as much.
   bool scrub(double fraction);
   // Of all its pages, in bytes.
   size_t memory_size() const;

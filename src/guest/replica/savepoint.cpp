@@ -17,11 +17,11 @@ uint64_t most_instructions(uint32_t mips) {
 
 }  // namespace
 
-// In the journal as it is in memory, followed by the event's input.
+// In the journal as it is in memory, followed by the event's input or the draw's key.
 struct Savepoint::Record {
-  enum Kind : uint32_t { kEvent, kTimeout, kResult } kind;
+  enum Kind : uint32_t { kEvent, kTimeout, kResult, kDraw } kind;
   uint32_t input_size;
-  uint64_t value;  // The event's id, or what the call to the outside gave.
+  uint64_t value;  // The event's id, a draw's nonce, or what the call to the outside gave.
   guest::Process::Moment moment;
 };
 
@@ -52,6 +52,14 @@ class Savepoint::Player final : public guest::Outside {
     return number == 0 ? std::nullopt : std::optional(number);
   }
   void log(ByteView) override { result(); }
+  guest::Draw draw() override {
+    ByteView key;
+    const std::optional<Record> record = next(key);
+    guest::Draw draw{.nonce = record ? record->value : 0};
+    is_faithful_ = record && record->kind == Record::kDraw && key.size() == draw.key.size();
+    if (is_faithful_) std::memcpy(draw.key.data(), key.data(), key.size());
+    return draw;
+  }
 
  private:
   std::optional<Record> next(ByteView& input) {
@@ -121,6 +129,11 @@ void Savepoint::note_waking(const guest::Process& process, const guest::GuestEve
 
 void Savepoint::note_result(const guest::Process& process, uint64_t result) {
   append(process, {.kind = Record::kResult, .value = result}, {});
+}
+
+void Savepoint::note_draw(const guest::Process& process, const guest::Draw& draw) {
+  append(process, {.kind = Record::kDraw, .value = draw.nonce},
+         {reinterpret_cast<const char*>(draw.key.data()), draw.key.size()});
 }
 
 void Savepoint::append(const guest::Process& process, Record record, ByteView input) {

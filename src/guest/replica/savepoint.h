@@ -49,6 +49,7 @@ class Savepoint {
   // These follow the process until the next request. A null `event` is a timeout.
   void note_waking(const guest::Process& process, const guest::GuestEvent* event);
   void note_result(const guest::Process& process, uint64_t result);
+  void note_draw(const guest::Process& process, const guest::Draw& draw);
   // Something has reached the process that has no record, so the next request sets a savepoint.
   void end_journal() { journal_.ends_at = 0; }
   bool has_journal() const { return journal_.ends_at != 0; }

@@ -3,21 +3,15 @@
 #include <algorithm>
 
 namespace tercet::replica {
-namespace {
-
-// A stamp this soon after a span lengthens it, which spares a busy guest the search for a gap.
-constexpr Stamp kAdjacent = 1000;
-
-}  // namespace
 
 bool StampSpans::covers(Stamp stamp, Stamp now) const {
   const auto span = std::ranges::lower_bound(spans_, stamp, {}, &Span::last);
   return span != spans_.end() && span->first <= std::max(stamp, now);
 }
 
-void StampSpans::add(Stamp stamp) {
+void StampSpans::add(Stamp stamp, Duration adjacent) {
   const auto next = std::ranges::upper_bound(spans_, stamp, {}, &Span::first);
-  if (next != spans_.begin() && stamp <= next[-1].last + kAdjacent) {
+  if (next != spans_.begin() && stamp <= next[-1].last + adjacent / 1ms) {
     next[-1].last = std::max(next[-1].last, stamp);
     return;
   }

@@ -17,10 +17,12 @@ class StampSpans {
 
   // True of every stamp that was ever added, whatever `now` is.
   bool covers(Stamp stamp, Stamp now) const;
-  void add(Stamp stamp);
-  // These are for spans that come from a backup.
-  bool is_valid() const;
+  // A stamp that is `adjacent` to a span lengthens it, which spares the search for a gap to close.
+  void add(Stamp stamp, Duration adjacent = 1s);
   void add_all(const StampSpans& others);
+  Stamp newest() const { return spans_.empty() ? kNoStamp : spans_.back().last; }
+  // For spans that come from a backup.
+  bool is_valid() const;
 
   TERCET_FIELDS(spans_)
 

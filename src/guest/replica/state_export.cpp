@@ -33,8 +33,17 @@ struct ExportedKey {
   TERCET_FIELDS(key, age, response)
 };
 
-// The core comes last, so a state that is cut off has none. Keys come oldest first.
-using ExportedPart = std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore>;
+// Of keys whose replies are gone. Its times are counted from the backup, and so are not above zero.
+struct ExportedRun {
+  KeyHistory::Run run;
+  Bytes fingerprints;
+
+  TERCET_FIELDS(run, fingerprints)
+};
+
+// The core comes last, so a state that is cut off has none. Runs and then keys come oldest first.
+using ExportedPart =
+    std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore, ExportedRun>;
 
 class ExportWriter {
  public:
@@ -60,6 +69,11 @@ class ExportWriter {
   }
 
   void add_keys(const KeyTable& table, VirtualTime now) {
+    table.for_each_run(now, [&](KeyHistory::Run run, Bytes fingerprints) {
+      run.last_answered = std::clamp(run.last_answered, -kMaxAge, 0ns);
+      run.first_answered = std::clamp(run.first_answered, -kMaxAge, run.last_answered);
+      add(ExportedRun{std::move(run), std::move(fingerprints)});
+    });
     std::vector<ExportedKey> keys;
     size_t size = 0;
     table.for_each(now, [&](const Key& key, Duration age, Bytes response) {
@@ -91,6 +105,13 @@ bool is_valid(const ExportedKey& key) {
              guest::MessageVerdict::kAccepted;
 }
 
+bool is_valid(const ExportedRun& part) {
+  const KeyHistory::Run& run = part.run;
+  return run.count > 0 && part.fingerprints.size() == run.count * KeyHistory::kFingerprintSize &&
+         -kMaxAge <= run.first_answered && run.first_answered <= run.last_answered &&
+         run.last_answered <= 0ns && run.stamps.is_valid();
+}
+
 bool is_valid(const OpenRequests::State& state) {
   uint64_t last = 0;
   for (const OpenRequests::Open& request : state.requests) {
@@ -116,7 +137,7 @@ bool is_valid_batch(const SharedBytes& batch) {
 Result<> check(const ExportedCore& core) {
   constexpr size_t kMaxBatches = 1 << 16;
   constexpr size_t kMaxReasonSize = 1000;
-  const std::vector<uint64_t>& calls = core.open_calls;
+  const std::vector<uint64_t> calls = core.streams.call_numbers();
   if (calls.size() > OpenCalls::kMaxCalls || core.last_call >= kMaxCount ||
       core.orphaned_calls > core.last_call ||
       std::ranges::adjacent_find(calls, std::greater_equal()) != calls.end() ||
@@ -126,6 +147,13 @@ Result<> check(const ExportedCore& core) {
   if (core.batches.size() > kMaxBatches || !std::ranges::all_of(core.batches, is_valid_batch)) {
     return fail("its waiting inputs are malformed");
   }
+  size_t waiting = 0;
+  for (const SharedBytes& batch : core.batches) {
+    for (Decoder decoder(batch.view()); !decoder.at_end();) {
+      waiting += std::holds_alternative<ClientInput>(decoder.take<Input>()) ? 1 : 0;
+    }
+  }
+  if (core.streams.waiting.size() != waiting) return fail("its random streams are malformed");
   if (!is_valid(core.requests) ||
       (core.has_orphans && (core.requests.requests.empty() || core.crashed != 0))) {
     return fail("its open requests are malformed");
@@ -145,7 +173,7 @@ Result<> check(const ExportedCore& core) {
 class ExportReader {
  public:
   ExportReader(const GuestSpec& spec, Memories& memories)
-      : spec_(spec), memories_(memories), keys_(spec, *memories.keys, {}) {}
+      : spec_(spec), memories_(memories), keys_(spec, memories, {}) {}
 
   Result<> add(const ExportedPages& pages) {
     if (pages.numbers.empty() || pages.data.size() != pages.numbers.size() * kPageSize) {
@@ -164,8 +192,19 @@ class ExportReader {
     return {};
   }
 
+  Result<> add(const ExportedRun& run) {
+    // Every snapshot lists the runs. A guest has a few hundred, or more for a while after upgrades.
+    constexpr size_t kMaxRuns = 4096;
+    if (!is_valid(run) || has_keys_ || ++runs_ > kMaxRuns) {
+      return fail("its history of keys is malformed");
+    }
+    keys_.inherit_run(run.run, run.fingerprints);
+    return {};
+  }
+
   // As in a guest whose limits were lowered, the oldest make room.
   Result<> add(const std::vector<ExportedKey>& keys) {
+    has_keys_ = true;
     for (const ExportedKey& key : keys) {
       if (!is_valid(key)) return fail("a remembered reply is malformed");
       keys_.remember(key.key, VirtualTime(-key.age), key.response);
@@ -203,6 +242,8 @@ class ExportReader {
   Memories& memories_;
   KeyTable keys_;
   size_t file_pages_ = 0;
+  size_t runs_ = 0;
+  bool has_keys_ = false;
 };
 
 }  // namespace
@@ -230,6 +271,8 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
       TERCET_TRY(reader.add(*pages));
     } else if (const auto* keys = std::get_if<std::vector<ExportedKey>>(&*part)) {
       TERCET_TRY(reader.add(*keys));
+    } else if (const auto* run = std::get_if<ExportedRun>(&*part)) {
+      TERCET_TRY(reader.add(*run));
     } else if (frames.at_end()) {
       return reader.finish(std::get<ExportedCore>(std::move(*part)));
     } else {

@@ -109,6 +109,7 @@ class Supervisor {
   void run(VirtualTime horizon, uint64_t limit);
   // At the end of each call to the outside. For a reply or a call, zero says that it was refused.
   void note_result(uint64_t result);
+  void note_draw(const guest::Draw& draw) { savepoint_.note_draw(*process_, draw); }
   // The engine has moved the clock of a process that may be running.
   void note_interruption() { savepoint_.end_journal(); }
 

@@ -126,8 +126,10 @@ void add_limit_options(Command command, api::DeployRequest& guest) {
   command.option("--data-path", &guest.data_path, "Where it finds its files");
   command.option("--rate-limit", &guest.rate_limit, "Requests per second; more get 429");
   command.option("--bandwidth-mib", &guest.bandwidth_mib, "MiB per second, each way; more wait");
-  command.option("--key-limit", &guest.key_limit, "How many idempotency keys are remembered");
-  command.option("--key-lifetime", Command::Units{&guest.key_lifetime_s, 1s}, "And for how long");
+  command.option("--key-limit", &guest.key_limit, "How many idempotency keys keep their replies");
+  command.option("--key-history", &guest.key_history, "How many older keys still get 410");
+  command.option("--key-lifetime", Command::Units{&guest.key_lifetime_s, 1s},
+                 "For how long keys are remembered");
 }
 
 std::string harmless(std::string text) {

@@ -44,7 +44,7 @@ void add_credential_options(Command command, std::vector<std::string>& credentia
                             std::vector<std::string>& ignored_headers);
 // --tenant, --on, --gateway and the timing, under titles of their own.
 void add_operator_options(Command command, api::DeployRequest& guest);
-// --mips, --memory-mib, --data-mib, --rate-limit, --key-limit and --key-lifetime.
+// --mips, --memory-mib, --data-mib, --rate-limit, --key-limit, --key-history and --key-lifetime.
 void add_limit_options(Command command, api::DeployRequest& guest);
 
 // A tenant's bytes must not drive the operator's terminal.

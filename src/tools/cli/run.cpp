@@ -135,8 +135,9 @@ void add_run(Command root) {
   command.option("--memory-mib", &spec.memory_mib, "The most memory that it may have");
   command.option("--data-mib", &spec.data_mib, "The most that its files may take");
   command.option("--data-path", &spec.data_path, "Where it finds its files");
-  command.option("--key-limit", &spec.key_limit, "How many idempotency keys are remembered");
-  command.option("--key-lifetime", &spec.key_lifetime, "And for how long");
+  command.option("--key-limit", &spec.key_limit, "How many idempotency keys keep their replies");
+  command.option("--key-history", &spec.key_history, "How many older keys still get 410");
+  command.option("--key-lifetime", &spec.key_lifetime, "For how long keys are remembered");
   add_credential_options(command, spec.credential_headers, spec.ignored_headers);
   command.option("--allow-call", &spec.allowed_calls, "Where it may send requests")
       .value_name("ORIGIN");

@@ -84,9 +84,11 @@ void add_upgrade(Command root) {
   settings.option("--data-mib", &request.data_mib, "The quota of its files");
   settings.option("--rate-limit", &request.rate_limit, "Requests per second; more get 429");
   settings.option("--bandwidth-mib", &request.bandwidth_mib, "MiB per second, each way; more wait");
-  settings.option("--key-limit", &request.key_limit, "How many idempotency keys are remembered");
+  settings.option("--key-limit", &request.key_limit,
+                  "How many idempotency keys keep their replies");
+  settings.option("--key-history", &request.key_history, "How many older keys still get 410");
   settings.option("--key-lifetime", Command::Milliseconds{&options.key_lifetime_ms},
-                  "And for how long");
+                  "For how long keys are remembered");
   settings.option("--allow-call", &options.allowed_calls, "All the origins that it may call")
       .value_name("ORIGIN");
   settings.flag("--no-calls", options.no_calls, "It may call none");

@@ -68,7 +68,8 @@ Result<std::unique_ptr<Neighbour>> Neighbour::deploy(const client::Cluster& clus
   api::DeployRequest deployment{.on = position.hosts,
                                 .gateway = position.gateway,
                                 .memory_mib = kSmallMemoryMib,
-                                .key_limit = kSmallKeyLimit};
+                                .key_limit = kSmallKeyLimit,
+                                .key_history = kSmallKeyLimit};
   if (attack.burden == Burden::kCacheMisses) deployment.env = {kCycleSetting};
   if (attack.burden == Burden::kLargeBodies && attack.sharing != Sharing::kGateway) {
     deployment.env = {fmt::format("WORK={}", kBodyBytes * kInstructionsPerByte)};
@@ -88,7 +89,8 @@ Result<std::unique_ptr<Neighbour>> Neighbour::deploy(const client::Cluster& clus
                                     .timing = "none",
                                     .mips = deployment.mips,
                                     .memory_mib = kDecoyMemoryMib,
-                                    .key_limit = kSmallKeyLimit};
+                                    .key_limit = kSmallKeyLimit,
+                                    .key_history = kSmallKeyLimit};
     decoy = DeployedGuest::deploy(cluster, named_afresh(single, "decoy"), wasm);
   }
   TERCET_TRY(decoy);

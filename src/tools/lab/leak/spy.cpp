@@ -61,8 +61,11 @@ std::vector<std::string> seats_of(const api::GuestView& guest) {
 
 Result<double> measure_work_rate(const client::Cluster& cluster, const std::string& host,
                                  Burden burden, ByteView spy_wasm) {
-  api::DeployRequest single{
-      .on = {host}, .timing = "none", .memory_mib = kSmallMemoryMib, .key_limit = kSmallKeyLimit};
+  api::DeployRequest single{.on = {host},
+                            .timing = "none",
+                            .memory_mib = kSmallMemoryMib,
+                            .key_limit = kSmallKeyLimit,
+                            .key_history = kSmallKeyLimit};
   if (burden == Burden::kCacheMisses) single.env = {kCycleSetting};
   const auto guest = DeployedGuest::deploy(cluster, named_afresh(single, "survey"), spy_wasm);
   TERCET_TRY(guest);

@@ -21,7 +21,7 @@ class OutboundCallerTest : public test::LoopTest {
 
   http::OwnedResponse place(const Request& request, uint64_t number = 1, Duration timeout = 30s) {
     std::optional<http::OwnedResponse> outcome;
-    caller.place(spec, number, {timeout, request}, {[&](const Response& response) {
+    caller.place(spec, number, {timeout, request, key}, {[&](const Response& response) {
                    outcome = {response.status, Bytes(response.headers), Bytes(response.body)};
                  }});
     EXPECT_TRUE(eventually([&] { return outcome.has_value(); }));
@@ -45,6 +45,7 @@ class OutboundCallerTest : public test::LoopTest {
       loop, test::kAnyPort, {}, std::bind_front(&OutboundCallerTest::serve, this));
   const std::string url = "http://" + issuer->address();
   GuestSpec spec{.id = {42}, .allowed_calls = {url}};
+  Digest key;  // Of the next call.
   OutboundCaller caller{loop};
 };
 
@@ -54,25 +55,17 @@ TEST_F(OutboundCallerTest, ARepeatedCallHasTheSameKeyAndNoOtherHas) {
   EXPECT_EQ(response.body, "approved");
   EXPECT_EQ(http::find_header(response.headers, "x-code"), "7");
   place({"POST", url}, 1);
+  key.low = 2;
   place({"POST", url}, 2);
-  spec.id = {43};
-  place({"POST", url}, 1);
   EXPECT_EQ(key_of(0), key_of(1));
   EXPECT_NE(key_of(0), key_of(2));
-  EXPECT_NE(key_of(0), key_of(3));
+  EXPECT_EQ(key_of(2), R"("tercet-00000000000000000000000000000002")");
 }
 
 TEST_F(OutboundCallerTest, AGuestsOwnKeyIsSentAsWrittenInPlaceOfOurs) {
   place({"POST", url, "idempotency-key: Order 17\r\n"}, 1);
   EXPECT_EQ(key_of(0), "Order 17");
   EXPECT_THAT(heard[0], testing::Not(HasSubstr("tercet-")));
-}
-
-TEST_F(OutboundCallerTest, AGuestWithTheSameIdInAnotherClusterHasOtherKeys) {
-  place({"POST", url}, 1);
-  spec.seed = "another";
-  place({"POST", url}, 1);
-  EXPECT_NE(key_of(0), key_of(1));
 }
 
 TEST_F(OutboundCallerTest, AnotherSpellingOfAnOriginOpensNoNewConnection) {

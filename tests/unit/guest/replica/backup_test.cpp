@@ -4,6 +4,7 @@
 #include "common/base/files.h"
 #include "driver.h"
 #include "guest/replica/exported_core.h"
+#include "guest/replica/key_history.h"
 
 namespace tercet::replica {
 namespace {
@@ -28,6 +29,12 @@ std::vector<Bytes> parts_of(ByteView state) {
   return parts;
 }
 
+Bytes state_of(const std::vector<Bytes>& parts) {
+  Bytes state;
+  for (const Bytes& part : parts) encode_to(state, compress(part));
+  return state;
+}
+
 class Backups : public testing::Test {
  protected:
   Bytes state() { return original_.replica().export_state().value(); }
@@ -41,9 +48,7 @@ class Backups : public testing::Test {
   std::string refusal_with(const std::function<void(std::vector<Bytes>& parts)>& forge) {
     std::vector<Bytes> parts = parts_of(state());
     forge(parts);
-    Bytes forged;
-    for (const Bytes& part : parts) encode_to(forged, compress(part));
-    return refusal_of(forged);
+    return refusal_of(state_of(parts));
   }
   std::string refusal_with_core(const std::function<void(ExportedCore&)>& forge) {
     return refusal_with([&](std::vector<Bytes>& parts) {
@@ -131,6 +136,44 @@ TEST_F(Backups, CarryOutAWaitingRequestWhateverTheCalendarSaysOfItsKey) {
     EXPECT_EQ(copy.ask({"/count"}).number(), 2);
     EXPECT_TRUE(copy.ask(waiting).replayed);
   }
+}
+
+TEST_F(Backups, LeaveOutAWaitingRequestThatTheOriginalWillRefuseForItsAge) {
+  const Bytes earlier = state();
+  const Sent payment{.target = "/count", .key = uuid_at(original_.now())};
+  EXPECT_EQ(original_.ask(payment).number(), 1);
+
+  Driver copy("puppet", later_spec(), earlier);
+  copy.send(payment);
+  Driver second("puppet", later_spec(), copy.replica().export_state().value());
+  EXPECT_EQ(second.ask(payment).status, 410);
+  EXPECT_EQ(second.ask({"/count"}).number(), 1);
+}
+
+TEST_F(Backups, HoldTheKeysWhoseRepliesAreGone) {
+  GuestSpec spec = usual_spec();
+  spec.key_limit = 2;
+  Driver original("puppet", spec);
+  const auto with_key = [](int key) { return Sent{"/count", "", std::to_string(key)}; };
+  for (int key = 0; key < 50; ++key) original.ask(with_key(key));
+  const Bytes state = original.replica().export_state().value();
+
+  Driver copy("puppet", later_spec(), state);
+  Driver second("puppet", later_spec(), copy.replica().export_state().value());
+  for (int key = 0; key < 48; ++key) EXPECT_EQ(second.ask(with_key(key)).status, 410) << key;
+  EXPECT_EQ(second.ask(with_key(50)).number(), 51);
+  second.run_for(spec.key_lifetime);
+  EXPECT_EQ(second.ask(with_key(0)).number(), 52);
+
+  GuestSpec smaller = later_spec();
+  smaller.key_limit = 1;
+  smaller.key_history = 10;
+  Driver small("puppet", smaller, state);
+  for (int key = 39; key < 49; ++key) EXPECT_EQ(small.ask(with_key(key)).status, 410) << key;
+
+  std::vector<Bytes> parts = parts_of(state);
+  parts.end()[-3] = parts.end()[-3].front() + encode(KeyHistory::Run{.count = 2}, Bytes(10, 'x'));
+  EXPECT_THAT(refusal_of(state_of(parts)), HasSubstr("history of keys"));
 }
 
 TEST_F(Backups, EndOpenCallsAsUnknownAndPlaceNoneAgain) {
@@ -223,7 +266,8 @@ TEST_F(Backups, CannotForgeACoreThatBreaksTheEngine) {
       [](ExportedCore& core) {
         core.requests.requests = {{.number = 1}, {.number = 1}};
       },
-      [](ExportedCore& core) { core.open_calls = {1}; },
+      [](ExportedCore& core) { core.streams.open_calls = {{.number = 1}}; },
+      [](ExportedCore& core) { core.streams.waiting.emplace_back(); },
       [](ExportedCore& core) { core.process.clear(); },
       [](ExportedCore& core) { core.forgotten.listed = {{.stamp = INT64_MAX}}; },
       [](ExportedCore& core) {

@@ -62,8 +62,11 @@ TEST(Checkout, RetriesAChargeWithTheSameKeyAndGivesTheNextAnother) {
   const std::vector<Output> calls = driver.outputs_of(OutputKind::kCall);
   ASSERT_THAT(calls, SizeIs(4));
   EXPECT_THAT(calls[0].payload.view(), testing::HasSubstr("Idempotency-Key"));
-  EXPECT_EQ(calls[0].payload, calls[1].payload);
-  EXPECT_NE(calls[1].payload, calls[2].payload);
+  const auto request = [&](size_t call) {
+    return encode(decode<Call>(calls[call].payload)->request);
+  };
+  EXPECT_EQ(request(0), request(1));
+  EXPECT_NE(request(1), request(2));
 }
 
 TEST(HelloInC, ReadsAHeaderAndLogs) {

@@ -8,9 +8,10 @@
 namespace tercet::replica {
 namespace {
 
-GuestSpec remembering(uint32_t keys, Duration lifetime = 24h) {
+GuestSpec remembering(uint32_t keys, Duration lifetime = 24h, uint32_t history = 5'000'000) {
   GuestSpec spec = usual_spec();
   spec.key_limit = keys;
+  spec.key_history = history;
   spec.key_lifetime = lifetime;
   return spec;
 }
@@ -113,11 +114,77 @@ TEST(Credentials, ADeploymentMayAddAndIgnoreHeaders) {
   EXPECT_EQ(count_as(driver, "X-Merchant: mallory\r\nAuthorization: signature 1\r\n").status, 422);
 }
 
-TEST(Keys, ExactlyTheLastSoManyAreRemembered) {
+TEST(Keys, ExactlyTheLastSoManyKeepTheirReplies) {
   Driver driver("puppet", remembering(3));
   for (const char* key : {"a", "b", "c", "d"}) count(driver, key);
   EXPECT_TRUE(count(driver, "b").replayed);
-  EXPECT_EQ(count(driver, "a").body, "5");
+  EXPECT_EQ(count(driver, "a").status, 410);
+  EXPECT_EQ(count(driver, "e").body, "5");
+}
+
+TEST(Keys, WithoutTheirRepliesOutliveCrashesUpgradesAndSnapshots) {
+  GuestSpec spec = remembering(1, 24h, 100);
+  Driver driver("puppet", spec);
+  for (int key = 0; key <= 100; ++key) count(driver, std::to_string(key));
+  EXPECT_EQ(driver.ask({"/trap"}).status, 500);
+  spec.key_history = 100'000;
+  ASSERT_EQ(driver.upgrade(spec), "");
+  for (int key = 101; key <= 400; ++key) count(driver, std::to_string(key));
+  driver.restore();
+  for (int key = 0; key < 400; ++key) EXPECT_EQ(count(driver, std::to_string(key)).status, 410);
+
+  spec.key_history = 10;
+  ASSERT_EQ(driver.upgrade(spec), "");
+  driver.restore();
+  for (int key = 390; key < 400; ++key) EXPECT_EQ(count(driver, std::to_string(key)).status, 410);
+  EXPECT_EQ(count(driver, "0").status, 200);
+}
+
+TEST(Keys, WithoutTheirRepliesExpireToo) {
+  Driver driver("puppet", remembering(1, 10s));
+  for (const char* key : {"a", "b"}) count(driver, key);
+  driver.run_for(9s);
+  EXPECT_EQ(count(driver, "a").status, 410);
+  driver.run_for(1s);
+  EXPECT_EQ(count(driver, "a").body, "3");
+  count(driver, "c");
+  EXPECT_EQ(count(driver, "a").status, 410);
+}
+
+TEST(Keys, ThatExpireWithTheirRepliesTakeNoMemoryInTheHistory) {
+  const GuestSpec spec = remembering(100, 10s);
+  const Memories memories = Memories::reserve(spec).value();
+  KeyTable table(spec, memories, {});
+  const KeyHasher hasher(spec);
+  for (int i = 0; i < 1000; ++i) {
+    table.remember(hasher({.key = std::to_string(i)}), VirtualTime(1s * i), "done");
+  }
+  EXPECT_EQ(memories.key_history->size(), 0);
+}
+
+TEST(Keys, TheHistoryHasTheLastSoManyAndNoStranger) {
+  constexpr uint32_t kReplies = 10, kHistory = 40'000, kKeys = 200'000;
+  const GuestSpec spec = remembering(kReplies, 24h, kHistory);
+  const Memories memories = Memories::reserve(spec).value();
+  KeyTable table(spec, memories, {});
+  const KeyHasher hasher(spec);
+  Bytes response;
+  const auto key = [&](uint32_t number) { return hasher({.key = std::to_string(number)}); };
+  for (uint32_t i = 0; i < kKeys; ++i) {
+    ASSERT_EQ(table.find(key(i), {}, response), KeyTable::Finding::kNew);
+    table.remember(key(i), {}, "done");
+    if (i < kReplies + kHistory) continue;
+    ASSERT_EQ(table.find(key(i + 1 - kReplies - kHistory), {}, response),
+              KeyTable::Finding::kTooOld);
+  }
+  const KeyTable rebuilt(spec, memories, table.state());
+  uint32_t known = 0;
+  for (uint32_t i = 0; i < kKeys - kReplies; ++i) {
+    const KeyTable::Finding finding = table.find(key(i), {}, response);
+    ASSERT_EQ(rebuilt.find(key(i), {}, response), finding);
+    known += finding == KeyTable::Finding::kTooOld ? 1 : 0;
+  }
+  EXPECT_THAT(known, testing::AllOf(testing::Ge(kHistory), testing::Le(kHistory * 101 / 100)));
 }
 
 TEST(Keys, ExpireAndMayThenBeUsedAgain) {
@@ -141,7 +208,7 @@ TEST(Keys, LargeRepliesPushOlderKeysOut) {
   for (int i = 4; i < 20; ++i) {
     EXPECT_TRUE(driver.ask({"/large/1000000", "", std::to_string(i)}).body == bodies[i]) << i;
   }
-  EXPECT_FALSE(driver.ask({"/large/1000000", "", "3"}).replayed);
+  EXPECT_EQ(driver.ask({"/large/1000000", "", "3"}).status, 410);
 }
 
 TEST(Uuids, AreToldFromOtherKeys) {
@@ -161,6 +228,22 @@ TEST(Uuids, AreGoneOnceForgotten) {
   EXPECT_EQ(count(driver, first).status, 410);
 }
 
+TEST(Uuids, ThatWereNeverUsedAreTakenWhileTheHistoryReachesBackToThem) {
+  Driver driver("puppet", remembering(1, 24h, 10));
+  const std::string delayed = uuid_at(driver.now(), 1), later_still = uuid_at(driver.now(), 2);
+  const auto serve_others = [&](int requests) {
+    while (requests-- > 0) {
+      driver.run_for(1s);
+      count(driver, uuid_at(driver.now() - 10ms));
+    }
+  };
+  serve_others(5);
+  EXPECT_EQ(count(driver, delayed).status, 200);
+  serve_others(20);
+  EXPECT_EQ(count(driver, delayed).status, 410);
+  EXPECT_EQ(count(driver, later_still).status, 410);
+}
+
 TEST(Uuids, AreGoneOnceOlderThanTheLifetime) {
   Driver driver("puppet", remembering(100, 10s));
   const std::string ahead = uuid_at(VirtualTime(1min));
@@ -172,7 +255,7 @@ TEST(Uuids, AreGoneOnceOlderThanTheLifetime) {
 }
 
 TEST(Uuids, FromAFastClockNeitherLockOthersOutNorCountTwice) {
-  Driver driver("puppet", remembering(2));
+  Driver driver("puppet", remembering(2, 24h, 2));
   const std::string ahead = uuid_at(VirtualTime(4min), 1);
   EXPECT_EQ(count(driver, ahead).status, 200);
   EXPECT_EQ(count(driver, uuid_at(VirtualTime(1000h))).status, 400);
@@ -185,7 +268,7 @@ TEST(Uuids, FromAFastClockNeitherLockOthersOutNorCountTwice) {
 }
 
 TEST(Uuids, ForgottenUnderAWrongCalendarNeitherLockOthersOutNorCountTwice) {
-  Driver driver("puppet", remembering(2));
+  Driver driver("puppet", remembering(2, 24h, 2));
   const WallTime born = usual_spec().born;
   const std::string early = uuid_at(driver.now());
   EXPECT_EQ(count(driver, early).status, 200);
@@ -206,9 +289,9 @@ TEST(Uuids, ForgottenUnderAWrongCalendarNeitherLockOthersOutNorCountTwice) {
 }
 
 TEST(Uuids, AreNeverNewTwiceWhateverTheCalendarDoes) {
-  const GuestSpec spec = remembering(50, 2s);
+  const GuestSpec spec = remembering(50, 2s, 300);
   const Memories memories = Memories::reserve(spec).value();
-  KeyTable table(spec, *memories.keys, {});
+  KeyTable table(spec, memories, {});
   const KeyHasher hasher(spec);
   std::mt19937 random(testing::UnitTest::GetInstance()->random_seed());
   std::vector<Key> used;
@@ -231,9 +314,9 @@ TEST(Uuids, AreNeverNewTwiceWhateverTheCalendarDoes) {
 }
 
 TEST(Uuids, AreNeverNewTwiceWhateverTheClientsClocks) {
-  const GuestSpec spec = remembering(50, 2s);
+  const GuestSpec spec = remembering(50, 2s, 300);
   const Memories memories = Memories::reserve(spec).value();
-  KeyTable table(spec, *memories.keys, {});
+  KeyTable table(spec, memories, {});
   const KeyHasher hasher(spec);
   std::mt19937 random(testing::UnitTest::GetInstance()->random_seed());
   std::vector<Key> used;

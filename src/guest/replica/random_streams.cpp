@@ -1,0 +1,129 @@
+#include "guest/replica/random_streams.h"
+
+#include <sodium.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "common/base/check.h"
+#include "common/base/codec.h"
+
+namespace tercet::replica {
+namespace {
+
+using Seed = RandomStreams::Seed;
+
+// None is zero. The purpose lies where a draw's ChaCha20 has the high half of its block counter,
+// which is zero, so no seed is made from a block that a guest has seen.
+enum class Purpose : uint32_t { kRequest = 1, kCall, kKey, kResult };
+
+Seed derive(const Seed& parent, Purpose purpose, uint64_t value, uint32_t place = 0) {
+  const struct {
+    uint32_t place;
+    Purpose purpose;
+    uint64_t value;
+  } input{place, purpose, value};
+  static_assert(sizeof input == crypto_core_hchacha20_INPUTBYTES);
+  guest::Secret child;
+  crypto_core_hchacha20(child.data(), reinterpret_cast<const unsigned char*>(&input),
+                        std::bit_cast<guest::Secret>(parent).data(), nullptr);
+  return std::bit_cast<Seed>(child);
+}
+
+}  // namespace
+
+std::vector<uint64_t> RandomStreams::Exported::call_numbers() const {
+  std::vector<uint64_t> numbers(open_calls.size());
+  std::ranges::transform(open_calls, numbers.begin(), &OpenCall::number);
+  return numbers;
+}
+
+RandomStreams::RandomStreams(ByteView guest_seed, State state)
+    : secret_(std::bit_cast<Seed>(guest::derive_secret(guest_seed, "random"))),
+      state_(std::move(state)) {}
+
+RandomStreams::Stream RandomStreams::next_request() {
+  Stream stream{.request = ++state_.requests};
+  if (!state_.inherited.empty()) {
+    stream.seed = state_.inherited.back();
+    state_.inherited.pop_back();
+  }
+  return stream;
+}
+
+void RandomStreams::begin(const Stream& request, VirtualTime now) {
+  if (request.seed) {
+    state_.inherits_until = now + kInheritanceLimit;
+  } else {
+    stop_inheriting();
+  }
+  state_.current = request;
+}
+
+void RandomStreams::begin_result(uint64_t call, uint64_t content) {
+  const auto found = std::ranges::find(state_.calls, call, &OpenCall::number);
+  TERCET_CHECK(found != state_.calls.end());
+  state_.current = {.seed = derive(found->seed, Purpose::kResult, content)};
+  state_.calls.erase(found);
+}
+
+void RandomStreams::begin_new_work() {
+  if (state_.inherits_until) state_.current.seed = renewed(seed_of(state_.current));
+}
+
+guest::Draw RandomStreams::draw(VirtualTime now) {
+  return {std::bit_cast<guest::Secret>(current_seed(now)), state_.current.draws++};
+}
+
+Digest RandomStreams::open_call(uint64_t number, uint64_t content, VirtualTime now) {
+  // Each result begins a new stream, so only a few hundred calls are ever made under one seed.
+  const auto place = static_cast<uint32_t>(state_.current.calls++);
+  const Seed seed = derive(current_seed(now), Purpose::kCall, content, place);
+  state_.calls.push_back({number, seed});
+  return derive(seed, Purpose::kKey, 0).first;
+}
+
+void RandomStreams::drop_calls(uint64_t first, uint64_t last) {
+  std::erase_if(state_.calls,
+                [&](const OpenCall& call) { return call.number >= first && call.number <= last; });
+}
+
+void RandomStreams::extend_inheritance(Duration skipped) {
+  if (state_.inherits_until) *state_.inherits_until += skipped;
+}
+
+void RandomStreams::stop_inheriting() {
+  if (!state_.inherits_until) return;
+  begin_new_work();
+  for (OpenCall& call : state_.calls) call.seed = renewed(call.seed);
+  state_.inherits_until.reset();
+}
+
+RandomStreams::Exported RandomStreams::export_begun_work(VirtualTime now) {
+  const Seed seed = current_seed(now);
+  return {seed, state_.current.draws, state_.current.calls, state_.calls};
+}
+
+RandomStreams::State RandomStreams::import_state(Exported exported) {
+  std::ranges::reverse(exported.waiting);
+  return {.current = {.seed = exported.seed, .draws = exported.draws, .calls = exported.calls},
+          .calls = std::move(exported.open_calls),
+          .inherited = std::move(exported.waiting),
+          .inherits_until = VirtualTime(kInheritanceLimit)};
+}
+
+Seed RandomStreams::seed_of(const Stream& stream) const {
+  return stream.seed ? *stream.seed : derive(secret_, Purpose::kRequest, stream.request);
+}
+
+// The engine stops the inheritance on time if the guest is waiting. This is for one that is not.
+const Seed& RandomStreams::current_seed(VirtualTime now) {
+  if (now >= inherits_until()) stop_inheriting();
+  return state_.current.seed.emplace(seed_of(state_.current));
+}
+
+Seed RandomStreams::renewed(const Seed& seed) const {
+  return std::bit_cast<Seed>(guest::derive_secret(encode(secret_, seed), "renewed"));
+}
+
+}  // namespace tercet::replica

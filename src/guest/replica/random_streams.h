@@ -1,0 +1,124 @@
+// Where a guest's random bytes, and the keys that Tercet gives its calls, come from.
+//
+// A backup holds work that is not finished: requests that wait, and the event in hand. The original
+// goes on to do that work, and a restored guest does it again. Say an order waits, and its handler
+// draws a key and charges a card with it. Unless both guests draw the same key, the card is charged
+// twice. But one stream that the restored guest simply carried on would give its first new order
+// the key of some order that the original took after the backup, and that card would never be
+// charged.
+//
+// So each event that a guest is given begins a stream of its own:
+//
+//   a request's seed = H(the guest's secret, how many requests came before it)
+//   a call's seed    = H(the seed in use, how many calls were made under it, method, URL and body)
+//   a result's seed  = H(its call's seed, status and body)
+//
+// A backup holds the seeds of the unfinished work, and never the secret. That work gets the same
+// bytes and keys again, in whatever order it is done, until the guest makes another call or hears
+// another answer than the original did. All other work has seeds that the original never had.
+//
+// A guest may handle an event on behalf of another request, as when one waits for a lock. So no new
+// request reaches it while it uses inherited seeds: see holds_requests_back() and
+// stop_inheriting().
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "common/base/hash.h"
+#include "common/base/time.h"
+#include "guest/process/outside.h"
+
+namespace tercet::replica {
+
+class RandomStreams {
+ public:
+  // Inherited work has this long, from the restore or from when its last request is taken.
+  static constexpr Duration kInheritanceLimit = 5s;
+
+  struct Seed {
+    Digest first;
+    Digest second;
+
+    TERCET_FIELDS(first, second)
+  };
+  struct Stream {
+    // Empty for a request's own seed, until that is needed. Most requests never need it.
+    std::optional<Seed> seed;
+    uint64_t request = 0;
+    uint64_t draws = 0;
+    uint64_t calls = 0;
+
+    TERCET_FIELDS(seed, request, draws, calls)
+  };
+  struct OpenCall {
+    uint64_t number = 0;
+    Seed seed;
+
+    TERCET_FIELDS(number, seed)
+  };
+  struct State {
+    Stream current;
+    std::vector<OpenCall> calls;  // In the order of their numbers.
+    uint64_t requests = 0;        // How many have left the inbox, repeats included.
+    // The seeds of the waiting requests that came with a backup, the next one last.
+    std::vector<Seed> inherited;
+    // Empty unless `current` or `calls` may have inherited seeds.
+    std::optional<VirtualTime> inherits_until;
+
+    TERCET_FIELDS(current, calls, requests, inherited, inherits_until)
+  };
+  // What a backup holds.
+  struct Exported {
+    Seed seed;
+    uint64_t draws = 0;
+    uint64_t calls = 0;
+    std::vector<OpenCall> open_calls;
+    std::vector<Seed> waiting;  // One for each waiting request, in their order.
+
+    std::vector<uint64_t> call_numbers() const;
+    TERCET_FIELDS(seed, draws, calls, open_calls, waiting)
+  };
+
+  RandomStreams(ByteView guest_seed, State state);
+  const State& state() const { return state_; }
+
+  // Call it for each request that leaves the inbox, and begin() if the guest is to see that one.
+  Stream next_request();
+  void begin(const Stream& request, VirtualTime now);
+  // `content` is a hash of the status and the body.
+  void begin_result(uint64_t call, uint64_t content);
+  // For work that no event has begun, such as a timer's. It only matters after a restore.
+  void begin_new_work();
+
+  guest::Draw draw(VirtualTime now);
+  // Returns the call's key. `content` is a hash of the method, the URL and the body.
+  Digest open_call(uint64_t number, uint64_t content, VirtualTime now);
+  // For calls whose results the guest will not be given.
+  void drop_calls(uint64_t first, uint64_t last);
+
+  // Whether the next request is a new one, and must wait for inherited work to hear its results.
+  bool holds_requests_back() const {
+    return state_.inherits_until && state_.inherited.empty() && !state_.calls.empty();
+  }
+  // When stop_inheriting() is due.
+  VirtualTime inherits_until() const { return state_.inherits_until.value_or(VirtualTime::max()); }
+  // Time that the guest was not given does not count.
+  void extend_inheritance(Duration skipped);
+  // Replaces the seeds of all work that has begun. Waiting requests keep theirs.
+  void stop_inheriting();
+
+  // Without `waiting`, which takes one seed_of(next_request()) for each.
+  Exported export_begun_work(VirtualTime now);
+  Seed seed_of(const Stream& stream) const;
+  static State import_state(Exported exported);
+
+ private:
+  const Seed& current_seed(VirtualTime now);
+  Seed renewed(const Seed& seed) const;
+
+  Seed secret_;
+  State state_;
+};
+
+}  // namespace tercet::replica
