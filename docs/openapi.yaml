@@ -41,7 +41,7 @@ paths:
         "400": {$ref: "#/components/responses/Problem", description: The request or its key is malformed.}
         "401": {$ref: "#/components/responses/Problem", description: The guest needs its callers' token.}
         "404": {$ref: "#/components/responses/Problem", description: There is no such guest.}
-        "410": {$ref: "#/components/responses/Problem", description: The key is a UUIDv7 older than those remembered.}
+        "410": {$ref: "#/components/responses/Problem", description: "The key's reply is remembered no more, or it is a UUIDv7 older than the keys that are."}
         "413": {$ref: "#/components/responses/Problem", description: The body is too long.}
         "421": {$ref: "#/components/responses/Problem", description: This gateway is dedicated to another tenant.}
         "422": {$ref: "#/components/responses/Problem", description: The key was used with another request or with other credentials.}
@@ -776,7 +776,8 @@ components:
         data_path: {type: string, default: /data}
         rate_limit: {type: integer, default: 10000, description: "Requests per second."}
         bandwidth_mib: {type: integer, default: 16, description: "MiB per second of large requests, and as much of the results of calls and of outputs. More wait."}
-        key_limit: {type: integer, default: 300000, description: "How many idempotency keys are remembered."}
+        key_limit: {type: integer, default: 300000, description: "How many idempotency keys keep their replies."}
+        key_history: {type: integer, default: 5000000, description: "How many older keys still get 410."}
         key_lifetime_s: {type: number, default: 86400}
         tenant: {type: string, description: "The operator's."}
         "on": {type: array, items: {type: string}, description: "The operator's. Three hosts."}
@@ -804,6 +805,7 @@ components:
         rate_limit: {type: [integer, "null"]}
         bandwidth_mib: {type: [integer, "null"]}
         key_limit: {type: [integer, "null"]}
+        key_history: {type: [integer, "null"]}
         key_lifetime_s: {type: [number, "null"]}
         allowed_calls: {type: [array, "null"], items: {type: string}}
         caller_token: {type: [string, "null"], description: Empty to let anyone call it.}
@@ -978,6 +980,7 @@ components:
         max_guest_rate_limit: {type: integer}
         max_guest_bandwidth_mib: {type: integer}
         max_guest_key_limit: {type: integer}
+        max_guest_key_history: {type: integer}
         max_deployments: {type: integer, description: "Deployments, upgrades and restores in a minute."}
 
     QuotaLine:

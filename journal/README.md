@@ -41,6 +41,7 @@ before any code.
 - [Paged memory](paged-memory.md): state is hashed and saved by dirty page.
 - [A replica's steps](replica-steps.md): why no horizon, budget or restore leaves a trace.
 - [The key table](key-table.md): 300,000 idempotency keys inside the replicated state.
+- [Five million keys in ten bytes each](key-history.md): refusing a repeat whose reply is gone, and what that costs.
 - [Whose key is it?](credentials-of-a-repeat.md): a repeat with other credentials is refused, since a space of keys for each caller could charge twice.
 - [The payments parser](payments-parser.md): a guest pays by the instruction, so it reads eight bytes at a time.
 
@@ -135,5 +136,6 @@ before any code.
 - [Going back](going-back.md): one savepoint for crashes and upgrades, and why it is in the replicated state.
 - [One store for four languages](one-store-for-four-languages.md): a panic in a timer lost a ledger. A tree in the host needs no journal, since a guest cannot crash inside a call.
 - [A backup is a deployment](a-backup-is-a-deployment.md): how a state gets to three hosts, what a backup must not tell, and a restore that was confirmed too early.
+- [Calls after a restore](calls-after-a-restore.md): the same keys for unfinished work, and new ones for new work.
 - [What a tenant may choose, and see](quotas-and-usage.md): a table of quotas, a count in each reply, and a profiler that the interpreter knows nothing of.
 - [JavaScript](javascript.md): an interpreter on an interpreter, and where its instructions went.
