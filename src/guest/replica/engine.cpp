@@ -405,8 +405,8 @@ void Engine::on_contained(uint64_t request) {
 }
 
 void Engine::on_memory_lost() {
-  streams_.stop_inheriting();
   plain_.has_orphans = requests_.size() > 0;
+  streams_.stop_inheriting();
   plain_.orphaned_calls = is_trial() ? plain_.calls_before_upgrade : plain_.calls.last_number();
 }
 
