@@ -56,11 +56,12 @@ void GatewayNode::open(cluster::GatewayRecord self, gateway::GatewayOptions opti
           .value();
   agent_ = std::make_unique<cluster::GatewayAgent>(
       context_, std::move(self),
-      cluster::GatewayAgent::Handler{std::bind_front(&Gateway::assign, gateway_.get()),
-                                     std::bind_front(&Gateway::unassign, gateway_.get()),
-                                     std::bind_front(&Gateway::quiesce, gateway_.get()),
-                                     std::bind_front(&Gateway::reports, gateway_.get()),
-std::bind_front(&Gateway::set_cluster_deadline, gateway_.get())});
+      cluster::GatewayAgent::Handler{
+          std::bind_front(&Gateway::assign, gateway_.get()),
+          std::bind_front(&Gateway::unassign, gateway_.get()),
+          std::bind_front(&Gateway::quiesce, gateway_.get()),
+          std::bind_front(&Gateway::reports, gateway_.get()),
+          std::bind_front(&Gateway::set_cluster_deadline, gateway_.get())});
 }
 
 void ControllerNode::open(cluster::ControllerRecord self) {

@@ -106,7 +106,8 @@ void demand_within_budget(const Simulation& run, const Observation& seen) {
       // The gates' ticks and the anchors are a little apart.
       const Duration span =
           charges[last].at - charges[first].at + timing.delay + timing.deadline + timing.tick;
-      const size_t allowed = timing.slip_burst + kSlipsToSuspension + span / timing.slip_refill;
+      const size_t allowed =
+          timing.slip_burst + slips_to_suspension(timing) + span / timing.slip_refill;
       if (last - first < allowed + (first > 0)) continue;
       run.narration.violation("{} slips in {} s", last - first + 1, to_seconds(span));
     }
@@ -189,7 +190,8 @@ uint64_t slow_replicas(uint64_t seed, bool tracing) {
   VirtualTime alike_until = VirtualTime::max();
   for (const trace::Slipped& slip : slow.charges) {
     if (slip.kind == SlipKind::kLateStep) continue;
-    if (slip.kind != SlipKind::kCongestion && slip.kind != SlipKind::kLongEnd && alike_until == VirtualTime::max()) {
+    if (slip.kind != SlipKind::kCongestion && slip.kind != SlipKind::kLongEnd &&
+        alike_until == VirtualTime::max()) {
       comparison.narration.violation("slow replicas made a slip of kind {}",
                                      static_cast<int>(slip.kind));
     }

@@ -116,11 +116,11 @@ struct GuestView : TenantGuestView {
   std::vector<SlipCountView> slips_by_kind;  // Those of which it has had any.
   uint32_t slips_left = 0;                   // Before it is beyond its budget,
   uint32_t slip_budget = 0;                  // of this many.
-  double debt_s = 0;       // How long its slips will take to pay off.
-  double deadline_ms = 0;  // On rung 0.
+  double debt_s = 0;                         // How long its slips will take to pay off.
+  double deadline_ms = 0;                    // On rung 0.
   unsigned rung = 0;
-  unsigned slowdown = 0;   // How often its speed is cut by a sixth.
-  bool suspended = false;  // It owes too many slips.
+  unsigned slowdown = 0;                // How often its speed is cut by a sixth.
+  bool suspended = false;               // It owes too many slips.
   std::optional<LeakBound> leak_bound;  // Empty if it has no schedule, and so no bound.
   uint64_t divergences = 0;
   std::string last_diverged;  // The host.
@@ -135,9 +135,10 @@ struct GuestView : TenantGuestView {
 
   TERCET_FIELDS(name, id, tenant, url, host_name, state, reason, timing, release, module, revision,
                 upgrading, gateway, displaced, epoch, replicas, requests, replies, refused, batches,
-                late_medians, missed_ticks, slips, slips_by_kind, slips_left, slip_budget, debt_s, deadline_ms, rung,
-                slowdown, suspended, leak_bound, divergences, last_diverged, rebuilds,
-                longest_pause_ms, latencies, counted_for_ms, yields, format, clock_format, crashes)
+                late_medians, missed_ticks, slips, slips_by_kind, slips_left, slip_budget, debt_s,
+                deadline_ms, rung, slowdown, suspended, leak_bound, divergences, last_diverged,
+                rebuilds, longest_pause_ms, latencies, counted_for_ms, yields, format, clock_format,
+                crashes)
 };
 
 // A tenant has one share of slips for each guest that it may run.

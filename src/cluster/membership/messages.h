@@ -14,7 +14,7 @@
 
 namespace tercet::cluster {
 
-constexpr uint32_t kLinkFormat = 5;
+constexpr uint32_t kLinkFormat = 6;
 
 // A host's silence alone sets off nothing, so the many hosts need not be quick.
 constexpr Duration heartbeat_period(Role role) { return role == Role::kHost ? 500ms : 100ms; }

@@ -163,8 +163,8 @@ struct GuestReport {
   Since<Format::kSecond, uint64_t> crashes;
 
   TERCET_FIELDS(format, guest, version, state, lifecycle, reason, halt_reason, replicas, wants_swap,
-                slips, slip_debt, deadline, rung, slowdown, second_copy, counters, is_restoring, has_snapshots, upgrade,
-                settled_upgrade, crashes)
+                slips, slip_debt, deadline, rung, slowdown, second_copy, counters, is_restoring,
+                has_snapshots, upgrade, settled_upgrade, crashes)
 };
 
 }  // namespace tercet

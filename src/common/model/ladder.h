@@ -11,7 +11,8 @@
 namespace tercet {
 
 // The deadlines that a cluster chooses from. Each ends 1 to 5 ms after a tick of 8 ms, so that a
-// gateway is not writing one tick's replies just when it should be reading the next tick's requests.
+// gateway is not writing one tick's replies just when it should be reading the next tick's
+// requests.
 constexpr std::array<Duration, 16> kDeadlines = {12ms, 13ms, 17ms, 19ms, 21ms, 25ms, 27ms, 29ms,
                                                  33ms, 35ms, 37ms, 42ms, 45ms, 51ms, 60ms, 76ms};
 static_assert(Timing{}.deadline == kDeadlines.front());

@@ -67,7 +67,9 @@ constexpr std::array kSlipTypes = {
 };
 constexpr size_t kSlipKinds = kSlipTypes.size();
 
-constexpr const SlipType& type_of(SlipKind kind) { return kSlipTypes.at(static_cast<size_t>(kind)); }
+constexpr const SlipType& type_of(SlipKind kind) {
+  return kSlipTypes.at(static_cast<size_t>(kind));
+}
 
 // A late seat proposes a time on a grid that is about as coarse as it is late. So after any anchor
 // there are few such times, and this numbers them. Empty for any other time.
@@ -75,8 +77,9 @@ std::optional<uint32_t> size_of_late_median(const Timing& timing, VirtualTime an
                                             VirtualTime time);
 
 // A guest's whole debt is one duration: how long its slips will yet take to pay off, one after
-// another. It may owe `slip_burst` of them. It is suspended while it owes this many more.
-constexpr uint32_t kSlipsToSuspension = 12;
+// another. It may owe `slip_burst` of them. It is suspended while it owes this many more: 12 by
+// default. A suspension lasts a refill, so a longer refill leaves more room to find a rung first.
+uint32_t slips_to_suspension(const Timing& timing);
 int64_t slips_owed(const Timing& timing, Duration debt);
 uint32_t slips_left(const Timing& timing, Duration debt);
 // The most that a guest can owe, and not be suspended.

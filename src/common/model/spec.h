@@ -55,7 +55,8 @@ struct Timing {
   // Whether seats propose in advance. A shorter grace would not outlast the offer's own journey.
   bool takes_offers() const { return rule == TimingRule::kAnchored && grace >= 2 * tick; }
   size_t seats() const { return rule == TimingRule::kNone ? 1 : kSeats; }
-  TERCET_FIELDS(rule, release, tick, delay, grace, deadline, deadline_is_fixed, slip_burst, slip_refill)
+  TERCET_FIELDS(rule, release, tick, delay, grace, deadline, deadline_is_fixed, slip_burst,
+                slip_refill)
 };
 
 struct GuestSpec {

@@ -11,7 +11,8 @@ DeadlineKeeper::DeadlineKeeper(const Context& context, const Mirror& mirror, Com
     : context_(context),
       chain_(chain),
       state_(state),
-      policy_(context.read<DeadlineRecord>(mirror.get(keys::kDeadline)).value_or(DeadlineRecord{})) {}
+      policy_(
+          context.read<DeadlineRecord>(mirror.get(keys::kDeadline)).value_or(DeadlineRecord{})) {}
 
 void DeadlineKeeper::tick() {
   if (context_.loop.now() < next_sample_) return;

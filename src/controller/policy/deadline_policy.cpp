@@ -22,8 +22,8 @@ Duration median_of(std::vector<Duration> times) {
 }
 
 Duration shortest_listed(Duration time, double margin) {
-  const auto listed = std::ranges::lower_bound(
-      kDeadlines, std::chrono::duration_cast<Duration>(time * margin));
+  const auto listed =
+      std::ranges::lower_bound(kDeadlines, std::chrono::duration_cast<Duration>(time * margin));
   return listed == kDeadlines.end() ? kDeadlines.back() : *listed;
 }
 

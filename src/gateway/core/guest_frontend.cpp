@@ -36,14 +36,15 @@ GuestFrontend::GuestFrontend(const GuestSpec& spec, const Assignment& assignment
       request_poll_(std::move(request_poll)),
       sequencer_(spec, assignment, options.log_key, options.checkpoint_ages, *this),
       rate_limit_(spec.rate_limit),
-      calls_(spec_, options, [this] {
-        request_poll_();
-        return note_arrival(loop_.received_at());
-      }),
-      egress_(Egress::choose(spec, loop, sequencer_, pending_,
-                             {std::bind_front(&GuestFrontend::release, this),
-                              std::bind_front(&GuestFrontend::acknowledge_before, this),
-                              request_poll_})) {
+      calls_(spec_, options,
+             [this] {
+               request_poll_();
+               return note_arrival(loop_.received_at());
+             }),
+      egress_(Egress::choose(
+          spec, loop, sequencer_, pending_,
+          {std::bind_front(&GuestFrontend::release, this),
+           std::bind_front(&GuestFrontend::acknowledge_before, this), request_poll_})) {
   set_members(assignment.members());
 }
 

@@ -15,7 +15,7 @@ size_t weight_of(const Output& output) { return sizeof(Output) + output.payload.
 }  // namespace
 
 ScheduledEgress::ScheduledEgress(const GuestSpec& spec, Loop& loop, protocol::Sequencer& sequencer,
-               const PendingRequests& pending, Handler handler)
+                                 const PendingRequests& pending, Handler handler)
     : timing_(spec.timing),
       places_(spec),
       loop_(loop),
@@ -76,7 +76,9 @@ VirtualTime ScheduledEgress::step_at(RealTime now) const {
   return schedule_.timetable().step_at(sequencer_.clock().virtual_time(now));
 }
 
-VirtualTime ScheduledEgress::oldest_held() const { return held_.empty() ? kNever : held_.front().at; }
+VirtualTime ScheduledEgress::oldest_held() const {
+  return held_.empty() ? kNever : held_.front().at;
+}
 
 protocol::ReleaseGate::Watermarks ScheduledEgress::acknowledgements() const {
   return {

@@ -72,8 +72,9 @@ bool Executor::is_starting() const {
   return replica_->lifecycle() == Lifecycle::kStartingUp && running_to_ < kLongestStart;
 }
 
-// A snapshot is the host's work, and a slower guest would not make it cheaper. Nor is an upgrade, or
-// a start, which touches all its memory for the first time, a sign of how the guest usually runs.
+// A snapshot is the host's work, and a slower guest would not make it cheaper. Nor is an upgrade,
+// or a start, which touches all its memory for the first time, a sign of how the guest usually
+// runs.
 void Executor::meter(Slice& slice) {
   const Duration took = std::exchange(snapshotting_, false) ? 0ns : stopwatch_->elapsed();
   protocol::Follower::Outcome& outcome = slice.outcome;

@@ -1,5 +1,5 @@
-// Tells when a replica would be behind its guest's clock even if it had a core to itself. That never
-// happens, unless the guest's code takes more real time than its clock charges.
+// Tells when a replica would be behind its guest's clock even if it had a core to itself. That
+// never happens, unless the guest's code takes more real time than its clock charges.
 #pragma once
 
 #include <algorithm>

@@ -187,8 +187,8 @@ struct Progress {
   std::optional<VirtualTime> overran;
   uint64_t prepared = 0;  // The last upgrade whose module its host has loaded.
 
-  TERCET_FIELDS(format, synced, executed, stored, reached, demand, proposals, offer, outputs, hashes,
-                owes_outputs, overran, prepared)
+  TERCET_FIELDS(format, synced, executed, stored, reached, demand, proposals, offer, outputs,
+                hashes, owes_outputs, overran, prepared)
 };
 
 // What a host has done towards a replica since that was last admitted. See CatchUpMonitor.

@@ -1,8 +1,8 @@
 // How much of a guest's virtual time is *settled*: two replicas have sent all that it made before.
 //
-// A replica that is at work says how far it has come. One that has finished says nothing more, and an
-// idle guest is sent no entries. Its frontier is then the next thing that could make it run: its own
-// timer, or a batch that two replicas have yet to be given.
+// A replica that is at work says how far it has come. One that has finished says nothing more, and
+// an idle guest is sent no entries. Its frontier is then the next thing that could make it run: its
+// own timer, or a batch that two replicas have yet to be given.
 #pragma once
 
 #include <deque>

@@ -101,8 +101,8 @@ void Schedule::on_backlog(const BacklogSample& latest) {
   }
 }
 
-// The batches after a late one get the same time, until the anchors have caught up with it. And to a
-// frozen guest all inputs come at the moment that it resumes, so it cannot tell which were late.
+// The batches after a late one get the same time, until the anchors have caught up with it. And to
+// a frozen guest all inputs come at the moment that it resumes, so it cannot tell which were late.
 void Schedule::on_late_median(VirtualTime anchor, VirtualTime time) {
   TERCET_CHECK(time > anchor);
   if (last_late_median_ == time) return;

@@ -1,28 +1,32 @@
 // Keeps all that a guest and its clients can observe on a public schedule, or else counts a slip.
 //
-// The problem: if a reply left when its second copy came, a client could time the hosts, and so hear
-// a neighbour on one of them. So a reply leaves at a time that follows from the guest's own clock. A
-// request that is sealed at 80 ms, and answered at 80.3 by that clock, leaves at 92, whether its copies
-// came at 83 or at 91. If they come at 95 the schedule cannot be kept, and that is a slip.
+// The problem: if a reply left when its second copy came, a client could time the hosts, and so
+// hear a neighbour on one of them. So a reply leaves at a time that follows from the guest's own
+// clock. A request that is sealed at 80 ms, and answered at 80.3 by that clock, leaves at 92,
+// whether its copies came at 83 or at 91. If they come at 95 the schedule cannot be kept, and that
+// is a slip.
 //
 //   what the hosts do                  part             what is seen
 //   -----------------                  ----             ------------
 //   send outputs         -> Frontier -> ReleaseGate  -> when outputs leave
 //   sync entries         -------------> ReleaseGate  -> when 202s leave
 //   overrun              -------------> SpeedGovernor-> the guest's speed
-//   propose late, fall   -------------> Schedule     -> delivery times, refusals, jumps of the clock
-//   behind, go down                         |
+//   propose late, fall   -------------> Schedule     -> delivery times, refusals, jumps of the
+//   clock behind, go down                         |
 //                                       SlipBudget   -> Throttle, holds and suspension
 //
 // Invariants:
 //
-//   - The hosts are looked at only on a tick, and whatever is then seen of them is charged as a slip
+//   - The hosts are looked at only on a tick, and whatever is then seen of them is charged as a
+//   slip
 //     before it has any effect. Each slip has one of the sizes in kSlipTypes.
-//   - Everything else here is a function of the slips, the guest's program and its clients' arrivals.
+//   - Everything else here is a function of the slips, the guest's program and its clients'
+//   arrivals.
 //   - Nothing leaves while the guest is suspended, and it is given no input and no time.
 //
 // It does no I/O and reads no clock. Every `now` is a whole number of ticks: an anchor for the
-// sequencer's calls, and for the gates' the step whose deadline has come, which is a little earlier.
+// sequencer's calls, and for the gates' the step whose deadline has come, which is a little
+// earlier.
 #pragma once
 
 #include <map>
@@ -53,8 +57,8 @@ class Schedule {
 
   // Each entry of the log that a new gateway adopts, in order.
   void adopt(const Entry& entry);
-  // Then the epoch's first entry, and after it each other one, just before it is sealed. These write
-  // into the entry where the guest stands, and whether it is frozen.
+  // Then the epoch's first entry, and after it each other one, just before it is sealed. These
+  // write into the entry where the guest stands, and whether it is frozen.
   void begin_epoch(Entry& first);
   void stamp(Entry& entry);
   // The guest's time for which it needs an entry, even if the guest is idle.

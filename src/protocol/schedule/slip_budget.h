@@ -3,10 +3,10 @@
 // Each slip takes one refill to pay off, one after another. So the whole debt is one instant, the
 // one by which all are paid, and the way out of it is a timetable that nobody can hurry.
 //
-// The bound rests on one invariant: a slip is charged before anything of it is observed, and nothing
-// is observed of a suspended guest. So by any time t, at most
+// The bound rests on one invariant: a slip is charged before anything of it is observed, and
+// nothing is observed of a suspended guest. So by any time t, at most
 //
-//   slip_burst + kSlipsToSuspension + t / slip_refill
+//   slip_burst + slips_to_suspension() + t / slip_refill
 //
 // slips have been observed.
 #pragma once
@@ -37,9 +37,13 @@ class SlipBudget {
   VirtualTime paid_at() const { return paid_at_; }
   int64_t owed(VirtualTime now) const { return slips_owed(timing_, paid_at_ - now); }
   // From when on it owes no more than its burst.
-  VirtualTime within_burst_at() const { return paid_at_ - timing_.slip_burst * timing_.slip_refill; }
+  VirtualTime within_burst_at() const {
+    return paid_at_ - timing_.slip_burst * timing_.slip_refill;
+  }
   // The first tick on which it is not suspended.
-  VirtualTime unsuspended_at() const { return round_up(paid_at_ - most_debt(timing_), timing_.tick); }
+  VirtualTime unsuspended_at() const {
+    return round_up(paid_at_ - most_debt(timing_), timing_.tick);
+  }
   bool is_suspended(VirtualTime now) const { return now < unsuspended_at(); }
 
   // Since this object was made.

@@ -1,12 +1,13 @@
 // Slows a guest whose work takes more real time than its clock charges: an *overrun*.
 //
-// The attack: a guest misses the cache just enough to be always late on its slowest host. That is no
-// slip, since the other two are on time. But now a neighbour on either of those decides each slip
-// alone. So each replica times the guest's work, and says when it has fallen behind the guest's clock.
+// The attack: a guest misses the cache just enough to be always late on its slowest host. That is
+// no slip, since the other two are on time. But now a neighbour on either of those decides each
+// slip alone. So each replica times the guest's work, and says when it has fallen behind the
+// guest's clock.
 //
-// A neighbour can make one replica say that, so one host's word changes nothing that the guest sees.
-// The guest is slowed by a sixth when a second host says the same, or when a step is late meanwhile,
-// which also takes a second host. It gets each sixth back by a timetable.
+// A neighbour can make one replica say that, so one host's word changes nothing that the guest
+// sees. The guest is slowed by a sixth when a second host says the same, or when a step is late
+// meanwhile, which also takes a second host. It gets each sixth back by a timetable.
 #pragma once
 
 #include <algorithm>
@@ -19,7 +20,8 @@ namespace tercet::protocol {
 
 class SpeedGovernor {
  public:
-  explicit SpeedGovernor(const Timing& timing) : recovery_(kRefillsToRecover * timing.slip_refill) {}
+  explicit SpeedGovernor(const Timing& timing)
+      : recovery_(kRefillsToRecover * timing.slip_refill) {}
 
   // A replica has overrun, in work that it did at about `made`.
   void on_overrun(const HostId& host, VirtualTime made) {
@@ -48,8 +50,8 @@ class SpeedGovernor {
   void inherit(VirtualTime slowed_until) { slowed_until_ = slowed_until; }
 
  private:
-  // A guest that always overruns is slowed again whenever it gets a sixth back. That must cost it far
-  // fewer slips than it pays off.
+  // A guest that always overruns is slowed again whenever it gets a sixth back. That must cost it
+  // far fewer slips than it pays off.
   static constexpr int kRefillsToRecover = 6;
   static constexpr unsigned kMostSlowdown = 40;  // A thousandth of its speed is left.
   // Long enough for a seat that overran to be replaced, and for its successor to agree.

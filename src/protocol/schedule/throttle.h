@@ -1,10 +1,11 @@
 // Refuses the part of a guest's requests that its hosts cannot run. Without that, an overloaded
 // guest would spend its budget of slips in a minute, and be suspended.
 //
-// It reads only the guest's own arrivals and slips, so its refusals tell nothing new. An outage is one
-// slip that climbs many rungs. Overload looks different: the hosts fall steadily behind, so slip
-// follows slip, each ending one rung above the last. How fast they climb says what share of the work
-// gets done. If it takes 400 ms to fall 100 ms further behind, that share is three quarters.
+// It reads only the guest's own arrivals and slips, so its refusals tell nothing new. An outage is
+// one slip that climbs many rungs. Overload looks different: the hosts fall steadily behind, so
+// slip follows slip, each ending one rung above the last. How fast they climb says what share of
+// the work gets done. If it takes 400 ms to fall 100 ms further behind, that share is three
+// quarters.
 #pragma once
 
 #include <optional>

@@ -1,8 +1,8 @@
 // At which instant of the guest's clock each step is judged: its start, plus the deadline.
 //
 // The deadline is the hosts' time. A gateway that has used up much of it before it sent a step's
-// entry gives that back, or its own lack of CPU would be charged to its guests as slips. No host has a
-// say in how much.
+// entry gives that back, or its own lack of CPU would be charged to its guests as slips. No host
+// has a say in how much.
 #pragma once
 
 #include <algorithm>

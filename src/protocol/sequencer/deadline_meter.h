@@ -1,11 +1,13 @@
 // Measures how close to its deadline each of a guest's seats comes. That costs no slips.
 //
-// A sequencer hears from each seat when it has sent all that is due at a step's deadline. Three things
-// follow from those times:
+// A sequencer hears from each seat when it has sent all that is due at a step's deadline. Three
+// things follow from those times:
 //
-//   - The second of the three is when the step could have left. The cluster's deadline is chosen from
+//   - The second of the three is when the step could have left. The cluster's deadline is chosen
+//   from
 //     its 99th percentile.
-//   - A seat that is often late while the other two are not leaves each slip to one neighbour on one
+//   - A seat that is often late while the other two are not leaves each slip to one neighbour on
+//   one
 //     of those. It should be replaced.
 //   - The slips that the guest would have had at other deadlines, and with any one host silent, are
 //     what `tercet deadline` shows.
@@ -22,8 +24,8 @@ class DeadlineMeter {
  public:
   explicit DeadlineMeter(const Timing& timing) : timing_(timing) {}
 
-  // A replica has completed the step that began at `began` once it has executed `entry`, or has come
-  // past the step's head.
+  // A replica has completed the step that began at `began` once it has executed `entry`, or has
+  // come past the step's head.
   void add_step(Index entry, VirtualTime began) { open_.push_back({entry, began}); }
   void on_progress(Slot slot, Index executed, VirtualTime reached, VirtualTime now);
   void on_overrun(Slot slot, VirtualTime now) { seats_[slot].overran_at = now; }

@@ -52,8 +52,8 @@ class ProgressTracker {
   // What an admitted follower says of the guest at this entry, which it must have executed last.
   const GuestDemand& demand_at(Index settled) const;
   // The samples of the guest's backlog that a quorum has taken. One is full only if two say so: a
-  // liar could otherwise have an idle guest's requests refused, and it would never run again to give
-  // a truer sample.
+  // liar could otherwise have an idle guest's requests refused, and it would never run again to
+  // give a truer sample.
   BacklogSample agreed_backlog() const;
   // Whether two admitted seats say something of the guest.
   template <class Predicate>

@@ -1,4 +1,5 @@
-// All that differs, for a sequencer, between a guest on a schedule and one whose outputs leave at once.
+// All that differs, for a sequencer, between a guest on a schedule and one whose outputs leave at
+// once.
 #pragma once
 
 #include <memory>
@@ -41,7 +42,9 @@ class ReleasePolicy {
   virtual void begin_epoch(Entry& first) = 0;
   virtual void stamp(Entry&, std::optional<VirtualTime> /*next_activity*/, RealTime /*now*/) {}
   // The guest's time for which it needs an entry, even if the guest is idle.
-  virtual std::optional<VirtualTime> needs_entry_for(RealTime /*now*/) const { return std::nullopt; }
+  virtual std::optional<VirtualTime> needs_entry_for(RealTime /*now*/) const {
+    return std::nullopt;
+  }
 
   // An admitted follower has reported, and its outputs have been counted.
   virtual void on_progress(Slot slot, const Progress& progress, Index saved, RealTime now) = 0;
@@ -55,7 +58,9 @@ class ReleasePolicy {
   // Why every new input is refused just now, if so.
   virtual std::optional<Congestion> congestion(const Position& position) const = 0;
   // Why the one that has just come is. Ask once for each.
-  virtual std::optional<Congestion> refusal(const Position& position) { return congestion(position); }
+  virtual std::optional<Congestion> refusal(const Position& position) {
+    return congestion(position);
+  }
   // A guest that its hosts cannot run, or that has long been paused, gets no more time for now.
   // Otherwise it would pile up a debt of computation that it could never repay.
   virtual bool freezes_guest(const Position& position) const = 0;

@@ -63,7 +63,7 @@ void Sequencer::reassign(const Assignment& assignment, RealTime now) {
     ++counters_.rebuilds;
     if (tracker_[slot].is_admitted()) admit(slot, now);
   }
-  tracker_.trace_seats(timing_, tracer_);
+  trace_seats();
 
   // What waited for a joint quorum may be enough now, and no seat will say it again.
   advance_commit_index();
@@ -105,7 +105,7 @@ void Sequencer::poll(Now now) {
   for (const Slot slot : tracker_.slots()) supervise(slot, now.real);
   tracker_.monitor_catch_ups(now.real);
   upgrades_.poll(now.real);
-  if (tracker_.prepare_swap()) tracker_.trace_seats(timing_, tracer_);
+  if (tracker_.prepare_swap()) trace_seats();
   tracker_.give_notice();
   decide();
 
@@ -165,6 +165,7 @@ void Sequencer::begin_epoch(Now now) {
   release_->begin_epoch(first);
   epoch_start_ = append(std::move(first), {now.real}).index;
   recovery_.reset();
+  trace_seats();
 }
 
 // Sealing.
@@ -355,7 +356,8 @@ void Sequencer::count_copy(Slot slot, Output& copy, RealTime now) {
   if (tally.disputed) checkpointer_.hurry();
   if (!tally.passed) return;
 
-  if (is_anchored() && clock_.virtual_time(now) >= release_->late_from(copy)) ++counters_.missed_ticks;
+  if (is_anchored() && clock_.virtual_time(now) >= release_->late_from(copy))
+    ++counters_.missed_ticks;
   if (copy.kind == OutputKind::kUpgrade) {
     upgrades_.on_ended(copy.id, log_.last());
     checkpointer_.on_upgrade_ended();
@@ -542,8 +544,7 @@ GuestReport Sequencer::report(RealTime now) const {
         {tracker_[slot].member().host, tracker_.state(slot, now), tracker_.lag(slot, now)});
   }
   release_->describe(report, now);
-  if (const auto why = congestion(now);
-      why && report.state == GuestState::kServing) {
+  if (const auto why = congestion(now); why && report.state == GuestState::kServing) {
     report.reason = fmt::format("it refuses requests, because {}", explain(*why));
   }
   return report;
@@ -564,9 +565,16 @@ DeadlineTrials Sequencer::deadline_trials() const {
   return trials;
 }
 
+// With the deadline that is in force.
+void Sequencer::trace_seats() {
+  Timing timing = timing_;
+  if (schedule()) timing.deadline = schedule()->deadline();
+  tracker_.trace_seats(timing, tracer_);
+}
+
 void Sequencer::set_trace_sink(trace::Sink* sink) {
   tracer_.set_trace_sink(sink);
-  tracker_.trace_seats(timing_, tracer_);
+  trace_seats();
 }
 
 }  // namespace tercet::protocol

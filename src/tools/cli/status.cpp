@@ -50,7 +50,8 @@ std::string describe(const std::optional<LeakBound>& bound) {
 }
 
 void print_leaks(const api::ClusterView& status) {
-  Table guests = {{"GUEST", "SLIPS", "LEFT", "DEADLINE", "RUNG", "LEAKS AT MOST", "SLIPS ON THIS GATEWAY"}};
+  Table guests = {
+      {"GUEST", "SLIPS", "LEFT", "DEADLINE", "RUNG", "LEAKS AT MOST", "SLIPS ON THIS GATEWAY"}};
   for (const api::GuestView& guest : status.guests) {
     if (!guest.leak_bound) {
       const bool control = guest.timing != api::kTimingRules.front();
@@ -70,8 +71,8 @@ void print_leaks(const api::ClusterView& status) {
     }
     guests.push_back({guest.name, std::to_string(guest.slips),
                       fmt::format("{} of {}", guest.slips_left, guest.slip_budget),
-fmt::format("{} ms", guest.deadline_ms), rung,
-                      describe(guest.leak_bound), fmt::to_string(fmt::join(kinds, ", "))});
+                      fmt::format("{} ms", guest.deadline_ms), rung, describe(guest.leak_bound),
+                      fmt::to_string(fmt::join(kinds, ", "))});
   }
   print_table(guests);
 

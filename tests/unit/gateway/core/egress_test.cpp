@@ -48,11 +48,11 @@ class EgressTest : public testing::Test, private protocol::Sequencer::Effects {
   UsageMeter usage{process.loop};
   PendingRequests pending{usage};
   ScheduledEgress egress{spec,
-                process.loop,
-                sequencer,
-                pending,
-                {std::bind_front(&EgressTest::note, this), [](VirtualTime, RealTime) {},
-                 [this] { egress.poll(); }}};
+                         process.loop,
+                         sequencer,
+                         pending,
+                         {std::bind_front(&EgressTest::note, this), [](VirtualTime, RealTime) {},
+                          [this] { egress.poll(); }}};
   uint64_t held = 0;
   std::vector<Left> left;
 

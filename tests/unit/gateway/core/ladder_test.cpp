@@ -37,7 +37,8 @@ TEST_F(Ladder, AfterAStallOfTwoSecondsAGuestWithBudgetIsBackWithinHalfASecond) {
   stall_under_load(2s);
   send_steadily(500ms);
   EXPECT_LE(time_a_call(), latency_on(0));
-  EXPECT_EQ(report().counters.slips, 3u) << "a late step, a congestion and a late median";
+  EXPECT_EQ(report().counters.slips, 4u)
+      << "a late step, a congestion, and a late median that is so late as to count twice";
 }
 
 TEST_F(Ladder, AStallWithinGraceIsOneSlip) {
@@ -86,7 +87,7 @@ TEST_F(SuspendedGuest, ComesDownAgainAndAnswersWhatItHeld) {
   EXPECT_EQ(send().verdict, Verdict::kUnavailable);
   ASSERT_TRUE(is_answered(held, 15s));
   EXPECT_EQ(held.verdict, Verdict::kReplied);
-  world.scheduler.run_for(kSlipsToSuspension * spec.timing.slip_refill);
+  world.scheduler.run_for(slips_to_suspension(spec.timing) * spec.timing.slip_refill);
   EXPECT_LE(time_a_call(), latency_on(0));
 }
 
@@ -133,7 +134,7 @@ TEST_F(StrictBudget, IsBoundToUnderSixtyBitsAnHourOverADay) {
 TEST_F(StrictBudget, SuspendsAGuestRatherThanLetDelaysOfAnyLengthSayMore) {
   const Day day = attack_for_a_day(10s);
   EXPECT_TRUE(day.was_suspended);
-  EXPECT_LE(day.slips, slips_allowed_up_to(kSlipsToSuspension));
+  EXPECT_LE(day.slips, slips_allowed_up_to(slips_to_suspension(spec.timing)));
 }
 
 class StrictBudgetAgainstDelays : public StrictBudget, public testing::WithParamInterface<int> {};

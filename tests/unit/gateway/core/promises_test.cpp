@@ -147,9 +147,7 @@ TEST_P(Promises, OnePausedHostDelaysNothing) {
       const sim::Instant sent = world.scheduler.now();
       const Heard& heard = call();
       const Duration taken_at(heard.field("now_ns"));
-      const VirtualTime step =
-          round_down(round_down(VirtualTime(taken_at), spec.timing.tick) + spec.timing.deadline,
-                     spec.timing.tick);
+      const VirtualTime step = step_of_release(spec.timing, VirtualTime(taken_at));
       calls.push_back({heard.when - sent, taken_at, heard.when - (end - kRound) - places.at(step)});
     }
     world.scheduler.run_for(end - world.scheduler.now());

@@ -25,9 +25,10 @@ TEST(Proposal, BeyondGraceIsTheFirstTimeThatCanBeMetOnAGridAsCoarseAsItIsLate) {
   EXPECT_EQ(propose(kAnchored, {at(104ms), at(60s), 0ms}), at(60'160ms));
 }
 
-TEST(Proposal, HasTwiceTheGraceOnEachRung) {
-  EXPECT_EQ(propose(kAnchored, {at(104ms), at(200ms), 0ms, 2}), at(104ms));
-  EXPECT_GT(propose(kAnchored, {at(104ms), at(201ms), 0ms, 2}), at(201ms));
+TEST(Proposal, HasAsMuchMoreGraceAsItsRungAddsToTheDeadline) {
+  const Duration more = wait_on(kAnchored, 2);
+  EXPECT_EQ(propose(kAnchored, {at(104ms), at(125ms + more), 0ms, 2}), at(104ms));
+  EXPECT_GT(propose(kAnchored, {at(104ms), at(126ms + more), 0ms, 2}), at(126ms + more));
 }
 
 TEST(Proposal, IsNeverBeforeTheAnchorWhateverTheClockSays) {

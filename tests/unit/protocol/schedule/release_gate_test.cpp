@@ -29,7 +29,8 @@ TEST(ReleaseGate, AsksOnlyForTheHeadOfAStepAtItsDeadline) {
 
 TEST(ReleaseGate, MakesALateStepWaitForTheNextRung) {
   const std::map<Duration, std::map<Duration, Duration>> wait_after_stall = {
-      {8ms, {{1ms, 8ms}, {8ms, 8ms}, {9ms, 16ms}, {300ms, 512ms}, {513ms, 768ms}, {1900ms, 2048ms}}},
+      {8ms,
+       {{1ms, 8ms}, {8ms, 8ms}, {9ms, 16ms}, {300ms, 512ms}, {513ms, 768ms}, {1900ms, 2048ms}}},
       {5ms, {{1ms, 5ms}, {6ms, 10ms}, {300ms, 320ms}, {321ms, 640ms}, {1900ms, 1920ms}}}};
   for (const auto& [tick, waits] : wait_after_stall) {
     for (const auto& [stall, wait] : waits) {
@@ -114,7 +115,8 @@ TEST(ReleaseGate, ReleasesNothingWhileTheGuestIsSuspended) {
   EXPECT_TRUE(guest.waits.empty());
   guest.run_for(timing.tick, late_by(0ms));
   EXPECT_EQ(guest.last_wait(), 0ns);
-  EXPECT_EQ(guest.budget.slips(), kSlipsToSuspension) << "what waited that out was not late";
+  EXPECT_EQ(guest.budget.slips(), slips_to_suspension(timing))
+      << "what waited that out was not late";
 }
 
 TEST(ReleaseGate, KeepsAnyAttackerWithinTheBudget) {
@@ -127,8 +129,8 @@ TEST(ReleaseGate, KeepsAnyAttackerWithinTheBudget) {
     while (guest.now < at(10min)) {
       const Duration stall = 1ms * (1 << random() % (5 + seed % 9));
       guest.run_for(stall + tick * (random() % 8), stalling(guest.now, stall));
-      ASSERT_LE(guest.budget.slips(),
-                5 + kSlipsToSuspension + guest.now.time_since_epoch() / timing.slip_refill);
+      ASSERT_LE(guest.budget.slips(), 5 + slips_to_suspension(timing) +
+                                          guest.now.time_since_epoch() / timing.slip_refill);
     }
   }
 }

@@ -49,15 +49,16 @@ TEST(LeakBound, IsWhatTheDocumentsPublish) {
   EXPECT_NEAR(bound.bits_per_second, 0.98, 0.001);
 }
 
-// Up to n slips of K sizes in T ticks make at most C((T + n) K, n) lists. The tangent must lie above
-// that everywhere, and touch it somewhere, or else it would be looser than it need be.
+// Up to n slips of K sizes in T ticks make at most C((T + n) K, n) lists. The tangent must lie
+// above that everywhere, and touch it somewhere, or else it would be looser than it need be.
 TEST(LeakBound, LiesJustAboveTheCountOfAllListsOfSlips) {
   const LeakBound bound = leak_bound({});
   double closest = 0;
   for (double seconds = 1; seconds < 1e8; seconds *= 2) {
     const double slips = 76 + std::floor(seconds / 20), choices = (seconds * 125 + slips) * 116;
     const double bits =
-        (std::lgamma(choices + 1) - std::lgamma(slips + 1) - std::lgamma(choices - slips + 1)) / M_LN2;
+        (std::lgamma(choices + 1) - std::lgamma(slips + 1) - std::lgamma(choices - slips + 1)) /
+        M_LN2;
     const double share = bits / (bound.burst_bits + bound.bits_per_second * seconds);
     EXPECT_LE(share, 1) << seconds;
     closest = std::max(closest, share);
