@@ -63,7 +63,7 @@ void Sequencer::reassign(const Assignment& assignment, RealTime now) {
     ++counters_.rebuilds;
     if (tracker_[slot].is_admitted()) admit(slot, now);
   }
-  trace_seats();
+  tracker_.trace_seats(timing_, tracer_);
 
   // What waited for a joint quorum may be enough now, and no seat will say it again.
   advance_commit_index();
@@ -105,7 +105,7 @@ void Sequencer::poll(Now now) {
   for (const Slot slot : tracker_.slots()) supervise(slot, now.real);
   tracker_.monitor_catch_ups(now.real);
   upgrades_.poll(now.real);
-  if (tracker_.prepare_swap()) trace_seats();
+  if (tracker_.prepare_swap()) tracker_.trace_seats(timing_, tracer_);
   tracker_.give_notice();
   decide();
 
@@ -165,7 +165,6 @@ void Sequencer::begin_epoch(Now now) {
   release_->begin_epoch(first);
   epoch_start_ = append(std::move(first), {now.real}).index;
   recovery_.reset();
-  trace_seats();
 }
 
 // Sealing.
@@ -565,16 +564,9 @@ DeadlineTrials Sequencer::deadline_trials() const {
   return trials;
 }
 
-// With the deadline that is in force.
-void Sequencer::trace_seats() {
-  Timing timing = timing_;
-  if (schedule()) timing.deadline = schedule()->deadline();
-  tracker_.trace_seats(timing, tracer_);
-}
-
 void Sequencer::set_trace_sink(trace::Sink* sink) {
   tracer_.set_trace_sink(sink);
-  trace_seats();
+  tracker_.trace_seats(timing_, tracer_);
 }
 
 }  // namespace tercet::protocol

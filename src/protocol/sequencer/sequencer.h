@@ -108,7 +108,6 @@ class Sequencer {
  private:
   void begin_epoch(Now now);
   ByteView why_not_serving() const;
-  void trace_seats();
 
   // Under the other rules nothing is due on a tick, so nothing can be late.
   bool is_anchored() const { return timing_.rule == TimingRule::kAnchored; }

@@ -20,7 +20,6 @@ class ReleaseChecker {
       std::visit(Overloaded{
                      [&](const Sealed& sealed) { note(sealed); },
                      [&](const Seated& seated) { note(seated); },
-                     [&](const SlipEnded& slip) { note(slip); },
                      [&](const Diverged& diverged) {
                        withdraw([&](const HostId& host) { return host == diverged.host; });
                      },
@@ -63,7 +62,6 @@ class ReleaseChecker {
   void note(const Seated& seated) {
     const bool new_epoch = seated_ && seated_->epoch != seated.epoch;
     seated_ = &seated;
-    deadline_ = seated.timing.deadline;
     if (new_epoch) {
       ballots_.clear();
       seals_ = 0;  // Each epoch has a clock of its own, to be learnt again.
@@ -72,20 +70,6 @@ class ReleaseChecker {
       return std::ranges::count(seated.seats, host) == 0 && host != seated.learner;
     });
     for (auto& [copy, ballot] : ballots_) count(ballot);
-  }
-
-  void note(const SlipEnded& slip) {
-    if (slip.kind != SlipKind::kNewDeadline || slip.size >= kDeadlines.size()) return;
-    former_deadline_ = deadline_;
-    deadline_ = kDeadlines.at(slip.size);
-    deadline_changed_ = now_.time;
-  }
-
-  // A call that had passed just before a change waits only for its place in the tick.
-  Duration deadline(const Timing& timing) const {
-    const Duration present = deadline_.value_or(timing.deadline);
-    const bool is_new = now_.time < deadline_changed_ + timing.tick;
-    return is_new ? std::min(present, former_deadline_.value_or(timing.deadline)) : present;
   }
 
   template <class Predicate>
@@ -165,7 +149,7 @@ class ReleaseChecker {
       const Duration head = timing.tick / 4;
       const VirtualTime step = round_up(output.at + 1ns - head, timing.tick);
       const Duration gained = (now_.time - last_sealed_) / 1'000'000 * drift_;
-      const WallTime due = virtual_zero_ - gained + step.time_since_epoch() + deadline(timing);
+      const WallTime due = virtual_zero_ - gained + step.time_since_epoch() + deadline_of(timing);
       if (now_.time + tolerance >= due) return tally_.held(kPromise);
       return tally_.violated(kPromise, "{} left {:.1f} ms before its schedule", name_of(output),
                              to_milliseconds(due - now_.time));
@@ -177,6 +161,11 @@ class ReleaseChecker {
                     to_milliseconds(waited));
   }
 
+  // The shortest that the guest may have had.
+  static Duration deadline_of(const Timing& timing) {
+    return timing.deadline_is_fixed ? timing.deadline : kDeadlines.front();
+  }
+
   static constexpr uint64_t kSealsToLearnClock = 20;
 
   const History& history_;
@@ -186,9 +175,6 @@ class ReleaseChecker {
   Moment now_;
   const Seated* seated_ = nullptr;
   Epoch epoch_;
-  std::optional<Duration> deadline_;
-  std::optional<Duration> former_deadline_;
-  WallTime deadline_changed_;
   uint64_t seals_ = 0;
   WallTime last_sealed_;
   std::optional<VirtualTime> first_anchor_;
