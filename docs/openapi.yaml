@@ -785,8 +785,8 @@ components:
         timing: {enum: [anchored, paper, none], default: anchored, description: "The operator's."}
         tick_ms: {type: [number, "null"], description: "The operator's. By default, the cluster's."}
         delay_ms: {type: [number, "null"], description: "The operator's. By default, the cluster's."}
-        grace_ms: {type: [number, "null"], description: "The operator's. By default, the cluster's."}
-        deadline_ms: {type: [number, "null"], description: "The operator's. By default, the cluster's."}
+        grace_ms: {type: [number, "null"], description: "The operator's. At least two ticks. By default, the cluster's."}
+        deadline_ms: {type: [number, "null"], description: "The operator's. It fixes the deadline. By default the guest follows the cluster's, which is measured."}
         slip_burst: {type: [integer, "null"], description: "The operator's. By default, the cluster's."}
         slip_refill_ms: {type: [number, "null"], description: "The operator's. By default, the cluster's."}
 
@@ -873,9 +873,11 @@ components:
         slips_by_kind: {type: array, items: {$ref: "#/components/schemas/SlipCount"}, description: "In this epoch. Kinds with none are left out."}
         slips_left: {type: integer, description: "How many more it may have now before it is beyond its budget."}
         slip_budget: {type: integer, description: "How many it has left when it owes none."}
-        rung: {type: integer, description: "Each rung of the ladder doubles its deadline."}
-        slowdown: {type: integer, description: "How often its speed is halved."}
-        suspended: {type: boolean, description: "Whether it is on the top rung, where it is refused everything."}
+        debt_s: {type: number, description: "How long its slips will take to pay off."}
+        deadline_ms: {type: number, description: "From a step to the release of its outputs, on rung 0."}
+        rung: {type: integer, description: "Rungs add 8, 16, ... 256 ms to its deadline, and then 256 ms more each."}
+        slowdown: {type: integer, description: "How often its speed is cut by a sixth, for work that took longer than its clock said."}
+        suspended: {type: boolean, description: "Whether it owes so many slips that it is refused everything."}
         leak_bound:
           oneOf: [$ref: "#/components/schemas/LeakBound", type: "null"]
           description: Null for a guest whose outputs are on no schedule. It has no bound.
@@ -898,7 +900,9 @@ components:
     SlipCount:
       type: object
       properties:
-        kind: {enum: [late-step, late-save, resumption, late-median, congestion, clock-jump, overflow, upgrade]}
+        kind:
+          enum: [late-step, late-save, resumption, late-median, congestion, long-end, quorum-lost, new-gateway, clock-jump,
+                 overflow, upgrade, overrun, new-deadline]
         slips: {type: integer}
 
     DeadlineTrials:

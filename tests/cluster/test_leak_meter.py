@@ -1,6 +1,8 @@
 """The operator sees each guest's slips, budget and bound. A tenant sees nothing of hosts."""
 
+import itertools
 import json
+import math
 import signal
 import time
 from xml.etree import ElementTree
@@ -37,14 +39,16 @@ class LeakMeter(ClusterTest):
         self.assertIn("late-step", [count["kind"] for count in before["slips_by_kind"]])
         metrics = self.cluster.metrics("g1")
         self.assertGreater(metrics['tercet_guest_slips_total{guest="shop",kind="late-step"}'], 0)
-        self.assertLess(metrics['tercet_guest_slips_left{guest="shop"}'], 499)
+        self.assertLess(metrics['tercet_guest_slips_left{guest="shop"}'], 63)
 
         self.cluster.run("move", "shop", "g2")
         after = self.cluster.guest("shop")
-        self.assertGreater(after["slips"], before["slips"])
+        self.assertGreaterEqual(after["slips"], before["slips"] + 2)
+        self.assertLessEqual({"new-gateway", "resumption"},
+                             {count["kind"] for count in after["slips_by_kind"]})
         self.assertEqual(after["slips_left"], after["slip_budget"] - after["slips"] - 1)
         self.assertLess(after["leak_bound"]["bits_per_second"], 0.02)
-        self.assertIn(" of 500", self.cluster.run("status").stdout)
+        self.assertIn(" of 64", self.cluster.run("status").stdout)
 
     def test_a_guest_with_no_schedule_is_said_to_have_no_bound(self):
         for flag in ("--release=at-once", "--timing=paper", "--timing=none"):
@@ -58,12 +62,24 @@ class LeakMeter(ClusterTest):
             self.cluster.run("stop", "raw")
 
     def test_the_operator_is_told_why_a_guest_is_suspended(self):
-        # Its start is its one slip, and its first rung is the top.
-        url = self.deploy("shop", "probe", "--slip-burst=0", "--deadline=2s", "--slip-refill=4s")
-        guest = self.cluster.guest("shop")
-        self.assertEqual((guest["suspended"], guest["rung"], guest["slips_left"]), (True, 1, 0))
+        url = self.deploy("shop", "probe", "--slip-burst=0", "--slip-refill=1h", "--gateway=g1")
+        for gateway in itertools.cycle(("g2", "g1")):
+            guest = self.cluster.guest("shop")
+            owed = guest["slips"] + 1  # Its start is one too.
+            self.assertEqual((guest["suspended"], guest["slips_left"]), (owed >= 12, 0), guest)
+            self.assertEqual(math.ceil(guest["debt_s"] / 3600), owed)
+            if guest["suspended"]:
+                break
+            self.cluster.run("move", "shop", gateway)
         self.assertIn("refuses requests, because it is suspended", guest["reason"])
+        self.assertRegex(self.cluster.run("status").stdout, r"shop .* suspended")
+        self.assertEqual(self.cluster.metrics(guest["gateway"])['tercet_guest_suspended{guest="shop"}'], 1)
         self.assertProblem(request("GET", url), 503)
+
+    def test_a_grace_that_would_turn_offers_off_is_refused(self):
+        for flag in ("--grace=15ms", "--tick=13ms"):
+            self.assertRefused(self.cluster.run("deploy", "shop", wasm("probe"), flag, check=False),
+                               "two ticks", "give --grace")
 
     def test_redeploying_earns_a_tenant_nothing(self):
         ann = self.admit("ann", "--max-guests=1")
@@ -112,6 +128,46 @@ class LeakMeter(ClusterTest):
                 self.cluster.insist("shop", "POST", "/trap")
 
 
+class SlowDisks(ClusterTest):
+    """Two of a guest's three disks take 60 ms longer to sync. No slip is paid off during a test."""
+
+    def slow_down(self, *flags):
+        self.start(hosts=3)
+        self.start_load(["h1,h2,h3"], "--slip-refill=1h", *flags, rate=200)
+        for host in ("h1", "h2"):
+            self.cluster.run("inject", host, "--disk-delay=60ms")
+
+    def heal(self):
+        for host in ("h1", "h2"):
+            self.cluster.run("inject", host, "--clear")
+
+    def until(self, what, condition):
+        return wait_until(what, lambda: condition(guest := self.cluster.guest("load-1")) and guest)
+
+    def test_the_ladder_lets_go_of_a_guest_that_still_owes_its_slips(self):
+        self.slow_down("--deadline=45ms")  # Which a busy machine keeps, and these disks cannot.
+        self.until("it has climbed", lambda guest: guest["rung"] >= 3)
+        self.load.await_replies(count=2000)
+        self.heal()
+        guest = self.until("it is back on rung 0", lambda guest: guest["rung"] == 0)
+        self.assertGreater(guest["slips_left"], 0)
+        self.assertEqual((guest["slowdown"], guest["deadline_ms"]), (0, 45))
+
+        def took():
+            began = time.monotonic()
+            self.assertEqual(request("GET", guest["url"] + "/nothing").status, 404)
+            return time.monotonic() - began
+        self.load.finish()
+        wait_until("a reply comes sooner than any rung would let it", lambda: took() < 0.045 + 0.008)
+
+    def test_a_running_guest_takes_up_the_deadline_that_its_cluster_measures(self):
+        self.slow_down()
+        guest = self.until("its deadline covers the syncs", lambda guest: guest["deadline_ms"] == 76)
+        self.assertIn("new-deadline", [count["kind"] for count in guest["slips_by_kind"]])
+        self.heal()
+        self.verify()
+
+
 class Deadlines(ClusterTest):
     SHARED = {"hosts": 3}
 
@@ -138,5 +194,5 @@ class Deadlines(ClusterTest):
     def test_the_bench_tells_of_slips_and_rungs(self):
         def bench(*flags):
             return self.cluster.run("bench", "--rate=100", "--duration=1s", "--warmup=0", *flags).stdout
-        self.assertRegex(bench("--slip-burst=0"), r"slips +\d+, highest rung [1-9]")
+        self.assertRegex(bench("--slip-burst=0", "--deadline=1ms"), r"slips +\d+, highest rung [1-9]")
         self.assertNotIn("slips", bench("--release=at-once"))

@@ -91,7 +91,7 @@ class Churn(ClusterTest):
 
 class OnASlowNetwork(ClusterTest):
     def test_guests_have_the_timing_of_their_cluster_unless_given_their_own(self):
-        cluster = self.start(hosts=6, tick="17ms", delay="34ms")
+        cluster = self.start(hosts=6, tick="17ms", delay="34ms", grace="38ms")
         for name, tick_ms, flags in (("usual", 17, ["--release=scheduled"]),
                                      ("own", 19, ["--tick=19ms", "--delay=19ms"])):
             url = cluster.deploy(name, "probe", *flags)

@@ -128,32 +128,52 @@ tests:
           - {labels: '{alertname="TercetKeptReplicas"}', value: 1}
           - {labels: '{alertname="TercetSlowReplies"}', value: 1}
 
-  - name: a guest that runs out of slips is warned of first, and then said to be on the ladder
+  - name: a guest that runs out of slips is warned of first, then said to be on the ladder, and then suspended
     interval: 1m
     input_series:
-      - {series: 'tercet_guest_slip_budget{guest="shop"}', values: 128x5}
-      - {series: 'tercet_guest_slips_left{guest="shop"}', values: 127 32 31 0 0 40}
-      - {series: 'tercet_guest_rung{guest="shop"}', values: 0 0 0 3 0 0}
-      - {series: 'tercet_guest_slip_budget{guest="strict"}', values: 0x5}
-      - {series: 'tercet_guest_slips_left{guest="strict"}', values: 0x5}
-      - {series: 'tercet_guest_rung{guest="strict"}', values: 0x5}
+      - {series: 'tercet_guest_slip_budget{guest="shop"}', values: 64x7}
+      - {series: 'tercet_guest_slips_left{guest="shop"}', values: 63 16 15 0 0 40 0 0}
+      - {series: 'tercet_guest_rung{guest="shop"}', values: 5 0 2 3 0 0 3 0}
+      - {series: 'tercet_guest_suspended{guest="shop"}', values: 0 0 0 0 0 0 1 1}
+      - {series: 'tercet_guest_slip_budget{guest="strict"}', values: 0x7}
+      - {series: 'tercet_guest_slips_left{guest="strict"}', values: 0x7}
+      - {series: 'tercet_guest_rung{guest="strict"}', values: 0x7}
     alert_rule_test:
+      - {alertname: TercetGuestOnLadder, eval_time: 0m}
       - {alertname: TercetSlipBudgetLow, eval_time: 1m}
       - alertname: TercetSlipBudgetLow
         eval_time: 2m
         exp_alerts:
           - exp_labels: {guest: shop, severity: warning}
-            exp_annotations: {summary: "shop has 31 slips left. Beyond those, each one doubles its deadline."}
+            exp_annotations: {summary: "shop has 15 slips left. Beyond those, it keeps every rung that it climbs."}
       - {alertname: TercetGuestOnLadder, eval_time: 2m}
       - {alertname: TercetSlipBudgetLow, eval_time: 3m}
+      - {alertname: TercetGuestSuspended, eval_time: 3m}
       - alertname: TercetGuestOnLadder
         eval_time: 3m
         exp_alerts:
           - exp_labels: {guest: shop, severity: warning}
             exp_annotations:
-              summary: shop keeps slipping, and is on rung 3. Its hosts are too slow for its deadline, or somebody is signalling.
+              summary: shop is out of slips, and stays on rung 3. Its hosts are too slow for its deadline, or somebody is signalling.
       - {alertname: TercetGuestOnLadder, eval_time: 4m}
       - {alertname: TercetSlipBudgetLow, eval_time: 5m}
+      - {alertname: TercetGuestOnLadder, eval_time: 6m}
+      - {alertname: TercetSlipBudgetLow, eval_time: 7m}
+      - alertname: TercetGuestSuspended
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {guest: shop, severity: warning}
+            exp_annotations: {summary: "shop owes too many slips, and is refused everything until it has paid some off."}
+
+  - name: a guest that is slowed raises an alert unless it overran only once
+    interval: 1m
+    input_series:
+      - {series: 'tercet_guest_slowdown{guest="heavy"}', values: 1 2 2 1 2 2 1}
+      - {series: 'tercet_guest_slowdown{guest="shop"}', values: 0 0 0 0 1 1 1}
+    promql_expr_test:
+      - expr: sum by (guest) (ALERTS{alertname="TercetGuestSlowed", alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{guest="heavy"}', value: 1}]
 
   - name: a certificate raises an alert two weeks before it expires, and the authority three months before
     interval: 5s

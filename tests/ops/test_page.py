@@ -101,6 +101,8 @@ class Page(ClusterTest):
         self.await_text("#latency strong", "ms")
         guest = cluster.guest("load-1")
         self.await_text("#rows", f"of {guest['slip_budget']:,}")
+        wait_until("it shows the deadline", lambda: f"{cluster.guest('load-1')['deadline_ms']:g} ms"
+                   in self.read("#rows td:nth-last-child(3)"))
         self.await_text("#rows", f"{guest['leak_bound']['burst_bits']:,.0f} + ")
 
         cluster.run("inject", "h2", "--disk-delay=600ms")

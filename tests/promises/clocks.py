@@ -1,14 +1,15 @@
 """Episodes about time: calendars that are wrong, and a guest that cannot keep its schedule."""
 
 import asyncio
+from time import monotonic
 
 import aimed
 from cluster import MACHINES, wait_for
 from faults import RECOVERY_SECONDS, seats
 
 DAY = 86_400
-SLIP_BURST = 2
-SLIP_REFILL = 2  # In seconds.
+SLIP_BURST = 0  # So it keeps its rung until it owes nothing.
+SLIP_REFILL = 3  # In seconds.
 
 
 def one_wrong_calendar(how, faults):
@@ -57,7 +58,7 @@ def all_calendars_wrong(faults):
 
 
 def ladder(faults):
-    """A probe with a small budget is made to slip until it climbs, and is left to come down."""
+    """A probe with no budget is made to slip, loses its gateway, and is left to come down."""
     def view(name):
         return wait_for(lambda: faults.cluster.manage(f"/v1/guests/{name}"), RECOVERY_SECONDS)
 
@@ -68,22 +69,29 @@ def ladder(faults):
     def climb(name):
         for _ in range(30):
             guest = view(name)
-            if guest["rung"] >= 3:
+            if guest["rung"] >= 5:
                 return True
             faults.pause(*seats(guest)[:2])
-            faults.linger(0.15)  # Longer than the deadline of any rung below.
+            faults.linger(0.2)  # Longer than the longest deadline and the wait of rung 4.
             faults.resume(*seats(guest)[:2])
             faults.linger(0.25)
         return False
 
+    def under_new_gateway(name, epoch):
+        guest = view(name)
+        return guest["epoch"] > epoch and guest["state"] == "serving" and guest
+
     def drive(name):
         with faults.claim("climbs", [name]) as window:
             window["climbed"] = climb(name)
-            faults.kill(view(name)["gateway"])
+            before = view(name)
+            faults.kill(before["gateway"])
+            after = wait_for(lambda: under_new_gateway(name, before["epoch"]), RECOVERY_SECONDS)
+            # The stall was one slip at least, so the rung is held for a refill at least.
+            took = monotonic() - window["start"]
+            window["kept"] = bool(after) and (after["rung"] >= 5 or took > SLIP_REFILL)
             faults.heal()
-            top = view(name)["rung"]
-            window["descended"] = bool(wait_for(lambda: view(name)["rung"] < max(top, 1),
-                                                RECOVERY_SECONDS))
+            window["descended"] = bool(wait_for(lambda: view(name)["rung"] == 0, RECOVERY_SECONDS))
 
     async def play():
         async with aimed.own_probe(faults, "climber", slip_burst=SLIP_BURST,

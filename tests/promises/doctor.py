@@ -15,7 +15,7 @@ SMALL_GUESTS = ("guarded", "clock", "till", "teller", "diary")
 
 
 def forges(rule, of=None):
-    """`of` names an episode's own guest, whose record the forgery is then given instead."""
+    """`of` names an episode's own guest, whose record the forgery is then given first."""
     def register(forgery):
         FORGERIES.append((rule, of, forgery))
         return forgery
@@ -150,6 +150,36 @@ def a_wrong_calendar_ages_a_key(record):
     _window(record, "calendar_is_wrong", request).update(guests=["clock"], end=inf)
     later = request.reply.ended + 1
     request.exchanges.append(replace(_refusal(request.reply, 410), sent=later, ended=later))
+
+
+@forges("key-remembered")
+def a_fresh_key_is_taken_for_an_old_ones_fingerprint(record):
+    request = _plain(record.guests["clock"])[-1]
+    request.key, request.exchanges = "fresh", [_refusal(request.reply, 410)]
+
+
+@forges("gone-gets-410")
+def a_key_is_new_once_its_reply_is_gone(record):
+    request = _payment(record)
+    request.key = "ordinary"
+    request.exchanges.insert(0, replace(_refusal(request.reply, 410), sent=0, ended=0))
+
+
+@forges("log-is-verified", of="flipped")
+def a_payment_of_100_is_carried_out_as_900(guest):
+    _rewrite(guest.requests[-1].reply, "balance", lambda balance: balance - 800)
+
+
+@forges("no-second-charge", of="queued")
+def a_restored_guest_calls_under_a_new_key(guest, record):
+    card = json.loads(guest.requests[0].body)["card"]
+    record.events["call"].append({"time": inf, "card": card, "key": "another"})
+
+
+@forges("right-store")
+def a_crash_leaves_half_a_transaction(record):
+    reply = _plain(record.guests["diary"])[-1].reply
+    _rewrite(reply, "stored", lambda stored: [stored[0] + 1, *stored[1:]])
 
 
 @forges("one-order")
@@ -508,11 +538,10 @@ def two_slow_hosts_stay_within_their_offers(record):
 
 
 def _outgrow_delay(record, first_seconds):
-    """The probe ends on a high rung, and its first request to slow hosts comes so late."""
+    """The probe's first request to slow hosts comes so late."""
     _shift(record, "shifted", 1, 24_000_000)
     window = record.events["window"][-1]
-    window.update(delay_ms=80, slowed=window["slowed"] - first_seconds)
-    record.events["status"].append({"time": inf, "guests": [{"name": "clock", "rung": 3}]})
+    window.update(stall=0.2, slowed=window["slowed"] - first_seconds)
 
 
 @forges("two-move-the-median")
@@ -535,49 +564,81 @@ def a_slow_host_moves_releases_by_two_milliseconds(record):
 @forges("not-before-deadline")
 def a_reply_leaves_with_its_second_copy(record):
     reply = _plain(record.guests["clock"])[0].reply
-    reply.ended, reply.followed = reply.sent + 0.009, False
+    reply.ended, reply.followed = reply.sent + 0.0119, False
 
 
 @forges("not-before-deadline")
 def a_pipelined_request_is_dated_over_a_tick_back(record):
     reply = _plain(record.guests["clock"])[0].reply
-    reply.ended, reply.followed = reply.sent + 0.0019, True
+    reply.ended, reply.followed = reply.sent + 0.0039, True
 
 
-def _put_on_rung(record, rung, **more):
-    """In the first status only."""
-    view = next(each for each in _status(record)["guests"] if each["name"] == "clock")
-    view.update(state="serving", rung=rung, **more)
+def _stand(record, *standings):
+    """Replaces the statuses. Each standing is (seconds from one of the probe's replies, changes)."""
+    status, reply = _status(record), _plain(record.guests["clock"])[0].reply
+    view = next(each for each in status["guests"] if each["name"] == "clock") | {
+        "state": "serving", "deadline_ms": 12, "slips": 3, "rung": 0, "debt_s": 70,
+        "slip_budget": 64, "slips_left": 60, "suspended": False}
+    record.events["status"] = [status | {"time": reply.sent + seconds, "guests": [view | changes]}
+                               for seconds, changes in standings]
+    return reply
+
+
+@forges("not-before-deadline")
+def a_longer_deadline_is_shown_and_not_kept(record):
+    reply = _stand(record, (-1, {"deadline_ms": 17}), (2, {"deadline_ms": 17}))
+    reply.ended, reply.followed = reply.sent + 0.0169, False
+
+
+@forges("rung-delays")
+def a_rung_adds_less_than_its_wait(record):
+    reply = _stand(record, (-1, {"rung": 4}), (2, {"rung": 4}))
+    reply.ended, reply.followed = reply.sent + 0.0759, False
+
+
+@forges("few-sizes")
+def a_deadline_is_not_one_of_the_list(record):
+    _stand(record, (0, {"deadline_ms": 14}))
+
+
+@forges("one-debt")
+def a_guest_that_owes_76_slips_is_not_suspended(record):
+    _stand(record, (0, {"debt_s": 75.1 * 20, "slips_left": 0}))
 
 
 @forges("rung-needs-slips")
-def a_guest_climbs_within_its_budget(record):
-    _put_on_rung(record, 1, slips=61)
+def a_guest_climbs_with_no_slip(record):
+    _stand(record, (0, {}), (2, {}), (3, {"rung": 1}))
 
 
-@forges("rung-needs-slips")
-def hiccups_lift_a_guest_too_high(record):
-    _put_on_rung(record, 5, slips=400)
+@forges("new-deadline-is-a-slip")
+def a_deadline_changes_for_free(record):
+    _stand(record, (0, {}), (1, {"deadline_ms": 13}))
 
 
-@forges("no-hurried-descent")
+@forges("nothing-forgiven")
 def a_new_gateway_forgives_the_debt(record):
-    first = _status(record)
-    record.events["status"] = [first, deepcopy(first) | {"time": first["time"] + 1}]
-    _put_on_rung(record, 12)
-    for view in record.events["status"][1]["guests"]:
-        view.update(state="serving", rung=10)
+    _stand(record, (0, {}), (1, {"epoch": inf, "slips": 5, "debt_s": 40}))
+
+
+@forges("nothing-forgiven")
+def a_slip_adds_no_debt(record):
+    _stand(record, (0, {}), (1, {"slips": 4}))
+
+
+@forges("comes-down")
+def a_rung_is_held_until_a_slip_is_paid_off(record):
+    _stand(record, (0, {"rung": 3}), (4, {"rung": 3}))
 
 
 def _climb(record, **outcome):
     _window(record, "climbs", _payment(record)).update(
-        {"guests": ["clock"], "climbed": True, "descended": True} | outcome)
+        {"guests": ["clock"], "climbed": True, "kept": True, "descended": True} | outcome)
 
 
-@forges("rung-delays")
-def a_high_rung_keeps_the_first_deadline(record):
-    _climb(record)
-    _put_on_rung(record, 12)
+@forges("rung-outlives-a-gateway")
+def a_new_gateway_starts_on_rung_0(record):
+    _climb(record, kept=False)
 
 
 @forges("slips-climb")
@@ -668,7 +729,7 @@ def a_reply_hides_its_hop(record):
 @forges("hop-allowance")
 def a_hop_takes_only_what_it_needs(record):
     reply = _plain(record.guests["clock"])[0].reply
-    reply.passed_to, reply.ended, reply.followed = reply.gateway + 1, reply.sent + 0.0139, False
+    reply.passed_to, reply.ended, reply.followed = reply.gateway + 1, reply.sent + 0.0159, False
 
 
 def _lose_owner(record, answer):
@@ -891,7 +952,7 @@ def outcomes(record):
             forgery(forged)
         elif name := next((name for name in record.guests if name.startswith(of)), None):
             forged.guests[name] = deepcopy(record.guests[name])
-            forgery(forged.guests[name])
+            forgery(*(forged.guests[name], forged)[:len(inspect.signature(forgery).parameters)])
         else:
             continue
         yield forgery.__name__, bool(_findings(forged, rule) - _findings(small, rule))

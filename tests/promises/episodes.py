@@ -15,8 +15,10 @@ import control
 import credentials
 import door
 import lifetime
+import payments
 import sharing
 import tenants
+from checks.schedule import WAITS_MS
 from cluster import ETCD, HOSTS, wait_for
 from faults import RECOVERY_SECONDS, is_whole, seats
 from record import Guest
@@ -92,17 +94,18 @@ def two_slow_hosts(how, faults):
         wait_for(faults.look, 60)
         guest = faults.guests["clock"]
         hosts = faults.random.sample(seats(guest), 2)
-        more_grace = 0.025 * (2**guest["rung"] - 1)  # Each rung doubles it.
+        more_grace = WAITS_MS[guest["rung"]] / 1000
         faults.pause(*faults.cluster.controllers)
         window["slowed"] = monotonic()
         if how == "network":
-            window["delay_ms"] = 80 + 1000 * more_grace
-            faults.inject_directly(*hosts, delay_ms=window["delay_ms"])
+            window["stall"] = 0.2 + 2 * more_grace
+            faults.inject_directly(*hosts, delay_ms=1000 * window["stall"])
             faults.linger(2)
         else:
+            window["stall"] = 0.4 + 2 * more_grace
             for _ in range(4):
                 faults.pause(*hosts)
-                faults.linger(0.4 + 2 * more_grace)
+                faults.linger(window["stall"])
                 faults.resume(*hosts)
                 faults.linger(0.05)
         faults.resume(*faults.cluster.controllers)
@@ -389,6 +392,7 @@ AS_STARTED = {
     **_each(lifetime.restart_on_crash, "host", "gateway", "everything"),
     **_each(lifetime.revive, "host", "gateway", "everything"),
     **_each(lifetime.etcd_lost, "alone", "after-a-repair", "and-a-disk"),
+    **_each(payments.restore_unfinished, "given", "drawn"),
     **_each(lost_learner, "kill", "pause"),
     **_each(bad_disk, *DISKS),
     **_each(flipped_bit, "idle", "busy"),
@@ -401,6 +405,7 @@ AS_STARTED = {
         flipped_bit_and_failures, stranded, reply_under_way, two_paused_seats, two_gateways,
         blackout_during_recovery, failure_during_replacement, every_seat_in_turn, maintenance,
         planned_handover, slow_syncs, right_after_a_kill, aimed.overload, storm,
+        payments.flipped_log,
         door.retries_join, door.too_many_streams, lifetime.backup_under_load,
         lifetime.etcd_lost_in_an_upgrade,
         clocks.calendar_stepped_in_a_pause,
@@ -427,6 +432,7 @@ ALL = AS_STARTED | GROWING | LAST
 SHORT = ["one_slow_host:cpu", "one_host:kill", "one_gateway:pause", "flipped_bit:idle",
          "stranded", "amnesia:old", "blackout:wiped", "two_slow_hosts:network", "slow_syncs",
          "after_sealing:two-seats", "overload", "one_wrong_calendar:ahead", "owner_lost:kill",
-         "upgrade:gateway", "restore:quiet"]
+         "upgrade:gateway", "restore:quiet", "flipped_log", "restore_unfinished:given",
+         "restart_on_crash:gateway", "ladder"]
 LONG = [*AS_STARTED, "storm", "storm", "failure_during_replacement", "two_gateways"]
 FINALE = [*GROWING, *["worst_machine:kill", "worst_machine:pause"] * 2]

@@ -23,7 +23,7 @@ def _guests(rate, issuer_url):
         Guest("guarded", "payments", 50, ledger, rate_limit=80, caller_token="sesame",
               release="at-once"),
         Guest("clock", "probe", max(100, rate * 0.2), stray_share=0.75),  # Half take a hop.
-        Guest("forgetful", "probe", 50, key_limit=100, grace="9ms"),  # So its seats make no offers.
+        Guest("forgetful", "probe", 50, key_limit=100, grace="16ms"),  # So its offers often run out.
         Guest("till", "checkout", 30, {"ISSUER_URL": issuer_url, "TIMEOUT_MS": 60_000}),
         Guest("teller", "checkout", 10,
               {"ISSUER_URL": issuer_url + "flaky", "TIMEOUT_MS": 60_000, "ATTEMPTS": 10}),
@@ -68,7 +68,7 @@ def run(build, folder, seed, names, rate, cluster_options):
         ]:
             worker.start()
             started.append(worker)
-        _attack(Faults(cluster, guests, writer, Random(seed)), names)
+        _attack(Faults(cluster, guests, writer, Random(seed), origin), names)
     except Stuck:
         pass  # It is on record.
     finally:

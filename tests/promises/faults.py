@@ -45,8 +45,9 @@ def _has_exited(pid):
 
 
 class Faults:
-    def __init__(self, cluster, guests, writer, random):
+    def __init__(self, cluster, guests, writer, random, issuer):
         self.cluster = cluster
+        self.issuer = issuer  # Its origin.
         self.names = [guest.name for guest in guests if guest.rate]  # Of those under load.
         self._all_names = [guest.name for guest in guests]
         self.random = random

@@ -177,10 +177,10 @@ def revive(how, faults):
 def backup_under_load(faults):
     with faults.claim("no_pause", ["large"]):
         for _ in range(3):
-            _back_up(faults, "large", faults.cluster.folder.parent / "large.backup")
+            back_up(faults, "large", faults.cluster.folder.parent / "large.backup")
 
 
-def _back_up(faults, name, path):
+def back_up(faults, name, path):
     """Tries until it has one, for a fault may come between."""
     def attempt():
         with faults.claim("backs_up", [name]):
@@ -202,7 +202,7 @@ def _restore_damaged(faults, path):
 
 
 @contextmanager
-def _copy_of(faults, original, path):
+def copy_of(faults, original, path):
     """Yields its client."""
     guest = replace(original, name=f"copy-of-{original.name}", origin=original.name)
     faults.cluster.tercet("restore", guest.name, path, check=True)
@@ -234,12 +234,12 @@ def restore(how, faults):
         async with aimed.own_guest(faults, "original", "diary") as client:
             guest, _ = aimed.once_whole(faults, client)
             path = faults.cluster.folder.parent / f"{guest['name']}.backup"
-            backup = asyncio.create_task(asyncio.to_thread(_back_up, faults, guest["name"], path))
+            backup = asyncio.create_task(asyncio.to_thread(back_up, faults, guest["name"], path))
             requests, *_ = await asyncio.gather(_write_on(client, backup.done), backup,
                                                 _strike_soon(deaths, faults, guest, 0.3, 0.4))
             await client.insist(client.make("draw", "POST", "/draw", "0"))
             _restore_damaged(faults, path)
-            with _copy_of(faults, client.guest, path) as copy:
+            with copy_of(faults, client.guest, path) as copy:
                 if how == "etcd":
                     etcd_lost("alone", faults)
                 _strike(deaths, faults, _settled(faults, copy.guest.name))

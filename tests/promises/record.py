@@ -121,8 +121,8 @@ class Guest:
     release: str = "scheduled"
     grace: str = ""
     host_name: str = ""
-    slip_burst: int = 500
-    slip_refill: int = 30  # In seconds.
+    slip_burst: int = 64
+    slip_refill: int = 20  # In seconds.
     origin: str = ""  # The guest from whose backup it was restored.
     requests: list = field(default_factory=list)
     copies: list = field(default_factory=list)  # They remember its past, so they have other rules.

@@ -65,6 +65,8 @@ def summarize(record):
           dict(answers.most_common()))
     print(f"{len(exchanges)} tries, {sum(each.http2 for each in exchanges)} by HTTP/2;",
           f"{sum(bool(each.passed_to) for each in exchanges)} answers came by a hop")
+    print(sum(bool(each.got(410)) and not each.has_uuid for each in requests),
+          "keys that are no UUIDv7 were repeated after their replies were gone")
     print(", ".join(f"{len(events)} {kind}" for kind, events in sorted(record.events.items())))
     for seconds, where in sorted(checks.windows.pauses(record))[-1:]:
         print(f"longest pause {seconds:.2f} s: {where}")
@@ -73,6 +75,7 @@ def summarize(record):
     for milliseconds, where in sorted(checks.schedule.release_shifts(record))[-1:]:
         print(f"largest shift of releases {milliseconds:.2f} ms: {where}")
     print("highest rungs (fewest slips left):", ", ".join(checks.schedule.worst_standings(record)))
+    print("the busiest guest's deadlines, in ms:", *checks.schedule.deadlines_had(record, "busy"))
     for seconds, where in sorted(checks.windows.repair_delays(record))[-1:]:
         print(f"longest delay of a repair {seconds:.2f} s: {where}")
     for seconds, where in sorted(checks.sharing.quiet_waits(record))[-1:]:

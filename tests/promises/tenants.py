@@ -148,7 +148,7 @@ def slow_learner(faults):
 
     async def play():
         async with aimed.own_probe(faults, "laborious", "--mips", 10_000, "--tick", "50ms",
-                                   "--env", "WORK=4000000000") as client:
+                                   "--grace", "100ms", "--env", "WORK=4000000000") as client:
             guest, _ = aimed.once_whole(faults, client)
             [request] = aimed.make(client, 1)
             await client.insist(request, respond_async=True)

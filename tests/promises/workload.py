@@ -164,15 +164,12 @@ class Payments(Workload):
 
 
 class Probe(Workload):
-    """All keys are UUIDv7s, so that a probe which remembers few must still take none twice."""
+    """It repeats old keys, so that a probe which remembers few replies must still take none twice."""
 
     def __init__(self, client):
         super().__init__(client)
         self.unused_keys = deque(maxlen=20)
         self.habits[self.use_old_key] = 1
-
-    def key(self):
-        return self.client.uuid7()
 
     def content(self):
         return "GET", "/", ""

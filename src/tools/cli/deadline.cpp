@@ -40,8 +40,8 @@ void print_curve(const deadline::Curve& curve) {
       "{:.0f} an hour.\n",
       curve.guests, curve.seconds, 3600 / curve.seconds);
   fmt::print(
-      "* is over the budget of {:.0f} an hour: the ladder would slow the guest, and hold it to "
-      "{:.2f} bit/s.\n",
+      "* is over the budget of {:.0f} an hour: the guest would stay on a rung or be suspended, "
+      "and so be held to {:.2f} bit/s.\n",
       curve.budget_per_hour, curve.bound_bits_per_second);
   fmt::print("At their own deadlines this count gives them {}. They really had {}.\n",
              counted(curve.predicted_slips, "late step", "late steps"), curve.actual_slips);
@@ -58,8 +58,10 @@ void print_curve(const deadline::Curve& curve) {
     fmt::print("This was too short to see slips as rare as the budget asks: raise --duration.\n");
   }
   if (curve.recommended_deadline_ms) {
-    fmt::print("\nRecommended: --deadline {:g}ms, for the controllers or for one deployment.\n",
-               *curve.recommended_deadline_ms);
+    fmt::print(
+        "\nThe cluster chooses its own deadline, which `tercet status` shows. If you fix one with "
+        "--deadline, give {:g}ms or more.\n",
+        *curve.recommended_deadline_ms);
   } else {
     fmt::print("\nNo deadline keeps within half of the budget. Look for a slow host or disk.\n");
   }
@@ -87,7 +89,7 @@ Result<> run_on(const client::Cluster& cluster, const DeadlineArguments& argumen
 
 void add_deadline(Command root) {
   Command command =
-      root.subcommand("deadline", "Measure latency against leak, and recommend a deadline");
+      root.subcommand("deadline", "Measure what each deadline would cost in latency and in slips");
   auto& arguments = command.keep<DeadlineArguments>();
   deadline::MeasurementPlan& plan = arguments.plan;
   command.option("--duration", &plan.duration, "How long to watch");

@@ -115,6 +115,13 @@ def refusals_tell_nothing(record):
             yield "422-tells-nothing", f"{guest.name}: {refusal}"
 
 
+def _key_made(record, request):
+    """A UUIDv7 is as old as it says, and any other key as its first try that may have been taken."""
+    if request.has_uuid:
+        return int(request.key.replace("-", "")[:12], 16) / 1000 - record.events["calendar"][0] - 0.01
+    return request.offered_at or inf
+
+
 def keys_are_remembered(record):
     """A 410 needs `key_limit` other keys answered since this one was made."""
     for guest in record.guests.values():
@@ -123,13 +130,22 @@ def keys_are_remembered(record):
                           for request in guest.requests if request.offered_at)
         for request in guest.requests:
             if (gone := request.got(410)) and not _is_misjudged(record, guest, request, gone):
-                key_time = int(request.key.replace("-", "")[:12], 16) / 1000
-                key_made = key_time - record.events["calendar"][0] - 0.01
+                key_made = _key_made(record, request)
                 since = bisect_right(made, gone.ended) - bisect_left(answered, key_made)
-                if since < guest.key_limit:
+                if since < guest.key_limit or key_made > gone.ended:
                     yield "key-remembered", f"{guest.name}: after {since} keys: {request}"
+
+
+def keys_outlive_their_replies(record):
+    """Once a key has had a reply or a 410, it is never new again, whatever its form."""
+    for guest, request in _requests(record):
+        used_at = min((each.ended for each in request.exchanges if each.is_reply
+                       or (each.status == 410 and not request.has_uuid)), default=inf)
+        if any(each.is_reply and not each.replayed and each.sent > used_at
+               for each in request.exchanges):
+            yield "gone-gets-410", f"{guest.name}: {request}"
 
 
 CHECKS = [documented_answers, errors_are_recognised_by_sdks, faulty_requests_are_refused,
           all_are_answered, repeats_get_the_first_reply, one_request_for_each_key,
-          refusals_tell_nothing, keys_are_remembered]
+          refusals_tell_nothing, keys_are_remembered, keys_outlive_their_replies]

@@ -4,6 +4,7 @@ import json
 import re
 from bisect import bisect_left
 from collections import defaultdict
+from math import inf
 
 GUESTS_OWN_KEY = re.compile(r'"[0-9a-f]{32}"')  # As guests/checkout makes them.
 STATUS_AGE = 1.5
@@ -65,14 +66,35 @@ def _gateway_was_held_up(record, request):
                for window in record.windows("gateway_held_up"))
 
 
+def _restored_at(record, guest):
+    """From then on, a call for one of its charges is its copy's."""
+    return min((each["start"] for each in record.windows("restores") if guest.name in each["guests"]),
+               default=inf)
+
+
+def no_restore_charges_twice(record):
+    """An issuer that honours keys charges once for each key that it sees with a card."""
+    calls = _calls(record)
+    for guest in (each for each in record.running("checkout") if each.copies):
+        restored = _restored_at(record, guest)
+        again = [copies for _, charge in _charges(guest) for copies in [calls[charge["card"]]]
+                 if any(call["time"] > restored for call in copies)]
+        if not again:
+            yield "no-second-charge", f"{guest.name}: its copy did no unfinished work"
+        for copies in again:
+            if len({call["key"] for call in copies}) > 1:
+                yield "no-second-charge", f"{guest.name}: {copies}"
+
+
 def no_call_is_sent_again(record):
     """A reply shows that the result was logged. Until then, each epoch may send one copy."""
     calls = _calls(record)
     for guest in record.running("checkout"):
+        restored = _restored_at(record, guest)
         epochs = [(status["time"], view["epoch"]) for status in record.events["status"]
                   for view in status["guests"] if view["name"] == guest.name]
         for request, charge in _charges(guest):
-            copies = calls[charge["card"]]
+            copies = [call for call in calls[charge["card"]] if call["time"] < restored]
             late = sum(call["time"] > request.reply.ended for call in copies)
             if len(copies) > 1 and late > _gateway_was_held_up(record, request):
                 yield "not-sent-again", f"{guest.name}: {copies} for {request}"
@@ -84,4 +106,5 @@ def no_call_is_sent_again(record):
                 yield "one-copy-an-epoch", f"{guest.name}, epochs {set(seen)}: {copies}"
 
 
-CHECKS = [each_call_has_one_key, each_call_has_one_result, no_call_is_sent_again]
+CHECKS = [each_call_has_one_key, each_call_has_one_result, no_call_is_sent_again,
+          no_restore_charges_twice]

@@ -6,6 +6,8 @@ from itertools import pairwise
 
 from ledger import Ledger
 
+from .windows import claims
+
 
 def one_order(record):
     for guest in record.running("payments", "probe", "diary"):
@@ -83,6 +85,13 @@ def probes_take_each_input_once(record):
             yield "no-stray-delivery", f"{guest.name}: {unseen} unseen seqs, {possible} possible"
 
 
+def flipped_logs_change_no_payment(record):
+    for window, guest, _ in claims(record, "flips"):
+        balances = [json.loads(reply.body).get("balance") for _, _, reply in guest.deliveries()]
+        if not window["copies"] or balances[-1:] != [guest.env["BALANCE"] - 100]:
+            yield "log-is-verified", f"{window['copies']} copies were flipped: {guest.requests}"
+
+
 def clocks_go_forward(record):
     for guest in record.running("probe", "diary"):
         for (_, _, earlier), (_, _, later) in pairwise(guest.deliveries()):
@@ -91,4 +100,4 @@ def clocks_go_forward(record):
 
 
 CHECKS = [one_order, replies_are_right, unanswered_inputs, probes_take_each_input_once,
-          clocks_go_forward]
+          flipped_logs_change_no_payment, clocks_go_forward]

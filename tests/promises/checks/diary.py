@@ -27,6 +27,18 @@ def files_hold_what_was_answered(record):
             yield "right-diary", f"{guest.name}: {wrong}"
 
 
+def the_store_holds_what_was_answered(record):
+    """diary.c writes each entry to its store too, and the files are checked above."""
+    for original in record.running("diary"):
+        for guest in (original, *original.copies):
+            for _, request, reply in guest.deliveries():
+                fields = json.loads(reply.body)
+                wanted = [fields["seq"], fields["chain"], fields["recalled"]]
+                if fields.get("stored", wanted) != wanted:  # server.c has no store.
+                    yield "right-store", f"{guest.name}: {request}"
+                    break
+
+
 def crashes_get_500(record):
     """The replies to the other requests show that nothing of it remains."""
     for guest in record.guests.values():
@@ -71,7 +83,7 @@ def upgrades_happen_at_one_point(record):
 
 def _copies(record):
     """Each original and copy, and how many requests the copy had taken when it was first asked."""
-    for original in record.guests.values():
+    for original in record.running("diary"):
         for copy in original.copies:
             if all(each.reply or each.got(410) for each in copy.requests) and copy.requests[0].reply:
                 yield original, copy, json.loads(copy.requests[0].reply.body)["seq"] - 1
@@ -121,6 +133,6 @@ def damaged_backups_are_refused(record):
             yield "damaged-backup-refused", label(window)
 
 
-CHECKS = [files_hold_what_was_answered, crashes_get_500, upgrades_end_as_they_say,
-          upgrades_happen_at_one_point, copies_answer, copies_go_on_from_one_moment,
+CHECKS = [files_hold_what_was_answered, the_store_holds_what_was_answered, crashes_get_500,
+          upgrades_end_as_they_say, upgrades_happen_at_one_point, copies_answer, copies_go_on_from_one_moment,
           crashes_leave_a_trace, damaged_backups_are_refused]

@@ -1,15 +1,21 @@
-"""What can be seen from outside of docs/schedule.md: when replies leave, and the ladder."""
+"""What can be seen from outside of docs/schedule.md: when replies leave, the debt, and the ladder."""
 
 import cmath
+from bisect import bisect_left
 from collections import defaultdict
-from itertools import pairwise
-from math import inf, tau
+from itertools import groupby, pairwise
+from math import ceil, inf, tau
+from operator import itemgetter
 
 from .windows import LARGEST_SHIFT_MS, claims, first_replies_by_way, label
 
-DEADLINE = 0.010
 TICK_MS = 8
-HICCUPS_RUNG = 4
+DEADLINES_MS = (12, 13, 17, 19, 21, 25, 27, 29, 33, 35, 37, 42, 45, 51, 60, 76)
+DEADLINE = DEADLINES_MS[0] / 1000
+WAITS_MS = (0, 8, 16, 32, 64, 128, *range(256, 2049, 256))  # What each rung adds to the deadline.
+HOLD_PER_SLIP = 0.25
+LONGEST_HOLD = 8
+SLIPS_TO_SUSPENSION = 12
 STATUS_AGE = 1.5  # A status may be so many seconds old.
 
 
@@ -27,57 +33,118 @@ def serving_views(record):
     return views
 
 
-def _first_answers(guest):
-    """(request, seconds to its first 202 or reply from the earliest that its step can begin)."""
-    return [(request, request.confirmed_at - request.offered_at
-             + (0 if request.can_be_dated else TICK_MS / 1000))
-            for request in guest.requests if request.confirmed_at]
+def _stretches(views, *fields):
+    """(start, end, first view) for each stretch over which these fields surely did not change."""
+    values = itemgetter("epoch", *fields)
+    for _, run in groupby(views, lambda each: values(each[1])):
+        times, alike = zip(*run)
+        if times[0] < times[-1] - STATUS_AGE:
+            yield times[0], times[-1] - STATUS_AGE, alike[0]
+
+
+def _made_within(guest, start, end):
+    first, last = (bisect_left(guest.requests, time, key=lambda each: each.made)
+                   for time in (start, end))
+    return guest.requests[first:last]
+
+
+def _waited(request, answered_at):
+    """Seconds from the earliest that its step can begin."""
+    return answered_at - request.offered_at + (0 if request.can_be_dated else TICK_MS / 1000)
 
 
 def nothing_leaves_early(record):
     """An input's step begins after it was sent, so no answer can come within a deadline of that."""
+    views = serving_views(record)
     for guest in _scheduled(record):
-        for request, seconds in _first_answers(guest):
-            if seconds < DEADLINE:
-                yield "not-before-deadline", f"{guest.name}: {seconds * 1e3:.2f} ms: {request}"
+        known = _stretches(views[guest.name], "deadline_ms")
+        for start, end, view in [(-inf, inf, {"deadline_ms": DEADLINES_MS[0]}), *known]:
+            for request in _made_within(guest, start, end):
+                if (at := request.confirmed_at) and at < end and \
+                        (waited := _waited(request, at) * 1e3) < view["deadline_ms"]:
+                    yield "not-before-deadline", (f"{guest.name}: {waited:.2f} ms of "
+                                                  f"{view['deadline_ms']}: {request}")
 
 
-def each_rung_doubles_the_deadline(record):
-    """A guest comes down a rung in each refill, so a status also tells of the moments around it."""
+def each_rung_adds_its_wait(record):
+    """A guest climbs only by a slip, so between two like statuses it stood still."""
     views = serving_views(record)
-    for window, guest, _ in claims(record, "climbs"):
-        for request, seconds in _first_answers(guest):
-            rung = max((view["rung"] - 1 - int((request.confirmed_at - time + STATUS_AGE)
-                                               / guest.slip_refill)
-                        for time, view in views[guest.name] if time < request.made), default=0)
-            if seconds < DEADLINE * 2**max(rung, 0):
-                yield "rung-delays", (f"{guest.name}, {label(window)}: {seconds * 1e3:.0f} ms "
-                                      f"on rung {rung}: {request}")
+    for guest in _scheduled(record):
+        for start, end, view in _stretches(views[guest.name], "slips", "rung", "deadline_ms"):
+            least = view["deadline_ms"] + WAITS_MS[min(view["rung"], len(WAITS_MS) - 1)]
+            for request in _made_within(guest, start, end) if view["rung"] else ():
+                at = min((each.ended for each in request.exchanges if each.is_reply), default=inf)
+                if at < end and (waited := _waited(request, at) * 1e3) < least:
+                    yield "rung-delays", (f"{guest.name}: {waited:.0f} ms on rung {view['rung']}: "
+                                          f"{request}")
 
 
-def _highest_rung_after(guest, slips):
-    """If all were hiccups, and none had been paid off. The status leaves out the guest's start."""
-    owed = slips + 1 if guest.release == "scheduled" else 0
-    return max(owed - guest.slip_burst, min(owed - guest.slip_burst // 8, HICCUPS_RUNG), 0)
+def _owed(guest, view):
+    return ceil(view["debt_s"] / guest.slip_refill)
 
 
-def the_ladder_is_kept(record):
+def standings_are_as_documented(record):
     views = serving_views(record)
-    # A new epoch after a blackout goes by the calendars, and an old etcd has older epochs.
-    leaps = [(each["start"], each["end"]) for each in record.windows("calendar_is_wrong")]
-    for guest in record.guests.values():
+    for guest in _scheduled(record):
         for time, view in views[guest.name]:
-            if view["rung"] > _highest_rung_after(guest, view["slips"]):
-                yield "rung-needs-slips", f"{guest.name} at {time:.3f}: {view}"
+            where = f"{guest.name} at {time:.3f}: {view}"
+            if view["deadline_ms"] not in DEADLINES_MS or view["rung"] >= len(WAITS_MS):
+                yield "few-sizes", where
+            beyond = _owed(guest, view) - view["slip_budget"]
+            if (view["slips_left"], view["suspended"]) != (max(-beyond, 0),
+                                                           beyond >= SLIPS_TO_SUSPENSION):
+                yield "one-debt", where
+
+
+def only_slips_change_a_standing(record):
+    """A slip that was under way in the earlier status may climb on, so that one must be on rung 0.
+
+    A resumption is counted while the guest is still on rung 0, so no recent slip may precede it.
+    """
+    views = serving_views(record)
+    for guest in _scheduled(record):
+        counted_at = inf
         for (then, before), (now, after) in pairwise(views[guest.name]):
-            most = 1 + (now - then + STATUS_AGE) / guest.slip_refill
-            if before["rung"] - after["rung"] > most and \
+            where = f"{guest.name} at {now:.3f}: from {before} to {after}"
+            if (before["epoch"], before["slips"]) != (after["epoch"], after["slips"]):
+                counted_at = now
+                continue
+            counted_at = min(counted_at, then)
+            if after["rung"] and not before["rung"] and then > counted_at + STATUS_AGE:
+                yield "rung-needs-slips", where
+            if before["deadline_ms"] != after["deadline_ms"]:
+                yield "new-deadline-is-a-slip", where
+
+
+def only_time_pays_a_debt(record):
+    """Each slip adds one refill, and each second takes a second off, whatever the gateway."""
+    views = serving_views(record)
+    # A new epoch after a blackout goes by the calendars.
+    leaps = [(each["start"], each["end"]) for each in record.windows("calendar_is_wrong")]
+    for guest in _scheduled(record):
+        for (then, before), (now, after) in pairwise(views[guest.name]):
+            least = before["debt_s"] - (now - then + STATUS_AGE) + \
+                max(after["slips"] - before["slips"], 0) * guest.slip_refill
+            if after["debt_s"] < least and \
                     not any(start < now and then < end for start, end in leaps):
-                yield "no-hurried-descent", (f"{guest.name} at {now:.3f}: from rung "
-                                             f"{before['rung']} to {after['rung']}")
+                yield "nothing-forgiven", (f"{guest.name} at {now:.3f}: owes {after['debt_s']:.1f} s, "
+                                           f"and not {least:.1f}: from {before} to {after}")
+
+
+def the_ladder_lets_go(record):
+    """The top rung is left to the episode `ladder`, for a slip may stay on it without end."""
+    views = serving_views(record)
+    for guest in _scheduled(record):
+        for start, end, view in _stretches(views[guest.name], "slips", "rung"):
+            longest = max(min(HOLD_PER_SLIP * (_owed(guest, view) + 1), LONGEST_HOLD),
+                          view["debt_s"] - view["slip_budget"] * guest.slip_refill)
+            if 0 < view["rung"] < len(WAITS_MS) - 1 and end - start > longest + 0.256:
+                yield "comes-down", f"{guest.name}, {end - start:.1f} s from {start:.3f}: {view}"
     for window in record.windows("climbs"):
         if not window["climbed"]:
             yield "slips-climb", label(window)
+        if not window["kept"]:
+            yield "rung-outlives-a-gateway", label(window)
         if not window["descended"]:
             yield "comes-down", label(window)
 
@@ -92,19 +159,33 @@ def worst_standings(record):
             yield f"{guest.name} {rung} ({left})"
 
 
+def deadlines_had(record, name):
+    return [deadline for deadline, _ in groupby(view["deadline_ms"]
+                                                for _, view in serving_views(record)[name])]
+
+
 def release_shifts(record):
     """(ms, where): how far a slow host moved the mean place in the tick at which replies come.
 
-    Slips and rungs are whole ticks, so they do not move it.
+    Rungs are whole ticks, so they do not move it. A new deadline does, by a known amount. If the
+    guest took one up meanwhile, only the replies whose deadline is certain are compared.
     """
+    views = serving_views(record)
     for window, guest, requests in claims(record, "unshifted"):
+        near = [(time, view) for time, view in views[guest.name]
+                if window["start"] - STATUS_AGE < time < window["end"] + 2 * STATUS_AGE]
+        has_changed = len({view["deadline_ms"] for _, view in near}) > 1
+        stretches = list(_stretches(near, "deadline_ms")) if has_changed else \
+            [(-inf, inf, {"deadline_ms": 0})]
         for way, replies in first_replies_by_way(requests):
             places = {True: 0, False: 0}
-            for reply in replies:
-                turns = reply.ended * 1e3 / TICK_MS
-                places[reply.sent < window["slowed"]] += cmath.exp(1j * tau * turns)
-            moved = abs(cmath.phase(places[False] / places[True])) if all(places.values()) else inf
-            yield moved / tau * TICK_MS, f"{guest.name}, {way}, {label(window)}"
+            for start, end, view in stretches:
+                for reply in (each for each in replies if start < each.sent and each.ended < end):
+                    turns = (reply.ended * 1e3 - view["deadline_ms"]) / TICK_MS
+                    places[reply.sent < window["slowed"]] += cmath.exp(1j * tau * turns)
+            if all(places.values()) or not has_changed:
+                moved = abs(cmath.phase(places[False] / places[True])) if all(places.values()) else inf
+                yield moved / tau * TICK_MS, f"{guest.name}, {way}, {label(window)}"
 
 
 def one_slow_host_moves_no_release(record):
@@ -113,5 +194,6 @@ def one_slow_host_moves_no_release(record):
             yield "release-unshifted", f"by {milliseconds:.2f} ms: {where}"
 
 
-CHECKS = [nothing_leaves_early, each_rung_doubles_the_deadline, the_ladder_is_kept,
+CHECKS = [nothing_leaves_early, each_rung_adds_its_wait, standings_are_as_documented,
+          only_slips_change_a_standing, only_time_pays_a_debt, the_ladder_lets_go,
           one_slow_host_moves_no_release]

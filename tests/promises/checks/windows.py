@@ -11,7 +11,6 @@ LONGEST_LEARNER = 4.0
 LONGEST_REPAIR_DELAY = 0.6  # Four calls, each made of the next member after 150 ms.
 LARGEST_SHIFT_MS = 1  # An eighth of a tick, which is the finest step by which a delivery can move.
 GRACE_MS = 25
-BEFORE_CLIMBING = 0.4  # In seconds. The first slip must end before a guest can climb.
 
 
 def label(window):
@@ -139,16 +138,12 @@ def first_replies_by_way(requests):
     yield "passed on", [each for each in replies if each.passed_to]
 
 
-def _has_outgrown_delay(record, window, guest):
-    """Slow hosts make a guest climb the ladder, and each rung doubles its grace."""
-    rungs = (view["rung"] for status in record.events["status"] if status["time"] > window["end"]
-             for view in status["guests"] if view["name"] == guest.name)
-    return GRACE_MS * 2**next(rungs, 0) > window.get("delay_ms", inf)
-
-
 def _before_climbing(window, replies):
-    """All of them if that would leave nothing to judge."""
-    early = [each for each in replies if each.sent < window["slowed"] + BEFORE_CLIMBING]
+    """The first stall is one slip. It ends on a rung whose grace covers any more stalls like it.
+
+    All the replies are judged if that would leave none.
+    """
+    early = [each for each in replies if each.sent < window["slowed"] + window["stall"]]
     return early if any(each.sent >= window["slowed"] for each in early) else replies
 
 
@@ -159,9 +154,8 @@ def _offsets(record, claim):
     host is slowed. A move after that counts against the system like any other shift.
     """
     for window, guest, requests in claims(record, claim):
-        has_climbed = _has_outgrown_delay(record, window, guest)
         for way, replies in first_replies_by_way(requests):
-            if has_climbed:
+            if "stall" in window:
                 replies = _before_climbing(window, replies)
             quiet, slowed, owner = [], [], None
             for reply in sorted(replies, key=lambda each: each.sent):

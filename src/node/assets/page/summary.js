@@ -1,6 +1,7 @@
 // The header's verdict, and the four figures for the whole cluster.
 import { areaUnder, byId, counted, duration, html, pathThrough, sum, svg, whole } from "./dom.js";
 import { quantile } from "./rates.js";
+import { staysOnRung } from "./table.js";
 
 const POINTS = 120;
 const histories = new Map();
@@ -10,11 +11,11 @@ function verdict({ guests, hosts, gateways, controllers, guests_without_spare })
   const down = [...hosts, ...gateways, ...controllers].filter(({ state }) => state === "down").length;
   const serving = guests.filter(({ state }) => state === "serving").length;
   if (waiting) return ["bad", `${counted(waiting, "guest")} waiting for replicas`];
-  const climbed = guests.filter(({ rung }) => rung > 0);
-  const spent = climbed.filter(({ slips_left }) => slips_left === 0).length;
+  const spent = guests.filter((guest) => guest.suspended || staysOnRung(guest)).length;
+  const slowed = guests.filter(({ slowdown }) => slowdown > 0).length;
   if (spent) return ["bad", `${counted(spent, "guest")} out of slips`];
   if (down) return ["warn", `${counted(down, "node")} down`];
-  if (climbed.length) return ["warn", `${counted(climbed.length, "guest")} on a longer deadline`];
+  if (slowed) return ["warn", `${counted(slowed, "guest")} slowed`];
   const words = `${counted(serving, "guest")} serving`;
   if (guests_without_spare) return ["warn", `${words}, ${whole(guests_without_spare)} with no spare host`];
   return ["good", words];

@@ -5,9 +5,15 @@ import { quantile } from "./rates.js";
 const MOST_ROWS = 50;
 const { compare } = new Intl.Collator("en", { numeric: true });
 
-function trouble({ state, replicas, rung, suspended }) {
+// Healthy guests hold a rung for a moment now and then. Only one that is out of slips stays there.
+export function staysOnRung({ rung, slips_left }) {
+  return rung > 0 && slips_left === 0;
+}
+
+function trouble(guest) {
+  const { state, replicas, slowdown, suspended } = guest;
   if (state === "paused" || state === "recovering" || suspended) return 3;
-  if (rung > 0 || replicas.some((replica) => replica.state !== "voting")) return 2;
+  if (staysOnRung(guest) || slowdown > 0 || replicas.some((replica) => replica.state !== "voting")) return 2;
   return state === "serving" ? 0 : 1;
 }
 
@@ -20,15 +26,18 @@ function matches(guest, word) {
     guest.replicas.some(({ host, state }) => host === word || state === word);
 }
 
-// The slips, the budget that is left, the rung and the bound.
-function leakCells({ slips, slips_by_kind, slips_left, slip_budget, rung, leak_bound: bound, rate }) {
+// The slips, the budget that is left, the deadline, the rung and the bound.
+function leakCells(guest) {
+  const { slips, slips_by_kind, slips_left, slip_budget, debt_s, deadline_ms, rung, leak_bound: bound, rate } = guest;
   const cell = (text, tone = "", title = "") => html("td", { class: `number ${tone}`, title }, text);
-  if (!bound) return [cell("–"), cell("–"), cell("–"), cell("no bound", "warn", "Its outputs are on no schedule.")];
+  if (!bound) return [cell("–"), cell("–"), cell("–"), cell("–"), cell("no bound", "warn", "Its outputs are on no schedule.")];
   const kinds = slips_by_kind.map(({ kind, slips: count }) => `${count} ${kind}`).join(", ");
   return [
     cell(whole(slips), rate.slips ? "warn" : "", kinds),
-    cell(`${whole(slips_left)} of ${whole(slip_budget)}`, slips_left < slip_budget / 4 ? "warn" : ""),
-    cell(whole(rung), rung === 0 ? "" : slips_left > 0 ? "warn" : "bad"),
+    cell(`${whole(slips_left)} of ${whole(slip_budget)}`, slips_left < slip_budget / 4 ? "warn" : "",
+      `What it owes takes ${whole(debt_s)} s to pay off.`),
+    cell(`${deadline_ms} ms`),
+    cell(whole(rung), staysOnRung(guest) ? "bad" : rung > 0 ? "warn" : ""),
     cell(`${whole(bound.burst_bits)} + ${bound.bits_per_second.toPrecision(2)}/s`),
   ];
 }
@@ -41,7 +50,7 @@ function row(guest, isWatched, bounds) {
   return html("tr", { class: isWatched ? "watched" : "", "data-guest": guest.name },
     html("td", {}, html("a", { href: `#${guest.name}` }, guest.name)),
     html("td", { class: guest.suspended ? "bad" : guest.state, title: guest.reason },
-      guest.suspended ? "suspended" : guest.state),
+      guest.suspended ? "suspended" : guest.slowdown > 0 ? `${guest.state}, slowed` : guest.state),
     html("td", {}, ...guest.replicas.map(chip)),
     number(duration(lag), guest.replicas.some(({ state }) => state !== "voting") ? "warn" : ""),
     number(whole(guest.rate.replies)),

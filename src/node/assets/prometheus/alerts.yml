@@ -33,21 +33,37 @@ groups:
         annotations:
           summary: "Two hosts of {{ $labels.guest }} are slow at once: they moved {{ $value | humanizePercentage }} of its delivery times."
 
-      # A guest that is beyond its budget has the next alert instead.
+      # A guest that is beyond its budget has one of the next two alerts instead.
       - alert: TercetSlipBudgetLow
         expr: >
           tercet_guest_slips_left < tercet_guest_slip_budget / 4
           unless (tercet_guest_slips_left == 0 and tercet_guest_rung > 0)
+          unless tercet_guest_suspended == 1
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.guest }} has {{ $value }} slips left. Beyond those, each one doubles its deadline."
+          summary: "{{ $labels.guest }} has {{ $value }} slips left. Beyond those, it keeps every rung that it climbs."
 
-      # Not critical, since a tenant can spend its own guest's budget.
+      # A guest with slips left lets go of its rung within seconds, which is no cause for alarm.
+      # These two are not critical, since a tenant can spend its own guest's budget.
       - alert: TercetGuestOnLadder
-        expr: tercet_guest_rung > 0
+        expr: tercet_guest_rung > 0 and tercet_guest_slips_left == 0 unless tercet_guest_suspended == 1
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.guest }} keeps slipping, and is on rung {{ $value }}. Its hosts are too slow for its deadline, or somebody is signalling."
+          summary: "{{ $labels.guest }} is out of slips, and stays on rung {{ $value }}. Its hosts are too slow for its deadline, or somebody is signalling."
+
+      - alert: TercetGuestSuspended
+        expr: tercet_guest_suspended == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.guest }} owes too many slips, and is refused everything until it has paid some off."
+
+      # A sixth comes back in two minutes, so this is a guest that has overrun again and again.
+      - alert: TercetGuestSlowed
+        expr: tercet_guest_slowdown > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The work of {{ $labels.guest }} takes longer than its clock says, so it runs at less than its speed."
 
       # The second half is for a count that was not zero even when it was first scraped.
       - alert: TercetDivergence

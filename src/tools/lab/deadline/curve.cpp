@@ -75,7 +75,6 @@ void add(Curve& curve, const GuestSamples& guest) {
       curve.predicted_slips += slips;
       curve.actual_slips += after.late_steps - before.late_steps;
     }
-    if (deadline < after.tick_ms) continue;
     auto point = std::ranges::lower_bound(curve.points, deadline, {}, &CurvePoint::deadline_ms);
     if (point == curve.points.end() || point->deadline_ms != deadline) {
       point = curve.points.insert(point, {deadline});
