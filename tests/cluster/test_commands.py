@@ -164,7 +164,7 @@ class UpAndDown(ClusterTest):
         self.assertNotEqual(status["guests"][0]["state"], "recovering")
 
     def test_up_on_a_running_cluster_changes_what_tenants_may_do_and_the_timing(self):
-        cluster = self.start(hosts=7, controllers=2, tenant_call="https://old.test", grace="30ms")
+        cluster = self.start(hosts=7, controllers=2, tenant_call="https://old.test", grace="32ms")
         url, key = cluster.deploy("shop"), fresh_key()
         first = request("POST", url + "/transfer", TRANSFER, key)
         anns = cluster.folder / "ann.json"
@@ -181,7 +181,7 @@ class UpAndDown(ClusterTest):
         self.assertEqual({node: cluster.pid(node) for node in others}, others)
         self.assertEqual(request("POST", url + "/transfer", TRANSFER, key).body, first.body)
         for controller in cluster.ids("c"):
-            self.assertLessEqual({"--tick=16ms", "--grace=30ms"}, self.arguments_of(controller))
+            self.assertLessEqual({"--tick=16ms", "--grace=32ms"}, self.arguments_of(controller))
 
     def arguments_of(self, node):
         return set(pathlib.Path(f"/proc/{self.cluster.pid(node)}/cmdline").read_text().split("\0"))

@@ -75,11 +75,19 @@ class AnIdleGuest(ClusterTest):
 class TwoHostsAreSlow(ClusterTest):
     def test_two_slow_hosts_move_the_median(self):
         """With no spare host they keep their seats, and all three proposals differ."""
+        self.slow_two_hosts(lambda: self.load.await_replies(count=300), "--release=at-once")
+
+    def test_they_move_a_scheduled_guests_whenever_it_lets_go_of_its_rung(self):
+        """The grace of that rung covers them while it is held."""
+        self.slow_two_hosts(lambda: wait_until(
+            "medians have moved", lambda: self.cluster.guest("load-1")["late_medians"] > 60))
+
+    def slow_two_hosts(self, meanwhile, *flags):
         self.start(hosts=3)
-        self.start_load(["h1,h2,h3"], rate=300)
+        self.start_load(["h1,h2,h3"], *flags, rate=300)
         with faults.injected(self.cluster, ["h1"], disk_delay_ms=60):
             with faults.injected(self.cluster, ["h2"], disk_delay_ms=120):
-                self.load.await_replies(count=300)
+                meanwhile()
         _, audit = self.verify()
         self.assertGreater(audit["late_medians"], 50)
 

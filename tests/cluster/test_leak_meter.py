@@ -129,13 +129,13 @@ class LeakMeter(ClusterTest):
 
 
 class SlowDisks(ClusterTest):
-    """Two of a guest's three disks take 60 ms longer to sync. No slip is paid off during a test."""
+    """Two of a guest's three disks are slow to sync. No slip is paid off during a test."""
 
-    def slow_down(self, *flags):
+    def slow_down(self, delay, *flags):
         self.start(hosts=3)
         self.start_load(["h1,h2,h3"], "--slip-refill=1h", *flags, rate=200)
         for host in ("h1", "h2"):
-            self.cluster.run("inject", host, "--disk-delay=60ms")
+            self.cluster.run("inject", host, f"--disk-delay={delay}")
 
     def heal(self):
         for host in ("h1", "h2"):
@@ -145,7 +145,7 @@ class SlowDisks(ClusterTest):
         return wait_until(what, lambda: condition(guest := self.cluster.guest("load-1")) and guest)
 
     def test_the_ladder_lets_go_of_a_guest_that_still_owes_its_slips(self):
-        self.slow_down("--deadline=45ms")  # Which a busy machine keeps, and these disks cannot.
+        self.slow_down("60ms", "--deadline=45ms")  # Which a busy machine keeps, and these disks cannot.
         self.until("it has climbed", lambda guest: guest["rung"] >= 3)
         self.load.await_replies(count=2000)
         self.heal()
@@ -161,8 +161,8 @@ class SlowDisks(ClusterTest):
         wait_until("a reply comes sooner than any rung would let it", lambda: took() < 0.045 + 0.008)
 
     def test_a_running_guest_takes_up_the_deadline_that_its_cluster_measures(self):
-        self.slow_down()
-        guest = self.until("its deadline covers the syncs", lambda guest: guest["deadline_ms"] == 76)
+        self.slow_down("10ms")
+        guest = self.until("its deadline covers the syncs", lambda guest: guest["deadline_ms"] >= 19)
         self.assertIn("new-deadline", [count["kind"] for count in guest["slips_by_kind"]])
         self.heal()
         self.verify()

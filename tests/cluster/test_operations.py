@@ -101,7 +101,7 @@ class OnASlowNetwork(ClusterTest):
             self.assertEqual({one["anchor_ns"] % (tick_ms * 10**6) for one in decisions}, {0})
 
     def test_a_cluster_holds_outputs_for_no_longer_than_it_was_told(self):
-        cluster = self.start(hosts=3, tick="200ms", delay="100ms", deadline="210ms")
+        cluster = self.start(hosts=3, tick="200ms", delay="100ms", deadline="210ms", grace="400ms")
         url = cluster.deploy("held", "probe", "--release=scheduled")
 
         def ticks_between_requests():

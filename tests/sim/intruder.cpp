@@ -113,17 +113,18 @@ void Intruder::attack(const GuestRecord& victim) {
   if (how >= 2) ask_a_proxy(victim);
 }
 
-// A host owes it no answer at all.
-Link& Intruder::dial(const Machine& node, const GuestRecord& victim) {
+// A host owes it no answer at all. But the controller may since have chosen the intruder to replace
+// a slow seat of the victim's, and then it may have what any replica may ask for.
+Link& Intruder::dial(const Machine& node, const GuestRecord& victim, Asks asks) {
   if (links_.size() == kMaxLinks) links_.pop_front();
   Link& link = *links_.emplace_back(
       process_.network.connect(address_of(node.name), [](const NodeIdentity&) { return true; }));
-  const auto inspect = [this, &node, guest = victim.spec.id,
+  const auto inspect = [this, &node, asks, guest = victim.spec.id,
                         name = victim.spec.name](const SharedBytes& answer) {
-    // The controller may since have chosen this host to replace a slow seat of the victim's.
     const GuestRecord* now = run_.census.find(guest);
-    if (now && std::ranges::count(now->assignment.members(), HostId{host_.name}, &Member::host))
-      return;
+    const bool holds_it =
+        now && std::ranges::count(now->assignment.members(), HostId{host_.name}, &Member::host) > 0;
+    if (holds_it && asks == Asks::kAsAReplica) return;
     if (node.role == Role::kHost || answer.view().find(name) != ByteView::npos) {
       const bool is_its_own_report = answer.view().find("\"replicas\"") != ByteView::npos;
       if (!is_its_own_report)
@@ -136,8 +137,9 @@ Link& Intruder::dial(const Machine& node, const GuestRecord& victim) {
 
 void Intruder::ask_a_host(const GuestRecord& victim) {
   const HostId& seat = victim.assignment.seats[random_.below(kSeats)].host;
-  Link& link = dial(run_.fleet.named(seat.value), victim);
-  if (random_.percent(50)) return link.send(encode_hello({seat, {{victim.spec.id}}}));
+  const Asks asks = random_.percent(50) ? Asks::kAsAReplica : Asks::kAsAnother;
+  Link& link = dial(run_.fleet.named(seat.value), victim, asks);
+  if (asks == Asks::kAsAReplica) return link.send(encode_hello({seat, {{victim.spec.id}}}));
   link.send(encode_hello({seat}));
   FrameWriter frame;
   frame.add(victim.spec.id, {Epoch{victim.assignment.epoch.value + 1}, 1}, ToFollower(Fence{}));
@@ -148,7 +150,7 @@ void Intruder::ask_a_host(const GuestRecord& victim) {
 void Intruder::pose_to_a_controller(const GuestRecord& victim) {
   const Assignment& assignment = victim.assignment;
   std::vector<Machine*> controllers = run_.fleet.with_role(Role::kController);
-  Link& link = dial(*random_.pick(controllers), victim);
+  Link& link = dial(*random_.pick(controllers), victim, Asks::kAsAnother);
   link.send(encode(ToController(Hello{.role = Role::kGateway,
                                       .id = assignment.gateway.value,
                                       .incarnation = assignment.gateway_incarnation})));
@@ -160,7 +162,7 @@ void Intruder::pose_to_a_controller(const GuestRecord& victim) {
 void Intruder::ask_a_proxy(const GuestRecord& victim) {
   std::vector<Machine*> proxies =
       run_.fleet.with_role(random_.percent(70) ? Role::kController : Role::kGateway);
-  Link& link = dial(*random_.pick(proxies), victim);
+  Link& link = dial(*random_.pick(proxies), victim, Asks::kAsAReplica);
   const std::string& name =
       random_.percent(80) ? host_.name : victim.assignment.seats[0].host.value;
   link.send(encode(ToController(ProxyHello{.host = name})));

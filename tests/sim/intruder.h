@@ -28,7 +28,8 @@ class Intruder {
   template <class Message>
   void mangle_as(Bytes& message);
 
-  Link& dial(const Machine& node, const cluster::GuestRecord& victim);
+  enum class Asks : uint8_t { kAsAReplica, kAsAnother };
+  Link& dial(const Machine& node, const cluster::GuestRecord& victim, Asks asks);
   void ask_a_host(const cluster::GuestRecord& victim);
   void pose_to_a_controller(const cluster::GuestRecord& victim);
   void ask_a_proxy(const cluster::GuestRecord& victim);

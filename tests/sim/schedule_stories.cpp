@@ -188,8 +188,9 @@ uint64_t slow_replicas(uint64_t seed, bool tracing) {
 
   VirtualTime alike_until = VirtualTime::max();
   for (const trace::Slipped& slip : slow.charges) {
-    if (slip.kind == SlipKind::kLateStep) continue;
-    if (slip.kind != SlipKind::kCongestion && slip.kind != SlipKind::kLongEnd && alike_until == VirtualTime::max()) {
+    // A long end follows a slip of another kind, which is judged here in its own right.
+    if (slip.kind == SlipKind::kLateStep || slip.kind == SlipKind::kLongEnd) continue;
+    if (slip.kind != SlipKind::kCongestion && alike_until == VirtualTime::max()) {
       comparison.narration.violation("slow replicas made a slip of kind {}",
                                      static_cast<int>(slip.kind));
     }
@@ -259,7 +260,9 @@ uint64_t ladder_outlives(uint64_t seed, bool tracing) {
   run.pass(600ms);
   run.await("the guest to serve again", 10s, [&] { return run.healthy(telling.guest); });
   const GuestReport after = run.report_of(telling.guest).value();
-  if (after.rung < before.rung || after.slip_debt < before.slip_debt + 59min) {
+  // A change of gateway is two slips, of an hour each.
+  if (after.rung < before.rung || after.slip_debt < before.slip_debt + 119min ||
+      after.deadline != before.deadline) {
     run.narration.violation("a new gateway took it from rung {} to {}", before.rung, after.rung);
   }
   const Errand& errand = run.clients.send(telling.guest, kTallyCount, 0, {});

@@ -99,7 +99,8 @@ struct Sealed {
   uint32_t inputs = 0;
   uint64_t inputs_checksum = 0;
   Duration after_tick{};  // How far into its tick the gateway came to seal it.
-  TERCET_FIELDS(batch, anchor, inputs, inputs_checksum, after_tick)
+  Duration deadline{};    // The guest's at that moment, if it is on a schedule.
+  TERCET_FIELDS(batch, anchor, inputs, inputs_checksum, after_tick, deadline)
 };
 
 // By a new gateway: it has taken this entry from a host. The checksum is of the whole entry.

@@ -218,9 +218,11 @@ const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
   if (entry.is_batch()) {
     ++counters_.batches;
     if (tracer_.enabled()) {
+      const Schedule* schedule = release_->schedule();
       tracer_.trace(trace::Sealed{entry.id(), entry.anchor, static_cast<uint32_t>(inputs.count),
                                   checksum(entry.inputs.view()),
-                                  now - round_down(now, timing_.tick)});
+                                  now - round_down(now, timing_.tick),
+                                  schedule ? schedule->deadline() : 0ns});
     }
     if (tracker_.all_seats_vote()) {
       if (const auto* batch = decider_.decide_ahead(entry.id(), entry.anchor)) announce(*batch);

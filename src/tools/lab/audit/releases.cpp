@@ -20,6 +20,10 @@ class ReleaseChecker {
       std::visit(Overloaded{
                      [&](const Sealed& sealed) { note(sealed); },
                      [&](const Seated& seated) { note(seated); },
+                     [&](const SlipEnded& slip) {
+                       if (slip.kind != SlipKind::kNewDeadline || slip.size >= kDeadlines.size()) return;
+                       note_deadline(kDeadlines[slip.size], slip.at);
+                     },
                      [&](const Diverged& diverged) {
                        withdraw([&](const HostId& host) { return host == diverged.host; });
                      },
@@ -49,6 +53,13 @@ class ReleaseChecker {
     sealed_when_[sealed.batch.index] = now_;
     last_sealed_ = now_.time;
     ++seals_;
+    note_deadline(sealed.deadline, sealed.anchor);
+  }
+
+  void note_deadline(Duration deadline, VirtualTime at) {
+    if (deadline == deadline_) return;
+    earlier_deadline_ = std::exchange(deadline_, deadline);
+    deadline_changed_ = at;
   }
 
   void note(const CopyArrived& arrived) {
@@ -149,7 +160,7 @@ class ReleaseChecker {
       const Duration head = timing.tick / 4;
       const VirtualTime step = round_up(output.at + 1ns - head, timing.tick);
       const Duration gained = (now_.time - last_sealed_) / 1'000'000 * drift_;
-      const WallTime due = virtual_zero_ - gained + step.time_since_epoch() + deadline_of(timing);
+      const WallTime due = virtual_zero_ - gained + step.time_since_epoch() + deadline_of(step);
       if (now_.time + tolerance >= due) return tally_.held(kPromise);
       return tally_.violated(kPromise, "{} left {:.1f} ms before its schedule", name_of(output),
                              to_milliseconds(due - now_.time));
@@ -161,13 +172,16 @@ class ReleaseChecker {
                     to_milliseconds(waited));
   }
 
-  // The shortest that the guest may have had.
-  static Duration deadline_of(const Timing& timing) {
-    return timing.deadline_is_fixed ? timing.deadline : kDeadlines.front();
+  // A step from before a change may have been judged by either deadline.
+  Duration deadline_of(VirtualTime step) const {
+    return step > deadline_changed_ ? deadline_ : std::min(earlier_deadline_, deadline_);
   }
 
   static constexpr uint64_t kSealsToLearnClock = 20;
 
+  Duration deadline_{};
+  Duration earlier_deadline_{};
+  VirtualTime deadline_changed_;
   const History& history_;
   const Timeline& timeline_;
   const int64_t drift_;

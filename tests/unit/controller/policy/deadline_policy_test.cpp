@@ -36,6 +36,13 @@ TEST_F(DeadlinePolicyTest, ANewClusterFindsItsDeadlineInSixSecondsOfWork) {
   EXPECT_EQ(after(2s, 14ms), 27ms);
 }
 
+TEST_F(DeadlinePolicyTest, ANewClusterDoesNotTakeAFaultForItsPace) {
+  after(2s, 5ms);
+  EXPECT_EQ(after(30s, 120ms), 12ms);
+  EXPECT_EQ(after(10s, 5ms), 12ms);
+  EXPECT_EQ(after(5min, 120ms), 76ms) << "it has lasted";
+}
+
 TEST_F(DeadlinePolicyTest, IgnoresAFloodAndFollowsALastingChange) {
   after(10min, 5ms);
   EXPECT_EQ(after(2min, 200ms), 12ms);

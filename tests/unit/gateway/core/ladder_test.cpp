@@ -144,7 +144,8 @@ TEST_P(StrictBudgetAgainstDelays, ServesAllDayOnARungJustAboveThem) {
   const Day day = attack_for_a_day(longest_delay);
   EXPECT_GT(day.highest, 1u);
   EXPECT_LE(day.slips, slips_allowed_up_to(day.highest));
-  EXPECT_LE(wait_on(spec.timing, day.highest), 4 * longest_delay);
+  EXPECT_LE(spec.timing.deadline + wait_on(spec.timing, day.highest), 4 * longest_delay);
+  EXPECT_FALSE(day.was_suspended);
   EXPECT_EQ(day.unanswered, 0);
 }
 

@@ -96,6 +96,17 @@ TEST(ReleaseGate, LetsGoWithinEightSecondsWhileTheBudgetLasts) {
   EXPECT_EQ(guest.last_wait(), 0ns);
 }
 
+TEST(ReleaseGate, KeepsTheDeadlineThroughOutagesThatComeAsOftenAsTheyArePaidOff) {
+  const Timing timing;
+  BusyGuest guest(timing);
+  for (int outage = 0; outage < 400; ++outage) {
+    const VirtualTime began = guest.now;
+    guest.run_for(timing.slip_refill, stalling(began, 300ms));
+    ASSERT_EQ(guest.waits.at(began + 1s), 0ns);
+  }
+  EXPECT_EQ(guest.budget.slips(), 400u);
+}
+
 TEST(ReleaseGate, KeepsItsRungUntilItOwesNoMoreThanItsBurst) {
   const Timing timing{.slip_burst = 1};
   BusyGuest guest(timing);

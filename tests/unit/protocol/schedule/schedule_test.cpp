@@ -148,6 +148,15 @@ TEST_F(ScheduleTest, ExpectsNothingOfTheTimeThatTheGuestWasFrozen) {
   EXPECT_FALSE(schedule.budget().is_suspended(end));
 }
 
+TEST(Frontier, PassesFrozenTimeThoughNoHostHasComeSoFar) {
+  Frontier frontier(5ms);
+  frontier.note({.index = 1, .anchor = at(1s)});
+  frontier.note({.index = 2, .anchor = at(1005ms), .withholds = true});
+  frontier.note({.index = 3, .anchor = at(20s), .skips = true});
+  frontier.on_executed(1, at(1007ms));
+  EXPECT_EQ(frontier.settled(), at(20s));
+}
+
 TEST_F(ScheduleTest, AppliesEachChangeOfTheBacklogOnTheScheduleWhicheverReportBroughtIt) {
   BacklogSample sample;
   sample.add(at(1100ms), true);
@@ -190,6 +199,21 @@ TEST_F(ScheduleTest, ALateStepConfirmsOneHostsOverrun) {
   slip();
   schedule.on_tick({.can_seal = true}, at(1020ms));
   EXPECT_EQ(schedule.slowdown(at(1020ms)), 1u);
+}
+
+TEST_F(ScheduleTest, ALateStepAloneKeepsTheSpeed) {
+  slip();
+  schedule.on_tick({.can_seal = true}, at(1020ms));
+  EXPECT_EQ(slips(), 1u);
+  EXPECT_EQ(schedule.slowdown(at(1020ms)), 0u);
+}
+
+TEST_F(ScheduleTest, ALateStepConfirmsNoOverrunOfOverASecondBefore) {
+  schedule.on_overrun({"a"}, at(4ms));
+  slip();
+  schedule.on_tick({.can_seal = true}, at(1020ms));
+  EXPECT_EQ(slips(), 1u);
+  EXPECT_EQ(schedule.slowdown(at(1020ms)), 0u);
 }
 
 TEST_F(ScheduleTest, TakesUpOnlyAListedDeadlineAndThatIsASlip) {

@@ -34,9 +34,9 @@ TEST_F(DeadlineMeters, OneHostsHiccupWouldBeASlipOnlyIfAnotherWereSilent) {
   step({1ms, 7ms, 25ms});
   EXPECT_EQ(at(meter.as_it_was(), 6ms), 1u);
   EXPECT_EQ(at(meter.as_it_was(), 7ms), 0u);
-  EXPECT_EQ(at(meter.without(0), 20ms), 1u);
-  EXPECT_EQ(at(meter.without(1), 20ms), 1u);
-  EXPECT_EQ(at(meter.without(1), 30ms), 0u);
+  EXPECT_EQ(at(meter.without(0), 21ms), 1u);
+  EXPECT_EQ(at(meter.without(1), 21ms), 1u);
+  EXPECT_EQ(at(meter.without(1), 25ms), 0u);
   EXPECT_EQ(meter.without(2), meter.as_it_was());
 }
 
@@ -64,7 +64,7 @@ TEST_F(DeadlineMeters, AReportCompletesEveryEarlierStepOnce) {
     meter.on_progress(slot, 2, {}, now + 500ms);
   }
   meter.count(kThreeSeats, kDeadline, now + 500ms);
-  EXPECT_EQ(at(meter.as_it_was(), 40ms), 1u);
+  EXPECT_EQ(at(meter.as_it_was(), 45ms), 1u);
   EXPECT_EQ(at(meter.as_it_was(), 60ms), 0u);
 }
 

@@ -178,6 +178,18 @@ TEST(Audit, CatchesAnOutputThatLeavesBeforeItsSchedule) {
   expect_broken(story, Promise::kReleaseTime);
 }
 
+TEST(Audit, HoldsAGuestToTheDeadlineThatItHasTakenUp) {
+  Story story({.release = ReleaseRule::kScheduled});
+  for (Index batch = kBatch; batch <= Story::kBatches; ++batch) {
+    story.doctor<Sealed>("g", batch, [](auto& event, auto&) { event.deadline = 17ms; });
+  }
+  expect_broken(story, Promise::kReleaseTime);
+  for (Index batch = kBatch + 1; batch <= Story::kBatches; ++batch) {
+    story.doctor<Released>("g", batch, [](auto&, auto& at) { at += 5ms; });
+  }
+  expect_clean(story);
+}
+
 TEST(Audit, KnowsTheScheduleOfAGatewayThatAlwaysSealsLate) {
   Story story({.release = ReleaseRule::kScheduled, .deadline = 15ms});
   const auto seal_late = [&](Duration admitted) {

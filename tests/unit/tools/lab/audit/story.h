@@ -83,7 +83,7 @@ class Story {
     const Duration start = sealing(batch);
     const size_t majority = seats.size() / 2 + 1;
     Decided decided{id, anchor(batch), anchor(batch)};
-    add("g", start, Sealed{id, anchor(batch), 1, batch});
+    add("g", start, Sealed{id, anchor(batch), 1, batch, {}, timing.deadline});
     for (size_t seat = 0; seat < seats.size(); ++seat) {
       const HostId& host = seats[seat];
       add(host.value, start + 1ms, Proposed{id, anchor(batch)});
