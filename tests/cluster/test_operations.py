@@ -91,7 +91,7 @@ class Churn(ClusterTest):
 
 class OnASlowNetwork(ClusterTest):
     def test_guests_have_the_timing_of_their_cluster_unless_given_their_own(self):
-        cluster = self.start(hosts=6, tick="17ms", delay="34ms")
+        cluster = self.start(hosts=6, tick="17ms", delay="34ms", grace="38ms")
         for name, tick_ms, flags in (("usual", 17, ["--release=scheduled"]),
                                      ("own", 19, ["--tick=19ms", "--delay=19ms"])):
             url = cluster.deploy(name, "probe", *flags)
@@ -101,7 +101,7 @@ class OnASlowNetwork(ClusterTest):
             self.assertEqual({one["anchor_ns"] % (tick_ms * 10**6) for one in decisions}, {0})
 
     def test_a_cluster_holds_outputs_for_no_longer_than_it_was_told(self):
-        cluster = self.start(hosts=3, tick="200ms", delay="100ms", deadline="210ms")
+        cluster = self.start(hosts=3, tick="200ms", delay="100ms", deadline="210ms", grace="400ms")
         url = cluster.deploy("held", "probe", "--release=scheduled")
 
         def ticks_between_requests():
