@@ -117,6 +117,7 @@ class AnothersGuest(Intrusion):
             for prefix in ("/tercet/", GUEST, SPEC, "/tercet/tenancies/", "/tercet/tenancies/h4/",
                            "/tercet/chunks/", module):
                 self.assertIsNone(way.read(prefix), prefix)
+        self.assertIn(SECRET.encode(), self.operators_etcd.read(SPEC))
         for way in (self.operators_etcd, *self.proxies(self.keys("h4"), "h4")):
             self.assertIn(SECRET.encode(), way.read("/tercet/tenancies/h4/"))
             self.assertGreater(len(way.read(module)), 1000)
@@ -185,8 +186,9 @@ class AnothersGuest(Intrusion):
                 time.sleep(0.1)
                 self.assertFalse(way.write(key, value), key)
         # Not even a guest's own host may take its replica config away.
-        _, revision = self.operators_etcd.items(config)[config]
-        self.assertIsNone(self.proxies(self.keys("h4"), "h4")[0].write(config, None, revision))
+        for key in (config, f"{config}.spec"):
+            _, revision = self.operators_etcd.items(config)[key]
+            self.assertIsNone(self.proxies(self.keys("h4"), "h4")[0].write(key, None, revision), key)
         self.assertNoTokenOpens("c1", "DELETE /v1/guests/victim")
         self.assertNoTokenOpens("g1", "PUT /v1/fault")
         self.assertIsNone(self.pose_as_its_gateway(self.stolen))

@@ -131,6 +131,16 @@ TEST_F(Gateways, TheFirstAfterAnOutageIsGivenTwiceItsShareAndTheRestLater) {
   EXPECT_THAT(counts(), ElementsAre(0, 0, 90));
 }
 
+// After a power cut the controller is new too, and its clock may have only just begun.
+TEST_F(Gateways, ThatAControllerHasNeverHeardCountAsLongGone) {
+  now = RealTime(1s);
+  add_guests(1, 90);
+  for (const int number : {1, 2}) status_of(gateway(number)) = {.liveness = Liveness::kDown};
+  status_of(gateway(3)).up_since = now;
+  hand_over_orphans();
+  EXPECT_THAT(counts(), ElementsAre(30, 0, 60));
+}
+
 TEST_F(Gateways, ADedicatedOneGetsItsTenantsGuestsHoweverBusyItIsAndNeverAnothers) {
   dedicate_gateway(3, "bank");
   add_guest({4, 5, 6}, "bank", 3).requests_per_second = 50'000;
