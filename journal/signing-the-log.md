@@ -37,6 +37,14 @@ Each of these came from asking what a liar could do with nothing but true entrie
 | is the only seat with a clock reading, and adds a day | every idempotency key expires, and repeats are charged again | a lone reading may not lead the calendars |
 | supplies a state under the name of the first checkpoint, which needs no agreement | a replacement starts from a made-up state | such a snapshot is refused |
 
+A review by someone else found three holes in these rules. The first lost data.
+
+- **A claim that meant two things.** Logs were ranked by the last epoch in a seat's list, and checked against the epoch that the list gives to the last entry. A liar listed a late epoch that began *after* its last entry,
+  won the ranking, and passed the check with a short, true log. Both honest seats were then cut back to it, though both had answered in time. No random change of one field had made that claim. Once the simulator's intruder made it,
+  4 of 300 seeds failed. The check now uses the function that does the ranking.
+- **Patience without end.** A source got more time for each byte that it gave, and a liar can keep every entry that it was ever sent. Now only the first 24 MiB count.
+- **Two doubted seats.** If an honest source was slow and the liar came next, both were doubted. The third seat was not enough, so the gateway waited for the liar for good. Now a new doubt ends the last one.
+
 ## What a refused seat counts as
 
 My first plan was to count it as an empty disk, so that the other two would do even after a restart. That is wrong for a seat that is only slow: with one old disk beside it,

@@ -74,15 +74,25 @@ Bytes Intruder::forge_frame(const Bytes& frame) {
 }
 
 // A new gateway asks for the most advanced log, so the intruder claims that. It then gives a log
-// that is changed as someone would who knows the format, and lacks only the key.
+// that is changed as someone would who knows the format, and lacks only the key. Or it claims a
+// late epoch for a log that it cuts short, which needs no key at all.
 void Intruder::forge_log(ToSequencer& message) {
   if (auto* status = std::get_if<LogStatus>(&message)) {
     status->last += invented_ = random_.below(4);
     if (status->clock && random_.percent(30)) status->clock->time += 48h;
+    cut_after_.reset();
+    if (!status->blank() && random_.percent(20)) {
+      cut_after_ = status->last = random_.between(status->runs.front().index, status->last);
+      status->runs.push_back({status->last + random_.below(2), Epoch{1000}});
+    }
   }
   auto* fetched = std::get_if<Fetched>(&message);
   if (!fetched || fetched->entries.empty()) return;
   std::vector<Entry>& entries = fetched->entries;
+  if (cut_after_) {
+    std::erase_if(entries, [&](const Entry& entry) { return entry.index > *cut_after_; });
+    return;
+  }
   const LogAuthenticator guess("", run_.census.guests().begin()->first);
 
   const uint64_t how = random_.below(4);

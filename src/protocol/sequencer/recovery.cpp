@@ -4,6 +4,7 @@
 
 #include "common/base/probe.h"
 #include "common/base/replication.h"
+#include "protocol/core/limits.h"
 #include "protocol/sequencer/log_comparison.h"
 
 namespace tercet::protocol {
@@ -13,15 +14,19 @@ namespace {
 constexpr Duration kThirdSeatWait = 20ms;
 constexpr Duration kForcedWait = 1s;
 
-// A source has this long to give its log, and more for each byte that it has given.
-constexpr Duration kFetchPatience = 500ms;
+// The first source has this long to give its log. A later one has longer, so that the recovery
+// does not go back and forth between two that are merely slow.
+constexpr Duration kFetchPatience[] = {500ms, 4s, 32s, 256s};
+// Each has more for the bytes that it has given, but only for as many as a log usually holds. A
+// liar could have kept every entry that it was ever sent.
 constexpr Duration kFetchPatiencePerByte = 250ns;
+constexpr size_t kUsualLogBytes = 2 * kCheckpointBytes;
 
 }  // namespace
 
 bool Recovery::advance(const Assignment& assignment, RealTime now) {
   if (assignment.fresh || (source_ && source_->has_given_all)) return true;
-  if (source_ && is_overdue(*source_, now)) doubted_.set(source_->slot);
+  if (source_ && is_overdue(*source_, now)) doubt(source_->slot);
 
   Slots seats = fenced_seats();
   if (are_enough(seats & ~doubted_, assignment)) seats &= ~doubted_;
@@ -88,8 +93,16 @@ void Recovery::fetch_most_advanced(Slots seats, RealTime now) {
 }
 
 bool Recovery::is_overdue(const Source& source, RealTime now) const {
-  return now - source.asked >
-         kFetchPatience + kFetchPatiencePerByte * static_cast<int64_t>(log_.weight());
+  const auto bytes = static_cast<int64_t>(std::min(log_.weight(), kUsualLogBytes));
+  return now - source.asked > kFetchPatience[std::min(doubts_, std::size(kFetchPatience) - 1)] +
+                                  kFetchPatiencePerByte * bytes;
+}
+
+// No recovery can do without two seats, so the one that was doubted before gets another chance.
+void Recovery::doubt(Slot slot) {
+  if (doubted_[slot]) return;
+  doubted_ = Slots().set(slot);
+  ++doubts_;
 }
 
 bool Recovery::on_fetched(Slot slot, Fetched fetched, RealTime now) {
@@ -100,12 +113,14 @@ bool Recovery::on_fetched(Slot slot, Fetched fetched, RealTime now) {
       tracker_[slot].send(Fetch{log_.last() + 1});
       return true;
     }
-    const bool ends_as_claimed = epoch_at(claimed, claimed.last) <= log_[log_.last()].epoch;
+    // By the very measure that it was chosen by, or a claim could mean one thing to each.
+    const LogStatus given{.runs = {log_[log_.last()].id()}, .last = log_.last()};
+    const bool ends_as_claimed = !less_advanced(given, claimed);
     source_->has_given_all = ends_as_claimed && reaches_back_far_enough();
     if (source_->has_given_all) return true;
   }
   TERCET_PROBE("recovery: refused a log");
-  doubted_.set(slot);
+  doubt(slot);
   return false;
 }
 

@@ -45,6 +45,7 @@ class Recovery {
   bool may_adopt(Slots seats, const Assignment& assignment, RealTime now);
   void fetch_most_advanced(Slots seats, RealTime now);
   bool is_overdue(const Source& source, RealTime now) const;
+  void doubt(Slot slot);
   bool take(Fetched fetched, RealTime now);
   bool reaches_back_far_enough() const;
 
@@ -54,7 +55,8 @@ class Recovery {
   SequencerLog& log_;
   std::optional<RealTime> adopt_at_;  // When to stop waiting for the remaining seats.
   std::optional<Source> source_;      // Whose log is being adopted.
-  Slots doubted_;
+  Slots doubted_;  // At most one.
+  size_t doubts_ = 0;
   bool has_met_a_forgery_ = false;
 };
 

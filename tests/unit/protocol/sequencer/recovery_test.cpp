@@ -207,6 +207,16 @@ TEST_F(RecoveryTest, RefusesAnOlderLogThanWasClaimed) {
   EXPECT_FALSE(give("a", entries(1, 3)));
 }
 
+TEST_F(RecoveryTest, RefusesALogThatWonByAnEpochWhichBeginsBeyondItsEnd) {
+  LogStatus claim = intact_log(3);
+  claim.runs.push_back({4, Epoch{2}});
+  fence("a", claim);
+  fence("b", intact_log(9));
+  fence("c", intact_log(9));
+  ASSERT_EQ(asked(), "a");
+  EXPECT_FALSE(give("a", entries(1, 3)));
+}
+
 TEST_F(RecoveryTest, GoesOnWithoutALiarOnceTheOthersAreEnough) {
   const auto lie = [&] {
     fence("a", intact_log(9));
@@ -226,7 +236,34 @@ TEST_F(RecoveryTest, GoesOnWithoutASourceThatNeverGivesItsLog) {
   ask_a_for(5);
   EXPECT_EQ(asked_within(400ms), "");
   EXPECT_EQ(asked_within(200ms), "b");
-  EXPECT_EQ(asked_within(1h), "");
+  EXPECT_EQ(asked_within(3s), "");
+  EXPECT_TRUE(give("b", entries(1, 1)));
+  EXPECT_TRUE(recovery.advance(assignment, now + 1h));
+}
+
+TEST_F(RecoveryTest, GoesBackToASlowSourceIfTheNextGivesNothing) {
+  fence("a", intact_log(5));
+  fence("b", intact_log(4));
+  fence("c", intact_log(3));
+  ASSERT_EQ(asked(), "a");
+  ASSERT_EQ(asked_within(600ms), "b");
+  EXPECT_EQ(asked_within(3s), "");
+  EXPECT_EQ(asked_within(2s), "a");
+}
+
+// A liar can keep all that it was ever sent, and every entry of that is authentic.
+TEST_F(RecoveryTest, GoesOnWithoutASourceThatDolesOutAnEndlessLog) {
+  ask_a_for(1'000'000);
+  Entry entry{.index = 0, .epoch = {1}, .inputs = SharedBytes(Bytes(1 << 20, 'x'))};
+  const RealTime began = now;
+  while (asked() != "b") {
+    ASSERT_LT(now - began, 7s);
+    ++entry.index;
+    authenticator.sign(entry, Digest(entry.mac));
+    ASSERT_TRUE(give("a", {{entry}}));
+    now += 200ms;
+    transport.take<Fetch>("a");  // Of the next piece.
+  }
 }
 
 TEST_F(RecoveryTest, KeepsNothingOfASourceThatWentAway) {
