@@ -59,6 +59,11 @@ Hono took 469,915 with `split(" ").map(Number)` and a spread, which is why the l
 - JavaScript's `fetch` starts its call a microtask later. A check at the call would have found no open transaction, even for one that had thrown. So `fetch` itself checks, and throws where it would otherwise reject.
 - Go has no identity for a goroutine, and another may well make a call while a transaction is parked in the garbage collector. So only if one is open does a call search its own stack for it.
 
+- The limits on a commit counted writes and pages, but its time goes by cells. A review crafted a file whose nodes each had a thousand empty cells. One commit on it kept a thread from other guests for 35 ms, where a slice is 0.5 ms.
+  Now a cell counts as at least 32 bytes, and a fuller node is damaged. The same attack takes 13 ms, at a load of 25. An honest commit of 1,000 of the smallest keys, which was charged 16 million instructions, now costs no more than one of ordinary keys, at 7 million.
+
 ## Not done
+
+A commit is one step. To keep to a slice it would have to be carried out in pieces, with its changed pages in the replica's state meanwhile.
 
 Nodes are split evenly and never merged, so keys that come in order leave pages half full, and a store from which most keys are deleted here and there stays large.

@@ -23,8 +23,13 @@ constexpr size_t kMaxInline = 1500;
 static_assert(sizeof(Ends) + StoreTree::kMaxKey + 1 + kMaxInline <= kRoomForCells / 2);
 // A split leaves four cells or more in each branch, so this takes over 4^15 splits of leaves.
 constexpr uint16_t kMaxHeight = 16;
+// A smaller cell counts as this large. A commit rewrites nodes cell by cell and cannot be
+// interrupted, so nodes of a thousand empty cells would let it keep other guests waiting.
+constexpr size_t kLeastCell = 32;
 
-size_t size_of(const auto& cell) { return sizeof(Ends) + cell.key.size() + cell.value.size(); }
+size_t size_of(const auto& cell) {
+  return std::max(kLeastCell, sizeof(Ends) + cell.key.size() + cell.value.size());
+}
 
 // How many cells stay in a node. It is all that fit, or else those that divide it most evenly.
 size_t count_to_keep(const auto& cells) {
@@ -58,9 +63,10 @@ StoreTree::Cell StoreTree::cell_of(const Step& node, size_t index) {
 
 std::vector<StoreTree::Cell> StoreTree::cells_of(const Step& node) {
   std::vector<Cell> cells;
-  cells.reserve(std::min<size_t>(node.header.count, kBlockSize / sizeof(Ends)) + 1);
-  for (size_t index = 0; index < node.header.count && pages_.check(); ++index) {
-    cells.push_back(cell_of(node, index));
+  cells.reserve(std::min<size_t>(node.header.count, kBlockSize / kLeastCell) + 1);
+  for (size_t index = 0, total = 0; index < node.header.count && pages_.check(); ++index) {
+    total += size_of(cells.emplace_back(cell_of(node, index)));
+    if (total > kRoomForCells) pages_.set_error(kDamaged);
   }
   return cells;
 }

@@ -161,6 +161,33 @@ TEST_F(KeyValues, AreNeverWrittenOverAFileThatIsNotAStore) {
   EXPECT_EQ(commit(put("a", "b")), refuse(kDamaged));
 }
 
+// What a commit is charged follows the time for which it keeps a thread from other guests.
+TEST_F(KeyValues, OfTheLeastSizeAreNoDearerToChangeThanOrdinaryOnes) {
+  const auto cost_of_scattered_writes = [&](size_t value_size) {
+    const auto write = [&](uint32_t number) {
+      return put(Bytes(bytes_of(number * 2654435761u).substr(1)), Bytes(value_size, 'v'));
+    };
+    EXPECT_TRUE(files_->nodes().resize(file(), 0, 0));
+    for (uint32_t round = 0; round < 20; ++round) {
+      Bytes writes;
+      for (uint32_t number = 0; number < 1000; ++number) writes += write(1000 * round + number);
+      files_->take_cost();
+      EXPECT_TRUE(commit(writes));
+    }
+    return files_->take_cost();
+  };
+  EXPECT_LE(cost_of_scattered_writes(0), cost_of_scattered_writes(24));
+}
+
+TEST_F(KeyValues, AreDamagedIfANodeHasMoreCellsThanACommitWouldPutThere) {
+  ASSERT_TRUE(commit(put("a", "b")));
+  std::vector<uint16_t> node(kBlockSize / 2, kBlockSize);  // Every cell is empty.
+  node[0] = 0;
+  node[1] = kBlockSize / 4 - 1;
+  files_->nodes().write(file(), kBlockSize, {reinterpret_cast<const char*>(node.data()), kBlockSize});
+  EXPECT_EQ(commit(put("a", "b")), refuse(kDamaged));
+}
+
 // The file is the tenant's. The sanitizers and the checks in the code are the judges here.
 TEST_F(KeyValues, CannotHarmTheHostWhateverTheFileHolds) {
   Model ignored;
