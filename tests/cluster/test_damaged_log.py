@@ -1,7 +1,11 @@
 """A payment is saved on two hosts while the third is down. One copy changes, and the gateway dies."""
 
+import pathlib
+import tempfile
+import unittest
+
 import faults
-from harness import ClusterTest, fresh_key, wait_until
+from harness import ClusterTest, fresh_key, tercet, wait_until
 
 PAYMENT = b'{"from":1,"to":2,"amount":100}'
 
@@ -21,6 +25,18 @@ def replace_in_memory(pid, old, new):
                 memory.write(new)
                 count += 1
     return count
+
+
+class TheLogKey(unittest.TestCase):
+    def test_it_is_not_drawn_again_if_the_operator_has_lost_it(self):
+        folder = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))
+        tercet("credentials", "--dir", folder, "--node", "gateway:g1@one")
+        key = (folder / "log.key").read_text()
+        (folder / "log.key").unlink()
+        for node in ("gateway:g1@one", "gateway:g2@two"):
+            refused = tercet("credentials", "--dir", folder, "--node", node, check=False)
+            self.assertIn(f"Copy it from {folder}/nodes/g1", refused.stderr)
+        self.assertEqual((folder / "nodes/g1/log.key").read_text(), key)
 
 
 class APaymentOnTwoHosts(ClusterTest):

@@ -43,6 +43,19 @@ Result<> draw_if_missing(const fs::path& file) {
   return fs::exists(file) ? Result<>() : write_private_file(file, draw_token() + '\n');
 }
 
+// For a key that must last as long as the cluster. A second one would replace the first at the
+// nodes' next certificates, and what the first has signed would be worthless.
+Result<> draw_once(const fs::path& cluster, const char* key) {
+  if (fs::exists(cluster / key)) return {};
+  std::error_code error;
+  for (const fs::path& node : fs::directory_iterator(cluster / "nodes", error)) {
+    if (!fs::exists(node / key)) continue;
+    return fail("{} is missing, and no other will do. Copy it from {}", (cluster / key).string(),
+                node.string());
+  }
+  return draw_if_missing(cluster / key);
+}
+
 Result<> copy_secret(const fs::path& from, const fs::path& to) {
   return read_file(from).and_then(
       [&](const Bytes& secret) { return write_private_file(to, secret); });
@@ -178,7 +191,7 @@ Result<> ClusterCredentials::issue(const NodeIdentity& node,
   // What these two keys have signed is on hosts' disks, so no rotation replaces them.
   if (node.role == Role::kController || node.role == Role::kGateway) {
     const char* key = node.role == Role::kController ? kSealKeyFile : kLogKeyFile;
-    TERCET_TRY(draw_if_missing(folder / key));
+    TERCET_TRY(draw_once(folder, key));
     TERCET_TRY(copy_secret(folder / key, credentials.folder / key));
   }
 
