@@ -107,8 +107,9 @@ const GuestDemand& ProgressTracker::demand_at(Index settled) const {
 
 bool ProgressTracker::is_borne_out(const BacklogSample& sample) const {
   const Slots witnesses = slots_where([&](Slot slot) {
+    if (!replicators_[slot] || !(*this)[slot].is_admitted()) return false;
     const BacklogSample& own = (*this)[slot].settled_demand().backlog;
-    if (!(*this)[slot].is_admitted() || own.at < sample.at) return false;
+    if (own.at < sample.at) return false;
     const int64_t age = (own.at - sample.at) / kBacklogSamplePeriod;
     return !sample.is_full || age > BacklogSample::kKept || own.was_full(age);
   });
