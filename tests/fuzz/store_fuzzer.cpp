@@ -110,7 +110,8 @@ class Trial {
   void commit() {
     const Bytes before = running_.read_file();
     TERCET_CHECK(before == restored_.read_file());
-    const Outcome<Bytes> outcome = on_both([](Transaction& open) { return open.commit(0).map([] { return Bytes(); }); });
+    const Outcome<Bytes> outcome =
+        on_both([](Transaction& open) { return open.commit(0).map([] { return Bytes(); }); });
     if (outcome) {
       committed_ = pending_;
     } else {

@@ -40,7 +40,7 @@ class Intruder {
   const uint64_t percent_;
   Random random_;
   Mangler mangle_{random_};
-  Index invented_ = 0;  // How many entries it has last claimed beyond its log.
+  Index invented_ = 0;              // How many entries it has last claimed beyond its log.
   std::optional<Index> cut_after_;  // Where it has last claimed that its log ends, if too early.
   Process process_;
   const decltype(Fabric::tamper) tamper_before_;

@@ -55,7 +55,7 @@ class Recovery {
   SequencerLog& log_;
   std::optional<RealTime> adopt_at_;  // When to stop waiting for the remaining seats.
   std::optional<Source> source_;      // Whose log is being adopted.
-  Slots doubted_;  // At most one.
+  Slots doubted_;                     // At most one.
   size_t doubts_ = 0;
   bool has_met_a_forgery_ = false;
 };

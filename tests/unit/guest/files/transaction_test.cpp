@@ -184,7 +184,8 @@ TEST_F(KeyValues, AreDamagedIfANodeHasMoreCellsThanACommitWouldPutThere) {
   std::vector<uint16_t> node(kBlockSize / 2, kBlockSize);  // Every cell is empty.
   node[0] = 0;
   node[1] = kBlockSize / 4 - 1;
-  files_->nodes().write(file(), kBlockSize, {reinterpret_cast<const char*>(node.data()), kBlockSize});
+  files_->nodes().write(file(), kBlockSize,
+                        {reinterpret_cast<const char*>(node.data()), kBlockSize});
   EXPECT_EQ(commit(put("a", "b")), refuse(kDamaged));
 }
 
