@@ -7,7 +7,7 @@ BUILD := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 TEST_JOBS ?= $(shell echo $$(( $$(nproc) < 8 ? 2 : $$(nproc) / 4 )))
 
 .PHONY: all demo test clients languages language-guests lint asan tsan sanitized fuzz planted-bugs configure-tests
-.PHONY: sqlite-source rewrite-expected package format check-format clean
+.PHONY: limits sqlite-source rewrite-expected package format check-format clean
 
 all:
 	@tools/install-packages packages.txt
@@ -26,6 +26,11 @@ test: configure-tests
 sqlite-source:
 	@command -v npm >/dev/null || tools/install-packages <(echo npm)
 	$(MAKE) -C guests/languages OUT=$(CURDIR)/$(BUILD)/languages $(CURDIR)/$(BUILD)/languages/sqlite3.c
+
+# The documented limits that are too large for `make test`. It needs 32 GiB of memory.
+limits: configure-tests
+	cmake --build $(BUILD) --target all hoarder_wasm
+	cd tests/limits && TERCET_BUILD=$(CURDIR)/$(BUILD) PYTHONPATH=../cluster python3 -m unittest --verbose
 
 # Ordinary clients, through nginx and HAProxy. Node may have come with an npm of its own.
 clients: configure-tests

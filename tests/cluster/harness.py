@@ -229,6 +229,11 @@ class Cluster:
     def pid(self, node):
         return json.loads((self.folder / "run" / f"{node}.json").read_text())["pid"]
 
+    def peak_mib(self, node):
+        """The most memory that it has had."""
+        status = pathlib.Path(f"/proc/{self.pid(node)}/status").read_text()
+        return int(status.partition("VmHWM:")[2].split()[0]) >> 10
+
     def data_dir(self, host):
         return pathlib.Path(self.nodes[host]["data_dir"])
 

@@ -60,6 +60,13 @@ def enlarged(module, size):
     return result
 
 
+def padded(module, size, seed=0):
+    """The same guest in a file of exactly `size` bytes, most of which do not compress."""
+    length = size - len(module) - 6
+    five_bytes = bytes(length >> 7 * at & 0x7f | (at < 4) << 7 for at in range(5))
+    return module + b"\0" + five_bytes + sized(b"x") + random.Random(seed).randbytes(length - 2)
+
+
 def nested(code, depth):
     return b"\x02\x40" * depth + code + b"\x0b" * depth
 
@@ -74,3 +81,56 @@ SLOW = guest(b"", others=[b"\x41\0\x1a" * 2_000_000, b"\x1a"])
 def greedy():
     """Each of its bytes is a branch's destination, which takes twenty once it is translated."""
     return guest(b"", others=[nested(b"\x41\0\x0e" + sized(bytes(7_800_000)) + b"\0", 1)] * 8)
+
+
+def vector(items):
+    items = list(items)
+    return leb(len(items)) + b"".join(items)
+
+
+def declaring(**lists):
+    """A guest whose _start does nothing, with these items added to its sections."""
+    imported = len(lists.get("imports", ()))
+    sections = {"types": (1, [b"\x60\0\0"]), "imports": (2, []), "functions": (3, [b"\0"]),
+                "tables": (4, []), "memories": (5, [b"\0\1"]), "globals": (6, []),
+                "exports": (7, [sized(b"_start") + b"\0" + leb(imported)]), "elements": (9, []),
+                "bodies": (10, [body(b"")]), "data": (11, [])}
+    return b"\0asm\1\0\0\0" + b"".join(section(number, vector(own + lists.get(name, [])))
+                                       for name, (number, own) in sections.items())
+
+
+def with_function(code, locals_=0):
+    declared = vector([leb(locals_) + b"\x7f"] if locals_ else [])
+    return declaring(functions=[b"\0"], bodies=[sized(declared + code + b"\x0b")])
+
+
+def signature(parameters=0, results=0):
+    return b"\x60" + sized(b"\x7f" * parameters) + sized(b"\x7f" * results)
+
+
+def with_parameters(count):
+    """Its functions have so many in all."""
+    whole, rest = divmod(count, 250)
+    return declaring(types=[signature(250), signature(rest)], functions=[b"\1"] * whole + [b"\2"],
+                     bodies=[body(b"")] * (whole + 1))
+
+
+# Those of docs/instruction-clock.md, each with a function that makes a module with that many.
+LOAD_LIMITS = {
+    "a function's bytes": (8 << 20, lambda n: with_function(b"\1" * (n - 2))),
+    "functions": (500_000, lambda n: declaring(functions=[b"\0"] * (n - 1), bodies=[body(b"")] * (n - 1))),
+    "all parameters": (10_000_000, with_parameters),
+    "types": (100_000, lambda n: declaring(types=[signature()] * (n - 1))),
+    "imports": (100_000, lambda n: declaring(imports=[sized(b"tercet") + sized(b"ask_to_save") + b"\0\0"] * n)),
+    "globals": (100_000, lambda n: declaring(globals=[b"\x7f\1\x41\0\x0b"] * n)),
+    "exports": (100_000, lambda n: declaring(exports=[sized(b"%d" % at) + b"\0\0" for at in range(n - 1)])),
+    "data segments": (100_000, lambda n: declaring(data=[b"\1\1x"] * n)),
+    "element segments": (100_000, lambda n: declaring(elements=[b"\1\0\1\0"] * n)),
+    "elements": (1_000_000, lambda n: declaring(elements=[b"\1\0" + sized(bytes(n))])),
+    "tables": (32, lambda n: declaring(tables=[b"\x70\0\1"] * n)),
+    "parameters": (256, lambda n: declaring(types=[signature(n)])),
+    "results": (64, lambda n: declaring(types=[signature(0, n)])),
+    "locals": (50_000, lambda n: with_function(b"", n)),
+    "locals and operands": (65_000, lambda n: with_function(b"\x41\0" * (n - 50_000) + b"\x1a" * (n - 50_000), 50_000)),
+    "nested blocks": (100_000, lambda n: with_function(nested(b"", n))),
+}

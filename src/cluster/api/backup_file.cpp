@@ -11,8 +11,7 @@ namespace {
 constexpr ByteView kMagic = "TercetBk";
 constexpr uint32_t kFormat = 2;
 constexpr size_t kChecksumSize = 32;
-constexpr size_t kMaxSettingsSize = 1 << 20;
-constexpr size_t kMaxWasmSize = 32 << 20;
+constexpr size_t kMaxSettingsSize = 512 << 10;
 
 struct BackupBody {
   ByteView settings;  // Both are JSON, so that a later build can add members.
@@ -33,7 +32,7 @@ Result<BackupFile> unpack(ByteView bytes) {
   TERCET_TRY(settings);
   auto provenance = json::parse<Provenance>(body->provenance);
   TERCET_TRY(provenance);
-  auto wasm = decompress(body->wasm, kMaxWasmSize);
+  auto wasm = decompress(body->wasm, kMaxModuleSize);
   TERCET_TRY(wasm);
   return BackupFile{std::move(*settings), std::move(*provenance), std::move(*wasm),
                     Bytes(body->state)};
@@ -87,10 +86,13 @@ Result<BackupFile> BackupFile::parse(ByteView file) {
   });
 }
 
-Bytes BackupFile::print() const {
-  Bytes file(kMagic);
-  encode_to(file, kFormat,
-            BackupBody{json::print(settings), json::print(provenance), compress(wasm), state});
+// The state is a BackupBody's last field, so all else goes in front of it.
+Bytes BackupFile::print() && {
+  Bytes head(kMagic);
+  encode_to(head, kFormat, json::print(settings), json::print(provenance), compress(wasm),
+            state.size());
+  Bytes file = std::move(state);
+  file.insert(0, head);
   file += sha256(file);
   return file;
 }

@@ -11,13 +11,17 @@
 namespace tercet::api {
 
 struct BackupFile {
+  // The most that a file has beside its state: a module that does not compress, and settings.
+  static constexpr size_t kMaxWrapping = kMaxModuleSize + (1 << 20);
+
   // With the settings that a tenant may choose. Its hosts, gateway and timing belong to a cluster.
   static BackupFile of(const GuestSpec& spec, Bytes wasm, Bytes state);
 
   // Whether it is meant to be one, whole or not.
   static bool is_one(ByteView file);
   static Result<BackupFile> parse(ByteView file);
-  Bytes print() const;
+  // The file is made in the buffer of `state`, with no copy if that has kMaxWrapping to spare.
+  Bytes print() &&;
 
   DeployRequest settings;  // It names no tenant, and holds no caller's token:
   Provenance provenance;   // this stands for both.

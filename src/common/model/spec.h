@@ -21,8 +21,9 @@ constexpr uint32_t kMipsPerCore = 832;
 
 constexpr size_t kMaxModuleSize = 64 << 20;
 
-// A restore takes a backup's state through etcd, where no tenant has room for much more.
-constexpr size_t kMaxExportedState = 600 << 20;
+// A restore takes a backup's state and its module through etcd, where one tenant has room for
+// 768 MiB.
+constexpr size_t kMaxExportedState = 700 << 20;
 
 enum class TimingRule : uint8_t {
   kAnchored,  // Healthy replicas propose the gateway's anchor.

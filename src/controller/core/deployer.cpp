@@ -125,7 +125,6 @@ void Deployer::start(Deployment deployment, Done<GuestId> done) {
       place(name);
     });
   };
-  // The origin takes the longest, and what is stored stays only for a while.
   const auto origin = std::move(pending.deployment.origin);
   origin ? store(pending, SharedBytes(origin), pending.deployment.spec.origin, store_module)
          : store_module();
@@ -250,6 +249,8 @@ void Deployer::cancel_all(const Refusal& why) {
 void Deployer::tick() {
   std::vector<std::string> waiting;
   for (const auto& [name, pending] : pending_) {
+    // Asking keeps a restored state in etcd, however long its module then takes to be written.
+    modules_.has(pending.deployment.spec.origin);
     if (pending.deadline) waiting.push_back(name);
   }
   for (const std::string& name : waiting) {

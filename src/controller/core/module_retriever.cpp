@@ -62,7 +62,7 @@ void ModuleRetriever::verify() {
       TERCET_PROBE("rebuild: a copy of a module was damaged");
       return give_up_holder();
     }
-    store_.put(wanted_.front().tenant, packed, lifetime_.guard([this](const Outcome<>& put) {
+    store_.put_back(wanted_.front().tenant, packed, lifetime_.guard([this](const Outcome<>& put) {
       finish(put.map_error([](const Refusal& refusal) { return Error{refusal.message}; }));
     }));
   };

@@ -13,7 +13,9 @@ namespace {
 using namespace cluster;
 
 constexpr uint64_t kMaxBytes = 1536 << 20;
-constexpr uint64_t kMaxUnusedBytesOfTenant = 128 << 20;
+static_assert(is_fair_share(kMaxExportedState + kMaxModuleSize, kMaxExportedState + kMaxModuleSize,
+                            kMaxBytes),
+              "an empty etcd must take the largest backup");
 
 }  // namespace
 
@@ -40,7 +42,6 @@ ModuleStore::Usage ModuleStore::usage_of(const std::string& tenant) const {
     const bool left_behind = module.record.tenant == tenant && !state_.uses_module(hash);
     usage.all += module.record.size;
     if (left_behind || used.contains(hash)) usage.own += module.record.size;
-    if (left_behind) usage.own_unused += module.record.size;
   }
   for (const Deletion& deletion : deletions_) {
     usage.all += deletion.record.size;
@@ -49,28 +50,31 @@ ModuleStore::Usage ModuleStore::usage_of(const std::string& tenant) const {
   return usage;
 }
 
-Outcome<> ModuleStore::check_room(const std::string& tenant, uint64_t size) const {
+void ModuleStore::put(const std::string& tenant, const PackedModule& packed, Done<> done) {
+  if (modules_.contains(packed.hash)) return write(tenant, packed, std::move(done));
   const Usage usage = usage_of(tenant);
-  if (usage.own_unused + std::min(size, kMaxModuleSize) > kMaxUnusedBytesOfTenant) {
-    return refuse(Refusal::Kind::kNoRoom,
-                  "too many of your modules came and went: try again in {} s",
-                  timings::kModuleRetention / 1s);
+  const uint64_t size = packed.stored.size();
+  if (is_fair_share(usage.own + size, usage.all + size, kMaxBytes)) {
+    return write(tenant, packed, std::move(done));
   }
-  if (!is_fair_share(usage.own + size, usage.all + size, kMaxBytes)) {
-    return refuse(Refusal::Kind::kNoRoom,
-                  "your modules would take {} MiB, which is over your share of etcd: make them "
-                  "smaller, or stop guests and wait {} s",
-                  (usage.own + size) >> 20,
-                  (timings::kModuleRetention + timings::kCompactedAfter) / 1s);
-  }
-  return {};
+  done(refuse(Refusal::Kind::kNoRoom,
+              "your modules and restored states would take {} MiB, which is over your share of "
+              "etcd. Each counts for {} s after its last use: try again then, or stop guests",
+              (usage.own + size) >> 20,
+              (timings::kModuleRetention + timings::kCompactedAfter) / 1s));
 }
 
-void ModuleStore::put(const std::string& tenant, const PackedModule& packed, Done<> done) {
-  const std::string& hash = packed.hash;
-  if (!modules_.contains(hash)) {
-    if (const Outcome<> fits = check_room(tenant, packed.stored.size()); !fits) return done(fits);
+void ModuleStore::put_back(const std::string& tenant, const PackedModule& packed, Done<> done) {
+  if (modules_.contains(packed.hash) || usage_of(tenant).all + packed.stored.size() <= kMaxBytes) {
+    return write(tenant, packed, std::move(done));
   }
+  done(refuse(Refusal::Kind::kNoRoom,
+              "etcd has no room for its module: stop another guest, and repeat this in {} s",
+              (timings::kModuleRetention + timings::kCompactedAfter) / 1s));
+}
+
+void ModuleStore::write(const std::string& tenant, const PackedModule& packed, Done<> done) {
+  const std::string& hash = packed.hash;
   Module& module = modules_[hash];
   module.wanted_at = context_.loop.now();
   module.record.tenant = tenant;

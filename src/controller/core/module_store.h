@@ -3,7 +3,8 @@
 //
 // etcd takes no more writes at 2 GiB, and keeps what was deleted until its next compaction. So
 // tenants must be able neither to fill it nor to churn through it, and one that tries is the only
-// one to be refused. The operator counts as a tenant with no name.
+// one to be refused. One rule does both: a module counts against its tenant's share from before it
+// is written until etcd has forgotten it. The operator counts as a tenant with no name.
 #pragma once
 
 #include <deque>
@@ -26,6 +27,9 @@ class ModuleStore {
 
   // After `done`, the module stays for long enough to start a guest with it.
   void put(const std::string& tenant, const cluster::PackedModule& packed, Done<> done);
+  // The same for a rebuild, but regardless of the tenant's share. A share depends on who came
+  // first, so modules that all had room before might not have it in another order.
+  void put_back(const std::string& tenant, const cluster::PackedModule& packed, Done<> done);
   // If it is in etcd, it now stays for as long.
   bool has(const std::string& hash);
   void tick();
@@ -44,11 +48,10 @@ class ModuleStore {
   struct Usage {
     uint64_t all = 0;
     uint64_t own = 0;
-    uint64_t own_unused = 0;
   };
 
   Usage usage_of(const std::string& tenant) const;
-  Outcome<> check_room(const std::string& tenant, uint64_t size) const;
+  void write(const std::string& tenant, const cluster::PackedModule& packed, Done<> done);
   void write_chunk(const cluster::PackedModule& packed, size_t number);
   void erase(const std::string& hash, cluster::ModuleRecord record);
   void finish(const std::string& hash, const Outcome<>& outcome);

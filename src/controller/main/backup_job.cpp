@@ -71,7 +71,7 @@ void BackupJob::ask_for_export() {
          if (parcel->size > kMaxExportedState) return try_again("a host offered too large a state");
          parcel_ = *parcel;
          state_.clear();
-         state_.reserve(parcel_.size);
+         state_.reserve(parcel_.size + api::BackupFile::kMaxWrapping);
          download();
        });
 }

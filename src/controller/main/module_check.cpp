@@ -1,4 +1,4 @@
-// The child reads a CheckRequest on stdin. On stdout it writes kConfined before it looks at the
+// The child reads a CheckRequest on stdin, and after it the state of a backup, if any. On stdout it writes kConfined before it looks at the
 // module, and a CheckResult after.
 #include "controller/main/module_check.h"
 
@@ -11,7 +11,6 @@
 #include <new>
 
 #include "common/base/codec.h"
-#include "common/base/files.h"
 #include "common/base/sanitizer.h"
 #include "guest/replica/replica.h"
 #include "platform/net/child_process.h"
@@ -29,20 +28,21 @@ constexpr int kSanitizerCost = kIsSanitized ? 4 : 1;
 constexpr net::ProcessLimits kLimits{.memory = (size_t{1536} << 20) * kSanitizerCost,
                                      .stack = net::kThreadStack / 8 * kSanitizerCost,
                                      .cpu_time = 10s * kSanitizerCost};
-// Only a child that is stuck, or is given hardly any CPU, lasts this long.
-constexpr Duration kTimeout = 6 * kLimits.cpu_time;
+// Only a child that is stuck, or is given hardly any CPU, lasts this many times its CPU time.
+constexpr int kPatience = 6;
 
-// The replica, and its snapshot in a buffer that grows.
-constexpr size_t kCopiesOfABackup = 4;
+// The replica, and another that is made from its snapshot.
+constexpr size_t kReplicasInACheck = 2;
+// A backup's state is unpacked, hashed and copied several times as fast as this.
+constexpr size_t kRestoredBytesPerSecond = (64 << 20) / kSanitizerCost;
 
 constexpr ByteView kConfined = "confined\n";
 
 struct CheckRequest {
   ByteView wasm;
   GuestSpec spec;
-  ByteView origin;
 
-  TERCET_FIELDS(wasm, spec, origin)
+  TERCET_FIELDS(wasm, spec)
 };
 
 struct CheckResult {
@@ -61,8 +61,18 @@ void write_or_exit(ByteView bytes) {
   _exit(1);
 }
 
-Result<> confine() {
-  TERCET_TRY(net::confine_this_process(kLimits));
+// A state may unpack to all that its guest's limits allow. Those have yet to be checked.
+net::ProcessLimits limits_for(const GuestSpec& spec, ByteView origin) {
+  constexpr size_t kLargestReplica = size_t{16} << 30;
+  net::ProcessLimits limits = kLimits;
+  if (origin.empty()) return limits;
+  const size_t state = std::min(replica::address_space_for(spec), kLargestReplica);
+  limits.cpu_time += 1s * (state / kRestoredBytesPerSecond);
+  return limits;
+}
+
+Result<> confine(const net::ProcessLimits& limits) {
+  TERCET_TRY(net::confine_this_process(limits));
   return kIsSanitized ? Result<>{} : sandbox::restrict_system_calls(sandbox::Needs::kComputing);
 }
 
@@ -76,12 +86,11 @@ void refuse_when_memory_runs_out() {
   });
 }
 
-Result<size_t> try_module(const CheckRequest& request) {
+Result<size_t> try_module(const CheckRequest& request, ByteView origin) {
   const auto program = replica::load_program(request.wasm);
   if (!program) return fail("the module is refused: {}", program.error().message);
-  net::allow_more_memory((request.origin.empty() ? 1 : kCopiesOfABackup) *
-                         replica::address_space_for(request.spec));
-  TERCET_TRY(replica::check_fits(**program, request.spec, request.origin));
+  net::allow_more_memory(kReplicasInACheck * replica::address_space_for(request.spec));
+  TERCET_TRY(replica::check_fits(**program, request.spec, origin));
   return replica::size_in_memory(**program);
 }
 
@@ -98,9 +107,10 @@ Outcome<size_t> could_not_check(ByteView reason) {
 }  // namespace
 
 Outcome<size_t> check_module(ByteView wasm, const GuestSpec& spec, ByteView origin) {
+  const std::chrono::seconds cpu_time = limits_for(spec, origin).cpu_time;
   const Result<net::ChildExit> child =
       net::run_child(net::kThisProgram, {"tercet", kModuleCheckCommand},
-                     encode(CheckRequest{wasm, spec, origin}), kTimeout);
+                     {encode(CheckRequest{wasm, spec}), origin}, kPatience * cpu_time);
   if (!child) return could_not_check(child.error().message);
   if (!child->output.starts_with(kConfined)) {
     return could_not_check("the child process did not start. " + child->errors);
@@ -115,7 +125,7 @@ Outcome<size_t> check_module(ByteView wasm, const GuestSpec& spec, ByteView orig
   if (child->signal == SIGXCPU) {
     return refuse(Kind::kInvalid,
                   "the module is refused: loading it takes more than the limit of {} s of CPU time",
-                  kLimits.cpu_time.count());
+                  cpu_time.count());
   }
   spdlog::warn(
       "the module of guest {:.100} crashed the process that checked it, with signal {}: {}",
@@ -127,16 +137,18 @@ Outcome<size_t> check_module(ByteView wasm, const GuestSpec& spec, ByteView orig
 
 void run_module_check() {
   prctl(PR_SET_NAME, "tercet-check");
-  const Result<Bytes> input = read_file("/proc/self/fd/0");
-  if (!input) give_up(input.error().message);
-  const auto request = decode<CheckRequest>(*input);
-  if (!request) give_up("this command is for Tercet's own use");
-  if (const Result<> confined = confine(); !confined) give_up(confined.error().message);
+  const Result<ByteView> input = net::map_own_input();
+  Decoder decoder(input.value_or(""));
+  const auto request = decoder.take<CheckRequest>();
+  if (!decoder.ok()) give_up(input ? "this command is for Tercet's own use" : input.error().message);
+  const ByteView origin = decoder.rest();
+  if (const Result<> confined = confine(limits_for(request.spec, origin)); !confined)
+    give_up(confined.error().message);
   refuse_when_memory_runs_out();
   // This also ends a child whose parent died too early for the kernel to tell it.
   write_or_exit(kConfined);
 
-  const Result<size_t> tried = try_module(*request);
+  const Result<size_t> tried = try_module(request, origin);
   write_or_exit(
       encode(tried ? CheckResult{.program_size = *tried} : CheckResult{tried.error().message}));
   _exit(0);

@@ -93,17 +93,22 @@ size_t size_in_memory(const Program& program) { return program.executable.module
 
 Result<> check_fits(const Program& program, const GuestSpec& spec, ByteView origin) {
   const std::shared_ptr<const Program> borrowed(std::shared_ptr<void>(), &program);
-  const auto snapshot =
-      Replica::start(borrowed, spec, origin).map([&](std::unique_ptr<Replica> replica) {
-        std::vector<Output> ignored;
-        replica->run(VirtualTime(Duration(1us) * kTrialInstructions / spec.mips), UINT64_MAX,
-                     ignored);
-        return replica->snapshot();
-      });
-  TERCET_TRY(snapshot);
+  const auto replica = Replica::start(borrowed, spec, origin);
+  TERCET_TRY(replica);
+  std::vector<Output> ignored;
+  (*replica)->run(VirtualTime(Duration(1us) * kTrialInstructions / spec.mips), UINT64_MAX, ignored);
+
+  // Piece by piece, since a restored state may take gigabytes.
+  constexpr size_t kPagesAtOnce = 256;
   Restorer restorer(spec);
-  TERCET_TRY(restorer.apply(snapshot->delta));
-  TERCET_TRY(restorer.finish(borrowed, snapshot->hash));
+  (*replica)->begin_checkpoint(/*copying=*/true);
+  std::optional<Digest> hash;
+  while (!hash) {
+    std::vector<Delta> pieces;
+    hash = (*replica)->continue_checkpoint(kPagesAtOnce, pieces);
+    for (const Delta& piece : pieces) TERCET_TRY(restorer.apply(piece));
+  }
+  TERCET_TRY(restorer.finish(borrowed, *hash));
   return {};
 }
 

@@ -4,11 +4,13 @@
 
 #include <algorithm>
 
+#include "cluster/api/backup_file.h"
+
 namespace tercet::node {
 namespace {
 
-// The largest backup is its state and its module.
-constexpr size_t kCapacity = 2 * (kMaxExportedState + (40 << 20));
+// One owner may have half, which is the largest backup.
+constexpr size_t kCapacity = 2 * (kMaxExportedState + api::BackupFile::kMaxWrapping);
 constexpr size_t kMaxIdSize = 64;
 constexpr Duration kPatience = 30s;
 constexpr Duration kLongest = 30min;
@@ -73,6 +75,8 @@ void Transfers::receive_piece(const Exchange& exchange) {
                            "that upload has been lost, perhaps with a controller: begin again");
   }
   found->second.used = loop_.now();
+  // Only address space. A buffer that grew by doubling would be copied on the loop.
+  if (piece->offset > 0) found->second.bytes->reserve(kMaxExportedState);
   *found->second.bytes += exchange.body.view();
   exchange.reply_done();
 }

@@ -19,13 +19,17 @@ namespace {
 constexpr size_t kErrorsKept = 1024;
 
 // Unlike a pipe, it never makes either side wait for the other.
-Result<Descriptor> file_in_memory(ByteView contents) {
+Result<Descriptor> file_in_memory(std::initializer_list<ByteView> parts) {
   Descriptor file(memfd_create("tercet", MFD_CLOEXEC));
   if (!file) return fail("cannot make a file in memory: {}", error_text());
-  for (size_t done = 0; done < contents.size();) {
-    const ssize_t count = pwrite(file.get(), contents.data() + done, contents.size() - done, done);
-    if (count < 0) return fail("cannot fill a file in memory: {}", error_text());
-    done += count;
+  off_t size = 0;
+  for (ByteView rest : parts) {
+    while (!rest.empty()) {
+      const ssize_t count = pwrite(file.get(), rest.data(), rest.size(), size);
+      if (count < 0) return fail("cannot fill a file in memory: {}", error_text());
+      rest.remove_prefix(count);
+      size += count;
+    }
   }
   return file;
 }
@@ -99,7 +103,7 @@ Result<Bytes> read_to_end(const Descriptor& pipe, Duration timeout) {
 
 }  // namespace
 
-Result<ChildExit> run_child(const char* program, std::vector<std::string> arguments, ByteView input,
+Result<ChildExit> run_child(const char* program, std::vector<std::string> arguments, std::initializer_list<ByteView> input,
                             Duration timeout) {
   const Result<Descriptor> input_file = file_in_memory(input);
   TERCET_TRY(input_file);
@@ -120,6 +124,14 @@ Result<ChildExit> run_child(const char* program, std::vector<std::string> argume
   TERCET_TRY(output);
   return ChildExit{WIFSIGNALED(status) ? WTERMSIG(status) : 0, std::move(*output),
                    start_of(*error_file)};
+}
+
+Result<ByteView> map_own_input() {
+  const off_t size = lseek(STDIN_FILENO, 0, SEEK_END);
+  const void* input =
+      size < 0 ? MAP_FAILED : mmap(nullptr, size, PROT_READ, MAP_SHARED, STDIN_FILENO, 0);
+  if (input == MAP_FAILED) return fail("cannot map the input: {}", error_text());
+  return ByteView(static_cast<const char*>(input), size);
 }
 
 }  // namespace tercet::net

@@ -1,4 +1,6 @@
+#include "cluster/membership/keys.h"
 #include "controller/core/fair_share.h"
+#include "controller/policy/timings.h"
 #include "unit/controller/core/stage.h"
 
 namespace tercet::controller {
@@ -8,7 +10,12 @@ using testing::HasSubstr;
 
 class ModulesOfTenants : public Stage {
  protected:
-  ModulesOfTenants() { start_cluster(7); }
+  // An earlier leader had begun to write a module of eve's, which takes all but 40 MiB of her share.
+  ModulesOfTenants() {
+    const cluster::ModuleRecord record{.size = 728 << 20, .tenant = "eve"};
+    world.etcd.commit({{}, {{cluster::keys::kModules + "earlier", cluster::print_record(record)}}});
+    start_cluster(7);
+  }
 
   Outcome<GuestStatus> deploy_for(const std::string& tenant, Bytes wasm) {
     return ask<GuestStatus>([&](auto done) {
@@ -23,11 +30,21 @@ class ModulesOfTenants : public Stage {
 };
 
 TEST_F(ModulesOfTenants, ThatComeAndGoBlockOnlyTheirOwnTenant) {
-  for (char filling = 'a'; filling < 'a' + 8; ++filling) {
-    ASSERT_TRUE(deploy_for("eve", large_module(filling)) && stop("eve-shop"));
+  for (const char mark : {'a', 'b'}) {
+    ASSERT_TRUE(deploy_for("eve", large_module(mark)) && stop("eve-shop"));
   }
-  EXPECT_THAT(deploy_for("eve", "small").error().message, HasSubstr("try again"));
+  EXPECT_THAT(deploy_for("eve", large_module('c')).error().message, HasSubstr("try again"));
   EXPECT_TRUE(deploy_for("ann", large_module('z')));
+}
+
+TEST_F(ModulesOfTenants, ThatAreDeletedCountUntilEtcdHasForgottenThem) {
+  for (const char mark : {'a', 'b'}) {
+    ASSERT_TRUE(deploy_for("eve", large_module(mark)) && stop("eve-shop"));
+  }
+  ASSERT_TRUE(eventually([&] { return count_keys(cluster::keys::kModules) == 0; }, 60s));
+  EXPECT_THAT(deploy_for("eve", large_module('c')).error().message, HasSubstr("try again"));
+  wait(timings::kCompactedAfter + timings::kModuleSweep);
+  EXPECT_TRUE(deploy_for("eve", large_module('c')));
 }
 
 TEST_F(ModulesOfTenants, ThatWaitToStartBlockOnlyTheirOwnTenant) {

@@ -143,18 +143,6 @@ TEST_F(Starting, AHostSeeksAModuleThatItHasNotHeardOfForAsLongAsItIsAskedTo) {
   EXPECT_EQ(fetched, std::vector<Bytes>{"wanted"});
 }
 
-TEST_F(Starting, ModulesThatComeAndGoCannotFillEtcd) {
-  start_cluster(3);
-  const Bytes noise = world.random.bytes(24 << 20);
-  const auto module = [&](char mark) { return noise + mark; };
-  for (char filling = 'a'; filling < 'f'; ++filling) {
-    ASSERT_TRUE(deploy("shop", {}, module(filling)) && stop("shop"));
-  }
-  EXPECT_THAT(deploy("shop", {}, module('f')).error().message, HasSubstr("try again"));
-  wait(30s);
-  EXPECT_TRUE(deploy("shop", {}, module('f')));
-}
-
 TEST_F(Starting, ASeatThatNeverAnswersIsGivenToAnotherHost) {
   start_cluster(4, 1);
   gateways.at("g1").unreachable = {"h1"};

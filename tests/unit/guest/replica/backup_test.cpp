@@ -211,10 +211,10 @@ TEST_F(Backups, OfAnEarlierBuildAreStillRestored) {
   if (std::getenv("TERCET_REWRITE_BACKUP") != nullptr) {
     Driver probe("probe");
     probe.ask(first);
-    const auto backup =
+    auto backup =
         api::BackupFile::of(usual_spec(), read_file(BUILD_FOLDER "/guests/probe.wasm").value(),
                             probe.replica().export_state().value());
-    ASSERT_TRUE(write_private_file(KEPT_BACKUP, backup.print()));
+    ASSERT_TRUE(write_private_file(KEPT_BACKUP, std::move(backup).print()));
   }
   const auto backup = api::BackupFile::parse(read_file(KEPT_BACKUP).value());
   ASSERT_TRUE(backup) << backup.error().message;

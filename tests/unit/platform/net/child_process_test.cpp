@@ -14,7 +14,7 @@ using testing::HasSubstr;
 using testing::Not;
 
 Result<ChildExit> shell(const std::string& script, ByteView input = {}, Duration timeout = 60s) {
-  return run_child("/bin/sh", {"sh", "-c", script}, input, timeout);
+  return run_child("/bin/sh", {"sh", "-c", script}, {input}, timeout);
 }
 
 TEST(ChildProcess, GetsItsInputAndTellsHowItEnded) {

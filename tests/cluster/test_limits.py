@@ -1,0 +1,149 @@
+"""Documented limits hold at their maximum. tests/limits has the large cases, and a list of all."""
+
+import http.server
+import random
+import select
+import socket
+import subprocess
+import threading
+import urllib.parse
+
+import modules
+from harness import PATIENCE, request, wait_until
+from limits import MIB, LimitTest
+
+
+class Partner(http.server.ThreadingHTTPServer):
+    """Answers POST /N with N bytes."""
+
+    request_queue_size = 256
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def do_POST(self):
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            self.send_response(200)
+            self.send_header("Content-Length", self.path[1:])
+            self.end_headers()
+            self.wfile.write(bytes(int(self.path[1:])))
+
+        def log_message(self, *_):
+            pass
+
+
+class OfOneGuest(LimitTest):
+    SHARED = {"hosts": 5, "gateways": 2}
+
+    def test_the_largest_request_and_reply_pass_each_gateway_and_outlast_a_backup(self):
+        self.deploy("big", "hoarder")
+        body, key = random.randbytes(MIB), {"Idempotency-Key": "k" * 255}
+        headers = key | {"Padding": "x" * (16 * 1024 - 450)}
+        urls = [self.cluster.nodes[gateway]["url"] for gateway in self.cluster.ids("g")]
+        for url in urls:
+            reply = request("POST", url + "/g/big/echo", body, headers)
+            self.assertEqual((reply.status, len(reply.headers["Padding"])), (200, 16 * 1024 - 11))
+            self.assertEqual(reply.body, body)
+            by_http2 = subprocess.run(
+                ["curl", "-sSf", "--http2-prior-knowledge", "--data-binary", "@-", "-H",
+                 f"Padding: {headers['Padding']}", url + "/g/big/echo"],
+                input=body, capture_output=True, check=True)
+            self.assertEqual(by_http2.stdout, body)
+            self.assertProblem(request("POST", url + "/g/big/echo", "", {"Idempotency-Key": "k" * 256}), 400)
+            self.assertProblem(request("POST", url + "/g/big/echo", "", {"Padding": "x" * 16 * 1024}), 431)
+
+        path, _ = self.back_up("big")
+        self.cluster.run("stop", "big")
+        self.cluster.run("restore", "big", path)
+        again = self.cluster.insist("big", "POST", "/echo", body, headers)
+        self.assertEqual((again.body, again.headers["Idempotent-Replayed"]), (body, "true"))
+
+    def test_files_reach_each_limit_and_outlast_a_backup(self):
+        self.deploy("files", "hoarder", "--data-mib=8")
+        self.assertEqual(self.hoard("files", "data"), 8)
+        self.assertEqual(self.ask("files", "/descriptors"), 1024)
+        self.cluster.run("upgrade", "files", "--data-mib=9", "--force")
+        self.assertEqual(self.ask("files", "/links"), 16)
+        self.assertEqual(self.ask("files", "/path/255"), 16 * 256 - 1)
+        self.assertEqual(self.ask("files", "/path/256"), -1)
+        self.assertEqual(self.ask("files", "/path/1"), 256 * 2 - 1)
+        taken = 1 + 1 + 18 + 16 + 256  # The root, the hoard, the links and the two paths.
+        self.assertEqual(self.ask("files", "/files"), 9 * 256 - taken)
+        path, check = self.back_up("files")
+        self.cluster.run("stop", "files")
+        self.cluster.run("restore", "files", path)
+        check("files")
+
+    def test_calls_reach_their_number_and_their_sizes(self):
+        partner = self.enterContext(Partner(("127.0.0.1", 0), Partner.Handler))
+        threading.Thread(target=partner.serve_forever, daemon=True).start()
+        self.addCleanup(partner.shutdown)
+        origin = f"http://127.0.0.1:{partner.server_port}"
+        self.deploy("caller", "hoarder", "--allow-call", origin)
+        self.assertEqual(self.ask("caller", "/calls/0", origin + "/0"), 256)
+        wait_until("all have their results", lambda: self.ask("caller", "/results") == 256)
+        self.assertEqual(self.ask("caller", f"/calls/{MIB}", f"{origin}/{MIB}"), 4)
+        wait_until("those have too", lambda: self.ask("caller", "/received") == 4 * MIB)
+
+    def test_8192_requests_may_be_unanswered_and_one_more_pushes_out_the_oldest(self):
+        url = urllib.parse.urlsplit(self.deploy("slow", "hoarder", "--rate-limit=100000"))
+        message = f"GET {url.path}/hold HTTP/1.1\r\nHost: test\r\n\r\n".encode()
+        clients = [self.enterContext(socket.create_connection((url.hostname, url.port), PATIENCE))
+                   for _ in range(65)]
+        for client, count in zip(clients, [128] * 64 + [1]):
+            client.sendall(message * count)
+        readable, _, _ = select.select(clients, [], [], PATIENCE)
+        self.assertIn(b" 502 ", readable[0].recv(100))
+        # This request is itself one too many.
+        self.assertEqual(self.ask("slow", "/release"), 8191)
+
+    def test_the_longest_name_and_lists_and_the_most_random_bytes(self):
+        name = "n" * 63
+        self.deploy(name, "hoarder", *(f"--env=TERCET_ARG{n}=a" for n in range(1, 34)),
+                    *(f"--{kind}-header={kind}{n}" for n in range(16) for kind in ("credential", "ignore")))
+        self.assertEqual(self.ask(name, "/arguments"), 1 + 32)
+        self.assertEqual(self.ask(name, f"/random/{MIB}"), 0)
+
+    def test_the_highest_settings_are_served_upgraded_and_restored(self):
+        self.deploy("most", "hoarder", "--memory-mib=4096", "--data-mib=1024", "--mips=10000",
+                    "--key-limit=4000000", "--key-lifetime=87600h", "--env=LONG=" + "\1" * 23000)
+        self.cluster.run("upgrade", "most", "--env=LONG=" + "\2" * 23000, "--force")
+        path, check = self.back_up("most")
+        self.cluster.run("stop", "most")
+        self.cluster.run("restore", "most", path)
+        check("most")
+
+    def test_the_slowest_timing_serves(self):
+        url = self.deploy("slow", "hoarder", "--tick=500ms", "--delay=500ms", "--grace=500ms", "--deadline=2s")
+        self.assertEqual(request("GET", url + "/arguments").body, b"1")
+
+    def test_a_module_may_reach_each_limit_of_loading_and_no_more(self):
+        path = self.cluster.folder / "limit.wasm"
+        for what, (limit, make) in modules.LOAD_LIMITS.items():
+            with self.subTest(what):
+                path.write_bytes(make(limit))
+                done = self.cluster.run("deploy", "limit", path, check=False)
+                self.cluster.run("stop", "limit", check=False)
+                self.assertRefused(done, "exited with status 0")  # So its hosts have run it.
+                path.write_bytes(make(limit + 1))
+                self.assertRefused(self.cluster.run("deploy", "limit", path, check=False), f"limit of {limit}")
+
+
+class OnAFreshCluster(LimitTest):
+    def test_a_state_of_over_128_mib_and_the_largest_module_are_backed_up_and_restored(self):
+        self.start(hosts=3).run("deploy", "shop", self.write_module(64 * MIB), "--memory-mib=140")
+        self.hoard("shop", "memory")
+        path, check = self.back_up("shop")
+        self.assertGreater(path.stat().st_size, (64 + 130) * MIB)
+        self.start_afresh(hosts=5).run("restore", "shop", path)
+        check("shop")
+        # What the restore has left in etcd does not stand in the way.
+        self.cluster.deploy("next", "probe")
+
+    def test_guests_with_over_128_mib_of_modules_are_rebuilt(self):
+        self.start(hosts=7)
+        for number in range(3):
+            self.cluster.run("deploy", f"shop{number}", self.write_module(64 * MIB, number))
+        self.lose_etcd_and_rebuild()
+        for number in range(3):
+            self.assertEqual(self.ask(f"shop{number}", "/arguments"), 1)

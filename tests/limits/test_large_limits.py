@@ -1,0 +1,133 @@
+"""The limits that take gigabytes or minutes to reach. README.md lists them all."""
+
+import concurrent.futures
+import resource
+import socket
+import urllib.parse
+
+from harness import PATIENCE, tercet, wait_until, wasm
+from limits import MIB, LimitTest
+
+MAX_STATE = 700 * MIB
+# What a process has beside the copies of a state that are counted.
+SLACK_MIB = 150
+
+
+class Backups(LimitTest):
+    def start_neighbours(self):
+        """One on each of h1, h2 and h3, under load."""
+        self.start_load(["h1,h4,h5", "h2,h4,h6", "h3,h5,h6"])
+
+    def check_neighbours(self):
+        self.verify(max_pause="2s")
+        rebuilds = {name: self.cluster.guest(name)["rebuilds"] for name in self.load.guests}
+        self.assertEqual(rebuilds, dict.fromkeys(self.load.guests, 0))
+
+    def check_memory(self, size, on_hosts, on_controllers):
+        """No node has had more than so many copies of `size` bytes."""
+        peaks = {node: self.cluster.peak_mib(node) for node in ("h1", "h2", "h3", *self.cluster.ids("c"))}
+        print(f"\n  {size // MIB} MiB, and the peaks were {peaks}")
+        for node, peak in peaks.items():
+            copies = on_hosts if node.startswith("h") else on_controllers
+            self.assertLess(peak, copies * size / MIB + SLACK_MIB, node)
+
+    def test_the_largest_state_and_module_are_restored_and_no_neighbour_loses_a_seat(self):
+        self.start(hosts=9)
+        self.cluster.run("deploy", "shop", self.write_module(64 * MIB), "--on=h1,h2,h3",
+                         "--memory-mib=512", "--data-mib=193")
+        self.hoard("shop", "memory")
+        self.hoard("shop", "data")
+        self.start_neighbours()
+        path, check = self.back_up("shop")
+        size = path.stat().st_size
+        self.assertAlmostEqual(size, MAX_STATE + 64 * MIB, delta=2 * MIB)
+        self.check_neighbours()
+        self.check_memory(size, on_hosts=2, on_controllers=1.2)
+
+        self.cluster.run("upgrade", "shop", "--data-mib=1024", "--force")
+        self.hoard("shop", "data")
+        self.assertRefused(self.cluster.run("backup", "shop", path, check=False), "700 MiB")
+
+        self.start_afresh(hosts=9)
+        self.start_neighbours()
+        self.cluster.run("restore", "shop", path, "--on=h1,h2,h3")
+        check("shop")
+        self.check_neighbours()
+        self.check_memory(size, on_hosts=2, on_controllers=1.2)
+
+    def test_a_tenant_backs_up_and_restores_a_guest_that_has_filled_the_default_limits(self):
+        def as_tenant(*arguments):
+            file = self.cluster.folder / "ann.json"
+            self.cluster.run("token", "ann", "--out", file)
+            tercet(*arguments, "--cluster", file)
+        self.start(hosts=3)
+        as_tenant("deploy", "shop", wasm("hoarder"))
+        self.hoard("shop", "memory")
+        self.assertEqual(self.hoard("shop", "data"), 128)
+        with concurrent.futures.ThreadPoolExecutor(4) as pool:
+            list(pool.map(lambda _: self.cluster.insist("shop", "POST", "/noise/100000").status, range(3200)))
+        path, check = self.back_up("shop")
+        as_tenant("backup", "shop", path)
+        self.assertGreater(path.stat().st_size, (120 + 128 + 290) * MIB)
+        self.start_afresh(hosts=3)
+        as_tenant("restore", "shop", path)
+        check("shop")
+
+
+class OfOneGuest(LimitTest):
+    def test_the_most_memory_and_files_outlast_a_host_and_a_backup(self):
+        self.start(hosts=4).deploy("huge", "hoarder", "--memory-mib=4096", "--data-mib=1024", "--env=DULL=1")
+        self.hoard("huge", "memory")
+        self.assertEqual(self.ask("huge", "/pages"), 65536)
+        self.assertEqual(self.hoard("huge", "data"), 1024)
+        self.assertEqual(self.ask("huge", "/files"), 256 * 1024 - 2)
+        before, lost = self.ask("huge", "/sum"), self.cluster.seats("huge")[0]
+        self.cluster.kill(lost)
+        wait_until("it is replaced", lambda: lost not in self.cluster.seats("huge"), 5 * PATIENCE)
+        self.assertEqual(self.ask("huge", "/sum"), before)
+        path, check = self.back_up("huge")
+        self.start_afresh(hosts=3).run("restore", "huge", path)
+        check("huge")
+
+    def test_a_gateway_serves_as_many_connections_as_it_may_have(self):
+        _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+        count = min(20_000, max(most - 4000, most // 2))
+        print(f"\n  {count} connections, since a process may have {most} open files")
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+        url = urllib.parse.urlsplit(self.start(hosts=3, gateways=1).deploy("shop", "hoarder"))
+        clients = [self.enterContext(socket.create_connection((url.hostname, url.port), PATIENCE))
+                   for _ in range(count)]
+        for first in range(0, len(clients), 100):
+            for client in clients[first:first + 100]:
+                client.sendall(f"GET {url.path}/arguments HTTP/1.1\r\nHost: test\r\n\r\n".encode())
+            for client in clients[first:first + 100]:
+                self.assertIn(b" 200 ", client.recv(1000))
+
+
+class OfACluster(LimitTest):
+    def test_an_etcd_that_is_full_of_modules_is_rebuilt(self):
+        self.start(hosts=15)
+        # Each tenant gets half of what is left. Its name sorts before those that came earlier.
+        shares = {"zoe": 12, "max": 6, "eve": 3, "bob": 1, "ann": 1}
+        names = [f"{tenant}-{number}" for tenant, count in shares.items() for number in range(count + 1)]
+        for seed, name in enumerate(names):
+            tenant, number = name.split("-")
+            done = self.cluster.run("deploy", name, self.write_module(64 * MIB, seed), "--tenant", tenant,
+                                    check=int(number) < shares[tenant])
+            if int(number) == shares[tenant]:
+                self.assertRefused(done, "share of etcd")
+        self.lose_etcd_and_rebuild()
+        for guest in self.cluster.status()["guests"]:
+            self.assertEqual(self.ask(guest["name"], "/arguments"), 1)
+
+    def test_a_tenant_runs_the_100_guests_of_its_first_quota(self):
+        file = self.start(hosts=33).folder / "ann.json"
+        self.cluster.run("token", "ann", "--out", file)
+
+        def deploy(number, check=True):
+            return tercet("deploy", f"shop{number}", wasm("hoarder"), "--cluster", file, check=check)
+        with concurrent.futures.ThreadPoolExecutor(4) as pool:
+            list(pool.map(deploy, range(100)))
+        self.assertRefused(deploy(100, check=False), "--max-guests")
+        for number in range(100):
+            self.assertEqual(self.ask(f"shop{number}", "/arguments"), 1)
