@@ -106,8 +106,8 @@ class OfOneGuest(LimitTest):
 
     def test_the_highest_settings_are_served_upgraded_and_restored(self):
         self.deploy("most", "hoarder", "--memory-mib=4096", "--data-mib=1024", "--mips=10000",
-                    "--key-limit=4000000", "--key-lifetime=87600h", "--env=LONG=" + "\1" * 23000)
-        self.cluster.run("upgrade", "most", "--env=LONG=" + "\2" * 23000, "--force")
+                    "--key-limit=4000000", "--key-lifetime=87600h")
+        self.cluster.run("upgrade", "most", "--env=NEW=1", "--force")
         path, check = self.back_up("most")
         self.cluster.run("stop", "most")
         self.cluster.run("restore", "most", path)

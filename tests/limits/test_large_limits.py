@@ -34,7 +34,7 @@ class Backups(LimitTest):
     def test_the_largest_state_and_module_are_restored_and_no_neighbour_loses_a_seat(self):
         self.start(hosts=9)
         self.cluster.run("deploy", "shop", self.write_module(64 * MIB), "--on=h1,h2,h3",
-                         "--memory-mib=512", "--data-mib=193")
+                         "--memory-mib=512", "--data-mib=192")
         self.hoard("shop", "memory")
         self.hoard("shop", "data")
         self.start_neighbours()

@@ -2,6 +2,7 @@
 
 #include "cluster/membership/keys.h"
 #include "cluster/membership/packed_module.h"
+#include "common/model/spec.h"
 #include "common/runtime/offload.h"
 
 namespace tercet::cluster {
@@ -23,13 +24,13 @@ void ModuleFetcher::fetch(const std::string& hash, Done done, std::weak_ptr<char
 
 size_t ModuleFetcher::bytes_fetched(const std::string& hash) const {
   const auto found = fetches_.find(hash);
-  return found == fetches_.end() ? 0 : found->second.chunks.size() * kChunkSize;
+  return found == fetches_.end() ? 0 : found->second.stored.size();
 }
 
 // Most modules have one chunk. The rest of a large one is asked for several at a time, perhaps
 // beyond its end.
 void ModuleFetcher::read_next(const std::string& hash) {
-  const size_t first = fetches_.at(hash).chunks.size();
+  const size_t first = fetches_.at(hash).stored.size() / kChunkSize;
   const size_t count = first == 0 ? 1 : kChunksAtOnce;
   const auto round =
       std::make_shared<Round>(Round{std::vector<std::optional<Bytes>>(count), count});
@@ -42,12 +43,14 @@ void ModuleFetcher::read_next(const std::string& hash) {
   }
 }
 
-void ModuleFetcher::append(const std::string& hash, Round& round) {
-  for (std::optional<Bytes>& chunk : round.chunks) {
-    if (!chunk) return start_over(hash);
-    const bool is_last = chunk->size() != kChunkSize;
-    fetches_.at(hash).chunks.push_back(std::move(*chunk));
-    if (is_last) return verify(hash);
+void ModuleFetcher::append(const std::string& hash, const Round& round) {
+  Bytes& stored = fetches_.at(hash).stored;
+  // Only address space. A buffer that grew by doubling would be copied on the loop.
+  if (stored.size() > 4 * kChunkSize) stored.reserve(kMaxExportedState);
+  for (const std::optional<Bytes>& chunk : round.chunks) {
+    if (!chunk || stored.size() + chunk->size() > kMaxExportedState) return start_over(hash);
+    stored += *chunk;
+    if (chunk->size() != kChunkSize) return verify(hash);
   }
   read_next(hash);
 }
@@ -61,10 +64,7 @@ void ModuleFetcher::verify(const std::string& hash) {
     const Fetch fetch = std::move(fetches_.extract(hash).mapped());
     for (const Done& done : fetch.waiting) done(*wasm);
   };
-  auto unpack = [hash, chunks = std::exchange(fetches_.at(hash).chunks, {})]() mutable {
-    Bytes stored;
-    stored.reserve(chunks.size() * kChunkSize);
-    for (Bytes& chunk : chunks) stored += Bytes(std::move(chunk));
+  auto unpack = [hash, stored = std::exchange(fetches_.at(hash).stored, {})]() mutable {
     return unpack_module({hash, SharedBytes(std::move(stored))});
   };
   offload(context_.loop, Lane::kBulk, std::move(unpack), lifetime_.guard(deliver));
@@ -77,7 +77,7 @@ void ModuleFetcher::start_over(const std::string& hash) {
     fetches_.erase(hash);
     return;
   }
-  fetch.chunks.clear();
+  fetch.stored.clear();
   fetch.retry->set(context_.loop.now() + kRetry);
 }
 

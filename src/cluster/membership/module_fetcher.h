@@ -35,7 +35,7 @@ class ModuleFetcher {
   struct Fetch {
     std::vector<Done> waiting;
     std::vector<std::weak_ptr<char>> askers;
-    std::vector<Bytes> chunks;  // They are joined off the loop.
+    Bytes stored;  // Its chunks so far.
     std::unique_ptr<Timer> retry;
   };
 
@@ -45,7 +45,7 @@ class ModuleFetcher {
   };
 
   void read_next(const std::string& hash);
-  void append(const std::string& hash, Round& round);
+  void append(const std::string& hash, const Round& round);
   void verify(const std::string& hash);
   void start_over(const std::string& hash);
 

@@ -7,7 +7,7 @@ namespace tercet::controller {
 void ServingWaiters::add(GuestId guest, Epoch epoch, Done<GuestStatus> done,
                          Duration start_up_patience) {
   waiters_.push_back(
-      {guest, epoch, loop_.now() + timings::kServeLimit, std::move(done), start_up_patience});
+      {guest, epoch, loop_.now(), std::move(done), start_up_patience});
 }
 
 void ServingWaiters::poll() {
@@ -38,7 +38,8 @@ std::optional<Outcome<GuestStatus>> ServingWaiters::outcome_for(Waiter& waiter) 
     if (!settled && now - *waiter.serving_since < waiter.start_up_patience) return std::nullopt;
     return reporter_.describe(*guest);
   }
-  if (now < waiter.deadline) return std::nullopt;
+  const Duration limit = guest->needs_origin() ? timings::kRestoreLimit : timings::kServeLimit;
+  if (now - waiter.began < limit) return std::nullopt;
   return refuse(Refusal::Kind::kUnavailable,
                 "{} does not serve yet: see `tercet status`, and wait or stop it", guest->name());
 }

@@ -24,7 +24,7 @@ class ServingWaiters {
   struct Waiter {
     GuestId guest;
     Epoch epoch;
-    RealTime deadline;
+    RealTime began;
     Done<GuestStatus> done;
     Duration start_up_patience;
     std::optional<RealTime> serving_since;

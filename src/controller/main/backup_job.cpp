@@ -1,6 +1,7 @@
 #include "controller/main/backup_job.h"
 
 #include "cluster/api/backup_file.h"
+#include "common/model/replica_memory.h"
 #include "common/runtime/offload.h"
 
 namespace tercet::controller {
@@ -10,9 +11,14 @@ using Kind = Refusal::Kind;
 
 constexpr Duration kRetry = 50ms;
 constexpr Duration kNodeTimeout = 2s;
-constexpr Duration kExportTimeout = 20s;
-// With a tenant's wait for its answer, this is inside the patience of the command.
-constexpr Duration kPatience = 60s;
+// A backup gives up after as long as this many exports may take.
+constexpr int kPatience = 3;
+
+// 20 s with the default limits. A host is several times as fast as this.
+Duration export_timeout(const GuestSpec& spec) {
+  constexpr size_t kBytesPerSecond = 32 << 20;
+  return std::max<Duration>(20s, 1s * (ReplicaMemory(spec).checkpoint() / kBytesPerSecond));
+}
 
 }  // namespace
 
@@ -31,7 +37,7 @@ BackupJob::BackupJob(node::Node& node, const Controller& controller, http::Clien
             refuse(Kind::kUnavailable, "no backup was made, as {}: see `tercet status`", trouble_));
       })) {
   retry_->set(node.loop().now());
-  patience_->set(node.loop().now() + kPatience);
+  patience_->set(node.loop().now() + kPatience * export_timeout(guest));
 }
 
 // A gateway that has obeyed this order already does nothing, and its successor may not have.
@@ -55,7 +61,7 @@ void BackupJob::ask_for_export() {
   host_ = guest_.voter_admins[attempts_ % guest_.voter_admins.size()];
   order_.revision = guest_.spec.revision;
   send(host_, "POST", fmt::format("/v1/hosted/{}/export", guest_.spec.id), json::print(order_),
-       kExportTimeout, [this](const Response& answer) {
+       export_timeout(guest_.spec), [this](const Response& answer) {
          if (answer.status == 413) {
            return finish(
                refuse(Kind::kInvalid,

@@ -123,6 +123,8 @@ constexpr Duration kNameSweepPeriod = 60s;
 constexpr Duration kUpgradeLimit = 60s;
 // A caller waits this long for its guest to serve.
 constexpr Duration kServeLimit = 30s;
+// Or this long for one that is restored, whose hosts may have gigabytes to unpack and to store.
+constexpr Duration kRestoreLimit = 10min;
 // And then this long for it to be ready or to halt, since some guests compute for ever.
 constexpr Duration kStartUpPatience = 3s;
 

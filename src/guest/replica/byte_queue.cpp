@@ -37,6 +37,13 @@ void ByteQueue::drop(size_t size) {
   state_.begin += size;
 }
 
+void ByteQueue::discard(uint64_t from, uint64_t to) const {
+  for (size_t index = block_index(from); index < block_index(to); ++index) {
+    const size_t offset = state_.blocks[index] * kBlockSize;
+    memory_.discard(offset, offset + kBlockSize);
+  }
+}
+
 void ByteQueue::drop_blocks(size_t count) {
   const auto first_kept = state_.blocks.begin() + static_cast<ptrdiff_t>(count);
   state_.spare_blocks.insert(state_.spare_blocks.end(), state_.blocks.begin(), first_kept);

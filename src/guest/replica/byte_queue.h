@@ -42,6 +42,8 @@ class ByteQueue {
   void drop(size_t size);
   // Frees the pages of the blocks that hold nothing.
   void discard_spare_blocks();
+  // Gives back the memory of the blocks that end between these positions. They then read as zeros.
+  void discard(uint64_t from, uint64_t to) const;
 
   // Asks the processor for a few lines: from `position` on, which may be end().
   void prefetch(uint64_t position) const {

@@ -106,13 +106,14 @@ void KeyTable::prefetch(const Key& key) const {
   records_.prefetch(records_.end());
 }
 
-void KeyTable::for_each(VirtualTime now,
+void KeyTable::for_each(VirtualTime now, bool consuming,
                         const std::function<void(const Key&, Duration, Bytes)>& visit) const {
   for (uint64_t position = records_.begin(); position < records_.end();) {
     const Record record = record_at(position);
     Bytes response(record.response_size, '\0');
     records_.read(position + sizeof record, response.data(), response.size());
-    position += sizeof record + response.size();
+    const uint64_t start = std::exchange(position, position + sizeof record + response.size());
+    if (consuming) records_.discard(start, position);
     visit(record.key, age_of(record, now), std::move(response));
   }
 }

@@ -275,9 +275,9 @@ bool Replica::is_settled() const {
   return parts_->engine && !parts_->engine->supervisor().is_busy();
 }
 
-std::optional<Bytes> Replica::export_state() {
+std::optional<Bytes> Replica::export_state(bool consuming) {
   TERCET_CHECK(is_settled());
-  return write_export(*parts_->engine, parts_->memories);
+  return write_export(*parts_->engine, parts_->memories, consuming);
 }
 
 bool Replica::is_about_to_crash() { return parts_->engine->is_about_to_crash(); }

@@ -105,9 +105,9 @@ class Replica {
 
   // False while it lacks a module, or is in the middle of an upgrade or of recovering from a crash.
   bool is_settled() const;
-  // For a backup, of a replica that is settled. It reads all of the state, and changes none.
-  // Empty if that takes more than kMaxExportedState.
-  std::optional<Bytes> export_state();
+  // For a backup, of a replica that is settled. Empty if that takes more than kMaxExportedState.
+  // `consuming` frees the replica's memory as the export grows, and leaves it of no further use.
+  std::optional<Bytes> export_state(bool consuming = false);
   // An export has no way back to before the request that the guest took last. This runs on for a
   // while, to see whether that request crashes it. The replica is of no further use.
   bool is_about_to_crash();

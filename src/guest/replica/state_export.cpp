@@ -47,23 +47,34 @@ using ExportedPart =
 
 class ExportWriter {
  public:
+  explicit ExportWriter(bool consuming) : consuming_(consuming) {}
+
   void add(const ExportedPart& part) {
     if (!fits_) return;
+    // Only address space. A buffer that grew by doubling would be there twice for a while.
+    if (state_.size() > 4 * kPartSize) state_.reserve(kMaxExportedState + kMaxPartSize);
     const Bytes encoded = encode(part);
     encode_to(state_, compress(encoded));
     fits_ = encoded.size() <= kMaxPartSize && state_.size() <= kMaxExportedState;
   }
 
-  void add_pages(const memory::PagedMemory& memory, bool of_files,
+  void add_pages(memory::PagedMemory& memory, bool of_files,
                  const std::function<bool(size_t)>& counts) {
+    // The files' tables, which say what counts, are among the first pages to be consumed.
+    std::vector<bool> counted(memory.size() / kPageSize);
+    for (size_t page = 0; page < counted.size(); ++page) counted[page] = counts(page);
+    if (consuming_) memory.set_watcher(nullptr);
+
     ExportedPages pages{of_files};
-    for (size_t page = 0; page < memory.size() / kPageSize; ++page) {
-      if (!counts(page)) continue;
+    for (size_t page = 0; page < counted.size(); ++page) {
+      if (!counted[page]) continue;
       const ByteView content = memory.read(page * kPageSize, kPageSize);
       if (is_zero_page(content.data())) continue;
       pages.numbers.push_back(page);
       pages.data += content;
-      if (pages.data.size() >= kPartSize) add(std::exchange(pages, {of_files}));
+      if (pages.data.size() < kPartSize) continue;
+      if (consuming_) memory.discard(pages.numbers.front() * kPageSize, (page + 1) * kPageSize);
+      add(std::exchange(pages, {of_files}));
     }
     if (!pages.numbers.empty()) add(std::move(pages));
   }
@@ -76,7 +87,7 @@ class ExportWriter {
     });
     std::vector<ExportedKey> keys;
     size_t size = 0;
-    table.for_each(now, [&](const Key& key, Duration age, Bytes response) {
+    table.for_each(now, consuming_, [&](const Key& key, Duration age, Bytes response) {
       size += sizeof key + response.size();
       keys.push_back({key, std::clamp(age, 0ns, kMaxAge), std::move(response)});
       if (size < kPartSize) return;
@@ -91,6 +102,7 @@ class ExportWriter {
   }
 
  private:
+  const bool consuming_;
   Bytes state_;
   bool fits_ = true;
 };
@@ -248,13 +260,14 @@ class ExportReader {
 
 }  // namespace
 
-std::optional<Bytes> write_export(Engine& engine, const Memories& memories) {
-  ExportWriter writer;
+std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool consuming) {
+  ExportedCore core = engine.export_core();
+  ExportWriter writer(consuming);
   writer.add_pages(*memories.guest, false, [](size_t) { return true; });
   const files::Volume volume(*memories.files);
   writer.add_pages(*memories.files, true, [&](size_t page) { return volume.is_in_use(page); });
   writer.add_keys(engine.keys(), engine.supervisor().process().now());
-  writer.add(engine.export_core());
+  writer.add(std::move(core));
   return std::move(writer).finish();
 }
 

@@ -8,8 +8,8 @@
 
 namespace tercet::replica {
 
-// Of an engine that is settled. Empty if it would take more than kMaxExportedState.
-std::optional<Bytes> write_export(Engine& engine, const Memories& memories);
+// See Replica::export_state().
+std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool consuming);
 
 // Fills `memories`, which must be new, and returns a core for Engine::open(). `state` may be
 // hostile. What only the module can judge is left to Engine::finish_import().

@@ -3,9 +3,10 @@
 #include "common/base/probe.h"
 
 namespace tercet::host {
+namespace {
 
-Exported export_snapshot(storage::SnapshotReader reader, const SharedProgram& program,
-                         const GuestSpec& spec) {
+tl::expected<std::unique_ptr<replica::Replica>, ExportFault> copy_from(
+    storage::SnapshotReader reader, const SharedProgram& program, const GuestSpec& spec) {
   replica::Restorer restorer(spec);
   while (true) {
     const auto piece = reader.next();
@@ -13,14 +14,29 @@ Exported export_snapshot(storage::SnapshotReader reader, const SharedProgram& pr
     if (!*piece) break;
     if (!restorer.apply(**piece)) return tl::unexpected(ExportFault::kNotYet);
   }
-  const auto copy = restorer.finish(program, reader.checkpoint().hash);
+  auto copy = restorer.finish(program, reader.checkpoint().hash);
   if (!copy) return tl::unexpected(ExportFault::kNotYet);
   if (!(*copy)->is_settled() || (*copy)->spec().revision != spec.revision) {
     return tl::unexpected(ExportFault::kUnsettled);
   }
-  std::optional<Bytes> state = (*copy)->export_state();
+  return std::move(*copy);
+}
+
+}  // namespace
+
+// The trial and the export each use up a copy of the replica, and only one is there at a time.
+Exported export_snapshot(const storage::SnapshotReader& reader, const SharedProgram& program,
+                         const GuestSpec& spec) {
+  const auto crashes = copy_from(reader, program, spec).map([](const auto& trial) {
+    return trial->is_about_to_crash();
+  });
+  if (!crashes) return tl::unexpected(crashes.error());
+  if (*crashes) return tl::unexpected(ExportFault::kUnsettled);
+
+  const auto copy = copy_from(reader, program, spec);
+  if (!copy) return tl::unexpected(copy.error());
+  std::optional<Bytes> state = (*copy)->export_state(/*consuming=*/true);
   if (!state) return tl::unexpected(ExportFault::kTooLarge);
-  if ((*copy)->is_about_to_crash()) return tl::unexpected(ExportFault::kUnsettled);
   TERCET_PROBE("host: exported a snapshot");
   return std::move(*state);
 }

@@ -14,7 +14,7 @@ enum class ExportFault : uint8_t {
 using Exported = tl::expected<Bytes, ExportFault>;
 
 // Blocks, and takes as much memory again as the replica. The state must be of `spec`'s revision.
-Exported export_snapshot(storage::SnapshotReader reader, const SharedProgram& program,
+Exported export_snapshot(const storage::SnapshotReader& reader, const SharedProgram& program,
                          const GuestSpec& spec);
 
 }  // namespace tercet::host

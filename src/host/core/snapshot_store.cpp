@@ -130,10 +130,11 @@ void SnapshotStore::store(const Checkpoint& checkpoint, std::vector<Delta> delta
 void SnapshotStore::restore(SharedProgram program, const GuestSpec& spec, SharedBytes origin,
                             std::function<void(Restored)> done) {
   enqueue(
-      [this, program, spec, origin]() -> Restored {
+      [this, program, spec, origin = std::move(origin)]() mutable -> Restored {
         if (file_) file_->forget_staged();
         auto reader = reader_of(file_.get());
-        if (!reader) return replica::Replica::start(program, spec, origin.view());
+        // The origin is freed here, and not with this job on the loop.
+        if (!reader) return replica::Replica::start(program, spec, std::exchange(origin, {}).view());
         replica::Restorer restorer(spec);
         for (;;) {
           const auto piece = reader->next();

@@ -51,7 +51,7 @@ void Transfers::send_piece(const Exchange& exchange) {
   found->second.used = loop_.now();
   const ByteView rest = ByteView(*found->second.bytes).substr(piece->offset);
   exchange.reply_bytes("application/octet-stream", rest.substr(0, api::Parcel::kPieceSize));
-  if (rest.size() <= api::Parcel::kPieceSize) transfers_.erase(found);
+  if (rest.size() <= api::Parcel::kPieceSize) drop(exchange.tenant, piece->id);
 }
 
 void Transfers::receive_piece(const Exchange& exchange) {
@@ -88,6 +88,14 @@ std::shared_ptr<const Bytes> Transfers::seal(const Owner& owner, const std::stri
   return found->second.bytes;
 }
 
+// To free hundreds of megabytes takes longer than a host's loop may stop for.
+void Transfers::drop(const Owner& owner, const std::string& id) {
+  const auto entry = transfers_.extract({owner, id});
+  if (!entry) return;
+  loop_.offload(
+      Lane::kBulk, [bytes = std::move(entry.mapped().bytes)]() mutable { bytes.reset(); }, [] {});
+}
+
 // Each counts as a piece at least, which bounds their number.
 bool Transfers::has_room(const Owner& owner, size_t more) const {
   size_t all = more, own = more;
@@ -108,9 +116,11 @@ Transfers::Transfer& Transfers::add(const Owner& owner, const std::string& id, B
 
 void Transfers::sweep() {
   const RealTime now = loop_.now();
-  std::erase_if(transfers_, [&](const auto& each) {
-    return now - each.second.used >= kPatience || now - each.second.began >= kLongest;
-  });
+  for (auto next = transfers_.begin(); next != transfers_.end();) {
+    const auto& [name, transfer] = *next++;
+    if (now - transfer.used >= kPatience || now - transfer.began >= kLongest)
+      drop(name.first, name.second);
+  }
   if (!transfers_.empty()) sweep_timer_->set(now + kPatience / 4);
 }
 

@@ -29,7 +29,7 @@ class Transfers {
   void receive_piece(const Exchange& exchange);
   // What has been received, or null. It takes no more pieces, and lasts until it is dropped.
   std::shared_ptr<const Bytes> seal(const Owner& owner, const std::string& id);
-  void drop(const Owner& owner, const std::string& id) { transfers_.erase({owner, id}); }
+  void drop(const Owner& owner, const std::string& id);
 
  private:
   struct Transfer {

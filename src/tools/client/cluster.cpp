@@ -18,6 +18,8 @@ namespace {
 constexpr Duration kElectionTimeout = 10s;
 constexpr Duration kCrowdTimeout = 30s;
 constexpr Duration kLeaderTimeout = 120s;  // A deployment waits for the guest to start.
+// Beyond what the leader allows the largest guest's backup or restore.
+constexpr Duration kBackupTimeout = 30min;
 constexpr Duration kNodeTimeout = 5s;
 
 Result<> discard(const Bytes&) { return {}; }
@@ -119,7 +121,7 @@ Result<std::string> Cluster::find_leader(Conversation& conversation) const {
 // A request that gets no answer may have taken effect, so it is not repeated. Finding the leader
 // first, with a request that can be, makes that rare.
 Result<Bytes> Cluster::ask_leader(const std::string& method, const std::string& path,
-                                  const Bytes& body) const {
+                                  const Bytes& body, std::optional<Duration> timeout) const {
   const bool reading = method == "GET";
   const RealTime deadline = real_now() + kElectionTimeout;
   Conversation conversation = messenger_.converse();
@@ -127,7 +129,7 @@ Result<Bytes> Cluster::ask_leader(const std::string& method, const std::string& 
     const Result<std::string> leader = find_leader(conversation);
     TERCET_TRY(leader);
     const Result<ApiResponse> answer =
-        conversation.ask({method, *leader + path, body}, reading ? kNodeTimeout : kLeaderTimeout);
+        conversation.ask({method, *leader + path, body}, timeout.value_or(reading ? kNodeTimeout : kLeaderTimeout));
     const bool again = answer ? answer->try_again : reading;
     if (again && real_now() < deadline) {
       std::this_thread::sleep_for(50ms);
@@ -194,9 +196,10 @@ Result<> Cluster::stop_protected(const std::string& name) const {
 
 Result<Bytes> Cluster::back_up(const std::string& name) const {
   const auto parcel =
-      ask_leader("POST", path_of("guests", name, "/backup")).and_then(json::parse<api::Parcel>);
+      ask_leader("POST", path_of("guests", name, "/backup"), {}, kBackupTimeout).and_then(json::parse<api::Parcel>);
   TERCET_TRY(parcel);
   Bytes file;
+  file.reserve(std::min(parcel->size, kMaxExportedState + api::BackupFile::kMaxWrapping));
   for (size_t offset = 0; offset < parcel->size; offset += api::Parcel::kPieceSize) {
     const Result<Bytes> piece =
         ask_leader("GET", path_of("downloads", fmt::format("{}.{}", parcel->id, offset)));
@@ -221,7 +224,7 @@ Result<api::GuestView> Cluster::restore(const api::BackupFile& backup) const {
   members.emplace_back("wasm", upload_of(backup.wasm));
   std::ranges::move(std::get<json::Object>(json::to_value(backup.provenance).held),
                     std::back_inserter(members));
-  return ask_leader("POST", path_of("uploads", upload, "/restore"), json::print_value(body, false))
+  return ask_leader("POST", path_of("uploads", upload, "/restore"), json::print_value(body, false), kBackupTimeout)
       .and_then(json::parse<api::GuestView>);
 }
 

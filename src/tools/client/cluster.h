@@ -109,7 +109,7 @@ class Cluster {
 
   Result<std::string> find_leader(Conversation& conversation) const;
   Result<Bytes> ask_leader(const std::string& method, const std::string& path,
-                           const Bytes& body = {}) const;
+                           const Bytes& body = {}, std::optional<Duration> timeout = {}) const;
 
   ClusterFile file_;
   Messenger messenger_;
