@@ -9,8 +9,8 @@ from harness import PATIENCE, tercet, wait_until, wasm
 from limits import MIB, LimitTest
 
 MAX_STATE = 700 * MIB
-# What a process has beside the copies of a state that are counted.
-SLACK_MIB = 150
+# Beside the copies of a state. A module of 64 MiB is there several times, as JSON and unpacked.
+SLACK_MIB = 512
 
 
 class Backups(LimitTest):
@@ -23,13 +23,13 @@ class Backups(LimitTest):
         rebuilds = {name: self.cluster.guest(name)["rebuilds"] for name in self.load.guests}
         self.assertEqual(rebuilds, dict.fromkeys(self.load.guests, 0))
 
-    def check_memory(self, size, on_hosts, on_controllers):
-        """No node has had more than so many copies of `size` bytes."""
+    def check_memory(self):
+        """A host has had the state twice at most, and a controller once."""
         peaks = {node: self.cluster.peak_mib(node) for node in ("h1", "h2", "h3", *self.cluster.ids("c"))}
-        print(f"\n  {size // MIB} MiB, and the peaks were {peaks}")
+        print(f"\n  The most memory, in MiB: {peaks}")
         for node, peak in peaks.items():
-            copies = on_hosts if node.startswith("h") else on_controllers
-            self.assertLess(peak, copies * size / MIB + SLACK_MIB, node)
+            copies = 2 if node.startswith("h") else 1
+            self.assertLess(peak, copies * MAX_STATE // MIB + SLACK_MIB, node)
 
     def test_the_largest_state_and_module_are_restored_and_no_neighbour_loses_a_seat(self):
         self.start(hosts=9)
@@ -39,10 +39,9 @@ class Backups(LimitTest):
         self.hoard("shop", "data")
         self.start_neighbours()
         path, check = self.back_up("shop")
-        size = path.stat().st_size
-        self.assertAlmostEqual(size, MAX_STATE + 64 * MIB, delta=2 * MIB)
+        self.assertAlmostEqual(path.stat().st_size, MAX_STATE + 64 * MIB, delta=2 * MIB)
         self.check_neighbours()
-        self.check_memory(size, on_hosts=2, on_controllers=1.2)
+        self.check_memory()
 
         self.cluster.run("upgrade", "shop", "--data-mib=1024", "--force")
         self.hoard("shop", "data")
@@ -53,7 +52,17 @@ class Backups(LimitTest):
         self.cluster.run("restore", "shop", path, "--on=h1,h2,h3")
         check("shop")
         self.check_neighbours()
-        self.check_memory(size, on_hosts=2, on_controllers=1.2)
+        self.check_memory()
+
+    def test_a_guest_of_gigabytes_is_stopped_and_restored_and_no_neighbour_loses_a_seat(self):
+        self.start(hosts=9).deploy("shop", "hoarder", "--on=h1,h2,h3", "--memory-mib=2048", "--env=DULL=1")
+        self.hoard("shop", "memory")
+        self.start_neighbours()
+        path, check = self.back_up("shop")
+        self.cluster.run("stop", "shop")
+        self.cluster.run("restore", "shop", path, "--on=h1,h2,h3")
+        check("shop")
+        self.check_neighbours()
 
     def test_a_tenant_backs_up_and_restores_a_guest_that_has_filled_the_default_limits(self):
         def as_tenant(*arguments):

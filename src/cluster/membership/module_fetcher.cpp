@@ -2,6 +2,7 @@
 
 #include "cluster/membership/keys.h"
 #include "cluster/membership/packed_module.h"
+#include "common/base/large_buffer.h"
 #include "common/model/spec.h"
 #include "common/runtime/offload.h"
 
@@ -65,7 +66,7 @@ void ModuleFetcher::verify(const std::string& hash) {
     for (const Done& done : fetch.waiting) done(*wasm);
   };
   auto unpack = [hash, stored = std::exchange(fetches_.at(hash).stored, {})]() mutable {
-    return unpack_module({hash, SharedBytes(std::move(stored))});
+    return unpack_module({hash, SharedBytes(share_large(std::move(stored)))});
   };
   offload(context_.loop, Lane::kBulk, std::move(unpack), lifetime_.guard(deliver));
 }

@@ -29,4 +29,10 @@ void offload(Runner& runner, Lane lane, Work work, Done done) {
   runner.offload(lane, std::move(job.work), std::move(job.done));
 }
 
+// For what takes long to free. A host that freed a gigabyte on its loop would lose its seats.
+inline void free_off_loop(Loop& loop, std::shared_ptr<const void> last) {
+  loop.offload(
+      Lane::kBulk, [last = std::move(last)]() mutable { last.reset(); }, [] {});
+}
+
 }  // namespace tercet

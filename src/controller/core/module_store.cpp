@@ -4,6 +4,7 @@
 
 #include "cluster/membership/keys.h"
 #include "cluster/membership/module_fetcher.h"
+#include "common/runtime/offload.h"
 #include "controller/core/fair_share.h"
 #include "controller/policy/timings.h"
 
@@ -103,6 +104,7 @@ void ModuleStore::write_chunk(const PackedModule& packed, size_t number) {
     ModuleRecord& record = modules_.at(hash).record;
     record.complete = true;
     chain_.append({{keys::kModules + hash, print_record(record)}});
+    free_off_loop(context_.loop, std::make_shared<SharedBytes>(packed.stored));
     return finish(hash, {});
   }
   const auto next = [this, packed, number](const Result<Store::Outcome>& outcome) {

@@ -6,8 +6,7 @@ namespace tercet::controller {
 
 void ServingWaiters::add(GuestId guest, Epoch epoch, Done<GuestStatus> done,
                          Duration start_up_patience) {
-  waiters_.push_back(
-      {guest, epoch, loop_.now(), std::move(done), start_up_patience});
+  waiters_.push_back({guest, epoch, loop_.now(), std::move(done), start_up_patience});
 }
 
 void ServingWaiters::poll() {

@@ -1,5 +1,5 @@
-// The child reads a CheckRequest on stdin, and after it the state of a backup, if any. On stdout it writes kConfined before it looks at the
-// module, and a CheckResult after.
+// The child reads a CheckRequest on stdin, and after it the state of a backup, if any. On stdout it
+// writes kConfined before it looks at the module, and a CheckResult after.
 #include "controller/main/module_check.h"
 
 #include <spdlog/spdlog.h>
@@ -140,7 +140,8 @@ void run_module_check() {
   const Result<ByteView> input = net::map_own_input();
   Decoder decoder(input.value_or(""));
   const auto request = decoder.take<CheckRequest>();
-  if (!decoder.ok()) give_up(input ? "this command is for Tercet's own use" : input.error().message);
+  if (!decoder.ok())
+    give_up(input ? "this command is for Tercet's own use" : input.error().message);
   const ByteView origin = decoder.rest();
   if (const Result<> confined = confine(limits_for(request.spec, origin)); !confined)
     give_up(confined.error().message);

@@ -10,6 +10,8 @@
 #include <limits>
 #include <utility>
 
+#include "common/base/large_buffer.h"
+
 namespace tercet::memory {
 namespace {
 
@@ -52,7 +54,10 @@ PagedMemory::PagedMemory(char* mapping, size_t capacity, size_t span, PageId fir
   place_at(mapping, capacity);
 }
 
-PagedMemory::~PagedMemory() { munmap(data_, mapping_size(reserved_)); }
+PagedMemory::~PagedMemory() {
+  give_back_pages({data_, extent_});
+  munmap(data_, mapping_size(reserved_));
+}
 
 void PagedMemory::place_at(char* mapping, size_t reserved) {
   data_ = mapping;
@@ -88,6 +93,7 @@ Result<> PagedMemory::enlarge(size_t reserved) {
     if (states_[page] == 0 && digests_[page] == Digest{}) continue;
     std::memcpy(data_ + page * kPageSize, old.data() + page * kPageSize, kPageSize);
   }
+  give_back_pages(old.first(extent_));
   munmap(old.data(), old.size());
   return {};
 }

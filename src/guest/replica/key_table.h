@@ -72,8 +72,8 @@ class KeyTable {
   void prefetch(const Key& key) const;
   void add_to(memory::WorkingSet::Builder& set) const { records_.add_to(set); }
 
-  // Oldest first, each with its age and its response. `consuming` frees each record's memory once it
-  // has been visited, and leaves the table of no further use.
+  // Oldest first, each with its age and its response. `consuming` frees each record's memory once
+  // it has been visited, and leaves the table of no further use.
   void for_each(VirtualTime now, bool consuming,
                 const std::function<void(const Key&, Duration, Bytes)>& visit) const;
   // The history's runs, oldest first, with their times counted from `now`.

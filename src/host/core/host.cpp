@@ -75,7 +75,9 @@ Result<std::unique_ptr<Host>> Host::open(Loop& loop, Network& network, Disk& dis
 void Host::set_replica_configs(std::vector<ReplicaConfig> configs,
                                std::vector<Tombstone> tombstones) {
   if (stopped_) return;
-  for (const GuestId erased : inventory_.obey(tombstones)) replicas_.erase(erased);
+  for (const GuestId erased : inventory_.obey(tombstones)) {
+    if (const auto hosted = replicas_.extract(erased)) hosted.mapped()->retire();
+  }
   configs_ = std::move(configs);
   reconcile();
 }
@@ -92,6 +94,7 @@ void Host::reconcile() {
   for (const GuestId guest : inventory_.guests()) {
     if (accepted.contains(guest)) continue;
     const auto hosted = replicas_.extract(guest);
+    if (hosted) hosted.mapped()->retire();
     inventory_.keep(guest,
                     hosted ? std::optional(hosted.mapped()->follower().log()) : std::nullopt);
   }

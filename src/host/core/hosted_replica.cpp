@@ -18,6 +18,12 @@ constexpr size_t kCopiedAhead = 1 << 20;
 // unless it has taken this long: its hash comes at the end, and may show a divergence.
 constexpr Duration kPacedFor = 1s;
 
+// The loop may hold the executor for a moment longer, and so cannot leave it to free_off_loop().
+void dispose_of(std::shared_ptr<Executor> executor, Loop& loop) {
+  loop.offload(
+      Lane::kBulk, [executor = std::move(executor)] { executor->dispose(); }, [] {});
+}
+
 }  // namespace
 
 HostedReplica::HostedReplica(const HostContext& context, const GuestSpec& spec, Epoch epoch,
@@ -120,7 +126,10 @@ void HostedReplica::start_slice(RealTime now) {
       [executor = executor_, order = std::exchange(order_, {})]() mutable {
         return executor->run(std::move(order));
       },
-      replica_lifetime_.guard([this](Executor::Slice slice) { on_slice(std::move(slice)); }));
+      [this, &loop = context_.loop, executor = executor_,
+       replica = replica_lifetime_.observe()](Executor::Slice slice) {
+        replica.expired() ? dispose_of(executor, loop) : on_slice(std::move(slice));
+      });
   if (replays) return replay_cpu_->offload(Lane::kGuest, std::move(work), std::move(done));
   context_.loop.offload(Lane::kGuest, std::move(work), std::move(done));
 }
@@ -168,15 +177,18 @@ bool HostedReplica::corrupt(uint64_t entropy) {
 
 void HostedReplica::discard_replica() {
   replica_lifetime_.renew();
-  if (executor_ && !running_) {
-    context_.loop.offload(
-        Lane::kBulk, [executor = executor_] { executor->dispose(); }, [] {});
-  }
+  // One that is running is disposed of when its slice ends.
+  if (executor_ && !running_) dispose_of(executor_, context_.loop);
   executor_.reset();
   order_ = {};
   running_ = unfinished_ = awaits_module_ = false;
   checkpointing_since_.reset();
   feed_.forget();
+}
+
+void HostedReplica::retire() {
+  discard_replica();
+  if (download_) download_->abandon_import();
 }
 
 void HostedReplica::load(const std::string& module, const Lifetime& asker,
@@ -209,11 +221,13 @@ void HostedReplica::restore_replica() {
 }
 
 void HostedReplica::restore_from(SharedBytes origin) {
-  snapshots_->restore(program_, spec_, std::move(origin),
-                      replica_lifetime_.guard([this](SnapshotStore::Restored replica) {
-                        if (!replica) return lose_snapshot(replica.error());
-                        adopt(std::move(*replica));
-                      }));
+  const auto take = [this, &loop = context_.loop,
+                     wanted = replica_lifetime_.observe()](SnapshotStore::Restored replica) {
+    if (!wanted.expired())
+      return replica ? adopt(std::move(*replica)) : lose_snapshot(replica.error());
+    if (replica) free_off_loop(loop, std::move(*replica));
+  };
+  snapshots_->restore(program_, spec_, std::move(origin), take);
 }
 
 void HostedReplica::adopt(std::unique_ptr<replica::Replica> replica) {

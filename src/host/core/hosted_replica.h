@@ -62,6 +62,8 @@ class HostedReplica final : private protocol::Follower::Effects {
   // The snapshot on disk proved to be damaged.
   void lose_snapshot(const Error& error);
   bool corrupt(uint64_t entropy);
+  // Before it is destroyed, has its memory freed off the loop.
+  void retire();
 
  private:
   void send(protocol::Session session, const protocol::ToSequencer& message) override;

@@ -88,8 +88,7 @@ void Programs::sweep() {
         module.leased_until > loop_.now()) {
       continue;
     }
-    loop_.offload(
-        Lane::kBulk, [program = std::move(module.program)]() mutable { program.reset(); }, [] {});
+    free_off_loop(loop_, std::move(module.program));
     modules_.erase(at);
   }
 }

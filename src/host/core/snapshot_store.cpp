@@ -48,6 +48,8 @@ class SnapshotStore::Import {
     return std::move(*replica);
   }
 
+  void free_replica() { restorer_.reset(); }
+
  private:
   tl::unexpected<ImportError> abort(ImportFault fault, Error error) {
     error_ = {fault, std::move(error)};
@@ -134,7 +136,8 @@ void SnapshotStore::restore(SharedProgram program, const GuestSpec& spec, Shared
         if (file_) file_->forget_staged();
         auto reader = reader_of(file_.get());
         // The origin is freed here, and not with this job on the loop.
-        if (!reader) return replica::Replica::start(program, spec, std::exchange(origin, {}).view());
+        if (!reader)
+          return replica::Replica::start(program, spec, std::exchange(origin, {}).view());
         replica::Restorer restorer(spec);
         for (;;) {
           const auto piece = reader->next();
@@ -168,6 +171,15 @@ std::shared_ptr<SnapshotStore::Import> SnapshotStore::begin_import(const GuestSp
 void SnapshotStore::import_part(std::shared_ptr<Import> import, SharedBytes part,
                                 std::function<void(Imported<>)> done) {
   enqueue([this, import, part] { return import->add(disk_, part); }, std::move(done));
+}
+
+void SnapshotStore::abandon_import(std::shared_ptr<Import> import) {
+  enqueue(
+      [import] {
+        import->free_replica();
+        return true;
+      },
+      [](bool) {});
 }
 
 void SnapshotStore::finish_import(

@@ -53,6 +53,8 @@ class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
   std::shared_ptr<Import> begin_import(const GuestSpec& spec);
   void import_part(std::shared_ptr<Import> import, SharedBytes part,
                    std::function<void(Imported<>)> done);
+  // Frees what it has built, off the loop. No other call for it may follow.
+  void abandon_import(std::shared_ptr<Import> import);
   void finish_import(std::shared_ptr<Import> import, SharedProgram program,
                      const Checkpoint& checkpoint,
                      std::function<void(Imported<std::unique_ptr<replica::Replica>>)> done);

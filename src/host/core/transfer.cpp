@@ -68,7 +68,12 @@ Download::Download(Loop& loop, Network& network, SnapshotStore& snapshots,
   try_next_supplier();
 }
 
+void Download::abandon_import() {
+  if (import_) snapshots_.abandon_import(std::exchange(import_, nullptr));
+}
+
 void Download::try_next_supplier() {
+  abandon_import();
   if (next_supplier_ == order_.suppliers.size()) return Task(handler_.on_no_supplier)();
   if (next_supplier_ > 0) TERCET_PROBE("host: tried a second supplier");
   const Member& supplier = order_.suppliers[next_supplier_++];

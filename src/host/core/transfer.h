@@ -56,6 +56,9 @@ class Download {
   Download(Loop& loop, Network& network, SnapshotStore& snapshots, AwaitProgram await_program,
            const GuestSpec& spec, protocol::Rebuild order, Handler handler);
 
+  // Before it is destroyed unfinished, has what it has received freed off the loop.
+  void abandon_import();
+
  private:
   void try_next_supplier();
   void on_message(SharedBytes message);

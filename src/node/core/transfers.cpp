@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "cluster/api/backup_file.h"
+#include "common/base/large_buffer.h"
+#include "common/runtime/offload.h"
 
 namespace tercet::node {
 namespace {
@@ -88,12 +90,9 @@ std::shared_ptr<const Bytes> Transfers::seal(const Owner& owner, const std::stri
   return found->second.bytes;
 }
 
-// To free hundreds of megabytes takes longer than a host's loop may stop for.
 void Transfers::drop(const Owner& owner, const std::string& id) {
-  const auto entry = transfers_.extract({owner, id});
-  if (!entry) return;
-  loop_.offload(
-      Lane::kBulk, [bytes = std::move(entry.mapped().bytes)]() mutable { bytes.reset(); }, [] {});
+  if (auto entry = transfers_.extract({owner, id}))
+    free_off_loop(loop_, std::move(entry.mapped().bytes));
 }
 
 // Each counts as a piece at least, which bounds their number.
@@ -109,9 +108,8 @@ bool Transfers::has_room(const Owner& owner, size_t more) const {
 
 Transfers::Transfer& Transfers::add(const Owner& owner, const std::string& id, Bytes bytes) {
   if (transfers_.empty()) sweep_timer_->set(loop_.now() + kPatience);
-  return transfers_[{owner, id}] = {.bytes = std::make_shared<Bytes>(std::move(bytes)),
-                                    .began = loop_.now(),
-                                    .used = loop_.now()};
+  return transfers_[{owner, id}] = {
+             .bytes = share_large(std::move(bytes)), .began = loop_.now(), .used = loop_.now()};
 }
 
 void Transfers::sweep() {

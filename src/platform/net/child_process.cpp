@@ -103,8 +103,8 @@ Result<Bytes> read_to_end(const Descriptor& pipe, Duration timeout) {
 
 }  // namespace
 
-Result<ChildExit> run_child(const char* program, std::vector<std::string> arguments, std::initializer_list<ByteView> input,
-                            Duration timeout) {
+Result<ChildExit> run_child(const char* program, std::vector<std::string> arguments,
+                            std::initializer_list<ByteView> input, Duration timeout) {
   const Result<Descriptor> input_file = file_in_memory(input);
   TERCET_TRY(input_file);
   const Result<Descriptor> error_file = file_in_memory({});

@@ -128,8 +128,8 @@ Result<Bytes> Cluster::ask_leader(const std::string& method, const std::string& 
   while (true) {
     const Result<std::string> leader = find_leader(conversation);
     TERCET_TRY(leader);
-    const Result<ApiResponse> answer =
-        conversation.ask({method, *leader + path, body}, timeout.value_or(reading ? kNodeTimeout : kLeaderTimeout));
+    const Result<ApiResponse> answer = conversation.ask(
+        {method, *leader + path, body}, timeout.value_or(reading ? kNodeTimeout : kLeaderTimeout));
     const bool again = answer ? answer->try_again : reading;
     if (again && real_now() < deadline) {
       std::this_thread::sleep_for(50ms);
@@ -195,8 +195,8 @@ Result<> Cluster::stop_protected(const std::string& name) const {
 }
 
 Result<Bytes> Cluster::back_up(const std::string& name) const {
-  const auto parcel =
-      ask_leader("POST", path_of("guests", name, "/backup"), {}, kBackupTimeout).and_then(json::parse<api::Parcel>);
+  const auto parcel = ask_leader("POST", path_of("guests", name, "/backup"), {}, kBackupTimeout)
+                          .and_then(json::parse<api::Parcel>);
   TERCET_TRY(parcel);
   Bytes file;
   file.reserve(std::min(parcel->size, kMaxExportedState + api::BackupFile::kMaxWrapping));
@@ -224,7 +224,8 @@ Result<api::GuestView> Cluster::restore(const api::BackupFile& backup) const {
   members.emplace_back("wasm", upload_of(backup.wasm));
   std::ranges::move(std::get<json::Object>(json::to_value(backup.provenance).held),
                     std::back_inserter(members));
-  return ask_leader("POST", path_of("uploads", upload, "/restore"), json::print_value(body, false), kBackupTimeout)
+  return ask_leader("POST", path_of("uploads", upload, "/restore"), json::print_value(body, false),
+                    kBackupTimeout)
       .and_then(json::parse<api::GuestView>);
 }
 

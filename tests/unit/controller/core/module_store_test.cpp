@@ -10,7 +10,8 @@ using testing::HasSubstr;
 
 class ModulesOfTenants : public Stage {
  protected:
-  // An earlier leader had begun to write a module of eve's, which takes all but 40 MiB of her share.
+  // An earlier leader had begun to write a module of eve's, which takes all but 40 MiB of her
+  // share.
   ModulesOfTenants() {
     const cluster::ModuleRecord record{.size = 728 << 20, .tenant = "eve"};
     world.etcd.commit({{}, {{cluster::keys::kModules + "earlier", cluster::print_record(record)}}});

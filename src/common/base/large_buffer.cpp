@@ -1,0 +1,23 @@
+#include "common/base/large_buffer.h"
+
+#include <sys/mman.h>
+
+namespace tercet {
+
+void give_back_pages(std::span<char> memory) {
+  constexpr size_t kSlice = 2 << 20;
+  void* place = memory.data();
+  for (size_t left = memory.size(); std::align(kSlice, kSlice, place, left); left -= kSlice) {
+    madvise(place, kSlice, MADV_DONTNEED);
+    place = static_cast<char*>(place) + kSlice;
+  }
+}
+
+std::shared_ptr<Bytes> share_large(Bytes bytes) {
+  return {new Bytes(std::move(bytes)), [](Bytes* last) {
+            give_back_pages(*last);
+            delete last;
+          }};
+}
+
+}  // namespace tercet
