@@ -1,11 +1,19 @@
 """What the tests of limits share, here and in tests/limits."""
 
 import shutil
+import socket
+import urllib.parse
 
 import modules
-from harness import ClusterTest, fresh_key, wait_until, wasm
+from harness import PATIENCE, ClusterTest, fresh_key, wait_until, wasm
 
 MIB = 1 << 20
+
+
+def get(url, key=None):
+    """A request as its bytes."""
+    header = f"Idempotency-Key: {key}\r\n" if key else ""
+    return f"GET {urllib.parse.urlsplit(url).path} HTTP/1.1\r\nHost: test\r\n{header}\r\n".encode()
 
 
 class LimitTest(ClusterTest):
@@ -18,6 +26,22 @@ class LimitTest(ClusterTest):
     def hoard(self, name, kind):
         """Has the guest take all its "memory", in pages, or its "data", in MiB. Returns how much."""
         return sum(iter(lambda: self.ask(name, f"/{kind}/16"), 0))
+
+    def connect(self, url, count):
+        parts = urllib.parse.urlsplit(url)
+        return [self.enterContext(socket.create_connection((parts.hostname, parts.port), PATIENCE))
+                for _ in range(count)]
+
+    def assertRuns(self, module):
+        """Its hosts run a module whose _start returns at once."""
+        done = self.deploy_bytes(module)
+        self.cluster.run("stop", "limit", check=False)
+        self.assertRefused(done, "exited with status 0")
+
+    def deploy_bytes(self, module):
+        path = self.cluster.folder / "limit.wasm"
+        path.write_bytes(module)
+        return self.cluster.run("deploy", "limit", path, check=False)
 
     def write_module(self, size, seed=0):
         path = self.cluster.folder / "module.wasm"

@@ -134,3 +134,14 @@ LOAD_LIMITS = {
     "locals and operands": (65_000, lambda n: with_function(b"\x41\0" * (n - 50_000) + b"\x1a" * (n - 50_000), 50_000)),
     "nested blocks": (100_000, lambda n: with_function(nested(b"", n))),
 }
+
+
+def with_translated_code(size):
+    """Each destination of a branch takes 16 bytes of that."""
+    return guest(b"", others=[nested(b"\x41\0\x0e" + sized(bytes(size // 16 // 8)) + b"\0", 1)] * 8)
+
+
+def with_listed_values(count):
+    """Each of its calls takes 64 values and gives 64."""
+    return declaring(types=[signature(64, 64)], functions=[b"\1"],
+                     bodies=[body(b"\x41\0" * 64 + b"\x10\1" * (count // 128))])

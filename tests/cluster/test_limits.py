@@ -3,14 +3,12 @@
 import http.server
 import random
 import select
-import socket
 import subprocess
 import threading
-import urllib.parse
 
 import modules
-from harness import PATIENCE, request, wait_until
-from limits import MIB, LimitTest
+from harness import BUILD, PATIENCE, request, wait_until
+from limits import MIB, LimitTest, get
 
 
 class Partner(http.server.ThreadingHTTPServer):
@@ -86,16 +84,35 @@ class OfOneGuest(LimitTest):
         wait_until("those have too", lambda: self.ask("caller", "/received") == 4 * MIB)
 
     def test_8192_requests_may_be_unanswered_and_one_more_pushes_out_the_oldest(self):
-        url = urllib.parse.urlsplit(self.deploy("slow", "hoarder", "--rate-limit=100000"))
-        message = f"GET {url.path}/hold HTTP/1.1\r\nHost: test\r\n\r\n".encode()
-        clients = [self.enterContext(socket.create_connection((url.hostname, url.port), PATIENCE))
-                   for _ in range(65)]
+        url = self.deploy("slow", "hoarder", "--rate-limit=100000")
+        clients = self.connect(url, 65)
         for client, count in zip(clients, [128] * 64 + [1]):
-            client.sendall(message * count)
+            client.sendall(get(url + "/hold") * count)
         readable, _, _ = select.select(clients, [], [], PATIENCE)
         self.assertIn(b" 502 ", readable[0].recv(100))
         # This request is itself one too many.
         self.assertEqual(self.ask("slow", "/release"), 8191)
+
+    def test_8192_repeats_may_wait_and_one_more_gets_409(self):
+        url = self.deploy("slow", "hoarder", "--rate-limit=100000")
+        clients = self.connect(url, 66)
+        for client, count in zip(clients, [128] * 64 + [1, 1]):
+            client.sendall(get(url + "/hold", "same") * count)
+        # Which is the last to arrive is not known, and its 409 may be behind others' replies.
+        wait_until("all have been taken", lambda: 1 in [
+            value for gateway in self.cluster.ids("g") for name, value in self.cluster.metrics(gateway).items()
+            if 'guest="slow"' in name and name.startswith("tercet_guest_replies_total")])
+        self.assertEqual(self.ask("slow", "/release"), 1)
+        statuses = []
+        for client, count in zip(clients, [128] * 64 + [1, 1]):
+            lines = (line for line in self.enterContext(client.makefile("rb")) if b"HTTP/1.1 " in line)
+            statuses += [next(lines).partition(b"HTTP/1.1 ")[2][:3] for _ in range(count)]
+        self.assertEqual((statuses.count(b"200"), statuses.count(b"409")), (1 + 8192, 1))
+
+    def test_a_server_takes_and_gives_the_largest_body(self):
+        self.addCleanup(self.cluster.run, "stop", "server")
+        self.cluster.run("deploy", "server", BUILD / "tests/unit/guest/replica/server.wasm", "--listen", "--env=STYLE=close")
+        self.assertEqual(len(self.cluster.insist("server", "POST", f"/flood/{MIB}", b"x" * MIB).body), MIB)
 
     def test_the_longest_name_and_lists_and_the_most_random_bytes(self):
         name = "n" * 63
@@ -118,15 +135,10 @@ class OfOneGuest(LimitTest):
         self.assertEqual(request("GET", url + "/arguments").body, b"1")
 
     def test_a_module_may_reach_each_limit_of_loading_and_no_more(self):
-        path = self.cluster.folder / "limit.wasm"
         for what, (limit, make) in modules.LOAD_LIMITS.items():
             with self.subTest(what):
-                path.write_bytes(make(limit))
-                done = self.cluster.run("deploy", "limit", path, check=False)
-                self.cluster.run("stop", "limit", check=False)
-                self.assertRefused(done, "exited with status 0")  # So its hosts have run it.
-                path.write_bytes(make(limit + 1))
-                self.assertRefused(self.cluster.run("deploy", "limit", path, check=False), f"limit of {limit}")
+                self.assertRuns(make(limit))
+                self.assertRefused(self.deploy_bytes(make(limit + 1)), f"limit of {limit}")
 
 
 class OnAFreshCluster(LimitTest):

@@ -2,11 +2,11 @@
 
 import concurrent.futures
 import resource
-import socket
-import urllib.parse
+import time
 
-from harness import PATIENCE, tercet, wait_until, wasm
-from limits import MIB, LimitTest
+import modules
+from harness import PATIENCE, Outside, request, tercet, wait_until, wasm
+from limits import MIB, LimitTest, get
 
 MAX_STATE = 700 * MIB
 # Beside the copies of a state. A module of 64 MiB is there several times, as JSON and unpacked.
@@ -98,17 +98,50 @@ class OfOneGuest(LimitTest):
         self.start_afresh(hosts=3).run("restore", "huge", path)
         check("huge")
 
+    def test_the_costliest_modules_are_loaded(self):
+        self.start(hosts=3)
+        for make, limit, words in ((modules.with_translated_code, 512 * MIB, "limit of 512"),
+                                   (modules.with_listed_values, 200_000_000, "limit of 200000000")):
+            self.assertRuns(make(limit - 10_000))
+            self.assertRefused(self.deploy_bytes(make(limit + 10_000)), words)
+
+    def test_the_replies_to_300000_keys_are_remembered_and_restored(self):
+        url = self.start(hosts=3).deploy("shop", "hoarder", "--rate-limit=100000") + "/noise/8"
+        first = request("GET", url, headers={"Idempotency-Key": "first"})
+        clients = self.connect(url, 30)
+        readers = [self.enterContext(client.makefile("rb")) for client in clients]
+        keys = [f"key-{number}" for number in range(300_000 - 1)]
+        while keys:
+            batches = [[keys.pop() for _ in range(min(100, len(keys)))] for _ in clients]
+            for client, batch in zip(clients, batches):
+                client.sendall(b"".join(get(url, key) for key in batch))
+            for reader, batch in zip(readers, batches):
+                for _ in batch:
+                    self.assertIn(b" 200 ", reader.readline())
+                    list(iter(reader.readline, b"\r\n"))
+                    reader.read(8)
+        path = self.cluster.folder / "shop.backup"
+        self.cluster.run("backup", "shop", path)
+        self.start_afresh(hosts=3).run("restore", "shop", path)
+        again = self.cluster.insist("shop", "GET", "/noise/8", headers={"Idempotency-Key": "first"})
+        self.assertEqual((again.body, again.headers["Idempotent-Replayed"]), (first.body, "true"))
+
+    def test_calls_may_take_nearly_a_minute(self):
+        with Outside(lambda *_: time.sleep(55)) as partner:
+            self.start(hosts=3).deploy("caller", "hoarder", "--allow-call", partner.origin)
+            self.assertEqual(self.ask("caller", "/calls/0", partner.origin + "/"), 256)
+            wait_until("all have their results", lambda: self.ask("caller", "/results") == 256, 2 * PATIENCE)
+
     def test_a_gateway_serves_as_many_connections_as_it_may_have(self):
         _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
         count = min(20_000, max(most - 4000, most // 2))
         print(f"\n  {count} connections, since a process may have {most} open files")
         resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
-        url = urllib.parse.urlsplit(self.start(hosts=3, gateways=1).deploy("shop", "hoarder"))
-        clients = [self.enterContext(socket.create_connection((url.hostname, url.port), PATIENCE))
-                   for _ in range(count)]
+        url = self.start(hosts=3, gateways=1).deploy("shop", "hoarder")
+        clients = self.connect(url, count)
         for first in range(0, len(clients), 100):
             for client in clients[first:first + 100]:
-                client.sendall(f"GET {url.path}/arguments HTTP/1.1\r\nHost: test\r\n\r\n".encode())
+                client.sendall(get(url + "/arguments"))
             for client in clients[first:first + 100]:
                 self.assertIn(b" 200 ", client.recv(1000))
 

@@ -119,13 +119,17 @@ void Host::serve(const ReplicaConfig& config) {
   follower.note_config_version(config.version);
 }
 
+// From its own disk if that has a sound copy. When all hosts restart together, etcd would take
+// minutes to give each of them its modules.
 void Host::fetch_module(const std::string& hash, std::function<void(SharedBytes)> done,
                         std::weak_ptr<char> asker) {
   const auto keep = [this, hash, done = std::move(done)](SharedBytes wasm) {
     modules_.put(hash, wasm);
     done(std::move(wasm));
   };
-  options_.fetch(hash, lifetime_.guard(keep), std::move(asker));
+  modules_.load(hash, [this, hash, keep, asker = std::move(asker)](SharedBytes own) {
+    own.empty() ? options_.fetch(hash, lifetime_.guard(keep), asker) : keep(std::move(own));
+  });
 }
 
 std::optional<std::vector<Holding>> Host::holdings() const {

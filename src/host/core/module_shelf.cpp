@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/base/hash.h"
+#include "common/model/spec.h"
 #include "common/runtime/offload.h"
 
 namespace tercet::host {
@@ -53,6 +55,16 @@ void ModuleShelf::put(const std::string& hash, SharedBytes wasm) {
   enqueue({[&disk = disk_, hash, wasm = std::move(wasm)]() mutable {
     return write_module(disk, hash, std::exchange(wasm, {}).view()).map(nothing);
   }});
+}
+
+void ModuleShelf::load(const std::string& hash, std::function<void(SharedBytes)> done) {
+  if (!hashes_.contains(hash)) return done({});
+  const auto work = [&disk = disk_, hash] {
+    return disk.open(name_of(hash))
+        .and_then([](const auto& file) { return read_part(*file, 0, kMaxModuleSize); })
+        .map([&](Bytes wasm) { return to_hex(sha256(wasm)) == hash ? std::move(wasm) : Bytes(); });
+  };
+  enqueue({work, [done = std::move(done)](Bytes wasm) { done(SharedBytes(std::move(wasm))); }});
 }
 
 void ModuleShelf::remove_unless(const std::function<bool(const std::string& hash)>& is_needed) {

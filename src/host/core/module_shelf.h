@@ -1,5 +1,5 @@
-// Copies of the modules that this host's replicas run, one file each. Replicas get their modules
-// from etcd: these are read only to put them back there, when etcd has been lost.
+// Copies of the modules that this host's replicas run, one file each. They are read after a
+// restart, and to put them back into an etcd that has been lost.
 #pragma once
 
 #include <deque>
@@ -24,6 +24,8 @@ class ModuleShelf {
 
   // Mends a copy that is torn or damaged.
   void put(const std::string& hash, SharedBytes wasm);
+  // Gives all of the module, or nothing unless its copy has that hash.
+  void load(const std::string& hash, std::function<void(SharedBytes)> done);
   void remove_unless(const std::function<bool(const std::string& hash)>& is_needed);
 
   std::vector<std::string> hashes() const { return {hashes_.begin(), hashes_.end()}; }

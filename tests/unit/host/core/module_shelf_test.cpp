@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "common/base/hash.h"
 #include "sim/fakes/disk.h"
 #include "sim/fakes/world.h"
 
@@ -31,6 +32,18 @@ TEST_F(ModuleShelfTest, MendsADamagedCopyDurably) {
   EXPECT_EQ(read("m", 6, 100), "");
   disk.lose_power();
   EXPECT_EQ(disk.image().at("module-m"), "module");
+}
+
+TEST_F(ModuleShelfTest, LoadsOnlyACopyThatHasItsHash) {
+  const auto hash = [](ByteView module) { return to_hex(sha256(module)); };
+  disk.restore({{"module-" + hash("sound"), "sound"}, {"module-" + hash("torn"), "to"}});
+  ASSERT_TRUE(shelf.read_disk());
+  std::vector<Bytes> loaded;
+  for (const char* module : {"missing", "sound", "torn"}) {
+    shelf.load(hash(module), [&](const SharedBytes& wasm) { loaded.emplace_back(wasm.view()); });
+  }
+  world.scheduler.run_until([&] { return loaded.size() == 3; });
+  EXPECT_THAT(loaded, testing::ElementsAre("", "sound", ""));
 }
 
 TEST_F(ModuleShelfTest, AModuleThatIsWantedAgainOutlivesItsRemoval) {
