@@ -142,11 +142,11 @@ class OfOneGuest(LimitTest):
 
 
 class OnAFreshCluster(LimitTest):
-    def test_a_state_of_over_128_mib_and_the_largest_module_are_backed_up_and_restored(self):
-        self.start(hosts=3).run("deploy", "shop", self.write_module(64 * MIB), "--memory-mib=140")
+    def test_a_module_of_over_32_mib_and_a_state_that_makes_it_over_128_are_backed_up_and_restored(self):
+        self.start(hosts=3).run("deploy", "shop", self.write_module(33 * MIB), "--memory-mib=108")
         self.hoard("shop", "memory")
         path, check = self.back_up("shop")
-        self.assertGreater(path.stat().st_size, (64 + 130) * MIB)
+        self.assertGreater(path.stat().st_size, 132 * MIB)
         self.start_afresh(hosts=5).run("restore", "shop", path)
         check("shop")
         # What the restore has left in etcd does not stand in the way.
@@ -155,7 +155,7 @@ class OnAFreshCluster(LimitTest):
     def test_guests_with_over_128_mib_of_modules_are_rebuilt(self):
         self.start(hosts=7)
         for number in range(3):
-            self.cluster.run("deploy", f"shop{number}", self.write_module(64 * MIB, number))
+            self.cluster.run("deploy", f"shop{number}", self.write_module(44 * MIB, number))
         self.lose_etcd_and_rebuild()
         for number in range(3):
             self.assertEqual(self.ask(f"shop{number}", "/arguments"), 1)
