@@ -27,7 +27,7 @@ sqlite-source:
 	@command -v npm >/dev/null || tools/install-packages <(echo npm)
 	$(MAKE) -C guests/languages OUT=$(CURDIR)/$(BUILD)/languages $(CURDIR)/$(BUILD)/languages/sqlite3.c
 
-# The documented limits that are too large for `make test`. It needs 32 GiB of memory.
+# The documented limits that are too large for `make test`. See tests/limits/README.md.
 limits: configure-tests
 	cmake --build $(BUILD) --target all hoarder_wasm
 	cd tests/limits && TERCET_BUILD=$(CURDIR)/$(BUILD) PYTHONPATH=../cluster python3 -m unittest --verbose

@@ -223,6 +223,15 @@ TEST_F(Backups, OfAnEarlierBuildAreStillRestored) {
   EXPECT_THAT(copy.ask({"/"}).body, HasSubstr(R"("seq":2)"));
 }
 
+TEST_F(Backups, AreTheSameIfTheyConsumeTheirReplica) {
+  for (int number = 0; number < 5000; ++number) {
+    original_.ask({.target = "/append/1000", .key = std::to_string(number)});
+  }
+  const Bytes kept = state();
+  ASSERT_GT(parts_of(kept).size(), 6);
+  EXPECT_TRUE(original_.replica().export_state(/*consuming=*/true) == kept);
+}
+
 TEST_F(Backups, AreRefusedIfCutOffOrLengthened) {
   original_.ask({.target = "/append/5000", .key = "first"});
   const Bytes whole = state();
