@@ -75,7 +75,9 @@ Result<std::unique_ptr<Host>> Host::open(Loop& loop, Network& network, Disk& dis
 void Host::set_replica_configs(std::vector<ReplicaConfig> configs,
                                std::vector<Tombstone> tombstones) {
   if (stopped_) return;
-  for (const GuestId erased : inventory_.obey(tombstones)) replicas_.erase(erased);
+  for (const GuestId erased : inventory_.obey(tombstones)) {
+    if (const auto hosted = replicas_.extract(erased)) hosted.mapped()->retire();
+  }
   configs_ = std::move(configs);
   reconcile();
 }
@@ -92,6 +94,7 @@ void Host::reconcile() {
   for (const GuestId guest : inventory_.guests()) {
     if (accepted.contains(guest)) continue;
     const auto hosted = replicas_.extract(guest);
+    if (hosted) hosted.mapped()->retire();
     inventory_.keep(guest,
                     hosted ? std::optional(hosted.mapped()->follower().log()) : std::nullopt);
   }
@@ -116,13 +119,17 @@ void Host::serve(const ReplicaConfig& config) {
   follower.note_config_version(config.version);
 }
 
+// From its own disk if that has a sound copy. When all hosts restart together, etcd would take
+// minutes to give each of them its modules.
 void Host::fetch_module(const std::string& hash, std::function<void(SharedBytes)> done,
                         std::weak_ptr<char> asker) {
   const auto keep = [this, hash, done = std::move(done)](SharedBytes wasm) {
     modules_.put(hash, wasm);
     done(std::move(wasm));
   };
-  options_.fetch(hash, lifetime_.guard(keep), std::move(asker));
+  modules_.load(hash, [this, hash, keep, asker = std::move(asker)](SharedBytes own) {
+    own.empty() ? options_.fetch(hash, lifetime_.guard(keep), asker) : keep(std::move(own));
+  });
 }
 
 std::optional<std::vector<Holding>> Host::holdings() const {
