@@ -4,11 +4,15 @@
 
 #include <algorithm>
 
+#include "cluster/api/backup_file.h"
+#include "common/base/large_buffer.h"
+#include "common/runtime/offload.h"
+
 namespace tercet::node {
 namespace {
 
-// The largest backup is its state and its module.
-constexpr size_t kCapacity = 2 * (kMaxExportedState + (40 << 20));
+// One owner may have half, which is the largest backup.
+constexpr size_t kCapacity = 2 * (kMaxExportedState + api::BackupFile::kMaxWrapping);
 constexpr size_t kMaxIdSize = 64;
 constexpr Duration kPatience = 30s;
 constexpr Duration kLongest = 30min;
@@ -49,7 +53,7 @@ void Transfers::send_piece(const Exchange& exchange) {
   found->second.used = loop_.now();
   const ByteView rest = ByteView(*found->second.bytes).substr(piece->offset);
   exchange.reply_bytes("application/octet-stream", rest.substr(0, api::Parcel::kPieceSize));
-  if (rest.size() <= api::Parcel::kPieceSize) transfers_.erase(found);
+  if (rest.size() <= api::Parcel::kPieceSize) drop(exchange.tenant, piece->id);
 }
 
 void Transfers::receive_piece(const Exchange& exchange) {
@@ -73,6 +77,8 @@ void Transfers::receive_piece(const Exchange& exchange) {
                            "that upload has been lost, perhaps with a controller: begin again");
   }
   found->second.used = loop_.now();
+  // Only address space. A buffer that grew by doubling would be copied on the loop.
+  if (piece->offset > 0) found->second.bytes->reserve(kMaxExportedState);
   *found->second.bytes += exchange.body.view();
   exchange.reply_done();
 }
@@ -82,6 +88,11 @@ std::shared_ptr<const Bytes> Transfers::seal(const Owner& owner, const std::stri
   if (found == transfers_.end()) return nullptr;
   found->second.takes_pieces = false;
   return found->second.bytes;
+}
+
+void Transfers::drop(const Owner& owner, const std::string& id) {
+  if (auto entry = transfers_.extract({owner, id}))
+    free_off_loop(loop_, std::move(entry.mapped().bytes));
 }
 
 // Each counts as a piece at least, which bounds their number.
@@ -97,16 +108,17 @@ bool Transfers::has_room(const Owner& owner, size_t more) const {
 
 Transfers::Transfer& Transfers::add(const Owner& owner, const std::string& id, Bytes bytes) {
   if (transfers_.empty()) sweep_timer_->set(loop_.now() + kPatience);
-  return transfers_[{owner, id}] = {.bytes = std::make_shared<Bytes>(std::move(bytes)),
-                                    .began = loop_.now(),
-                                    .used = loop_.now()};
+  return transfers_[{owner, id}] = {
+             .bytes = share_large(std::move(bytes)), .began = loop_.now(), .used = loop_.now()};
 }
 
 void Transfers::sweep() {
   const RealTime now = loop_.now();
-  std::erase_if(transfers_, [&](const auto& each) {
-    return now - each.second.used >= kPatience || now - each.second.began >= kLongest;
-  });
+  for (auto next = transfers_.begin(); next != transfers_.end();) {
+    const auto& [name, transfer] = *next++;
+    if (now - transfer.used >= kPatience || now - transfer.began >= kLongest)
+      drop(name.first, name.second);
+  }
   if (!transfers_.empty()) sweep_timer_->set(now + kPatience / 4);
 }
 

@@ -211,16 +211,25 @@ TEST_F(Backups, OfAnEarlierBuildAreStillRestored) {
   if (std::getenv("TERCET_REWRITE_BACKUP") != nullptr) {
     Driver probe("probe");
     probe.ask(first);
-    const auto backup =
+    auto backup =
         api::BackupFile::of(usual_spec(), read_file(BUILD_FOLDER "/guests/probe.wasm").value(),
                             probe.replica().export_state().value());
-    ASSERT_TRUE(write_private_file(KEPT_BACKUP, backup.print()));
+    ASSERT_TRUE(write_private_file(KEPT_BACKUP, std::move(backup).print()));
   }
   const auto backup = api::BackupFile::parse(read_file(KEPT_BACKUP).value());
   ASSERT_TRUE(backup) << backup.error().message;
   Driver copy(load_program(backup->wasm).value(), later_spec(), backup->state);
   EXPECT_TRUE(copy.ask(first).replayed);
   EXPECT_THAT(copy.ask({"/"}).body, HasSubstr(R"("seq":2)"));
+}
+
+TEST_F(Backups, AreTheSameIfTheyConsumeTheirReplica) {
+  for (int number = 0; number < 5000; ++number) {
+    original_.ask({.target = "/append/1000", .key = std::to_string(number)});
+  }
+  const Bytes kept = state();
+  ASSERT_GT(parts_of(kept).size(), 6);
+  EXPECT_TRUE(original_.replica().export_state(/*consuming=*/true) == kept);
 }
 
 TEST_F(Backups, AreRefusedIfCutOffOrLengthened) {
