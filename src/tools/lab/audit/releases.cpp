@@ -21,7 +21,8 @@ class ReleaseChecker {
                      [&](const Sealed& sealed) { note(sealed); },
                      [&](const Seated& seated) { note(seated); },
                      [&](const SlipEnded& slip) {
-                       if (slip.kind != SlipKind::kNewDeadline || slip.size >= kDeadlines.size()) return;
+                       if (slip.kind != SlipKind::kNewDeadline || slip.size >= kDeadlines.size())
+                         return;
                        note_deadline(kDeadlines[slip.size], slip.at);
                      },
                      [&](const Diverged& diverged) {
