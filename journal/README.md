@@ -72,6 +72,7 @@ before any code.
 - [Even ticks for quiet guests](even-ticks-for-quiet-guests.md): the cadence again, without a rate or a second delay.
 - [One tick, and standing offers](one-tick-and-standing-offers.md): the renewal of offers woke hosts on the very ticks that they were to sleep through.
 - [A host's turn](a-hosts-turn.md): five sleeps, a direct log, and TLS records beside OpenSSL. Why a host does not wake by the clock.
+- [A shorter path](a-shorter-path.md): a shorter wait for frames, running beside the sync where that pays, and the date of a copy.
 - [Snapshots by volume](snapshots-by-volume.md): copy on write, and two stalls that came from deleting a file.
 - [What grew in the hosts](what-grew-in-the-hosts.md): no leak, but an arena for each thread.
 - [What stalls the log](what-stalls-the-log.md): not its bytes, but the snapshots and deletions beside it.

@@ -7,6 +7,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "common/base/bytes.h"
 #include "common/base/time.h"
@@ -47,6 +48,10 @@ class Loop {
   // When the machine received the last of the bytes that this callback is for, however long they
   // then waited for the loop. In any other callback it is now().
   virtual RealTime received_at() const { return now(); }
+  // Messages of one link that are read together all have the received_at() of the newest. An older
+  // one came between this time, when its socket was last found empty, and that. For the newest, and
+  // in any other callback, it is empty.
+  virtual std::optional<RealTime> received_after() const { return std::nullopt; }
   // Whether all that the machine had received by `time` has been passed to its callbacks.
   virtual bool has_read_until(RealTime) const { return true; }
 

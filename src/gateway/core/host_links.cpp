@@ -68,8 +68,10 @@ void HostLinks::send_frame(Channel& channel) {
 void HostLinks::on_frame(Channel& channel, const SharedBytes& frame) {
   const auto opened = protocol::open_frame(frame);
   if (!opened) return close(channel);
-  const RealTime now = loop_.received_at();
-  channel.echo = now.time_since_epoch() - opened->first.sent_at;
+  const Duration sent_at = opened->first.sent_at;
+  const RealTime latest = loop_.received_at();
+  channel.echo = latest.time_since_epoch() - sent_at;  // LinkClock needs a bound, not an estimate.
+  const RealTime now = channel.dater.date(sent_at, loop_.received_after(), latest);
   channel.calendar = opened->first.calendar;
   channel.silent_sweeps = 0;
 

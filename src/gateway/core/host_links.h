@@ -9,6 +9,7 @@
 #include "common/runtime/loop.h"
 #include "common/runtime/network.h"
 #include "gateway/core/counters.h"
+#include "gateway/core/frame_dater.h"
 #include "protocol/core/frame.h"
 
 namespace tercet::gateway {
@@ -44,6 +45,7 @@ class HostLinks {
     std::unique_ptr<Link> link;
     protocol::FrameWriter frame;
     std::optional<Duration> echo;
+    FrameDater dater;
     std::optional<WallTime> calendar;
     unsigned silent_sweeps = 0;
   };

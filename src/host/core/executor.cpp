@@ -76,11 +76,11 @@ bool Executor::is_starting() const {
 // or a start, which touches all its memory for the first time, a sign of how the guest usually
 // runs.
 void Executor::meter(Slice& slice) {
-  const Duration took = std::exchange(snapshotting_, false) ? 0ns : stopwatch_->elapsed();
+  slice.took = std::exchange(snapshotting_, false) ? 0ns : stopwatch_->elapsed();
   protocol::Follower::Outcome& outcome = slice.outcome;
   outcome.reached = std::min(running_to_, replica_->next_activity().value_or(running_to_));
   outcome.demand.backlog = backlog_;
-  if (overrun_.note(took, outcome.reached)) outcome.overran = outcome.reached;
+  if (overrun_.note(slice.took, outcome.reached)) outcome.overran = outcome.reached;
 }
 
 bool Executor::take(const protocol::Skip& skip, Slice& slice) {

@@ -15,9 +15,9 @@ constexpr unsigned kCloseAfterSilentPeriods = 30;
 // To find what the log still needs takes a look at every replica.
 constexpr Duration kReclaimPeriod = 100ms;
 
-// The more gateways there are, the later the last of their frames.
-constexpr Duration kGatherPerLink = 300us;
-constexpr Duration kGatherRest = 1ms;
+// The longest that a tick's first frame waits for the others. More would save syncs, and cost every
+// guest that much of its deadline: see journal/a-shorter-path.md.
+constexpr Duration kLongestGathering = 500us;
 constexpr Duration kBusyLinkSilence = 25ms;
 
 }  // namespace
@@ -290,8 +290,7 @@ void Host::poll() {
   if (stopped_) return;
   const RealTime now = loop_.now();
   RealTime next = RealTime::max();
-  if (log_.can_commit()) expect_frames(now);
-  if (now < gather_until_) {
+  if (log_.can_commit() && lets_frames_gather(now)) {
     next = gather_until_;
   } else if (log_.can_commit()) {
     commit();
@@ -307,9 +306,10 @@ void Host::poll() {
 }
 
 RealTime Host::poll_replicas(RealTime now) {
+  const bool ahead_of_disk = is_worth_running_ahead();
   RealTime next = RealTime::max();
   for (HostedReplica*& hosted : polled_) {
-    const std::optional<RealTime> due = hosted->poll(now);
+    const std::optional<RealTime> due = hosted->poll(now, ahead_of_disk);
     next = std::min(next, due.value_or(next));
     if (!due && !hosted->awaits_sync()) hosted = nullptr;
   }
@@ -317,18 +317,29 @@ RealTime Host::poll_replicas(RealTime now) {
   return next;
 }
 
-// Gateways tick together. So when a host that several of
-// them keep busy is woken, their frames are about to come: it lets them gather, and syncs them as
-// one.
-void Host::expect_frames(RealTime now) {
-  if (now < gather_until_ + kGatherRest) return;
-  const auto is_busy = [&](const Connection& connection) {
-    return connection.gateway && now - connection.heard_at < kBusyLinkSilence;
-  };
-  const auto busy_links = std::ranges::count_if(connections_, is_busy);
-  if (busy_links < 2) return;
-  gather_until_ = now + std::min(busy_links * kGatherPerLink, shortest_tick_ / 4);
-  loop_.doze_until(gather_until_);
+bool Host::is_worth_running_ahead() const {
+  if (!log_.is_committing()) return false;
+  Duration work{};
+  for (const HostedReplica* hosted : polled_) work += hosted->last_run();
+  return work >= options_.worth_running_ahead;
+}
+
+// Gateways tick together, and a sync costs far more than a frame. So a tick's first frame waits a
+// moment for those of the other busy links, but no longer than until they are in. There is one such
+// wait in a tick: a frame that misses it is synced as soon as the disk is free.
+bool Host::lets_frames_gather(RealTime now) {
+  const Duration most_of_a_tick = shortest_tick_ * 2 / 3;
+  const auto expected = std::ranges::count_if(connections_, [&](const Connection& connection) {
+    const Duration silence = now - connection.heard_at;
+    return connection.gateway && silence > shortest_tick_ / 2 && silence < kBusyLinkSilence;
+  });
+  if (now > gather_until_ + most_of_a_tick) {
+    gather_until_ = now + std::min(kLongestGathering, shortest_tick_ / 4);
+  }
+  if (expected == 0) gather_until_ = std::min(gather_until_, now);
+  // To wake for each of several frames would cost more than it could gain. The last is waited for.
+  loop_.doze_until(expected > 1 ? gather_until_ : RealTime{});
+  return now < gather_until_;
 }
 
 void Host::commit() {

@@ -47,6 +47,9 @@ class Host {
     // After the first set_replica_configs(), and whenever the report has changed.
     std::function<void(const InventoryReport&)> on_inventory;
     size_t checkpoint_pages_at_once = Executor::kPagesAtOnce;
+    // Guests are run beside the sync, and not after it, if they are likely to need this long
+    // together. That takes a second thread, whose waking costs about 50 us of CPU.
+    Duration worth_running_ahead = 300us;
   };
 
   // Reads the disk, and listens. It serves no guest until set_replica_configs().
@@ -115,7 +118,8 @@ class Host {
   void poll_all();
   RealTime poll_replicas(RealTime now);
   void poll();
-  void expect_frames(RealTime now);
+  bool is_worth_running_ahead() const;
+  bool lets_frames_gather(RealTime now);
   void commit();
   protocol::Ticket reclaim_log();
   void do_housekeeping();
@@ -142,7 +146,7 @@ class Host {
   Connections connections_;
 
   Duration shortest_tick_{};
-  RealTime gather_until_;
+  RealTime gather_until_;  // Of the latest tick.
   RealTime reclaim_at_;
   bool poll_requested_ = false;
   bool stopped_ = false;

@@ -82,8 +82,8 @@ protocol::Ticket HostedReplica::write_notice(const SwapNotice& notice) {
   return last_write_ = context_.write_notice(spec_.id, notice);
 }
 
-std::optional<RealTime> HostedReplica::poll(RealTime now) {
-  start_slice(now);
+std::optional<RealTime> HostedReplica::poll(RealTime now, bool ahead_of_disk) {
+  start_slice(now, ahead_of_disk);
   std::optional<RealTime> due = follower_.next_report();
   for (; due && *due <= now; due = follower_.next_report()) follower_.report(now);
   const std::optional<RealTime> work_due = work_reporter_.poll(follower_, now);
@@ -111,13 +111,14 @@ bool HostedReplica::may_continue_checkpoint(RealTime now) const {
          (feed_.unwritten() < kCopiedAhead || now - *checkpointing_since_ >= kPacedFor);
 }
 
-void HostedReplica::start_slice(RealTime now) {
+void HostedReplica::start_slice(RealTime now, bool ahead_of_disk) {
   if (!executor_ || running_ || awaits_module_) return;
-  if (!unfinished_ && !outruns_its_disk()) order_.plan = follower_.next_plan();
+  if (!unfinished_ && !outruns_its_disk()) order_.plan = follower_.next_plan(ahead_of_disk);
   if (!unfinished_ && !order_.plan && !order_.repeat_open_outputs && order_.scrub_fraction == 0 &&
       !order_.corrupt_with && !may_continue_checkpoint(now)) {
     return;
   }
+  if (order_.plan) last_run_ = 0ns;
   schedule_scrub(now, kScrubStep);
   running_ = true;
   // Metering costs system calls. Rereading memory is no progress.
@@ -137,6 +138,7 @@ void HostedReplica::start_slice(RealTime now) {
 void HostedReplica::on_slice(Executor::Slice slice) {
   running_ = false;
   unfinished_ = slice.unfinished;
+  last_run_ += slice.took;
   order_.scrub_fraction += slice.unscrubbed;
   context_.request_poll(*this);
   if (slice.memory_corrupt) {

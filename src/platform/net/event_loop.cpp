@@ -213,6 +213,12 @@ RealTime EventLoop::received_at() const {
   return stamp ? *stamp : now();
 }
 
+std::optional<RealTime> EventLoop::received_after() const {
+  const Poller& poller = parts_->poller;
+  if (!poller.more_was_read) return std::nullopt;
+  return std::min(poller.unready_at, received_at());
+}
+
 bool EventLoop::has_read_until(RealTime time) const { return parts_->poller.has_read_until(time); }
 
 std::unique_ptr<Timer> EventLoop::make_punctual_timer(Task on_fire) {

@@ -53,6 +53,7 @@ class EventLoop final : public Loop {
   void on_calendar_step(Task task) override;
   Bytes random_bytes(size_t count) override;
   RealTime received_at() const override;
+  std::optional<RealTime> received_after() const override;
   bool has_read_until(RealTime time) const override;
   std::unique_ptr<Timer> make_timer(Task on_fire) override;
   std::unique_ptr<Timer> make_punctual_timer(Task on_fire) override;

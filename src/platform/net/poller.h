@@ -124,6 +124,8 @@ class Poller {
   std::span<char> read_buffer() { return buffer_; }
   // The kernel's, for the bytes that a watcher has read. It lasts until that watcher returns.
   std::optional<RealTime> receive_stamp;
+  // Of those bytes, some lie behind the message that is being passed on.
+  bool more_was_read = false;
   // While a watcher is being called: its peer has sent all that it will.
   bool peer_has_ended = false;
   // And the last look that did not find it ready. RealTime::max() if that is not known.

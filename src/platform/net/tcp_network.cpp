@@ -12,6 +12,7 @@
 #include "common/base/check.h"
 #include "platform/net/acceptor.h"
 #include "platform/net/link_register.h"
+#include "platform/net/poller.h"
 #include "platform/net/sliced_stream.h"
 #include "platform/net/tcp_stream.h"
 #include "platform/net/tls_stream.h"
@@ -35,7 +36,7 @@ using Peer = std::shared_ptr<LinkPeer>;
 
 class TcpLink final : public Link, private Stream::Reader, private LinkRegister::Entry {
  public:
-  TcpLink(Loop& loop, std::unique_ptr<Stream> stream, Peer peer,
+  TcpLink(EventLoop& loop, std::unique_ptr<Stream> stream, Peer peer,
           std::shared_ptr<LinkRegister> links)
       : loop_(loop),
         stream_(std::make_unique<SlicedStream>(loop, std::move(stream))),
@@ -114,7 +115,10 @@ class TcpLink final : public Link, private Stream::Reader, private LinkRegister:
         continue;
       }
       const std::shared_ptr<const Handler> handler = handler_;
+      Poller& poller = loop_.poller();
+      poller.more_was_read = !bytes.empty();
       handler->on_message(SharedBytes(std::exchange(message_, {})));
+      poller.more_was_read = false;
       if (alive.expired() || !stream_) return;
     }
   }
@@ -134,7 +138,7 @@ class TcpLink final : public Link, private Stream::Reader, private LinkRegister:
     if (handler->on_close) handler->on_close();
   }
 
-  Loop& loop_;
+  EventLoop& loop_;
   std::unique_ptr<SlicedStream> stream_;
   const Peer peer_;
   const std::shared_ptr<LinkRegister> links_;

@@ -1,7 +1,9 @@
 #include "protocol/follower/follower.h"
 
 #include <algorithm>
+#include <utility>
 
+#include "common/base/check.h"
 #include "common/base/probe.h"
 #include "protocol/core/authenticator.h"
 #include "protocol/core/median.h"
@@ -13,13 +15,15 @@ constexpr VirtualTime kAtOnce = ReportTimer::kAtOnce;
 // A replica that is catching up reports its progress at least this often.
 constexpr Index kMaxPlanEntries = 64;
 
-void trace_deliveries(const ApplyPlan& plan, const Tracer& tracer) {
+std::vector<trace::Delivered> deliveries_of(const ApplyPlan& plan) {
+  std::vector<trace::Delivered> deliveries;
   for (const Action& action : plan.actions) {
     if (const auto* delivery = std::get_if<Delivery>(&action)) {
-      tracer.trace(trace::Delivered{delivery->batch, delivery->time,
-                                    checksum(delivery->inputs.view()), delivery->decided_in});
+      deliveries.push_back({delivery->batch, delivery->time, checksum(delivery->inputs.view()),
+                            delivery->decided_in});
     }
   }
+  return deliveries;
 }
 
 }  // namespace
@@ -177,6 +181,7 @@ void Follower::on_synced(Ticket ticket) {
   if (proposer_.has_synced_proposals()) timer_.report_by(kAtOnce);
   const bool can_wait = proposer_.is_active() && before >= prompt_through_;
   if (log_.synced() > before) timer_.report_by(can_wait ? tick_of(log_.synced()) : kAtOnce);
+  accept_what_is_synced();
 }
 
 VirtualTime Follower::tick_of(Index index) const {
@@ -223,9 +228,15 @@ void Follower::on_replica_ready() {
   tracer_.trace(trace::Restarted{log_.snapshot()->index});
 }
 
-std::optional<ApplyPlan> Follower::next_plan() {
-  while (cursor_ && cursor_->read() < log_.synced()) {
-    const Index through = std::min(log_.synced(), cursor_->read() + kMaxPlanEntries);
+// A plan has only synced entries or only unsynced ones, so that no output waits for a later entry's
+// sync. The replica is one plan ahead of the disk at most, which bounds what is held.
+Index Follower::last_to_plan(bool ahead_of_disk) const {
+  return ahead_of_disk && cursor_->read() == log_.synced() ? log().last() : log_.synced();
+}
+
+std::optional<ApplyPlan> Follower::next_plan(bool ahead_of_disk) {
+  while (cursor_ && held_.empty() && cursor_->read() < last_to_plan(ahead_of_disk)) {
+    const Index through = std::min(last_to_plan(ahead_of_disk), cursor_->read() + kMaxPlanEntries);
     const Index first_read = cursor_->read() + 1, first_played = cursor_->next_to_play();
     if (!check_entries(first_read, through)) break;
     ApplyPlan plan = cursor_->read_to(through, log());
@@ -234,7 +245,8 @@ std::optional<ApplyPlan> Follower::next_plan() {
     const bool idle = demand_.next_activity.value_or(plan.horizon) >= plan.horizon &&
                       plan.horizon < demand_.backlog.at + kBacklogSamplePeriod;
     if (executed_ == 0 || !idle || !plan.actions.empty()) {
-      if (tracer_.enabled()) trace_deliveries(plan, tracer_);
+      if (tracer_.enabled()) held_deliveries_ = deliveries_of(plan);
+      accept_what_is_synced();
       return plan;
     }
     // Entries that only move an idle guest's horizon need not wake its replica.
@@ -244,6 +256,25 @@ std::optional<ApplyPlan> Follower::next_plan() {
 }
 
 void Follower::on_outcome(Outcome outcome) {
+  TERCET_CHECK(cursor_.has_value());
+  held_.push_back(std::move(outcome));
+  accept_what_is_synced();
+  if (!held_.empty()) TERCET_PROBE("follower: held an outcome until its sync");
+}
+
+void Follower::accept_what_is_synced() {
+  if (!cursor_ || cursor_->read() > log_.synced()) return;
+  for (const trace::Delivered& delivered : std::exchange(held_deliveries_, {}))
+    tracer_.trace(delivered);
+  // An outcome may show the replica to be wrong, which drops those behind it.
+  while (!held_.empty()) {
+    Outcome outcome = std::move(held_.front());
+    held_.pop_front();
+    accept(std::move(outcome));
+  }
+}
+
+void Follower::accept(Outcome outcome) {
   for (Output& output : outcome.outputs) {
     if (tracer_.enabled()) tracer_.trace(describe(output));
     outbox_.add(std::move(output));
@@ -307,6 +338,8 @@ void Follower::on_prepared(uint64_t upgrade) {
 void Follower::forget_replica() {
   effects_.discard_replica();
   cursor_.reset();
+  held_.clear();
+  held_deliveries_.clear();
   executed_ = 0;
   demand_ = {};
   reached_ = {};

@@ -63,6 +63,24 @@ TEST_P(EitherLinkTest, ThePeerHearsTheLastMessageAndThenTheClose) {
   EXPECT_FALSE(accepted[0].closed);
 }
 
+TEST_P(EitherLinkTest, OfMessagesThatAreReadTogetherOnlyTheNewestIsDatedExactly) {
+  listen(node("h1"));
+  std::unique_ptr<Link> link = connect(node("g1"));
+  std::vector<std::optional<RealTime>> after;
+  link->start({[&](SharedBytes) { after.push_back(loop.received_after()); }, [] {}});
+  ASSERT_TRUE(await_accepted());
+  const RealTime looked = loop.now();
+  ASSERT_TRUE(eventually([&] { return loop.has_read_until(looked); }));
+
+  const RealTime sent = loop.now();
+  for (const char* message : {"older", "newest"}) accepted[0].link->send(message);
+  ASSERT_TRUE(eventually([&] { return after.size() == 2; }));
+  EXPECT_THAT(after,
+              ElementsAre(testing::Optional(testing::AllOf(testing::Ge(looked), testing::Le(sent))),
+                          std::nullopt));
+  EXPECT_FALSE(loop.received_after());
+}
+
 TEST_P(EitherLinkTest, ALinkMayBeDestroyedInsideItsOwnCallback) {
   listen(node("h1"));
   std::unique_ptr<Link> link = connect(node("g1"));

@@ -30,12 +30,13 @@ class FencedFollower : public testing::Test, private Follower::Effects {
     seat.on_synced(1);
   }
 
+  Ticket ticket = 1;  // Of its writes. append() syncs only the first.
   std::vector<ToSequencer> sent;
   Follower seat{GuestSpec{}, kSession.epoch, FollowerLog{}, Checkpoint{}, *this};
 
  private:
   void send(Session, const ToSequencer& message) override { sent.push_back(message); }
-  Ticket write(const LogRecord&) override { return 1; }
+  Ticket write(const LogRecord&) override { return ticket; }
   void discard_replica() override {}
   void restore_replica() override {}
   void install_snapshot(const Rebuild&) override {}
@@ -105,6 +106,63 @@ TEST_F(FollowerWithABatch, LogsNoEntryThatArrivesDamaged) {
   seat.receive(kSession, Append{entry}, {});
   EXPECT_TRUE(has_given_up());
   EXPECT_EQ(seat.log().last(), 2);
+}
+
+// Its replica has run a batch whose sync is still under way.
+class FollowerAheadOfItsDisk : public FollowerWithABatch {
+ protected:
+  FollowerAheadOfItsDisk() {
+    ticket = 2;
+    append({.index = 3, .anchor = at(16ms), .decisions = {{2, at(8ms)}}});
+    seat.on_outcome({.outputs = {{OutputKind::kReply, 1, at(8ms), SharedBytes(Bytes("paid"))}},
+                     .hashes = {{.index = 3, .epoch = kSession.epoch}},
+                     .executed = seat.next_plan(true).value().through,
+                     .demand = {.next_activity = at(50ms)},
+                     .reached = at(24ms)});
+  }
+
+  Progress report() {
+    seat.report(RealTime(100ms));
+    return std::get<Progress>(sent.back());
+  }
+  void expect_nothing_of_the_batch() {
+    const Progress progress = report();
+    EXPECT_LT(progress.executed, 3);
+    EXPECT_EQ(progress.reached, VirtualTime{});
+    EXPECT_FALSE(progress.demand.next_activity);
+    EXPECT_TRUE(progress.outputs.empty());
+    EXPECT_TRUE(progress.hashes.empty());
+  }
+};
+
+TEST_F(FollowerAheadOfItsDisk, TellsNothingOfItUntilTheSyncAndThenAllInOneReport) {
+  expect_nothing_of_the_batch();
+  seat.on_synced(2);
+  const Progress progress = report();
+  EXPECT_EQ(std::tuple(progress.synced, progress.executed, progress.reached),
+            std::tuple(3, 3, at(24ms)));
+  EXPECT_EQ(progress.demand.next_activity, at(50ms));
+  EXPECT_EQ(std::tuple(progress.outputs.size(), progress.hashes.size()), std::tuple(1, 1));
+}
+
+TEST_F(FollowerAheadOfItsDisk, RunsNoFurtherUntilTheSyncAndDoesNotWaitForTheNext) {
+  ticket = 3;
+  append({.index = 4, .anchor = at(56ms)});
+  EXPECT_FALSE(seat.next_plan(true));
+  seat.on_synced(2);
+  EXPECT_FALSE(seat.next_plan(false));
+  EXPECT_EQ(seat.next_plan(true).value().through, 4);
+  EXPECT_EQ(report().executed, 3);
+}
+
+TEST_F(FollowerAheadOfItsDisk, ForgetsWhatCameOfAnEntryThatIsTakenBack) {
+  constexpr Session kNext{kSession.epoch, 2};
+  seat.receive(kNext, Fence{}, {});
+  seat.receive(kNext, Follow{.keep = 2, .end = 2}, {});
+  seat.on_replica_ready();
+  seat.receive(kNext, Admit{}, {});
+  seat.on_synced(2);
+  expect_nothing_of_the_batch();
 }
 
 // Its replica is stuck in a plan, just past a checkpoint that the others have agreed on. So the
