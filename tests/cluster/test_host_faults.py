@@ -31,6 +31,16 @@ class OneHostFails(ClusterTest):
     def test_a_paused_host_is_replaced_and_does_no_harm_when_it_wakes(self):
         self.survive(faults.paused(self.cluster, "h1"))
 
+    def test_one_short_stall_costs_a_host_no_seat(self):
+        """It is about as long as TCP takes to send a lost packet again, and the next one too."""
+        self.load.await_replies(count=1000)
+        with faults.paused(self.cluster, "h1"):
+            time.sleep(0.4)
+        self.cluster.await_whole()
+        self.load.await_replies()
+        self.assertEqual([guest["rebuilds"] for guest in self.cluster.status()["guests"]], [0] * 3)
+        self.verify(max_pause="2s")
+
     def test_a_host_that_is_cut_off_is_replaced(self):
         self.survive(faults.cut_off(self.cluster, "h1"))
 

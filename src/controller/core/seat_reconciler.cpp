@@ -112,9 +112,10 @@ void SeatReconciler::apply(const Guest& guest, const AddLearner& add) {
                            describe(add.serves.need), add.host));
   const RealTime now = context_.loop.now();
   if (add.paid_from) budget_.charge(*add.paid_from, now);
-  if (add.paid_from && add.serves.need == Need::kSlow) {
-    troubled_.at(guest.id()).left_slow_seat_at = now;
-  }
+  ReplacementHistory& history = troubled_.at(guest.id());
+  if (add.paid_from && add.serves.need == Need::kSlow) history.left_slow_seat_at = now;
+  const bool lags = add.serves.need == Need::kSlow || add.serves.need == Need::kSilent;
+  history.stand_in = lags ? std::optional(add.host) : std::nullopt;
   Assignment assignment = guest.assignment();
   assignment.learner = {state_.member_on(add.host), add.serves.seat};
   if (add.vacates) {
@@ -136,7 +137,9 @@ void SeatReconciler::apply(const Guest& guest, const PromoteLearner&) {
   context_.log(fmt::format("{}: {} takes the seat of {}", guest.name(), promoted.member.host,
                            promoted.replaces));
   seat_on(assignment, promoted.replaces) = promoted.member;
-  troubled_.at(guest.id()).build_failed = false;
+  ReplacementHistory& history = troubled_.at(guest.id());
+  history.build_failed = false;
+  history.stand_in.reset();
   freed_room_ = true;
   reassign(guest, std::move(assignment));
 }
@@ -146,6 +149,7 @@ void SeatReconciler::apply(const Guest& guest, const DropLearner&) {
   context_.log(fmt::format("{}: giving up the replica on {}", guest.name(),
                            assignment.learner->member.host));
   assignment.learner.reset();
+  troubled_.at(guest.id()).stand_in.reset();
   reassign(guest, std::move(assignment));
 }
 

@@ -133,6 +133,14 @@ SeatNeed seat_to_serve(const Observation& seen, const Guest& guest) {
   return worst.need > named.need && worst.need >= Need::kSlow ? worst : named;
 }
 
+// One short stall is no reason to change hosts.
+bool has_recovered(const Observation& seen, const Guest& guest, const ReplacementHistory& history) {
+  const auto& learner = guest.assignment().learner;
+  return learner && learner->member.host == history.stand_in &&
+         guest.replica_on(learner->replaces).state == ReplicaState::kVoting &&
+         seat_to_serve(seen, guest).need < Need::kPlanned;
+}
+
 Failings judge_learner(const Observation& seen, const Guest& guest, const SeatNeed& served) {
   const HostId& host = guest.assignment().learner->member.host;
   const placement::Place place = *seen.fleet.find(host);
@@ -194,6 +202,7 @@ SeatAction decide_seats(const Observation& seen, const Guest& guest,
   if (!report) return Wait{};
   if (const auto seat = find_seat_to_reinstate(seen, guest)) return Reinstate{*seat};
   if (assignment.fresh) return decide_start(seen, guest);
+  if (has_recovered(seen, guest, history)) return DropLearner{};
   if (assignment.learner && report->wants_swap) return PromoteLearner{};
   if (needs_its_vacated_seat(seen, guest)) return DropLearner{};
   if (!has_its_log(guest)) return Wait{};

@@ -164,6 +164,8 @@ Rebuild ProgressTracker::rebuild_order(Slot slot, RealTime now) const {
 }
 
 Replicator::Due ProgressTracker::supervise(Slot slot, RealTime now) {
+  if (!(*this)[slot].is_admitted()) stalls_[slot] = {};
+  stalls_[slot].observe(state_by_lag(slot, now) == ReplicaState::kSlow, now);
   // Delivery may be waiting for it. If not, it can take the time to get close.
   const Duration allowed_lag = all_seats_vote() ? kSlowLag / 3 : kMaxGap / 2;
   if ((*this)[slot].is_following() && is_outdated(slot)) return Replicator::Due::kDismiss;
@@ -187,6 +189,7 @@ RealTime ProgressTracker::next_wake(RealTime now) const {
 
 bool ProgressTracker::prepare_swap() {
   if (!learner_ || quorum_.next_seats || !(*this)[*learner_].is_admitted()) return false;
+  if (all_seats_vote() && stalls_[leaver_].may_pass()) return false;
   TERCET_PROBE("sequencer: joint quorum");
   quorum_.next_seats = Slots(quorum_.seats).reset(leaver_).set(*learner_);
   swap_target_ = shared_.log.last();
@@ -218,6 +221,12 @@ void ProgressTracker::measure_pace(RealTime now) {
 }
 
 ReplicaState ProgressTracker::state(Slot slot, RealTime now) const {
+  const ReplicaState state = state_by_lag(slot, now);
+  const bool is_between_stalls = state == ReplicaState::kVoting && stalls_[slot].has_lasted(now);
+  return is_between_stalls ? ReplicaState::kSlow : state;
+}
+
+ReplicaState ProgressTracker::state_by_lag(Slot slot, RealTime now) const {
   const Replicator& follower = (*this)[slot];
   return follower.state(pace_.is_slow(follower.executed(), now), slot == learner_, now);
 }

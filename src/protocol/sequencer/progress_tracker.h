@@ -11,6 +11,7 @@
 #include "protocol/core/tracer.h"
 #include "protocol/sequencer/pace.h"
 #include "protocol/sequencer/replicator.h"
+#include "protocol/sequencer/stall_meter.h"
 
 namespace tercet::protocol {
 
@@ -75,7 +76,7 @@ class ProgressTracker {
   RealTime next_wake(RealTime now) const;
 
   // Once the learner is admitted, requires both the old and the new majority until the assignment
-  // next changes. True if that begins now.
+  // next changes. True if that begins now. It waits while the leaver is in what may be a short stall.
   bool prepare_swap();
   // Of a swap that is being prepared, to whoever has not had it.
   void give_notice();
@@ -100,6 +101,7 @@ class ProgressTracker {
     return points;
   }
   bool swap_is_noted() const;
+  ReplicaState state_by_lag(Slot slot, RealTime now) const;
 
   Replicator::Shared shared_;
   PerSlot<std::optional<Replicator>> replicators_;
@@ -111,6 +113,7 @@ class ProgressTracker {
   SwapNotice notice_;               // While there is a learner.
   unsigned learners_given_up_ = 0;  // In a row.
   Pace pace_;
+  PerSlot<StallMeter> stalls_;
 };
 
 }  // namespace tercet::protocol

@@ -123,6 +123,9 @@ TEST(ReplacementPolicy, SeesALearnerThroughOrGivesItUp) {
   expect({
       {"it advances",         "wait",              [](Shop& s) { s.seat(1, kDown); s.learner(kCatchingUp, 1min); }},
       {"it is ready",         "promote",           [](Shop& s) { s.learner(kVoting); s.guest.report->wants_swap = true; }},
+      {"the stall is over",   "drop",              [](Shop& s) { s.learner(kVoting); s.history.stand_in = s.host(4); s.guest.report->wants_swap = true; }},
+      {"the stall has lasted", "promote",          [](Shop& s) { s.seat(1, kSlow, 1s); s.learner(kVoting); s.history.stand_in = s.host(4); s.guest.report->wants_swap = true; }},
+      {"over, but it drains", "wait",              [](Shop& s) { s.learner(kCatchingUp); s.history.stand_in = s.host(4); s.draining = {s.host(1)}; }},
       {"it is down",          "h5 for down h1",    [](Shop& s) { s.seat(1, kDown); s.learner(kDown); }},
       {"down, and no other",  "drop",              [](Shop& s) { s.seat(1, kDown); s.learner(kDown); s.kill_host(5); }},
       {"down, and no hurry",  "wait",              [](Shop& s) { s.draining = {s.host(1)}; s.learner(kDown, 400ms); }},
