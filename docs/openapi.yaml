@@ -839,6 +839,7 @@ components:
         module: {type: string, description: The SHA-256 of its WebAssembly file.}
         revision: {type: integer, description: "The number of the upgrade that it runs, or 0."}
         upgrading: {type: boolean}
+        slowed: {type: boolean, description: "Its work has taken longer than its clock says, so its speed is cut for now."}
 
     Guest:
       type: object
@@ -855,6 +856,7 @@ components:
         module: {type: string, description: The SHA-256 of its WebAssembly file.}
         revision: {type: integer, description: "The number of the upgrade that it runs, or 0."}
         upgrading: {type: boolean}
+        slowed: {type: boolean, description: "Its work has taken longer than its clock says, so its speed is cut for now."}
         id: {type: integer}
         gateway: {type: string}
         displaced: {type: boolean, description: "Its tenant has a dedicated gateway, but it is on a shared one."}
@@ -940,6 +942,7 @@ components:
         tenant: {type: string}
         guests: {type: integer}
         max_guests: {type: integer}
+        shares: {type: integer, description: "Of slips: as many as it has lately run guests at once."}
         free_shares_in_debt: {type: integer, description: "Shares whose last guest left slips that are not yet paid off."}
         leak_bound:
           oneOf: [$ref: "#/components/schemas/LeakBound", type: "null"]
@@ -973,7 +976,7 @@ components:
       type: object
       required: []
       properties:
-        max_guests: {type: integer, maximum: 10000, description: It is also the number of its shares of slips.}
+        max_guests: {type: integer, maximum: 10000, description: It is also the most shares of slips that it can come to have.}
         max_mips: {type: integer}
         max_memory_mib: {type: integer}
         max_data_mib: {type: integer}
@@ -999,6 +1002,7 @@ components:
       type: object
       properties:
         mips: {type: integer}
+        present_mips: {type: integer, description: Less than mips while it is slowed for overruns.}
         instructions: {type: integer, description: From the guest's start to its latest reply.}
         answers:
           type: array
@@ -1027,6 +1031,7 @@ components:
         lag_ms: {type: number}
         learner: {type: boolean, description: "Whether it is under construction beside the seats."}
         newcomer: {type: boolean, deprecated: true, description: "The old name of `learner`, with the same value."}
+        late: {type: boolean, description: "It often misses the guest's deadline, or has just overrun."}
 
     Host:
       type: object

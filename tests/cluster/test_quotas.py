@@ -1,6 +1,8 @@
 """A tenant chooses its limits within its quota, and sees its own use."""
 
+import concurrent.futures
 import json
+import time
 
 from harness import ClusterTest, fresh_key, request, tercet, wait_until, wasm
 
@@ -88,3 +90,24 @@ class Quotas(ClusterTest):
         requests = self.cluster.metrics("g1")['tercet_guest_requests_total{guest="load-1"}']
         self.assertGreaterEqual(sum(each["count"] for each in counted if each["by_guest"]), replies)
         self.assertEqual(sum(each["count"] for each in counted), requests)
+
+
+class DeployingAgain(ClusterTest):
+    def test_it_gives_other_hosts_and_no_more_backups(self):
+        cluster = self.start(hosts=15)
+        file, backup = cluster.folder / "eve.json", cluster.folder / "backup"
+        cluster.run("token", "eve", "--out", file)
+        places, backups = set(), 0
+        began = time.monotonic()
+        for _ in range(6):
+            tercet("deploy", "eve", wasm("probe"), "--cluster", file)
+            places.add(frozenset(cluster.seats("eve")))
+            with concurrent.futures.ThreadPoolExecutor() as pool:
+                backups += sum(pool.map(lambda n: tercet(
+                    "backup", "eve", f"{backup}{n}", "--cluster", file, check=False).returncode == 0, range(3)))
+            tercet("stop", "eve", "--cluster", file)
+        self.assertGreaterEqual(len(places), 3)
+        self.assertGreaterEqual(backups, 10)
+        self.assertLessEqual(backups, 10 + (time.monotonic() - began) // 60)
+        [quota] = cluster.status()["quotas"]
+        self.assertEqual((quota["shares"], quota["free_shares_in_debt"]), (1, 1))

@@ -60,11 +60,12 @@ struct ReplicaView {
   double lag_ms = 0;
   bool learner = false;   // Under construction beside the seats, which are listed first.
   bool newcomer = false;  // The old name of `learner`, for those who read it.
+  bool late = false;      // It often misses the guest's deadline, or has just overrun.
 
-  TERCET_FIELDS(host, state, lag_ms, learner, newcomer)
+  TERCET_FIELDS(host, state, lag_ms, learner, newcomer, late)
 };
 
-// All that a tenant may know: nothing here depends on a host, a neighbour or their load.
+// All that a tenant may know: nothing here tells more of a host than the guest's slips have.
 struct TenantGuestView {
   std::string name;
   std::string tenant;
@@ -78,9 +79,11 @@ struct TenantGuestView {
   std::string module;     // The SHA-256 of its WebAssembly file.
   uint64_t revision = 0;  // The number of the upgrade that it runs, or 0.
   bool upgrading = false;
+  bool slowed =
+      false;  // Its work has taken longer than its clock says, so its speed is cut for now.
 
   TERCET_FIELDS(name, tenant, url, host_name, state, reason, timing, release, module, revision,
-                upgrading)
+                upgrading, slowed)
 };
 
 // Where placement has had to yield in keeping tenants apart. All are empty if it has not.
@@ -134,22 +137,23 @@ struct GuestView : TenantGuestView {
   uint64_t crashes = 0;      // Those that cost only their request, in all epochs.
 
   TERCET_FIELDS(name, id, tenant, url, host_name, state, reason, timing, release, module, revision,
-                upgrading, gateway, displaced, epoch, replicas, requests, replies, refused, batches,
-                late_medians, missed_ticks, slips, slips_by_kind, slips_left, slip_budget, debt_s,
-                deadline_ms, rung, slowdown, suspended, leak_bound, divergences, last_diverged,
-                rebuilds, longest_pause_ms, latencies, counted_for_ms, yields, format, clock_format,
-                crashes)
+                upgrading, slowed, gateway, displaced, epoch, replicas, requests, replies, refused,
+                batches, late_medians, missed_ticks, slips, slips_by_kind, slips_left, slip_budget,
+                debt_s, deadline_ms, rung, slowdown, suspended, leak_bound, divergences,
+                last_diverged, rebuilds, longest_pause_ms, latencies, counted_for_ms, yields,
+                format, clock_format, crashes)
 };
 
-// A tenant has one share of slips for each guest that it may run.
+// A tenant has as many shares of slips as it has lately run guests at once.
 struct QuotaView {
   std::string tenant;
   uint32_t guests = 0;
   uint32_t max_guests = 0;
+  uint32_t shares = 0;
   uint32_t free_shares_in_debt = 0;
   std::optional<LeakBound> leak_bound;  // Of all its shares. Empty if one of its guests has none.
 
-  TERCET_FIELDS(tenant, guests, max_guests, free_shares_in_debt, leak_bound)
+  TERCET_FIELDS(tenant, guests, max_guests, shares, free_shares_in_debt, leak_bound)
 };
 
 struct ClusterView {

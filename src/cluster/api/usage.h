@@ -43,11 +43,12 @@ struct UsageSecondView {
 // The counts begin again when the guest changes gateway.
 struct UsageView {
   uint32_t mips = 0;
+  uint32_t present_mips = 0;  // Less than `mips` while it is slowed for overruns.
   uint64_t instructions = 0;  // From the guest's start to its latest reply.
   std::vector<AnswerCountView> answers;
   std::vector<UsageSecondView> seconds;  // The last whole ones, oldest first.
 
-  TERCET_FIELDS(mips, instructions, answers, seconds)
+  TERCET_FIELDS(mips, present_mips, instructions, answers, seconds)
 };
 
 }  // namespace tercet::api

@@ -29,7 +29,7 @@ LogEntry view(const Output& log) {
 }
 
 UsageView view(const Usage& usage) {
-  UsageView shown{usage.mips, usage.instructions};
+  UsageView shown{usage.mips, slowed_mips(usage.mips, usage.slowdown), usage.instructions};
   for (const auto& [status, by_guest, count] : usage.answers) {
     shown.answers.push_back({status, by_guest, count});
   }

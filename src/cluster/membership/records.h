@@ -160,12 +160,19 @@ struct ActionRecord {
   TERCET_FIELDS(number, by, action)
 };
 
-// A tenant has one share of slips for each guest that it may run. See
-// controller/core/slip_shares.h.
+// See controller/core/slip_shares.h. Debts are as they were when this was written.
 struct SharesRecord {
-  std::vector<Duration> debts;  // What its free shares owed when this was written.
+  struct Share {
+    Duration debt{};
+    std::vector<HostId> hosts;  // Of its last guest.
 
-  TERCET_FIELDS(debts)
+    TERCET_FIELDS(debt, hosts)
+  };
+
+  std::vector<Share> free;
+  Duration debt_for_draws{};
+
+  TERCET_FIELDS(free, debt_for_draws)
 };
 
 // See controller/policy/deadline_policy.h.

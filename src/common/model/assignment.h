@@ -96,8 +96,9 @@ struct ReplicaReport {
   HostId host;
   ReplicaState state = ReplicaState::kCatchingUp;
   Duration lag{};
+  bool late = false;  // It votes, but often misses the guest's deadline, or has just overrun.
 
-  TERCET_FIELDS(host, state, lag)
+  TERCET_FIELDS(host, state, lag, late)
 };
 
 enum class GuestState : uint8_t {
@@ -150,6 +151,7 @@ struct GuestReport {
   Duration deadline{};   // On rung 0.
   Rung rung = 0;
   unsigned slowdown = 0;  // See slowed_mips().
+  Duration slowed_for{};  // Until it has its whole speed again.
   // How long its steps have lately taken to their second copy, at the 99th percentile. Zero if it
   // has had too few to tell.
   Duration second_copy{};
@@ -163,8 +165,8 @@ struct GuestReport {
   Since<Format::kSecond, uint64_t> crashes;
 
   TERCET_FIELDS(format, guest, version, state, lifecycle, reason, halt_reason, replicas, wants_swap,
-                slips, slip_debt, deadline, rung, slowdown, second_copy, counters, is_restoring,
-                has_snapshots, upgrade, settled_upgrade, crashes)
+                slips, slip_debt, deadline, rung, slowdown, slowed_for, second_copy, counters,
+                is_restoring, has_snapshots, upgrade, settled_upgrade, crashes)
 };
 
 }  // namespace tercet

@@ -21,6 +21,7 @@ struct Usage {
   };
 
   uint32_t mips = 0;
+  unsigned slowdown = 0;  // See slowed_mips(). Each cut is a slip, and is undone by a timetable.
   uint64_t instructions = 0;  // From the guest's start to its latest reply.
   std::vector<Answers> answers;
   std::vector<Second> seconds;  // The last whole ones, oldest first.

@@ -81,6 +81,11 @@ Observation ClusterState::observe(const Health& health) const {
   return {context_.loop.now(), guests_, fleet_, draining_, gateways_, loads_, health};
 }
 
+size_t ClusterState::guests_of(const Tenant& tenant) const {
+  return std::ranges::count(
+      guests_, tenant, [](const auto& entry) -> const Tenant& { return entry.second.tenant(); });
+}
+
 const Guest* ClusterState::find(GuestId id) const {
   const auto found = guests_.find(id);
   return found == guests_.end() ? nullptr : &found->second;
@@ -228,7 +233,8 @@ bool ClusterState::take(const GuestReport& report) {
   sample_rate(guest);
   if (report.state != GuestState::kRecovering && report.state != GuestState::kDeposed) {
     if (guest.record.spec.timing.is_scheduled()) {
-      guest.ladder = {report.slips, context_.loop.now() + report.slip_debt};
+      const RealTime now = context_.loop.now();
+      guest.ladder = {report.slips, now + report.slip_debt, now + report.slowed_for};
     }
     // A new gateway hears of a halt again, unless a forced recovery has gone back before it.
     const bool runs = report.state == GuestState::kServing && report.lifecycle == Lifecycle::kReady;

@@ -24,6 +24,7 @@ class ClusterState {
   Observation observe(const Health& health) const;
 
   const std::map<GuestId, Guest>& guests() const { return guests_; }
+  size_t guests_of(const Tenant& tenant) const;
   const Guest* find(GuestId id) const;
   const Guest* find(const std::string& name) const;
   // A restored guest's origin counts as a module, for as long as a replica may start from it.

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "common/base/hash.h"
 #include "common/runtime/offload.h"
 #include "controller/core/fair_share.h"
 #include "controller/core/spec_check.h"
 #include "controller/placement/room.h"
+#include "controller/placement/triples.h"
 #include "controller/policy/footprint.h"
 #include "controller/policy/gateway_policy.h"
 #include "controller/policy/host_ranking.h"
@@ -36,6 +38,26 @@ bool would_strand_a_guest(const Observation& seen, const placement::Start& start
     if (!can_replace(*after, repair)) return true;
   }
   return false;
+}
+
+// Empty unless those hosts are as fit for the guest as any that a draw would give it. The tenant's
+// own complaints of them do not count, or it could have a draw at will.
+std::optional<std::vector<placement::Place>> seats_to_go_back_to(const Observation& seen,
+                                                                 const placement::Start& start,
+                                                                 const std::vector<HostId>& hosts) {
+  if (hosts.size() != kSeats) return std::nullopt;
+  std::vector<placement::Place> seats;
+  for (const HostId& host : hosts) {
+    const auto place = seen.fleet.find(host);
+    if (!place || seen.health.is_confirmed_bad(host, seen.now)) return std::nullopt;
+    seats.push_back(*place);
+  }
+  if (!check_seats(seen.fleet, start, seats) ||
+      cost_of(placement::TenantCost(seen.fleet, start.tenant), {seats[0], seats[1], seats[2]}) >
+          0) {
+    return std::nullopt;
+  }
+  return seats;
 }
 
 }  // namespace
@@ -97,7 +119,7 @@ Outcome<> Deployer::check(const Deployment& deployment) const {
   return {};
 }
 
-Outcome<Duration> Deployer::check_tenancy(const Deployment& deployment) const {
+Outcome<SlipShares::Inheritance> Deployer::check_tenancy(const Deployment& deployment) const {
   const GuestSpec& spec = deployment.spec;
   if (!deployment.by.tenant.empty()) {
     if (tenancy_.names.is_held_from(spec.name, spec.tenant)) {
@@ -105,7 +127,7 @@ Outcome<Duration> Deployer::check_tenancy(const Deployment& deployment) const {
     }
     TERCET_TRY(tenancy_.quotas.check(spec));
   }
-  return tenancy_.shares.debt_for(spec);
+  return tenancy_.shares.inheritance_of(spec);
 }
 
 void Deployer::start(Deployment deployment, Done<GuestId> done) {
@@ -146,12 +168,17 @@ void Deployer::store(Pending& pending, SharedBytes bytes, std::string& hash, Tas
       }));
 }
 
-Outcome<std::vector<placement::Place>> Deployer::find_seats(const Deployment& deployment) {
+Outcome<std::vector<placement::Place>> Deployer::find_seats(const Deployment& deployment,
+                                                            const std::vector<HostId>& last_hosts) {
   const placement::Fleet& fleet = state_.fleet();
-  const placement::Start start = start_of(deployment.spec);
+  placement::Start start = start_of(deployment.spec);
   const std::string& name = deployment.spec.name;
   if (deployment.on.empty()) {
-    const auto seats = find_first_seats(state_.observe(health_), deployment.spec.tenant, start);
+    const Observation seen = state_.observe(health_);
+    const auto last = seats_to_go_back_to(seen, start, last_hosts);
+    if (last && !takes_spare_room(state_.fleet(), GuestId{}, {start.demand, *last})) return *last;
+    if (!start.tenant.empty()) start.lot = checksum(context_.loop.random_bytes(8));
+    const auto seats = find_first_seats(seen, deployment.spec.tenant, start);
     if (seats) return *seats;
     return refuse(Kind::kNoRoom, "cannot place {}: {}", name, explain(fleet, start));
   }
@@ -174,9 +201,9 @@ void Deployer::place(const std::string& name) {
   const Pending& pending = pending_.at(name);
   const Deployment& deployment = pending.deployment;
   const bool may_wait = context_.loop.now() < *pending.deadline;
-  const Outcome<Duration> debt = check_tenancy(deployment);
-  if (!debt) return finish(name, tl::unexpected(debt.error()));
-  const auto seats = find_seats(deployment);
+  const auto inherited = check_tenancy(deployment);
+  if (!inherited) return finish(name, tl::unexpected(inherited.error()));
+  const auto seats = find_seats(deployment, inherited->hosts);
   if (!seats) {
     if (may_wait && detector_.awaits(Role::kHost)) return;
     if (may_wait && deployment.on.empty() &&
@@ -216,7 +243,7 @@ void Deployer::place(const std::string& name) {
 
   GuestSpec spec = deployment.spec;
   spec.born = context_.loop.wall_time();
-  spec.slip_debt = *debt;
+  spec.slip_debt = inherited->debt;
   if (!spec.timing.deadline_is_fixed) spec.timing.deadline = tenancy_.deadlines.deadline();
   if (spec.seed.empty()) spec.seed = to_hex(context_.loop.random_bytes(32));
   assignment = state_.handed_to(*gateway, std::move(assignment));

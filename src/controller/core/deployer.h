@@ -51,11 +51,12 @@ class Deployer {
   bool is_taken(const std::string& host_name) const;
   Outcome<> check(const Deployment& deployment) const;
   // What the guest would inherit, if its tenant may have it.
-  Outcome<Duration> check_tenancy(const Deployment& deployment) const;
+  Outcome<SlipShares::Inheritance> check_tenancy(const Deployment& deployment) const;
   // Sets `hash`, which is a part of `pending`.
   void store(Pending& pending, SharedBytes bytes, std::string& hash, Task then);
   void place(const std::string& name);
-  Outcome<std::vector<placement::Place>> find_seats(const Deployment& deployment);
+  Outcome<std::vector<placement::Place>> find_seats(const Deployment& deployment,
+                                                    const std::vector<HostId>& last_hosts);
   void finish(const std::string& name, Outcome<GuestId> outcome);
 
   const cluster::Context& context_;

@@ -150,6 +150,9 @@ struct GuestStatus {
   Duration deadline{};
   unsigned rung = 0;
   unsigned slowdown = 0;
+  // By the timetable that its last overrun set, and not by the latest report, which one host can
+  // bring forward. So this is for tenants too.
+  bool slowed = false;
   Duration slip_debt{};
   GuestYields yields;
   Format format = Format::kFirst;  // Of its log.
@@ -159,6 +162,7 @@ struct GuestStatus {
 struct QuotaStatus {
   std::string tenant;
   uint32_t max_guests = 0;
+  uint32_t free_shares = 0;
   uint32_t free_shares_in_debt = 0;
 };
 

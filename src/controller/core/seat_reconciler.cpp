@@ -14,6 +14,8 @@ std::string_view describe(Need need) {
     case Need::kNone:
     case Need::kPlanned:
       return "is to be left";
+    case Need::kLate:
+      return "is late";
     case Need::kSlow:
       return "is slow";
     case Need::kStuck:
@@ -112,6 +114,10 @@ void SeatReconciler::apply(const Guest& guest, const AddLearner& add) {
                            describe(add.serves.need), add.host));
   const RealTime now = context_.loop.now();
   if (add.paid_from) budget_.charge(*add.paid_from, now);
+  if (add.serves.need == Need::kLate) {
+    budget_.charge_for_a_late_seat(guest.tenant(), state_.guests_of(guest.tenant()), now);
+    health_.hear_of_late_seat(guest, add.serves.seat, now);
+  }
   ReplacementHistory& history = troubled_.at(guest.id());
   if (add.paid_from && add.serves.need == Need::kSlow) history.left_slow_seat_at = now;
   const bool lags = add.serves.need == Need::kSlow || add.serves.need == Need::kSilent;

@@ -15,6 +15,12 @@ using Kind = Refusal::Kind;
 // answered, nor the stop, with the moment between its last report and its hearing of that.
 constexpr int kSlipsOutsideTheGateway = 2;
 
+// Of `free`, when the quota has room for so many guests. A quota that was lowered leaves more
+// shares than it has room for, and those that owe most are the ones that stay in use.
+auto next_share(auto& free, int64_t room) {
+  return std::next(free.begin(), std::min(std::ssize(free), std::max<int64_t>(room, 1)) - 1);
+}
+
 }  // namespace
 
 SlipShares::SlipShares(const Context& context, const Mirror& mirror, CommitChain& chain,
@@ -28,7 +34,9 @@ SlipShares::SlipShares(const Context& context, const Mirror& mirror, CommitChain
     const auto record = context.read<SharesRecord>(item);
     if (!record) continue;
     Account& account = accounts_[item.key.substr(keys::kShares.size())];
-    for (const Duration debt : record->debts) account.paid_at.insert(context.loop.now() + debt);
+    const RealTime now = context.loop.now();
+    for (const auto& [debt, hosts] : record->free) account.free.emplace(now + debt, hosts);
+    account.draws = {record->debt_for_draws, now};
   }
 }
 
@@ -36,40 +44,42 @@ uint32_t SlipShares::quota_of(const Tenant& tenant) const {
   return static_cast<uint32_t>(quotas_.of(tenant).most(&Quota::max_guests));
 }
 
-int64_t SlipShares::free_shares(const Tenant& tenant) const {
-  const auto is_its = [&](const auto& entry) { return entry.second.tenant() == tenant; };
-  return quota_of(tenant) - std::ranges::count_if(state_.guests(), is_its);
-}
-
-// A quota that was lowered leaves more debts than shares. The shares keep the largest.
-Outcome<Duration> SlipShares::debt_for(const GuestSpec& spec) const {
-  if (spec.tenant.empty()) return spec.slip_debt;
-  const int64_t free = free_shares(spec.tenant);
-  if (free <= 0) {
-    const uint32_t most = quota_of(spec.tenant);
-    return over_quota(spec.tenant, quota_kinds().front(), most - free + 1, most);
-  }
-  const auto account = accounts_.find(spec.tenant);
-  if (account == accounts_.end() || std::ssize(account->second.paid_at) < free) return 0ns;
-  const Duration debt =
-      std::max(0ns, *std::next(account->second.paid_at.begin(), free - 1) - context_.loop.now());
+Outcome<SlipShares::Inheritance> SlipShares::inheritance_of(const GuestSpec& spec) const {
+  if (spec.tenant.empty()) return Inheritance{spec.slip_debt};
+  const uint32_t quota = quota_of(spec.tenant);
+  const auto guests = static_cast<int64_t>(state_.guests_of(spec.tenant));
+  if (guests >= quota) return over_quota(spec.tenant, quota_kinds().front(), guests + 1, quota);
+  const auto found = accounts_.find(spec.tenant);
+  if (found == accounts_.end() || found->second.free.empty()) return Inheritance{};
+  const Account& account = found->second;
+  const RealTime now = context_.loop.now();
+  const auto& [paid_at, hosts] = *next_share(account.free, quota - guests);
+  const Duration debt = std::max(0ns, paid_at - now);
 
   const Timing& timing = spec.timing;
   const Duration most = most_debt(timing) - timing.slip_refill;
-  if (!timing.is_scheduled() || debt <= most) return debt;
+  if (!timing.is_scheduled() || debt <= most) {
+    return Inheritance{debt, account.draws.has_one(now) ? std::vector<HostId>() : hosts};
+  }
   return refuse(Kind::kForbidden,
                 "{} has spent its budget of slips, and a new guest would be suspended: wait {} s",
                 spec.tenant, std::chrono::ceil<std::chrono::seconds>(debt - most).count());
 }
 
 void SlipShares::take(const Guest& guest) {
-  const auto account = accounts_.find(guest.tenant());
-  if (account == accounts_.end()) return;
-  auto& paid_at = account->second.paid_at;
-  const int64_t still_free = free_shares(guest.tenant());
-  if (std::ssize(paid_at) <= still_free) return;
-  paid_at.erase(std::next(paid_at.begin(), still_free));
-  save(guest.tenant());
+  const Tenant& tenant = guest.tenant();
+  if (tenant.empty()) return;
+  Account& account = accounts_[tenant];
+  const auto guests = static_cast<int64_t>(state_.guests_of(tenant));
+  std::vector<HostId> last_hosts;
+  if (!account.free.empty()) {
+    const auto share = next_share(account.free, quota_of(tenant) - guests + 1);
+    last_hosts = std::move(account.free.extract(share).mapped());
+  }
+  if (!guest.record.chosen_hosts && guest.assignment().seat_hosts() != last_hosts) {
+    account.draws.charge(guests + account.free.size(), context_.loop.now());
+  }
+  save(tenant);
 }
 
 void SlipShares::give_back(const Guest& guest) {
@@ -85,18 +95,19 @@ void SlipShares::give_back(const Guest& guest) {
     paid_at = std::max(paid_at, now + most_debt(timing) + timing.slip_refill);
   }
   if (timing.is_scheduled()) paid_at += kSlipsOutsideTheGateway * timing.slip_refill;
-  accounts_[guest.tenant()].paid_at.insert(paid_at);
+  accounts_[guest.tenant()].free.emplace(paid_at, guest.assignment().seat_hosts());
   save(guest.tenant());
 }
 
 void SlipShares::save(const Tenant& tenant) {
   const RealTime now = context_.loop.now();
-  Account& account = accounts_.at(tenant);
-  account.paid_at.erase(account.paid_at.lower_bound(now), account.paid_at.end());
+  const Account& account = accounts_.at(tenant);
+  SharesRecord record{.debt_for_draws = account.draws.debt(now)};
+  for (const auto& [paid_at, hosts] : account.free) {
+    record.free.push_back({std::max(0ns, paid_at - now), hosts});
+  }
   Store::Write write{keys::kShares + tenant};
-  if (!account.paid_at.empty()) {
-    SharesRecord record;
-    for (const RealTime paid_at : account.paid_at) record.debts.push_back(paid_at - now);
+  if (record.debt_for_draws > 0ns || (!record.free.empty() && record.free.front().debt > 0ns)) {
     write.value = print_record(record);
   } else {
     accounts_.erase(tenant);
@@ -107,25 +118,27 @@ void SlipShares::save(const Tenant& tenant) {
 void SlipShares::tick() {
   if (context_.loop.now() < next_save_) return;
   next_save_ = context_.loop.now() + timings::kSharesSavePeriod;
-  std::vector<Tenant> in_debt;
-  for (const auto& [tenant, account] : accounts_) {
-    if (!account.paid_at.empty()) in_debt.push_back(tenant);
-  }
-  for (const Tenant& tenant : in_debt) save(tenant);
+  for (auto next = accounts_.begin(); next != accounts_.end();) save(Tenant(next++->first));
 }
 
 std::vector<QuotaStatus> SlipShares::status() const {
-  std::map<Tenant, uint32_t> in_debt;
+  std::map<Tenant, QuotaStatus> by_tenant;
   for (const auto& [id, guest] : state_.guests()) {
-    if (!guest.tenant().empty()) in_debt.try_emplace(guest.tenant());
+    if (!guest.tenant().empty()) by_tenant.try_emplace(guest.tenant());
   }
-  for (const auto& [tenant, quota] : quotas_.all()) in_debt.try_emplace(tenant);
+  for (const auto& [tenant, quota] : quotas_.all()) by_tenant.try_emplace(tenant);
   for (const auto& [tenant, account] : accounts_) {
-    const auto& paid_at = account.paid_at;
-    in_debt[tenant] = std::distance(paid_at.begin(), paid_at.lower_bound(context_.loop.now()));
+    const auto& free = account.free;
+    by_tenant[tenant].free_shares = free.size();
+    by_tenant[tenant].free_shares_in_debt =
+        std::distance(free.begin(), free.lower_bound(context_.loop.now()));
   }
   std::vector<QuotaStatus> quotas;
-  for (const auto& [tenant, shares] : in_debt) quotas.push_back({tenant, quota_of(tenant), shares});
+  for (auto& [tenant, quota] : by_tenant) {
+    quota.tenant = tenant;
+    quota.max_guests = quota_of(tenant);
+    quotas.push_back(std::move(quota));
+  }
   return quotas;
 }
 

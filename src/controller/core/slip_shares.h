@@ -1,28 +1,39 @@
-// A tenant's budget of slips, in fixed shares: one for each guest that its quota lets it run.
+// What stays with a tenant when its guests stop, so that deploying again earns nothing.
 //
-// A running guest holds one share, and carries its debt in its own log. When it stops, the debt
-// stays with the share, and the next guest to take that share is born with it. So redeploying
-// earns nothing, and the tenant's bound is the sum of its shares' bounds.
+// A tenant's budget of slips is in shares. A running guest holds one, and carries its debt in its
+// own log. When it stops, the debt stays with the share, and the next guest to take that share is
+// born with it. A tenant is given another share only when none is free. So it has as many as it has
+// run guests at once, and its bound is the sum of their bounds.
 //
-// Free shares pay off their debts by this leader's monotonic clock. etcd holds durations and no
-// dates, so a new leader goes on from the last record, and time with no leader pays nothing.
+// Each deployment is also a draw of hosts. A tenant that has had its ration of those may still
+// deploy, but the new guest goes to the hosts of its share's last guest.
+//
+// Debts are paid off by this leader's monotonic clock. etcd holds durations and no dates, so a new
+// leader goes on from the last record, and time with no leader pays nothing. Free shares are
+// forgotten once their tenant owes nothing.
 #pragma once
 
 #include <map>
-#include <set>
+#include <vector>
 
 #include "controller/core/quotas.h"
+#include "controller/policy/draw_ration.h"
 
 namespace tercet::controller {
 
 class SlipShares {
  public:
+  struct Inheritance {
+    Duration debt{};
+    std::vector<HostId> hosts;  // To go back to. Empty if the guest may have a draw.
+  };
+
   SlipShares(const cluster::Context& context, const cluster::Mirror& mirror, CommitChain& chain,
              const ClusterState& state, const Quotas& quotas);
 
-  // What a new guest would be born with: the least that a free share owes. Refuses if no share is
-  // free, or if the guest would start suspended.
-  Outcome<Duration> debt_for(const GuestSpec& spec) const;
+  // What a new guest would get from the free share that owes least. Refuses if the quota is used
+  // up, or if the guest would start suspended.
+  Outcome<Inheritance> inheritance_of(const GuestSpec& spec) const;
   // Call take() after the guest has been added, and give_back() before it is removed. Then if etcd
   // gets only the first of the two changes, a debt is counted twice, and not lost.
   void take(const Guest& guest);
@@ -33,11 +44,12 @@ class SlipShares {
 
  private:
   struct Account {
-    std::multiset<RealTime, std::greater<>> paid_at;  // Of its free shares that owe anything.
+    // The free shares, by when they will be paid off, each with the hosts of its last guest.
+    std::multimap<RealTime, std::vector<HostId>, std::greater<>> free;
+    DrawRation draws;
   };
 
   uint32_t quota_of(const Tenant& tenant) const;
-  int64_t free_shares(const Tenant& tenant) const;
   void save(const Tenant& tenant);
 
   const cluster::Context& context_;

@@ -61,6 +61,7 @@ GuestStatus StatusReporter::describe(const Guest& guest) const {
     status.deadline = report.deadline == 0ns ? status.spec.timing.deadline : report.deadline;
     status.rung = report.rung;
     status.slowdown = report.slowdown;
+    status.slowed = context_.loop.now() < guest.ladder->slowed_until;
   }
   for (const Member& member : assignment.members()) {
     if (member.is_vacated() || guest.has_forgotten(member.host)) continue;

@@ -25,10 +25,21 @@ BackupService::BackupService(node::Node& node, const Controller& controller,
       nodes_(node.loop(),
              {.tls = node.client_tls(), .connections = 2 * AdmissionQueue::kMaxRunning}) {}
 
-bool BackupService::allows_tenant(GuestId guest) {
+bool BackupService::allows_tenant(const GuestSpec& guest) {
   const RealTime now = node_.loop().now();
   std::erase_if(allowances_, [&](const auto& entry) { return entry.second.is_full(now); });
-  return allowances_.try_emplace(guest, kTenantsInterval, kTenantsBurst).first->second.take(now);
+  std::erase_if(paid_at_, [&](const auto& entry) { return entry.second <= now; });
+  // The first of a tenant's quotas is that of guests.
+  const auto uses = controller_.quota_of(guest.tenant);
+  const auto guests = static_cast<int64_t>(uses ? uses->front().used.value_or(0) : 0);
+  RealTime& paid_at = paid_at_.try_emplace(guest.tenant, now).first->second;
+  const RealTime with_this = paid_at + kTenantsInterval / std::max<int64_t>(guests, 1);
+  if (with_this > now + kTenantsBurst * kTenantsInterval ||
+      !allowances_.try_emplace(guest.id, kTenantsInterval, kTenantsBurst).first->second.take(now)) {
+    return false;
+  }
+  paid_at = with_this;
+  return true;
 }
 
 void BackupService::back_up(const GuestSpec& guest, const AdmissionQueue::Tenant& tenant,

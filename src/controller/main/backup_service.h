@@ -16,8 +16,9 @@ class BackupService {
   BackupService(node::Node& node, const Controller& controller, node::Transfers& transfers);
 
   // Each backup tells a tenant a little of one host, and is no slip. So a tenant may make only a
-  // few of each guest. This counts one, unless it is too many.
-  bool allows_tenant(GuestId guest);
+  // few for each of the guests that it runs, and a guest that is deployed again gets no more. This
+  // counts one, unless it is too many.
+  bool allows_tenant(const GuestSpec& guest);
   // The caller has checked that the guest is `tenant`'s, if there is one.
   bool has_room(const AdmissionQueue::Tenant& tenant) const { return queue_.has_room(tenant, 0); }
   void back_up(const GuestSpec& guest, const AdmissionQueue::Tenant& tenant,
@@ -38,6 +39,7 @@ class BackupService {
   http::Client nodes_;
   AdmissionQueue queue_;
   std::map<GuestId, TokenBucket> allowances_;
+  std::map<std::string, RealTime> paid_at_;  // By tenant.
   std::list<Running> running_;
 };
 

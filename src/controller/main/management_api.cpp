@@ -248,8 +248,8 @@ void ManagementApi::back_up(const node::Exchange& exchange) {
   if (!guest) return refuse(exchange, guest.error());
   if (!backups_.has_room(exchange.tenant))
     return exchange.refuse_for_now("too many backups at once: try again");
-  if (exchange.tenant && !backups_.allows_tenant(guest->spec.id)) {
-    return exchange.refuse(429, "this guest has had too many backups of late: wait for a minute");
+  if (exchange.tenant && !backups_.allows_tenant(guest->spec)) {
+    return exchange.refuse(429, "you have made too many backups of late: wait for a minute");
   }
   const auto answer = [this, exchange](const Outcome<api::Parcel>& parcel) {
     parcel ? exchange.reply(*parcel) : refuse(exchange, parcel.error());

@@ -75,6 +75,7 @@ void show_slips(const GuestStatus& guest, api::GuestView& view) {
 }
 
 void add_shares(api::QuotaView& quota, const Timing& timing, uint32_t shares) {
+  quota.shares += shares;
   if (!timing.is_scheduled()) quota.leak_bound.reset();
   if (!quota.leak_bound) return;
   const LeakBound each = leak_bound(timing);
@@ -85,8 +86,12 @@ void add_shares(api::QuotaView& quota, const Timing& timing, uint32_t shares) {
 std::vector<api::QuotaView> view_quotas(const Status& status, const Timing& usual) {
   std::map<std::string, api::QuotaView> by_tenant;
   for (const QuotaStatus& quota : status.quotas) {
-    by_tenant[quota.tenant] = {quota.tenant, 0, quota.max_guests, quota.free_shares_in_debt,
-                               LeakBound{}};
+    api::QuotaView& view =
+        by_tenant[quota.tenant] = {.tenant = quota.tenant,
+                                   .max_guests = quota.max_guests,
+                                   .free_shares_in_debt = quota.free_shares_in_debt,
+                                   .leak_bound = LeakBound{}};
+    add_shares(view, usual, quota.free_shares);
   }
   for (const GuestStatus& guest : status.guests) {
     const auto quota = by_tenant.find(guest.spec.tenant);
@@ -95,10 +100,8 @@ std::vector<api::QuotaView> view_quotas(const Status& status, const Timing& usua
     add_shares(quota->second, guest.spec.timing, 1);
   }
   std::vector<api::QuotaView> views;
-  for (auto& [tenant, quota] : by_tenant) {
-    add_shares(quota, usual, quota.max_guests - std::min(quota.max_guests, quota.guests));
-    views.push_back(std::move(quota));
-  }
+  views.reserve(by_tenant.size());
+  for (auto& [tenant, quota] : by_tenant) views.push_back(std::move(quota));
   return views;
 }
 
@@ -137,7 +140,8 @@ api::TenantGuestView tenant_view(const GuestStatus& guest, const OpenDeployments
           .release = std::string(api::kReleaseRules[static_cast<size_t>(spec.timing.release)]),
           .module = spec.module,
           .revision = spec.revision,
-          .upgrading = spec.upgrade.has_value()};
+          .upgrading = spec.upgrade.has_value(),
+          .slowed = guest.slowed};
 }
 
 api::GuestView view(const GuestStatus& guest) {
@@ -152,7 +156,7 @@ api::GuestView view(const GuestStatus& guest) {
     const bool learner =
         guest.assignment.learner && guest.assignment.learner->member.host == replica.host;
     status.replicas.push_back({replica.host.value, name_of(replica.state),
-                               to_milliseconds(replica.lag), learner, learner});
+                               to_milliseconds(replica.lag), learner, learner, replica.late});
   }
   const GuestCounters& counters = guest.counters;
   status.requests = counters.requests;

@@ -36,10 +36,25 @@ std::vector<Place> list_fitting(const Fleet& fleet, const Demand& demand, const 
   return places;
 }
 
-std::optional<Triple> first_triple(const Fleet& fleet, const Demand& demand, const Avoid& avoid,
+// Emptiest first, after the lot.
+std::vector<Place> list_for(const Fleet& fleet, const Start& start, const Avoid& avoid,
+                            size_t limit) {
+  if (!start.lot) return list_fitting(fleet, start.demand, avoid, limit);
+  const Lot lot(fleet, start.lot);
+  std::vector<std::pair<double, Place>> drawn;
+  for (const Place place : list_fitting(fleet, start.demand, avoid, kAll)) {
+    drawn.emplace_back(lot.pressure(place), place);
+  }
+  std::vector<Place> places(std::min(limit, drawn.size()));
+  std::ranges::partial_sort(drawn, drawn.begin() + std::ssize(places));
+  for (size_t at = 0; at < places.size(); ++at) places[at] = drawn[at].second;
+  return places;
+}
+
+std::optional<Triple> first_triple(const Fleet& fleet, const Start& start, const Avoid& avoid,
                                    size_t machines) {
   for (const size_t limit : {kShortList, kAll}) {
-    const std::vector<Place> places = list_fitting(fleet, demand, avoid, limit);
+    const std::vector<Place> places = list_for(fleet, start, avoid, limit);
     const std::vector<Triple> found = list_triples(fleet, places, machines, 1);
     if (!found.empty()) return found.front();
     if (places.size() < limit) break;
@@ -49,10 +64,10 @@ std::optional<Triple> first_triple(const Fleet& fleet, const Demand& demand, con
 
 std::optional<Triple> best_large_triple(const Fleet& fleet, const Start& start, const Avoid& avoid,
                                         size_t machines) {
-  const std::optional<Triple> emptiest = first_triple(fleet, start.demand, avoid, machines);
+  const std::optional<Triple> emptiest = first_triple(fleet, start, avoid, machines);
   const TenantCost cost(fleet, start.tenant);
   if (!emptiest || cost_of(cost, *emptiest) == 0) return emptiest;
-  std::vector<Place> places = list_fitting(fleet, start.demand, avoid, kAll);
+  std::vector<Place> places = list_for(fleet, start, avoid, kAll);
   const Triple cheapest = cheapest_triple(fleet, places, machines, cost, *emptiest);
   if (cost_of(cost, cheapest) == 0) return cheapest;
   // See kUnevenCost.
@@ -66,15 +81,15 @@ std::optional<Triple> best_small_triple(const Fleet& fleet, const Start& start, 
                                         size_t machines) {
   constexpr size_t kCompared = 256;
   const SmallCluster cluster(fleet);
-  const std::vector<Place> places = list_fitting(fleet, start.demand, avoid, kAll);
+  const std::vector<Place> places = list_for(fleet, start, avoid, kAll);
   std::vector<Triple> triples = cluster.free_triples_of_blueprint(places);
   std::erase_if(triples, [&](const Triple& one) { return count_machines(fleet, one) < machines; });
   if (triples.empty()) triples = list_triples(fleet, places, machines, kCompared);
-  return cluster.safest(triples, TenantCost(fleet, start.tenant));
+  return cluster.safest(triples, TenantCost(fleet, start.tenant), Lot(fleet, start.lot));
 }
 
 std::optional<Place> best_single_seat(const Fleet& fleet, const Start& start, const Avoid& avoid) {
-  const std::vector<Place> places = list_fitting(fleet, start.demand, avoid, kAll);
+  const std::vector<Place> places = list_for(fleet, start, avoid, kAll);
   if (places.empty()) return std::nullopt;
   const TenantCost cost(fleet, start.tenant);
   return std::ranges::min(places, {}, [&](Place place) { return cost.of_host(place); });
@@ -161,7 +176,7 @@ std::optional<std::vector<Place>> choose_seats(const Fleet& fleet, const Start& 
 
 bool can_start(const Fleet& fleet, const Start& start) {
   if (start.seats == 1) return choose_seats(fleet, start).has_value();
-  return first_triple(fleet, start.demand, {}, machine_counts_to_try(fleet).back()).has_value();
+  return first_triple(fleet, start, {}, machine_counts_to_try(fleet).back()).has_value();
 }
 
 Result<> check_seats(const Fleet& fleet, const Start& start, const std::vector<Place>& seats) {
@@ -293,7 +308,7 @@ bool has_spare(const Fleet& fleet, GuestId guest, const Avoid& avoid) {
 
 std::string explain(const Fleet& fleet, const Start& start) {
   if (const auto shortage = explain_budgets(fleet, start.demand, start.seats, {})) return *shortage;
-  if (first_triple(fleet, start.demand, {}, 1)) return std::string(kTooFewMachines);
+  if (first_triple(fleet, start, {}, 1)) return std::string(kTooFewMachines);
   return "by the placement rule two guests may share at most one host, and among any three hosts "
          "with room two already share a guest: add hosts, or stop a guest";
 }

@@ -27,6 +27,7 @@ struct Start {
   Demand demand;
   size_t seats = kSeats;  // Or 1.
   std::string tenant;
+  std::optional<uint64_t> lot;  // A random number, if lots are to be drawn: see lot.h.
 };
 
 // `leaving` is empty if the seat to be filled is on no host any more.

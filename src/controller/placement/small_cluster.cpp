@@ -51,7 +51,7 @@ bool SmallCluster::is_in_blueprint(const std::vector<Place>& seats) const {
 }
 
 std::optional<Triple> SmallCluster::safest(const std::vector<Triple>& triples,
-                                           const TenantCost& cost) const {
+                                           const TenantCost& cost, const Lot& lot) const {
   Set vacant = 0, last_slot = 0, empty = 0;
   for (const auto& [pressure, scrambled, place] : fleet_.vacancies()) {
     const Fleet::Host& host = fleet_.host(place);
@@ -79,7 +79,7 @@ std::optional<Triple> SmallCluster::safest(const std::vector<Triple>& triples,
     double pressure = 0;
     for (const Place place : triple) {
       if (tenant_cost > 0 && fleet_.host(place).pressure() > median) tenant_cost = kUnevenCost;
-      pressure += fleet_.host(place).pressure() * fleet_.host(place).pressure();
+      pressure += lot.pressure(place) * lot.pressure(place);
     }
     return std::tuple(stranded, (empty & ~taken) == 0, tenant_cost, pressure, triple);
   };

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "controller/placement/fleet.h"
+#include "controller/placement/lot.h"
 #include "controller/placement/steiner.h"
 #include "controller/placement/tenant_rules.h"
 
@@ -24,8 +25,9 @@ class SmallCluster {
   std::vector<Triple> free_triples_of_blueprint(const std::vector<Place>& places) const;
   // The one that leaves the fewest guests without a spare host; among those, one that leaves some
   // host empty, since that is a spare for everybody; among those, the one that best keeps tenants
-  // apart; and then the emptiest.
-  std::optional<Triple> safest(const std::vector<Triple>& triples, const TenantCost& cost) const;
+  // apart; and then the emptiest, after the lot.
+  std::optional<Triple> safest(const std::vector<Triple>& triples, const TenantCost& cost,
+                               const Lot& lot) const;
   bool is_in_blueprint(const std::vector<Place>& seats) const;
 
  private:

@@ -23,6 +23,7 @@ struct Guest {
   struct Ladder {
     uint64_t slips = 0;
     RealTime paid_at;
+    RealTime slowed_until;
   };
 
   // So that idle guests, too, are spread over the gateways.
@@ -61,6 +62,11 @@ struct Guest {
   }
   bool has_forgotten(const HostId& seat) const {
     return std::ranges::count(assignment().forgotten, seat) != 0;
+  }
+  bool is_late_on(const HostId& host) const {
+    return report && std::ranges::any_of(report->replicas, [&](const ReplicaReport& replica) {
+             return replica.late && replica.host == host;
+           });
   }
   ReplicaStatus replica_on(const HostId& host) const {
     const auto found = replicas.find(host);

@@ -33,6 +33,10 @@ class Health {
   // Takes the guest's slow and down seats as accusations. They lapse unless this is repeated.
   void hear(const Guest& guest, RealTime now);
   void hear_of_failed_build(const Guest& guest, const HostId& host, RealTime now);
+  // Once, when the seat is given up. Its host is then not the first choice for the next replica.
+  void hear_of_late_seat(const Guest& guest, const HostId& host, RealTime now) {
+    accuse(guest, host, now);
+  }
   // For a host that has restarted, or is gone.
   void clear(const HostId& host) { hosts_.erase(host); }
   // Counts what has been heard. Storms are as of the last call.

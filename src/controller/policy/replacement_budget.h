@@ -5,6 +5,7 @@
 #include <map>
 #include <variant>
 
+#include "controller/policy/draw_ration.h"
 #include "controller/policy/guest.h"
 #include "controller/policy/timings.h"
 
@@ -28,7 +29,18 @@ class ReplacementBudget {
     paid_until_.try_emplace(account, now).first->second += timings::kReplacementGap;
   }
 
+  // A guest can make a seat late at will, and must not get a new draw of hosts for it each time.
+  bool covers_a_late_seat(const Tenant& tenant, RealTime now) const {
+    const auto found = draws_.find(tenant);
+    return found == draws_.end() || found->second.has_one(now);
+  }
+  void charge_for_a_late_seat(const Tenant& tenant, size_t its_guests, RealTime now) {
+    std::erase_if(draws_, [&](const auto& entry) { return entry.second.debt(now) == 0ns; });
+    draws_[tenant].charge(its_guests, now);
+  }
+
  private:
+  std::map<Tenant, DrawRation> draws_;
   std::map<Account, RealTime> paid_until_;
 };
 

@@ -118,10 +118,16 @@ SeatAction decide_without_learner(const Observation& seen, const Guest& guest,
       (has_just_left_a_slow_seat(seen, history) || seen.health.is_storm(guest.tenant()))) {
     return Wait{};
   }
+  const bool is_late = wanted.need == Need::kLate;
+  if (is_late && (!budget.covers_a_late_seat(guest.tenant(), seen.now) ||
+                  seen.health.is_storm(guest.tenant()))) {
+    return Wait{};
+  }
   const auto account = account_for(seen, guest, wanted);
   if (account && !budget.covers(*account, seen.now)) return Wait{};
   std::optional<AddLearner> add = place_learner(seen, guest, wanted);
-  if (!add) return SeekRoom{wanted};
+  // Nobody else is moved for a seat that is only late.
+  if (!add) return is_late ? SeatAction(Wait{}) : SeekRoom{wanted};
   add->paid_from = account;
   return *add;
 }
@@ -159,7 +165,7 @@ SeatAction decide_with_learner(const Observation& seen, const Guest& guest) {
   const SeatNeed served = seat_to_serve(seen, guest);
   const auto [lost, stalled, misplaced] = judge_learner(seen, guest, served);
   if (lost || stalled || misplaced) {
-    if (served.need == Need::kNone) return DropLearner{};
+    if (served.need <= Need::kLate) return DropLearner{};
     if (const auto add = place_learner(seen, guest, served)) return *add;
     // A stalled one is better than none, unless it keeps out a seat whose host is back.
     if (lost || misplaced || has_vacated_a_host_that_is_back(seen, guest)) return DropLearner{};

@@ -1,6 +1,6 @@
 // What to do next so that a guest has three good seats: add a learner beside a seat that is down,
-// slow or being drained, and swap the two when the gateway asks. The contract with gateways is in
-// common/model/assignment.h.
+// slow, late or being drained, and swap the two when the gateway asks. The contract with gateways
+// is in common/model/assignment.h.
 #pragma once
 
 #include <optional>

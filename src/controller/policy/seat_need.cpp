@@ -36,7 +36,8 @@ Need weigh(const Observation& seen, const Guest& guest, const HostId& seat) {
   }
   const bool planned =
       seen.draining.contains(seat) || find_crowded_seat(seen.fleet, guest.id()) == leaving;
-  return planned ? Need::kPlanned : Need::kNone;
+  if (planned) return Need::kPlanned;
+  return guest.is_late_on(seat) ? Need::kLate : Need::kNone;
 }
 
 }  // namespace

@@ -8,6 +8,7 @@ namespace tercet::controller {
 // Least first.
 enum class Need {
   kNone,
+  kLate,  // See ReplicaReport::late. While it stays, one neighbour on another host decides slips.
   kPlanned,  // Its host is draining, or shares a machine with another of the seats.
   kSlow,
   kStuck,   // It is being rebuilt in place, and gets nowhere.

@@ -349,6 +349,7 @@ void GuestFrontend::keep_log_line(const Output& output) {
 Usage GuestFrontend::usage() const {
   Usage usage = usage_.usage();
   usage.mips = spec_.mips;
+  usage.slowdown = sequencer_.report(loop_.now()).slowdown;
   return usage;
 }
 

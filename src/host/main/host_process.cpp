@@ -9,6 +9,7 @@
 #include "host/main/confinement.h"
 #include "host/main/disk_identity.h"
 #include "host/main/heap.h"
+#include "host/main/speed_check.h"
 #include "node/core/node.h"
 #include "node/core/recording.h"
 #include "node/core/transfers.h"
@@ -27,6 +28,7 @@ class HostRole final : public node::NodeRole {
     TERCET_TRY(disk);
     disk_ = std::move(*disk);
     TERCET_TRY(confine_itself());
+    if (const Result<> fast = check_speed(); !fast) node_.log().warning(fast.error().message);
 
     Host::Options options{.id = HostId{options_.id}, .listen = options_.listen};
     options.fetch = [this](const std::string& hash, auto done, std::weak_ptr<char> asker) {

@@ -29,6 +29,10 @@ class DeadlineMeter {
   void add_step(Index entry, VirtualTime began) { open_.push_back({entry, began}); }
   void on_progress(Slot slot, Index executed, VirtualTime reached, VirtualTime now);
   void on_overrun(Slot slot, VirtualTime now) { seats_[slot].overran_at = now; }
+  // The guest has been slowed, so the fault was its own, and other hosts would do no better.
+  void forgive_overruns() {
+    for (Seat& seat : seats_) seat.overran_at.reset();
+  }
   // Counts the steps that all of `seats` have completed, or that have waited too long for one.
   void count(Slots seats, Duration deadline, VirtualTime now);
   // The slot is another host's from now on.

@@ -76,7 +76,8 @@ class ProgressTracker {
   RealTime next_wake(RealTime now) const;
 
   // Once the learner is admitted, requires both the old and the new majority until the assignment
-  // next changes. True if that begins now. It waits while the leaver is in what may be a short stall.
+  // next changes. True if that begins now. It waits while the leaver is in what may be a short
+  // stall.
   bool prepare_swap();
   // Of a swap that is being prepared, to whoever has not had it.
   void give_notice();

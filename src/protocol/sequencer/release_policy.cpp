@@ -86,7 +86,10 @@ class ScheduledPolicy final : public ReleasePolicy {
     schedule_.on_late_median(anchor, time);
   }
   void on_tick(const Position& position) override {
-    if (has_begun_) schedule_.on_tick(look_at_hosts(position), clock_.anchor(position.now));
+    if (!has_begun_) return;
+    schedule_.on_tick(look_at_hosts(position), clock_.anchor(position.now));
+    const uint64_t slowdowns = schedule_.budget().slips_of(SlipKind::kOverrun);
+    if (std::exchange(slowdowns_, slowdowns) != slowdowns) meter_.forgive_overruns();
   }
   std::optional<RealTime> next_tick(const Position& position) const override {
     if (!has_begun_) return std::nullopt;
@@ -123,6 +126,7 @@ class ScheduledPolicy final : public ReleasePolicy {
     report.deadline = ladder.deadline;
     report.rung = schedule_.rung(clock_.anchor(now));
     report.slowdown = slowdown(now);
+    report.slowed_for = std::max(0ns, ladder.slowed_until - clock_.virtual_time(now));
     report.second_copy = meter_.second_copy(clock_.virtual_time(now));
     report.counters.slips = slips() - start;
     for (const SlipType& type : kSlipTypes) {
@@ -165,6 +169,7 @@ class ScheduledPolicy final : public ReleasePolicy {
   DeadlineMeter meter_;
   bool has_begun_ = false;  // Until then the guest's clock is not known.
   bool is_first_epoch_ = false;
+  uint64_t slowdowns_ = 0;  // As of the last tick.
 };
 
 }  // namespace

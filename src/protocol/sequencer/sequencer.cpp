@@ -541,8 +541,9 @@ GuestReport Sequencer::report(RealTime now) const {
   report.has_snapshots =
       (tracker_.with_snapshots() & tracker_.quorum().seats) == tracker_.quorum().seats;
   for (const Slot slot : tracker_.slots()) {
-    report.replicas.push_back(
-        {tracker_[slot].member().host, tracker_.state(slot, now), tracker_.lag(slot, now)});
+    const bool votes = tracker_.is_seat(slot) && tracker_[slot].is_admitted();
+    report.replicas.push_back({tracker_[slot].member().host, tracker_.state(slot, now),
+                               tracker_.lag(slot, now), votes && release_->is_late(slot, now)});
   }
   release_->describe(report, now);
   if (const auto why = congestion(now); why && report.state == GuestState::kServing) {

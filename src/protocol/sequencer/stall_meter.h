@@ -1,8 +1,8 @@
 // Tells one short stall of a slow seat from trouble that lasts.
 //
-// TCP takes 200 ms to send a lost packet again, and 600 ms if it is lost twice. That makes a healthy
-// seat slow for a moment. A learner is built for it all the same, since there may be no time for that
-// later. But the learner takes the seat only once the trouble has lasted.
+// TCP takes 200 ms to send a lost packet again, and 600 ms if it is lost twice. That makes a
+// healthy seat slow for a moment. A learner is built for it all the same, since there may be no
+// time for that later. But the learner takes the seat only once the trouble has lasted.
 #pragma once
 
 #include <algorithm>

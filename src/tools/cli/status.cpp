@@ -19,6 +19,8 @@ std::string describe_replicas(const api::GuestView& guest) {
       word += fmt::format("(slow, {:.0f} ms)", replica.lag_ms);
     } else if (replica.state != "voting") {
       word += fmt::format("({})", replica.state);
+    } else if (replica.late) {
+      word += "(late)";
     }
   }
   return fmt::to_string(fmt::join(words, " "));
@@ -76,10 +78,11 @@ void print_leaks(const api::ClusterView& status) {
   }
   print_table(guests);
 
-  Table tenants = {{"TENANT", "GUESTS", "FREE SHARES IN DEBT", "LEAKS AT MOST"}};
+  Table tenants = {{"TENANT", "GUESTS", "SHARES", "FREE SHARES IN DEBT", "LEAKS AT MOST"}};
   for (const api::QuotaView& quota : status.quotas) {
     tenants.push_back({quota.tenant, fmt::format("{} of {}", quota.guests, quota.max_guests),
-                       std::to_string(quota.free_shares_in_debt), describe(quota.leak_bound)});
+                       std::to_string(quota.shares), std::to_string(quota.free_shares_in_debt),
+                       describe(quota.leak_bound)});
   }
   print_table(tenants);
 }
@@ -105,6 +108,12 @@ void print_guests(const api::ClusterView& status) {
   for (const api::GuestView& guest : status.guests) {
     if (!guest.reason.empty())
       fmt::print("{} is {}: {}\n", guest.name, state_of(guest), guest.reason);
+    if (guest.slowed) {
+      fmt::print(
+          "{0} is slowed, since its work takes longer than its clock says: see `tercet usage "
+          "{0}`.\n",
+          guest.name);
+    }
     if (guest.displaced) {
       fmt::print("{} shares gateway {} with other tenants, though {} has one of its own.\n",
                  guest.name, guest.gateway, guest.tenant);

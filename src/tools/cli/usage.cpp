@@ -32,6 +32,13 @@ void print_usage(const api::UsageView& usage) {
     rates.push_back(summarize(std::span(usage.seconds).last(shown), usage.mips));
   }
   print_table(rates);
+  if (usage.present_mips < usage.mips) {
+    fmt::print(
+        "It is slowed to {} of its {} mips, since its work took longer than its clock says.\n"
+        "Its speed comes back step by step. Work that jumps about a large memory is the usual "
+        "cause.\n\n",
+        usage.present_mips, usage.mips);
+  }
 
   Table answers{{"STATUS", "ANSWERS", "FROM"}};
   for (const auto& [status, by_guest, count] : usage.answers) {

@@ -45,6 +45,7 @@ PaperCluster::PaperCluster(size_t hosts, size_t machines, size_t gateways, Capac
 
 Result<> PaperCluster::start(uint32_t tenant, std::vector<Duration>& times) {
   start_.tenant = name_tenant(tenant);
+  if (!start_.tenant.empty()) start_.lot = last_guest_;
   const auto seats = [&] {
     const ScopedTiming timing(times);
     const auto direct = choose_seats(fleet_, start_);

@@ -50,12 +50,19 @@ TEST_F(Shares, ANewGuestInheritsItsSharesDebtAndRung) {
   EXPECT_EQ(heir.rung, 5u);
 }
 
-TEST_F(Shares, AnAttackedGuestPinsNoSiblingAndNoOtherTenant) {
-  set_quota(2);
+TEST_F(Shares, ATenantGetsAnotherOnlyByRunningMoreGuestsAtOnce) {
   leave_a_debt(kBudget);
   EXPECT_EQ(inherited_by("other", "bob"), 0ns);
-  EXPECT_EQ(inherited_by("sibling"), 0ns);
   EXPECT_GE(inherited_by("heir"), kBudget);
+  EXPECT_EQ(inherited_by("sibling"), 0ns);
+}
+
+TEST_F(Shares, ANewGuestTakesTheFreeOneThatOwesLeast) {
+  start_owing("calm", 0ns);
+  leave_a_debt(kBudget);
+  ASSERT_TRUE(stop("calm"));
+  EXPECT_THAT(inherited_by("first"), is_about(2 * kRefill));
+  EXPECT_GE(inherited_by("second"), kBudget);
 }
 
 TEST_F(Shares, TheOperatorsGuestsInheritNothing) {
@@ -77,11 +84,17 @@ TEST_F(Shares, ATenantRunsNoMoreGuestsThanItHasShares) {
   EXPECT_TRUE(start("three"));
 }
 
-TEST_F(Shares, ChurnIsSpreadOverAllOfThem) {
-  for (int turn = 0; turn < 300; ++turn) {
-    ASSERT_LE(inherited_by("shop"), 6 * kRefill);
+TEST_F(Shares, PastItsRationOfDrawsATenantStillDeploysButOnTheSameHosts) {
+  std::vector<std::vector<HostId>> places;
+  for (int turn = 0; turn < 2 * DrawRation::kBurst; ++turn) {
+    places.push_back(start("shop").value().assignment.seat_hosts());
     ASSERT_TRUE(stop("shop"));
   }
+  EXPECT_GT(std::set(places.begin(), places.end()).size(), 2u);
+  kill(leader_id());
+  places.push_back(start("shop").value().assignment.seat_hosts());
+  // A draw that happens to give the same hosts again is not charged.
+  EXPECT_THAT(std::span(places).last(4), testing::Each(places.back()));
 }
 
 TEST_F(Shares, AGuestThatWouldStartSuspendedIsRefusedUntilItWouldNot) {
@@ -141,8 +154,9 @@ TEST_F(Shares, AGuestWithNoScheduleHandsOnTheDebtThatItTook) {
 }
 
 TEST_F(Shares, ALowerQuotaKeepsTheLargestDebts) {
-  leave_a_debt(kRefill);
+  start_owing("calm", kRefill);
   leave_a_debt(kBudget);
+  ASSERT_TRUE(stop("calm"));
   set_quota(1);
   EXPECT_GE(inherited_by("heir"), kBudget);
 }
@@ -150,7 +164,7 @@ TEST_F(Shares, ALowerQuotaKeepsTheLargestDebts) {
 TEST_F(Shares, NothingIsKeptOfATenantThatOwesNothing) {
   leave_a_debt(kRefill);
   EXPECT_EQ(count_keys(cluster::keys::kShares), 1u);
-  wait(3 * kRefill + timings::kSharesSavePeriod);
+  wait(DrawRation::kLongestGap + timings::kSharesSavePeriod);
   EXPECT_EQ(count_keys(cluster::keys::kShares), 0u);
 }
 

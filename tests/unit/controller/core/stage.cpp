@@ -145,6 +145,8 @@ void Stage::play_gateway(Gateway& gateway) {
       report.replicas.push_back({seat.host, state});
       all_vote &= state == ReplicaState::kVoting || state == ReplicaState::kSlow;
     }
+    report.replicas.front().late =
+        ailments.contains(guest) && ailments.at(guest).first_seat_is_late;
     report.state = all_vote ? GuestState::kServing : GuestState::kPaused;
     if (assignment.fresh) report.state = all_vote ? GuestState::kStarted : GuestState::kRecovering;
     if (recoveries_held && assignment.epoch.value > 1) report.state = GuestState::kRecovering;

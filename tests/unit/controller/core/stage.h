@@ -49,6 +49,7 @@ class Stage : public testing::Test {
   struct Ailment {
     ReplicaState first_seat = ReplicaState::kSlow;
     ReplicaState learner = ReplicaState::kVoting;
+    bool first_seat_is_late = false;
   };
   struct Chief : Node {
     using Node::Node;

@@ -143,6 +143,13 @@ TEST_F(Tenants, ReplacementsOnOneTenantsWordUseUpNobodyElsesAllowance) {
   EXPECT_TRUE(shop_leaves_slow_h1());
 }
 
+TEST_F(Tenants, AGuestThatIsLateOnEveryHostGetsOnlyItsRationOfThem) {
+  start_cluster(24);
+  deploy_ailing(1, {.first_seat = kVoting, .first_seat_is_late = true});
+  wait(30s);
+  EXPECT_EQ(learners_added, size_t{DrawRation::kBurst});
+}
+
 TEST_F(Tenants, ALearnerThatGetsNowhereGivesUpTheLastSlot) {
   start_hosts_with({1, 1, 1, 1, 1, 1, 1});
   deploy_shop();

@@ -39,6 +39,21 @@ TEST(Steiner, UsesEveryPairOnceWhereThatIsPossibleAndNoneTwiceElsewhere) {
   }
 }
 
+TEST(Lot, AGuestThatIsDeployedAgainSeldomGetsTheHostsThatItLeft) {
+  for (const size_t hosts : {40, 600}) {
+    Fleet fleet = make_fleet(hosts, 10);
+    for (uint64_t id = 1; id <= hosts; ++id) fleet.put({id}, {.seats = *choose_seats(fleet, {})});
+    fleet.erase({hosts});
+    std::map<std::set<Place>, int> draws;
+    for (uint64_t lot = 0; lot < 100; ++lot) {
+      const std::vector<Place> seats = *choose_seats(fleet, {.tenant = "eve", .lot = lot});
+      ++draws[{seats.begin(), seats.end()}];
+    }
+    EXPECT_GE(draws.size(), 10u) << hosts;
+    for (const auto& [seats, count] : draws) EXPECT_LT(count, 50) << hosts;
+  }
+}
+
 TEST(Fleet, CountsLearnersOnTheMachinesThatTheirHostsAreOnNow) {
   Fleet fleet = make_fleet(8, 4);
   fleet.put({1}, {.seats = {0, 1, 2}, .learner = 3});

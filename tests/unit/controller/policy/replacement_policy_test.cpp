@@ -29,6 +29,12 @@ struct Shop : PaperCluster {
   void spend(const ReplacementBudget::Account& account) {
     for (int n = 0; n < ReplacementBudget::kBurst; ++n) budget.charge(account, now);
   }
+  void late(int number) {
+    guest.report->replicas.push_back({.host = host(number), .state = kVoting, .late = true});
+  }
+  void spend_draws(const Tenant& tenant) {
+    for (int n = 0; n < DrawRation::kBurst; ++n) budget.charge_for_a_late_seat(tenant, 1, now);
+  }
   void storm() {
     for (int number = 10; number < 19; ++number) set_host(number, 1);
     for (const int n : {10, 13, 16}) report(add_guest({n, n + 1, n + 2}), n, kSlow);
@@ -42,7 +48,8 @@ struct Shop : PaperCluster {
 };
 
 std::string describe(const SeatAction& action) {
-  static constexpr std::array kNeeds{"nothing", "planned", "slow", "stuck", "silent", "down"};
+  static constexpr std::array kNeeds{"nothing", "late",   "planned", "slow",
+                                     "stuck",   "silent", "down"};
   const auto of = [](const SeatNeed& wanted) {
     return fmt::format("{} {}", kNeeds.at(static_cast<size_t>(wanted.need)), wanted.seat);
   };
@@ -116,6 +123,19 @@ TEST(ReplacementPolicy, HoldsBackOnlyWhatCanWait) {
       {"other budgets spent", "h4 for slow h1",    [](Shop& s) { s.spend("other"); s.spend(kPlannedMoves); s.spend(kConfirmedFaults); s.seat(1, kSlow, 1s); }},
       {"confirmed, and spent", "wait",             [](Shop& s) { s.spend(kConfirmedFaults); s.seat(1, kSlow, 1s); s.report(s.add_guest({1, 8, 9}, "other"), 1, kSlow); }},
       {"many drains",         "wait",              [](Shop& s) { s.spend(kPlannedMoves); s.draining = {s.host(1)}; }},
+  });
+}
+
+TEST(ReplacementPolicy, ReplacesALateSeatWithinItsTenantsRation) {
+  expect({
+      {"late",                "h4 for late h2",    [](Shop& s) { s.late(2); }},
+      {"no draw left",        "wait",              [](Shop& s) { s.spend_draws("acme"); s.late(2); }},
+      {"one earned again",    "h4 for late h2",    [](Shop& s) { s.spend_draws("acme"); s.now += 10min; s.late(2); }},
+      {"another has none",    "h4 for late h2",    [](Shop& s) { s.spend_draws("other"); s.late(2); }},
+      {"none left, and slow", "h4 for slow h1",    [](Shop& s) { s.spend_draws("acme"); s.seat(1, kSlow, 1s); s.late(2); }},
+      {"none left, draining", "h4 for planned h3", [](Shop& s) { s.spend_draws("acme"); s.late(2); s.draining = {s.host(3)}; }},
+      {"in a storm",          "wait",              [](Shop& s) { s.storm(); s.late(2); }},
+      {"no spare host",       "wait",              [](Shop& s) { s.late(2); s.kill_host(4); s.kill_host(5); }},
   });
 }
 
