@@ -14,6 +14,8 @@ std::string_view describe(Need need) {
     case Need::kNone:
     case Need::kPlanned:
       return "is to be left";
+    case Need::kLate:
+      return "is late";
     case Need::kSlow:
       return "is slow";
     case Need::kStuck:
@@ -112,9 +114,14 @@ void SeatReconciler::apply(const Guest& guest, const AddLearner& add) {
                            describe(add.serves.need), add.host));
   const RealTime now = context_.loop.now();
   if (add.paid_from) budget_.charge(*add.paid_from, now);
-  if (add.paid_from && add.serves.need == Need::kSlow) {
-    troubled_.at(guest.id()).left_slow_seat_at = now;
+  if (add.serves.need == Need::kLate) {
+    budget_.charge_for_a_late_seat(guest.tenant(), state_.guests_of(guest.tenant()), now);
+    health_.hear_of_late_seat(guest, add.serves.seat, now);
   }
+  ReplacementHistory& history = troubled_.at(guest.id());
+  if (add.paid_from && add.serves.need == Need::kSlow) history.left_slow_seat_at = now;
+  const bool lags = add.serves.need == Need::kSlow || add.serves.need == Need::kSilent;
+  history.stand_in = lags ? std::optional(add.host) : std::nullopt;
   Assignment assignment = guest.assignment();
   assignment.learner = {state_.member_on(add.host), add.serves.seat};
   if (add.vacates) {
@@ -136,7 +143,9 @@ void SeatReconciler::apply(const Guest& guest, const PromoteLearner&) {
   context_.log(fmt::format("{}: {} takes the seat of {}", guest.name(), promoted.member.host,
                            promoted.replaces));
   seat_on(assignment, promoted.replaces) = promoted.member;
-  troubled_.at(guest.id()).build_failed = false;
+  ReplacementHistory& history = troubled_.at(guest.id());
+  history.build_failed = false;
+  history.stand_in.reset();
   freed_room_ = true;
   reassign(guest, std::move(assignment));
 }
@@ -146,6 +155,7 @@ void SeatReconciler::apply(const Guest& guest, const DropLearner&) {
   context_.log(fmt::format("{}: giving up the replica on {}", guest.name(),
                            assignment.learner->member.host));
   assignment.learner.reset();
+  troubled_.at(guest.id()).stand_in.reset();
   reassign(guest, std::move(assignment));
 }
 

@@ -118,10 +118,16 @@ SeatAction decide_without_learner(const Observation& seen, const Guest& guest,
       (has_just_left_a_slow_seat(seen, history) || seen.health.is_storm(guest.tenant()))) {
     return Wait{};
   }
+  const bool is_late = wanted.need == Need::kLate;
+  if (is_late && (!budget.covers_a_late_seat(guest.tenant(), seen.now) ||
+                  seen.health.is_storm(guest.tenant()))) {
+    return Wait{};
+  }
   const auto account = account_for(seen, guest, wanted);
   if (account && !budget.covers(*account, seen.now)) return Wait{};
   std::optional<AddLearner> add = place_learner(seen, guest, wanted);
-  if (!add) return SeekRoom{wanted};
+  // Nobody else is moved for a seat that is only late.
+  if (!add) return is_late ? SeatAction(Wait{}) : SeekRoom{wanted};
   add->paid_from = account;
   return *add;
 }
@@ -131,6 +137,14 @@ SeatNeed seat_to_serve(const Observation& seen, const Guest& guest) {
   const SeatNeed named = need_of(seen, guest, guest.assignment().learner->replaces);
   const SeatNeed worst = neediest_seat(seen, guest);
   return worst.need > named.need && worst.need >= Need::kSlow ? worst : named;
+}
+
+// One short stall is no reason to change hosts.
+bool has_recovered(const Observation& seen, const Guest& guest, const ReplacementHistory& history) {
+  const auto& learner = guest.assignment().learner;
+  return learner && learner->member.host == history.stand_in &&
+         guest.replica_on(learner->replaces).state == ReplicaState::kVoting &&
+         seat_to_serve(seen, guest).need < Need::kPlanned;
 }
 
 Failings judge_learner(const Observation& seen, const Guest& guest, const SeatNeed& served) {
@@ -151,7 +165,7 @@ SeatAction decide_with_learner(const Observation& seen, const Guest& guest) {
   const SeatNeed served = seat_to_serve(seen, guest);
   const auto [lost, stalled, misplaced] = judge_learner(seen, guest, served);
   if (lost || stalled || misplaced) {
-    if (served.need == Need::kNone) return DropLearner{};
+    if (served.need <= Need::kLate) return DropLearner{};
     if (const auto add = place_learner(seen, guest, served)) return *add;
     // A stalled one is better than none, unless it keeps out a seat whose host is back.
     if (lost || misplaced || has_vacated_a_host_that_is_back(seen, guest)) return DropLearner{};
@@ -194,6 +208,7 @@ SeatAction decide_seats(const Observation& seen, const Guest& guest,
   if (!report) return Wait{};
   if (const auto seat = find_seat_to_reinstate(seen, guest)) return Reinstate{*seat};
   if (assignment.fresh) return decide_start(seen, guest);
+  if (has_recovered(seen, guest, history)) return DropLearner{};
   if (assignment.learner && report->wants_swap) return PromoteLearner{};
   if (needs_its_vacated_seat(seen, guest)) return DropLearner{};
   if (!has_its_log(guest)) return Wait{};

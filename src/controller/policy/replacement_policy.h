@@ -1,6 +1,6 @@
 // What to do next so that a guest has three good seats: add a learner beside a seat that is down,
-// slow or being drained, and swap the two when the gateway asks. The contract with gateways is in
-// common/model/assignment.h.
+// slow, late or being drained, and swap the two when the gateway asks. The contract with gateways
+// is in common/model/assignment.h.
 #pragma once
 
 #include <optional>
@@ -15,6 +15,8 @@ namespace tercet::controller {
 // What has been done for a guest since it was last at rest.
 struct ReplacementHistory {
   std::optional<RealTime> left_slow_seat_at;
+  // The host of its learner, if that was added for a seat that lagged and so may yet recover.
+  std::optional<HostId> stand_in;
   bool build_failed = false;  // Since its last swap.
 };
 

@@ -29,6 +29,12 @@ struct Shop : PaperCluster {
   void spend(const ReplacementBudget::Account& account) {
     for (int n = 0; n < ReplacementBudget::kBurst; ++n) budget.charge(account, now);
   }
+  void late(int number) {
+    guest.report->replicas.push_back({.host = host(number), .state = kVoting, .late = true});
+  }
+  void spend_draws(const Tenant& tenant) {
+    for (int n = 0; n < DrawRation::kBurst; ++n) budget.charge_for_a_late_seat(tenant, 1, now);
+  }
   void storm() {
     for (int number = 10; number < 19; ++number) set_host(number, 1);
     for (const int n : {10, 13, 16}) report(add_guest({n, n + 1, n + 2}), n, kSlow);
@@ -42,7 +48,8 @@ struct Shop : PaperCluster {
 };
 
 std::string describe(const SeatAction& action) {
-  static constexpr std::array kNeeds{"nothing", "planned", "slow", "stuck", "silent", "down"};
+  static constexpr std::array kNeeds{"nothing", "late",   "planned", "slow",
+                                     "stuck",   "silent", "down"};
   const auto of = [](const SeatNeed& wanted) {
     return fmt::format("{} {}", kNeeds.at(static_cast<size_t>(wanted.need)), wanted.seat);
   };
@@ -119,10 +126,26 @@ TEST(ReplacementPolicy, HoldsBackOnlyWhatCanWait) {
   });
 }
 
+TEST(ReplacementPolicy, ReplacesALateSeatWithinItsTenantsRation) {
+  expect({
+      {"late",                "h4 for late h2",    [](Shop& s) { s.late(2); }},
+      {"no draw left",        "wait",              [](Shop& s) { s.spend_draws("acme"); s.late(2); }},
+      {"one earned again",    "h4 for late h2",    [](Shop& s) { s.spend_draws("acme"); s.now += 10min; s.late(2); }},
+      {"another has none",    "h4 for late h2",    [](Shop& s) { s.spend_draws("other"); s.late(2); }},
+      {"none left, and slow", "h4 for slow h1",    [](Shop& s) { s.spend_draws("acme"); s.seat(1, kSlow, 1s); s.late(2); }},
+      {"none left, draining", "h4 for planned h3", [](Shop& s) { s.spend_draws("acme"); s.late(2); s.draining = {s.host(3)}; }},
+      {"in a storm",          "wait",              [](Shop& s) { s.storm(); s.late(2); }},
+      {"no spare host",       "wait",              [](Shop& s) { s.late(2); s.kill_host(4); s.kill_host(5); }},
+  });
+}
+
 TEST(ReplacementPolicy, SeesALearnerThroughOrGivesItUp) {
   expect({
       {"it advances",         "wait",              [](Shop& s) { s.seat(1, kDown); s.learner(kCatchingUp, 1min); }},
       {"it is ready",         "promote",           [](Shop& s) { s.learner(kVoting); s.guest.report->wants_swap = true; }},
+      {"the stall is over",   "drop",              [](Shop& s) { s.learner(kVoting); s.history.stand_in = s.host(4); s.guest.report->wants_swap = true; }},
+      {"the stall has lasted", "promote",          [](Shop& s) { s.seat(1, kSlow, 1s); s.learner(kVoting); s.history.stand_in = s.host(4); s.guest.report->wants_swap = true; }},
+      {"over, but it drains", "wait",              [](Shop& s) { s.learner(kCatchingUp); s.history.stand_in = s.host(4); s.draining = {s.host(1)}; }},
       {"it is down",          "h5 for down h1",    [](Shop& s) { s.seat(1, kDown); s.learner(kDown); }},
       {"down, and no other",  "drop",              [](Shop& s) { s.seat(1, kDown); s.learner(kDown); s.kill_host(5); }},
       {"down, and no hurry",  "wait",              [](Shop& s) { s.draining = {s.host(1)}; s.learner(kDown, 400ms); }},
