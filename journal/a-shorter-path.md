@@ -46,6 +46,9 @@ Hence the threshold. It made no difference which of the two jobs had the loop's 
 **What the simulator found.** We held the outputs, but recorded `Delivered` when the plan was made. In one seed of 1,500 a host lost power between the two, a new gateway put another entry in that place, and the audit saw a batch skipped.
 An audit takes a delivery to be on the disk, so that record is held too.
 
+It catches three planted bugs of this kind. It missed two more, in 3,000 and 5,000 seeds: to keep the held outcomes of a replica that starts over, and to accept them at an earlier entry's sync.
+Only the unit tests `FollowerAheadOfItsDisk.*` look for those.
+
 ## The date of a copy
 
 The kernel stamps a read with the arrival of its newest bytes. A gateway that dozed until a deadline gave that date to all the frames of a link, some of which had come 3 ms before. So the measured deadline depended on the deadline.

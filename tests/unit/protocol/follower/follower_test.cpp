@@ -136,6 +136,7 @@ class FollowerAheadOfItsDisk : public FollowerWithABatch {
 };
 
 TEST_F(FollowerAheadOfItsDisk, TellsNothingOfItUntilTheSyncAndThenAllInOneReport) {
+  seat.on_synced(1);  // An earlier one.
   expect_nothing_of_the_batch();
   seat.on_synced(2);
   const Progress progress = report();
