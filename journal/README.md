@@ -96,6 +96,7 @@ before any code.
 - [A crowd of deployments](a-crowd-of-deployments.md): each refusal cost two more handshakes.
 - [Ticking together](ticking-together.md): a common phase for gateways on different machines, and what it costs.
 - [When to give up a newcomer](giving-up-a-newcomer.md): it earns its time by what it receives and replays.
+- [Short stalls, and late seats](short-stalls-and-late-seats.md): build at once, but swap only when the trouble has lasted.
 - [Slow or stalled](slow-or-stalled.md): hosts report processor time, and one judge replaced five limits. Where a Go module's second goes.
 
 ## Tenants and operators
@@ -111,6 +112,7 @@ before any code.
 - [Links that outlast their authority](links-that-outlast-their-authority.md): new certificates without closing a link, etcd's restarts, and a book of history for each tenant.
 - [Telling of a dead guest](telling-of-a-dead-guest.md): when a guest has started, and why a halted one gives no 202.
 - [Shares of slips](shares-of-slips.md): why redeploying earns nothing, and which share a new guest takes.
+- [Deploying earns nothing](deploying-earns-nothing.md): shares by the guests really run, hosts by lot, and why a spent ration refuses nothing.
 - [What a tenant could still see](what-a-tenant-could-still-see.md): a pause, a deployment's length, and a flag that gave up the schedule.
 - [Measuring a deadline](measuring-a-deadline.md): counting the slips that would have been, and how well that predicts.
 - [The live page](live-page.md): showing the operator what no tenant may see.

@@ -40,11 +40,11 @@ bool would_strand_a_guest(const Observation& seen, const placement::Start& start
   return false;
 }
 
-// Empty unless those hosts are as fit for the guest as any that a draw would give it. The tenant's
-// own complaints of them do not count, or it could have a draw at will.
-std::optional<std::vector<placement::Place>> seats_to_go_back_to(const Observation& seen,
-                                                                 const placement::Start& start,
-                                                                 const std::vector<HostId>& hosts) {
+// Empty unless `hosts` are as fit for the guest as those that were `drawn`. The tenant's own
+// complaints of them do not count, or it could have a draw at will.
+std::optional<std::vector<placement::Place>> seats_to_go_back_to(
+    const Observation& seen, const placement::Start& start, const std::vector<HostId>& hosts,
+    const std::vector<placement::Place>& drawn) {
   if (hosts.size() != kSeats) return std::nullopt;
   std::vector<placement::Place> seats;
   for (const HostId& host : hosts) {
@@ -52,12 +52,12 @@ std::optional<std::vector<placement::Place>> seats_to_go_back_to(const Observati
     if (!place || seen.health.is_confirmed_bad(host, seen.now)) return std::nullopt;
     seats.push_back(*place);
   }
-  if (!check_seats(seen.fleet, start, seats) ||
-      cost_of(placement::TenantCost(seen.fleet, start.tenant), {seats[0], seats[1], seats[2]}) >
-          0) {
-    return std::nullopt;
-  }
-  return seats;
+  if (!check_seats(seen.fleet, start, seats)) return std::nullopt;
+  const placement::TenantCost cost(seen.fleet, start.tenant);
+  const auto yields = [&](const std::vector<placement::Place>& places) {
+    return cost_of(cost, {places[0], places[1], places[2]}) > 0;
+  };
+  return yields(seats) && !yields(drawn) ? std::nullopt : std::optional(seats);
 }
 
 }  // namespace
@@ -175,11 +175,12 @@ Outcome<std::vector<placement::Place>> Deployer::find_seats(const Deployment& de
   const std::string& name = deployment.spec.name;
   if (deployment.on.empty()) {
     const Observation seen = state_.observe(health_);
-    const auto last = seats_to_go_back_to(seen, start, last_hosts);
-    if (last && !takes_spare_room(state_.fleet(), GuestId{}, {start.demand, *last})) return *last;
     if (!start.tenant.empty()) start.lot = checksum(context_.loop.random_bytes(8));
-    const auto seats = find_first_seats(seen, deployment.spec.tenant, start);
-    if (seats) return *seats;
+    if (const auto drawn = find_first_seats(seen, deployment.spec.tenant, start)) {
+      const auto last = seats_to_go_back_to(seen, start, last_hosts, *drawn);
+      return last && !takes_spare_room(state_.fleet(), GuestId{}, {start.demand, *last}) ? *last
+                                                                                         : *drawn;
+    }
     return refuse(Kind::kNoRoom, "cannot place {}: {}", name, explain(fleet, start));
   }
   std::vector<placement::Place> seats;

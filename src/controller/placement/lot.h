@@ -3,10 +3,13 @@
 // at will.
 #pragma once
 
+#include <fmt/core.h>
+
 #include <optional>
 
 #include "common/base/hash.h"
-#include "controller/placement/fleet.h"
+#include "controller/placement/steiner.h"
+#include "controller/placement/tenant_rules.h"
 
 namespace tercet::placement {
 
@@ -19,15 +22,23 @@ class Lot {
     if (emptiest.guests.size() + kLastSlots < emptiest.capacity->slots) replicas_ = kReplicas;
   }
 
-  // The host's own pressure, and a random part of what a few more replicas would add to it.
+  // The host's own pressure, give or take what one replica would add to it.
   double pressure(Place place) const {
     const Fleet::Host& host = fleet_.host(place);
     if (!seed_) return host.pressure();
-    const double part = 0x1p-64 * static_cast<double>(checksum(host.id.value, *seed_));
+    const double part = 0x1p-64 * static_cast<double>(checksum(host.id.value, *seed_)) - 0.5;
     return host.pressure() + part * replicas_ / host.capacity->slots;
+  }
+  // A cost that is not zero, and a random few more. Where every choice breaks a rule of
+  // tenant_rules.h, the one that breaks it least would otherwise be taken each time.
+  unsigned cost(unsigned exact, const Triple& triple) const {
+    if (!seed_ || exact == 0 || exact == kUnevenCost) return exact;
+    return exact +
+           checksum(fmt::format("{} {} {}", triple[0], triple[1], triple[2]), *seed_) % kCosts;
   }
 
  private:
+  static constexpr unsigned kCosts = 6;
   // A guest that has just stopped leaves its hosts one replica emptier than the rest.
   static constexpr double kReplicas = 2;
   // A cluster can be filled only if its last slots are taken evenly. Then the lot only breaks ties.

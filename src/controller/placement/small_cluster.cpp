@@ -1,6 +1,7 @@
 #include "controller/placement/small_cluster.h"
 
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 
 #include "controller/placement/triples.h"
@@ -78,10 +79,12 @@ std::optional<Triple> SmallCluster::safest(const std::vector<Triple>& triples,
     unsigned tenant_cost = cost_of(cost, triple);
     double pressure = 0;
     for (const Place place : triple) {
-      if (tenant_cost > 0 && fleet_.host(place).pressure() > median) tenant_cost = kUnevenCost;
-      pressure += lot.pressure(place) * lot.pressure(place);
+      const double own = lot.pressure(place);
+      if (tenant_cost > 0 && own > median) tenant_cost = kUnevenCost;
+      pressure += own * std::abs(own);
     }
-    return std::tuple(stranded, (empty & ~taken) == 0, tenant_cost, pressure, triple);
+    return std::tuple(stranded, (empty & ~taken) == 0, lot.cost(tenant_cost, triple), pressure,
+                      triple);
   };
   std::vector<decltype(risk({}))> risks;
   std::ranges::transform(triples, std::back_inserter(risks), risk);

@@ -139,7 +139,9 @@ TEST_F(Tenancy, NoTenantCanHoardNamesOrPushAnothersOut) {
   ASSERT_EQ(refusal_of({.name = "bobs", .tenant = "bob"}), "");
   ASSERT_TRUE(stop("bobs"));
   for (int guest = 0; guest <= HeldNames::kMostOfTenant; ++guest) {
-    ASSERT_EQ(refusal_of({.name = fmt::format("g{}", guest)}), "");
+    // With a schedule, so many deployments in a row would spend the tenant's slips.
+    const Timing timing{.release = ReleaseRule::kAtOnce};
+    ASSERT_EQ(refusal_of({.name = fmt::format("g{}", guest), .timing = timing}), "");
     ASSERT_TRUE(stop(fmt::format("g{}", guest)));
   }
   EXPECT_EQ(count_keys(cluster::keys::kHeldNames), HeldNames::kMostOfTenant + 1);

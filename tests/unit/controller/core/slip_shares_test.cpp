@@ -42,12 +42,11 @@ class Shares : public Stage {
   }
 };
 
-TEST_F(Shares, ANewGuestInheritsItsSharesDebtAndRung) {
+TEST_F(Shares, ANewGuestInheritsItsSharesDebt) {
   set_quota(1);
   leave_a_debt(kBudget + 2 * kRefill);
   const GuestStatus heir = start("heir").value();
   EXPECT_THAT(heir.spec.slip_debt, is_about(kBudget + 4 * kRefill));
-  EXPECT_EQ(heir.rung, 5u);
 }
 
 TEST_F(Shares, ATenantGetsAnotherOnlyByRunningMoreGuestsAtOnce) {
@@ -99,10 +98,10 @@ TEST_F(Shares, PastItsRationOfDrawsATenantStillDeploysButOnTheSameHosts) {
 
 TEST_F(Shares, AGuestThatWouldStartSuspendedIsRefusedUntilItWouldNot) {
   set_quota(1);
-  leave_a_debt(kBudget + (top_rung(kUsual) - 3) * kRefill);
-  EXPECT_THAT(start("heir").error().message, HasSubstr("wait 30 s"));
+  leave_a_debt(most_debt(kUsual) - 2 * kRefill);
+  EXPECT_THAT(start("heir").error().message, HasSubstr("wait 20 s"));
   wait(kRefill);
-  EXPECT_EQ(start("heir").value().rung, top_rung(kUsual) - 1);
+  EXPECT_THAT(inherited_by("heir"), is_about(most_debt(kUsual) - kRefill));
 }
 
 TEST_F(Shares, DebtsArePaidByMeasuredTimeAndNotByTheCalendar) {

@@ -1,4 +1,5 @@
 // What one tenant's guests do to themselves must not keep another's on a bad host.
+#include "controller/policy/draw_ration.h"
 #include "unit/controller/core/stage.h"
 
 namespace tercet::controller {
