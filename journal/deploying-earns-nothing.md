@@ -28,7 +28,16 @@ and the choice with the fewest such tenants was taken before fullness was looked
 
 In those last four, a choice broke no rule at all. Such a choice is always taken, even if it is the only one: it is better, and not just lucky.
 
-PLAN
+`tercet plan` fills as many slots as before, and refuses no start:
+
+| hosts, slots, guests, tenants | placed from empty | replicas moved to make room: 9deb3af, and now | guests covered on average: 9deb3af, and now |
+| --- | --- | --- | --- |
+| 600, 10, 2,000, 100, for an hour | 2,000 | 141, 153 | 1,053, 1,058 |
+| 600, 11, 2,000, 100, for an hour, losing 30 hosts | 2,000 | 0, 0 | 0, 0 |
+| 60, 10, 200, 40, for ten minutes | 200 | 126, 106 | 199, 199 |
+| 21, 10, 70, 20, for ten minutes | 70 | 0, 0 | 70, 70 |
+
+It did worse in one overloaded case. With 12 slots and 600 failures an hour, so that slots ran out, 1,438 starts were refused against 991, in one run of each.
 
 ## Rationing the draws
 

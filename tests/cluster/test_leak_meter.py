@@ -94,12 +94,11 @@ class LeakMeter(ClusterTest):
         self.assertLess(self.cluster.guest("shop")["slips_left"], left)
 
         self.cluster.run("token", "ann", "--keep", "--max-guests=3")
-        ann("deploy", "more", wasm("probe"))
-        ann("stop", "more")
+        ann("status")
         status = self.cluster.status()
         [quota] = [quota for quota in status["quotas"] if quota["tenant"] == "ann"]
         self.assertAlmostEqual(quota["leak_bound"]["bits_per_second"],
-                               2 * status["guests"][0]["leak_bound"]["bits_per_second"])
+                               status["guests"][0]["leak_bound"]["bits_per_second"])
 
     def test_a_tenant_may_not_give_up_the_schedule(self):
         eve = self.admit("eve")

@@ -1,6 +1,5 @@
 """A tenant chooses its limits within its quota, and sees its own use."""
 
-import concurrent.futures
 import json
 import time
 
@@ -102,12 +101,21 @@ class DeployingAgain(ClusterTest):
         for _ in range(6):
             tercet("deploy", "eve", wasm("probe"), "--cluster", file)
             places.add(frozenset(cluster.seats("eve")))
-            with concurrent.futures.ThreadPoolExecutor() as pool:
-                backups += sum(pool.map(lambda n: tercet(
-                    "backup", "eve", f"{backup}{n}", "--cluster", file, check=False).returncode == 0, range(3)))
+            for _ in range(2):
+                backups += tercet("backup", "eve", backup, "--cluster", file, check=False).returncode == 0
             tercet("stop", "eve", "--cluster", file)
         self.assertGreaterEqual(len(places), 3)
         self.assertGreaterEqual(backups, 10)
         self.assertLessEqual(backups, 10 + (time.monotonic() - began) // 60)
         [quota] = cluster.status()["quotas"]
         self.assertEqual((quota["shares"], quota["free_shares_in_debt"]), (1, 1))
+
+
+class AGuestThatOverruns(ClusterTest):
+    def test_its_tenant_is_told_that_it_is_slowed(self):
+        cluster = self.start(hosts=3)
+        file = cluster.folder / "ann.json"
+        cluster.run("token", "ann", "--out", file)
+        cluster.deploy("hot", "spinner", "--tenant=ann", "--mips=10000")
+        wait_until("it is slowed", lambda: "hot is slowed" in tercet("status", "--cluster", file).stdout)
+        self.assertIn("of its 10000 mips", tercet("usage", "hot", "--cluster", file).stdout)

@@ -87,9 +87,9 @@ class ScheduledPolicy final : public ReleasePolicy {
   }
   void on_tick(const Position& position) override {
     if (!has_begun_) return;
+    const unsigned slowdown_before = slowdown(position.now);
     schedule_.on_tick(look_at_hosts(position), clock_.anchor(position.now));
-    const uint64_t slowdowns = schedule_.budget().slips_of(SlipKind::kOverrun);
-    if (std::exchange(slowdowns_, slowdowns) != slowdowns) meter_.forgive_overruns();
+    if (slowdown(position.now) > slowdown_before) meter_.forgive_overruns();
   }
   std::optional<RealTime> next_tick(const Position& position) const override {
     if (!has_begun_) return std::nullopt;
@@ -169,7 +169,6 @@ class ScheduledPolicy final : public ReleasePolicy {
   DeadlineMeter meter_;
   bool has_begun_ = false;  // Until then the guest's clock is not known.
   bool is_first_epoch_ = false;
-  uint64_t slowdowns_ = 0;  // As of the last tick.
 };
 
 }  // namespace
