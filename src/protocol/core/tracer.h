@@ -24,7 +24,8 @@ class Tracer {
 };
 
 inline trace::Produced describe(const Output& output) {
-  return {output.kind, output.id, output.at, checksum(output.payload.view())};
+  // Copies whose clocks have counted differently do not agree, and the audit must see that too.
+  return {output.kind, output.id, output.at, checksum(output.payload.view(), output.instructions)};
 }
 
 }  // namespace tercet::protocol
