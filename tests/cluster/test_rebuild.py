@@ -7,7 +7,7 @@ import signal
 import subprocess
 
 import faults
-from harness import TERCET, ClusterTest, request, wait_until, wasm
+from harness import TERCET, ClusterTest, fresh_key, request, wait_until, wasm
 
 TRANSFER = {"from": 0, "to": 1, "amount": 7}
 
@@ -74,6 +74,12 @@ class AtRest(RebuildTest):
         self.cluster.ended.add("e1")
         self.lose_etcd()
 
+    def assertUnlisted(self, path):
+        reply = request("GET", self.cluster.nodes["g1"]["url"] + path)
+        self.assertProblem(reply, 503)
+        self.assertIn("await a rebuild", reply.json["detail"])
+        self.assertIn("Retry-After", reply.headers)
+
     def modules(self, host):
         return list(self.cluster.data_dir(host).glob("module-*"))
 
@@ -123,11 +129,25 @@ class AtRest(RebuildTest):
         refused = self.rebuild(succeeds=False)["shop"]
         self.assertEqual(refused["outcome"], "refused")
         self.assertIn("it may have been stopped", refused["reason"])
-        url = self.cluster.status()["gateways"][0]["url"]
-        self.assertProblem(request("GET", url + "/g/shop/total"), 404)
+        self.assertUnlisted("/g/shop/total")  # It may yet be rebuilt by force.
         wait_until("it is discarded", lambda: self.cluster.run(
             "discard", self.guest, "--force", check=False).returncode == 0)
         wait_until("nothing is left", lambda: not self.modules("h1") + self.modules("h2"))
+        self.assertEqual(self.rebuild(), {})
+        self.assertProblem(self.cluster.insist("shop", "GET", "/total"), 404)
+
+    def test_a_repeat_is_told_to_wait_and_not_that_its_guest_is_gone(self):
+        key = fresh_key()
+        first = self.cluster.insist("shop", "POST", "/transfer", TRANSFER, key)
+        self.switch_off_and_lose_etcd()
+        self.rebuild("--dry-run")
+        self.assertUnlisted("/g/shop/transfer")
+        self.assertUnlisted("/transfer")  # As by a host name of its own.
+        self.assertEqual(request("GET", self.cluster.nodes["g1"]["url"] + "/health").status, 200)
+        self.rebuild()
+        self.assertEqual(self.cluster.insist("shop", "POST", "/transfer", TRANSFER, key).body,
+                         first.body)
+        self.assertProblem(self.cluster.insist("other", "GET", "/"), 404)
 
     def test_one_disk_of_three_takes_force(self):
         self.switch_off_and_lose_etcd()

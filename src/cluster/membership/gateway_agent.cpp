@@ -43,6 +43,10 @@ void GatewayAgent::report_all() {
   }
 }
 
+bool GatewayAgent::are_all_listed() const {
+  return mirror_.get(keys::kAllListed).value.has_value();
+}
+
 GatewayAgent::Route GatewayAgent::find(std::string_view name) const {
   const auto found = guests_.find(name);
   return found == guests_.end() ? Route{} : route_of(found->second);

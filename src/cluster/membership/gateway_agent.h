@@ -44,6 +44,8 @@ class GatewayAgent {
   Route find(std::string_view name) const;
   Route find(GuestId guest) const;
   bool knows_routes() const { return mirror_.revision() != 0; }
+  // If not, an unknown guest may be one that a rebuild has yet to bring back.
+  bool are_all_listed() const;
   // It knows the routes, and the leading controller can give it guests.
   bool ready() const { return knows_routes() && uplink_.accepted(); }
 

@@ -39,6 +39,9 @@ inline const std::string kLeader = kRoutes + "leader";
 inline const std::string kGateways = kRoutes + "gateways/";
 inline const std::string kGuests = kRoutes + "guests/";
 inline const std::string kSpecs = kRoutes + "specs/";  // By the same names.
+// Until it is there, this etcd may be the successor of a lost one, whose guests are still to come
+// back. See Rebuilder.
+inline const std::string kAllListed = kRoutes + "all-listed";
 
 // Where each kind of node registers.
 inline const std::pair<Role, std::string> kRegisters[] = {

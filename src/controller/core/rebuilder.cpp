@@ -22,7 +22,10 @@ constexpr const char* kNowhere = "127.0.0.1:0";
 }  // namespace
 
 Rebuilder::Rebuilder(const Context& context, const Parts& parts)
-    : context_(context), parts_(parts), retriever_(context, parts.detector, parts.modules) {
+    : context_(context),
+      parts_(parts),
+      retriever_(context, parts.detector, parts.modules),
+      are_all_listed_(parts.mirror.get(keys::kAllListed).value.has_value()) {
   if (parts.mirror.get(keys::kRebuilding).value) {
     open_until_ = context.loop.now() + timings::kRebuildOpen;
     const bool has_written = !parts.mirror.under(keys::kGuests).empty();
@@ -71,6 +74,11 @@ void Rebuilder::tick() {
     open_until_.reset();
     parts_.chain.append({{keys::kRebuilding, std::nullopt}});
   }
+  if (!open_until_ && !parts_.state.guests().empty()) declare_all_listed();
+}
+
+void Rebuilder::declare_all_listed() {
+  if (!std::exchange(are_all_listed_, true)) parts_.chain.append({{keys::kAllListed, "{}"}});
 }
 
 void Rebuilder::cancel(const Refusal& why) {
@@ -116,6 +124,8 @@ void Rebuilder::conclude(Round round) {
     verdict.kind = revived ? Verdict::kRebuilt : Verdict::kRefused;
     if (!revived) verdict.reason = revived.error().message;
   }
+  const auto is_back = [](const RebuildVerdict& guest) { return guest.kind == Verdict::kRebuilt; };
+  if (may_write && std::ranges::all_of(report.guests, is_back)) declare_all_listed();
   parts_.chain.when_committed([done = std::move(round.done), report](const Outcome<>& committed) {
     done(committed.map([&] { return report; }));
   });

@@ -2,6 +2,10 @@
 //
 // Each round asks the hosts afresh, and writes each guest that it can prove in one transaction. It
 // deletes nothing. So a round may be repeated, and may be cut short anywhere.
+//
+// Gateways cannot tell a new cluster's empty etcd from one that awaits a rebuild. So they say 503
+// of an unknown guest, and not 404, until they are told that all guests are listed: at the first
+// deployment, after a round that leaves none out, or when the operator has stopped asking.
 #pragma once
 
 #include <map>
@@ -53,6 +57,7 @@ class Rebuilder {
   };
 
   void conclude(Round round);
+  void declare_all_listed();
   void expect_another_round(const RebuildReport& report);
   Result<Revival> judge(const Round& round, GuestId guest) const;
   Result<> check_fits(const Round& round, const Revival& revival) const;
@@ -66,6 +71,7 @@ class Rebuilder {
   std::optional<Round> round_;
   std::optional<RealTime> open_until_;  // While etcd has keys::kRebuilding.
   RealTime under_way_until_ = RealTime::min();
+  bool are_all_listed_;  // Whether etcd has keys::kAllListed.
 };
 
 }  // namespace tercet::controller

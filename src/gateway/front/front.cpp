@@ -17,6 +17,8 @@ using gateway::Verdict;
 constexpr ByteView kPrefix = "/g/";
 constexpr ByteView kHealth = "/health";
 constexpr ByteView kRetrySoon = "Retry-After: 1\r\n";
+constexpr ByteView kUnlisted =
+    "No such guest is listed yet: this cluster is new, or its guests await a rebuild";
 
 // What a request's headers ask of the gateway.
 struct Wishes {
@@ -145,6 +147,7 @@ void Front::handle(const Request& request, http::Responder responder) {
                    "This gateway is dedicated to another tenant: call one of the shared gateways");
           },
           [&](Directory::Unknown) {
+            if (!directory_.are_all_listed()) return refuse(responder, 503, kUnlisted, kRetrySoon);
             refuse(
                 responder, 404,
                 for_guest ? "There is no guest of that name" : "Guests are called at /g/NAME/PATH");

@@ -29,6 +29,8 @@ class Directory {
   virtual Location locate(ByteView name) const = 0;
   // Of the guest that has the host name in these headers as its own.
   virtual Location locate_by_host(ByteView /*headers*/) const { return Unknown{}; }
+  // If not, an Unknown guest may be one that a rebuild has yet to bring back, and gets 503.
+  virtual bool are_all_listed() const { return true; }
   // Whether a load balancer should send clients here.
   virtual bool is_healthy() const { return true; }
 };

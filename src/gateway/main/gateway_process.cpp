@@ -209,6 +209,7 @@ class GatewayRole final : public node::NodeRole {
       routes_.set(name, std::move(route));
     }
     routes_.is_complete = true;
+    routes_.are_all_listed = agent_->are_all_listed();
     relay_->on_routes_changed();
   }
 

@@ -18,6 +18,7 @@ front::Directory::Location location_of(const RouteTable::Route& route) {
 
 void RouteCache::refresh() {
   is_complete_ = table_.is_complete;
+  are_all_listed_ = table_.are_all_listed;
   if (const uint64_t version = table_.version(); std::exchange(version_, version) == version)
     return;
   routes_.clear();

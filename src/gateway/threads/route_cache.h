@@ -20,6 +20,7 @@ class RouteCache final : public front::Directory {
 
   Location locate(ByteView name) const override;
   Location locate_by_host(ByteView headers) const override;
+  bool are_all_listed() const override { return are_all_listed_; }
   bool is_healthy() const override;
   bool is_local(GuestId guest) const { return local_.contains(guest); }
 
@@ -38,6 +39,7 @@ class RouteCache final : public front::Directory {
   mutable std::string last_other_host_;  // No guest has it. It is mostly the gateway's own.
   bool has_host_names_ = false;
   bool is_complete_ = false;
+  bool are_all_listed_ = false;
   RouteTable::LocalGuests local_;
   std::vector<Duration> ticks_{kLongestTick};  // Each length once, shortest first.
 };

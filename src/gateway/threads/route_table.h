@@ -33,7 +33,8 @@ class RouteTable {
   // It changes with every set().
   uint64_t version() const { return version_; }
 
-  std::atomic<bool> is_complete = false;  // Until then an unknown guest may yet exist.
+  std::atomic<bool> is_complete = false;     // Until then an unknown guest may yet exist.
+  std::atomic<bool> are_all_listed = false;  // See front::Directory.
   std::atomic<bool> is_leaving = false;
 
  private:

@@ -23,6 +23,7 @@ class ClientThreadsTest : public test::LoopTest {
   ClientThreadsTest() {
     route("shop", 1);
     routes.is_complete = true;
+    routes.are_all_listed = true;
     const auto submit = [this](GuestId, const ClientInput& input, Await, Respond respond,
                                Arrival arrival) {
       submitted.push_back({Bytes(input.request.target), std::move(respond), arrival});
