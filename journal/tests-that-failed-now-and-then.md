@@ -25,3 +25,8 @@ Parsing it faster did not remove the cause, since the kernel must still walk the
 | 256,000 | 533 ms | 0.21 ms |
 
 These are medians of 15 lookups, on a busy machine. With the largest table the test was run once with each relay, side by side: it failed with the old and passed with the new.
+
+## A host that registered twice
+
+`test_with_a_second_seats_key_it_could` failed 3 runs of 96. It changes a host's address in etcd, and the host changed it back. The host had lost the answer to its first registration, so half a second later it wrote its record again.
+A node that finds its own incarnation in etcd now takes that for its answer. The test is as it was, and passed 200 runs of 200.

@@ -58,6 +58,10 @@ void Uplink::register_self() {
   const auto write = [this, finish](const Result<Store::Listing>& listing) {
     if (!listing) return finish(Store::Outcome{});
     const bool exists = !listing->items.empty() && listing->items.front().key == self_.key;
+    if (exists && registered_at_ == 0 && is_own(listing->items.front())) {
+      // An earlier try has landed, and only its answer was lost.
+      return finish(Store::Outcome{.committed = true, .revision = listing->items.front().modified});
+    }
     if (exists && registered_at_ != 0) {
       if (!is_predecessor(listing->items.front())) return finish(Store::Outcome{});
       // A dead controller's last bid to lead also writes its record, and may land late. Otherwise
@@ -69,6 +73,11 @@ void Uplink::register_self() {
         lifetime_.guard(finish));
   };
   context_.store.list(self_.key, lifetime_.guard(write));
+}
+
+bool Uplink::is_own(const Store::Item& record) const {
+  const auto node = context_.read<NodeRecord>(record);
+  return node && node->incarnation == self_.hello.incarnation;
 }
 
 bool Uplink::is_predecessor(const Store::Item& record) const {

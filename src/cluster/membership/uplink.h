@@ -64,6 +64,7 @@ class Uplink {
 
  private:
   void register_self();
+  bool is_own(const Store::Item& record) const;
   bool is_predecessor(const Store::Item& record) const;
   void follow_controllers();
   void beat();
