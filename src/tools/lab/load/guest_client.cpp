@@ -89,7 +89,10 @@ void GuestClient::try_once(std::shared_ptr<Errand> errand) {
 }
 
 void GuestClient::on_response(std::shared_ptr<Errand> errand, const Result<Response>& response) {
-  const int status = response ? response->status : 0;
+  // A last try may wait for a connection, and then for its reply. But the client's queue excuses
+  // any wait while others are answered, and that must not outlast the patience.
+  const bool is_in_time = loop_.now() <= errand->deadline + 2 * options_.try_timeout;
+  const int status = response && is_in_time ? response->status : 0;
   if (status == 0 || status == 504) {
     errand->maybe_saved = true;
     if (status == 0) reroute(*errand, gateways_.next_after(origin_));
