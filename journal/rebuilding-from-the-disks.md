@@ -28,6 +28,8 @@ The first plan also seated the three most advanced of four disks. That can put t
 - **The leader asks hosts over their links, not through etcd.** An answer is then fresh, and "I have none" differs from silence. The proof needs both.
 - **Modules are written behind.** A replica does not wait for its copy, so no failover got slower. A guest that loses etcd in its first milliseconds may need its file again, and the command says so.
 - **Nothing is deleted**, not even a proved former seat. A rebuild is when an operator is most likely to have said something wrong.
+- **Gateways say 503 until the leader says that all guests are listed.** They used to say 404, even to the repeat of a payment that had been made. A sign that a rebuild is under way would come too late, since gateways
+  start before the operator does, and hosts register even with an etcd that they then refuse. The price is that a new cluster says 503 too, until its first deployment.
 - **Tokens are not on the disks.** A host that was away would bring back a revoked one.
 
 ## What the tests showed
