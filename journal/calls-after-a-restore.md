@@ -30,6 +30,10 @@ Each of these was found by asking how a key could reach a different call, and ha
 - **A guest that lives on a timer** never takes a request, and would have repeated the original's keys for as long as the original had outlived the backup. Now only a timer that was overdue at the restore is inherited work.
 - **A backup of a restored guest** could hold a waiting repeat that the guest was about to refuse with 410. A restored guest skips that check for what came with its backup, so the next copy carried it out. Such requests are now left out of a backup.
 
+A second reader then restored a guest of 1,900 MiB with three orders waiting, each of two calls. The first calls kept their keys, and the three second calls were carried out twice.
+A restored guest runs at once, but is given no input until two seats have its snapshot. That took 6.8 s on a loaded machine, so the 5 s were over before any result could come.
+They now begin with its first input. Giving it no time until then would have done too, but jumps of the clock are slips, which the schedule would have had to excuse.
+
 ## What is left
 
 Tercet's key covers the call's body. Without that, a guest that went another way after the restore could send a different payment under a used key. The price is that a call with the time in its body gets a new key.

@@ -202,7 +202,7 @@ bool Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
 void Engine::wake(VirtualTime time) {
   const bool has_waited = time > process().now();
   process().jump_to(time);
-  if (time >= streams_.inherits_until()) return streams_.stop_inheriting();
+  if (time >= streams_.inherits_until()) return streams_.expire(time);
   if (takes_input_next())
     return takes_requests() ? take_input(time) : take_result_or_set_aside(time);
   // A timer that was overdue at a restore is inherited work, and so is a pause in a request.
@@ -212,6 +212,7 @@ void Engine::wake(VirtualTime time) {
 
 void Engine::take_result_or_set_aside(VirtualTime now) {
   if (!std::get_if<ClientInput>(inbox_.peek())) return take_input(now);
+  if (batch_of(inbox_.next_id()) != kImportedBatch) streams_.note_new_input(now);
   process().charge(cost::kInput);
   inbox_.set_aside();
   look_ahead();
@@ -453,6 +454,7 @@ void Engine::take_input(VirtualTime now) {
   auto taken = inbox_.take();
   look_ahead();
   if (!taken) return;
+  if (batch_of(taken->id) != kImportedBatch) streams_.note_new_input(now);
   process().charge(cost::kInput + cost::of_bytes(taken->encoded.size()));
   if (std::holds_alternative<ClientInput>(taken->input)) {
     return take_request(taken->id, key, std::move(taken->encoded), now);

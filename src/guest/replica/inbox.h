@@ -43,6 +43,7 @@ class Inbox {
   const Input* peek() const { return next_size_ > 0 ? &next_ : nullptr; }
   // These need an inbox that is not empty.
   VirtualTime next_time() const { return first_.time; }
+  InputId next_id() const { return first_.next; }
   // Empty if the batch is malformed from here on, in which case the rest of it is dropped.
   std::optional<Taken> take();
   // Passes over the next input, which must be well formed. It still counts in bytes_before().

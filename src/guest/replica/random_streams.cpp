@@ -88,6 +88,13 @@ void RandomStreams::drop_calls(uint64_t first, uint64_t last) {
                 [&](const OpenCall& call) { return call.number >= first && call.number <= last; });
 }
 
+// Open calls keep their seeds until their results have had a chance to come.
+void RandomStreams::expire(VirtualTime now) {
+  if (!state_.awaits_first_input || state_.calls.empty()) return stop_inheriting();
+  begin_new_work();
+  state_.inherits_until = now + kInheritanceLimit;
+}
+
 void RandomStreams::extend_inheritance(Duration skipped) {
   if (state_.inherits_until) *state_.inherits_until += skipped;
 }
@@ -109,7 +116,8 @@ RandomStreams::State RandomStreams::import_state(Exported exported) {
   return {.current = {.seed = exported.seed, .draws = exported.draws, .calls = exported.calls},
           .calls = std::move(exported.open_calls),
           .inherited = std::move(exported.waiting),
-          .inherits_until = VirtualTime(kInheritanceLimit)};
+          .inherits_until = VirtualTime(kInheritanceLimit),
+          .awaits_first_input = true};
 }
 
 Seed RandomStreams::seed_of(const Stream& stream) const {
@@ -118,7 +126,7 @@ Seed RandomStreams::seed_of(const Stream& stream) const {
 
 // The engine stops the inheritance on time if the guest is waiting. This is for one that is not.
 const Seed& RandomStreams::current_seed(VirtualTime now) {
-  if (now >= inherits_until()) stop_inheriting();
+  if (now >= inherits_until()) expire(now);
   return state_.current.seed.emplace(seed_of(state_.current));
 }
 

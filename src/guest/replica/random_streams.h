@@ -23,6 +23,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "common/base/hash.h"
@@ -33,7 +34,9 @@ namespace tercet::replica {
 
 class RandomStreams {
  public:
-  // Inherited work has this long, from the restore or from when its last request is taken.
+  // Inherited work has this long, from the guest's first input after the restore, or from when its
+  // last request is taken. A large guest is given no input for many seconds, while its hosts write
+  // their first snapshots.
   static constexpr Duration kInheritanceLimit = 5s;
 
   struct Seed {
@@ -65,8 +68,9 @@ class RandomStreams {
     std::vector<Seed> inherited;
     // Empty unless `current` or `calls` may have inherited seeds.
     std::optional<VirtualTime> inherits_until;
+    bool awaits_first_input = false;  // It has been restored, and has heard nothing since.
 
-    TERCET_FIELDS(current, calls, requests, inherited, inherits_until)
+    TERCET_FIELDS(current, calls, requests, inherited, inherits_until, awaits_first_input)
   };
   // What a backup holds.
   struct Exported {
@@ -101,8 +105,15 @@ class RandomStreams {
   bool holds_requests_back() const {
     return state_.inherits_until && state_.inherited.empty() && !state_.calls.empty();
   }
-  // When stop_inheriting() is due.
+  // When expire() is due.
   VirtualTime inherits_until() const { return state_.inherits_until.value_or(VirtualTime::max()); }
+  void expire(VirtualTime now);
+  // Call it for each input that the guest comes to, other than those of its backup.
+  void note_new_input(VirtualTime now) {
+    if (std::exchange(state_.awaits_first_input, false) && state_.inherits_until) {
+      state_.inherits_until = now + kInheritanceLimit;
+    }
+  }
   // Time that the guest was not given does not count.
   void extend_inheritance(Duration skipped);
   // Replaces the seeds of all work that has begun. Waiting requests keep theirs.

@@ -87,6 +87,21 @@ TEST_P(RestoredCalls, OfWaitingRequestsAreCarriedOutOnceAndOfNewOnesToo) {
   expect_charged_once("ABCLXY");
 }
 
+// A large guest runs long before it may be given an input, since its snapshots take so long.
+TEST_P(RestoredCalls, KeepTheirKeysHoweverLongTheFirstInputTakes) {
+  Life original = start();
+  for (const char* name : {"A", "B"}) original.order(name);
+  const Bytes backup = original.back_up();
+  answer_all(original);
+
+  Life copy = start(backup);
+  copy.driver.run_for(3 * RandomStreams::kInheritanceLimit - 1ms);
+  copy.order("X");
+  copy.driver.run_for(1s);
+  answer_all(copy);
+  expect_charged_once("ABX");
+}
+
 TEST_P(RestoredCalls, KeepTheirKeysThroughABackupOfTheCopy) {
   Life original = start();
   original.order("A");
