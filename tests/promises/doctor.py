@@ -5,6 +5,7 @@ import json
 import pickle
 from copy import deepcopy
 from dataclasses import replace
+from itertools import pairwise
 from math import inf
 
 import checks
@@ -541,7 +542,7 @@ def _outgrow_delay(record, first_seconds):
     """The probe's first request to slow hosts comes so late."""
     _shift(record, "shifted", 1, 24_000_000)
     window = record.events["window"][-1]
-    window.update(stall=0.2, slowed=window["slowed"] - first_seconds)
+    window.update(stall=0.2, offered=-0.001, slowed=window["slowed"] - first_seconds)
 
 
 @forges("two-move-the-median")
@@ -574,13 +575,15 @@ def a_pipelined_request_is_dated_over_a_tick_back(record):
 
 
 def _stand(record, *standings):
-    """Replaces the statuses. Each standing is (seconds from one of the probe's replies, changes)."""
+    """Replaces the statuses. Each standing is (whole seconds from one of the probe's replies, changes)."""
     status, reply = _status(record), _plain(record.guests["clock"])[0].reply
     view = next(each for each in status["guests"] if each["name"] == "clock") | {
         "state": "serving", "deadline_ms": 12, "slips": 3, "rung": 0, "debt_s": 70,
         "slip_budget": 64, "slips_left": 60, "suspended": False}
-    record.events["status"] = [status | {"time": reply.sent + seconds, "guests": [view | changes]}
-                               for seconds, changes in standings]
+    record.events["status"] = [
+        status | {"time": reply.sent + second, "guests": [view | changes]}
+        for (start, changes), (end, _) in pairwise([*standings, (standings[-1][0] + 1, None)])
+        for second in (start + step / 2 for step in range(2 * (end - start)))]
     return reply
 
 

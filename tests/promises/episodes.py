@@ -96,7 +96,7 @@ def two_slow_hosts(how, faults):
         hosts = faults.random.sample(seats(guest), 2)
         more_grace = WAITS_MS[guest["rung"]] / 1000
         faults.pause(*faults.cluster.controllers)
-        window["slowed"] = monotonic()
+        window.update(slowed=monotonic(), offered=0.025 + 0.008 + more_grace)
         if how == "network":
             window["stall"] = 0.2 + 2 * more_grace
             faults.inject_directly(*hosts, delay_ms=1000 * window["stall"])

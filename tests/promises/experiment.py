@@ -36,6 +36,7 @@ def _attack(faults, names):
     faults.heal()
     for name in names:
         print(f"{time.strftime('%T')} {name}", flush=True)
+        faults.let_rungs_go()
         faults.episode = name
         episodes.ALL[name](faults)
         if not faults.is_healed:

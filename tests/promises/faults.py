@@ -13,6 +13,7 @@ from urllib.parse import urlsplit
 from cluster import wait_for
 
 RECOVERY_SECONDS = 90
+HIGH_RUNG = 7  # It adds half a second.
 
 
 class Stuck(Exception):
@@ -184,6 +185,11 @@ class Faults:
         if not window["recovered"]:
             raise Stuck(self.episode)
         self.is_healed = True
+
+    def let_rungs_go(self):
+        """After an outage a guest holds its rung for up to 8 s. That is no pause of the next fault's."""
+        wait_for(lambda: self.look() and all(self.guests[name]["rung"] < HIGH_RUNG
+                                             for name in self.names), 10)
 
     def look(self):
         """Refreshes `guests`, and tells whether all is whole."""

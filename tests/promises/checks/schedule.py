@@ -3,6 +3,7 @@
 import cmath
 from bisect import bisect_left
 from collections import defaultdict
+from dataclasses import replace
 from itertools import groupby, pairwise
 from math import ceil, inf, tau
 from operator import itemgetter
@@ -33,6 +34,17 @@ def serving_views(record):
     return views
 
 
+def _fresh_views(record):
+    """Without those that follow a silence: a leader that wakes has old reports still to read."""
+    statuses, fresh_at = [], -inf
+    for before, status in pairwise([{"time": inf}, *record.events["status"]]):
+        if status["time"] - before["time"] > 1:
+            fresh_at = status["time"] + 0.5
+        if status["time"] >= fresh_at:
+            statuses.append(status)
+    return serving_views(replace(record, events={"status": statuses}))
+
+
 def _stretches(views, *fields):
     """(start, end, first view) for each stretch over which these fields surely did not change."""
     values = itemgetter("epoch", *fields)
@@ -55,7 +67,7 @@ def _waited(request, answered_at):
 
 def nothing_leaves_early(record):
     """An input's step begins after it was sent, so no answer can come within a deadline of that."""
-    views = serving_views(record)
+    views = _fresh_views(record)
     for guest in _scheduled(record):
         known = _stretches(views[guest.name], "deadline_ms")
         for start, end, view in [(-inf, inf, {"deadline_ms": DEADLINES_MS[0]}), *known]:
@@ -68,7 +80,7 @@ def nothing_leaves_early(record):
 
 def each_rung_adds_its_wait(record):
     """A guest climbs only by a slip, so between two like statuses it stood still."""
-    views = serving_views(record)
+    views = _fresh_views(record)
     for guest in _scheduled(record):
         for start, end, view in _stretches(views[guest.name], "slips", "rung", "deadline_ms"):
             least = view["deadline_ms"] + WAITS_MS[min(view["rung"], len(WAITS_MS) - 1)]
@@ -84,7 +96,7 @@ def _owed(guest, view):
 
 
 def standings_are_as_documented(record):
-    views = serving_views(record)
+    views = _fresh_views(record)
     for guest in _scheduled(record):
         for time, view in views[guest.name]:
             where = f"{guest.name} at {time:.3f}: {view}"
@@ -101,7 +113,7 @@ def only_slips_change_a_standing(record):
 
     A resumption is counted while the guest is still on rung 0, so no recent slip may precede it.
     """
-    views = serving_views(record)
+    views = _fresh_views(record)
     for guest in _scheduled(record):
         counted_at = inf
         for (then, before), (now, after) in pairwise(views[guest.name]):
@@ -118,7 +130,7 @@ def only_slips_change_a_standing(record):
 
 def only_time_pays_a_debt(record):
     """Each slip adds one refill, and each second takes a second off, whatever the gateway."""
-    views = serving_views(record)
+    views = _fresh_views(record)
     # A new epoch after a blackout goes by the calendars.
     leaps = [(each["start"], each["end"]) for each in record.windows("calendar_is_wrong")]
     for guest in _scheduled(record):
@@ -133,7 +145,7 @@ def only_time_pays_a_debt(record):
 
 def the_ladder_lets_go(record):
     """The top rung is left to the episode `ladder`, for a slip may stay on it without end."""
-    views = serving_views(record)
+    views = _fresh_views(record)
     for guest in _scheduled(record):
         for start, end, view in _stretches(views[guest.name], "slips", "rung"):
             longest = max(min(HOLD_PER_SLIP * (_owed(guest, view) + 1), LONGEST_HOLD),
@@ -151,7 +163,7 @@ def the_ladder_lets_go(record):
 
 def worst_standings(record):
     """For each lasting guest under load, its highest rung and the fewest slips that it had left."""
-    views = serving_views(record)
+    views = _fresh_views(record)
     for guest in _scheduled(record):
         if guest.rate and "-" not in guest.name and views[guest.name]:
             rung = max(view["rung"] for _, view in views[guest.name])
@@ -161,7 +173,7 @@ def worst_standings(record):
 
 def deadlines_had(record, name):
     return [deadline for deadline, _ in groupby(view["deadline_ms"]
-                                                for _, view in serving_views(record)[name])]
+                                                for _, view in _fresh_views(record)[name])]
 
 
 def release_shifts(record):
@@ -170,7 +182,7 @@ def release_shifts(record):
     Rungs are whole ticks, so they do not move it. A new deadline does, by a known amount. If the
     guest took one up meanwhile, only the replies whose deadline is certain are compared.
     """
-    views = serving_views(record)
+    views = _fresh_views(record)
     for window, guest, requests in claims(record, "unshifted"):
         near = [(time, view) for time, view in views[guest.name]
                 if window["start"] - STATUS_AGE < time < window["end"] + 2 * STATUS_AGE]

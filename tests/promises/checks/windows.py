@@ -138,13 +138,18 @@ def first_replies_by_way(requests):
     yield "passed on", [each for each in replies if each.passed_to]
 
 
-def _before_climbing(window, replies):
-    """The first stall is one slip. It ends on a rung whose grace covers any more stalls like it.
+def _within_the_stall(window, requests):
+    """The quiet requests, and those of the first stall that no offer covered.
 
-    All the replies are judged if that would leave none.
+    That stall is one slip, and ends on a rung whose grace covers any more stalls like it. All the
+    requests are judged if this would leave none.
     """
-    early = [each for each in replies if each.sent < window["slowed"] + window["stall"]]
-    return early if any(each.sent >= window["slowed"] for each in early) else replies
+    slowed = [each for each in requests if each.reply and each.reply.sent >= window["slowed"]]
+    start = min((each.reply.sent for each in slowed), default=0) + window["offered"]
+    stalled = [each for each in slowed
+               if start < each.reply.sent < window["slowed"] + window["stall"]]
+    return [each for each in requests
+            if each.reply and each.reply.sent < window["slowed"]] + (stalled or slowed)
 
 
 def _offsets(record, claim):
@@ -154,9 +159,9 @@ def _offsets(record, claim):
     host is slowed. A move after that counts against the system like any other shift.
     """
     for window, guest, requests in claims(record, claim):
+        if "stall" in window:
+            requests = _within_the_stall(window, requests)
         for way, replies in first_replies_by_way(requests):
-            if "stall" in window:
-                replies = _before_climbing(window, replies)
             quiet, slowed, owner = [], [], None
             for reply in sorted(replies, key=lambda each: each.sent):
                 if reply.ended < window["slowed"] and reply.owner != owner:
