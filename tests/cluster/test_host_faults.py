@@ -83,23 +83,32 @@ class AnIdleGuest(ClusterTest):
 
 
 class TwoHostsAreSlow(ClusterTest):
-    def test_two_slow_hosts_move_the_median(self):
-        """With no spare host they keep their seats, and all three proposals differ."""
-        self.slow_two_hosts(lambda: self.load.await_replies(count=300), "--release=at-once")
+    """With no spare host they keep their seats, and all three proposals differ."""
 
-    def test_they_move_a_scheduled_guests_whenever_it_lets_go_of_its_rung(self):
-        """The grace of that rung covers them while it is held."""
-        self.slow_two_hosts(lambda: wait_until(
-            "medians have moved", lambda: self.cluster.guest("load-1")["late_medians"] > 60))
-
-    def slow_two_hosts(self, meanwhile, *flags):
-        self.start(hosts=3)
-        self.start_load(["h1,h2,h3"], *flags, rate=300)
+    def slow_two_hosts(self):
         with faults.injected(self.cluster, ["h1"], disk_delay_ms=60):
             with faults.injected(self.cluster, ["h2"], disk_delay_ms=120):
-                meanwhile()
+                self.load.await_replies(count=300)
+
+    def test_two_slow_hosts_move_the_median(self):
+        self.start(hosts=3)
+        self.start_load(["h1,h2,h3"], "--release=at-once", rate=300)
+        self.slow_two_hosts()
         _, audit = self.verify()
         self.assertGreater(audit["late_medians"], 50)
+
+    def test_they_move_a_scheduled_guests_until_the_grace_of_its_rung_covers_them(self):
+        self.start(hosts=3)
+        self.start_load(["h1,h2,h3"], "--slip-burst=1000", rate=300)
+        for _ in range(2):
+            wait_until("it is on a low rung", lambda: self.cluster.guest("load-1")["rung"] < 3)
+            before = self.cluster.guest("load-1")["late_medians"]
+            self.slow_two_hosts()
+            wait_until("medians have moved",
+                       lambda before=before: self.cluster.guest("load-1")["late_medians"] > before)
+        moved = self.cluster.guest("load-1")["late_medians"]
+        _, audit = self.verify()
+        self.assertGreaterEqual(audit["late_medians"], moved - before)
 
 
 class TwoThingsFail(ClusterTest):

@@ -62,11 +62,12 @@ class LeakMeter(ClusterTest):
             self.cluster.run("stop", "raw")
 
     def test_the_operator_is_told_why_a_guest_is_suspended(self):
+        """A refill of an hour leaves room for 19 slips beyond the budget."""
         url = self.deploy("shop", "probe", "--slip-burst=0", "--slip-refill=1h", "--gateway=g1")
         for gateway in itertools.cycle(("g2", "g1")):
             guest = self.cluster.guest("shop")
             owed = guest["slips"] + 1  # Its start is one too.
-            self.assertEqual((guest["suspended"], guest["slips_left"]), (owed >= 12, 0), guest)
+            self.assertEqual((guest["suspended"], guest["slips_left"]), (owed >= 19, 0), guest)
             self.assertEqual(math.ceil(guest["debt_s"] / 3600), owed)
             if guest["suspended"]:
                 break

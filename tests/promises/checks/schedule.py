@@ -16,7 +16,6 @@ DEADLINE = DEADLINES_MS[0] / 1000
 WAITS_MS = (0, 8, 16, 32, 64, 128, *range(256, 2049, 256))  # What each rung adds to the deadline.
 HOLD_PER_SLIP = 0.25
 LONGEST_HOLD = 8
-SLIPS_TO_SUSPENSION = 12
 STATUS_AGE = 1.5  # A status may be so many seconds old.
 
 
@@ -103,8 +102,8 @@ def standings_are_as_documented(record):
             if view["deadline_ms"] not in DEADLINES_MS or view["rung"] >= len(WAITS_MS):
                 yield "few-sizes", where
             beyond = _owed(guest, view) - view["slip_budget"]
-            if (view["slips_left"], view["suspended"]) != (max(-beyond, 0),
-                                                           beyond >= SLIPS_TO_SUSPENSION):
+            room = (guest.slip_refill * 1000 // TICK_MS).bit_length()  # 12 by default.
+            if (view["slips_left"], view["suspended"]) != (max(-beyond, 0), beyond >= room):
                 yield "one-debt", where
 
 

@@ -29,13 +29,13 @@ TEST(Curves, RecommendTheShortestDeadlineAtWhichTheWorstGuestKeepsHalfOfItsBudge
   const Curve curve =
       make_curve({hour_of("calm", {9, 9, 0, 0}), hour_of("shop", {900, 500, 59, 3})}).value();
   EXPECT_EQ(curve.recommended_deadline_ms, 20);
-  ASSERT_EQ(curve.points.size(), 3u) << "a deadline is at least a tick";
-  const SlipRate& worst = curve.points.front().one_host_silent;
+  ASSERT_EQ(curve.points.size(), 4u);
+  const SlipRate& worst = curve.points[1].one_host_silent;
   EXPECT_NEAR(worst.slips_per_hour, 500, 1e-6);
   EXPECT_EQ(worst.guest + " " + worst.silent_host, "shop h1");
   EXPECT_FALSE(worst.within_budget);
   EXPECT_GT(worst.bits_per_second, curve.bound_bits_per_second);
-  EXPECT_NEAR(leak_at({.tick = 5ms}, curve.budget_per_hour / 3600), curve.bound_bits_per_second,
+  EXPECT_NEAR(leak_at({.tick = 5ms, .slip_refill = 30s}, curve.budget_per_hour / 3600), curve.bound_bits_per_second,
               1e-9);
   EXPECT_LT(curve.points.back().one_host_silent.bits_per_second, 0.03);
 }
@@ -51,7 +51,7 @@ TEST(Curves, LeaveOutAGuestWhoseCountsBeganAgain) {
   EXPECT_FALSE(make_curve({moved}));
   const Curve curve = make_curve({moved, hour_of("shop", {0, 0, 0, 0})}).value();
   EXPECT_EQ(curve.guests_left_out, 1u);
-  EXPECT_EQ(curve.recommended_deadline_ms, 10);
+  EXPECT_EQ(curve.recommended_deadline_ms, 4);
   EXPECT_THAT(plot_svg(curve), testing::Not(testing::ContainsRegex("nan|inf")));
 }
 
