@@ -35,8 +35,8 @@ TEST(Curves, RecommendTheShortestDeadlineAtWhichTheWorstGuestKeepsHalfOfItsBudge
   EXPECT_EQ(worst.guest + " " + worst.silent_host, "shop h1");
   EXPECT_FALSE(worst.within_budget);
   EXPECT_GT(worst.bits_per_second, curve.bound_bits_per_second);
-  EXPECT_NEAR(leak_at({.tick = 5ms, .slip_refill = 30s}, curve.budget_per_hour / 3600), curve.bound_bits_per_second,
-              1e-9);
+  EXPECT_NEAR(leak_at({.tick = 5ms, .slip_refill = 30s}, curve.budget_per_hour / 3600),
+              curve.bound_bits_per_second, 1e-9);
   EXPECT_LT(curve.points.back().one_host_silent.bits_per_second, 0.03);
 }
 
