@@ -131,7 +131,7 @@ class OfOneGuest(LimitTest):
         check("most")
 
     def test_the_slowest_timing_serves(self):
-        url = self.deploy("slow", "hoarder", "--tick=500ms", "--delay=500ms", "--grace=500ms", "--deadline=2s")
+        url = self.deploy("slow", "hoarder", "--tick=500ms", "--delay=500ms", "--grace=1s", "--deadline=2s")
         self.assertEqual(request("GET", url + "/arguments").body, b"1")
 
     def test_a_module_may_reach_each_limit_of_loading_and_no_more(self):

@@ -15,10 +15,11 @@ constexpr Duration kMaxTiming = 500ms;
 }  // namespace
 
 Result<> check_timing(const Timing& timing) {
-  const auto check = [](const char* name, Duration duration, Duration least) -> Result<> {
-    if (duration >= least && duration <= kMaxTiming) return {};
+  const auto check = [](const char* name, Duration duration, Duration least,
+                        Duration most = kMaxTiming) -> Result<> {
+    if (duration >= least && duration <= most) return {};
     return fail("the {} must be from {} to {} ms", name, to_milliseconds(least),
-                to_milliseconds(kMaxTiming));
+                to_milliseconds(most));
   };
   TERCET_TRY(check("tick", timing.tick, 1ms));
   if (timing.tick % 1ms != 0ns) return fail("the tick must be whole milliseconds");
@@ -30,7 +31,7 @@ Result<> check_timing(const Timing& timing) {
   if (timing.slip_refill < 1s || timing.slip_refill > 24h) {
     return fail("the refill of slips must be from a second to a day");
   }
-  return check("grace", timing.grace, 0ns);
+  return check("grace", timing.grace, 0ns, 2 * kMaxTiming);  // Offers need two ticks of it.
 }
 
 Result<> check_spec(const GuestSpec& spec) {
