@@ -52,7 +52,7 @@ void DeadlinePolicy::sample(const std::map<GuestId, Guest>& guests) {
 
 Duration DeadlinePolicy::choose() const {
   const Duration usual = median_of({recent_.begin(), recent_.end()});
-  if (usual > kDeadlines.back() && recent_.size() < kMostSamples) return record_.deadline;
+  if (usual * kMargin > kDeadlines.back() && recent_.size() < kMostSamples) return record_.deadline;
   return std::clamp(record_.deadline, shortest_listed(usual, kMargin),
                     shortest_listed(usual, kMarginToShorten));
 }

@@ -38,7 +38,8 @@ TEST_F(DeadlinePolicyTest, ANewClusterFindsItsDeadlineInSixSecondsOfWork) {
 
 TEST_F(DeadlinePolicyTest, ANewClusterDoesNotTakeAFaultForItsPace) {
   after(2s, 5ms);
-  EXPECT_EQ(after(30s, 120ms), 12ms);
+  EXPECT_EQ(after(6s, 62ms), 12ms) << "the fault's first steps fell into a window";
+  EXPECT_EQ(after(24s, 120ms), 12ms);
   EXPECT_EQ(after(10s, 5ms), 12ms);
   EXPECT_EQ(after(5min, 120ms), 76ms) << "it has lasted";
 }
