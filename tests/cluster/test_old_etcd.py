@@ -1,6 +1,7 @@
 """etcd is restored from an old copy of its data, and later from its newest."""
 
 import contextlib
+import itertools
 import json
 import shutil
 
@@ -77,7 +78,11 @@ class OldEtcd(ClusterTest):
         self.assertEqual(self.cluster.metrics("h4")["tercet_host_kept_replicas"], 1)
         self.assertIn("tercet discard", self.cluster.run("status").stdout)
 
-        self.cluster.deploy("meanwhile", "payments", "--on", "h2,h4,h6")
+        # A host that was slow to start again may have lost its seat, to one that is drawn by lot.
+        taken = set(self.cluster.seats("older"))
+        hosts = next(hosts for pair in itertools.combinations(("h2", "h6", "h7", "h3"), 2)
+                     if len((hosts := {"h4", *pair}) & taken) <= 1)
+        self.cluster.deploy("meanwhile", "payments", "--on", ",".join(sorted(hosts)))
         self.assertNotEqual(self.cluster.guest("meanwhile")["id"], newer)
         self.pay("meanwhile")
 
