@@ -29,23 +29,32 @@ bool BackupService::allows_tenant(const GuestSpec& guest) {
   const RealTime now = node_.loop().now();
   std::erase_if(allowances_, [&](const auto& entry) { return entry.second.is_full(now); });
   std::erase_if(paid_at_, [&](const auto& entry) { return entry.second <= now; });
+  TokenBucket trial = allowance_of(guest);
+  return paid_with_one_more(guest) <= now + kTenantsBurst * kTenantsInterval && trial.take(now);
+}
+
+TokenBucket& BackupService::allowance_of(const GuestSpec& guest) {
+  return allowances_.try_emplace(guest.id, kTenantsInterval, kTenantsBurst).first->second;
+}
+
+RealTime BackupService::paid_with_one_more(const GuestSpec& guest) const {
   // The first of a tenant's quotas is that of guests.
   const auto uses = controller_.quota_of(guest.tenant);
   const auto guests = static_cast<int64_t>(uses ? uses->front().used.value_or(0) : 0);
-  RealTime& paid_at = paid_at_.try_emplace(guest.tenant, now).first->second;
-  const RealTime with_this = paid_at + kTenantsInterval / std::max<int64_t>(guests, 1);
-  if (with_this > now + kTenantsBurst * kTenantsInterval ||
-      !allowances_.try_emplace(guest.id, kTenantsInterval, kTenantsBurst).first->second.take(now)) {
-    return false;
-  }
-  paid_at = with_this;
-  return true;
+  const auto owed = paid_at_.find(guest.tenant);
+  const RealTime paid_at = owed == paid_at_.end() ? node_.loop().now() : owed->second;
+  return paid_at + kTenantsInterval / std::max<int64_t>(guests, 1);
 }
 
 void BackupService::back_up(const GuestSpec& guest, const AdmissionQueue::Tenant& tenant,
                             Done<api::Parcel> done) {
-  if (!queue_.has_room(tenant, 0))
+  // Others may have taken the room, or the rest of the ration, since the caller asked.
+  if (!queue_.has_room(tenant, 0) || (tenant && !allows_tenant(guest)))
     return done(refuse(Kind::kNotYet, "too many backups at once: try again"));
+  if (tenant) {
+    allowance_of(guest).take(node_.loop().now());
+    paid_at_[guest.tenant] = paid_with_one_more(guest);
+  }
   queue_.add(tenant, 0, [this, guest, tenant, done] { start(guest, tenant, done); });
 }
 

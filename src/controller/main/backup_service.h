@@ -16,8 +16,8 @@ class BackupService {
   BackupService(node::Node& node, const Controller& controller, node::Transfers& transfers);
 
   // Each backup tells a tenant a little of one host, and is no slip. So a tenant may make only a
-  // few for each of the guests that it runs, and a guest that is deployed again gets no more. This
-  // counts one, unless it is too many.
+  // few for each of the guests that it runs, and a guest that is deployed again gets no more. Only
+  // one that begins is counted.
   bool allows_tenant(const GuestSpec& guest);
   // The caller has checked that the guest is `tenant`'s, if there is one.
   bool has_room(const AdmissionQueue::Tenant& tenant) const { return queue_.has_room(tenant, 0); }
@@ -30,6 +30,8 @@ class BackupService {
     std::unique_ptr<Timer> answer;
   };
 
+  TokenBucket& allowance_of(const GuestSpec& guest);
+  RealTime paid_with_one_more(const GuestSpec& guest) const;
   void start(const GuestSpec& guest, const AdmissionQueue::Tenant& tenant, Done<api::Parcel> done);
   Outcome<api::Parcel> offer(const AdmissionQueue::Tenant& tenant, Outcome<Bytes> file);
 
