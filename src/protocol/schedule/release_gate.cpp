@@ -11,7 +11,8 @@ namespace {
 
 constexpr VirtualTime kNothing = VirtualTime::min();
 constexpr VirtualTime kNever = VirtualTime::max();
-// So n slips in a row take n * n / 8 seconds, and a bad half minute costs about 16 of them.
+// So n slips in a row take n * n / 8 seconds, and hosts that are late for half a minute cost about
+// 16 late steps.
 constexpr Duration kHoldPerSlipOwed = 250ms;
 constexpr Duration kLongestHold = 8s;
 
@@ -51,6 +52,7 @@ VirtualTime ReleaseGate::advance(VirtualTime now, const Watermarks& watermarks) 
 
 // The next try is when the same step is due on the next rung.
 void ReleaseGate::climb(VirtualTime now) {
+  slip_->has_climbed = true;
   if (slip_->rung == top_rung(timing_)) {
     slip_->outlasted_top_rung = true;
     slip_->next_try = now + stride(timing_);
@@ -67,6 +69,8 @@ void ReleaseGate::end_slip(VirtualTime now) {
   Duration lasts = std::min(budget_.owed(now) * kHoldPerSlipOwed, kLongestHold);
   // Nothing new would leave during such a hold, so it would only lengthen an outage.
   if (lasts < wait_on(timing_, slip.rung)) lasts = 0ns;
+  // A new gateway's first step was on time, so it is no reason to keep an old rung for longer.
+  if (!slip.has_climbed) lasts = hold_.until > now ? hold_.until - now : 0ns;
   const VirtualTime until = std::max(now + lasts, budget_.within_burst_at());
   hold_ = {slip.rung, now, round_up(until, timing_.tick)};
 }

@@ -76,7 +76,8 @@ class ReleaseGate {
   struct Slip {
     SlipKind kind;
     VirtualTime next_try;
-    Rung rung = 0;  // Of that try.
+    Rung rung = 0;             // Of that try.
+    bool has_climbed = false;  // A resumption may end on its first try.
     bool outlasted_top_rung = false;
   };
 

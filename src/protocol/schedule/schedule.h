@@ -6,23 +6,22 @@
 // whether its copies came at 83 or at 91. If they come at 95 the schedule cannot be kept, and that
 // is a slip.
 //
-//   what the hosts do                  part             what is seen
-//   -----------------                  ----             ------------
-//   send outputs         -> Frontier -> ReleaseGate  -> when outputs leave
-//   sync entries         -------------> ReleaseGate  -> when 202s leave
-//   overrun              -------------> SpeedGovernor-> the guest's speed
-//   propose late, fall   -------------> Schedule     -> delivery times, refusals, jumps of the
-//   clock behind, go down                         |
-//                                       SlipBudget   -> Throttle, holds and suspension
+//   what the hosts do       part                        what is seen
+//   -----------------       ----                        ------------
+//   send outputs        ->  Frontier -> ReleaseGate ->  when outputs leave
+//   sync entries        ->  ReleaseGate             ->  when 202s leave
+//   overrun             ->  SpeedGovernor           ->  the guest's speed
+//   propose late, fall  ->  Schedule itself         ->  delivery times, refusals,
+//   behind or go down           |                       and jumps of the clock
+//                               v
+//                           SlipBudget              ->  holds, the Throttle and suspension
 //
 // Invariants:
 //
-//   - The hosts are looked at only on a tick, and whatever is then seen of them is charged as a
-//   slip
-//     before it has any effect. Each slip has one of the sizes in kSlipTypes.
-//   - Everything else here is a function of the slips, the guest's program and its clients'
-//   arrivals.
-//   - Nothing leaves while the guest is suspended, and it is given no input and no time.
+//   1. The hosts are looked at only on a tick. Whatever is then seen of them is charged as a slip
+//      before it has any effect, and each slip has one of the sizes in kSlipTypes.
+//   2. All else here follows from the slips, the guest's program and its clients' arrivals.
+//   3. Nothing leaves while the guest is suspended, and it is given no input and no time.
 //
 // It does no I/O and reads no clock. Every `now` is a whole number of ticks: an anchor for the
 // sequencer's calls, and for the gates' the step whose deadline has come, which is a little

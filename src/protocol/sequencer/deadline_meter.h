@@ -4,11 +4,9 @@
 // things follow from those times:
 //
 //   - The second of the three is when the step could have left. The cluster's deadline is chosen
-//   from
-//     its 99th percentile.
+//     from its 99th percentile.
 //   - A seat that is often late while the other two are not leaves each slip to one neighbour on
-//   one
-//     of those. It should be replaced.
+//     one of those. It should be replaced.
 //   - The slips that the guest would have had at other deadlines, and with any one host silent, are
 //     what `tercet deadline` shows.
 #pragma once

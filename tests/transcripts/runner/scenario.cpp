@@ -1,21 +1,12 @@
 #include "transcripts/runner/scenario.h"
 
-#include <stdexcept>
+#include "transcripts/runner/words.h"
 
 namespace tercet::transcript {
 namespace {
 
 // Ticks and anchors both fall on this grid.
 constexpr Duration kTimeStep = 250us;
-
-void require(bool condition, const std::string& problem) {
-  if (!condition) throw std::invalid_argument(problem);
-}
-
-Duration parse_duration(const std::string& word) {
-  require(word.ends_with("ms"), "a time is written like 20ms");
-  return from_milliseconds(std::stod(word));
-}
 
 Member member(const HostId& host) { return {host, host.value + ":7000", host.value}; }
 

@@ -5,6 +5,7 @@
 
 #include "support/expected_file.h"
 #include "transcripts/runner/scenario.h"
+#include "transcripts/runner/schedule_scenario.h"
 
 namespace tercet::transcript {
 namespace {
@@ -17,7 +18,7 @@ std::vector<std::string> words_of(const std::string& line) {
 }
 
 // `expect` and `expect-no` hold a story to its point, even when its output is being rewritten.
-void execute(Scenario& scenario, const std::string& line) {
+void execute(auto& scenario, const std::string& line) {
   SCOPED_TRACE(line);
   const std::vector<std::string> words = words_of(line);
   const std::string& command = words.at(0);
@@ -32,8 +33,7 @@ void execute(Scenario& scenario, const std::string& line) {
 }
 
 // The same transcript, with what each paragraph of commands prints now below its separator.
-std::string play(const std::string& transcript) {
-  Scenario scenario;
+std::string play(auto&& scenario, const std::string& transcript) {
   std::string played;
   bool in_output = false;
   std::istringstream lines(transcript + "\n");
@@ -54,25 +54,35 @@ std::string play(const std::string& transcript) {
   return played;
 }
 
-std::vector<std::string> transcript_names() {
+std::vector<std::string> transcripts_in(const std::string& folder) {
   std::vector<std::string> names;
-  for (const auto& file : std::filesystem::directory_iterator(TRANSCRIPTS)) {
+  for (const auto& file : std::filesystem::directory_iterator(folder)) {
     if (file.path().extension() == ".transcript") names.push_back(file.path().stem());
   }
   std::ranges::sort(names);
   return names;
 }
 
-class Transcript : public testing::TestWithParam<std::string> {};
-
-TEST_P(Transcript, PlaysAsWritten) {
-  const std::string path = fmt::format("{}/{}.transcript", TRANSCRIPTS, GetParam());
-  test::expect_file(path, play(test::read_text(path)),
+void expect_as_written(auto&& scenario, const std::string& folder, const std::string& name) {
+  const std::string path = fmt::format("{}/{}.transcript", folder, name);
+  test::expect_file(path, play(scenario, test::read_text(path)),
                     "If the protocol is meant to change so, run `make rewrite-expected`, and check "
                     "that the transcript's comments are still true.");
 }
 
-INSTANTIATE_TEST_SUITE_P(, Transcript, testing::ValuesIn(transcript_names()),
+class Transcript : public testing::TestWithParam<std::string> {};
+class ScheduleTranscript : public Transcript {};
+
+TEST_P(Transcript, PlaysAsWritten) { expect_as_written(Scenario(), TRANSCRIPTS, GetParam()); }
+
+TEST_P(ScheduleTranscript, PlaysAsWritten) {
+  expect_as_written(ScheduleScenario(), TRANSCRIPTS "/schedule", GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(, Transcript, testing::ValuesIn(transcripts_in(TRANSCRIPTS)),
+                         [](const auto& each) { return each.param; });
+INSTANTIATE_TEST_SUITE_P(, ScheduleTranscript,
+                         testing::ValuesIn(transcripts_in(TRANSCRIPTS "/schedule")),
                          [](const auto& each) { return each.param; });
 
 }  // namespace
