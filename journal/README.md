@@ -28,6 +28,8 @@ before any code.
 - [The ladder](the-ladder.md): how a slip ends, and how the first ladder collapsed under load.
 - [Attacking again](attacking-again.md): the hosts' channels have closed; uploads, upgrades and backups had opened others.
 - [Overruns](overruns.md): slowing a guest whose own code makes it late, and how to tell that it did.
+- [One debt, and a ladder that lets go](one-debt-and-a-ladder-that-lets-go.md): three debts became one, and six places where the design had to give.
+- [A deadline that the cluster measures](a-deadline-that-the-cluster-measures.md): a cliff and a slope, and why a change of deadline is a slip.
 - [A replacement could be seen](a-replacement-could-be-seen.md): no median moved, and the guest read 85% of the bits.
 
 ## Running a guest
