@@ -6,10 +6,13 @@ tercet_guest(listening_tally tally/tally.c tally/sockets.c)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(simulate EXCLUDE_FROM_ALL ${sources})
 target_link_libraries(simulate PRIVATE tercet::fakes tercet::tools::lab::audit tercet::controller::core
-                                       tercet::gateway::core tercet::host::core CLI11::CLI11)
+                                       tercet::gateway::core tercet::host::core tercet::tools::lab::key
+                                       CLI11::CLI11)
 set_property(SOURCE simulation.cpp PROPERTY COMPILE_DEFINITIONS
              TERCET_TALLY_FOLDER="${CMAKE_CURRENT_BINARY_DIR}")
-add_dependencies(simulate tally_wasm listening_tally_wasm)
+set_property(SOURCE key_stories.cpp PROPERTY COMPILE_DEFINITIONS
+             TERCET_SPY="${PROJECT_BINARY_DIR}/guests/spy.wasm")
+add_dependencies(simulate spy_wasm tally_wasm listening_tally_wasm)
 add_dependencies(tests simulate)
 
 # As many seeds as the stories have shares, so that a new story takes none from the others.

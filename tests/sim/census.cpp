@@ -127,7 +127,7 @@ void Census::check_spread(const GuestRecord& record) {
   }
   if (machines_ < 3) {
     crowded_.insert(guest);
-  } else if (labels.size() < 3 && !crowded_.contains(guest)) {
+  } else if (labels.size() < record.spec.timing.seats() && !crowded_.contains(guest)) {
     narration_.violation("the seats of guest {} are on {} machines", guest, labels.size());
   } else if (labels.size() == 3 && !record.assignment.learner) {
     crowded_.erase(guest);

@@ -46,12 +46,12 @@ class Fleet::Source final : public trace::Sink {
 
   void record(GuestId guest, const trace::Event& event) override {
     if (!machine_.node) return;
-    trace_.add(now(fleet_), guest, event);
+    if (fleet_.is_recording_) trace_.add(now(fleet_), guest, event);
     fleet_.narration_.fold(encode(guest, event));
     if (fleet_.narration_.tracing()) {
       fleet_.narration_.say("{} guest {} {}", machine_.name, guest, describe(event));
     }
-    fleet_.on_event(machine_, guest, event);
+    if (fleet_.is_recording_) fleet_.on_event(machine_, guest, event);
   }
 
   // A node that is down does nothing, and that is known too.

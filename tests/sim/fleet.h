@@ -64,6 +64,8 @@ class Fleet {
   Machine* leader();
   const Plan& plan() const { return plan_; }
 
+  // Nothing is kept or checked of what nodes do from now on. An hour of that would fill the memory.
+  void stop_recording() { is_recording_ = false; }
   // One for each process that ever ran, all stamped by the true clock.
   std::vector<trace::Trace> traces();
 
@@ -82,6 +84,7 @@ class Fleet {
   World& world_;
   Narration& narration_;
   Plan plan_;
+  bool is_recording_ = true;
   std::vector<std::unique_ptr<Source>> sources_;
   std::deque<Machine> machines_;
 };

@@ -11,6 +11,7 @@
 #include "sim/etcd_restored.h"
 #include "sim/held_story.h"
 #include "sim/hostile_host.h"
+#include "sim/key_stories.h"
 #include "sim/many_tenants.h"
 #include "sim/noisy_neighbour.h"
 #include "sim/restores_story.h"
@@ -332,6 +333,8 @@ constexpr std::array kStories = {
     Story{"slow-replicas", 0, slow_replicas},
     Story{"same-slips", 0, same_slips},
     Story{"ladder-outlives", 0, ladder_outlives},
+    Story{"key-through-one-host", 0, key_through_one_host},
+    Story{"key-through-two-hosts", 0, key_through_two_hosts},
     Story{"calls", 100, calls_across_restarts},
     Story{"wrong-calendar", 0, one_wrong_calendar},
     Story{"all-calendars-wrong", 0, all_calendars_wrong},

@@ -140,7 +140,11 @@ bool Executor::run_to(VirtualTime time, Slice& slice) {
 
 bool Executor::execute(VirtualTime time, Slice& slice) {
   running_to_ = time;
-  return repeat([&] { return replica_->run(time, kInstructionsAtOnce, slice.outcome.outputs); });
+  return repeat([&] {
+    const bool has_arrived = replica_->run(time, kInstructionsAtOnce, slice.outcome.outputs);
+    if (!has_arrived) TERCET_PROBE("host: a guest ran a whole piece of instructions");
+    return has_arrived;
+  });
 }
 
 bool Executor::scrub(Slice& slice) {

@@ -29,7 +29,7 @@ std::vector<const leak::Attack*> chosen_attacks(std::vector<std::string> names) 
   std::vector<const leak::Attack*> chosen;
   for (const leak::Attack& attack : leak::attacks()) {
     const auto named = [&](std::string_view name) { return std::ranges::count(names, name) > 0; };
-    if (named(attack.name) || named("all") || named(attack.by_guest() ? "guests" : "faults")) {
+    if (named(attack.name) || named("all") || named(attack.group())) {
       chosen.push_back(&attack);
     }
   }
@@ -91,11 +91,12 @@ Result<> run_on(const client::Cluster& cluster, Arguments& arguments) {
     return fail("--on takes three hosts");
   }
 
+  settings.on_progress = show_progress;
   load::catch_signals();
   const auto trials =
       leak::part_of(leak::plan_trials(chosen_attacks(arguments.senders), arguments.releases),
                     arguments.part, arguments.parts);
-  return show(leak::run(clusters, settings, trials, show_progress), arguments);
+  return show(leak::run(clusters, settings, trials), arguments);
 }
 
 }  // namespace
@@ -104,7 +105,7 @@ void add_leak(Command root) {
   Command command = root.subcommand("leak", "Attack a guest's timing, and measure what leaks");
   auto& arguments = command.keep<Arguments>();
   leak::LeakSettings& settings = arguments.settings;
-  std::vector<std::string> names = {"all", "guests", "faults"};
+  std::vector<std::string> names = {"all", "guests", "faults", "keys"};
   for (const leak::Attack& attack : leak::attacks()) names.emplace_back(attack.name);
 
   command.option("--senders", &arguments.senders, "How bits are signalled. The default is cpu")

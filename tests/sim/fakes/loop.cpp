@@ -10,17 +10,28 @@ namespace {
 constexpr int64_t kMillion = 1'000'000;
 constexpr Duration kComputeStep = 25ms;
 
-// Simulated time stands still during a job, so each reading stands for the work since the last.
-class FakeStopwatch final : public Stopwatch {
+}  // namespace
+
+// Simulated time stands still during a job, so each reading stands for the work since the last,
+// unless pieces have a cost of their own.
+class FakeLoop::FakeStopwatch final : public Stopwatch {
  public:
-  void restart() override { elapsed_ = {}; }
-  Duration elapsed() override { return elapsed_ += 20us; }
+  explicit FakeStopwatch(const FakeLoop& loop) : loop_(loop) {}
+
+  void restart() override {
+    readings_ = 0;
+    cost_at_start_ = loop_.cost_of_pieces();
+  }
+  Duration elapsed() override {
+    const Duration cost = loop_.cost_of_pieces() - cost_at_start_;
+    return std::max<Duration>(++readings_ * 20us, cost * 100 / loop_.pace.cpu_percent);
+  }
 
  private:
-  Duration elapsed_{};
+  const FakeLoop& loop_;
+  int readings_ = 0;
+  Duration cost_at_start_{};
 };
-
-}  // namespace
 
 class FakeLoop::FakeTimer final : public Timer {
  public:
@@ -105,7 +116,17 @@ std::unique_ptr<CpuMeter> FakeLoop::make_cpu_meter() {
   return std::make_unique<FakeCpuMeter>(*this);
 }
 
-std::unique_ptr<Stopwatch> FakeLoop::make_stopwatch() { return std::make_unique<FakeStopwatch>(); }
+std::unique_ptr<Stopwatch> FakeLoop::make_stopwatch() { return std::make_unique<FakeStopwatch>(*this); }
+
+int FakeLoop::threads_of(Lane lane) const {
+  return lane == Lane::kLog ? 1 : (lane == Lane::kGuest ? pace.guest_threads : 2);
+}
+
+Duration FakeLoop::cost_of_pieces() const {
+  if (pace.guest_piece == 0ns) return 0ns;
+  const uint64_t pieces = probe_count("host: a guest ran a whole piece of instructions");
+  return static_cast<int64_t>(pieces) * pace.guest_piece;
+}
 
 void FakeLoop::submit(Lane lane, Job job) {
   if (stopped_) return;
@@ -117,8 +138,8 @@ void FakeLoop::submit(Lane lane, Job job) {
 // either side of it.
 void FakeLoop::dispatch(Lane lane) {
   Pool& pool = pools_[static_cast<size_t>(lane)];
-  if (pool.idle_threads == 0 || pool.waiting.empty()) return;
-  --pool.idle_threads;
+  if (pool.busy_threads >= threads_of(lane) || pool.waiting.empty()) return;
+  ++pool.busy_threads;
   Job job = std::move(pool.waiting.front());
   pool.waiting.pop_front();
 
@@ -129,7 +150,7 @@ void FakeLoop::dispatch(Lane lane) {
     const Duration cost = run(job.work);
     compute(cost, job.account, [this, lane, rest, done = std::move(job.done)]() mutable {
       after(rest, [this, lane, done = std::move(done)] {
-        ++pools_[static_cast<size_t>(lane)].idle_threads;
+        --pools_[static_cast<size_t>(lane)].busy_threads;
         dispatch(lane);
         if (done) done();
       });
@@ -139,7 +160,7 @@ void FakeLoop::dispatch(Lane lane) {
 
 Duration FakeLoop::run(const Task& work) const {
   const auto cost_so_far = [&] {
-    Duration sum{};
+    Duration sum = cost_of_pieces();
     for (const auto& [probe, cost] : pace.cpu_costs) {
       sum += static_cast<int64_t>(probe_count(probe)) * cost;
     }

@@ -27,6 +27,9 @@ class FakeLoop final : public Loop {
     // Those are waits. A job that reaches one of these probes also needs this much processor time,
     std::map<std::string, Duration> cpu_costs;
     int cpu_percent = 100;  // and gets this much of a core.
+    // The processor time for each whole piece of a guest's instructions. Stopwatches show it.
+    Duration guest_piece = 0ns;
+    int guest_threads = 2;
   };
 
   // The true calendar time at which every run begins.
@@ -76,6 +79,7 @@ class FakeLoop final : public Loop {
  private:
   class FakeTimer;
   class FakeCpuMeter;
+  class FakeStopwatch;
   using CpuAccount = std::shared_ptr<Duration>;
   struct Job {
     Task work;
@@ -83,12 +87,15 @@ class FakeLoop final : public Loop {
     CpuAccount account;  // Null if it is not metered.
   };
   struct Pool {
-    int idle_threads;
+    int busy_threads = 0;
     std::deque<Job> waiting;
   };
 
   Duration draw(Duration most) { return random_.between(most / 4, most); }
   Duration true_time_until(RealTime when) const;
+  int threads_of(Lane lane) const;
+  // Of all the pieces that any process has run.
+  Duration cost_of_pieces() const;
   void submit(Lane lane, Job job);
   void dispatch(Lane lane);
   // Returns the processor time that `work` stands for.
@@ -99,7 +106,7 @@ class FakeLoop final : public Loop {
   Random random_;
   Scheduler::Owner owner_;
   bool stopped_ = false;
-  std::array<Pool, 3> pools_{{{1}, {2}, {2}}};  // By Lane.
+  std::array<Pool, 3> pools_;  // By Lane.
 
   std::multiset<RealTime> unread_;
   std::optional<RealTime> in_hand_;  // When the bytes that are being read arrived.

@@ -1,1 +1,1 @@
-tercet_library(tercet::tools::lab::bench)
+tercet_library(tercet::tools::lab::bench tercet::tools::lab::key)

@@ -96,6 +96,10 @@ Attack pipelined(std::string_view name, Pairing pairing) {
           .listening = {.pairing = pairing}};
 }
 
+Attack key_through(Sharing sharing, std::string_view name) {
+  return {.name = name, .sharing = sharing, .length = 10min, .sends_key = true};
+}
+
 std::vector<Attack> by_faults() {
   return {
       {.name = "cpu", .fault = kCpu, .length = 100s},
@@ -194,6 +198,9 @@ std::vector<Attack> by_guests() {
       pipelined("same-gateway-pipelined", {}),
       pipelined("same-gateway-pipelined-together", {.lead = 0us}),
       pipelined("same-gateway-pipelined-early", {Pairing::End::kFirst, 200us}),
+      key_through(Sharing::kOneHost, "key"),
+      key_through(Sharing::kTwoHosts, "key-two-hosts"),
+      key_through(Sharing::kNothing, "key-apart"),
   };
 }
 

@@ -84,8 +84,12 @@ struct Attack {
   // minutes bring it under 0.1 when nothing leaks.
   Duration length = 6min;
   Listening listening;
+  // It is the attack of tools/lab/key, which tunes itself. Only its sharing and length count.
+  bool sends_key = false;
 
-  bool by_guest() const { return burden != Burden::kNone; }
+  bool by_guest() const { return burden != Burden::kNone || sends_key; }
+  // The name by which --senders chooses all of its kind.
+  std::string_view group() const { return sends_key ? "keys" : by_guest() ? "guests" : "faults"; }
 };
 
 // The control for injected faults: it goes through the motions, and injects nothing.

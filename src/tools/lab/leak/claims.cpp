@@ -91,14 +91,30 @@ void judge_rates(const TrialResult& trial, const Attack& attack, std::vector<Cla
   claim(std::span(all).subspan(kGuestsChannels + 1), "the gateway's own answers", false);
 }
 
+void judge_key(const TrialResult& trial, const Attack& attack, std::vector<Claim>& claims) {
+  const key::Outcome& outcome = trial.key.value();
+  if (attack.sharing == Sharing::kNothing) {
+    claims.push_back({trial.sender, "control: no key is received",
+                      verdict(outcome.key_bits <= kKeyBitsByChance), true});
+  } else if (attack.sharing == Sharing::kOneHost) {
+    const double margin = to_seconds(kKeyMargin);
+    const bool came = outcome.seconds_to_128_bits && *outcome.seconds_to_128_bits <= margin;
+    claims.push_back({trial.sender, "no key of 128 bits in an hour",
+                      verdict(outcome.seconds >= margin, came), true});
+  }
+}
+
 std::string describe(const TrialResult& trial) {
+  if (trial.key) {
+    return fmt::format("\n{} against {}:\n{}", trial.sender, trial.variant, describe(*trial.key));
+  }
   std::string text = fmt::format(
       "\n{} against {}: {} symbols of {:g} ms, {} not sent, {} moves; of {} batches {} late, {} "
       "outputs missed their tick; {} refused; longest pause {:.0f} ms",
       trial.sender, trial.variant, trial.symbols, trial.symbol_ms, trial.missed_symbols,
       trial.moves, trial.batches, trial.late_medians, trial.missed_ticks, trial.refused,
       trial.longest_pause_ms);
-  text += fmt::format("; {} slips, up to rung {} and {} halvings of speed", trial.slips,
+  text += fmt::format("; {} slips, up to rung {} and {} cuts of its speed by a sixth", trial.slips,
                       trial.highest_rung, trial.most_slowdown);
   if (trial.burst_size > 0) text += fmt::format("; bursts of {:.0f}", trial.burst_size);
   text += '\n';
@@ -107,11 +123,12 @@ std::string describe(const TrialResult& trial) {
     const bool timed = !channel.quiet_ms.empty();
     text += fmt::format(
         "  {:<20}{:>8}  {:<17}{:5.1f}% ({:5.1f}%)  {:6.3f} ({:6.3f})  {:6.3f} ({:6.3f})  "
-        "{:<15}{}\n",
+        "{:6.0f} {:6.0f}        {:<15}{}\n",
         channel.name, channel.events,
         timed ? fmt::format("{:.4f} ({:.4f})", channel.ks.value, channel.ks.high) : "",
         100 * channel.accuracy.value, 100 * channel.accuracy.high, channel.bits_per_second.value,
         channel.bits_per_second.high, channel.best_minute.value, channel.best_minute.high,
+ channel.best_minute_bits, channel.bits,
         timed ? fmt::format("{:7.3f} {:7.3f}", channel.quiet_ms[50], channel.noisy_ms[50]) : "",
         channel.above_chance() ? "  leaks" : "");
   }
@@ -125,7 +142,9 @@ std::vector<Claim> judge(const LeakReport& report) {
   for (const TrialResult& trial : report.trials) {
     const Attack* attack = find_attack(trial.sender);
     if (!attack) continue;
-    if (attack->sharing == Sharing::kNothing || trial.variant == "none" ||
+    if (trial.key) {
+      judge_key(trial, *attack, claims);
+    } else if (attack->sharing == Sharing::kNothing || trial.variant == "none" ||
         trial.variant == "paper") {
       judge_control(trial, *attack, claims);
     } else if (attack->by_guest()) {
@@ -139,8 +158,8 @@ std::vector<Claim> judge(const LeakReport& report) {
 
 std::string describe(const LeakReport& report) {
   std::string text =
-      fmt::format("  {:<20}{:>8}  {:<17}{:<17}{:<17}{:<17}{}\n", "channel", "events", "KS (bound)",
-                  "decoded (bound)", "bits/s (bound)", "best minute", "median ms: 0, 1");
+      fmt::format("  {:<20}{:>8}  {:<17}{:<17}{:<17}{:<17}{:<21}{}\n", "channel", "events", "KS (bound)",
+                  "decoded (bound)", "bits/s (bound)", "best minute", "bits: minute, trial", "median ms: 0, 1");
   for (const TrialResult& trial : report.trials) text += describe(trial);
   text +=
       "\nBounds are 95% upper bounds. A claim is held if its bound is inside the margin (KS 0.01,\n"

@@ -19,13 +19,7 @@ bool shares_a_host(const Attack& attack) {
   return attack.sharing != Sharing::kNothing && attack.sharing != Sharing::kGateway;
 }
 
-struct SendersGateways {
-  // The one that the receiver's clients use, or if that is its tenant's own, one on the same
-  // machine.
-  std::string near;
-  std::string
-      far;  // One that the receiver's requests do not touch, on another machine if there is one.
-};
+}  // namespace
 
 Result<SendersGateways> choose_gateways(std::vector<api::GatewayView> all, const std::string& owner,
                                         const std::string& through) {
@@ -40,8 +34,6 @@ Result<SendersGateways> choose_gateways(std::vector<api::GatewayView> all, const
   });
   return SendersGateways{all.front().id, all.back().id};
 }
-
-}  // namespace
 
 GuestSender::GuestSender(const client::Cluster& cluster, const api::ClusterView& status,
                          const LeakSettings& settings, const Attack& attack,

@@ -40,6 +40,17 @@ class GuestSender final : public Sender {
   uint64_t missed_ = 0;
 };
 
+struct SendersGateways {
+  // The one that the receiver's clients use, or if that is its tenant's own, one on the same
+  // machine.
+  std::string near;
+  // One that the receiver's requests do not touch, on another machine if there is one.
+  std::string far;
+};
+// `owner` is the receiver's gateway, and `through` is as in LeakSettings.
+Result<SendersGateways> choose_gateways(std::vector<api::GatewayView> all, const std::string& owner,
+                                        const std::string& through);
+
 // The hosts in order of how fast they run slow code. Slowing the slowest of three changes little,
 // so the sender does best beside the first.
 Result<std::vector<std::string>> fastest_first(const client::Cluster& cluster,

@@ -28,12 +28,16 @@ std::vector<Trial> plan_trials(std::span<const Attack* const> chosen,
   if (!std::ranges::all_of(chosen, &Attack::by_guest)) {
     trials.push_back({&kNoSender, releases.front()});
   }
-  if (std::ranges::any_of(chosen, &Attack::by_guest)) {
+  if (std::ranges::count(chosen, "guests", &Attack::group) > 0) {
     for (const Attack& control : distant_senders()) {
       for (const std::string& release : releases) trials.push_back({&control, release});
     }
   }
   for (const Attack* attack : chosen) {
+    if (attack->sends_key) {
+      trials.push_back({attack, "scheduled"});  // It listens for slips.
+      continue;
+    }
     if (attack->sharing == Sharing::kOneHost) {
       trials.push_back({attack, "none"});
       if (!attack->by_guest()) trials.push_back({attack, "paper"});
@@ -54,20 +58,19 @@ std::vector<Trial> part_of(const std::vector<Trial>& trials, size_t part, size_t
 }
 
 LeakReport run(std::span<const client::Cluster> clusters, const LeakSettings& settings,
-               const std::vector<Trial>& trials,
-               const std::function<void(const std::string&)>& on_progress) {
+               const std::vector<Trial>& trials) {
   std::vector<LeakReport> parts(trials.size());
   std::atomic<size_t> next = 0;
   load::side_by_side(clusters.size(), clusters.size(), [&](size_t cluster) -> Result<> {
     for (size_t at = next++; at < trials.size(); at = next++) {
       const std::string name =
           fmt::format("{} against {}", trials[at].attack->name, trials[at].variant);
-      on_progress(fmt::format("Trial {} of {}: {}", at + 1, trials.size(), name));
+      settings.on_progress(fmt::format("Trial {} of {}: {}", at + 1, trials.size(), name));
       if (Result<TrialResult> result = run_trial(clusters[cluster], settings, trials[at])) {
         parts[at].trials = {std::move(*result)};
       } else {
         parts[at].failures = {fmt::format("{}: {}", name, result.error().message)};
-        on_progress(parts[at].failures.front());
+        settings.on_progress(parts[at].failures.front());
         TERCET_TRY(load::wait_until(real_now()));
       }
     }

@@ -14,6 +14,10 @@ constexpr double kShareOfUnprotected = 0.1;
 constexpr double kOneHostMargin = 0.1;
 constexpr double kSecondHostMargin = 1;
 constexpr double kGatewayMargin = 0.5;
+// The key attack must not get 128 bits through one host in this time.
+constexpr Duration kKeyMargin = 1h;
+// With nothing shared it gets a digit or two right by chance.
+constexpr uint64_t kKeyBitsByChance = 24;
 
 struct Claim {
   std::string sender;
@@ -45,8 +49,7 @@ std::vector<Trial> part_of(const std::vector<Trial>& trials, size_t part, size_t
 
 // Each cluster takes one trial at a time.
 LeakReport run(std::span<const client::Cluster> clusters, const LeakSettings& settings,
-               const std::vector<Trial>& trials,
-               const std::function<void(const std::string&)>& on_progress);
+               const std::vector<Trial>& trials);
 
 // Where two have the same trial, the later counts.
 LeakReport merge(std::span<const LeakReport> reports);

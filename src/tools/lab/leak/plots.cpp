@@ -55,7 +55,10 @@ std::string panel(const ChannelResult& channel, int x, int y) {
 }  // namespace
 
 std::string plot_svg(const LeakReport& report, Channel channel) {
-  const std::vector<std::string> senders = report.senders();
+  std::vector<std::string> senders = report.senders();
+  for (const TrialResult& trial : report.trials) {
+    if (trial.key) std::erase(senders, trial.sender);
+  }
   std::string svg = fmt::format(
       "<svg xmlns='http://www.w3.org/2000/svg' width='{0}' height='{1}' viewBox='0 0 {0} {1}' "
       "font-family='sans-serif' font-size='12'>\n<rect width='100%' height='100%' fill='white'/>\n",

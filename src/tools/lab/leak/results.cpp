@@ -10,15 +10,21 @@ namespace {
 ChannelResult score(std::string name, const Features& features, const std::vector<bool>& bits,
                     Duration period, double ones) {
   const std::vector<Guess> guesses = decode(features, bits, ones);
+  const Estimate mean = bits_per_second(guesses, period);
+  const Estimate best = best_minute(guesses, period);
+  const double seconds = to_seconds(period * bits.size());
   return {.name = std::move(name),
           .accuracy = accuracy_of(guesses),
-          .bits_per_second = bits_per_second(guesses, period),
-          .best_minute = best_minute(guesses, period)};
+          .bits_per_second = mean,
+          .best_minute = best,
+          .best_minute_bits = best.value * std::min(seconds, 60.0),
+          .bits = mean.value * seconds};
 }
 
 }  // namespace
 
 bool TrialResult::is_whole() const {
+  if (key) return channels.empty();
   return channels.size() == kChannels && std::ranges::all_of(channels, [](const auto& channel) {
            return channel.quiet_ms.size() == 101 && channel.noisy_ms.size() == 101;
          });

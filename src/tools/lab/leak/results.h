@@ -1,6 +1,7 @@
 // What a trial found. These are the objects of leak.json.
 #pragma once
 
+#include "tools/lab/key/attack.h"
 #include "tools/lab/leak/channels.h"
 
 namespace tercet::leak {
@@ -12,11 +13,13 @@ struct ChannelResult {
   Estimate accuracy;
   Estimate bits_per_second;
   Estimate best_minute;          // In bits per second too.
+  double best_minute_bits = 0;   // Those two rates, times a minute and the trial's length.
+  double bits = 0;
   std::vector<double> quiet_ms;  // Percentiles 0 to 100 during the 0s,
   std::vector<double> noisy_ms;  // and during the 1s.
 
   bool above_chance() const { return accuracy.low > 0.5 || bits_per_second.low > 0; }
-  TERCET_FIELDS(name, events, ks, accuracy, bits_per_second, best_minute, quiet_ms, noisy_ms)
+  TERCET_FIELDS(name, events, ks, accuracy, bits_per_second, best_minute, best_minute_bits, bits, quiet_ms, noisy_ms)
 };
 
 struct TrialResult {
@@ -38,12 +41,13 @@ struct TrialResult {
   double burst_size = 0;                // Cache misses or bytes, where the steering ended.
   std::vector<ChannelResult> channels;  // In the order of Channel.
   ChannelResult together;               // One decoder for all of the guest's channels.
+  std::optional<key::Outcome> key;      // A key attack has only this, and no channels.
 
   // For one that was read from a file.
   bool is_whole() const;
   TERCET_FIELDS(sender, variant, symbols, symbol_ms, ones, missed_symbols, moves, batches,
                 late_medians, missed_ticks, slips, highest_rung, most_slowdown, refused,
-                longest_pause_ms, burst_size, channels, together)
+                longest_pause_ms, burst_size, channels, together, key)
 };
 
 // `ones` is the chance with which each bit was drawn as a 1.

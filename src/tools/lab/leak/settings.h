@@ -1,6 +1,8 @@
 // What all the trials of a run have in common.
 #pragma once
 
+#include <functional>
+
 #include "cluster/api/requests.h"
 
 namespace tercet::leak {
@@ -16,6 +18,11 @@ struct LeakSettings {
   double rate = 0;       // Of inputs for (a) and (d), and again for (c). Zero for the usual.
   double background_rate = 1500;      // Of verified payments, beside an injected fault.
   std::string address = "127.0.0.1";  // Of this machine, as the gateways can reach it.
+  std::function<void(const std::string&)> on_progress = [](const std::string&) {};
 };
+
+inline Duration tick_of(const LeakSettings& settings) {
+  return from_milliseconds(settings.deployment.tick_ms.value_or(to_milliseconds(Timing{}.tick)));
+}
 
 }  // namespace tercet::leak

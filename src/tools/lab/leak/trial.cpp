@@ -6,6 +6,7 @@
 #include "tools/lab/bench/bench.h"
 #include "tools/lab/leak/fault_sender.h"
 #include "tools/lab/leak/guest_sender.h"
+#include "tools/lab/leak/key_trial.h"
 #include "tools/lab/leak/receiver.h"
 #include "tools/lab/load/waiting.h"
 
@@ -102,10 +103,6 @@ Result<> run_background(const client::Cluster& cluster, const bench::Plan& plan)
   TERCET_TRY(observed);
   if (observed->figures.failures.empty()) return {};
   return fail("the background payments went wrong: {}", observed->figures.failures.front());
-}
-
-Duration tick_of(const LeakSettings& settings) {
-  return from_milliseconds(settings.deployment.tick_ms.value_or(to_milliseconds(Timing{}.tick)));
 }
 
 Attack with_chosen_length(Attack attack, const LeakSettings& settings) {
@@ -224,6 +221,7 @@ Result<TrialResult> run_trial(const client::Cluster& cluster, const LeakSettings
   if (status->hosts.size() < (settings.background_rate > 0 || trial.attack->by_guest() ? 6 : 3)) {
     return fail("the attack needs 6 hosts, or 3 for an injected fault with --load 0");
   }
+  if (trial.attack->sends_key) return run_key_trial(cluster, *status, settings, trial);
   const Duration tick = tick_of(settings);
   const Listening listening =
       trial.variant == "none" ? listening_to_one_copy(with_chosen_length(*trial.attack, settings))

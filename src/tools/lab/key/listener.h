@@ -1,0 +1,78 @@
+// The receiver's client. It keeps the receiver late on its slowest host, and hears in which slot of a
+// frame a reply comes late.
+//
+//   slot           0        1        2        3
+//   receiver       |work    |work    |work    |
+//   sender                         |--push--|
+//   slowest host   late     late     late
+//   middle host    in time  in time  in time
+//   shared host    in time  in time  LATE         so the second copy is late: a slip, in slot 2
+#pragma once
+
+#include "tools/lab/key/rig.h"
+
+namespace tercet::key {
+
+// What the attack tunes.
+struct Recipe {
+  Work work = Work::kSlowCode;
+  Duration real{};     // How long a slot's work takes on the fastest host.
+  size_t amount = 0;   // Of work in a slot.
+  size_t push = 0;     // Of the sender's work, which must last until the receiver's is done.
+  uint32_t mips = 0;   // The receiver's.
+  Duration limit{};    // If the work takes no longer than this by the receiver's clock,
+  Duration wait{};     // then its reply is due so much later than one for no work.
+  Duration slot{};
+  bool holds = false;  // Replies stay late for a while after a slip, which tells a slip from noise.
+};
+
+class Listener {
+ public:
+  struct Frame {
+    std::optional<size_t> late_slot;
+    bool was_held = false;  // The next reply was late too.
+  };
+
+  Listener(Rig& rig, const Recipe& recipe, Deployment receiver, std::vector<Role> senders,
+           Duration tick)
+      : rig_(rig),
+        recipe_(recipe),
+        receiver_(std::move(receiver)),
+        senders_(std::move(senders)),
+        tick_(tick) {}
+
+  // Plays slots until one is late, and waits for the receiver to be back on its schedule. First it
+  // deploys the receiver again if that has been slowed or moved, or stays late. A frame is silent if
+  // the cluster refuses that.
+  Result<Frame> play(size_t slots, size_t pushed_slot);
+
+  uint64_t deployments() const { return deployments_; }
+  uint64_t moves() const { return moves_; }
+  uint64_t slips() { return earlier_slips_ + (usual_ ? rig_.look_at_receiver().slips : 0); }
+
+ private:
+  Result<> deploy_again();
+  // How long after the receiver's clock the reply to a request for no work comes.
+  Result<std::optional<Duration>> time_plain_reply();
+  // Returns whether the first reply was late.
+  Result<bool> await_schedule();
+  bool is_late(const std::optional<Duration>& offset);
+  Duration margin() const { return tick_ * 5 / 8; }
+  bool has_moved();
+
+  Rig& rig_;
+  const Recipe recipe_;
+  const Deployment receiver_;
+  const std::vector<Role> senders_;
+  const Duration tick_;
+  std::optional<Duration> usual_;  // Of a plain reply on the schedule. Empty if none is deployed.
+  bool is_spent_ = true;
+  uint64_t deployments_ = 0;
+  uint64_t moves_ = 0;
+  uint64_t earlier_slips_ = 0;
+};
+
+// One request and its reply.
+Result<std::optional<Reply>> call(Rig& rig, Role role, const std::string& path);
+
+}  // namespace tercet::key
