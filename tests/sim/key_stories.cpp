@@ -10,9 +10,11 @@
 namespace tercet::sim {
 namespace {
 
-// That is 667 mips, as for slow code on a good machine. The guests only miss the cache, since that is
-// charged the most, and so leaves the simulator the least to run.
-constexpr Duration kCostOfAPiece = 30us;
+// To leave the simulator little to run, the guests only miss the cache, which is charged the most,
+// and their clocks and their hosts are all slower than real ones by this factor.
+constexpr int kScale = 5;
+// Before that, it is 667 mips, as for slow code on a good machine.
+constexpr Duration kCostOfAPiece = kScale * 30us;
 
 // The seed draws the length of the path, from that of one machine to that of separate ones.
 Simulation::Setup draw_quiet_setup(uint64_t seed) {
@@ -48,7 +50,7 @@ class SimulatedRig final : public key::Rig {
     spec.name = fmt::format("spy{}", ++deployments_);
     spec.tenant = asked.tenant;
     spec.env = {"CYCLE_MIB=1"};
-    spec.mips = asked.mips;
+    spec.mips = (asked.mips + kScale - 1) / kScale;
     spec.memory_mib = 4;
     spec.key_limit = 1000;
     if (sends) spec.timing.release = ReleaseRule::kAtOnce;
