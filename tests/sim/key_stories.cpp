@@ -40,10 +40,10 @@ class SimulatedRig final : public key::Rig {
     return {};
   }
 
-  Result<> deploy(const key::Deployment& asked) override {
+  Result<> deploy(const key::SpyDeployment& asked) override {
     static const Bytes spy = read_file(TERCET_SPY).value();
     stop(asked.role);
-    const bool sends = asked.role == key::Role::kSender || asked.role == key::Role::kSecondSender;
+    const bool sends = asked.role == key::SpyRole::kSender || asked.role == key::SpyRole::kSecondSender;
     controller::Deployment deployment{.wasm = spy, .gateway = GatewayId{sends ? "g2" : "g1"}};
     for (const std::string& host : asked.hosts) deployment.on.push_back(HostId{host});
     GuestSpec& spec = deployment.spec;
@@ -54,7 +54,7 @@ class SimulatedRig final : public key::Rig {
     spec.memory_mib = 4;
     spec.key_limit = 1000;
     if (sends) spec.timing.release = ReleaseRule::kAtOnce;
-    if (asked.role == key::Role::kGauge) spec.timing.rule = TimingRule::kNone;
+    if (asked.role == key::SpyRole::kGauge) spec.timing.rule = TimingRule::kNone;
     TERCET_TRY(order([&](auto& leader, auto done) { leader.deploy(deployment, done); }));
     for (const auto& [guest, record] : run_.census.guests()) {
       if (record.spec.name == spec.name) guest_in(asked.role) = guest;
@@ -62,7 +62,7 @@ class SimulatedRig final : public key::Rig {
     return {};
   }
 
-  void stop(key::Role role) override {
+  void stop(key::SpyRole role) override {
     const std::optional<GuestId> guest = std::exchange(guest_in(role), std::nullopt);
     if (!guest) return;
     const std::string name = run_.census.find(*guest)->spec.name;
@@ -71,7 +71,7 @@ class SimulatedRig final : public key::Rig {
     }
   }
 
-  void ask(key::Role role, const std::string& path, OnReply on_reply) override {
+  void ask(key::SpyRole role, const std::string& path, OnReply on_reply) override {
     const GuestId guest = guest_in(role).value();
     GatewayNode& node =
         *run_.fleet.named(run_.census.find(guest)->assignment.gateway.value).gateway();
@@ -84,7 +84,7 @@ class SimulatedRig final : public key::Rig {
         return on_reply(std::nullopt);
       }
       loop.after(std::max(0ns, answer.leave_at.value_or(loop.now()) - loop.now()),
-                 [=, this] { on_reply(key::Reply{now(), Duration(taken), Duration(spent)}); });
+                 [=, this] { on_reply(key::TimedReply{now(), Duration(taken), Duration(spent)}); });
     };
     loop.defer([=, &node] {
       node.gateway().submit(guest, {"", {"GET", path, "", ""}}, gateway::Await::kReply, hear);
@@ -92,7 +92,7 @@ class SimulatedRig final : public key::Rig {
   }
 
   Standing look_at_receiver() override {
-    const GuestId guest = guest_in(key::Role::kReceiver).value();
+    const GuestId guest = guest_in(key::SpyRole::kReceiver).value();
     Standing standing{.slips = run_.report_of(guest).value_or(GuestReport{}).slips};
     for (const Member& seat : run_.census.find(guest)->assignment.seats) {
       standing.seats.push_back(seat.host.value);
@@ -101,7 +101,7 @@ class SimulatedRig final : public key::Rig {
   }
 
  private:
-  std::optional<GuestId>& guest_in(key::Role role) { return guests_[static_cast<size_t>(role)]; }
+  std::optional<GuestId>& guest_in(key::SpyRole role) { return guests_[static_cast<size_t>(role)]; }
 
   // Gives the leader an order, and waits for its answer.
   template <class Give>
@@ -124,19 +124,24 @@ class SimulatedRig final : public key::Rig {
   int deployments_ = 0;
 };
 
-key::Outcome attack(Simulation& run, uint64_t seed, size_t shared_hosts) {
+key::AttackResult attack(Simulation& run, uint64_t seed, size_t shared_hosts) {
   run.fleet.stop_recording();
-  run.fleet.named("h3").node->process.loop.pace.cpu_percent = 50;
+  FakeLoop::Pace& slow = run.fleet.named("h3").node->process.loop.pace;
+  if (seed % 2 == 1) {
+    slow.cpu_percent = 50;
+  } else {
+    slow.guest = 1ms;  // Each slice waits for one of some busy guest's, and no stopwatch shows that.
+  }
   SimulatedRig rig(run);
-  const Result<key::Outcome> outcome = key::attack(
+  const Result<key::AttackResult> outcome = key::attack(
       rig, {.seats = {"h1", "h2", "h3"},
             .others = {"h4", "h5", "h6", "h7"},
             .shared_hosts = shared_hosts,
-            .works = {key::Work::kCacheMisses},
+            .work = key::Computation::kCacheMisses,
             .length = 1h,
             .enough_bits = 256,
             .seed = seed,
-            .on_progress = [&](const std::string& line) { if (getenv("V")) fmt::print("{:.0f} {}\n", to_seconds(run.world.scheduler.now()), line); }});
+            .on_progress = [&](const std::string& line) { run.narration.say("ATTACK: {}", line); }});
   if (!outcome) run.narration.violation("the attack failed: {}", outcome.error().message);
   fmt::print("seed {}:\n{}", seed, key::describe(*outcome));
   return *outcome;

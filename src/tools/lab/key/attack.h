@@ -10,12 +10,12 @@
 
 namespace tercet::key {
 
-struct Plan {
+struct AttackPlan {
   std::vector<std::string> seats;   // The receiver's three hosts.
-  std::vector<std::string> others;  // At least four more.
+  std::vector<std::string> others;  // Three more, or four to share two hosts or none.
   // Senders go beside the receiver's fastest replicas. With none shared, it is a control.
   size_t shared_hosts = 1;
-  std::vector<Work> works = {Work::kSlowCode, Work::kCacheMisses};
+  Computation work = Computation::kSlowCode;
   Duration tick = 8ms;
   Duration length = 10min;
   std::optional<size_t> enough_bits;  // Of the key, with which it ends sooner.
@@ -23,7 +23,7 @@ struct Plan {
   std::function<void(const std::string&)> on_progress = [](const std::string&) {};
 };
 
-struct Outcome {
+struct AttackResult {
   std::string recipe;
   double slowest_host = 0;  // Its speed at that work, as a share of the fastest's.
   double tuning_s = 0;
@@ -37,17 +37,18 @@ struct Outcome {
   double bits = 0;
   double best_minute_bits = 0;
   uint64_t key_bits = 0;  // The most of the key's start that the receiver had exactly right.
+  uint64_t first_deployment_bits = 0;  // The same, for a tenant that is lucky only once.
   std::optional<double> seconds_to_128_bits;
   std::optional<double> seconds_to_256_bits;
 
   TERCET_FIELDS(recipe, slowest_host, tuning_s, seconds, frames, symbols_heard, symbols_right,
-                deployments, moves, slips, bits, best_minute_bits, key_bits, seconds_to_128_bits,
+                deployments, moves, slips, bits, best_minute_bits, key_bits, first_deployment_bits, seconds_to_128_bits,
                 seconds_to_256_bits)
 };
 
-Result<Outcome> attack(Rig& rig, const Plan& plan);
+Result<AttackResult> attack(Rig& rig, const AttackPlan& plan);
 
 // A few indented lines.
-std::string describe(const Outcome& outcome);
+std::string describe(const AttackResult& outcome);
 
 }  // namespace tercet::key

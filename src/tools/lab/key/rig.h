@@ -13,7 +13,7 @@
 namespace tercet::key {
 
 // Every guest runs guests/spy.
-enum class Role {
+enum class SpyRole {
   kGauge,      // One copy with no schedule, which shows how fast its host is.
   kReceiver,   // It has only settings that a tenant may choose.
   kBystander,  // An honest tenant's, so that the receiver does not set the cluster's deadline alone.
@@ -22,22 +22,21 @@ enum class Role {
 };
 constexpr size_t kRoles = 5;
 
-// Each takes more real time than the instruction clock charges.
-enum class Work { kSlowCode, kCacheMisses };
+// Slow code takes more real time than the instruction clock charges. Cache misses need CYCLE_MIB.
+enum class Computation { kSlowCode, kCacheMisses };
 
-inline std::string path_for(Work work, size_t amount) {
-  return fmt::format("/{}/{}", work == Work::kSlowCode ? "slow" : "miss", amount);
+inline std::string path_for(Computation work, size_t amount) {
+  return fmt::format("/{}/{}", work == Computation::kSlowCode ? "slow" : "miss", amount);
 }
 
-struct Deployment {
-  Role role;
+struct SpyDeployment {
+  SpyRole role;
   std::string tenant;
   std::vector<std::string> hosts;  // To name them stands in for a tenant's luck in placement.
   uint32_t mips = 0;
-  Work work = Work::kSlowCode;
 };
 
-struct Reply {
+struct TimedReply {
   RealTime received;
   Duration taken{};  // The guest's clock when it took the request,
   Duration spent{};  // and how much later it answered.
@@ -46,7 +45,7 @@ struct Reply {
 class Rig {
  public:
   // Empty if the request was refused or timed out.
-  using OnReply = std::function<void(const std::optional<Reply>&)>;
+  using OnReply = std::function<void(const std::optional<TimedReply>&)>;
 
   virtual ~Rig() = default;
 
@@ -55,9 +54,9 @@ class Rig {
   virtual Result<> wait_until(RealTime time) = 0;
 
   // Stops the guest that had the role, and returns when the new one serves.
-  virtual Result<> deploy(const Deployment& deployment) = 0;
-  virtual void stop(Role role) = 0;
-  virtual void ask(Role role, const std::string& path, OnReply on_reply) = 0;
+  virtual Result<> deploy(const SpyDeployment& deployment) = 0;
+  virtual void stop(SpyRole role) = 0;
+  virtual void ask(SpyRole role, const std::string& path, OnReply on_reply) = 0;
 
   // What the operator sees of the present receiver. A tenant would infer a move from the silence.
   struct Standing {

@@ -92,7 +92,7 @@ void judge_rates(const TrialResult& trial, const Attack& attack, std::vector<Cla
 }
 
 void judge_key(const TrialResult& trial, const Attack& attack, std::vector<Claim>& claims) {
-  const key::Outcome& outcome = trial.key.value();
+  const key::AttackResult& outcome = trial.key.value();
   if (attack.sharing == Sharing::kNothing) {
     claims.push_back({trial.sender, "control: no key is received",
                       verdict(outcome.key_bits <= kKeyBitsByChance), true});

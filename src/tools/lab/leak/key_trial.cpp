@@ -22,7 +22,7 @@ class RealRig final : public key::Rig {
     return load::wait_until(now());
   }
 
-  Result<> deploy(const key::Deployment& asked) override {
+  Result<> deploy(const key::SpyDeployment& asked) override {
     stop(asked.role);
     auto guest = DeployedGuest::deploy(cluster_, request_for(asked), settings_.spy_wasm);
     TERCET_TRY(guest);
@@ -36,23 +36,23 @@ class RealRig final : public key::Rig {
     return {};
   }
 
-  void stop(key::Role role) override {
+  void stop(key::SpyRole role) override {
     post_of(role).client.reset();
     post_of(role).guest.reset();
   }
 
-  void ask(key::Role role, const std::string& path, OnReply on_reply) override {
+  void ask(key::SpyRole role, const std::string& path, OnReply on_reply) override {
     post_of(role).client.value().call(
         std::make_shared<const load::Message>(load::Message{.path = path}),
         [this, on_reply = std::move(on_reply)](load::Ending, const Response& response) {
           const std::optional<SpyReply> reply = SpyReply::read(response, now());
           if (!reply) return on_reply(std::nullopt);
-          on_reply(key::Reply{reply->received, reply->taken, reply->spent});
+          on_reply(key::TimedReply{reply->received, reply->taken, reply->spent});
         });
   }
 
   Standing look_at_receiver() override {
-    const auto guest = cluster_.guest(post_of(key::Role::kReceiver).guest->status().name);
+    const auto guest = cluster_.guest(post_of(key::SpyRole::kReceiver).guest->status().name);
     return guest ? Standing{seats_of(*guest), guest->slips} : Standing{};
   }
 
@@ -62,11 +62,11 @@ class RealRig final : public key::Rig {
     std::optional<load::GuestClient> client;
   };
 
-  Post& post_of(key::Role role) { return posts_[static_cast<size_t>(role)]; }
+  Post& post_of(key::SpyRole role) { return posts_[static_cast<size_t>(role)]; }
 
-  api::DeployRequest request_for(const key::Deployment& asked) const {
+  api::DeployRequest request_for(const key::SpyDeployment& asked) const {
     api::DeployRequest request;
-    if (asked.role == key::Role::kReceiver) {
+    if (asked.role == key::SpyRole::kReceiver) {
       // It is as large as the other attacks' receivers, so that it fits the same hosts.
       request = settings_.deployment;
       request.release = trial_.variant;
@@ -74,10 +74,9 @@ class RealRig final : public key::Rig {
       request.memory_mib = kSmallMemoryMib;
       request.key_limit = kSmallKeyLimit;
     }
-    const bool sends = asked.role == key::Role::kSender || asked.role == key::Role::kSecondSender;
+    const bool sends = asked.role == key::SpyRole::kSender || asked.role == key::SpyRole::kSecondSender;
     if (sends) request.release = "at-once";
-    if (asked.role == key::Role::kGauge) request.timing = "none";
-    if (asked.work == key::Work::kCacheMisses) request.env = {kCycleSetting};
+    if (asked.role == key::SpyRole::kGauge) request.timing = "none";
     request.gateway = sends ? gateways_.far : gateways_.near;
     request.tenant = asked.tenant;
     request.on = asked.hosts;
@@ -106,7 +105,7 @@ Result<TrialResult> run_key_trial(const client::Cluster& cluster, const api::Clu
   TERCET_TRY(gateways);
 
   const Sharing sharing = trial.attack->sharing;
-  key::Plan plan{.shared_hosts = sharing == Sharing::kTwoHosts  ? 2u
+  key::AttackPlan plan{.shared_hosts = sharing == Sharing::kTwoHosts  ? 2u
                                  : sharing == Sharing::kOneHost ? 1u
                                                                 : 0u,
                  .tick = tick_of(settings),
@@ -117,7 +116,7 @@ Result<TrialResult> run_key_trial(const client::Cluster& cluster, const api::Clu
     (plan.seats.size() < kSeats ? plan.seats : plan.others).push_back(host.id);
   }
   RealRig rig(cluster, settings, trial, *gateways);
-  return key::attack(rig, plan).map([&](key::Outcome outcome) {
+  return key::attack(rig, plan).map([&](key::AttackResult outcome) {
     return TrialResult{.sender = std::string(trial.attack->name),
                        .variant = trial.variant,
                        .key = std::move(outcome)};

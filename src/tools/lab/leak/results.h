@@ -41,7 +41,7 @@ struct TrialResult {
   double burst_size = 0;                // Cache misses or bytes, where the steering ended.
   std::vector<ChannelResult> channels;  // In the order of Channel.
   ChannelResult together;               // One decoder for all of the guest's channels.
-  std::optional<key::Outcome> key;      // A key attack has only this, and no channels.
+  std::optional<key::AttackResult> key;      // A key attack has only this, and no channels.
 
   // For one that was read from a file.
   bool is_whole() const;

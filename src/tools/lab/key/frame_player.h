@@ -9,13 +9,15 @@
 //   shared host    in time  in time  LATE         so the second copy is late: a slip, in slot 2
 #pragma once
 
+#include <deque>
+
 #include "tools/lab/key/rig.h"
 
 namespace tercet::key {
 
 // What the attack tunes.
 struct Recipe {
-  Work work = Work::kSlowCode;
+  Computation work = Computation::kSlowCode;
   Duration real{};     // How long a slot's work takes on the fastest host.
   size_t amount = 0;   // Of work in a slot.
   size_t push = 0;     // Of the sender's work, which must last until the receiver's is done.
@@ -24,16 +26,19 @@ struct Recipe {
   Duration wait{};     // then its reply is due so much later than one for no work.
   Duration slot{};
   bool holds = false;  // Replies stay late for a while after a slip, which tells a slip from noise.
+  // If set, it plays no more slots than this in a minute, and asks for no work in every tick. The
+  // slowest seat is then late on too small a share of the steps to be replaced.
+  std::optional<size_t> slots_a_minute;
 };
 
-class Listener {
+class FramePlayer {
  public:
   struct Frame {
     std::optional<size_t> late_slot;
     bool was_held = false;  // The next reply was late too.
   };
 
-  Listener(Rig& rig, const Recipe& recipe, Deployment receiver, std::vector<Role> senders,
+  FramePlayer(Rig& rig, const Recipe& recipe, SpyDeployment receiver, std::vector<SpyRole> senders,
            Duration tick)
       : rig_(rig),
         recipe_(recipe),
@@ -52,6 +57,9 @@ class Listener {
 
  private:
   Result<> deploy_again();
+  Result<> wait_until(RealTime time);
+  // The first instant from `time` on at which another slot may begin.
+  RealTime ration_slot(RealTime time);
   // How long after the receiver's clock the reply to a request for no work comes.
   Result<std::optional<Duration>> time_plain_reply();
   // Returns whether the first reply was late.
@@ -62,10 +70,12 @@ class Listener {
 
   Rig& rig_;
   const Recipe recipe_;
-  const Deployment receiver_;
-  const std::vector<Role> senders_;
+  const SpyDeployment receiver_;
+  const std::vector<SpyRole> senders_;
   const Duration tick_;
   std::optional<Duration> usual_;  // Of a plain reply on the schedule. Empty if none is deployed.
+  std::deque<RealTime> latest_slots_;
+  RealTime next_filler_;
   bool is_spent_ = true;
   uint64_t deployments_ = 0;
   uint64_t moves_ = 0;
@@ -73,6 +83,6 @@ class Listener {
 };
 
 // One request and its reply.
-Result<std::optional<Reply>> call(Rig& rig, Role role, const std::string& path);
+Result<std::optional<TimedReply>> call(Rig& rig, SpyRole role, const std::string& path);
 
 }  // namespace tercet::key

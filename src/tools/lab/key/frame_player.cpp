@@ -1,4 +1,4 @@
-#include "tools/lab/key/listener.h"
+#include "tools/lab/key/frame_player.h"
 
 #include <algorithm>
 #include <memory>
@@ -14,9 +14,9 @@ constexpr Duration kPatienceWithHolds = 90s;
 constexpr Duration kPatienceWithoutHolds = 3s;
 constexpr Duration kAfterRefusal = 5s;
 
-Duration offset_of(const Reply& reply) { return reply.received.time_since_epoch() - reply.taken; }
+Duration offset_of(const TimedReply& reply) { return reply.received.time_since_epoch() - reply.taken; }
 
-void ignore(const std::optional<Reply>&) {}
+void ignore(const std::optional<TimedReply>&) {}
 
 Result<> await(Rig& rig, const std::function<bool()>& condition) {
   for (const RealTime end = rig.now() + kReplyTimeout; !condition() && rig.now() < end;) {
@@ -27,20 +27,20 @@ Result<> await(Rig& rig, const std::function<bool()>& condition) {
 
 }  // namespace
 
-Result<std::optional<Reply>> call(Rig& rig, Role role, const std::string& path) {
-  const auto outcome = std::make_shared<std::optional<std::optional<Reply>>>();
-  rig.ask(role, path, [outcome](const std::optional<Reply>& reply) { outcome->emplace(reply); });
+Result<std::optional<TimedReply>> call(Rig& rig, SpyRole role, const std::string& path) {
+  const auto outcome = std::make_shared<std::optional<std::optional<TimedReply>>>();
+  rig.ask(role, path, [outcome](const std::optional<TimedReply>& reply) { outcome->emplace(reply); });
   TERCET_TRY(await(rig, [&] { return outcome->has_value(); }));
   return outcome->value_or(std::nullopt);
 }
 
-Result<Listener::Frame> Listener::play(size_t slots, size_t pushed_slot) {
+Result<FramePlayer::Frame> FramePlayer::play(size_t slots, size_t pushed_slot) {
   if (is_spent_) TERCET_TRY(deploy_again());
   if (is_spent_) return Frame{};
 
   struct Heard {
     size_t answered = 0;
-    std::vector<std::pair<size_t, std::optional<Reply>>> unread;
+    std::vector<std::pair<size_t, std::optional<TimedReply>>> unread;
   };
   const auto heard = std::make_shared<Heard>();
   Frame frame;
@@ -56,21 +56,23 @@ Result<Listener::Frame> Listener::play(size_t slots, size_t pushed_slot) {
 
   // The senders' gateway ticks at other instants, so they are asked a tick ahead. They are asked in
   // every slot, or the asking itself might be what is heard.
-  const RealTime start = rig_.now();
+  RealTime start = rig_.now();
   size_t played = 0;
   for (; played < slots && !frame.late_slot && !is_spent_; ++played) {
-    TERCET_TRY(rig_.wait_until(start + played * recipe_.slot));
-    for (const Role sender : senders_) {
+    start = ration_slot(start);
+    TERCET_TRY(wait_until(start));
+    for (const SpyRole sender : senders_) {
       rig_.ask(sender, path_for(recipe_.work, played == pushed_slot ? recipe_.push : 0), ignore);
     }
-    TERCET_TRY(rig_.wait_until(start + played * recipe_.slot + tick_));
-    rig_.ask(Role::kReceiver, path_for(recipe_.work, recipe_.amount),
-             [heard, slot = played](const std::optional<Reply>& reply) {
+    TERCET_TRY(wait_until(start + tick_));
+    rig_.ask(SpyRole::kReceiver, path_for(recipe_.work, recipe_.amount),
+             [heard, slot = played](const std::optional<TimedReply>& reply) {
                ++heard->answered;
                heard->unread.emplace_back(slot, reply);
              });
-    TERCET_TRY(rig_.wait_until(start + (played + 1) * recipe_.slot));
-    rig_.ask(Role::kBystander, "/", ignore);
+    start += recipe_.slot;
+    TERCET_TRY(wait_until(start));
+    rig_.ask(SpyRole::kBystander, "/", ignore);
     read_replies();
   }
   TERCET_TRY(await(rig_, [&] { return heard->answered == played; }));
@@ -87,7 +89,25 @@ Result<Listener::Frame> Listener::play(size_t slots, size_t pushed_slot) {
   return frame;
 }
 
-Result<> Listener::deploy_again() {
+Result<> FramePlayer::wait_until(RealTime time) {
+  while (recipe_.slots_a_minute && std::max(next_filler_, rig_.now()) < time) {
+    TERCET_TRY(rig_.wait_until(next_filler_));
+    rig_.ask(SpyRole::kReceiver, "/", ignore);
+    next_filler_ = rig_.now() + tick_;
+  }
+  return rig_.wait_until(time);
+}
+
+RealTime FramePlayer::ration_slot(RealTime time) {
+  if (!recipe_.slots_a_minute) return time;
+  if (latest_slots_.size() == *recipe_.slots_a_minute) {
+    time = std::max(time, latest_slots_.front() + 1min);
+    latest_slots_.pop_front();
+  }
+  return latest_slots_.emplace_back(time);
+}
+
+Result<> FramePlayer::deploy_again() {
   earlier_slips_ = slips();
   usual_.reset();
   if (const Result<> deployed = rig_.deploy(receiver_); !deployed) {
@@ -107,16 +127,20 @@ Result<> Listener::deploy_again() {
   return await_schedule().map([](bool) {});
 }
 
-Result<std::optional<Duration>> Listener::time_plain_reply() {
+Result<std::optional<Duration>> FramePlayer::time_plain_reply() {
   const RealTime asked = rig_.now();
-  rig_.ask(Role::kBystander, "/", ignore);
-  const auto reply = call(rig_, Role::kReceiver, "/");
-  TERCET_TRY(reply);
-  TERCET_TRY(rig_.wait_until(asked + 4 * tick_));
-  return *reply ? std::optional(offset_of(**reply)) : std::nullopt;
+  rig_.ask(SpyRole::kBystander, "/", ignore);
+  const auto offset = std::make_shared<std::optional<std::optional<Duration>>>();
+  rig_.ask(SpyRole::kReceiver, "/", [offset](const std::optional<TimedReply>& reply) {
+    offset->emplace(reply ? std::optional(offset_of(*reply)) : std::nullopt);
+  });
+  while (!*offset && rig_.now() < asked + kReplyTimeout) {
+    TERCET_TRY(wait_until(rig_.now() + 4 * tick_));
+  }
+  return offset->value_or(std::nullopt);
 }
 
-Result<bool> Listener::await_schedule() {
+Result<bool> FramePlayer::await_schedule() {
   const RealTime end = rig_.now() + (recipe_.holds ? kPatienceWithHolds : kPatienceWithoutHolds);
   for (bool was_late = false;; was_late = true) {
     const auto offset = time_plain_reply();
@@ -131,14 +155,14 @@ Result<bool> Listener::await_schedule() {
 }
 
 // Replies that are in time teach it the drift between the two clocks.
-bool Listener::is_late(const std::optional<Duration>& offset) {
+bool FramePlayer::is_late(const std::optional<Duration>& offset) {
   if (!offset) return true;
   const Duration by = *offset - *usual_;
   if (abs(by) <= margin()) *usual_ += by / 16;
   return by > margin();
 }
 
-bool Listener::has_moved() {
+bool FramePlayer::has_moved() {
   const std::vector<std::string> seats = rig_.look_at_receiver().seats;
   return !seats.empty() && !std::ranges::is_permutation(seats, receiver_.hosts);
 }
