@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "common/model/spec.h"
 #include "tools/lab/key/dialogue.h"
@@ -21,7 +22,7 @@ constexpr Duration kMostWork = 32ms;
 constexpr int kHalvings = 6;
 constexpr size_t kTrialSlots = 12;
 constexpr int kFramesOfAGlance = 3;
-constexpr int kFramesOfATrial = 8;
+constexpr int kFramesOfATrial = 6;
 
 // Where slips cost a wait and are few, each should say much. Where they are free, frames are short.
 constexpr unsigned kWidestDigitWithOverruns = 9;
@@ -255,7 +256,11 @@ Recipe Attacker::recipe_for(const Speeds& speeds, const Span& span, Duration rea
 Result<Score> Attacker::try_out(const Recipe& recipe, int frames) {
   FramePlayer player = player_for(recipe);
   Score score{recipe};
-  for (int played = 0; played < frames && score.wrong < score.right + 2; ++played) {
+  // Each deployment lengthens the holds, so a recipe that only wears receivers out is given up early.
+  const auto is_hopeless = [&] {
+    return score.wrong >= score.right + 2 || std::cmp_greater(player.deployments(), 2 * score.right + 1);
+  };
+  for (int played = 0; played < frames && !is_hopeless(); ++played) {
     // Too much work makes the first slots late, so those are never pushed.
     const size_t pushed = kTrialSlots / 2 + random_() % (kTrialSlots / 2);
     const Result<FramePlayer::Frame> frame = player.play(kTrialSlots, pushed);
