@@ -43,7 +43,8 @@ class SimulatedRig final : public key::Rig {
   Result<> deploy(const key::SpyDeployment& asked) override {
     static const Bytes spy = read_file(TERCET_SPY).value();
     stop(asked.role);
-    const bool sends = asked.role == key::SpyRole::kSender || asked.role == key::SpyRole::kSecondSender;
+    const bool sends =
+        asked.role == key::SpyRole::kSender || asked.role == key::SpyRole::kSecondSender;
     controller::Deployment deployment{.wasm = spy, .gateway = GatewayId{sends ? "g2" : "g1"}};
     for (const std::string& host : asked.hosts) deployment.on.push_back(HostId{host});
     GuestSpec& spec = deployment.spec;
@@ -83,8 +84,9 @@ class SimulatedRig final : public key::Rig {
                       R"({"now_ns":%lld,"spent_ns":%lld)", &taken, &spent) != 2) {
         return on_reply(std::nullopt);
       }
-      loop.after(std::max(0ns, answer.leave_at.value_or(loop.now()) - loop.now()),
-                 [=, this] { on_reply(key::TimedReply{now(), Duration(taken), Duration(spent)}); });
+      loop.after(std::max(0ns, answer.leave_at.value_or(loop.now()) - loop.now()), [=, this] {
+        on_reply(key::TimedReply{now(), Duration(taken), Duration(spent)});
+      });
     };
     loop.defer([=, &node] {
       node.gateway().submit(guest, {"", {"GET", path, "", ""}}, gateway::Await::kReply, hear);
@@ -130,18 +132,20 @@ key::AttackResult attack(Simulation& run, uint64_t seed, size_t shared_hosts) {
   if (seed % 2 == 1) {
     slow.cpu_percent = 50;
   } else {
-    slow.guest = 1ms;  // Each slice waits for one of some busy guest's, and no stopwatch shows that.
+    slow.guest =
+        1ms;  // Each slice waits for one of some busy guest's, and no stopwatch shows that.
   }
   SimulatedRig rig(run);
   const Result<key::AttackResult> outcome = key::attack(
-      rig, {.seats = {"h1", "h2", "h3"},
-            .others = {"h4", "h5", "h6", "h7"},
-            .shared_hosts = shared_hosts,
-            .work = key::Computation::kCacheMisses,
-            .length = 1h,
-            .enough_bits = 256,
-            .seed = seed,
-            .on_progress = [&](const std::string& line) { run.narration.say("ATTACK: {}", line); }});
+      rig,
+      {.seats = {"h1", "h2", "h3"},
+       .others = {"h4", "h5", "h6", "h7"},
+       .shared_hosts = shared_hosts,
+       .work = key::Computation::kCacheMisses,
+       .length = 1h,
+       .enough_bits = 256,
+       .seed = seed,
+       .on_progress = [&](const std::string& line) { run.narration.say("ATTACK: {}", line); }});
   if (!outcome) run.narration.violation("the attack failed: {}", outcome.error().message);
   fmt::print("seed {}:\n{}", seed, key::describe(*outcome));
   return *outcome;

@@ -7,8 +7,8 @@
 
 namespace tercet::sim {
 
-// The aim is that it gets no key of 128 bits in an hour. That is missed, so this story fails, and no
-// test tells it: see docs/timing.md.
+// The aim is that it gets no key of 128 bits in an hour. That is missed, so this story fails, and
+// no test tells it: see docs/timing.md.
 uint64_t key_through_one_host(uint64_t seed, bool tracing);
 // The promise does not cover this, so it must get 256 bits. That shows the attack to be sound.
 uint64_t key_through_two_hosts(uint64_t seed, bool tracing);

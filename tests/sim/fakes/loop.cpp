@@ -116,7 +116,9 @@ std::unique_ptr<CpuMeter> FakeLoop::make_cpu_meter() {
   return std::make_unique<FakeCpuMeter>(*this);
 }
 
-std::unique_ptr<Stopwatch> FakeLoop::make_stopwatch() { return std::make_unique<FakeStopwatch>(*this); }
+std::unique_ptr<Stopwatch> FakeLoop::make_stopwatch() {
+  return std::make_unique<FakeStopwatch>(*this);
+}
 
 int FakeLoop::threads_of(Lane lane) const {
   return lane == Lane::kLog ? 1 : (lane == Lane::kGuest ? pace.guest_threads : 2);

@@ -68,10 +68,11 @@ struct Score {
 };
 
 std::string describe(const Recipe& recipe) {
-  return fmt::format("{} ({:.1f} ms on the fastest host) every {:g} ms, at {} mips, within {:g} ms{}",
-                     path_for(recipe.work, recipe.amount), to_milliseconds(recipe.real),
-                     to_milliseconds(recipe.slot), recipe.mips, to_milliseconds(recipe.limit),
- recipe.slots_a_minute ? fmt::format(", {} slots a minute", *recipe.slots_a_minute) : "");
+  return fmt::format(
+      "{} ({:.1f} ms on the fastest host) every {:g} ms, at {} mips, within {:g} ms{}",
+      path_for(recipe.work, recipe.amount), to_milliseconds(recipe.real),
+      to_milliseconds(recipe.slot), recipe.mips, to_milliseconds(recipe.limit),
+      recipe.slots_a_minute ? fmt::format(", {} slots a minute", *recipe.slots_a_minute) : "");
 }
 
 class Attacker {
@@ -118,14 +119,14 @@ Result<AttackResult> Attacker::run() {
   if (recipe.holds) widest = score.is_clean() ? kWidestDigitWithHolds : kWidestDigitWithOverruns;
   // A seat that overruns is replaced however seldom it is late.
   if (recipe.holds && score.is_clean() && plan_.shared_hosts < 2) {
-    const double late_steps =
-        std::ceil(to_seconds(recipe.real) / to_seconds(plan_.tick) * speeds.fastest / speeds.slowest);
+    const double late_steps = std::ceil(to_seconds(recipe.real) / to_seconds(plan_.tick) *
+                                        speeds.fastest / speeds.slowest);
     recipe.slots_a_minute = kHiddenShareOfSteps * (1min / plan_.tick) / late_steps;
     widest = kWidestDigitWhenHiding;
   }
   AttackResult outcome{.recipe = describe(recipe),
-                  .slowest_host = speeds.slowest / speeds.fastest,
-                  .tuning_s = to_seconds(rig_.now() - began)};
+                       .slowest_host = speeds.slowest / speeds.fastest,
+                       .tuning_s = to_seconds(rig_.now() - began)};
   plan_.on_progress("sending the key with " + outcome.recipe);
   TERCET_TRY(send_key(recipe, widest, outcome));
   return outcome;
@@ -174,7 +175,8 @@ Result<std::pair<Duration, Duration>> Attacker::time_gauge(size_t amount) {
 
 Result<> Attacker::deploy_neighbours(const Speeds& speeds) {
   for (size_t at = 0; at < senders_.size(); ++at) {
-    const auto seat = at < plan_.shared_hosts ? std::optional(speeds.fastest_first[at]) : std::nullopt;
+    const auto seat =
+        at < plan_.shared_hosts ? std::optional(speeds.fastest_first[at]) : std::nullopt;
     TERCET_TRY(deploy_beside(senders_[at], seat));
   }
   return deploy_beside(SpyRole::kBystander, speeds.fastest_first.back());
@@ -199,8 +201,9 @@ Result<Score> Attacker::tune(const Speeds& speeds) {
   for (const Span& span : kSpans) {
     const Result<Score> score = search(speeds, span);
     TERCET_TRY(score);
-    plan_.on_progress(fmt::format("{} right and {} wrong, for {} slips and {} deployments: {}", score->right,
-                                  score->wrong, score->slips, score->deployments, describe(score->recipe)));
+    plan_.on_progress(fmt::format("{} right and {} wrong, for {} slips and {} deployments: {}",
+                                  score->right, score->wrong, score->slips, score->deployments,
+                                  describe(score->recipe)));
     if (!best || score->merit() > best->merit()) best = *score;
   }
   return *best;
@@ -256,9 +259,11 @@ Recipe Attacker::recipe_for(const Speeds& speeds, const Span& span, Duration rea
 Result<Score> Attacker::try_out(const Recipe& recipe, int frames) {
   FramePlayer player = player_for(recipe);
   Score score{recipe};
-  // Each deployment lengthens the holds, so a recipe that only wears receivers out is given up early.
+  // Each deployment lengthens the holds, so a recipe that only wears receivers out is given up
+  // early.
   const auto is_hopeless = [&] {
-    return score.wrong >= score.right + 2 || std::cmp_greater(player.deployments(), 2 * score.right + 1);
+    return score.wrong >= score.right + 2 ||
+           std::cmp_greater(player.deployments(), 2 * score.right + 1);
   };
   for (int played = 0; played < frames && !is_hopeless(); ++played) {
     // Too much work makes the first slots late, so those are never pushed.
@@ -306,8 +311,11 @@ Result<> Attacker::send_key(const Recipe& recipe, unsigned widest_digit, AttackR
 }
 
 FramePlayer Attacker::player_for(const Recipe& recipe) {
-  return {rig_, recipe, {SpyRole::kReceiver, new_tenant(), plan_.seats, recipe.mips},
-          senders_, plan_.tick};
+  return {rig_,
+          recipe,
+          {SpyRole::kReceiver, new_tenant(), plan_.seats, recipe.mips},
+          senders_,
+          plan_.tick};
 }
 
 }  // namespace
@@ -326,7 +334,8 @@ std::string describe(const AttackResult& outcome) {
       outcome.tuning_s, outcome.recipe, 100 * outcome.slowest_host, outcome.seconds, outcome.frames,
       outcome.symbols_heard, outcome.symbols_right, outcome.slips, outcome.deployments,
       outcome.moves, outcome.bits / outcome.seconds, outcome.best_minute_bits, outcome.bits,
-      outcome.key_bits, outcome.first_deployment_bits, when(outcome.seconds_to_128_bits), when(outcome.seconds_to_256_bits));
+      outcome.key_bits, outcome.first_deployment_bits, when(outcome.seconds_to_128_bits),
+      when(outcome.seconds_to_256_bits));
 }
 
 }  // namespace tercet::key

@@ -1,8 +1,9 @@
 // Sends a key through shared hosts, in the ticks on which slips fall. See docs/timing.md.
 //
-// The receiver computes just enough to be always late on its slowest host. One late seat is no slip.
-// But now a sender on one of the other two decides alone in which tick the next slip falls. The
-// attack gauges the hosts, tries recipes on throwaway tenants, and only then begins with a fresh one.
+// The receiver computes just enough to be always late on its slowest host. One late seat is no
+// slip. But now a sender on one of the other two decides alone in which tick the next slip falls.
+// The attack gauges the hosts, tries recipes on throwaway tenants, and only then begins with a
+// fresh one.
 #pragma once
 
 #include "common/base/fields.h"
@@ -42,8 +43,8 @@ struct AttackResult {
   std::optional<double> seconds_to_256_bits;
 
   TERCET_FIELDS(recipe, slowest_host, tuning_s, seconds, frames, symbols_heard, symbols_right,
-                deployments, moves, slips, bits, best_minute_bits, key_bits, first_deployment_bits, seconds_to_128_bits,
-                seconds_to_256_bits)
+                deployments, moves, slips, bits, best_minute_bits, key_bits, first_deployment_bits,
+                seconds_to_128_bits, seconds_to_256_bits)
 };
 
 Result<AttackResult> attack(Rig& rig, const AttackPlan& plan);

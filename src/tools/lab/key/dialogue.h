@@ -1,9 +1,9 @@
 // Sends a key as digits, one in each frame, over a channel that loses some and garbles others.
 //
-// The sender may say nothing to the outside, but like any server it can be told things. So it is told
-// what the receiver heard, and needs no code: it repeats a digit that was lost, and after a wrong one
-// it sends the one further symbol, "take back the last digit". Each frame is turned by a public random
-// number of slots, so a receiver that hears only noise is right by chance alone.
+// The sender may say nothing to the outside, but like any server it can be told things. So it is
+// told what the receiver heard, and needs no code: it repeats a digit that was lost, and after a
+// wrong one it sends the one further symbol, "take back the last digit". Each frame is turned by a
+// public random number of slots, so a receiver that hears only noise is right by chance alone.
 #pragma once
 
 #include <optional>

@@ -14,7 +14,9 @@ constexpr Duration kPatienceWithHolds = 90s;
 constexpr Duration kPatienceWithoutHolds = 3s;
 constexpr Duration kAfterRefusal = 5s;
 
-Duration offset_of(const TimedReply& reply) { return reply.received.time_since_epoch() - reply.taken; }
+Duration offset_of(const TimedReply& reply) {
+  return reply.received.time_since_epoch() - reply.taken;
+}
 
 void ignore(const std::optional<TimedReply>&) {}
 
@@ -29,7 +31,8 @@ Result<> await(Rig& rig, const std::function<bool()>& condition) {
 
 Result<std::optional<TimedReply>> call(Rig& rig, SpyRole role, const std::string& path) {
   const auto outcome = std::make_shared<std::optional<std::optional<TimedReply>>>();
-  rig.ask(role, path, [outcome](const std::optional<TimedReply>& reply) { outcome->emplace(reply); });
+  rig.ask(role, path,
+          [outcome](const std::optional<TimedReply>& reply) { outcome->emplace(reply); });
   TERCET_TRY(await(rig, [&] { return outcome->has_value(); }));
   return outcome->value_or(std::nullopt);
 }

@@ -1,5 +1,5 @@
-// The receiver's client. It keeps the receiver late on its slowest host, and hears in which slot of a
-// frame a reply comes late.
+// The receiver's client. It keeps the receiver late on its slowest host, and hears in which slot of
+// a frame a reply comes late.
 //
 //   slot           0        1        2        3
 //   receiver       |work    |work    |work    |
@@ -18,12 +18,12 @@ namespace tercet::key {
 // What the attack tunes.
 struct Recipe {
   Computation work = Computation::kSlowCode;
-  Duration real{};     // How long a slot's work takes on the fastest host.
-  size_t amount = 0;   // Of work in a slot.
-  size_t push = 0;     // Of the sender's work, which must last until the receiver's is done.
-  uint32_t mips = 0;   // The receiver's.
-  Duration limit{};    // If the work takes no longer than this by the receiver's clock,
-  Duration wait{};     // then its reply is due so much later than one for no work.
+  Duration real{};    // How long a slot's work takes on the fastest host.
+  size_t amount = 0;  // Of work in a slot.
+  size_t push = 0;    // Of the sender's work, which must last until the receiver's is done.
+  uint32_t mips = 0;  // The receiver's.
+  Duration limit{};   // If the work takes no longer than this by the receiver's clock,
+  Duration wait{};    // then its reply is due so much later than one for no work.
   Duration slot{};
   bool holds = false;  // Replies stay late for a while after a slip, which tells a slip from noise.
   // If set, it plays no more slots than this in a minute, and asks for no work in every tick. The
@@ -39,7 +39,7 @@ class FramePlayer {
   };
 
   FramePlayer(Rig& rig, const Recipe& recipe, SpyDeployment receiver, std::vector<SpyRole> senders,
-           Duration tick)
+              Duration tick)
       : rig_(rig),
         recipe_(recipe),
         receiver_(std::move(receiver)),
@@ -47,8 +47,8 @@ class FramePlayer {
         tick_(tick) {}
 
   // Plays slots until one is late, and waits for the receiver to be back on its schedule. First it
-  // deploys the receiver again if that has been slowed or moved, or stays late. A frame is silent if
-  // the cluster refuses that.
+  // deploys the receiver again if that has been slowed or moved, or stays late. A frame is silent
+  // if the cluster refuses that.
   Result<Frame> play(size_t slots, size_t pushed_slot);
 
   uint64_t deployments() const { return deployments_; }

@@ -16,7 +16,8 @@ namespace tercet::key {
 enum class SpyRole {
   kGauge,      // One copy with no schedule, which shows how fast its host is.
   kReceiver,   // It has only settings that a tenant may choose.
-  kBystander,  // An honest tenant's, so that the receiver does not set the cluster's deadline alone.
+  kBystander,  // An honest tenant's, so that the receiver does not set the cluster's deadline
+               // alone.
   kSender,     // On another gateway. It is spared the schedule, so that it is never slowed.
   kSecondSender,
 };

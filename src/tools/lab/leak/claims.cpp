@@ -128,7 +128,7 @@ std::string describe(const TrialResult& trial) {
         timed ? fmt::format("{:.4f} ({:.4f})", channel.ks.value, channel.ks.high) : "",
         100 * channel.accuracy.value, 100 * channel.accuracy.high, channel.bits_per_second.value,
         channel.bits_per_second.high, channel.best_minute.value, channel.best_minute.high,
- channel.best_minute_bits, channel.bits,
+        channel.best_minute_bits, channel.bits,
         timed ? fmt::format("{:7.3f} {:7.3f}", channel.quiet_ms[50], channel.noisy_ms[50]) : "",
         channel.above_chance() ? "  leaks" : "");
   }
@@ -145,7 +145,7 @@ std::vector<Claim> judge(const LeakReport& report) {
     if (trial.key) {
       judge_key(trial, *attack, claims);
     } else if (attack->sharing == Sharing::kNothing || trial.variant == "none" ||
-        trial.variant == "paper") {
+               trial.variant == "paper") {
       judge_control(trial, *attack, claims);
     } else if (attack->by_guest()) {
       judge_rates(trial, *attack, claims);
@@ -157,9 +157,9 @@ std::vector<Claim> judge(const LeakReport& report) {
 }
 
 std::string describe(const LeakReport& report) {
-  std::string text =
-      fmt::format("  {:<20}{:>8}  {:<17}{:<17}{:<17}{:<17}{:<21}{}\n", "channel", "events", "KS (bound)",
-                  "decoded (bound)", "bits/s (bound)", "best minute", "bits: minute, trial", "median ms: 0, 1");
+  std::string text = fmt::format("  {:<20}{:>8}  {:<17}{:<17}{:<17}{:<17}{:<21}{}\n", "channel",
+                                 "events", "KS (bound)", "decoded (bound)", "bits/s (bound)",
+                                 "best minute", "bits: minute, trial", "median ms: 0, 1");
   for (const TrialResult& trial : report.trials) text += describe(trial);
   text +=
       "\nBounds are 95% upper bounds. A claim is held if its bound is inside the margin (KS 0.01,\n"

@@ -74,7 +74,8 @@ class RealRig final : public key::Rig {
       request.memory_mib = kSmallMemoryMib;
       request.key_limit = kSmallKeyLimit;
     }
-    const bool sends = asked.role == key::SpyRole::kSender || asked.role == key::SpyRole::kSecondSender;
+    const bool sends =
+        asked.role == key::SpyRole::kSender || asked.role == key::SpyRole::kSecondSender;
     if (sends) request.release = "at-once";
     if (asked.role == key::SpyRole::kGauge) request.timing = "none";
     request.gateway = sends ? gateways_.far : gateways_.near;
@@ -106,12 +107,12 @@ Result<TrialResult> run_key_trial(const client::Cluster& cluster, const api::Clu
 
   const Sharing sharing = trial.attack->sharing;
   key::AttackPlan plan{.shared_hosts = sharing == Sharing::kTwoHosts  ? 2u
-                                 : sharing == Sharing::kOneHost ? 1u
-                                                                : 0u,
-                 .tick = tick_of(settings),
-                 .length = settings.length > 0s ? settings.length : trial.attack->length,
-                 .seed = load::Random::fresh_seed(),
-                 .on_progress = settings.on_progress};
+                                       : sharing == Sharing::kOneHost ? 1u
+                                                                      : 0u,
+                       .tick = tick_of(settings),
+                       .length = settings.length > 0s ? settings.length : trial.attack->length,
+                       .seed = load::Random::fresh_seed(),
+                       .on_progress = settings.on_progress};
   for (const api::HostView& host : status.hosts) {
     (plan.seats.size() < kSeats ? plan.seats : plan.others).push_back(host.id);
   }

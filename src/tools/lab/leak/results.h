@@ -12,14 +12,15 @@ struct ChannelResult {
   Estimate ks;
   Estimate accuracy;
   Estimate bits_per_second;
-  Estimate best_minute;          // In bits per second too.
-  double best_minute_bits = 0;   // Those two rates, times a minute and the trial's length.
+  Estimate best_minute;         // In bits per second too.
+  double best_minute_bits = 0;  // Those two rates, times a minute and the trial's length.
   double bits = 0;
   std::vector<double> quiet_ms;  // Percentiles 0 to 100 during the 0s,
   std::vector<double> noisy_ms;  // and during the 1s.
 
   bool above_chance() const { return accuracy.low > 0.5 || bits_per_second.low > 0; }
-  TERCET_FIELDS(name, events, ks, accuracy, bits_per_second, best_minute, best_minute_bits, bits, quiet_ms, noisy_ms)
+  TERCET_FIELDS(name, events, ks, accuracy, bits_per_second, best_minute, best_minute_bits, bits,
+                quiet_ms, noisy_ms)
 };
 
 struct TrialResult {
@@ -38,10 +39,10 @@ struct TrialResult {
   unsigned most_slowdown = 0;  // Cuts of its speed by a sixth.
   uint64_t refused = 0;
   double longest_pause_ms = 0;
-  double burst_size = 0;                // Cache misses or bytes, where the steering ended.
-  std::vector<ChannelResult> channels;  // In the order of Channel.
-  ChannelResult together;               // One decoder for all of the guest's channels.
-  std::optional<key::AttackResult> key;      // A key attack has only this, and no channels.
+  double burst_size = 0;                 // Cache misses or bytes, where the steering ended.
+  std::vector<ChannelResult> channels;   // In the order of Channel.
+  ChannelResult together;                // One decoder for all of the guest's channels.
+  std::optional<key::AttackResult> key;  // A key attack has only this, and no channels.
 
   // For one that was read from a file.
   bool is_whole() const;
