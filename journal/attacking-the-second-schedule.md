@@ -1,7 +1,7 @@
 # Attacking the second schedule
 
 The aim was that one shared host carries no key of 128 bits in an hour, even if another of the receiver's hosts is half as fast. **It is missed.** The second schedule makes the attack about
-fourteen times slower, and does not stop it. Whoever wrote this had no part in building the schedule.
+fourteen times slower in the simulator, and does not stop it. Whoever wrote this had no part in building the schedule.
 
 ## One attack, for real processes and for the simulator
 
@@ -27,11 +27,14 @@ Seconds until so much of the key was exactly right, without the two or three min
 | second | one | slower core, and no spare host | simulated, 1 seed | 217 | 520 | 8 |
 | second | one | busy, and the receiver does not hide it | simulated, 2 seeds | 178, 184 | 414, 424 | 6 |
 | second | one | busy | simulated, 3 seeds | 144 to 157 | 363 to 395 | **1** |
-| second | one | a busy loop on its core | real, 1 run | R1A | R1B | R1D |
+| second | one | a busy loop on its core | real, 1 run | 85 bits in 437 s, when the run ended | | 6 |
 | second | two | slower core, or busy | simulated, 4 seeds | 86 to 101 | 240 to 261 | 1 |
-R2ROW| second | none | busy | simulated, 1 seed | no slip in an hour | | 1 |
+| second | two | a busy loop on its core | real, 1 run | 96 bits in 300 s, when the run ended | | 8 |
+| second | none | busy | simulated, 1 seed | no slip in an hour | | 1 |
 
 The second, third, fifth, sixth and last rows are from earlier forms of the attack. The real hosts had one core each of one shared machine, and kept their logs in memory.
+In the real run through one host, half the frames were silent, 19 of 22 digits were right, and a seat was replaced three times. That made 0.20 bit/s, and 23 bits in the best minute.
+The tuning is coarse on real machines: in the run through two hosts, the work that it chose was heard in only 19 frames of 71. So the real figures are a floor.
 The attack waits out every hold. One that stalls two hosts for longer each time could climb the rungs instead, and the design's own estimate for that is 16 s. We did not build it.
 
 ## Why it still works
