@@ -23,6 +23,9 @@ constexpr Duration kBacklogSamplePeriod = 100ms;
 // or the gateway holds this much log that no checkpoint covers.
 constexpr size_t kMaxTailBytes = 96 << 20;
 
+// A guest that sleeps beyond this has no plans. A gateway's timer for a later time would overflow.
+constexpr VirtualTime kEndOfTime{std::chrono::years(100)};
+
 // How much log one seat may have been sent and not yet have run.
 constexpr size_t kWindowBytes = 8 << 20;
 // A laggard is fed a little at a time. All at once would keep the gateway from its clients for

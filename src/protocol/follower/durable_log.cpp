@@ -55,9 +55,10 @@ void DurableLog::follow(Index keep, Index end) {
 }
 
 void DurableLog::append(Entry entry, RealTime arrived) {
+  FollowerNote note{.arrived = arrived, .epoch = entry.epoch};
   LogRecord record(std::move(entry));
-  const Ticket ticket = writer_.write(record);
-  entries_.append(std::get<Entry>(std::move(record)), {.ticket = ticket, .arrived = arrived});
+  note.ticket = writer_.write(record);
+  entries_.append(std::get<Entry>(std::move(record)), note);
   entries_.whole = entries_.whole || entries_.last() >= whole_at_;
   if (!entries_.whole) writer_.write(Wholeness{false});
 }

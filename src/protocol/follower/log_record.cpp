@@ -9,7 +9,8 @@ bool replay(FollowerLog& log, LogRecord record, Ticket ticket) {
   std::visit(Overloaded{[&](Entry& entry) {
                           log.drop_after(entry.index - 1);
                           if (entry.index != log.last() + 1) log.restart_at(entry.index);
-                          log.append(std::move(entry), {.ticket = ticket});
+                          const FollowerNote note{.ticket = ticket, .epoch = entry.epoch};
+                          log.append(std::move(entry), note);
                           log.whole = true;
                         },
                         [&](const Proposal& proposal) {

@@ -32,6 +32,8 @@ struct FollowerNote {
   Ticket ticket = 0;
   RealTime arrived;
   std::optional<VirtualTime> proposal;
+  // As it was written to the disk. Traces name this one, since memory may be damaged afterwards.
+  Epoch epoch;
 };
 
 struct FollowerLog : EntryLog<FollowerNote> {

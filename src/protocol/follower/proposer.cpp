@@ -86,7 +86,7 @@ std::optional<VirtualTime> Proposer::renew_offer() {
   offer_ = Offer{floor_};
   offered_after_ = synced;
   if (entries.contains(synced + 1)) offer_->note(entries[synced + 1], timing_);
-  tracer_.trace(trace::Offered{{synced, entries[entries.last()].epoch}, floor_});
+  tracer_.trace(trace::Offered{{synced, entries.note(entries.last()).epoch}, floor_});
   return floor_;
 }
 

@@ -26,6 +26,10 @@ class Frontier {
 
   // VirtualTime::max() if nothing more is expected.
   VirtualTime settled() const;
+  // Whether the oldest batch that has yet to be run was sealed without its decision.
+  bool has_waited_for_a_decision() const {
+    return !undelivered_.empty() && undelivered_.front().decided_in != undelivered_.front().batch;
+  }
   // Whether the last entry gave the guest no time.
   bool is_frozen() const { return is_frozen_; }
   // Whether the guest is given any of this time. Only of spans that are not yet settled.

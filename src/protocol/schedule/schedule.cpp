@@ -88,14 +88,14 @@ LadderState Schedule::state(VirtualTime now) const {
 // What the hosts do.
 
 // Which samples are reported depends on the hosts' pace, so each report has the earlier ones too.
-// Nothing waits for those of a frozen guest, so they do not count.
+// Nothing waits for those of a frozen guest, so they may end refusals but not begin them.
 void Schedule::on_backlog(const BacklogSample& latest) {
   const int64_t unheard = (latest.at - last_sample_.at) / kBacklogSamplePeriod;
   for (int64_t age = std::min(unheard, BacklogSample::kKept) - 1; age >= 0; --age) {
     const BacklogSample sample = latest.as_of(latest.at - age * kBacklogSamplePeriod);
     const bool matters = last_sample_.was_full() || sample.was_full();
     last_sample_ = sample;
-    if (matters && frontier_.runs_between(sample.at - 1ns, sample.at)) {
+    if (matters && (!sample.was_full() || frontier_.runs_between(sample.at - 1ns, sample.at))) {
       samples_[sample.at] = congestion_in(sample);
     }
   }
@@ -203,7 +203,9 @@ VirtualTime Schedule::release_outputs(VirtualTime now, VirtualTime oldest_held) 
   const bool was_slipping = outputs_.is_slipping();
   VirtualTime due = outputs_.advance(now, watermarks(oldest_held));
   TERCET_CHECK(due <= frontier_.settled());
-  if (outputs_.is_slipping() && !was_slipping) governor_.on_late_step(now);
+  // One host alone can hold up a decision, so a step that waited for one is no second witness.
+  const bool has_slipped = outputs_.is_slipping() && !was_slipping;
+  if (has_slipped && !frontier_.has_waited_for_a_decision()) governor_.on_late_step(now);
   if (was_slipping && !outputs_.is_slipping()) throttle_.on_slip(outputs_.hold());
 
   while (!pending_.empty() && pending_.begin()->first < due) {

@@ -13,7 +13,8 @@ constexpr unsigned kClimbsOfAnOverload = 3;
 constexpr Duration kLagOfAnOverload = 100ms;
 constexpr Duration kLongestClimb = 10s;
 
-// Of what the hosts can run. With the rest they catch up.
+// Of what the hosts can run. With the rest they catch up. Hosts that are only a little too slow
+// need less than that, and may be no more than unlucky.
 constexpr double kAdmittedShare = 0.85;
 constexpr double kLeastRate = 200;
 // Each probe of the hosts' capacity costs slips, so the limit grows more slowly as those run out.
@@ -38,7 +39,7 @@ void Throttle::on_slip(const ReleaseGate::Hold& hold) {
   const Duration fell_behind = wait_on(timing_, before.rung) - wait_on(timing_, before.rung - 1);
   const double share = std::max(0.1, to_seconds(work) / to_seconds(work + fell_behind));
   const double admitted = std::min(offered_, limit_.value_or(offered_));
-  limit_ = std::max(kLeastRate, kAdmittedShare * share * admitted);
+  limit_ = std::max(kLeastRate, std::max(kAdmittedShare, share) * share * admitted);
   cut_at_ = hold.since;
 }
 

@@ -288,6 +288,7 @@ void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
   Replicator& follower = tracker_[slot];
   if (!follower.is_following()) return;
   if (!follower.is_possible(progress)) return convict(slot, now);
+  if (progress.demand.next_activity > kEndOfTime) progress.demand.next_activity.reset();
   const Decider::Batch* undecided = decider_.first_undecided();
   follower.on_progress(progress, undecided ? undecided->anchor : log_[log_.last()].anchor, now);
   if (!follower.is_admitted()) return;

@@ -201,6 +201,26 @@ TEST_F(ScheduleTest, ALateStepConfirmsOneHostsOverrun) {
   EXPECT_EQ(schedule.slowdown(at(1020ms)), 1u);
 }
 
+TEST_F(ScheduleTest, AStepThatWaitsForItsDecisionConfirmsNoOverrun) {
+  schedule.on_overrun({"a"}, at(1s));
+  Entry undecided{.index = ++last, .anchor = at(1005ms), .inputs = SharedBytes(Bytes("input"))};
+  schedule.stamp(undecided);
+  schedule.release_outputs(at(1005ms), kNever);
+  schedule.on_tick({.can_seal = true}, at(1020ms));
+  EXPECT_EQ(slips(SlipKind::kLateStep), 1u);
+  EXPECT_EQ(schedule.slowdown(at(1020ms)), 0u);
+}
+
+TEST_F(ScheduleTest, ASampleOfFrozenTimeEndsRefusals) {
+  schedule.on_backlog({.at = at(1100ms), .full = 1});
+  schedule.release_outputs(at(1100ms), kNever);
+  Entry frozen{.index = ++last, .anchor = at(1300ms), .skips = true};
+  schedule.stamp(frozen);
+  schedule.on_backlog({.at = at(1200ms), .full = 0b10});
+  schedule.release_outputs(at(1200ms), kNever);
+  EXPECT_FALSE(schedule.congestion(at(1200ms)));
+}
+
 TEST_F(ScheduleTest, ALateStepAloneKeepsTheSpeed) {
   slip();
   schedule.on_tick({.can_seal = true}, at(1020ms));
