@@ -12,6 +12,10 @@ namespace {
 constexpr VirtualTime kNever = VirtualTime::max();
 // A guest that has left its hosts a second behind loses half its speed at once.
 constexpr unsigned kSixthsToHalve = 4;
+// A quorum that came and went on every tick would spend a whole budget in a second. So sealing
+// stays stopped for a while, which grows with the debt as a hold does.
+constexpr Duration kStopPerSlipOwed = 16ms;
+constexpr Duration kLongestStop = 1s;
 
 static_assert(static_cast<uint32_t>(Congestion::kLongPause) + 1 == kCongestionCauses);
 
@@ -121,6 +125,8 @@ void Schedule::on_cluster_deadline(Duration deadline) {
 
 // Whatever befalls a suspended guest is noticed when its suspension ends.
 void Schedule::on_tick(const Hosts& hosts, VirtualTime now) {
+  if (stopped_until_ && now >= *stopped_until_) stopped_until_.reset();
+  if (stopped_until_) return;
   if (!budget_.is_suspended(now)) notice_quorum(hosts.can_seal, now);
   if (!budget_.is_suspended(now)) notice_congestion(hosts.congestion, now);
   if (!budget_.is_suspended(now)) notice_overrun(now);
@@ -128,6 +134,7 @@ void Schedule::on_tick(const Hosts& hosts, VirtualTime now) {
 }
 
 std::optional<VirtualTime> Schedule::next_tick(const Hosts& hosts, VirtualTime now) const {
+  if (stopped_until_) return stopped_until_;
   if (budget_.is_suspended(now)) return budget_.unsuspended_at();
   const bool has_new_deadline = cluster_deadline_ && cluster_deadline_ != timetable_.deadline();
   if (hosts.can_seal != can_seal_ || governor_.wants_slowdown() || has_new_deadline) return now;
@@ -142,7 +149,9 @@ void Schedule::notice_quorum(bool can_seal, VirtualTime now) {
   has_sealed_ = true;
   if (!is_starting_) budget_.charge(can_seal ? SlipKind::kResumption : SlipKind::kQuorumLost, now);
   is_starting_ = false;
-  if (can_seal) outputs_.resume_at(now);
+  if (can_seal) return outputs_.resume_at(now);
+  const Duration stop = std::min(budget_.owed(now) * kStopPerSlipOwed, kLongestStop);
+  stopped_until_ = round_up(now + stop, timing_.tick);
 }
 
 // Hosts that meet the guest's rung may rightly be far behind.
@@ -206,7 +215,11 @@ VirtualTime Schedule::release_outputs(VirtualTime now, VirtualTime oldest_held) 
   // One host alone can hold up a decision, so a step that waited for one is no second witness.
   const bool has_slipped = outputs_.is_slipping() && !was_slipping;
   if (has_slipped && !frontier_.has_waited_for_a_decision()) governor_.on_late_step(now);
-  if (was_slipping && !outputs_.is_slipping()) throttle_.on_slip(outputs_.hold());
+  if (was_slipping && !outputs_.is_slipping() && !budget_.is_suspended(now) &&
+      throttle_.on_slip(outputs_.hold())) {
+    budget_.charge(SlipKind::kCongestion, now, static_cast<uint8_t>(Congestion::kHostsBehind));
+    if (budget_.is_suspended(now)) due = VirtualTime::min();
+  }
 
   while (!pending_.empty() && pending_.begin()->first < due) {
     const auto [step, slip] = *pending_.begin();

@@ -81,6 +81,8 @@ class Schedule {
   std::optional<VirtualTime> next_tick(const Hosts& hosts, VirtualTime now) const;
   // Whether two seats have been able to log an entry, on any tick of this epoch.
   bool has_sealed() const { return has_sealed_; }
+  // Whether nothing may be sealed even if the quorum is back, since it was lost a moment ago.
+  bool stops_sealing() const { return stopped_until_.has_value(); }
 
   // What leaves.
 
@@ -152,6 +154,7 @@ class Schedule {
   std::optional<VirtualTime> last_late_median_;
   std::optional<Congested> congested_;
   std::optional<Duration> cluster_deadline_;
+  std::optional<VirtualTime> stopped_until_;
   bool can_seal_ = false;  // On the last tick.
   bool has_sealed_ = false;
   bool is_starting_ = false;

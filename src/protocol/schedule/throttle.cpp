@@ -24,7 +24,7 @@ constexpr Duration kBurst = 50ms;
 
 }  // namespace
 
-void Throttle::on_slip(const ReleaseGate::Hold& hold) {
+bool Throttle::on_slip(const ReleaseGate::Hold& hold) {
   const ReleaseGate::Hold before = std::exchange(last_, hold);
   const bool climbed = hold.rung == before.rung + 1 && hold.since - before.since < kLongestClimb;
   climbs_ = climbed ? climbs_ + 1 : 0;
@@ -32,7 +32,7 @@ void Throttle::on_slip(const ReleaseGate::Hold& hold) {
   const Duration lag = wait_on(timing_, hold.rung);
   const VirtualTime missed = hold.since - lag;
   // What was admitted before the last cut says nothing of whether that was enough.
-  if (climbs_ < kClimbsOfAnOverload || lag < kLagOfAnOverload || missed < cut_at_) return;
+  if (climbs_ < kClimbsOfAnOverload || lag < kLagOfAnOverload || missed < cut_at_) return false;
   TERCET_PROBE("throttle: cut the admitted rate");
   // Each of the two steps was just too late for the rung below the one on which it left.
   const Duration work = missed - (before.since - wait_on(timing_, before.rung));
@@ -41,6 +41,7 @@ void Throttle::on_slip(const ReleaseGate::Hold& hold) {
   const double admitted = std::min(offered_, limit_.value_or(offered_));
   limit_ = std::max(kLeastRate, std::max(kAdmittedShare, share) * share * admitted);
   cut_at_ = hold.since;
+  return true;
 }
 
 bool Throttle::admits(VirtualTime now, const SlipBudget& budget) {

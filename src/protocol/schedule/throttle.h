@@ -18,8 +18,8 @@ class Throttle {
  public:
   explicit Throttle(const Timing& timing) : timing_(timing) {}
 
-  // A late step has ended in this hold.
-  void on_slip(const ReleaseGate::Hold& hold);
+  // A late step has ended in this hold. True if that has cut the admitted rate.
+  bool on_slip(const ReleaseGate::Hold& hold);
   // Asked once for each request, with the tick in which it came.
   bool admits(VirtualTime now, const SlipBudget& budget);
 

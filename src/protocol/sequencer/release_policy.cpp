@@ -97,6 +97,7 @@ class ScheduledPolicy final : public ReleasePolicy {
     return tick ? std::optional(clock_.tick_for(*tick)) : std::nullopt;
   }
 
+  bool stops_sealing() const override { return schedule_.stops_sealing(); }
   std::optional<Congestion> congestion(const Position& position) const override {
     return has_begun_ ? schedule_.congestion(clock_.anchor(position.now)) : std::nullopt;
   }

@@ -26,7 +26,7 @@ class ReleasePolicy {
   // How the sequencer stands at one instant.
   struct Position {
     RealTime now;
-    bool can_seal = false;
+    bool can_seal = false;  // But for stops_sealing().
     bool has_long_been_paused = false;
   };
 
@@ -55,6 +55,7 @@ class ReleasePolicy {
   virtual void on_tick(const Position&) {}
   virtual std::optional<RealTime> next_tick(const Position&) const { return std::nullopt; }
 
+  virtual bool stops_sealing() const { return false; }
   // Why every new input is refused just now, if so.
   virtual std::optional<Congestion> congestion(const Position& position) const = 0;
   // Why the one that has just come is. Ask once for each.

@@ -169,13 +169,15 @@ void Sequencer::begin_epoch(Now now) {
 
 // Sealing.
 
-bool Sequencer::can_seal() const {
+bool Sequencer::can_seal() const { return has_quorum() && !release_->stops_sealing(); }
+
+bool Sequencer::has_quorum() const {
   return !deposed_ && !assignment_.fresh && tracker_.quorum().met_by(tracker_.admitted());
 }
 
 ReleasePolicy::Position Sequencer::position(RealTime now) const {
   const Decider::Batch* undecided = decider_.first_undecided();
-  return {now, can_seal(), undecided && clock_.virtual_time(now) - undecided->anchor > kMaxGap};
+  return {now, has_quorum(), undecided && clock_.virtual_time(now) - undecided->anchor > kMaxGap};
 }
 
 std::optional<RealTime> Sequencer::next_entry_due(RealTime now) const {

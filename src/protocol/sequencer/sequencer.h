@@ -107,6 +107,7 @@ class Sequencer {
 
  private:
   void begin_epoch(Now now);
+  bool has_quorum() const;
   ByteView why_not_serving() const;
 
   // Under the other rules nothing is due on a tick, so nothing can be late.

@@ -103,6 +103,14 @@ TEST_F(ScheduleTest, ChargesTheLossOfAQuorumItsReturnAndAJumpOfTheClock) {
   EXPECT_EQ(slips(), 3u);
 }
 
+TEST_F(ScheduleTest, AQuorumThatComesAndGoesForTenSecondsSuspendsNoGuest) {
+  bool can_seal = false;
+  for (VirtualTime now = at(2s); now < at(12s); now += timing.tick, can_seal = !can_seal) {
+    schedule.on_tick({.can_seal = can_seal}, now);
+  }
+  EXPECT_LT(slips(), timing.slip_burst);
+}
+
 TEST_F(ScheduleTest, ANewGatewayGoesOnFromTheLogAndIsTwoSlips) {
   schedule.on_cluster_deadline(27ms);
   schedule.on_overrun({"a"}, at(1s));
