@@ -61,6 +61,9 @@ Having the gateway fetch and check an outvoted seat's log needs new states in th
 At first a host checked its log only when it was fenced, and I trusted the vote for the rest. With entries damaged as they arrived, 11 of the first 250 seeds failed the audit.
 No reply was wrong. But an input had been acknowledged with one sound copy, or a replica had been given other bytes than its peers and nobody ever noticed. Now a host also checks an entry before it logs it, and before it runs it.
 
+That left out the batch that waits for its decision. If its index was damaged meanwhile, no decision fitted it, so it was never run and never checked again.
+Its replica stood still for good, while its seat went on logging and was reported as voting. Two seeds found that, as replicas that never agree. The waiting batch is now checked with each plan.
+
 ## What it replaced
 
 A snapshot from another host used to be checked by searching the log for its agreement. That had two exceptions, for an agreement that was lost with its gateway and for a forced recovery,

@@ -240,8 +240,9 @@ std::optional<ApplyPlan> Follower::next_plan(bool ahead_of_disk) {
     const Index first_read = cursor_->read() + 1, first_played = cursor_->next_to_play();
     if (!check_entries(first_read, through)) break;
     ApplyPlan plan = cursor_->read_to(through, log());
-    // A batch may have waited long for its decision since it was read.
-    if (!check_entries(first_played, std::min(first_read, cursor_->next_to_play()) - 1)) break;
+    // A batch may have waited long for its decision since it was read. The one that still waits is
+    // checked too: it sets the horizon, and damage may be why no decision fits it.
+    if (!check_entries(first_played, std::min(first_read - 1, cursor_->next_to_play()))) break;
     const bool idle = demand_.next_activity.value_or(plan.horizon) >= plan.horizon &&
                       plan.horizon < demand_.backlog.at + kBacklogSamplePeriod;
     if (executed_ == 0 || !idle || !plan.actions.empty()) {

@@ -100,6 +100,14 @@ TEST_F(FollowerWithABatch, RunsNoBatchThatWasDamagedWhileItWaited) {
   EXPECT_EQ(std::get<Lost>(sent.back()).cause, Lost::Cause::kDiverged);
 }
 
+TEST_F(FollowerWithABatch, DoesNotWaitForeverAtABatchWhoseIndexIsDamaged) {
+  const_cast<Entry&>(seat.log()[2]).index ^= 4;  // NOLINT(*-const-cast)
+  append({.index = 3, .anchor = at(16ms), .decisions = {{2, at(8ms)}}});
+  EXPECT_FALSE(seat.next_plan());
+  EXPECT_TRUE(has_given_up());
+  EXPECT_EQ(seat.log().last(), 1);
+}
+
 TEST_F(FollowerWithABatch, LogsNoEntryThatArrivesDamaged) {
   Entry entry = signed_entry({.index = 3, .anchor = at(16ms)});
   entry.skips = true;
