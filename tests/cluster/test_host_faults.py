@@ -99,16 +99,22 @@ class TwoHostsAreSlow(ClusterTest):
 
     def test_they_move_a_scheduled_guests_until_the_grace_of_its_rung_covers_them(self):
         self.start(hosts=3)
-        self.start_load(["h1,h2,h3"], "--slip-burst=1000", rate=300)
-        for _ in range(2):
+        # A quick refill keeps the debt low, and so the rung is soon let go between the rounds.
+        self.start_load(["h1,h2,h3"], "--slip-burst=1000", "--slip-refill=1s", rate=300)
+
+        def late_medians():
+            return self.cluster.guest("load-1")["late_medians"]
+
+        rounds = moved = 0
+        while rounds < 2 or moved <= 50:
             wait_until("it is on a low rung", lambda: self.cluster.guest("load-1")["rung"] < 3)
-            before = self.cluster.guest("load-1")["late_medians"]
+            before = late_medians()
             self.slow_two_hosts()
-            wait_until("medians have moved",
-                       lambda before=before: self.cluster.guest("load-1")["late_medians"] > before)
-        moved = self.cluster.guest("load-1")["late_medians"]
+            wait_until("medians have moved", lambda before=before: late_medians() > before)
+            rounds, moved = rounds + 1, moved + late_medians() - before
+            self.assertLessEqual(rounds, 10, f"only {moved} medians have moved")
         _, audit = self.verify()
-        self.assertGreaterEqual(audit["late_medians"], moved - before)
+        self.assertGreaterEqual(audit["late_medians"], moved)
 
 
 class TwoThingsFail(ClusterTest):

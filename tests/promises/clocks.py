@@ -4,8 +4,9 @@ import asyncio
 from time import monotonic
 
 import aimed
+from checks.schedule import STATUS_AGE, WAITS_MS
 from cluster import MACHINES, wait_for
-from faults import RECOVERY_SECONDS, seats
+from faults import HIGH_RUNG, RECOVERY_SECONDS, seats
 
 DAY = 86_400
 SLIP_BURST = 0  # So it keeps its rung until it owes nothing.
@@ -57,41 +58,50 @@ def all_calendars_wrong(faults):
         faults.linger(3)
 
 
+def _view(faults, name):
+    return wait_for(lambda: faults.cluster.manage(f"/v1/guests/{name}"), RECOVERY_SECONDS)
+
+
+def _climb(faults, name, rung, stall):
+    """Stalls two seats, for so many seconds at a time. Tells whether the guest got to the rung."""
+    for _ in range(30):
+        guest = _view(faults, name)
+        if guest["rung"] >= rung:
+            return True
+        faults.pause(*seats(guest)[:2])
+        faults.linger(stall)
+        faults.resume(*seats(guest)[:2])
+        faults.linger(0.25)
+    return False
+
+
+def _lose_gateway(faults, before):
+    """The guest's status once it serves under another, or None."""
+    def under_new_gateway():
+        guest = _view(faults, before["name"])
+        return guest["epoch"] > before["epoch"] and guest["state"] == "serving" and guest
+
+    faults.kill(before["gateway"])
+    return wait_for(under_new_gateway, RECOVERY_SECONDS)
+
+
 def ladder(faults):
     """A probe with no budget is made to slip, loses its gateway, and is left to come down."""
-    def view(name):
-        return wait_for(lambda: faults.cluster.manage(f"/v1/guests/{name}"), RECOVERY_SECONDS)
-
     async def ask(client, until):
         while not until.is_set():
             await client.insist(*aimed.make(client, 1))
 
-    def climb(name):
-        for _ in range(30):
-            guest = view(name)
-            if guest["rung"] >= 5:
-                return True
-            faults.pause(*seats(guest)[:2])
-            faults.linger(0.2)  # Longer than the longest deadline and the wait of rung 4.
-            faults.resume(*seats(guest)[:2])
-            faults.linger(0.25)
-        return False
-
-    def under_new_gateway(name, epoch):
-        guest = view(name)
-        return guest["epoch"] > epoch and guest["state"] == "serving" and guest
-
     def drive(name):
         with faults.claim("climbs", [name]) as window:
-            window["climbed"] = climb(name)
-            before = view(name)
-            faults.kill(before["gateway"])
-            after = wait_for(lambda: under_new_gateway(name, before["epoch"]), RECOVERY_SECONDS)
-            # The stall was one slip at least, so the rung is held for a refill at least.
-            took = monotonic() - window["start"]
-            window["kept"] = bool(after) and (after["rung"] >= 5 or took > SLIP_REFILL)
+            # The stall is longer than the longest deadline and the wait of rung 4.
+            window["climbed"] = _climb(faults, name, rung=5, stall=0.2)
+            seen, before = monotonic(), _view(faults, name)
+            after = _lose_gateway(faults, before)
+            may_have_paid = monotonic() - seen + STATUS_AGE > before["debt_s"]
+            window["kept"] = bool(after) and (after["rung"] >= 5 or may_have_paid)
             faults.heal()
-            window["descended"] = bool(wait_for(lambda: view(name)["rung"] == 0, RECOVERY_SECONDS))
+            window["descended"] = bool(wait_for(lambda: _view(faults, name)["rung"] == 0,
+                                                RECOVERY_SECONDS))
 
     async def play():
         async with aimed.own_probe(faults, "climber", slip_burst=SLIP_BURST,
@@ -102,5 +112,31 @@ def ladder(faults):
             await asyncio.to_thread(drive, client.guest.name)
             done.set()
             await asking
+
+    asyncio.run(play())
+
+
+def gateway_lost_on_a_high_rung(faults):
+    """The new gateway waits the rung out again. The pause may be longer by that, and no more."""
+    def drive(name):
+        with faults.claim("climbs_high", [name]) as window:
+            window["climbed"] = _climb(faults, name, HIGH_RUNG, stall=0.4)
+        faults.heal()
+        before = _view(faults, name)
+        with faults.claim("short_pause", [name]) as window:
+            window["rung_wait"] = WAITS_MS[before["rung"]] / 1000
+            _lose_gateway(faults, before)
+            faults.linger(3 + window["rung_wait"])  # So that too long a pause fits in the window.
+
+    async def play():
+        async with aimed.own_probe(faults, "perched", slip_burst=SLIP_BURST,
+                                   slip_refill=2 * SLIP_REFILL) as client:
+            aimed.once_whole(faults, client)
+            driving = asyncio.create_task(asyncio.to_thread(drive, client.guest.name))
+            asking = []
+            while not driving.done():  # A pause is timed from a request, so none waits for the last.
+                asking.append(asyncio.create_task(client.insist(*aimed.make(client, 1))))
+                await asyncio.sleep(0.05)
+            await asyncio.gather(driving, *asking)
 
     asyncio.run(play())

@@ -538,6 +538,12 @@ def two_slow_hosts_stay_within_their_offers(record):
     _shift(record, "shifted", 1, 24_000_000)
 
 
+@forges("two-move-the-median")
+def little_of_a_long_delay_shows_in_the_median(record):
+    _shift(record, "shifted", 1, 62_000_000)
+    record.events["window"][-1]["delay_ms"] = 200
+
+
 def _outgrow_delay(record, first_seconds):
     """The probe's first request to slow hosts comes so late."""
     _shift(record, "shifted", 1, 24_000_000)
@@ -560,6 +566,12 @@ def a_slow_host_moves_releases_by_two_milliseconds(record):
     _shift(record, "unshifted", 100, 0)
     for request in record.guests["clock"].requests[100:]:
         request.reply.ended += 0.002
+
+
+@forges("release-unshifted")
+def a_new_deadline_hides_that_releases_moved(record):
+    a_slow_host_moves_releases_by_two_milliseconds(record)
+    _stand(record, (-1, {}), (0, {"deadline_ms": 13}))
 
 
 @forges("not-before-deadline")
@@ -614,6 +626,12 @@ def a_guest_climbs_with_no_slip(record):
     _stand(record, (0, {}), (2, {}), (3, {"rung": 1}))
 
 
+@forges("rung-needs-slips")
+def a_guest_with_no_schedule_is_on_a_rung(record):
+    view = next(each for each in _status(record)["guests"] if each["name"] == "guarded")
+    view.update(state="serving", rung=1)
+
+
 @forges("new-deadline-is-a-slip")
 def a_deadline_changes_for_free(record):
     _stand(record, (0, {}), (1, {"deadline_ms": 13}))
@@ -632,6 +650,33 @@ def a_slip_adds_no_debt(record):
 @forges("comes-down")
 def a_rung_is_held_until_a_slip_is_paid_off(record):
     _stand(record, (0, {"rung": 3}), (4, {"rung": 3}))
+
+
+def _descend(record, debt_s, **more):
+    """A slip ends on rung 3, which is gone again within two seconds."""
+    _stand(record, (0, {"debt_s": debt_s} | more),
+           (1, {"debt_s": debt_s + 19, "slips": 4, "rung": 3} | more),
+           (2, {"debt_s": debt_s + 18, "slips": 4} | more))
+
+
+@forges("no-hurried-descent")
+def a_guest_that_owes_thirteen_slips_lets_go_in_two_seconds(record):
+    _descend(record, 13 * 20)
+
+
+@forges("no-hurried-descent")
+def a_guest_lets_go_while_it_is_beyond_its_budget(record):
+    _descend(record, 23.1, slip_budget=1)
+
+
+@forges("comes-down")
+def a_high_rung_is_kept_into_the_next_episode(record):
+    _window(record, "lets_go", _payment(record))["let_go"] = False
+
+
+@forges("short-pause")
+def a_new_gateway_waits_longer_than_the_rung(record):
+    _silence(record, "short_pause", 2.6)["rung_wait"] = 0.512
 
 
 def _climb(record, **outcome):

@@ -99,7 +99,8 @@ def two_slow_hosts(how, faults):
         window.update(slowed=monotonic(), offered=0.025 + 0.008 + more_grace)
         if how == "network":
             window["stall"] = 0.2 + 2 * more_grace
-            faults.inject_directly(*hosts, delay_ms=1000 * window["stall"])
+            window["delay_ms"] = 1000 * window["stall"]
+            faults.inject_directly(*hosts, delay_ms=window["delay_ms"])
             faults.linger(2)
         else:
             window["stall"] = 0.4 + 2 * more_grace
@@ -409,7 +410,8 @@ AS_STARTED = {
         door.retries_join, door.too_many_streams, lifetime.backup_under_load,
         lifetime.etcd_lost_in_an_upgrade,
         clocks.calendar_stepped_in_a_pause,
-        clocks.all_calendars_wrong, clocks.ladder, tenants.hostile_modules,
+        clocks.all_calendars_wrong, clocks.ladder, clocks.gateway_lost_on_a_high_rung,
+        tenants.hostile_modules,
         tenants.slow_tenant, tenants.nearly_full, tenants.slow_learner, tenants.halted_guest)},
 }
 # These come last in a long run, for some add nodes, which then stay.

@@ -188,8 +188,9 @@ class Faults:
 
     def let_rungs_go(self):
         """After an outage a guest holds its rung for up to 8 s. That is no pause of the next fault's."""
-        wait_for(lambda: self.look() and all(self.guests[name]["rung"] < HIGH_RUNG
-                                             for name in self.names), 10)
+        with self.claim("lets_go") as window:
+            window["let_go"] = bool(wait_for(lambda: self.look() and all(
+                self.guests[name]["rung"] < HIGH_RUNG for name in self.names), 10))
 
     def look(self):
         """Refreshes `guests`, and tells whether all is whole."""

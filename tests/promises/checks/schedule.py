@@ -4,7 +4,7 @@ import cmath
 from bisect import bisect_left
 from collections import defaultdict
 from dataclasses import replace
-from itertools import groupby, pairwise
+from itertools import groupby, pairwise, product
 from math import ceil, inf, tau
 from operator import itemgetter
 
@@ -127,6 +127,14 @@ def only_slips_change_a_standing(record):
                 yield "new-deadline-is-a-slip", where
 
 
+def at_once_guests_have_no_ladder(record):
+    views = serving_views(record)
+    for guest in (each for each in record.guests.values() if each.release != "scheduled"):
+        for time, view in views[guest.name]:
+            if view["rung"]:
+                yield "rung-needs-slips", f"{guest.name} at {time:.3f}: {view}"
+
+
 def only_time_pays_a_debt(record):
     """Each slip adds one refill, and each second takes a second off, whatever the gateway."""
     views = _fresh_views(record)
@@ -142,6 +150,32 @@ def only_time_pays_a_debt(record):
                                            f"and not {least:.1f}: from {before} to {after}")
 
 
+def _sealing(view):
+    """It changes whenever sealing resumes, which drops a slip that is under way, with its rung."""
+    return view["epoch"], [each for each in view["slips_by_kind"] if each["kind"] == "resumption"]
+
+
+def the_ladder_holds_on(record):
+    """A hold begins after the last status before its rung, and ends by the first one below it."""
+    views = _fresh_views(record)
+    for guest in _scheduled(record):
+        runs = [list(run) for _, run in groupby(views[guest.name], lambda each: each[1]["rung"])]
+        for earlier, during, later in zip(runs, runs[1:], runs[2:]):
+            (then, before), (_, held), (now, after) = earlier[-1], during[-1], later[0]
+            if after["rung"] > held["rung"] or _sealing(before) != _sealing(after):
+                continue
+            took = now - then + STATUS_AGE  # At most.
+            owed = ceil((before["debt_s"] - took) / guest.slip_refill)
+            hold = min(HOLD_PER_SLIP * owed, LONGEST_HOLD)
+            # A hold shorter than its rung's wait is skipped, and the slip may have climbed unseen.
+            least = max(hold if hold * 1000 >= WAITS_MS[-1] else 0,
+                        before["debt_s"] - before["slip_budget"] * guest.slip_refill)
+            if took < least:
+                yield "no-hurried-descent", (f"{guest.name} at {now:.3f}: {took:.2f} s on rung "
+                                             f"{held['rung']}, and not {least:.2f}: from {before} "
+                                             f"to {after}")
+
+
 def the_ladder_lets_go(record):
     """The top rung is left to the episode `ladder`, for a slip may stay on it without end."""
     views = _fresh_views(record)
@@ -151,9 +185,13 @@ def the_ladder_lets_go(record):
                           view["debt_s"] - view["slip_budget"] * guest.slip_refill)
             if 0 < view["rung"] < len(WAITS_MS) - 1 and end - start > longest + 0.256:
                 yield "comes-down", f"{guest.name}, {end - start:.1f} s from {start:.3f}: {view}"
-    for window in record.windows("climbs"):
+    for window in record.windows("lets_go"):
+        if not window["let_go"]:
+            yield "comes-down", f"after {label(window)}"
+    for window in (*record.windows("climbs"), *record.windows("climbs_high")):
         if not window["climbed"]:
             yield "slips-climb", label(window)
+    for window in record.windows("climbs"):
         if not window["kept"]:
             yield "rung-outlives-a-gateway", label(window)
         if not window["descended"]:
@@ -175,11 +213,31 @@ def deadlines_had(record, name):
                                                 for _, view in _fresh_views(record)[name])]
 
 
+def _places(window, replies, stretches):
+    """The sums of the replies' places in the tick, as arrows, before and after a host was slowed."""
+    places = [0, 0]
+    for start, end, view in stretches:
+        for reply in (each for each in replies if start < each.sent and each.ended < end):
+            turns = (reply.ended * 1e3 - view["deadline_ms"]) / TICK_MS
+            places[reply.sent >= window["slowed"]] += cmath.exp(1j * tau * turns)
+    return places
+
+
+def _possible_stretches(views):
+    """Each way to date the changes of deadline that the statuses allow, to a tenth of a second."""
+    changes = [(then - STATUS_AGE, now, after) for (then, before), (now, after) in pairwise(views)
+               if before["deadline_ms"] != after["deadline_ms"]]
+    for moments in product(*([now - step / 10 for step in range(ceil(10 * (now - earliest)) + 1)]
+                             for earliest, now, _ in changes)):
+        yield zip((-inf, *moments), (*moments, inf), (views[0][1], *(view for *_, view in changes)))
+
+
 def release_shifts(record):
     """(ms, where): how far a slow host moved the mean place in the tick at which replies come.
 
     Rungs are whole ticks, so they do not move it. A new deadline does, by a known amount. If the
-    guest took one up meanwhile, only the replies whose deadline is certain are compared.
+    guest took one up meanwhile, only the replies whose deadline is certain are compared. If that
+    leaves nothing to compare, the change is dated to the moment that fits the replies best.
     """
     views = _fresh_views(record)
     for window, guest, requests in claims(record, "unshifted"):
@@ -189,14 +247,13 @@ def release_shifts(record):
         stretches = list(_stretches(near, "deadline_ms")) if has_changed else \
             [(-inf, inf, {"deadline_ms": 0})]
         for way, replies in first_replies_by_way(requests):
-            places = {True: 0, False: 0}
-            for start, end, view in stretches:
-                for reply in (each for each in replies if start < each.sent and each.ended < end):
-                    turns = (reply.ended * 1e3 - view["deadline_ms"]) / TICK_MS
-                    places[reply.sent < window["slowed"]] += cmath.exp(1j * tau * turns)
-            if all(places.values()) or not has_changed:
-                moved = abs(cmath.phase(places[False] / places[True])) if all(places.values()) else inf
-                yield moved / tau * TICK_MS, f"{guest.name}, {way}, {label(window)}"
+            quiet, slowed = _places(window, replies, stretches)
+            if has_changed and not (quiet and slowed):
+                quiet, slowed = max((_places(window, replies, each)
+                                     for each in _possible_stretches(near)),
+                                    key=lambda places: abs(sum(places)))
+            moved = abs(cmath.phase(slowed / quiet)) if quiet and slowed else inf
+            yield moved / tau * TICK_MS, f"{guest.name}, {way}, {label(window)}"
 
 
 def one_slow_host_moves_no_release(record):
@@ -206,5 +263,5 @@ def one_slow_host_moves_no_release(record):
 
 
 CHECKS = [nothing_leaves_early, each_rung_adds_its_wait, standings_are_as_documented,
-          only_slips_change_a_standing, only_time_pays_a_debt, the_ladder_lets_go,
-          one_slow_host_moves_no_release]
+          only_slips_change_a_standing, at_once_guests_have_no_ladder, only_time_pays_a_debt,
+          the_ladder_holds_on, the_ladder_lets_go, one_slow_host_moves_no_release]

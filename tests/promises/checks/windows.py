@@ -11,6 +11,7 @@ LONGEST_LEARNER = 4.0
 LONGEST_REPAIR_DELAY = 0.6  # Four calls, each made of the next member after 150 ms.
 LARGEST_SHIFT_MS = 1  # An eighth of a tick, which is the finest step by which a delivery can move.
 GRACE_MS = 25
+SHARE_OF_DELAY = 25 / 80  # Of two hosts' delay, at least so much must show in the median.
 
 
 def label(window):
@@ -88,10 +89,11 @@ def longest_pause(window, requests):
 
 
 def pauses(record):
-    """(seconds, where): each guest's longest, wherever it must be short."""
+    """(seconds, where): each guest's longest, wherever it must be short, less any rung's wait."""
     for claim in ("short_pause", "serves"):
         for window, guest, requests in claims(record, claim):
-            yield longest_pause(window, requests), f"{guest.name}, {label(window)}"
+            yield (longest_pause(window, requests) - window.get("rung_wait", 0),
+                   f"{guest.name}, {label(window)}")
 
 
 def pauses_are_short(record):
@@ -168,12 +170,12 @@ def _offsets(record, claim):
                     quiet, owner = [], reply.owner
                 offset = json.loads(reply.body)["now_ns"] / 1e6 - reply.sent * 1e3
                 (quiet if reply.sent < window["slowed"] else slowed).append(offset)
-            yield quiet, slowed, f"{guest.name}, {way}, {label(window)}"
+            yield window, quiet, slowed, f"{guest.name}, {way}, {label(window)}"
 
 
 def shifts(record):
     """(ms, where): how far the offsets' quartiles moved."""
-    for quiet, slowed, where in _offsets(record, "unshifted"):
+    for _, quiet, slowed, where in _offsets(record, "unshifted"):
         if min(len(quiet), len(slowed)) < max(20, len(slowed) / 4):
             yield inf, where
         else:
@@ -188,9 +190,10 @@ def one_slow_host_shifts_nothing(record):
 
 def two_slow_hosts_move_the_median(record):
     """Against the least offset before, since a busy machine can only add to an offset."""
-    for quiet, slowed, where in _offsets(record, "shifted"):
-        if quiet and slowed and (moved := median(slowed) - min(quiet)) < GRACE_MS:
-            yield "two-move-the-median", f"by only {moved:.2f} ms: {where}"
+    for window, quiet, slowed, where in _offsets(record, "shifted"):
+        least = max(GRACE_MS, SHARE_OF_DELAY * window.get("delay_ms", 0))
+        if quiet and slowed and (moved := median(slowed) - min(quiet)) < least:
+            yield "two-move-the-median", f"by only {moved:.2f} ms of {least:.1f}: {where}"
     for window in record.windows("counted"):
         if not window["counted"]:
             yield "late-medians-count", label(window)
