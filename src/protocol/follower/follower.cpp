@@ -217,7 +217,7 @@ void Follower::report(RealTime now) {
 
 void Follower::trace_logged() const {
   for (Index index = std::max(reported_ + 1, log().first()); index <= log_.synced(); ++index) {
-    if (log()[index].is_batch()) tracer_.trace(trace::Logged{{index, log().note(index).epoch}});
+    if (log()[index].is_batch()) tracer_.trace(trace::Logged{log().written_id(index)});
   }
 }
 

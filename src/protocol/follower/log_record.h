@@ -32,11 +32,13 @@ struct FollowerNote {
   Ticket ticket = 0;
   RealTime arrived;
   std::optional<VirtualTime> proposal;
-  // As it was written to the disk. Traces name this one, since memory may be damaged afterwards.
-  Epoch epoch;
+  Epoch epoch;  // The entry's.
 };
 
 struct FollowerLog : EntryLog<FollowerNote> {
+  // As the entry was written to the disk. Its copy in memory may have been damaged since.
+  trace::EntryId written_id(Index index) const { return {index, note(index).epoch}; }
+
   // As far as the follower knows, its log and snapshot cover all that it ever had. An empty disk
   // does not, until it has been filled again to where the log ended when the filling began.
   bool whole = false;

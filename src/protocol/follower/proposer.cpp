@@ -72,7 +72,7 @@ std::vector<Proposal> Proposer::take_synced_proposals() {
     const Proposal& proposal = unsent_.front().proposal;
     if (!log_.entries().contains(proposal.batch)) continue;
     proposals.push_back(proposal);
-    tracer_.trace(trace::Proposed{log_.entries()[proposal.batch].id(), proposal.time});
+    tracer_.trace(trace::Proposed{log_.entries().written_id(proposal.batch), proposal.time});
   }
   return proposals;
 }
