@@ -29,7 +29,7 @@ before any code.
 - [Attacking the second schedule](attacking-the-second-schedule.md): a key still comes through one host, in six simulated minutes and not in half of one.
 - [Attacking again](attacking-again.md): the hosts' channels have closed; uploads, upgrades and backups had opened others.
 - [Overruns](overruns.md): slowing a guest whose own code makes it late, and how to tell that it did.
-- [One debt, and a ladder that lets go](one-debt-and-a-ladder-that-lets-go.md): three debts became one, and six places where the design had to give.
+- [One debt, and a ladder that lets go](one-debt-and-a-ladder-that-lets-go.md): three debts became one, and the places where the design had to give.
 - [A deadline that the cluster measures](a-deadline-that-the-cluster-measures.md): a cliff and a slope, and why a change of deadline is a slip.
 - [A replacement could be seen](a-replacement-could-be-seen.md): no median moved, and the guest read 85% of the bits.
 

@@ -29,6 +29,9 @@ The room is now the logarithm of the refill in ticks: 12 by default, and 21 ther
 
 **A new gateway does not renew a hold.** At first each change of gateway began the hold again. After a delay of 2 s on two hosts, which moved the guest several times, its replies took a second for 11 s more.
 
+**A lost quorum stays lost for a moment.** Holds slow down late steps, but nothing slowed the other kinds. In two seeds of 100,000, one host was cut off while another's session broke every 20 ms. The quorum came and went 35 times in 0.7 s, and the guest was suspended.
+A budget of 500 had hidden that. Sealing now stays stopped for 16 ms for each slip owed, so ten seconds of this cost under 64 slips.
+
 ## The guest's own work
 
 All of a step's outputs were due 10 ms after its start, so a guest that used its 8 ms left 2 for the network and the disk. The design has each output due a deadline after its own virtual time, but judged only on ticks.
@@ -42,6 +45,7 @@ An overrun used to halve a guest's speed, which left it too slow for its own loa
 slip as fast as it pays off, for ever.
 
 High rungs used to halve the admitted rate, and that was all that kept an overloaded guest from spending its budget. In its place the `Throttle` reads the share of the work that gets done from how fast slips climb, and admits a little less.
+Each cut is charged as a congestion: it tells nothing new, but the promise that slow replicas change a guest's history only through a congestion then stays true.
 It has been tested against a model of overloaded hosts, and not tuned on real ones.
 
 ## What it gives

@@ -54,7 +54,8 @@ TEST(LeakBound, IsWhatTheDocumentsPublish) {
 TEST(LeakBound, LiesJustAboveTheCountOfAllListsOfSlips) {
   const LeakBound bound = leak_bound({});
   double closest = 0;
-  for (double seconds = 1; seconds < 1e8; seconds *= 2) {
+  for (int doublings = 0; doublings < 27; ++doublings) {
+    const double seconds = std::ldexp(1, doublings);
     const double slips = 76 + std::floor(seconds / 20), choices = (seconds * 125 + slips) * 116;
     const double bits =
         (std::lgamma(choices + 1) - std::lgamma(slips + 1) - std::lgamma(choices - slips + 1)) /
