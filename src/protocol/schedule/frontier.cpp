@@ -55,10 +55,10 @@ VirtualTime Frontier::settled() const {
   return is_frozen_ && time >= horizon_ ? kNever : time;
 }
 
-bool Frontier::runs_between(VirtualTime from, VirtualTime to) const {
-  auto span = std::ranges::upper_bound(frozen_, from, {}, &FrozenSpan::to);
-  for (; from < to && span != frozen_.end() && span->from <= from; ++span) from = span->to;
-  return from < to;
+VirtualTime Frontier::next_run_from(VirtualTime time) const {
+  auto span = std::ranges::upper_bound(frozen_, time, {}, &FrozenSpan::to);
+  for (; span != frozen_.end() && span->from <= time; ++span) time = span->to;
+  return time;
 }
 
 }  // namespace tercet::protocol

@@ -32,8 +32,10 @@ class Frontier {
   }
   // Whether the last entry gave the guest no time.
   bool is_frozen() const { return is_frozen_; }
-  // Whether the guest is given any of this time. Only of spans that are not yet settled.
-  bool runs_between(VirtualTime from, VirtualTime to) const;
+  // The first instant from this one on that the guest is given. It knows only of frozen spans that
+  // are not yet settled.
+  VirtualTime next_run_from(VirtualTime time) const;
+  bool runs_between(VirtualTime from, VirtualTime to) const { return next_run_from(from) < to; }
 
  private:
   struct Undelivered {

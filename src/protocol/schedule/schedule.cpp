@@ -92,15 +92,19 @@ LadderState Schedule::state(VirtualTime now) const {
 // What the hosts do.
 
 // Which samples are reported depends on the hosts' pace, so each report has the earlier ones too.
-// Nothing waits for those of a frozen guest, so they may end refusals but not begin them.
+// Nothing waits for those of a frozen guest, so whatever they say, refusals end where it resumes.
 void Schedule::on_backlog(const BacklogSample& latest) {
   const int64_t unheard = (latest.at - last_sample_.at) / kBacklogSamplePeriod;
   for (int64_t age = std::min(unheard, BacklogSample::kKept) - 1; age >= 0; --age) {
     const BacklogSample sample = latest.as_of(latest.at - age * kBacklogSamplePeriod);
     const bool matters = last_sample_.was_full() || sample.was_full();
     last_sample_ = sample;
-    if (matters && (!sample.was_full() || frontier_.runs_between(sample.at - 1ns, sample.at))) {
+    if (!matters) continue;
+    const VirtualTime resumes = frontier_.next_run_from(sample.at - 1ns);
+    if (resumes < sample.at) {
       samples_[sample.at] = congestion_in(sample);
+    } else {
+      samples_[resumes] = std::nullopt;
     }
   }
 }

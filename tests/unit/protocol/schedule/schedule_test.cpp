@@ -219,14 +219,24 @@ TEST_F(ScheduleTest, AStepThatWaitsForItsDecisionConfirmsNoOverrun) {
   EXPECT_EQ(schedule.slowdown(at(1020ms)), 0u);
 }
 
-TEST_F(ScheduleTest, ASampleOfFrozenTimeEndsRefusals) {
+TEST_F(ScheduleTest, ASampleOfFrozenTimeEndsRefusalsOnlyWhereTheGuestResumes) {
   schedule.on_backlog({.at = at(1100ms), .full = 1});
   schedule.release_outputs(at(1100ms), kNever);
-  Entry frozen{.index = ++last, .anchor = at(1300ms), .skips = true};
-  schedule.stamp(frozen);
+  seal(at(1300ms), /*skips=*/true);
   schedule.on_backlog({.at = at(1200ms), .full = 0b10});
   schedule.release_outputs(at(1200ms), kNever);
-  EXPECT_FALSE(schedule.congestion(at(1200ms)));
+  EXPECT_TRUE(schedule.congestion(at(1200ms)));
+  schedule.release_outputs(at(1300ms), kNever);
+  EXPECT_FALSE(schedule.congestion(at(1300ms)));
+}
+
+TEST_F(ScheduleTest, RefusalsEndEvenIfAFullSampleIsHeardAfterTheGuestHasResumed) {
+  seal(at(1100ms));
+  seal(at(1300ms), /*skips=*/true);
+  schedule.release_outputs(at(1300ms), kNever);
+  schedule.on_backlog({.at = at(1200ms), .full = 0b10});
+  schedule.release_outputs(at(1305ms), kNever);
+  EXPECT_FALSE(schedule.congestion(at(1305ms)));
 }
 
 TEST_F(ScheduleTest, ALateStepAloneKeepsTheSpeed) {
