@@ -27,6 +27,8 @@ foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
 endforeach()
 add_test(NAME sim.key-through-two-hosts
          COMMAND simulate --story key-through-two-hosts --first 2 --seeds 1)
+# In this seed a deadline falls on the tick that times a request out.
+add_test(NAME sim.deadline-on-a-tick COMMAND simulate --story same-slips --first 3341 --seeds 1)
 add_test(NAME sim.listen COMMAND simulate --listen --seeds 200)
 foreach(story upgrades held forced restores noisy-neighbour-calls)
   add_test(NAME sim.listen-${story} COMMAND simulate --listen --story ${story} --seeds 50)

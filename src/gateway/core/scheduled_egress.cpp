@@ -86,6 +86,15 @@ protocol::ReleaseGate::Watermarks ScheduledEgress::acknowledgements() const {
       .oldest_held = pending_.first_to_acknowledge_after(0).value_or(kNever)};
 }
 
+// Timers of one instant fire in the order in which they were set, and that follows the hosts' pace.
+// So a deadline that falls on a tick is judged just after it. Otherwise the hosts would choose, for
+// instance, between a reply and the timeout that the tick brings.
+void ScheduledEgress::set_timer(VirtualTime step) {
+  const RealTime instant = instant_of(step);
+  timer_set_for_ = step;
+  timer_->set(instant == round_down(instant, timing_.tick) ? instant + 1ns : instant);
+}
+
 std::optional<RealTime> ScheduledEgress::poll() {
   if (!schedule_.has_sealed()) return std::nullopt;
   // The deadline may have grown since a step was last judged.
@@ -95,10 +104,7 @@ std::optional<RealTime> ScheduledEgress::poll() {
                schedule_.acknowledgements().next_try(now, acknowledgements()).value_or(kNever));
   // What is overdue waits for a tick too, or its release would show when it came.
   const VirtualTime step = std::max(next, now + timing_.tick);
-  if (step < timer_set_for_.value_or(kNever)) {
-    timer_set_for_ = step;
-    timer_->set(instant_of(step));
-  }
+  if (step < timer_set_for_.value_or(kNever)) set_timer(step);
   return std::nullopt;
 }
 
@@ -115,9 +121,7 @@ std::optional<VirtualTime> ScheduledEgress::step_to_judge(RealTime now) {
 void ScheduledEgress::on_timer() {
   const RealTime real_now = loop_.now();
   // The step may have been postponed since the timer was set.
-  if (const RealTime instant = instant_of(timer_set_for_.value()); real_now < instant) {
-    return timer_->set(instant);
-  }
+  if (real_now < instant_of(timer_set_for_.value())) return set_timer(*timer_set_for_);
   const std::optional<VirtualTime> step = step_to_judge(real_now);
   if (!step) return timer_->set(real_now + 1us);
   reading_.reset();

@@ -40,6 +40,7 @@ class ScheduledEgress final : public Egress {
   VirtualTime step_at(RealTime now) const;
   VirtualTime oldest_held() const;
   protocol::ReleaseGate::Watermarks acknowledgements() const;
+  void set_timer(VirtualTime step);
   // None, while it waits.
   std::optional<VirtualTime> step_to_judge(RealTime now);
   void on_timer();
