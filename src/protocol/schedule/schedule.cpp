@@ -74,6 +74,9 @@ std::optional<VirtualTime> Schedule::needs_entry_for(VirtualTime now) const {
   if (budget_.paid_at() != logged_.paid_at || outputs_.hold().until != logged_.held_until) {
     return VirtualTime{};
   }
+  // A frozen guest resumes at its next entry. That must be on the tick on which the freeze ends,
+  // and not whenever the hosts next bring about a decision.
+  if (frontier_.is_frozen() && !freezes_guest(now)) return VirtualTime{};
   // Only a later sample ends the refusals. The replicas ask for that too, unless they have been
   // restored from a snapshot since, which holds no samples.
   if (!last_sample_.was_full() || freezes_guest(now)) return std::nullopt;

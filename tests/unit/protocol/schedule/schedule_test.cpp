@@ -138,6 +138,17 @@ TEST_F(ScheduleTest, GivesNoTimeInACongestionHoweverManyEntriesAreSealed) {
   EXPECT_EQ(slips(), 2u) << "a late step and a congestion";
 }
 
+TEST_F(ScheduleTest, AsksForAnEntryOnTheTickOnWhichAFreezeEnds) {
+  slip();
+  schedule.on_tick({true, Congestion::kLongPause}, at(3s));
+  seal(at(3s));
+  EXPECT_FALSE(schedule.needs_entry_for(at(3315ms)));
+  schedule.on_tick({.can_seal = true}, at(3320ms));
+  EXPECT_LE(schedule.needs_entry_for(at(3320ms)).value_or(kNever), at(3320ms));
+  seal(at(3320ms));
+  EXPECT_FALSE(schedule.needs_entry_for(at(3325ms)));
+}
+
 TEST_F(ScheduleTest, ChargesALongCongestionTwice) {
   VirtualTime now = at(3s);
   for (; now < at(1h); now += stride(timing)) schedule.on_tick({true, Congestion::kLogFull}, now);
