@@ -45,8 +45,10 @@ An overrun used to halve a guest's speed, which left it too slow for its own loa
 slip as fast as it pays off, for ever.
 
 High rungs used to halve the admitted rate, and that was all that kept an overloaded guest from spending its budget. In its place the `Throttle` reads the share of the work that gets done from how fast slips climb, and admits a little less.
-Each cut is charged as a congestion: it tells nothing new, but the promise that slow replicas change a guest's history only through a congestion then stays true.
-It has been tested against a model of overloaded hosts, and not tuned on real ones.
+
+**We guessed that noise would not climb so, and were wrong.** The first throttle read nothing but slips, so that its refusals could tell nothing. On ten real machines, one of which lost two cores to its hypervisor, the guests of that machine's gateway climbed
+rung by rung, and had a fifth to two fifths of their requests refused although their hosts were half idle. What tells the two apart is that noisy hosts catch up between slips. That is a fact of their pace, so each cut is now a slip.
+(It is counted as a congestion, and takes no new size: two of the 116 are never used, since no late step or save ends on rung 0.) The throttle has been tested against a model of overloaded hosts, and not tuned on real ones.
 
 ## What it gives
 

@@ -219,6 +219,7 @@ VirtualTime Schedule::release_outputs(VirtualTime now, VirtualTime oldest_held) 
   const bool was_slipping = outputs_.is_slipping();
   VirtualTime due = outputs_.advance(now, watermarks(oldest_held));
   TERCET_CHECK(due <= frontier_.settled());
+  if (frontier_.settled() > now) throttle_.on_caught_up();
   // One host alone can hold up a decision, so a step that waited for one is no second witness.
   const bool has_slipped = outputs_.is_slipping() && !was_slipping;
   if (has_slipped && !frontier_.has_waited_for_a_decision()) governor_.on_late_step(now);

@@ -250,6 +250,36 @@ TEST_F(ScheduleTest, RefusalsEndEvenIfAFullSampleIsHeardAfterTheGuestHasResumed)
   EXPECT_FALSE(schedule.congestion(at(1305ms)));
 }
 
+class ScheduleUnderLoad : public ScheduleTest {
+ protected:
+  // The guest has work in every step. `done_by` gives the time that its hosts have reached.
+  void serve(const std::function<VirtualTime(VirtualTime now)>& done_by) {
+    schedule.on_executed(last, at(1005ms));
+    for (VirtualTime now = at(1005ms); now < at(5s); now += timing.tick) {
+      seal(now);
+      schedule.on_reached(done_by(now));
+      schedule.release_outputs(now, kNever);
+    }
+  }
+};
+
+TEST_F(ScheduleUnderLoad, CutsTheAdmittedRateIfTheHostsFallSteadilyBehind) {
+  serve([](VirtualTime now) { return now - (now - at(1s)) / 4; });
+  EXPECT_GT(slips(SlipKind::kCongestion), 0u);
+}
+
+TEST_F(ScheduleUnderLoad, CutsNothingForStallsThatGrowIfTheHostsCatchUpBetweenThem) {
+  serve([&](VirtualTime now) {
+    VirtualTime begins = at(1100ms);
+    for (Duration stall = timing.tick; stall <= 160ms; stall *= 2, begins += 200ms) {
+      if (now >= begins && now < begins + stall) return begins;
+    }
+    return now + timing.tick;
+  });
+  EXPECT_EQ(slips(SlipKind::kLateStep), 6u);
+  EXPECT_EQ(slips(SlipKind::kCongestion), 0u);
+}
+
 TEST_F(ScheduleTest, ALateStepAloneKeepsTheSpeed) {
   slip();
   schedule.on_tick({.can_seal = true}, at(1020ms));
