@@ -129,6 +129,8 @@ void ScheduledEgress::on_timer() {
   const VirtualTime now = last_judged_ = std::max(last_judged_, *step);
   const RealTime leave_at = instant_of(now) + places_.at(now);
 
+  const VirtualTime anchor = sequencer_.clock().anchor(real_now);
+  const bool was_frozen = schedule_.freezes_guest(anchor);
   const VirtualTime due = schedule_.release_outputs(now, oldest_held());
   while (oldest_held() < due) {
     Output output = std::move(held_.front());
@@ -143,6 +145,7 @@ void ScheduledEgress::on_timer() {
   if (!calls_.empty()) call_timer_->set(calls_.front().first);
   handler_.acknowledge_before(schedule_.acknowledgements().advance(now, acknowledgements()),
                               leave_at);
+  if (!was_frozen && schedule_.freezes_guest(anchor)) schedule_.on_suspended(anchor);
   handler_.on_done();
 }
 

@@ -14,7 +14,8 @@ bool ApplyCursor::play(const Entry& entry, ApplyPlan& plan) {
   if (begun_ < entry.index) {
     begun_ = entry.index;
     if (entry.skips || entry.withholds) {
-      plan.actions.push_back(Skip{horizon_, entry.anchor + (entry.withholds ? tick_ : 0ns)});
+      plan.actions.push_back(Skip{entry.skips ? horizon_ : entry.anchor,
+                                  entry.anchor + (entry.withholds ? tick_ : 0ns)});
     }
     if (entry.clocks) plan.actions.push_back(SetClocks{entry.anchor, *entry.clocks});
     if (entry.checkpoint)

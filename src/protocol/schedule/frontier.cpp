@@ -26,7 +26,8 @@ std::optional<VirtualTime> Frontier::note(const Entry& entry) {
   const VirtualTime from = std::exchange(horizon_, entry.anchor + tick_);
   const bool was_frozen = std::exchange(is_frozen_, entry.withholds);
   if (!entry.skips && !entry.withholds) return std::nullopt;
-  frozen_.push_back({entry.index, from, entry.withholds ? horizon_ : entry.anchor});
+  frozen_.push_back(
+      {entry.index, entry.skips ? from : entry.anchor, entry.withholds ? horizon_ : entry.anchor});
   return was_frozen ? std::nullopt : std::optional(frozen_.back().to);
 }
 

@@ -53,7 +53,8 @@ void Schedule::begin_epoch(Entry& first) {
 // Entries are sealed at the hosts' pace even while the guest is frozen, to carry decisions and
 // checkpoints. So they give it no time at all, and it sees one jump, which the congestion paid for.
 void Schedule::stamp(Entry& entry) {
-  entry.withholds = freezes_guest(entry.anchor);
+  const bool has_its_last_tick = entry.anchor == suspended_in_ && !entry.skips;
+  entry.withholds = freezes_guest(entry.anchor) && (frontier_.is_frozen() || !has_its_last_tick);
   if (entry.skips && !entry.withholds && !frontier_.is_frozen()) {
     budget_.charge(SlipKind::kClockJump, entry.anchor);
   }
@@ -74,9 +75,8 @@ std::optional<VirtualTime> Schedule::needs_entry_for(VirtualTime now) const {
   if (budget_.paid_at() != logged_.paid_at || outputs_.hold().until != logged_.held_until) {
     return VirtualTime{};
   }
-  // A frozen guest resumes at its next entry. That must be on the tick on which the freeze ends,
-  // and not whenever the hosts next bring about a decision.
-  if (frontier_.is_frozen() && !freezes_guest(now)) return VirtualTime{};
+  // The guest sees where its clock jumps, so neither end may wait for a host to ask for an entry.
+  if (freezes_guest(now) != frontier_.is_frozen()) return VirtualTime{};
   // Only a later sample ends the refusals. The replicas ask for that too, unless they have been
   // restored from a snapshot since, which holds no samples.
   if (!last_sample_.was_full() || freezes_guest(now)) return std::nullopt;

@@ -86,6 +86,9 @@ class Schedule {
 
   // What leaves.
 
+  // Judging a step has suspended the guest, during the tick with this anchor. Whether that tick has
+  // an entry depends on the hosts, so the guest's time is withheld only from the next.
+  void on_suspended(VirtualTime anchor) { suspended_in_ = anchor; }
   void on_voted(VirtualTime made, VirtualTime now) { outputs_.note_arrival(made, now); }
   // The replies and log lines from this step on are not kept, for one stride.
   void on_overflow(VirtualTime step);
@@ -155,6 +158,7 @@ class Schedule {
   std::optional<Congested> congested_;
   std::optional<Duration> cluster_deadline_;
   std::optional<VirtualTime> stopped_until_;
+  std::optional<VirtualTime> suspended_in_;
   bool can_seal_ = false;  // On the last tick.
   bool has_sealed_ = false;
   bool is_starting_ = false;
