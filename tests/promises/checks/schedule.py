@@ -140,8 +140,16 @@ def only_time_pays_a_debt(record):
     views = _fresh_views(record)
     # A new epoch after a blackout goes by the calendars.
     leaps = [(each["start"], each["end"]) for each in record.windows("calendar_is_wrong")]
+    # A leader that wakes dates an old report by its waking, and so overstates a debt for a while.
+    # Such a view is checked like any other, but later ones are compared with the one before it.
+    wakings = [status["time"] for earlier, status in pairwise(record.events["status"])
+               if status["time"] - earlier["time"] > 1]
     for guest in _scheduled(record):
-        for (then, before), (now, after) in pairwise(views[guest.name]):
+        baseline = None
+        for now, after in views[guest.name]:
+            then, before = baseline or (now, after)
+            if not any(0 <= now - waking < STATUS_AGE for waking in wakings):
+                baseline = now, after
             least = before["debt_s"] - (now - then + STATUS_AGE) + \
                 max(after["slips"] - before["slips"], 0) * guest.slip_refill
             if after["debt_s"] < least and \
