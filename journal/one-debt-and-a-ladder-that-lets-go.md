@@ -48,8 +48,17 @@ High rungs used to halve the admitted rate, and that was all that kept an overlo
 
 **We guessed that noise would not climb so, and were wrong.** The first throttle read nothing but slips, so that its refusals could tell nothing. On ten real machines, one of which lost two cores to its hypervisor, the guests of that machine's gateway climbed
 rung by rung, and had a fifth to two fifths of their requests refused although their hosts were half idle. What tells the two apart is that noisy hosts catch up between slips. That is a fact of their pace, so each cut is now a slip.
-(It is counted as a congestion, and takes no new size: two of the 116 are never used, since no late step or save ends on rung 0.) The throttle has been tested against a model of overloaded hosts, and not tuned on real ones.
+(It is counted as a congestion, and takes no new size: two of the 116 are never used, since no late step or save ends on rung 0.)
+
+The next run found a second fault. A stall that came as several slips in a row looked like hosts that did no work at all, so two guests were cut to the least rate. They had few slips left, so their limit hardly grew, and their clients gave up for minutes.
+A share of under a fifth is now taken for a stall, and after two minutes with no late step the limit grows at full speed. A third run had 1,316 refusals, where the second had 1.5 million. The throttle has met real noise, then, but only a model of real overload.
 
 ## What it gives
 
 The bound is 1,489 bits plus 0.98 bit/s. [The fleet's page](../docs/fleet.md#the-second-schedule-on-ten-machines) has the latency on separate machines, and [the attack](attacking-the-second-schedule.md) what still leaks.
+
+**The budget does not ride out a long siege.** The long check of promises injects a fault every 17 s. On a machine too small for it, that made 155 slips in 25 minutes, where the budget allows 76 and then 75 more. Its guests were suspended, for up to 30 s at a time, though no answer was wrong.
+That follows from the bound, and not from how it is kept: at 1 bit/s a guest can have one slip in 20 s, and a failure costs two to four. An operator who would rather leak than stop raises `--slip-burst`.
+
+**Twenty thousand seeds of `same-slips` found what a thousand had not.** Four showed the hosts' pace with no slip to account for it. In three, an end of a frozen guest's jump in time waited for the hosts to ask for an entry. In the other, a deadline fell exactly on a tick,
+and the two timers fired in the order in which they had been set.
