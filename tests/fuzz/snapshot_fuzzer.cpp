@@ -17,26 +17,30 @@ namespace {
 
 constexpr GuestId kGuest{1};
 
+// Two roots, and then slots of any content. A root lists slots with their right checksums.
 Bytes make_file(FuzzedDataProvider& input) {
-  Bytes file;
-  Chain chain = append_preamble(file, kSnapshotFormat, kGuest.value, 0);
-  while (input.remaining_bytes() > 0 && file.size() < (512 << 10)) {
-    const Bytes bytes = input.ConsumeRandomLengthString(256);
-    switch (input.ConsumeIntegralInRange(0, 2)) {
-      case 0:
-        file += bytes;
-        break;
-      case 1:
-        chain = append_block(file, chain, bytes);
-        break;
-      default:
-        const Bytes page(kPageSize, input.ConsumeIntegral<char>());
-        const auto id = input.ConsumeIntegral<uint8_t>();
-        chain = append_block(file, chain, encode(0u, 0u, 0u, 1u, id, checksum(page)));
-        file += page;
-    }
+  std::vector<Bytes> slots(2);
+  for (int count = input.ConsumeIntegralInRange(0, 140); count > 0; --count) {
+    slots.push_back(input.ConsumeRandomLengthString(64));
+    slots.back().resize(kPageSize);
   }
-  return file;
+  for (size_t at = 0; at < 2; ++at) {
+    SnapshotRoot root{.number = input.ConsumeIntegral<uint8_t>(),
+                      .core_size = input.ConsumeIntegral<uint16_t>(),
+                      .pages = input.ConsumeIntegral<uint8_t>()};
+    for (int count = input.ConsumeIntegralInRange(0, 130); count > 0; --count) {
+      const uint32_t slot = input.ConsumeIntegral<uint8_t>();
+      root.top.push_back(
+          {input.ConsumeIntegral<uint8_t>(), slot, checksum(slots[slot % slots.size()])});
+    }
+    const Chain chain = append_preamble(slots[at], kSnapshotFormat, kGuest.value, 0);
+    append_block(slots[at], chain,
+                 input.ConsumeBool() ? encode(root) : input.ConsumeRandomLengthString(256));
+    slots[at].resize(kPageSize);
+  }
+  Bytes file;
+  for (const Bytes& slot : slots) file += slot;
+  return file.substr(0, input.ConsumeBool() ? input.ConsumeIntegral<uint16_t>() : file.size());
 }
 
 // Empty if the file proves to be damaged.

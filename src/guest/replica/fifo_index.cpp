@@ -2,6 +2,8 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
+
 #include "common/base/check.h"
 
 namespace tercet::replica {
@@ -15,6 +17,11 @@ FifoIndex::FifoIndex(size_t capacity)
   TERCET_CHECK(mapping != MAP_FAILED);
   madvise(mapping, size, MADV_NOHUGEPAGE);
   buckets_ = {static_cast<Bucket*>(mapping), Unmap{size}};
+}
+
+void FifoIndex::bring_in(double share) {
+  const size_t end = std::min<size_t>(bucket_count_, brought_in_ + share * bucket_count_ + 1);
+  for (; brought_in_ < end; ++brought_in_) buckets_[brought_in_] = {};
 }
 
 void FifoIndex::ask_for_huge_pages() {

@@ -33,6 +33,8 @@ class FifoIndex {
   explicit FifoIndex(size_t capacity);
 
   size_t capacity() const { return capacity_; }
+  // Has the kernel supply a further share of its memory, ahead of its use. It must still be empty.
+  void bring_in(double share);
 
   // Shows `is_it` the numbers of the items that may have this hash, until it accepts one.
   template <class Predicate>
@@ -124,6 +126,7 @@ class FifoIndex {
   void ask_for_huge_pages();
 
   bool has_huge_pages_ = false;
+  size_t brought_in_ = 0;  // Buckets.
   size_t capacity_ = 0;
   size_t bucket_count_ = 0;
   std::unique_ptr<Bucket[], Unmap> buckets_;

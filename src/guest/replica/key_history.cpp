@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "common/model/replica_memory.h"
 
@@ -9,6 +10,12 @@ namespace tercet::replica {
 namespace {
 
 constexpr uint32_t kRunsPerLimit = 128;
+
+// All three replicas would stall at the same request, so the index grows step by step only while it
+// can be rebuilt in a millisecond or two. After that it takes its full size.
+constexpr size_t kFewestKeys = 256;
+constexpr size_t kGrowth = 4;
+constexpr size_t kMostKeysToRebuild = 70'000;
 
 uint32_t longest_run(uint32_t limit) { return limit / kRunsPerLimit + 1; }
 // With this many, there are still `limit` when the oldest run has been dropped.
@@ -58,6 +65,7 @@ void KeyHistory::add(const Key& key, Duration answered, StampSpans& forgotten) {
   const Fingerprint fingerprint = fingerprint_of(key);
   fingerprints_.append(fingerprint.data(), fingerprint.size());
   window().size() > index_.capacity() ? rebuild_index() : index(fingerprint, window().end - 1);
+  prepare_full_index();
 }
 
 void KeyHistory::import_run(const Run& run, ByteView fingerprints, StampSpans& forgotten) {
@@ -70,7 +78,7 @@ void KeyHistory::import_run(const Run& run, ByteView fingerprints, StampSpans& f
   fingerprints_.append(fingerprints.data(), fingerprints.size());
   newest_stamp_ = std::max(newest_stamp_, run.stamps.newest());
   runs_.push_back(std::move(imported));
-  index_ = {};
+  drop_index();
 }
 
 void KeyHistory::for_each(const std::function<void(const Run&, Bytes)>& visit) const {
@@ -140,7 +148,7 @@ void KeyHistory::drop_oldest(uint32_t count, StampSpans& forgotten) {
   fingerprints_.drop(count * kFingerprintSize);
   run.count -= count;
   if (run.count == 0) runs_.erase(runs_.begin());
-  if (runs_.empty()) index_ = {};
+  if (runs_.empty()) drop_index();
 }
 
 void KeyHistory::index(const Fingerprint& fingerprint, uint64_t number) {
@@ -148,16 +156,23 @@ void KeyHistory::index(const Fingerprint& fingerprint, uint64_t number) {
                 [&](uint64_t other) { return fingerprint_at(other) == fingerprint; });
 }
 
-// All three replicas would stall at the same request, so the index grows only while it is small
-// enough to be rebuilt in a moment. Then it takes its full size, whose pages the keys
-// that follow bring in one by one.
-void KeyHistory::rebuild_index() {
-  constexpr size_t kFewestKeys = 256, kMostKeysToRebuild = 4096;
-  const FifoIndex::Window all = window();
-  const size_t wanted = std::max(kFewestKeys, 4 * all.size());
+// Fresh memory can cost 12 us a page, and each key of a rebuild would touch another page. So while
+// the last small index fills, the pages of the full one are brought in at the same pace.
+void KeyHistory::prepare_full_index() {
+  const size_t small = index_.capacity();
   const size_t most = most_keys(limit_);
-  index_ = {};  // So that there are never two.
-  index_ = FifoIndex(wanted > kMostKeysToRebuild ? most : std::min(wanted, most));
+  if (small >= most || kGrowth * small <= kMostKeysToRebuild) return;
+  if (next_index_.capacity() != most) next_index_ = FifoIndex(most);
+  next_index_.bring_in(1.0 * kGrowth / (kGrowth - 1) / small);
+}
+
+void KeyHistory::rebuild_index() {
+  const FifoIndex::Window all = window();
+  const size_t most = most_keys(limit_);
+  const size_t wanted = std::max(kFewestKeys, kGrowth * all.size());
+  const size_t capacity = wanted > kMostKeysToRebuild ? most : std::min(wanted, most);
+  index_ = std::exchange(next_index_, {});
+  if (index_.capacity() != capacity) index_ = FifoIndex(capacity);
 
   // The cache misses of one batch overlap.
   std::array<Fingerprint, 64> batch;

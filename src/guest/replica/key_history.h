@@ -95,7 +95,12 @@ class KeyHistory {
   // From the oldest run.
   void drop_oldest(uint32_t count, StampSpans& forgotten);
   void index(const Fingerprint& fingerprint, uint64_t number);
+  void prepare_full_index();
   void rebuild_index();
+  void drop_index() {
+    index_ = {};
+    next_index_ = {};
+  }
 
   uint32_t limit_;
   Duration lifetime_;
@@ -103,6 +108,7 @@ class KeyHistory {
   std::vector<Run> runs_;
   Stamp newest_stamp_;
   FifoIndex index_;
+  FifoIndex next_index_;  // Empty, and of the full size. See prepare_full_index().
   Digest index_secret_;
 };
 

@@ -110,7 +110,7 @@ bool Executor::take(const protocol::Mark& mark, Slice& slice) {
 bool Executor::continue_checkpoint(Slice& slice) {
   if (!checkpoint_) return true;
   const auto [index, epoch] = checkpoint_->entry;
-  SnapshotPieces pieces{index, snapshot_size_};
+  SnapshotPieces pieces{index};
   const std::optional<Digest> hash = replica_->continue_checkpoint(pages_at_once_, pieces.deltas);
   if (!pieces.deltas.empty()) slice.pieces.push_back(std::move(pieces));
   if (!hash) return false;

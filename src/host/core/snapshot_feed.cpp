@@ -18,7 +18,7 @@ void SnapshotFeed::stage_if_worthwhile() {
   if (held_.empty() || size_of(held_.front().deltas) < worth_staging_) return;
   std::vector<Delta> deltas = std::exchange(held_.front().deltas, {});
   auto done = count_write(deltas, [] {});
-  store_.stage(std::move(deltas), held_.front().expected, std::move(done));
+  store_.stage(std::move(deltas), std::move(done));
 }
 
 void SnapshotFeed::store(const Checkpoint& checkpoint, Task on_stored) {

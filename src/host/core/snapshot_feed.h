@@ -13,7 +13,6 @@ namespace tercet::host {
 
 struct SnapshotPieces {
   Index checkpoint = 0;
-  size_t expected = 0;  // Bytes in all of that checkpoint's.
   std::vector<Delta> deltas;
 };
 

@@ -79,22 +79,12 @@ void SnapshotStore::enqueue(Work work, Done done) {
 
 void SnapshotStore::start_next() {
   cpu_->offload(Lane::kBulk, std::move(jobs_.front().work), [self = shared_from_this()] {
-    if (self->erasures_ == 0) self->renew_reader();
+    if (self->erasures_ == 0) self->reader_ = reader_of(self->file_.get());
     const Task done = std::move(self->jobs_.front().done);
     self->jobs_.pop_front();
     if (!self->jobs_.empty()) self->start_next();
     done();
   });
-}
-
-// Whoever lets go of a replaced file last waits until the disk has freed it, so the loop must not.
-void SnapshotStore::renew_reader() {
-  auto old = std::exchange(reader_, reader_of(file_.get()));
-  if (!old || !reader_ || reader_->shares_file_with(*old)) return;
-  cpu_->offload(
-      Lane::kBulk,
-      [old = std::move(old)]() mutable { storage::SnapshotReader::free_replaced(std::move(*old)); },
-      [] {});
 }
 
 Result<> SnapshotStore::change_file(const std::function<Result<>(storage::SnapshotFile&)>& change) {
@@ -109,12 +99,10 @@ Result<> SnapshotStore::change_file(const std::function<Result<>(storage::Snapsh
   return changed;
 }
 
-void SnapshotStore::stage(std::vector<Delta> deltas, uint64_t expected,
-                          std::function<void(Result<>)> done) {
+void SnapshotStore::stage(std::vector<Delta> deltas, std::function<void(Result<>)> done) {
   enqueue(
-      [this, expected, deltas = std::move(deltas)]() mutable {
-        return change_file(
-            [&](auto& file) { return file.stage(std::exchange(deltas, {}), expected); });
+      [this, deltas = std::move(deltas)]() mutable {
+        return change_file([&](auto& file) { return file.stage(std::exchange(deltas, {})); });
       },
       std::move(done));
 }

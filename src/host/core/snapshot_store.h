@@ -40,7 +40,7 @@ class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
   bool is_busy() const { return !jobs_.empty(); }
 
   // See SnapshotFile. What is staged is forgotten when a replica is next restored or imported.
-  void stage(std::vector<Delta> deltas, uint64_t expected, std::function<void(Result<>)> done);
+  void stage(std::vector<Delta> deltas, std::function<void(Result<>)> done);
   void store(const Checkpoint& checkpoint, std::vector<Delta> deltas,
              std::function<void(Result<>)> done);
   // `origin` is for a restored guest that has no snapshot.
@@ -63,7 +63,6 @@ class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
   template <class Work, class Done>
   void enqueue(Work work, Done done);
   void start_next();
-  void renew_reader();
   // For jobs.
   Result<> change_file(const std::function<Result<>(storage::SnapshotFile&)>& change);
 

@@ -1,4 +1,4 @@
-// One replica's newest agreed checkpoint on disk, as a chain of deltas. See docs/formats.md.
+// One replica's newest agreed checkpoint on disk. snapshot_layout.h says how it is kept.
 // Calls block, and one thread at a time may use each object.
 #pragma once
 
@@ -17,22 +17,16 @@ namespace tercet::storage {
 // Reads one checkpoint, whatever happens to its SnapshotFile meanwhile, on any thread.
 class SnapshotReader {
  public:
-  explicit SnapshotReader(std::shared_ptr<const SnapshotLayout> layout)
-      : layout_(std::move(layout)) {}
+  explicit SnapshotReader(SharedLayout layout) : layout_(std::move(layout)) {}
 
-  const Checkpoint& checkpoint() const { return layout_->checkpoint; }
-  size_t core_size() const { return layout_->core.size; }
-  bool shares_file_with(const SnapshotReader& other) const {
-    return layout_->file == other.layout_->file;
-  }
-  // For a reader whose file has been replaced for good. If it is the last, this frees the file.
-  static void free_replaced(SnapshotReader reader);
+  const Checkpoint& checkpoint() const { return layout_->root.checkpoint; }
+  size_t core_size() const { return layout_->root.core_size; }
   // The next piece: up to 128 KiB of pages, and in the first the core. Empty after the last. Each
   // page comes once, and one of zeros not at all.
   Result<std::optional<Delta>> next();
 
  private:
-  std::shared_ptr<const SnapshotLayout> layout_;
+  SharedLayout layout_;
   bool core_read_ = false;
   size_t pages_read_ = 0;
 };
@@ -43,18 +37,17 @@ class SnapshotFile {
   static Result<std::vector<GuestId>> list(Disk& disk);
   static Result<> remove(Disk& disk, GuestId guest);
 
-  // Finds the last checkpoint that is whole: genesis if there is none. Reads only the headers.
+  // Finds the last checkpoint that is whole: genesis if there is none. Reads only the index.
+  // No reader from an earlier opening of the same file may be left.
   static Result<std::unique_ptr<SnapshotFile>> open(Disk& disk, GuestId guest);
 
-  const Checkpoint& checkpoint() const { return layout_->checkpoint; }
+  const Checkpoint& checkpoint() const { return layout_->root.checkpoint; }
 
-  // Writes a part of the way to the next checkpoint, which is about `expected` bytes in all. It
-  // counts for nothing until advance().
-  Result<> stage(std::span<const Delta> deltas, uint64_t expected);
+  // Writes a part of the way to the next checkpoint. It counts for nothing until advance().
+  Result<> stage(std::span<const Delta> deltas);
   void forget_staged() { draft_.reset(); }
   // Durably moves on to `next`, which is checkpoint() with what was staged and then `deltas`
-  // applied. Rewrites the file when most of it is dead, so its size stays in proportion to the
-  // state's. After a failure of either call, what was staged is forgotten.
+  // applied. After a failure of either call, the file must be opened again.
   Result<> advance(const Checkpoint& next, std::span<const Delta> deltas);
 
   // Does no I/O.
@@ -63,14 +56,12 @@ class SnapshotFile {
  private:
   friend class SnapshotWriter;
 
-  SnapshotFile(Disk& disk, GuestId guest, SnapshotLayout layout);
-
-  Result<SnapshotLayout> take_draft(uint64_t expected);
+  SnapshotFile(Disk& disk, SnapshotLayout layout);
 
   Disk& disk_;
-  GuestId guest_;
-  std::shared_ptr<const SnapshotLayout> layout_;
-  std::optional<SnapshotLayout> draft_;  // In the same file, or in the one that will replace it.
+  SharedLayout layout_;
+  std::vector<std::weak_ptr<const SnapshotLayout>> earlier_;  // Readers may still hold these.
+  std::optional<SnapshotDraft> draft_;
 };
 
 // Writes a snapshot that comes from another host. The old file stands until finish() succeeds.
@@ -84,12 +75,11 @@ class SnapshotWriter {
   Result<std::unique_ptr<SnapshotFile>> finish(const Checkpoint& checkpoint);
 
  private:
-  SnapshotWriter(Disk& disk, GuestId guest, SnapshotLayout layout)
-      : disk_(disk), guest_(guest), layout_(std::move(layout)) {}
+  SnapshotWriter(Disk& disk, SnapshotLayout empty)
+      : disk_(disk), draft_(std::make_shared<SnapshotLayout>(std::move(empty))) {}
 
   Disk& disk_;
-  GuestId guest_;
-  SnapshotLayout layout_;
+  SnapshotDraft draft_;
 };
 
 }  // namespace tercet::storage

@@ -1,223 +1,249 @@
 #include "host/storage/snapshot_layout.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
+#include <cstring>
 
+#include "common/base/check.h"
 #include "common/base/codec.h"
 #include "common/base/hash.h"
 
 namespace tercet::storage {
 namespace {
 
-constexpr uint64_t kMaxRecordSize = 16 << 10;
-// In place of a checksum. Such a page has no content in the file, and only ends the life of any
-// earlier one. An upgrade leaves many.
-constexpr uint64_t kZeros = 0;
+constexpr uint32_t kRootSlots = 2;
+// In place of a slot, for a page that has become all zeros. An upgrade leaves many.
+constexpr uint32_t kNowhere = 0;
+constexpr size_t kEntriesInRoot = 128;
+constexpr size_t kEntriesInPage = kPageSize / sizeof(StoredPage);
+static_assert(std::has_unique_object_representations_v<StoredPage> && kEntriesInPage == 256);
 
-struct PageEntry {
-  PageId id = 0;
-  uint64_t checksum = 0;
-  TERCET_FIELDS(id, checksum)
-};
+uint64_t offset_of(uint64_t slot) { return slot * kPageSize; }
+size_t pages_for(size_t count, size_t per_page) { return (count + per_page - 1) / per_page; }
 
-// The core and the pages follow this record, unframed, so that scanning can step over them.
-struct Piece {
-  uint32_t core_size = 0;
-  uint64_t core_checksum = 0;
-  std::vector<PageEntry> pages;
-  TERCET_FIELDS(core_size, core_checksum, pages)
-};
+Bytes padded(ByteView content) {
+  Bytes pages(content);
+  pages.resize(pages_for(content.size(), kPageSize) * kPageSize);
+  return pages;
+}
 
-using Record = std::variant<Piece, Checkpoint>;
+// The entries that page `at` of the next level holds.
+std::span<const StoredPage> entries_in(const StoredPages& level, size_t at) {
+  const auto rest = std::span(level).subspan(std::min(at * kEntriesInPage, level.size()));
+  return rest.first(std::min(rest.size(), kEntriesInPage));
+}
 
-// Steps over what follows the record of `piece`.
-void take_in(SnapshotLayout& layout, const Piece& piece) {
-  if (piece.core_size > 0) layout.core = {layout.end, piece.core_size, piece.core_checksum};
-  layout.end += piece.core_size;
-  for (const PageEntry& page : piece.pages) {
-    layout.pages.push_back({page.id, layout.end, page.checksum});
-    if (page.checksum != kZeros) layout.end += kPageSize;
+// How many of these, from the first on, lie side by side in the file.
+size_t length_of_run(std::span<const StoredPage> pages) {
+  size_t length = 1;
+  while (length < pages.size() && pages[length].slot == pages[0].slot + length) ++length;
+  return length;
+}
+
+Result<> write_root(const SnapshotLayout& layout) {
+  Bytes blocks;
+  const Chain chain = append_preamble(blocks, kSnapshotFormat, layout.guest.value, 0);
+  append_block(blocks, chain, encode(layout.root));
+  TERCET_CHECK(blocks.size() <= kPageSize);
+  TERCET_TRY(layout.file->write(offset_of(layout.root.number % kRootSlots), padded(blocks)));
+  return layout.file->sync();
+}
+
+Result<std::optional<SnapshotRoot>> parse_root(ByteView page, const std::string& name,
+                                               GuestId guest) {
+  const auto preamble = parse_preamble(page, kSnapshotFormat, name);
+  TERCET_TRY(preamble);
+  if (!*preamble || (*preamble)->subject != guest.value) return std::nullopt;
+  const auto block = parse_block(page.substr(Preamble::kSize), (*preamble)->chain);
+  return block ? decode<SnapshotRoot>(block->payload) : std::nullopt;
+}
+
+Result<Bytes> read_slots(File& file, std::span<const StoredPage> pages) {
+  Bytes content(pages.size() * kPageSize, '\0');
+  for (size_t at = 0, length = 0; at < pages.size(); at += length) {
+    length = length_of_run(pages.subspan(at));
+    const auto run = std::span(content).subspan(at * kPageSize, length * kPageSize);
+    TERCET_TRY(file.read(offset_of(pages[at].slot), run));
   }
+  return content;
 }
 
-Result<> write_record(SnapshotLayout& layout, const Record& record) {
-  Bytes block;
-  layout.chain = append_block(block, layout.chain, encode(record));
-  TERCET_TRY(layout.file->write(layout.end, block));
-  layout.end += block.size();
-  return {};
-}
-
-Result<> write_piece(SnapshotLayout& layout, const Piece& piece, ByteView content) {
-  TERCET_TRY(write_record(layout, piece));
-  TERCET_TRY(layout.file->trickle(layout.end, content));
-  take_in(layout, piece);
-  return {};
-}
-
-Bytes without_zeros(const Piece& piece, ByteView content) {
-  Bytes kept;
-  for (size_t at = 0; at < piece.pages.size(); ++at) {
-    if (piece.pages[at].checksum != kZeros) kept += content.substr(at * kPageSize, kPageSize);
+bool is_intact(std::span<const StoredPage> pages, ByteView content) {
+  for (size_t at = 0; at < pages.size(); ++at) {
+    if (checksum(content.substr(at * kPageSize, kPageSize)) != pages[at].checksum) return false;
   }
-  return kept;
+  return true;
 }
 
-// The bytes of what may be a block at `offset`, or none.
-Result<Bytes> read_block(File& file, uint64_t offset, uint64_t file_size) {
-  Bytes bytes(kBlockHeaderSize, '\0');
-  if (offset + bytes.size() > file_size) return Bytes();
-  TERCET_TRY(file.read(offset, bytes));
-  const uint64_t size = claimed_block_size(bytes);
-  if (size > kMaxRecordSize || offset + size > file_size) return Bytes();
-  bytes.resize(size);
-  TERCET_TRY(file.read(offset, bytes));
-  return bytes;
+// The levels of a root's index. None if they are damaged, or do not fit a file of so many slots.
+Result<std::vector<StoredPages>> read_index(File& file, const SnapshotRoot& root, uint64_t slots) {
+  const std::vector<StoredPages> none;
+  std::vector<size_t> sizes = {root.pages + pages_for(root.core_size, kPageSize)};
+  while (sizes.back() > kEntriesInRoot) sizes.push_back(pages_for(sizes.back(), kEntriesInPage));
+  if (sizes.front() > slots || sizes.back() != root.top.size()) return none;
+
+  const auto is_outside = [&](const StoredPage& page) {
+    return page.slot < kRootSlots || page.slot >= slots;
+  };
+  std::vector<StoredPages> levels(sizes.size());
+  levels.back() = root.top;
+  for (size_t depth = levels.size() - 1;; --depth) {
+    if (std::ranges::any_of(levels[depth], is_outside)) return none;
+    if (depth == 0) break;
+    const Result<Bytes> content = read_slots(file, levels[depth]);
+    TERCET_TRY(content);
+    if (!is_intact(levels[depth], *content)) return none;
+    StoredPages& below = levels[depth - 1];
+    below.resize(sizes[depth - 1]);
+    std::memcpy(static_cast<void*>(below.data()), content->data(), std::span(below).size_bytes());
+  }
+  const auto pages = std::span(levels[0]).first(root.pages);
+  const auto disorder = std::ranges::adjacent_find(pages, std::greater_equal(), &StoredPage::id);
+  return disorder == pages.end() ? levels : none;
 }
 
 }  // namespace
 
-uint64_t checksum_of_page(ByteView content) {
-  return is_zero_page(content.data()) ? kZeros : std::max(kZeros + 1, checksum(content));
-}
-
-Result<SnapshotLayout> SnapshotLayout::create(Disk& disk, const std::string& name, GuestId guest) {
+Result<SnapshotLayout> SnapshotLayout::open(Disk& disk, const std::string& name, GuestId guest) {
   auto file = disk.open(name);
   TERCET_TRY(file);
-  TERCET_TRY((*file)->truncate(0));
-  Bytes preamble;
-  const Chain chain = append_preamble(preamble, kSnapshotFormat, guest.value, 0);
-  TERCET_TRY((*file)->write(0, preamble));
-  return SnapshotLayout{.file = std::move(*file), .end = preamble.size(), .chain = chain};
-}
-
-Result<SnapshotLayout> SnapshotLayout::scan(Disk& disk, const std::string& name, GuestId guest) {
-  auto opened = disk.open(name);
-  TERCET_TRY(opened);
-  const std::shared_ptr<File> file = std::move(*opened);
-  const auto size = file->size();
+  SnapshotLayout layout{.file = std::move(*file), .guest = guest};
+  const auto size = layout.file->size();
   TERCET_TRY(size);
-  const auto first = read_block(*file, 0, *size);
-  TERCET_TRY(first);
-  const auto preamble = parse_preamble(*first, kSnapshotFormat, name);
-  TERCET_TRY(preamble);
-  if (!*preamble || (*preamble)->subject != guest.value) return SnapshotLayout{};
-
-  SnapshotLayout scanned{.end = Preamble::kSize, .chain = (*preamble)->chain};
-  SnapshotLayout sealed;
-  Bytes last_seal;
-  while (true) {
-    const auto bytes = read_block(*file, scanned.end, *size);
-    TERCET_TRY(bytes);
-    const std::optional<Block> block = parse_block(*bytes, scanned.chain);
-    const std::optional<Record> record = block ? decode<Record>(block->payload) : std::nullopt;
-    if (!record) break;
-    scanned.end += block->size();
-    scanned.chain = block->chain;
-    if (const auto* piece = std::get_if<Piece>(&*record)) {
-      take_in(scanned, *piece);
-      continue;
-    }
-    sealed.pages.insert(sealed.pages.end(), scanned.pages.begin(), scanned.pages.end());
-    scanned.pages.clear();
-    sealed = {file,          scanned.end,
-              scanned.chain, std::get<Checkpoint>(*record),
-              scanned.core,  std::move(sealed.pages)};
-    last_seal = *bytes;
+  Bytes roots(std::min(*size, offset_of(kRootSlots)), '\0');
+  TERCET_TRY(layout.file->read(0, roots));
+  roots.resize(offset_of(kRootSlots));
+  for (uint32_t slot = 0; slot < kRootSlots; ++slot) {
+    auto root = parse_root(ByteView(roots).substr(offset_of(slot), kPageSize), name, guest);
+    TERCET_TRY(root);
+    const bool is_in_place = *root && (*root)->number % kRootSlots == slot;
+    if (is_in_place && (*root)->number > layout.root.number) layout.root = std::move(**root);
   }
-  if (!sealed.file) return sealed;
+  if (layout.root.number == 0) return layout;
 
-  // The seal, or the file's name, may be in the page cache alone: see WriteAheadLog::settle_tail.
-  TERCET_TRY(file->truncate(sealed.end));
-  TERCET_TRY(file->write(sealed.end - last_seal.size(), last_seal));
-  TERCET_TRY(file->sync());
+  auto levels = read_index(*layout.file, layout.root, *size / kPageSize);
+  TERCET_TRY(levels);
+  if (levels->empty()) {
+    // A damaged snapshot counts as none. Its number is kept, so that the next root outranks it.
+    layout.root = {.number = layout.root.number};
+  } else {
+    layout.levels = std::move(*levels);
+  }
+  // The root, or the file's name, may be in the page cache alone: see WriteAheadLog::settle_tail.
+  TERCET_TRY(write_root(layout));
   TERCET_TRY(disk.sync_names());
-  sealed.forget_dead_pages();
-  return sealed;
+  return layout;
 }
 
-Result<> SnapshotLayout::append(const Delta& delta) {
+Result<Bytes> SnapshotLayout::read(std::span<const StoredPage> wanted) const {
+  Result<Bytes> content = read_slots(*file, wanted);
+  if (content && !is_intact(wanted, *content)) return fail("a page of the snapshot is damaged");
+  return content;
+}
+
+SnapshotDraft::SnapshotDraft(SharedLayout base)
+    : base_(std::move(base)),
+      next_slot_(kRootSlots),
+      core_(base_->core().begin(), base_->core().end()),
+      core_size_(base_->root.core_size) {
+  keep_clear_of(*base_);
+}
+
+void SnapshotDraft::keep_clear_of(const SnapshotLayout& layout) {
+  TERCET_CHECK(layout.file == base_->file && next_slot_ == kRootSlots);
+  for (const StoredPages& level : layout.levels) {
+    for (const StoredPage& page : level) {
+      if (page.slot >= is_taken_.size()) is_taken_.resize(2 * size_t{page.slot});
+      is_taken_[page.slot] = true;
+    }
+  }
+}
+
+uint32_t SnapshotDraft::take_slot() {
+  while (next_slot_ < is_taken_.size() && is_taken_[next_slot_]) ++next_slot_;
+  return next_slot_++;
+}
+
+Result<> SnapshotDraft::write(std::span<StoredPage> pages, ByteView content) {
+  for (size_t at = 0; at < pages.size(); ++at) {
+    pages[at].slot = take_slot();
+    pages[at].checksum = checksum(content.substr(at * kPageSize, kPageSize));
+  }
+  for (size_t at = 0, length = 0; at < pages.size(); at += length) {
+    length = length_of_run(pages.subspan(at));
+    const ByteView run = content.substr(at * kPageSize, length * kPageSize);
+    TERCET_TRY(base_->file->trickle(offset_of(pages[at].slot), run));
+  }
+  return {};
+}
+
+Result<> SnapshotDraft::add(const Delta& delta) {
   if (delta.data.size() != delta.pages.size() * kPageSize) {
     return fail("a delta names {} pages and holds {} bytes", delta.pages.size(), delta.data.size());
   }
-  if (!delta.core.empty()) {
-    const Piece piece{static_cast<uint32_t>(delta.core.size()), checksum(delta.core)};
-    TERCET_TRY(write_piece(*this, piece, delta.core));
-  }
-  for (size_t first = 0; first < delta.pages.size(); first += kPagesPerPiece) {
-    const ByteView content =
-        ByteView(delta.data).substr(first * kPageSize, kPagesPerPiece * kPageSize);
-    Piece piece;
-    for (size_t at = 0; at < content.size(); at += kPageSize) {
-      piece.pages.push_back(
-          {delta.pages[first + at / kPageSize], checksum_of_page(content.substr(at, kPageSize))});
+  if (!delta.core.empty()) TERCET_TRY(add_core(delta.core));
+  // The pages between one page of zeros and the next are written together.
+  for (size_t first = 0, end = 0; first < delta.pages.size(); first = ++end) {
+    for (; end < delta.pages.size() && !is_zero_page(&delta.data[end * kPageSize]); ++end) {
+      changed_.push_back({.id = delta.pages[end]});
     }
-    const bool has_zeros = std::ranges::count(piece.pages, kZeros, &PageEntry::checksum) > 0;
-    TERCET_TRY(
-        write_piece(*this, piece, has_zeros ? ByteView(without_zeros(piece, content)) : content));
+    TERCET_TRY(write(std::span(changed_).last(end - first),
+                     ByteView(delta.data).substr(first * kPageSize)));
+    if (end < delta.pages.size()) changed_.push_back({.id = delta.pages[end], .slot = kNowhere});
   }
   return {};
 }
 
-Result<> SnapshotLayout::append_all_of(const SnapshotLayout& other) {
-  if (other.core.size > 0) {
-    const auto content = other.read_core();
-    TERCET_TRY(content);
-    const Piece piece{static_cast<uint32_t>(other.core.size), other.core.checksum};
-    TERCET_TRY(write_piece(*this, piece, *content));
-  }
-  for (std::span rest(other.pages); !rest.empty();) {
-    const std::span some = rest.first(std::min(rest.size(), kPagesPerPiece));
-    rest = rest.subspan(some.size());
-    const auto content = other.read_pages(some);
-    TERCET_TRY(content);
-    Piece piece;
-    for (const StoredPage& page : some) piece.pages.push_back({page.id, page.checksum});
-    TERCET_TRY(write_piece(*this, piece, *content));
-  }
-  return {};
+Result<> SnapshotDraft::add_core(ByteView core) {
+  core_size_ = core.size();
+  core_.clear();
+  for (PageId at = 0; at < pages_for(core.size(), kPageSize); ++at) core_.push_back({.id = at});
+  return write(core_, padded(core));
 }
 
-Result<> SnapshotLayout::seal(const Checkpoint& sealed) {
-  checkpoint = sealed;
-  forget_dead_pages();
-  return write_record(*this, sealed);
+// The base's pages, with the last change of each.
+StoredPages SnapshotDraft::merge_pages() {
+  std::ranges::reverse(changed_);
+  std::ranges::stable_sort(changed_, {}, &StoredPage::id);
+  changed_.erase(std::ranges::unique(changed_, {}, &StoredPage::id).begin(), changed_.end());
+  StoredPages pages;
+  pages.reserve(changed_.size() + base_->pages().size() + core_.size());
+  std::ranges::set_union(changed_, base_->pages(), std::back_inserter(pages), {}, &StoredPage::id,
+                         &StoredPage::id);
+  std::erase_if(pages, [](const StoredPage& page) { return page.slot == kNowhere; });
+  return pages;
 }
 
-void SnapshotLayout::forget_dead_pages() {
-  absl::flat_hash_set<PageId> newer;
-  newer.reserve(pages.size());
-  auto kept = pages.rbegin();
-  for (auto page = pages.rbegin(); page != pages.rend(); ++page) {
-    if (newer.insert(page->id).second && page->checksum != kZeros) *kept++ = *page;
-  }
-  pages.erase(pages.begin(), kept.base());
-}
-
-void SnapshotLayout::forget_replaced_in(const SnapshotLayout& newer) {
-  absl::flat_hash_set<PageId> replaced(newer.pages.size());
-  for (const StoredPage& page : newer.pages) replaced.insert(page.id);
-  std::erase_if(pages, [&](const StoredPage& page) { return replaced.contains(page.id); });
-  if (newer.core.size > 0) core = {};
-}
-
-Result<Bytes> SnapshotLayout::read_core() const {
-  Bytes content(core.size, '\0');
-  TERCET_TRY(file->read(core.offset, content));
-  return content;
-}
-
-Result<Bytes> SnapshotLayout::read_pages(std::span<const StoredPage> wanted) const {
-  Bytes content(wanted.size() * kPageSize, '\0');
-  for (size_t first = 0, last = 0; first < wanted.size(); first = ++last) {
-    while (last + 1 < wanted.size() && wanted[last + 1].offset == wanted[last].offset + kPageSize) {
-      ++last;
+// Returns the level above it.
+Result<StoredPages> SnapshotDraft::write_level(const StoredPages& level, size_t depth) {
+  StoredPages above;
+  for (PageId at = 0; at < pages_for(level.size(), kEntriesInPage); ++at) {
+    const std::span entries = entries_in(level, at);
+    if (depth + 1 < base_->levels.size() &&
+        std::ranges::equal(entries, entries_in(base_->levels[depth], at))) {
+      above.push_back(base_->levels[depth + 1][at]);
+      continue;
     }
-    const auto run = std::span(content).subspan(first * kPageSize, (last - first + 1) * kPageSize);
-    TERCET_TRY(file->read(wanted[first].offset, run));
+    above.push_back({.id = at});
+    const ByteView content(reinterpret_cast<const char*>(entries.data()), entries.size_bytes());
+    TERCET_TRY(write(std::span(above).last(1), padded(content)));
   }
-  return content;
+  return above;
+}
+
+Result<SnapshotLayout> SnapshotDraft::seal(const Checkpoint& checkpoint) {
+  SnapshotLayout next{.file = base_->file, .guest = base_->guest};
+  StoredPages& all = next.levels[0] = merge_pages();
+  next.root = {base_->root.number + 1, checkpoint, core_size_, static_cast<uint32_t>(all.size())};
+  all.insert(all.end(), core_.begin(), core_.end());
+  while (next.levels.back().size() > kEntriesInRoot) {
+    auto above = write_level(next.levels.back(), next.levels.size() - 1);
+    TERCET_TRY(above);
+    next.levels.push_back(std::move(*above));
+  }
+  next.root.top = next.levels.back();
+  TERCET_TRY(next.file->sync());
+  TERCET_TRY(write_root(next));
+  return next;
 }
 
 }  // namespace tercet::storage

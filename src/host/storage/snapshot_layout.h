@@ -1,5 +1,21 @@
-// Where the live parts of a snapshot lie in its file, and the records that put them there.
-// This is the inside of snapshot_file.h.
+// Where the pages of one snapshot lie in its file. This is the inside of snapshot_file.h.
+//
+// The problem: a busy guest changes 2 MiB of its 150 every second or two. A file to which those are
+// appended has to be compacted now and then, and the old one deleted. Both hold up the log, which
+// shares the disk, for tens of milliseconds. So the file is a row of *slots* of one page each, and
+// a new page goes to a slot that no snapshot uses any more. Nothing is ever copied or deleted.
+//
+//   slot 0, 1     the roots of the last two snapshots, written in turn
+//   slot 2, ...   pages of the state, pages of the core, and pages of the index, in any order
+//
+// The index lists each page with its slot and its checksum. A root holds up to 128 such entries. A
+// longer list is stored in pages of 256, which are listed in turn, until the list fits. A page of
+// the index that has not changed stays where it is.
+//
+// Invariants:
+//
+//   1. No slot is written while the newest root, or any reader, can reach it.
+//   2. All that a root reaches is durable before the root is written.
 #pragma once
 
 #include <cstdint>
@@ -15,52 +31,72 @@
 
 namespace tercet::storage {
 
-constexpr FileKind kSnapshotFormat{"TercetSn", 4};
-constexpr size_t kPagesPerPiece = 256;
-
-struct StoredCore {
-  uint64_t offset = 0;
-  uint64_t size = 0;
-  uint64_t checksum = 0;
-};
+constexpr FileKind kSnapshotFormat{"TercetSn", 5};
 
 struct StoredPage {
-  PageId id = 0;
-  uint64_t offset = 0;
+  PageId id = 0;  // Of a page of the core or the index, its position there.
+  uint32_t slot = 0;
   uint64_t checksum = 0;
+
+  bool operator==(const StoredPage&) const = default;
+  TERCET_FIELDS(id, slot, checksum)
+};
+using StoredPages = std::vector<StoredPage>;
+
+struct SnapshotRoot {
+  uint64_t number = 0;  // Counts this file's snapshots.
+  Checkpoint checkpoint;
+  uint32_t core_size = 0;
+  uint32_t pages = 0;  // Of the state.
+  StoredPages top;     // The last level of the index.
+
+  TERCET_FIELDS(number, checkpoint, core_size, pages, top)
 };
 
-uint64_t checksum_of_page(ByteView content);
-
 struct SnapshotLayout {
-  // Replaces any file of this name with one that holds nothing yet.
-  static Result<SnapshotLayout> create(Disk& disk, const std::string& name, GuestId guest);
-  // Finds the file's last seal and makes it durable. Without one, `file` is left null.
-  static Result<SnapshotLayout> scan(Disk& disk, const std::string& name, GuestId guest);
+  // Finds the file's newest root and makes it durable. Without a whole one, it stands for genesis.
+  static Result<SnapshotLayout> open(Disk& disk, const std::string& name, GuestId guest);
 
-  Result<> append(const Delta& delta);
-  // Appends what is live in `other`. Damage is carried along, for a reader to find.
-  Result<> append_all_of(const SnapshotLayout& other);
-  // Says in the file that all before it is `sealed`. It syncs nothing.
-  Result<> seal(const Checkpoint& sealed);
-
-  // Forgets the pages that a later one replaces, and those of zeros.
-  void forget_dead_pages();
-  // Forgets the pages, and the core, that `newer` has too.
-  void forget_replaced_in(const SnapshotLayout& newer);
-  uint64_t live_bytes() const { return core.size + pages.size() * kPageSize; }
-
-  // Neither verifies a checksum.
-  Result<Bytes> read_core() const;
-  Result<Bytes> read_pages(std::span<const StoredPage> wanted) const;
+  // In order of their ids. A page of zeros is left out.
+  std::span<const StoredPage> pages() const { return std::span(levels[0]).first(root.pages); }
+  std::span<const StoredPage> core() const { return std::span(levels[0]).subspan(root.pages); }
+  uint64_t live_bytes() const { return levels[0].size() * kPageSize; }
+  // Fails if any is damaged.
+  Result<Bytes> read(std::span<const StoredPage> wanted) const;
 
   std::shared_ptr<File> file;
-  uint64_t end = 0;
-  Chain chain = 0;
+  GuestId guest;
+  SnapshotRoot root;
+  // The first lists pages() and then core(). Each further one lists the pages of the one before.
+  std::vector<StoredPages> levels{1};
+};
+using SharedLayout = std::shared_ptr<const SnapshotLayout>;
 
-  Checkpoint checkpoint;
-  StoredCore core;
-  std::vector<StoredPage> pages;  // In the file's order.
+// The next snapshot of a file, while it is being written.
+class SnapshotDraft {
+ public:
+  explicit SnapshotDraft(SharedLayout base);
+
+  // An earlier snapshot of the same file, which somebody is still reading.
+  void keep_clear_of(const SnapshotLayout& layout);
+  Result<> add(const Delta& delta);
+  // Durably makes it the file's snapshot.
+  Result<SnapshotLayout> seal(const Checkpoint& checkpoint);
+
+ private:
+  uint32_t take_slot();
+  // `content` has a page for each of `pages`, whose slots and checksums this fills in.
+  Result<> write(std::span<StoredPage> pages, ByteView content);
+  Result<> add_core(ByteView core);
+  StoredPages merge_pages();
+  Result<StoredPages> write_level(const StoredPages& level, size_t depth);
+
+  SharedLayout base_;
+  std::vector<bool> is_taken_;  // By slot.
+  uint32_t next_slot_;          // All before it are taken.
+  StoredPages changed_;         // In the order in which they came.
+  StoredPages core_;
+  uint32_t core_size_;
 };
 
 }  // namespace tercet::storage

@@ -8,6 +8,7 @@
 
 #include "common/base/files.h"
 #include "platform/net/descriptor.h"
+#include "platform/net/file_reaper.h"
 #include "platform/net/sector_buffer.h"
 
 namespace tercet::net {
@@ -64,19 +65,22 @@ class FolderFile final : public File {
     return write_all(SectorBuffer::start_of(offset), sectors_.lay_out(offset, *before, bytes));
   }
 
-  // Each slice of the file is pushed out as soon as a write completes it.
+  // What has been written is pushed out, and waited for, whenever it comes to a slice. Each write
+  // may be a request of its own to the disk, so a small one counts for more than its size.
   Result<> trickle(uint64_t offset, ByteView bytes) override {
     constexpr size_t kSlice = 128 << 10;
+    constexpr size_t kLeastWeight = kSlice / 8;
     while (!bytes.empty()) {
-      const ByteView part = bytes.substr(0, kSlice - offset % kSlice);
+      const ByteView part = bytes.substr(0, kSlice - unpushed_);
       TERCET_TRY(write(offset, part));
       bytes.remove_prefix(part.size());
       offset += part.size();
-      if (offset % kSlice != 0) break;
+      unpushed_ += std::max(part.size(), kLeastWeight);
+      if (unpushed_ < kSlice) break;
+      unpushed_ = 0;
       const int flags = SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
       // Its errors must not be dropped, for the next sync would not report them again.
-      TERCET_TRY(check(::sync_file_range(file_.get(), offset - kSlice, kSlice, flags) == 0, "write",
-                       path_));
+      TERCET_TRY(check(::sync_file_range(file_.get(), 0, 0, flags) == 0, "write", path_));
     }
     return {};
   }
@@ -88,6 +92,7 @@ class FolderFile final : public File {
 
   Result<> sync() override {
     if (faults_) TERCET_TRY(faults_->before_sync());
+    unpushed_ = 0;
     return check(::fdatasync(file_.get()) == 0, "sync", path_);
   }
 
@@ -119,6 +124,7 @@ class FolderFile final : public File {
   bool takes_direct_ = true;  // Some file systems refuse.
   bool is_direct_ = false;
   SectorBuffer sectors_;
+  size_t unpushed_ = 0;  // See trickle().
 };
 
 // Files are named relative to the open folder: if that is removed or replaced under a running node,
@@ -145,20 +151,26 @@ class FolderDisk final : public Disk {
   Result<std::unique_ptr<File>> open(const std::string& name) override {
     fs::path path = path_ / name;
     Descriptor file(::openat(folder_.get(), name.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-    TERCET_TRY(check(bool(file), "open", path));
+    TERCET_TRY(check(file && ::flock(file.get(), LOCK_SH | LOCK_NB) == 0, "open", path));
     return std::make_unique<FolderFile>(std::move(file), std::move(path), faults_);
   }
 
   Result<> rename(const std::string& from, const std::string& to) override {
     const fs::path path = path_ / from;
-    return check(::renameat(folder_.get(), from.c_str(), folder_.get(), to.c_str()) == 0, "rename",
-                 path);
+    Descriptor replaced = open_existing(to);
+    TERCET_TRY(check(::renameat(folder_.get(), from.c_str(), folder_.get(), to.c_str()) == 0,
+                     "rename", path));
+    reaper_.take(std::move(replaced));
+    return {};
   }
 
   Result<> remove(const std::string& name) override {
     const fs::path path = path_ / name;
-    return check(::unlinkat(folder_.get(), name.c_str(), 0) == 0 || errno == ENOENT, "remove",
-                 path);
+    Descriptor removed = open_existing(name);
+    TERCET_TRY(
+        check(::unlinkat(folder_.get(), name.c_str(), 0) == 0 || errno == ENOENT, "remove", path));
+    reaper_.take(std::move(removed));
+    return {};
   }
 
   Result<> sync_names() override {
@@ -167,7 +179,12 @@ class FolderDisk final : public Disk {
   }
 
  private:
+  Descriptor open_existing(const std::string& name) const {
+    return Descriptor(::openat(folder_.get(), name.c_str(), O_RDWR | O_NOFOLLOW | O_CLOEXEC));
+  }
+
   Descriptor folder_;
+  FileReaper reaper_{folder_};
   fs::path path_;
   const Faults* faults_;
 };

@@ -100,30 +100,16 @@ TEST(Golden, ALogSegment) {
   EXPECT_EQ(encode(found.log[entry.index]), encode(entry));
 }
 
-struct PageChecksum {
-  PageId id = 0;
-  uint64_t checksum = 0;
-  TERCET_FIELDS(id, checksum)
-};
-
-struct PieceHeader {
-  uint32_t core_size = 0;
-  uint64_t core_checksum = 0;
-  std::vector<PageChecksum> pages;
-  TERCET_FIELDS(core_size, core_checksum, pages)
-};
-
+// Of a file's first snapshot, whose root is in the second slot.
 void list_snapshot(const SharedBytes& file, Listing& listing) {
-  BlockLister blocks(file.view(), listing);
-  while (const auto block = blocks.next("A piece, or a seal")) {
-    const auto record = decode<std::variant<PieceHeader, Checkpoint>>(*block).value();
-    listing.add("it", record);
-    if (const auto* piece = std::get_if<PieceHeader>(&record)) {
-      blocks.add_unframed(piece->core_size, "the replica's core");
-      for (const PageChecksum& page : piece->pages) {
-        blocks.add_unframed(kPageSize, fmt::format("page {}", page.id));
-      }
-    }
+  const auto slot = [&](size_t at) { return file.view().substr(at * kPageSize, kPageSize); };
+  listing.add_bytes(slot(0), "the other root");
+  BlockLister blocks(slot(1), listing);
+  const auto root = decode<SnapshotRoot>(blocks.next("The root").value()).value();
+  listing.add("it", root);
+  blocks.add_unframed(kPageSize, "the rest of its slot");
+  for (size_t at = 2; at < file.view().size() / kPageSize; ++at) {
+    listing.add_bytes(slot(at), fmt::format("slot {}", at));
   }
 }
 

@@ -66,7 +66,6 @@ TEST_F(SnapshotFileTest, BeginsAtGenesis) {
 
 TEST_F(SnapshotFileTest, LeavesOutPagesThatHaveBecomeZeros) {
   advance(make_delta('a', 0, 600));
-  // The first extends the file, and the later ones make it be rewritten.
   for (const PageId count : {3, 500, 590}) {
     Delta delta = make_delta('b', 0, count);
     std::fill(delta.data.begin() + kPageSize, delta.data.end() - kPageSize, 0);
@@ -89,17 +88,16 @@ TEST_F(SnapshotFileTest, GivesEachPageOnceInItsNewestForm) {
 }
 
 TEST_F(SnapshotFileTest, WhatIsStagedCountsOnlyOnceItIsSealed) {
-  // Some rounds extend the file, and some rewrite it.
   for (char mark = 'a'; mark < 'j'; ++mark) {
     const Delta dropped = make_delta('x', 500, 100), staged = make_delta(mark, mark - 'a', 100);
-    ASSERT_TRUE(file->stage({&dropped, 1}, 100 * kPageSize));
+    ASSERT_TRUE(file->stage({&dropped, 1}));
     EXPECT_TRUE(holds_state());
     if (mark % 3 == 0) {
       reopen();
     } else {
       file->forget_staged();
     }
-    ASSERT_TRUE(file->stage({&staged, 1}, 110 * kPageSize));
+    ASSERT_TRUE(file->stage({&staged, 1}));
     state.apply(staged);
     advance(make_delta(mark - 'a' + 'A', 95, 10));
     EXPECT_TRUE(holds_state());
@@ -109,17 +107,42 @@ TEST_F(SnapshotFileTest, WhatIsStagedCountsOnlyOnceItIsSealed) {
   EXPECT_TRUE(holds_state());
 }
 
-TEST_F(SnapshotFileTest, AReplacedFileIsFreedOnlyByItsLastReader) {
+TEST_F(SnapshotFileTest, ReusesItsSlotsOnceTheirLastReaderHasGone) {
   advance(make_delta('a', 0, 600));
-  const auto upload = file->read();
+  auto upload = file->read();
   const State uploaded = state;
-  advance(make_delta('b', 0, 600));
-  auto last = file->read();
-  advance(make_delta('c', 0, 600));
-  ASSERT_FALSE(file->read()->shares_file_with(*last));
-  SnapshotReader::free_replaced(std::move(*last));
+  for (char mark = 'b'; mark < 'f'; ++mark) advance(make_delta(mark, 0, 600));
   EXPECT_TRUE(read_all(*upload).value() == uploaded);
-  SnapshotReader::free_replaced(std::move(*upload));
+
+  upload.reset();
+  const size_t size = disk.bytes_used();
+  upload = file->read();
+  for (char mark = 'f'; mark < 'k'; ++mark) advance(make_delta(mark, 0, 600));
+  EXPECT_EQ(disk.bytes_used(), size);
+  EXPECT_TRUE(holds_state());
+}
+
+TEST_F(SnapshotFileTest, ASmallChangeToALargeStateWritesLittle) {
+  advance(make_delta('a', 0, 33'000));  // Its index has three levels.
+  const size_t size = disk.bytes_used();
+  advance(make_delta('b', 700, 2));
+  // The two pages, the core, two pages of the index's first level, and one of its second.
+  EXPECT_EQ(disk.bytes_used(), size + 6 * kPageSize);
+  reopen();
+  EXPECT_TRUE(holds_state());
+}
+
+TEST_F(SnapshotFileTest, ADamagedIndexCountsAsNoSnapshot) {
+  advance(make_delta('a', 0, 200));
+  sim::FakeDisk::Image image = disk.image();
+  image.begin()->second.back() ^= 1;
+  disk.restore(image);
+  reopen();
+  EXPECT_TRUE(file->checkpoint().is_genesis());
+  state = {};
+  advance(make_delta('b', 0, 3));
+  disk.lose_power();
+  reopen();
   EXPECT_TRUE(holds_state());
 }
 
@@ -136,10 +159,10 @@ TEST_F(SnapshotFileTest, StaysInProportionToTheStateAndReadersKeepTheirCheckpoin
   EXPECT_TRUE(read_all(*reader).value() == first);
 }
 
-TEST_F(SnapshotFileTest, ADamagedPageIsAnErrorEvenAfterARewrite) {
+TEST_F(SnapshotFileTest, ADamagedPageIsAnErrorEvenAfterLaterSnapshots) {
   advance(make_delta('a', 0, 1));
   sim::FakeDisk::Image image = disk.image();
-  image.begin()->second[2000] ^= 1;
+  image.begin()->second.back() ^= 1;
   disk.restore(image);
   reopen();
   for (char mark = 'b'; mark <= 'k'; ++mark) advance(make_delta(mark, 1, 50));
@@ -195,7 +218,7 @@ TEST(SnapshotCrashTest, ACheckpointThatWasStoredOrOnceFoundIsNeverLost) {
         ASSERT_TRUE(read_all(*(*file)->read()).value() == state) << "seed " << seed;
       }
       while (file) {
-        unsure = make_delta(random.next(), random.below(10), random.below(30));
+        unsure = make_delta(random.next(), random.below(10), random.below(seed % 4 ? 30 : 300));
         if (!(*file)->advance({index + 1}, {&unsure, 1})) break;
         ++index, state.apply(unsure);
       }

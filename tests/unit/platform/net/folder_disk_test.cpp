@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <thread>
 
 #include "support/temporary_folder.h"
 
@@ -44,6 +45,36 @@ TEST(FolderDiskTest, WritingTheTailKeepsAllThatIsBeforeIt) {
     ASSERT_TRUE((*disk->open("log"))->read(0, found));
     ASSERT_TRUE(found == expected) << round;
   }
+}
+
+// The size of the largest file of the folder that this process holds open, and that has no name.
+uintmax_t largest_deleted_file(const std::filesystem::path& folder) {
+  uintmax_t largest = 0;
+  for (const auto& descriptor : std::filesystem::directory_iterator("/proc/self/fd")) {
+    std::error_code closed;
+    const std::string name = std::filesystem::read_symlink(descriptor, closed);
+    const uintmax_t size = std::filesystem::file_size(descriptor, closed);
+    if (closed || !name.starts_with(folder.string()) || !name.ends_with("(deleted)")) continue;
+    largest = std::max(largest, size);
+  }
+  return largest;
+}
+
+TEST(FolderDiskTest, ADeletedFileIsFreedOnlyAfterItsLastReader) {
+  const test::TemporaryFolder folder;
+  const auto disk = *open_disk(folder.path());
+  const Bytes content(3 << 20, 'x');
+  auto read = *disk->open("read");
+  ASSERT_TRUE(read->write(0, content));
+  ASSERT_TRUE((*disk->open("unread"))->write(0, content + content));
+  ASSERT_TRUE(disk->remove("read") && disk->remove("unread"));
+
+  while (largest_deleted_file(folder.path()) > content.size()) std::this_thread::yield();
+  Bytes found(content.size(), '\0');
+  ASSERT_TRUE(read->read(0, found));
+  EXPECT_TRUE(found == content);
+  read.reset();
+  while (largest_deleted_file(folder.path()) > 0) std::this_thread::yield();
 }
 
 TEST(FolderDiskTest, TwoNodesCannotShareAFolder) {
