@@ -152,9 +152,9 @@ struct GuestReport {
   Rung rung = 0;
   unsigned slowdown = 0;  // See slowed_mips().
   Duration slowed_for{};  // Until it has its whole speed again.
-  // How long its steps have lately taken to their second copy, at the 99th percentile. Zero if it
-  // has had too few to tell.
-  Duration second_copy{};
+  // The shortest deadline at which it would seldom slip, by the second copies of its last steps.
+  // Zero if it has had too few to tell.
+  Duration deadline_needed{};
   GuestCounters counters;
   UpgradeOutcome upgrade;  // Of the last, once that has been released.
   // Every replica has a snapshot from after this upgrade.
@@ -165,7 +165,7 @@ struct GuestReport {
   Since<Format::kSecond, uint64_t> crashes;
 
   TERCET_FIELDS(format, guest, version, state, lifecycle, reason, halt_reason, replicas, wants_swap,
-                slips, slip_debt, deadline, rung, slowdown, slowed_for, second_copy, counters,
+                slips, slip_debt, deadline, rung, slowdown, slowed_for, deadline_needed, counters,
                 is_restoring, has_snapshots, upgrade, settled_upgrade, crashes)
 };
 

@@ -30,7 +30,10 @@ Duration wait_on(const Timing& timing, Rung rung) {
   return rung <= last ? timing.tick * (1 << (rung - 1)) : stride(timing) * (rung - last + 1);
 }
 
-Duration grace_on(const Timing& timing, Rung rung) { return timing.grace + wait_on(timing, rung); }
+Duration grace_on(const Timing& timing, const LadderState& ladder) {
+  const Duration measured = timing.deadline_is_fixed ? 0ns : 2 * ladder.deadline;
+  return std::max(timing.grace, measured) + wait_on(timing, ladder.rung);
+}
 
 uint32_t slowed_mips(uint32_t mips, unsigned slowdown) {
   // 1024 times 2^(-n/4), in integers, since every replica must get the very same speed.

@@ -32,9 +32,6 @@ Duration stride(const Timing& timing);
 Rung top_rung(const Timing& timing);
 Duration wait_on(const Timing& timing, Rung rung);
 
-// How late a seat may be in logging a batch, and still propose its anchor.
-Duration grace_on(const Timing& timing, Rung rung);
-
 // What is left of a guest's speed after so many slowdowns. Four of them halve it.
 uint32_t slowed_mips(uint32_t mips, unsigned slowdown);
 
@@ -50,5 +47,10 @@ struct LadderState {
   bool operator==(const LadderState&) const = default;
   TERCET_FIELDS(slips, paid_at, rung, held_until, slowed_until, deadline)
 };
+
+// How late a seat may be in logging a batch, and still propose its anchor. On machines whose
+// measured deadline is long that is twice the deadline, or each short stall would be two slips: a
+// late step, and a late median.
+Duration grace_on(const Timing& timing, const LadderState& ladder);
 
 }  // namespace tercet

@@ -9,10 +9,8 @@ namespace {
 
 constexpr uint32_t kFewestSamples = 3;
 constexpr uint32_t kMostSamples = 5min / DeadlinePolicy::kSamplePeriod;
-// See journal/a-deadline-that-the-cluster-measures.md.
-constexpr double kMargin = 1.9;
 // So that a time near the edge between two deadlines does not keep changing it.
-constexpr double kMarginToShorten = 1.15 * kMargin;
+constexpr int kPercentToShorten = 110;
 
 // Of two, the lower, so that one tenant cannot lengthen the other's deadline.
 Duration median_of(std::vector<Duration> times) {
@@ -21,9 +19,8 @@ Duration median_of(std::vector<Duration> times) {
   return *middle;
 }
 
-Duration shortest_listed(Duration time, double margin) {
-  const auto listed =
-      std::ranges::lower_bound(kDeadlines, std::chrono::duration_cast<Duration>(time * margin));
+Duration shortest_listed(Duration needed) {
+  const auto listed = std::ranges::lower_bound(kDeadlines, needed);
   return listed == kDeadlines.end() ? kDeadlines.back() : *listed;
 }
 
@@ -32,8 +29,8 @@ Duration shortest_listed(Duration time, double margin) {
 void DeadlinePolicy::sample(const std::map<GuestId, Guest>& guests) {
   std::map<Tenant, std::vector<Duration>> by_tenant;
   for (const auto& [id, guest] : guests) {
-    if (!guest.is(GuestState::kServing) || guest.report->second_copy == 0ns) continue;
-    by_tenant[guest.tenant()].push_back(guest.report->second_copy);
+    if (!guest.is(GuestState::kServing) || guest.report->deadline_needed == 0ns) continue;
+    by_tenant[guest.tenant()].push_back(guest.report->deadline_needed);
   }
   if (by_tenant.empty()) return;
   std::vector<Duration> votes;
@@ -52,9 +49,9 @@ void DeadlinePolicy::sample(const std::map<GuestId, Guest>& guests) {
 
 Duration DeadlinePolicy::choose() const {
   const Duration usual = median_of({recent_.begin(), recent_.end()});
-  if (usual * kMargin > kDeadlines.back() && recent_.size() < kMostSamples) return record_.deadline;
-  return std::clamp(record_.deadline, shortest_listed(usual, kMargin),
-                    shortest_listed(usual, kMarginToShorten));
+  if (usual > kDeadlines.back() && recent_.size() < kMostSamples) return record_.deadline;
+  return std::clamp(record_.deadline, shortest_listed(usual),
+                    shortest_listed(usual * kPercentToShorten / 100));
 }
 
 }  // namespace tercet::controller

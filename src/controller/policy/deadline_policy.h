@@ -1,8 +1,8 @@
 // Chooses the deadline that fits the cluster's machines, from how close its guests' steps come.
 //
 // A deadline that is too short is far worse than one too long: guests spend their slips, and then
-// stay on rungs. So it is a multiple of the time that 99% of steps take to their second copy. That
-// time is taken as a median three times over, so that no few can move it:
+// stay on rungs. Each guest's gateway says what deadline that guest needs: see DeadlineMeter. The
+// cluster's is the median of those, taken three times over, so that no few can move it:
 //
 //   over a tenant's guests,   since some are heavy, or are failing over;
 //   over tenants,             since one may have many guests, and make them all slow on purpose;

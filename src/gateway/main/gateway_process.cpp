@@ -71,8 +71,8 @@ void measure_leak(node::Metrics& metrics, const GuestSpec& spec, const GuestRepo
   gauge("slips_left", "The slips left of that budget.", slips_left(timing, report.slip_debt));
   gauge("rung", "Its rung of the ladder.", report.rung);
   gauge("deadline_seconds", "Its deadline on rung 0.", to_seconds(report.deadline));
-  gauge("second_copy_seconds", "How long its steps take to their second copy, at p99.",
-        to_seconds(report.second_copy));
+  gauge("deadline_needed_seconds", "The deadline that its last steps call for.",
+        to_seconds(report.deadline_needed));
   gauge("slowdown", "How often its speed is cut by a sixth.", report.slowdown);
   gauge("suspended", "1 if it owes so many slips that it is given nothing.",
         report.slip_debt > most_debt(timing));

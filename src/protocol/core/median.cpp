@@ -14,7 +14,7 @@ VirtualTime propose(const Timing& timing, const Lateness& seat) {
   const VirtualTime sealed = seat.anchor - anchor_delay(timing);
   const Duration behind = std::max({0ns, seat.now - sealed, std::min(seat.lag, kMaxGap)});
   if (timing.rule != TimingRule::kAnchored) return seat.anchor + behind;
-  if (behind <= grace_on(timing, seat.rung)) return seat.anchor;
+  if (behind <= grace_on(timing, seat.ladder)) return seat.anchor;
 
   Duration grid = timing.tick;
   while (2 * grid <= std::min(behind, stride(timing))) grid *= 2;

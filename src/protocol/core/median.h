@@ -13,7 +13,7 @@ struct Lateness {
   VirtualTime anchor;  // The batch's.
   VirtualTime now;     // By the guest's clock.
   Duration lag{};      // How long the oldest entry has waited that the seat has yet to deal with.
-  Rung rung = 0;
+  LadderState ladder;  // As the batch gives it.
 };
 
 VirtualTime propose(const Timing& timing, const Lateness& seat);

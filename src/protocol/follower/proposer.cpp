@@ -55,7 +55,7 @@ void Proposer::propose_for(Index batch, const Position& position) {
   } else {
     const std::optional<Index> unfinished = first_unfinished(position);
     const Duration lag = unfinished ? position.now - entries.note(*unfinished).arrived : 0ns;
-    time = propose(timing_, {entry.anchor, position.clock, lag, entry.ladder.rung});
+    time = propose(timing_, {entry.anchor, position.clock, lag, entry.ladder});
   }
   floor_ = std::max(floor_, *time);
   const Proposal proposal{batch, floor_};

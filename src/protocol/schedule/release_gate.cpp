@@ -15,6 +15,12 @@ constexpr VirtualTime kNever = VirtualTime::max();
 // 16 late steps.
 constexpr Duration kHoldPerSlipOwed = 250ms;
 constexpr Duration kLongestHold = 8s;
+// A lone stall is no reason to slow the steps after it.
+constexpr int64_t kOwedWithoutHold = 2;
+
+Duration length_of_hold(int64_t owed) {
+  return std::clamp<Duration>((owed - kOwedWithoutHold) * kHoldPerSlipOwed, 0ns, kLongestHold);
+}
 
 }  // namespace
 
@@ -66,7 +72,7 @@ void ReleaseGate::end_slip(VirtualTime now) {
   const Slip slip = std::exchange(slip_, std::nullopt).value();
   budget_.note_size(slip.kind, now, slip.rung + slip.outlasted_top_rung);
   if (slip.outlasted_top_rung) budget_.charge_long_end(slip.kind, now, now);
-  Duration lasts = std::min(budget_.owed(now) * kHoldPerSlipOwed, kLongestHold);
+  Duration lasts = length_of_hold(budget_.owed(now));
   // Nothing new would leave during such a hold, so it would only lengthen an outage.
   if (lasts < wait_on(timing_, slip.rung)) lasts = 0ns;
   // A new gateway's first step was on time, so it is no reason to keep an old rung for longer.

@@ -18,8 +18,8 @@
 // For example, with a tick of 8 ms, the copies of step 80 come 20 ms after its deadline. The gate
 // finds them missing at 80, at 88 on rung 1, and at 96 on rung 2. At 112, on rung 3, they are
 // there, and leave. Every later step now waits 32 ms too, so hosts that stay late make no more
-// slips. The hold lasts a quarter of a second for each slip that the guest owes, and 8 s at most,
-// or for as long as it owes more than its burst. Then it goes straight back to rung 0.
+// slips. The hold lasts a quarter of a second for each slip that the guest owes beyond two, and 8 s
+// at most, or for as long as it owes more than its burst. Then it goes straight back to rung 0.
 //
 // So all that the times of release say of the hosts is on which tick each slip began, and on which
 // rung it ended. A slip that outlasts the top rung is tried after each further stride, and its end

@@ -1,6 +1,7 @@
 #include "protocol/sequencer/deadline_meter.h"
 
 #include <algorithm>
+#include <vector>
 
 #include "common/model/ladder.h"
 #include "protocol/core/limits.h"
@@ -8,9 +9,14 @@
 namespace tercet::protocol {
 namespace {
 
-// The third slowest of so many is their 99th percentile. A busy guest has them in two seconds.
-constexpr uint32_t kStepsInWindow = 256;
-constexpr Duration kWindowStaysFresh = 30s;
+// A busy guest has so many steps in two seconds. A quiet one's count too, since its hosts are as
+// busy as any, and since otherwise one busy tenant among quiet ones would choose for all.
+constexpr size_t kStepsKept = 256;
+constexpr size_t kFewestSteps = 4;
+constexpr Duration kStepsCountFor = 5min;
+// The budget of slips allows one late step in some thousands, which is too rare to measure. On
+// recorded machines that point lay three times as far beyond the median as the 99th percentile did.
+constexpr int kTailReach = 3;
 
 // Healthy seats on noisy machines were late on up to 9% of their steps.
 constexpr Duration kMinute = 1min;
@@ -57,20 +63,12 @@ void DeadlineMeter::count(const Step& step, Slots seats, Duration deadline, Virt
   seats_[second.second].without.add(step.began, third.first);
   seats_[third.second].without.add(step.began, second.first);
 
-  add_to_window(second.first, now);
+  recent_.push_back({now, second.first});
+  if (recent_.size() > kStepsKept) recent_.pop_front();
   if (now - minute_began_ >= kMinute) end_minute(now);
   ++steps_in_minute_;
   // If two are late, it is more likely the guest, the gateway or the deadline than their hosts.
   if (third.first > deadline && second.first <= deadline) ++seats_[third.second].late_steps;
-}
-
-void DeadlineMeter::add_to_window(Duration second_copy, VirtualTime now) {
-  for (Duration& slow : window_.slowest) {
-    if (second_copy > slow) std::swap(second_copy, slow);
-  }
-  if (++window_.steps < kStepsInWindow) return;
-  second_copy_ = std::exchange(window_, {}).slowest.back();
-  window_ended_ = now;
 }
 
 void DeadlineMeter::end_minute(VirtualTime now) {
@@ -82,8 +80,17 @@ void DeadlineMeter::end_minute(VirtualTime now) {
   minute_began_ = now;
 }
 
-Duration DeadlineMeter::second_copy(VirtualTime now) const {
-  return now - window_ended_ < kWindowStaysFresh ? second_copy_ : 0ns;
+Duration DeadlineMeter::deadline_needed(VirtualTime now) const {
+  std::vector<Duration> times;
+  for (const SecondCopy& copy : recent_) {
+    if (now - copy.counted_at < kStepsCountFor) times.push_back(copy.took);
+  }
+  if (times.size() < kFewestSteps) return 0ns;
+  const auto median = times.begin() + std::ssize(times) / 2;
+  const auto p99 = times.begin() + std::ssize(times) * 99 / 100;
+  std::nth_element(times.begin(), p99, times.end());
+  std::nth_element(times.begin(), median, p99);
+  return *median + kTailReach * (*p99 - *median);
 }
 
 bool DeadlineMeter::is_late(Slot slot, VirtualTime now) const {

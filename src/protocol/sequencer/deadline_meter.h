@@ -4,7 +4,7 @@
 // things follow from those times:
 //
 //   - The second of the three is when the step could have left. The cluster's deadline is chosen
-//     from its 99th percentile.
+//     from that.
 //   - A seat that is often late while the other two are not leaves each slip to one neighbour on
 //     one of those. It should be replaced.
 //   - The slips that the guest would have had at other deadlines, and with any one host silent, are
@@ -36,8 +36,8 @@ class DeadlineMeter {
   // The slot is another host's from now on.
   void forget(Slot slot) { seats_[slot] = {}; }
 
-  // See GuestReport::second_copy.
-  Duration second_copy(VirtualTime now) const;
+  // See GuestReport::deadline_needed.
+  Duration deadline_needed(VirtualTime now) const;
   // Whether it was late on over a tenth of the last minute's steps, or has just overrun.
   bool is_late(Slot slot, VirtualTime now) const;
 
@@ -64,14 +64,12 @@ class DeadlineMeter {
     bool was_late = false;    // In the last one.
     std::optional<VirtualTime> overran_at;
   };
-  // Of some hundreds of steps in a row.
-  struct Window {
-    uint32_t steps = 0;
-    std::array<Duration, 3> slowest{};  // In falling order.
+  struct SecondCopy {
+    VirtualTime counted_at;
+    Duration took;
   };
 
   void count(const Step& step, Slots seats, Duration deadline, VirtualTime now);
-  void add_to_window(Duration second_copy, VirtualTime now);
   void end_minute(VirtualTime now);
 
   const Timing timing_;
@@ -80,9 +78,7 @@ class DeadlineMeter {
   Trial as_it_was_;
   PerSlot<Seat> seats_;
 
-  Window window_;
-  Duration second_copy_{};  // Of the last full window.
-  VirtualTime window_ended_;
+  std::deque<SecondCopy> recent_;
   uint32_t steps_in_minute_ = 0;
   VirtualTime minute_began_;
 };

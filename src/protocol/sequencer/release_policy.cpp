@@ -128,7 +128,7 @@ class ScheduledPolicy final : public ReleasePolicy {
     report.rung = schedule_.rung(clock_.anchor(now));
     report.slowdown = slowdown(now);
     report.slowed_for = std::max(0ns, ladder.slowed_until - clock_.virtual_time(now));
-    report.second_copy = meter_.second_copy(clock_.virtual_time(now));
+    report.deadline_needed = meter_.deadline_needed(clock_.virtual_time(now));
     report.counters.slips = slips() - start;
     for (const SlipType& type : kSlipTypes) {
       report.counters.slips_by_kind[static_cast<size_t>(type.kind)] =

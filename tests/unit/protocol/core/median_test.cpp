@@ -27,8 +27,17 @@ TEST(Proposal, BeyondGraceIsTheFirstTimeThatCanBeMetOnAGridAsCoarseAsItIsLate) {
 
 TEST(Proposal, HasAsMuchMoreGraceAsItsRungAddsToTheDeadline) {
   const Duration more = wait_on(kAnchored, 2);
-  EXPECT_EQ(propose(kAnchored, {at(104ms), at(125ms + more), 0ms, 2}), at(104ms));
-  EXPECT_GT(propose(kAnchored, {at(104ms), at(126ms + more), 0ms, 2}), at(126ms + more));
+  EXPECT_EQ(propose(kAnchored, {at(104ms), at(125ms + more), 0ms, {.rung = 2}}), at(104ms));
+  EXPECT_GT(propose(kAnchored, {at(104ms), at(126ms + more), 0ms, {.rung = 2}}), at(126ms + more));
+}
+
+TEST(Propose, GraceIsTwiceALongDeadlineThatTheClusterHasMeasured) {
+  const LadderState noisy{.deadline = 27ms};
+  EXPECT_EQ(propose(kAnchored, {at(104ms), at(154ms), 0ms, noisy}), at(104ms));
+  EXPECT_GT(propose(kAnchored, {at(104ms), at(155ms), 0ms, noisy}), at(155ms));
+  Timing fixed = kAnchored;
+  fixed.deadline_is_fixed = true;
+  EXPECT_GT(propose(fixed, {at(104ms), at(126ms), 0ms, noisy}), at(126ms));
 }
 
 TEST(Proposal, IsNeverBeforeTheAnchorWhateverTheClockSays) {

@@ -79,12 +79,17 @@ TEST_F(DeadlineMeters, AStepIsCompleteOnceItsHeadIs) {
   EXPECT_EQ(at(meter.as_it_was(), 4ms), 0u);
 }
 
-TEST_F(DeadlineMeters, GivesTheSecondCopyOfAllButTheSlowestHundredthOfRecentSteps) {
+TEST_F(DeadlineMeters, TheDeadlineNeededReachesThreeTimesAsFarAsTheSlowestHundredth) {
   for (const Duration second : {90ms, 9ms, 80ms}) step({1ms, second, 100ms});
-  EXPECT_EQ(meter.second_copy(now), 0ns);
+  EXPECT_EQ(meter.deadline_needed(now), 0ns);
   for (int steps = 3; steps < 256; ++steps) step({1ms, 2ms, 100ms});
-  EXPECT_EQ(meter.second_copy(now), 9ms);
-  EXPECT_EQ(meter.second_copy(now + 1min), 0ns);
+  EXPECT_EQ(meter.deadline_needed(now), 2ms + 3 * 7ms);
+  EXPECT_EQ(meter.deadline_needed(now + 5min), 0ns);
+}
+
+TEST_F(DeadlineMeters, ASlowButSteadyPathNeedsLittleRoomAndAQuietGuestSaysSo) {
+  for (const Duration second : {20ms, 21ms, 20ms, 20ms}) step({1ms, second, 100ms});
+  EXPECT_EQ(meter.deadline_needed(now + 4min), 23ms);
 }
 
 TEST_F(DeadlineMeters, ASeatIsLateIfItAloneMissesOverATenthOfAMinutesSteps) {
