@@ -115,6 +115,9 @@ void Fleet::start(Machine& machine) {
 void Fleet::start_host(Machine& machine, Source& source) {
   auto self = record_of<cluster::HostRecord>(machine);
   self.slots = kSlots;
+  if (machine.name != "h1" && machine.name != "h2" && machine.name != "h3") {
+    self.memory_mib = plan_.spare_memory_mib;
+  }
   const auto give_up = [this, &machine](const Error& error) {
     if (!machine.disk.failing()) {
       narration_.violation("{} gave up on a working disk: {}", machine.name, error.message);

@@ -32,6 +32,7 @@ class Fleet {
     size_t labels = 4;
     size_t gateways = 2;
     size_t controllers = 1;
+    uint32_t spare_memory_mib = 0;  // Of each host but the first three. Zero for no limit.
     FakeLoop::Pace pace;
     host::Host::Options host;
     gateway::GatewayOptions gateway;

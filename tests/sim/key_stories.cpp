@@ -15,6 +15,9 @@ namespace {
 constexpr int kScale = 5;
 // Before that, it is 667 mips, as for slow code on a good machine.
 constexpr Duration kCostOfAPiece = kScale * 30us;
+// A host with this much has room for every guest but the receiver.
+constexpr uint32_t kTightMemoryMib = 2048;
+constexpr uint32_t kReceiversMemoryMib = 1024;
 
 // The seed draws the length of the path, from that of one machine to that of separate ones.
 Simulation::Setup draw_quiet_setup(uint64_t seed) {
@@ -22,6 +25,7 @@ Simulation::Setup draw_quiet_setup(uint64_t seed) {
   Simulation::Setup setup;
   setup.guests = 0;
   setup.fleet.hosts = setup.fleet.labels = 9;
+  if (seed % 4 >= 2) setup.fleet.spare_memory_mib = kTightMemoryMib;
   setup.fleet.pace = {.log = random.between(300us, 2ms),
                       .guest = 20us,
                       .guest_piece = kCostOfAPiece,
@@ -52,7 +56,7 @@ class SimulatedRig final : public key::Rig {
     spec.tenant = asked.tenant;
     spec.env = {"CYCLE_MIB=1"};
     spec.mips = (asked.mips + kScale - 1) / kScale;
-    spec.memory_mib = 4;
+    spec.memory_mib = asked.role == key::SpyRole::kReceiver ? kReceiversMemoryMib : 4;
     spec.key_limit = 1000;
     if (sends) spec.timing.release = ReleaseRule::kAtOnce;
     if (asked.role == key::SpyRole::kGauge) spec.timing.rule = TimingRule::kNone;

@@ -1,14 +1,14 @@
 // The key attack of `tercet leak`, with default settings, on quiet hosts of one core. One of the
 // receiver's is half as fast as the others: for an odd seed its core is slower, and for an even one
-// it has a busy guest of an innocent tenant. Each story prints what the attack got.
+// it has a busy guest of an innocent tenant. If the seed leaves 2 or 3 when divided by four, no
+// other host has room for the receiver. Each story prints what the attack got.
 #pragma once
 
 #include <cstdint>
 
 namespace tercet::sim {
 
-// The aim is that it gets no key of 128 bits in an hour. That is missed, so this story fails, and
-// no test tells it: see docs/timing.md.
+// It must get no key of 128 bits in an hour.
 uint64_t key_through_one_host(uint64_t seed, bool tracing);
 // The promise does not cover this, so it must get 256 bits. That shows the attack to be sound.
 uint64_t key_through_two_hosts(uint64_t seed, bool tracing);

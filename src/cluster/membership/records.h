@@ -171,8 +171,9 @@ struct SharesRecord {
 
   std::vector<Share> free;
   Duration debt_for_draws{};
+  Duration straggler_debt{};
 
-  TERCET_FIELDS(free, debt_for_draws)
+  TERCET_FIELDS(free, debt_for_draws, straggler_debt)
 };
 
 // See controller/policy/deadline_policy.h.

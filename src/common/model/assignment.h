@@ -96,9 +96,10 @@ struct ReplicaReport {
   HostId host;
   ReplicaState state = ReplicaState::kCatchingUp;
   Duration lag{};
-  bool late = false;  // It votes, but often misses the guest's deadline, or has just overrun.
+  bool late = false;       // It votes, but often misses the guest's deadline, or has just overrun.
+  bool straggles = false;  // The guest's own load kept it late in a step that slipped.
 
-  TERCET_FIELDS(host, state, lag, late)
+  TERCET_FIELDS(host, state, lag, late, straggles)
 };
 
 enum class GuestState : uint8_t {
@@ -150,8 +151,9 @@ struct GuestReport {
   Duration slip_debt{};  // How long its slips will yet take to pay off.
   Duration deadline{};   // On rung 0.
   Rung rung = 0;
-  unsigned slowdown = 0;  // See slowed_mips().
-  Duration slowed_for{};  // Until it has its whole speed again.
+  unsigned slowdown = 0;      // See slowed_mips().
+  Duration slowed_for{};      // Until it has its whole speed again, but for the next.
+  Duration straggler_debt{};  // See kStragglerRefill.
   // How long its steps have lately taken to their second copy, at the 99th percentile. Zero if it
   // has had too few to tell.
   Duration second_copy{};
@@ -165,8 +167,8 @@ struct GuestReport {
   Since<Format::kSecond, uint64_t> crashes;
 
   TERCET_FIELDS(format, guest, version, state, lifecycle, reason, halt_reason, replicas, wants_swap,
-                slips, slip_debt, deadline, rung, slowdown, slowed_for, second_copy, counters,
-                is_restoring, has_snapshots, upgrade, settled_upgrade, crashes)
+                slips, slip_debt, deadline, rung, slowdown, slowed_for, straggler_debt, second_copy,
+                counters, is_restoring, has_snapshots, upgrade, settled_upgrade, crashes)
 };
 
 }  // namespace tercet

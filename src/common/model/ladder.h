@@ -37,6 +37,10 @@ Duration grace_on(const Timing& timing, Rung rung);
 
 // What is left of a guest's speed after so many slowdowns. Four of them halve it.
 uint32_t slowed_mips(uint32_t mips, unsigned slowdown);
+constexpr unsigned kSixthsToHalve = 4;
+// How long a guest takes to pay off one slip in which its computation kept a seat late. It is
+// slowed while it owes more than one. See SpeedGovernor.
+constexpr Duration kStragglerRefill = 20min;
 
 // Where a guest stands. Each entry of its log carries this, so that it outlives a gateway.
 struct LadderState {
@@ -45,10 +49,11 @@ struct LadderState {
   Rung rung = 0;
   VirtualTime held_until;  // It keeps that rung until then.
   VirtualTime slowed_until;
+  VirtualTime stragglers_paid_at;
   Duration deadline{};  // On rung 0.
 
   bool operator==(const LadderState&) const = default;
-  TERCET_FIELDS(slips, paid_at, rung, held_until, slowed_until, deadline)
+  TERCET_FIELDS(slips, paid_at, rung, held_until, slowed_until, stragglers_paid_at, deadline)
 };
 
 }  // namespace tercet

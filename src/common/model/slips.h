@@ -26,6 +26,7 @@ enum class SlipKind : uint8_t {
   kOverflow,     // Too many outputs are held, and some are dropped.
   kUpgrade,      // It begins, once two hosts have loaded the module.
   kOverrun,      // The guest is slowed, since its work takes longer than its clock says.
+  kStraggler,    // A step was late in which its computation kept one seat behind the others.
   kNewDeadline,  // The guest takes up the deadline that its cluster has measured.
 };
 
@@ -63,6 +64,7 @@ constexpr std::array kSlipTypes = {
     SlipType{SlipKind::kOverflow, "overflow", fixed_sizes<1>},
     SlipType{SlipKind::kUpgrade, "upgrade", fixed_sizes<1>},
     SlipType{SlipKind::kOverrun, "overrun", fixed_sizes<1>},
+    SlipType{SlipKind::kStraggler, "straggler", fixed_sizes<1>},
     SlipType{SlipKind::kNewDeadline, "new-deadline", fixed_sizes<kDeadlines.size()>},
 };
 constexpr size_t kSlipKinds = kSlipTypes.size();

@@ -75,6 +75,7 @@ struct GuestSpec {
   WallTime born;                 // By the controller's calendar: see ClockSetting.
   Timing timing;
   Duration slip_debt{};          // How long the slips that it inherits take to pay off.
+  Duration straggler_debt{};     // And those among its tenant's that stragglers were blamed for.
   uint32_t mips = kMipsPerCore;  // Million instructions per virtual second.
   uint32_t memory_mib = 128;
   uint32_t data_mib = 128;                      // The quota of its files,
@@ -107,10 +108,10 @@ struct GuestSpec {
   std::vector<RetiredModule> retired;
 
   TERCET_FIELDS(format, id, name, tenant, module, program_size, env, seed, born, timing, slip_debt,
-                mips, memory_mib, rate_limit, key_limit, key_history, key_lifetime, allowed_calls,
-                caller_token_hash, credential_headers, ignored_headers, bandwidth_mib, data_mib,
-                data_path, host_name, restart_on_crash, revision, first_revision, upgrade, retired,
-                protect, origin, listen)
+                straggler_debt, mips, memory_mib, rate_limit, key_limit, key_history, key_lifetime,
+                allowed_calls, caller_token_hash, credential_headers, ignored_headers,
+                bandwidth_mib, data_mib, data_path, host_name, restart_on_crash, revision,
+                first_revision, upgrade, retired, protect, origin, listen)
 };
 
 // All that a replica may have to load.

@@ -117,7 +117,8 @@ const Guest& ClusterState::add(GuestSpec spec, Assignment assignment,
                         .chosen_gateway = std::move(chosen_gateway),
                         .chosen_hosts = chosen_hosts,
                         .epoch_nonce = draw_nonce()});
-  guest.ladder = {.paid_at = context_.loop.now() + guest.record.spec.slip_debt};
+  guest.ladder = {.paid_at = context_.loop.now() + guest.record.spec.slip_debt,
+                  .stragglers_paid_at = context_.loop.now() + guest.record.spec.straggler_debt};
   write(nullptr, &guest.record);
   return guest;
 }
@@ -234,7 +235,8 @@ bool ClusterState::take(const GuestReport& report) {
   if (report.state != GuestState::kRecovering && report.state != GuestState::kDeposed) {
     if (guest.record.spec.timing.is_scheduled()) {
       const RealTime now = context_.loop.now();
-      guest.ladder = {report.slips, now + report.slip_debt, now + report.slowed_for};
+      guest.ladder = {report.slips, now + report.slip_debt, now + report.slowed_for,
+                      now + report.straggler_debt};
     }
     // A new gateway hears of a halt again, unless a forced recovery has gone back before it.
     const bool runs = report.state == GuestState::kServing && report.lifecycle == Lifecycle::kReady;

@@ -245,6 +245,7 @@ void Deployer::place(const std::string& name) {
   GuestSpec spec = deployment.spec;
   spec.born = context_.loop.wall_time();
   spec.slip_debt = inherited->debt;
+  spec.straggler_debt = inherited->straggler_debt;
   if (!spec.timing.deadline_is_fixed) spec.timing.deadline = tenancy_.deadlines.deadline();
   if (spec.seed.empty()) spec.seed = to_hex(context_.loop.random_bytes(32));
   assignment = state_.handed_to(*gateway, std::move(assignment));

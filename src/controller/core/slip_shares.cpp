@@ -37,6 +37,7 @@ SlipShares::SlipShares(const Context& context, const Mirror& mirror, CommitChain
     const RealTime now = context.loop.now();
     for (const auto& [debt, hosts] : record->free) account.free.emplace(now + debt, hosts);
     account.draws = {record->debt_for_draws, now};
+    account.stragglers_paid_at = now + record->straggler_debt;
   }
 }
 
@@ -50,16 +51,18 @@ Outcome<SlipShares::Inheritance> SlipShares::inheritance_of(const GuestSpec& spe
   const auto guests = static_cast<int64_t>(state_.guests_of(spec.tenant));
   if (guests >= quota) return over_quota(spec.tenant, quota_kinds().front(), guests + 1, quota);
   const auto found = accounts_.find(spec.tenant);
-  if (found == accounts_.end() || found->second.free.empty()) return Inheritance{};
+  if (found == accounts_.end()) return Inheritance{};
   const Account& account = found->second;
   const RealTime now = context_.loop.now();
+  if (account.free.empty()) return Inheritance{.straggler_debt = account.straggler_debt(now)};
   const auto& [paid_at, hosts] = *next_share(account.free, quota - guests);
   const Duration debt = std::max(0ns, paid_at - now);
 
   const Timing& timing = spec.timing;
   const Duration most = most_debt(timing) - timing.slip_refill;
   if (!timing.is_scheduled() || debt <= most) {
-    return Inheritance{debt, account.draws.has_one(now) ? std::vector<HostId>() : hosts};
+    return Inheritance{debt, account.draws.has_one(now) ? std::vector<HostId>() : hosts,
+                       account.straggler_debt(now)};
   }
   return refuse(Kind::kForbidden,
                 "{} has spent its budget of slips, and a new guest would be suspended: wait {} s",
@@ -95,19 +98,30 @@ void SlipShares::give_back(const Guest& guest) {
     paid_at = std::max(paid_at, now + most_debt(timing) + timing.slip_refill);
   }
   if (timing.is_scheduled()) paid_at += kSlipsOutsideTheGateway * timing.slip_refill;
-  accounts_[guest.tenant()].free.emplace(paid_at, guest.assignment().seat_hosts());
+  // The next guest is not sent back to hosts that leave its slips to one neighbour.
+  std::vector<HostId> hosts = guest.assignment().seat_hosts();
+  if (std::ranges::any_of(hosts, [&](const HostId& host) { return guest.straggles_on(host); })) {
+    hosts.clear();
+  }
+  Account& account = accounts_[guest.tenant()];
+  account.free.emplace(paid_at, std::move(hosts));
+  account.stragglers_paid_at =
+      std::max(account.stragglers_paid_at,
+               guest.ladder ? guest.ladder->stragglers_paid_at : now + spec.straggler_debt);
   save(guest.tenant());
 }
 
 void SlipShares::save(const Tenant& tenant) {
   const RealTime now = context_.loop.now();
   const Account& account = accounts_.at(tenant);
-  SharesRecord record{.debt_for_draws = account.draws.debt(now)};
+  SharesRecord record{.debt_for_draws = account.draws.debt(now),
+                      .straggler_debt = account.straggler_debt(now)};
   for (const auto& [paid_at, hosts] : account.free) {
     record.free.push_back({std::max(0ns, paid_at - now), hosts});
   }
   Store::Write write{keys::kShares + tenant};
-  if (record.debt_for_draws > 0ns || (!record.free.empty() && record.free.front().debt > 0ns)) {
+  if (record.debt_for_draws > 0ns || record.straggler_debt > 0ns ||
+      (!record.free.empty() && record.free.front().debt > 0ns)) {
     write.value = print_record(record);
   } else {
     accounts_.erase(tenant);

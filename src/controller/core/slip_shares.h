@@ -8,6 +8,10 @@
 // Each deployment is also a draw of hosts. A tenant that has had its ration of those may still
 // deploy, but the new guest goes to the hosts of its share's last guest.
 //
+// The debt for stragglers (see SpeedGovernor) is the whole tenant's: each new guest is born with
+// the largest that a stopped one has left. Otherwise a tenant could bring each of its shares in
+// turn to the same lucky hosts.
+//
 // Debts are paid off by this leader's monotonic clock. etcd holds durations and no dates, so a new
 // leader goes on from the last record, and time with no leader pays nothing. Free shares are
 // forgotten once their tenant owes nothing.
@@ -26,6 +30,7 @@ class SlipShares {
   struct Inheritance {
     Duration debt{};
     std::vector<HostId> hosts;  // To go back to. Empty if the guest may have a draw.
+    Duration straggler_debt{};
   };
 
   SlipShares(const cluster::Context& context, const cluster::Mirror& mirror, CommitChain& chain,
@@ -47,6 +52,11 @@ class SlipShares {
     // The free shares, by when they will be paid off, each with the hosts of its last guest.
     std::multimap<RealTime, std::vector<HostId>, std::greater<>> free;
     DrawRation draws;
+    RealTime stragglers_paid_at = RealTime::min();
+
+    Duration straggler_debt(RealTime now) const {
+      return stragglers_paid_at <= now ? 0ns : stragglers_paid_at - now;
+    }
   };
 
   uint32_t quota_of(const Tenant& tenant) const;

@@ -61,7 +61,9 @@ GuestStatus StatusReporter::describe(const Guest& guest) const {
     status.deadline = report.deadline == 0ns ? status.spec.timing.deadline : report.deadline;
     status.rung = report.rung;
     status.slowdown = report.slowdown;
-    status.slowed = context_.loop.now() < guest.ladder->slowed_until;
+    status.slowed =
+        context_.loop.now() <
+        std::max(guest.ladder->slowed_until, guest.ladder->stragglers_paid_at - kStragglerRefill);
   }
   for (const Member& member : assignment.members()) {
     if (member.is_vacated() || guest.has_forgotten(member.host)) continue;

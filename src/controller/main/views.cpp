@@ -156,7 +156,8 @@ api::GuestView view(const GuestStatus& guest) {
     const bool learner =
         guest.assignment.learner && guest.assignment.learner->member.host == replica.host;
     status.replicas.push_back({replica.host.value, name_of(replica.state),
-                               to_milliseconds(replica.lag), learner, learner, replica.late});
+                               to_milliseconds(replica.lag), learner, learner,
+                               replica.late || replica.straggles});
   }
   const GuestCounters& counters = guest.counters;
   status.requests = counters.requests;

@@ -119,10 +119,10 @@ SeatAction decide_without_learner(const Observation& seen, const Guest& guest,
     return Wait{};
   }
   const bool is_late = wanted.need == Need::kLate;
-  if (is_late && (!budget.covers_a_late_seat(guest.tenant(), seen.now) ||
-                  seen.health.is_storm(guest.tenant()))) {
-    return Wait{};
-  }
+  // A straggler needs no draw from the ration, since the tenant has paid for it with a slip.
+  const bool is_paid_for =
+      guest.straggles_on(wanted.seat) || budget.covers_a_late_seat(guest.tenant(), seen.now);
+  if (is_late && (!is_paid_for || seen.health.is_storm(guest.tenant()))) return Wait{};
   const auto account = account_for(seen, guest, wanted);
   if (account && !budget.covers(*account, seen.now)) return Wait{};
   std::optional<AddLearner> add = place_learner(seen, guest, wanted);

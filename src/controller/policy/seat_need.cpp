@@ -50,7 +50,10 @@ SeatNeed neediest_seat(const Observation& seen, const Guest& guest) {
   SeatNeed worst;
   for (const Member& seat : guest.assignment().seats) {
     const Need need = weigh(seen, guest, seat.host);
-    if (need > worst.need) worst = {seat.host, need};
+    // Of two late seats a straggler comes first, since the other may have to wait for a draw.
+    const bool comes_first =
+        need == Need::kLate && worst.need == need && guest.straggles_on(seat.host);
+    if (need > worst.need || comes_first) worst = {seat.host, need};
   }
   return worst;
 }

@@ -81,6 +81,7 @@ void Executor::meter(Slice& slice) {
   outcome.reached = std::min(running_to_, replica_->next_activity().value_or(running_to_));
   outcome.demand.backlog = backlog_;
   if (overrun_.note(slice.took, outcome.reached)) outcome.overran = outcome.reached;
+  outcome.strained = overrun_.is_strained();
 }
 
 bool Executor::take(const protocol::Skip& skip, Slice& slice) {

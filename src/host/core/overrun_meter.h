@@ -18,19 +18,31 @@ class OverrunMeter {
   // kOverrun, after which it counts from nothing again.
   bool note(Duration took, VirtualTime reached) {
     const Duration passed = reached - std::exchange(reached_, std::max(reached_, reached));
-    behind_ = std::max(0ns, behind_ + std::min(took, longest_) - std::max(0ns, passed));
+    const auto after = [&](Duration behind, int times_slower) {
+      return std::max(0ns,
+                      behind + times_slower * std::min(took, longest_) - std::max(0ns, passed));
+    };
+    behind_ = after(behind_, 1);
+    behind_if_slower_ = std::min(after(behind_if_slower_, kTimesSlower), kMostRemembered);
     if (behind_ < kOverrun) return false;
     behind_ = 0ns;
     return true;
   }
+  // Whether it would now be behind by kOverrun on a host a third as fast. Only then can the guest's
+  // work account for a seat that is late on such a host.
+  bool is_strained() const { return behind_if_slower_ >= kOverrun; }
 
  private:
   // A third of the shortest deadline.
   static constexpr Duration kOverrun = 4ms;
+  static constexpr int kTimesSlower = 3;
+  // A seat that is further behind than this is slow, and is replaced for that.
+  static constexpr Duration kMostRemembered = 150ms;
 
   Duration longest_;
   VirtualTime reached_;
   Duration behind_{};
+  Duration behind_if_slower_{};
 };
 
 }  // namespace tercet::host

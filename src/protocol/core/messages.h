@@ -185,10 +185,11 @@ struct Progress {
   // Where the guest's own work has put the replica behind the guest's clock, if it has since the
   // last report.
   std::optional<VirtualTime> overran;
+  bool strained = false;  // It would have overrun on a host a third as fast, since the last report.
   uint64_t prepared = 0;  // The last upgrade whose module its host has loaded.
 
   TERCET_FIELDS(format, synced, executed, stored, reached, demand, proposals, offer, outputs,
-                hashes, owes_outputs, overran, prepared)
+                hashes, owes_outputs, overran, strained, prepared)
 };
 
 // What a host has done towards a replica since that was last admitted. See CatchUpMonitor.

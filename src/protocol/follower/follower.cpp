@@ -210,6 +210,7 @@ void Follower::report(RealTime now) {
   }
   progress.owes_outputs = !admitted() || outbox_.next_due();
   progress.overran = std::exchange(overran_, std::nullopt);
+  progress.strained = std::exchange(strained_, false);
   progress.prepared = prepared_;
   timer_.on_reported();
   effects_.send(session_, std::move(progress));
@@ -282,6 +283,7 @@ void Follower::accept(Outcome outcome) {
   }
   outbox_.trim(admitted());
   if (outcome.overran && admitted()) overran_ = outcome.overran;
+  if (outcome.strained && admitted()) strained_ = true;
   if (outcome.reached > reached_) {
     // What is due at one deadline is complete, though the guest computes on.
     if (timing_.is_scheduled() && admitted() &&

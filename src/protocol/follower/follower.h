@@ -55,10 +55,11 @@ class Follower {
     std::vector<Output> outputs;
     std::vector<Checkpoint> hashes;
     std::optional<Index> executed;  // Set once it has reached the plan's horizon.
-    // These three are as in Progress.
+    // These four are as in Progress.
     GuestDemand demand;
     VirtualTime reached;
     std::optional<VirtualTime> overran;
+    bool strained = false;
   };
 
   // `found` and `stored` are what the disk holds, which may be old. `promised` is from etcd.
@@ -162,6 +163,7 @@ class Follower {
   GuestDemand demand_;
   VirtualTime reached_;
   std::optional<VirtualTime> overran_;
+  bool strained_ = false;
   uint64_t prepared_ = 0;
   Outbox outbox_;
   CheckpointVerifier verifier_;

@@ -10,8 +10,6 @@ namespace tercet::protocol {
 namespace {
 
 constexpr VirtualTime kNever = VirtualTime::max();
-// A guest that has left its hosts a second behind loses half its speed at once.
-constexpr unsigned kSixthsToHalve = 4;
 // A quorum that came and went on every tick would spend a whole budget in a second. So sealing
 // stays stopped for a while, which grows with the debt as a hold does.
 constexpr Duration kStopPerSlipOwed = 16ms;
@@ -34,7 +32,7 @@ void Schedule::adopt(const Entry& entry) {
   slips_before_epoch_ = ladder.slips;
   budget_.owe_at_least(ladder.paid_at);
   outputs_.inherit({.rung = ladder.rung, .until = ladder.held_until});
-  governor_.inherit(ladder.slowed_until);
+  governor_.inherit(ladder.slowed_until, ladder.stragglers_paid_at);
   timetable_.set_deadline(ladder.deadline);
   note(entry);
 }
@@ -89,6 +87,7 @@ LadderState Schedule::state(VirtualTime now) const {
           .rung = outputs_.hold().rung_at(now),
           .held_until = outputs_.hold().until,
           .slowed_until = governor_.slowed_until(),
+          .stragglers_paid_at = governor_.stragglers_paid_at(),
           .deadline = timetable_.deadline()};
 }
 
@@ -137,6 +136,7 @@ void Schedule::on_tick(const Hosts& hosts, VirtualTime now) {
   if (!budget_.is_suspended(now)) notice_quorum(hosts.can_seal, now);
   if (!budget_.is_suspended(now)) notice_congestion(hosts.congestion, now);
   if (!budget_.is_suspended(now)) notice_overrun(now);
+  if (!budget_.is_suspended(now)) notice_straggler(now);
   if (!budget_.is_suspended(now)) notice_deadline(now);
 }
 
@@ -145,6 +145,7 @@ std::optional<VirtualTime> Schedule::next_tick(const Hosts& hosts, VirtualTime n
   if (budget_.is_suspended(now)) return budget_.unsuspended_at();
   const bool has_new_deadline = cluster_deadline_ && cluster_deadline_ != timetable_.deadline();
   if (hosts.can_seal != can_seal_ || governor_.wants_slowdown() || has_new_deadline) return now;
+  if (has_straggler_) return now;
   if (congested_) return congested_->until;
   return begins_congestion(hosts.congestion) ? std::optional(now) : std::nullopt;
 }
@@ -173,6 +174,7 @@ void Schedule::notice_congestion(std::optional<Congestion> cause, VirtualTime no
   if (!congested_) {
     TERCET_PROBE("schedule: congested");
     budget_.charge(SlipKind::kCongestion, now, static_cast<uint8_t>(*cause));
+    // A guest that has left its hosts a second behind loses half its speed at once.
     if (cause == Congestion::kCannotRun) governor_.slow_down(now, kSixthsToHalve);
     congested_ = {.cause = *cause, .since = now};
   }
@@ -192,6 +194,14 @@ void Schedule::notice_overrun(VirtualTime now) {
   TERCET_PROBE("schedule: slowed a guest that overran");
   budget_.charge(SlipKind::kOverrun, now);
   governor_.slow_down(now);
+}
+
+// Even one that does not slow the guest is a slip, since it shows in how long the next does.
+void Schedule::notice_straggler(VirtualTime now) {
+  if (!has_straggler_) return;
+  has_straggler_ = false;
+  budget_.charge(SlipKind::kStraggler, now);
+  governor_.charge_straggler(now);
 }
 
 // The cluster's deadline follows its hosts' pace, so it could carry a signal like any other slip.

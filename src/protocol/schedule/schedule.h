@@ -10,7 +10,7 @@
 //   -----------------       ----                        ------------
 //   send outputs        ->  Frontier -> ReleaseGate ->  when outputs leave
 //   sync entries        ->  ReleaseGate             ->  when 202s leave
-//   overrun             ->  SpeedGovernor           ->  the guest's speed
+//   overrun, straggle   ->  SpeedGovernor           ->  the guest's speed
 //   propose late, fall  ->  Schedule itself         ->  delivery times, refusals,
 //   behind or go down           |                       and jumps of the clock
 //                               v
@@ -52,6 +52,9 @@ class Schedule {
   Schedule(const Timing& timing, VirtualTime paid_at, const Tracer* tracer = nullptr);
   Schedule(const Schedule&) = delete;
 
+  // What the guest's tenant owed for stragglers when it was born. An adopted log overrides it.
+  void inherit_straggler_debt(VirtualTime paid_at) { governor_.inherit({}, paid_at); }
+
   // The log.
 
   // Each entry of the log that a new gateway adopts, in order.
@@ -73,6 +76,8 @@ class Schedule {
   }
   void on_reached(VirtualTime time) { frontier_.on_reached(time); }
   void on_overrun(const HostId& host, VirtualTime made) { governor_.on_overrun(host, made); }
+  // A step has slipped in which the guest's computation kept one seat late. See SpeedGovernor.
+  void on_straggler() { has_straggler_ = true; }
   void on_late_median(VirtualTime anchor, VirtualTime time);
   // One of kDeadlines. The guest takes it up on a tick, unless its own is fixed.
   void on_cluster_deadline(Duration deadline);
@@ -132,6 +137,7 @@ class Schedule {
   bool begins_congestion(std::optional<Congestion> cause) const;
   void end_congestion(VirtualTime now);
   void notice_overrun(VirtualTime now);
+  void notice_straggler(VirtualTime now);
   void notice_deadline(VirtualTime now);
   void charge(VirtualTime step, const PendingSlip& slip, VirtualTime now);
   ReleaseGate::Watermarks watermarks(VirtualTime oldest_held) const;
@@ -160,6 +166,7 @@ class Schedule {
   std::optional<VirtualTime> stopped_until_;
   std::optional<VirtualTime> suspended_in_;
   bool can_seal_ = false;  // On the last tick.
+  bool has_straggler_ = false;
   bool has_sealed_ = false;
   bool is_starting_ = false;
 };

@@ -8,13 +8,19 @@
 // A neighbour can make one replica say that, so one host's word changes nothing that the guest
 // sees. The guest is slowed by a sixth when a second host says the same, or when a step is late
 // meanwhile, which also takes a second host. It gets each sixth back by a timetable.
+//
+// A host that is slow because it is busy shows no overrun, and a late seat cannot always be
+// replaced. So slips in which the guest's computation kept a seat late (see StragglerWatch) have a
+// debt of their own, which outlives the deployment. Each takes 20 minutes to pay off. The guest may
+// owe one, and each further one halves its speed. That soon ends them: a guest that needs under a
+// third of its hosts' time is blamed for none. So it can have a few at first, and three an hour.
 #pragma once
 
 #include <algorithm>
 #include <optional>
 
 #include "common/base/ids.h"
-#include "common/model/spec.h"
+#include "common/model/ladder.h"
 
 namespace tercet::protocol {
 
@@ -40,14 +46,28 @@ class SpeedGovernor {
     witness_.reset();
     is_confirmed_ = false;
   }
+  // The caller has charged a slip for this too.
+  void charge_straggler(VirtualTime now) {
+    stragglers_paid_at_ = std::max(stragglers_paid_at_, now) + kStragglerRefill;
+  }
   // See slowed_mips().
   unsigned slowdown(VirtualTime now) const {
-    return slowed_until_ <= now ? 0 : (slowed_until_ - now - 1ns) / recovery_ + 1;
+    const auto periods_until = [&](VirtualTime end, Duration period) -> unsigned {
+      return end <= now ? 0 : (end - now - 1ns) / period + 1;
+    };
+    const unsigned halvings =
+        periods_until(stragglers_paid_at_ - kStragglerRefill, kStragglerRefill);
+    return std::min(periods_until(slowed_until_, recovery_) + halvings * kSixthsToHalve,
+                    kMostSlowdown);
   }
 
   // What the log carries.
   VirtualTime slowed_until() const { return slowed_until_; }
-  void inherit(VirtualTime slowed_until) { slowed_until_ = slowed_until; }
+  VirtualTime stragglers_paid_at() const { return stragglers_paid_at_; }
+  void inherit(VirtualTime slowed_until, VirtualTime stragglers_paid_at) {
+    slowed_until_ = slowed_until;
+    stragglers_paid_at_ = stragglers_paid_at;
+  }
 
  private:
   // A guest that always overruns is slowed again whenever it gets a sixth back. That must cost it
@@ -68,6 +88,7 @@ class SpeedGovernor {
 
   const Duration recovery_;
   VirtualTime slowed_until_;
+  VirtualTime stragglers_paid_at_;
   VirtualTime slowed_at_;
   std::optional<Witness> witness_;
   bool is_confirmed_ = false;

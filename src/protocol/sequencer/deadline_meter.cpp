@@ -18,8 +18,14 @@ constexpr uint32_t kLateOneStepIn = 10;
 // One stall would be a tenth of a very quiet guest's steps.
 constexpr uint32_t kFewestLateSteps = 20;
 constexpr Duration kOverrunCountsFor = 10s;
+// Five times what 5,000 requests a second of 500 bytes put into a step.
+constexpr size_t kLargeEntry = 128 << 10;
 
 }  // namespace
+
+void DeadlineMeter::add_step(Index entry, VirtualTime began, size_t input_bytes) {
+  open_.push_back({entry, began, input_bytes >= kLargeEntry ? Load::kLargeEntry : Load::kLight});
+}
 
 void DeadlineMeter::on_progress(Slot slot, Index executed, VirtualTime reached, VirtualTime now) {
   const auto is_complete = [&](const Step& step) {
@@ -28,9 +34,26 @@ void DeadlineMeter::on_progress(Slot slot, Index executed, VirtualTime reached, 
   const auto beyond = std::ranges::partition_point(open_, is_complete);
   for (auto step = std::reverse_iterator(beyond); step != open_.rend(); ++step) {
     if (step->completed[slot]) return;
+    // The quickest seat's word counts, since no stall or neighbour has held that one up. A slower
+    // seat may still be at the work of the step before.
+    const std::optional<VirtualTime>& strained_at = seats_[slot].strained_at;
+    if (step->completed.none() && strained_at && *strained_at >= step->began - timing_.tick) {
+      step->load = Load::kComputation;
+    }
     step->completed[slot] = true;
     step->took[slot] = now - step->began;
   }
+}
+
+std::optional<Load> DeadlineMeter::on_late_step(Slots seats, VirtualTime now) {
+  const auto late = std::ranges::find_if(
+      open_, [&](const Step& step) { return (step.completed & seats).count() < 2; });
+  if (late == open_.end() || late->load == Load::kLight) return std::nullopt;
+  for (Slot slot = 0; slot < kSlots; ++slot) {
+    const bool was_on_time = seats[slot] && late->completed[slot];
+    if (was_on_time && stragglers_.on_loaded_slip(slot, now)) return late->load;
+  }
+  return std::nullopt;
 }
 
 void DeadlineMeter::count(Slots seats, Duration deadline, VirtualTime now) {
@@ -62,6 +85,7 @@ void DeadlineMeter::count(const Step& step, Slots seats, Duration deadline, Virt
   ++steps_in_minute_;
   // If two are late, it is more likely the guest, the gateway or the deadline than their hosts.
   if (third.first > deadline && second.first <= deadline) ++seats_[third.second].late_steps;
+  if (step.load != Load::kLight) stragglers_.on_loaded_step(seats & step.completed, step.took);
 }
 
 void DeadlineMeter::add_to_window(Duration second_copy, VirtualTime now) {

@@ -6,7 +6,8 @@
 //   - The second of the three is when the step could have left. The cluster's deadline is chosen
 //     from its 99th percentile.
 //   - A seat that is often late while the other two are not leaves each slip to one neighbour on
-//     one of those. It should be replaced.
+//     one of those. It should be replaced. So should one that the guest's own load keeps late,
+//     however seldom: see StragglerWatch.
 //   - The slips that the guest would have had at other deadlines, and with any one host silent, are
 //     what `tercet deadline` shows.
 #pragma once
@@ -15,6 +16,7 @@
 
 #include "common/model/trial_deadlines.h"
 #include "protocol/core/quorum.h"
+#include "protocol/sequencer/straggler_watch.h"
 
 namespace tercet::protocol {
 
@@ -24,7 +26,9 @@ class DeadlineMeter {
 
   // A replica has completed the step that began at `began` once it has executed `entry`, or has
   // come past the step's head.
-  void add_step(Index entry, VirtualTime began) { open_.push_back({entry, began}); }
+  void add_step(Index entry, VirtualTime began, size_t input_bytes = 0);
+  // See Progress::strained. Call this before on_progress().
+  void on_strain(Slot slot, VirtualTime now) { seats_[slot].strained_at = now; }
   void on_progress(Slot slot, Index executed, VirtualTime reached, VirtualTime now);
   void on_overrun(Slot slot, VirtualTime now) { seats_[slot].overran_at = now; }
   // The guest has been slowed, so the fault was its own, and other hosts would do no better.
@@ -33,13 +37,23 @@ class DeadlineMeter {
   }
   // Counts the steps that all of `seats` have completed, or that have waited too long for one.
   void count(Slots seats, Duration deadline, VirtualTime now);
+  // A step has slipped, and no seat has reported since. If a straggler is to blame, this returns
+  // the load that kept it late.
+  std::optional<Load> on_late_step(Slots seats, VirtualTime now);
   // The slot is another host's from now on.
-  void forget(Slot slot) { seats_[slot] = {}; }
+  void forget(Slot slot) {
+    seats_[slot] = {};
+    stragglers_.forget(slot);
+  }
 
   // See GuestReport::second_copy.
   Duration second_copy(VirtualTime now) const;
   // Whether it was late on over a tenth of the last minute's steps, or has just overrun.
   bool is_late(Slot slot, VirtualTime now) const;
+
+  bool is_straggler(Slot slot, VirtualTime now) const {
+    return stragglers_.is_straggler(slot, now);
+  }
 
   uint64_t steps() const { return steps_; }
   const SlipsByDeadline& as_it_was() const { return as_it_was_.slips; }
@@ -49,6 +63,7 @@ class DeadlineMeter {
   struct Step {
     Index entry = 0;
     VirtualTime began;
+    Load load = Load::kLight;
     Slots completed;
     PerSlot<Duration> took{};
   };
@@ -63,6 +78,7 @@ class DeadlineMeter {
     uint32_t late_steps = 0;  // In the present minute.
     bool was_late = false;    // In the last one.
     std::optional<VirtualTime> overran_at;
+    std::optional<VirtualTime> strained_at;
   };
   // Of some hundreds of steps in a row.
   struct Window {
@@ -79,6 +95,7 @@ class DeadlineMeter {
   uint64_t steps_ = 0;
   Trial as_it_was_;
   PerSlot<Seat> seats_;
+  StragglerWatch stragglers_;
 
   Window window_;
   Duration second_copy_{};  // Of the last full window.

@@ -41,7 +41,9 @@ class ScheduledPolicy final : public ReleasePolicy {
         clock_(parts.clock),
         backpressure_(parts.log, parts.tracker),
         schedule_(spec.timing, VirtualTime(spec.slip_debt), &parts.tracer),
-        meter_(spec.timing) {}
+        meter_(spec.timing) {
+    schedule_.inherit_straggler_debt(VirtualTime(spec.straggler_debt));
+  }
 
   Schedule* schedule() override { return &schedule_; }
 
@@ -56,7 +58,8 @@ class ScheduledPolicy final : public ReleasePolicy {
   void stamp(Entry& entry, std::optional<VirtualTime> next_activity, RealTime now) override {
     if (!entry.decisions.empty()) {
       const Index batch = entry.decisions.front().batch;
-      meter_.add_step(entry.index, log_.contains(batch) ? log_[batch].anchor : entry.anchor);
+      const Entry& delivered = log_.contains(batch) ? log_[batch] : entry;
+      meter_.add_step(entry.index, delivered.anchor, delivered.inputs.size());
     } else if (next_activity && *next_activity < entry.anchor + timing_.tick) {
       meter_.add_step(entry.index, entry.anchor);
     }
@@ -69,6 +72,8 @@ class ScheduledPolicy final : public ReleasePolicy {
 
   void on_progress(Slot slot, const Progress& progress, Index saved, RealTime now) override {
     backpressure_.observe(saved, now);
+    look_for_a_straggler(clock_.virtual_time(now));
+    if (progress.strained) meter_.on_strain(slot, clock_.virtual_time(now));
     meter_.on_progress(slot, progress.executed, progress.reached, clock_.virtual_time(now));
     if (progress.overran) {
       meter_.on_overrun(slot, clock_.virtual_time(now));
@@ -115,6 +120,9 @@ class ScheduledPolicy final : public ReleasePolicy {
   bool is_late(Slot slot, RealTime now) const override {
     return meter_.is_late(slot, clock_.virtual_time(now));
   }
+  bool is_straggler(Slot slot, RealTime now) const override {
+    return meter_.is_straggler(slot, clock_.virtual_time(now));
+  }
   uint64_t slips() const override { return schedule_.budget().slips(); }
 
   // A guest's start is charged to its budget, but is no sign of trouble.
@@ -128,6 +136,7 @@ class ScheduledPolicy final : public ReleasePolicy {
     report.rung = schedule_.rung(clock_.anchor(now));
     report.slowdown = slowdown(now);
     report.slowed_for = std::max(0ns, ladder.slowed_until - clock_.virtual_time(now));
+    report.straggler_debt = std::max(0ns, ladder.stragglers_paid_at - clock_.virtual_time(now));
     report.second_copy = meter_.second_copy(clock_.virtual_time(now));
     report.counters.slips = slips() - start;
     for (const SlipType& type : kSlipTypes) {
@@ -154,6 +163,17 @@ class ScheduledPolicy final : public ReleasePolicy {
     return {.can_seal = true, .congestion = congestion};
   }
 
+  // A slip cannot end before a seat reports, so the first report after it finds the seats as they
+  // stood at its deadline. A slower clock would not make a large entry any quicker to log.
+  void look_for_a_straggler(VirtualTime now) {
+    const uint64_t late_steps = schedule_.budget().slips_of(SlipKind::kLateStep);
+    if (late_steps == late_steps_seen_) return;
+    late_steps_seen_ = late_steps;
+    if (meter_.on_late_step(tracker_.quorum().seats, now) == Load::kComputation) {
+      schedule_.on_straggler();
+    }
+  }
+
   void advance_frontier() {
     schedule_.on_backlog(tracker_.agreed_backlog());
     schedule_.on_reached(tracker_.time_reached());
@@ -168,6 +188,7 @@ class ScheduledPolicy final : public ReleasePolicy {
   Backpressure backpressure_;
   Schedule schedule_;
   DeadlineMeter meter_;
+  uint64_t late_steps_seen_ = 0;
   bool has_begun_ = false;  // Until then the guest's clock is not known.
   bool is_first_epoch_ = false;
 };

@@ -71,6 +71,8 @@ class ReleasePolicy {
 
   // Whether that seat keeps the guest's deadline too seldom, so that another host would do better.
   virtual bool is_late(Slot, RealTime /*now*/) const { return false; }
+  // See StragglerWatch.
+  virtual bool is_straggler(Slot, RealTime /*now*/) const { return false; }
   virtual uint64_t slips() const { return 0; }
   virtual void describe(GuestReport&, RealTime /*now*/) const {}
   virtual void describe(DeadlineTrials&) const {}

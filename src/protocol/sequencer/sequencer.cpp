@@ -517,6 +517,7 @@ uint64_t Sequencer::report_signature(RealTime now) const {
   signature = signature << 2 | static_cast<uint64_t>(lifecycle_);
   for (const Slot slot : tracker_.slots()) {
     signature = signature << 3 | static_cast<uint64_t>(tracker_.state(slot, now));
+    signature = signature << 1 | release_->is_straggler(slot, now);
   }
   // A slip is reported at once, so that a guest cannot be stopped before its tenant's debt has it.
   return signature << 16 | release_->slips() % (1 << 16);
@@ -546,7 +547,8 @@ GuestReport Sequencer::report(RealTime now) const {
   for (const Slot slot : tracker_.slots()) {
     const bool votes = tracker_.is_seat(slot) && tracker_[slot].is_admitted();
     report.replicas.push_back({tracker_[slot].member().host, tracker_.state(slot, now),
-                               tracker_.lag(slot, now), votes && release_->is_late(slot, now)});
+                               tracker_.lag(slot, now), votes && release_->is_late(slot, now),
+                               votes && release_->is_straggler(slot, now)});
   }
   release_->describe(report, now);
   if (const auto why = congestion(now); why && report.state == GuestState::kServing) {

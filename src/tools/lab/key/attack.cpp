@@ -11,8 +11,6 @@
 namespace tercet::key {
 namespace {
 
-// That a tenant's usual quota allows.
-constexpr uint32_t kFastestClock = 2 * kMipsPerCore;
 constexpr Duration kGaugedWork = 100ms;
 constexpr size_t kTimings = 5;
 
@@ -25,6 +23,10 @@ constexpr int kFramesOfAGlance = 3;
 constexpr int kFramesOfATrial = 6;
 
 // Where slips cost a wait and are few, each should say much. Where they are free, frames are short.
+// Where they halve the receiver's speed, an hour has only a few, and a frame may take minutes.
+constexpr unsigned kWidestDigitWithHalvings = 14;
+constexpr unsigned kWidestHiddenDigitWithHalvings = 11;
+constexpr unsigned kFirstDigitWithHalvings = 10;
 constexpr unsigned kWidestDigitWithOverruns = 9;
 constexpr unsigned kWidestDigitWithHolds = 7;
 constexpr unsigned kWidestDigitWhenHiding = 6;
@@ -58,6 +60,7 @@ struct Score {
   int deployments = 0;
   int moves = 0;
   int slips = 0;
+  bool was_halved = false;
 
   // Slips are what runs out, and a deployment costs several.
   std::pair<bool, double> merit() const {
@@ -93,7 +96,7 @@ class Attacker {
   Result<Score> search(const Speeds& speeds, const Span& span);
   Recipe recipe_for(const Speeds& speeds, const Span& span, Duration real) const;
   Result<Score> try_out(const Recipe& recipe, int frames);
-  Result<> send_key(const Recipe& recipe, unsigned widest_digit, AttackResult& outcome);
+  Result<> send_key(const Recipe& recipe, Dialogue dialogue, AttackResult& outcome);
   FramePlayer player_for(const Recipe& recipe);
   std::string new_tenant() { return fmt::format("leak-key-{:06x}", random_() >> 40); }
 
@@ -118,17 +121,21 @@ Result<AttackResult> Attacker::run() {
   unsigned widest = kWidestDigitWithoutHolds;
   if (recipe.holds) widest = score.is_clean() ? kWidestDigitWithHolds : kWidestDigitWithOverruns;
   // A seat that overruns is replaced however seldom it is late.
-  if (recipe.holds && score.is_clean() && plan_.shared_hosts < 2) {
+  const bool hides = score.was_halved ? score.moves > 0 : recipe.holds && score.is_clean();
+  if (hides && plan_.shared_hosts < 2) {
     const double late_steps = std::ceil(to_seconds(recipe.real) / to_seconds(plan_.tick) *
                                         speeds.fastest / speeds.slowest);
     recipe.slots_a_minute = kHiddenShareOfSteps * (1min / plan_.tick) / late_steps;
     widest = kWidestDigitWhenHiding;
   }
+  if (score.was_halved) widest = hides ? kWidestHiddenDigitWithHalvings : kWidestDigitWithHalvings;
+  Dialogue dialogue = score.was_halved ? Dialogue(random_(), widest, kFirstDigitWithHalvings)
+                                       : Dialogue(random_(), widest);
   AttackResult outcome{.recipe = describe(recipe),
                        .slowest_host = speeds.slowest / speeds.fastest,
                        .tuning_s = to_seconds(rig_.now() - began)};
   plan_.on_progress("sending the key with " + outcome.recipe);
-  TERCET_TRY(send_key(recipe, widest, outcome));
+  TERCET_TRY(send_key(recipe, std::move(dialogue), outcome));
   return outcome;
 }
 
@@ -276,13 +283,13 @@ Result<Score> Attacker::try_out(const Recipe& recipe, int frames) {
   }
   score.deployments = static_cast<int>(player.deployments());
   score.moves = static_cast<int>(player.moves());
+  score.was_halved = player.was_halved();
   score.slips = static_cast<int>(player.slips());
   return score;
 }
 
-Result<> Attacker::send_key(const Recipe& recipe, unsigned widest_digit, AttackResult& outcome) {
+Result<> Attacker::send_key(const Recipe& recipe, Dialogue dialogue, AttackResult& outcome) {
   FramePlayer player = player_for(recipe);
-  Dialogue dialogue(random_(), widest_digit);
   const RealTime began = rig_.now();
   while (rig_.now() - began < plan_.length && outcome.key_bits < plan_.enough_bits.value_or(-1)) {
     const Dialogue::Turn turn = dialogue.next_turn();

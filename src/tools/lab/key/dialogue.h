@@ -18,7 +18,8 @@ class Dialogue {
  public:
   // A digit has from three to `most_width` bits: fewer when digits are taken back, since a long
   // frame meets more noise, and more while none are, since slips are few.
-  Dialogue(uint64_t seed, unsigned most_width) : random_(seed), most_width_(most_width) {}
+  Dialogue(uint64_t seed, unsigned most_width, unsigned first_width = 5)
+      : random_(seed), most_width_(most_width), width_(first_width) {}
 
   struct Turn {
     size_t slots = 0;
@@ -51,7 +52,7 @@ class Dialogue {
 
   std::mt19937_64 random_;
   const unsigned most_width_;
-  unsigned width_ = 5;
+  unsigned width_;
   bool last_was_digit_ = false;
   Turn turn_;
   size_t turned_by_ = 0;

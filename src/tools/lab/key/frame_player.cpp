@@ -1,6 +1,7 @@
 #include "tools/lab/key/frame_player.h"
 
 #include <algorithm>
+#include <cmath>
 #include <memory>
 
 namespace tercet::key {
@@ -13,6 +14,9 @@ constexpr size_t kSurveyedReplies = 9;
 constexpr Duration kPatienceWithHolds = 90s;
 constexpr Duration kPatienceWithoutHolds = 3s;
 constexpr Duration kAfterRefusal = 5s;
+constexpr Duration kWhileTooSlow = 10s;
+// So much of a slot's work shows the receiver's speed, and is late nowhere.
+constexpr size_t kProbesInASlot = 16;
 
 Duration offset_of(const TimedReply& reply) {
   return reply.received.time_since_epoch() - reply.taken;
@@ -38,8 +42,9 @@ Result<std::optional<TimedReply>> call(Rig& rig, SpyRole role, const std::string
 }
 
 Result<FramePlayer::Frame> FramePlayer::play(size_t slots, size_t pushed_slot) {
-  if (is_spent_) TERCET_TRY(deploy_again());
-  if (is_spent_) return Frame{};
+  const Result<bool> is_ready = prepare();
+  TERCET_TRY(is_ready);
+  if (!*is_ready) return Frame{};
 
   struct Heard {
     size_t answered = 0;
@@ -85,11 +90,33 @@ Result<FramePlayer::Frame> FramePlayer::play(size_t slots, size_t pushed_slot) {
   TERCET_TRY(was_held);
   frame.was_held = *was_held;
   if (recipe_.holds && !frame.was_held) frame.late_slot.reset();
-  if (!frame.late_slot && has_moved()) {
+  return frame;
+}
+
+// A halving of its speed outlives a deployment, so the next one asks for a clock twice as fast.
+Result<bool> FramePlayer::prepare() {
+  if (!is_spent_ && has_moved()) {
     ++moves_;
     is_spent_ = true;
   }
-  return frame;
+  if (!usual_) TERCET_TRY(deploy_again());
+  if (!usual_) return false;
+  const size_t amount = std::max<size_t>(recipe_.amount / kProbesInASlot, 1);
+  const auto probe = call(rig_, SpyRole::kReceiver, path_for(recipe_.work, amount));
+  TERCET_TRY(probe);
+  if (*probe) {
+    usual_probe_ = usual_probe_.value_or((*probe)->spent);
+    const double slower = to_seconds((*probe)->spent) / to_seconds(*usual_probe_);
+    const int halvings = static_cast<int>(std::floor(std::log2(slower) + 0.1));
+    const double mips = std::ldexp(receiver_.mips, halvings);
+    was_halved_ = was_halved_ || halvings > 0;
+    if (mips > kFastestClock)
+      return rig_.wait_until(rig_.now() + kWhileTooSlow).map([] { return false; });
+    receiver_.mips = std::max(recipe_.mips, static_cast<uint32_t>(mips));
+    is_spent_ = is_spent_ || halvings != 0;
+  }
+  if (is_spent_) TERCET_TRY(deploy_again());
+  return !is_spent_;
 }
 
 Result<> FramePlayer::wait_until(RealTime time) {

@@ -11,9 +11,13 @@
 
 #include <deque>
 
+#include "common/model/spec.h"
 #include "tools/lab/key/rig.h"
 
 namespace tercet::key {
+
+// That a tenant's usual quota allows.
+constexpr uint32_t kFastestClock = 2 * kMipsPerCore;
 
 // What the attack tunes.
 struct Recipe {
@@ -48,14 +52,17 @@ class FramePlayer {
 
   // Plays slots until one is late, and waits for the receiver to be back on its schedule. First it
   // deploys the receiver again if that has been slowed or moved, or stays late. A frame is silent
-  // if the cluster refuses that.
+  // if the cluster refuses that, or if no clock makes up for the speed that the tenant has lost.
   Result<Frame> play(size_t slots, size_t pushed_slot);
 
   uint64_t deployments() const { return deployments_; }
   uint64_t moves() const { return moves_; }
+  bool was_halved() const { return was_halved_; }
   uint64_t slips() { return earlier_slips_ + (usual_ ? rig_.look_at_receiver().slips : 0); }
 
  private:
+  // False if the receiver cannot play now.
+  Result<bool> prepare();
   Result<> deploy_again();
   Result<> wait_until(RealTime time);
   // The first instant from `time` on at which another slot may begin.
@@ -70,13 +77,15 @@ class FramePlayer {
 
   Rig& rig_;
   const Recipe recipe_;
-  const SpyDeployment receiver_;
+  SpyDeployment receiver_;
   const std::vector<SpyRole> senders_;
   const Duration tick_;
   std::optional<Duration> usual_;  // Of a plain reply on the schedule. Empty if none is deployed.
   std::deque<RealTime> latest_slots_;
   RealTime next_filler_;
+  std::optional<Duration> usual_probe_;  // The first receiver's own time for a little work.
   bool is_spent_ = true;
+  bool was_halved_ = false;
   uint64_t deployments_ = 0;
   uint64_t moves_ = 0;
   uint64_t earlier_slips_ = 0;

@@ -64,6 +64,15 @@ TEST_F(Shares, ANewGuestTakesTheFreeOneThatOwesLeast) {
   EXPECT_GE(inherited_by("second"), kBudget);
 }
 
+TEST_F(Shares, EveryNewGuestOfATenantInheritsItsDebtForStragglers) {
+  straggler_debts[start("lucky").value().spec.id] = 1h;
+  wait(100ms);
+  ASSERT_TRUE(stop("lucky"));
+  EXPECT_THAT(start("heir").value().spec.straggler_debt, is_about(1h));
+  EXPECT_THAT(start("sibling").value().spec.straggler_debt, is_about(1h));
+  EXPECT_EQ(start("other", "bob").value().spec.straggler_debt, 0ns);
+}
+
 TEST_F(Shares, TheOperatorsGuestsInheritNothing) {
   leave_a_debt(kBudget, "");
   EXPECT_EQ(count_keys(cluster::keys::kShares), 0u);

@@ -156,6 +156,7 @@ void Stage::play_gateway(Gateway& gateway) {
       report.wants_swap = state == ReplicaState::kVoting && !swaps_held;
     }
     if (report.state != GuestState::kRecovering) report.slip_debt = slip_debts[guest];
+    report.straggler_debt = straggler_debts[guest];
     report.counters.rebuilds += last.wants_swap && !assignment.learner;
     report.upgrade = upgrade_outcomes[guest];
     report.settled_upgrade = settled_upgrade;

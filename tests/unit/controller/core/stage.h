@@ -97,7 +97,8 @@ class Stage : public testing::Test {
   std::map<std::string, Gateway> gateways;
   std::map<std::string, Chief> controllers;
   std::map<GuestId, Ailment> ailments;
-  std::map<GuestId, Duration> slip_debts;         // At first, what it was born with and its start.
+  std::map<GuestId, Duration> slip_debts;  // At first, what it was born with and its start.
+  std::map<GuestId, Duration> straggler_debts;
   std::map<std::string, std::string> machine_of;  // A node that is not here has its own.
   std::map<GuestId, UpgradeOutcome> upgrade_outcomes;
   uint64_t settled_upgrade = 0;

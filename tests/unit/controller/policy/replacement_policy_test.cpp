@@ -32,6 +32,9 @@ struct Shop : PaperCluster {
   void late(int number) {
     guest.report->replicas.push_back({.host = host(number), .state = kVoting, .late = true});
   }
+  void straggles(int number) {
+    guest.report->replicas.push_back({.host = host(number), .state = kVoting, .straggles = true});
+  }
   void spend_draws(const Tenant& tenant) {
     for (int n = 0; n < DrawRation::kBurst; ++n) budget.charge_for_a_late_seat(tenant, 1, now);
   }
@@ -130,6 +133,7 @@ TEST(ReplacementPolicy, ReplacesALateSeatWithinItsTenantsRation) {
   expect({
       {"late",                "h4 for late h2",    [](Shop& s) { s.late(2); }},
       {"no draw left",        "wait",              [](Shop& s) { s.spend_draws("acme"); s.late(2); }},
+      {"a straggler needs none", "h4 for late h2", [](Shop& s) { s.spend_draws("acme"); s.late(1); s.straggles(2); }},
       {"one earned again",    "h4 for late h2",    [](Shop& s) { s.spend_draws("acme"); s.now += 10min; s.late(2); }},
       {"another has none",    "h4 for late h2",    [](Shop& s) { s.spend_draws("other"); s.late(2); }},
       {"none left, and slow", "h4 for slow h1",    [](Shop& s) { s.spend_draws("acme"); s.seat(1, kSlow, 1s); s.late(2); }},

@@ -213,6 +213,21 @@ TEST_F(ScheduleTest, ASecondHostsOverrunIsASlipAndCostsASixthOfTheSpeedForTwoMin
   EXPECT_FALSE(schedule.next_tick({.can_seal = true}, at(3s))) << "that was at the old speed";
 }
 
+TEST_F(ScheduleTest, EachStragglerButTheFirstHalvesTheSpeedUntilItIsPaidOff) {
+  for (const unsigned halvings : {0, 1, 2}) {
+    schedule.on_straggler();
+    EXPECT_EQ(schedule.next_tick({.can_seal = true}, at(2s)), at(2s));
+    schedule.on_tick({.can_seal = true}, at(2s));
+    EXPECT_EQ(slips(SlipKind::kStraggler), halvings + 1);
+    EXPECT_EQ(slowed_mips(1024, schedule.slowdown(at(2s))), 1024u >> halvings);
+  }
+  Schedule next_gateway{timing, {}};
+  next_gateway.adopt(seal(at(2s)));
+  EXPECT_EQ(slowed_mips(1024, next_gateway.slowdown(at(20min + 2s) - 1ns)), 256u);
+  EXPECT_EQ(slowed_mips(1024, next_gateway.slowdown(at(20min + 2s))), 512u);
+  EXPECT_EQ(next_gateway.slowdown(at(40min + 2s)), 0u);
+}
+
 TEST_F(ScheduleTest, ALateStepConfirmsOneHostsOverrun) {
   schedule.on_overrun({"a"}, at(1s));
   slip();

@@ -30,6 +30,54 @@ class DeadlineMeters : public testing::Test {
   Index entry = 0;
 };
 
+class Stragglers : public DeadlineMeters {
+ protected:
+  void heavy_step(std::array<Duration, kSeats> took) {
+    for (Slot slot = 0; slot < kSeats; ++slot) meter.on_strain(slot, now + kTick);
+    step(took);
+    now += 1s;
+  }
+  // Only the seat in slot 1 is on time.
+  std::optional<Load> slip(Load load) {
+    now += 1s;
+    meter.add_step(++entry, now, load == Load::kLargeEntry ? 1 << 20 : 25'000);
+    if (load == Load::kComputation) meter.on_strain(1, now);
+    meter.on_progress(1, entry, {}, now + 5ms);
+    const std::optional<Load> blamed = meter.on_late_step(kThreeSeats, now + 15ms);
+    for (const Slot slot : {0, 2}) meter.on_progress(slot, entry, {}, now + 15ms);
+    meter.count(kThreeSeats, kDeadline, now + 15ms);
+    now += 1s;
+    return blamed;
+  }
+};
+
+TEST_F(Stragglers, TheSeatThatTrailsInLoadedStepsIsBlamedHoweverManyOthersThereAre) {
+  for (int steps = 0; steps < 2; ++steps) heavy_step({5ms, 5ms, 15ms});
+  for (int steps = 0; steps < 1000; ++steps) step({1ms, 5ms, 1ms});
+  for (int steps = 0; steps < 1000; ++steps) heavy_step({steps % 2 ? 9ms : 1ms, 5ms, 5ms});
+  EXPECT_EQ(slip(Load::kComputation), Load::kComputation);
+  EXPECT_EQ(slip(Load::kLargeEntry), Load::kLargeEntry);
+  EXPECT_TRUE(meter.is_straggler(2, now));
+  EXPECT_FALSE(meter.is_straggler(0, now));
+  meter.forget(2);
+  EXPECT_FALSE(meter.is_straggler(2, now));
+  EXPECT_FALSE(slip(Load::kComputation));
+}
+
+TEST_F(Stragglers, NoSeatIsBlamedForALightStep) {
+  for (int steps = 0; steps < 10; ++steps) heavy_step({5ms, 5ms, 15ms});
+  EXPECT_FALSE(slip(Load::kLight));
+}
+
+TEST_F(Stragglers, NorIfTheSeatsTakeTurnsToBeLate) {
+  for (int steps = 0; steps < 10; ++steps) {
+    heavy_step({15ms, 5ms, 5ms});
+    heavy_step({5ms, 15ms, 5ms});
+    heavy_step({5ms, 5ms, 15ms});
+  }
+  EXPECT_FALSE(slip(Load::kComputation));
+}
+
 TEST_F(DeadlineMeters, OneHostsHiccupWouldBeASlipOnlyIfAnotherWereSilent) {
   step({1ms, 7ms, 25ms});
   EXPECT_EQ(at(meter.as_it_was(), 6ms), 1u);
