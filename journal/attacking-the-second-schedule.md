@@ -55,7 +55,7 @@ The tuner found a better place by itself. Work that ends just before the head of
 
 ## What might close it
 
-None of these is built.
+None of these was built then. [Stragglers](stragglers.md) says what came of them.
 
 - **Count slips, and not steps.** Every slip of this attack has one seat on time, and the same two late. Replace those two after a few such slips, outside the ration: the slips pay for the draw. A lucky place would then be worth a few digits.
 - **Let the slowdown outlive a deployment**, as the debt does. That ends only the attack on a slower core, and not all of it, since a sixth comes back every two minutes.

@@ -71,7 +71,8 @@ class StragglerWatch {
       lost[0] = is_lost;
       count = std::min(count + 1, lost.size());
     }
-    // A new deployment begins with none. If more than one were needed, each could be told more first.
+    // A new deployment begins with none. If more than one were needed, each could be told more
+    // first.
     bool are_nearly_all_lost() const { return count > 0 && 4 * lost.count() >= 3 * count; }
 
     std::bitset<64> lost;

@@ -25,7 +25,6 @@ constexpr int kFramesOfATrial = 6;
 // Where slips cost a wait and are few, each should say much. Where they are free, frames are short.
 // Where they halve the receiver's speed, an hour has only a few, and a frame may take minutes.
 constexpr unsigned kWidestDigitWithHalvings = 14;
-constexpr unsigned kWidestHiddenDigitWithHalvings = 11;
 constexpr unsigned kFirstDigitWithHalvings = 10;
 constexpr unsigned kWidestDigitWithOverruns = 9;
 constexpr unsigned kWidestDigitWithHolds = 7;
@@ -120,15 +119,15 @@ Result<AttackResult> Attacker::run() {
   recipe.holds = 2 * score.held >= score.right;
   unsigned widest = kWidestDigitWithoutHolds;
   if (recipe.holds) widest = score.is_clean() ? kWidestDigitWithHolds : kWidestDigitWithOverruns;
-  // A seat that overruns is replaced however seldom it is late.
-  const bool hides = score.was_halved ? score.moves > 0 : recipe.holds && score.is_clean();
-  if (hides && plan_.shared_hosts < 2) {
+  // A seat that overruns is replaced however seldom it is late. And long frames would take too long
+  // to hide, so it is better to use up the tenant's ration of replacements.
+  if (recipe.holds && score.is_clean() && !score.was_halved && plan_.shared_hosts < 2) {
     const double late_steps = std::ceil(to_seconds(recipe.real) / to_seconds(plan_.tick) *
                                         speeds.fastest / speeds.slowest);
     recipe.slots_a_minute = kHiddenShareOfSteps * (1min / plan_.tick) / late_steps;
     widest = kWidestDigitWhenHiding;
   }
-  if (score.was_halved) widest = hides ? kWidestHiddenDigitWithHalvings : kWidestDigitWithHalvings;
+  if (score.was_halved) widest = kWidestDigitWithHalvings;
   Dialogue dialogue = score.was_halved ? Dialogue(random_(), widest, kFirstDigitWithHalvings)
                                        : Dialogue(random_(), widest);
   AttackResult outcome{.recipe = describe(recipe),

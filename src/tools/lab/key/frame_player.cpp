@@ -17,6 +17,7 @@ constexpr Duration kAfterRefusal = 5s;
 constexpr Duration kWhileTooSlow = 10s;
 // So much of a slot's work shows the receiver's speed, and is late nowhere.
 constexpr size_t kProbesInASlot = 16;
+constexpr size_t kSlotsBetweenLooks = 256;
 
 Duration offset_of(const TimedReply& reply) {
   return reply.received.time_since_epoch() - reply.taken;
@@ -82,6 +83,7 @@ Result<FramePlayer::Frame> FramePlayer::play(size_t slots, size_t pushed_slot) {
     TERCET_TRY(wait_until(start));
     rig_.ask(SpyRole::kBystander, "/", ignore);
     read_replies();
+    if (played % kSlotsBetweenLooks == kSlotsBetweenLooks - 1) notice_move();
   }
   TERCET_TRY(await(rig_, [&] { return heard->answered == played; }));
   read_replies();
@@ -90,15 +92,12 @@ Result<FramePlayer::Frame> FramePlayer::play(size_t slots, size_t pushed_slot) {
   TERCET_TRY(was_held);
   frame.was_held = *was_held;
   if (recipe_.holds && !frame.was_held) frame.late_slot.reset();
+  notice_move();
   return frame;
 }
 
 // A halving of its speed outlives a deployment, so the next one asks for a clock twice as fast.
 Result<bool> FramePlayer::prepare() {
-  if (!is_spent_ && has_moved()) {
-    ++moves_;
-    is_spent_ = true;
-  }
   if (!usual_) TERCET_TRY(deploy_again());
   if (!usual_) return false;
   const size_t amount = std::max<size_t>(recipe_.amount / kProbesInASlot, 1);
@@ -192,9 +191,11 @@ bool FramePlayer::is_late(const std::optional<Duration>& offset) {
   return by > margin();
 }
 
-bool FramePlayer::has_moved() {
+void FramePlayer::notice_move() {
+  if (is_spent_) return;
   const std::vector<std::string> seats = rig_.look_at_receiver().seats;
-  return !seats.empty() && !std::ranges::is_permutation(seats, receiver_.hosts);
+  is_spent_ = !seats.empty() && !std::ranges::is_permutation(seats, receiver_.hosts);
+  moves_ += is_spent_;
 }
 
 }  // namespace tercet::key

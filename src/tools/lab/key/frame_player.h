@@ -73,7 +73,7 @@ class FramePlayer {
   Result<bool> await_schedule();
   bool is_late(const std::optional<Duration>& offset);
   Duration margin() const { return tick_ * 5 / 8; }
-  bool has_moved();
+  void notice_move();
 
   Rig& rig_;
   const Recipe recipe_;

@@ -73,6 +73,7 @@ class RealRig final : public key::Rig {
     } else {
       request.memory_mib = kSmallMemoryMib;
       request.key_limit = kSmallKeyLimit;
+      request.data_mib = 1;
     }
     const bool sends =
         asked.role == key::SpyRole::kSender || asked.role == key::SpyRole::kSecondSender;
