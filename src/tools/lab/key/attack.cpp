@@ -21,6 +21,7 @@ constexpr int kHalvings = 6;
 constexpr size_t kTrialSlots = 12;
 constexpr int kFramesOfAGlance = 3;
 constexpr int kFramesOfATrial = 6;
+constexpr int kMostForgivenFrames = 10;
 
 // Where slips cost a wait and are few, each should say much. Where they are free, frames are short.
 // Where they halve the receiver's speed, an hour has only a few, and a frame may take minutes.
@@ -269,9 +270,11 @@ Result<Score> Attacker::try_out(const Recipe& recipe, int frames) {
   // early.
   const auto is_hopeless = [&] {
     return score.wrong >= score.right + 2 ||
-           std::cmp_greater(player.deployments(), 2 * score.right + 1);
+           std::cmp_greater(player.deployments(), 2 * score.right + 1 + player.moves());
   };
-  for (int played = 0; played < frames && !is_hopeless(); ++played) {
+  // A move spoils a frame, but the tenant's ration of those runs out.
+  const auto forgiven_frames = [&] { return std::min<int>(player.moves(), kMostForgivenFrames); };
+  for (int played = 0; played < frames + forgiven_frames() && !is_hopeless(); ++played) {
     // Too much work makes the first slots late, so those are never pushed.
     const size_t pushed = kTrialSlots / 2 + random_() % (kTrialSlots / 2);
     const Result<FramePlayer::Frame> frame = player.play(kTrialSlots, pushed);

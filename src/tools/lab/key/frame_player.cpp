@@ -46,6 +46,7 @@ Result<FramePlayer::Frame> FramePlayer::play(size_t slots, size_t pushed_slot) {
   const Result<bool> is_ready = prepare();
   TERCET_TRY(is_ready);
   if (!*is_ready) return Frame{};
+  has_played_ = true;
 
   struct Heard {
     size_t answered = 0;
@@ -109,13 +110,17 @@ Result<bool> FramePlayer::prepare() {
     const int halvings = static_cast<int>(std::floor(std::log2(slower) + 0.1));
     const double mips = std::ldexp(receiver_.mips, halvings);
     was_halved_ = was_halved_ || halvings > 0;
-    if (mips > kFastestClock)
+    if (mips <= kFastestClock) {
+      receiver_.mips = std::max(recipe_.mips, static_cast<uint32_t>(mips));
+    } else if (!has_played_) {
       return rig_.wait_until(rig_.now() + kWhileTooSlow).map([] { return false; });
-    receiver_.mips = std::max(recipe_.mips, static_cast<uint32_t>(mips));
+    }
     is_spent_ = is_spent_ || halvings != 0;
   }
-  if (is_spent_) TERCET_TRY(deploy_again());
-  return !is_spent_;
+  if (!is_spent_) return true;
+  const bool looks_again = has_played_;
+  TERCET_TRY(deploy_again());
+  return looks_again ? prepare() : Result<bool>(!is_spent_);
 }
 
 Result<> FramePlayer::wait_until(RealTime time) {
@@ -139,6 +144,7 @@ RealTime FramePlayer::ration_slot(RealTime time) {
 Result<> FramePlayer::deploy_again() {
   earlier_slips_ = slips();
   usual_.reset();
+  has_played_ = false;
   if (const Result<> deployed = rig_.deploy(receiver_); !deployed) {
     return deployments_ == 0 ? deployed : rig_.wait_until(rig_.now() + kAfterRefusal);
   }

@@ -85,6 +85,7 @@ class FramePlayer {
   RealTime next_filler_;
   std::optional<Duration> usual_probe_;  // The first receiver's own time for a little work.
   bool is_spent_ = true;
+  bool has_played_ = false;  // Since it was last deployed.
   bool was_halved_ = false;
   uint64_t deployments_ = 0;
   uint64_t moves_ = 0;
