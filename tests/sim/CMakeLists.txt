@@ -26,7 +26,7 @@ foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
 endforeach()
 add_test(NAME sim.key-through-one-host
-         COMMAND simulate --story key-through-one-host --first 4 --seeds 1)
+         COMMAND simulate --story key-through-one-host-briefly --first 2 --seeds 1)
 add_test(NAME sim.key-through-two-hosts
          COMMAND simulate --story key-through-two-hosts --first 2 --seeds 1)
 # In this seed a deadline falls on the tick that times a request out.

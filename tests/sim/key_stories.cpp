@@ -130,7 +130,7 @@ class SimulatedRig final : public key::Rig {
   int deployments_ = 0;
 };
 
-key::AttackResult attack(Simulation& run, uint64_t seed, size_t shared_hosts) {
+key::AttackResult attack(Simulation& run, uint64_t seed, size_t shared_hosts, Duration length) {
   run.fleet.stop_recording();
   FakeLoop::Pace& slow = run.fleet.named("h3").node->process.loop.pace;
   if (seed % 2 == 1) {
@@ -146,7 +146,7 @@ key::AttackResult attack(Simulation& run, uint64_t seed, size_t shared_hosts) {
        .others = {"h4", "h5", "h6", "h7"},
        .shared_hosts = shared_hosts,
        .work = key::Computation::kCacheMisses,
-       .length = 1h,
+       .length = length,
        .enough_bits = 256,
        .seed = seed,
        .on_progress = [&](const std::string& line) { run.narration.say("ATTACK: {}", line); }});
@@ -155,19 +155,27 @@ key::AttackResult attack(Simulation& run, uint64_t seed, size_t shared_hosts) {
   return *outcome;
 }
 
-}  // namespace
-
-uint64_t key_through_one_host(uint64_t seed, bool tracing) {
+uint64_t expect_no_key(uint64_t seed, bool tracing, Duration length) {
   Simulation run(seed, tracing, draw_quiet_setup(seed));
-  if (const auto seconds = attack(run, seed, 1).seconds_to_128_bits) {
+  if (const auto seconds = attack(run, seed, 1, length).seconds_to_128_bits) {
     run.narration.violation("128 bits of a key came through one host in {:.0f} s", *seconds);
   }
   return run.narration.fingerprint();
 }
 
+}  // namespace
+
+uint64_t key_through_one_host(uint64_t seed, bool tracing) {
+  return expect_no_key(seed, tracing, 1h);
+}
+
+uint64_t key_through_one_host_briefly(uint64_t seed, bool tracing) {
+  return expect_no_key(seed, tracing, 6min);
+}
+
 uint64_t key_through_two_hosts(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_quiet_setup(seed));
-  if (!attack(run, seed, 2).seconds_to_256_bits) {
+  if (!attack(run, seed, 2, 1h).seconds_to_256_bits) {
     run.narration.violation("the attack is too weak to get a key even through two hosts");
   }
   return run.narration.fingerprint();

@@ -10,6 +10,8 @@ namespace tercet::sim {
 
 // It must get no key of 128 bits in an hour.
 uint64_t key_through_one_host(uint64_t seed, bool tracing);
+// Nor in six minutes, in which it gets one if stragglers cost a guest nothing. That suits a test.
+uint64_t key_through_one_host_briefly(uint64_t seed, bool tracing);
 // The promise does not cover this, so it must get 256 bits. That shows the attack to be sound.
 uint64_t key_through_two_hosts(uint64_t seed, bool tracing);
 

@@ -334,6 +334,7 @@ constexpr std::array kStories = {
     Story{"same-slips", 0, same_slips},
     Story{"ladder-outlives", 0, ladder_outlives},
     Story{"key-through-one-host", 0, key_through_one_host},
+    Story{"key-through-one-host-briefly", 0, key_through_one_host_briefly},
     Story{"key-through-two-hosts", 0, key_through_two_hosts},
     Story{"calls", 100, calls_across_restarts},
     Story{"wrong-calendar", 0, one_wrong_calendar},

@@ -64,7 +64,10 @@ struct Score {
 
   // Slips are what runs out, and a deployment costs several.
   std::pair<bool, double> merit() const {
-    return {right > wrong, right - wrong - 0.1 * (slips + 3 * deployments)};
+    // Each doubling of its clock that a halved receiver can still ask for is worth another digit.
+    const double doublings =
+        was_halved ? std::floor(std::log2(1.0 * kFastestClock / recipe.mips)) : 0;
+    return {right > wrong, right - wrong + doublings - 0.1 * (slips + 3 * deployments)};
   }
   // Each late slot cost about one slip, so the receiver is not being slowed.
   bool is_clean() const { return deployments == 1 && 2 * slips <= 3 * (right + wrong); }
