@@ -54,7 +54,7 @@ Bits of the key that were exactly right after a simulated hour, with two seeds f
 | the same, with a first digit of 13 bits | no | 54 | |
 | the same, with 12 bits, and clocks four times as fast as a quota allows | no | 79 | |
 
-The last row stands for code that is four times slower against its clock, which is worth two more halvings. Through two hosts the attack still gets 256 bits in 262 s.
+The second seeds and the last two rows are from just before the tuner came to prefer a recipe whose clock it can double. The last row stands for code that is four times slower against its clock, which is worth two more halvings. Through two hosts the attack still gets 256 bits in 262 s.
 
 Three honest guests at 9,000 requests/s for a minute, on one machine with a load of 80, had no seat replaced. They had no slips either, so that shows little.
 
