@@ -11,8 +11,6 @@
 namespace tercet::key {
 namespace {
 
-// That a tenant's usual quota allows.
-constexpr uint32_t kFastestClock = 2 * kMipsPerCore;
 constexpr Duration kGaugedWork = 100ms;
 constexpr size_t kTimings = 5;
 
@@ -23,8 +21,12 @@ constexpr int kHalvings = 6;
 constexpr size_t kTrialSlots = 12;
 constexpr int kFramesOfAGlance = 3;
 constexpr int kFramesOfATrial = 6;
+constexpr int kMostForgivenFrames = 10;
 
 // Where slips cost a wait and are few, each should say much. Where they are free, frames are short.
+// Where they halve the receiver's speed, an hour has only a few, and a frame may take minutes.
+constexpr unsigned kWidestDigitWithHalvings = 14;
+constexpr unsigned kFirstDigitWithHalvings = 10;
 constexpr unsigned kWidestDigitWithOverruns = 9;
 constexpr unsigned kWidestDigitWithHolds = 7;
 constexpr unsigned kWidestDigitWhenHiding = 6;
@@ -58,10 +60,14 @@ struct Score {
   int deployments = 0;
   int moves = 0;
   int slips = 0;
+  bool was_halved = false;
 
   // Slips are what runs out, and a deployment costs several.
   std::pair<bool, double> merit() const {
-    return {right > wrong, right - wrong - 0.1 * (slips + 3 * deployments)};
+    // Each doubling of its clock that a halved receiver can still ask for is worth another digit.
+    const double doublings =
+        was_halved ? std::floor(std::log2(1.0 * kFastestClock / recipe.mips)) : 0;
+    return {right > wrong, right - wrong + doublings - 0.1 * (slips + 3 * deployments)};
   }
   // Each late slot cost about one slip, so the receiver is not being slowed.
   bool is_clean() const { return deployments == 1 && 2 * slips <= 3 * (right + wrong); }
@@ -93,7 +99,7 @@ class Attacker {
   Result<Score> search(const Speeds& speeds, const Span& span);
   Recipe recipe_for(const Speeds& speeds, const Span& span, Duration real) const;
   Result<Score> try_out(const Recipe& recipe, int frames);
-  Result<> send_key(const Recipe& recipe, unsigned widest_digit, AttackResult& outcome);
+  Result<> send_key(const Recipe& recipe, Dialogue dialogue, AttackResult& outcome);
   FramePlayer player_for(const Recipe& recipe);
   std::string new_tenant() { return fmt::format("leak-key-{:06x}", random_() >> 40); }
 
@@ -117,18 +123,22 @@ Result<AttackResult> Attacker::run() {
   recipe.holds = 2 * score.held >= score.right;
   unsigned widest = kWidestDigitWithoutHolds;
   if (recipe.holds) widest = score.is_clean() ? kWidestDigitWithHolds : kWidestDigitWithOverruns;
-  // A seat that overruns is replaced however seldom it is late.
-  if (recipe.holds && score.is_clean() && plan_.shared_hosts < 2) {
+  // A seat that overruns is replaced however seldom it is late. And long frames would take too long
+  // to hide, so it is better to use up the tenant's ration of replacements.
+  if (recipe.holds && score.is_clean() && !score.was_halved && plan_.shared_hosts < 2) {
     const double late_steps = std::ceil(to_seconds(recipe.real) / to_seconds(plan_.tick) *
                                         speeds.fastest / speeds.slowest);
     recipe.slots_a_minute = kHiddenShareOfSteps * (1min / plan_.tick) / late_steps;
     widest = kWidestDigitWhenHiding;
   }
+  if (score.was_halved) widest = kWidestDigitWithHalvings;
+  Dialogue dialogue = score.was_halved ? Dialogue(random_(), widest, kFirstDigitWithHalvings)
+                                       : Dialogue(random_(), widest);
   AttackResult outcome{.recipe = describe(recipe),
                        .slowest_host = speeds.slowest / speeds.fastest,
                        .tuning_s = to_seconds(rig_.now() - began)};
   plan_.on_progress("sending the key with " + outcome.recipe);
-  TERCET_TRY(send_key(recipe, widest, outcome));
+  TERCET_TRY(send_key(recipe, std::move(dialogue), outcome));
   return outcome;
 }
 
@@ -263,9 +273,11 @@ Result<Score> Attacker::try_out(const Recipe& recipe, int frames) {
   // early.
   const auto is_hopeless = [&] {
     return score.wrong >= score.right + 2 ||
-           std::cmp_greater(player.deployments(), 2 * score.right + 1);
+           std::cmp_greater(player.deployments(), 2 * score.right + 1 + player.moves());
   };
-  for (int played = 0; played < frames && !is_hopeless(); ++played) {
+  // A move spoils a frame, but the tenant's ration of those runs out.
+  const auto forgiven_frames = [&] { return std::min<int>(player.moves(), kMostForgivenFrames); };
+  for (int played = 0; played < frames + forgiven_frames() && !is_hopeless(); ++played) {
     // Too much work makes the first slots late, so those are never pushed.
     const size_t pushed = kTrialSlots / 2 + random_() % (kTrialSlots / 2);
     const Result<FramePlayer::Frame> frame = player.play(kTrialSlots, pushed);
@@ -276,13 +288,13 @@ Result<Score> Attacker::try_out(const Recipe& recipe, int frames) {
   }
   score.deployments = static_cast<int>(player.deployments());
   score.moves = static_cast<int>(player.moves());
+  score.was_halved = player.was_halved();
   score.slips = static_cast<int>(player.slips());
   return score;
 }
 
-Result<> Attacker::send_key(const Recipe& recipe, unsigned widest_digit, AttackResult& outcome) {
+Result<> Attacker::send_key(const Recipe& recipe, Dialogue dialogue, AttackResult& outcome) {
   FramePlayer player = player_for(recipe);
-  Dialogue dialogue(random_(), widest_digit);
   const RealTime began = rig_.now();
   while (rig_.now() - began < plan_.length && outcome.key_bits < plan_.enough_bits.value_or(-1)) {
     const Dialogue::Turn turn = dialogue.next_turn();

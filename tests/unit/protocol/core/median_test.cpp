@@ -31,7 +31,7 @@ TEST(Proposal, HasAsMuchMoreGraceAsItsRungAddsToTheDeadline) {
   EXPECT_GT(propose(kAnchored, {at(104ms), at(126ms + more), 0ms, {.rung = 2}}), at(126ms + more));
 }
 
-TEST(Propose, GraceIsTwiceALongDeadlineThatTheClusterHasMeasured) {
+TEST(Proposal, GraceIsTwiceALongDeadlineThatTheClusterHasMeasured) {
   const LadderState noisy{.deadline = 27ms};
   EXPECT_EQ(propose(kAnchored, {at(104ms), at(154ms), 0ms, noisy}), at(104ms));
   EXPECT_GT(propose(kAnchored, {at(104ms), at(155ms), 0ms, noisy}), at(155ms));
