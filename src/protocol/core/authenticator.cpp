@@ -22,12 +22,22 @@ bool equal_in_constant_time(const Digest& one, const Digest& other) {
   return sodium_memcmp(&one, &other, sizeof(Digest)) == 0;
 }
 
-// Every field but the inputs, which are large, and the two that are computed from the rest.
-Bytes header_of(Entry entry) {
-  entry.inputs = {};
-  entry.mac = {};
-  entry.checksum = 0;
-  return encode(Subject::kEntry, entry);
+// Every field but the inputs, which are large, and the two that are computed from the rest: those
+// three are encoded as empty. A host does this twice for each entry, so the entry is not copied.
+Bytes header_of(const Entry& entry) {
+  constexpr size_t kUsualSize = 256;
+  Bytes header;
+  header.reserve(kUsualSize);
+  Encoder encoder(header);
+  encoder.put(Subject::kEntry);
+  const auto put = [&]<class Field>(const Field& field) {
+    const void* const place = &field;
+    const bool is_left_out =
+        place == &entry.inputs || place == &entry.mac || place == &entry.checksum;
+    is_left_out ? encoder.put(Field{}) : encoder.put(field);
+  };
+  std::apply([&](const auto&... field) { (put(field), ...); }, entry.fields());
+  return header;
 }
 
 uint64_t checksum_of(const Entry& entry) {
