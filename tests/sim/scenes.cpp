@@ -19,8 +19,6 @@ Simulation::Setup draw_setup(uint64_t seed) {
   // some checkpoints have no snapshot, and in most a small guest's takes several slices.
   setup.fleet.gateway.checkpoint_ages = {age, age * (age.count() % 2 * 4)};
   setup.fleet.host.checkpoint_pages_at_once = 1 << age.count() % 7;
-  // Guests here take next to no time, so that a host would hardly ever run them beside its sync.
-  if (age.count() % 5 != 0) setup.fleet.host.worth_running_ahead = 0ns;
   setup.latency = {random.spread(20us, 400us), random.spread(20us, 400us)};
 
   Timing& timing = setup.spec.timing;

@@ -35,8 +35,9 @@ Executor::Slice Executor::run(Order order) {
     next_action_ = 0;
   }
   const bool runs = plan_.has_value();
-  snapshotting_ = runs && (replica_->is_upgrading() || is_starting());
+  if (runs) slice.outcome.outputs.reserve(last_outputs_ + last_outputs_ / 2);
   const bool is_played = runs && play(slice);
+  if (runs) last_outputs_ = slice.outcome.outputs.size();
   if (runs) meter(slice);
   if (is_played) {
     slice.outcome.executed = plan_->through;
@@ -67,20 +68,22 @@ bool Executor::play(Slice& slice) {
 }
 
 // A guest that never finishes starting must not be excused for ever.
-bool Executor::is_starting() const {
+bool Executor::is_starting_or_upgrading() const {
   constexpr VirtualTime kLongestStart{5s};
-  return replica_->lifecycle() == Lifecycle::kStartingUp && running_to_ < kLongestStart;
+  return replica_->is_upgrading() ||
+         (replica_->lifecycle() == Lifecycle::kStartingUp && running_to_ < kLongestStart);
 }
 
 // A snapshot is the host's work, and a slower guest would not make it cheaper. Nor is an upgrade,
 // or a start, which touches all its memory for the first time, a sign of how the guest usually
 // runs.
 void Executor::meter(Slice& slice) {
-  slice.took = std::exchange(snapshotting_, false) ? 0ns : stopwatch_->elapsed();
+  const Duration took = is_excused_ ? 0ns : stopwatch_->elapsed();
+  is_excused_ = is_starting_or_upgrading();
   protocol::Follower::Outcome& outcome = slice.outcome;
   outcome.reached = std::min(running_to_, replica_->next_activity().value_or(running_to_));
   outcome.demand.backlog = backlog_;
-  if (overrun_.note(slice.took, outcome.reached)) outcome.overran = outcome.reached;
+  if (overrun_.note(took, outcome.reached)) outcome.overran = outcome.reached;
   outcome.strained = overrun_.is_strained();
 }
 
@@ -98,7 +101,7 @@ bool Executor::take(const protocol::SetClocks& order, Slice& slice) {
 
 bool Executor::take(const protocol::Mark& mark, Slice& slice) {
   if (!run_to(mark.time, slice)) return false;
-  snapshotting_ = true;
+  is_excused_ = true;
   if (!repeat([&] { return continue_checkpoint(slice); })) return false;
   checkpoint_ = mark;
   replica_->raise_format(mark.format);
@@ -124,7 +127,7 @@ bool Executor::take(const protocol::BeginUpgrade& upgrade, Slice& slice) {
   if (!run_to(upgrade.time, slice)) return false;
   if (auto order = decode<Upgrade>(upgrade.order))
     replica_->upgrade(std::move(*order), upgrade.time);
-  snapshotting_ = true;
+  is_excused_ = true;
   slice.missing_module = replica_->missing_module();
   return !slice.missing_module;
 }

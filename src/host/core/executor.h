@@ -1,4 +1,4 @@
-// Runs one replica through its apply plans, a slice at a time, off the loop. Slices end by
+// Runs one replica through its apply plans, a slice at a time, on the guests' lane. Slices end by
 // real time and queue behind each other, so replicas get equal shares of the cores, however slow
 // their instructions are. Where a slice ends has no effect on the replica.
 #pragma once
@@ -33,7 +33,6 @@ class Executor {
   struct Slice {
     protocol::Follower::Outcome outcome;
     std::vector<SnapshotPieces> pieces;  // A checkpoint's last comes with its hash.
-    Duration took{};  // Running the guest, if that says anything of how it usually runs.
     bool unfinished = false;
     bool checkpointing = false;  // It needs more slices for that, with a plan or without.
     double unscrubbed = 0;       // What is left of the order's fraction.
@@ -67,7 +66,7 @@ class Executor {
   // Calls `piece` until it returns true, and at least once. False if the slice ran out first.
   template <class Piece>
   bool repeat(Piece piece);
-  bool is_starting() const;
+  bool is_starting_or_upgrading() const;
   void meter(Slice& slice);
   // Each does one short piece, and is true if no more is left.
   bool continue_checkpoint(Slice& slice);
@@ -83,7 +82,9 @@ class Executor {
   VirtualTime running_to_;  // No action that is yet to be taken is earlier.
   protocol::BacklogSample backlog_;
   OverrunMeter overrun_{kSlice};
-  bool snapshotting_ = false;                 // In this slice.
+  // From the meter, for this slice. It is set at the end of the last, while the replica is cached.
+  bool is_excused_ = is_starting_or_upgrading();
+  size_t last_outputs_ = 0;                   // How many the last slice made.
   std::optional<protocol::Mark> checkpoint_;  // Begun, and not yet hashed.
   bool has_run_ = false;                      // Since the last checkpoint began.
   size_t snapshot_size_ = 0;                  // As of then.

@@ -306,22 +306,14 @@ void Host::poll() {
 }
 
 RealTime Host::poll_replicas(RealTime now) {
-  const bool ahead_of_disk = is_worth_running_ahead();
   RealTime next = RealTime::max();
   for (HostedReplica*& hosted : polled_) {
-    const std::optional<RealTime> due = hosted->poll(now, ahead_of_disk);
+    const std::optional<RealTime> due = hosted->poll(now);
     next = std::min(next, due.value_or(next));
     if (!due && !hosted->awaits_sync()) hosted = nullptr;
   }
   std::erase(polled_, nullptr);
   return next;
-}
-
-bool Host::is_worth_running_ahead() const {
-  if (!log_.is_committing()) return false;
-  Duration work{};
-  for (const HostedReplica* hosted : polled_) work += hosted->last_run();
-  return work >= options_.worth_running_ahead;
 }
 
 // Gateways tick together, and a sync costs far more than a frame. So a tick's first frame waits a

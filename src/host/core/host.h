@@ -47,9 +47,6 @@ class Host {
     // After the first set_replica_configs(), and whenever the report has changed.
     std::function<void(const InventoryReport&)> on_inventory;
     size_t checkpoint_pages_at_once = Executor::kPagesAtOnce;
-    // Guests are run beside the sync, and not after it, if they are likely to need this long
-    // together. That takes a second thread, whose waking costs about 50 us of CPU.
-    Duration worth_running_ahead = 300us;
   };
 
   // Reads the disk, and listens. It serves no guest until set_replica_configs().
@@ -118,7 +115,6 @@ class Host {
   void poll_all();
   RealTime poll_replicas(RealTime now);
   void poll();
-  bool is_worth_running_ahead() const;
   bool lets_frames_gather(RealTime now);
   void commit();
   protocol::Ticket reclaim_log();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/probe.h"
+#include "guest/memory/working_set.h"
 
 namespace tercet::host {
 namespace {
@@ -17,6 +18,13 @@ constexpr double kMaxScrubFraction = 0.25;
 constexpr size_t kCopiedAhead = 1 << 20;
 // unless it has taken this long: its hash comes at the end, and may show a divergence.
 constexpr Duration kPacedFor = 1s;
+
+template <class Object>
+void prefetch_object(const Object& object) {
+  for (size_t at = 0; at < sizeof object; at += memory::WorkingSet::kLineSize) {
+    memory::prefetch(reinterpret_cast<const char*>(&object) + at);
+  }
+}
 
 // The loop may hold the executor for a moment longer, and so cannot leave it to free_off_loop().
 void dispose_of(std::shared_ptr<Executor> executor, Loop& loop) {
@@ -42,6 +50,9 @@ HostedReplica::HostedReplica(const HostContext& context, const GuestSpec& spec, 
 void HostedReplica::receive(GatewayLink& from, protocol::Session session,
                             protocol::ToFollower message,
                             const protocol::Follower::Arrival& arrival) {
+  // Since the last tick both have left the processor's caches. Their misses may as well overlap.
+  prefetch_object(*this);
+  if (executor_) prefetch_object(*executor_);
   if (const auto lost = follower_.refusal(session, message))
     return from.send(spec_.id, session, *lost);
   gateway_ = &from;
@@ -82,8 +93,8 @@ protocol::Ticket HostedReplica::write_notice(const SwapNotice& notice) {
   return last_write_ = context_.write_notice(spec_.id, notice);
 }
 
-std::optional<RealTime> HostedReplica::poll(RealTime now, bool ahead_of_disk) {
-  start_slice(now, ahead_of_disk);
+std::optional<RealTime> HostedReplica::poll(RealTime now) {
+  start_slice(now);
   std::optional<RealTime> due = follower_.next_report();
   for (; due && *due <= now; due = follower_.next_report()) follower_.report(now);
   const std::optional<RealTime> work_due = work_reporter_.poll(follower_, now);
@@ -111,14 +122,13 @@ bool HostedReplica::may_continue_checkpoint(RealTime now) const {
          (feed_.unwritten() < kCopiedAhead || now - *checkpointing_since_ >= kPacedFor);
 }
 
-void HostedReplica::start_slice(RealTime now, bool ahead_of_disk) {
+void HostedReplica::start_slice(RealTime now) {
   if (!executor_ || running_ || awaits_module_) return;
-  if (!unfinished_ && !outruns_its_disk()) order_.plan = follower_.next_plan(ahead_of_disk);
+  if (!unfinished_ && !outruns_its_disk()) order_.plan = follower_.next_plan();
   if (!unfinished_ && !order_.plan && !order_.repeat_open_outputs && order_.scrub_fraction == 0 &&
       !order_.corrupt_with && !may_continue_checkpoint(now)) {
     return;
   }
-  if (order_.plan) last_run_ = 0ns;
   schedule_scrub(now, kScrubStep);
   running_ = true;
   // Metering costs system calls. Rereading memory is no progress.
@@ -138,7 +148,6 @@ void HostedReplica::start_slice(RealTime now, bool ahead_of_disk) {
 void HostedReplica::on_slice(Executor::Slice slice) {
   running_ = false;
   unfinished_ = slice.unfinished;
-  last_run_ += slice.took;
   order_.scrub_fraction += slice.unscrubbed;
   context_.request_poll(*this);
   if (slice.memory_corrupt) {

@@ -53,10 +53,7 @@ class HostedReplica final : private protocol::Follower::Effects {
   void follow(const GuestSpec& spec);
 
   // Reports and runs whatever is due. Returns when it is next to be called, at the latest.
-  // With `ahead_of_disk` it also runs entries that are not yet synced.
-  std::optional<RealTime> poll(RealTime now, bool ahead_of_disk);
-  // How long its last plan took to run.
-  Duration last_run() const { return last_run_; }
+  std::optional<RealTime> poll(RealTime now);
   // If not, and poll() asked for no further call, only an event can give it something to do.
   bool awaits_sync() const { return !context_.log.is_durable(last_write_); }
 
@@ -90,7 +87,7 @@ class HostedReplica final : private protocol::Follower::Effects {
   void complete(const std::string& module, std::unique_ptr<replica::Replica> replica);
   bool outruns_its_disk() const;
   bool may_continue_checkpoint(RealTime now) const;
-  void start_slice(RealTime now, bool ahead_of_disk);
+  void start_slice(RealTime now);
   void on_slice(Executor::Slice slice);
   void schedule_scrub(RealTime now, Duration at_least_every);
 
@@ -115,7 +112,6 @@ class HostedReplica final : private protocol::Follower::Effects {
   bool running_ = false;
   bool unfinished_ = false;
   bool awaits_module_ = false;
-  Duration last_run_{};
   RealTime scrubbed_at_;
   std::optional<RealTime> checkpointing_since_;
   SnapshotFeed feed_;

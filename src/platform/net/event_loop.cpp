@@ -30,6 +30,12 @@ namespace {
 constexpr unsigned kMaxGuestThreads = 8;
 // A small part of a tick, and several times what a guest needs for a batch of payments.
 constexpr Duration kGuestPatience = 1ms;
+// What comes during a sync needs the next one anyway, so only a disk that stalls is worth a second
+// thread. This is half a tick, and several times what a sound disk takes.
+constexpr Duration kSyncPatience = 4ms;
+// A sync and the guests get a thread each only if that is likely to save this much time, since
+// waking the second costs about 50 us of CPU.
+constexpr Duration kWorthASecondThread = 300us;
 // A punctual timer that is later than this has nothing more to lose by waiting for the sockets.
 constexpr Duration kPunctuality = 500us;
 
@@ -108,17 +114,35 @@ struct EventLoop::Parts {
     running.clear();
   }
 
-  WorkerPool* find_borrower(RealTime now) {
-    if (!deferred.empty() || poller.has_undelivered() || timers.earliest() <= now) return nullptr;
-    return log.borrow(now) ? &log : guest.borrow(now) ? &guest : nullptr;
+  // Runs jobs on the loop's own thread, if that has nothing else to do. False if it has run none.
+  //
+  // As a rule it syncs the log and then runs the guests, and no other thread wakes. If both are
+  // likely to take long, it runs the guests and leaves the log to its worker. It does not sync
+  // while guests run on workers, for what they report would wait for the disk.
+  bool lend_thread() {
+    const RealTime now = real_now();
+    if (!deferred.empty() || poller.has_undelivered() || timers.earliest() <= now) return false;
+    if (!log.has_submitted() && !guest.has_submitted()) return false;
+    const bool syncs = std::min(log.expected_work(), guest.expected_work()) < kWorthASecondThread &&
+                       !guest.needs_workers(now) && log.borrow(now);
+    if (syncs) lend_thread_to(log, kSyncPatience);
+    const bool runs_guests = !stopping && guest.borrow(real_now());
+    if (runs_guests) lend_thread_to(guest, kGuestPatience);
+    return syncs || runs_guests;
   }
 
-  void lend_thread(WorkerPool& borrower, RealTime deadline) {
+  // The standby thread steps in after `longest_absence`, or sooner if a timer or a job is due.
+  void lend_thread_to(WorkerPool& borrower, Duration longest_absence) {
     if (!standby) standby.emplace(poller, [this] { return take_turn_on_standby(); });
-    poller.set_alarm(deadline);
-    standby->stand_in_during([&] { borrower.work_as_borrowed(); });
+    const RealTime now = real_now();
+    RealTime overdue_at =
+        std::min({now + longest_absence, timers.earliest(), punctual_timers.earliest()});
+    for (WorkerPool* pool : pools()) {
+      const bool borrows_next = pool == &guest && &borrower == &log;
+      if (!borrows_next) overdue_at = std::min(overdue_at, pool->dispatch(now));
+    }
+    standby->stand_in_during([&] { borrower.work_as_borrowed(); }, overdue_at);
     borrower.give_back();
-    if (!stopping) catch_up(real_now());
   }
 
   bool take_turn_on_standby() {
@@ -159,9 +183,13 @@ void EventLoop::run() {
   prctl(PR_SET_TIMERSLACK, 1000);  // Or the kernel may let a doze run 50 us past a timer.
   Parts& parts = *parts_;
   while (!parts.stopping) {
-    WorkerPool* borrower = parts.find_borrower(now());
+    if (parts.lend_thread()) {
+      if (!parts.stopping) parts.look(now());
+      continue;
+    }
     const RealTime deadline = parts.prepare_to_sleep(now());
-    borrower ? parts.lend_thread(*borrower, deadline) : parts.turn(deadline);
+    if (parts.standby) parts.standby->stand_down();
+    parts.turn(deadline);
   }
   parts.stopping = false;
 }

@@ -4,6 +4,9 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <utility>
+
 #include "common/base/clock.h"
 
 namespace tercet::net {
@@ -73,7 +76,7 @@ std::optional<Mailbox::Letter> WorkerPool::work(std::unique_lock<std::mutex>& lo
                                                 RealTime until) {
   --on_their_way_;
   std::optional<Mailbox::Letter> report;
-  while (!queue_.empty() && (!report || real_now() < until)) {
+  for (RealTime now = real_now(); !queue_.empty() && (!report || now < until);) {
     // Under the lock, so that the loop's next dispatch() comes after it and the mail is found.
     if (report) mailbox_.post(std::move(*report), /*wake=*/!loop_will_return_);
     Job job = std::move(queue_.front());
@@ -81,9 +84,19 @@ std::optional<Mailbox::Letter> WorkerPool::work(std::unique_lock<std::mutex>& lo
     lock.unlock();
     job.work();
     report = {std::move(job.done), std::move(job.work)};
+    const RealTime began = std::exchange(now, real_now());
     lock.lock();
+    // One stall says little of the next job.
+    const Duration usual = usual_length_;
+    usual_length_ = usual + (std::min(now - began, kLongestLoan) - usual) / 8;
   }
   return report;
+}
+
+bool WorkerPool::needs_workers(RealTime now) {
+  if (!submitted_.empty() && now < no_borrowing_before_) return true;
+  const std::lock_guard lock(mutex_);
+  return awake() > 0 || !queue_.empty();
 }
 
 bool WorkerPool::borrow(RealTime now) {

@@ -7,6 +7,7 @@
 
 #include <semaphore.h>
 
+#include <atomic>
 #include <deque>
 #include <list>
 #include <mutex>
@@ -32,6 +33,11 @@ class WorkerPool {
   ~WorkerPool() { abandon(); }
 
   void submit(Task work, Task done);
+  bool has_submitted() const { return !submitted_.empty(); }
+  // How long one thread would need for what has been submitted, going by recent jobs.
+  Duration expected_work() const { return usual_length_.load() * std::ssize(submitted_); }
+  // Whether some job is for the workers: it has been handed over, or borrow() would refuse it.
+  bool needs_workers(RealTime now);
   // Counts the loop's own thread in, if there are jobs and no worker is awake. If so, call
   // dispatch(), work_as_borrowed() and give_back(), in that order.
   bool borrow(RealTime now);
@@ -73,6 +79,8 @@ class WorkerPool {
   std::vector<Worker*> to_ring_;
   RealTime borrowed_at_;
   RealTime no_borrowing_before_;
+
+  std::atomic<Duration> usual_length_{};  // Of a job. It is written under the lock.
 
   std::mutex mutex_;
   std::deque<Job> queue_;

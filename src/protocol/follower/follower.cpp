@@ -231,13 +231,13 @@ void Follower::on_replica_ready() {
 
 // A plan has only synced entries or only unsynced ones, so that no output waits for a later entry's
 // sync. The replica is one plan ahead of the disk at most, which bounds what is held.
-Index Follower::last_to_plan(bool ahead_of_disk) const {
-  return ahead_of_disk && cursor_->read() == log_.synced() ? log().last() : log_.synced();
+Index Follower::last_to_plan() const {
+  return cursor_->read() == log_.synced() ? log().last() : log_.synced();
 }
 
-std::optional<ApplyPlan> Follower::next_plan(bool ahead_of_disk) {
-  while (cursor_ && held_.empty() && cursor_->read() < last_to_plan(ahead_of_disk)) {
-    const Index through = std::min(last_to_plan(ahead_of_disk), cursor_->read() + kMaxPlanEntries);
+std::optional<ApplyPlan> Follower::next_plan() {
+  while (cursor_ && held_.empty() && cursor_->read() < last_to_plan()) {
+    const Index through = std::min(last_to_plan(), cursor_->read() + kMaxPlanEntries);
     const Index first_read = cursor_->read() + 1, first_played = cursor_->next_to_play();
     if (!check_entries(first_read, through)) break;
     ApplyPlan plan = cursor_->read_to(through, log());
@@ -271,7 +271,7 @@ void Follower::accept_what_is_synced() {
   // An outcome may show the replica to be wrong, which drops those behind it.
   while (!held_.empty()) {
     Outcome outcome = std::move(held_.front());
-    held_.pop_front();
+    held_.erase(held_.begin());
     accept(std::move(outcome));
   }
 }

@@ -2,13 +2,12 @@
 // parts that log entries, propose, tell the replica what to run, verify its checkpoints and send
 // its outputs. It does no I/O and reads no clock.
 //
-// The replica may run entries while they are being synced, but all that comes of them is held until
+// The replica runs entries without waiting for their sync, but all that comes of them is held until
 // they are on the disk. So two copies of anything that it makes prove that the entries behind it
 // are saved. If entries that it has run turn out never to have been saved, then nothing that came
 // of them has left, and it starts over from its checkpoint.
 #pragma once
 
-#include <deque>
 #include <optional>
 #include <vector>
 
@@ -91,8 +90,8 @@ class Follower {
 
   // The replica.
   void on_replica_ready();
-  // Only once the last one is finished. With `ahead_of_disk` it may have unsynced entries.
-  std::optional<ApplyPlan> next_plan(bool ahead_of_disk = false);
+  // Only once the last one is finished. Its entries may be yet to be synced.
+  std::optional<ApplyPlan> next_plan();
   void on_outcome(Outcome outcome);
   void on_memory_corrupt();
   // The module of this upgrade is loaded.
@@ -119,7 +118,7 @@ class Follower {
   void handle(const SwapNotice& notice, const Arrival&);
   void give_up_session(Lost::Cause cause);
 
-  Index last_to_plan(bool ahead_of_disk) const;
+  Index last_to_plan() const;
   void accept_what_is_synced();
   void accept(Outcome outcome);
 
@@ -157,7 +156,7 @@ class Follower {
 
   std::optional<ApplyCursor> cursor_;  // Empty while there is no replica.
   // Of the last plan, until all of its entries are synced. The members below know nothing of them.
-  std::deque<Outcome> held_;
+  std::vector<Outcome> held_;
   std::vector<trace::Delivered> held_deliveries_;  // An audit takes these to be on the disk.
   Index executed_ = 0;
   GuestDemand demand_;

@@ -147,6 +147,67 @@ TEST_F(EventLoopTest, WhileItsThreadRunsAJobTheLoopServesTimersSocketsAndOtherLa
   loop.run();
 }
 
+// No timer is set, so that only the standby thread's own alarm can wake it.
+TEST_F(EventLoopTest, AStalledSyncHoldsUpNeitherTheGuestsThatWereToFollowItNorTheSockets) {
+  std::promise<void> release;
+  loop.on_signals({SIGUSR1}, [&] { release.set_value(); });
+  loop.offload(
+      Lane::kLog, [&] { release.get_future().wait(); }, [&] { loop.stop(); });
+  loop.offload(
+      Lane::kGuest, [] {}, [] { std::raise(SIGUSR1); });
+  loop.run();
+}
+
+TEST_F(EventLoopTest, AStalledGuestHoldsUpNoSync) {
+  std::promise<void> release;
+  const Task sync = [&] {
+    loop.offload(
+        Lane::kLog, [] {}, [&] { release.set_value(); });
+  };
+  loop.offload(
+      Lane::kGuest,
+      [&] {
+        loop.post(sync);
+        release.get_future().wait();
+      },
+      [&] { loop.stop(); });
+  loop.run();
+}
+
+TEST_F(EventLoopTest, ShortJobsWithoutABreakDoNotKeepTheLoopFromItsSockets) {
+  int jobs = 0;
+  loop.on_signals({SIGUSR1}, [&] { loop.stop(); });
+  Task next = [&] {
+    if (++jobs == 10) std::raise(SIGUSR1);
+    loop.offload(
+        Lane::kGuest, [] {}, next);
+  };
+  loop.defer(next);
+  loop.run();
+  loop.abandon_work();
+  EXPECT_LT(jobs, 20);
+}
+
+TEST_F(EventLoopTest, ALongSyncAndLongGuestsComeToRunAtTheSameTime) {
+  std::atomic<int> running = 0;
+  std::atomic<bool> has_overlapped = false;
+  const Task work = [&] {
+    if (++running == 2) has_overlapped = true;
+    std::this_thread::sleep_for(500us);
+    --running;
+  };
+  int unfinished = 1, rounds = 0;
+  Task next = [&] {
+    if (--unfinished > 0) return;
+    if (has_overlapped || ++rounds == 1000) return loop.stop();
+    unfinished = 2;
+    for (const Lane lane : {Lane::kLog, Lane::kGuest}) loop.offload(lane, work, next);
+  };
+  loop.defer(next);
+  loop.run();
+  EXPECT_TRUE(has_overlapped);
+}
+
 TEST_F(EventLoopTest, CallbacksNeverOverlapAndLogJobsNeitherWhoeverRunsThem) {
   std::atomic<int> in_callback = 0, in_log = 0;
   const auto alone = [](std::atomic<int>& inside) {

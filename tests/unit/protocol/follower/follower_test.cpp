@@ -124,7 +124,7 @@ class FollowerAheadOfItsDisk : public FollowerWithABatch {
     append({.index = 3, .anchor = at(16ms), .decisions = {{2, at(8ms)}}});
     seat.on_outcome({.outputs = {{OutputKind::kReply, 1, at(8ms), SharedBytes(Bytes("paid"))}},
                      .hashes = {{.index = 3, .epoch = kSession.epoch}},
-                     .executed = seat.next_plan(true).value().through,
+                     .executed = seat.next_plan().value().through,
                      .demand = {.next_activity = at(50ms)},
                      .reached = at(24ms)});
   }
@@ -157,10 +157,9 @@ TEST_F(FollowerAheadOfItsDisk, TellsNothingOfItUntilTheSyncAndThenAllInOneReport
 TEST_F(FollowerAheadOfItsDisk, RunsNoFurtherUntilTheSyncAndDoesNotWaitForTheNext) {
   ticket = 3;
   append({.index = 4, .anchor = at(56ms)});
-  EXPECT_FALSE(seat.next_plan(true));
+  EXPECT_FALSE(seat.next_plan());
   seat.on_synced(2);
-  EXPECT_FALSE(seat.next_plan(false));
-  EXPECT_EQ(seat.next_plan(true).value().through, 4);
+  EXPECT_EQ(seat.next_plan().value().through, 4);
   EXPECT_EQ(report().executed, 3);
 }
 
