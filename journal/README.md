@@ -77,6 +77,7 @@ before any code.
 - [One tick, and standing offers](one-tick-and-standing-offers.md): the renewal of offers woke hosts on the very ticks that they were to sleep through.
 - [A host's turn](a-hosts-turn.md): five sleeps, a direct log, and TLS records beside OpenSSL. Why a host does not wake by the clock.
 - [A shorter path](a-shorter-path.md): a shorter wait for frames, running beside the sync where that pays, and the date of a copy.
+- [One thread for a turn](one-thread-for-a-turn.md): what hosts had lost was wake-ups, so the standby thread now waits until a job is overdue.
 - [Snapshots by volume](snapshots-by-volume.md): copy on write, and two stalls that came from deleting a file.
 - [What grew in the hosts](what-grew-in-the-hosts.md): no leak, but an arena for each thread.
 - [What stalls the log](what-stalls-the-log.md): not its bytes, but the snapshots and deletions beside it.
