@@ -41,6 +41,15 @@ class OneHostFails(ClusterTest):
         self.assertEqual([guest["rebuilds"] for guest in self.cluster.status()["guests"]], [0] * 3)
         self.verify(max_pause="2s")
 
+    def test_nor_does_a_second_of_silence(self):
+        self.load.await_replies(count=1000)
+        with faults.paused(self.cluster, "h1"):
+            time.sleep(1)
+        self.cluster.await_whole()
+        self.load.await_replies()
+        self.assertTrue(all("h1" in self.cluster.seats(guest) for guest in self.load.guests))
+        self.verify(max_pause="2s")
+
     def test_a_host_that_is_cut_off_is_replaced(self):
         self.survive(faults.cut_off(self.cluster, "h1"))
 

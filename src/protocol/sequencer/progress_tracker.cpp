@@ -187,9 +187,14 @@ RealTime ProgressTracker::next_wake(RealTime now) const {
   return wake;
 }
 
-bool ProgressTracker::prepare_swap() {
+bool ProgressTracker::leaver_may_recover(RealTime now) const {
+  return all_seats_vote() && state_by_lag(leaver_, now) == ReplicaState::kSlow &&
+         stalls_[leaver_].may_pass(lag(leaver_, now), now);
+}
+
+bool ProgressTracker::prepare_swap(RealTime now) {
   if (!learner_ || quorum_.next_seats || !(*this)[*learner_].is_admitted()) return false;
-  if (all_seats_vote() && stalls_[leaver_].may_pass()) return false;
+  if (leaver_may_recover(now)) return false;
   TERCET_PROBE("sequencer: joint quorum");
   quorum_.next_seats = Slots(quorum_.seats).reset(leaver_).set(*learner_);
   swap_target_ = shared_.log.last();

@@ -78,12 +78,14 @@ class ProgressTracker {
   // Once the learner is admitted, requires both the old and the new majority until the assignment
   // next changes. True if that begins now. It waits while the leaver is in what may be a short
   // stall.
-  bool prepare_swap();
+  bool prepare_swap(RealTime now);
   // Of a swap that is being prepared, to whoever has not had it.
   void give_notice();
   // Whether all that was saved before prepare_swap() is on a majority of the new seats too, and the
   // disks alone would show that the swap may have happened.
   bool swap_is_safe() const;
+  // A swap may have been prepared between two stalls. The second is given its time too.
+  bool wants_swap(RealTime now) const { return swap_is_safe() && !leaver_may_recover(now); }
 
   void measure_pace(RealTime now);
   const Pace& pace() const { return pace_; }
@@ -101,6 +103,7 @@ class ProgressTracker {
     }
     return points;
   }
+  bool leaver_may_recover(RealTime now) const;
   bool swap_is_noted() const;
   ReplicaState state_by_lag(Slot slot, RealTime now) const;
 

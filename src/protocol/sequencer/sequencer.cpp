@@ -105,7 +105,7 @@ void Sequencer::poll(Now now) {
   for (const Slot slot : tracker_.slots()) supervise(slot, now.real);
   tracker_.monitor_catch_ups(now.real);
   upgrades_.poll(now.real);
-  if (tracker_.prepare_swap()) tracker_.trace_seats(timing_, tracer_);
+  if (tracker_.prepare_swap(now.real)) tracker_.trace_seats(timing_, tracer_);
   tracker_.give_notice();
   decide();
 
@@ -512,7 +512,7 @@ ByteView Sequencer::why_not_serving() const {
 
 uint64_t Sequencer::report_signature(RealTime now) const {
   uint64_t signature = assignment_.version << 4 | static_cast<uint64_t>(state()) << 1;
-  signature |= tracker_.swap_is_safe();
+  signature |= tracker_.wants_swap(now);
   signature = signature << 1 | is_restoring_;
   signature = signature << 2 | static_cast<uint64_t>(lifecycle_);
   for (const Slot slot : tracker_.slots()) {
@@ -537,7 +537,7 @@ GuestReport Sequencer::report(RealTime now) const {
                      .state = state(),
                      .lifecycle = lifecycle_,
                      .reason = Bytes(why_not_serving()),
-                     .wants_swap = !deposed_ && tracker_.swap_is_safe(),
+                     .wants_swap = !deposed_ && tracker_.wants_swap(now),
                      .counters = counters_,
                      .settled_upgrade = upgrades_.settled()};
   report.crashes = {crashes_};

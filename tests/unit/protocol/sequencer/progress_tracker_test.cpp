@@ -81,10 +81,10 @@ TEST_F(ProgressTrackerTest, ALearnerIsNoPartOfTheQuorum) {
 TEST_F(ProgressTrackerTest, AnAdmittedLearnerMakesTheQuorumJoint) {
   name_d_to_replace_c();
   admit({"a", "b", "c"});
-  EXPECT_FALSE(tracker.prepare_swap());
+  EXPECT_FALSE(tracker.prepare_swap(now));
   admit({"d"});
-  EXPECT_TRUE(tracker.prepare_swap());
-  EXPECT_FALSE(tracker.prepare_swap());
+  EXPECT_TRUE(tracker.prepare_swap(now));
+  EXPECT_FALSE(tracker.prepare_swap(now));
 
   EXPECT_FALSE(tracker.quorum().met_by(only("a") | only("c")));
   EXPECT_FALSE(tracker.quorum().met_by(only("a") | only("d")));
@@ -95,7 +95,7 @@ TEST_F(ProgressTrackerTest, AnAdmittedLearnerMakesTheQuorumJoint) {
 TEST_F(ProgressTrackerTest, ASwapIsSafeOnceTwoNewSeatsHaveTheLogAsItStood) {
   name_d_to_replace_c();
   admit({"a", "b", "c", "d"});
-  ASSERT_TRUE(tracker.prepare_swap());
+  ASSERT_TRUE(tracker.prepare_swap(now));
   for (const char* host : {"a", "b", "c", "d"}) follower(host).on_noted({assignment.version});
   seal(1);
   for (const char* host : {"a", "c"}) report(host, {.synced = 10});
@@ -113,7 +113,7 @@ TEST_F(ProgressTrackerTest, ASwapWaitsUntilBothMajoritiesHaveItsNoticeOnDisk) {
   assignment.version = 7;
   name_d_to_replace_c();
   admit({"a", "b", "c", "d"});
-  ASSERT_TRUE(tracker.prepare_swap());
+  ASSERT_TRUE(tracker.prepare_swap(now));
   for (const char* host : {"a", "b", "c", "d"}) report(host, {.synced = 10});
   for (const char* host : {"a", "d"}) follower(host).on_noted({assignment.version});
   follower("c").on_noted({assignment.version - 1});
@@ -126,7 +126,7 @@ TEST_F(ProgressTrackerTest, TheNoticeOfItsOnlySeatWillDoForAGuestThatHasLostTwo)
   assignment.version = 7;
   name_d_to_replace_c();
   admit({"a", "d"});
-  ASSERT_TRUE(tracker.prepare_swap());
+  ASSERT_TRUE(tracker.prepare_swap(now));
   for (const char* host : {"a", "d"}) report(host, {.synced = 10});
   follower("d").on_noted({assignment.version});
   EXPECT_FALSE(tracker.swap_is_safe());
@@ -137,7 +137,7 @@ TEST_F(ProgressTrackerTest, TheNoticeOfItsOnlySeatWillDoForAGuestThatHasLostTwo)
 TEST_F(ProgressTrackerTest, ASwapSeatsTheLearnerWithItsProgress) {
   name_d_to_replace_c();
   admit({"a", "b", "c", "d"});
-  ASSERT_TRUE(tracker.prepare_swap());
+  ASSERT_TRUE(tracker.prepare_swap(now));
   for (const char* host : {"a", "d"}) report(host, {.synced = 7});
   const Slots leaver = only("c");
   const Slots learner = only("d");
@@ -155,7 +155,7 @@ TEST_F(ProgressTrackerTest, ASwapSeatsTheLearnerWithItsProgress) {
 TEST_F(ProgressTrackerTest, GivingUpTheLearnerEndsTheJointQuorum) {
   name_d_to_replace_c();
   admit({"d"});
-  ASSERT_TRUE(tracker.prepare_swap());
+  ASSERT_TRUE(tracker.prepare_swap(now));
   assignment.learner.reset();
   tracker.apply(assignment);
   EXPECT_TRUE(tracker.quorum().met_by(only("a") | only("c")));

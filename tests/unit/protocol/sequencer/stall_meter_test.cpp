@@ -17,23 +17,28 @@ class Stall : public testing::Test {
   RealTime now = RealTime(1h);
 };
 
-TEST_F(Stall, APacketThatIsLostTwiceEveryFewSecondsNeverLasts) {
+TEST_F(Stall, APacketThatIsLostThreeTimesEveryFewSecondsNeverLasts) {
   for (int n = 0; n < 100; ++n) {
-    pass(true, 620ms - kSlowLag);
-    ASSERT_TRUE(meter.may_pass());
-    pass(false, 5s);
+    pass(true, 1450ms - kSlowLag);
+    ASSERT_TRUE(meter.may_pass(1450ms, now));
+    pass(false, 15s);
     ASSERT_FALSE(meter.has_lasted(now));
   }
 }
 
-TEST_F(Stall, HasLastedLongBeforeTheSeatIsDown) {
-  pass(true, kMaxGap / 2 - kSlowLag);
+TEST_F(Stall, IsNotWaitedForOnceTheSeatIsNearlyDown) {
+  pass(true, 1600ms - kSlowLag);
+  EXPECT_FALSE(meter.may_pass(1600ms, now));
+}
+
+TEST_F(Stall, HasLastedIfTheSeatStaysALittleBehind) {
+  pass(true, 3s);
   EXPECT_TRUE(meter.has_lasted(now));
-  EXPECT_FALSE(meter.may_pass());
+  EXPECT_FALSE(meter.may_pass(2 * kSlowLag, now));
 }
 
 TEST_F(Stall, ShortOnesInARowAddUpUntilTheSeatKeepsUpAgain) {
-  for (int n = 0; n < 4; ++n) {
+  for (int n = 0; n < 20; ++n) {
     pass(true, 200ms);
     pass(false, 200ms);
   }
