@@ -54,6 +54,7 @@ void GatewayNode::open(cluster::GatewayRecord self, gateway::GatewayOptions opti
       process.network
           .listen(address_of(self.id), std::bind_front(&cluster::StoreProxy::accept, &proxy_))
           .value();
+  context_.measure_effort = [this] { return cluster::Effort{.waited = gateway_->time_missed()}; };
   agent_ = std::make_unique<cluster::GatewayAgent>(
       context_, std::move(self),
       cluster::GatewayAgent::Handler{

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/membership/messages.h"
 #include "cluster/membership/records.h"
 #include "common/runtime/loop.h"
 #include "common/runtime/network.h"
@@ -31,6 +32,8 @@ struct Context {
   FormatRange formats = known_formats();
   // The cluster uses a format that this node does not know, so it must end.
   std::function<void(const Error&)> on_unfit = [](const Error&) {};
+  // Asked for each heartbeat.
+  std::function<Effort()> measure_effort = [] { return Effort{}; };
 
   // False, after a call of `on_unfit`, if it does not know that format.
   bool check_format(uint8_t in_use) const {

@@ -29,15 +29,19 @@ GatewayAgent::GatewayAgent(Context context, GatewayRecord self, Handler handler)
 
 // A host's death changes many reports at once. In one message they make one transaction.
 void GatewayAgent::report(const GuestReport& report) {
-  unsent_.guests.push_back(report);
-  if (unsent_.guests.size() > 1) return;
-  context_.loop.defer(lifetime_.guard([this] { uplink_.send(std::exchange(unsent_, {})); }));
+  unsent_.push_back(report);
+  if (unsent_.size() > 1) return;
+  context_.loop.defer(lifetime_.guard([this] { send(std::exchange(unsent_, {})); }));
+}
+
+void GatewayAgent::send(std::vector<GuestReport> reports) {
+  uplink_.send(Reports{std::move(reports), context_.loop.now().time_since_epoch()});
 }
 
 void GatewayAgent::report_all() {
   report_timer_->set(context_.loop.now() + kReportPeriod);
   unsent_ = {};
-  uplink_.send(Reports{handler_.reports()});
+  send(handler_.reports());
   for (const auto& [guest, owned] : owned_) {
     if (owned.phase == Phase::kDrained) uplink_.send(Quiesce{guest, owned.assignment.epoch});
   }

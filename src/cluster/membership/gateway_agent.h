@@ -66,6 +66,7 @@ class GatewayAgent {
   void follow_guest(const std::string& name);
   void quiesce(const Quiesce& order);
   void report_all();
+  void send(std::vector<GuestReport> reports);
   void finish_leaving();
 
   const Context context_;
@@ -75,7 +76,7 @@ class GatewayAgent {
   std::map<GuestId, const GuestRecord*> by_id_;
   std::map<GatewayId, Address> relays_;
   std::map<GuestId, Owned> owned_;
-  Reports unsent_;
+  std::vector<GuestReport> unsent_;
   Mirror mirror_;
   Uplink uplink_;
   std::unique_ptr<Timer> report_timer_;

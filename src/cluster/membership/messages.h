@@ -14,7 +14,7 @@
 
 namespace tercet::cluster {
 
-constexpr uint32_t kLinkFormat = 6;
+constexpr uint32_t kLinkFormat = 7;
 
 // A host's silence alone sets off nothing, so the many hosts need not be quick.
 constexpr Duration heartbeat_period(Role role) { return role == Role::kHost ? 500ms : 100ms; }
@@ -38,18 +38,32 @@ struct ProxyHello {
   TERCET_FIELDS(format, host)
 };
 
+// A node's own measure of how hard it is pressed. The times are totals since it started.
+struct Effort {
+  // A host's: its threads' time on a core or waiting for one, over the cores that it may use.
+  Duration busy{};
+  // A host's threads waited for a core, or a gateway missed ticks.
+  Duration waited{};
+  GuestId busiest;  // Of a host's guests, since its last heartbeat. Zero if none ran.
+
+  TERCET_FIELDS(busy, waited, busiest)
+};
+
 struct Heartbeat {
   Store::Revision revision = 0;  // How far the node has followed etcd.
   bool leaving = false;          // It is shutting down, and wants no more guests.
+  Duration sent_at{};            // By the node's own clock.
+  Effort effort;
 
-  TERCET_FIELDS(revision, leaving)
+  TERCET_FIELDS(revision, leaving, sent_at, effort)
 };
 
 // From a gateway.
 struct Reports {
   std::vector<GuestReport> guests;
+  Duration sent_at{};  // By the gateway's own clock.
 
-  TERCET_FIELDS(guests)
+  TERCET_FIELDS(guests, sent_at)
 };
 
 // To a gateway: refuse this guest's new inputs, and finish the others.

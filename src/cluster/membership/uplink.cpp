@@ -100,9 +100,14 @@ void Uplink::follow_controllers() {
         ControllerLink::Handler{
             .on_message = std::bind_front(&Uplink::receive, this, incarnation),
             .on_break = [this] { timer_->set(context_.loop.now() + kReconnect); }});
-    links_[incarnation]->beat({followed_.revision(), leaving_});
+    links_[incarnation]->beat(heartbeat());
   }
   context_.on_controllers(std::move(addresses));
+}
+
+Heartbeat Uplink::heartbeat() const {
+  return {followed_.revision(), leaving_, context_.loop.now().time_since_epoch(),
+          context_.measure_effort()};
 }
 
 void Uplink::beat() {
@@ -113,7 +118,8 @@ void Uplink::beat() {
     beats_without_leader_ = 0;
     controllers_.refresh();
   }
-  for (const auto& [incarnation, link] : links_) link->beat({followed_.revision(), leaving_});
+  const Heartbeat next = heartbeat();
+  for (const auto& [incarnation, link] : links_) link->beat(next);
   if (!accepted()) accepted_in_ = 0;
 }
 

@@ -67,6 +67,7 @@ class Uplink {
   bool is_own(const Store::Item& record) const;
   bool is_predecessor(const Store::Item& record) const;
   void follow_controllers();
+  Heartbeat heartbeat() const;
   void beat();
   ControllerLink* leader() const;
   void receive(uint64_t from, const FromController& message);

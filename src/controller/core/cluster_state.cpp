@@ -217,7 +217,7 @@ void ClusterState::remove(GuestId id) {
   write(&guest.record, nullptr);
 }
 
-bool ClusterState::take(const GuestReport& report) {
+bool ClusterState::take(const GuestReport& report, RealTime made_at) {
   Guest& guest = guests_.at(report.guest);
   const uint64_t oldest = guest.report ? guest.report->version : guest.epoch_version;
   if (report.version < oldest || report.version > guest.assignment().version) return false;
@@ -234,9 +234,8 @@ bool ClusterState::take(const GuestReport& report) {
   sample_rate(guest);
   if (report.state != GuestState::kRecovering && report.state != GuestState::kDeposed) {
     if (guest.record.spec.timing.is_scheduled()) {
-      const RealTime now = context_.loop.now();
-      guest.ladder = {report.slips, now + report.slip_debt, now + report.slowed_for,
-                      now + report.straggler_debt};
+      guest.ladder = {report.slips, made_at + report.slip_debt, made_at + report.slowed_for,
+                      made_at + report.straggler_debt};
     }
     // A new gateway hears of a halt again, unless a forced recovery has gone back before it.
     const bool runs = report.state == GuestState::kServing && report.lifecycle == Lifecycle::kReady;

@@ -51,7 +51,7 @@ class ClusterState {
   // For a host on which the guest is not placed.
   void write_tombstone(const HostId& host, const Tombstone& tombstone);
   // False if the report is out of date.
-  bool take(const GuestReport& report);
+  bool take(const GuestReport& report, RealTime made_at);
 
   const std::map<HostId, cluster::HostRecord>& hosts() const { return hosts_; }
   Member member_on(const HostId& host) const;

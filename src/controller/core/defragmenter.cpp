@@ -45,7 +45,7 @@ void Defragmenter::separate_tenants() {
   if (advance(separation_)) return;
   separation_.moves.clear();
   const RealTime now = context_.loop.now();
-  if (now < next_separation_at_) return;
+  if (now < next_separation_at_ || !health_.is_calm()) return;
   next_separation_at_ = now + timings::kSeparationGap;
   const auto move =
       separator_.next_move(state_.fleet(), std::bind_front(&Defragmenter::may_separate, this));

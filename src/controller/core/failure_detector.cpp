@@ -171,6 +171,8 @@ void FailureDetector::receive(uint64_t number, const SharedBytes& message) {
       // A link that the node had already given up may have greeted later than this one.
       member->connection = &connection;
       hear(*member, *heartbeat);
+      member->meter.hear(from.role, *heartbeat, connection.delay_of(heartbeat->sent_at),
+                         connection.heard_at);
       judge({from.role, from.id}, *member, changed);
     }
     return echo(connection);
@@ -183,9 +185,20 @@ void FailureDetector::receive(uint64_t number, const SharedBytes& message) {
   if (from.role != Role::kGateway) return;
   if (const auto* reports = std::get_if<Reports>(&*decoded)) {
     member->reported = true;
-    handler_.on_reports(from, *reports);
+    handler_.on_reports(from, *reports,
+                        connection.heard_at - connection.delay_of(reports->sent_at));
   }
   if (const auto* quiesce = std::get_if<Quiesce>(&*decoded)) handler_.on_quiesced(from, *quiesce);
+}
+
+Duration FailureDetector::Connection::delay_of(Duration sent_at) {
+  constexpr int kMostDrift = 1000;  // The two clocks' rates differ by less than one part in this.
+  // The node may say anything, and the sums below must not overflow.
+  const Duration transit =
+      heard_at.time_since_epoch() - std::clamp(sent_at, 0ns, Duration::max() / 4);
+  const Duration drift = (heard_at - std::exchange(dated_at, heard_at)) / kMostDrift;
+  least_transit = least_transit ? std::min(*least_transit + drift, transit) : transit;
+  return transit - *least_transit;
 }
 
 void FailureDetector::greet(Connection& connection, const Hello& hello) {
@@ -251,6 +264,7 @@ NodeStatus FailureDetector::status_of(Role role, const std::string& id) const {
   const auto found = members_.find({role, id});
   if (found == members_.end()) return {.liveness = Liveness::kDown};
   NodeStatus status = found->second;
+  status.load = found->second.meter.load();
   status.overdue = is_overdue(role, found->second);
   return status;
 }

@@ -21,7 +21,8 @@ class FailureDetector {
   // Called only during a term, and only of registered processes.
   struct Handler {
     std::function<void(Role, const std::string& id)> on_change;
-    std::function<void(const cluster::Hello& from, const cluster::Reports&)> on_reports;
+    std::function<void(const cluster::Hello& from, const cluster::Reports&, RealTime made_at)>
+        on_reports;
     std::function<void(const cluster::Hello& from, const cluster::Quiesce&)> on_quiesced;
     std::function<void(const HostId& from, const cluster::Holdings&)> on_holdings;
     std::function<void(const HostId& from, const cluster::Chunk&)> on_chunk;
@@ -58,14 +59,22 @@ class FailureDetector {
   using Name = std::pair<Role, std::string>;
 
   struct Connection {
+    // Of the message just heard: how much longer it took than the quickest. It may have waited in
+    // the network, or for this process to wake.
+    Duration delay_of(Duration sent_at);
+
     std::unique_ptr<Link> link;
     std::optional<cluster::Hello> hello;
     RealTime heard_at;
+    std::optional<Duration>
+        least_transit;  // Between two clocks, so only differences mean anything.
+    RealTime dated_at;
   };
   struct Member : NodeStatus {
     void send(const Bytes& encoded) const;
 
     Connection* connection = nullptr;
+    LoadMeter meter;
     RealTime excused_until;
     // The oldest change that it has not yet seen, and the newest.
     Store::Revision owed = 0;
@@ -73,7 +82,6 @@ class FailureDetector {
     RealTime owed_since;
     RealTime next_nudge;
     bool reported = false;
-    bool hung_up = false;
     bool behind = false;
     bool lost_track = false;
   };

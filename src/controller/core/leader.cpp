@@ -109,6 +109,7 @@ void Leader::tick() {
   ready_ = ready_ || now - elected_at_ >= timings::kMessageDelay || has_heard_everybody();
 
   if (decides()) {
+    seats_.assess();
     formats_.tick();
     kept_.tick();
     rebuilder_.tick();
@@ -151,10 +152,11 @@ const Guest* Leader::find_owned(const Hello& by, GuestId id) const {
   return guest && guest->assignment().gateway_incarnation == by.incarnation ? guest : nullptr;
 }
 
-void Leader::take_reports(const Hello& from, const Reports& reports) {
+void Leader::take_reports(const Hello& from, const Reports& reports, RealTime made_at) {
   std::vector<GuestId> reported;
   for (const GuestReport& report : reports.guests) {
-    if (find_owned(from, report.guest) && state_.take(report)) reported.push_back(report.guest);
+    if (find_owned(from, report.guest) && state_.take(report, made_at))
+      reported.push_back(report.guest);
   }
   if (!decides()) return seats_.review_later(reported);
   for (const GuestId id : reported) gateways_.review(*state_.find(id));

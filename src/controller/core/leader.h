@@ -50,7 +50,7 @@ class Leader {
 
  private:
   void follow_node(Role role, const std::string& id);
-  void take_reports(const cluster::Hello& from, const cluster::Reports& reports);
+  void take_reports(const cluster::Hello& from, const cluster::Reports& reports, RealTime made_at);
   void take_quiesced(const cluster::Hello& from, const cluster::Quiesce& quiesced);
   const Guest* find_owned(const cluster::Hello& by, GuestId id) const;
   void tell_followers(const std::vector<Store::Write>& writes, Store::Revision revision);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/probe.h"
+#include "controller/policy/heat_policy.h"
 
 namespace tercet::controller {
 namespace {
@@ -28,11 +29,36 @@ std::string_view describe(Need need) {
   return {};
 }
 
+std::string_view describe(Storm::Phase phase) {
+  switch (phase) {
+    case Storm::Phase::kCalm:
+      return "the storm is over";
+    case Storm::Phase::kRaging:
+      return "a storm: many nodes look slow at once, so only what is dead is repaired";
+    case Storm::Phase::kLasting:
+      return "the storm lasts, so seats are repaired again, one a second";
+    case Storm::Phase::kClearing:
+      return "the storm is clearing: all is repaired, but nothing is balanced yet";
+  }
+  return {};
+}
+
 Member& seat_on(Assignment& assignment, const HostId& host) {
   return *std::ranges::find(assignment.seats, host, &Member::host);
 }
 
 }  // namespace
+
+// Why an earlier leader added a learner is not known. If its seat does well, it is not needed.
+SeatReconciler::SeatReconciler(const cluster::Context& context, ClusterState& state, Health& health,
+                               Defragmenter& defragmenter)
+    : context_(context), state_(state), health_(health), defragmenter_(defragmenter) {
+  for (const auto& [id, guest] : state.guests()) {
+    if (const auto& learner = guest.assignment().learner) {
+      troubled_[id].stand_in = learner->member.host;
+    }
+  }
+}
 
 void SeatReconciler::review(const std::vector<GuestId>& guests) {
   for (const GuestId id : guests) {
@@ -48,14 +74,37 @@ void SeatReconciler::review_later(const std::vector<GuestId>& guests) {
 }
 
 // All guests are heard before any is decided for, or the first would be moved in a storm.
-void SeatReconciler::tick() {
-  freed_room_ = false;
+void SeatReconciler::assess() {
   for (const auto& [id, history] : troubled_) {
     if (const Guest* guest = state_.find(id)) health_.hear(*guest, context_.loop.now());
   }
-  health_.assess(context_.loop.now());
+  const Storm::Phase before = health_.storm();
+  health_.assess(state_.gateways(), context_.loop.now());
+  if (health_.storm() != before) context_.log(std::string(describe(health_.storm())));
+}
+
+void SeatReconciler::tick() {
+  freed_room_ = false;
   for (auto next = troubled_.begin(); next != troubled_.end();) reconcile(next++->first);
+  keep_headroom();
   preemption_.reset();
+}
+
+void SeatReconciler::keep_headroom() {
+  const Observation seen = state_.observe(health_);
+  if (seen.now < next_heat_review_at_) return;
+  next_heat_review_at_ = seen.now + timings::kBalanceRound;
+  state_.fleet().set_warm(find_warm_hosts(seen));
+  const auto relief = seen.now < next_relief_at_ ? std::nullopt : choose_relief(seen, budget_);
+  if (!relief) return;
+  next_relief_at_ = seen.now + timings::kReliefGap;
+  const Guest& guest = *state_.find(relief->guest);
+  context_.log(fmt::format("{}: {} is hot, building a replica on {}", guest.name(), relief->from,
+                           relief->to));
+  budget_.charge_for_a_late_seat(guest.tenant(), state_.guests_of(guest.tenant()), seen.now);
+  Assignment assignment = guest.assignment();
+  assignment.learner = {state_.member_on(relief->to), relief->from};
+  reassign(guest, std::move(assignment));
 }
 
 void SeatReconciler::reconcile(GuestId id) {
@@ -120,8 +169,7 @@ void SeatReconciler::apply(const Guest& guest, const AddLearner& add) {
   }
   ReplacementHistory& history = troubled_.at(guest.id());
   if (add.paid_from && add.serves.need == Need::kSlow) history.left_slow_seat_at = now;
-  const bool lags = add.serves.need == Need::kSlow || add.serves.need == Need::kSilent;
-  history.stand_in = lags ? std::optional(add.host) : std::nullopt;
+  history.stand_in = add.serves.need >= Need::kSlow ? std::optional(add.host) : std::nullopt;
   Assignment assignment = guest.assignment();
   assignment.learner = {state_.member_on(add.host), add.serves.seat};
   if (add.vacates) {

@@ -16,14 +16,15 @@ namespace tercet::controller {
 class SeatReconciler {
  public:
   SeatReconciler(const cluster::Context& context, ClusterState& state, Health& health,
-                 Defragmenter& defragmenter)
-      : context_(context), state_(state), health_(health), defragmenter_(defragmenter) {}
+                 Defragmenter& defragmenter);
 
   // Acts on these guests' latest reports.
   void review(const std::vector<GuestId>& guests);
   // For reports that came while nothing could be decided: tick() will act on them.
   void review_later(const std::vector<GuestId>& guests);
-  // Looks again at every guest that is not at rest.
+  // Has Health hear every guest that is not at rest, and count. Call it before deciding anything.
+  void assess();
+  // Looks again at those guests, and at how busy the hosts are.
   void tick();
 
   // Why a seat that should be replaced is not. Empty if there is no such seat.
@@ -31,6 +32,7 @@ class SeatReconciler {
 
  private:
   void reconcile(GuestId id);
+  void keep_headroom();
   bool preempt_for(const Guest& guest, const SeatNeed& wanted);
 
   void apply(const Guest&, const seat_action::Wait&) {}
@@ -51,6 +53,8 @@ class SeatReconciler {
   ReplacementBudget budget_;
   std::map<GuestId, ReplacementHistory> troubled_;
   std::map<GuestId, SeatNeed> unplaced_;
+  RealTime next_heat_review_at_;
+  RealTime next_relief_at_;
   std::optional<Preemption> preemption_;  // Kept within one call, while no guest changes.
   bool freed_room_ = false;               // Since the last tick.
 };

@@ -40,7 +40,8 @@ bool StandbyKeeper::is_due(const Observation& seen, const Guest& guest) const {
 
 void StandbyKeeper::review(const Observation& seen, const Guest& guest) {
   reviews_[guest.id()] = {seen.now, guest.assignment().version};
-  if (!guest.assignment().learner) {
+  // A new standby fetches the module, which a storm can do without. The leases are still renewed.
+  if (!guest.assignment().learner && !health_.is_storm_raging()) {
     for (const HostId& host : guest.standbys) std::erase(duties_[host], guest.id());
     state_.set_standbys(guest.id(), needs_standbys(guest) ? choose_standbys(seen, guest, duties_)
                                                           : std::vector<HostId>());

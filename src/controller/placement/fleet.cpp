@@ -11,7 +11,7 @@ namespace {
 // A host whose every slot takes this many requests a second has a load of 1.
 constexpr double kBusyGuest = 5000;
 // Outweighs a full budget and a full load together.
-constexpr double kFullyReserved = 2;
+constexpr double kNoHeadroom = 2;
 
 bool within(uint64_t sum, uint32_t budget) { return budget == 0 || sum <= budget; }
 double share(double sum, double budget) { return budget == 0 ? 0 : sum / budget; }
@@ -49,7 +49,7 @@ double Fleet::Host::pressure() const {
   return std::max({share(guests.size(), capacity->slots), share(memory_mib, capacity->memory_mib),
                    share(mips, capacity->mips)}) +
          share(requests_per_second, capacity->slots * kBusyGuest) +
-         (is_fully_reserved() ? kFullyReserved : 0);
+         (warm || is_fully_reserved() ? kNoHeadroom : 0);
 }
 
 Place Fleet::place_of(const HostId& host) {
@@ -94,6 +94,13 @@ void Fleet::change_host(Place place, Change change) {
     learners_by_machine_[host.capacity->machine] += host.learners;
   }
   if (host.has_slot()) vacancies_.insert(rank(place));
+}
+
+void Fleet::set_warm(const std::vector<Place>& places) {
+  for (Place place = 0; place < hosts_.size(); ++place) {
+    const bool warm = std::ranges::count(places, place) != 0;
+    if (warm != hosts_[place].warm) change_host(place, [&](Host& host) { host.warm = warm; });
+  }
 }
 
 void Fleet::set_host(Place place, std::optional<Capacity> capacity, bool open) {

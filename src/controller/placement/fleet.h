@@ -71,6 +71,7 @@ class Fleet {
     HostId id;
     std::optional<Capacity> capacity;  // Empty unless it is a member of the cluster.
     bool open = false;                 // It may be given replicas.
+    bool warm = false;                 // By its own report it has little headroom.
     std::vector<GuestId> guests;
     std::vector<Place> partners;
     std::vector<TenantNumber> tenants;  // In order, and one for each replica that has a tenant.
@@ -86,8 +87,8 @@ class Fleet {
     // If a replica that takes `leaving` were gone.
     bool fits_instead(const Demand& demand, const Demand& leaving) const;
     bool is_fully_reserved() const;
-    // The fullest of its budgets plus its measured load, each from 0 to about 1. A host with no
-    // core left to reserve has more than any that has one.
+    // The fullest of its budgets plus its measured load, each from 0 to about 1. A host that is
+    // warm, or has no core left to reserve, has more than any other.
     double pressure() const;
   };
 
@@ -98,6 +99,8 @@ class Fleet {
   Place place_of(const HostId& host);
   std::optional<Place> find(const HostId& host) const;
   void set_host(Place place, std::optional<Capacity> capacity, bool open);
+  // These hosts are warm, and no others.
+  void set_warm(const std::vector<Place>& places);
 
   // Records facts, and checks nothing: see choice.h.
   void put(GuestId guest, Footprint footprint);
@@ -120,6 +123,9 @@ class Fleet {
   // Of the cluster's members, up or not.
   size_t members() const { return members_; }
   size_t machines() const { return hosts_by_machine_.size(); }
+  bool has_hosts_on(const std::string& machine) const {
+    return hosts_by_machine_.contains(machine);
+  }
   // With three machines, each guest needs them all.
   bool can_spare_a_machine() const { return machines() > kSeats; }
   size_t learners() const { return learners_; }

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <map>
-#include <vector>
 
 #include "controller/policy/guest.h"
 
@@ -31,12 +30,13 @@ class Accusations {
     const auto own = by_tenant_.find(tenant);
     return (own != by_tenant_.end() && own->second.any > since) || are_confirmed(since);
   }
-  std::vector<const Tenant*> accusers(RealTime since) const {
-    std::vector<const Tenant*> tenants;
-    for (const auto& [tenant, latest] : by_tenant_) {
-      if (latest.any > since) tenants.push_back(&tenant);
-    }
-    return tenants;
+  bool any(RealTime since) const {
+    return std::ranges::any_of(by_tenant_, [&](auto& entry) { return entry.second.any > since; });
+  }
+  // The operator has no cause to harm its own cluster.
+  bool are_the_operators(RealTime since) const {
+    const auto own = by_tenant_.find(Tenant{});
+    return own != by_tenant_.end() && own->second.credible > since;
   }
 
  private:

@@ -47,9 +47,11 @@ bool can_take_more(const GatewayForecast& forecast, const std::vector<GatewayId>
 // guests that share a host and a gateway share their frames. Gateways are weighed as the rebalancer
 // weighs them, or the two would undo each other's work.
 std::optional<GatewayId> choose_among(const Observation& seen, const GatewayForecast& forecast,
-                                      const std::vector<GatewayId>& candidates,
-                                      const Tenant& tenant, const std::vector<Member>& seats) {
+                                      std::vector<GatewayId> candidates, const Tenant& tenant,
+                                      const std::vector<Member>& seats) {
   if (candidates.empty()) return std::nullopt;
+  const auto is_starved = [&](const GatewayId& id) { return seen.health.is_starved(id); };
+  if (!std::ranges::all_of(candidates, is_starved)) std::erase_if(candidates, is_starved);
   const std::vector<GatewayId> gateways = keep_off_seats(seen, candidates, seats);
   const GatewayShare share(forecast.load_of(candidates), candidates.size());
   const auto weight = [&](const GatewayId& id) { return share.weigh(forecast.load_of(id)); };
@@ -72,6 +74,16 @@ std::optional<GatewayId> choose_among(const Observation& seen, const GatewayFore
     }
   }
   return best;
+}
+
+// A gateway that is really cut off calls many hosts down, and so makes a storm of its own. It must
+// not keep its guests by that.
+bool is_the_storms_doing(const Observation& seen, const Guest& guest) {
+  return seen.health.is_storm_raging() &&
+         std::ranges::any_of(guest.assignment().seats, [&](const Member& seat) {
+           return guest.replica_on(seat.host).state == ReplicaState::kDown &&
+                  seen.health.is_strained(seat.host, seen.now);
+         });
 }
 
 // The busiest first: they are missed most, and the rest can then even out the load.
@@ -119,7 +131,8 @@ std::optional<Handover> review_gateway(const Observation& seen, const Guest& gue
   }
   const Assignment& assignment = guest.assignment();
   const bool deposed = guest.is(GuestState::kDeposed);
-  if (!deposed && !seen.health.is_cut_off(guest)) return std::nullopt;
+  if (!deposed && (!seen.health.is_cut_off(guest) || is_the_storms_doing(seen, guest)))
+    return std::nullopt;
   const auto to = deposed
                       ? choose_gateway(seen, guest.tenant(), assignment.seats)
                       : choose_gateway(seen, guest.tenant(), assignment.seats, assignment.gateway);
@@ -141,6 +154,7 @@ OrphanPlan place_orphans(const Observation& seen) {
   const RealTime settled_at = first_up + timings::kSettlingTime;
   const bool settling = seen.now < settled_at;
   if (settling) plan.ask_again_at = settled_at;
+  if (seen.health.spares_a_gateway()) plan.ask_again_at = seen.now;
 
   const auto is_shared = [](const auto& entry) { return entry.second.tenant.empty(); };
   const size_t shared = std::max<size_t>(std::ranges::count_if(seen.gateways, is_shared), 1);

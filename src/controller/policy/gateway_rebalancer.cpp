@@ -64,7 +64,7 @@ std::optional<GatewayRebalancer::Move> GatewayRebalancer::poll(const Observation
                                                                const std::vector<Move>& under_way) {
   if (!rates_known_at_) rates_known_at_ = seen.now + timings::kRatesKnown;
   if (seen.now < std::max(next_look_at_, *rates_known_at_)) return std::nullopt;
-  if (under_way.size() >= kMaxMovesUnderWay) return std::nullopt;
+  if (under_way.size() >= kMaxMovesUnderWay || !seen.health.is_calm()) return std::nullopt;
   std::erase_if(resting_,
                 [&](const auto& entry) { return seen.now - entry.second >= timings::kMoveRest; });
   const std::optional<Move> move = choose_move(seen, under_way);
@@ -79,7 +79,11 @@ std::optional<GatewayRebalancer::Move> GatewayRebalancer::choose_move(
   for (const auto& [id, to] : under_way) {
     if (const Guest* guest = seen.find(id)) forecast.move(*guest, to);
   }
-  Survey survey{seen, forecast, seen.shared_gateways()};
+  std::vector<GatewayId> fit, starved;
+  for (const GatewayId& id : seen.shared_gateways()) {
+    (seen.health.is_starved(id) ? starved : fit).push_back(id);
+  }
+  Survey survey{seen, forecast, std::move(fit)};
   for (const auto& [id, record] : seen.gateways) {
     if (!seen.takes_guests(id)) continue;
     Gateway& gateway = gateways_.try_emplace(id, Gateway{seen.now}).first->second;
@@ -100,6 +104,9 @@ std::optional<GatewayRebalancer::Move> GatewayRebalancer::choose_move(
   }
 
   std::ranges::stable_sort(survey.shared, {}, [&](auto& id) { return survey.weight_of(id); });
+  for (const GatewayId& id : starved) {
+    if (const auto move = rescue(survey, id)) return move;
+  }
   for (const GatewayId& id : survey.shared | std::views::reverse) {
     if (const auto move = shed(survey, id)) return move;
   }
@@ -123,6 +130,25 @@ std::optional<GatewayId> GatewayRebalancer::find_home(const Survey& survey,
   std::erase_if(homes, [&](const GatewayId& id) { return !may_move(survey.seen, guest, id); });
   if (homes.empty()) return std::nullopt;
   return std::ranges::min(homes, {}, [&](auto& id) { return survey.requests_of(id); });
+}
+
+// The busiest guest first: it slips most, and the gateway may do well enough without it.
+std::optional<GatewayRebalancer::Move> GatewayRebalancer::rescue(const Survey& survey,
+                                                                 const GatewayId& from) {
+  const Observation& seen = survey.seen;
+  if (seen.now < next_rescue_at_ || !seen.health.still_misses_ticks(from, seen.now)) {
+    return std::nullopt;
+  }
+  std::vector<const Guest*> guests = survey.movable.at(from);
+  std::ranges::stable_sort(guests, std::greater(), &Guest::requests_per_second);
+  for (const Guest* guest : guests) {
+    for (const GatewayId& to : keep_off_seats(seen, survey.shared, guest->assignment().seats)) {
+      if (!seen.health.is_punctual(to) || !may_move(seen, *guest, to)) continue;
+      next_rescue_at_ = seen.now + timings::kBalanceRound;
+      return Move{guest->id(), to};
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<GatewayRebalancer::Move> GatewayRebalancer::shed(const Survey& survey,

@@ -1,6 +1,8 @@
 // The moves between gateways that no failure forces. One rule stands at all times: a gateway that
 // gets far from its share, for whatever reason, is brought to it, and is kept there until it has
-// settled. A guest that belongs on a chosen or a dedicated gateway goes there.
+// settled. A guest that belongs on a chosen or a dedicated gateway goes there. A starved gateway
+// has no share, and gives up one guest a second for as long as it misses ticks. Nothing is moved in
+// a storm.
 //
 // A guest can feel that it is moved, and other tenants' loads have a say in that. So each guest
 // rests after a move, which bounds what they can tell it, and load alone moves only heavy guests.
@@ -58,6 +60,7 @@ class GatewayRebalancer {
 
   std::optional<Move> choose_move(const Observation& seen, const std::vector<Move>& under_way);
   std::optional<GatewayId> find_home(const Survey& survey, const Guest& guest) const;
+  std::optional<Move> rescue(const Survey& survey, const GatewayId& from);
   std::optional<Move> shed(const Survey& survey, const GatewayId& from);
   std::optional<Move> fill(const Survey& survey, const GatewayId& to);
   std::optional<Move> draw(const Survey& survey, const GatewayId& from, const GatewayId& to,
@@ -68,6 +71,7 @@ class GatewayRebalancer {
   std::map<GatewayId, Gateway> gateways_;  // Those that take guests.
   std::map<GuestId, RealTime> resting_;    // When each was moved.
   RealTime next_look_at_;
+  RealTime next_rescue_at_;
   std::optional<RealTime> rates_known_at_;
 };
 

@@ -10,6 +10,19 @@ namespace {
 // A gateway that alone finds this many machines slow is more likely slow itself.
 constexpr int kTooManyMachines = 3;
 
+// Of NodeLoad::misses. The first is a missed tick in 3 s, which is six times what a guest's default
+// budget pays for.
+constexpr double kStarved = 0.15;
+constexpr double kPunctual = kStarved / 3;
+
+// More than chance and a few separate faults would explain.
+bool are_many(size_t in_trouble, size_t all) { return in_trouble > 2 + all / 16; }
+
+// A node that is gone for good, or by its own doing, says nothing of how the others fare.
+bool is_lost(const NodeStatus& node, RealTime now) {
+  return node.hung_up || now - node.heard_at > timings::kLost;
+}
+
 constexpr auto kIsEmpty = [](const auto& entry) { return entry.second.empty(); };
 
 template <class Name>
@@ -68,9 +81,15 @@ void Health::accuse(const Guest& guest, const HostId& host, RealTime now) {
   hosts_[host].add(guest.tenant(), !is_restless(guest), now);
 }
 
-void Health::assess(RealTime now) {
+void Health::assess(const Gateways& gateways, RealTime now) {
   forget_the_old(now);
-  find_storms(now);
+  storm_.observe(do_many_hosts_look_slow(now) || do_many_gateways_look_slow(gateways, now), now);
+  find_live_machines(gateways, now);
+  spared_.clear();
+  for (const auto& [id, record] : gateways) {
+    if (is_storm_raging() && may_be_only_slow(id, record.machine, now)) spared_.insert(id);
+  }
+  find_starved(gateways, now);
 }
 
 void Health::forget_the_old(RealTime now) {
@@ -85,45 +104,95 @@ void Health::forget_the_old(RealTime now) {
   std::erase_if(slow_paths_, kIsEmpty);
 }
 
-// A tenant counts the hosts that it alone accuses on top of those that are confirmed.
-void Health::find_storms(RealTime now) {
+// One tenant's word is not enough, not even for a storm of its own. It would make a few of its
+// guests slow on purpose, and so keep a slow seat of another, whose slips one host then decides.
+bool Health::do_many_hosts_look_slow(RealTime now) const {
   const RealTime since = now - timings::kStormWindow;
-  Tally confirmed, silent;
-  std::map<Tenant, std::vector<const HostId*>> unconfirmed;
+  size_t slow = 0, most_on_one = 1;
+  std::map<Machine, size_t> on_machine;
   for (const auto& [host, accusations] : hosts_) {
-    const std::vector<const Tenant*> accusers = accusations.accusers(since);
-    if (accusers.empty()) continue;
-    if (status_of(host).overdue) count(silent, host, {});
-    if (accusations.are_confirmed(since)) {
-      count(confirmed, host, {});
-    } else {
-      for (const Tenant* tenant : accusers) unconfirmed[*tenant].push_back(&host);
+    if (!accusations.any(since)) continue;
+    const NodeStatus status = status_of(host);
+    const bool believed = accusations.are_confirmed(since) ||
+                          accusations.are_the_operators(since) || status.overdue ||
+                          status.load.strained_at > since;
+    if (!believed || is_lost(status, now)) continue;
+    ++slow;
+    // If the cluster can spare a machine, the hosts of the one that has most are a single fault.
+    const Machine* machine = fleet_.machine_of(host);
+    if (machine && fleet_.can_spare_a_machine()) {
+      most_on_one = std::max(most_on_one, ++on_machine[*machine]);
     }
   }
-  many_are_silent_ = are_many(silent);
-  storm_for_all_ = are_many(confirmed);
-  storm_for_.clear();
-  for (const auto& [tenant, hosts] : unconfirmed) {
-    Tally own{confirmed.all, confirmed.most_on_one};
-    for (const HostId* host : hosts) count(own, *host, confirmed);
-    if (are_many(own)) storm_for_.insert(tenant);
+  return are_many(slow - (most_on_one - 1), fleet_.members());
+}
+
+bool Health::do_many_gateways_look_slow(const Gateways& gateways, RealTime now) const {
+  const size_t slow = std::ranges::count_if(gateways, [&](const auto& entry) {
+    const NodeStatus status = status_of(entry.first);
+    return !is_lost(status, now) && (status.overdue || status.liveness == Liveness::kDown ||
+                                     status.load.strained_at > now - timings::kStormWindow);
+  });
+  return are_many(slow, gateways.size());
+}
+
+// Only a storm asks. A process that dies on a live machine closes its link, so one that is merely
+// silent there is most likely waiting for a core or for a lost packet.
+void Health::find_live_machines(const Gateways& gateways, RealTime now) {
+  live_machines_.clear();
+  if (storm() != Storm::Phase::kRaging && storm() != Storm::Phase::kLasting) return;
+  const auto note = [&](const Machine& machine, const NodeStatus& node) {
+    if (now - node.heard_at < cluster::silence_limit(Role::kGateway))
+      live_machines_.insert(machine);
+  };
+  for (const placement::Fleet::Host& host : fleet_.hosts()) {
+    if (host.capacity) note(host.capacity->machine, status_of(host.id));
+  }
+  for (const auto& [id, record] : gateways) note(record.machine, status_of(id));
+}
+
+// Of a gateway that is down. One that is heard is only behind etcd, and the leader sends it what it
+// needs. One that is silent is waited for, but not if the hosts beside it are silent too: some of
+// its guests may then need a new replica as well.
+bool Health::may_be_only_slow(const GatewayId& gateway, const Machine& machine,
+                              RealTime now) const {
+  const NodeStatus status = status_of(gateway);
+  if (status.liveness != Liveness::kDown || status.hung_up) return false;
+  const Duration silence = now - status.heard_at;
+  if (live_machines_.contains(machine)) return silence < timings::kSilenceOnALiveMachine;
+  return !fleet_.has_hosts_on(machine) && silence < 2 * cluster::silence_limit(Role::kGateway);
+}
+
+// Most of the others must be punctual. And only a quarter are given up, or a guest that starves
+// whichever gateway it is on would crowd everybody on to the last.
+void Health::find_starved(const Gateways& gateways, RealTime now) {
+  std::erase_if(starved_, [&](const auto& entry) {
+    return now - entry.second.found_at > timings::kMoveRest ||
+           status_of(entry.first).incarnation != entry.second.incarnation;
+  });
+  if (!is_calm()) return;
+  for (const auto& [id, record] : gateways) {
+    if (starved_.size() > (gateways.size() - 1) / 4) return;
+    const NodeStatus status = status_of(id);
+    if (status.load.misses < kStarved || !record.tenant.empty()) continue;
+    const size_t punctual = std::ranges::count_if(gateways, [&](const auto& other) {
+      return is_available(other.first) && is_punctual(other.first);
+    });
+    if (2 * punctual >= gateways.size()) starved_.try_emplace(id, status.incarnation, now);
   }
 }
 
-void Health::count(Tally& tally, const HostId& host, const Tally& base) const {
-  ++tally.all;
-  const Machine* machine = fleet_.machine_of(host);
-  if (!machine) return;
-  const auto in_base = base.on_machine.find(*machine);
-  const size_t there =
-      ++tally.on_machine[*machine] + (in_base == base.on_machine.end() ? 0 : in_base->second);
-  tally.most_on_one = std::max(tally.most_on_one, there);
+bool Health::is_silent(const HostId& host) const {
+  const NodeStatus status = status_of(host);
+  return status.overdue && (!is_storm_raging() || status.liveness == Liveness::kDown);
 }
 
-// If the cluster can spare a machine, the hosts of the one that has most are a single fault.
-bool Health::are_many(const Tally& tally) const {
-  const size_t counted_as_one = fleet_.can_spare_a_machine() ? tally.most_on_one : 1;
-  return tally.all - (counted_as_one - 1) > 2 + fleet_.members() / 16;
+bool Health::is_strained(const HostId& host, RealTime now) const {
+  const NodeStatus status = status_of(host);
+  if (is_lost(status, now)) return false;
+  if (!status.overdue) return status.load.strained_at > now - timings::kStrainMemory;
+  const Machine* machine = fleet_.machine_of(host);
+  return machine && live_machines_.contains(*machine);
 }
 
 bool Health::is_confirmed_bad(const HostId& host, RealTime now) const {
@@ -141,10 +210,6 @@ Health::Suspicion Health::suspicion(placement::Place place, const Tenant& tenant
   };
   if (!is_accused_within(timings::kSuspicionMemory)) return Suspicion::kNone;
   return is_accused_within(timings::kQuarantine) ? Suspicion::kPresent : Suspicion::kPast;
-}
-
-bool Health::is_storm(const Tenant& tenant) const {
-  return storm_for_all_ || storm_for_.contains(tenant);
 }
 
 // Anybody's word will do that another gateway finds the machine slow too: it only hastens a move.
@@ -182,9 +247,17 @@ bool Health::was_heard_after(const GatewayId& gateway, RealTime time) const {
   return heard_at != RealTime() && heard_at > time;
 }
 
+bool Health::still_misses_ticks(const GatewayId& gateway, RealTime now) const {
+  return status_of(gateway).load.missed_at > now - timings::kStillStarved;
+}
+
+bool Health::is_punctual(const GatewayId& gateway) const {
+  return !is_starved(gateway) && status_of(gateway).load.misses < kPunctual;
+}
+
 bool Health::is_orphan(const Guest& guest) const {
   const NodeStatus status = status_of(guest.assignment().gateway);
-  return status.liveness == Liveness::kDown ||
+  return (status.liveness == Liveness::kDown && !spared_.contains(guest.assignment().gateway)) ||
          status.incarnation != guest.assignment().gateway_incarnation;
 }
 

@@ -14,6 +14,7 @@
 #include "controller/policy/accusations.h"
 #include "controller/policy/guest.h"
 #include "controller/policy/liveness.h"
+#include "controller/policy/storm.h"
 
 namespace tercet::controller {
 
@@ -21,6 +22,7 @@ class Health {
  public:
   // What the failure detector says of a node.
   using Heartbeats = std::function<NodeStatus(Role, const std::string& id)>;
+  using Gateways = std::map<GatewayId, cluster::GatewayRecord>;
   // How lately a host or its machine was accused. A slow host that has been emptied would
   // otherwise be the first choice for the next replica.
   enum class Suspicion { kNone, kPast, kPresent };
@@ -39,22 +41,28 @@ class Health {
   }
   // For a host that has restarted, or is gone.
   void clear(const HostId& host) { hosts_.erase(host); }
-  // Counts what has been heard. Storms are as of the last call.
-  void assess(RealTime now);
+  // Counts what has been heard. Storms and starved gateways are as of the last call.
+  void assess(const Gateways& gateways, RealTime now);
 
   // ---- Hosts and their machines
 
   bool is_up(const HostId& host) const { return status_of(host).liveness == Liveness::kUp; }
-  // Its heartbeat is late, and not just as those of many others are.
-  bool is_silent(const HostId& host) const { return !many_are_silent_ && status_of(host).overdue; }
+  // Its heartbeat is late. In a storm that says too little, and it must have stopped.
+  bool is_silent(const HostId& host) const;
+  // Its heartbeats have lately shown that it has more to do than it can. Or, in a storm, they have
+  // only just stopped, and the rest of its machine is still heard.
+  bool is_strained(const HostId& host, RealTime now) const;
+  NodeLoad load_of(const HostId& host) const { return status_of(host).load; }
   // It is bad on evidence that no one tenant can make.
   bool is_confirmed_bad(const HostId& host, RealTime now) const;
   Suspicion suspicion(placement::Place place, const Tenant& tenant, RealTime now) const;
 
   // ---- Trouble that is not a host's fault
 
-  // When many hosts are in trouble at once the cause is not theirs, and moves only add load.
-  bool is_storm(const Tenant& tenant) const;
+  Storm::Phase storm() const { return storm_.phase(); }
+  bool is_storm_raging() const { return storm() == Storm::Phase::kRaging; }
+  // Only then is anything moved for the sake of balance.
+  bool is_calm() const { return storm() == Storm::Phase::kCalm; }
   // To a gateway whose own network stalls, hosts all over the cluster seem slow, and to no other.
   bool is_gateways_fault(const Guest& guest, const HostId& slow_seat, RealTime now) const;
   // It has accused more hosts than it has seats: its trouble follows it from host to host.
@@ -69,6 +77,14 @@ class Health {
   RealTime up_since(const GatewayId& gateway) const { return status_of(gateway).up_since; }
   // By this controller, which hears heartbeats also while it does not lead.
   bool was_heard_after(const GatewayId& gateway, RealTime time) const;
+  // It has kept missing ticks while the others have not, which spends its guests' slips. That is
+  // held against it for a long time, since it misses none once it is empty.
+  bool is_starved(const GatewayId& gateway) const { return starved_.contains(gateway); }
+  bool still_misses_ticks(const GatewayId& gateway, RealTime now) const;
+  // It is far from starved.
+  bool is_punctual(const GatewayId& gateway) const;
+  // Some gateway is down, but keeps its guests for now because of a storm.
+  bool spares_a_gateway() const { return !spared_.empty(); }
   // The process that the guest was given to is gone.
   bool is_orphan(const Guest& guest) const;
   // Its gateway cannot reach a quorum of its hosts, and another gateway could.
@@ -76,21 +92,20 @@ class Health {
 
  private:
   using Machine = std::string;
-  // Hosts that are in trouble.
-  struct Tally {
-    size_t all = 0;
-    size_t most_on_one = 1;
-    std::map<Machine, size_t> on_machine;
+  struct Starvation {
+    uint64_t incarnation = 0;
+    RealTime found_at;
   };
 
   NodeStatus status_of(const HostId& id) const;
   NodeStatus status_of(const GatewayId& id) const;
   void accuse(const Guest& guest, const HostId& host, RealTime now);
   void forget_the_old(RealTime now);
-  void find_storms(RealTime now);
-  // `tally` may have begun as the totals of `base`.
-  void count(Tally& tally, const HostId& host, const Tally& base) const;
-  bool are_many(const Tally& tally) const;
+  bool do_many_hosts_look_slow(RealTime now) const;
+  bool do_many_gateways_look_slow(const Gateways& gateways, RealTime now) const;
+  void find_live_machines(const Gateways& gateways, RealTime now);
+  bool may_be_only_slow(const GatewayId& gateway, const Machine& machine, RealTime now) const;
+  void find_starved(const Gateways& gateways, RealTime now);
 
   const Heartbeats heartbeats_;
   const placement::Fleet& fleet_;
@@ -99,9 +114,10 @@ class Health {
   std::map<Machine, std::map<GatewayId, Accusations>> slow_paths_;
   std::map<GuestId, std::map<HostId, RealTime>> accused_by_;
 
-  bool storm_for_all_ = false;
-  std::set<Tenant> storm_for_;
-  bool many_are_silent_ = false;
+  Storm storm_;
+  std::set<Machine> live_machines_;
+  std::set<GatewayId> spared_;
+  std::map<GatewayId, Starvation> starved_;
 };
 
 }  // namespace tercet::controller

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "common/base/time.h"
+#include "controller/policy/node_load.h"
 
 namespace tercet::controller {
 
@@ -18,9 +19,11 @@ struct NodeStatus {
   Liveness liveness = Liveness::kUnknown;
   // It was heard once, and its heartbeat is late. Alone that is too little to call it down.
   bool overdue = false;
+  bool hung_up = false;  // Its link closed, and it has not been heard since.
   bool leaving = false;
   RealTime up_since;
   RealTime heard_at;
+  NodeLoad load;
 };
 
 }  // namespace tercet::controller

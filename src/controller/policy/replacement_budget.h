@@ -13,7 +13,7 @@ namespace tercet::controller {
 
 class ReplacementBudget {
  public:
-  enum class Shared { kPlannedMoves, kConfirmedFaults };
+  enum class Shared { kPlannedMoves, kConfirmedFaults, kLastingStorm };
   using Account = std::variant<Shared, Tenant>;
 
   // One host's worth, and a few more.
@@ -26,13 +26,19 @@ class ReplacementBudget {
   }
   void charge(const Account& account, RealTime now) {
     std::erase_if(paid_until_, [&](const auto& entry) { return entry.second < now; });
-    paid_until_.try_emplace(account, now).first->second += timings::kReplacementGap;
+    paid_until_.try_emplace(account, now).first->second += account == Account(Shared::kLastingStorm)
+                                                               ? timings::kStormRepairGap
+                                                               : timings::kReplacementGap;
   }
 
   // A guest can make a seat late at will, and must not get a new draw of hosts for it each time.
   bool covers_a_late_seat(const Tenant& tenant, RealTime now) const {
     const auto found = draws_.find(tenant);
     return found == draws_.end() || found->second.has_one(now);
+  }
+  bool has_all_draws(const Tenant& tenant, RealTime now) const {
+    const auto found = draws_.find(tenant);
+    return found == draws_.end() || found->second.debt(now) == 0ns;
   }
   void charge_for_a_late_seat(const Tenant& tenant, size_t its_guests, RealTime now) {
     std::erase_if(draws_, [&](const auto& entry) { return entry.second.debt(now) == 0ns; });

@@ -38,11 +38,23 @@ bool has_its_log(const Guest& guest) {
   return !guest.is(GuestState::kRecovering) && !guest.is(GuestState::kDeposed);
 }
 
+// The seat still votes, or its host is alive and will catch up once it has less to do. Meanwhile a
+// guest whose seat is down is paused, and so gives it less.
+bool could_sit_out_a_storm(const Observation& seen, const SeatNeed& wanted) {
+  return !wanted.is_urgent() || seen.health.is_strained(wanted.seat, seen.now);
+}
+
+bool waits_for_the_storm(const Observation& seen, const SeatNeed& wanted) {
+  if (seen.health.storm() == Storm::Phase::kClearing) return wanted.need < Need::kSlow;
+  return seen.health.is_storm_raging() && could_sit_out_a_storm(seen, wanted);
+}
+
 SeatAction decide_start(const Observation& seen, const Guest& guest) {
   if (has_started(guest)) return FinishStart{};
   SeatAction otherwise = Wait{};
   for (const Member& seat : guest.assignment().seats) {
     if (!has_failed_to_start(seen, guest, seat.host)) continue;
+    if (waits_for_the_storm(seen, {seat.host, Need::kStuck})) continue;
     if (const auto place = find_host(seen, guest, seen.replacing(guest, seat.host), false)) {
       return MoveFreshSeat{seat.host, seen.fleet.host(*place).id};
     }
@@ -101,6 +113,9 @@ std::optional<AddLearner> place_learner(const Observation& seen, const Guest& gu
 
 std::optional<ReplacementBudget::Account> account_for(const Observation& seen, const Guest& guest,
                                                       const SeatNeed& wanted) {
+  if (seen.health.storm() == Storm::Phase::kLasting && could_sit_out_a_storm(seen, wanted)) {
+    return ReplacementBudget::Shared::kLastingStorm;
+  }
   if (wanted.is_urgent()) return std::nullopt;
   if (wanted.need == Need::kPlanned) return ReplacementBudget::Shared::kPlannedMoves;
   if (seen.health.is_confirmed_bad(wanted.seat, seen.now) && !seen.health.is_restless(guest)) {
@@ -113,16 +128,13 @@ SeatAction decide_without_learner(const Observation& seen, const Guest& guest,
                                   const ReplacementHistory& history,
                                   const ReplacementBudget& budget) {
   const SeatNeed wanted = neediest_seat(seen, guest);
-  if (wanted.need == Need::kNone) return Wait{};
-  if (wanted.need == Need::kSlow &&
-      (has_just_left_a_slow_seat(seen, history) || seen.health.is_storm(guest.tenant()))) {
-    return Wait{};
-  }
+  if (wanted.need == Need::kNone || waits_for_the_storm(seen, wanted)) return Wait{};
+  if (wanted.need == Need::kSlow && has_just_left_a_slow_seat(seen, history)) return Wait{};
   const bool is_late = wanted.need == Need::kLate;
   // A straggler needs no draw from the ration, since the tenant has paid for it with a slip.
   const bool is_paid_for =
       guest.straggles_on(wanted.seat) || budget.covers_a_late_seat(guest.tenant(), seen.now);
-  if (is_late && (!is_paid_for || seen.health.is_storm(guest.tenant()))) return Wait{};
+  if (is_late && !is_paid_for) return Wait{};
   const auto account = account_for(seen, guest, wanted);
   if (account && !budget.covers(*account, seen.now)) return Wait{};
   std::optional<AddLearner> add = place_learner(seen, guest, wanted);
@@ -139,7 +151,7 @@ SeatNeed seat_to_serve(const Observation& seen, const Guest& guest) {
   return worst.need > named.need && worst.need >= Need::kSlow ? worst : named;
 }
 
-// One short stall is no reason to change hosts.
+// A stall or a restart that has passed is no reason to change hosts.
 bool has_recovered(const Observation& seen, const Guest& guest, const ReplacementHistory& history) {
   const auto& learner = guest.assignment().learner;
   return learner && learner->member.host == history.stand_in &&
@@ -147,16 +159,22 @@ bool has_recovered(const Observation& seen, const Guest& guest, const Replacemen
          seat_to_serve(seen, guest).need < Need::kPlanned;
 }
 
+// In a storm, a learner that is ready takes a slow seat only to end a pause.
+bool keeps_its_seat_for_now(const Observation& seen, const Guest& guest) {
+  return seen.health.is_storm_raging() && guest.is(GuestState::kServing) &&
+         need_of(seen, guest, guest.assignment().learner->replaces).need == Need::kSlow;
+}
+
 Failings judge_learner(const Observation& seen, const Guest& guest, const SeatNeed& served) {
   const HostId& host = guest.assignment().learner->member.host;
   const placement::Place place = *seen.fleet.find(host);
   const auto [state, since] = guest.replica_on(host);
-  const bool storm = seen.health.is_storm(guest.tenant());
-  const bool pressing = served.is_urgent() || (served.need == Need::kSlow && !storm);
+  const bool can_wait = seen.health.is_storm_raging() && could_sit_out_a_storm(seen, served);
+  const bool pressing = served.need >= Need::kSlow && !can_wait;
   const bool surely_down =
       !seen.fleet.host(place).open || seen.now - since > timings::kFirstContact;
   return {.lost = state == ReplicaState::kDown && (pressing || surely_down),
-          .stalled = state == ReplicaState::kStalled && (pressing || !storm),
+          .stalled = state == ReplicaState::kStalled && !can_wait,
           .misplaced = seen.draining.contains(host) ||
                        !spreads_after_swap(seen.fleet, seen.replacing(guest, served.seat), place)};
 }
@@ -165,7 +183,7 @@ SeatAction decide_with_learner(const Observation& seen, const Guest& guest) {
   const SeatNeed served = seat_to_serve(seen, guest);
   const auto [lost, stalled, misplaced] = judge_learner(seen, guest, served);
   if (lost || stalled || misplaced) {
-    if (served.need <= Need::kLate) return DropLearner{};
+    if (served.need <= Need::kLate || waits_for_the_storm(seen, served)) return DropLearner{};
     if (const auto add = place_learner(seen, guest, served)) return *add;
     // A stalled one is better than none, unless it keeps out a seat whose host is back.
     if (lost || misplaced || has_vacated_a_host_that_is_back(seen, guest)) return DropLearner{};
@@ -208,8 +226,13 @@ SeatAction decide_seats(const Observation& seen, const Guest& guest,
   if (!report) return Wait{};
   if (const auto seat = find_seat_to_reinstate(seen, guest)) return Reinstate{*seat};
   if (assignment.fresh) return decide_start(seen, guest);
-  if (has_recovered(seen, guest, history)) return DropLearner{};
-  if (assignment.learner && report->wants_swap) return PromoteLearner{};
+  if (has_recovered(seen, guest, history)) {
+    const Duration voted_for = seen.now - guest.replica_on(assignment.learner->replaces).since;
+    return voted_for < timings::kRecoveryProven ? SeatAction(Wait{}) : DropLearner{};
+  }
+  if (assignment.learner && report->wants_swap) {
+    return keeps_its_seat_for_now(seen, guest) ? SeatAction(Wait{}) : PromoteLearner{};
+  }
   if (needs_its_vacated_seat(seen, guest)) return DropLearner{};
   if (!has_its_log(guest)) return Wait{};
   return assignment.learner ? decide_with_learner(seen, guest)

@@ -15,7 +15,7 @@ namespace tercet::controller {
 // What has been done for a guest since it was last at rest.
 struct ReplacementHistory {
   std::optional<RealTime> left_slow_seat_at;
-  // The host of its learner, if that was added for a seat that lagged and so may yet recover.
+  // The host of its learner, if that was added for a seat in trouble, which may yet recover.
   std::optional<HostId> stand_in;
   bool build_failed = false;  // Since its last swap.
 };

@@ -56,11 +56,40 @@ constexpr Duration kIdleLinkLimit = 10s;
 // For this long, one counts towards blaming the gateway that made it,
 constexpr Duration kGatewayBlameWindow = 200ms;
 // counts towards a storm, whose hosts do not all fall behind in the same instant,
-constexpr Duration kStormWindow = 500ms;
+constexpr Duration kStormWindow = 1s;
 // keeps all but urgent replicas off the host,
 constexpr Duration kQuarantine = 3s;
 // and makes the host the last choice.
 constexpr Duration kSuspicionMemory = 60s;
+
+// ---- Storms: see storm.h
+
+// How long a storm rages on after the trouble, and then clears, at most.
+constexpr Duration kLongestStormTail = 5s;
+constexpr Duration kLongestClearing = 30s;
+// After this, seats are repaired although it rages,
+constexpr Duration kStormPatience = 30s;
+// this far apart.
+constexpr Duration kStormRepairGap = 1s;
+// A gateway's. It outlasts a packet that is lost three times, and leaves 0.4 s to move its guests.
+constexpr Duration kSilenceOnALiveMachine = 1600ms;
+// A node that has been silent for this long is lost, and is no longer a sign of a storm. Its
+// guests have been paused for half a second by then.
+constexpr Duration kLost = 2500ms;
+
+// ---- Nodes' own measure of their load
+
+// Just under the time between a host's heartbeats.
+constexpr Duration kLoadSample = 450ms;
+// What the means are taken over. A host is hot, or a gateway starved, after 10 s at the soonest.
+constexpr Duration kHeatMemory = 20s;
+constexpr Duration kMissMemory = 60s;
+// A host that was strained this lately may still be working off what it missed.
+constexpr Duration kStrainMemory = 5s;
+// Guests leave a starved gateway only while it has missed a tick this lately.
+constexpr Duration kStillStarved = 3s;
+// Between two moves off hot hosts, in the whole cluster.
+constexpr Duration kReliefGap = 10s;
 
 // ---- Replacing seats
 
@@ -69,6 +98,9 @@ constexpr Duration kSlowConfirmed = 50ms;
 // How long a slow seat is kept if the fault may not be its host's, or if its guest has just been
 // moved. It is half of the bound on the gap, which leaves time to build before the seat is down.
 constexpr Duration kSlowTolerated = 1s;
+// A seat that votes again keeps its learner this long. Its gateway calls no seat slow in the first
+// second after admitting it.
+constexpr Duration kRecoveryProven = 1500ms;
 // A gateway may call a host down until it has first reached it.
 constexpr Duration kFirstContact = 400ms;
 // Replacements that can wait are begun this far apart, after a burst, so that builds stay light.

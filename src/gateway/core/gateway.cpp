@@ -10,6 +10,8 @@ constexpr Duration kLongestDoze = 12ms;
 // How long a tick waits for the sockets to be read. They are read in fair shares, so what is left
 // by then belongs to whoever asks for more than a share.
 constexpr Duration kReadingPatience = 2ms;
+// The default tick. A gateway that is this late costs its busy guests a slip, or nearly.
+constexpr Duration kMissedTick = 8ms;
 constexpr size_t kRememberedUnassigned = 1 << 14;
 
 }  // namespace
@@ -86,7 +88,7 @@ void Gateway::count_shed(GuestId guest) {
 }
 
 void Gateway::on_clients_read() {
-  if (read_by_) timer_->set(*(timer_set_for_ = loop_.now()));
+  if (read_by_) set_timer(loop_.now());
 }
 
 void Gateway::submit(GuestId guest, const ClientInput& input, Await await, Respond respond,
@@ -144,9 +146,14 @@ void Gateway::follow_up() {
   }
   ticked_.clear();
   if (!ticks_.empty() && (!timer_set_for_ || ticks_.begin()->first < *timer_set_for_)) {
-    timer_set_for_ = ticks_.begin()->first;
-    timer_->set(*timer_set_for_);
+    set_timer(std::max(ticks_.begin()->first, now));
   }
+}
+
+void Gateway::set_timer(RealTime when) {
+  if (timer_set_for_ && *timer_set_for_ <= loop_.now()) return;  // It is about to fire.
+  timer_set_for_ = when;
+  timer_->set(when);
 }
 
 std::optional<RealTime> Gateway::wait_for_reading(RealTime now) {
@@ -164,13 +171,14 @@ std::optional<RealTime> Gateway::wait_for_reading(RealTime now) {
 }
 
 void Gateway::on_tick() {
+  const Duration late = loop_.now() - timer_set_for_.value_or(loop_.now());
+  if (late >= kMissedTick) time_missed_ += late;
   timer_set_for_.reset();
   poll_requested_guests();
   const RealTime now = loop_.now();
-  timer_set_for_ = wait_for_reading(now);
-  if (timer_set_for_) {
+  if (const auto later = wait_for_reading(now)) {
     links_->flush();
-    return timer_->set(*timer_set_for_);
+    return set_timer(*later);
   }
   read_by_.reset();
   while (!ticks_.empty() && ticks_.begin()->first <= now) {

@@ -59,6 +59,8 @@ class Gateway {
   // Null to stop recording.
   void set_trace_sink(trace::Sink* sink);
   GatewayCounters counters() const;
+  // By how much it has been late in all, on the occasions when it missed a whole tick.
+  Duration time_missed() const { return time_missed_; }
   // Of every guest that it has or has had.
   Latencies latencies() const;
 
@@ -77,6 +79,7 @@ class Gateway {
   void set_eager(Guest& guest, bool is_eager);
   // When to look again, if the tick that is due should wait: inputs before it may be unread.
   std::optional<RealTime> wait_for_reading(RealTime now);
+  void set_timer(RealTime when);
   void on_tick();
   void tick(GuestId guest, RealTime now);
   void set_next_tick(GuestId id, Guest& guest, std::optional<RealTime> when);
@@ -99,6 +102,7 @@ class Gateway {
   std::set<std::pair<RealTime, GuestId>> ticks_;
   std::unique_ptr<Timer> timer_;
   std::optional<RealTime> timer_set_for_;
+  Duration time_missed_{};
   std::optional<RealTime> read_by_;  // While a tick waits.
 };
 

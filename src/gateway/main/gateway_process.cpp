@@ -106,7 +106,9 @@ class GatewayRole final : public node::NodeRole {
     self_ = describe_self();
     TERCET_TRY(listen_for_gateways());
     TERCET_TRY(listen_for_hosts());
-    agent_.emplace(node_.context(), self_, agent_handler());
+    cluster::Context context = node_.context();
+    context.measure_effort = [this] { return cluster::Effort{.waited = gateway_.time_missed()}; };
+    agent_.emplace(std::move(context), self_, agent_handler());
     add_guest_route("GET", "/v1/hosted/*/logs",
                     [this](GuestId guest, const node::Exchange& exchange) {
                       exchange.reply(api::view_all(gateway_.log_of(guest)));

@@ -405,6 +405,15 @@ void Host::set_trace_sink(trace::Sink* sink) {
   for (auto& [id, hosted] : replicas_) hosted->follower().tracer().set_trace_sink(sink);
 }
 
+GuestId Host::take_busiest() {
+  std::pair<Duration, GuestId> busiest{};
+  for (const auto& [guest, replica] : replicas_) {
+    const Duration ran = replica->take_time_run();
+    if (ran > busiest.first) busiest = {ran, guest};
+  }
+  return busiest.second;
+}
+
 HostCounters Host::counters() const {
   HostCounters counters = counters_;
   counters.replicas = replicas_.size();

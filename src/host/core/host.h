@@ -78,6 +78,8 @@ class Host {
   // Null to stop recording.
   void set_trace_sink(trace::Sink* sink);
   HostCounters counters() const;
+  // The guest that has run for longest since the last call. Zero if none has run.
+  GuestId take_busiest();
 
   // Fault injection: flips a bit in the memory of this guest's replica. False if there is none.
   bool corrupt(GuestId guest);

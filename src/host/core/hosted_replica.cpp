@@ -136,6 +136,7 @@ void HostedReplica::start_slice(RealTime now, bool ahead_of_disk) {
 }
 
 void HostedReplica::on_slice(Executor::Slice slice) {
+  time_run_ += slice.took;
   running_ = false;
   unfinished_ = slice.unfinished;
   last_run_ += slice.took;

@@ -67,6 +67,8 @@ class HostedReplica final : private protocol::Follower::Effects {
   bool corrupt(uint64_t entropy);
   // Before it is destroyed, has its memory freed off the loop.
   void retire();
+  // By the guest, since the last call.
+  Duration take_time_run() { return std::exchange(time_run_, {}); }
 
  private:
   void send(protocol::Session session, const protocol::ToSequencer& message) override;
@@ -123,6 +125,7 @@ class HostedReplica final : private protocol::Follower::Effects {
   std::string loading_module_;  // The last that was asked for.
   protocol::Work loading_;      // The furthest that its module was seen to have come.
   uint64_t downloaded_ = 0;
+  Duration time_run_{};
   const std::unique_ptr<CpuMeter> replay_cpu_ = context_.loop.make_cpu_meter();
   WorkReporter work_reporter_{[this] { return measure_work(); }};
 

@@ -8,6 +8,7 @@
 #include "host/core/host.h"
 #include "host/main/confinement.h"
 #include "host/main/disk_identity.h"
+#include "host/main/effort_meter.h"
 #include "host/main/heap.h"
 #include "host/main/speed_check.h"
 #include "node/core/node.h"
@@ -47,7 +48,12 @@ class HostRole final : public node::NodeRole {
 
     recording_.emplace(node_, [this](trace::Sink* to) { host_->set_trace_sink(to); });
     TERCET_TRY(check_claims());
-    const cluster::Context context = node_.context();
+    cluster::Context context = node_.context();
+    context.measure_effort = [this, meter = EffortMeter(cores_)]() mutable {
+      cluster::Effort effort = meter.read();
+      effort.busiest = host_->take_busiest();
+      return effort;
+    };
     disk_identity_.emplace(context, options_.data_dir,
                            std::bind_front(&node::Node::give_up, &node_));
     agent_.emplace(

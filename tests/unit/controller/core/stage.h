@@ -20,8 +20,25 @@ class Stage : public testing::Test {
  protected:
   struct Node {
     Node(sim::World& world, const std::string& id) : process(world, id) {}
-    cluster::Context context() { return {process.loop, process.network, process.store}; }
+    cluster::Context context() {
+      return {.loop = process.loop,
+              .network = process.network,
+              .store = process.store,
+              .measure_effort = [this] { return measure_effort(); }};
+    }
+    cluster::Effort measure_effort() {
+      const Duration passed = process.loop.now() - std::exchange(measured_at, process.loop.now());
+      effort.busy += std::chrono::duration_cast<Duration>(passed * busy);
+      effort.waited += std::chrono::duration_cast<Duration>(passed * waiting);
+      return effort;
+    }
+
     sim::Process process;
+    // The shares of its time by which its effort grows.
+    double busy = 0;
+    double waiting = 0;
+    cluster::Effort effort;
+    RealTime measured_at = process.loop.now();
   };
   struct Host : Node {
     using Node::Node;

@@ -49,12 +49,12 @@ class Tenants : public Stage {
   }
 };
 
-TEST_F(Tenants, SlowGuestsMakeNoStormForAnotherTenant) {
+TEST_F(Tenants, SlowGuestsMakeNoStormForAnotherTenantNorForTheirOwn) {
   start_cluster(15);
   deploy_shop();
   deploy_ailing(4, {kSlow});
   wait(5s);
-  EXPECT_EQ(learners_added, 0u);
+  EXPECT_GE(learners_added, 4u) << "a tenant has kept its own slow seats";
   EXPECT_TRUE(shop_leaves_slow_h1());
 }
 

@@ -72,36 +72,47 @@ TEST_F(Accusing, AFailedLearnerCountsAgainstItsMachineAndAFailedStartDoesNot) {
   EXPECT_EQ(suspicion_of(2, "acme"), Suspicion::kPresent);
 }
 
-TEST_F(Accusing, ATenantsOwnAccusationsCountTowardsAStormOnTopOfConfirmedOnes) {
-  accuse("a", {1, 2, 3, 4, 5});
+TEST_F(Accusing, OneTenantMakesNoStormNotEvenForItself) {
+  accuse("a", {1, 2, 3, 4, 5, 6, 7, 8});
   accuse("b", {1, 2, 3, 4});
-  EXPECT_TRUE(health.is_storm("a"));
-  EXPECT_FALSE(health.is_storm("b"));
-  accuse("c", 6);
-  EXPECT_TRUE(health.is_storm("c"));
-  EXPECT_FALSE(health.is_storm("d"));
+  EXPECT_TRUE(health.is_calm());
   accuse("b", 5);
-  EXPECT_TRUE(health.is_storm("d"));
-  pass_in_peace(600ms);
-  EXPECT_FALSE(health.is_storm("a"));
+  EXPECT_TRUE(health.is_storm_raging());
+}
+
+TEST_F(Accusing, OneTenantIsBelievedOfHostsThatAreStrainedOrLate) {
+  for (const int number : {1, 2, 3}) status_of(host(number)).load.strained_at = now;
+  status_of(host(4)).overdue = true;
+  accuse("a", {1, 2, 3, 4, 5});
+  EXPECT_TRUE(health.is_calm());
+  accuse(/*tenant=*/"", 5);
+  EXPECT_TRUE(health.is_storm_raging());
+}
+
+TEST_F(Accusing, HostsThatAreGoneMakeNoStorm) {
+  for (const int number : {1, 2, 3}) status_of(host(number)).hung_up = true;
+  for (const int number : {4, 5, 6}) status_of(host(number)).heard_at = now - 4s;
+  accuse("", {1, 2, 3, 4, 5, 6, 7, 8});
+  EXPECT_TRUE(health.is_calm());
 }
 
 TEST_F(Accusing, OneMachinesHostsAreOneFault) {
   for (int number = 1; number <= 8; ++number) set_host(number, 4, "rack");
-  accuse("a", {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11});
-  accuse("b", {1, 2, 3, 4});
-  EXPECT_FALSE(health.is_storm("a"));
-  accuse("a", 12);
-  EXPECT_TRUE(health.is_storm("a"));
+  accuse("", {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11});
+  EXPECT_TRUE(health.is_calm());
+  accuse("", 12);
+  EXPECT_TRUE(health.is_storm_raging());
 }
 
-TEST_F(Accusing, ALateHeartbeatCountsUnlessManyAccusedHostsAreLate) {
+TEST_F(Accusing, ALateHeartbeatCountsButInAStormItMustHaveStopped) {
   status_of(host(1)).overdue = true;
   accuse("a", {1, 2, 3, 4, 5});
   EXPECT_TRUE(health.is_silent(host(1)));
   for (int number = 2; number <= 5; ++number) status_of(host(number)).overdue = true;
   observe();
   EXPECT_FALSE(health.is_silent(host(1)));
+  kill_host(1);
+  EXPECT_TRUE(health.is_silent(host(1)));
 }
 
 TEST_F(Accusing, AGatewayThatAloneFindsThreeMachinesSlowIsAtFault) {

@@ -42,7 +42,9 @@ struct Shop : PaperCluster {
     for (int number = 10; number < 19; ++number) set_host(number, 1);
     for (const int n : {10, 13, 16}) report(add_guest({n, n + 1, n + 2}), n, kSlow);
     report(guests.rbegin()->second, 17, kSlow);
+    for (const int n : {10, 13, 16, 17}) strain(n);
   }
+  void strain(int number) { status_of(host(number)).load.strained_at = now; }
   void vacate_h1() { guest.record.assignment.seats[0].address.clear(); }
 
   Guest& guest = add_guest({1, 2, 3});
@@ -119,6 +121,11 @@ TEST(ReplacementPolicy, HoldsBackOnlyWhatCanWait) {
   expect({
       {"a storm",             "wait",              [](Shop& s) { s.storm(); s.seat(1, kSlow, 1s); }},
       {"down in a storm",     "h4 for down h1",    [](Shop& s) { s.storm(); s.seat(1, kDown); }},
+      {"and strained",        "wait",              [](Shop& s) { s.storm(); s.strain(1); s.seat(1, kDown); }},
+      {"strained, then gone", "h4 for down h1",    [](Shop& s) { s.storm(); s.strain(1); s.status_of(s.host(1)).hung_up = true; s.seat(1, kDown); }},
+      {"or then silent",      "h4 for down h1",    [](Shop& s) { s.storm(); s.strain(1); s.status_of(s.host(1)).overdue = true; s.seat(1, kDown); }},
+      {"strained, no storm",  "h4 for down h1",    [](Shop& s) { s.strain(1); s.seat(1, kDown); }},
+      {"a drain in a storm",  "wait",              [](Shop& s) { s.storm(); s.draining = {s.host(1)}; }},
       {"just moved",          "wait",              [](Shop& s) { s.history.left_slow_seat_at = s.now - 999ms; s.seat(1, kSlow, 1s); }},
       {"own budget spent",    "wait",              [](Shop& s) { s.spend("acme"); s.seat(1, kSlow, 1s); }},
       {"and earned again",    "h4 for slow h1",    [](Shop& s) { s.spend("acme"); s.now += 100ms; s.seat(1, kSlow, 1s); }},
@@ -148,6 +155,9 @@ TEST(ReplacementPolicy, SeesALearnerThroughOrGivesItUp) {
       {"it advances",         "wait",              [](Shop& s) { s.seat(1, kDown); s.learner(kCatchingUp, 1min); }},
       {"it is ready",         "promote",           [](Shop& s) { s.learner(kVoting); s.guest.report->wants_swap = true; }},
       {"the stall is over",   "drop",              [](Shop& s) { s.learner(kVoting); s.history.stand_in = s.host(4); s.guest.report->wants_swap = true; }},
+      {"or only just over",   "wait",              [](Shop& s) { s.seat(1, kVoting, 1s); s.learner(kVoting); s.history.stand_in = s.host(4); s.guest.report->wants_swap = true; }},
+      {"ready in a storm",    "wait",              [](Shop& s) { s.storm(); s.seat(1, kSlow, 1s); s.learner(kVoting); s.guest.report->wants_swap = true; }},
+      {"and it ends a pause", "promote",           [](Shop& s) { s.storm(); s.strain(1); s.seat(1, kDown); s.learner(kVoting); s.guest.report->wants_swap = true; }},
       {"the stall has lasted", "promote",          [](Shop& s) { s.seat(1, kSlow, 1s); s.learner(kVoting); s.history.stand_in = s.host(4); s.guest.report->wants_swap = true; }},
       {"over, but it drains", "wait",              [](Shop& s) { s.learner(kCatchingUp); s.history.stand_in = s.host(4); s.draining = {s.host(1)}; }},
       {"it is down",          "h5 for down h1",    [](Shop& s) { s.seat(1, kDown); s.learner(kDown); }},
