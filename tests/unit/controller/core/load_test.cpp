@@ -151,15 +151,18 @@ TEST_F(AGateway, KeepsItsGuestsIfMostOthersMissTicksToo) {
 
 using AHost = Pressed;
 
-TEST_F(AHost, ThatStaysHotGivesUpItsBusiestGuestWhoseTenantPaysADraw) {
-  node(1).busy = node(2).busy = 2;
+TEST_F(AHost, ThatStaysHotGivesUpItsBusiestGuestUnlessTheOperatorPutItThere) {
+  ASSERT_TRUE(add("busy"));
+  const std::string hot = record("busy").assignment.seats[0].host.value;
+  ASSERT_TRUE(add("neighbour", {HostId{hot}, host(7), host(9)}));
+  hosts.at(hot).busy = node(1).busy = 2;
+  hosts.at(hot).effort.busiest = record("busy").spec.id;
   node(1).effort.busiest = record("guest1").spec.id;
-  node(2).effort.busiest = record("guest3").spec.id;
   wait(9s);
   EXPECT_EQ(learners_added, 0u);
   wait(25s);
   EXPECT_EQ(learners_added, 1u);
-  EXPECT_NE(sits_on("guest1", "h1"), sits_on("guest3", "h2"));
+  EXPECT_FALSE(sits_on("busy", hot));
 }
 
 using ASeat = Pressed;

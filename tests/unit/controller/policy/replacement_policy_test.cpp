@@ -123,7 +123,7 @@ TEST(ReplacementPolicy, HoldsBackOnlyWhatCanWait) {
       {"down in a storm",     "h4 for down h1",    [](Shop& s) { s.storm(); s.seat(1, kDown); }},
       {"and strained",        "wait",              [](Shop& s) { s.storm(); s.strain(1); s.seat(1, kDown); }},
       {"strained, then gone", "h4 for down h1",    [](Shop& s) { s.storm(); s.strain(1); s.status_of(s.host(1)).hung_up = true; s.seat(1, kDown); }},
-      {"or then silent",      "h4 for down h1",    [](Shop& s) { s.storm(); s.strain(1); s.status_of(s.host(1)).overdue = true; s.seat(1, kDown); }},
+      {"or then silent",      "h4 for down h1",    [](Shop& s) { s.storm(); s.strain(1); s.status_of(s.host(1)).overdue = true; s.status_of(s.host(1)).heard_at -= 800ms; s.seat(1, kDown); }},
       {"strained, no storm",  "h4 for down h1",    [](Shop& s) { s.strain(1); s.seat(1, kDown); }},
       {"a drain in a storm",  "wait",              [](Shop& s) { s.storm(); s.draining = {s.host(1)}; }},
       {"just moved",          "wait",              [](Shop& s) { s.history.left_slow_seat_at = s.now - 999ms; s.seat(1, kSlow, 1s); }},
