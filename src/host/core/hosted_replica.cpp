@@ -146,6 +146,7 @@ void HostedReplica::start_slice(RealTime now) {
 }
 
 void HostedReplica::on_slice(Executor::Slice slice) {
+  time_run_ += slice.took;
   running_ = false;
   unfinished_ = slice.unfinished;
   order_.scrub_fraction += slice.unscrubbed;
