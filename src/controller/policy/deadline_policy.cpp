@@ -7,7 +7,8 @@
 namespace tercet::controller {
 namespace {
 
-constexpr uint32_t kFewestSamples = 3;
+// The first load finds all memory and files cold, so its first four seconds must be outvoted.
+constexpr uint32_t kFewestSamples = 5;
 constexpr uint32_t kMostSamples = 5min / DeadlinePolicy::kSamplePeriod;
 // So that a time near the edge between two deadlines does not keep changing it.
 constexpr int kPercentToShorten = 110;

@@ -9,7 +9,7 @@
 //   over five minutes,        since a flood of some seconds says nothing of the next hour.
 //
 // Each change is a slip for every guest. A cluster that has just begun to measure has no better
-// knowledge to protect, so it follows after six seconds. The wait grows with the time measured, to
+// knowledge to protect, so it follows after ten seconds. The wait grows with the time measured, to
 // five minutes. Steps that no deadline would fit are more likely a fault than the machines' pace,
 // so those are believed only after the whole five minutes.
 #pragma once

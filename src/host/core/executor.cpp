@@ -78,12 +78,12 @@ bool Executor::is_starting_or_upgrading() const {
 // or a start, which touches all its memory for the first time, a sign of how the guest usually
 // runs.
 void Executor::meter(Slice& slice) {
-  const Duration took = is_excused_ ? 0ns : stopwatch_->elapsed();
+  slice.took = is_excused_ ? 0ns : stopwatch_->elapsed();
   is_excused_ = is_starting_or_upgrading();
   protocol::Follower::Outcome& outcome = slice.outcome;
   outcome.reached = std::min(running_to_, replica_->next_activity().value_or(running_to_));
   outcome.demand.backlog = backlog_;
-  if (overrun_.note(took, outcome.reached)) outcome.overran = outcome.reached;
+  if (overrun_.note(slice.took, outcome.reached)) outcome.overran = outcome.reached;
   outcome.strained = overrun_.is_strained();
 }
 

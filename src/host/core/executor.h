@@ -33,6 +33,7 @@ class Executor {
   struct Slice {
     protocol::Follower::Outcome outcome;
     std::vector<SnapshotPieces> pieces;  // A checkpoint's last comes with its hash.
+    Duration took{};  // Running the guest, if that says anything of how it usually runs.
     bool unfinished = false;
     bool checkpointing = false;  // It needs more slices for that, with a plan or without.
     double unscrubbed = 0;       // What is left of the order's fraction.

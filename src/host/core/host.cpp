@@ -15,9 +15,10 @@ constexpr unsigned kCloseAfterSilentPeriods = 30;
 // To find what the log still needs takes a look at every replica.
 constexpr Duration kReclaimPeriod = 100ms;
 
-// The longest that a tick's first frame waits for the others. More would save syncs, and cost every
-// guest that much of its deadline: see journal/a-shorter-path.md.
-constexpr Duration kLongestGathering = 500us;
+// The longest that a tick's first frame waits for the others. Less brings the first copy sooner,
+// but not the second, and a frame that misses the wait costs another sync: see
+// journal/a-shorter-path.md.
+constexpr Duration kLongestGathering = 1500us;
 constexpr Duration kBusyLinkSilence = 25ms;
 
 }  // namespace

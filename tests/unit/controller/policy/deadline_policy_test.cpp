@@ -30,10 +30,15 @@ class DeadlinePolicyTest : public testing::Test {
 
 TEST_F(DeadlinePolicyTest, KeepsTheShortestOnGoodMachines) { EXPECT_EQ(after(1h, 11ms), 12ms); }
 
-TEST_F(DeadlinePolicyTest, ANewClusterFindsItsDeadlineInSixSecondsOfWork) {
+TEST_F(DeadlinePolicyTest, ANewClusterFindsItsDeadlineInTenSecondsOfWork) {
   EXPECT_EQ(after(1h, 0ms), 12ms) << "its guests have been idle";
-  EXPECT_EQ(after(4s, 26ms), 12ms);
+  EXPECT_EQ(after(8s, 26ms), 12ms);
   EXPECT_EQ(after(2s, 26ms), 27ms);
+}
+
+TEST_F(DeadlinePolicyTest, ANewClusterDoesNotTakeItsColdStartForItsPace) {
+  after(4s, 40ms);
+  EXPECT_EQ(after(6s, 9ms), 12ms);
 }
 
 TEST_F(DeadlinePolicyTest, ANewClusterDoesNotTakeAFaultForItsPace) {
