@@ -4,6 +4,7 @@
 // was, and slips.h can count what that tells. docs/schedule.md has the argument.
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "common/model/spec.h"
@@ -23,6 +24,14 @@ constexpr Duration head_of_step(const Timing& timing) { return timing.tick / 4; 
 // The step at whose deadline something leaves that was made at this time.
 constexpr VirtualTime step_of_release(const Timing& timing, VirtualTime made) {
   return round_down(made - head_of_step(timing), timing.tick) + timing.tick;
+}
+
+// A large entry takes longer to send, check and sync than the deadline allows for. So its step is
+// due later: by 8 ms for each MiB beyond the first 64 KiB. Its size follows from the clients'
+// arrivals, so that tells nothing.
+constexpr Duration time_for_inputs(size_t bytes) {
+  constexpr int64_t kWithinTheDeadline = 64 << 10;
+  return std::max<int64_t>(0, bytes - kWithinTheDeadline) * Duration(8ms) / (1 << 20);
 }
 
 // With a tick of 8 ms, rungs 1 to 6 add 8, 16, 32, ... 256 ms to the deadline. A wait that doubled

@@ -57,6 +57,7 @@ void Schedule::stamp(Entry& entry) {
     budget_.charge(SlipKind::kClockJump, entry.anchor);
   }
   if (!entry.upgrade.empty()) budget_.charge(SlipKind::kUpgrade, entry.anchor);
+  timetable_.on_sealed(entry.anchor, entry.inputs.size());
   entry.skips |= frontier_.is_frozen();
   entry.ladder = state(entry.anchor);
   note(entry);

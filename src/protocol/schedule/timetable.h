@@ -1,14 +1,15 @@
 // At which instant of the guest's clock each step is judged: its start, plus the deadline.
 //
-// The deadline is the hosts' time. A gateway that has used up much of it before it sent a step's
-// entry gives that back, or its own lack of CPU would be charged to its guests as slips. No host
-// has a say in how much.
+// Two things make a step later, and no host has a say in either. A large entry needs more time: see
+// time_for_inputs(). And the deadline is the hosts' time, so a gateway that has used up much of it
+// before it sent a step's entry gives that back. Otherwise its own lack of CPU would be charged to
+// its guests as slips.
 #pragma once
 
 #include <algorithm>
 #include <map>
 
-#include "common/model/spec.h"
+#include "common/model/ladder.h"
 
 namespace tercet::protocol {
 
@@ -19,14 +20,12 @@ class Timetable {
   Duration deadline() const { return deadline_; }
   void set_deadline(Duration deadline) { deadline_ = deadline; }
 
+  void on_sealed(VirtualTime step, size_t input_bytes) {
+    postpone(step, time_for_inputs(input_bytes));
+  }
   // The entry of this step has left for the hosts, so long after its tick.
   void on_sent(VirtualTime step, Duration after_tick) {
-    const Duration excess = after_tick - deadline_ / 3;
-    if (excess <= 0ns) return;
-    while (!postponed_.empty() && postponed_.begin()->second < step - deadline_) {
-      postponed_.erase(postponed_.begin());
-    }
-    postponed_.emplace(step, step + deadline_ + excess);
+    postpone(step, after_tick - deadline_ / 3);
   }
 
   // A step is judged no sooner than those before it.
@@ -46,6 +45,17 @@ class Timetable {
   }
 
  private:
+  // No earlier step may be postponed after this one.
+  void postpone(VirtualTime step, Duration by) {
+    if (by <= 0ns) return;
+    while (!postponed_.empty() && postponed_.begin()->second < step - deadline_) {
+      postponed_.erase(postponed_.begin());
+    }
+    const VirtualTime after_the_others = instant_of(step);
+    const auto own = postponed_.try_emplace(step, step + deadline_).first;
+    own->second = std::max(own->second + by, after_the_others);
+  }
+
   const Duration tick_;
   Duration deadline_;
   std::map<VirtualTime, VirtualTime> postponed_;  // Steps, and until when.

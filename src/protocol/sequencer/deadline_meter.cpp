@@ -30,7 +30,9 @@ constexpr size_t kLargeEntry = 128 << 10;
 }  // namespace
 
 void DeadlineMeter::add_step(Index entry, VirtualTime began, size_t input_bytes) {
-  open_.push_back({entry, began, input_bytes >= kLargeEntry ? Load::kLargeEntry : Load::kLight});
+  inputs_in_by_ = std::max(inputs_in_by_, began + time_for_inputs(input_bytes));
+  open_.push_back({entry, began, inputs_in_by_ - began,
+                   input_bytes >= kLargeEntry ? Load::kLargeEntry : Load::kLight});
 }
 
 void DeadlineMeter::on_progress(Slot slot, Index executed, VirtualTime reached, VirtualTime now) {
@@ -47,7 +49,7 @@ void DeadlineMeter::on_progress(Slot slot, Index executed, VirtualTime reached, 
       step->load = Load::kComputation;
     }
     step->completed[slot] = true;
-    step->took[slot] = now - step->began;
+    step->took[slot] = step->age_at(now);
   }
 }
 
@@ -76,7 +78,7 @@ void DeadlineMeter::count(const Step& step, Slots seats, Duration deadline, Virt
   std::array<std::pair<Duration, Slot>, kSeats> arrivals;
   for (Slot slot = 0, found = 0; slot < kSlots; ++slot) {
     if (!seats[slot]) continue;
-    arrivals[found++] = {step.completed[slot] ? step.took[slot] : now - step.began, slot};
+    arrivals[found++] = {step.completed[slot] ? step.took[slot] : step.age_at(now), slot};
   }
   std::ranges::sort(arrivals);
   const auto& [first, second, third] = arrivals;
@@ -86,7 +88,7 @@ void DeadlineMeter::count(const Step& step, Slots seats, Duration deadline, Virt
   seats_[second.second].without.add(step.began, third.first);
   seats_[third.second].without.add(step.began, second.first);
 
-  recent_.push_back({now, second.first});
+  if (step.postponed == 0ns) recent_.push_back({now, second.first});
   if (recent_.size() > kStepsKept) recent_.pop_front();
   if (now - minute_began_ >= kMinute) end_minute(now);
   ++steps_in_minute_;

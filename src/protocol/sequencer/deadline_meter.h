@@ -61,8 +61,12 @@ class DeadlineMeter {
 
  private:
   struct Step {
+    // How much of its deadline has gone.
+    Duration age_at(VirtualTime now) const { return now - began - postponed; }
+
     Index entry = 0;
     VirtualTime began;
+    Duration postponed{};  // For its own large entry, or an earlier one.
     Load load = Load::kLight;
     Slots completed;
     PerSlot<Duration> took{};
@@ -90,6 +94,7 @@ class DeadlineMeter {
 
   const Timing timing_;
   std::deque<Step> open_;
+  VirtualTime inputs_in_by_;  // See time_for_inputs().
   uint64_t steps_ = 0;
   Trial as_it_was_;
   PerSlot<Seat> seats_;

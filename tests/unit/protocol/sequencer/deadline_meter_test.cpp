@@ -135,6 +135,17 @@ TEST_F(DeadlineMeters, TheDeadlineNeededReachesThreeTimesAsFarAsTheSlowestHundre
   EXPECT_EQ(meter.deadline_needed(now + 5min), 0ns);
 }
 
+TEST_F(DeadlineMeters, TheTimeThatALargeEntryIsGivenIsNoPartOfTheDeadline) {
+  for (int steps = 0; steps < 10; ++steps, now += 1s) {
+    meter.add_step(++entry, now, (1024 + 64) << 10);
+    for (Slot slot = 0; slot < kSeats; ++slot) meter.on_progress(slot, entry, {}, now + 19ms);
+    meter.count(kThreeSeats, kDeadline, now + 19ms);
+  }
+  EXPECT_EQ(at(meter.as_it_was(), 10ms), 10u);
+  EXPECT_EQ(at(meter.as_it_was(), 12ms), 0u);
+  EXPECT_EQ(meter.deadline_needed(now), 0ns);
+}
+
 TEST_F(DeadlineMeters, ASlowButSteadyPathNeedsLittleRoomAndAQuietGuestSaysSo) {
   for (const Duration second : {20ms, 21ms, 20ms, 20ms}) step({1ms, second, 100ms});
   EXPECT_EQ(meter.deadline_needed(now + 4min), 23ms);
