@@ -145,9 +145,26 @@ FakeDisk::Image FakeDisk::image() const {
   return image;
 }
 
+// A snapshot's pages lie in any order, so the bytes may end one page and go on in any other.
 bool FakeDisk::holds_durably(ByteView bytes) const {
-  return std::ranges::any_of(
-      durable_, [&](const auto& file) { return file.second->durable.find(bytes) != Bytes::npos; });
+  constexpr size_t kPage = 4096;
+  const auto holds = [&](ByteView file) {
+    const auto has_in_a_page = [&](ByteView part, size_t offset) {
+      for (; offset < file.size(); offset += kPage) {
+        if (file.substr(offset, part.size()) == part) return true;
+      }
+      return false;
+    };
+    if (file.find(bytes) != ByteView::npos) return true;
+    for (size_t cut = 1; cut < bytes.size(); ++cut) {
+      if (has_in_a_page(bytes.substr(0, cut), kPage - cut) && has_in_a_page(bytes.substr(cut), 0)) {
+        return true;
+      }
+    }
+    return false;
+  };
+  return std::ranges::any_of(durable_,
+                             [&](const auto& file) { return holds(file.second->durable); });
 }
 
 void FakeDisk::restore(const Image& image) {
