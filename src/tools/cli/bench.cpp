@@ -144,6 +144,8 @@ void add_load_options(Command command, BenchArguments& arguments) {
       .option("--bodies", &arguments.bodies,
               "200 bytes to 48 KiB, about 500 bytes, 2 to 8 KiB, or about 60 bytes")
       .one_of({"wide", "500", "large", "bare"});
+  command.option("--work", &plan.payments.work,
+                 "Make each request compute for about this many instructions");
   command.option("--duplicates", &plan.payments.duplicates, "The share of requests sent twice")
       .between(0, 1);
   command.option("--async", &plan.payments.asynchronous, "The share sent with respond-async")

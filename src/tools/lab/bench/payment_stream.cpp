@@ -19,7 +19,7 @@ PaymentStream::PaymentStream(net::EventLoop& loop, BenchRun& run, load::Gateways
     : LoadStream(loop, run, target.pace, target.seed),
       options_(options),
       random_(load::Random::fresh_seed()),
-      workload_(target.ledger.accounts(), bodies, ~target.seed),
+      workload_(target.ledger.accounts(), bodies, ~target.seed, options.work),
       verifier_(std::move(target.ledger), figures_),
       agenda_(loop),
       caller_(loop, target.url, gateways, options.caller) {

@@ -11,6 +11,7 @@ struct PaymentOptions {
   load::GuestClient::Options caller;
   double duplicates = 0.01;    // The share of requests that are sent twice.
   double asynchronous = 0.01;  // The share that ask only to be saved, and are collected later.
+  uint64_t work = 0;  // For the guest to do in each request, in place of what the bodies ask.
   Duration repeat_within = 1s;
   size_t opened_ahead = 0;  // Connections to open before the run starts.
 };

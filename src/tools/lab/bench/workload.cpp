@@ -86,7 +86,9 @@ load::Message Workload::message_for(const Operation& operation) {
       message.body = fmt::format(FMT_COMPILE(R"({{"payment":{},)"), subject);
       break;
   }
-  if (bodies_.profile() == BodyProfile::kWide && random_.chance(kExtraWork)) {
+  if (work_ != 0) {
+    message.body += fmt::format(R"("work":{},)", work_);
+  } else if (bodies_.profile() == BodyProfile::kWide && random_.chance(kExtraWork)) {
     message.body += fmt::format(R"("work":{},)", random_.log_uniform(1e3, 1e5));
   }
   bodies_.finish(message.body, random_);

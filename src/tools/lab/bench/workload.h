@@ -9,8 +9,8 @@ namespace tercet::bench {
 
 class Workload {
  public:
-  Workload(uint64_t accounts, const Bodies& bodies, uint64_t seed)
-      : accounts_(accounts), bodies_(bodies), random_(seed) {}
+  Workload(uint64_t accounts, const Bodies& bodies, uint64_t seed, uint64_t work = 0)
+      : accounts_(accounts), bodies_(bodies), random_(seed), work_(work) {}
 
   Operation next();
   // Without a key.
@@ -27,6 +27,7 @@ class Workload {
   uint64_t accounts_;
   const Bodies& bodies_;
   load::Random random_;
+  uint64_t work_;
   std::vector<uint64_t> authorized_;
   std::vector<uint64_t> captured_;
 };
