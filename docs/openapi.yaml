@@ -904,7 +904,7 @@ components:
       properties:
         kind:
           enum: [late-step, late-save, resumption, late-median, congestion, long-end, quorum-lost, new-gateway, clock-jump,
-                 overflow, upgrade, overrun, straggler, new-deadline]
+                 overflow, upgrade, overrun, straggler, new-deadline, overload]
         slips: {type: integer}
 
     DeadlineTrials:

@@ -22,9 +22,11 @@ foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
               upgrades upgrade-outlives upgrades-unheard restores
               new-format hostile-host hostile-host-in-recovery damaged-log
               upgrade-old-disk held forced
-              one-slow-host slow-replicas same-slips ladder-outlives)
+              one-slow-host slow-replicas same-slips same-refusals passing-queue ladder-outlives)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
 endforeach()
+# In this seed the hosts recover just as a slip ends on the top rung.
+add_test(NAME sim.top-rung-lets-go COMMAND simulate --story slow-replicas --first 11162 --seeds 1)
 add_test(NAME sim.key-through-one-host
          COMMAND simulate --story key-through-one-host-briefly --first 2 --seeds 1)
 add_test(NAME sim.key-through-two-hosts

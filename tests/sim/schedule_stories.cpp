@@ -239,6 +239,58 @@ uint64_t same_slips(uint64_t seed, bool tracing) {
   return comparison.fingerprint;
 }
 
+uint64_t same_refusals(uint64_t seed, bool tracing) {
+  Comparison comparison(seed, tracing);
+  const bool has_slow_clock = seed % 4 == 0;
+  const auto observe = [&](Random variant) {
+    comparison.narration.say("ONE PACE OF THE HOSTS");
+    Simulation::Setup setup = draw_scheduled_setup(seed);
+    setup.fleet.hosts = 3;
+    setup.fleet.gateway.reply_timeout = 10s;
+    setup.spec.mips = has_slow_clock ? 4 : 200;
+    Telling telling(seed, tracing, setup);
+    Simulation& run = telling.run;
+    run.clients.repeats = false;
+    const Duration piece = has_slow_clock ? 1ms : telling.delays.between(3ms, 8ms);
+    for (Machine* host : telling.seats) {
+      host->node->process.loop.pace.guest_piece = piece + variant.between(0ns, piece / 200);
+    }
+    for (int request = 0; request < 600; ++request) {
+      run.clients.send(telling.guest, kTallyCompute, 5000, {});
+      run.pass(5ms);
+      if (request == 300 && run.report_of(telling.guest).value().counters.refused == 0) {
+        run.narration.violation("a guest has been overloaded for 1.5 s, and refused nothing");
+      }
+    }
+    for (Machine* host : telling.seats) host->node->process.loop.pace = setup.fleet.pace;
+    run.pass(5s);
+    return comparison.conclude(telling, 60s);
+  };
+  const Observation one = observe(Random(2 * seed));
+  const Observation other = observe(Random(2 * seed + 1));
+  comparison.demand_alike(one, other, when_slips_differ(one, other));
+  return comparison.fingerprint;
+}
+
+uint64_t passing_queue(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  setup.fleet.gateway.reply_timeout = 10s;
+  setup.spec.mips = 4;  // So a thousand rounds take about 2 ms.
+  Telling telling(seed, tracing, setup);
+  Simulation& run = telling.run;
+  for (int request = 0; request < 250; ++request) {
+    if (request == 50 && seed % 2 == 0) telling.nemesis.kill(*telling.seats.front(), kForGood);
+    const bool is_slow = request == 50 && seed % 2 == 1;
+    run.clients.send(telling.guest, kTallyCompute,
+                     is_slow ? run.random.between(50'000, 500'000) : 5000, {});
+    run.pass(run.random.between(10ms, 35ms));
+  }
+  if (const uint64_t refused = run.report_of(telling.guest).value().counters.refused) {
+    run.narration.violation("{} requests were refused", refused);
+  }
+  return conclude(run, telling.nemesis);
+}
+
 uint64_t ladder_outlives(uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_scheduled_setup(seed);
   setup.spec.timing.slip_burst = 0;

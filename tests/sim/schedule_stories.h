@@ -14,6 +14,11 @@ uint64_t slow_replicas(uint64_t seed, bool tracing);
 // Any hosts are delayed, in two slightly different ways, under a small budget. The runs look alike
 // for as long as their slips are alike, neither has more than the budget allows, and both recover.
 uint64_t same_slips(uint64_t seed, bool tracing);
+// The guest is sent more than its hosts can run, at two slightly different paces, or more than its
+// own clock can. The same requests are refused for as long as the slips are alike.
+uint64_t same_refusals(uint64_t seed, bool tracing);
+// A guest that is half busy has one slow request, or loses a host. Nothing is refused.
+uint64_t passing_queue(uint64_t seed, bool tracing);
 // The guest is no lower on the ladder for losing its gateway, or every machine's power.
 uint64_t ladder_outlives(uint64_t seed, bool tracing);
 

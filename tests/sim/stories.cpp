@@ -332,6 +332,8 @@ constexpr std::array kStories = {
     Story{"one-slow-host", 0, one_slow_host},
     Story{"slow-replicas", 0, slow_replicas},
     Story{"same-slips", 0, same_slips},
+    Story{"same-refusals", 0, same_refusals},
+    Story{"passing-queue", 0, passing_queue},
     Story{"ladder-outlives", 0, ladder_outlives},
     Story{"key-through-one-host", 0, key_through_one_host},
     Story{"key-through-one-host-briefly", 0, key_through_one_host_briefly},

@@ -28,11 +28,17 @@ enum class SlipKind : uint8_t {
   kOverrun,      // The guest is slowed, since its work takes longer than its clock says.
   kStraggler,    // A step was late in which its computation kept one seat behind the others.
   kNewDeadline,  // The guest takes up the deadline that its cluster has measured.
+  kOverload,     // A limit on its requests is cut to what its hosts can run, or lifted.
 };
 
 // A congestion is looked at again after each stride.
 constexpr uint32_t kCongestionCauses = 4;
 constexpr uint32_t kCongestionLengths = 5;  // One to four strides, or longer.
+
+// What is left of the admitted rate after a cut. A first cut may be deep, and later ones are fine.
+constexpr std::array kCutShares = {0.09, 0.2, 0.31, 0.44, 0.57, 0.68, 0.77, 0.84, 0.91};
+// The one other size of such a slip: the limit is lifted.
+constexpr uint32_t kLifted = kCutShares.size();
 
 struct SlipType {
   SlipKind kind;
@@ -66,6 +72,7 @@ constexpr std::array kSlipTypes = {
     SlipType{SlipKind::kOverrun, "overrun", fixed_sizes<1>},
     SlipType{SlipKind::kStraggler, "straggler", fixed_sizes<1>},
     SlipType{SlipKind::kNewDeadline, "new-deadline", fixed_sizes<kDeadlines.size()>},
+    SlipType{SlipKind::kOverload, "overload", fixed_sizes<kLifted + 1>},
 };
 constexpr size_t kSlipKinds = kSlipTypes.size();
 

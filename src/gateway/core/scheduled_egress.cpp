@@ -130,8 +130,7 @@ void ScheduledEgress::on_timer() {
   const RealTime leave_at = instant_of(now) + places_.at(now);
 
   const VirtualTime anchor = sequencer_.clock().anchor(real_now);
-  const bool was_frozen = schedule_.freezes_guest(anchor);
-  const VirtualTime due = schedule_.release_outputs(now, oldest_held());
+  const VirtualTime due = schedule_.release_outputs(now, anchor, oldest_held());
   while (oldest_held() < due) {
     Output output = std::move(held_.front());
     held_.pop_front();
@@ -143,9 +142,8 @@ void ScheduledEgress::on_timer() {
     }
   }
   if (!calls_.empty()) call_timer_->set(calls_.front().first);
-  handler_.acknowledge_before(schedule_.acknowledgements().advance(now, acknowledgements()),
+  handler_.acknowledge_before(schedule_.release_acknowledgements(now, anchor, acknowledgements()),
                               leave_at);
-  if (!was_frozen && schedule_.freezes_guest(anchor)) schedule_.on_suspended(anchor);
   handler_.on_done();
 }
 

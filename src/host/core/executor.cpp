@@ -133,6 +133,7 @@ bool Executor::take(const protocol::BeginUpgrade& upgrade, Slice& slice) {
 }
 
 bool Executor::take(protocol::Delivery& delivery, Slice&) {
+  delivered_bytes_ += delivery.inputs.size();
   replica_->deliver(delivery.batch.index, delivery.time, std::move(delivery.inputs));
   return true;
 }
@@ -174,15 +175,21 @@ bool Executor::sample_backlog(VirtualTime time, Slice& slice) {
     if (!execute(*at, slice)) return false;
     const size_t untaken = replica_->backlog(*at);
     const Duration age = *at - replica_->oldest_waiting().value_or(*at);
+    const size_t taken_so_far = delivered_bytes_ - replica_->backlog();
+    const size_t taken = taken_so_far - std::exchange(taken_at_sample_, taken_so_far);
+    const size_t untaken_before = std::exchange(untaken_at_sample_, untaken);
+    // A batch that has only just come is no queue, however little came before it.
+    const bool is_queued = taken > 0 && untaken > taken && age > protocol::kBacklogSamplePeriod / 4;
     backlog_.add(*at, untaken > protocol::kMaxUntakenBytes || age > protocol::kMaxInputAge,
-                 untaken - replica_->bytes_set_aside() > protocol::kMaxUntakenBytes);
+                 untaken - replica_->bytes_set_aside() > protocol::kMaxUntakenBytes, is_queued,
+                 is_queued && untaken + taken / 16 >= untaken_before);
   }
   return true;
 }
 
 protocol::GuestDemand Executor::demand() const {
   std::optional<VirtualTime> next = replica_->next_activity();
-  if (backlog_.was_full() || replica_->oldest_waiting()) {
+  if (backlog_.was_full() || backlog_.was_queued() || replica_->oldest_waiting()) {
     const VirtualTime sample = backlog_.at + protocol::kBacklogSamplePeriod - 1ns;
     next = std::min(next.value_or(sample), sample);
   }

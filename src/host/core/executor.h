@@ -82,6 +82,10 @@ class Executor {
   size_t next_action_ = 0;
   VirtualTime running_to_;  // No action that is yet to be taken is earlier.
   protocol::BacklogSample backlog_;
+  // Of inputs. What the replica had in its inbox when it was restored counts as delivered.
+  size_t delivered_bytes_ = replica_->backlog();
+  size_t taken_at_sample_ = 0;
+  size_t untaken_at_sample_ = 0;
   OverrunMeter overrun_{kSlice};
   // From the meter, for this slice. It is set at the end of the last, while the replica is cached.
   bool is_excused_ = is_starting_or_upgrading();

@@ -135,19 +135,28 @@ struct BacklogSample {
   // and too many that it had not even looked at. One that waits for a call's result sets requests
   // aside, and so is never that.
   uint64_t unread = 0;
+  // Whether it was taking inputs, but had more left than it had taken since the sample before,
+  uint64_t queued = 0;
+  // and whether that queue had hardly shrunk since then.
+  uint64_t standing = 0;
 
-  void add(VirtualTime time, bool is_full, bool is_unread = false) {
-    *this = {time, full << 1 | (is_full ? 1 : 0), unread << 1 | (is_unread ? 1 : 0)};
+  void add(VirtualTime time, bool is_full, bool is_unread = false, bool is_queued = false,
+           bool is_standing = false) {
+    const auto push = [](uint64_t bits, bool bit) { return bits << 1 | (bit ? 1 : 0); };
+    *this = {time, push(full, is_full), push(unread, is_unread), push(queued, is_queued),
+             push(standing, is_standing)};
   }
   bool was_full(int64_t periods_ago = 0) const { return (full >> periods_ago & 1) != 0; }
   bool was_unread(int64_t periods_ago = 0) const { return (unread >> periods_ago & 1) != 0; }
+  bool was_queued() const { return (queued & 1) != 0; }
   // As it stood at an earlier sample. Those that are no longer kept may have been full.
   BacklogSample as_of(VirtualTime time) const {
     const int64_t age = (at - time) / kBacklogSamplePeriod;
     const auto older = [age](uint64_t bits) { return age < kKept ? ~(~bits >> age) : UINT64_MAX; };
-    return {time, older(full), older(unread)};
+    const auto known = [age](uint64_t bits) { return age < kKept ? bits >> age : 0; };
+    return {time, older(full), older(unread), known(queued), known(standing)};
   }
-  TERCET_FIELDS(at, full, unread)
+  TERCET_FIELDS(at, full, unread, queued, standing)
 };
 
 // How the guest stood at some horizon. It is the same on every replica that is right.

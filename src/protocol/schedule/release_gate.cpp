@@ -66,13 +66,19 @@ void ReleaseGate::end_slip(VirtualTime now) {
   const Slip slip = std::exchange(slip_, std::nullopt).value();
   budget_.note_size(slip.kind, now, slip.rung + slip.outlasted_top_rung);
   if (slip.outlasted_top_rung) budget_.charge_long_end(slip.kind, now, now);
-  Duration lasts = std::min(budget_.owed(now) * kHoldPerSlipOwed, kLongestHold);
-  // Nothing new would leave during such a hold, so it would only lengthen an outage.
-  if (lasts < wait_on(timing_, slip.rung)) lasts = 0ns;
+  // A hold is there to space slips out, so the time that this one took counts towards it.
+  VirtualTime until = now - wait_on(timing_, slip.rung) +
+                      std::min(budget_.owed(now) * kHoldPerSlipOwed, kLongestHold);
   // A new gateway's first step was on time, so it is no reason to keep an old rung for longer.
-  if (!slip.has_climbed) lasts = hold_.until > now ? hold_.until - now : 0ns;
-  const VirtualTime until = std::max(now + lasts, budget_.within_burst_at());
-  hold_ = {slip.rung, now, round_up(until, timing_.tick)};
+  if (!slip.has_climbed) until = hold_.until;
+  if (now < let_go_by_) until = std::min(until, let_go_by_);
+  hold_ = {slip.rung, round_up(std::max({now, until, budget_.within_burst_at()}), timing_.tick)};
+}
+
+void ReleaseGate::let_go_by(VirtualTime time) {
+  let_go_by_ = time;
+  const VirtualTime until = round_up(std::max(time, budget_.within_burst_at()), timing_.tick);
+  hold_.until = std::min(hold_.until, until);
 }
 
 // A slip that was under way needs no end of its own, for this one's tick says when it was.
@@ -89,8 +95,10 @@ std::optional<VirtualTime> ReleaseGate::next_try(VirtualTime now,
   if (slip_) return std::max(slip_->next_try, budget_.unsuspended_at());
 
   const VirtualTime step = step_of_release(timing_, first);
-  const VirtualTime on_its_rung = step + wait_on(timing_, rung(now));
-  return std::max(std::min(on_its_rung, std::max(step, hold_.until)), budget_.unsuspended_at());
+  const auto due_under = [&](const Hold& hold) {
+    return std::min(step + wait_on(timing_, hold.rung_at(now)), std::max(step, hold.until));
+  };
+  return std::max({due_under(hold_), due_under(floor_), budget_.unsuspended_at()});
 }
 
 }  // namespace tercet::protocol

@@ -18,14 +18,16 @@
 // For example, with a tick of 8 ms, the copies of step 80 come 20 ms after its deadline. The gate
 // finds them missing at 80, at 88 on rung 1, and at 96 on rung 2. At 112, on rung 3, they are
 // there, and leave. Every later step now waits 32 ms too, so hosts that stay late make no more
-// slips. The hold lasts a quarter of a second for each slip that the guest owes, and 8 s at most,
-// or for as long as it owes more than its burst. Then it goes straight back to rung 0.
+// slips. The hold lasts a quarter of a second for each slip that the guest owes, and 8 s
+// at most, counted from the deadline of step 80. It also lasts for as long as the guest owes more
+// than its burst. Then the guest goes straight back to rung 0.
 //
 // So all that the times of release say of the hosts is on which tick each slip began, and on which
 // rung it ended. A slip that outlasts the top rung is tried after each further stride, and its end
 // is charged as a second slip.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "protocol/schedule/slip_budget.h"
@@ -44,7 +46,6 @@ class ReleaseGate {
   // The rung on which the last slip ended.
   struct Hold {
     Rung rung = 0;
-    VirtualTime since;
     VirtualTime until;
 
     Rung rung_at(VirtualTime now) const { return now < until ? rung : 0; }
@@ -66,8 +67,17 @@ class ReleaseGate {
   // charged that as a resumption.
   void resume_at(VirtualTime step);
 
+  // The guest is on no lower rung than this, whatever its slips. See Throttle.
+  void set_floor(const Hold& floor) { floor_ = floor; }
+  // What made the hosts late will be gone by then. So no hold that has begun by then lasts longer,
+  // unless the guest owes more than its burst.
+  void let_go_by(VirtualTime time);
+
   bool is_slipping() const { return slip_.has_value(); }
-  Rung rung(VirtualTime now) const { return slip_ ? slip_->rung : hold_.rung_at(now); }
+  Rung rung(VirtualTime now) const { return slip_ ? slip_->rung : held_rung(now); }
+  Rung held_rung(VirtualTime now) const {
+    return std::max(hold_.rung_at(now), floor_.rung_at(now));
+  }
   const Hold& hold() const { return hold_; }
   // From the log of an earlier gateway.
   void inherit(const Hold& hold) { hold_ = hold; }
@@ -91,6 +101,8 @@ class ReleaseGate {
   bool has_latecomer_ = false;  // Since the last advance().
   std::optional<Slip> slip_;
   Hold hold_;
+  Hold floor_;
+  VirtualTime let_go_by_;
 };
 
 }  // namespace tercet::protocol

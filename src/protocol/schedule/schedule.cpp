@@ -77,14 +77,14 @@ std::optional<VirtualTime> Schedule::needs_entry_for(VirtualTime now) const {
   if (freezes_guest(now) != frontier_.is_frozen()) return VirtualTime{};
   // Only a later sample ends the refusals. The replicas ask for that too, unless they have been
   // restored from a snapshot since, which holds no samples.
-  if (!last_sample_.was_full() || freezes_guest(now)) return std::nullopt;
-  return last_sample_.at + kBacklogSamplePeriod - 1ns;
+  if (!judge_.verdict() || freezes_guest(now)) return std::nullopt;
+  return judge_.sampled_at() + kBacklogSamplePeriod - 1ns;
 }
 
 LadderState Schedule::state(VirtualTime now) const {
   return {.slips = slips_before_epoch_ + budget_.slips(),
           .paid_at = budget_.paid_at(),
-          .rung = outputs_.hold().rung_at(now),
+          .rung = outputs_.held_rung(now),
           .held_until = outputs_.hold().until,
           .slowed_until = governor_.slowed_until(),
           .stragglers_paid_at = governor_.stragglers_paid_at(),
@@ -96,15 +96,15 @@ LadderState Schedule::state(VirtualTime now) const {
 // Which samples are reported depends on the hosts' pace, so each report has the earlier ones too.
 // Nothing waits for those of a frozen guest, so whatever they say, refusals end where it resumes.
 void Schedule::on_backlog(const BacklogSample& latest) {
-  const int64_t unheard = (latest.at - last_sample_.at) / kBacklogSamplePeriod;
+  const int64_t unheard = (latest.at - judge_.sampled_at()) / kBacklogSamplePeriod;
   for (int64_t age = std::min(unheard, BacklogSample::kKept) - 1; age >= 0; --age) {
     const BacklogSample sample = latest.as_of(latest.at - age * kBacklogSamplePeriod);
-    const bool matters = last_sample_.was_full() || sample.was_full();
-    last_sample_ = sample;
-    if (!matters) continue;
+    const bool was_refusing = judge_.verdict().has_value();
+    judge_.note(sample);
+    if (!was_refusing && !judge_.verdict()) continue;
     const VirtualTime resumes = frontier_.next_run_from(sample.at - 1ns);
     if (resumes < sample.at) {
-      samples_[sample.at] = congestion_in(sample);
+      samples_[sample.at] = judge_.verdict();
     } else {
       samples_[resumes] = std::nullopt;
     }
@@ -117,6 +117,7 @@ void Schedule::on_late_median(VirtualTime anchor, VirtualTime time) {
   TERCET_CHECK(time > anchor);
   if (last_late_median_ == time) return;
   last_late_median_ = time;
+  capacity_.on_stall(time - anchor, time);
   if (!frontier_.runs_between(anchor, time)) return;
   pending_.emplace(anchor, PendingSlip{SlipKind::kLateMedian, time});
   if (!size_of_late_median(timing_, anchor, time)) {
@@ -124,40 +125,76 @@ void Schedule::on_late_median(VirtualTime anchor, VirtualTime time) {
   }
 }
 
+// A replica that is behind runs many entries at a time, so `unfinished` alone would overstate.
+void Schedule::on_run_queue(VirtualTime saved, Duration unfinished, VirtualTime now) {
+  const VirtualTime settled = std::min(frontier_.settled(), saved);
+  capacity_.on_progress(settled, std::min(unfinished, saved - settled), now);
+}
+
 void Schedule::on_cluster_deadline(Duration deadline) {
   const bool is_listed = std::ranges::count(kDeadlines, deadline) > 0;
   if (is_listed && !timing_.deadline_is_fixed) cluster_deadline_ = deadline;
 }
 
-// Whatever befalls a suspended guest is noticed when its suspension ends.
+// In the order in which a tick deals with them.
+const std::array<Schedule::Notice, 7> Schedule::kNotices = {{
+    {[](const Schedule& self, const Hosts& hosts, VirtualTime now) {
+       return hosts.can_seal != self.can_seal_ ? now : kNever;
+     },
+     &Schedule::notice_quorum},
+    {[](const Schedule& self, const Hosts& hosts, VirtualTime now) {
+       if (self.congested_) return self.congested_->until;
+       return self.begins_congestion(hosts.congestion) ? now : kNever;
+     },
+     &Schedule::notice_congestion},
+    {[](const Schedule& self, const Hosts&, VirtualTime now) {
+       return self.capacity_.wants_cut() ? now : kNever;
+     },
+     &Schedule::notice_overload},
+    {[](const Schedule& self, const Hosts&, VirtualTime) {
+       const Throttle& throttle = self.throttle_;
+       return throttle.has_limit() ? throttle.lifts_at(self.capacity_.busy_at()) : kNever;
+     },
+     &Schedule::notice_relief},
+    {[](const Schedule& self, const Hosts&, VirtualTime now) {
+       return self.governor_.wants_slowdown() ? now : kNever;
+     },
+     &Schedule::notice_overrun},
+    {[](const Schedule& self, const Hosts&, VirtualTime now) {
+       return self.has_straggler_ ? now : kNever;
+     },
+     &Schedule::notice_straggler},
+    {[](const Schedule& self, const Hosts&, VirtualTime now) {
+       return self.cluster_deadline_.value_or(self.deadline()) != self.deadline() ? now : kNever;
+     },
+     &Schedule::notice_deadline},
+}};
+
+// Any notice may suspend the guest. Whatever befalls it then is noticed when its suspension ends.
 void Schedule::on_tick(const Hosts& hosts, VirtualTime now) {
-  if (stopped_until_ && now >= *stopped_until_) stopped_until_.reset();
-  if (stopped_until_) return;
-  if (!budget_.is_suspended(now)) notice_quorum(hosts.can_seal, now);
-  if (!budget_.is_suspended(now)) notice_congestion(hosts.congestion, now);
-  if (!budget_.is_suspended(now)) notice_overrun(now);
-  if (!budget_.is_suspended(now)) notice_straggler(now);
-  if (!budget_.is_suspended(now)) notice_deadline(now);
+  if (stopped_until_ && now < *stopped_until_) return;
+  stopped_until_.reset();
+  for (const Notice& notice : kNotices) {
+    if (budget_.is_suspended(now)) return;
+    if (notice.due(*this, hosts, now) <= now) (this->*notice.take)(hosts, now);
+  }
 }
 
 std::optional<VirtualTime> Schedule::next_tick(const Hosts& hosts, VirtualTime now) const {
   if (stopped_until_) return stopped_until_;
   if (budget_.is_suspended(now)) return budget_.unsuspended_at();
-  const bool has_new_deadline = cluster_deadline_ && cluster_deadline_ != timetable_.deadline();
-  if (hosts.can_seal != can_seal_ || governor_.wants_slowdown() || has_new_deadline) return now;
-  if (has_straggler_) return now;
-  if (congested_) return congested_->until;
-  return begins_congestion(hosts.congestion) ? std::optional(now) : std::nullopt;
+  VirtualTime next = kNever;
+  for (const Notice& notice : kNotices) next = std::min(next, notice.due(*this, hosts, now));
+  return next == kNever ? std::nullopt : std::optional(next);
 }
 
 // Inputs show the tick on which sealing stopped, and the one on which it resumed.
-void Schedule::notice_quorum(bool can_seal, VirtualTime now) {
-  if (can_seal == can_seal_) return;
-  can_seal_ = can_seal;
+void Schedule::notice_quorum(const Hosts& hosts, VirtualTime now) {
+  can_seal_ = hosts.can_seal;
   has_sealed_ = true;
-  if (!is_starting_) budget_.charge(can_seal ? SlipKind::kResumption : SlipKind::kQuorumLost, now);
+  if (!is_starting_) budget_.charge(can_seal_ ? SlipKind::kResumption : SlipKind::kQuorumLost, now);
   is_starting_ = false;
-  if (can_seal) return outputs_.resume_at(now);
+  if (can_seal_) return outputs_.resume_at(now);
   const Duration stop = std::min(budget_.owed(now) * kStopPerSlipOwed, kLongestStop);
   stopped_until_ = round_up(now + stop, timing_.tick);
 }
@@ -167,15 +204,16 @@ bool Schedule::begins_congestion(std::optional<Congestion> cause) const {
   return cause == Congestion::kLogFull || (cause && outputs_.is_slipping());
 }
 
-void Schedule::notice_congestion(std::optional<Congestion> cause, VirtualTime now) {
-  if (congested_ ? now < congested_->until : !begins_congestion(cause)) return;
+void Schedule::notice_congestion(const Hosts& hosts, VirtualTime now) {
+  const std::optional<Congestion> cause = hosts.congestion;
   if (congested_ && congested_->cause != cause) end_congestion(now);
   if (!cause || budget_.is_suspended(now)) return;
   if (!congested_) {
     TERCET_PROBE("schedule: congested");
     budget_.charge(SlipKind::kCongestion, now, static_cast<uint8_t>(*cause));
-    // A guest that has left its hosts a second behind loses half its speed at once.
-    if (cause == Congestion::kCannotRun) governor_.slow_down(now, kSixthsToHalve);
+    // If it is requests that keep the guest so busy, the throttle has already taken those away.
+    if (cause == Congestion::kCannotRun && !is_overloaded())
+      governor_.slow_down(now, kSixthsToHalve);
     congested_ = {.cause = *cause, .since = now};
   }
   congested_->until = now + stride(timing_);
@@ -189,24 +227,43 @@ void Schedule::end_congestion(VirtualTime now) {
   if (strides == kCongestionLengths) budget_.charge_long_end(SlipKind::kCongestion, now, now);
 }
 
-void Schedule::notice_overrun(VirtualTime now) {
-  if (!governor_.wants_slowdown()) return;
+void Schedule::notice_overload(const Hosts&, VirtualTime now) {
+  TERCET_PROBE("schedule: cut the admitted rate");
+  const uint32_t size = capacity_.take_cut(now);
+  budget_.charge(SlipKind::kOverload, now);
+  budget_.note_size(SlipKind::kOverload, now, size);
+  outputs_.let_go_by(
+      throttle_.cut(kCutShares.at(size), rung(now), now < budget_.within_burst_at(), now));
+  keep_allowance_until(kNever);
+}
+
+void Schedule::notice_relief(const Hosts&, VirtualTime now) {
+  budget_.charge(SlipKind::kOverload, now);
+  budget_.note_size(SlipKind::kOverload, now, kLifted);
+  throttle_.lift();
+  keep_allowance_until(now);
+}
+
+void Schedule::keep_allowance_until(VirtualTime end) {
+  outputs_.set_floor({throttle_.allowance(), end});
+  acknowledgements_.set_floor({throttle_.allowance(), end});
+}
+
+void Schedule::notice_overrun(const Hosts&, VirtualTime now) {
   TERCET_PROBE("schedule: slowed a guest that overran");
   budget_.charge(SlipKind::kOverrun, now);
   governor_.slow_down(now);
 }
 
 // Even one that does not slow the guest is a slip, since it shows in how long the next does.
-void Schedule::notice_straggler(VirtualTime now) {
-  if (!has_straggler_) return;
+void Schedule::notice_straggler(const Hosts&, VirtualTime now) {
   has_straggler_ = false;
   budget_.charge(SlipKind::kStraggler, now);
   governor_.charge_straggler(now);
 }
 
 // The cluster's deadline follows its hosts' pace, so it could carry a signal like any other slip.
-void Schedule::notice_deadline(VirtualTime now) {
-  if (!cluster_deadline_ || cluster_deadline_ == timetable_.deadline()) return;
+void Schedule::notice_deadline(const Hosts&, VirtualTime now) {
   budget_.charge(SlipKind::kNewDeadline, now);
   budget_.note_size(SlipKind::kNewDeadline, now,
                     std::ranges::find(kDeadlines, *cluster_deadline_) - kDeadlines.begin());
@@ -225,19 +282,33 @@ ReleaseGate::Watermarks Schedule::watermarks(VirtualTime oldest_held) const {
                     pending_.empty() ? kNever : pending_.begin()->first})};
 }
 
-VirtualTime Schedule::release_outputs(VirtualTime now, VirtualTime oldest_held) {
+// Judging a step may suspend the guest in the middle of a tick. Whether that tick has its entry by
+// then depends on the hosts, so the guest's time is withheld only from the next.
+VirtualTime Schedule::judge(VirtualTime anchor, std::invocable auto judging) {
+  const bool was_frozen = freezes_guest(anchor);
+  const VirtualTime due = judging();
+  if (!was_frozen && freezes_guest(anchor)) suspended_in_ = anchor;
+  return due;
+}
+
+VirtualTime Schedule::release_outputs(VirtualTime now, VirtualTime anchor,
+                                      VirtualTime oldest_held) {
+  return judge(anchor, [&] { return judge_outputs(now, oldest_held); });
+}
+
+VirtualTime Schedule::release_acknowledgements(VirtualTime now, VirtualTime anchor,
+                                               const ReleaseGate::Watermarks& watermarks) {
+  return judge(anchor, [&] { return acknowledgements_.advance(now, watermarks); });
+}
+
+VirtualTime Schedule::judge_outputs(VirtualTime now, VirtualTime oldest_held) {
   const bool was_slipping = outputs_.is_slipping();
-  VirtualTime due = outputs_.advance(now, watermarks(oldest_held));
-  TERCET_CHECK(due <= frontier_.settled());
-  if (frontier_.settled() > now) throttle_.on_caught_up();
+  const ReleaseGate::Watermarks marks = watermarks(oldest_held);
+  VirtualTime due = outputs_.advance(now, marks);
+  TERCET_CHECK(due <= marks.settled);
   // One host alone can hold up a decision, so a step that waited for one is no second witness.
   const bool has_slipped = outputs_.is_slipping() && !was_slipping;
   if (has_slipped && !frontier_.has_waited_for_a_decision()) governor_.on_late_step(now);
-  if (was_slipping && !outputs_.is_slipping() && !budget_.is_suspended(now) &&
-      throttle_.on_slip(outputs_.hold())) {
-    budget_.charge(SlipKind::kCongestion, now, static_cast<uint8_t>(Congestion::kHostsBehind));
-    if (budget_.is_suspended(now)) due = VirtualTime::min();
-  }
 
   while (!pending_.empty() && pending_.begin()->first < due) {
     const auto [step, slip] = *pending_.begin();
@@ -269,9 +340,8 @@ std::optional<VirtualTime> Schedule::next_release(VirtualTime now, VirtualTime o
 // What the guest is given.
 
 std::optional<Congestion> Schedule::refusal(VirtualTime now) {
-  const bool is_admitted = throttle_.admits(now, budget_);
-  const std::optional<Congestion> why = congestion(now);
-  return why || is_admitted ? why : Congestion::kHostsBehind;
+  if (const auto why = congestion(now)) return why;
+  return throttle_.admits(now) ? std::nullopt : std::optional(Congestion::kHostsBehind);
 }
 
 std::optional<Congestion> Schedule::congestion(VirtualTime now) const {

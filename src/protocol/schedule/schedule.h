@@ -11,10 +11,11 @@
 //   send outputs        ->  Frontier -> ReleaseGate ->  when outputs leave
 //   sync entries        ->  ReleaseGate             ->  when 202s leave
 //   overrun, straggle   ->  SpeedGovernor           ->  the guest's speed
+//   let a queue stand   ->  CapacityMeter, Throttle ->  what share of requests is refused
 //   propose late, fall  ->  Schedule itself         ->  delivery times, refusals,
 //   behind or go down           |                       and jumps of the clock
 //                               v
-//                           SlipBudget              ->  holds, the Throttle and suspension
+//                           SlipBudget              ->  holds and suspension
 //
 // Invariants:
 //
@@ -28,6 +29,8 @@
 // earlier.
 #pragma once
 
+#include <array>
+#include <concepts>
 #include <map>
 #include <optional>
 
@@ -75,6 +78,9 @@ class Schedule {
     frontier_.on_executed(executed, next_activity);
   }
   void on_reached(VirtualTime time) { frontier_.on_reached(time); }
+  // Two hosts have saved the entry with this anchor. The entries that they have yet to finish span
+  // `unfinished`. Call this after the last two.
+  void on_run_queue(VirtualTime saved, Duration unfinished, VirtualTime now);
   void on_overrun(const HostId& host, VirtualTime made) { governor_.on_overrun(host, made); }
   // A step has slipped in which the guest's computation kept one seat late. See SpeedGovernor.
   void on_straggler() { has_straggler_ = true; }
@@ -91,17 +97,17 @@ class Schedule {
 
   // What leaves.
 
-  // Judging a step has suspended the guest, during the tick with this anchor. Whether that tick has
-  // an entry depends on the hosts, so the guest's time is withheld only from the next.
-  void on_suspended(VirtualTime anchor) { suspended_in_ = anchor; }
   void on_voted(VirtualTime made, VirtualTime now) { outputs_.note_arrival(made, now); }
   // The replies and log lines from this step on are not kept, for one stride.
   void on_overflow(VirtualTime step);
-  // Outputs that were made before the time returned are to leave now.
-  VirtualTime release_outputs(VirtualTime now, VirtualTime oldest_held);
+  // Judges the step `now`, during the tick whose anchor is `anchor`. Outputs that were made before
+  // the time returned are to leave now.
+  VirtualTime release_outputs(VirtualTime now, VirtualTime anchor, VirtualTime oldest_held);
   std::optional<VirtualTime> next_release(VirtualTime now, VirtualTime oldest_held) const;
   // Acknowledgements have a gate of their own, since they go on while delivery is paused.
-  ReleaseGate& acknowledgements() { return acknowledgements_; }
+  VirtualTime release_acknowledgements(VirtualTime now, VirtualTime anchor,
+                                       const ReleaseGate::Watermarks& watermarks);
+  const ReleaseGate& acknowledgements() const { return acknowledgements_; }
   Timetable& timetable() { return timetable_; }
   Duration deadline() const { return timetable_.deadline(); }
 
@@ -112,6 +118,7 @@ class Schedule {
   // Why every request is, if so.
   std::optional<Congestion> congestion(VirtualTime now) const;
   bool freezes_guest(VirtualTime now) const;
+  bool is_overloaded() const { return throttle_.has_limit(); }
   Rung rung(VirtualTime now) const { return outputs_.rung(now); }
   unsigned slowdown(VirtualTime now) const { return governor_.slowdown(now); }
 
@@ -130,15 +137,27 @@ class Schedule {
     SlipKind kind;
     VirtualTime until;
   };
+  // Something that the hosts have done, of which nothing is seen until a tick takes notice of it.
+  struct Notice {
+    // The first tick that should, or VirtualTime::max().
+    VirtualTime (*due)(const Schedule&, const Hosts&, VirtualTime now);
+    void (Schedule::*take)(const Hosts&, VirtualTime now);
+  };
+  static const std::array<Notice, 7> kNotices;
 
   void note(const Entry& entry);
-  void notice_quorum(bool can_seal, VirtualTime now);
-  void notice_congestion(std::optional<Congestion> cause, VirtualTime now);
+  void notice_quorum(const Hosts& hosts, VirtualTime now);
+  void notice_congestion(const Hosts& hosts, VirtualTime now);
   bool begins_congestion(std::optional<Congestion> cause) const;
   void end_congestion(VirtualTime now);
-  void notice_overrun(VirtualTime now);
-  void notice_straggler(VirtualTime now);
-  void notice_deadline(VirtualTime now);
+  void notice_overload(const Hosts& hosts, VirtualTime now);
+  void notice_relief(const Hosts& hosts, VirtualTime now);
+  void keep_allowance_until(VirtualTime end);
+  void notice_overrun(const Hosts& hosts, VirtualTime now);
+  void notice_straggler(const Hosts& hosts, VirtualTime now);
+  void notice_deadline(const Hosts& hosts, VirtualTime now);
+  VirtualTime judge(VirtualTime anchor, std::invocable auto judging);
+  VirtualTime judge_outputs(VirtualTime now, VirtualTime oldest_held);
   void charge(VirtualTime step, const PendingSlip& slip, VirtualTime now);
   ReleaseGate::Watermarks watermarks(VirtualTime oldest_held) const;
 
@@ -150,13 +169,14 @@ class Schedule {
   Timetable timetable_{timing_};
   SpeedGovernor governor_{timing_};
   Throttle throttle_{timing_};
+  CapacityMeter capacity_{throttle_};
   LadderState logged_;
   uint64_t slips_before_epoch_ = 0;
 
   // A guest's own backlog is no slip, since all replicas sample it at the same virtual times. But a
   // sample must take effect on the schedule, like an output.
   std::map<VirtualTime, std::optional<Congestion>> samples_;
-  BacklogSample last_sample_;
+  BacklogJudge judge_;
   std::optional<Congestion> backlog_;
 
   std::multimap<VirtualTime, PendingSlip> pending_;  // By step.

@@ -2,74 +2,149 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
-#include "common/base/probe.h"
+#include "common/base/check.h"
 
 namespace tercet::protocol {
 namespace {
 
-// Noise makes shorter runs of slips, on lower rungs.
-constexpr unsigned kClimbsOfAnOverload = 3;
-constexpr Duration kLagOfAnOverload = 100ms;
-constexpr Duration kLongestClimb = 10s;
-// Hosts that fall behind by more than this many times the work that they do have simply stalled.
-constexpr int kMostOverload = 4;
+// With the deadline and a tick, an admitted request then takes under 250 ms.
+constexpr Duration kAllowance = 128ms;
+// Of their capacity, what the hosts are given just after a cut.
+constexpr double kUtilisation = 0.9;
+constexpr Duration kPeriodPerCut = 2s;
+// Requests come in bunches, so the limit may be saved up for this long.
+constexpr Duration kBurst = kAllowance / 3;
+constexpr Duration kRecent = 512ms;
+constexpr Duration kCalm = 3s;
+// By then a limit has grown to thousands of times the last capacity.
+constexpr int kPeriodsOfGrowth = 4;
 
-// Of what the hosts can run. With the rest they catch up. Hosts that are only a little too slow
-// need less than that, and may be no more than unlucky.
-constexpr double kAdmittedShare = 0.85;
-constexpr double kLeastRate = 200;
-// Each probe of the hosts' capacity costs slips, so the limit grows more slowly as those run out.
-// But after this long with no late step it grows at full speed again, whatever the guest owes.
-constexpr double kGrowthPerSecond = 0.05;
-constexpr int kRefillsOfCalm = 6;
-constexpr Duration kRateMemory = 200ms;
-constexpr Duration kBurst = 50ms;
+// Hosts with this much of a queue are flat out, and one that lasts twice as long has stood.
+constexpr Duration kShortestQueue = kAllowance / 8;
+// Hosts that report no progress for this long have stalled.
+constexpr Duration kStall = 100ms;
+// Hosts are given so many times the length of a stall to make up for it, as any can that are under
+// four fifths busy.
+constexpr int kStallsToCatchUp = 4;
+// Fewer requests say nothing of a rate, and refusing them would not relieve the hosts.
+constexpr uint64_t kFewestRequests = 8;
 
 }  // namespace
 
-bool Throttle::on_slip(const ReleaseGate::Hold& hold) {
-  const ReleaseGate::Hold before = std::exchange(last_, hold);
-  const bool climbed = hold.rung == before.rung + 1 && hold.since - before.since < kLongestClimb;
-  climbs_ = climbed ? climbs_ + 1 : 0;
+Throttle::Throttle(const Timing& timing) : timing_(timing) {
+  while (wait_on(timing, allowance_ + 1) <= kAllowance) ++allowance_;
+}
 
-  const Duration lag = wait_on(timing_, hold.rung);
-  const VirtualTime missed = hold.since - lag;
+bool Throttle::admits(VirtualTime now) {
+  if (limit_) refill(now);
+  if (limit_ && limit_->tokens < 1) {
+    limit_->refused_at = now;
+    return false;
+  }
+  if (limit_) --limit_->tokens;
+  if (counts_.empty() || counts_.back().tick < now) {
+    counts_.push_back({now, admitted_});
+    while (now - counts_.front().tick > kCalm) counts_.pop_front();
+  }
+  ++admitted_;
+  return true;
+}
+
+// After p periods the limit is the last capacity times kUtilisation^(1 - p^3).
+void Throttle::refill(VirtualTime now) {
+  if (now <= limit_->filled_at) return;
+  const double periods = std::min<double>(
+      to_seconds(now - limit_->since) / to_seconds(limit_->period), kPeriodsOfGrowth);
+  const double rate = limit_->first_rate * std::pow(kUtilisation, -periods * periods * periods);
+  const Duration elapsed = now - std::exchange(limit_->filled_at, now);
+  const double most = 1 + rate * to_seconds(std::max(kBurst, timing_.tick));
+  limit_->tokens = std::min(limit_->tokens + rate * to_seconds(elapsed), most);
+}
+
+VirtualTime Throttle::cut(double share, Rung rung, bool is_out_of_slips, VirtualTime now) {
+  // A deep cut means that the capacity has moved, and it may soon move back.
+  const unsigned cuts = 1 + (limit_ ? limit_->cuts / (share < 0.75 ? 2 : 1) : 0);
+  const Duration longest = std::max(kPeriodPerCut, timing_.slip_refill * 3 / 2);
+  const double rate = share * std::max(recent_rate(now), kFewestRequests / to_seconds(kRecent));
+  const Duration queued_for = std::clamp(wait_on(timing_, rung), kAllowance, kRecent);
+  const double queued = admitted_between(now - queued_for, now);
+  limit_ = {
+      .since = now,
+      .period = is_out_of_slips && cuts > 1 ? longest : std::min(cuts * kPeriodPerCut, longest),
+      .cuts = cuts,
+      .first_rate = rate,
+      .tokens = -queued,
+      .filled_at = now,
+      .refused_at = now};
+  const auto pause = std::chrono::duration_cast<Duration>(queued / rate * 1s);
+  return round_up(now + pause, timing_.tick);
+}
+
+// Hosts that often have a short queue, and never a long one, must not keep the guest on its rung.
+VirtualTime Throttle::lifts_at(VirtualTime busy_at) const {
+  const VirtualTime grown_at = limit_.value().since + kPeriodsOfGrowth * limit_->period;
+  return round_up(std::max(limit_->refused_at, std::min(busy_at, grown_at)) + kCalm, timing_.tick);
+}
+
+double Throttle::recent_rate(VirtualTime now) const {
+  return admitted_between(now - kRecent, now) / to_seconds(kRecent);
+}
+
+uint64_t Throttle::admitted_between(VirtualTime from, VirtualTime to) const {
+  TERCET_CHECK(from <= to);
+  return admitted_before(to) - admitted_before(from);
+}
+
+uint64_t Throttle::admitted_before(VirtualTime time) const {
+  const auto count = std::ranges::lower_bound(counts_, time, {}, &Count::tick);
+  return count == counts_.end() ? admitted_ : count->admitted_before;
+}
+
+void CapacityMeter::on_progress(VirtualTime settled, Duration queue, VirtualTime now) {
+  capacity_.reset();
   // What was admitted before the last cut says nothing of whether that was enough.
-  if (climbs_ < kClimbsOfAnOverload || lag < kLagOfAnOverload || missed < cut_at_) return false;
-  // Each of the two steps was just too late for the rung below the one on which it left.
-  const Duration work = missed - (before.since - wait_on(timing_, before.rung));
-  const Duration fell_behind = wait_on(timing_, before.rung) - wait_on(timing_, before.rung - 1);
-  if (work < fell_behind / kMostOverload) return false;
-  TERCET_PROBE("throttle: cut the admitted rate");
-  const double share = to_seconds(work) / to_seconds(work + fell_behind);
-  const double admitted = std::min(offered_, limit_.value_or(offered_));
-  limit_ = std::max(kLeastRate, std::max(kAdmittedShare, share) * share * admitted);
-  cut_at_ = hold.since;
-  return true;
+  if (queue < kShortestQueue || settled < cut_at_) return busy_.reset();
+  if (!busy_ || now - busy_->progressed_at > kStall) {
+    busy_ = {now, settled, now, settled};
+    on_stall(now - settled, now);
+  }
+  if (settled <= busy_->settled) return;
+  busy_->progressed_at = now;
+  busy_->settled = settled;
+
+  const Duration lasted = now - busy_->since;
+  if (lasted >= 2 * kShortestQueue) busy_at_ = now;
+  if (!is_overload(queue, lasted, now)) return;
+  const uint64_t done = throttle_.admitted_between(busy_->settled_then, settled);
+  const double capacity = done / to_seconds(lasted);
+  // Hosts that do well more than they are given are only catching up.
+  if (done >= kFewestRequests && kUtilisation * capacity < throttle_.recent_rate(now)) {
+    capacity_ = capacity;
+  }
 }
 
-bool Throttle::admits(VirtualTime now, const SlipBudget& budget) {
-  if (now > counted_until_) pass_time(now, budget);
-  offered_ += 1 / to_seconds(kRateMemory);
-  if (!limit_) return true;
-  if (tokens_ < 1) return false;
-  --tokens_;
-  return true;
+// A guest with a limit is known to be near its hosts' capacity, and must be cut before its
+// allowance is used up. Any other has the benefit of the doubt, and more of it while the queue is
+// short.
+bool CapacityMeter::is_overload(Duration queue, Duration lasted, VirtualTime now) const {
+  if (queue < kAllowance / 3) return false;
+  if (throttle_.has_limit()) return lasted >= kAllowance;
+  return now >= excused_until_ && lasted >= (queue >= kAllowance ? 2 : 6) * kAllowance;
 }
 
-void Throttle::pass_time(VirtualTime now, const SlipBudget& budget) {
-  const double elapsed = to_seconds(now - std::exchange(counted_until_, now));
-  offered_ *= std::exp(-elapsed / to_seconds(kRateMemory));
-  if (!limit_) return;
-  const double budget_left =
-      1.0 * slips_left(timing_, budget.paid_at() - now) / std::max(timing_.slip_burst, 1u);
-  const double calm =
-      to_seconds(now - last_.since) / to_seconds(kRefillsOfCalm * timing_.slip_refill);
-  const double boldness = std::min(1.0, std::max(budget_left, calm));
-  *limit_ *= 1 + kGrowthPerSecond * boldness * boldness * elapsed;
-  tokens_ = std::min(tokens_ + *limit_ * elapsed, *limit_ * to_seconds(kBurst));
-  if (*limit_ > 2 * offered_ && now - cut_at_ > kLongestClimb) limit_.reset();
+void CapacityMeter::on_stall(Duration length, VirtualTime end) {
+  if (length > kStall) excused_until_ = std::max(excused_until_, end + kStallsToCatchUp * length);
+}
+
+uint32_t CapacityMeter::take_cut(VirtualTime now) {
+  const double wanted = kUtilisation * std::exchange(capacity_, std::nullopt).value();
+  const double rate = throttle_.recent_rate(now);
+  const auto error = [&](double share) { return std::abs(share * rate - wanted); };
+  busy_.reset();
+  cut_at_ = now;
+  return std::ranges::min_element(kCutShares, {}, error) - kCutShares.begin();
 }
 
 }  // namespace tercet::protocol

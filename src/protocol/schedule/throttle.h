@@ -1,45 +1,115 @@
-// Refuses the part of a guest's requests that its hosts cannot run. Without that, an overloaded
-// guest would spend its budget of slips in a minute, and be suspended.
+// Refuses the part of a guest's requests that its hosts cannot run.
 //
-// An outage is one slip that climbs many rungs. In overload the hosts fall steadily behind, so slip
-// follows slip, each ending one rung above the last. Noisy machines do that too, but they catch up
-// between two slips, and overloaded ones never do. How fast the slips climb says what share of the
-// work gets done. If it takes 400 ms to fall 100 ms further behind, that share is three quarters.
+// Say that a guest is offered 1,000 requests a second, and its hosts can run 400. A queue forms of
+// entries that they have saved and not yet run. While that queue stands the hosts are flat out, so
+// what they get done meanwhile is their capacity. The throttle measures it, and *cuts* the admitted
+// rate to a little less: 360 a second. First it admits nothing, until the queue has gone.
 //
-// Whether there is a cut follows the hosts' pace, so each is charged as a slip. How deep it is, and
-// how the limit then grows, follow from the guest's own arrivals and slips.
+// Only a queue can show the capacity again, so the limit then grows: hardly at all at first, and
+// ever faster. It passes the last capacity after a *period*, and is twice that after
+// two. The period is 2 s after a first cut, so a mistake is soon over. It lengthens with each
+// further cut, until cuts come more slowly than slips are paid off.
+//
+//   limit      /|          /|                   /|
+//   capacity -/-|--------/--|----------------/---|----
+//            /  |____.--'   |________...---'     |____
+//
+// Hosts that are nine tenths busy often miss a deadline, and each miss would be a slip. So a guest
+// with a limit keeps a rung that leaves room for a short queue: its *allowance*. The next cut comes
+// before that room is used up. The limit is *lifted*, and the allowance with it, once nothing has
+// been refused and no queue has stood for 3 s.
+//
+// A stall is no overload: nothing gets done during it, and the queue that it leaves soon goes. Nor
+// is a slow network or disk, which makes no such queue.
+//
+// The two classes here are the two sides of the bound. CapacityMeter sees the hosts' real pace, and
+// all that leaves it is a cut to one of kCutShares, or a lift. Each is a slip. Throttle sees only
+// those and the guest's own arrivals, so its refusals tell nothing more.
 #pragma once
 
+#include <deque>
 #include <optional>
 
-#include "protocol/schedule/release_gate.h"
+#include "common/model/slips.h"
 
 namespace tercet::protocol {
 
 class Throttle {
  public:
-  explicit Throttle(const Timing& timing) : timing_(timing) {}
+  explicit Throttle(const Timing& timing);
 
-  // A late step has ended in this hold. True if that has cut the admitted rate.
-  bool on_slip(const ReleaseGate::Hold& hold);
-  // The hosts have completed a step by its deadline on rung 0.
-  void on_caught_up() { climbs_ = 0; }
-  // Asked once for each request, with the tick in which it came.
-  bool admits(VirtualTime now, const SlipBudget& budget);
+  // Asked once for each request that could be taken, with the tick in which it came.
+  bool admits(VirtualTime now);
+  // Admits this share of the recent rate from now on. The guest is on `rung`, so what it was given
+  // within that rung's wait may still be queued. Returns when that should have been run.
+  VirtualTime cut(double share, Rung rung, bool is_out_of_slips, VirtualTime now);
+  void lift() { limit_.reset(); }
+
+  bool has_limit() const { return limit_.has_value(); }
+  // The first tick on which the limit may be lifted, if the hosts last had a queue at `busy_at`.
+  VirtualTime lifts_at(VirtualTime busy_at) const;
+  // Requests a second, in the last ticks before `now`.
+  double recent_rate(VirtualTime now) const;
+  // How many requests were admitted in these ticks, of the last few seconds.
+  uint64_t admitted_between(VirtualTime from, VirtualTime to) const;
+  Rung allowance() const { return allowance_; }
 
  private:
-  void pass_time(VirtualTime now, const SlipBudget& budget);
+  struct Limit {
+    VirtualTime since;
+    Duration period;
+    unsigned cuts = 0;  // Since the guest last had no limit.
+    double first_rate = 0;
+    double tokens = 0;
+    VirtualTime filled_at;
+    VirtualTime refused_at;
+  };
+  struct Count {
+    VirtualTime tick;
+    uint64_t admitted_before = 0;
+  };
+
+  void refill(VirtualTime now);
+  uint64_t admitted_before(VirtualTime time) const;
 
   const Timing timing_;
-  ReleaseGate::Hold last_;
-  unsigned climbs_ = 0;  // Slips in a row that each ended one rung higher.
-  VirtualTime cut_at_;
+  Rung allowance_ = 0;
+  std::optional<Limit> limit_;
+  uint64_t admitted_ = 0;
+  std::deque<Count> counts_;  // One for each recent tick that admitted any.
+};
 
-  // In requests a second.
-  double offered_ = 0;
-  std::optional<double> limit_;
-  double tokens_ = 0;
-  VirtualTime counted_until_;
+class CapacityMeter {
+ public:
+  explicit CapacityMeter(const Throttle& throttle) : throttle_(throttle) {}
+
+  // Two hosts have run the guest up to `settled`, and have saved `queue` of its time beyond that.
+  void on_progress(VirtualTime settled, Duration queue, VirtualTime now);
+  // The guest has been held up for so long, until `end`. The work that this leaves is no overload.
+  void on_stall(Duration length, VirtualTime end);
+  // When a queue last stood, however short it was.
+  VirtualTime busy_at() const { return busy_at_; }
+  bool wants_cut() const { return capacity_.has_value(); }
+  // The size of that cut, which is an index into kCutShares.
+  uint32_t take_cut(VirtualTime now);
+
+ private:
+  // A time in which the hosts have had a queue throughout, and have never stalled.
+  struct BusySpell {
+    VirtualTime since;
+    VirtualTime settled_then;
+    VirtualTime progressed_at;
+    VirtualTime settled;
+  };
+
+  bool is_overload(Duration queue, Duration lasted, VirtualTime now) const;
+
+  const Throttle& throttle_;
+  std::optional<BusySpell> busy_;
+  std::optional<double> capacity_;  // In requests a second.
+  VirtualTime cut_at_;
+  VirtualTime busy_at_;
+  VirtualTime excused_until_;
 };
 
 }  // namespace tercet::protocol

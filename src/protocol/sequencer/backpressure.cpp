@@ -30,10 +30,15 @@ ByteView explain(Congestion congestion) {
 // The queue is what is saved but not yet run. A slow network or disk does not lengthen that, and
 // refusing inputs would not help those.
 void Backpressure::observe(Index commit_index, RealTime now) {
-  const Index next = tracker_.pace().passed() + 1;
+  const Index next = first_unfinished();
   const bool queued = next <= commit_index && log_.contains(next);
   run_queue_ = queued ? log_.note(commit_index).when - log_.note(next).when : 0ns;
   overload_.observe(run_queue_, now);
+}
+
+void Backpressure::observe_backlog() {
+  const BacklogSample sample = tracker_.agreed_backlog();
+  if (sample.at > backlog_.sampled_at()) backlog_.note(sample);
 }
 
 std::optional<Congestion> Backpressure::past_a_bound(RealTime now) const {
@@ -46,14 +51,7 @@ std::optional<Congestion> Backpressure::past_a_bound(RealTime now) const {
 std::optional<Congestion> Backpressure::at_present(RealTime now) const {
   if (const auto congestion = past_a_bound(now)) return congestion;
   if (overload_.should_refuse(now)) return Congestion::kHostsBehind;
-  if (tracker_.seats_agree(
-          [](const GuestDemand& demand) { return demand.backlog.was_unread(0); })) {
-    return Congestion::kUnread;
-  }
-  if (tracker_.seats_agree([](const GuestDemand& demand) { return demand.backlog.was_full(); })) {
-    return Congestion::kBacklog;
-  }
-  return std::nullopt;
+  return backlog_.verdict();
 }
 
 // A slower clock takes work only from a guest that has work of its own. One that merely answers
@@ -65,8 +63,14 @@ bool Backpressure::is_computing() const {
   return next_activity && *next_activity <= log_[settled + 1].anchor + kBusyWithin;
 }
 
+// A replica that is behind finishes many entries at once. Meanwhile it may pass a checkpoint, at
+// which the log is then cut.
+Index Backpressure::first_unfinished() const {
+  return std::max({tracker_.pace().passed() + 1, epoch_start_, log_.first()});
+}
+
 bool Backpressure::quorum_is_behind(RealTime now) const {
-  const Index awaited = std::max(tracker_.pace().passed() + 1, epoch_start_);
+  const Index awaited = first_unfinished();
   return log_.contains(awaited) && now - log_.note(awaited).when > kMaxQuorumLag;
 }
 

@@ -23,6 +23,8 @@ class Backpressure {
   void begin_epoch(Index first_entry) { epoch_start_ = first_entry; }
   // Call it whenever a replica has reported.
   void observe(Index commit_index, RealTime now);
+  // And this too, if at_present() is to be asked.
+  void observe_backlog();
 
   // Whether a bound on what waits for the hosts has been passed.
   std::optional<Congestion> past_a_bound(RealTime now) const;
@@ -30,15 +32,19 @@ class Backpressure {
   // backlog. That follows every change at once, which a guest on a schedule must not see.
   std::optional<Congestion> at_present(RealTime now) const;
   bool quorum_is_behind(RealTime now) const;
+  // The span of the entries that two hosts have saved, and have yet to finish running.
+  Duration run_queue() const { return run_queue_; }
 
  private:
   bool is_computing() const;
+  Index first_unfinished() const;
 
   const SequencerLog& log_;
   const ProgressTracker& tracker_;
   Index epoch_start_ = 0;
   Duration run_queue_{};
   Overload overload_;
+  BacklogJudge backlog_;
 };
 
 }  // namespace tercet::protocol

@@ -40,6 +40,7 @@ class DeadlineMeter {
   // A step has slipped, and no seat has reported since. If a straggler is to blame, this returns
   // the load that kept it late.
   std::optional<Load> on_late_step(Slots seats, VirtualTime now);
+  void forget_second_copies() { recent_.clear(); }
   // The slot is another host's from now on.
   void forget(Slot slot) {
     seats_[slot] = {};

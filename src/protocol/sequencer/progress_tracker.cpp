@@ -114,10 +114,11 @@ BacklogSample ProgressTracker::agreed_backlog() const {
   for (const Slot slot : order_) {
     if (points[slot] < by_two.at) continue;
     const BacklogSample own = (*this)[slot].settled_demand().backlog.as_of(by_two.at);
-    by_two.full |= by_one.full & own.full;
-    by_two.unread |= by_one.unread & own.unread;
-    by_one.full |= own.full;
-    by_one.unread |= own.unread;
+    for (const auto bits : {&BacklogSample::full, &BacklogSample::unread, &BacklogSample::queued,
+                            &BacklogSample::standing}) {
+      by_two.*bits |= by_one.*bits & own.*bits;
+      by_one.*bits |= own.*bits;
+    }
   }
   return by_two;
 }

@@ -14,6 +14,7 @@ class AtOncePolicy final : public ReleasePolicy {
   void begin_epoch(Entry& first) override { backpressure_.begin_epoch(first.index); }
   void on_progress(Slot, const Progress&, Index saved, RealTime now) override {
     backpressure_.observe(saved, now);
+    backpressure_.observe_backlog();
   }
   std::optional<Congestion> congestion(const Position& position) const override {
     return position.can_seal ? backpressure_.at_present(position.now) : std::nullopt;
@@ -65,6 +66,8 @@ class ScheduledPolicy final : public ReleasePolicy {
     }
     schedule_.stamp(entry);
     meter_.count(tracker_.quorum().seats, entry.ladder.deadline, clock_.virtual_time(now));
+    // A queue is not the machines' pace, and the cluster's deadline should not follow it.
+    if (schedule_.is_overloaded()) meter_.forget_second_copies();
   }
   std::optional<VirtualTime> needs_entry_for(RealTime now) const override {
     return schedule_.needs_entry_for(clock_.anchor(now));
@@ -80,6 +83,8 @@ class ScheduledPolicy final : public ReleasePolicy {
       schedule_.on_overrun(tracker_[slot].member().host, *progress.overran);
     }
     advance_frontier();
+    if (!log_.contains(saved)) return;
+    schedule_.on_run_queue(log_[saved].anchor, backpressure_.run_queue(), clock_.anchor(now));
   }
   void on_reassigned(Slots left) override {
     for (Slot slot = 0; slot < kSlots; ++slot) {

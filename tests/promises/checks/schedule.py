@@ -175,7 +175,8 @@ def the_ladder_holds_on(record):
             took = now - then + STATUS_AGE  # At most.
             owed = ceil((before["debt_s"] - took) / guest.slip_refill)
             hold = min(HOLD_PER_SLIP * owed, LONGEST_HOLD)
-            # A hold shorter than its rung's wait is skipped, and the slip may have climbed unseen.
+            hold -= WAITS_MS[before["rung"]] / 1000  # It counts from the missed step's deadline.
+            # The slip may have climbed unseen, and then used up its hold.
             least = max(hold if hold * 1000 >= WAITS_MS[-1] else 0,
                         before["debt_s"] - before["slip_budget"] * guest.slip_refill)
             if took < least:

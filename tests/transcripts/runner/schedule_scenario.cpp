@@ -65,7 +65,8 @@ void ScheduleScenario::judge(VirtualTime step) {
   for (; !under_way_.empty() && under_way_.front().arrives <= instant; under_way_.pop_front()) {
     schedule_->on_reached(under_way_.front().step + timing_.tick);
   }
-  const VirtualTime due = schedule_->release_outputs(step, next_to_leave_);
+  const VirtualTime due =
+      schedule_->release_outputs(step, round_down(instant, timing_.tick), next_to_leave_);
   show_changes();
   if (due <= next_to_leave_) return;
 

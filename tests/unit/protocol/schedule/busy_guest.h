@@ -24,11 +24,9 @@ class BusyGuest {
       while (arrival(settled_) <= now) settled_ += timing_.tick;
       const ReleaseGate::Watermarks watermarks{settled_, unreleased_};
       if (gate.next_try(now - timing_.tick, watermarks) > now) continue;
-      const bool was_slipping = gate.is_slipping();
       const VirtualTime due = gate.advance(now, watermarks);
       EXPECT_LE(due, settled_) << "only what is in may leave";
       for (; unreleased_ < due; unreleased_ += timing_.tick) waits[unreleased_] = now - unreleased_;
-      if (was_slipping && !gate.is_slipping()) on_slip(gate.hold());
     }
   }
   Duration last_wait() const { return waits.rbegin()->second; }
@@ -36,7 +34,6 @@ class BusyGuest {
   VirtualTime now;
   SlipBudget budget;
   std::map<VirtualTime, Duration> waits;  // Of each step, beyond its deadline.
-  std::function<void(const ReleaseGate::Hold&)> on_slip = [](const ReleaseGate::Hold&) {};
 
  private:
   const Timing timing_;

@@ -17,13 +17,17 @@ class ScheduleTest : public testing::Test {
     schedule.begin_epoch(first);
     schedule.on_tick({.can_seal = true}, {});
     schedule.on_executed(seal(at(1s)).index, {});
-    schedule.release_outputs(at(1s), kNever);
+    release(at(1s));
   }
 
   Entry seal(VirtualTime anchor, bool skips = false) {
     Entry entry{.index = ++last, .anchor = anchor, .skips = skips};
     schedule.stamp(entry);
     return entry;
+  }
+  VirtualTime release(VirtualTime step, VirtualTime oldest_held = kNever) {
+    return schedule.release_outputs(step, round_down(step + timing.deadline, timing.tick),
+                                    oldest_held);
   }
   uint64_t slips() const { return schedule.budget().slips() - 1; }
   uint64_t slips(SlipKind kind) const { return schedule.budget().slips_of(kind); }
@@ -36,7 +40,7 @@ class ScheduleTest : public testing::Test {
   // The guest has work from one second on, and its hosts do none of it.
   void slip() {
     schedule.on_executed(last, at(1005ms));
-    schedule.release_outputs(at(1005ms), kNever);
+    release(at(1005ms));
   }
 
   const Timing timing{.tick = 5ms};
@@ -49,7 +53,7 @@ TEST_F(ScheduleTest, AGuestThatComputesOnIsOnTimeIfItsHostsHaveComePastEachHead)
   for (VirtualTime step = at(1005ms); step < at(2s); step += timing.tick) {
     seal(step);
     schedule.on_reached(step + head_of_step(timing));
-    ASSERT_EQ(schedule.release_outputs(step, kNever), step + head_of_step(timing));
+    ASSERT_EQ(release(step), step + head_of_step(timing));
   }
   EXPECT_EQ(slips(), 0u);
 }
@@ -59,13 +63,13 @@ TEST_F(ScheduleTest, ChargesALateMedianOnceAndOnlyWhenItsStepLeaves) {
   schedule.on_late_median(at(2005ms), at(2080ms));
   EXPECT_EQ(slips(), 0u);
   EXPECT_EQ(schedule.next_release(at(1990ms), kNever), at(2s));
-  schedule.release_outputs(at(2s), kNever);
+  release(at(2s));
   EXPECT_EQ(slips(), 1u);
 }
 
 TEST_F(ScheduleTest, ChargesALateMedianTwiceIfItsTimeIsOnNoGrid) {
   schedule.on_late_median(at(2s), at(2085ms));
-  schedule.release_outputs(at(2s), kNever);
+  release(at(2s));
   EXPECT_EQ(slips(SlipKind::kLateMedian), 1u);
   EXPECT_EQ(slips(SlipKind::kLongEnd), 1u);
 }
@@ -80,7 +84,7 @@ TEST_F(ScheduleTest, ChargesNoLateMedianThatLiesWhollyInTimeThatTheGuestWasFroze
   schedule.on_late_median(at(2050ms), at(2105ms));
   schedule.on_late_median(at(2100ms), at(2140ms));  // It ends after the frozen time.
   schedule.on_executed(last, {});
-  schedule.release_outputs(at(3s), kNever);
+  release(at(3s));
   EXPECT_EQ(slips(SlipKind::kLateMedian), 2u);
 }
 
@@ -89,8 +93,8 @@ TEST_F(ScheduleTest, ShowsNoLateMedianThatItCouldNotCharge) {
   schedule.on_late_median(at(2s), at(2080ms));
   schedule.on_late_median(at(4s), at(4080ms));
   const VirtualTime end = schedule.budget().unsuspended_at();
-  EXPECT_EQ(schedule.release_outputs(end, kNever), at(2s));
-  EXPECT_EQ(schedule.release_outputs(end + timing.slip_refill, kNever), at(4s));
+  EXPECT_EQ(release(end), at(2s));
+  EXPECT_EQ(release(end + timing.slip_refill), at(4s));
 }
 
 TEST_F(ScheduleTest, ChargesTheLossOfAQuorumItsReturnAndAJumpOfTheClock) {
@@ -163,7 +167,7 @@ TEST_F(ScheduleTest, ExpectsNothingOfTheTimeThatTheGuestWasFrozen) {
   const VirtualTime end = schedule.budget().unsuspended_at();
   schedule.on_executed(seal(end, /*skips=*/true).index - 1, at(1010ms));
   schedule.on_reached(end + timing.tick);
-  EXPECT_GT(schedule.release_outputs(end, at(1s)), at(1s));
+  EXPECT_GT(release(end, at(1s)), at(1s));
   EXPECT_FALSE(schedule.budget().is_suspended(end));
 }
 
@@ -183,7 +187,7 @@ TEST_F(ScheduleTest, AppliesEachChangeOfTheBacklogOnTheScheduleWhicheverReportBr
   schedule.on_backlog(sample);
   for (const auto& [time, refuses] : {std::pair{1100ms, true}, {1200ms, false}}) {
     EXPECT_EQ(schedule.next_release(at(1s), kNever), at(time));
-    schedule.release_outputs(at(time), kNever);
+    release(at(time));
     EXPECT_EQ(schedule.congestion(at(time)) == Congestion::kBacklog, refuses);
   }
   EXPECT_EQ(slips(), 0u);
@@ -239,7 +243,7 @@ TEST_F(ScheduleTest, AStepThatWaitsForItsDecisionConfirmsNoOverrun) {
   schedule.on_overrun({"a"}, at(1s));
   Entry undecided{.index = ++last, .anchor = at(1005ms), .inputs = SharedBytes(Bytes("input"))};
   schedule.stamp(undecided);
-  schedule.release_outputs(at(1005ms), kNever);
+  release(at(1005ms));
   schedule.on_tick({.can_seal = true}, at(1020ms));
   EXPECT_EQ(slips(SlipKind::kLateStep), 1u);
   EXPECT_EQ(schedule.slowdown(at(1020ms)), 0u);
@@ -247,40 +251,43 @@ TEST_F(ScheduleTest, AStepThatWaitsForItsDecisionConfirmsNoOverrun) {
 
 TEST_F(ScheduleTest, ASampleOfFrozenTimeEndsRefusalsOnlyWhereTheGuestResumes) {
   schedule.on_backlog({.at = at(1100ms), .full = 1});
-  schedule.release_outputs(at(1100ms), kNever);
+  release(at(1100ms));
   seal(at(1300ms), /*skips=*/true);
   schedule.on_backlog({.at = at(1200ms), .full = 0b10});
-  schedule.release_outputs(at(1200ms), kNever);
+  release(at(1200ms));
   EXPECT_TRUE(schedule.congestion(at(1200ms)));
-  schedule.release_outputs(at(1300ms), kNever);
+  release(at(1300ms));
   EXPECT_FALSE(schedule.congestion(at(1300ms)));
 }
 
 TEST_F(ScheduleTest, RefusalsEndEvenIfAFullSampleIsHeardAfterTheGuestHasResumed) {
   seal(at(1100ms));
   seal(at(1300ms), /*skips=*/true);
-  schedule.release_outputs(at(1300ms), kNever);
+  release(at(1300ms));
   schedule.on_backlog({.at = at(1200ms), .full = 0b10});
-  schedule.release_outputs(at(1305ms), kNever);
+  release(at(1305ms));
   EXPECT_FALSE(schedule.congestion(at(1305ms)));
 }
 
 class ScheduleUnderLoad : public ScheduleTest {
  protected:
-  // The guest has work in every step. `done_by` gives the time that its hosts have reached.
+  // The guest has a request in every step. `done_by` gives the time that its hosts have reached.
   void serve(const std::function<VirtualTime(VirtualTime now)>& done_by) {
     schedule.on_executed(last, at(1005ms));
     for (VirtualTime now = at(1005ms); now < at(5s); now += timing.tick) {
+      schedule.on_tick({.can_seal = true}, now);
+      schedule.refusal(now);
       seal(now);
       schedule.on_reached(done_by(now));
-      schedule.release_outputs(now, kNever);
+      schedule.on_run_queue(now, std::max(0ns, now - done_by(now)), now);
+      release(now);
     }
   }
 };
 
 TEST_F(ScheduleUnderLoad, CutsTheAdmittedRateIfTheHostsFallSteadilyBehind) {
   serve([](VirtualTime now) { return now - (now - at(1s)) / 4; });
-  EXPECT_GT(slips(SlipKind::kCongestion), 0u);
+  EXPECT_GT(slips(SlipKind::kOverload), 0u);
 }
 
 TEST_F(ScheduleUnderLoad, CutsNothingForStallsThatGrowIfTheHostsCatchUpBetweenThem) {
@@ -292,7 +299,7 @@ TEST_F(ScheduleUnderLoad, CutsNothingForStallsThatGrowIfTheHostsCatchUpBetweenTh
     return now + timing.tick;
   });
   EXPECT_EQ(slips(SlipKind::kLateStep), 6u);
-  EXPECT_EQ(slips(SlipKind::kCongestion), 0u);
+  EXPECT_EQ(slips(SlipKind::kOverload), 0u);
 }
 
 TEST_F(ScheduleTest, ALateStepAloneKeepsTheSpeed) {

@@ -38,15 +38,16 @@ TEST(SlipBudgetDeathTest, StopsAtASizeThatTheBoundDoesNotCount) {
   }
 }
 
-// By hand: three waits of 15 sizes, 24 late medians, 20 congestions, 5 long ends, 16 deadlines and
-// seven kinds of one size are 117. A refill has 2,500 ticks, and 76 slips can come at once.
+// By hand: three waits of 15 sizes, 24 late medians, 20 congestions, 5 long ends, 16 deadlines,
+// 10 overloads and seven kinds of one size are 127. A refill has 2,500 ticks, and 76 slips can come
+// at once.
 TEST(LeakBound, IsWhatTheDocumentsPublish) {
-  const double bits = std::log2(M_E * 2501 * 117);
+  const double bits = std::log2(M_E * 2501 * 127);
   const LeakBound bound = leak_bound({});
   EXPECT_DOUBLE_EQ(bound.burst_bits, 76 * bits);
   EXPECT_DOUBLE_EQ(bound.bits_per_second, bits / 20);
-  EXPECT_EQ(std::lround(bound.burst_bits), 1490);
-  EXPECT_NEAR(bound.bits_per_second, 0.98, 0.001);
+  EXPECT_EQ(std::lround(bound.burst_bits), 1499);
+  EXPECT_NEAR(bound.bits_per_second, 0.986, 0.001);
 }
 
 // Up to n slips of K sizes in T ticks make at most C((T + n) K, n) lists. The tangent must lie
@@ -56,7 +57,7 @@ TEST(LeakBound, LiesJustAboveTheCountOfAllListsOfSlips) {
   double closest = 0;
   for (int doublings = 0; doublings < 27; ++doublings) {
     const double seconds = std::ldexp(1, doublings);
-    const double slips = 76 + std::floor(seconds / 20), choices = (seconds * 125 + slips) * 117;
+    const double slips = 76 + std::floor(seconds / 20), choices = (seconds * 125 + slips) * 127;
     const double bits =
         (std::lgamma(choices + 1) - std::lgamma(slips + 1) - std::lgamma(choices - slips + 1)) /
         M_LN2;

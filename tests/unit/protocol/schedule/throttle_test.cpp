@@ -1,67 +1,158 @@
-#include "protocol/schedule/throttle.h"
+// A whole Schedule, in front of hosts that are only a queue with a speed.
+#include <gtest/gtest.h>
 
-#include "busy_guest.h"
+#include <deque>
+#include <random>
+
+#include "protocol/schedule/schedule.h"
 
 namespace tercet::protocol {
 namespace {
 
-// The guest is offered 2,000 requests a second.
+// In requests a tick. The hosts' capacity is then 2,500 a second.
+constexpr double kCapacity = 20;
+
 class ThrottleTest : public testing::Test {
  protected:
-  static constexpr int kOfferedInATick = 16;
+  struct Outcome {
+    int refused = 0;
+    double served = 0;  // As a share of kCapacity.
+    Duration p99{};
+  };
 
-  ThrottleTest() { guest.on_slip = std::bind_front(&Throttle::on_slip, &throttle); }
+  ThrottleTest() {
+    Entry first{.index = 1};
+    schedule.begin_epoch(first);
+    schedule.on_tick(kHealthy, now);
+  }
 
-  // Returns the share that is admitted. `done_at` is when a step with so many requests is complete.
-  double offer_for(Duration span, const std::function<VirtualTime(VirtualTime, int)>& done_at) {
-    int offered = 0, admitted = 0;
-    for (const VirtualTime end = guest.now + span; guest.now < end; offered += kOfferedInATick) {
-      int requests = 0;
-      for (int count = 0; count < kOfferedInATick; ++count) {
-        requests += throttle.admits(guest.now, guest.budget);
+  // Both `load` and `speed` are shares of kCapacity. Hosts with no speed say nothing.
+  Outcome run(Duration span, double load, double speed = 1) {
+    Outcome outcome;
+    std::vector<Duration> latencies;
+    for (const VirtualTime end = now + span; now < end;) {
+      int admitted = 0;
+      for (int left = std::poisson_distribution(load * kCapacity)(random); left > 0; --left) {
+        ++(schedule.refusal(now) ? outcome.refused : admitted);
       }
-      admitted += requests;
-      done[guest.now] = done_at(guest.now, requests);
-      guest.run_for(timing.tick, [&](VirtualTime step) {
-        return done.contains(step) ? done[step] : VirtualTime::max();
-      });
+      unanswered.insert(unanswered.end(), admitted, now);
+      queue.emplace_back(now, admitted);
+      if (speed > 0) work(speed * kCapacity);
+      const VirtualTime due = schedule.release_outputs(now, now, VirtualTime::max());
+      for (; !unanswered.empty() && unanswered.front() < due; unanswered.pop_front()) {
+        latencies.push_back(now - unanswered.front() + timing.tick + timing.deadline);
+      }
+      now += timing.tick;
+      if (schedule.next_tick(kHealthy, now).value_or(end) <= now) schedule.on_tick(kHealthy, now);
     }
-    return 1.0 * admitted / offered;
-  }
-  // Hosts that can run this share of what is offered.
-  auto able_to_run(double share) {
-    return [this, share](VirtualTime step, int requests) {
-      const auto work = timing.tick * requests / (share * kOfferedInATick);
-      busy_until = std::max(busy_until, step) + std::chrono::duration_cast<Duration>(work);
-      return busy_until - timing.deadline;
-    };
+    std::ranges::sort(latencies);
+    if (!latencies.empty()) outcome.p99 = latencies[latencies.size() * 99 / 100];
+    outcome.served = latencies.size() / (kCapacity * (span / timing.tick));
+    return outcome;
   }
 
+  void work(double requests) {
+    const VirtualTime saved = now - path;
+    for (; !queue.empty() && queue.front().first <= saved; queue.pop_front()) {
+      requests -= queue.front().second;
+      queue.front().second = -requests;
+      if (requests < 0) break;
+    }
+    const VirtualTime reached = queue.empty() ? now + timing.tick : queue.front().first;
+    schedule.on_reached(reached);
+    schedule.on_run_queue(saved, std::max(0ns, saved - reached), now);
+  }
+
+  int64_t owed() const { return schedule.budget().owed(now); }
+  uint64_t cuts_and_lifts() const { return schedule.budget().slips_of(SlipKind::kOverload); }
+
+  static constexpr Schedule::Hosts kHealthy{.can_seal = true};
   const Timing timing;
-  BusyGuest guest{timing};
-  Throttle throttle{timing};
-  std::map<VirtualTime, VirtualTime> done;
-  VirtualTime busy_until;
+  const Duration usual_p99 = timing.tick + timing.deadline;
+  Schedule schedule{timing, {}};
+  VirtualTime now;
+  Duration path{};  // How long it takes to save an entry.
+  std::mt19937 random{1};
+  std::deque<std::pair<VirtualTime, double>> queue;  // Steps, and the requests left of each.
+  std::deque<VirtualTime> unanswered;
 };
 
-TEST_F(ThrottleTest, RefusesNothingForOutagesOrForHostsThatAreAlwaysLate) {
-  for (const Duration stall : {30ms, 60ms, 600ms, 1500ms, 100ms, 200ms}) {
-    const BusyGuest::Arrival arrival = stalling(guest.now, stall);
-    EXPECT_EQ(offer_for(3s, [&](VirtualTime step, int) { return arrival(step); }), 1);
+TEST_F(ThrottleTest, RefusesNothingForStallsOrRunsOfThem) {
+  for (int noise = 0; noise < 24; ++noise) {
+    ASSERT_EQ(run(1min, 0.5).refused, 0);
+    for (int stalls = 1 + noise % 4; stalls > 0; --stalls) {
+      const double length = 20 * std::pow(75, std::uniform_real_distribution()(random));
+      ASSERT_EQ(run(static_cast<int>(length) * 1ms, 0.5, 0).refused, 0);
+      ASSERT_EQ(run(40ms + random() % 200 * 1ms, 0.5).refused, 0);
+    }
   }
-  EXPECT_EQ(offer_for(1min, [](VirtualTime step, int) { return step + 200ms; }), 1);
+  EXPECT_EQ(cuts_and_lifts(), 0u);
+}
+
+TEST_F(ThrottleTest, RefusesNothingForASlowNetworkOrDisk) {
+  for (const Duration delay : {40ms, 96ms, 200ms, 800ms, 0ms}) {
+    path = delay;
+    EXPECT_EQ(run(20s, 0.7).refused, 0);
+  }
+}
+
+TEST_F(ThrottleTest, ACutForHostsThatWereSlowOnlyBrieflyIsSoonOver) {
+  run(5s, 0.5);
+  run(600ms, 0.5, 0.25);
+  ASSERT_EQ(cuts_and_lifts(), 1u);
+  run(5s, 0.5);
+  EXPECT_EQ(run(1s, 0.5).refused, 0);
+  run(3s, 0.3);
+  EXPECT_EQ(run(1s, 0.3).p99, usual_p99);
+}
+
+TEST_F(ThrottleTest, FollowsACapacityThatFallsAndRises) {
+  run(30s, 2);
+  run(2s, 2, 0.5);
+  EXPECT_LT(run(30s, 2, 0.5).p99, 250ms);
+  run(40s, 2);
+  EXPECT_GT(run(30s, 2).served, 0.8);
 }
 
 class ThrottleAt : public ThrottleTest, public testing::WithParamInterface<double> {};
-INSTANTIATE_TEST_SUITE_P(TimesTheCapacity, ThrottleAt, testing::Values(1.1, 1.3, 3));
+INSTANTIATE_TEST_SUITE_P(TimesTheCapacity, ThrottleAt, testing::Values(1.05, 1.3, 3, 10));
 
-TEST_P(ThrottleAt, ServesMostOfTheCapacityForLongAndIsNeverSuspended) {
-  const double share = 1 / GetParam();
-  offer_for(10s, able_to_run(share));
-  for (int minute = 0; minute < 20; ++minute) {
-    EXPECT_GT(offer_for(1min, able_to_run(share)), 0.8 * share);
-    ASSERT_LE(guest.budget.owed(guest.now), timing.slip_burst);
+TEST_P(ThrottleAt, ServesMostOfTheCapacityPromptlyForLongAndPaysOffItsSlips) {
+  run(10s, GetParam());
+  for (int minute = 0; minute < 15; ++minute) {
+    const Outcome outcome = run(1min, GetParam());
+    ASSERT_GT(outcome.served, 0.8);
+    ASSERT_LT(outcome.p99, 250ms);
+    ASSERT_LE(owed(), timing.slip_burst / 2);
   }
+}
+
+TEST_P(ThrottleAt, IsAsBeforeSoonAfterTheLoadFalls) {
+  for (const Duration flood : {10s, 120s}) {
+    run(flood, GetParam());
+    run(9s, 0.3);
+    const Outcome after = run(1s, 0.3);
+    EXPECT_EQ(after.refused, 0);
+    EXPECT_EQ(after.p99, usual_p99);
+  }
+}
+
+TEST(BacklogJudge, RefusesForAQueueOnlyOnceOneHasStoodAndThenAtOnceForAWhile) {
+  BacklogJudge judge;
+  BacklogSample sample;
+  const auto refuses = [&](bool is_queued, bool is_standing) {
+    sample.add(sample.at + 100ms, false, false, is_queued, is_standing);
+    judge.note(sample);
+    return judge.verdict().has_value();
+  };
+  EXPECT_FALSE(refuses(true, true)) << "a burst";
+  for (int count = 0; count < 15; ++count) EXPECT_FALSE(refuses(true, false)) << "which drains";
+  for (int count = 0; count < 3; ++count) EXPECT_FALSE(refuses(true, true));
+  EXPECT_TRUE(refuses(true, true));
+  EXPECT_FALSE(refuses(false, false));
+  EXPECT_TRUE(refuses(true, false));
+  for (int count = 0; count < 20; ++count) EXPECT_FALSE(refuses(false, false));
+  EXPECT_FALSE(refuses(true, true));
 }
 
 }  // namespace

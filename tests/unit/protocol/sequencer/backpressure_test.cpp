@@ -66,9 +66,12 @@ TEST_F(BackpressureTest, DoesNotHoldAdoptedEntriesAgainstTheHosts) {
 }
 
 TEST_F(BackpressureTest, RefusesOnlyWhenTwoReplicasSayThatTheGuestIsBacklogged) {
-  report("a", {.demand = {.backlog = {.full = 1}}});
+  const BacklogSample full{.at = VirtualTime(kBacklogSamplePeriod), .full = 1};
+  report("a", {.demand = {.backlog = full}});
+  backpressure.observe_backlog();
   EXPECT_EQ(refusal(), "");
-  report("c", {.demand = {.backlog = {.full = 1}}});
+  report("c", {.demand = {.backlog = full}});
+  backpressure.observe_backlog();
   EXPECT_EQ(refusal(), "it is not taking its requests");
 }
 
