@@ -51,7 +51,7 @@ rung by rung, and had a fifth to two fifths of their requests refused although t
 (It is counted as a congestion, and takes no new size: two of the 116 are never used, since no late step or save ends on rung 0.)
 
 The next run found a second fault. A stall that came as several slips in a row looked like hosts that did no work at all, so two guests were cut to the least rate. They had few slips left, so their limit hardly grew, and their clients gave up for minutes.
-A share of under a fifth is now taken for a stall, and after two minutes with no late step the limit grows at full speed. A third run had 1,316 refusals, where the second had 1.5 million. The throttle has met real noise, then, but only a model of real overload.
+A share of under a fifth is now taken for a stall, and after two minutes with no late step the limit grows at full speed. A third run had 1,316 refusals, where the second had 1.5 million. The throttle has met real noise, then, but only a model of real overload. It failed when it met the real thing, and [was replaced](shedding-by-measured-capacity.md).
 
 ## What it gives
 
