@@ -40,7 +40,22 @@ Runs of a minute at 3,500 to 3,700/s, leaving out the first 10 s.
 - **A stall fooled the first form.** After a stall the late inputs are all delivered at once, so a second queue forms that seems to have no stall before it. We take that for the cause of the one false cut that we saw. A late median now excuses a queue as a stall does.
 - **The simulator found hosts that were 2 s behind and showed no queue at all.** A replica that is behind runs many entries as one plan, and may store a checkpoint in the middle. The log was then cut past the entry that the gateway was waiting for, and it took that for no lag. The same fault hid congestions.
 
-RESULTS
+- **A dip in capacity was remembered for too long.** With other programs straying onto the core and the clients, runs of two minutes left the core 73 to 87% busy. A deep cut now halves the period, and the limit may be saved up for 43 ms and not 24.
+  We changed both at once, and then also gave the experiment priority on its cores, so we cannot say what each was worth.
+
+## What it gives
+
+| from 10 to 120 s | served/s | the core was busy | p99, ms | slips owed at the end |
+| --- | --- | --- | --- | --- |
+| 3,700/s offered | 2,427 | 95% | 177 | 14 to 17, and one guest 31 |
+| 8,000/s | 2,480 | 95% | 161 | 11 to 20 |
+
+The second run had a p99 of 275 ms in its first minute. With uneven guests, 256 connections each and clients that retry, an earlier form served 2,253/s at 206 ms. All limits were lifted within 4 s of the load's fall.
+
+What is still missed:
+
+- **The cluster's deadline can still rise.** A guest with a limit has no vote on it, but the guests beside it have. In these clusters, which were seconds old and on a noisy machine, it often ended at 33 to 60 ms, and replies stayed that much slower after the load had fallen.
+- **A client that is itself short of CPU adds its own lag** to the 150 ms. One written with Node's `http` ran 100 to 220 ms late at 7,000/s, and saw a p99 of 521 ms or more.
 
 ## Noise
 
@@ -53,6 +68,8 @@ hosts that are a second behind are a congestion. Those congestions also halved t
 
 A guest that was too slow by its own clock was refused only once an input had waited for 2 s. Simply lowering that to 100 ms would refuse requests after every slow request, upgrade and failover. Those queues grow while nothing is taken, and then shrink. An overload's stands while the guest works.
 So replicas now also say whether they have more left than they took since the last sample, and whether that has shrunk. The memory of several samples is the gateway's, since a replica that was restored from a snapshot has none, and would disagree with the others.
+
+A guest whose clock allows 416 requests a second served 415 of 540 offered, at a p99 of 187 ms, and 414 of 1,250 at 314 ms. Samples are 100 ms apart, and at three times its capacity one open sample admits 300 ms of work.
 
 ## A hold that outlasted its use
 
