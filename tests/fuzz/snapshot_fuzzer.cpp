@@ -17,22 +17,37 @@ namespace {
 
 constexpr GuestId kGuest{1};
 
-// Two roots, and then slots of any content. A root lists slots with their right checksums.
+// Entries of an index, with their slots' right checksums. They come in runs, or an input would
+// hardly ever have the 129 in order that call for a second level.
+StoredPages make_entries(FuzzedDataProvider& input, const std::vector<Bytes>& slots, size_t most) {
+  StoredPages entries;
+  while (entries.size() < most && input.ConsumeBool()) {
+    const uint32_t slot = input.ConsumeIntegral<uint8_t>();
+    const uint64_t sum = checksum(slots[slot % slots.size()]);
+    PageId id = input.ConsumeIntegral<uint8_t>();
+    for (size_t run = input.ConsumeIntegralInRange<size_t>(1, most - entries.size()); run > 0;
+         --run) {
+      entries.push_back({id++, slot, sum});
+    }
+  }
+  return entries;
+}
+
+// Two roots, and then slots that hold anything, or entries.
 Bytes make_file(FuzzedDataProvider& input) {
   std::vector<Bytes> slots(2);
   for (int count = input.ConsumeIntegralInRange(0, 140); count > 0; --count) {
-    slots.push_back(input.ConsumeRandomLengthString(64));
+    const StoredPages entries = make_entries(input, slots, kPageSize / sizeof(StoredPage));
+    slots.emplace_back(reinterpret_cast<const char*>(entries.data()),
+                       std::span(entries).size_bytes());
+    slots.back() += input.ConsumeRandomLengthString(64);
     slots.back().resize(kPageSize);
   }
   for (size_t at = 0; at < 2; ++at) {
     SnapshotRoot root{.number = input.ConsumeIntegral<uint8_t>(),
                       .core_size = input.ConsumeIntegral<uint16_t>(),
-                      .pages = input.ConsumeIntegral<uint8_t>()};
-    for (int count = input.ConsumeIntegralInRange(0, 130); count > 0; --count) {
-      const uint32_t slot = input.ConsumeIntegral<uint8_t>();
-      root.top.push_back(
-          {input.ConsumeIntegral<uint8_t>(), slot, checksum(slots[slot % slots.size()])});
-    }
+                      .pages = input.ConsumeIntegral<uint8_t>(),
+                      .top = make_entries(input, slots, 130)};
     const Chain chain = append_preamble(slots[at], kSnapshotFormat, kGuest.value, 0);
     append_block(slots[at], chain,
                  input.ConsumeBool() ? encode(root) : input.ConsumeRandomLengthString(256));

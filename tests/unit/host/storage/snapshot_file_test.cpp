@@ -201,6 +201,37 @@ TEST_F(SnapshotFileTest, AnotherFormatVersionIsAClearError) {
   EXPECT_THAT(opened.error().message, testing::HasSubstr("format version 99"));
 }
 
+// The step that fails may be the root's own sync, which leaves that root in the page cache alone.
+TEST(SnapshotCrashTest, WhatAnOpeningFindsIsDurable) {
+  const Delta delta = make_delta('a', 0, 3);
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    sim::FakeDisk disk{sim::Random(seed)};
+    const auto file = SnapshotFile::open(disk, kGuest).value();
+    disk.fail_after(seed % 20);
+    while (file->advance({file->checkpoint().index + 1}, {&delta, 1})) continue;
+    disk.fail_after(-1);
+    const Index found = SnapshotFile::open(disk, kGuest).value()->checkpoint().index;
+    disk.lose_power();
+    ASSERT_EQ(SnapshotFile::open(disk, kGuest).value()->checkpoint().index, found) << seed;
+  }
+}
+
+TEST(SnapshotCrashTest, AFinishedImportIsDurableAndKeepsNoRootOfAnEarlierOne) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    sim::FakeDisk disk{sim::Random(seed)};
+    const Delta old = make_delta('a', 0, 3), imported = make_delta('b', 5, 2);
+    const auto file = SnapshotFile::open(disk, kGuest).value();
+    ASSERT_TRUE(file->advance({2}, {&old, 1}) && file->advance({3}, {&old, 1}));
+    const Bytes content = disk.image().begin()->second;
+    disk.restore({{"snapshot-0000000000000007", content}, {"incoming-0000000000000007", content}});
+
+    const auto writer = SnapshotWriter::create(disk, kGuest).value();
+    ASSERT_TRUE(writer->add(imported) && writer->finish({9}));
+    disk.lose_power();
+    ASSERT_EQ(SnapshotFile::open(disk, kGuest).value()->checkpoint().index, 9) << seed;
+  }
+}
+
 TEST(SnapshotCrashTest, ACheckpointThatWasStoredOrOnceFoundIsNeverLost) {
   for (uint64_t seed = 0; seed < 100; ++seed) {
     sim::Random random(seed);
