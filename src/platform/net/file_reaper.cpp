@@ -1,5 +1,6 @@
 #include "platform/net/file_reaper.h"
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -18,6 +19,9 @@ constexpr size_t kMostWaiting = 32;
 constexpr Duration kWaitForReaders = 50ms;
 
 }  // namespace
+
+FileReaper::FileReaper(const Descriptor& folder)
+    : folder_(::openat(folder.get(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {}
 
 FileReaper::~FileReaper() {
   {

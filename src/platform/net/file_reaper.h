@@ -22,8 +22,7 @@ namespace tercet::net {
 
 class FileReaper {
  public:
-  // `folder` must outlive it.
-  explicit FileReaper(const Descriptor& folder) : folder_(folder) {}
+  explicit FileReaper(const Descriptor& folder);
   ~FileReaper();
 
   // The file has just lost its name. Any thread may call.
@@ -36,7 +35,9 @@ class FileReaper {
   // False once the reaper is stopping.
   bool rest(Duration length);
 
-  const Descriptor& folder_;
+  // Its own opening of the folder. The kernel tells each opening of a failed write only once, so a
+  // sync through the disk's could swallow the error that Disk::sync_names() must report.
+  const Descriptor folder_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<Descriptor> files_;
