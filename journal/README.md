@@ -27,7 +27,8 @@ before any code.
 - [Attacking the schedule](attacking-the-schedule.md): the third copy shows in a gateway's 404s, and one host can decide a slip.
 - [The ladder](the-ladder.md): how a slip ends, and how the first ladder collapsed under load.
 - [Attacking the second schedule](attacking-the-second-schedule.md): a key still comes through one host, in six simulated minutes and not in half of one.
-- [Stragglers](stragglers.md): how that key was stopped without punishing guests on noisy machines, and what is still open.
+- [Stragglers](stragglers.md): how that key was stopped without punishing light guests on noisy machines, and what is still open.
+- [Attacking the stragglers](attacking-the-stragglers.md): keys behind a backlog and behind large bodies, a rush through two hosts, and what the rule costs honest heavy guests.
 - [Attacking again](attacking-again.md): the hosts' channels have closed; uploads, upgrades and backups had opened others.
 - [Overruns](overruns.md): slowing a guest whose own code makes it late, and how to tell that it did.
 - [One debt, and a ladder that lets go](one-debt-and-a-ladder-that-lets-go.md): three debts became one, and the places where the design had to give.

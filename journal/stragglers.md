@@ -60,7 +60,7 @@ Three honest guests at 9,000 requests/s for a minute, on one machine with a load
 
 ## What is still open
 
-We have built none of these attacks.
+We built none of these attacks. [A fresh attacker](attacking-the-stragglers.md) later built the first, and measured the last.
 
 - **Large bodies as the load.** The straggler is replaced, but a slower clock would not help, so the guest is not slowed. With no spare host, or with luck at each draw, only the budget limits it.
   The same goes for a load that neither the stopwatch nor the entry shows, and for late saves and late medians, for which nobody is blamed.

@@ -22,13 +22,16 @@ foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
               upgrades upgrade-outlives upgrades-unheard restores
               new-format hostile-host hostile-host-in-recovery damaged-log
               upgrade-old-disk held forced
-              one-slow-host slow-replicas same-slips ladder-outlives)
+              one-slow-host slow-replicas same-slips same-slips-with-a-straggler ladder-outlives)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
 endforeach()
 add_test(NAME sim.key-through-one-host
          COMMAND simulate --story key-through-one-host-briefly --first 2 --seeds 1)
 add_test(NAME sim.key-through-two-hosts
          COMMAND simulate --story key-through-two-hosts --first 2 --seeds 1)
+foreach(story key-in-a-rush key-behind-a-backlog)
+  add_test(NAME sim.${story} COMMAND simulate --story ${story} --first 2 --seeds 1)
+endforeach()
 # In this seed a deadline falls on the tick that times a request out.
 add_test(NAME sim.deadline-on-a-tick COMMAND simulate --story same-slips --first 3341 --seeds 1)
 add_test(NAME sim.listen COMMAND simulate --listen --seeds 200)

@@ -3,9 +3,12 @@
 #include <array>
 #include <cstdio>
 
+#include "common/base/check.h"
 #include "common/base/files.h"
 #include "sim/simulation.h"
 #include "tools/lab/key/attack.h"
+#include "tools/lab/key/dialogue.h"
+#include "tools/lab/key/frame_player.h"
 
 namespace tercet::sim {
 namespace {
@@ -77,6 +80,9 @@ class SimulatedRig final : public key::Rig {
   }
 
   void ask(key::SpyRole role, const std::string& path, OnReply on_reply) override {
+    ask(role, path, "", std::move(on_reply));
+  }
+  void ask(key::SpyRole role, const std::string& path, const Bytes& body, OnReply on_reply) {
     const GuestId guest = guest_in(role).value();
     GatewayNode& node =
         *run_.fleet.named(run_.census.find(guest)->assignment.gateway.value).gateway();
@@ -93,7 +99,7 @@ class SimulatedRig final : public key::Rig {
       });
     };
     loop.defer([=, &node] {
-      node.gateway().submit(guest, {"", {"GET", path, "", ""}}, gateway::Await::kReply, hear);
+      node.gateway().submit(guest, {"", {"GET", path, "", body}}, gateway::Await::kReply, hear);
     });
   }
 
@@ -130,8 +136,7 @@ class SimulatedRig final : public key::Rig {
   int deployments_ = 0;
 };
 
-key::AttackResult attack(Simulation& run, uint64_t seed, size_t shared_hosts, Duration length) {
-  run.fleet.stop_recording();
+void slow_third_host(Simulation& run, uint64_t seed) {
   FakeLoop::Pace& slow = run.fleet.named("h3").node->process.loop.pace;
   if (seed % 2 == 1) {
     slow.cpu_percent = 50;
@@ -139,6 +144,11 @@ key::AttackResult attack(Simulation& run, uint64_t seed, size_t shared_hosts, Du
     slow.guest =
         1ms;  // Each slice waits for one of some busy guest's, and no stopwatch shows that.
   }
+}
+
+key::AttackResult attack(Simulation& run, uint64_t seed, size_t shared_hosts, Duration length) {
+  run.fleet.stop_recording();
+  slow_third_host(run, seed);
   SimulatedRig rig(run);
   const Result<key::AttackResult> outcome = key::attack(
       rig,
@@ -163,7 +173,171 @@ uint64_t expect_no_key(uint64_t seed, bool tracing, Duration length) {
   return run.narration.fingerprint();
 }
 
+// A sender that may pause its hosts, as the threat allows, needs no tuner. In one slot of each
+// frame it pauses them for just longer than the receiver's present deadline.
+class PausingAttack {
+ public:
+  struct Plan {
+    std::vector<std::string> paused;
+    unsigned digit_bits = 0;
+    Duration slot = kTick;
+    // Each slip climbs a rung. Once replies wait this much longer, it waits for the hold to end.
+    Duration longest_wait = kTick;
+    size_t body_bytes = 0;  // Of each slot's request.
+    // Before each frame the receiver computes, and then rests.
+    size_t misses = 0;
+    Duration rest{};
+  };
+
+  PausingAttack(Simulation& run, uint64_t seed, Plan plan)
+      : run_(run),
+        rig_(run),
+        plan_(std::move(plan)),
+        dialogue_(seed, plan_.digit_bits, plan_.digit_bits) {}
+
+  // Prints what it got, and returns the bits of the key that were exactly right.
+  size_t send_key(Duration length) {
+    run_.fleet.stop_recording();
+    TERCET_CHECK(rig_.deploy({key::SpyRole::kBystander, "bystander", {"h4", "h5", "h6"}, kMips}));
+    // Its steps keep the cluster's deadline at the shortest, once they outnumber its slow first
+    // few.
+    for (int step = 0; step < 300; ++step) key::call(rig_, key::SpyRole::kBystander, "/").value();
+    deploy();
+    const RealTime began = rig_.now();
+    std::string times;
+    size_t moves = 0;
+    size_t bits = 0;
+    for (size_t goal = 128; goal <= 256 && rig_.now() - began < length;) {
+      const key::Dialogue::Turn turn = dialogue_.next_turn();
+      const auto heard = play(turn);
+      dialogue_.hear(heard, rig_.now() - began);
+      bits = std::max(bits, dialogue_.key_bits());
+      if (bits >= goal) {
+        times += fmt::format(", {} after {:.0f} s", goal, to_seconds(rig_.now() - began));
+        goal *= 2;
+      }
+      if (wait_ >= plan_.longest_wait) {
+        while (wait_ > kTick / 2 && rig_.now() - began < length) wait_ = time_reply() - usual_;
+      }
+      if (!std::ranges::is_permutation(rig_.look_at_receiver().seats, kHosts)) {
+        ++moves;
+        deploy();
+      }
+    }
+    fmt::print("{} bits of the key were exactly right{}; {} of {} symbols right, {} moves\n", bits,
+               times, dialogue_.symbols_right(), dialogue_.symbols_heard(), moves);
+    return bits;
+  }
+
+ private:
+  static constexpr Duration kTick = Timing{}.tick;
+  static constexpr uint32_t kMips = 600;  // The quick hosts keep up with that.
+  static constexpr Duration kRefused = 1h;
+  static inline const std::vector<std::string> kHosts = {"h1", "h2", "h3"};
+
+  // Deploys the receiver, and finds the moment just before a tick, when a request waits the least.
+  void deploy() {
+    while (!rig_.deploy({key::SpyRole::kReceiver, "receiver", kHosts, kMips})) run_.pass(5s);
+    run_.pass(500ms);
+    const RealTime first = rig_.now();
+    std::pair best{Duration::max(), first};
+    for (Duration phase = 0ns; phase < kTick; phase += 500us) {
+      on_a_tick_ = first + phase;
+      best = std::min(best, {time_reply(), on_a_tick_});
+    }
+    std::tie(usual_, on_a_tick_) = best;
+    wait_ = 0ns;
+  }
+
+  void await_tick() { run_.pass(((on_a_tick_ - rig_.now()) % kTick + kTick) % kTick); }
+
+  Duration time_reply() {
+    run_.pass(plan_.slot);
+    await_tick();
+    std::optional<Duration> took;
+    ask([&](Duration time) { took = time; });
+    run_.await("a reply", 1min, [&] { return took.has_value(); });
+    return *took;
+  }
+
+  void ask(std::function<void(Duration took)> on_answer) {
+    rig_.ask(key::SpyRole::kBystander, "/", [](const auto&) {});
+    rig_.ask(key::SpyRole::kReceiver, "/", Bytes(plan_.body_bytes, 'x'),
+             [=, asked = rig_.now()](const auto& reply) {
+               on_answer(reply ? reply->received - asked : kRefused);
+             });
+  }
+
+  // The first slot whose reply took longer than the one before.
+  std::optional<size_t> play(const key::Dialogue::Turn& turn) {
+    if (plan_.misses > 0) {
+      rig_.ask(key::SpyRole::kReceiver, key::path_for(key::Computation::kCacheMisses, plan_.misses),
+               [](const auto&) {});
+      run_.pass(plan_.rest);
+    }
+    await_tick();
+    const auto late = std::make_shared<std::optional<size_t>>();
+    const auto answered = std::make_shared<size_t>();
+    size_t slot = 0;
+    for (; slot < turn.slots && !*late; ++slot) {
+      if (slot == turn.pushed_slot) {
+        const Duration lasts = Timing{}.deadline + wait_ + 2ms;
+        for (const std::string& host : plan_.paused) {
+          run_.fleet.named(host).node->process.loop.pause_for(lasts);
+        }
+      }
+      ask([=, this](Duration took) {
+        ++*answered;
+        if (took == kRefused) return;
+        const Duration before = std::exchange(wait_, took - usual_);
+        if (!*late && wait_ > before + kTick / 2) *late = slot;
+      });
+      run_.pass(plan_.slot);
+    }
+    if (!*late) run_.world.scheduler.run_until([&] { return *answered == slot; }, 1min);
+    return *late;
+  }
+
+  Simulation& run_;
+  SimulatedRig rig_;
+  const Plan plan_;
+  key::Dialogue dialogue_;
+  RealTime on_a_tick_;
+  Duration usual_{};  // From a request to its reply, on rung 0.
+  Duration wait_{};   // What the latest reply took beyond that.
+};
+
 }  // namespace
+
+uint64_t key_in_a_rush(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_quiet_setup(seed));
+  PausingAttack attack(run, seed, {.paused = {"h1", "h2"}, .digit_bits = 7, .longest_wait = 250ms});
+  if (attack.send_key(5min) < 256) run.narration.violation("the rush is too weak to get a key");
+  return run.narration.fingerprint();
+}
+
+// A host takes 6 ms to log a MiB, and the slow one 12. The bodies stay within a guest's bandwidth.
+uint64_t key_behind_bodies(uint64_t seed, bool tracing) {
+  const std::string write = "disk: wrote 64 KiB";
+  Simulation::Setup setup = draw_quiet_setup(seed);
+  setup.fleet.pace.cpu_costs[write] = 375us;
+  Simulation run(seed, tracing, setup);
+  run.fleet.named("h3").node->process.loop.pace.cpu_costs[write] *= 2;
+  PausingAttack attack(run, seed,
+                       {.paused = {"h1"}, .digit_bits = 6, .slot = 64ms, .body_bytes = 1'000'000});
+  if (attack.send_key(10min) >= 128) run.narration.violation("a key came through one host");
+  return run.narration.fingerprint();
+}
+
+// The rest ends when the quick hosts are no longer strained, and the slow one is still at work.
+uint64_t key_behind_a_backlog(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_quiet_setup(seed));
+  slow_third_host(run, seed);
+  PausingAttack attack(run, seed,
+                       {.paused = {"h1"}, .digit_bits = 5, .misses = 550'000, .rest = 1040ms});
+  if (attack.send_key(2min) >= 128) run.narration.violation("a key came through one host");
+  return run.narration.fingerprint();
+}
 
 uint64_t key_through_one_host(uint64_t seed, bool tracing) {
   return expect_no_key(seed, tracing, 1h);

@@ -15,4 +15,14 @@ uint64_t key_through_one_host_briefly(uint64_t seed, bool tracing);
 // The promise does not cover this, so it must get 256 bits. That shows the attack to be sound.
 uint64_t key_through_two_hosts(uint64_t seed, bool tracing);
 
+// In the rest the sender pauses its hosts, instead of computing on them.
+
+// Through two hosts, with each slip a rung above the last. It must get 256 bits.
+uint64_t key_in_a_rush(uint64_t seed, bool tracing);
+// Through one host, while large bodies keep the slow host late. The aim is no key of 128 bits. That
+// is missed, so this story fails, and no test tells it: see docs/timing.md.
+uint64_t key_behind_bodies(uint64_t seed, bool tracing);
+// Through one host, in the light steps after a long computation. It must get no key of 128 bits.
+uint64_t key_behind_a_backlog(uint64_t seed, bool tracing);
+
 }  // namespace tercet::sim

@@ -114,6 +114,58 @@ void demand_within_budget(const Simulation& run, const Observation& seen) {
   }
 }
 
+// The guest computes in bursts, which keep one busy host late. Then a second host is paused.
+void make_a_straggler(Telling& telling, Random& variant) {
+  Simulation& run = telling.run;
+  telling.seats[0]->node->process.loop.pace.guest = variant.between(2ms, 2200us);
+  for (const Duration until_next : {400ms, 70ms}) {
+    run.clients.send(telling.guest, kTallyCompute, 1'500'000, {});
+    run.pass(until_next);
+  }
+  const Duration usual = telling.delays.spread(20ms, 100ms);
+  telling.nemesis.pause(*telling.seats[1], usual + variant.between(0ns, usual / 16));
+}
+
+uint64_t compare_slips(uint64_t seed, bool tracing, bool has_straggler) {
+  Comparison comparison(seed, tracing);
+  const auto observe = [&](Random variant) {
+    comparison.narration.say("ONE WAY OF DELAYING HOSTS");
+    Simulation::Setup setup = draw_scheduled_setup(seed);
+    setup.spec.timing.slip_burst = std::array{0, 0, 16, 64}[seed % 4];
+    setup.spec.timing.slip_refill = 1s;
+    if (seed % 5 < 2) setup.fleet.hosts = 3;
+    if (has_straggler) {
+      setup.spec.mips = 200;
+      setup.fleet.pace.guest_piece = 70us;
+    }
+    Telling telling(seed, tracing, setup);
+    for (int round = 0; round < 4; ++round) {
+      const Duration span = telling.run.random.spread(100ms, 3s);
+      keep_guest_busy(telling, setup.spec.mips);
+      telling.observer.start_closed_loop(10);
+      telling.send_traffic(span);
+      telling.run.pass(telling.run.random.between(0ms, 50ms));
+      has_straggler ? make_a_straggler(telling, variant) : delay_hosts(telling, 3s, variant);
+      telling.run.pass(span);
+    }
+    telling.run.pass(3s);
+    Observation seen = comparison.conclude(telling, 30s);
+    demand_within_budget(telling.run, seen);
+    return seen;
+  };
+  const Observation one = observe(Random(2 * seed));
+  const Observation other = observe(Random(2 * seed + 1));
+  const Instant alike_until = when_slips_differ(one, other);
+  comparison.demand_alike(one, other, alike_until);
+  if (alike_until == Instant::max() && one.charges.size() > 3) {
+    TERCET_PROBE("story: two runs had the same slips to the end");
+    if (std::ranges::count(one.charges, SlipKind::kStraggler, &trace::Slipped::kind) > 1) {
+      TERCET_PROBE("story: two runs had the same slips, and were halved for stragglers");
+    }
+  }
+  return comparison.fingerprint;
+}
+
 }  // namespace
 
 uint64_t one_slow_host(uint64_t seed, bool tracing) {
@@ -206,37 +258,10 @@ uint64_t slow_replicas(uint64_t seed, bool tracing) {
   return comparison.fingerprint;
 }
 
-uint64_t same_slips(uint64_t seed, bool tracing) {
-  Comparison comparison(seed, tracing);
-  const auto observe = [&](Random variant) {
-    comparison.narration.say("ONE WAY OF DELAYING HOSTS");
-    Simulation::Setup setup = draw_scheduled_setup(seed);
-    setup.spec.timing.slip_burst = std::array{0, 0, 16, 64}[seed % 4];
-    setup.spec.timing.slip_refill = 1s;
-    if (seed % 5 < 2) setup.fleet.hosts = 3;
-    Telling telling(seed, tracing, setup);
-    for (int round = 0; round < 4; ++round) {
-      const Duration span = telling.run.random.spread(100ms, 3s);
-      keep_guest_busy(telling, setup.spec.mips);
-      telling.observer.start_closed_loop(10);
-      telling.send_traffic(span);
-      telling.run.pass(telling.run.random.between(0ms, 50ms));
-      delay_hosts(telling, 3s, variant);
-      telling.run.pass(span);
-    }
-    telling.run.pass(3s);
-    Observation seen = comparison.conclude(telling, 30s);
-    demand_within_budget(telling.run, seen);
-    return seen;
-  };
-  const Observation one = observe(Random(2 * seed));
-  const Observation other = observe(Random(2 * seed + 1));
-  const Instant alike_until = when_slips_differ(one, other);
-  comparison.demand_alike(one, other, alike_until);
-  if (alike_until == Instant::max() && one.charges.size() > 3) {
-    TERCET_PROBE("story: two runs had the same slips to the end");
-  }
-  return comparison.fingerprint;
+uint64_t same_slips(uint64_t seed, bool tracing) { return compare_slips(seed, tracing, false); }
+
+uint64_t same_slips_with_a_straggler(uint64_t seed, bool tracing) {
+  return compare_slips(seed, tracing, true);
 }
 
 uint64_t ladder_outlives(uint64_t seed, bool tracing) {

@@ -14,6 +14,8 @@ uint64_t slow_replicas(uint64_t seed, bool tracing);
 // Any hosts are delayed, in two slightly different ways, under a small budget. The runs look alike
 // for as long as their slips are alike, neither has more than the budget allows, and both recover.
 uint64_t same_slips(uint64_t seed, bool tracing);
+// The same, where the guest's own work keeps one seat late, so that its speed is halved.
+uint64_t same_slips_with_a_straggler(uint64_t seed, bool tracing);
 // The guest is no lower on the ladder for losing its gateway, or every machine's power.
 uint64_t ladder_outlives(uint64_t seed, bool tracing);
 

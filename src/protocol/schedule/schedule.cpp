@@ -199,6 +199,7 @@ void Schedule::notice_overrun(VirtualTime now) {
 // Even one that does not slow the guest is a slip, since it shows in how long the next does.
 void Schedule::notice_straggler(VirtualTime now) {
   if (!has_straggler_) return;
+  TERCET_PROBE("schedule: charged a guest for a straggler");
   has_straggler_ = false;
   budget_.charge(SlipKind::kStraggler, now);
   governor_.charge_straggler(now);

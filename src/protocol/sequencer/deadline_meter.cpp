@@ -54,10 +54,16 @@ void DeadlineMeter::on_progress(Slot slot, Index executed, VirtualTime reached, 
 std::optional<Load> DeadlineMeter::on_late_step(Slots seats, VirtualTime now) {
   const auto late = std::ranges::find_if(
       open_, [&](const Step& step) { return (step.completed & seats).count() < 2; });
-  if (late == open_.end() || late->load == Load::kLight) return std::nullopt;
+  if (late == open_.end()) return std::nullopt;
+  // A seat that has yet to complete an earlier step is late for that one's load.
+  Load load = late->load;
+  for (const Step& step : std::ranges::subrange(open_.begin(), late)) {
+    if ((step.completed & seats) != seats) load = std::max(load, step.load);
+  }
+  if (load == Load::kLight) return std::nullopt;
   for (Slot slot = 0; slot < kSlots; ++slot) {
     const bool was_on_time = seats[slot] && late->completed[slot];
-    if (was_on_time && stragglers_.on_loaded_slip(slot, now)) return late->load;
+    if (was_on_time && stragglers_.on_loaded_slip(slot, now)) return load;
   }
   return std::nullopt;
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/base/probe.h"
+
 namespace tercet::sim {
 namespace {
 
@@ -29,6 +31,8 @@ class FakeDisk::FakeFile final : public File {
 
   Result<> write(uint64_t offset, ByteView bytes) override {
     TERCET_TRY(disk_.admit_change());
+    // So that a story can give large writes a cost: see FakeLoop::Pace.
+    for (size_t left = bytes.size() >> 16; left > 0; --left) TERCET_PROBE("disk: wrote 64 KiB");
     write_into(inode_->visible, offset, bytes);
     inode_->unsynced.push_back({offset, Bytes(bytes)});
     return {};

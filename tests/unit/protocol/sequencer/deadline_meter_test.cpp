@@ -69,7 +69,14 @@ TEST_F(Stragglers, NoSeatIsBlamedForALightStep) {
   EXPECT_FALSE(slip(Load::kLight));
 }
 
-TEST_F(Stragglers, NorIfTheSeatsTakeTurnsToBeLate) {
+TEST_F(Stragglers, ALightStepHasTheLoadOfOneThatASeatIsStillBusyWith) {
+  for (int steps = 0; steps < 10; ++steps) heavy_step({5ms, 5ms, 15ms});
+  heavy_step({5ms, 5ms, kSilent});
+  EXPECT_EQ(slip(Load::kLight), Load::kComputation);
+  EXPECT_FALSE(slip(Load::kLight)) << "it has caught up";
+}
+
+TEST_F(Stragglers, NoSeatIsBlamedIfTheyTakeTurnsToBeLate) {
   for (int steps = 0; steps < 10; ++steps) {
     heavy_step({15ms, 5ms, 5ms});
     heavy_step({5ms, 15ms, 5ms});
