@@ -9,7 +9,7 @@ The seat that is on time says whether a step was loaded, and it remembers a stra
 It waited until the quick hosts had forgotten, and then took light requests, in which the sender chose one of 33 ticks. Nobody was blamed. With no spare host, two seeds had 128 bits after 87 and 93 s, and 256 after 244 and 263 s.
 
 A longer memory would only have moved the edge. Now a late step has the load of any earlier step that a seat has yet to complete, which the gateway knew already. The same attack gets 10 bits in 400 s.
-It was not tuned again, but its slips are now those of the key attack, which gets at most 56 bits in an hour. With spare hosts it had got nothing: the seat was replaced as slow, 32 times in 400 s, and none of those draws is rationed.
+It was not tuned again, but its slips are now those of the key attack, which then got 31, 56, 43 and 43 bits in an hour. With spare hosts the backlog had got nothing: the seat was replaced as slow, 32 times in 400 s, and none of those draws is rationed.
 
 ## A key behind large bodies: open
 

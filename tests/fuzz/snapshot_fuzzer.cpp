@@ -22,7 +22,7 @@ constexpr GuestId kGuest{1};
 StoredPages make_entries(FuzzedDataProvider& input, const std::vector<Bytes>& slots, size_t most) {
   StoredPages entries;
   while (entries.size() < most && input.ConsumeBool()) {
-    const uint32_t slot = input.ConsumeIntegral<uint8_t>();
+    const auto slot = input.ConsumeIntegralInRange<uint32_t>(0, slots.size());
     const uint64_t sum = checksum(slots[slot % slots.size()]);
     PageId id = input.ConsumeIntegral<uint8_t>();
     for (size_t run = input.ConsumeIntegralInRange<size_t>(1, most - entries.size()); run > 0;
@@ -36,7 +36,7 @@ StoredPages make_entries(FuzzedDataProvider& input, const std::vector<Bytes>& sl
 // Two roots, and then slots that hold anything, or entries.
 Bytes make_file(FuzzedDataProvider& input) {
   std::vector<Bytes> slots(2);
-  for (int count = input.ConsumeIntegralInRange(0, 140); count > 0; --count) {
+  for (int count = input.ConsumeIntegralInRange(0, 4); count > 0; --count) {
     const StoredPages entries = make_entries(input, slots, kPageSize / sizeof(StoredPage));
     slots.emplace_back(reinterpret_cast<const char*>(entries.data()),
                        std::span(entries).size_bytes());
@@ -48,6 +48,12 @@ Bytes make_file(FuzzedDataProvider& input) {
                       .core_size = input.ConsumeIntegral<uint16_t>(),
                       .pages = input.ConsumeIntegral<uint8_t>(),
                       .top = make_entries(input, slots, 130)};
+    // Counts that agree with the index are too rare to leave to chance.
+    if (input.ConsumeBool()) {
+      root.core_size %= kPageSize + 1;
+      const bool has_two_levels = root.top.size() == 1 && input.ConsumeBool();
+      root.pages = (has_two_levels ? 130 : root.top.size()) - (root.core_size > 0);
+    }
     const Chain chain = append_preamble(slots[at], kSnapshotFormat, kGuest.value, 0);
     append_block(slots[at], chain,
                  input.ConsumeBool() ? encode(root) : input.ConsumeRandomLengthString(256));
@@ -55,6 +61,8 @@ Bytes make_file(FuzzedDataProvider& input) {
   }
   Bytes file;
   for (const Bytes& slot : slots) file += slot;
+  // A file must have a slot for each of its entries.
+  if (input.ConsumeBool()) file.resize(140 * kPageSize);
   return file.substr(0, input.ConsumeBool() ? input.ConsumeIntegral<uint16_t>() : file.size());
 }
 

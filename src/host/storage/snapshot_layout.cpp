@@ -76,7 +76,7 @@ bool is_intact(std::span<const StoredPage> pages, ByteView content) {
 
 // The levels of a root's index. None if they are damaged, or do not fit a file of so many slots.
 Result<std::vector<StoredPages>> read_index(File& file, const SnapshotRoot& root, uint64_t slots) {
-  const std::vector<StoredPages> none;
+  std::vector<StoredPages> none;
   std::vector<size_t> sizes = {root.pages + pages_for(root.core_size, kPageSize)};
   while (sizes.back() > kEntriesInRoot) sizes.push_back(pages_for(sizes.back(), kEntriesInPage));
   if (sizes.front() > slots || sizes.back() != root.top.size()) return none;
@@ -204,7 +204,8 @@ Result<> SnapshotDraft::add_core(ByteView core) {
 StoredPages SnapshotDraft::merge_pages() {
   std::ranges::reverse(changed_);
   std::ranges::stable_sort(changed_, {}, &StoredPage::id);
-  changed_.erase(std::ranges::unique(changed_, {}, &StoredPage::id).begin(), changed_.end());
+  const auto is_same_page = [](const auto& one, const auto& other) { return one.id == other.id; };
+  changed_.erase(std::unique(changed_.begin(), changed_.end(), is_same_page), changed_.end());
   StoredPages pages;
   pages.reserve(changed_.size() + base_->pages().size() + core_.size());
   std::ranges::set_union(changed_, base_->pages(), std::back_inserter(pages), {}, &StoredPage::id,

@@ -57,8 +57,8 @@ std::optional<Load> DeadlineMeter::on_late_step(Slots seats, VirtualTime now) {
   if (late == open_.end()) return std::nullopt;
   // A seat that has yet to complete an earlier step is late for that one's load.
   Load load = late->load;
-  for (const Step& step : std::ranges::subrange(open_.begin(), late)) {
-    if ((step.completed & seats) != seats) load = std::max(load, step.load);
+  for (auto step = open_.begin(); step != late; ++step) {
+    if ((step->completed & seats) != seats) load = std::max(load, step->load);
   }
   if (load == Load::kLight) return std::nullopt;
   for (Slot slot = 0; slot < kSlots; ++slot) {
