@@ -19,6 +19,8 @@ uint64_t same_slips(uint64_t seed, bool tracing);
 uint64_t same_refusals(uint64_t seed, bool tracing);
 // A guest that is half busy has one slow request, or loses a host. Nothing is refused.
 uint64_t passing_queue(uint64_t seed, bool tracing);
+// The same, where the guest's own work keeps one seat late, so that its speed is halved.
+uint64_t same_slips_with_a_straggler(uint64_t seed, bool tracing);
 // The guest is no lower on the ladder for losing its gateway, or every machine's power.
 uint64_t ladder_outlives(uint64_t seed, bool tracing);
 

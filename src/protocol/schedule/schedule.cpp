@@ -258,6 +258,7 @@ void Schedule::notice_overrun(const Hosts&, VirtualTime now) {
 
 // Even one that does not slow the guest is a slip, since it shows in how long the next does.
 void Schedule::notice_straggler(const Hosts&, VirtualTime now) {
+  TERCET_PROBE("schedule: charged a guest for a straggler");
   has_straggler_ = false;
   budget_.charge(SlipKind::kStraggler, now);
   governor_.charge_straggler(now);
