@@ -109,6 +109,7 @@ struct Arrival {
   // request came at some unknown moment before `time`.
   bool merged = false;
   bool opens_connection = false;  // It is the first on an HTTP/1 connection.
+  uint32_t request = 0;           // Tells it from the others that its connection has under way.
 };
 
 }  // namespace tercet

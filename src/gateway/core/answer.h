@@ -1,8 +1,10 @@
 // What a client may ask for, and what it is told.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <optional>
+#include <vector>
 
 #include "common/model/exchange.h"
 
@@ -46,5 +48,30 @@ class KeptAnswer {
 };
 
 using Respond = std::function<void(const Answer&)>;
+
+// A client that closes its side of a connection may yet be listening. It is taken to have given up
+// only once its request has waited this long.
+constexpr Duration kGivenUp = 250ms;
+constexpr ByteView kClientHasGone = "the client gave up before the request was saved";
+
+// Requests for one guest whose clients have given up. Whoever has one that no host has seen answers
+// it with kClientHasGone. One that is sealed takes its course.
+struct Withdrawal {
+  struct Name {
+    uint64_t connection = 0;
+    uint32_t request = 0;
+
+    auto operator<=>(const Name&) const = default;
+    TERCET_FIELDS(connection, request)
+  };
+
+  GuestId guest;
+  std::vector<Name> names;  // Sorted.
+
+  bool covers(const Arrival& arrival) const {
+    return std::ranges::binary_search(names, Name{arrival.connection, arrival.request});
+  }
+  TERCET_FIELDS(guest, names)
+};
 
 }  // namespace tercet::gateway

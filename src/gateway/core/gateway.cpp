@@ -87,6 +87,10 @@ void Gateway::count_shed(GuestId guest) {
   if (GuestFrontend* frontend = frontend_of(guest)) frontend->count_refusal();
 }
 
+void Gateway::withdraw(const Withdrawal& withdrawal) {
+  if (GuestFrontend* frontend = frontend_of(withdrawal.guest)) frontend->withdraw(withdrawal);
+}
+
 void Gateway::on_clients_read() {
   if (read_by_) set_timer(loop_.now());
 }

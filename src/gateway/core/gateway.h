@@ -36,6 +36,7 @@ class Gateway {
   // Copies `input`. Calls `respond` exactly once, perhaps before returning.
   void submit(GuestId guest, const ClientInput& input, Await await, Respond respond,
               Arrival arrival = {});
+  void withdraw(const Withdrawal& withdrawal);
   // A request was refused before it got here, since the gateway had no time for it.
   void count_shed(GuestId guest);
   // See GatewayOptions::have_clients_been_read.

@@ -31,6 +31,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void on_cluster_deadline(Duration deadline);
 
   void submit(const ClientInput& input, Await await, Respond respond, Arrival arrival);
+  void withdraw(const Withdrawal& withdrawal) { pending_.withdraw(withdrawal); }
   // Of a request that the gateway had no time for.
   void count_refusal();
   void quiesce(Task drained);
@@ -89,7 +90,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   protocol::Sequencer sequencer_;
   TokenBucket rate_limit_;
   UsageMeter usage_{loop_};
-  PendingRequests pending_{usage_};
+  PendingRequests pending_{spec_, usage_};
   OutboundCalls calls_;
   const std::unique_ptr<Egress> egress_;
 

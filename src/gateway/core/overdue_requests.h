@@ -8,6 +8,7 @@
 #include <map>
 #include <optional>
 
+#include "common/model/credential_headers.h"
 #include "gateway/core/answer.h"
 
 namespace tercet::gateway {
@@ -17,15 +18,21 @@ class OverdueRequests {
   // Less than any client waits before it tries again.
   static constexpr Duration kAge = 200ms;
 
+  explicit OverdueRequests(const GuestSpec& spec) : credentials_(spec) {}
+
   // In the order of their ids.
   void add(InputId id, ByteView encoded_input);
   void forget_before(InputId first);
-  // The one that is the same in every byte. So a retry has its original's credentials, too.
+  // The one that the key table would take `input` to repeat: the same key, credentials, method,
+  // target and body. Other headers may differ, as `Host` does in a retry at another gateway.
   std::optional<InputId> find(const ClientInput& input) const;
 
  private:
-  using Originals = std::map<Bytes, InputId>;  // By SHA-256.
+  using Originals = std::map<Bytes, InputId>;  // By identify().
 
+  Bytes identify(const ClientInput& input) const;
+
+  const CredentialHeaders credentials_;
   Originals originals_;
   std::deque<Originals::iterator> in_order_;
 };

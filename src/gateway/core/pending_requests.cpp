@@ -24,6 +24,12 @@ void PendingRequests::Batch::enter(Client client, size_t offset) {
   ++waiting;
 }
 
+void PendingRequests::Batch::copy(Client client, ByteView from) {
+  const size_t offset = inputs.size();
+  inputs.append(from.substr(client.offset, client.size));
+  enter(std::move(client), offset);
+}
+
 // Not by time. The kernel gives all that waits in a socket the time of the newest, so that order
 // would show the guest how soon the loop had read.
 void PendingRequests::Batch::sort(RealTime tick) {
@@ -50,11 +56,7 @@ PendingRequests::Batch PendingRequests::Batch::split_off(RealTime tick) {
   const size_t kept_bytes = first->offset;
   later.inputs.reserve(std::min(kMaxReserve, inputs.capacity()));
   later.clients.reserve(clients.capacity());
-  for (Client& client : std::span(first, clients.end())) {
-    const size_t offset = later.inputs.size();
-    later.inputs.append(inputs, client.offset, client.size);
-    later.enter(std::move(client), offset);
-  }
+  for (Client& client : std::span(first, clients.end())) later.copy(std::move(client), inputs);
   inputs.resize(kept_bytes);
   clients.erase(first, clients.end());
   waiting = clients.size();
@@ -73,7 +75,8 @@ void PendingRequests::add(const ClientInput& input, Await await, Respond respond
   Batch& batch = unsealed_.back();
   const size_t offset = batch.inputs.size();
   encode_to(batch.inputs, Input(input));
-  batch.enter({std::move(respond), await, arrival.time, arrival.connection}, offset);
+  batch.enter({std::move(respond), await, arrival.time, arrival.connection, arrival.request},
+              offset);
 }
 
 void PendingRequests::answer_all(Batch batch, const Answer& answer) {
@@ -92,14 +95,35 @@ void PendingRequests::refuse_unsealed(RealTime arrived_before, ByteView reason) 
   }
 }
 
+void PendingRequests::withdraw(const Withdrawal& withdrawal) {
+  const auto has_gone = [&](const Client& client) { return withdrawal.covers(client.arrival()); };
+  Batch withdrawn;
+  for (auto batch = unsealed_.begin(); batch != unsealed_.end();) {
+    if (std::ranges::none_of(batch->clients, has_gone)) {
+      ++batch;
+      continue;
+    }
+    Batch kept;
+    for (Client& client : batch->clients) {
+      if (has_gone(client)) {
+        withdrawn.clients.push_back(std::move(client));
+      } else {
+        kept.copy(std::move(client), batch->inputs);
+      }
+    }
+    *batch = std::move(kept);
+    batch = batch->clients.empty() ? unsealed_.erase(batch) : std::next(batch);
+  }
+  answer_all(std::move(withdrawn), {.verdict = Verdict::kUnavailable, .reason = kClientHasGone});
+}
+
 void PendingRequests::give_up_unsealed(
     const std::function<void(const ClientInput&, Await, Respond, Arrival)>& take) {
   for (Batch& batch : std::exchange(unsealed_, {})) {
     for (Client& client : batch.clients) {
       const Input input =
           decode<Input>(ByteView(batch.inputs).substr(client.offset, client.size)).value();
-      take(std::get<ClientInput>(input), client.await, std::move(client.respond),
-           {client.connection, client.arrived});
+      take(std::get<ClientInput>(input), client.await, std::move(client.respond), client.arrival());
     }
   }
 }

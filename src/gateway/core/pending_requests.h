@@ -22,7 +22,7 @@ class PendingRequests {
   };
 
   // It counts the answers that are given here, and not those that are left to an Asker.
-  explicit PendingRequests(UsageMeter& usage) : usage_(usage) {}
+  PendingRequests(const GuestSpec& spec, UsageMeter& usage) : usage_(usage), overdue_(spec) {}
 
   // Inputs that no host has seen. They can still be refused as not saved.
   void add(const ClientInput& input, Await await, Respond respond, Arrival arrival);
@@ -36,6 +36,7 @@ class PendingRequests {
   }
   bool full() const { return unsealed_.size() > kMaxUnsealedBatches; }
   void refuse_unsealed(RealTime arrived_before, ByteView reason);
+  void withdraw(const Withdrawal& withdrawal);
   // Hands them all to `take`, in order.
   void give_up_unsealed(
       const std::function<void(const ClientInput&, Await, Respond, Arrival)>& take);
@@ -83,10 +84,15 @@ class PendingRequests {
     Await await;
     RealTime arrived;
     uint64_t connection = 0;
+    uint32_t request = 0;
     uint32_t offset = 0;  // Of its input in the batch's.
     uint32_t size = 0;
     bool has_reply = false;  // It was voted.
     uint8_t joined = 0;
+
+    Arrival arrival() const {
+      return {.connection = connection, .time = arrived, .request = request};
+    }
   };
   struct Batch {
     RealTime since;
@@ -100,6 +106,8 @@ class PendingRequests {
 
     // Its input must just have been appended to `inputs`.
     void enter(Client client, size_t offset);
+    // Of another batch, which has these inputs.
+    void copy(Client client, ByteView from);
     // By connection, with those that arrived from `tick` on at the end.
     void sort(RealTime tick);
     // Removes those last.

@@ -75,21 +75,6 @@ void send_reply(const http::Responder& responder, const gateway::Answer& answer)
   responder.send({response.status, headers, response.body});
 }
 
-void send_answer(const http::Responder& responder, const gateway::Answer& answer) {
-  switch (answer.verdict) {
-    case Verdict::kReplied:
-      return send_reply(responder, answer);
-    case Verdict::kSaved:
-      return responder.send({202, "Preference-Applied: respond-async\r\n"});
-    case Verdict::kRateLimited:
-      return responder.send_problem(429, answer.reason, kRetrySoon);
-    case Verdict::kUnavailable:
-      return responder.send_problem(503, answer.reason, kRetrySoon);
-    case Verdict::kUnknown:
-      return responder.send_problem(504, answer.reason);
-  }
-}
-
 void send_health(const http::Responder& responder, bool healthy) {
   if (healthy) return responder.send({200, "Content-Type: text/plain\r\n", "ready\n"});
   responder.send_problem(503, "The gateway is starting or stopping", kRetrySoon);
@@ -118,6 +103,21 @@ Route route_and_join(const Directory& directory, const Request& request,
 }
 
 }  // namespace
+
+void Caller::operator()(const gateway::Answer& answer) const {
+  switch (answer.verdict) {
+    case Verdict::kReplied:
+      return send_reply(responder, answer);
+    case Verdict::kSaved:
+      return responder.send({202, "Preference-Applied: respond-async\r\n"});
+    case Verdict::kRateLimited:
+      return responder.send_problem(429, answer.reason, kRetrySoon);
+    case Verdict::kUnavailable:
+      return responder.send_problem(503, answer.reason, kRetrySoon);
+    case Verdict::kUnknown:
+      return responder.send_problem(504, answer.reason);
+  }
+}
 
 const GuestSpec* Front::identify(const Request& head, const http::Responder& responder) const {
   return route_and_join(directory_, head, responder).guest;
@@ -171,9 +171,6 @@ void Front::refuse(http::Responder responder, uint16_t status, ByteView detail, 
 }
 
 void Front::submit(const GuestSpec& spec, const Request& request, http::Responder responder) {
-  if (admit_ && !admit_(spec.id, responder)) {
-    return refuse(responder, 503, "The gateway is overloaded", kRetrySoon);
-  }
   const Result<Wishes> wishes = read_wishes(request.headers, key_);
   if (!wishes) return refuse(responder, 400, wishes.error().message);
 
@@ -183,13 +180,8 @@ void Front::submit(const GuestSpec& spec, const Request& request, http::Responde
   // Without a key the reply could never be fetched, so the preference is not applied.
   const bool early = wishes->respond_async && !wishes->key.empty();
   const Arrival arrival = responder.arrival();
-  submit_(
-      spec.id, {wishes->key, {request.method, request.target, headers_, request.body}},
-      early ? gateway::Await::kSaved : gateway::Await::kReply,
-      [responder = std::move(responder)](const gateway::Answer& answer) {
-        send_answer(responder, answer);
-      },
-      arrival);
+  submit_(spec.id, {wishes->key, {request.method, request.target, headers_, request.body}},
+          early ? gateway::Await::kSaved : gateway::Await::kReply, {std::move(responder)}, arrival);
 }
 
 }  // namespace tercet::front

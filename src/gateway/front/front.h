@@ -35,21 +35,21 @@ class Directory {
   virtual bool is_healthy() const { return true; }
 };
 
+// The client of one request. It can stand wherever a gateway::Respond is wanted.
+struct Caller {
+  http::Responder responder;
+
+  void operator()(const gateway::Answer& answer) const;
+};
+
 class Front {
  public:
   // Gateway::submit, or whatever stands in for a gateway.
-  using Submit =
-      std::function<void(GuestId, const ClientInput&, gateway::Await, gateway::Respond, Arrival)>;
-
-  // Whether there is time for one more request to this guest. If null, there always is.
-  using Admit = std::function<bool(GuestId, const http::Responder&)>;
+  using Submit = std::function<void(GuestId, const ClientInput&, gateway::Await, Caller, Arrival)>;
 
   // `hold` is for the front's own answers. If it is null, they leave at once.
-  Front(const Directory& directory, Submit submit, Admit admit = nullptr, net::Hold hold = nullptr)
-      : directory_(directory),
-        submit_(std::move(submit)),
-        admit_(std::move(admit)),
-        hold_(std::move(hold)) {}
+  Front(const Directory& directory, Submit submit, net::Hold hold = nullptr)
+      : directory_(directory), submit_(std::move(submit)), hold_(std::move(hold)) {}
 
   // An http::Server::Handler. Whatever is for no guest, and is not /health, gets 404.
   void handle(const Request& request, http::Responder responder);
@@ -66,7 +66,6 @@ class Front {
 
   const Directory& directory_;
   Submit submit_;
-  Admit admit_;
   net::Hold hold_;
   // Scratch space, to spare each request some allocations.
   Bytes key_;

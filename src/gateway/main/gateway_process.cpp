@@ -236,7 +236,8 @@ class GatewayRole final : public node::NodeRole {
       vigil_.reset();
       if (is_watchful) vigil_.emplace(node_.loop().poller());
     };
-    return {find, std::bind_front(&Gateway::submit, &gateway_), admits, set_watchful};
+    return {find, std::bind_front(&Gateway::submit, &gateway_), admits, set_watchful,
+            std::bind_front(&Gateway::withdraw, &gateway_)};
   }
 
   Result<> listen_for_gateways() {
@@ -332,11 +333,12 @@ class GatewayRole final : public node::NodeRole {
       return fail("--tls-dir needs --tls-cert too");
     if (serves_tls()) TERCET_TRY(load_certificates());
     const auto tls = certificates_ ? certificates_->tls() : nullptr;
-    auto clients =
-        ClientThreads::start(node_.loop(), routes_, {options_.listen, tls, options_.threads},
-                             {std::bind_front(&Gateway::submit, &gateway_),
-                              std::bind_front(&Gateway::count_shed, &gateway_),
-                              std::bind_front(&Gateway::on_clients_read, &gateway_)});
+    auto clients = ClientThreads::start(
+        node_.loop(), routes_, {options_.listen, tls, options_.threads},
+        {std::bind_front(&Gateway::submit, &gateway_),
+         std::bind_front(&Gateway::count_shed, &gateway_),
+         std::bind_front(&Gateway::on_clients_read, &gateway_),
+         [this](const Withdrawal& withdrawal) { relay_->withdraw(withdrawal); }});
     TERCET_TRY(clients);
     clients_ = std::move(*clients);
     return {};

@@ -9,7 +9,7 @@
 
 namespace tercet::gateway {
 
-constexpr uint32_t kRelayVersion = 1;
+constexpr uint32_t kRelayVersion = 2;
 
 // A frame is this, and then any number of messages.
 struct RelayHeader {
@@ -25,11 +25,12 @@ struct PassedRequest {
   GuestId guest;
   Epoch epoch;  // In which the sender knows the guest to be the receiver's.
   uint64_t connection = 0;
-  RealTime due;  // When it is to count as having arrived.
+  uint32_t request = 0;  // These two are Arrival's.
+  RealTime due;          // When it is to count as having arrived.
   Await await = Await::kReply;
   ClientInput input;
 
-  TERCET_FIELDS(number, guest, epoch, connection, due, await, input)
+  TERCET_FIELDS(number, guest, epoch, connection, request, due, await, input)
 };
 
 struct PassedAnswer {
@@ -52,6 +53,6 @@ struct RelaySlice {
   TERCET_FIELDS(guest, is_last, bytes)
 };
 
-using RelayMessage = std::variant<PassedRequest, PassedAnswer, RelaySlice>;
+using RelayMessage = std::variant<PassedRequest, PassedAnswer, RelaySlice, Withdrawal>;
 
 }  // namespace tercet::gateway

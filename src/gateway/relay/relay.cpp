@@ -30,7 +30,8 @@ Relay::Relay(Loop& loop, Network& network, const std::string& id, Duration allow
       connection_tag_((checksum(id) | 1) << kTagShift),
       allowance_(allowance),
       handler_(std::move(handler)),
-      listener_(loop, allowance, std::bind_front(&Relay::take, this)),
+      listener_(loop, allowance, std::bind_front(&Relay::take, this),
+                std::bind_front(&Relay::withdraw, this)),
       timer_(loop.make_timer([this] { review(); })) {}
 
 Result<Address> Relay::listen(const Address& address, std::string url) {
@@ -57,7 +58,9 @@ void Relay::take(const PassedRequest& request, Respond respond) {
   }
   Errand errand{.guest = request.guest,
                 .await = request.await,
-                .arrival = {request.connection, request.due},
+                .arrival = {.connection = request.connection,
+                            .time = request.due,
+                            .request = request.request},
                 .pass_after = request.epoch,
                 .respond = std::move(respond)};
   if (held_.contains(request.guest) || !dispatch(errand, request.input)) {
@@ -82,10 +85,10 @@ bool Relay::dispatch(Errand& errand, const ClientInput& input) {
   note_activity();
   RelayPeer& peer = peer_at(owner->address);
   if (!peer.prepare()) return false;
-  const uint64_t connection = errand.arrival.connection;
   peer.pass_on({.guest = errand.guest,
                 .epoch = owner->epoch,
-                .connection = connection >> kTagShift ? connection : connection | connection_tag_,
+                .connection = tagged(errand.arrival.connection),
+                .request = errand.arrival.request,
                 .due = errand.arrival.time,
                 .await = errand.await,
                 .input = input},
@@ -105,6 +108,29 @@ void Relay::hold(Errand errand, const ClientInput& input) {
   held.bytes += cost;
   held_bytes_ += cost;
   held.errands.push_back({std::move(errand), std::move(encoded), loop_.now() + kPatience});
+}
+
+void Relay::withdraw(const Withdrawal& withdrawal) {
+  handler_.withdraw(withdrawal);
+  if (const auto held = held_.find(withdrawal.guest); held != held_.end()) {
+    for (HeldErrand& each : std::exchange(held->second.errands, {})) {
+      if (!withdrawal.covers(each.errand.arrival)) {
+        held->second.errands.push_back(std::move(each));
+        continue;
+      }
+      held->second.bytes -= cost_of(each.input);
+      held_bytes_ -= cost_of(each.input);
+      each.errand.respond({.verdict = Verdict::kUnavailable, .reason = kClientHasGone});
+    }
+  }
+  Withdrawal passed = withdrawal;
+  for (Withdrawal::Name& name : passed.names) name.connection = tagged(name.connection);
+  std::ranges::sort(passed.names);
+  for (auto& [address, peer] : peers_) peer.withdraw(passed);
+}
+
+uint64_t Relay::tagged(uint64_t connection) const {
+  return connection >> kTagShift ? connection : connection | connection_tag_;
 }
 
 RelayPeer& Relay::peer_at(ByteView address) {

@@ -31,6 +31,8 @@ class Relay {
     std::function<bool(GuestId, size_t bytes)> admits;
     // Optional. While true, the loop must read its links as soon as they have news.
     std::function<void(bool)> set_watchful;
+    // Gateway::withdraw.
+    std::function<void(const Withdrawal&)> withdraw;
   };
 
   // `id` is this gateway's. `allowance` is for each way of a hop.
@@ -41,6 +43,8 @@ class Relay {
   // For GatewayOptions::pass_on.
   void pass_on(GuestId guest, Epoch ended, const ClientInput& input, Await await, Respond respond,
                Arrival arrival);
+  // Wherever the requests are: with their guest here, held, or passed on.
+  void withdraw(const Withdrawal& withdrawal);
   // What find() says may have changed.
   void on_routes_changed() { review_soon(); }
   // Asks to be passed nothing more, and calls `drained` once all that it has taken is answered.
@@ -74,6 +78,7 @@ class Relay {
   // False if it must wait. Otherwise it has been moved from.
   bool dispatch(Errand& errand, const ClientInput& input);
   void hold(Errand errand, const ClientInput& input);
+  uint64_t tagged(uint64_t connection) const;
   RelayPeer& peer_at(ByteView address);
   void note_activity();
   void review_soon();

@@ -23,7 +23,7 @@ class RelayLink {
   static constexpr Duration kLost = 2s;
 
   struct Handler {
-    // A request or an answer, whose views lie in `owner`.
+    // Anything but a slice. Its views lie in `owner`.
     std::function<void(const RelayMessage&, const SharedBytes& owner)> on_message;
     // The last call. Only this one may destroy the link.
     Task on_lost;

@@ -20,6 +20,7 @@ void RelayListener::accept(std::unique_ptr<Link> link) {
   const uint64_t caller = ++accepted_;
   const auto on_message = [this, caller](const RelayMessage& message, const SharedBytes&) {
     if (const auto* request = std::get_if<PassedRequest>(&message)) take(caller, *request);
+    if (const auto* withdrawal = std::get_if<Withdrawal>(&message)) withdraw_(*withdrawal);
   };
   auto& made = callers_[caller].link = std::make_unique<RelayLink>(
       loop_, std::move(link), allowance_,

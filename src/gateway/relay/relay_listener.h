@@ -12,9 +12,13 @@ class RelayListener {
  public:
   // The request's `due` is by our clock. `respond` must be called once.
   using Take = std::function<void(const PassedRequest&, Respond respond)>;
+  using Withdraw = std::function<void(const Withdrawal&)>;
 
-  RelayListener(Loop& loop, Duration allowance, Take take)
-      : loop_(loop), allowance_(allowance), take_(std::move(take)) {}
+  RelayListener(Loop& loop, Duration allowance, Take take, Withdraw withdraw)
+      : loop_(loop),
+        allowance_(allowance),
+        take_(std::move(take)),
+        withdraw_(std::move(withdraw)) {}
 
   // Answers will name `url` as their gateway's. Returns the real address.
   Result<Address> listen(Network& network, const Address& address, std::string url);
@@ -39,6 +43,7 @@ class RelayListener {
   Loop& loop_;
   const Duration allowance_;
   const Take take_;
+  const Withdraw withdraw_;
   std::string url_;
   std::unique_ptr<Listener> listener_;
   std::map<uint64_t, Caller> callers_;

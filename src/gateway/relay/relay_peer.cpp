@@ -49,25 +49,41 @@ void RelayPeer::pass_on(PassedRequest request, Respond respond) {
   ++unanswered_of_[request.guest];
   request.number = ++last_number_;
   request.due = link_->allow_for(request.guest, size, request.due);
-  unanswered_.emplace(request.number, Unanswered{request.guest, std::move(respond)});
+  unanswered_.emplace(request.number,
+                      Unanswered{request.guest,
+                                 {.connection = request.connection, .request = request.request},
+                                 std::move(respond)});
   link_->send(request.guest, request);
+}
+
+// A withdrawal takes each hop of its request once, so it cannot go round in a loop.
+void RelayPeer::withdraw(const Withdrawal& withdrawal) {
+  if (!unanswered_of_.contains(withdrawal.guest)) return;
+  Withdrawal passed{withdrawal.guest};
+  for (auto& [number, each] : unanswered_) {
+    if (each.guest != withdrawal.guest || !withdrawal.covers(each.arrival)) continue;
+    if (std::exchange(each.is_withdrawn, true)) continue;
+    passed.names.push_back({each.arrival.connection, each.arrival.request});
+  }
+  std::ranges::sort(passed.names);
+  if (!passed.names.empty()) link_->send(passed.guest, passed);
 }
 
 void RelayPeer::take_answer(const PassedAnswer& answer, const SharedBytes& owner) {
   const auto found = unanswered_.extract(answer.number);
   if (!found) return;
-  const auto& [guest, respond] = found.mapped();
+  const GuestId guest = found.mapped().guest;
   if (--unanswered_of_[guest] == 0) unanswered_of_.erase(guest);
 
   std::optional<RealTime> leave_at;
   if (answer.due) leave_at = *answer.due + link_->lag();
   counters_.late_answers += leave_at && *leave_at < loop_.now();
-  respond({.verdict = answer.verdict,
-           .reply = answer.reply,
-           .reason = answer.reason,
-           .leave_at = leave_at,
-           .gateway_url = answer.gateway_url,
-           .owner = &owner});
+  found.mapped().respond({.verdict = answer.verdict,
+                          .reply = answer.reply,
+                          .reason = answer.reason,
+                          .leave_at = leave_at,
+                          .gateway_url = answer.gateway_url,
+                          .owner = &owner});
 }
 
 void RelayPeer::lose_link() {

@@ -28,6 +28,8 @@ class RelayPeer {
   // Only after prepare() has said yes. `request.due` is when it arrived here. It is never sent
   // again.
   void pass_on(PassedRequest request, Respond respond);
+  // Tells the peer of those that it has yet to answer. It answers them all the same.
+  void withdraw(const Withdrawal& withdrawal);
 
   bool awaits_answers() const { return !unanswered_.empty(); }
   RealTime last_wanted() const { return last_wanted_; }
@@ -35,7 +37,9 @@ class RelayPeer {
  private:
   struct Unanswered {
     GuestId guest;
+    Arrival arrival;
     Respond respond;
+    bool is_withdrawn = false;
   };
 
   void take_answer(const PassedAnswer& answer, const SharedBytes& owner);

@@ -4,6 +4,8 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <map>
+
 #include "common/base/clock.h"
 
 namespace tercet::gateway {
@@ -12,6 +14,8 @@ namespace {
 // When CPU is short the core thread goes first, since all the others' work passes through it.
 constexpr int kNiceness = 5;
 constexpr Duration kLoadPeriod = 100ms;
+// So many connections fit the processor's cache, beside what the kernel needs to write to them.
+constexpr size_t kPrefetchedAtOnce = 32;
 
 }  // namespace
 
@@ -21,8 +25,7 @@ ClientThread::ClientThread(Surroundings surroundings)
                {std::move(surroundings.wake_core),
                 std::bind_front(&net::Poller::busy_for, &surroundings.core_poller),
                 std::bind_front(&net::Poller::set_resting, &loop_.poller())}),
-      front_(routes_, std::bind_front(&ClientThread::submit, this),
-             std::bind_front(&ClientThread::admits, this), departures_.hold()),
+      front_(routes_, std::bind_front(&ClientThread::submit, this), departures_.hold()),
       load_timer_(loop_.make_punctual_timer([this] { measure_load(); })) {
   loop_.poller().keep_bulk_apart();
   const auto pace = [this, &uploads = surroundings.uploads](const Request& head, size_t bytes,
@@ -74,58 +77,89 @@ void ClientThread::drain(Task drained) {
   loop_.post([this, drained = std::move(drained)] { server_->drain(drained); });
 }
 
-bool ClientThread::admits(GuestId guest, const http::Responder& client) {
+bool ClientThread::admits(GuestId guest, const front::Caller& caller, const Arrival& arrival) {
   using enum AdmissionControl::Choice;
-  const AdmissionControl::Caller caller{client.arrival(), loop_.poller().peer_has_ended,
-                                        server_->is_nearly_full()};
-  const auto choice = batcher_.is_full() ? kRefuse : admission_.choose(guest, caller, loop_.now());
+  const auto choice = admission_.choose(
+      guest, {arrival, loop_.poller().peer_has_ended, server_->is_nearly_full()}, loop_.now());
   if (choice == kTake) return true;
-  if (choice == kRefuseAndClose) client.wind_down();
+  if (choice == kRefuseAndClose) caller.responder.wind_down();
+  const RealTime due =
+      choice == kRefuseLate ? admission_.rest_ends(guest, arrival.connection) : arrival.time;
+  departures_.add_unscheduled(due, [caller] {
+    caller({.verdict = Verdict::kUnavailable, .reason = "The gateway is overloaded"});
+  });
   batcher_.note_shed(guest);
   return false;
 }
 
-void ClientThread::submit(GuestId guest, const ClientInput& input, Await await, Respond respond,
-                          Arrival arrival) {
+void ClientThread::submit(GuestId guest, const ClientInput& input, Await await,
+                          front::Caller caller, Arrival arrival) {
+  if (!admits(guest, caller, arrival)) return;
   if (free_tickets_.empty()) {
     free_tickets_.push_back(waiters_.size());
     waiters_.emplace_back();
   }
   const Ticket ticket = free_tickets_.back();
   free_tickets_.pop_back();
-  waiters_[ticket].respond = std::move(respond);
-  waiters_[ticket].arrived = arrival.time;
+  if (!free_tickets_.empty()) __builtin_prefetch(&waiters_[free_tickets_.back()], 1);
+  waiters_[ticket] = {
+      std::move(caller), guest, arrival.time, {arrival.connection, arrival.request}};
   batcher_.add({guest, ticket, await, arrival}, input, loop_.poller().unready_at);
 }
 
+// The answers stay in the buffer in which they came. A guest's replies of one step lie side by side
+// there, and are one departure.
 void ClientThread::take_answers() {
-  channel_.take(answers_);
-  for (TicketedAnswer& given : answers_) {
-    Waiter& waiter = waiters_[given.ticket];
-    Task write = [this, ticket = given.ticket] { answer(ticket); };
-    if (const auto when = given.kept.answer().leave_at) {
-      departures_.add(*when, std::move(write));
+  const auto answers = std::make_shared<std::vector<TicketedAnswer>>();
+  channel_.take(*answers);
+  const auto leave_at = [](const TicketedAnswer& each) { return each.kept.answer().leave_at; };
+  for (std::span<TicketedAnswer> rest = *answers; !rest.empty();) {
+    const std::optional<RealTime> when = leave_at(rest.front());
+    size_t count = 1;
+    while (when && count < std::min(rest.size(), kPrefetchedAtOnce) &&
+           leave_at(rest[count]) == when)
+      ++count;
+    Task depart = [this, answers, together = rest.first(count)] { write(together); };
+    if (when) {
+      departures_.add(*when, std::move(depart));
     } else {
-      departures_.add_unscheduled(waiter.arrived, std::move(write));
+      departures_.add_unscheduled(waiters_[rest.front().ticket].value().arrived, std::move(depart));
     }
-    waiter.kept = std::move(given.kept);
+    rest = rest.subspan(count);
   }
-  answers_.clear();
 }
 
-void ClientThread::answer(Ticket ticket) {
-  const Waiter waiter = std::exchange(waiters_[ticket], {});
-  free_tickets_.push_back(ticket);
-  waiter.respond(waiter.kept.answer());
+void ClientThread::write(std::span<TicketedAnswer> answers) {
+  for (const TicketedAnswer& each : answers)
+    waiters_[each.ticket].value().caller.responder.prefetch();
+  for (TicketedAnswer& each : answers) {
+    const Waiter waiter = std::exchange(waiters_[each.ticket], std::nullopt).value();
+    free_tickets_.push_back(each.ticket);
+    waiter.caller(std::exchange(each.kept, {}).answer());
+  }
+}
+
+void ClientThread::withdraw_abandoned(RealTime now) {
+  std::map<GuestId, std::vector<Withdrawal::Name>> abandoned;
+  for (std::optional<Waiter>& waiter : waiters_) {
+    if (!waiter || waiter->is_withdrawn || waiter->arrived > now - kGivenUp) continue;
+    waiter->is_withdrawn = waiter->caller.responder.has_ended();
+    if (waiter->is_withdrawn) abandoned[waiter->guest].push_back(waiter->name);
+  }
+  for (auto& [guest, names] : abandoned) {
+    std::ranges::sort(names);
+    batcher_.withdraw({guest, std::move(names)});
+  }
 }
 
 void ClientThread::measure_load() {
   const RealTime now = loop_.now();
   const Duration before = std::exchange(cpu_time_, thread_cpu_time());
-  const bool goes_on = std::exchange(had_request_, false);
+  const bool goes_on = std::exchange(had_request_, false) || free_tickets_.size() < waiters_.size();
   is_busy_ = goes_on && measured_at_ && 2 * (cpu_time_ - before) > now - *measured_at_;
   queue_ = goes_on ? loop_.poller().queue().longest_wait(now) : 0ns;
   admission_.tidy(now);
+  withdraw_abandoned(now);
   // Each time, since another thread may have said otherwise.
   const bool is_crowded = goes_on && admission_.is_crowded(now);
   if (std::exchange(is_crowded_, is_crowded) || is_crowded) server_->set_crowded(is_crowded);

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <atomic>
+#include <span>
 #include <thread>
 #include <vector>
 
@@ -53,16 +54,20 @@ class ClientThread {
 
  private:
   struct Waiter {
-    Respond respond;
+    front::Caller caller;
+    GuestId guest;
     RealTime arrived;
-    KeptAnswer kept;
+    Withdrawal::Name name;
+    bool is_withdrawn = false;
   };
 
-  bool admits(GuestId guest, const http::Responder& client);
-  void submit(GuestId guest, const ClientInput& input, Await await, Respond respond,
+  void submit(GuestId guest, const ClientInput& input, Await await, front::Caller caller,
               Arrival arrival);
+  // If not, the caller will be refused.
+  bool admits(GuestId guest, const front::Caller& caller, const Arrival& arrival);
   void take_answers();
-  void answer(Ticket ticket);
+  void write(std::span<TicketedAnswer> answers);
+  void withdraw_abandoned(RealTime now);
   void measure_load();
 
   net::EventLoop loop_;
@@ -73,13 +78,12 @@ class ClientThread {
   front::Front front_;
   std::unique_ptr<http::Server> server_;
 
-  std::vector<Waiter> waiters_;  // By ticket.
+  std::vector<std::optional<Waiter>> waiters_;  // By ticket.
   std::vector<Ticket> free_tickets_;
-  std::vector<TicketedAnswer> answers_;
   AdmissionControl admission_{loop_.poller().queue()};
 
   const std::unique_ptr<Timer> load_timer_;
-  std::optional<RealTime> measured_at_;  // Empty while it is idle.
+  std::optional<RealTime> measured_at_;  // Empty while it has no requests.
   Duration cpu_time_{};
   bool had_request_ = false;
   bool is_crowded_ = false;

@@ -74,6 +74,7 @@ void ClientThreads::take_requests(Worker& worker) {
     core_.submit(item.guest, inputs.take<ClientInput>(), item.await, respond, item.arrival);
   }
   for (const GuestId guest : parcel_.shed) core_.count_shed(guest);
+  for (const Withdrawal& withdrawal : parcel_.withdrawals) core_.withdraw(withdrawal);
   parcel_.clear();
   core_.on_clients_read();
 }
@@ -82,7 +83,9 @@ void ClientThreads::answer(Worker& worker, Ticket ticket, const Answer& answer) 
   worker.answers.push_back({ticket, KeptAnswer(answer)});
   if (worker.answers.size() > 1) return;
   loop_.defer([&worker] {
+    const size_t count = worker.answers.size();
     worker.thread->channel().give(worker.answers);
+    worker.answers.reserve(count + count / 4);
     worker.thread->wake();
   });
 }

@@ -15,11 +15,12 @@ namespace tercet::gateway {
 
 class ClientThreads {
  public:
-  // The members of Gateway that have these names.
+  // The members of Gateway and of Relay that have these names.
   struct Core {
     std::function<void(GuestId, const ClientInput&, Await, Respond, Arrival)> submit;
     std::function<void(GuestId)> count_shed;
     Task on_clients_read;
+    std::function<void(const Withdrawal&)> withdraw;
   };
   struct Options {
     Address listen;

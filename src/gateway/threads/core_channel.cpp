@@ -20,6 +20,7 @@ void move_all(Items& from, Items& to) {
 void RequestParcel::clear() {
   items.clear();
   shed.clear();
+  withdrawals.clear();
   inputs.clear();
   if (inputs.capacity() > kLargestKept) inputs.shrink_to_fit();
 }
@@ -31,6 +32,7 @@ bool CoreChannel::give(RequestParcel& parcel, RealTime read_until) {
   move_all(parcel.items, requests_.items);
   move_all(parcel.inputs, requests_.inputs);
   move_all(parcel.shed, requests_.shed);
+  move_all(parcel.withdrawals, requests_.withdrawals);
   read_until_ = read_until;
   return std::exchange(is_awaited_, false) || has_news;
 }

@@ -23,10 +23,11 @@ struct RequestParcel {
   };
 
   std::vector<Item> items;
-  Bytes inputs;               // An encoded ClientInput for each.
-  std::vector<GuestId> shed;  // One for each request that the client thread refused.
+  Bytes inputs;                         // An encoded ClientInput for each.
+  std::vector<GuestId> shed;            // One for each request that the client thread refused.
+  std::vector<Withdrawal> withdrawals;  // Of these requests, or of earlier ones.
 
-  bool empty() const { return items.empty() && shed.empty(); }
+  bool empty() const { return items.empty() && shed.empty() && withdrawals.empty(); }
   void clear();
 };
 

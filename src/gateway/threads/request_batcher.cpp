@@ -9,6 +9,8 @@
 namespace tercet::gateway {
 namespace {
 
+// A core that is three quarters busy, and keeps up, often has no break for a tick or two.
+constexpr Duration kLongestWithoutBreak = 32ms;
 constexpr size_t kMaxWaitingBytes = 64 << 20;
 // After so long without a request a thread stops ticking, and the next request wakes it.
 constexpr Duration kIdleAfter = 250ms;
@@ -34,22 +36,23 @@ RequestBatcher::RequestBatcher(Loop& loop, RouteCache& routes, CoreChannel& chan
       draws_(loop),
       timer_(loop.make_timer([this] { on_timer(); })) {}
 
-bool RequestBatcher::is_full() const {
-  return parcel_.inputs.size() + channel_.backlog() > kMaxWaitingBytes;
-}
-
 void RequestBatcher::add(RequestParcel::Item item, const ClientInput& input, RealTime unready_at) {
   note_activity(item.arrival.time);
   // Then all of it came after the pass had begun. To take it would show how long the pass lasts.
   if (unready_at >= pass_at_) item.arrival.merged = false;
   parcel_.items.push_back(item);
   encode_to(parcel_.inputs, input);
-  if (++taken_ == limit_.per_tick()) handler_.set_resting(true);
+  ++taken_;
   if (!routes_.is_local(item.guest)) pass_on_soon();
 }
 
 void RequestBatcher::note_shed(GuestId guest) {
   parcel_.shed.push_back(guest);
+  note_activity(RealTime::max());
+}
+
+void RequestBatcher::withdraw(Withdrawal withdrawal) {
+  parcel_.withdrawals.push_back(std::move(withdrawal));
   note_activity(RealTime::max());
 }
 
@@ -79,24 +82,27 @@ void RequestBatcher::on_timer() {
     pass_ends_by_ = now + routes_.shortest_tick() / kPassPart;
   }
   const RealTime tick = tick_.value();
-  const bool is_resting = taken_ >= limit_.per_tick();
-  if (!is_resting && !loop_.has_read_until(tick) && now < *pass_ends_by_)
+  if (!is_resting_ && !loop_.has_read_until(tick) && now < *pass_ends_by_)
     return timer_->set(now + 1us);
   pass_ends_by_.reset();
 
   date_merged_requests();
   const size_t taken = std::exchange(taken_, 0);
-  if (is_resting || !parcel_.empty()) last_busy_tick_ = tick;
+  if (is_resting_ || !parcel_.empty()) last_busy_tick_ = tick;
   if (tick - last_busy_tick_ < kIdleAfter) {
     give(tick);
-    limit_.note(taken, handler_.core_busy_for(now), now);
-    handler_.set_resting(limit_.per_tick() == 0);
+    is_resting_ = is_core_behind(now);
+    handler_.set_resting(is_resting_);
     return plan_pass(tick, taken);
   }
   give(RealTime::max());
   tick_.reset();
-  limit_ = {};
   loop_.doze_until({});
+}
+
+bool RequestBatcher::is_core_behind(RealTime now) const {
+  return handler_.core_busy_for(now) > kLongestWithoutBreak ||
+         channel_.backlog() > kMaxWaitingBytes;
 }
 
 // A merged request bears the time of whatever came last. To believe that would hold all the

@@ -6,10 +6,10 @@
 #include <cstdint>
 
 #include "common/base/hash.h"
+#include "common/model/credential_headers.h"
 #include "common/model/exchange.h"
 #include "common/model/spec.h"
 #include "guest/process/secret.h"
-#include "guest/replica/credential_headers.h"
 #include "guest/replica/fingerprinter.h"
 
 namespace tercet::replica {

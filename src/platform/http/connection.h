@@ -23,6 +23,8 @@ class Connection {
   virtual void respond(uint64_t number, const Response& response) = 0;
   virtual void join(net::Party party) = 0;
   virtual Arrival arrival() const = 0;
+  virtual bool has_ended(uint64_t number) const = 0;
+  virtual void prefetch_for_answer() const {}
 
   // Takes no new request, and closes once those that it has are answered.
   virtual void wind_down() = 0;

@@ -41,6 +41,11 @@ Http2Connection::Exchange* Http2Connection::find(StreamId stream) {
   return found == exchanges_.end() ? nullptr : &found->second;
 }
 
+bool Http2Connection::has_ended(uint64_t number) const {
+  const auto found = exchanges_.find(static_cast<StreamId>(number));
+  return client_ended_ || is_finished() || found == exchanges_.end() || found->second.is_cancelled;
+}
+
 void Http2Connection::change_request(Exchange& exchange, auto change) {
   request_bytes_ -= exchange.request.buffered();
   change(exchange.request);
@@ -194,7 +199,7 @@ bool Http2Connection::has_its_turn(StreamId stream, Exchange& exchange) {
   if (size <= exchange.paced_bytes + Server::kUnpacedBytes) return true;
   const std::optional<RealTime> turn =
       owner_.pace(exchange.request.view(), size - std::exchange(exchange.paced_bytes, size),
-                  {weak_from_this(), static_cast<uint64_t>(stream)});
+                  {*this, weak_from_this(), static_cast<uint64_t>(stream)});
   if (!turn) {
     refuse(stream, exchange, {429, "Too many large requests are waiting for their turn"},
            "Retry-After: 1\r\n");
@@ -214,7 +219,7 @@ bool Http2Connection::has_its_turn(StreamId stream, Exchange& exchange) {
 Responder Http2Connection::await_answer(StreamId stream, Exchange& exchange) {
   exchange.stage = Stage::kUnanswered;
   ++unanswered_;
-  return {weak_from_this(), static_cast<uint64_t>(stream)};
+  return {*this, weak_from_this(), static_cast<uint64_t>(stream)};
 }
 
 void Http2Connection::refuse(StreamId stream, Exchange& exchange, Parser::Fault fault,

@@ -29,6 +29,7 @@ class Http2Connection final : public Connection,
   void respond(uint64_t number, const Response& response) override;
   void join(net::Party party) override;
   Arrival arrival() const override { return arrival_; }
+  bool has_ended(uint64_t number) const override;
 
   void wind_down() override;
   void close() override;

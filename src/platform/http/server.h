@@ -25,8 +25,8 @@ class Connection;
 // dropped if the client or the server has gone. An answer must come, or the connection stays.
 class Responder {
  public:
-  Responder(std::weak_ptr<Connection> connection, uint64_t number)
-      : connection_(std::move(connection)), number_(number) {}
+  Responder(Connection& connection, std::weak_ptr<Connection> alive, uint64_t number)
+      : connection_(&connection), alive_(std::move(alive)), number_(number) {}
 
   // The server adds Date, Content-Length and Connection, and leaves out the body where HTTP says
   // so. `response.headers` must be well formed: see append_end_to_end().
@@ -39,9 +39,17 @@ class Responder {
   void wind_down() const;
   // From the handler. A request that had to wait for room or for its turn arrives when it has them.
   Arrival arrival() const;
+  // The client has closed its side of the connection, or has cancelled this request.
+  bool has_ended() const;
+  // A hint that send() will follow. Asked for many clients in a row, the fetches overlap.
+  void prefetch() const;
 
  private:
-  std::weak_ptr<Connection> connection_;
+  // Only for calls that cannot end the connection. It takes no reference, and so no atomic step.
+  Connection* peek() const { return alive_.expired() ? nullptr : connection_; }
+
+  Connection* connection_;
+  std::weak_ptr<Connection> alive_;
   uint64_t number_;
 };
 

@@ -32,7 +32,7 @@ void append_head(Bytes& out, const Response& response, bool keep_alive, bool ver
 }  // namespace
 
 void Responder::send(const Response& response) const {
-  if (const auto connection = connection_.lock()) connection->respond(number_, response);
+  if (const auto connection = alive_.lock()) connection->respond(number_, response);
 }
 
 void Responder::send_problem(uint16_t status, ByteView detail, ByteView headers) const {
@@ -51,16 +51,27 @@ void Responder::send_problem(uint16_t status, ByteView detail, ByteView headers)
 }
 
 void Responder::join(net::Party party) const {
-  if (const auto connection = connection_.lock()) connection->join(party);
+  if (Connection* connection = peek()) connection->join(party);
 }
 
 void Responder::wind_down() const {
-  if (const auto connection = connection_.lock()) connection->wind_down();
+  if (const auto connection = alive_.lock()) connection->wind_down();
 }
 
 Arrival Responder::arrival() const {
-  const auto connection = connection_.lock();
-  return connection ? connection->arrival() : Arrival{};
+  const Connection* connection = peek();
+  Arrival arrival = connection ? connection->arrival() : Arrival{};
+  arrival.request = static_cast<uint32_t>(number_);
+  return arrival;
+}
+
+bool Responder::has_ended() const {
+  const Connection* connection = peek();
+  return !connection || connection->has_ended(number_);
+}
+
+void Responder::prefetch() const {
+  if (const Connection* connection = peek()) connection->prefetch_for_answer();
 }
 
 ServerConnection::ServerConnection(Loop& loop, ConnectionOwner& owner, const Limits& limits,
@@ -103,12 +114,11 @@ bool ServerConnection::switches_to_http2(ByteView bytes) {
   return false;
 }
 
-// Of thousands of connections, each has left the processor's cache by its next request.
-void ServerConnection::prefetch() const {
-  constexpr size_t kLine = 64;
-  for (size_t at = 0; at < sizeof *this; at += kLine) {
-    __builtin_prefetch(reinterpret_cast<const char*>(this) + at, 1);
-  }
+void ServerConnection::prefetch() const { net::prefetch_object(*this); }
+
+void ServerConnection::prefetch_for_answer() const {
+  prefetch();
+  if (stream_) stream_->prefetch_for_writing();
 }
 
 void ServerConnection::on_drained() { settle_soon(); }
@@ -151,7 +161,7 @@ bool ServerConnection::may_read_on(size_t in_hand) {
   if (size <= paced_bytes_ + Server::kUnpacedBytes) return true;
   const std::optional<RealTime> turn =
       owner_.pace(request_in_hand(), size - std::exchange(paced_bytes_, size),
-                  {weak_from_this(), requests_taken()});
+                  {*this, weak_from_this(), requests_taken()});
   if (!turn) {
     refuse({429, "Too many large requests are waiting for their turn"}, "Retry-After: 1\r\n");
     return false;
@@ -180,7 +190,7 @@ void ServerConnection::take_request() {
   exchanges_.push_back({request.method == "HEAD", parser_.keeps_alive(), parser_.is_version_1_0()});
   if (!parser_.keeps_alive()) phase_ = Phase::kClosing;
 
-  owner_.handle(request, {weak_from_this(), requests_taken() - 1});
+  owner_.handle(request, {*this, weak_from_this(), requests_taken() - 1});
   parser_.drop_message();
 }
 
@@ -188,7 +198,7 @@ void ServerConnection::refuse(const Parser::Fault& fault, ByteView headers) {
   phase_ = Phase::kClosing;
   parser_.drop_message();
   exchanges_.push_back({});
-  const Responder client(weak_from_this(), requests_taken() - 1);
+  const Responder client(*this, weak_from_this(), requests_taken() - 1);
   owner_.hold(arrival_.time, [=] { client.send_problem(fault.status, fault.reason, headers); });
 }
 

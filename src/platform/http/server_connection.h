@@ -23,6 +23,8 @@ class ServerConnection final : public Connection,
   void respond(uint64_t number, const Response& response) override;
   void join(net::Party party) override;
   Arrival arrival() const override { return arrival_; }
+  bool has_ended(uint64_t) const override { return client_ended_ || phase_ == Phase::kClosed; }
+  void prefetch_for_answer() const override;
 
   void wind_down() override;
   void close() override;

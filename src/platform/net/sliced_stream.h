@@ -24,6 +24,10 @@ class SlicedStream final : public Stream, private Stream::Reader {
   size_t backlog() const override { return waiting_bytes_ + below_->backlog(); }
   void set_reading(bool reading) override { below_->set_reading(reading); }
   void join(Party party) override { below_->join(party); }
+  void prefetch_for_writing() const override {
+    prefetch_object(*this);
+    below_->prefetch_for_writing();
+  }
   void finish() override;
 
  private:

@@ -9,6 +9,15 @@ struct ssl_st;
 
 namespace tercet::net {
 
+// Of thousands of connections, each has left the processor's cache by the time that it is needed.
+template <class T>
+void prefetch_object(const T& object) {
+  constexpr size_t kLine = 64;
+  for (size_t at = 0; at < sizeof object; at += kLine) {
+    __builtin_prefetch(reinterpret_cast<const char*>(&object) + at, 1);
+  }
+}
+
 // Destroying a stream closes it, and no callback follows. That is allowed inside its callbacks.
 // No callback is made from inside a call.
 class Stream {
@@ -39,8 +48,9 @@ class Stream {
   // Bytes written that the kernel has not yet taken.
   virtual size_t backlog() const = 0;
   virtual void set_reading(bool reading) = 0;
-  // A hint, which a layer may ignore.
+  // Hints, which a layer may ignore.
   virtual void join(Party) {}
+  virtual void prefetch_for_writing() const {}
   // Null but in the layer of TLS. Ask only once bytes have come.
   virtual ssl_st* tls_session() const { return nullptr; }
   // Tells the peer, after the backlog, that no more will come.

@@ -110,6 +110,8 @@ class TcpStream final : public Stream, private Poller::Watcher {
     if (watch_) watch_->join(party);
   }
 
+  void prefetch_for_writing() const override { prefetch_object(*this); }
+
   void finish() override {
     finishing_ = true;
     if (connected_ && backlog() == 0) ::shutdown(socket_.get(), SHUT_WR);

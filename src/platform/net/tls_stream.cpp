@@ -157,6 +157,11 @@ class TlsStream final : public Stream, private Stream::Reader {
 
   void join(Party party) override { below_->join(party); }
 
+  void prefetch_for_writing() const override {
+    prefetch_object(*this);
+    below_->prefetch_for_writing();
+  }
+
   SSL* tls_session() const override { return ssl(); }
 
   void finish() override {

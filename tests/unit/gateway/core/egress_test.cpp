@@ -46,7 +46,7 @@ class EgressTest : public testing::Test, private protocol::Sequencer::Effects {
   protocol::Sequencer sequencer{spec, {}, "", {1s, 0s}, *this};
   protocol::Schedule& schedule = *sequencer.schedule();
   UsageMeter usage{process.loop};
-  PendingRequests pending{usage};
+  PendingRequests pending{{}, usage};
   ScheduledEgress egress{spec,
                          process.loop,
                          sequencer,

@@ -1,4 +1,6 @@
 // A client tries again while its first try is still owed a reply.
+#include <ranges>
+
 #include "common/model/problems.h"
 #include "gateway/core/overdue_requests.h"
 #include "stage.h"
@@ -9,10 +11,10 @@ namespace {
 class Retries : public Stage {
  protected:
   // It is sealed, and then waits for two hosts that stand still for a second.
-  const Heard& send_and_stall(const std::string& key) {
+  const Heard& send_and_stall(const std::string& key, ByteView headers = {}) {
     call();
     for (const size_t host : {0, 1}) machines[host].process->loop.pause_for(1s);
-    const Heard& heard = send(key);
+    const Heard& heard = send(key, Await::kReply, {}, 0, headers);
     world.scheduler.run_for(300ms);
     return heard;
   }
@@ -29,6 +31,48 @@ TEST_F(Retries, OneThatIsTheSameInEveryByteSharesTheReplyAndIsNotLogged) {
   EXPECT_TRUE(retry.replayed);
   EXPECT_FALSE(original.replayed);
   EXPECT_EQ(batches(), before);
+}
+
+TEST_F(Retries, OneThatDiffersOnlyInHeadersThatAreNoCredentialsIsNotLoggedEither) {
+  const Heard& original = send_and_stall("key", "Host: g1\r\nX-Api-Key: a\r\n");
+  const uint64_t before = batches();
+  const Heard& retry =
+      send("key", Await::kReply, {}, 1, "Host: g2\r\nX-Api-Key: a\r\nX-Try: 2\r\n");
+  ASSERT_TRUE(is_answered(retry, 5s));
+  EXPECT_EQ(retry.body, original.body);
+  EXPECT_EQ(batches(), before);
+}
+
+TEST_F(Retries, OneWithOtherCredentialsNeverGetsTheOriginalsReply) {
+  const Heard& original = send_and_stall("key", "X-Api-Key: a\r\n");
+  for (const ByteView headers : {"X-Api-Key: b\r\n", "X-Api-Key: a\r\nCookie: c\r\n", ""}) {
+    send("key", Await::kReply, {}, 1, headers);
+  }
+  ASSERT_TRUE(is_answered(original, 5s) && is_answered(answers.back(), 5s));
+  for (const Heard& other : answers | std::views::reverse | std::views::take(3)) {
+    EXPECT_EQ(other.body, problem::kOtherCaller.body);
+  }
+}
+
+TEST_F(Retries, ARequestThatIsWithdrawnBeforeItsSealingIsNeverDeliveredAndItsRetryIsNew) {
+  const Heard& before = send("before", Await::kReply, "1", 1);
+  const Heard& withdrawn = send("key", Await::kSaved, "2", 2);
+  const Heard& after = send("after", Await::kReply, "3", 3);
+  gateway->withdraw({spec.id, {{2, 0}, {3, 1}}});
+  EXPECT_EQ(withdrawn.verdict, Verdict::kUnavailable);
+  ASSERT_TRUE(is_answered(before) && is_answered(after));
+  EXPECT_FALSE(call("key").replayed);
+  const Heard& repeat = send("after", Await::kReply, "3");
+  ASSERT_TRUE(is_answered(repeat));
+  EXPECT_TRUE(repeat.replayed);
+  EXPECT_EQ(repeat.body, after.body);
+}
+
+TEST_F(Retries, ARequestThatIsWithdrawnAfterItsSealingTakesItsCourse) {
+  const Heard& original = send_and_stall("key");
+  gateway->withdraw({spec.id, {{0, 0}}});
+  ASSERT_TRUE(is_answered(original, 5s));
+  EXPECT_EQ(original.verdict, Verdict::kReplied);
 }
 
 TEST_F(Retries, OneWithAnotherBodyNeverGetsTheOriginalsReply) {

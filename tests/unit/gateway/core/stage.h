@@ -82,14 +82,15 @@ class Stage : public testing::Test {
   }
 
   const Heard& send(const std::string& key = "", Await await = Await::kReply, ByteView body = {},
-                    uint64_t connection = 0) {
+                    uint64_t connection = 0, ByteView headers = {}) {
     Heard& heard = answers.emplace_back();
-    gateway->submit(spec.id, {key, {.method = "GET", .target = "/", .body = body}}, await,
-                    [this, &heard](const Answer& answer) {
-                      heard = {answer.verdict, Bytes(answer.reply.response.body),
-                               answer.reply.replayed, instant_of(answer)};
-                    },
-                    {connection, gateway_process->loop.received_at()});
+    gateway->submit(
+        spec.id, {key, {.method = "GET", .target = "/", .headers = headers, .body = body}}, await,
+        [this, &heard](const Answer& answer) {
+          heard = {answer.verdict, Bytes(answer.reply.response.body), answer.reply.replayed,
+                   instant_of(answer)};
+        },
+        {connection, gateway_process->loop.received_at()});
     return heard;
   }
   sim::Instant instant_of(const Answer& answer) const {

@@ -48,17 +48,14 @@ class FrontTest : public test::LoopTest, private Directory {
   bool healthy = true;
   bool has_host = false;
   gateway::Answer answer{Verdict::kReplied, {false, {200, {}, "reply"}}};
-  bool has_time = true;
   std::optional<Submitted> submitted;
 
-  Front front{*this,
-              [this](GuestId, const ClientInput& input, Await await, auto respond, Arrival) {
+  Front front{*this, [this](GuestId, const ClientInput& input, Await await, auto respond, Arrival) {
                 const Request& request = input.request;
                 submitted = {Bytes(input.key), Bytes(request.target), Bytes(request.headers),
                              Bytes(request.body), await};
                 respond(answer);
-              },
-              [this](GuestId, const http::Responder&) { return has_time; }};
+              }};
   std::unique_ptr<http::Server> server =
       *http::Server::listen(loop, test::kAnyPort, {}, std::bind_front(&Front::handle, &front));
   http::Client client{loop};
@@ -91,16 +88,6 @@ TEST_F(FrontTest, TheHealthCheckSaysWhetherToSendClients) {
   EXPECT_EQ(call("/health").status, 200);
   healthy = false;
   EXPECT_EQ(call("/health").status, 503);
-}
-
-TEST_F(FrontTest, WhatThereIsNoTimeForIsRefusedAndNotSubmitted) {
-  has_time = false;
-  const http::OwnedResponse refusal = call("/g/shop");
-  EXPECT_EQ(refusal.status, 503);
-  EXPECT_EQ(http::find_header(refusal.headers, "retry-after"), "1");
-  EXPECT_FALSE(submitted);
-  has_time = true;
-  EXPECT_EQ(call("/g/shop").body, "reply");
 }
 
 TEST_F(FrontTest, AKeyIsTheSameQuotedOrBare) {

@@ -40,6 +40,7 @@ class RelayTest : public testing::Test {
     Address address;
     bool admits = true;
     std::deque<Submitted> submitted;
+    std::vector<Withdrawal> withdrawals;
   };
   struct Heard {
     std::optional<Verdict> verdict;
@@ -68,7 +69,9 @@ class RelayTest : public testing::Test {
     };
     node.relay.emplace(
         node.process.loop, node.process.network, node.id, kAllowance,
-        Relay::Handler{find, submit, [&node](GuestId, size_t) { return node.admits; }});
+        Relay::Handler{
+            find, submit, [&node](GuestId, size_t) { return node.admits; }, nullptr,
+            [&node](const Withdrawal& withdrawal) { node.withdrawals.push_back(withdrawal); }});
     node.relay->listen(node.id + ":1", "http://" + node.id).value();
   }
   static void kill(Node& node) {
@@ -125,6 +128,30 @@ class RelayTest : public testing::Test {
   Node a{world, "a"}, b{world, "b"}, c{world, "c"};
   std::deque<Heard> answers;
 };
+
+TEST_F(RelayTest, AWithdrawalFollowsItsRequestToTheOwnerOnce) {
+  send();
+  ASSERT_TRUE(gets(b, 1));
+  a.relay->withdraw({kShop, {{7, 1}, {8, 0}}});
+  a.relay->withdraw({kNeighbour, {{7, 0}}});
+  for (int each = 0; each < 2; ++each) a.relay->withdraw({kShop, {{7, 0}}});
+  world.scheduler.run_for(1s);
+  ASSERT_EQ(b.withdrawals.size(), 1u);
+  EXPECT_TRUE(b.withdrawals[0].covers({b.submitted[0].connection}));
+  EXPECT_FALSE(b.withdrawals[0].covers({7})) << "That is a connection of the owner's own";
+}
+
+TEST_F(RelayTest, ARequestThatIsWithdrawnWhileItWaitsForAnOwnerIsNeverPassedOn) {
+  tell(a, "nobody", 1);
+  const Heard& withdrawn = send();
+  send("other", kNeighbour);
+  a.relay->withdraw({kShop, {{7, 0}}});
+  EXPECT_EQ(withdrawn.verdict, Verdict::kUnavailable);
+  tell(a, "b", 1);
+  world.scheduler.run_for(1s);
+  ASSERT_EQ(b.submitted.size(), 1u);
+  EXPECT_EQ(b.submitted[0].body, "other");
+}
 
 TEST_F(RelayTest, ARequestReachesTheOwnerWholeAndItsAnswerComesBack) {
   const Heard& heard = send();

@@ -11,10 +11,32 @@ class AdmissionControlTest : public testing::Test {
  protected:
   static constexpr GuestId kFlooded{1};
   static constexpr GuestId kQuiet{2};
+  static constexpr GuestId kBusy{3};
 
   AdmissionControlTest() { waiting.line_up(start); }
 
+  // Offers a request on a connection of its own every `gap`, and returns the part refused.
+  double refused(Duration length, const std::function<Duration(Duration elapsed)>& wait_after,
+                 Duration gap = 100us, GuestId guest = kBusy) {
+    double offered = 0, taken = 0;
+    for (Duration elapsed{}; elapsed < length; elapsed += gap, now += gap, ++offered) {
+      taken += ask(guest, ++connections, wait_after(elapsed)) == kTake;
+    }
+    return 1 - taken / offered;
+  }
+  // With a request that has waited as long as its guest's line.
+  AdmissionControl::Choice ask(GuestId guest, uint64_t connection, Duration wait) {
+    net::FairQueue::Member next{queue, net::party_of(guest)};
+    next.line_up(now - wait);
+    return admission.choose(guest, {{connection, now - wait}}, now);
+  }
+  static auto always(Duration wait) {
+    return [wait](Duration) { return wait; };
+  }
+
   const RealTime start{1h};
+  RealTime now = start;
+  uint64_t connections = 0;
   const AdmissionControl::Caller regular{{.time = start}};
   const AdmissionControl::Caller newcomer{{.time = start, .opens_connection = true}};
   net::FairQueue queue;
@@ -27,6 +49,48 @@ TEST_F(AdmissionControlTest, OnlyAFloodedGuestsNewConnectionsAreTurnedAway) {
   EXPECT_EQ(admission.choose(kFlooded, newcomer, start + 500ms), kRefuseAndClose);
   EXPECT_EQ(admission.choose(kFlooded, regular, start + 500ms), kTake);
   EXPECT_EQ(admission.choose(kQuiet, newcomer, start + 500ms), kTake);
+}
+
+TEST_F(AdmissionControlTest, TheQueueThatAStallLeavesBehindRefusesNothing) {
+  EXPECT_EQ(refused(4s, [](Duration elapsed) { return 1s - elapsed / 4; }), 0);
+}
+
+TEST_F(AdmissionControlTest, InAStandingQueueJustThoseThatWaitedTooLongAreRefused) {
+  const auto swinging = [](Duration elapsed) { return elapsed % 10ms < 2ms ? 130ms : 110ms; };
+  refused(1s, swinging);
+  EXPECT_NEAR(refused(3s, swinging), 0.19, 0.015);  // A fifth, less up to 200 a second.
+}
+
+TEST_F(AdmissionControlTest, HoweverLongTheQueueStandsThreeInFourAreServed) {
+  refused(1s, always(1min));
+  EXPECT_NEAR(refused(3s, always(1min)), 0.25, 0.01);
+}
+
+TEST_F(AdmissionControlTest, AGuestWithFewRequestsIsNeverRefused) {
+  EXPECT_EQ(refused(1min, always(1s), 5ms), 0);
+}
+
+TEST_F(AdmissionControlTest, AGuestIsNotRefusedForAnothersQueue) {
+  refused(1s, always(1s), 100us, kQuiet);
+  EXPECT_EQ(refused(1s, always(40ms)), 0);
+}
+
+TEST_F(AdmissionControlTest, ARefusedConnectionRestsAndWhatItSendsMeanwhileSharesTheRefusal) {
+  refused(1s, always(100ms));
+  while (ask(kBusy, 0, 200ms) == kTake) now += 100us;
+  const RealTime until = now - 200ms + AdmissionControl::kRest;
+  now = until - 1ms;
+  EXPECT_EQ(ask(kBusy, 0, 0ms), kRefuseLate);
+  EXPECT_EQ(admission.rest_ends(kBusy, 0), until);
+  EXPECT_EQ(ask(kQuiet, 0, 0ms), kTake);
+  now = until;
+  EXPECT_EQ(ask(kBusy, 0, 0ms), kTake);
+}
+
+TEST_F(AdmissionControlTest, RefusalsEndWithTheQueueAndThenAllIsForgiven) {
+  EXPECT_GT(refused(3s, always(1s)), 0);
+  EXPECT_EQ(refused(3s, always(0ms)), 0);
+  EXPECT_EQ(refused(100ms, always(1s)), 0);
 }
 
 TEST_F(AdmissionControlTest, TheLastPlacesAreKeptForGuestsThatAreNotFlooded) {

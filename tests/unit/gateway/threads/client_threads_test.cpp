@@ -31,7 +31,8 @@ class ClientThreadsTest : public test::LoopTest {
     threads = ClientThreads::start(
                   loop, routes,
                   {.listen = test::kAnyPort, .threads = 3, .connections_to_fill_a_thread = 4},
-                  {submit, [](GuestId) {}, [] {}})
+                  {submit, [](GuestId) {}, [] {},
+                   [this](const Withdrawal& each) { withdrawals.push_back(each); }})
                   .value();
   }
 
@@ -61,6 +62,7 @@ class ClientThreadsTest : public test::LoopTest {
 
   RouteTable routes;
   std::vector<Submitted> submitted;
+  std::vector<Withdrawal> withdrawals;
   std::unique_ptr<ClientThreads> threads;
   std::deque<RawPeer> peers;
 };
@@ -111,6 +113,31 @@ TEST_F(ClientThreadsTest, ARefusalFromTheCoreWaitsForTheAllowanceToo) {
       {.verdict = Verdict::kRateLimited, .reason = Bytes("in words that do not last")});
   ASSERT_TRUE(eventually([&] { return peer.has_heard("in words that do not last"); }));
   EXPECT_GE(loop.now() - start, Departures::kAllowance);
+}
+
+TEST_F(ClientThreadsTest, OnlyARequestThatHasWaitedLongAndWhoseClientHasClosedIsWithdrawn) {
+  ask("/stays");
+  const RealTime start = loop.now();
+  ask("/goes").stream->finish();
+  ASSERT_TRUE(eventually([&] { return !withdrawals.empty(); }));
+  EXPECT_GE(loop.now() - start, kGivenUp - 1ms);
+  EXPECT_EQ(withdrawals[0].names.size(), 1u);
+  EXPECT_TRUE(withdrawals[0].covers(submitted[1].arrival));
+}
+
+TEST_F(ClientThreadsTest, ARequestWhoseStreamIsCancelledIsWithdrawnAndItsNeighbourIsNot) {
+  const auto frame = [](char type, char flags, char stream, ByteView payload) {
+    return Bytes{0, 0, static_cast<char>(payload.size()), type, flags, 0, 0, 0, stream}.append(
+        payload);
+  };
+  const ByteView head = "\x82\x86\x04\x07/g/shop\x01\x01h";  // GET, http, the path and the host.
+  RawPeer& peer = connect("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(4, 0, 0, "") +
+                          frame(1, 5, 1, head) + frame(1, 5, 3, head));
+  ASSERT_TRUE(eventually([&] { return submitted.size() == 2; }));
+  peer.stream->write(frame(3, 0, 3, Bytes{0, 0, 0, 8}));
+  ASSERT_TRUE(eventually([&] { return !withdrawals.empty(); }));
+  EXPECT_FALSE(withdrawals[0].covers(submitted[0].arrival));
+  EXPECT_TRUE(withdrawals[0].covers(submitted[1].arrival));
 }
 
 TEST_F(ClientThreadsTest, AChangeOfRoutesHoldsForTheVeryNextRequest) {

@@ -116,13 +116,17 @@ TEST_F(RequestBatcherTest, NothingIsReadWhileTheCoreStallsAndAllAsSoonAsItIsBack
   EXPECT_EQ(flood(2, 0ms), 1000u);
 }
 
-TEST_F(RequestBatcherTest, WhileTheCoreKeepsFallingBehindLessIsReadForEachTick) {
-  for (int each = 0; each < 10; ++each) {
-    flood(2, 50ms);
-    flood(2, 0ms);
+TEST_F(RequestBatcherTest, NothingIsReadWhileTooManyBytesWaitForTheCore) {
+  const Bytes body(kMaxBody, 'x');
+  for (int each = 0; each < 65; ++each) {
+    batcher.add({.guest = kLocal, .arrival = {1, process.loop.now()}}, {.request = {.body = body}},
+                {});
   }
-  EXPECT_LT(flood(1, 0ms), 200u);
-  EXPECT_EQ(flood(100, 0ms), 1000u);
+  world.scheduler.run_for(3 * length);
+  EXPECT_TRUE(is_resting);
+  take_whether_in_time();
+  world.scheduler.run_for(length * 3 / 2);
+  EXPECT_FALSE(is_resting);
 }
 
 TEST_F(RequestBatcherTest, TheCoreDoesNotWaitForAThreadThatHasGoneIdle) {

@@ -13,7 +13,7 @@
 #include "common/base/bytes.h"
 #include "common/model/spec.h"
 
-namespace tercet::replica {
+namespace tercet {
 
 class CredentialHeaders {
  public:
@@ -32,4 +32,4 @@ class CredentialHeaders {
   std::vector<std::string> ignored_;
 };
 
-}  // namespace tercet::replica
+}  // namespace tercet

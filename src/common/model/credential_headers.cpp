@@ -1,8 +1,8 @@
-#include "guest/replica/credential_headers.h"
+#include "common/model/credential_headers.h"
 
 #include <algorithm>
 
-namespace tercet::replica {
+namespace tercet {
 namespace {
 
 // Every API has a name of its own for its key, but nearly all of them end in one of these.
@@ -71,4 +71,4 @@ void CredentialHeaders::find_in(
   }
 }
 
-}  // namespace tercet::replica
+}  // namespace tercet
