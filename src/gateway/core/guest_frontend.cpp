@@ -107,7 +107,7 @@ void GuestFrontend::submit(const ClientInput& input, Await await, Respond respon
   ++requests_;
   if (sequencer_.deposed()) return refuse(Verdict::kUnavailable, "the guest has moved");
   pending_.note_overdue(round_down(now, spec_.timing.tick) - OverdueRequests::kAge);
-  if (await == Await::kReply && pending_.join_original(input, respond)) {
+  if (pending_.join_original(input, await, respond)) {
     TERCET_PROBE("gateway: a retry joined its original");
     return;
   }

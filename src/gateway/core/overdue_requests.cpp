@@ -6,18 +6,18 @@
 
 namespace tercet::gateway {
 
-Bytes OverdueRequests::identify(const ClientInput& input) const {
+Bytes OverdueRequests::identify(const ClientInput& input, Await await) const {
   const Request& request = input.request;
-  Bytes compared = encode(input.key, request.method, request.target, request.body);
+  Bytes compared = encode(await, input.key, request.method, request.target, request.body);
   credentials_.find_in(request.headers,
                        [&](ByteView name, ByteView value) { encode_to(compared, name, value); });
   return sha256(compared);
 }
 
-void OverdueRequests::add(InputId id, ByteView encoded_input) {
+void OverdueRequests::add(InputId id, ByteView encoded_input, Await await) {
   const auto input = std::get<ClientInput>(decode<Input>(encoded_input).value());
   if (input.key.empty()) return;
-  const auto [place, is_new] = originals_.emplace(identify(input), id);
+  const auto [place, is_new] = originals_.emplace(identify(input, await), id);
   if (is_new) in_order_.push_back(place);
 }
 
@@ -27,9 +27,9 @@ void OverdueRequests::forget_before(InputId first) {
   }
 }
 
-std::optional<InputId> OverdueRequests::find(const ClientInput& input) const {
+std::optional<InputId> OverdueRequests::find(const ClientInput& input, Await await) const {
   if (originals_.empty() || input.key.empty()) return std::nullopt;
-  const auto found = originals_.find(identify(input));
+  const auto found = originals_.find(identify(input, await));
   return found == originals_.end() ? std::nullopt : std::optional(found->second);
 }
 

@@ -1,4 +1,4 @@
-// The requests with a key that one guest has long owed a reply, so that a retry can join its
+// The requests with a key that one guest has long owed an answer, so that a retry can join its
 // original. Otherwise a guest that is behind would be sent every request again, and fall further.
 //
 // A guest that keeps up has none, and its requests then cost nothing here.
@@ -21,16 +21,17 @@ class OverdueRequests {
   explicit OverdueRequests(const GuestSpec& spec) : credentials_(spec) {}
 
   // In the order of their ids.
-  void add(InputId id, ByteView encoded_input);
+  void add(InputId id, ByteView encoded_input, Await await);
   void forget_before(InputId first);
   // The one that the key table would take `input` to repeat: the same key, credentials, method,
   // target and body. Other headers may differ, as `Host` does in a retry at another gateway.
-  std::optional<InputId> find(const ClientInput& input) const;
+  // It must await the same, too.
+  std::optional<InputId> find(const ClientInput& input, Await await) const;
 
  private:
   using Originals = std::map<Bytes, InputId>;  // By identify().
 
-  Bytes identify(const ClientInput& input) const;
+  Bytes identify(const ClientInput& input, Await await) const;
 
   const CredentialHeaders credentials_;
   Originals originals_;

@@ -164,15 +164,15 @@ void PendingRequests::note_overdue(RealTime sealed_before) {
     const SharedBytes inputs = std::exchange(batch->sealed_inputs, {});
     for (size_t place = 0; place < batch->clients.size(); ++place) {
       const Client& client = batch->clients[place];
-      if (!client.respond || client.await != Await::kReply) continue;
-      overdue_.add(input_id(last_overdue_, place),
-                   inputs.view().substr(client.offset, client.size));
+      if (!client.respond) continue;
+      overdue_.add(input_id(last_overdue_, place), inputs.view().substr(client.offset, client.size),
+                   client.await);
     }
   }
 }
 
-bool PendingRequests::join_original(const ClientInput& input, Respond& respond) {
-  const std::optional<InputId> original = overdue_.find(input);
+bool PendingRequests::join_original(const ClientInput& input, Await await, Respond& respond) {
+  const std::optional<InputId> original = overdue_.find(input, await);
   if (!original) return false;
   Client& client = find(batch_of(*original))->clients[place_of(*original)];
   if (!client.respond || client.joined == kMaxJoined) return false;
@@ -231,7 +231,7 @@ bool PendingRequests::acknowledge_next(
     trace({batch.id, input_id(batch.id.index, place)});
     --batch.waiting;
     const Answer answer{.verdict = Verdict::kSaved, .leave_at = leave_at};
-    usage_.count(answer);
+    usage_.count(answer, 1 + client.joined);
     std::exchange(client.respond, nullptr)(answer);
   }
   drop_answered();

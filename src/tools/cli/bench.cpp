@@ -155,6 +155,8 @@ void add_load_options(Command command, BenchArguments& arguments) {
                  "By one guest; a request beyond that counts as refused");
   command.flag("--cold", plan.cold, "Open no connection before it is needed");
   command.option("--connections", &arguments.connections, "To each guest, at most").between(1, 1e5);
+  command.option("--connections-for", &plan.connections_for,
+                 "And no more than its requests of this long");
   command.option("--pipeline", &arguments.pipeline, "Requests per connection once all are busy")
       .between(1, 128);
   command

@@ -26,6 +26,9 @@ struct Plan {
   BodyProfile bodies = BodyProfile::kWide;
   PaymentOptions payments;
   bool cold = false;  // No connection is opened before the run starts.
+  // While replies are late, a guest that may not pipeline opens a connection for each request that
+  // it is sent in this time. Further requests wait in the generator.
+  Duration connections_for = 200ms;
   uint64_t most_unanswered = kMostUnanswered;
 
   std::optional<WallTime> start_at;

@@ -15,8 +15,6 @@ namespace {
 constexpr double kRatePerThread = 10'000;
 // A guest has a connection for each request that it could be sent in this many seconds.
 constexpr double kUsualSeconds = 0.025;
-// If it may not pipeline, it opens up to this many times as many while replies are late.
-constexpr double kMostGrowth = 8;
 constexpr double kFewestConnections = 4;
 constexpr double kBurstFactor = 8;
 constexpr Duration kSamplePeriod = 5s;
@@ -83,7 +81,8 @@ load::ArrivalRate BenchSession::pace_of(size_t place) const {
 
 load::GuestClient::Options BenchSession::caller_of(size_t place) const {
   load::GuestClient::Options options = plan_.payments.caller;
-  const double growth = std::min(options.http.pipeline > 1 ? 1 : kMostGrowth, connection_supply_);
+  const double most_growth = to_seconds(plan_.connections_for) / kUsualSeconds;
+  const double growth = std::min(options.http.pipeline > 1 ? 1 : most_growth, connection_supply_);
   options.http.connections =
       std::clamp<size_t>(connections_wanted(pace_of(place)) * growth, 1, options.http.connections);
   return options;

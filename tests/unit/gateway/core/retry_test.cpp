@@ -11,10 +11,11 @@ namespace {
 class Retries : public Stage {
  protected:
   // It is sealed, and then waits for two hosts that stand still for a second.
-  const Heard& send_and_stall(const std::string& key, ByteView headers = {}) {
+  const Heard& send_and_stall(const std::string& key, ByteView headers = {},
+                              Await await = Await::kReply) {
     call();
     for (const size_t host : {0, 1}) machines[host].process->loop.pause_for(1s);
-    const Heard& heard = send(key, Await::kReply, {}, 0, headers);
+    const Heard& heard = send(key, await, {}, 0, headers);
     world.scheduler.run_for(300ms);
     return heard;
   }
@@ -41,6 +42,18 @@ TEST_F(Retries, OneThatDiffersOnlyInHeadersThatAreNoCredentialsIsNotLoggedEither
   ASSERT_TRUE(is_answered(retry, 5s));
   EXPECT_EQ(retry.body, original.body);
   EXPECT_EQ(batches(), before);
+}
+
+TEST_F(Retries, OneThatAwaitsItsSavingJoinsOnlyAnOriginalThatDoesSoToo) {
+  send_and_stall("key", {}, Await::kSaved);
+  const uint64_t before = batches();
+  const Heard& retry = send("key", Await::kSaved);
+  world.scheduler.run_for(50ms);
+  EXPECT_EQ(batches(), before);
+  const Heard& fetch = send("key");
+  ASSERT_TRUE(is_answered(retry, 5s) && is_answered(fetch, 5s));
+  EXPECT_EQ(retry.verdict, Verdict::kSaved);
+  EXPECT_EQ(fetch.verdict, Verdict::kReplied);
 }
 
 TEST_F(Retries, OneWithOtherCredentialsNeverGetsTheOriginalsReply) {
