@@ -18,7 +18,7 @@ constexpr Duration kSaturated = 400ms;
 // how much may be spent in advance.
 constexpr int64_t kPriceOfRefusal = 3;
 constexpr int64_t kPriceOfSharedRefusal = 1;
-constexpr int64_t kMostSpent = 1000;
+constexpr int64_t kMostSpent = 3000;
 
 // About what a request costs after it has been read. Uncounted, it would give a guest with many
 // requests on each connection more than its share. It is not measured, since that would bring in

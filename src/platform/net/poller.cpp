@@ -52,6 +52,7 @@ void Poller::Watch::note_bulk() {
 }
 
 void Poller::Watch::note(uint32_t events, RealTime last_look, RealTime now) {
+  watcher_.prefetch();
   if (reported_ == 0) unready_at_ = last_look;
   // One that waits for long would be reported for every packet.
   if (reported_ != 0 && !std::exchange(muted_, true))

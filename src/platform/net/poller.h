@@ -27,6 +27,9 @@ class Poller {
     // Called when it comes to hold, and now and then when it no longer does. Use up what is ready,
     // or call rearm(). An end or an error counts as ready, again and again.
     virtual void on_ready(bool readable, bool writable) = 0;
+    // A hint that on_ready() will follow. All that are found ready together are told in a row, so
+    // that their fetches overlap.
+    virtual void prefetch() const {}
 
    protected:
     ~Watcher() = default;

@@ -32,7 +32,9 @@ class SlicedStream final : public Stream, private Stream::Reader {
 
  private:
   void on_bytes(ByteView bytes) override { reader_->on_bytes(bytes); }
-  void prefetch() const override { reader_->prefetch(); }
+  void prefetch() const override {
+    if (reader_) reader_->prefetch();
+  }
   void on_drained() override;
   void on_end() override { reader_->on_end(); }
   void on_error(ByteView reason) override;

@@ -26,7 +26,7 @@ class Stream {
    public:
     // The view lasts only for the call.
     virtual void on_bytes(ByteView bytes) = 0;
-    // A hint that on_bytes() will follow a system call, which is time to fetch what it needs.
+    // A hint that on_bytes() will soon follow, so it is time to fetch what that needs.
     virtual void prefetch() const {}
     // There was a backlog, and now there is none.
     virtual void on_drained() {}

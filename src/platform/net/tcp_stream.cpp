@@ -139,6 +139,11 @@ class TcpStream final : public Stream, private Poller::Watcher {
     fail_soon({fmt::format("cannot connect to {}: {}", server_, error_text(last_error))});
   }
 
+  void prefetch() const override {
+    prefetch_object(*this);
+    if (reader_) reader_->prefetch();
+  }
+
   void on_ready(bool readable, bool writable) override {
     if (!connected_) {
       int error = 0;

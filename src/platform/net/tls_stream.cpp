@@ -251,7 +251,9 @@ class TlsStream final : public Stream, private Stream::Reader {
     if (opened.ended) on_end();
   }
 
-  void prefetch() const override { reader_->prefetch(); }
+  void prefetch() const override {
+    if (reader_) reader_->prefetch();
+  }
 
   void on_drained() override {
     if (!failed_ && early_.empty()) reader_->on_drained();
