@@ -59,17 +59,9 @@ class Ballot {
     copies_[slot] = std::move(value);
     return bloc_of(slot);
   }
-  const std::optional<T>& copy_of(Slot slot) const { return copies_[slot]; }
   void withdraw(Slot slot) { copies_[slot].reset(); }
   Slots voters() const {
     return slots_where([&](Slot slot) { return copies_[slot].has_value(); });
-  }
-  // A voter whose value has a quorum.
-  std::optional<Slot> winner(const Quorum& quorum) const {
-    for (Slot slot = 0; slot < kSlots; ++slot) {
-      if (copies_[slot] && quorum.met_by(bloc_of(slot))) return slot;
-    }
-    return std::nullopt;
   }
   Slots largest_bloc() const {
     Slots largest;
