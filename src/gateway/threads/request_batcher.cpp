@@ -9,9 +9,6 @@
 namespace tercet::gateway {
 namespace {
 
-// A core that is three quarters busy, and keeps up, often has no break for a tick or two.
-constexpr Duration kLongestWithoutBreak = 32ms;
-constexpr size_t kMaxWaitingBytes = 64 << 20;
 // After so long without a request a thread stops ticking, and the next request wakes it.
 constexpr Duration kIdleAfter = 250ms;
 // These two come out of the hosts' time to the deadline, and are parts of the shortest tick. The
@@ -42,7 +39,7 @@ void RequestBatcher::add(RequestParcel::Item item, const ClientInput& input, Rea
   if (unready_at >= pass_at_) item.arrival.merged = false;
   parcel_.items.push_back(item);
   encode_to(parcel_.inputs, input);
-  ++taken_;
+  if (++taken_ == limit_.per_tick()) handler_.set_resting(true);
   if (!routes_.is_local(item.guest)) pass_on_soon();
 }
 
@@ -82,27 +79,24 @@ void RequestBatcher::on_timer() {
     pass_ends_by_ = now + routes_.shortest_tick() / kPassPart;
   }
   const RealTime tick = tick_.value();
-  if (!is_resting_ && !loop_.has_read_until(tick) && now < *pass_ends_by_)
+  const bool is_resting = taken_ >= limit_.per_tick();
+  if (!is_resting && !loop_.has_read_until(tick) && now < *pass_ends_by_)
     return timer_->set(now + 1us);
   pass_ends_by_.reset();
 
   date_merged_requests();
   const size_t taken = std::exchange(taken_, 0);
-  if (is_resting_ || !parcel_.empty()) last_busy_tick_ = tick;
+  if (is_resting || !parcel_.empty()) last_busy_tick_ = tick;
   if (tick - last_busy_tick_ < kIdleAfter) {
     give(tick);
-    is_resting_ = is_core_behind(now);
-    handler_.set_resting(is_resting_);
+    limit_.note(taken, {handler_.core_busy_for(now), channel_.backlog()}, now);
+    handler_.set_resting(limit_.per_tick() == 0);
     return plan_pass(tick, taken);
   }
   give(RealTime::max());
   tick_.reset();
+  limit_ = {};
   loop_.doze_until({});
-}
-
-bool RequestBatcher::is_core_behind(RealTime now) const {
-  return handler_.core_busy_for(now) > kLongestWithoutBreak ||
-         channel_.backlog() > kMaxWaitingBytes;
 }
 
 // A merged request bears the time of whatever came last. To believe that would hold all the

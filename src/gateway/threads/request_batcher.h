@@ -3,16 +3,13 @@
 // The kernel dates each request, and none is needed before its tick. So a thread that has had
 // requests lately dozes, and reads them all in one pass just after each tick. The moment is drawn
 // in secret: a client that pipelines can tell when its socket was read, and must learn little.
-//
-// Pipelined requests cost the core thread more than they cost a client thread. If they queued at
-// the core, every guest would wait behind a flood. So while the core is behind they are left in
-// their sockets, which are read in fair shares, and where a flood waits behind itself.
 #pragma once
 
 #include <memory>
 #include <optional>
 
 #include "gateway/threads/core_channel.h"
+#include "gateway/threads/intake_limit.h"
 #include "gateway/threads/route_cache.h"
 #include "gateway/threads/secret_draws.h"
 
@@ -38,7 +35,6 @@ class RequestBatcher {
   void note_activity(RealTime arrived);
   void plan_pass(RealTime after, size_t expected);
   void on_timer();
-  bool is_core_behind(RealTime now) const;
   void date_merged_requests();
   void give(RealTime read_until);
   void pass_on_soon();
@@ -49,7 +45,7 @@ class RequestBatcher {
   const Handler handler_;
   SecretDraws draws_;
   RequestParcel parcel_;
-  bool is_resting_ = false;
+  IntakeLimit limit_;
   size_t taken_ = 0;  // Since the last pass.
 
   const std::unique_ptr<Timer> timer_;

@@ -116,6 +116,15 @@ TEST_F(RequestBatcherTest, NothingIsReadWhileTheCoreStallsAndAllAsSoonAsItIsBack
   EXPECT_EQ(flood(2, 0ms), 1000u);
 }
 
+TEST_F(RequestBatcherTest, WhileTheCoreKeepsFallingBehindLessIsReadForEachTick) {
+  for (int each = 0; each < 10; ++each) {
+    flood(2, 50ms);
+    flood(2, 0ms);
+  }
+  EXPECT_LT(flood(1, 0ms), 200u);
+  EXPECT_EQ(flood(100, 0ms), 1000u);
+}
+
 TEST_F(RequestBatcherTest, NothingIsReadWhileTooManyBytesWaitForTheCore) {
   const Bytes body(kMaxBody, 'x');
   for (int each = 0; each < 65; ++each) {

@@ -1,0 +1,51 @@
+// How many requests a client thread may read for one tick.
+//
+// Pipelined requests cost the core thread more than they cost a client thread. If they queued at
+// the core, every guest would wait behind a flood. So while the core is behind they are left in
+// their sockets, which are read in fair shares, and where a flood waits behind itself.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <utility>
+
+#include "common/base/time.h"
+
+namespace tercet::gateway {
+
+class IntakeLimit {
+ public:
+  struct CoreLoad {
+    Duration busy_for{};  // Without a break.
+    size_t untaken_bytes = 0;
+  };
+
+  size_t per_tick() const { return is_paused_ ? 0 : limit_; }
+
+  // After each tick: how many were read for it.
+  void note(size_t taken, CoreLoad core, RealTime now) {
+    if (std::exchange(is_paused_,
+                      core.busy_for > kBehind || core.untaken_bytes > kMaxUntakenBytes)) {
+      last_paused_ = now;
+    } else if (!is_paused_) {
+      limit_ = std::min(kMost, limit_ + limit_ / 32);
+    } else if (last_paused_ + kMemory > now) {
+      limit_ = std::max(kLeast, std::min(limit_, taken) * 3 / 4);
+    }
+  }
+
+ private:
+  static constexpr size_t kLeast = 64;
+  static constexpr size_t kMost = 1 << 16;
+  // A core that is three quarters busy, and keeps up, often has no break for a tick or two.
+  static constexpr Duration kBehind = 32ms;
+  static constexpr size_t kMaxUntakenBytes = 64 << 20;
+  // One pause may be a stall, which must leave no limit behind. Two so close are too much work.
+  static constexpr Duration kMemory = 250ms;
+
+  size_t limit_ = kMost;
+  bool is_paused_ = false;
+  RealTime last_paused_ = RealTime::min();
+};
+
+}  // namespace tercet::gateway
