@@ -91,6 +91,8 @@ before any code.
 - [Fair shares of a gateway](fair-shares-of-a-gateway.md): a line for each guest replaced working out who is to blame.
 - [Client threads](client-threads.md): connections belong to threads and guests do not, and the threads meet once a tick.
 - [Ending a flood](ending-a-flood.md): a refusal costs as much as a reply, and the queue moved to where nobody saw it.
+- [Late refusals](late-refusals.md): a refusal that waits lets its connection rest. And retries were logged again, for their `Host`.
+- [One buffer for a batch](one-buffer-for-a-batch.md): copies and allocations were 4.5% of a gateway, and the prototypes that were not taken.
 - [An allowance for what a guest fetches](an-allowance-for-results.md): a guest of 4 MiB took its host to 2.2 GiB, and why an ordinary backlog must not hold results back.
 - [Sharing a gateway](sharing-a-gateway.md): receive times, an allowance of bytes, and why a fixed place in the tick still leaked 5 bit/s.
 - [Passing requests on](passing-requests-on.md): over links, with a fixed allowance, and never twice.
