@@ -5,7 +5,7 @@
 A gateway at twice its capacity kept 67 to 108% of it, but [by serving every connection in turn](ending-a-flood.md). So what it admitted waited 400 ms, and the aim is a p99 of 250.
 It also had nine devices against overload, three of which decided whom to refuse: `AdmissionControl`, a `LoadShedder` inside that, and the protocol's `Overload` inside that.
 
-All figures here are from one machine that others kept at a load average of 70 to 140, where one core's capacity moved between 18,000 and 52,000 replies a second. Each is one run.
+All figures here are from one machine that others kept at a load average of 70 to 140, where one core's capacity moved between 18,000 and 52,000 replies a second. Each is one run. In floods the gateway had a higher priority than that other work.
 
 ## The arithmetic
 
@@ -32,8 +32,9 @@ One core, 16 guests, clients that do not pipeline and retry after 1 s.
 | before | 78,000 on 10,000 | 24,571 | 383 | 1,252 | 3,018 |
 | after, just before that run | the same | 22,483 | 147 | 1,111 | 5,073 |
 | after, when its best had just been 43,971 | 87,942 on 8,000 | 53,170 | 131 | 299 | 172 |
+| after, when its best had just been 35,319 | 70,637 on 10,000 | 29,118, or 82% | 106 | 357 | 1,312 |
 
-**A p99 of 250 ms is not shown.** In the first two rows the core gave about 27,000, so 10,000 connections were too many. In the last, the generator itself was 107 ms late at p99, and a quiet guest's p99 went from 37 ms to 69.
+**A p99 of 250 ms is not shown.** In the first two rows the core gave about 27,000, so 10,000 connections were too many. In the last two the generator itself was 107 and 57 ms late at p99, and a quiet guest's p99 went from 37 ms to 69, and from 72 to 135.
 We take the timeouts for connections that came faster than they were accepted, and overflowed the kernel's queue of 4,096. A retry that is admitted counts from its first try.
 
 On 20,000 connections the generator collapsed, with either build: the gateway had no queue, was four fifths idle, and was sent 100 to 300 requests a second.
