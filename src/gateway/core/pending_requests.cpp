@@ -24,6 +24,12 @@ void PendingRequests::Batch::enter(Client client, size_t offset) {
   ++waiting;
 }
 
+void PendingRequests::Batch::copy(Client client, ByteView from) {
+  const size_t offset = inputs.size();
+  inputs.append(from.substr(client.offset, client.size));
+  enter(std::move(client), offset);
+}
+
 // Not by time. The kernel gives all that waits in a socket the time of the newest, so that order
 // would show the guest how soon the loop had read.
 void PendingRequests::Batch::sort(RealTime tick) {
@@ -50,11 +56,7 @@ PendingRequests::Batch PendingRequests::Batch::split_off(RealTime tick) {
   const size_t kept_bytes = first->offset;
   later.inputs.reserve(std::min(kMaxReserve, inputs.capacity()));
   later.clients.reserve(clients.capacity());
-  for (Client& client : std::span(first, clients.end())) {
-    const size_t offset = later.inputs.size();
-    later.inputs.append(inputs, client.offset, client.size);
-    later.enter(std::move(client), offset);
-  }
+  for (Client& client : std::span(first, clients.end())) later.copy(std::move(client), inputs);
   inputs.resize(kept_bytes);
   clients.erase(first, clients.end());
   waiting = clients.size();
@@ -73,7 +75,8 @@ void PendingRequests::add(const ClientInput& input, Await await, Respond respond
   Batch& batch = unsealed_.back();
   const size_t offset = batch.inputs.size();
   encode_to(batch.inputs, Input(input));
-  batch.enter({std::move(respond), await, arrival.time, arrival.connection}, offset);
+  batch.enter({std::move(respond), await, arrival.time, arrival.connection, arrival.request},
+              offset);
 }
 
 void PendingRequests::answer_all(Batch batch, const Answer& answer) {
@@ -92,14 +95,35 @@ void PendingRequests::refuse_unsealed(RealTime arrived_before, ByteView reason) 
   }
 }
 
+void PendingRequests::withdraw(const Withdrawal& withdrawal) {
+  const auto has_gone = [&](const Client& client) { return withdrawal.covers(client.arrival()); };
+  Batch withdrawn;
+  for (auto batch = unsealed_.begin(); batch != unsealed_.end();) {
+    if (std::ranges::none_of(batch->clients, has_gone)) {
+      ++batch;
+      continue;
+    }
+    Batch kept;
+    for (Client& client : batch->clients) {
+      if (has_gone(client)) {
+        withdrawn.clients.push_back(std::move(client));
+      } else {
+        kept.copy(std::move(client), batch->inputs);
+      }
+    }
+    *batch = std::move(kept);
+    batch = batch->clients.empty() ? unsealed_.erase(batch) : std::next(batch);
+  }
+  answer_all(std::move(withdrawn), {.verdict = Verdict::kUnavailable, .reason = kClientHasGone});
+}
+
 void PendingRequests::give_up_unsealed(
     const std::function<void(const ClientInput&, Await, Respond, Arrival)>& take) {
   for (Batch& batch : std::exchange(unsealed_, {})) {
     for (Client& client : batch.clients) {
       const Input input =
           decode<Input>(ByteView(batch.inputs).substr(client.offset, client.size)).value();
-      take(std::get<ClientInput>(input), client.await, std::move(client.respond),
-           {client.connection, client.arrived});
+      take(std::get<ClientInput>(input), client.await, std::move(client.respond), client.arrival());
     }
   }
 }
@@ -140,15 +164,15 @@ void PendingRequests::note_overdue(RealTime sealed_before) {
     const SharedBytes inputs = std::exchange(batch->sealed_inputs, {});
     for (size_t place = 0; place < batch->clients.size(); ++place) {
       const Client& client = batch->clients[place];
-      if (!client.respond || client.await != Await::kReply) continue;
-      overdue_.add(input_id(last_overdue_, place),
-                   inputs.view().substr(client.offset, client.size));
+      if (!client.respond) continue;
+      overdue_.add(input_id(last_overdue_, place), inputs.view().substr(client.offset, client.size),
+                   client.await);
     }
   }
 }
 
-bool PendingRequests::join_original(const ClientInput& input, Respond& respond) {
-  const std::optional<InputId> original = overdue_.find(input);
+bool PendingRequests::join_original(const ClientInput& input, Await await, Respond& respond) {
+  const std::optional<InputId> original = overdue_.find(input, await);
   if (!original) return false;
   Client& client = find(batch_of(*original))->clients[place_of(*original)];
   if (!client.respond || client.joined == kMaxJoined) return false;
@@ -207,7 +231,7 @@ bool PendingRequests::acknowledge_next(
     trace({batch.id, input_id(batch.id.index, place)});
     --batch.waiting;
     const Answer answer{.verdict = Verdict::kSaved, .leave_at = leave_at};
-    usage_.count(answer);
+    usage_.count(answer, 1 + client.joined);
     std::exchange(client.respond, nullptr)(answer);
   }
   drop_answered();

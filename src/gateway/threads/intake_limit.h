@@ -15,11 +15,17 @@ namespace tercet::gateway {
 
 class IntakeLimit {
  public:
+  struct CoreLoad {
+    Duration busy_for{};  // Without a break.
+    size_t untaken_bytes = 0;
+  };
+
   size_t per_tick() const { return is_paused_ ? 0 : limit_; }
 
-  // After each tick: how many were read for it, and for how long the core has had no break.
-  void note(size_t taken, Duration core_busy_for, RealTime now) {
-    if (std::exchange(is_paused_, core_busy_for > kBehind)) {
+  // After each tick: how many were read for it.
+  void note(size_t taken, CoreLoad core, RealTime now) {
+    if (std::exchange(is_paused_,
+                      core.busy_for > kBehind || core.untaken_bytes > kMaxUntakenBytes)) {
       last_paused_ = now;
     } else if (!is_paused_) {
       limit_ = std::min(kMost, limit_ + limit_ / 32);
@@ -33,6 +39,7 @@ class IntakeLimit {
   static constexpr size_t kMost = 1 << 16;
   // A core that is three quarters busy, and keeps up, often has no break for a tick or two.
   static constexpr Duration kBehind = 32ms;
+  static constexpr size_t kMaxUntakenBytes = 64 << 20;
   // One pause may be a stall, which must leave no limit behind. Two so close are too much work.
   static constexpr Duration kMemory = 250ms;
 

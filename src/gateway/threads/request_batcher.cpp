@@ -9,7 +9,6 @@
 namespace tercet::gateway {
 namespace {
 
-constexpr size_t kMaxWaitingBytes = 64 << 20;
 // After so long without a request a thread stops ticking, and the next request wakes it.
 constexpr Duration kIdleAfter = 250ms;
 // These two come out of the hosts' time to the deadline, and are parts of the shortest tick. The
@@ -34,10 +33,6 @@ RequestBatcher::RequestBatcher(Loop& loop, RouteCache& routes, CoreChannel& chan
       draws_(loop),
       timer_(loop.make_timer([this] { on_timer(); })) {}
 
-bool RequestBatcher::is_full() const {
-  return parcel_.inputs.size() + channel_.backlog() > kMaxWaitingBytes;
-}
-
 void RequestBatcher::add(RequestParcel::Item item, const ClientInput& input, RealTime unready_at) {
   note_activity(item.arrival.time);
   // Then all of it came after the pass had begun. To take it would show how long the pass lasts.
@@ -50,6 +45,11 @@ void RequestBatcher::add(RequestParcel::Item item, const ClientInput& input, Rea
 
 void RequestBatcher::note_shed(GuestId guest) {
   parcel_.shed.push_back(guest);
+  note_activity(RealTime::max());
+}
+
+void RequestBatcher::withdraw(Withdrawal withdrawal) {
+  parcel_.withdrawals.push_back(std::move(withdrawal));
   note_activity(RealTime::max());
 }
 
@@ -89,7 +89,7 @@ void RequestBatcher::on_timer() {
   if (is_resting || !parcel_.empty()) last_busy_tick_ = tick;
   if (tick - last_busy_tick_ < kIdleAfter) {
     give(tick);
-    limit_.note(taken, handler_.core_busy_for(now), now);
+    limit_.note(taken, {handler_.core_busy_for(now), channel_.backlog()}, now);
     handler_.set_resting(limit_.per_tick() == 0);
     return plan_pass(tick, taken);
   }

@@ -26,11 +26,10 @@ class RequestBatcher {
 
   RequestBatcher(Loop& loop, RouteCache& routes, CoreChannel& channel, Handler handler);
 
-  // Whether so much waits for the core thread that no more should be added.
-  bool is_full() const;
   // `unready_at` is when its socket was last seen to be empty.
   void add(RequestParcel::Item item, const ClientInput& input, RealTime unready_at);
   void note_shed(GuestId guest);
+  void withdraw(Withdrawal withdrawal);
 
  private:
   void note_activity(RealTime arrived);

@@ -24,11 +24,17 @@ class SlicedStream final : public Stream, private Stream::Reader {
   size_t backlog() const override { return waiting_bytes_ + below_->backlog(); }
   void set_reading(bool reading) override { below_->set_reading(reading); }
   void join(Party party) override { below_->join(party); }
+  void prefetch_for_writing() const override {
+    prefetch_object(*this);
+    below_->prefetch_for_writing();
+  }
   void finish() override;
 
  private:
   void on_bytes(ByteView bytes) override { reader_->on_bytes(bytes); }
-  void prefetch() const override { reader_->prefetch(); }
+  void prefetch() const override {
+    if (reader_) reader_->prefetch();
+  }
   void on_drained() override;
   void on_end() override { reader_->on_end(); }
   void on_error(ByteView reason) override;

@@ -9,6 +9,15 @@ struct ssl_st;
 
 namespace tercet::net {
 
+// Of thousands of connections, each has left the processor's cache by the time that it is needed.
+template <class T>
+void prefetch_object(const T& object) {
+  constexpr size_t kLine = 64;
+  for (size_t at = 0; at < sizeof object; at += kLine) {
+    __builtin_prefetch(reinterpret_cast<const char*>(&object) + at, 1);
+  }
+}
+
 // Destroying a stream closes it, and no callback follows. That is allowed inside its callbacks.
 // No callback is made from inside a call.
 class Stream {
@@ -17,7 +26,7 @@ class Stream {
    public:
     // The view lasts only for the call.
     virtual void on_bytes(ByteView bytes) = 0;
-    // A hint that on_bytes() will follow a system call, which is time to fetch what it needs.
+    // A hint that on_bytes() will soon follow, so it is time to fetch what that needs.
     virtual void prefetch() const {}
     // There was a backlog, and now there is none.
     virtual void on_drained() {}
@@ -39,8 +48,9 @@ class Stream {
   // Bytes written that the kernel has not yet taken.
   virtual size_t backlog() const = 0;
   virtual void set_reading(bool reading) = 0;
-  // A hint, which a layer may ignore.
+  // Hints, which a layer may ignore.
   virtual void join(Party) {}
+  virtual void prefetch_for_writing() const {}
   // Null but in the layer of TLS. Ask only once bytes have come.
   virtual ssl_st* tls_session() const { return nullptr; }
   // Tells the peer, after the backlog, that no more will come.

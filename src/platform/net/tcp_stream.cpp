@@ -110,6 +110,8 @@ class TcpStream final : public Stream, private Poller::Watcher {
     if (watch_) watch_->join(party);
   }
 
+  void prefetch_for_writing() const override { prefetch_object(*this); }
+
   void finish() override {
     finishing_ = true;
     if (connected_ && backlog() == 0) ::shutdown(socket_.get(), SHUT_WR);
@@ -135,6 +137,11 @@ class TcpStream final : public Stream, private Poller::Watcher {
       last_error = errno;
     }
     fail_soon({fmt::format("cannot connect to {}: {}", server_, error_text(last_error))});
+  }
+
+  void prefetch() const override {
+    prefetch_object(*this);
+    if (reader_) reader_->prefetch();
   }
 
   void on_ready(bool readable, bool writable) override {

@@ -157,6 +157,11 @@ class TlsStream final : public Stream, private Stream::Reader {
 
   void join(Party party) override { below_->join(party); }
 
+  void prefetch_for_writing() const override {
+    prefetch_object(*this);
+    below_->prefetch_for_writing();
+  }
+
   SSL* tls_session() const override { return ssl(); }
 
   void finish() override {
@@ -246,7 +251,9 @@ class TlsStream final : public Stream, private Stream::Reader {
     if (opened.ended) on_end();
   }
 
-  void prefetch() const override { reader_->prefetch(); }
+  void prefetch() const override {
+    if (reader_) reader_->prefetch();
+  }
 
   void on_drained() override {
     if (!failed_ && early_.empty()) reader_->on_drained();

@@ -125,6 +125,19 @@ TEST_F(RequestBatcherTest, WhileTheCoreKeepsFallingBehindLessIsReadForEachTick) 
   EXPECT_EQ(flood(100, 0ms), 1000u);
 }
 
+TEST_F(RequestBatcherTest, NothingIsReadWhileTooManyBytesWaitForTheCore) {
+  const Bytes body(kMaxBody, 'x');
+  for (int each = 0; each < 65; ++each) {
+    batcher.add({.guest = kLocal, .arrival = {1, process.loop.now()}}, {.request = {.body = body}},
+                {});
+  }
+  world.scheduler.run_for(3 * length);
+  EXPECT_TRUE(is_resting);
+  take_whether_in_time();
+  world.scheduler.run_for(length * 3 / 2);
+  EXPECT_FALSE(is_resting);
+}
+
 TEST_F(RequestBatcherTest, TheCoreDoesNotWaitForAThreadThatHasGoneIdle) {
   add({1, process.loop.now()});
   world.scheduler.run_for(1s);
