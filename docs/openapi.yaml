@@ -862,6 +862,9 @@ components:
         displaced: {type: boolean, description: "Its tenant has a dedicated gateway, but it is on a shared one."}
         epoch: {type: integer}
         replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}, description: "The seats, then any learner."}
+        standby: {type: string, description: "The host of its standby. Empty if it has none."}
+        standby_state: {type: string, enum: [ready, catching-up, stalled, down, unneeded, awaited, no-host]}
+        snapshot_mib: {type: integer, description: "What a new replica would have to fetch."}
         requests: {type: integer}
         replies: {type: integer}
         refused: {type: integer}

@@ -63,6 +63,7 @@ before any code.
 - [Taking the controller apart](taking-the-controller-apart.md): one judge of health, pure policies, one table of timings, and the same simulated runs to the bit.
 - [One key for leadership](one-key-for-leadership.md): the leader's heartbeat, fence and check in one.
 - [Losing the worst machine](losing-the-worst-machine.md): one fault that took both leaders cost up to 8 s, in five waits one after another.
+- [A fourth replica](a-fourth-replica.md): why a large guest cannot be copied within its pause, and a budget for the copies that remain.
 - [An empty etcd](an-empty-etcd-must-not-empty-the-disks.md): it must not empty the disks.
 - [What a replica takes](what-a-replica-takes.md): and what one tenant may take of etcd.
 - [An old etcd](an-old-etcd.md): tombstones, and how a host tells that etcd has gone back.

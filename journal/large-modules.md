@@ -36,3 +36,5 @@ Compressing the upload took the first to 0.25 s. Modules were compressed in etcd
 With standbys alone, the longest pause in 8 kills was still 773 ms, at 500 requests a second. In another run most were 100 to 300 ms. We put the rest down to replay: a snapshot came only at a checkpoint, every 2 to 4 s, and a Go request costs a hundred times what one in C does.
 Now 200 million instructions bring a snapshot forward, though never nearer than 0.5 s to the last, nor so near that snapshots would write over 16 MiB a second. The longest pause in 15 kills was then 402 ms.
 A guest that keeps its core busy, or changes much of its memory, still has more to repeat.
+
+These standbys kept only the module. They have since given way to [a fourth replica](a-fourth-replica.md).

@@ -80,6 +80,18 @@ tests:
           - exp_labels: {job: tercet, severity: warning}
             exp_annotations: {summary: 4 guests have a seat that no other host could take over. Add hosts.}
 
+  - name: a standby is soon built, and later no host can be one
+    interval: 1m
+    input_series:
+      - {series: 'tercet_guests_without_standby{job="tercet", node="c1"}', values: 0 1 0 2x6}
+    alert_rule_test:
+      - {alertname: TercetNoStandby, eval_time: 7m}
+      - alertname: TercetNoStandby
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {job: tercet, severity: warning}
+            exp_annotations: {summary: "2 large guests have no standby, and would pause for long if a host failed."}
+
   - name: a guest stays away from its tenant's own gateway
     interval: 1m
     input_series:

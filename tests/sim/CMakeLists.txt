@@ -22,7 +22,8 @@ foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
               upgrades upgrade-outlives upgrades-unheard restores
               new-format hostile-host hostile-host-in-recovery damaged-log
               upgrade-old-disk held forced
-              one-slow-host slow-replicas same-slips ladder-outlives)
+              one-slow-host slow-replicas same-slips ladder-outlives noisy-standby
+              large-guest-fails-over)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
 endforeach()
 add_test(NAME sim.key-through-one-host
@@ -34,6 +35,9 @@ add_test(NAME sim.deadline-on-a-tick COMMAND simulate --story same-slips --first
 add_test(NAME sim.listen COMMAND simulate --listen --seeds 200)
 foreach(story upgrades held forced restores noisy-neighbour-calls)
   add_test(NAME sim.listen-${story} COMMAND simulate --listen --story ${story} --seeds 50)
+endforeach()
+foreach(story same-slips many-tenants upgrades etcd-lost hostile-host)
+  add_test(NAME sim.large-${story} COMMAND simulate --large --story ${story} --seeds 50)
 endforeach()
 add_test(NAME sim.planted-bugs-apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/planted/run --check)
 # In another process, addresses and hash tables' seeds differ too.

@@ -135,6 +135,7 @@ int main(int argc, char** argv) {
       ->capture_default_str();
   app.add_option("--story", options.story, "Tell only this one")->check(CLI::IsMember(names));
   app.add_flag("--listen", Simulation::guests_listen, "The guests take their requests on sockets");
+  app.add_flag("--large", Simulation::guests_are_large, "Every guest needs a standby");
   app.add_flag("--trace", options.tracing, "Print all that happens");
   app.add_flag("--probes", options.probes, "Print how many seeds reached each rare path");
   CLI11_PARSE(app, argc, argv);

@@ -31,6 +31,7 @@ Result<> HostNode::open(Disk& disk, cluster::HostRecord self, host::Host::Option
   };
   options.bytes_fetched = [this](const std::string& hash) { return agent_->bytes_fetched(hash); };
   options.on_inventory = [this](const InventoryReport& report) { agent_->publish(report); };
+  options.on_transfers = [this](uint32_t weight) { agent_->announce_transfers(weight); };
   auto host = host::Host::open(process.loop, process.network, disk, std::move(options));
   TERCET_TRY(host);
   host_ = std::move(*host);
@@ -40,7 +41,7 @@ Result<> HostNode::open(Disk& disk, cluster::HostRecord self, host::Host::Option
       cluster::HostAgent::DiskReader{std::bind_front(&host::Host::holdings, host_.get()),
                                      std::bind_front(&host::ModuleShelf::hashes, &host_->modules()),
                                      std::bind_front(&host::ModuleShelf::read, &host_->modules())},
-      [this](const cluster::StandBy& order) { host_->stand_by(order.module, order.lease); });
+      std::bind_front(&host::TransferBudget::set_others_weight, &host_->transfers()));
   return {};
 }
 

@@ -19,6 +19,8 @@ struct Observed {
 bool has_time_to_spare(const Timing& timing) { return timing.tick >= 5ms; }
 
 enum class Calls { kNone, kMany };
+// Whose host is noisy, if only one is.
+enum class Victim { kSeat, kStandby };
 
 // The moment at which a second copy arrives is known to leak, so that server goes by when the
 // client asked. Scheduled release must hold even against one that echoes when it was called.
@@ -59,11 +61,12 @@ Observed collect(Simulation& run, GuestId guest, size_t noisy_hosts) {
 }
 
 // The arrivals are the same whatever the noise.
-Observed observe_beside(size_t noisy_hosts, Calls calls, uint64_t seed, bool tracing,
+Observed observe_beside(size_t noisy_hosts, Calls calls, Victim victim, uint64_t seed, bool tracing,
                         uint64_t& fingerprint) {
   // With no host to move to, a replica that falls past the bound rightly pauses delivery.
   Simulation::Setup setup = draw_setup(seed);
-  const bool has_spare = setup.guests > 1 || Random(seed).percent(60);
+  setup.large_guests = victim == Victim::kStandby;
+  const bool has_spare = setup.large_guests || setup.guests > 1 || Random(seed).percent(60);
   if (!has_spare) setup.fleet.hosts = 3;
   if (calls == Calls::kMany && seed % 2 == 0) setup.spec.timing.release = ReleaseRule::kScheduled;
   Simulation run(seed, tracing, setup);
@@ -73,6 +76,7 @@ Observed observe_beside(size_t noisy_hosts, Calls calls, uint64_t seed, bool tra
   serve_calls(run);
   const GuestId guest = run.census.guests().begin()->first;
   std::vector<Machine*> seats = seats_of(run, guest);
+  Machine* standby = setup.large_guests ? &await_standby(run, guest) : nullptr;
   Random noise = run.random.fork();
   if (noisy_hosts < 2) demand_offers(run);
 
@@ -87,7 +91,7 @@ Observed observe_beside(size_t noisy_hosts, Calls calls, uint64_t seed, bool tra
     }
     Machine& host = *seats[0];
     if (noisy_hosts == 1)
-      (nemesis.*noise.pick(kNoises))(host, noise.spread(10ms, has_spare ? 3s : 400ms));
+      (nemesis.*noise.pick(kNoises))(standby ? *standby : host, noise.spread(10ms, has_spare ? 3s : 400ms));
     if (noisy_hosts == 2) {
       nemesis.pause(host, 80ms);
       nemesis.pause(*seats[1], 90ms);
@@ -102,13 +106,13 @@ Observed observe_beside(size_t noisy_hosts, Calls calls, uint64_t seed, bool tra
   return observed;
 }
 
-uint64_t compare_neighbours(Calls calls, uint64_t seed, bool tracing) {
+uint64_t compare_neighbours(Calls calls, Victim victim, uint64_t seed, bool tracing) {
   const Scheduler timeless;
   const Narration narration(timeless, seed, tracing);
   uint64_t fingerprint = 0;
   const auto beside = [&](size_t noisy_hosts) {
     narration.say("WITH {} NOISY HOSTS", noisy_hosts);
-    return observe_beside(noisy_hosts, calls, seed, tracing, fingerprint);
+    return observe_beside(noisy_hosts, calls, victim, seed, tracing, fingerprint);
   };
   const Observed quiet = beside(0);
   const Observed noisy = beside(1);
@@ -134,11 +138,15 @@ uint64_t compare_neighbours(Calls calls, uint64_t seed, bool tracing) {
 }  // namespace
 
 uint64_t noisy_neighbour(uint64_t seed, bool tracing) {
-  return compare_neighbours(Calls::kNone, seed, tracing);
+  return compare_neighbours(Calls::kNone, Victim::kSeat, seed, tracing);
 }
 
 uint64_t noisy_neighbour_with_calls(uint64_t seed, bool tracing) {
-  return compare_neighbours(Calls::kMany, seed, tracing);
+  return compare_neighbours(Calls::kMany, Victim::kSeat, seed, tracing);
+}
+
+uint64_t noisy_standby(uint64_t seed, bool tracing) {
+  return compare_neighbours(seed % 3 == 0 ? Calls::kMany : Calls::kNone, Victim::kStandby, seed, tracing);
 }
 
 }  // namespace tercet::sim

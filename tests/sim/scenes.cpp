@@ -66,6 +66,15 @@ std::vector<Machine*> seats_of(Simulation& run, GuestId guest) {
   return seats;
 }
 
+Machine& await_standby(Simulation& run, GuestId guest) {
+  const auto standby = [&] { return run.census.find(guest)->assignment.standby; };
+  run.await("a standby to be ready", 30s, [&] {
+    const std::optional<GuestReport> report = run.report_of(guest);
+    return standby() && report && report->standby == ReplicaState::kStandingBy;
+  });
+  return run.fleet.named(standby()->member.host.value);
+}
+
 void warm_up(Simulation& run) {
   const Duration span = run.random.spread(50ms, 3s);
   run.send_traffic(span);

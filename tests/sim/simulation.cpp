@@ -46,6 +46,9 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
       retention(world, narration, fleet, census),
       spec_(setup.spec) {
   spec_.listen = guests_listen;
+  if (guests_are_large || setup.large_guests) {
+    spec_.program_size = controller::kSmallestProgramWithStandby;
+  }
   world.fabric.latency = setup.latency;
   fleet.on_event = std::bind_front(&Simulation::observe, this);
   for (const auto& [label, error] : setup.calendar_errors) fleet.set_calendar_error(label, error);
@@ -110,8 +113,6 @@ void Simulation::deploy(const std::string& name, const std::string& tenant,
   controller::Deployment deployment{spec_, tally_module(), on};
   deployment.spec.name = name;
   deployment.spec.tenant = tenant;
-  if (checksum(name) % 2 == 0)
-    deployment.spec.program_size = controller::kSmallestProgramWithStandbys;
   start(std::move(deployment));
 }
 

@@ -19,10 +19,13 @@ class Simulation {
     size_t guests = 1;
     GuestSpec spec;
     std::map<std::string, Duration> calendar_errors;  // By label, from before the deployments.
+    bool large_guests = false;  // Their programs are said to be large, so they need standbys.
   };
 
   // For every story of this process: the guests are servers, with --listen.
   static inline bool guests_listen = false;
+  // Likewise: as Setup::large_guests.
+  static inline bool guests_are_large = false;
 
   // Returns when every guest serves.
   Simulation(uint64_t seed, bool tracing, const Setup& setup);

@@ -42,6 +42,8 @@ uint64_t endure(const NetworkFaults& network_faults, uint64_t seed, bool tracing
   if (random.percent(50)) setup.fleet.pace.reaction = random.spread(20us, 2ms);
   if (random.percent(30)) setup.spec.timing.grace = random.spread(2ms, 25ms);
   if (random.percent(5)) setup.spec.timing.rule = TimingRule::kPaper;
+  setup.large_guests = seed % 3 == 0;
+  if (seed % 2 == 0) setup.fleet.host.transfer_bytes_per_second = 32 << 20;
   if (network_faults.large_requests > 0) {
     setup.spec.memory_mib = 8;
     setup.spec.mips = 200;  // At 2, each would take the guest more than a second of its own time.
@@ -141,6 +143,31 @@ uint64_t learners_unreachable(uint64_t seed, bool tracing) {
   nemesis.kill(nemesis.some_host(), kForGood);
   hinder_learners(run, nemesis, 3, {nemesis.some_gateway().name});
   run.pass(5s);
+  return conclude(run, nemesis, 2s);
+}
+
+// A new replica takes longer than any pause may. Seats are lost one after another, and some of them
+// together with the gateway.
+uint64_t large_guest_fails_over(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_roomy_setup(seed);
+  setup.large_guests = true;
+  setup.fleet.gateways = 3;
+  setup.fleet.host.transfer_bytes_per_second = 32 << 20;
+  make_guests_slow(setup, /*to_load=*/4s, 1ms);
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  const GuestId guest = run.census.guests().begin()->first;
+  for (int loss = 0; loss < 2; ++loss) {
+    await_standby(run, guest);
+    warm_up(run);
+    take_away(run, nemesis, *seats_of(run, guest)[0]);
+    if (run.random.percent(40)) {
+      take_away(run, nemesis, run.fleet.named(run.census.find(guest)->assignment.gateway.value));
+    }
+    run.send_traffic(3s);
+    run.pass(3s);
+    expect_replies(run, "replies after the loss of a seat", 2s);
+  }
   return conclude(run, nemesis, 2s);
 }
 
@@ -329,6 +356,8 @@ constexpr std::array kStories = {
     Story{"slow-tenant", 10, slow_tenant},
     Story{"noisy-neighbour", 100, noisy_neighbour},
     Story{"noisy-neighbour-calls", 0, noisy_neighbour_with_calls},
+    Story{"noisy-standby", 0, noisy_standby},
+    Story{"large-guest-fails-over", 0, large_guest_fails_over},
     Story{"one-slow-host", 0, one_slow_host},
     Story{"slow-replicas", 0, slow_replicas},
     Story{"same-slips", 0, same_slips},

@@ -109,6 +109,10 @@ struct GuestView : TenantGuestView {
   bool displaced = false;  // Its tenant has a dedicated gateway, but it is on a shared one.
   uint64_t epoch = 0;
   std::vector<ReplicaView> replicas;
+  std::string standby;  // Its host. Empty if it has none.
+  // "ready", "catching-up", "stalled" or "down". Without one: "unneeded", "awaited" or "no-host".
+  std::string standby_state;
+  uint32_t snapshot_mib = 0;
   uint64_t requests = 0;
   uint64_t replies = 0;
   uint64_t refused = 0;
@@ -137,7 +141,7 @@ struct GuestView : TenantGuestView {
   uint64_t crashes = 0;      // Those that cost only their request, in all epochs.
 
   TERCET_FIELDS(name, id, tenant, url, host_name, state, reason, timing, release, module, revision,
-                upgrading, slowed, gateway, displaced, epoch, replicas, requests, replies, refused,
+                upgrading, slowed, gateway, displaced, epoch, replicas, standby, standby_state, snapshot_mib, requests, replies, refused,
                 batches, late_medians, missed_ticks, slips, slips_by_kind, slips_left, slip_budget,
                 debt_s, deadline_ms, rung, slowdown, suspended, leak_bound, divergences,
                 last_diverged, rebuilds, longest_pause_ms, latencies, counted_for_ms, yields,

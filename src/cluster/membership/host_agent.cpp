@@ -5,7 +5,7 @@
 namespace tercet::cluster {
 
 HostAgent::HostAgent(Context context, HostRecord self, SetReplicaConfigs set_replica_configs,
-                     DiskReader disk, OnStandBy on_stand_by)
+                     DiskReader disk, OnTransfers on_transfers)
     : context_(std::move(context)),
       set_replica_configs_(std::move(set_replica_configs)),
       disk_(std::move(disk)),
@@ -17,7 +17,7 @@ HostAgent::HostAgent(Context context, HostRecord self, SetReplicaConfigs set_rep
       uplink_(context_, Uplink::identify(context_, Role::kHost, keys::kHosts, self), mirror_,
               {.on_want_holdings = std::bind_front(&HostAgent::answer, this),
                .on_want_chunk = std::bind_front(&HostAgent::send_chunk, this),
-               .on_stand_by = std::move(on_stand_by)}) {}
+               .on_transfers = [tell = std::move(on_transfers)](const Transfers& others) { tell(others.weight); }}) {}
 
 bool HostAgent::ready() const { return mirror_.revision() != 0 && uplink_.accepted(); }
 

@@ -20,7 +20,8 @@ class HostAgent {
   // All of them, each time. The first call comes from a linearizable read.
   using SetReplicaConfigs = std::function<void(std::vector<ReplicaConfig>, std::vector<Tombstone>)>;
 
-  using OnStandBy = std::function<void(const StandBy&)>;
+  // Of the other hosts on this machine: see Transfers.
+  using OnTransfers = std::function<void(uint32_t weight)>;
 
   // What the leader may ask of the host's disk in a rebuild.
   struct DiskReader {
@@ -35,7 +36,7 @@ class HostAgent {
   // Destroy the agent if the host's disk fails: the controller then knows at once that it is gone.
   HostAgent(
       Context context, HostRecord self, SetReplicaConfigs set_replica_configs, DiskReader disk = {},
-      OnStandBy on_stand_by = [](const StandBy&) {});
+      OnTransfers on_transfers = [](uint32_t) {});
 
   // A module, or a restored guest's origin. Calls `done` with verified bytes only.
   void fetch(const std::string& hash, ModuleFetcher::Done done, std::weak_ptr<char> asker) {
@@ -45,6 +46,9 @@ class HostAgent {
 
   // For Host::Options::on_inventory.
   void publish(InventoryReport report) { publisher_.publish(std::move(report)); }
+
+  // For Host::Options::on_transfers.
+  void announce_transfers(uint32_t weight) { uplink_.send(Transfers{weight}); }
 
   // It has its replica configs, and the leading controller can place guests on it.
   bool ready() const;

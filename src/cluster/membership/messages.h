@@ -80,12 +80,12 @@ struct News {
   TERCET_FIELDS(revision, records)
 };
 
-// To a host: have this module translated for that long, since a replica that runs it may come.
-struct StandBy {
-  std::string module;
-  Duration lease{};
+// From a host: the weight of the snapshots that it is sending and receiving.
+// To a host: that of the other hosts on its machine. See host::TransferBudget.
+struct Transfers {
+  uint32_t weight = 0;
 
-  TERCET_FIELDS(module, lease)
+  TERCET_FIELDS(weight)
 };
 
 // The next four are for a rebuild. To a host: what does your disk keep that etcd does not list?
@@ -119,7 +119,7 @@ struct Chunk {
   TERCET_FIELDS(module, number, bytes)
 };
 
-using ToController = std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk, ProxyHello>;
-using FromController = std::variant<Echo, Quiesce, News, WantHoldings, WantChunk, StandBy>;
+using ToController = std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk, ProxyHello, Transfers>;
+using FromController = std::variant<Echo, Quiesce, News, WantHoldings, WantChunk, Transfers>;
 
 }  // namespace tercet::cluster

@@ -205,7 +205,7 @@ void StoreProxy::read_chunk(const HostRights& rights, const std::string& key,
     if (!modules_in(own).contains(module)) {
       return answer(refuse(host, "none of its guests has that module"));
     }
-    lend(host, module, kModuleLease);
+    lend(host, module);
     list(key, answer, answer);
   });
 }
@@ -236,11 +236,11 @@ void StoreProxy::list(const std::string& prefix, const Answer& answer,
       }));
 }
 
-void StoreProxy::lend(const HostId& host, const std::string& module, Duration lease) {
+void StoreProxy::lend(const HostId& host, const std::string& module) {
   const RealTime now = context_.loop.now();
   std::map<std::string, RealTime>& modules = account_of(host).modules;
   std::erase_if(modules, [&](const auto& entry) { return entry.second <= now; });
-  modules[module] = std::max(modules[module], now + lease);
+  modules[module] = now + kModuleLease;
 }
 
 bool StoreProxy::may_read(const HostId& host, const std::string& module) {

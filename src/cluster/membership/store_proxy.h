@@ -28,8 +28,6 @@ class StoreProxy {
   void accept(std::unique_ptr<Link> link);
   void serve(std::unique_ptr<Link> link, const ProxyHello& hello);
 
-  // Lets the host read a module that none of its guests has, for so long.
-  void lend(const HostId& host, const std::string& module, Duration lease);
   void announce_rollback() { broadcast(RolledBack{}); }
 
  private:
@@ -69,6 +67,8 @@ class StoreProxy {
                   const Answer& answer);
   void list(const std::string& prefix, const Answer& answer,
             std::function<void(Store::Listing)> done);
+  // Lets the host read the module for a while, without another look at its guests.
+  void lend(const HostId& host, const std::string& module);
   bool may_read(const HostId& host, const std::string& module);
   CallFailure refuse(const HostId& host, const std::string& reason);
 

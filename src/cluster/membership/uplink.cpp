@@ -120,7 +120,7 @@ void Uplink::beat() {
 void Uplink::receive(uint64_t from, const FromController& message) {
   if (links_.at(from).get() != leader()) return;
   std::visit(Overloaded{[this](const Echo& echo) { hear(echo); }, handler_.on_quiesce,
-                        handler_.on_want_holdings, handler_.on_want_chunk, handler_.on_stand_by,
+                        handler_.on_want_holdings, handler_.on_want_chunk, handler_.on_transfers,
                         [this](const News& news) { followed_.foresee(news.records); }},
              message);
 }

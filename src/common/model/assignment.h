@@ -55,6 +55,9 @@ struct Assignment {
   std::vector<Member> seats;
   // The controller may set, change or clear this at any time.
   std::optional<Learner> learner;
+  // A fourth replica that runs along and counts for nothing, so that it can become the learner with
+  // no state to fetch. It `replaces` nobody yet. A guest never has both.
+  std::optional<Learner> standby;
 
   // No input was ever accepted, so empty disks are no loss. The gateway accepts none until it
   // sees this cleared, which the controller does when the gateway reports kStarted.
@@ -72,16 +75,18 @@ struct Assignment {
     for (const Member& seat : seats) hosts.push_back(seat.host);
     return hosts;
   }
-  // The seats in order, then any learner.
+  // The learner or the standby.
+  const std::optional<Learner>& extra() const { return learner ? learner : standby; }
+  // The seats in order, then any learner or standby.
   std::vector<Member> members() const {
     std::vector<Member> all = seats;
-    if (learner) all.push_back(learner->member);
+    if (extra()) all.push_back(extra()->member);
     return all;
   }
 
   bool operator==(const Assignment&) const = default;
   TERCET_FIELDS(version, epoch, gateway, gateway_incarnation, gateway_machine, seats, learner,
-                fresh, forced, forgotten, format)
+                standby,                 fresh, forced, forgotten, format)
 };
 
 enum class ReplicaState : uint8_t {
@@ -90,6 +95,7 @@ enum class ReplicaState : uint8_t {
   kCatchingUp,  // It is being brought up to date. However long that takes, leave it be.
   kStalled,     // It should be catching up, but gets nowhere. Another host would do better.
   kDown,        // Unreachable, or past the bound on the gap.
+  kStandingBy,  // It is a standby, has caught up, and keeps up.
 };
 
 struct ReplicaReport {
@@ -143,6 +149,8 @@ struct GuestReport {
   std::string reason;       // For the operator: why it is not serving, or refuses requests.
   std::string halt_reason;  // Once that has been released, whatever the state.
   std::vector<ReplicaReport> replicas;  // The seats in order, then any learner.
+  ReplicaState standby = ReplicaState::kCatchingUp;  // If the assignment has one.
+  uint16_t snapshot_mib = 0;                         // What a new replica would have to fetch.
   // Everything saved is on two of the seats that the swap would leave, and will be from now on.
   // The controller may give the learner its seat if the assignment still has this version.
   bool wants_swap = false;
@@ -166,7 +174,7 @@ struct GuestReport {
   bool has_snapshots = false;  // Every seat has stored one, so no replica will start from genesis.
   Since<Format::kSecond, uint64_t> crashes;
 
-  TERCET_FIELDS(format, guest, version, state, lifecycle, reason, halt_reason, replicas, wants_swap,
+  TERCET_FIELDS(format, guest, version, state, lifecycle, reason, halt_reason, replicas, standby, snapshot_mib, wants_swap,
                 slips, slip_debt, deadline, rung, slowdown, slowed_for, straggler_debt,
                 deadline_needed, counters, is_restoring, has_snapshots, upgrade, settled_upgrade,
                 crashes)

@@ -36,7 +36,7 @@ struct Lineage {
   TERCET_FIELDS(forced_recoveries, first_seats, swaps)
 };
 
-// All that a host is told of one of its guests, whether it has a seat or a learner.
+// All that a host is told of one of its guests, whether it has a seat or not.
 struct ReplicaConfig {
   GuestSpec spec;
   Epoch epoch;

@@ -190,8 +190,15 @@ uint64_t ClusterState::draw_nonce() const { return checksum(context_.loop.random
 void ClusterState::advance(Guest& guest, GuestRecord record, Assignment assignment) {
   record.lineage = lineage_after(record, assignment);
   assignment.version = record.assignment.version + 1;
-  if (assignment.learner && assignment.learner->named_in == 0) {
-    assignment.learner->named_in = assignment.version;
+  if (assignment.learner) assignment.standby.reset();
+  const std::optional<Learner>& before = record.assignment.extra();
+  if (auto& extra = assignment.learner ? assignment.learner : assignment.standby;
+      extra && extra->named_in == 0) {
+    const bool stays = before && before->member.host == extra->member.host;
+    extra->named_in = stays ? before->named_in : assignment.version;
+  }
+  if (!record.assignment.standby || assignment.epoch != record.assignment.epoch) {
+    guest.standby = {.since = context_.loop.now()};
   }
   if (assignment.epoch != record.assignment.epoch) {
     record.epoch_nonce = draw_nonce();
@@ -230,6 +237,10 @@ bool ClusterState::take(const GuestReport& report) {
         same ? before->second : Guest::ReplicaStatus{replica.state, context_.loop.now()};
   }
   guest.replicas = std::move(replicas);
+  if (guest.assignment().standby && report.version == guest.assignment().version &&
+      report.standby != guest.standby.state) {
+    guest.standby = {report.standby, context_.loop.now()};
+  }
   guest.report = report;
   sample_rate(guest);
   if (report.state != GuestState::kRecovering && report.state != GuestState::kDeposed) {
@@ -357,6 +368,7 @@ void ClusterState::set_host(const HostId& host, std::optional<HostRecord> record
     };
     std::ranges::for_each(assignment.seats, correct);
     if (assignment.learner) correct(assignment.learner->member);
+    if (assignment.standby) correct(assignment.standby->member);
     if (assignment != guests_.at(id).assignment()) reassign(id, std::move(assignment));
   }
 }
@@ -373,9 +385,8 @@ void ClusterState::forget_host(const HostId& host) {
   for (const GuestId id : fleet_.guests_on(host)) {
     Guest& guest = guests_.at(id);
     GuestRecord record = guest.record;
-    std::optional<Learner>& learner = record.assignment.learner;
-    if (learner && learner->member.host == host) {
-      learner.reset();
+    if (const auto& extra = record.assignment.extra(); extra && extra->member.host == host) {
+      record.assignment.learner = record.assignment.standby = std::nullopt;
     } else {
       record.assignment.forgotten.push_back(host);
     }

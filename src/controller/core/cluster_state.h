@@ -35,7 +35,8 @@ class ClusterState {
   // A guest that an earlier etcd knew.
   void revive(GuestSpec spec, Assignment assignment, Lineage lineage);
   void choose_gateway(GuestId id, const GatewayId& gateway);
-  // Gives `assignment` the next version.
+  // Gives `assignment` the next version. A learner takes the place of any standby, and if it is on
+  // the same host it keeps that replica.
   void reassign(GuestId id, Assignment assignment);
   // For a record whose spec has changed. Hosts and the gateway are told.
   void revise(cluster::GuestRecord record, Assignment assignment);
@@ -44,9 +45,6 @@ class ClusterState {
   // Begins a lineage that supersedes its own, and any other with up to `earlier` forced recoveries:
   // those that were forced under another copy of etcd count too.
   void force_recovery(GuestId id, uint64_t earlier);
-  void set_standbys(GuestId id, std::vector<HostId> hosts) {
-    guests_.at(id).standbys = std::move(hosts);
-  }
   void remove(GuestId id);
   // For a host on which the guest is not placed.
   void write_tombstone(const HostId& host, const Tombstone& tombstone);

@@ -25,7 +25,7 @@ Controller::Controller(Context context, ControllerRecord self)
                 [this](PulseRecord pulse, Store::Revision term) {
                   context_.log("elected leader");
                   leader_ =
-                      std::make_unique<Leader>(context_, mirror_, detector_, proxy_, pulse, term);
+                      std::make_unique<Leader>(context_, mirror_, detector_, pulse, term);
                   pulse_seen_at_ = context_.loop.now();
                 }),
       timer_(context_.loop.make_timer([this] { tick(); })) {}

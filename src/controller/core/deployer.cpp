@@ -11,6 +11,7 @@
 #include "controller/policy/footprint.h"
 #include "controller/policy/gateway_policy.h"
 #include "controller/policy/host_ranking.h"
+#include "controller/policy/standby_policy.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
@@ -64,7 +65,7 @@ std::optional<std::vector<placement::Place>> seats_to_go_back_to(
 
 Deployer::Deployer(const cluster::Context& context, const FailureDetector& detector,
                    ClusterState& state, ModuleStore& modules, const Tenancy& tenancy,
-                   const Health& health, Defragmenter& defragmenter, ActionLog& actions)
+                   const Health& health, Defragmenter& defragmenter, StandbyKeeper& standbys, ActionLog& actions)
     : context_(context),
       detector_(detector),
       state_(state),
@@ -72,6 +73,7 @@ Deployer::Deployer(const cluster::Context& context, const FailureDetector& detec
       tenancy_(tenancy),
       health_(health),
       defragmenter_(defragmenter),
+      standbys_(standbys),
       actions_(actions) {}
 
 bool Deployer::is_taken(const std::string& host_name) const {
@@ -204,7 +206,16 @@ void Deployer::place(const std::string& name) {
   const bool may_wait = context_.loop.now() < *pending.deadline;
   const auto inherited = check_tenancy(deployment);
   if (!inherited) return finish(name, tl::unexpected(inherited.error()));
-  const auto seats = find_seats(deployment, inherited->hosts);
+  auto seats = find_seats(deployment, inherited->hosts);
+  const placement::Demand demand = start_of(deployment.spec).demand;
+  const auto search = [&] {
+    return find_seats(deployment, inherited->hosts).value_or(std::vector<placement::Place>());
+  };
+  // The operator may use up the room of standbys, like any other spare room.
+  if (!seats && deployment.by.tenant.empty() && !detector_.awaits(Role::kHost) &&
+      standbys_.make_way({demand}, search)) {
+    seats = find_seats(deployment, inherited->hosts);
+  }
   if (!seats) {
     if (may_wait && detector_.awaits(Role::kHost)) return;
     if (may_wait && deployment.on.empty() &&
@@ -214,9 +225,14 @@ void Deployer::place(const std::string& name) {
     return finish(name, tl::unexpected(seats.error()));
   }
   if (!deployment.by.tenant.empty() &&
-      takes_spare_room(state_.fleet(), GuestId{}, {start_of(deployment.spec).demand, *seats})) {
+      takes_spare_room(state_.fleet(), GuestId{}, {demand, *seats})) {
     if (may_wait && detector_.awaits(Role::kHost)) return;
     return finish(name, room_is_spare());
+  }
+  if (!deployment.by.tenant.empty() && has_raised_limits(deployment.spec) &&
+      !has_room_for_standby(state_.fleet(), GuestId{}, {demand, *seats})) {
+    if (may_wait && detector_.awaits(Role::kHost)) return;
+    return finish(name, no_room_for_standby());
   }
   const Observation seen = state_.observe(health_);
   if (would_strand_a_guest(seen, start_of(deployment.spec), *seats)) {

@@ -14,6 +14,7 @@
 #include "controller/core/held_names.h"
 #include "controller/core/module_store.h"
 #include "controller/core/slip_shares.h"
+#include "controller/core/standby_keeper.h"
 #include "controller/policy/health.h"
 
 namespace tercet::controller {
@@ -30,7 +31,7 @@ class Deployer {
 
   Deployer(const cluster::Context& context, const FailureDetector& detector, ClusterState& state,
            ModuleStore& modules, const Tenancy& tenancy, const Health& health,
-           Defragmenter& defragmenter, ActionLog& actions);
+           Defragmenter& defragmenter, StandbyKeeper& standbys, ActionLog& actions);
 
   // Done once the guest is in the cluster's state.
   void start(Deployment deployment, Done<GuestId> done);
@@ -66,6 +67,7 @@ class Deployer {
   const Tenancy tenancy_;
   const Health& health_;
   Defragmenter& defragmenter_;
+  StandbyKeeper& standbys_;
   ActionLog& actions_;
   std::map<std::string, Pending> pending_;
 };

@@ -10,7 +10,7 @@ namespace tercet::controller {
 using namespace cluster;
 
 Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& detector,
-               StoreProxy& proxy, PulseRecord pulse, Store::Revision term)
+               PulseRecord pulse, Store::Revision term)
     : context_(context),
       mirror_(mirror),
       detector_(detector),
@@ -25,8 +25,9 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       state_(context, mirror, chain_),
       health_(std::bind_front(&FailureDetector::status_of, &detector), state_.fleet()),
       defragmenter_(context, state_, health_),
-      seats_(context, state_, health_, defragmenter_),
-      standbys_(state_, health_, detector, proxy),
+      standbys_(context, state_, health_),
+      seats_(context, state_, health_, defragmenter_, standbys_),
+      transfers_(context.loop, state_, detector),
       gateways_(context, state_, health_, detector),
       modules_(context, mirror, chain_, state_, term),
       quotas_(context, mirror, chain_, state_),
@@ -34,7 +35,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       shares_(context, mirror, chain_, state_, quotas_),
       deadlines_(context, mirror, chain_, state_),
       deployer_(context, detector, state_, modules_, {quotas_, names_, shares_, deadlines_},
-                health_, defragmenter_, actions_),
+                health_, defragmenter_, standbys_, actions_),
       kept_(context, mirror, state_),
       rebuilder_(context, {mirror, detector, chain_, state_, health_, modules_, actions_}),
       sweeper_(context, state_),
@@ -48,7 +49,8 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
                              .on_reports = std::bind_front(&Leader::take_reports, this),
                              .on_quiesced = std::bind_front(&Leader::take_quiesced, this),
                              .on_holdings = std::bind_front(&Rebuilder::on_holdings, &rebuilder_),
-                             .on_chunk = std::bind_front(&Rebuilder::on_chunk, &rebuilder_)});
+                             .on_chunk = std::bind_front(&Rebuilder::on_chunk, &rebuilder_),
+ .on_transfers = std::bind_front(&TransferTally::hear, &transfers_)});
   for (const Store::Item& item : mirror.under(keys::kHosts)) {
     follow_node(Role::kHost, item.key.substr(keys::kHosts.size()));
   }

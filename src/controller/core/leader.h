@@ -14,6 +14,7 @@
 #include "controller/core/seat_reconciler.h"
 #include "controller/core/standby_keeper.h"
 #include "controller/core/tombstone_sweeper.h"
+#include "controller/core/transfer_tally.h"
 #include "controller/core/upgrader.h"
 
 namespace tercet::controller {
@@ -22,7 +23,7 @@ class Leader {
  public:
   // The election wrote `pulse` at revision `term`.
   Leader(const cluster::Context& context, const cluster::Mirror& mirror, FailureDetector& detector,
-         cluster::StoreProxy& proxy, cluster::PulseRecord pulse, Store::Revision term);
+         cluster::PulseRecord pulse, Store::Revision term);
   ~Leader();
 
   Store::Revision term() const { return term_; }
@@ -73,8 +74,9 @@ class Leader {
   ClusterState state_;
   Health health_;
   Defragmenter defragmenter_;
-  SeatReconciler seats_;
   StandbyKeeper standbys_;
+  SeatReconciler seats_;
+  TransferTally transfers_;
   GatewayReconciler gateways_;
   ModuleStore modules_;
   Quotas quotas_;

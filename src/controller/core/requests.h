@@ -146,6 +146,10 @@ struct GuestStatus {
   std::string reason;                   // It may name hosts, so it is not for tenants,
   std::string halt_reason;              // but this is: why the guest trapped or exited.
   std::vector<ReplicaReport> replicas;  // The seats that count, in order, then any learner.
+  bool needs_standby = false;
+  bool lacks_standby_host = false;  // It needs one, and no host can be that.
+  ReplicaState standby = ReplicaState::kCatchingUp;  // If the assignment has one.
+  uint16_t snapshot_mib = 0;
   GuestCounters counters;  // `slips` and `rebuilds` count from the deployment, not the epoch.
   Duration deadline{};
   unsigned rung = 0;
@@ -199,6 +203,12 @@ template <class... Arguments>
 inline tl::unexpected<Refusal> room_is_spare() {
   return refuse(Refusal::Kind::kNoRoom,
                 "the room that is left is kept for replacements: add hosts");
+}
+
+inline tl::unexpected<Refusal> no_room_for_standby() {
+  return refuse(Refusal::Kind::kNoRoom,
+                "a guest with more than the default limits needs a standby to fail over in 2 s, "
+                "and no host can be that: keep to the defaults, or ask the operator");
 }
 
 inline tl::unexpected<Refusal> dedicated_to_another(const GatewayId& gateway) {

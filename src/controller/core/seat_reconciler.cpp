@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/probe.h"
+#include "controller/policy/host_ranking.h"
 
 namespace tercet::controller {
 namespace {
@@ -73,10 +74,19 @@ void SeatReconciler::reconcile(GuestId id) {
   }
   SeatAction action = decide_seats(seen, *guest, history, budget_);
   if (const auto* seek = std::get_if<SeekRoom>(&action);
-      seek && preempt_for(*guest, seek->wanted)) {
+      seek && (take_room_of_standbys(*guest, seek->wanted) || preempt_for(*guest, seek->wanted))) {
     action = decide_seats(seen, *guest, history, budget_);
   }
   std::visit([&](const auto& chosen) { apply(*guest, chosen); }, action);
+}
+
+// A standby is for a fault that may come, and this one is here.
+bool SeatReconciler::take_room_of_standbys(const Guest& guest, const SeatNeed& wanted) {
+  const Observation seen = state_.observe(health_);
+  return standbys_.make_way(seen.fleet.footprint(guest.id()), [&] {
+    const auto place = find_host(seen, guest, last_resort(seen, guest, wanted), wanted.is_urgent());
+    return place ? std::vector{*place} : std::vector<placement::Place>();
+  });
 }
 
 bool SeatReconciler::preempt_for(const Guest& guest, const SeatNeed& wanted) {
@@ -110,8 +120,12 @@ void SeatReconciler::apply(const Guest& guest, const Reinstate& reinstate) {
 }
 
 void SeatReconciler::apply(const Guest& guest, const AddLearner& add) {
-  context_.log(fmt::format("{}: {} {}, building a replica on {}", guest.name(), add.serves.seat,
-                           describe(add.serves.need), add.host));
+  const std::optional<Learner>& standby = guest.assignment().standby;
+  const bool stood_by = standby && standby->member.host == add.host;
+  if (stood_by) TERCET_PROBE("controller: called on a standby");
+  context_.log(fmt::format("{}: {} {}, {} on {}", guest.name(), add.serves.seat,
+                           describe(add.serves.need),
+                           stood_by ? "calling the standby" : "building a replica", add.host));
   const RealTime now = context_.loop.now();
   if (add.paid_from) budget_.charge(*add.paid_from, now);
   if (add.serves.need == Need::kLate) {
@@ -155,6 +169,16 @@ void SeatReconciler::apply(const Guest& guest, const DropLearner&) {
   context_.log(fmt::format("{}: giving up the replica on {}", guest.name(),
                            assignment.learner->member.host));
   assignment.learner.reset();
+  troubled_.at(guest.id()).stand_in.reset();
+  reassign(guest, std::move(assignment));
+}
+
+void SeatReconciler::apply(const Guest& guest, const KeepAsStandby&) {
+  TERCET_PROBE("controller: kept a learner as a standby");
+  Assignment assignment = guest.assignment();
+  assignment.standby = {assignment.learner->member};
+  assignment.learner.reset();
+  context_.log(fmt::format("{}: {} stands by", guest.name(), assignment.standby->member.host));
   troubled_.at(guest.id()).stand_in.reset();
   reassign(guest, std::move(assignment));
 }

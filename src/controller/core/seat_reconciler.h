@@ -8,6 +8,7 @@
 
 #include "controller/core/cluster_state.h"
 #include "controller/core/defragmenter.h"
+#include "controller/core/standby_keeper.h"
 #include "controller/policy/preemption.h"
 #include "controller/policy/replacement_policy.h"
 
@@ -16,8 +17,8 @@ namespace tercet::controller {
 class SeatReconciler {
  public:
   SeatReconciler(const cluster::Context& context, ClusterState& state, Health& health,
-                 Defragmenter& defragmenter)
-      : context_(context), state_(state), health_(health), defragmenter_(defragmenter) {}
+                 Defragmenter& defragmenter, StandbyKeeper& standbys)
+      : context_(context), state_(state), health_(health), defragmenter_(defragmenter), standbys_(standbys) {}
 
   // Acts on these guests' latest reports.
   void review(const std::vector<GuestId>& guests);
@@ -31,6 +32,7 @@ class SeatReconciler {
 
  private:
   void reconcile(GuestId id);
+  bool take_room_of_standbys(const Guest& guest, const SeatNeed& wanted);
   bool preempt_for(const Guest& guest, const SeatNeed& wanted);
 
   void apply(const Guest&, const seat_action::Wait&) {}
@@ -41,6 +43,7 @@ class SeatReconciler {
   void apply(const Guest& guest, const seat_action::RetargetLearner& retarget);
   void apply(const Guest& guest, const seat_action::PromoteLearner&);
   void apply(const Guest& guest, const seat_action::DropLearner&);
+  void apply(const Guest& guest, const seat_action::KeepAsStandby&);
   void apply(const Guest& guest, const seat_action::SeekRoom& seek);
   void reassign(const Guest& guest, Assignment assignment);
 
@@ -48,6 +51,7 @@ class SeatReconciler {
   ClusterState& state_;
   Health& health_;
   Defragmenter& defragmenter_;
+  StandbyKeeper& standbys_;
   ReplacementBudget budget_;
   std::map<GuestId, ReplacementHistory> troubled_;
   std::map<GuestId, SeatNeed> unplaced_;

@@ -1,66 +1,114 @@
 #include "controller/core/standby_keeper.h"
 
+#include <algorithm>
+
 #include "common/base/probe.h"
+#include "controller/policy/host_ranking.h"
+#include "controller/policy/standby_policy.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
 namespace {
 
-// A review looks at every host, on the thread that must notice failures. At this pace each of
-// 2,000 guests has one well within its lease.
-constexpr size_t kReviewsPerTick = 8;
+using placement::Footprint;
+using placement::Place;
+
+// A search looks at every host, on the thread that must notice failures.
+constexpr size_t kSearchesPerTick = 8;
 constexpr size_t kLooksPerTick = 128;
+
+// A build takes the budgets of two machines. More at once would only make each of them slower.
+size_t most_builds(const placement::Fleet& fleet) {
+  return std::max<size_t>(4, fleet.machines() / 2);
+}
 
 }  // namespace
 
 void StandbyKeeper::tick() {
   const Observation seen = state_.observe(health_);
+  std::erase_if(retry_at_, [&](const auto& entry) { return entry.second <= seen.now; });
+  std::erase_if(building_, [&](GuestId id) {
+    const Guest* guest = seen.find(id);
+    return !guest || !guest->assignment().standby ||
+           guest->standby.state != ReplicaState::kCatchingUp;
+  });
   auto next = seen.guests.upper_bound(last_);
-  for (size_t looks = 0, reviews = 0; looks < kLooksPerTick && reviews < kReviewsPerTick; ++looks) {
+  for (size_t looks = 0, searches = 0; looks < kLooksPerTick && searches < kSearchesPerTick;
+       ++looks) {
     if (next == seen.guests.end()) {
       last_ = {};
-      return forget_stopped_guests();
+      return;
     }
     const Guest& guest = next++->second;
     last_ = guest.id();
-    if (!is_due(seen, guest)) continue;
-    review(seen, guest);
-    ++reviews;
+    searches += review(seen, guest);
   }
 }
 
-// Its own seats, and a learner, need the processors and etcd more urgently than a standby does.
-bool StandbyKeeper::is_due(const Observation& seen, const Guest& guest) const {
-  const Assignment& assignment = guest.assignment();
-  if (assignment.fresh || (!needs_standbys(guest) && guest.standbys.empty())) return false;
-  const auto last = reviews_.find(guest.id());
-  return last == reviews_.end() || seen.now - last->second.at >= timings::kStandbyReview ||
-         (last->second.version != assignment.version && !assignment.learner);
+bool StandbyKeeper::review(const Observation& seen, const Guest& guest) {
+  if (should_drop_standby(seen, guest)) {
+    // So that the same host is not the first choice for the next.
+    if (guest.standby.state == ReplicaState::kStalled || guest.standby.state == ReplicaState::kDown) {
+      health_.hear_of_late_seat(guest, guest.assignment().standby->member.host, seen.now);
+    }
+    drop(guest, "which is of no use");
+  }
+  if (!should_add_standby(seen, guest) || retry_at_.contains(guest.id()) ||
+      building_.size() >= most_builds(seen.fleet)) {
+    return false;
+  }
+  const std::optional<Place> place = find_host(seen, guest, {guest.id()}, false);
+  if (!place) {
+    retry_at_[guest.id()] = seen.now + timings::kStandbyRetry;
+    return true;
+  }
+  TERCET_PROBE("controller: had a host stand by");
+  const HostId& host = seen.fleet.host(*place).id;
+  context_.log(fmt::format("{}: building a standby on {}", guest.name(), host));
+  Assignment assignment = guest.assignment();
+  assignment.standby = {state_.member_on(host)};
+  building_.insert(guest.id());
+  state_.reassign(guest.id(), std::move(assignment));
+  return true;
 }
 
-void StandbyKeeper::review(const Observation& seen, const Guest& guest) {
-  reviews_[guest.id()] = {seen.now, guest.assignment().version};
-  if (!guest.assignment().learner) {
-    for (const HostId& host : guest.standbys) std::erase(duties_[host], guest.id());
-    state_.set_standbys(guest.id(), needs_standbys(guest) ? choose_standbys(seen, guest, duties_)
-                                                          : std::vector<HostId>());
-    for (const HostId& host : guest.standbys) duties_[host].push_back(guest.id());
-  }
-  for (const HostId& host : guest.standbys) {
-    TERCET_PROBE("controller: had a host stand by");
-    proxy_.lend(host, guest.record.spec.module, timings::kStandbyLease);
-    detector_.send(Role::kHost, host.value,
-                   cluster::StandBy{guest.record.spec.module, timings::kStandbyLease});
-  }
+void StandbyKeeper::drop(const Guest& guest, std::string_view why) {
+  Assignment assignment = guest.assignment();
+  context_.log(fmt::format("{}: giving up the standby on {}, {}", guest.name(),
+                           assignment.standby->member.host, why));
+  assignment.standby.reset();
+  retry_at_[guest.id()] = context_.loop.now() + timings::kStandbyRetry;
+  state_.reassign(guest.id(), std::move(assignment));
 }
 
-void StandbyKeeper::forget_stopped_guests() {
-  const auto is_stopped = [&](GuestId id) { return !state_.find(id); };
-  if (std::erase_if(reviews_, [&](const auto& entry) { return is_stopped(entry.first); }) == 0) {
-    return;
+bool StandbyKeeper::make_way(const Footprint& has, const Search& search) {
+  const placement::Demand demand = has.demand;
+  std::vector<Place> all = has.seats;  // `has` may be in the fleet, which changes below.
+  placement::Fleet& fleet = state_.fleet();
+  std::map<GuestId, Footprint> with_standbys;
+  for (const auto& [id, footprint] : fleet.guests()) {
+    if (footprint.standby) with_standbys[id] = footprint;
   }
-  for (auto& [host, guests] : duties_) std::erase_if(guests, is_stopped);
-  std::erase_if(duties_, [](const auto& entry) { return entry.second.empty(); });
+  if (with_standbys.empty()) return false;
+  for (auto [id, footprint] : with_standbys) {
+    footprint.standby.reset();
+    fleet.put(id, std::move(footprint));
+  }
+  const std::vector<Place> found = search();
+  for (const auto& [id, footprint] : with_standbys) fleet.put(id, footprint);
+  if (found.empty()) return false;
+
+  all.insert(all.end(), found.begin(), found.end());
+  const auto is_wanted = [&](Place place) { return std::ranges::count(all, place) > 0; };
+  for (const auto& [id, footprint] : with_standbys) {
+    const Place place = *footprint.standby;
+    const bool takes_a_pair = is_wanted(place) && std::ranges::any_of(footprint.seats, is_wanted);
+    const bool takes_room = std::ranges::count(found, place) > 0 && !fleet.host(place).fits(demand);
+    if (!takes_a_pair && !takes_room) continue;
+    TERCET_PROBE("controller: a standby made way");
+    drop(*state_.find(id), "to make room");
+  }
+  return true;
 }
 
 }  // namespace tercet::controller

@@ -1,39 +1,39 @@
-// Keeps each guest's standbys chosen, and renews their leases on its module. Nothing of this is in
-// etcd: a new leader chooses again, and a lease that is not renewed runs out.
+// Applies the standby policy to every guest in turn, and gives up standbys whose room is needed.
 #pragma once
 
+#include <functional>
 #include <map>
+#include <set>
+#include <vector>
 
 #include "controller/core/cluster_state.h"
-#include "controller/core/failure_detector.h"
-#include "controller/policy/standby_policy.h"
 
 namespace tercet::controller {
 
 class StandbyKeeper {
  public:
-  StandbyKeeper(ClusterState& state, const Health& health, FailureDetector& detector,
-                cluster::StoreProxy& proxy)
-      : state_(state), health_(health), detector_(detector), proxy_(proxy) {}
+  // Seeks hosts for new replicas in the cluster's fleet. Empty if there are none.
+  using Search = std::function<std::vector<placement::Place>()>;
+
+  StandbyKeeper(const cluster::Context& context, ClusterState& state, Health& health)
+      : context_(context), state_(state), health_(health) {}
 
   void tick();
 
+  // For a guest that finds no room. If `search` succeeds in a fleet without standbys, drops those
+  // that are in the way of what it found, and returns true. `has` are the guest's present hosts.
+  bool make_way(const placement::Footprint& has, const Search& search);
+
  private:
-  struct Review {
-    RealTime at;
-    uint64_t version = 0;  // Of the assignment.
-  };
+  // False if that took no search.
+  bool review(const Observation& seen, const Guest& guest);
+  void drop(const Guest& guest, std::string_view why);
 
-  bool is_due(const Observation& seen, const Guest& guest) const;
-  void review(const Observation& seen, const Guest& guest);
-  void forget_stopped_guests();
-
+  const cluster::Context& context_;
   ClusterState& state_;
-  const Health& health_;
-  FailureDetector& detector_;
-  cluster::StoreProxy& proxy_;
-  StandbyDuties duties_;
-  std::map<GuestId, Review> reviews_;
+  Health& health_;
+  std::set<GuestId> building_;
+  std::map<GuestId, RealTime> retry_at_;
   GuestId last_;  // The guests are gone through in turn, a few at each tick.
 };
 

@@ -4,6 +4,7 @@
 
 #include "cluster/membership/keys.h"
 #include "controller/placement/tenant_rules.h"
+#include "controller/policy/standby_policy.h"
 
 namespace tercet::controller {
 namespace {
@@ -65,7 +66,13 @@ GuestStatus StatusReporter::describe(const Guest& guest) const {
         context_.loop.now() <
         std::max(guest.ladder->slowed_until, guest.ladder->stragglers_paid_at - kStragglerRefill);
   }
+  status.needs_standby = needs_standby(guest);
+  status.lacks_standby_host =
+      status.needs_standby && !assignment.extra() && !can_replace(state_.fleet(), {guest.id()});
+  status.standby = guest.standby.state;
+  status.snapshot_mib = report.snapshot_mib;
   for (const Member& member : assignment.members()) {
+    if (assignment.standby && member == assignment.standby->member) continue;
     if (member.is_vacated() || guest.has_forgotten(member.host)) continue;
     const auto replica = std::ranges::find(report.replicas, member.host, &ReplicaReport::host);
     status.replicas.push_back(replica == report.replicas.end() ? ReplicaReport{member.host}

@@ -5,6 +5,7 @@
 #include "controller/core/spec_check.h"
 #include "controller/placement/room.h"
 #include "controller/policy/footprint.h"
+#include "controller/policy/standby_policy.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
@@ -112,6 +113,10 @@ Outcome<> Upgrader::check_room(const Guest& guest, const GuestSpec& next, bool b
   if (!by_tenant || (more.memory_mib == 0 && more.mips == 0)) return {};
   placement::Footprint larger = state_.fleet().footprint(guest.id());
   larger.demand = then;
+  if (more.memory_mib > 0 && has_raised_limits(revised(next, next.upgrade->to)) &&
+      !larger.learner && !has_room_for_standby(state_.fleet(), guest.id(), larger)) {
+    return no_room_for_standby();
+  }
   if (takes_spare_room(state_.fleet(), guest.id(), std::move(larger))) return room_is_spare();
   return {};
 }

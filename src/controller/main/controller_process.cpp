@@ -84,6 +84,10 @@ class ControllerRole final : public node::NodeRole {
     metrics.gauge("tercet_free_slots", "Empty slots on hosts that are up.", free_slots);
     metrics.gauge("tercet_guests_without_spare", "Guests with a seat that no host could take over.",
                   status->guests_without_spare);
+    metrics.gauge("tercet_guests_without_standby", "Large guests that have no standby ready.",
+                  std::ranges::count_if(status->guests, [](const api::GuestView& guest) {
+                    return guest.standby_state != "ready" && guest.standby_state != "unneeded";
+                  }));
     metrics.gauge("tercet_guests_displaced",
                   "Guests on a shared gateway instead of their tenant's own.",
                   std::ranges::count(status->guests, true, &api::GuestView::displaced));

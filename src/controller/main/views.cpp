@@ -20,6 +20,8 @@ std::string name_of(ReplicaState state) {
       return "slow";
     case ReplicaState::kCatchingUp:
       return "catching-up";
+    case ReplicaState::kStandingBy:
+      return "ready";
     case ReplicaState::kStalled:
       return "stalled";
     case ReplicaState::kDown:
@@ -159,6 +161,12 @@ api::GuestView view(const GuestStatus& guest) {
                                to_milliseconds(replica.lag), learner, learner,
                                replica.late || replica.straggles});
   }
+  if (guest.assignment.standby) status.standby = guest.assignment.standby->member.host.value;
+  status.standby_state = guest.assignment.standby   ? name_of(guest.standby)
+                         : guest.lacks_standby_host ? "no-host"
+                         : guest.needs_standby      ? "awaited"
+                                                    : "unneeded";
+  status.snapshot_mib = guest.snapshot_mib;
   const GuestCounters& counters = guest.counters;
   status.requests = counters.requests;
   status.replies = counters.replies;

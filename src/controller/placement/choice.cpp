@@ -245,7 +245,6 @@ std::optional<Place> choose_best_learner(const Fleet& fleet, const Replacement& 
     unsigned penalty = 0;
     bool leaves_a_machine_unused = false;
     unsigned tenant_cost = 0;
-    bool is_unprepared = false;
     unsigned gateway_sharers = 0;
 
     auto operator<=>(const Score&) const = default;
@@ -258,16 +257,14 @@ std::optional<Place> choose_best_learner(const Fleet& fleet, const Replacement& 
   Score best_score;
   size_t nearly_perfect = 0;
   for (const auto& [pressure, scrambled, place] : fleet.vacancies()) {
-    const std::vector<Place>& prepared = replacement.prepared;
-    const bool is_unprepared = !prepared.empty() && std::ranges::count(prepared, place) == 0;
     // The cheapest test first: most hosts fail it.
-    const Score at_best{.tenant_cost = cost.of_host(place), .is_unprepared = is_unprepared};
+    const Score at_best{.tenant_cost = cost.of_host(place)};
     if (best && at_best >= best_score) continue;
     if (!can_be_learner(fleet, replacement, place)) continue;
     const Penalty penalty = ranking(place);
     if (!penalty) continue;
     Score score{*penalty, machines_after_swap(fleet, replacement, place) < machines,
-                cost.of_seat(place, footprint.seats, replacement.leaving), is_unprepared};
+                cost.of_seat(place, footprint.seats, replacement.leaving)};
     if (score.tenant_cost > 0 && pressure > median) score.tenant_cost = kUnevenCost;
     if (best && score >= best_score) continue;
     nearly_perfect += score == Score{};
@@ -301,7 +298,7 @@ std::optional<Place> find_crowded_seat(const Fleet& fleet, GuestId guest) {
 
 bool has_spare(const Fleet& fleet, GuestId guest, const Avoid& avoid) {
   const Footprint& footprint = fleet.footprint(guest);
-  return footprint.learner || std::ranges::all_of(footprint.seats, [&](Place seat) {
+  return footprint.learner || footprint.standby || std::ranges::all_of(footprint.seats, [&](Place seat) {
            return can_replace(fleet, {guest, seat, true}, avoid);
          });
 }

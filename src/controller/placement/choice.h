@@ -30,15 +30,14 @@ struct Start {
   std::optional<uint64_t> lot;  // A random number, if lots are to be drawn: see lot.h.
 };
 
-// `leaving` is empty if the seat to be filled is on no host any more.
+// `leaving` is empty if the seat to be filled is on no host any more, or if a standby is sought,
+// which must be fit to replace any seat.
 struct Replacement {
   GuestId guest;
   std::optional<Place> leaving;
   // The seat is down, and will be cut off while the learner is there. So the learner may share
   // another guest with it. Its pairs with the staying seats stay taken, in case it is needed back.
   bool vacates = false;
-  // They have the guest's module ready. Among otherwise equal hosts, they are taken first.
-  std::vector<Place> prepared;
 };
 
 std::optional<std::vector<Place>> choose_seats(const Fleet& fleet, const Start& start,

@@ -21,6 +21,7 @@ double share(double sum, double budget) { return budget == 0 ? 0 : sum / budget;
 std::vector<Place> Footprint::places() const {
   std::vector<Place> all = seats;
   if (learner) all.push_back(*learner);
+  if (standby) all.push_back(*standby);
   return all;
 }
 

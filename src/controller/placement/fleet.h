@@ -44,6 +44,7 @@ struct Footprint {
   std::vector<Place> seats;
   std::optional<Place> learner;  // It counts like a seat, for the rule and for capacity.
   uint32_t requests_per_second = 0;
+  std::optional<Place> standby;  // That counts like a seat too.
 
   // For tenant_rules.h:
   std::string tenant;  // Empty for the operator's own guests.

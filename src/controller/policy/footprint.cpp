@@ -30,6 +30,7 @@ placement::Footprint footprint_of(const Guest& guest, placement::Fleet& fleet) {
     }
   }
   if (assignment.learner) footprint.learner = fleet.place_of(assignment.learner->member.host);
+  if (assignment.standby) footprint.standby = fleet.place_of(assignment.standby->member.host);
   return footprint;
 }
 

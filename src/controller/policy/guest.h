@@ -36,10 +36,10 @@ struct Guest {
   RealTime epoch_since;
   uint64_t epoch_version = 0;                // Older reports speak of another epoch.
   std::optional<GuestReport> report;         // The latest of this epoch.
-  std::map<HostId, ReplicaStatus> replicas;  // How long each has been as that report says.
+  std::map<HostId, ReplicaStatus> replicas;  // How long each has been as that report says,
+  ReplicaStatus standby;                     // and its standby, if it has one.
   std::optional<Ladder> ladder;              // These two outlast an epoch.
   std::string halt_reason;
-  std::vector<HostId> standbys;  // See standby_policy.h.
   uint32_t requests_per_second = 0;
   uint64_t sampled_requests = 0;
   std::optional<RealTime> sampled_at;

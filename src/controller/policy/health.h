@@ -45,6 +45,7 @@ class Health {
   // ---- Hosts and their machines
 
   bool is_up(const HostId& host) const { return status_of(host).liveness == Liveness::kUp; }
+  bool is_down(const HostId& host) const { return status_of(host).liveness == Liveness::kDown; }
   // Its heartbeat is late, and not just as those of many others are.
   bool is_silent(const HostId& host) const { return !many_are_silent_ && status_of(host).overdue; }
   // It is bad on evidence that no one tenant can make.

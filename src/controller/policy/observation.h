@@ -31,7 +31,6 @@ struct Observation {
   placement::Replacement replacing(const Guest& guest, const HostId& seat) const {
     placement::Replacement replacement{guest.id()};
     if (!guest.has_forgotten(seat)) replacement.leaving = fleet.find(seat);
-    for (const HostId& host : guest.standbys) replacement.prepared.push_back(*fleet.find(host));
     return replacement;
   }
 

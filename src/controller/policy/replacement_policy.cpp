@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "controller/policy/host_ranking.h"
+#include "controller/policy/standby_policy.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
@@ -91,6 +92,9 @@ bool has_vacated_a_host_that_is_back(const Observation& seen, const Guest& guest
 
 std::optional<AddLearner> place_learner(const Observation& seen, const Guest& guest,
                                         const SeatNeed& wanted) {
+  if (has_sound_standby(seen, guest)) {
+    return AddLearner{guest.assignment().standby->member.host, wanted};
+  }
   auto place = find_host(seen, guest, seen.replacing(guest, wanted.seat), wanted.is_urgent());
   const bool vacates =
       !place && wanted.need == Need::kDown && !may_be_the_last_copy(seen, guest, wanted.seat);
@@ -208,7 +212,9 @@ SeatAction decide_seats(const Observation& seen, const Guest& guest,
   if (!report) return Wait{};
   if (const auto seat = find_seat_to_reinstate(seen, guest)) return Reinstate{*seat};
   if (assignment.fresh) return decide_start(seen, guest);
-  if (has_recovered(seen, guest, history)) return DropLearner{};
+  if (has_recovered(seen, guest, history)) {
+    return needs_standby(guest) ? SeatAction(KeepAsStandby{}) : DropLearner{};
+  }
   if (assignment.learner && report->wants_swap) return PromoteLearner{};
   if (needs_its_vacated_seat(seen, guest)) return DropLearner{};
   if (!has_its_log(guest)) return Wait{};

@@ -40,7 +40,7 @@ struct Reinstate {
   HostId seat;
   bool operator==(const Reinstate&) const = default;
 };
-// In place of the present learner, if there is one.
+// In place of the present learner or standby, if there is one. It may be that very standby.
 struct AddLearner {
   HostId host;
   SeatNeed serves;
@@ -59,6 +59,10 @@ struct PromoteLearner {
 struct DropLearner {
   bool operator==(const DropLearner&) const = default;
 };
+// The seat has recovered, and the guest needs a standby anyway.
+struct KeepAsStandby {
+  bool operator==(const KeepAsStandby&) const = default;
+};
 // A learner is due, or a fresh seat must move, and no host can take it.
 struct SeekRoom {
   SeatNeed wanted;
@@ -70,7 +74,7 @@ struct SeekRoom {
 using SeatAction =
     std::variant<seat_action::Wait, seat_action::FinishStart, seat_action::MoveFreshSeat,
                  seat_action::Reinstate, seat_action::AddLearner, seat_action::RetargetLearner,
-                 seat_action::PromoteLearner, seat_action::DropLearner, seat_action::SeekRoom>;
+                 seat_action::PromoteLearner, seat_action::DropLearner, seat_action::KeepAsStandby, seat_action::SeekRoom>;
 
 // There is nothing to decide or remember until its gateway reports a change, or a host is drained.
 bool is_at_rest(const Observation& seen, const Guest& guest, const ReplacementHistory& history);

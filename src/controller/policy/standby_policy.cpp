@@ -2,57 +2,68 @@
 
 #include <algorithm>
 
-#include "controller/policy/host_ranking.h"
+#include "controller/policy/timings.h"
 
 namespace tercet::controller {
 namespace {
 
-bool sits_on(const Guest& guest, const HostId& host) {
-  return std::ranges::count(guest.assignment().seats, host, &Member::host) != 0;
+bool has_lasted(const Observation& seen, const Guest& guest, ReplicaState state, Duration time) {
+  return guest.standby.state == state && seen.now - guest.standby.since > time;
 }
 
-// The modules must fit in the memory that the host's replicas leave. And of two guests that lose
-// the same host, the placement rule lets only one go to any other.
-bool can_stand_by(const Observation& seen, const Guest& guest, const HostId& seat,
-                  const placement::Fleet::Host& host, const StandbyDuties& duties) {
-  uint64_t bytes = guest.record.spec.program_size;
-  size_t count = 1;
-  if (const auto found = duties.find(host.id); found != duties.end()) {
-    for (const GuestId id : found->second) {
-      const Guest* other = seen.find(id);
-      if (!other || other == &guest) continue;
-      if (sits_on(*other, seat)) return false;
-      bytes += other->record.spec.program_size;
-      ++count;
-    }
-  }
-  return count <= host.capacity->slots &&
-         host.has_memory({.memory_mib = static_cast<uint32_t>(bytes >> 20)});
+// Its host is down or draining, or shares a machine with a seat.
+bool is_misplaced(const Observation& seen, const Guest& guest) {
+  const placement::Place place = *seen.fleet.footprint(guest.id()).standby;
+  const placement::Fleet::Host& host = seen.fleet.host(place);
+  return seen.draining.contains(host.id) || seen.health.is_down(host.id) ||
+         !spreads_after_swap(seen.fleet, {guest.id()}, place);
+}
+
+bool is_untroubled(const Observation& seen, const Guest& guest) {
+  const auto votes = [&](const Member& seat) {
+    return guest.replica_on(seat.host).state == ReplicaState::kVoting;
+  };
+  return guest.current_report() && guest.is(GuestState::kServing) && !guest.assignment().learner &&
+         std::ranges::all_of(guest.assignment().seats, votes) &&
+         !seen.health.is_storm(guest.tenant());
 }
 
 }  // namespace
 
-bool needs_standbys(const Guest& guest) {
-  const GuestSpec& spec = guest.record.spec;
-  return spec.program_size >= kSmallestProgramWithStandbys && spec.timing.seats() == kSeats;
+bool has_raised_limits(const GuestSpec& spec) {
+  static const GuestSpec usual;
+  return spec.timing.seats() == kSeats &&
+         (spec.memory_mib > usual.memory_mib || spec.data_mib > usual.data_mib ||
+          spec.key_limit > usual.key_limit || spec.key_history > usual.key_history);
 }
 
-std::vector<HostId> choose_standbys(const Observation& seen, const Guest& guest,
-                                    const StandbyDuties& duties) {
-  std::vector<HostId> chosen;
-  for (const Member& seat : guest.assignment().seats) {
-    placement::Replacement replacement = seen.replacing(guest, seat.host);
-    for (const HostId& host : chosen) replacement.prepared.push_back(*seen.fleet.find(host));
-    const auto rank = [&](placement::Place place) -> placement::Penalty {
-      if (!can_stand_by(seen, guest, seat.host, seen.fleet.host(place), duties)) return {};
-      return rank_host(seen, guest, replacement, true, place);
-    };
-    const auto place = choose_best_learner(seen.fleet, replacement, rank);
-    if (place && std::ranges::count(chosen, seen.fleet.host(*place).id) == 0) {
-      chosen.push_back(seen.fleet.host(*place).id);
-    }
-  }
-  return chosen;
+bool needs_standby(const Guest& guest) {
+  const GuestSpec& spec = guest.record.spec;
+  if (spec.timing.seats() != kSeats || guest.is(GuestState::kHalted)) return false;
+  // So that a guest near the limit does not have one built again and again.
+  const int least = kSmallestSnapshotMibWithStandby / (guest.assignment().standby ? 2 : 1);
+  return has_raised_limits(spec) || spec.program_size >= kSmallestProgramWithStandby ||
+         (guest.report && guest.report->snapshot_mib >= least);
+}
+
+bool has_sound_standby(const Observation& seen, const Guest& guest) {
+  const std::optional<Learner>& standby = guest.assignment().standby;
+  return standby && !is_misplaced(seen, guest) && !seen.health.is_silent(standby->member.host) &&
+         guest.standby.state != ReplicaState::kStalled &&
+         !has_lasted(seen, guest, ReplicaState::kDown, timings::kFirstContact);
+}
+
+bool should_drop_standby(const Observation& seen, const Guest& guest) {
+  if (!guest.assignment().standby) return false;
+  if (is_misplaced(seen, guest)) return true;
+  return is_untroubled(seen, guest) &&
+         (!needs_standby(guest) ||
+          has_lasted(seen, guest, ReplicaState::kDown, timings::kStandbyPatience) ||
+          has_lasted(seen, guest, ReplicaState::kStalled, timings::kStandbyPatience));
+}
+
+bool should_add_standby(const Observation& seen, const Guest& guest) {
+  return !guest.assignment().standby && needs_standby(guest) && is_untroubled(seen, guest);
 }
 
 }  // namespace tercet::controller

@@ -1,24 +1,32 @@
-// A large module takes longer to fetch and translate than a failover should. So the hosts that
-// would take over a guest's seats, its standbys, have the module ready beforehand. They hold no
-// replica and no place under the placement rule, and the guest knows nothing of them.
+// Which guests keep a standby, and on which host.
+//
+// While a seat is down, its guest's inputs wait for a new replica. With 512 MiB of state that takes
+// 2.6 s on a network of 200 MiB/s, before a page of it has been put in memory. So a guest that is
+// too large to be built within the pause has a fourth replica, built beforehand and without hurry.
+// The standby follows the log and runs the guest, and counts for nothing until it is made the
+// learner: see replacement_policy.h. Placement counts it like a seat.
 #pragma once
 
-#include <map>
-#include <vector>
+#include <optional>
 
 #include "controller/policy/observation.h"
 
 namespace tercet::controller {
 
 // A smaller program is fetched and translated in under a tenth of a second.
-constexpr uint64_t kSmallestProgramWithStandbys = 16 << 20;
+constexpr uint64_t kSmallestProgramWithStandby = 16 << 20;
+// A smaller snapshot arrives in under a second, even with a third of its machine's usual budget.
+constexpr uint16_t kSmallestSnapshotMibWithStandby = 64;
 
-// The guests for which each host stands by. Some may have been stopped.
-using StandbyDuties = std::map<HostId, std::vector<GuestId>>;
+// Its limits let it hold more than a guest with the default ones. It can fill that at any moment,
+// so it has a standby from the start, and a tenant may deploy it only if a host can be that.
+bool has_raised_limits(const GuestSpec& spec);
+bool needs_standby(const Guest& guest);
 
-bool needs_standbys(const Guest& guest);
-// At most one for each seat. Those that it has are kept for as long as no other host is better.
-std::vector<HostId> choose_standbys(const Observation& seen, const Guest& guest,
-                                    const StandbyDuties& duties);
+// Its standby is ready or on the way, and could take any seat.
+bool has_sound_standby(const Observation& seen, const Guest& guest);
+bool should_drop_standby(const Observation& seen, const Guest& guest);
+// Whether it lacks one, and this is a good time to build one.
+bool should_add_standby(const Observation& seen, const Guest& guest);
 
 }  // namespace tercet::controller

@@ -79,10 +79,12 @@ constexpr Duration kRoomSearchGap = 200ms;
 constexpr Duration kRoomLimit = 10s;
 // Between two looks for a seat to move away from another tenant. Ten of them cover 600 hosts.
 constexpr Duration kSeparationGap = 200ms;
-// Between two looks at whether a guest's standbys are still the hosts that would take over.
-constexpr Duration kStandbyReview = 5s;
-// A standby keeps the module this long unless it is told again: through a change of leader.
-constexpr Duration kStandbyLease = 3 * kStandbyReview;
+// After a search for a standby's host that failed, or a standby that was given up.
+constexpr Duration kStandbyRetry = 1s;
+// A standby that has stalled is kept this long. It may recover, and another costs a whole snapshot.
+constexpr Duration kStandbyPatience = 10s;
+// A host repeats what it says of its transfers every second, unless it is gone.
+constexpr Duration kTransfersRemembered = 2500ms;
 
 // ---- Moving guests between gateways
 

@@ -35,10 +35,15 @@ Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
             .on_failure = [this](const Error& error) { stop(error); }}),
       modules_(loop, disk, [this](const Error& error) { stop(error); }),
       programs_(loop, std::bind_front(&Host::fetch_module, this), options_.bytes_fetched),
+      transfers_(loop, options_.transfer_bytes_per_second,
+                 [this](uint32_t weight) {
+                   if (!stopped_ && options_.on_transfers) options_.on_transfers(weight);
+                 }),
       context_{.loop = loop,
                .network = network,
                .log = log_,
                .programs = programs_,
+               .transfers = transfers_,
                .fetch_origin = options_.fetch,
                .pages_at_once = options_.checkpoint_pages_at_once,
                .request_poll = [this](HostedReplica& hosted) { request_poll(hosted); },
@@ -169,7 +174,7 @@ void Host::accept(std::unique_ptr<Link> link) {
 void Host::on_message(Connections::iterator connection, const SharedBytes& message) {
   connection->silent_periods = 0;
   connection->heard_at = loop_.now();
-  if (connection->upload) return connection->upload->on_part_taken();
+  if (connection->upload) return connection->upload->on_acknowledgement(message);
   if (connection->wanted) return close(connection);
   const bool understood =
       connection->gateway ? on_frame(*connection->gateway, message) : greet(connection, message);
@@ -205,7 +210,7 @@ bool Host::supply_snapshot(Connections::iterator connection) {
   };
   if (!connection->link->peer_may_be(is_named)) return true;
   connection->wanted.reset();
-  connection->upload.emplace(loop_, *connection->link, *hosted->snapshots().reader(),
+  connection->upload.emplace(loop_, *connection->link, transfers_, *hosted->snapshots().reader(),
                              counters_.snapshot_bytes_supplied,
                              [this, connection, id = guest](const Error& error) {
                                TERCET_PROBE("host: its snapshot was unreadable when asked for");

@@ -21,7 +21,7 @@ namespace tercet::host {
 
 struct HostCounters {
   uint64_t replicas = 0;
-  uint64_t modules = 0;        // Translated, for its replicas or as a standby.
+  uint64_t modules = 0;        // Translated.
   uint64_t kept_replicas = 0;  // On the disk, and served to nobody.
   uint64_t frames_sent = 0;
   uint64_t frames_received = 0;
@@ -46,6 +46,9 @@ class Host {
     std::function<void(const std::string&)> on_warning;
     // After the first set_replica_configs(), and whenever the report has changed.
     std::function<void(const InventoryReport&)> on_inventory;
+    // These two are for its TransferBudget. The second is optional.
+    uint64_t transfer_bytes_per_second = 0;
+    std::function<void(uint32_t weight)> on_transfers;
     size_t checkpoint_pages_at_once = Executor::kPagesAtOnce;
     // Guests are run beside the sync, and not after it, if they are likely to need this long
     // together. That takes a second thread, whose waking costs about 50 us of CPU.
@@ -68,7 +71,7 @@ class Host {
   std::optional<std::vector<Holding>> holdings() const;
   ModuleShelf& modules() { return modules_; }
 
-  void stand_by(const std::string& module, Duration lease) { programs_.stand_by(module, lease); }
+  TransferBudget& transfers() { return transfers_; }
 
   // For a backup, from the guest's snapshot on this disk if that is at `at_least` or later. One is
   // made at a time.
@@ -131,6 +134,7 @@ class Host {
   GroupLog log_;
   ModuleShelf modules_;
   Programs programs_;
+  TransferBudget transfers_;
   const HostContext context_;
 
   Inventory inventory_;

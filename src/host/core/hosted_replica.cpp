@@ -122,7 +122,7 @@ void HostedReplica::start_slice(RealTime now, bool ahead_of_disk) {
   schedule_scrub(now, kScrubStep);
   running_ = true;
   // Metering costs system calls. Rereading memory is no progress.
-  const bool replays = !follower_.admitted() && (unfinished_ || order_.plan);
+  const bool replays = !follower_.has_caught_up() && (unfinished_ || order_.plan);
   auto [work, done] = make_job(
       [executor = executor_, order = std::exchange(order_, {})]() mutable {
         return executor->run(std::move(order));
@@ -237,6 +237,7 @@ void HostedReplica::adopt(std::unique_ptr<replica::Replica> replica) {
   executor_ = std::make_shared<Executor>(std::move(replica), context_.loop.make_stopwatch(),
                                          context_.pages_at_once);
   scrubbed_at_ = context_.loop.now();
+  note_snapshot_size();
   follower_.on_replica_ready();
   context_.request_poll(*this);
 }
@@ -288,7 +289,14 @@ void HostedReplica::prepare(const std::optional<Upgrade>& upgrade) {
 // Its snapshot.
 
 void HostedReplica::store(const Checkpoint& checkpoint) {
-  feed_.store(checkpoint, [this, checkpoint] { follower_.on_stored(checkpoint); });
+  feed_.store(checkpoint, [this, checkpoint] {
+    note_snapshot_size();
+    follower_.on_stored(checkpoint);
+  });
+}
+
+void HostedReplica::note_snapshot_size() {
+  follower_.set_snapshot_size(snapshots_->reader() ? snapshots_->reader()->size() : 0);
 }
 
 void HostedReplica::lose_snapshot(const Error& error) {
@@ -298,6 +306,7 @@ void HostedReplica::lose_snapshot(const Error& error) {
 }
 
 void HostedReplica::install_snapshot(const protocol::Rebuild& order) {
+  if (download_) download_->set_urgent(order.is_urgent);
   if (installing_ || (order.suppliers.empty() && order.at_least > Checkpoint{}.index)) return;
   installing_ = true;
   if (!order.suppliers.empty()) return download(order);
@@ -327,7 +336,7 @@ void HostedReplica::download(const protocol::Rebuild& order) {
     when_loaded([this, take] { take(program_); });
   };
   when_loaded([] {});  // So that it loads meanwhile.
-  download_ = std::make_unique<Download>(context_.loop, context_.network, *snapshots_,
+  download_ = std::make_unique<Download>(context_.loop, context_.network, context_.transfers, *snapshots_,
                                          await_program, spec_, order, std::move(handler));
 }
 

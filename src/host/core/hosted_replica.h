@@ -23,6 +23,7 @@ struct HostContext {
   Network& network;
   GroupLog& log;
   Programs& programs;
+  TransferBudget& transfers;
   Programs::Fetch fetch_origin;
   size_t pages_at_once;  // See Executor.
   // Asks for a call of that replica's poll() soon.
@@ -78,6 +79,7 @@ class HostedReplica final : private protocol::Follower::Effects {
   void store(const Checkpoint& checkpoint) override;
   void repeat_open_outputs() override { order_.repeat_open_outputs = true; }
 
+  void note_snapshot_size();
   protocol::Work measure_work();
   void prepare(const std::optional<Upgrade>& upgrade);
   void adopt_revision();

@@ -17,12 +17,6 @@ void Programs::get(const std::string& hash, const Lifetime& asker, Ready ready) 
   module.is_fetched() ? start_translations() : fetch(hash);
 }
 
-void Programs::stand_by(const std::string& hash, Duration lease) {
-  Module& module = modules_[hash];
-  module.leased_until = loop_.now() + lease;
-  if (!module.is_fetched()) fetch(hash);
-}
-
 // It is sought until sweep() finds that nobody needs it.
 void Programs::fetch(const std::string& hash) {
   const auto take = [this, hash](SharedBytes wasm) {
@@ -37,11 +31,10 @@ void Programs::fetch(const std::string& hash) {
   fetch_(hash, lifetime_.guard(take), modules_.at(hash).lifetime.observe());
 }
 
-// One that no replica waits for comes last, and never takes the last turn.
 void Programs::start_translations() {
   const auto rank = [](const auto& entry) {
     const Module& module = entry.second;
-    return std::tuple(!module.wasm, module.waiting.empty(), module.ticket);
+    return std::tuple(!module.wasm, module.ticket);
   };
   const auto is_running = [](const auto& entry) {
     return entry.second.translation && entry.second.size >= kLargeModule;
@@ -50,7 +43,6 @@ void Programs::start_translations() {
        ++running) {
     const auto next = std::ranges::min_element(modules_, {}, rank);
     if (next == modules_.end() || !next->second.wasm) return;
-    if (next->second.waiting.empty() && running > 0) return;
     translate(next->first);
   }
 }
@@ -84,8 +76,7 @@ void Programs::sweep() {
     const auto at = next++;
     Module& module = at->second;
     std::erase_if(module.waiting, [](const Waiter& waiter) { return waiter.asker.expired(); });
-    if (!module.waiting.empty() || module.translation || module.program.use_count() > 1 ||
-        module.leased_until > loop_.now()) {
+    if (!module.waiting.empty() || module.translation || module.program.use_count() > 1) {
       continue;
     }
     free_off_loop(loop_, std::move(module.program));

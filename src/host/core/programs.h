@@ -1,5 +1,4 @@
-// Fetches and translates each module once, for all the replicas here that run it, and for those
-// that may come after a failure. None of that work, nor freeing a module, is done on the loop.
+// Fetches and translates each module once, for all the replicas here that run it. None of that work, nor freeing a module, is done on the loop.
 #pragma once
 
 #include <functional>
@@ -36,8 +35,6 @@ class Programs {
 
   // Calls `ready` later, if `asker` still lives.
   void get(const std::string& hash, const Lifetime& asker, Ready ready);
-  // Has it ready for that long, though no replica needs it yet.
-  void stand_by(const std::string& hash, Duration lease);
   // Drops those that nobody needs any more.
   void sweep();
 
@@ -57,7 +54,6 @@ class Programs {
   // It is fetched, waits for its turn, is translated, and then is loaded.
   struct Module {
     std::vector<Waiter> waiting;
-    RealTime leased_until;
     size_t size = 0;
     std::optional<SharedBytes> wasm;  // While it waits for its turn.
     uint64_t ticket = 0;

@@ -21,19 +21,25 @@ struct TransferHeader {
 
 }  // namespace
 
-Upload::Upload(Loop& loop, Link& link, storage::SnapshotReader reader, uint64_t& bytes_sent,
+Upload::Upload(Loop& loop, Link& link, TransferBudget& budget, storage::SnapshotReader reader, uint64_t& bytes_sent,
                OnUnreadable on_unreadable)
     : loop_(loop),
       link_(link),
       reader_(std::make_shared<PartReader>(reader)),
       bytes_sent_(bytes_sent),
-      on_unreadable_(std::move(on_unreadable)) {
+      on_unreadable_(std::move(on_unreadable)),
+      share_(budget),
+      pace_(loop.make_timer([this] {
+        reading_ = false;
+        read_next();
+      })) {
   link_.send(
       encode(TransferHeader{reader.checkpoint(), static_cast<uint32_t>(reader.core_size())}));
   read_next();
 }
 
-void Upload::on_part_taken() {
+void Upload::on_acknowledgement(const SharedBytes& message) {
+  share_.set_urgent(!message.empty());
   if (in_flight_ > 0) --in_flight_;
   read_next();
 }
@@ -45,15 +51,14 @@ void Upload::read_next() {
       loop_, Lane::kBulk, [reader = reader_] { return reader->next(); },
       lifetime_.guard([this](Result<Bytes> message) {
         if (!message) return OnUnreadable(on_unreadable_)(message.error());
-        reading_ = message->empty();
+        if (!message->empty()) pace_->set(share_.spend(message->size()));
         ++in_flight_;
         bytes_sent_ += message->size();
         link_.send(std::move(*message));
-        read_next();
       }));
 }
 
-Download::Download(Loop& loop, Network& network, SnapshotStore& snapshots,
+Download::Download(Loop& loop, Network& network, TransferBudget& budget, SnapshotStore& snapshots,
                    AwaitProgram await_program, const GuestSpec& spec, protocol::Rebuild order,
                    Handler handler)
     : loop_(loop),
@@ -63,7 +68,10 @@ Download::Download(Loop& loop, Network& network, SnapshotStore& snapshots,
       spec_(spec),
       order_(std::move(order)),
       handler_(std::move(handler)),
-      patience_(loop.make_timer([this] { try_next_supplier(); })) {
+      patience_(loop.make_timer([this] { try_next_supplier(); })),
+      share_(budget),
+      pace_(loop.make_timer([this] { acknowledge_what_is_due(); })) {
+  share_.set_urgent(order_.is_urgent);
   TERCET_CHECK(!order_.suppliers.empty());
   try_next_supplier();
 }
@@ -81,6 +89,7 @@ void Download::try_next_supplier() {
   attempt_.renew();
   checkpoint_.reset();
   parts_queued_ = 0;
+  acknowledgements_due_.clear();
   import_ = snapshots_.begin_import(spec_);
   link_ = network_.connect(supplier.address, the_node(Role::kHost, supplier.host.value));
   link_->start({[this](SharedBytes message) { on_message(std::move(message)); },
@@ -110,19 +119,32 @@ void Download::on_message(SharedBytes message) {
   }
   if (!message.empty()) {
     ++parts_queued_;
-    handler_.on_received(message.size());
+    const size_t size = message.size();
+    handler_.on_received(size);
     snapshots_.import_part(import_, std::move(message),
-                           attempt_.guard([this](SnapshotStore::Imported<> added) {
-                             if (!added) return on_error(added.error());
-                             --parts_queued_;
-                             if (link_) link_->send({});
-                             expect_message();
+                           attempt_.guard([this, size](SnapshotStore::Imported<> added) {
+                             added ? on_part_imported(size) : on_error(added.error());
                            }));
   } else {
     link_.reset();
     await_program_(attempt_.guard([this](SharedProgram program) { finish(std::move(program)); }));
   }
   expect_message();
+}
+
+void Download::on_part_imported(size_t size) {
+  --parts_queued_;
+  acknowledgements_due_.push_back(share_.spend(size));
+  acknowledge_what_is_due();
+  expect_message();
+}
+
+void Download::acknowledge_what_is_due() {
+  for (; link_ && !acknowledgements_due_.empty(); acknowledgements_due_.pop_front()) {
+    const RealTime due = acknowledgements_due_.front();
+    if (due > loop_.now()) return pace_->set(due);
+    link_->send(Bytes(share_.is_urgent() ? "!" : ""));
+  }
 }
 
 void Download::finish(SharedProgram program) {

@@ -2,7 +2,9 @@
 // the supplier's timing is not disturbed.
 //
 // After the receiver's HostHello, the supplier sends a header, then the parts of each piece, then
-// an empty message. The receiver sends an empty message for each part that it has dealt with.
+// an empty message. The receiver acknowledges each part that it has dealt with: by an empty
+// message, or by one byte while the transfer is urgent. Each end keeps to its own machine's budget,
+// the supplier by delaying parts and the receiver by delaying acknowledgements.
 #pragma once
 
 #include <deque>
@@ -13,6 +15,7 @@
 #include "common/runtime/network.h"
 #include "host/core/snapshot_parts.h"
 #include "host/core/snapshot_store.h"
+#include "host/core/transfer_budget.h"
 #include "protocol/core/messages.h"
 
 namespace tercet::host {
@@ -22,10 +25,10 @@ class Upload {
   // The snapshot proved to be damaged. It may destroy the upload.
   using OnUnreadable = std::function<void(const Error&)>;
 
-  Upload(Loop& loop, Link& link, storage::SnapshotReader reader, uint64_t& bytes_sent,
+  Upload(Loop& loop, Link& link, TransferBudget& budget, storage::SnapshotReader reader, uint64_t& bytes_sent,
          OnUnreadable on_unreadable);
 
-  void on_part_taken();
+  void on_acknowledgement(const SharedBytes& message);
 
  private:
   void read_next();
@@ -35,8 +38,10 @@ class Upload {
   std::shared_ptr<PartReader> reader_;
   uint64_t& bytes_sent_;
   OnUnreadable on_unreadable_;
+  TransferBudget::Share share_;
+  const std::unique_ptr<Timer> pace_;
   size_t in_flight_ = 0;
-  bool reading_ = false;  // Stays set after the last part.
+  bool reading_ = false;  // Or waiting for the budget. Stays set after the last part.
   Lifetime lifetime_;
 };
 
@@ -53,15 +58,18 @@ class Download {
   // Calls back once the guest's module is loaded, which goes on while the snapshot comes.
   using AwaitProgram = std::function<void(std::function<void(SharedProgram)>)>;
 
-  Download(Loop& loop, Network& network, SnapshotStore& snapshots, AwaitProgram await_program,
+  Download(Loop& loop, Network& network, TransferBudget& budget, SnapshotStore& snapshots, AwaitProgram await_program,
            const GuestSpec& spec, protocol::Rebuild order, Handler handler);
 
+  void set_urgent(bool is_urgent) { share_.set_urgent(is_urgent); }
   // Before it is destroyed unfinished, has what it has received freed off the loop.
   void abandon_import();
 
  private:
   void try_next_supplier();
   void on_message(SharedBytes message);
+  void on_part_imported(size_t size);
+  void acknowledge_what_is_due();
   void finish(SharedProgram program);
   void on_error(const SnapshotStore::ImportError& error);
   void expect_message(Duration extra_patience = 0ns);
@@ -74,12 +82,15 @@ class Download {
   const protocol::Rebuild order_;
   const Handler handler_;
   const std::unique_ptr<Timer> patience_;
+  TransferBudget::Share share_;
+  const std::unique_ptr<Timer> pace_;
 
   size_t next_supplier_ = 0;
   std::unique_ptr<Link> link_;
   std::optional<Checkpoint> checkpoint_;
   std::shared_ptr<SnapshotStore::Import> import_;
   size_t parts_queued_ = 0;
+  std::deque<RealTime> acknowledgements_due_;
   Lifetime attempt_;
 };
 

@@ -8,7 +8,7 @@ constexpr Duration kPeriod = 100ms;
 }  // namespace
 
 std::optional<RealTime> WorkReporter::poll(protocol::Follower& follower, RealTime now) {
-  if (follower.admitted()) {
+  if (follower.has_caught_up()) {
     at_start_.reset();
     return std::nullopt;
   }

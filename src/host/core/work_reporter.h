@@ -1,4 +1,4 @@
-// Tells a gateway what this host does for a replica that is not admitted yet. Fetching a module,
+// Tells a gateway what this host does for a replica that has not caught up yet. Fetching a module,
 // loading it and running one long entry would otherwise all look like doing nothing.
 #pragma once
 
@@ -19,7 +19,7 @@ class WorkReporter {
 
  private:
   const std::function<protocol::Work()> measure_;
-  std::optional<protocol::Work> at_start_;  // Empty while the replica is admitted.
+  std::optional<protocol::Work> at_start_;  // Empty once it has caught up.
   RealTime due_;
 };
 

@@ -37,6 +37,8 @@ class HostRole final : public node::NodeRole {
     options.bytes_fetched = [this](const std::string& hash) { return agent_->bytes_fetched(hash); };
     options.on_warning = [this](const std::string& warning) { node_.log().warning(warning); };
     options.on_inventory = [this](const InventoryReport& report) { agent_->publish(report); };
+    options.transfer_bytes_per_second = uint64_t{options_.transfer_mib} << 20;
+    options.on_transfers = [this](uint32_t weight) { agent_->announce_transfers(weight); };
     // Exiting tells the gateways and the controller at once, and they move the replicas.
     options.on_failure = [this](const Error& error) {
       node_.give_up({fmt::format("the disk failed: {}. Mend it, then restart", error.message)});
@@ -55,7 +57,7 @@ class HostRole final : public node::NodeRole {
         cluster::HostAgent::DiskReader{std::bind_front(&Host::holdings, host_.get()),
                                        std::bind_front(&ModuleShelf::hashes, &host_->modules()),
                                        std::bind_front(&ModuleShelf::read, &host_->modules())},
-        [this](const cluster::StandBy& order) { host_->stand_by(order.module, order.lease); });
+        std::bind_front(&TransferBudget::set_others_weight, &host_->transfers()));
     node_.router().add("POST", "/v1/hosted/*/export",
                        std::bind_front(&HostRole::export_state, this));
     node_.router().add("GET", "/v1/exports/*",
@@ -78,10 +80,10 @@ class HostRole final : public node::NodeRole {
 
   void measure(node::Metrics& metrics) const override {
     const HostCounters counters = host_->counters();
-    metrics.gauge("tercet_host_replicas", "Replicas here, learners included.", counters.replicas);
+    metrics.gauge("tercet_host_replicas", "Replicas here, learners and standbys included.", counters.replicas);
     metrics.gauge("tercet_host_kept_replicas", "Replicas on the disk that etcd does not let serve.",
                   counters.kept_replicas);
-    metrics.gauge("tercet_host_modules", "Translated modules, for replicas or as a standby.",
+    metrics.gauge("tercet_host_modules", "Translated modules.",
                   counters.modules);
     metrics.gauge("tercet_host_cores", "Threads for guest code.", cores_);
     metrics.gauge("tercet_host_reserved_cores", "Cores that its replicas could keep busy.",

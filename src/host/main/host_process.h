@@ -15,6 +15,7 @@ struct HostProcessOptions : node::NodeOptions {
   uint32_t memory_mib = 0;
   uint32_t mips = 0;
   uint32_t threads = 0;
+  uint32_t transfer_mib = 200;
   bool unconfined = false;
 };
 

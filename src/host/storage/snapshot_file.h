@@ -21,6 +21,7 @@ class SnapshotReader {
 
   const Checkpoint& checkpoint() const { return layout_->root.checkpoint; }
   size_t core_size() const { return layout_->root.core_size; }
+  uint64_t size() const { return layout_->live_bytes(); }
   // The next piece: up to 128 KiB of pages, and in the first the core. Empty after the last. Each
   // page comes once, and one of zeros not at all.
   Result<std::optional<Delta>> next();

@@ -22,6 +22,9 @@ constexpr size_t kMaxUntakenBytes = 16 << 20;
 constexpr Duration kBacklogSamplePeriod = 100ms;
 // or the gateway holds this much log that no checkpoint covers.
 constexpr size_t kMaxTailBytes = 96 << 20;
+// Log that a checkpoint covers is kept for a replica that still needs it: half as much as that, or
+// as much as the snapshot that the replica would otherwise have to fetch, up to this.
+constexpr size_t kMaxKeptBytes = 256 << 20;
 
 // A guest that sleeps beyond this has no plans. A gateway's timer for a later time would overflow.
 constexpr VirtualTime kEndOfTime{std::chrono::years(100)};

@@ -8,7 +8,8 @@
 //   Supply             ->       lets that host have its snapshot
 //   Follow, Append...  ->
 //                      <-       Progress...
-//                      <-       Work...       until it is admitted
+//                      <-       Work...       until it has caught up
+//   StandBy            ->       it has caught up, and only runs along
 //   Admit              ->       it has caught up, and counts
 //   Rewind             ->       its replica is wrong, and starts over
 //   SwapNotice         ->       puts on its disk who may be about to take a seat
@@ -54,8 +55,9 @@ struct Fetch {
 struct Rebuild {
   Index at_least = 0;  // The oldest checkpoint that is of use.
   std::vector<Member> suppliers;
+  bool is_urgent = false;  // The guest waits for it, or soon will: see host::TransferBudget.
 
-  TERCET_FIELDS(at_least, suppliers)
+  TERCET_FIELDS(at_least, suppliers, is_urgent)
 };
 
 // To each of those suppliers. A host gives a snapshot to nobody else. It belongs to no session.
@@ -90,13 +92,18 @@ struct Admit {
   TERCET_FIELDS(proposes, first_undecided, last_decision)
 };
 
+// To a standby, in place of Admit. It sends no outputs, hashes or proposals in this session.
+struct StandBy {
+  TERCET_FIELDS()
+};
+
 // Its output was outvoted, or no two replicas agree: start over from the last agreed checkpoint.
 struct Rewind {
   TERCET_FIELDS()
 };
 
 using ToFollower =
-    std::variant<Fence, Fetch, Rebuild, Follow, Append, Admit, Rewind, SwapNotice, Supply>;
+    std::variant<Fence, Fetch, Rebuild, Follow, Append, Admit, Rewind, SwapNotice, Supply, StandBy>;
 
 // A guest's virtual time, as a host's monotonic clock has carried it on from one epoch's gateway.
 struct ClockReading {
@@ -171,7 +178,8 @@ struct Progress {
   Format format = Format::kFirst;  // That of the follower's last entry.
   Index synced = 0;
   Index executed = 0;  // The replica has reached the horizon that this entry gives.
-  Index stored = 0;    // The checkpoint on its disk.
+  Index stored = 0;    // The checkpoint on its disk,
+  uint16_t stored_mib = 0;  // and that snapshot's size.
   // It has made all outputs before this time. That may be in the middle of a later entry.
   VirtualTime reached;
   GuestDemand demand;  // As of `executed`, but for the backlog, which is as of `reached`.
@@ -188,7 +196,7 @@ struct Progress {
   bool strained = false;  // It would have overrun on a host a third as fast, since the last report.
   uint64_t prepared = 0;  // The last upgrade whose module its host has loaded.
 
-  TERCET_FIELDS(format, synced, executed, stored, reached, demand, proposals, offer, outputs,
+  TERCET_FIELDS(format, synced, executed, stored, stored_mib, reached, demand, proposals, offer, outputs,
                 hashes, owes_outputs, overran, strained, prepared)
 };
 

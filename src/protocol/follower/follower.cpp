@@ -164,6 +164,11 @@ void Follower::handle(const Admit& admit, const Arrival& arrival) {
   }
 }
 
+void Follower::handle(StandBy, const Arrival&) {
+  if (stage_ != Stage::kFollowing) return give_up_session(Lost::Cause::kUnknown);
+  stage_ = Stage::kStandingBy;
+}
+
 void Follower::handle(Rewind, const Arrival&) { on_memory_corrupt(); }
 
 void Follower::handle(const SwapNotice& notice, const Arrival&) {
@@ -179,7 +184,8 @@ void Follower::on_synced(Ticket ticket) {
   const Index before = log_.synced();
   log_.on_synced(ticket);
   if (proposer_.has_synced_proposals()) timer_.report_by(kAtOnce);
-  const bool can_wait = proposer_.is_active() && before >= prompt_through_;
+  const bool can_wait =
+      stage_ == Stage::kStandingBy || (proposer_.is_active() && before >= prompt_through_);
   if (log_.synced() > before) timer_.report_by(can_wait ? tick_of(log_.synced()) : kAtOnce);
   accept_what_is_synced();
 }
@@ -200,6 +206,7 @@ void Follower::report(RealTime now) {
                     .synced = log_.synced(),
                     .executed = executed_,
                     .stored = log_.snapshot()->index,
+                    .stored_mib = stored_mib_,
                     .reached = reached_,
                     .demand = demand_,
                     .proposals = proposer_.take_synced_proposals(),

@@ -75,6 +75,7 @@ class Follower {
   void end_session();
   bool has_session() const { return stage_ != Stage::kAlone; }
   bool admitted() const { return stage_ == Stage::kAdmitted; }
+  bool has_caught_up() const { return stage_ >= Stage::kStandingBy; }
 
   // To the gateway: when there is next something to tell it, and the telling.
   std::optional<RealTime> next_report() const;
@@ -102,11 +103,12 @@ class Follower {
   void on_stored(const Checkpoint& checkpoint);
   void on_installed(const Checkpoint& checkpoint);
   void on_snapshot_lost();
+  void set_snapshot_size(uint64_t bytes) { stored_mib_ = static_cast<uint16_t>(bytes >> 20); }
 
   Tracer& tracer() { return tracer_; }
 
  private:
-  enum class Stage { kAlone, kFenced, kFollowing, kAdmitted };
+  enum class Stage { kAlone, kFenced, kFollowing, kStandingBy, kAdmitted };
 
   void handle(Fence, const Arrival& arrival);
   void handle(const Fetch& fetch, const Arrival&);
@@ -114,6 +116,7 @@ class Follower {
   void handle(const Follow& follow, const Arrival&);
   void handle(Append& append, const Arrival& arrival);
   void handle(const Admit& admit, const Arrival& arrival);
+  void handle(StandBy, const Arrival&);
   static void handle(const Supply&, const Arrival&) {}  // That is for its host.
   void handle(Rewind, const Arrival&);
   void handle(const SwapNotice& notice, const Arrival&);
@@ -165,6 +168,7 @@ class Follower {
   std::optional<VirtualTime> overran_;
   bool strained_ = false;
   uint64_t prepared_ = 0;
+  uint16_t stored_mib_ = 0;
   Outbox outbox_;
   CheckpointVerifier verifier_;
 };

@@ -37,7 +37,11 @@ void Backpressure::observe(Index commit_index, RealTime now) {
 }
 
 std::optional<Congestion> Backpressure::past_a_bound(RealTime now) const {
-  if (log_.weight() > kMaxTailBytes) return Congestion::kLogFull;
+  // What is kept only for a laggard or a standby must not count.
+  if (log_.weight() > kMaxTailBytes &&
+      log_.weight_after(tracker_.reached(tracker_.quorum(), &Replicator::stored)) > kMaxTailBytes) {
+    return Congestion::kLogFull;
+  }
   if (!quorum_is_behind(now)) return std::nullopt;
   const bool overruns = run_queue_ > kMaxQuorumLag / 2 && is_computing();
   return overruns ? Congestion::kCannotRun : Congestion::kHostsBehind;

@@ -18,7 +18,7 @@ ProgressTracker::Change ProgressTracker::apply(const Assignment& assignment) {
   TERCET_CHECK(members.size() <= kSlots);
 
   Change change;
-  const std::optional<Slot> last_learner = learner_;
+  const std::optional<Slot> last_learner = learner_, last_standby = standby_;
   for (const Slot slot : order_) {
     if (std::ranges::count(members, (*this)[slot].member().host, &Member::host) > 0) continue;
     replicators_[slot].reset();
@@ -47,6 +47,7 @@ ProgressTracker::Change ProgressTracker::apply(const Assignment& assignment) {
   }
 
   learner_.reset();
+  standby_.reset();
   if (change.seated.any()) learners_given_up_ = 0;
   if (last_learner && change.left[*last_learner]) ++learners_given_up_;
   if (assignment.learner) {
@@ -54,11 +55,18 @@ ProgressTracker::Change ProgressTracker::apply(const Assignment& assignment) {
     leaver_ = find(assignment.learner->replaces).value();
     notice_ = {assignment.epoch, assignment.version, assignment.seat_hosts(),
                assignment.learner->replaces, assignment.learner->member.host};
-    Replicator& learner = (*this)[*learner_];
-    if (learner.named_in() != assignment.learner->named_in) {
-      if (learner.named_in() != 0) change.moved.set(*learner_);
-      learner.set_named_in(assignment.learner->named_in);
-      learner.catch_up() = CatchUpMonitor(learners_given_up_);
+  } else if (assignment.standby) {
+    standby_ = order_.back();
+  }
+  // A standby that becomes the learner starts a new session, and so must catch up with the log as
+  // it is now, like any other newcomer.
+  if (const std::optional<Learner>& extra = assignment.extra()) {
+    const Slot slot = order_.back();
+    Replicator& follower = (*this)[slot];
+    if (follower.named_in() != extra->named_in || standby_ != last_standby) {
+      if (follower.named_in() != 0) change.moved.set(slot);
+      follower.set_named_in(extra->named_in);
+      follower.catch_up() = CatchUpMonitor(learners_given_up_);
     }
   }
   return change;
@@ -122,11 +130,15 @@ BacklogSample ProgressTracker::agreed_backlog() const {
   return by_two;
 }
 
+size_t ProgressTracker::most_log_kept() const {
+  return std::clamp(size_t{snapshot_mib()} << 20, kMaxTailBytes / 2, kMaxKeptBytes);
+}
+
 Index ProgressTracker::first_needed(RealTime now) const {
   const SequencerLog& log = shared_.log;
   Index first = reached(quorum_, &Replicator::stored);
   // Spare a living laggard a snapshot, as long as that is cheap.
-  if (first > log.first() && log.weight() < kMaxTailBytes / 2) {
+  if (first > log.first() && log.weight() < most_log_kept()) {
     for (const Slot slot : order_) {
       const Replicator& follower = (*this)[slot];
       if (now - follower.heard_at() < kMaxGap) first = std::min(first, follower.synced());
@@ -160,6 +172,11 @@ Rebuild ProgressTracker::rebuild_order(Slot slot, RealTime now) const {
     return std::tuple(!(*this)[other].is_admitted(), is_leaving(other), lag(other, now));
   });
   for (const Slot other : able) order.suppliers.push_back((*this)[other].member());
+  // A snapshot that comes too slowly is also in vain, since the log after it is gone by then.
+  order.is_urgent = shared_.log.weight() > most_log_kept() / 2 ||
+                    std::ranges::any_of(order_, [&](Slot each) {
+                      return is_seat(each) && state(each, now) != ReplicaState::kVoting;
+                    });
   return order;
 }
 
@@ -177,7 +194,7 @@ void ProgressTracker::monitor_catch_ups(RealTime now) {
   // While no replica is ready, nothing says that another host would do better.
   if (admitted().none()) return;
   for (const Slot slot : order_) {
-    if (!(*this)[slot].is_admitted()) (*this)[slot].catch_up().begin(now);
+    if (!(*this)[slot].has_caught_up()) (*this)[slot].catch_up().begin(now);
   }
 }
 

@@ -19,7 +19,7 @@ class ProgressTracker {
  public:
   struct Change {
     Slots left;      // These followers are gone. Their slots may have been given to others.
-    Slots moved;     // These have a new address, or were given up and named again.
+    Slots moved;     // These have a new address, were named again, or began or ceased to stand by.
     Slots seated;    // These were learners.
     Slots unseated;  // These had seats, and are learners now.
   };
@@ -32,7 +32,7 @@ class ProgressTracker {
   // A follower that stays keeps its slot.
   Change apply(const Assignment& assignment);
 
-  // The seats in the assignment's order, then any learner.
+  // The seats in the assignment's order, then any learner or standby.
   const std::vector<Slot>& slots() const { return order_; }
   Replicator& operator[](Slot slot) { return *replicators_[slot]; }
   const Replicator& operator[](Slot slot) const { return *replicators_[slot]; }
@@ -40,6 +40,7 @@ class ProgressTracker {
 
   const Quorum& quorum() const { return quorum_; }
   bool is_seat(Slot slot) const { return quorum_.seats[slot]; }
+  bool is_standby(Slot slot) const { return slot == standby_; }
   bool is_leaving(Slot slot) const { return learner_ && slot == leaver_; }
   Slots admitted() const;
   // Those whose disks hold more than genesis.
@@ -63,6 +64,8 @@ class ProgressTracker {
     return Quorum{quorum_.seats}.met_by(
         slots_where([&](Slot slot) { return voters[slot] && holds((*this)[slot].demand()); }));
   }
+  // The size of the guest's snapshot, by the word of two seats.
+  uint16_t snapshot_mib() const { return quorum_.reached(points_of(&Replicator::stored_mib)); }
   // The sequencer's log is not needed before this entry.
   Index first_needed(RealTime now) const;
   // Whether a seat that gets nowhere from its own snapshot is to be given a later one.
@@ -101,6 +104,7 @@ class ProgressTracker {
     }
     return points;
   }
+  size_t most_log_kept() const;
   bool swap_is_noted() const;
   ReplicaState state_by_lag(Slot slot, RealTime now) const;
 
@@ -109,6 +113,7 @@ class ProgressTracker {
   std::vector<Slot> order_;
   Quorum quorum_;
   std::optional<Slot> learner_;
+  std::optional<Slot> standby_;
   Slot leaver_ = 0;
   Index swap_target_ = 0;
   SwapNotice notice_;               // While there is a learner.

@@ -40,7 +40,7 @@ void Replicator::on_status(LogStatus status, RealTime now) {
 }
 
 void Replicator::on_work(const Work& work, bool needed, RealTime now) {
-  if (is_admitted()) return;
+  if (has_caught_up()) return;
   catch_up_.on_work(work, needed, now);
   at_work_ = true;
   const Work before = std::exchange(work_, work);
@@ -61,11 +61,12 @@ bool Replicator::is_possible(const Progress& progress) const {
 }
 
 void Replicator::on_progress(const Progress& progress, VirtualTime horizon, RealTime now) {
-  if (!is_admitted()) catch_up_.on_replay(measure_replay(progress, horizon), now);
+  if (!has_caught_up()) catch_up_.on_replay(measure_replay(progress, horizon), now);
   if (progress.executed > executed_) note_advance(now);
   synced_ = progress.synced;
   executed_ = progress.executed;
   stored_ = progress.stored;
+  stored_mib_ = progress.stored_mib;
   prepared_ = progress.prepared;
   demand_ = progress.demand;
   if (!progress.owes_outputs) {
@@ -103,11 +104,12 @@ Replicator::Due Replicator::supervise(Duration lag, Duration allowed_lag, RealTi
     case Stage::kFenced:
       return Due::kCompareLogs;
     case Stage::kFollowing:
-      if (executed_ >= target_ && lag <= allowed_lag) return Due::kAdmit;
+      if (executed_ >= target_ && lag <= allowed_lag) return Due::kCaughtUp;
       if (needs_dropped_entries()) return Due::kDismiss;
       if (now - heard_at_ > kLongestSilence) mark_down();
       if (heard_at_ > std::max(since_, advanced_at_) + kStuckAfter) is_stuck_ = true;
       break;
+    case Stage::kStandingBy:
     case Stage::kAdmitted:
       if (lag <= kMaxGap && !needs_dropped_entries()) break;
       TERCET_PROBE("sequencer: a replica fell past the bound");
@@ -120,7 +122,7 @@ RealTime Replicator::next_wake(bool has_seat, RealTime now) const {
   const bool waits = stage_ == Stage::kWaiting;
   RealTime wake = waits ? retry_at_ : RealTime::max();
   if (can_feed()) wake = std::min(wake, fed_at_ + kFeedPeriod);
-  if (waits ? !has_seat : !is_admitted() || executed_ < shared_.log.last()) {
+  if (waits ? !has_seat : !has_caught_up() || executed_ < shared_.log.last()) {
     wake = std::min(wake, round_down(now, kWatchPeriod) + kWatchPeriod);
   }
   return wake;
@@ -131,6 +133,7 @@ ReplicaState Replicator::state(bool lags, bool is_learner, RealTime now) const {
     const bool slow = lags && now - since_ > kProbation;
     return slow ? ReplicaState::kSlow : ReplicaState::kVoting;
   }
+  if (has_caught_up()) return ReplicaState::kStandingBy;
   if (catch_up_.has_stalled(now)) return down_ ? ReplicaState::kDown : ReplicaState::kStalled;
   // When one learner after another seems down, they may only be slow to answer.
   const bool excused = at_work_ || (is_learner && catch_up_.is_lenient());
@@ -199,14 +202,24 @@ void Replicator::feed(RealTime now) {
   }
 }
 
-bool Replicator::admit(const Admit& admit, RealTime now) {
-  enter(Stage::kAdmitted, now);
+void Replicator::finish_catching_up(Stage stage, RealTime now) {
+  enter(stage, now);
   down_ = false;
   failures_ = 0;
   snapshots_refused_ = 0;
   catch_up_ = CatchUpMonitor();
+}
+
+bool Replicator::admit(const Admit& admit, RealTime now) {
+  finish_catching_up(Stage::kAdmitted, now);
   send(admit);
   return std::exchange(rebuilding_, false);
+}
+
+void Replicator::stand_by(RealTime now) {
+  finish_catching_up(Stage::kStandingBy, now);
+  rebuilding_ = false;
+  send(StandBy{});
 }
 
 void Replicator::give_notice(const SwapNotice& notice) {

@@ -3,7 +3,7 @@
 // A first start, a restart, a broken link, a new gateway and a learner all take the same way:
 //
 //   Waiting -> Fencing -> Fenced -> Following -> Admitted
-//      ^                    |
+//      ^                    |           \-> StandingBy, if it is a standby
 //      +--- needs a snapshot, or from any stage: its session is closed
 #pragma once
 
@@ -34,6 +34,7 @@ class Replicator {
     kFencing,    // For the status of its log.
     kFenced,     // For the sequencer to have a log to compare that with.
     kFollowing,  // It is sent entries, but does not count.
+    kStandingBy,  // It has caught up, and still does not count.
     kAdmitted,   // It has caught up. If it has a seat, it votes.
   };
 
@@ -46,7 +47,7 @@ class Replicator {
   };
 
   // What the sequencer must do next, since it concerns more than this follower.
-  enum class Due { kNothing, kCompareLogs, kAdmit, kDismiss, kMarkDown };
+  enum class Due { kNothing, kCompareLogs, kCaughtUp, kDismiss, kMarkDown };
 
   Replicator(Member member, Shared& shared) : member_(std::move(member)), shared_(shared) {}
 
@@ -81,6 +82,7 @@ class Replicator {
   void feed(RealTime now);
   // True if this ends a rebuild.
   bool admit(const Admit& admit, RealTime now);
+  void stand_by(RealTime now);
   // Once in each session, and only while it is admitted.
   void give_notice(const SwapNotice& notice);
   bool has_noted(const SwapNotice& notice) const { return noted_ == notice.version; }
@@ -91,6 +93,7 @@ class Replicator {
 
   bool is_fenced() const { return stage_ == Stage::kFenced; }
   bool is_following() const { return stage_ >= Stage::kFollowing; }
+  bool has_caught_up() const { return stage_ >= Stage::kStandingBy; }
   bool is_admitted() const { return stage_ == Stage::kAdmitted; }
   // It has followed for a while, and its host has neither run an entry nor done any work for it.
   bool is_stuck() const { return is_stuck_; }
@@ -102,6 +105,7 @@ class Replicator {
   Index synced() const { return synced_; }
   Index executed() const { return executed_; }
   Index stored() const { return stored_; }
+  uint16_t stored_mib() const { return stored_mib_; }
   uint64_t prepared() const { return prepared_; }
   const GuestDemand& demand() const { return demand_; }
   // The last entry of which it has sent every output, and how the guest stood there.
@@ -113,6 +117,7 @@ class Replicator {
 
  private:
   void enter(Stage stage, RealTime now);
+  void finish_catching_up(Stage stage, RealTime now);
   void note_advance(RealTime now);
   bool can_feed() const;
   bool needs_dropped_entries() const { return sent_ + 1 < shared_.log.first(); }
@@ -129,9 +134,9 @@ class Replicator {
   RealTime heard_at_;
   RealTime fed_at_;
 
-  CatchUpMonitor catch_up_;  // Until it is admitted.
+  CatchUpMonitor catch_up_;  // Until it has caught up.
   unsigned failures_ = 0;    // Sessions in a row that came to nothing.
-  bool down_ = false;        // From a failure until it is admitted again.
+  bool down_ = false;        // From a failure until it has caught up again.
   bool at_work_ = false;     // Its host has reported work on it since that failure.
   int snapshots_refused_ = 0;
   bool rebuilding_ = false;
@@ -146,6 +151,7 @@ class Replicator {
   Index synced_ = 0;
   Index executed_ = 0;
   Index stored_ = 0;
+  uint16_t stored_mib_ = 0;
   uint64_t prepared_ = 0;
   GuestDemand demand_;
   Index settled_ = 0;

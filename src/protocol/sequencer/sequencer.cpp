@@ -58,6 +58,7 @@ void Sequencer::reassign(const Assignment& assignment, RealTime now) {
   for (const Slot slot : tracker_.slots()) {
     // Only a new session stops a seat from proposing.
     if (change.moved[slot] || change.unseated[slot]) dismiss(slot, now);
+    if (tracker_.is_standby(slot)) forget_votes(slot);
     if (!change.seated[slot]) continue;
     TERCET_PROBE("sequencer: seated a learner");
     ++counters_.rebuilds;
@@ -293,6 +294,7 @@ void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
   if (progress.demand.next_activity > kEndOfTime) progress.demand.next_activity.reset();
   const Decider::Batch* undecided = decider_.first_undecided();
   follower.on_progress(progress, undecided ? undecided->anchor : log_[log_.last()].anchor, now);
+  // Nothing below may hear of a standby, whose pace would then show in the guest's.
   if (!follower.is_admitted()) return;
 
   if (is_restoring_) is_restoring_ = !tracker_.quorum().met_by(tracker_.with_snapshots());
@@ -428,8 +430,10 @@ void Sequencer::supervise(Slot slot, RealTime now) {
       if (!tracker_.is_outdated(slot) && follower.start_following(clock_.offset(), now)) return;
       if (tracker_.is_seat(slot)) follower.mark_rebuilding();
       return follower.order_rebuild(tracker_.rebuild_order(slot, now), now);
-    case Replicator::Due::kAdmit:
-      return admit(slot, now);
+    case Replicator::Due::kCaughtUp:
+      if (!tracker_.is_standby(slot)) return admit(slot, now);
+      TERCET_PROBE("sequencer: a standby is ready");
+      return follower.stand_by(now);
     case Replicator::Due::kDismiss:
       return dismiss(slot, now);
     case Replicator::Due::kMarkDown:
@@ -544,7 +548,12 @@ GuestReport Sequencer::report(RealTime now) const {
   report.is_restoring = is_restoring_;
   report.has_snapshots =
       (tracker_.with_snapshots() & tracker_.quorum().seats) == tracker_.quorum().seats;
+  report.snapshot_mib = tracker_.snapshot_mib();
   for (const Slot slot : tracker_.slots()) {
+    if (tracker_.is_standby(slot)) {
+      report.standby = tracker_.state(slot, now);
+      continue;
+    }
     const bool votes = tracker_.is_seat(slot) && tracker_[slot].is_admitted();
     report.replicas.push_back({tracker_[slot].member().host, tracker_.state(slot, now),
                                tracker_.lag(slot, now), votes && release_->is_late(slot, now),

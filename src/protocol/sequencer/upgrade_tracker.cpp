@@ -58,7 +58,10 @@ void UpgradeTracker::look_at_modules(RealTime now) {
 }
 
 void UpgradeTracker::look_at_snapshots() {
-  const auto is_past = [&](Slot slot) { return followers_[slot].stored() > oldest_unsettled_->by; };
+  // A standby that is left without its module stalls, and is replaced.
+  const auto is_past = [&](Slot slot) {
+    return followers_.is_standby(slot) || followers_[slot].stored() > oldest_unsettled_->by;
+  };
   if (!std::ranges::all_of(followers_.slots(), is_past)) return;
   settled_ = oldest_unsettled_->upgrade;
   oldest_unsettled_ = newest_.upgrade > settled_ ? std::optional(newest_) : std::nullopt;

@@ -133,6 +133,14 @@ void add_limit_options(Command command, api::DeployRequest& guest) {
                  "For how long keys are remembered");
 }
 
+void warn_if_without_standby(const api::GuestView& guest, std::FILE* to) {
+  if (guest.standby_state != "no-host") return;
+  fmt::print(to,
+             "Warning: {} is large, and no host can be its standby, so a host's failure may pause "
+             "it for over 2 s. Add a host, on a fourth machine if its seats are on three.\n",
+             guest.name);
+}
+
 std::string harmless(std::string text) {
   std::ranges::replace_if(
       text, [](unsigned char byte) { return std::iscntrl(byte) && byte != '\n' && byte != '\t'; },

@@ -1,6 +1,7 @@
 // The options and the ways of reporting that many commands share.
 #pragma once
 
+#include <cstdio>
 #include <string>
 
 #include "common/base/json.h"
@@ -22,6 +23,8 @@ void print_table(const Table& table);
 
 // "1 host", or "2 hosts".
 std::string counted(size_t count, std::string_view one, std::string_view many);
+
+void warn_if_without_standby(const api::GuestView& guest, std::FILE* to);
 
 // For a command with nothing to report but that it succeeded.
 void report_done(bool json, const std::string& summary);

@@ -35,6 +35,7 @@ Result<> deploy(const client::Cluster& cluster, DeployArguments options) {
     return fail("{0} did not start: it {1}. Mend it and deploy again, or `tercet stop {0}`{2}",
                 guest->name, guest->reason, end_of_log(cluster, guest->name));
   }
+  warn_if_without_standby(*guest, stderr);
   if (options.json) {
     print_json(*guest);
   } else {

@@ -48,6 +48,7 @@ Result<> restore(const client::Cluster& cluster, RestoreArguments options) {
   backup->settings = settings_for(options, std::move(backup->settings));
   const Result<api::GuestView> guest = cluster.restore(*backup);
   if (!guest) return fail("{}", harmless(guest.error().message));
+  warn_if_without_standby(*guest, stderr);
   if (options.json) {
     print_json(*guest);
   } else if (guest->state == "halted") {

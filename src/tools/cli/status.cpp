@@ -23,6 +23,10 @@ std::string describe_replicas(const api::GuestView& guest) {
       word += "(late)";
     }
   }
+  if (!guest.standby.empty()) {
+    words.push_back(fmt::format("[{} {}]", guest.standby,
+                                guest.standby_state == "ready" ? "stands by" : guest.standby_state));
+  }
   return fmt::to_string(fmt::join(words, " "));
 }
 
@@ -114,6 +118,7 @@ void print_guests(const api::ClusterView& status) {
           "{0}`.\n",
           guest.name);
     }
+    warn_if_without_standby(guest, stdout);
     if (guest.displaced) {
       fmt::print("{} shares gateway {} with other tenants, though {} has one of its own.\n",
                  guest.name, guest.gateway, guest.tenant);

@@ -100,6 +100,8 @@ void add_up(Command root) {
   once.option("--etcd-members", &settings.etcd_members, "With 3, one may fail").between(1, 7);
   once.option("--machines", &settings.machines, "Label the nodes as if on this many machines")
       .between(1, 5000);
+  once.option("--transfer-mib", &settings.transfer_mib,
+              "MiB a second for the snapshots of each such machine; 0 for no limit");
   once.option("--bind", &settings.bind, "The address that nodes listen on").value_name("HOST");
   once.flag("--client-tls", settings.client_tls, "Serve HTTPS; trust DIR/credentials/ca.crt");
   once.flag("--no-tls", settings.no_tls, "No TLS between nodes or to etcd");

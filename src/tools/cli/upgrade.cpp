@@ -52,6 +52,7 @@ Result<> upgrade(const client::Cluster& cluster, const UpgradeArguments& options
   if (wasm->empty() && !options.file.empty()) return fail("{} is empty", options.file);
   const Result<api::GuestView> guest = cluster.upgrade(options.name, *request, *wasm);
   if (!guest) return fail("{}", harmless(guest.error().message));
+  warn_if_without_standby(*guest, stderr);
   if (options.json) {
     print_json(*guest);
   } else {

@@ -103,6 +103,7 @@ CommandLine for_node(const fs::path& folder, const Layout& layout, const Place& 
   if (place.role == "host") {
     line.add("data-dir", (folder / "hosts" / place.id()).string());
     line.add("slots", settings.slots);
+    line.add("transfer-mib", settings.transfer_mib);
     const auto join = [&](uint16_t port) {
       line.add("join", net::HostPort{node::reachable_name(settings.bind), port}.address());
     };

@@ -81,6 +81,13 @@ groups:
         annotations:
           summary: "{{ $value }} guests have a seat that no other host could take over. Add hosts."
 
+      - alert: TercetNoStandby
+        expr: max by (job) (tercet_guests_without_standby) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} large guests have no standby, and would pause for long if a host failed."
+
       - alert: TercetGuestDisplaced
         expr: max by (job) (tercet_guests_displaced) > 0
         for: 1m

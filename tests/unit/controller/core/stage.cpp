@@ -41,9 +41,7 @@ void Stage::start_host(const std::string& id, uint32_t slots, const std::string&
       },
       cluster::HostAgent::DiskReader{[&host] { return host.holdings; },
                                      [] { return std::vector<std::string>(); }},
-      [&host](const StandBy& order) {
-        host.leases[order.module] = host.process.loop.now() + order.lease;
-      });
+      [&host](uint32_t weight) { host.others_transfers = weight; });
 }
 
 void Stage::start_gateway(const std::string& id) {
@@ -155,6 +153,13 @@ void Stage::play_gateway(Gateway& gateway) {
       report.replicas.push_back({learner->member.host, state});
       report.wants_swap = state == ReplicaState::kVoting && !swaps_held;
     }
+    if (const auto& standby = assignment.standby) {
+      const ReplicaState state = state_of(gateway, guest, standby->member);
+      report.standby = state == ReplicaState::kVoting ? ReplicaState::kStandingBy
+                       : state == ReplicaState::kSlow ? ReplicaState::kStalled
+                                                      : state;
+    }
+    report.snapshot_mib = snapshot_mib[guest];
     if (report.state != GuestState::kRecovering) report.slip_debt = slip_debts[guest];
     report.straggler_debt = straggler_debts[guest];
     report.counters.rebuilds += last.wants_swap && !assignment.learner;
@@ -186,7 +191,7 @@ void Stage::check_revision(const std::vector<Store::Item>& changes) {
       if (!seat.is_vacated() && std::ranges::count(record->assignment.forgotten, seat.host) == 0)
         seats.push_back(seat.host.value);
     }
-    const auto& learner = record->assignment.learner;
+    const auto& learner = record->assignment.extra();
     const Result<> verdict =
         referee_.place(record->spec.id.value, seats, learner ? learner->member.host.value : "");
     EXPECT_TRUE(verdict) << verdict.error().message;

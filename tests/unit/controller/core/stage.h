@@ -29,7 +29,7 @@ class Stage : public testing::Test {
 
     std::vector<ReplicaConfig> configs;
     std::vector<Holding> holdings;
-    std::map<std::string, RealTime> leases;  // On the modules for which it stands by.
+    uint32_t others_transfers = 0;
     size_t updates = 0;
     bool slow = false;
     std::optional<cluster::HostAgent> agent;
@@ -101,6 +101,7 @@ class Stage : public testing::Test {
   std::map<GuestId, Duration> straggler_debts;
   std::map<std::string, std::string> machine_of;  // A node that is not here has its own.
   std::map<GuestId, UpgradeOutcome> upgrade_outcomes;
+  std::map<GuestId, uint16_t> snapshot_mib;
   uint64_t settled_upgrade = 0;
   uint32_t mips_of_hosts = 0;  // Their budgets.
   uint32_t memory_of_hosts = 0;

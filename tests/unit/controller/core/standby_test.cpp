@@ -6,28 +6,25 @@
 namespace tercet::controller {
 namespace {
 
-using testing::Contains;
-using testing::IsEmpty;
-using testing::SizeIs;
+using testing::HasSubstr;
 
 class Standbys : public Stage {
  protected:
   static constexpr uint64_t kLarge = 100 << 20;
 
-  void deploy_sized(const std::string& name, uint64_t size, std::vector<HostId> on) {
-    ASSERT_TRUE(ask<GuestStatus>([&](auto done) {
-      leader().deploy({{.name = name, .program_size = size}, name + "'s module", on}, done);
-    }));
-    modules_[name] = record(name).spec.module;
+  Outcome<GuestStatus> try_deploy(const Deployment& deployment) {
+    auto outcome = ask<GuestStatus>([&](auto done) { leader().deploy(deployment, done); });
     wait(1s);
+    return outcome;
+  }
+  void deploy_sized(const std::string& name, uint64_t size, std::vector<HostId> on) {
+    ASSERT_TRUE(try_deploy({{.name = name, .program_size = size}, name + "'s module", on}));
   }
 
-  std::set<std::string> standbys_of(const std::string& name) {
-    std::set<std::string> found;
-    for (auto& [id, host] : hosts) {
-      if (host.leases[modules_.at(name)] > host.process.loop.now()) found.insert(id);
-    }
-    return found;
+  // Empty if it has none.
+  std::string standby_of(const std::string& name) {
+    const std::optional<Learner> standby = record(name).assignment.standby;
+    return standby ? standby->member.host.value : "";
   }
 
   // Kills the host of that seat, and returns the one that takes over.
@@ -37,82 +34,165 @@ class Standbys : public Stage {
     EXPECT_TRUE(eventually([&] { return !sits_on(name, lost); }));
     return record(name).assignment.seats.at(seat).host.value;
   }
-
- private:
-  std::map<std::string, std::string> modules_;
 };
 
-TEST_F(Standbys, OnlyALargeModuleHasOneAndItIsKept) {
+TEST_F(Standbys, ALargeModuleOrARaisedLimitHasOneFromTheStartAndItIsKept) {
   start_cluster(12);
-  deploy_sized("small", kSmallestProgramWithStandbys - 1, {});
-  deploy_sized("large", kLarge, {});
-  const std::set<std::string> first = standbys_of("large");
-  ASSERT_THAT(first, SizeIs(1));
-  EXPECT_FALSE(sits_on("large", *first.begin()));
+  deploy_sized("small", kSmallestProgramWithStandby - 1, {});
+  deploy_sized("large", kSmallestProgramWithStandby, {});
+  ASSERT_TRUE(try_deploy({{.name = "roomy", .memory_mib = 129}, "module"}));
+  const std::string first = standby_of("large");
+  ASSERT_NE(first, "");
+  EXPECT_NE(standby_of("roomy"), "");
 
-  wait(4 * timings::kStandbyLease);
-  EXPECT_EQ(standbys_of("large"), first);
-  EXPECT_THAT(standbys_of("small"), IsEmpty());
+  wait(60s);
+  EXPECT_EQ(standby_of("large"), first);
+  EXPECT_EQ(standby_of("small"), "");
+  EXPECT_EQ(status("large").replicas.size(), kSeats);
 }
 
-TEST_F(Standbys, TakeOverEachSeatThoughAnEmptierHostHasCome) {
+TEST_F(Standbys, ComeWhenAGuestHasGrownAndGoWhenItHasShrunkToHalf) {
+  start_cluster(6);
+  deploy_sized("shop", 0, {});
+  const auto has_one_at = [&](uint16_t mib) {
+    snapshot_mib[record("shop").spec.id] = mib;
+    wait(2s);
+    return !standby_of("shop").empty();
+  };
+  EXPECT_FALSE(has_one_at(63));
+  EXPECT_TRUE(has_one_at(64));
+  EXPECT_TRUE(has_one_at(32));
+  EXPECT_FALSE(has_one_at(31));
+}
+
+TEST_F(Standbys, TakeOverEachSeatWithTheReplicaThatTheyHave) {
   start_cluster(9);
   deploy_sized("shop", kLarge, {{"h1"}, {"h2"}, {"h3"}});
-  deploy_sized("one", 0, {{"h4"}, {"h5"}, {"h6"}});
-  deploy_sized("two", 0, {{"h7"}, {"h8"}, {"h9"}});
   for (size_t seat = 0; seat < kSeats; ++seat) {
-    const std::set<std::string> ready = standbys_of("shop");
+    const std::string ready = standby_of("shop");
+    const uint64_t config = hosts.at(ready).configs.at(0).version;
     start_host(fmt::format("empty{}", seat));
-    wait(2 * timings::kStandbyReview);
-    EXPECT_THAT(ready, Contains(fail_over("shop", seat)));
+    wait(10s);
+    swaps_held = true;
+    kill(record("shop").assignment.seats[seat].host.value);
+    ASSERT_TRUE(eventually([&] { return record("shop").assignment.learner.has_value(); }));
+    EXPECT_EQ(record("shop").assignment.learner->named_in, config);
+    swaps_held = false;
     wait(1s);
+    EXPECT_TRUE(sits_on("shop", ready));
   }
 }
 
-TEST_F(Standbys, AreOnEachMachineIfThereAreOnlyThree) {
+TEST_F(Standbys, StandByAgainWhenASlowSeatRecovers) {
+  start_cluster(9);
+  deploy_sized("shop", kLarge, {{"h1"}, {"h2"}, {"h3"}});
+  const std::string ready = standby_of("shop");
+  swaps_held = hosts.at("h1").slow = true;
+  ASSERT_TRUE(eventually([&] { return record("shop").assignment.learner.has_value(); }));
+  hosts.at("h1").slow = false;
+  ASSERT_TRUE(eventually([&] { return !record("shop").assignment.learner; }));
+  EXPECT_EQ(standby_of("shop"), ready);
+}
+
+TEST_F(Standbys, AreOnAFourthMachineOrNowhere) {
   for (int n = 1; n <= 9; ++n) machine_of[fmt::format("h{}", n)] = fmt::format("m{}", n % 3);
   start_cluster(9);
   deploy_sized("shop", kLarge, {});
-  const std::set<std::string> ready = standbys_of("shop");
-  EXPECT_THAT(ready, SizeIs(3));
-  EXPECT_THAT(ready, Contains(fail_over("shop", 1)));
+  EXPECT_TRUE(status("shop").lacks_standby_host);
+  start_host("apart");
+  wait(2 * timings::kStandbyRetry);
+  EXPECT_EQ(standby_of("shop"), "apart");
+  EXPECT_FALSE(status("shop").lacks_standby_host);
+}
+
+TEST_F(Standbys, OnlyTheOperatorMayRaiseALimitWhereNoHostCanStandBy) {
+  for (int n = 1; n <= 9; ++n) machine_of[fmt::format("h{}", n)] = fmt::format("m{}", n % 3);
+  start_cluster(9);
+  Deployment deployment{{.name = "shop", .tenant = "ann", .memory_mib = 512}, "module"};
+  deployment.by.tenant = "ann";
+  const Outcome<GuestStatus> refused = try_deploy(deployment);
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, HasSubstr("ask the operator"));
+  deployment.by = {};
+  EXPECT_TRUE(try_deploy(deployment).value().lacks_standby_host);
+
+  start_host("apart");
+  wait(1s);
+  deployment.spec.name = "till";
+  deployment.by.tenant = "ann";
+  EXPECT_TRUE(try_deploy(deployment));
 }
 
 TEST_F(Standbys, ServeBothOfTwoGuestsThatLoseTheSameHost) {
   start_cluster(9);
   deploy_sized("one", kLarge, {{"h1"}, {"h2"}, {"h3"}});
   deploy_sized("two", kLarge, {{"h1"}, {"h4"}, {"h5"}});
-  const auto of_one = standbys_of("one"), of_two = standbys_of("two");
-  EXPECT_THAT(of_one, Contains(fail_over("one", 0)));
-  ASSERT_TRUE(eventually([&] { return !sits_on("two", "h1"); }));
-  EXPECT_THAT(of_two, Contains(record("two").assignment.seats[0].host.value));
+  wait(2 * timings::kStandbyRetry);
+  const std::string of_one = standby_of("one"), of_two = standby_of("two");
+  EXPECT_EQ(fail_over("one", 0), of_one);
+  EXPECT_TRUE(eventually([&] { return sits_on("two", of_two); }));
 }
 
-TEST_F(Standbys, TakeNoMoreMemoryThanAHostHasLeft) {
+TEST_F(Standbys, CountInAHostsMemoryAndMakeWayForASeatThatIsDown) {
   constexpr uint64_t kHuge = uint64_t{2000} << 20;
   memory_of_hosts = ReplicaMemory({.program_size = kHuge}).total_mib();
   start_cluster(7);
   deploy_sized("one", kHuge, {{"h1"}, {"h2"}, {"h3"}});
   deploy_sized("two", kHuge, {{"h4"}, {"h5"}, {"h6"}});
-  wait(2 * timings::kStandbyLease);
-  EXPECT_THAT((std::vector{standbys_of("one"), standbys_of("two")}),
-              testing::UnorderedElementsAre(testing::ElementsAre("h7"), IsEmpty()));
+  wait(10s);
+  ASSERT_THAT((std::vector{standby_of("one"), standby_of("two")}),
+              testing::UnorderedElementsAre("h7", ""));
+  EXPECT_EQ(fail_over(standby_of("one").empty() ? "one" : "two", 0), "h7");
 }
 
-TEST_F(Standbys, AreReplacedWhenLostOutlastALeaderAndEndWithTheirGuest) {
+TEST_F(Standbys, MakeWayForTheOperatorsChoiceOfHosts) {
+  start_cluster(9);
+  deploy_sized("shop", kLarge, {{"h1"}, {"h2"}, {"h3"}});
+  const std::string first = standby_of("shop");
+  deploy_sized("till", 0, {{"h1"}, {first}, {first == "h9" ? "h8" : "h9"}});
+  wait(2 * timings::kStandbyRetry);
+  EXPECT_THAT(standby_of("shop"), testing::Not(testing::AnyOf("", first)));
+}
+
+TEST_F(Standbys, AreReplacedWhenLostOrStalledAndOutlastALeader) {
   start_cluster(9);
   deploy_sized("shop", kLarge, {});
-  const std::string lost = *standbys_of("shop").begin();
-  kill(lost);
+  const std::string first = standby_of("shop");
   kill(leader_id());
-  wait(2 * timings::kStandbyLease);
-  std::set<std::string> ready = standbys_of("shop");
-  ready.erase(lost);
-  EXPECT_THAT(ready, SizeIs(1));
+  wait(30s);
+  EXPECT_EQ(standby_of("shop"), first);
 
-  ASSERT_TRUE(stop("shop"));
-  wait(timings::kStandbyLease + 1s);
-  EXPECT_THAT(standbys_of("shop"), IsEmpty());
+  kill(first);
+  wait(2 * timings::kStandbyRetry);
+  const std::string second = standby_of("shop");
+  ASSERT_THAT(second, testing::Not(testing::AnyOf("", first)));
+
+  hosts.at(second).slow = true;
+  wait(timings::kStandbyPatience / 2);
+  EXPECT_EQ(standby_of("shop"), second);
+  wait(timings::kStandbyPatience);
+  EXPECT_THAT(standby_of("shop"), testing::Not(testing::AnyOf("", second)));
+}
+
+using Transfers = Stage;
+
+TEST_F(Transfers, EachHostHearsOfTheOthersOnItsMachine) {
+  machine_of = {{"h1", "m"}, {"h2", "m"}, {"h3", "m"}};
+  start_cluster(4);
+  for (const auto& [id, weight] : {std::pair{"h1", 1}, {"h2", 8}, {"h3", 16}, {"h4", 32}}) {
+    hosts.at(id).agent->announce_transfers(weight);
+  }
+  wait(100ms);
+  EXPECT_EQ(hosts.at("h1").others_transfers, 24u);
+  EXPECT_EQ(hosts.at("h4").others_transfers, 0u);
+
+  hosts.at("h3").agent->announce_transfers(0);
+  wait(100ms);
+  EXPECT_EQ(hosts.at("h1").others_transfers, 8u);
+  wait(timings::kTransfersRemembered);
+  hosts.at("h1").agent->announce_transfers(1);
+  wait(100ms);
+  EXPECT_EQ(hosts.at("h1").others_transfers, 0u);
 }
 
 }  // namespace

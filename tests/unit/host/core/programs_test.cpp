@@ -73,28 +73,13 @@ TEST_F(ProgramsTest, ReplicasShareOneTranslationWhichGoesWithTheLast) {
   EXPECT_TRUE(world.scheduler.run_until([&] { return program.expired(); }));
 }
 
-TEST_F(ProgramsTest, AStandbyHasItsModuleReadyUntilTheLeaseRunsOut) {
-  programs.stand_by("module", 15s);
-  deliver(Programs::kLargeModule);
-  wait(10s);
-  programs.stand_by("module", 15s);
-  wait(10s);
-  EXPECT_TRUE(fetches.empty());
-  EXPECT_NE(programs.find("module"), nullptr);
-  wait(10s);
-  EXPECT_FALSE(programs.is_in_use("module"));
-}
-
-TEST_F(ProgramsTest, LargeModulesTakeTurnsAndThoseOfStandbysComeLast) {
-  for (const char* hash : {"a", "b"}) get(hash);
-  programs.stand_by("spare", 1h);
-  for (const char* hash : {"c", "d", "e", "f", "g", "h"}) get(hash);
+TEST_F(ProgramsTest, LargeModulesTakeTurns) {
+  for (const char* hash : {"a", "b", "c", "d", "e", "f", "g", "h"}) get(hash);
   deliver(Programs::kLargeModule);
   get("small");
   deliver(0);
 
-  ASSERT_TRUE(world.scheduler.run_until([&] { return programs.find("spare") != nullptr; }));
-  ASSERT_EQ(answered.size(), 9u);
+  ASSERT_TRUE(world.scheduler.run_until([&] { return answered.size() == 9; }));
   EXPECT_LT(std::ranges::find(answered, "small") - answered.begin(), 5);
 }
 

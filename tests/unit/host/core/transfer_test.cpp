@@ -12,9 +12,10 @@ namespace {
 class Supplier {
  public:
   Supplier(sim::World& world, const std::string& name, GuestId guest, const Checkpoint& checkpoint,
-           const Delta& state)
+           const Delta& state, uint64_t bytes_per_second = 0)
       : member{{name}, name + ":1"},
         process_(world, name),
+        budget_(process_.loop, bytes_per_second, [](uint32_t) {}),
         file_(storage::SnapshotFile::open(disk_, guest).value()) {
     EXPECT_TRUE(file_->advance(checkpoint, {&state, 1}));
     listener_ =
@@ -27,17 +28,18 @@ class Supplier {
  private:
   void accept(std::unique_ptr<Link> link) {
     link_ = std::move(link);
-    link_->start({[this](SharedBytes) { on_message(); }, [] {}});
+    link_->start({[this](SharedBytes message) { on_message(message); }, [] {}});
   }
 
-  void on_message() {
-    if (upload_) return upload_->on_part_taken();
-    upload_.emplace(process_.loop, *link_, *file_->read(), bytes_sent,
+  void on_message(const SharedBytes& message) {
+    if (upload_) return upload_->on_acknowledgement(message);
+    upload_.emplace(process_.loop, *link_, budget_, *file_->read(), bytes_sent,
                     [](const Error& error) { ADD_FAILURE() << error.message; });
   }
 
   sim::FakeDisk disk_;
   sim::Process process_;
+  TransferBudget budget_;
   std::unique_ptr<storage::SnapshotFile> file_;
   std::unique_ptr<Listener> listener_;
   std::unique_ptr<Link> link_;
@@ -61,8 +63,9 @@ TEST(Download, TakesTheNextSupplierWhenASnapshotLacksTheAgreedHash) {
   sim::Process process(world, "h3");
   const auto snapshots = std::make_shared<SnapshotStore>(process.loop, disk, spec.id, nullptr);
 
+  TransferBudget budget(process.loop, 0, [](uint32_t) {});
   bool done = false;
-  const Download download(process.loop, process.network, *snapshots,
+  const Download download(process.loop, process.network, budget, *snapshots,
                           [&](const auto& take) { take(program); }, spec,
                           {agreed.index, {wrong.member, right.member}},
                           {.on_done = [&](const Checkpoint&, auto) { done = true; },
@@ -73,6 +76,53 @@ TEST(Download, TakesTheNextSupplierWhenASnapshotLacksTheAgreedHash) {
   EXPECT_GT(wrong.bytes_sent, state.data.size());
   EXPECT_GT(right.bytes_sent, state.data.size());
   EXPECT_EQ(snapshots->checkpoint(), agreed);
+}
+
+struct Rates {
+  uint64_t supplier_mib = 0;
+  uint64_t receiver_mib = 0;
+  bool is_urgent = true;
+  uint32_t others_weight = 0;  // On the receiver's machine.
+};
+
+// The MiB a second at which the middle of a snapshot of 24 MiB arrives.
+double measure(const Rates& rates) {
+  const GuestSpec spec{.id = {1}, .name = "shop", .seed = "seed"};
+  Delta state{.core = "core"};
+  for (PageId page = 0; page < (24 << 20) / kPageSize; ++page) state.pages.push_back(page);
+  state.data.assign(24 << 20, 'x');
+
+  sim::World world;
+  Supplier supplier(world, "h1", spec.id, {.index = 2}, state, rates.supplier_mib << 20);
+  sim::FakeDisk disk;
+  sim::Process process(world, "h2");
+  const auto snapshots = std::make_shared<SnapshotStore>(process.loop, disk, spec.id, nullptr);
+  TransferBudget budget(process.loop, rates.receiver_mib << 20, [](uint32_t) {});
+  budget.set_others_weight(rates.others_weight);
+  size_t received = 0;
+  const Download download(process.loop, process.network, budget, *snapshots, [](const auto&) {},
+                          spec, {2, {supplier.member}, rates.is_urgent},
+                          {.on_received = [&](size_t bytes) { received += bytes; },
+                           .on_no_supplier = [] { ADD_FAILURE(); }});
+  EXPECT_TRUE(world.scheduler.run_until([&] { return received >= 12 << 20; }));
+  const RealTime began = process.loop.now();
+  EXPECT_TRUE(world.scheduler.run_until([&] { return received >= 22 << 20; }));
+  return 10 / to_seconds(process.loop.now() - began);
+}
+
+TEST(Download, KeepsToTheBudgetOfEitherEnd) {
+  EXPECT_GT(measure({}), 50);
+  EXPECT_NEAR(measure({.supplier_mib = 40}), 40, 2);
+  EXPECT_NEAR(measure({.receiver_mib = 40}), 40, 2);
+}
+
+TEST(Download, SharesTheBudgetWithTheOtherHostsOfItsMachine) {
+  EXPECT_NEAR(measure({.receiver_mib = 40, .others_weight = 8}), 20, 1);
+}
+
+TEST(Download, TakesAQuarterIfNobodyWaitsButNeverSoLittleThatItSeemsStalled) {
+  EXPECT_NEAR(measure({.supplier_mib = 40, .is_urgent = false}), 10, 1);
+  EXPECT_NEAR(measure({.receiver_mib = 40, .is_urgent = false, .others_weight = 80}), 8, 1);
 }
 
 }  // namespace

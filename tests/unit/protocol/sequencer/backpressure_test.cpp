@@ -81,6 +81,12 @@ TEST_F(BackpressureTest, RefusesUntilACheckpointCutsALargeLog) {
   EXPECT_EQ(refusal(), "");
 }
 
+TEST_F(BackpressureTest, DoesNotRefuseForLogThatIsKeptOnlyForALaggard) {
+  seal(96, kMaxTailBytes / 96);
+  for (const char* host : {"a", "b"}) report(host, {.stored = 8});
+  EXPECT_EQ(refusal(), "");
+}
+
 TEST_F(BackpressureTest, RefusesWhenAQueueOfSavedEntriesStands) {
   run_late(300ms, 20);
   EXPECT_EQ(refusal(), "");

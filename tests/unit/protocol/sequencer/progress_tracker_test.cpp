@@ -192,6 +192,16 @@ TEST_F(ProgressTrackerTest, DoesNotKeepALargeLogForALaggard) {
   EXPECT_EQ(tracker.first_needed(now), 8u);
 }
 
+TEST_F(ProgressTrackerTest, KeepsAsMuchLogForALaggardAsItsSnapshotWouldWeigh) {
+  admit({"a", "b", "c"});
+  report("c", {.synced = 3});
+  for (const char* host : {"a", "b"}) report(host, {.synced = 10, .stored = 8, .stored_mib = 60});
+  seal(59, 1 << 20);
+  EXPECT_EQ(tracker.first_needed(now), 3u);
+  seal(1, 1 << 20);
+  EXPECT_EQ(tracker.first_needed(now), 8u);
+}
+
 TEST_F(ProgressTrackerTest, NamesAsSuppliersThoseWithAUsefulSnapshotAndTheLeaverLast) {
   assignment.learner = {member("d"), {"a"}, 2};
   tracker.apply(assignment);

@@ -1,0 +1,32 @@
+"""A guest that is too large to be copied within a pause fails over to its standby."""
+
+import faults
+from harness import ClusterTest, wait_until, wasm
+
+
+class Standbys(ClusterTest):
+    def await_standby(self, name):
+        def ready():
+            guest = self.cluster.guest(name)
+            return guest["standby_state"] == "ready" and guest["standby"]
+        return wait_until("the standby is ready", ready)
+
+    def test_a_large_guest_outlasts_a_killed_and_a_paused_host_on_a_slow_network(self):
+        # At this rate its 64 MiB take 4 s, even when they are urgent.
+        self.start(hosts=6, machines=6, transfer_mib=16)
+        self.start_load(["h1,h2,h3"], "--env=STATE_MIB=64")
+        for fault in (faults.paused, faults.killed):
+            standby, victim = self.await_standby("load-1"), self.cluster.seats("load-1")[0]
+            with fault(self.cluster, victim):
+                wait_until("it is replaced", lambda v=victim: v not in self.cluster.seats("load-1"))
+                self.load.await_replies()
+            self.assertIn(standby, self.cluster.seats("load-1"))
+        self.verify(max_pause="2s")
+
+    def test_the_operator_is_warned_if_no_host_can_stand_by(self):
+        self.start(hosts=3)
+        self.assertEqual(self.cluster.run("deploy", "small", wasm("probe")).stderr, "")
+        self.cluster.run("stop", "small")
+        deployed = self.cluster.run("deploy", "large", wasm("probe"), "--memory-mib=512")
+        for text in (deployed.stderr, self.cluster.run("status").stdout):
+            self.assertIn("no host can be its standby", text)
