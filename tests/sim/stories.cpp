@@ -160,13 +160,17 @@ uint64_t large_guest_fails_over(uint64_t seed, bool tracing) {
   for (int loss = 0; loss < 2; ++loss) {
     await_standby(run, guest);
     warm_up(run);
-    take_away(run, nemesis, *seats_of(run, guest)[0]);
-    if (run.random.percent(40)) {
-      take_away(run, nemesis, run.fleet.named(run.census.find(guest)->assignment.gateway.value));
-    }
-    run.send_traffic(3s);
-    run.pass(3s);
-    expect_replies(run, "replies after the loss of a seat", 2s);
+    const Assignment before = run.census.find(guest)->assignment;
+    Machine& seat = *seats_of(run, guest)[0];
+    take_away(run, nemesis, seat);
+    const bool with_gateway = run.random.percent(40);
+    if (with_gateway) take_away(run, nemesis, run.fleet.named(before.gateway.value));
+    send_burst(run, 100, 2s);
+    run.await("the standby to take the seat", 2s, [&] {
+      const Assignment& now = run.census.find(guest)->assignment;
+      return run.healthy(guest) && (!with_gateway || now.gateway != before.gateway) &&
+             std::ranges::count(now.seats, HostId{seat.name}, &Member::host) == 0;
+    });
   }
   return conclude(run, nemesis, 2s);
 }

@@ -20,7 +20,7 @@ class HostAgent {
   // All of them, each time. The first call comes from a linearizable read.
   using SetReplicaConfigs = std::function<void(std::vector<ReplicaConfig>, std::vector<Tombstone>)>;
 
-  // Of the other hosts on this machine: see Transfers.
+  // Of the other hosts on this machine: see TransferWeight.
   using OnTransfers = std::function<void(uint32_t weight)>;
 
   // What the leader may ask of the host's disk in a rebuild.
@@ -48,7 +48,7 @@ class HostAgent {
   void publish(InventoryReport report) { publisher_.publish(std::move(report)); }
 
   // For Host::Options::on_transfers.
-  void announce_transfers(uint32_t weight) { uplink_.send(Transfers{weight}); }
+  void announce_transfers(uint32_t weight) { uplink_.send(TransferWeight{weight}); }
 
   // It has its replica configs, and the leading controller can place guests on it.
   bool ready() const;

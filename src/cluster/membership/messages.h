@@ -82,7 +82,7 @@ struct News {
 
 // From a host: the weight of the snapshots that it is sending and receiving.
 // To a host: that of the other hosts on its machine. See host::TransferBudget.
-struct Transfers {
+struct TransferWeight {
   uint32_t weight = 0;
 
   TERCET_FIELDS(weight)
@@ -119,7 +119,7 @@ struct Chunk {
   TERCET_FIELDS(module, number, bytes)
 };
 
-using ToController = std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk, ProxyHello, Transfers>;
-using FromController = std::variant<Echo, Quiesce, News, WantHoldings, WantChunk, Transfers>;
+using ToController = std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk, ProxyHello, TransferWeight>;
+using FromController = std::variant<Echo, Quiesce, News, WantHoldings, WantChunk, TransferWeight>;
 
 }  // namespace tercet::cluster

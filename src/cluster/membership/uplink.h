@@ -31,7 +31,7 @@ class Uplink {
     std::function<void(const Quiesce&)> on_quiesce = [](const Quiesce&) {};
     std::function<void(const WantHoldings&)> on_want_holdings = [](const WantHoldings&) {};
     std::function<void(const WantChunk&)> on_want_chunk = [](const WantChunk&) {};
-    std::function<void(const Transfers&)> on_transfers = [](const Transfers&) {};
+    std::function<void(const TransferWeight&)> on_transfers = [](const TransferWeight&) {};
   };
 
   // Gives `record` its incarnation.

@@ -25,7 +25,7 @@ class FailureDetector {
     std::function<void(const cluster::Hello& from, const cluster::Quiesce&)> on_quiesced;
     std::function<void(const HostId& from, const cluster::Holdings&)> on_holdings;
     std::function<void(const HostId& from, const cluster::Chunk&)> on_chunk;
-    std::function<void(const HostId&, const cluster::Transfers&)> on_transfers;
+    std::function<void(const HostId&, const cluster::TransferWeight&)> on_transfers;
   };
 
   // Links that are not for heartbeats go to `proxy`.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/base/probe.h"
-#include "controller/policy/host_ranking.h"
 #include "controller/policy/standby_policy.h"
 #include "controller/policy/timings.h"
 
@@ -57,7 +56,7 @@ bool StandbyKeeper::review(const Observation& seen, const Guest& guest) {
       building_.size() >= most_builds(seen.fleet)) {
     return false;
   }
-  const std::optional<Place> place = find_host(seen, guest, {guest.id()}, false);
+  const std::optional<Place> place = find_standby_host(seen, guest);
   if (!place) {
     retry_at_[guest.id()] = seen.now + timings::kStandbyRetry;
     return true;

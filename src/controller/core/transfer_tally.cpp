@@ -12,7 +12,7 @@ constexpr uint32_t kMostWeight = 1 << 14;
 
 }  // namespace
 
-void TransferTally::hear(const HostId& from, const cluster::Transfers& transfers) {
+void TransferTally::hear(const HostId& from, const cluster::TransferWeight& transfers) {
   const std::string* machine = state_.fleet().machine_of(from);
   if (!machine) return;
   const RealTime now = loop_.now();
@@ -24,7 +24,7 @@ void TransferTally::hear(const HostId& from, const cluster::Transfers& transfers
   uint32_t total = 0;
   for (const auto& [host, claim] : claims) total += claim.weight;
   for (const auto& [host, claim] : claims) {
-    detector_.send(Role::kHost, host.value, cluster::Transfers{total - claim.weight});
+    detector_.send(Role::kHost, host.value, cluster::TransferWeight{total - claim.weight});
   }
   if (claims.empty()) machines_.erase(*machine);
 }

@@ -15,7 +15,7 @@ class TransferTally {
   TransferTally(Loop& loop, const ClusterState& state, FailureDetector& detector)
       : loop_(loop), state_(state), detector_(detector) {}
 
-  void hear(const HostId& from, const cluster::Transfers& transfers);
+  void hear(const HostId& from, const cluster::TransferWeight& transfers);
 
  private:
   struct Claim {

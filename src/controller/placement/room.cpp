@@ -46,7 +46,9 @@ std::optional<Move> draw_move(const Fleet& fleet, const Movable& movable,
   const Fleet::Host& host = fleet.host(from);
   if (!host.open || host.guests.empty()) return std::nullopt;
   const GuestId guest = host.guests[random() % host.guests.size()];
-  if (fleet.footprint(guest).learner || !movable(guest)) return std::nullopt;
+  const Footprint& footprint = fleet.footprint(guest);
+  // A move would cost a guest its standby for a while.
+  if (footprint.learner || footprint.standby || !movable(guest)) return std::nullopt;
   // The slot that an earlier move freed may be what the goal needs, or what this move needs.
   const bool keep_freed = random() % 2 == 0;
   const std::optional<Place> to = choose_learner(fleet, {guest, from}, [&](Place place) {

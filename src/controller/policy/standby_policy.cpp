@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/policy/host_ranking.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
@@ -11,12 +12,13 @@ bool has_lasted(const Observation& seen, const Guest& guest, ReplicaState state,
   return guest.standby.state == state && seen.now - guest.standby.since > time;
 }
 
-// Its host is down or draining, or shares a machine with a seat.
+// Its host is draining or gone, or shares a machine with a seat. A host that only the controller
+// misses is not gone: to build another standby costs too much for a doubt.
 bool is_misplaced(const Observation& seen, const Guest& guest) {
   const placement::Place place = *seen.fleet.footprint(guest.id()).standby;
-  const placement::Fleet::Host& host = seen.fleet.host(place);
-  return seen.draining.contains(host.id) || seen.health.is_down(host.id) ||
-         !spreads_after_swap(seen.fleet, {guest.id()}, place);
+  const HostId& host = seen.fleet.host(place).id;
+  return seen.draining.contains(host) || !spreads_after_swap(seen.fleet, {guest.id()}, place) ||
+         (seen.health.is_down(host) && guest.standby.state == ReplicaState::kDown);
 }
 
 bool is_untroubled(const Observation& seen, const Guest& guest) {
@@ -46,10 +48,9 @@ bool needs_standby(const Guest& guest) {
          (guest.report && guest.report->snapshot_mib >= least);
 }
 
+// Even one that has stalled is likely to be ready before a new replica, once its guest has paused.
 bool has_sound_standby(const Observation& seen, const Guest& guest) {
-  const std::optional<Learner>& standby = guest.assignment().standby;
-  return standby && !is_misplaced(seen, guest) && !seen.health.is_silent(standby->member.host) &&
-         guest.standby.state != ReplicaState::kStalled &&
+  return guest.assignment().standby && !is_misplaced(seen, guest) &&
          !has_lasted(seen, guest, ReplicaState::kDown, timings::kFirstContact);
 }
 
@@ -64,6 +65,15 @@ bool should_drop_standby(const Observation& seen, const Guest& guest) {
 
 bool should_add_standby(const Observation& seen, const Guest& guest) {
   return !guest.assignment().standby && needs_standby(guest) && is_untroubled(seen, guest);
+}
+
+// The emptiest hosts are often those of a machine that has just vanished, and is not yet down.
+std::optional<placement::Place> find_standby_host(const Observation& seen, const Guest& guest) {
+  const placement::Replacement any_seat{guest.id()};
+  return choose_best_learner(seen.fleet, any_seat, [&](placement::Place place) {
+    if (seen.health.is_silent(seen.fleet.host(place).id)) return placement::Penalty();
+    return rank_host(seen, guest, any_seat, false, place);
+  });
 }
 
 }  // namespace tercet::controller

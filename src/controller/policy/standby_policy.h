@@ -23,10 +23,11 @@ constexpr uint16_t kSmallestSnapshotMibWithStandby = 64;
 bool has_raised_limits(const GuestSpec& spec);
 bool needs_standby(const Guest& guest);
 
-// Its standby is ready or on the way, and could take any seat.
+// It has a standby that is worth calling on, for any seat.
 bool has_sound_standby(const Observation& seen, const Guest& guest);
 bool should_drop_standby(const Observation& seen, const Guest& guest);
 // Whether it lacks one, and this is a good time to build one.
 bool should_add_standby(const Observation& seen, const Guest& guest);
+std::optional<placement::Place> find_standby_host(const Observation& seen, const Guest& guest);
 
 }  // namespace tercet::controller

@@ -37,11 +37,7 @@ void Backpressure::observe(Index commit_index, RealTime now) {
 }
 
 std::optional<Congestion> Backpressure::past_a_bound(RealTime now) const {
-  // What is kept only for a laggard or a standby must not count.
-  if (log_.weight() > kMaxTailBytes &&
-      log_.weight_after(tracker_.reached(tracker_.quorum(), &Replicator::stored)) > kMaxTailBytes) {
-    return Congestion::kLogFull;
-  }
+  if (log_is_full()) return Congestion::kLogFull;
   if (!quorum_is_behind(now)) return std::nullopt;
   const bool overruns = run_queue_ > kMaxQuorumLag / 2 && is_computing();
   return overruns ? Congestion::kCannotRun : Congestion::kHostsBehind;
@@ -67,6 +63,13 @@ bool Backpressure::is_computing() const {
   if (settled == 0 || !log_.contains(settled + 1)) return false;
   const auto next_activity = tracker_.demand_at(settled).next_activity;
   return next_activity && *next_activity <= log_[settled + 1].anchor + kBusyWithin;
+}
+
+// Entries before the quorum's snapshot are kept only for a laggard or a standby, and must not count.
+bool Backpressure::log_is_full() const {
+  if (log_.weight() <= kMaxTailBytes) return false;
+  const Index stored = tracker_.reached(tracker_.quorum(), &Replicator::stored);
+  return stored == 0 || log_.weight_after(stored - 1) > kMaxTailBytes;
 }
 
 bool Backpressure::quorum_is_behind(RealTime now) const {

@@ -33,6 +33,7 @@ class Backpressure {
 
  private:
   bool is_computing() const;
+  bool log_is_full() const;
 
   const SequencerLog& log_;
   const ProgressTracker& tracker_;

@@ -122,6 +122,7 @@ TEST(Golden, TheNumbersOfEnumerators) {
   ADD(ReplicaState::kCatchingUp);
   ADD(ReplicaState::kStalled);
   ADD(ReplicaState::kDown);
+  ADD(ReplicaState::kStandingBy);
   ADD(GuestState::kRecovering);
   ADD(GuestState::kStarted);
   ADD(GuestState::kServing);

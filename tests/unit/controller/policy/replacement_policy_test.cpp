@@ -68,6 +68,7 @@ std::string describe(const SeatAction& action) {
                  [](const RetargetLearner& to) { return "retarget to " + to.seat.value; },
                  [](const PromoteLearner&) { return "promote"; },
                  [](const DropLearner&) { return "drop"; },
+                 [](const KeepAsStandby&) { return "keep as standby"; },
                  [&](const SeekRoom& seek) { return "room for " + of(seek.wanted); }},
       action);
 }

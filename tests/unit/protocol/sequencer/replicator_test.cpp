@@ -55,7 +55,7 @@ TEST_F(ReplicatorTest, FencesThenComparesLogsThenFeedsThenAsksToAdmit) {
   EXPECT_EQ(supervise(), Due::kNothing);
   replicator.on_progress({.synced = 3, .executed = 3}, {}, now);
   EXPECT_EQ(supervise(kAllowedLag + 1ns), Due::kNothing);
-  EXPECT_EQ(supervise(kAllowedLag), Due::kAdmit);
+  EXPECT_EQ(supervise(kAllowedLag), Due::kCaughtUp);
 }
 
 TEST_F(ReplicatorTest, HearsItsLatestSessionOnly) {
