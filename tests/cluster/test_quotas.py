@@ -26,10 +26,10 @@ class Quotas(ClusterTest):
         ann = self.admit("ann", "--max-mips=2500")
         url = self.deploy_as(ann, "fast", "payments", "--mips=1248", "--memory-mib=300")
         request("POST", url + "/transfer", {"from": 1, "to": 2, "amount": 7})
-        self.await_reserved(3 * 1.5)
+        self.await_reserved(4 * 1.5)  # With so much memory, it has a standby.
         self.assertRefused(ann("upgrade", "fast", "--mips=1665", check=False), "--max-guest-mips")
         ann("upgrade", "fast", "--mips=1664")
-        self.await_reserved(3 * 2)
+        self.await_reserved(4 * 2)
 
         backup = self.cluster.folder / "fast.backup"
         ann("backup", "fast", backup)
@@ -37,7 +37,7 @@ class Quotas(ClusterTest):
         self.addCleanup(self.cluster.run, "stop", "copy", check=False)
         self.assertRefused(ann("restore", "copy", backup, "--mips=416", "--memory-mib=1", check=False), "memory")
         ann("restore", "copy", backup, "--mips=416", "--memory-mib=400", "--data-mib=8")
-        self.await_reserved(3 * 2.5)
+        self.await_reserved(4 * 2.5)
         ann("upgrade", "copy")
         self.assertEqual(request("GET", self.cluster.guest("copy")["url"] + "/balance/2").json["balance"], 1000007)
         lines = {line["flag"]: line for line in json.loads(ann("quota", "--json").stdout)}

@@ -230,7 +230,7 @@ void Deployer::place(const std::string& name) {
     return finish(name, room_is_spare());
   }
   if (!deployment.by.tenant.empty() && has_raised_limits(deployment.spec) &&
-      !has_room_for_standby(state_.fleet(), GuestId{}, {demand, *seats})) {
+      lacks_room_for_standby(state_.fleet(), GuestId{}, {demand, *seats})) {
     if (may_wait && detector_.awaits(Role::kHost)) return;
     return finish(name, no_room_for_standby());
   }

@@ -114,7 +114,7 @@ Outcome<> Upgrader::check_room(const Guest& guest, const GuestSpec& next, bool b
   placement::Footprint larger = state_.fleet().footprint(guest.id());
   larger.demand = then;
   if (more.memory_mib > 0 && has_raised_limits(revised(next, next.upgrade->to)) &&
-      !larger.learner && !has_room_for_standby(state_.fleet(), guest.id(), larger)) {
+      !larger.learner && lacks_room_for_standby(state_.fleet(), guest.id(), larger)) {
     return no_room_for_standby();
   }
   if (takes_spare_room(state_.fleet(), guest.id(), std::move(larger))) return room_is_spare();

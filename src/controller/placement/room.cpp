@@ -76,14 +76,16 @@ bool takes_spare_room(Fleet& fleet, GuestId guest, Footprint footprint) {
          std::ranges::any_of(without_spare, [&](GuestId other) { return has_spare(fleet, other); });
 }
 
-bool has_room_for_standby(Fleet& fleet, GuestId guest, Footprint footprint) {
+bool lacks_room_for_standby(Fleet& fleet, GuestId guest, Footprint footprint) {
+  // So few hosts could not replace a seat of the smallest guest either.
+  if (fleet.members() <= kSeats) return false;
   const auto found = fleet.guests().find(guest);
   const auto before = found == fleet.guests().end() ? std::nullopt : std::optional(found->second);
   footprint.standby.reset();
   fleet.put(guest, std::move(footprint));
   const bool has_room = can_replace(fleet, {guest});
   before ? fleet.put(guest, *before) : fleet.erase(guest);
-  return has_room;
+  return !has_room;
 }
 
 void apply(Fleet& fleet, const Move& move) {

@@ -31,7 +31,7 @@ bool takes_spare_room(Fleet& fleet, GuestId guest, Footprint footprint);
 // As if the move had been made.
 void apply(Fleet& fleet, const Move& move);
 
-// Whether some host could be the standby of a guest with this footprint. Leaves `fleet` as it was.
-bool has_room_for_standby(Fleet& fleet, GuestId guest, Footprint footprint);
+// Whether no host could be the standby of a guest with this footprint. Leaves `fleet` as it was.
+bool lacks_room_for_standby(Fleet& fleet, GuestId guest, Footprint footprint);
 
 }  // namespace tercet::placement
