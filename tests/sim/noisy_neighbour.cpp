@@ -91,7 +91,8 @@ Observed observe_beside(size_t noisy_hosts, Calls calls, Victim victim, uint64_t
     }
     Machine& host = *seats[0];
     if (noisy_hosts == 1)
-      (nemesis.*noise.pick(kNoises))(standby ? *standby : host, noise.spread(10ms, has_spare ? 3s : 400ms));
+      (nemesis.*noise.pick(kNoises))(standby ? *standby : host,
+                                     noise.spread(10ms, has_spare ? 3s : 400ms));
     if (noisy_hosts == 2) {
       nemesis.pause(host, 80ms);
       nemesis.pause(*seats[1], 90ms);
@@ -146,7 +147,8 @@ uint64_t noisy_neighbour_with_calls(uint64_t seed, bool tracing) {
 }
 
 uint64_t noisy_standby(uint64_t seed, bool tracing) {
-  return compare_neighbours(seed % 3 == 0 ? Calls::kMany : Calls::kNone, Victim::kStandby, seed, tracing);
+  return compare_neighbours(seed % 3 == 0 ? Calls::kMany : Calls::kNone, Victim::kStandby, seed,
+                            tracing);
 }
 
 }  // namespace tercet::sim

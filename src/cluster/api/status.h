@@ -141,11 +141,11 @@ struct GuestView : TenantGuestView {
   uint64_t crashes = 0;      // Those that cost only their request, in all epochs.
 
   TERCET_FIELDS(name, id, tenant, url, host_name, state, reason, timing, release, module, revision,
-                upgrading, slowed, gateway, displaced, epoch, replicas, standby, standby_state, snapshot_mib, requests, replies, refused,
-                batches, late_medians, missed_ticks, slips, slips_by_kind, slips_left, slip_budget,
-                debt_s, deadline_ms, rung, slowdown, suspended, leak_bound, divergences,
-                last_diverged, rebuilds, longest_pause_ms, latencies, counted_for_ms, yields,
-                format, clock_format, crashes)
+                upgrading, slowed, gateway, displaced, epoch, replicas, standby, standby_state,
+                snapshot_mib, requests, replies, refused, batches, late_medians, missed_ticks,
+                slips, slips_by_kind, slips_left, slip_budget, debt_s, deadline_ms, rung, slowdown,
+                suspended, leak_bound, divergences, last_diverged, rebuilds, longest_pause_ms,
+                latencies, counted_for_ms, yields, format, clock_format, crashes)
 };
 
 // A tenant has as many shares of slips as it has lately run guests at once.

@@ -17,7 +17,9 @@ HostAgent::HostAgent(Context context, HostRecord self, SetReplicaConfigs set_rep
       uplink_(context_, Uplink::identify(context_, Role::kHost, keys::kHosts, self), mirror_,
               {.on_want_holdings = std::bind_front(&HostAgent::answer, this),
                .on_want_chunk = std::bind_front(&HostAgent::send_chunk, this),
-               .on_transfers = [tell = std::move(on_transfers)](const TransferWeight& others) { tell(others.weight); }}) {}
+               .on_transfers = [tell = std::move(on_transfers)](const TransferWeight& others) {
+                 tell(others.weight);
+               }}) {}
 
 bool HostAgent::ready() const { return mirror_.revision() != 0 && uplink_.accepted(); }
 

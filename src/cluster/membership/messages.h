@@ -119,7 +119,8 @@ struct Chunk {
   TERCET_FIELDS(module, number, bytes)
 };
 
-using ToController = std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk, ProxyHello, TransferWeight>;
+using ToController =
+    std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk, ProxyHello, TransferWeight>;
 using FromController = std::variant<Echo, Quiesce, News, WantHoldings, WantChunk, TransferWeight>;
 
 }  // namespace tercet::cluster

@@ -86,7 +86,7 @@ struct Assignment {
 
   bool operator==(const Assignment&) const = default;
   TERCET_FIELDS(version, epoch, gateway, gateway_incarnation, gateway_machine, seats, learner,
-                standby,                 fresh, forced, forgotten, format)
+                standby, fresh, forced, forgotten, format)
 };
 
 enum class ReplicaState : uint8_t {
@@ -148,7 +148,7 @@ struct GuestReport {
   Lifecycle lifecycle = Lifecycle::kReady;
   std::string reason;       // For the operator: why it is not serving, or refuses requests.
   std::string halt_reason;  // Once that has been released, whatever the state.
-  std::vector<ReplicaReport> replicas;  // The seats in order, then any learner.
+  std::vector<ReplicaReport> replicas;               // The seats in order, then any learner.
   ReplicaState standby = ReplicaState::kCatchingUp;  // If the assignment has one.
   uint16_t snapshot_mib = 0;                         // What a new replica would have to fetch.
   // Everything saved is on two of the seats that the swap would leave, and will be from now on.

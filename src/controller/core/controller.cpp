@@ -24,8 +24,7 @@ Controller::Controller(Context context, ControllerRecord self)
       election_(context_, mirror_, self_,
                 [this](PulseRecord pulse, Store::Revision term) {
                   context_.log("elected leader");
-                  leader_ =
-                      std::make_unique<Leader>(context_, mirror_, detector_, pulse, term);
+                  leader_ = std::make_unique<Leader>(context_, mirror_, detector_, pulse, term);
                   pulse_seen_at_ = context_.loop.now();
                 }),
       timer_(context_.loop.make_timer([this] { tick(); })) {}

@@ -65,7 +65,8 @@ std::optional<std::vector<placement::Place>> seats_to_go_back_to(
 
 Deployer::Deployer(const cluster::Context& context, const FailureDetector& detector,
                    ClusterState& state, ModuleStore& modules, const Tenancy& tenancy,
-                   const Health& health, Defragmenter& defragmenter, StandbyKeeper& standbys, ActionLog& actions)
+                   const Health& health, Defragmenter& defragmenter, StandbyKeeper& standbys,
+                   ActionLog& actions)
     : context_(context),
       detector_(detector),
       state_(state),

@@ -179,7 +179,8 @@ void FailureDetector::receive(uint64_t number, const SharedBytes& message) {
   if (from.role == Role::kHost) {
     if (const auto* held = std::get_if<Holdings>(&*decoded)) handler_.on_holdings({from.id}, *held);
     if (const auto* chunk = std::get_if<Chunk>(&*decoded)) handler_.on_chunk({from.id}, *chunk);
-    if (const auto* own = std::get_if<TransferWeight>(&*decoded)) handler_.on_transfers({from.id}, *own);
+    if (const auto* own = std::get_if<TransferWeight>(&*decoded))
+      handler_.on_transfers({from.id}, *own);
   }
   if (from.role != Role::kGateway) return;
   if (const auto* reports = std::get_if<Reports>(&*decoded)) {

@@ -50,7 +50,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
                              .on_quiesced = std::bind_front(&Leader::take_quiesced, this),
                              .on_holdings = std::bind_front(&Rebuilder::on_holdings, &rebuilder_),
                              .on_chunk = std::bind_front(&Rebuilder::on_chunk, &rebuilder_),
- .on_transfers = std::bind_front(&TransferTally::hear, &transfers_)});
+                             .on_transfers = std::bind_front(&TransferTally::hear, &transfers_)});
   for (const Store::Item& item : mirror.under(keys::kHosts)) {
     follow_node(Role::kHost, item.key.substr(keys::kHosts.size()));
   }

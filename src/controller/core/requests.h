@@ -147,7 +147,7 @@ struct GuestStatus {
   std::string halt_reason;              // but this is: why the guest trapped or exited.
   std::vector<ReplicaReport> replicas;  // The seats that count, in order, then any learner.
   bool needs_standby = false;
-  bool lacks_standby_host = false;  // It needs one, and no host can be that.
+  bool lacks_standby_host = false;                   // It needs one, and no host can be that.
   ReplicaState standby = ReplicaState::kCatchingUp;  // If the assignment has one.
   uint16_t snapshot_mib = 0;
   GuestCounters counters;  // `slips` and `rebuilds` count from the deployment, not the epoch.

@@ -18,7 +18,11 @@ class SeatReconciler {
  public:
   SeatReconciler(const cluster::Context& context, ClusterState& state, Health& health,
                  Defragmenter& defragmenter, StandbyKeeper& standbys)
-      : context_(context), state_(state), health_(health), defragmenter_(defragmenter), standbys_(standbys) {}
+      : context_(context),
+        state_(state),
+        health_(health),
+        defragmenter_(defragmenter),
+        standbys_(standbys) {}
 
   // Acts on these guests' latest reports.
   void review(const std::vector<GuestId>& guests);

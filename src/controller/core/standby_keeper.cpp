@@ -47,7 +47,8 @@ void StandbyKeeper::tick() {
 bool StandbyKeeper::review(const Observation& seen, const Guest& guest) {
   if (should_drop_standby(seen, guest)) {
     // So that the same host is not the first choice for the next.
-    if (guest.standby.state == ReplicaState::kStalled || guest.standby.state == ReplicaState::kDown) {
+    if (guest.standby.state == ReplicaState::kStalled ||
+        guest.standby.state == ReplicaState::kDown) {
       health_.hear_of_late_seat(guest, guest.assignment().standby->member.host, seen.now);
     }
     drop(guest, "which is of no use");

@@ -1,5 +1,6 @@
 // Tells the hosts of each machine of each other's snapshot transfers, so that together they keep to
-// the machine's budget: see host::TransferBudget. Without a leader, each goes by what it last heard.
+// the machine's budget: see host::TransferBudget. Without a leader, each goes by what it last
+// heard.
 #pragma once
 
 #include <map>

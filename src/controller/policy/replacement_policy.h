@@ -74,7 +74,8 @@ struct SeekRoom {
 using SeatAction =
     std::variant<seat_action::Wait, seat_action::FinishStart, seat_action::MoveFreshSeat,
                  seat_action::Reinstate, seat_action::AddLearner, seat_action::RetargetLearner,
-                 seat_action::PromoteLearner, seat_action::DropLearner, seat_action::KeepAsStandby, seat_action::SeekRoom>;
+                 seat_action::PromoteLearner, seat_action::DropLearner, seat_action::KeepAsStandby,
+                 seat_action::SeekRoom>;
 
 // There is nothing to decide or remember until its gateway reports a change, or a host is drained.
 bool is_at_rest(const Observation& seen, const Guest& guest, const ReplacementHistory& history);

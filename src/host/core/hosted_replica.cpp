@@ -336,8 +336,9 @@ void HostedReplica::download(const protocol::Rebuild& order) {
     when_loaded([this, take] { take(program_); });
   };
   when_loaded([] {});  // So that it loads meanwhile.
-  download_ = std::make_unique<Download>(context_.loop, context_.network, context_.transfers, *snapshots_,
-                                         await_program, spec_, order, std::move(handler));
+  download_ =
+      std::make_unique<Download>(context_.loop, context_.network, context_.transfers, *snapshots_,
+                                 await_program, spec_, order, std::move(handler));
 }
 
 }  // namespace tercet::host

@@ -1,4 +1,5 @@
-// Fetches and translates each module once, for all the replicas here that run it. None of that work, nor freeing a module, is done on the loop.
+// Fetches and translates each module once, for all the replicas here that run it. None of that
+// work, nor freeing a module, is done on the loop.
 #pragma once
 
 #include <functional>

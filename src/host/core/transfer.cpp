@@ -21,8 +21,8 @@ struct TransferHeader {
 
 }  // namespace
 
-Upload::Upload(Loop& loop, Link& link, TransferBudget& budget, storage::SnapshotReader reader, uint64_t& bytes_sent,
-               OnUnreadable on_unreadable)
+Upload::Upload(Loop& loop, Link& link, TransferBudget& budget, storage::SnapshotReader reader,
+               uint64_t& bytes_sent, OnUnreadable on_unreadable)
     : loop_(loop),
       link_(link),
       reader_(std::make_shared<PartReader>(reader)),

@@ -25,8 +25,8 @@ class Upload {
   // The snapshot proved to be damaged. It may destroy the upload.
   using OnUnreadable = std::function<void(const Error&)>;
 
-  Upload(Loop& loop, Link& link, TransferBudget& budget, storage::SnapshotReader reader, uint64_t& bytes_sent,
-         OnUnreadable on_unreadable);
+  Upload(Loop& loop, Link& link, TransferBudget& budget, storage::SnapshotReader reader,
+         uint64_t& bytes_sent, OnUnreadable on_unreadable);
 
   void on_acknowledgement(const SharedBytes& message);
 
@@ -58,8 +58,9 @@ class Download {
   // Calls back once the guest's module is loaded, which goes on while the snapshot comes.
   using AwaitProgram = std::function<void(std::function<void(SharedProgram)>)>;
 
-  Download(Loop& loop, Network& network, TransferBudget& budget, SnapshotStore& snapshots, AwaitProgram await_program,
-           const GuestSpec& spec, protocol::Rebuild order, Handler handler);
+  Download(Loop& loop, Network& network, TransferBudget& budget, SnapshotStore& snapshots,
+           AwaitProgram await_program, const GuestSpec& spec, protocol::Rebuild order,
+           Handler handler);
 
   void set_urgent(bool is_urgent) { share_.set_urgent(is_urgent); }
   // Before it is destroyed unfinished, has what it has received freed off the loop.

@@ -80,11 +80,11 @@ class HostRole final : public node::NodeRole {
 
   void measure(node::Metrics& metrics) const override {
     const HostCounters counters = host_->counters();
-    metrics.gauge("tercet_host_replicas", "Replicas here, learners and standbys included.", counters.replicas);
+    metrics.gauge("tercet_host_replicas", "Replicas here, learners and standbys included.",
+                  counters.replicas);
     metrics.gauge("tercet_host_kept_replicas", "Replicas on the disk that etcd does not let serve.",
                   counters.kept_replicas);
-    metrics.gauge("tercet_host_modules", "Translated modules.",
-                  counters.modules);
+    metrics.gauge("tercet_host_modules", "Translated modules.", counters.modules);
     metrics.gauge("tercet_host_cores", "Threads for guest code.", cores_);
     metrics.gauge("tercet_host_reserved_cores", "Cores that its replicas could keep busy.",
                   reserved_cores_);

@@ -177,8 +177,8 @@ struct GuestDemand {
 struct Progress {
   Format format = Format::kFirst;  // That of the follower's last entry.
   Index synced = 0;
-  Index executed = 0;  // The replica has reached the horizon that this entry gives.
-  Index stored = 0;    // The checkpoint on its disk,
+  Index executed = 0;       // The replica has reached the horizon that this entry gives.
+  Index stored = 0;         // The checkpoint on its disk,
   uint16_t stored_mib = 0;  // and that snapshot's size.
   // It has made all outputs before this time. That may be in the middle of a later entry.
   VirtualTime reached;

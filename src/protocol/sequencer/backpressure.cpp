@@ -65,7 +65,8 @@ bool Backpressure::is_computing() const {
   return next_activity && *next_activity <= log_[settled + 1].anchor + kBusyWithin;
 }
 
-// Entries before the quorum's snapshot are kept only for a laggard or a standby, and must not count.
+// Entries before the quorum's snapshot are kept only for a laggard or a standby, and must not
+// count.
 bool Backpressure::log_is_full() const {
   if (log_.weight() <= kMaxTailBytes) return false;
   const Index stored = tracker_.reached(tracker_.quorum(), &Replicator::stored);

@@ -173,10 +173,10 @@ Rebuild ProgressTracker::rebuild_order(Slot slot, RealTime now) const {
   });
   for (const Slot other : able) order.suppliers.push_back((*this)[other].member());
   // A snapshot that comes too slowly is also in vain, since the log after it is gone by then.
-  order.is_urgent = shared_.log.weight() > most_log_kept() / 2 ||
-                    std::ranges::any_of(order_, [&](Slot each) {
-                      return is_seat(each) && state(each, now) != ReplicaState::kVoting;
-                    });
+  order.is_urgent =
+      shared_.log.weight() > most_log_kept() / 2 || std::ranges::any_of(order_, [&](Slot each) {
+        return is_seat(each) && state(each, now) != ReplicaState::kVoting;
+      });
   return order;
 }
 

@@ -30,12 +30,12 @@ class Transport {
 class Replicator {
  public:
   enum class Stage {
-    kWaiting,    // To be fenced again.
-    kFencing,    // For the status of its log.
-    kFenced,     // For the sequencer to have a log to compare that with.
-    kFollowing,  // It is sent entries, but does not count.
+    kWaiting,     // To be fenced again.
+    kFencing,     // For the status of its log.
+    kFenced,      // For the sequencer to have a log to compare that with.
+    kFollowing,   // It is sent entries, but does not count.
     kStandingBy,  // It has caught up, and still does not count.
-    kAdmitted,   // It has caught up. If it has a seat, it votes.
+    kAdmitted,    // It has caught up. If it has a seat, it votes.
   };
 
   // What the replicators of one sequencer share.

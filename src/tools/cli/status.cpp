@@ -24,8 +24,9 @@ std::string describe_replicas(const api::GuestView& guest) {
     }
   }
   if (!guest.standby.empty()) {
-    words.push_back(fmt::format("[{} {}]", guest.standby,
-                                guest.standby_state == "ready" ? "stands by" : guest.standby_state));
+    words.push_back(
+        fmt::format("[{} {}]", guest.standby,
+                    guest.standby_state == "ready" ? "stands by" : guest.standby_state));
   }
   return fmt::to_string(fmt::join(words, " "));
 }

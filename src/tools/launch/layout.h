@@ -22,7 +22,7 @@ struct ClusterSettings {
   uint32_t slots = 12;
   uint32_t port = 8080;  // Of the first gateway; the others follow. 0 for any free ports.
   uint32_t etcd_members = 1;
-  uint32_t machines = 1;  // How many machines the nodes claim to be spread over.
+  uint32_t machines = 1;      // How many machines the nodes claim to be spread over.
   uint32_t transfer_mib = 0;  // There is no network to protect.
   std::string bind = "127.0.0.1";
   bool no_tls = false;
@@ -37,8 +37,8 @@ struct ClusterSettings {
   // Fails if it would change one of the others.
   Result<bool> amend(const ClusterSettings& asked, const WasGiven& was_given);
 
-  TERCET_FIELDS(slots, port, etcd_members, machines, transfer_mib, bind, no_tls, client_tls, insecure,
-                tenant_calls, tenant_domains, pacing)
+  TERCET_FIELDS(slots, port, etcd_members, machines, transfer_mib, bind, no_tls, client_tls,
+                insecure, tenant_calls, tenant_domains, pacing)
 };
 
 // 0 for as many as there are, or in a new cluster the default.
