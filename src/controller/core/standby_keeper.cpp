@@ -57,7 +57,7 @@ bool StandbyKeeper::review(const Observation& seen, const Guest& guest) {
       building_.size() >= most_builds(seen.fleet)) {
     return false;
   }
-  const std::optional<Place> place = find_standby_host(seen, guest);
+  const std::optional<Place> place = find_standby_host(seen, guest, building_);
   if (!place) {
     retry_at_[guest.id()] = seen.now + timings::kStandbyRetry;
     return true;

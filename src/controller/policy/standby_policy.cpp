@@ -68,11 +68,18 @@ bool should_add_standby(const Observation& seen, const Guest& guest) {
 }
 
 // The emptiest hosts are often those of a machine that has just vanished, and is not yet down.
-std::optional<placement::Place> find_standby_host(const Observation& seen, const Guest& guest) {
+std::optional<placement::Place> find_standby_host(const Observation& seen, const Guest& guest,
+                                                  const std::set<GuestId>& building) {
   const placement::Replacement any_seat{guest.id()};
   return choose_best_learner(seen.fleet, any_seat, [&](placement::Place place) {
-    if (seen.health.is_silent(seen.fleet.host(place).id)) return placement::Penalty();
-    return rank_host(seen, guest, any_seat, false, place);
+    const auto is_built_beside = [&](GuestId other) {
+      const auto standby = seen.fleet.footprint(other).standby;
+      return standby && seen.fleet.share_machine(*standby, place);
+    };
+    placement::Penalty penalty = rank_host(seen, guest, any_seat, false, place);
+    if (seen.health.is_silent(seen.fleet.host(place).id)) penalty.reset();
+    if (penalty && std::ranges::any_of(building, is_built_beside)) ++*penalty;
+    return penalty;
   });
 }
 

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "controller/policy/observation.h"
 
@@ -28,6 +29,8 @@ bool has_sound_standby(const Observation& seen, const Guest& guest);
 bool should_drop_standby(const Observation& seen, const Guest& guest);
 // Whether it lacks one, and this is a good time to build one.
 bool should_add_standby(const Observation& seen, const Guest& guest);
-std::optional<placement::Place> find_standby_host(const Observation& seen, const Guest& guest);
+// `building` are the guests whose standbys are being built. Their machines' budgets are in use.
+std::optional<placement::Place> find_standby_host(const Observation& seen, const Guest& guest,
+                                                  const std::set<GuestId>& building);
 
 }  // namespace tercet::controller
