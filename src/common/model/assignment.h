@@ -174,10 +174,10 @@ struct GuestReport {
   bool has_snapshots = false;  // Every seat has stored one, so no replica will start from genesis.
   Since<Format::kSecond, uint64_t> crashes;
 
-  TERCET_FIELDS(format, guest, version, state, lifecycle, reason, halt_reason, replicas, standby, snapshot_mib, wants_swap,
-                slips, slip_debt, deadline, rung, slowdown, slowed_for, straggler_debt,
-                deadline_needed, counters, is_restoring, has_snapshots, upgrade, settled_upgrade,
-                crashes)
+  TERCET_FIELDS(format, guest, version, state, lifecycle, reason, halt_reason, replicas, standby,
+                snapshot_mib, wants_swap, slips, slip_debt, deadline, rung, slowdown, slowed_for,
+                straggler_debt, deadline_needed, counters, is_restoring, has_snapshots, upgrade,
+                settled_upgrade, crashes)
 };
 
 }  // namespace tercet

@@ -196,8 +196,8 @@ struct Progress {
   bool strained = false;  // It would have overrun on a host a third as fast, since the last report.
   uint64_t prepared = 0;  // The last upgrade whose module its host has loaded.
 
-  TERCET_FIELDS(format, synced, executed, stored, stored_mib, reached, demand, proposals, offer, outputs,
-                hashes, owes_outputs, overran, strained, prepared)
+  TERCET_FIELDS(format, synced, executed, stored, stored_mib, reached, demand, proposals, offer,
+                outputs, hashes, owes_outputs, overran, strained, prepared)
 };
 
 // What a host has done towards a replica since that was last admitted. See CatchUpMonitor.
