@@ -8,6 +8,7 @@
 
 #include "controller/core/cluster_state.h"
 #include "controller/core/defragmenter.h"
+#include "controller/core/standby_keeper.h"
 #include "controller/policy/preemption.h"
 #include "controller/policy/replacement_policy.h"
 
@@ -16,7 +17,7 @@ namespace tercet::controller {
 class SeatReconciler {
  public:
   SeatReconciler(const cluster::Context& context, ClusterState& state, Health& health,
-                 Defragmenter& defragmenter);
+                 Defragmenter& defragmenter, StandbyKeeper& standbys);
 
   // Acts on these guests' latest reports.
   void review(const std::vector<GuestId>& guests);
@@ -33,6 +34,7 @@ class SeatReconciler {
  private:
   void reconcile(GuestId id);
   void keep_headroom();
+  bool take_room_of_standbys(const Guest& guest, const SeatNeed& wanted);
   bool preempt_for(const Guest& guest, const SeatNeed& wanted);
 
   void apply(const Guest&, const seat_action::Wait&) {}
@@ -43,6 +45,7 @@ class SeatReconciler {
   void apply(const Guest& guest, const seat_action::RetargetLearner& retarget);
   void apply(const Guest& guest, const seat_action::PromoteLearner&);
   void apply(const Guest& guest, const seat_action::DropLearner&);
+  void apply(const Guest& guest, const seat_action::KeepAsStandby&);
   void apply(const Guest& guest, const seat_action::SeekRoom& seek);
   void reassign(const Guest& guest, Assignment assignment);
 
@@ -50,6 +53,7 @@ class SeatReconciler {
   ClusterState& state_;
   Health& health_;
   Defragmenter& defragmenter_;
+  StandbyKeeper& standbys_;
   ReplacementBudget budget_;
   std::map<GuestId, ReplacementHistory> troubled_;
   std::map<GuestId, SeatNeed> unplaced_;

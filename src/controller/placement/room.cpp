@@ -46,7 +46,9 @@ std::optional<Move> draw_move(const Fleet& fleet, const Movable& movable,
   const Fleet::Host& host = fleet.host(from);
   if (!host.open || host.guests.empty()) return std::nullopt;
   const GuestId guest = host.guests[random() % host.guests.size()];
-  if (fleet.footprint(guest).learner || !movable(guest)) return std::nullopt;
+  const Footprint& footprint = fleet.footprint(guest);
+  // A move would cost a guest its standby for a while.
+  if (footprint.learner || footprint.standby || !movable(guest)) return std::nullopt;
   // The slot that an earlier move freed may be what the goal needs, or what this move needs.
   const bool keep_freed = random() % 2 == 0;
   const std::optional<Place> to = choose_learner(fleet, {guest, from}, [&](Place place) {
@@ -72,6 +74,18 @@ bool takes_spare_room(Fleet& fleet, GuestId guest, Footprint footprint) {
   before ? fleet.put(guest, *before) : fleet.erase(guest);
   return lacks_slots ||
          std::ranges::any_of(without_spare, [&](GuestId other) { return has_spare(fleet, other); });
+}
+
+bool lacks_room_for_standby(Fleet& fleet, GuestId guest, Footprint footprint) {
+  // So few hosts could not replace a seat of the smallest guest either.
+  if (fleet.members() <= kSeats) return false;
+  const auto found = fleet.guests().find(guest);
+  const auto before = found == fleet.guests().end() ? std::nullopt : std::optional(found->second);
+  footprint.standby.reset();
+  fleet.put(guest, std::move(footprint));
+  const bool has_room = can_replace(fleet, {guest});
+  before ? fleet.put(guest, *before) : fleet.erase(guest);
+  return !has_room;
 }
 
 void apply(Fleet& fleet, const Move& move) {

@@ -47,6 +47,7 @@ class Health {
   // ---- Hosts and their machines
 
   bool is_up(const HostId& host) const { return status_of(host).liveness == Liveness::kUp; }
+  bool is_down(const HostId& host) const { return status_of(host).liveness == Liveness::kDown; }
   // Its heartbeat is late. In a storm that says too little, and it must have stopped.
   bool is_silent(const HostId& host) const;
   // Its heartbeats have lately shown that it has more to do than it can. Or, in a storm, they have

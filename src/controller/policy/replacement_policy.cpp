@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "controller/policy/host_ranking.h"
+#include "controller/policy/standby_policy.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
@@ -103,6 +104,9 @@ bool has_vacated_a_host_that_is_back(const Observation& seen, const Guest& guest
 
 std::optional<AddLearner> place_learner(const Observation& seen, const Guest& guest,
                                         const SeatNeed& wanted) {
+  if (has_sound_standby(seen, guest)) {
+    return AddLearner{guest.assignment().standby->member.host, wanted};
+  }
   auto place = find_host(seen, guest, seen.replacing(guest, wanted.seat), wanted.is_urgent());
   const bool vacates =
       !place && wanted.need == Need::kDown && !may_be_the_last_copy(seen, guest, wanted.seat);
@@ -228,7 +232,8 @@ SeatAction decide_seats(const Observation& seen, const Guest& guest,
   if (assignment.fresh) return decide_start(seen, guest);
   if (has_recovered(seen, guest, history)) {
     const Duration voted_for = seen.now - guest.replica_on(assignment.learner->replaces).since;
-    return voted_for < timings::kRecoveryProven ? SeatAction(Wait{}) : DropLearner{};
+    if (voted_for < timings::kRecoveryProven) return Wait{};
+    return needs_standby(guest) ? SeatAction(KeepAsStandby{}) : DropLearner{};
   }
   if (assignment.learner && report->wants_swap) {
     return keeps_its_seat_for_now(seen, guest) ? SeatAction(Wait{}) : PromoteLearner{};

@@ -42,7 +42,7 @@ void Backpressure::observe_backlog() {
 }
 
 std::optional<Congestion> Backpressure::past_a_bound(RealTime now) const {
-  if (log_.weight() > kMaxTailBytes) return Congestion::kLogFull;
+  if (log_is_full()) return Congestion::kLogFull;
   if (!quorum_is_behind(now)) return std::nullopt;
   const bool overruns = run_queue_ > kMaxQuorumLag / 2 && is_computing();
   return overruns ? Congestion::kCannotRun : Congestion::kHostsBehind;
@@ -67,6 +67,14 @@ bool Backpressure::is_computing() const {
 // which the log is then cut.
 Index Backpressure::first_unfinished() const {
   return std::max({tracker_.pace().passed() + 1, epoch_start_, log_.first()});
+}
+
+// Entries before the quorum's snapshot are kept only for a laggard or a standby, and must not
+// count.
+bool Backpressure::log_is_full() const {
+  if (log_.weight() <= kMaxTailBytes) return false;
+  const Index stored = tracker_.reached(tracker_.quorum(), &Replicator::stored);
+  return stored == 0 || log_.weight_after(stored - 1) > kMaxTailBytes;
 }
 
 bool Backpressure::quorum_is_behind(RealTime now) const {

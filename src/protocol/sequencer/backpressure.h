@@ -38,6 +38,7 @@ class Backpressure {
  private:
   bool is_computing() const;
   Index first_unfinished() const;
+  bool log_is_full() const;
 
   const SequencerLog& log_;
   const ProgressTracker& tracker_;

@@ -1,6 +1,7 @@
 #include "protocol/sequencer/deadline_meter.h"
 
 #include <algorithm>
+#include <cmath>
 #include <vector>
 
 #include "common/model/ladder.h"
@@ -12,11 +13,19 @@ namespace {
 // A busy guest has so many steps in two seconds. A quiet one's count too, since its hosts are as
 // busy as any, and since otherwise one busy tenant among quiet ones would choose for all.
 constexpr size_t kStepsKept = 256;
-constexpr size_t kFewestSteps = 4;
+constexpr size_t kFewestSteps = 10;
 constexpr Duration kStepsCountFor = 5min;
+
 // The budget of slips allows one late step in some thousands, which is too rare to measure. On
 // recorded machines that point lay three times as far beyond the median as the 99th percentile did.
-constexpr int kTailReach = 3;
+// The slowest of a few steps lies nearer than that, so it is carried further, as for a tail that
+// falls off exponentially: six times with ten steps.
+double reach_of_tail(int64_t steps, int64_t slower_ones) {
+  const auto depth = [](int64_t all, int64_t slower) {
+    return std::log(0.5 * all / (slower + 0.7));
+  };
+  return 3 * depth(kStepsKept, kStepsKept / 100) / depth(steps, slower_ones);
+}
 
 // Healthy seats on noisy machines were late on up to 9% of their steps.
 constexpr Duration kMinute = 1min;
@@ -122,7 +131,8 @@ Duration DeadlineMeter::deadline_needed(VirtualTime now) const {
   const auto p99 = times.begin() + std::ssize(times) * 99 / 100;
   std::nth_element(times.begin(), p99, times.end());
   std::nth_element(times.begin(), median, p99);
-  return *median + kTailReach * (*p99 - *median);
+  const double reach = reach_of_tail(std::ssize(times), times.end() - p99 - 1);
+  return *median + std::chrono::round<Duration>(reach * (*p99 - *median));
 }
 
 bool DeadlineMeter::is_late(Slot slot, VirtualTime now) const {

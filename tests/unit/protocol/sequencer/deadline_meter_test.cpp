@@ -154,8 +154,8 @@ TEST_F(DeadlineMeters, TheTimeThatALargeEntryIsGivenIsNoPartOfTheDeadline) {
 }
 
 TEST_F(DeadlineMeters, ASlowButSteadyPathNeedsLittleRoomAndAQuietGuestSaysSo) {
-  for (const Duration second : {20ms, 21ms, 20ms, 20ms}) step({1ms, second, 100ms});
-  EXPECT_EQ(meter.deadline_needed(now + 4min), 23ms);
+  for (int steps = 0; steps < 10; ++steps) step({1ms, steps == 3 ? 21ms : 20ms, 100ms});
+  EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(meter.deadline_needed(now + 4min)), 26ms);
 }
 
 TEST_F(DeadlineMeters, ASeatIsLateIfItAloneMissesOverATenthOfAMinutesSteps) {
