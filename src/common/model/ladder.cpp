@@ -30,6 +30,12 @@ Duration wait_on(const Timing& timing, Rung rung) {
   return rung <= last ? timing.tick * (1 << (rung - 1)) : stride(timing) * (rung - last + 1);
 }
 
+Rung rung_within(const Timing& timing, Duration wait) {
+  Rung rung = 0;
+  while (rung < top_rung(timing) && wait_on(timing, rung + 1) <= wait) ++rung;
+  return rung;
+}
+
 Duration grace_on(const Timing& timing, const LadderState& ladder) {
   const Duration measured = timing.deadline_is_fixed ? 0ns : 2 * ladder.deadline;
   return std::max(timing.grace, measured) + wait_on(timing, ladder.rung);

@@ -99,9 +99,11 @@ std::optional<RealTime> ScheduledEgress::poll() {
   if (!schedule_.has_sealed()) return std::nullopt;
   // The deadline may have grown since a step was last judged.
   const VirtualTime now = std::max(last_judged_, step_at(loop_.now()));
+  const auto saves = acknowledgements();
+  const VirtualTime oldest = std::min(oldest_held(), saves.oldest_held);
   const VirtualTime next =
-      std::min(schedule_.next_release(now, oldest_held()).value_or(kNever),
-               schedule_.acknowledgements().next_try(now, acknowledgements()).value_or(kNever));
+      std::min(schedule_.next_release(now, oldest).value_or(kNever),
+               schedule_.acknowledgements().next_try(now, saves).value_or(kNever));
   // What is overdue waits for a tick too, or its release would show when it came.
   const VirtualTime step = std::max(next, now + timing_.tick);
   if (step < timer_set_for_.value_or(kNever)) set_timer(step);
@@ -130,7 +132,8 @@ void ScheduledEgress::on_timer() {
   const RealTime leave_at = instant_of(now) + places_.at(now);
 
   const VirtualTime anchor = sequencer_.clock().anchor(real_now);
-  const VirtualTime due = schedule_.release_outputs(now, anchor, oldest_held());
+  const VirtualTime due =
+      schedule_.release_outputs(now, anchor, oldest_held(), acknowledgements().settled);
   while (oldest_held() < due) {
     Output output = std::move(held_.front());
     held_.pop_front();
@@ -142,8 +145,8 @@ void ScheduledEgress::on_timer() {
     }
   }
   if (!calls_.empty()) call_timer_->set(calls_.front().first);
-  handler_.acknowledge_before(schedule_.release_acknowledgements(now, anchor, acknowledgements()),
-                              leave_at);
+  const VirtualTime overdue = schedule_.release_acknowledgements(now, anchor, acknowledgements());
+  handler_.acknowledge_before(std::max(due, overdue), leave_at);
   handler_.on_done();
 }
 

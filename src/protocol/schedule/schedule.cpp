@@ -14,6 +14,8 @@ constexpr VirtualTime kNever = VirtualTime::max();
 // stays stopped for a while, which grows with the debt as a hold does.
 constexpr Duration kStopPerSlipOwed = 16ms;
 constexpr Duration kLongestStop = 1s;
+// For a late step, before they leave without it.
+constexpr Duration kAcknowledgementsWait = 64ms;
 
 static_assert(static_cast<uint32_t>(Congestion::kLongPause) + 1 == kCongestionCauses);
 
@@ -22,6 +24,7 @@ static_assert(static_cast<uint32_t>(Congestion::kLongPause) + 1 == kCongestionCa
 Schedule::Schedule(const Timing& timing, VirtualTime paid_at, const Tracer* tracer)
     : timing_(timing), budget_(timing, paid_at, tracer) {
   TERCET_CHECK(timing.is_scheduled());
+  acknowledgements_.set_floor({rung_within(timing, kAcknowledgementsWait), kNever});
 }
 
 // The log.
@@ -235,19 +238,14 @@ void Schedule::notice_overload(const Hosts&, VirtualTime now) {
   budget_.note_size(SlipKind::kOverload, now, size);
   outputs_.let_go_by(
       throttle_.cut(kCutShares.at(size), rung(now), now < budget_.within_burst_at(), now));
-  keep_allowance_until(kNever);
+  outputs_.set_floor({throttle_.allowance(), kNever});
 }
 
 void Schedule::notice_relief(const Hosts&, VirtualTime now) {
   budget_.charge(SlipKind::kOverload, now);
   budget_.note_size(SlipKind::kOverload, now, kLifted);
   throttle_.lift();
-  keep_allowance_until(now);
-}
-
-void Schedule::keep_allowance_until(VirtualTime end) {
-  outputs_.set_floor({throttle_.allowance(), end});
-  acknowledgements_.set_floor({throttle_.allowance(), end});
+  outputs_.set_floor({throttle_.allowance(), now});
 }
 
 void Schedule::notice_overrun(const Hosts&, VirtualTime now) {
@@ -293,9 +291,9 @@ VirtualTime Schedule::judge(VirtualTime anchor, std::invocable auto judging) {
   return due;
 }
 
-VirtualTime Schedule::release_outputs(VirtualTime now, VirtualTime anchor,
-                                      VirtualTime oldest_held) {
-  return judge(anchor, [&] { return judge_outputs(now, oldest_held); });
+VirtualTime Schedule::release_outputs(VirtualTime now, VirtualTime anchor, VirtualTime oldest_held,
+                                      VirtualTime unsaved) {
+  return judge(anchor, [&] { return judge_outputs(now, oldest_held, unsaved); });
 }
 
 VirtualTime Schedule::release_acknowledgements(VirtualTime now, VirtualTime anchor,
@@ -303,9 +301,10 @@ VirtualTime Schedule::release_acknowledgements(VirtualTime now, VirtualTime anch
   return judge(anchor, [&] { return acknowledgements_.advance(now, watermarks); });
 }
 
-VirtualTime Schedule::judge_outputs(VirtualTime now, VirtualTime oldest_held) {
+VirtualTime Schedule::judge_outputs(VirtualTime now, VirtualTime oldest_held, VirtualTime unsaved) {
   const bool was_slipping = outputs_.is_slipping();
-  const ReleaseGate::Watermarks marks = watermarks(oldest_held);
+  ReleaseGate::Watermarks marks = watermarks(oldest_held);
+  marks.settled = std::min(marks.settled, unsaved);
   VirtualTime due = outputs_.advance(now, marks);
   TERCET_CHECK(due <= marks.settled);
   // One host alone can hold up a decision, so a step that waited for one is no second witness.

@@ -9,7 +9,7 @@
 //   what the hosts do       part                        what is seen
 //   -----------------       ----                        ------------
 //   send outputs        ->  Frontier -> ReleaseGate ->  when outputs leave
-//   sync entries        ->  ReleaseGate             ->  when 202s leave
+//   sync entries        ->  ReleaseGate             ->  when 202s leave in a pause
 //   overrun, straggle   ->  SpeedGovernor           ->  the guest's speed
 //   let a queue stand   ->  CapacityMeter, Throttle ->  what share of requests is refused
 //   propose late, fall  ->  Schedule itself         ->  delivery times, refusals,
@@ -101,10 +101,13 @@ class Schedule {
   // The replies and log lines from this step on are not kept, for one stride.
   void on_overflow(VirtualTime step);
   // Judges the step `now`, during the tick whose anchor is `anchor`. Outputs that were made before
-  // the time returned are to leave now.
-  VirtualTime release_outputs(VirtualTime now, VirtualTime anchor, VirtualTime oldest_held);
+  // the time returned are to leave now, and so are the 202s of inputs with an earlier anchor.
+  // `unsaved` is the anchor of the oldest input whose 202 still waits for two disks.
+  VirtualTime release_outputs(VirtualTime now, VirtualTime anchor, VirtualTime oldest_held,
+                              VirtualTime unsaved = VirtualTime::max());
   std::optional<VirtualTime> next_release(VirtualTime now, VirtualTime oldest_held) const;
-  // Acknowledgements have a gate of their own, since they go on while delivery is paused.
+  // 202s go on while delivery is paused, so they have a gate of their own as well. It opens 64 ms
+  // later. A shorter stall is then one slip, and not two.
   VirtualTime release_acknowledgements(VirtualTime now, VirtualTime anchor,
                                        const ReleaseGate::Watermarks& watermarks);
   const ReleaseGate& acknowledgements() const { return acknowledgements_; }
@@ -152,12 +155,11 @@ class Schedule {
   void end_congestion(VirtualTime now);
   void notice_overload(const Hosts& hosts, VirtualTime now);
   void notice_relief(const Hosts& hosts, VirtualTime now);
-  void keep_allowance_until(VirtualTime end);
   void notice_overrun(const Hosts& hosts, VirtualTime now);
   void notice_straggler(const Hosts& hosts, VirtualTime now);
   void notice_deadline(const Hosts& hosts, VirtualTime now);
   VirtualTime judge(VirtualTime anchor, std::invocable auto judging);
-  VirtualTime judge_outputs(VirtualTime now, VirtualTime oldest_held);
+  VirtualTime judge_outputs(VirtualTime now, VirtualTime oldest_held, VirtualTime unsaved);
   void charge(VirtualTime step, const PendingSlip& slip, VirtualTime now);
   ReleaseGate::Watermarks watermarks(VirtualTime oldest_held) const;
 

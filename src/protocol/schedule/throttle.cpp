@@ -33,9 +33,8 @@ constexpr uint64_t kFewestRequests = 8;
 
 }  // namespace
 
-Throttle::Throttle(const Timing& timing) : timing_(timing) {
-  while (wait_on(timing, allowance_ + 1) <= kAllowance) ++allowance_;
-}
+Throttle::Throttle(const Timing& timing)
+    : timing_(timing), allowance_(rung_within(timing, kAllowance)) {}
 
 bool Throttle::admits(VirtualTime now) {
   if (limit_) refill(now);

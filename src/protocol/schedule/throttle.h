@@ -73,7 +73,7 @@ class Throttle {
   uint64_t admitted_before(VirtualTime time) const;
 
   const Timing timing_;
-  Rung allowance_ = 0;
+  const Rung allowance_;
   std::optional<Limit> limit_;
   uint64_t admitted_ = 0;
   std::deque<Count> counts_;  // One for each recent tick that admitted any.
