@@ -43,3 +43,13 @@ The price is that machines which really are so slow wait that long.
 
 Each tenant has one vote, so that one with many guests cannot lengthen the deadline of all. But a guest votes only while it is busy enough to fill windows, and [an attack](attacking-the-second-schedule.md#the-measured-deadline) showed
 that among quiet tenants one busy one is the median. We left that: to let quiet guests vote would pull the deadline down to what idle machines need, which is the cliff's side.
+
+## Later: the spread, and not a multiple
+
+On one quiet machine the second copy had a median of 4.7 ms and a p99 of 6.9. Times 1.9 that is 13.1, so the cluster chose 17 ms, and p99 was 29 with hardly a slip. But most of those 6.9 ms are the path, which does not vary. Only the spread says how far the tail goes.
+The record of ten machines has 7.2 and 13.6, and needs about 27. The median plus three times the spread gives 26.4 there, and 11.3 on the quiet machine.
+
+Quiet guests now vote too, with the steps of their last five minutes. They share hosts and gateways with busy ones, so we had been wrong to think that they see idle machines. **But the slowest of ten steps is no 99th percentile**, as a fresh attack pointed out: they voted 17 ms on the record.
+The fewer the steps, the further the slowest is now carried. On the record that gives 17.6 ms with four steps, 22.1 with ten, 27.6 with thirty and 27.7 with a hundred. So a guest votes from ten steps on.
+
+A new cluster now waits ten seconds, not six. In one run its first four had chosen 17 ms, and that alone is over 1% of a ten-minute run.

@@ -38,7 +38,7 @@ The ratios are replies per CPU-second, against the old rule at the same moment. 
 | the same, but dozing through the last frame too | 0.97, 0.95 | 1.01, 0.98 | 0.1 to 0.2 |
 | as built, but waiting up to 1 ms | 1.03, 1.05 | 0.96, 1.01 | 0.2 to 0.4 |
 
-On one machine a limit of 1 ms is the better one. We chose 0.5 ms for the sake of separate machines, on the model's word alone.
+On one machine a limit of 1 ms is the better one. We chose 0.5 ms for the sake of separate machines, on the model's word alone. [It has since become 1.5 ms](stalls-that-come-after-minutes.md#a-sync-for-each-tick-and-not-two).
 
 **A wrong guess: running during the sync is free.** The loop lends its thread to one job, so doing two at once wakes a second thread. That cost 5 to 7% of all CPU, and gained nothing that we could see where a turn's guests have little to do.
 Hence the threshold. It made no difference which of the two jobs had the loop's thread. We did not try running a batch's first slice on the loop itself, which would hold up the start of the sync.
