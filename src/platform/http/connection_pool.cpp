@@ -8,6 +8,8 @@ namespace tercet::http {
 namespace {
 
 constexpr size_t kKeptCapacity = 16 << 10;
+// Between two turns' worth the loop reads, and may find that the server is answering again.
+constexpr int kTimeoutsPerTurn = 64;
 
 }  // namespace
 
@@ -16,7 +18,8 @@ struct ConnectionPool::Call {
   bool head_only = false;
   Duration timeout;
   Client::OnLarge on_large;  // Null once it has been called.
-  std::unique_ptr<Timer> deadline;
+  RealTime asked_at;
+  std::unique_ptr<CallTimer> deadline;  // Null while it waits, if that is excused.
   Bytes request;                     // While it waits.
   Connection* connection = nullptr;  // Once it is sent.
 };
@@ -94,8 +97,13 @@ class ConnectionPool::Connection final : public ClientConnection {
     if (std::exchange(paused_, paused) != paused) set_reading(!paused);
   }
 
-  // The first request is written as soon as the handshake has ended.
+  // The first request is written as soon as the connection is open and its handshake has ended.
   void on_drained() override {
+    if (!std::exchange(has_written_, true) && pool_.options_.excuses_waiting) {
+      for (Call& call : calls_) {
+        if (call.done) call.deadline->set(pool_.loop_.now() + call.timeout);
+      }
+    }
     if (!in_handshake_) return;
     in_handshake_ = false;
     --pool_.handshakes_;
@@ -145,6 +153,7 @@ class ConnectionPool::Connection final : public ClientConnection {
   bool in_handshake_;
   Calls calls_;
   Bytes outbox_;
+  bool has_written_ = false;
   bool flushing_soon_ = false;
   bool retired_ = false;
   bool paused_ = false;
@@ -152,7 +161,7 @@ class ConnectionPool::Connection final : public ClientConnection {
 
 ConnectionPool::ConnectionPool(Loop& loop, const Client::Options& options, Dial dial,
                                bool is_secure)
-    : loop_(loop), options_(options), dial_(std::move(dial)), is_secure_(is_secure) {}
+    : loop_(loop), options_(options), dial_(std::move(dial)), is_secure_(is_secure), waiting_timer_(loop, true, [this] { time_out_waiting(); }) {}
 
 ConnectionPool::~ConnectionPool() = default;
 
@@ -166,9 +175,13 @@ void ConnectionPool::send(const Request& request, Duration timeout, Client::Done
   }
 
   const auto call = waiting_.insert(
-      waiting_.end(), {std::move(done), request.method == "HEAD", timeout, std::move(on_large)});
-  call->deadline = loop_.make_timer([this, call] { time_out(call); });
-  call->deadline->set(loop_.now() + timeout);
+      waiting_.end(), {std::move(done), request.method == "HEAD", timeout, std::move(on_large), loop_.now()});
+  if (connection || !options_.excuses_waiting) {
+    start_timeout(call);
+  } else if (waiting_.size() == 1 || timeout < shortest_timeout_) {
+    shortest_timeout_ = std::min(shortest_timeout_, timeout);
+    waiting_timer_.set(waiting_.front().asked_at + shortest_timeout_);
+  }
   Bytes& out = connection ? connection->outbox() : call->request;
   append_request_head(out, request);
   out.append(request.body);
@@ -200,17 +213,42 @@ void ConnectionPool::serve_waiting() {
     Connection* connection = find_connection();
     if (!connection) return;
     Call& call = waiting_.front();
-    if (options_.excuses_waiting) call.deadline->set(loop_.now() + call.timeout);
+    if (!call.deadline) start_timeout(waiting_.begin());
     connection->outbox().append(Bytes(std::move(call.request)));
     connection->take(waiting_, waiting_.begin());
   }
 }
 
-void ConnectionPool::time_out(Calls::iterator call) {
-  const RealTime silent_enough = last_response_ + call->timeout;
-  if (options_.excuses_waiting && !call->connection && loop_.now() < silent_enough) {
-    return call->deadline->set(silent_enough);
+void ConnectionPool::start_timeout(Calls::iterator call) {
+  call->deadline = std::make_unique<CallTimer>(loop_, options_.excuses_waiting, [this, call] { time_out(call); });
+  call->deadline->set(loop_.now() + call->timeout);
+}
+
+// A request whose waiting is excused times out when the server has been silent for its timeout.
+void ConnectionPool::time_out_waiting() {
+  const auto alive = lifetime_.observe();
+  const RealTime now = loop_.now();
+  const auto silent_since = [&](const Call& call) { return std::max(call.asked_at, last_response_); };
+  for (int count = 0; count < kTimeoutsPerTurn && !alive.expired(); ++count) {
+    if (waiting_.empty()) return;
+    // They wait in the order in which they were asked, so as a rule the first decides.
+    RealTime next = RealTime::max();
+    auto call = waiting_.begin();
+    for (; call != waiting_.end() && silent_since(*call) + shortest_timeout_ <= now; ++call) {
+      next = std::min(next, silent_since(*call) + call->timeout);
+      if (next <= now) break;
+    }
+    if (next > now) {
+      // One that is asked from now on does not set the timer.
+      const RealTime later = call == waiting_.end() ? now : silent_since(*call);
+      return waiting_timer_.set(std::min(next, later + shortest_timeout_));
+    }
+    time_out(call);
   }
+  if (!alive.expired()) waiting_timer_.set(now);
+}
+
+void ConnectionPool::time_out(Calls::iterator call) {
   const Client::Done done = std::exchange(call->done, nullptr);
   if (call->connection) {
     call->connection->note_timeout();

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "common/runtime/lifetime.h"
+#include "platform/http/call_timer.h"
 #include "platform/http/client.h"
 #include "platform/net/stream.h"
 
@@ -44,7 +45,9 @@ class ConnectionPool final : public OriginPool {
   // Null if all are full and no more may be opened now.
   Connection* find_connection();
   void serve_waiting();
+  void start_timeout(Calls::iterator call);
   void time_out(Calls::iterator call);
+  void time_out_waiting();
 
   Loop& loop_;
   const Client::Options& options_;
@@ -57,6 +60,10 @@ class ConnectionPool final : public OriginPool {
   Calls waiting_;
   size_t to_open_ = 0;  // Before any that is free is used again.
   RealTime last_response_;
+  // If waiting is excused, those who wait share this timer. With one each, putting them all off
+  // again and again could take all of the loop's time.
+  CallTimer waiting_timer_;
+  Duration shortest_timeout_ = Duration::max();
   Lifetime lifetime_;
 };
 

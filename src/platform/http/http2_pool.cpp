@@ -7,6 +7,7 @@
 #include <map>
 #include <vector>
 
+#include "platform/http/call_timer.h"
 #include "platform/http/http2_session.h"
 #include "platform/http/text.h"
 #include "platform/net/address.h"
@@ -49,7 +50,7 @@ class Http2Pool::Channel final : private net::Stream::Reader, private Http2Sessi
     Call& call = calls_[stream];
     call.done = std::move(done);
     call.unsent = call.request_body = request.body;
-    call.deadline = pool_.loop_.make_timer([this, stream] { time_out(stream); });
+    call.deadline = std::make_unique<CallTimer>(pool_.loop_, pool_.options_.excuses_waiting, [this, stream] { time_out(stream); });
     call.deadline->set(pool_.loop_.now() + timeout);
     if (stream == 0) end(stream, "no more streams can be opened");
 
@@ -64,7 +65,7 @@ class Http2Pool::Channel final : private net::Stream::Reader, private Http2Sessi
  private:
   struct Call {
     Client::Done done;
-    std::unique_ptr<Timer> deadline;
+    std::unique_ptr<CallTimer> deadline;
     Bytes request_body;
     ByteView unsent;
     OwnedResponse response;

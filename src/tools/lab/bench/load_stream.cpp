@@ -5,8 +5,11 @@
 namespace tercet::bench {
 namespace {
 
-// A generator that has fallen behind must still read its replies.
+// A generator that has fallen behind must still read its replies, and a turn of its loop reads only
+// a few. So it sends only so many in a turn, and if it is far behind, none until it has read all.
+// Requests that are sent late lose nothing by that: they are timed from when they were due.
 constexpr int kMaxSendsPerTurn = 256;
+constexpr Duration kFarBehind = 100ms;
 constexpr Duration kPollPeriod = 5ms;
 
 }  // namespace
@@ -37,6 +40,7 @@ void LoadStream::poll_for_start() {
 
 void LoadStream::send_due() {
   const RealTime now = loop_.now();
+  if (now - next_ > kFarBehind && !loop_.has_read_until(next_)) return timer_->set(now);
   for (int sends = 0; next_ <= now && next_ < run_.end.load() && sends < kMaxSendsPerTurn;
        ++sends) {
     ++figures_.counts.sent;
