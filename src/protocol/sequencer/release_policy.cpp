@@ -129,6 +129,7 @@ class ScheduledPolicy final : public ReleasePolicy {
     return meter_.is_straggler(slot, clock_.virtual_time(now));
   }
   uint64_t slips() const override { return schedule_.budget().slips(); }
+  Rung rung(RealTime now) const override { return schedule_.rung(clock_.anchor(now)); }
 
   // A guest's start is charged to its budget, but is no sign of trouble.
   void describe(GuestReport& report, RealTime now) const override {
@@ -138,7 +139,7 @@ class ScheduledPolicy final : public ReleasePolicy {
     report.slips = ladder.slips - 1;
     report.slip_debt = std::max(0ns, ladder.paid_at - clock_.anchor(now));
     report.deadline = ladder.deadline;
-    report.rung = schedule_.rung(clock_.anchor(now));
+    report.rung = rung(now);
     report.slowdown = slowdown(now);
     report.slowed_for = std::max(0ns, ladder.slowed_until - clock_.virtual_time(now));
     report.straggler_debt = std::max(0ns, ladder.stragglers_paid_at - clock_.virtual_time(now));

@@ -74,6 +74,7 @@ class ReleasePolicy {
   // See StragglerWatch.
   virtual bool is_straggler(Slot, RealTime /*now*/) const { return false; }
   virtual uint64_t slips() const { return 0; }
+  virtual Rung rung(RealTime /*now*/) const { return 0; }
   virtual void describe(GuestReport&, RealTime /*now*/) const {}
   virtual void describe(DeadlineTrials&) const {}
 };

@@ -524,6 +524,8 @@ uint64_t Sequencer::report_signature(RealTime now) const {
     signature = signature << 1 | release_->is_straggler(slot, now);
   }
   // A slip is reported at once, so that a guest cannot be stopped before its tenant's debt has it.
+  // That report has the first rung that the slip tries, so those to which it climbs must follow.
+  signature = signature << 6 | release_->rung(now) % (1 << 6);
   return signature << 16 | release_->slips() % (1 << 16);
 }
 
