@@ -106,6 +106,7 @@ before any code.
 - [A crowd of deployments](a-crowd-of-deployments.md): each refusal cost two more handshakes.
 - [Ticking together](ticking-together.md): a common phase for gateways on different machines, and what it costs.
 - [When to give up a newcomer](giving-up-a-newcomer.md): it earns its time by what it receives and replays.
+- [A generator that never read](a-generator-that-never-read.md): clusters that seemed to stop answering for good, and where the requests were.
 - [Storms](storms.md): when many nodes look slow, repair only what is dead; and what a second of silence, a starved gateway and a hot host cost.
 - [Short stalls, and late seats](short-stalls-and-late-seats.md): build at once, but swap only when the trouble has lasted.
 - [Slow or stalled](slow-or-stalled.md): hosts report processor time, and one judge replaced five limits. Where a Go module's second goes.

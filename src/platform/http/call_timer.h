@@ -17,12 +17,13 @@ class CallTimer {
  public:
   // `on_timeout` may destroy it.
   CallTimer(Loop& loop, bool waits_for_reading, Task on_timeout)
-      : timer_(loop.make_timer([this, &loop, waits_for_reading, on_timeout = std::move(on_timeout)] {
-          if (!waits_for_reading || loop.has_read_until(due_)) return on_timeout();
-          // The later it is, the longer it waits, so that asking again leaves time to read.
-          const RealTime now = loop.now();
-          timer_->set(now + std::clamp<Duration>(now - due_, 1ms, 1s));
-        })) {}
+      : timer_(
+            loop.make_timer([this, &loop, waits_for_reading, on_timeout = std::move(on_timeout)] {
+              if (!waits_for_reading || loop.has_read_until(due_)) return on_timeout();
+              // The later it is, the longer it waits, so that asking again leaves time to read.
+              const RealTime now = loop.now();
+              timer_->set(now + std::clamp<Duration>(now - due_, 1ms, 1s));
+            })) {}
   CallTimer(CallTimer&&) = delete;
 
   void set(RealTime due) { timer_->set(due_ = due); }

@@ -34,7 +34,8 @@ class Client {
     // Whether a timeout measures only the server's silence, and not the client's own queue. A
     // request then waits for a connection for as long as others are being answered, and has its
     // whole timeout when it is sent. Otherwise, once the wait is as long as the timeout, every
-    // request expires, and a server that is doing its best looks dead.
+    // request expires, and a server that is doing its best looks dead. Nor does a request time out
+    // while the client is behind in reading.
     bool excuses_waiting = false;
     size_t body = 64 << 20;  // A longer response fails.
     Duration idle = 30s;     // An unused connection is closed after this long.

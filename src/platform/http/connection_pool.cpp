@@ -20,8 +20,8 @@ struct ConnectionPool::Call {
   Client::OnLarge on_large;  // Null once it has been called.
   RealTime asked_at;
   std::unique_ptr<CallTimer> deadline;  // Null while it waits, if that is excused.
-  Bytes request;                     // While it waits.
-  Connection* connection = nullptr;  // Once it is sent.
+  Bytes request;                        // While it waits.
+  Connection* connection = nullptr;     // Once it is sent.
 };
 
 class ConnectionPool::Connection final : public ClientConnection {
@@ -161,7 +161,11 @@ class ConnectionPool::Connection final : public ClientConnection {
 
 ConnectionPool::ConnectionPool(Loop& loop, const Client::Options& options, Dial dial,
                                bool is_secure)
-    : loop_(loop), options_(options), dial_(std::move(dial)), is_secure_(is_secure), waiting_timer_(loop, true, [this] { time_out_waiting(); }) {}
+    : loop_(loop),
+      options_(options),
+      dial_(std::move(dial)),
+      is_secure_(is_secure),
+      waiting_timer_(loop, true, [this] { time_out_waiting(); }) {}
 
 ConnectionPool::~ConnectionPool() = default;
 
@@ -174,8 +178,8 @@ void ConnectionPool::send(const Request& request, Duration timeout, Client::Done
     }));
   }
 
-  const auto call = waiting_.insert(
-      waiting_.end(), {std::move(done), request.method == "HEAD", timeout, std::move(on_large), loop_.now()});
+  const auto call = waiting_.insert(waiting_.end(), {std::move(done), request.method == "HEAD",
+                                                     timeout, std::move(on_large), loop_.now()});
   if (connection || !options_.excuses_waiting) {
     start_timeout(call);
   } else if (waiting_.size() == 1 || timeout < shortest_timeout_) {
@@ -220,7 +224,8 @@ void ConnectionPool::serve_waiting() {
 }
 
 void ConnectionPool::start_timeout(Calls::iterator call) {
-  call->deadline = std::make_unique<CallTimer>(loop_, options_.excuses_waiting, [this, call] { time_out(call); });
+  call->deadline = std::make_unique<CallTimer>(loop_, options_.excuses_waiting,
+                                               [this, call] { time_out(call); });
   call->deadline->set(loop_.now() + call->timeout);
 }
 
@@ -228,7 +233,9 @@ void ConnectionPool::start_timeout(Calls::iterator call) {
 void ConnectionPool::time_out_waiting() {
   const auto alive = lifetime_.observe();
   const RealTime now = loop_.now();
-  const auto silent_since = [&](const Call& call) { return std::max(call.asked_at, last_response_); };
+  const auto silent_since = [&](const Call& call) {
+    return std::max(call.asked_at, last_response_);
+  };
   for (int count = 0; count < kTimeoutsPerTurn && !alive.expired(); ++count) {
     if (waiting_.empty()) return;
     // They wait in the order in which they were asked, so as a rule the first decides.

@@ -50,7 +50,8 @@ class Http2Pool::Channel final : private net::Stream::Reader, private Http2Sessi
     Call& call = calls_[stream];
     call.done = std::move(done);
     call.unsent = call.request_body = request.body;
-    call.deadline = std::make_unique<CallTimer>(pool_.loop_, pool_.options_.excuses_waiting, [this, stream] { time_out(stream); });
+    call.deadline = std::make_unique<CallTimer>(pool_.loop_, pool_.options_.excuses_waiting,
+                                                [this, stream] { time_out(stream); });
     call.deadline->set(pool_.loop_.now() + timeout);
     if (stream == 0) end(stream, "no more streams can be opened");
 

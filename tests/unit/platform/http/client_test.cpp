@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <deque>
+#include <thread>
 
 #include "platform/http/server.h"
 #include "platform/net/acceptor.h"
@@ -115,6 +116,42 @@ TEST_F(ClientTest, AWaitingRequestStillTimesOutIfTheServerFallsSilent) {
   client.send({"GET", url}, 60s, [](const auto&) {});
   client.send({"GET", url + "/never"}, 60s, [](const auto&) {});
   EXPECT_THAT(ask(client, {"GET", url}, 100ms), HasSubstr("in time"));
+}
+
+// A turn of the loop reads only some of the responses.
+TEST_F(ClientTest, AClientThatWasStalledDoesNotGiveUpOnResponsesThatLieUnread) {
+  constexpr size_t kConnections = 200;
+  std::deque<Responder> held;
+  bool holds = true;
+  server = *Server::listen(loop, test::kAnyPort, {}, [&](const Request&, Responder responder) {
+    holds ? void(held.push_back(std::move(responder))) : responder.send({.status = 200});
+  });
+  const std::string url = "http://" + server->address();
+  Client client(loop, {.connections = kConnections, .excuses_waiting = true});
+  size_t ended = 0, answered = 0;
+  for (size_t sent = 0; sent < 2 * kConnections; ++sent) {
+    client.send({"GET", url}, 2s, [&](const auto& response) {
+      answered += response.has_value();
+      if (++ended == 1) std::this_thread::sleep_for(2100ms);
+    });
+  }
+  ASSERT_TRUE(eventually([&] { return held.size() == kConnections; }));
+  holds = false;
+  for (Responder& responder : held) responder.send({.status = 200});
+  ASSERT_TRUE(eventually([&] { return ended == 2 * kConnections; }));
+  EXPECT_EQ(answered, ended);
+}
+
+TEST_F(ClientTest, AllOfALongQueueTimeOutIfTheServerIsSilent) {
+  const std::string url = echo_server() + "/never";
+  Client client(loop, {.connections = 1, .excuses_waiting = true});
+  client.send({"GET", url}, 60s, [](const auto&) {});
+  int failed = 0;
+  for (int sent = 0; sent < 1000; ++sent) {
+    client.send({"GET", url}, sent % 3 ? 50ms : 100ms,
+                [&](const auto& response) { failed += !response; });
+  }
+  EXPECT_TRUE(eventually([&] { return failed == 1000; }));
 }
 
 TEST_F(ClientTest, OnlySoManyHandshakesAreUnderWayAndOneThatFailsMakesRoom) {
