@@ -1,5 +1,6 @@
 // What one tenant's guests do to themselves must not keep another's on a bad host.
 #include "controller/policy/draw_ration.h"
+#include "controller/policy/replacement_budget.h"
 #include "unit/controller/core/stage.h"
 
 namespace tercet::controller {
@@ -55,6 +56,8 @@ TEST_F(Tenants, SlowGuestsMakeNoStormForAnotherTenantNorForTheirOwn) {
   deploy_ailing(4, {kSlow});
   wait(5s);
   EXPECT_GE(learners_added, 4u) << "a tenant has kept its own slow seats";
+  EXPECT_LE(learners_added, ReplacementBudget::kBurst + 5s / timings::kReplacementGap)
+      << "it has moved without limit";
   EXPECT_TRUE(shop_leaves_slow_h1());
 }
 

@@ -78,6 +78,8 @@ TEST_F(Accusing, OneTenantMakesNoStormNotEvenForItself) {
   EXPECT_TRUE(health.is_calm());
   accuse("b", 5);
   EXPECT_TRUE(health.is_storm_raging());
+  pass_in_peace(1100ms);
+  EXPECT_TRUE(health.is_calm()) << "a moment's trouble has kept repairs waiting";
 }
 
 TEST_F(Accusing, OneTenantIsBelievedOfHostsThatAreStrainedOrLate) {

@@ -17,11 +17,20 @@ class Stall : public testing::Test {
   RealTime now = RealTime(1h);
 };
 
-TEST_F(Stall, APacketThatIsLostThreeTimesEveryFewSecondsNeverLasts) {
+TEST_F(Stall, APacketThatIsLostThreeTimesEveryFifteenSecondsNeverLasts) {
   for (int n = 0; n < 100; ++n) {
     pass(true, 1450ms - kSlowLag);
     ASSERT_TRUE(meter.may_pass(1450ms, now));
     pass(false, 15s);
+    ASSERT_FALSE(meter.has_lasted(now));
+  }
+}
+
+TEST_F(Stall, APacketThatIsLostTwiceEveryFewSecondsNeverLasts) {
+  for (int n = 0; n < 100; ++n) {
+    pass(true, 620ms - kSlowLag);
+    ASSERT_TRUE(meter.may_pass(620ms, now));
+    pass(false, 5s);
     ASSERT_FALSE(meter.has_lasted(now));
   }
 }
@@ -38,7 +47,8 @@ TEST_F(Stall, HasLastedIfTheSeatStaysALittleBehind) {
 }
 
 TEST_F(Stall, ShortOnesInARowAddUpUntilTheSeatKeepsUpAgain) {
-  for (int n = 0; n < 20; ++n) {
+  // Each pair adds 180 ms, so 16 would be too few.
+  for (int n = 0; n < 17; ++n) {
     pass(true, 200ms);
     pass(false, 200ms);
   }
