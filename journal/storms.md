@@ -63,6 +63,24 @@ The price of waiting is that a guest has only two timely seats for 1.6 s, where 
 
 A machine that is silent for 0.7 s still loses its gateway's guests. A new gateway needs all three seats before it delivers. So if one of those is silent too, the guest is paused, and the first replica that is ready gets the seat.
 
+## A dead host beside a slow one
+
+We had reckoned that a silent host costs its guests nothing until its seat is down, after 2 s. That holds only while the other two are on time, and in a storm they often are not. If one is late, the median needs the silent one's proposal, and inputs wait from the first moment.
+A test with real processes showed it: five hosts' disks took 400 ms, and then others were stopped.
+
+So a gateway now calls a guest paused when an input has waited 0.9 s for its median. A seat of that guest whose host's heartbeat is late is replaced even in a storm, and the swap does not wait for it to recover.
+
+| the audit's longest pause, ms | before, one run | now, three runs |
+| --- | --- | --- |
+| a host is killed | 795 | 797 to 809 |
+| a host is stopped, on a live machine | 3,154 | 1,531 to 1,554 |
+| all hosts of a machine are stopped | 2,753 | 1,531 to 1,563 |
+| and the guests' gateway with them | 774 | 617 to 631 |
+
+The last row leaves out the time for which the guests had no gateway.
+
+**It has a price.** A stall of 1.2 s cannot be told from death in time. On four cores, `flood-and-recover` began no replica before this change, and began 54 and replaced 11 after it, in one run each. No guest changed gateway, and the cluster recovered. We chose the promise.
+
 ## A starved gateway
 
 The guests of a gateway whose machine lost a core or two owed their whole budget within ten minutes. Their slips cannot be the measure, since a tenant can slip at will. So the gateway counts how often its own timer is a tick late.

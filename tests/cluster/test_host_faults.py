@@ -114,9 +114,20 @@ class TwoHostsAreSlow(ClusterTest):
         def late_medians():
             return self.cluster.guest("load-1")["late_medians"]
 
+        def is_on_a_low_rung():
+            return self.cluster.guest("load-1")["rung"] < 3
+
+        # When a guest comes down, all that its rung held leaves at once. Those replies must not
+        # count as given under the next fault, which would then end as soon as it began.
+        def has_settled():
+            if not is_on_a_low_rung():
+                return False
+            self.load.await_replies()
+            return is_on_a_low_rung()
+
         rounds = moved = 0
         while rounds < 2 or moved <= 50:
-            wait_until("it is on a low rung", lambda: self.cluster.guest("load-1")["rung"] < 3)
+            wait_until("it has settled on a low rung", has_settled)
             before = late_medians()
             self.slow_two_hosts()
             wait_until("medians have moved", lambda before=before: late_medians() > before)
@@ -179,3 +190,51 @@ class TwoThingsFail(ClusterTest):
         self.load.await_replies(["g2"])
         wait_until("h1 has left", lambda: "h1" not in self.cluster.seats("load-1"))
         self.verify()
+
+
+class AStormRages(ClusterTest):
+    """Five hosts' disks are slow, so the controller repairs only what is dead.
+
+    h1 and h7 are on machine m1 with gateway g1, h2 and h8 on m2 with g2, and so on."""
+
+    SLOW = ["h2", "h3", "h4", "h5", "h6"]
+
+    def setUp(self):
+        self.start(hosts=18, machines=6, gateways=2)
+        # Each seat on m1 has a slow one beside it, so inputs wait from the moment that it fails.
+        self.start_load(["h1,h2,h9", "h7,h3,h10", "h1,h4,h11", "h7,h5,h12", "h6,h8,h9"],
+                        "--gateway=g1", rate=300)
+
+    def survive(self, fault, *dead, gateways=("g1", "g2")):
+        log = self.cluster.folder / "logs/c1.log"
+        with faults.injected(self.cluster, self.SLOW, disk_delay_ms=400):
+            wait_until("a storm rages", lambda: self.has_raged_for_a_second(log))
+            before = log.read_text()
+            with fault:
+                wait_until("the dead have no seat", lambda: not any(
+                    seat["host"] in dead for guest in self.cluster.status()["guests"]
+                    for seat in guest["replicas"]))
+                self.assertNotIn("the storm", log.read_text().removeprefix(before))
+                self.load.await_replies(gateways, count=30)
+        self.verify(max_pause="2s")
+
+    @staticmethod
+    def has_raged_for_a_second(log):
+        def news():
+            return [line for line in log.read_text().splitlines() if "storm" in line]
+        before = news()
+        time.sleep(1)
+        return before and "a storm:" in before[-1] and news() == before
+
+    def test_a_killed_host_is_replaced(self):
+        self.survive(faults.killed(self.cluster, "h1"), "h1")
+
+    def test_a_host_that_freezes_on_a_live_machine_is_replaced(self):
+        self.survive(faults.paused(self.cluster, "h1"), "h1")
+
+    def test_a_machines_hosts_that_vanish_are_replaced(self):
+        self.survive(faults.paused(self.cluster, "h1", "h7", "h13"), "h1", "h7")
+
+    def test_a_machine_that_vanishes_with_the_gateway_is_replaced(self):
+        self.survive(faults.paused(self.cluster, "h1", "h7", "h13", "g1"), "h1", "h7",
+                     gateways=["g2"])

@@ -23,6 +23,7 @@ std::string_view describe(Need need) {
     case Need::kStuck:
       return "does not catch up";
     case Need::kSilent:
+    case Need::kAwaited:
       return "is silent";
     case Need::kDown:
       return "is down";

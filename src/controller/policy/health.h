@@ -48,7 +48,8 @@ class Health {
 
   bool is_up(const HostId& host) const { return status_of(host).liveness == Liveness::kUp; }
   bool is_down(const HostId& host) const { return status_of(host).liveness == Liveness::kDown; }
-  // Its heartbeat is late. In a storm that says too little, and it must have stopped.
+  bool is_overdue(const HostId& host) const { return status_of(host).overdue; }
+  // Its heartbeat is overdue. In a storm that says too little, and it must have stopped.
   bool is_silent(const HostId& host) const;
   // Its heartbeats have lately shown that it has more to do than it can. Or, in a storm, they have
   // only just stopped, and the rest of its machine is still heard.

@@ -40,8 +40,10 @@ bool has_its_log(const Guest& guest) {
 }
 
 // The seat still votes, or its host is alive and will catch up once it has less to do. Meanwhile a
-// guest whose seat is down is paused, and so gives it less.
+// guest whose seat is down is paused, and so gives it less. But a host that is awaited may be dead,
+// and there is no time left to find out.
 bool could_sit_out_a_storm(const Observation& seen, const SeatNeed& wanted) {
+  if (wanted.need == Need::kAwaited) return false;
   return !wanted.is_urgent() || seen.health.is_strained(wanted.seat, seen.now);
 }
 

@@ -18,6 +18,15 @@ Duration slowness_to_bear(const Observation& seen, const Guest& guest, const Hos
   return doubtful ? timings::kSlowTolerated : timings::kSlowConfirmed;
 }
 
+// It is paused although every seat votes: a median has long been waiting for a proposal.
+bool is_held_up(const Guest& guest) {
+  return guest.is(GuestState::kPaused) &&
+         std::ranges::all_of(guest.assignment().seats, [&](const Member& seat) {
+           const ReplicaState state = guest.replica_on(seat.host).state;
+           return state == ReplicaState::kVoting || state == ReplicaState::kSlow;
+         });
+}
+
 Need weigh(const Observation& seen, const Guest& guest, const HostId& seat) {
   const auto [state, since] = guest.replica_on(seat);
   const Duration lasted = seen.now - since;
@@ -25,6 +34,7 @@ Need weigh(const Observation& seen, const Guest& guest, const HostId& seat) {
   const bool vacated =
       std::ranges::find(guest.assignment().seats, seat, &Member::host)->is_vacated();
   if (state == ReplicaState::kDown || vacated || !leaving) return Need::kDown;
+  if (is_held_up(guest) && seen.health.is_overdue(seat)) return Need::kAwaited;
   // A machine that vanishes closes no link, and its seats would all be down at once.
   if (state != ReplicaState::kVoting && lasted >= timings::kSlowConfirmed &&
       seen.health.is_silent(seat)) {

@@ -11,8 +11,9 @@ enum class Need {
   kLate,  // See ReplicaReport::late. While it stays, one neighbour on another host decides slips.
   kPlanned,  // Its host is draining, or shares a machine with another of the seats.
   kSlow,
-  kStuck,   // It is being rebuilt in place, and gets nowhere.
-  kSilent,  // It does not keep up, and the controller misses its host's heartbeat too.
+  kStuck,    // It is being rebuilt in place, and gets nowhere.
+  kSilent,   // It does not keep up, and the controller misses its host's heartbeat too.
+  kAwaited,  // The same, and a second seat is late, so that inputs already wait for this one.
   kDown,
 };
 

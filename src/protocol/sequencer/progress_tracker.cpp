@@ -200,13 +200,20 @@ void ProgressTracker::monitor_catch_ups(RealTime now) {
 }
 
 RealTime ProgressTracker::next_wake(RealTime now) const {
-  RealTime wake = RealTime::max();
+  RealTime wake = is_held_up(now) ? RealTime::max() : held_up_from_;
   for (const Slot slot : order_) wake = std::min(wake, (*this)[slot].next_wake(is_seat(slot), now));
   return wake;
 }
 
+void ProgressTracker::note_undecided(std::optional<RealTime> sealed_at) {
+  // It leaves over half of the longest pause for building a replica and for the swap.
+  constexpr Duration kPatience = 900ms;
+  held_up_from_ = sealed_at ? *sealed_at + kPatience : RealTime::max();
+}
+
 bool ProgressTracker::leaver_may_recover(RealTime now) const {
-  return all_seats_vote() && state_by_lag(leaver_, now) == ReplicaState::kSlow &&
+  return all_seats_vote() && !is_held_up(now) &&
+         state_by_lag(leaver_, now) == ReplicaState::kSlow &&
          stalls_[leaver_].may_pass(lag(leaver_, now), now);
 }
 

@@ -90,6 +90,12 @@ class ProgressTracker {
   // A swap may have been prepared between two stalls. The second is given its time too.
   bool wants_swap(RealTime now) const { return swap_is_safe() && !leaver_may_recover(now); }
 
+  // When the oldest undecided batch was sealed, if there is one.
+  void note_undecided(std::optional<RealTime> sealed_at);
+  // One slow seat holds nothing up. But if a second is late, the median needs the first one's
+  // proposal, and delivery has in effect paused long before that seat is down.
+  bool is_held_up(RealTime now) const { return now >= held_up_from_; }
+
   void measure_pace(RealTime now);
   const Pace& pace() const { return pace_; }
   Duration lag(Slot slot, RealTime now) const { return pace_.lag((*this)[slot].executed(), now); }
@@ -121,6 +127,7 @@ class ProgressTracker {
   Index swap_target_ = 0;
   SwapNotice notice_;               // While there is a learner.
   unsigned learners_given_up_ = 0;  // In a row.
+  RealTime held_up_from_ = RealTime::max();
   Pace pace_;
   PerSlot<StallMeter> stalls_;
 };

@@ -109,6 +109,10 @@ void Sequencer::poll(Now now) {
   if (tracker_.prepare_swap(now.real)) tracker_.trace_seats(timing_, tracer_);
   tracker_.give_notice();
   decide();
+  const Decider::Batch* undecided = decider_.first_undecided();
+  const bool is_dated = undecided && log_.contains(undecided->id.index);
+  tracker_.note_undecided(is_dated ? std::optional(log_.note(undecided->id.index).when)
+                                   : std::nullopt);
 
   if (state() == GuestState::kPaused) {
     paused_since_ = paused_since_.value_or(now.real);
@@ -517,6 +521,7 @@ ByteView Sequencer::why_not_serving() const {
 uint64_t Sequencer::report_signature(RealTime now) const {
   uint64_t signature = assignment_.version << 4 | static_cast<uint64_t>(state()) << 1;
   signature |= tracker_.wants_swap(now);
+  signature = signature << 1 | tracker_.is_held_up(now);
   signature = signature << 1 | is_restoring_;
   signature = signature << 2 | static_cast<uint64_t>(lifecycle_);
   for (const Slot slot : tracker_.slots()) {
@@ -564,6 +569,10 @@ GuestReport Sequencer::report(RealTime now) const {
   release_->describe(report, now);
   if (const auto why = congestion(now); why && report.state == GuestState::kServing) {
     report.reason = fmt::format("it refuses requests, because {}", explain(*why));
+  }
+  if (report.state == GuestState::kServing && tracker_.is_held_up(now)) {
+    report.state = GuestState::kPaused;
+    if (report.reason.empty()) report.reason = "two replicas are slow, and inputs wait for them";
   }
   return report;
 }

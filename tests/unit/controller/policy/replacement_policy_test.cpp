@@ -54,7 +54,7 @@ struct Shop : PaperCluster {
 
 std::string describe(const SeatAction& action) {
   static constexpr std::array kNeeds{"nothing", "late",   "planned", "slow",
-                                     "stuck",   "silent", "down"};
+                                     "stuck",   "silent", "awaited", "down"};
   const auto of = [](const SeatNeed& wanted) {
     return fmt::format("{} {}", kNeeds.at(static_cast<size_t>(wanted.need)), wanted.seat);
   };
@@ -125,6 +125,9 @@ TEST(ReplacementPolicy, HoldsBackOnlyWhatCanWait) {
       {"and strained",        "wait",              [](Shop& s) { s.storm(); s.strain(1); s.seat(1, kDown); }},
       {"strained, then gone", "h4 for down h1",    [](Shop& s) { s.storm(); s.strain(1); s.status_of(s.host(1)).hung_up = true; s.seat(1, kDown); }},
       {"or then silent",      "h4 for down h1",    [](Shop& s) { s.storm(); s.strain(1); s.status_of(s.host(1)).overdue = true; s.status_of(s.host(1)).heard_at -= 800ms; s.seat(1, kDown); }},
+      {"a late heartbeat",    "wait",              [](Shop& s) { s.storm(); s.status_of(s.host(1)).overdue = true; s.seat(1, kSlow, 1s); }},
+      {"and inputs wait",     "h4 for awaited h1", [](Shop& s) { s.storm(); s.strain(1); s.status_of(s.host(1)).overdue = true; s.seat(1, kSlow, 1s); s.guest.report->state = GuestState::kPaused; }},
+      {"for a host that is heard", "wait",         [](Shop& s) { s.storm(); s.seat(1, kSlow, 1s); s.guest.report->state = GuestState::kPaused; }},
       {"strained, no storm",  "h4 for down h1",    [](Shop& s) { s.strain(1); s.seat(1, kDown); }},
       {"a drain in a storm",  "wait",              [](Shop& s) { s.storm(); s.draining = {s.host(1)}; }},
       {"just moved",          "wait",              [](Shop& s) { s.history.left_slow_seat_at = s.now - 999ms; s.seat(1, kSlow, 1s); }},
