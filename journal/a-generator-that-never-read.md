@@ -27,6 +27,6 @@ A turn of the loop gives sockets a quarter of a millisecond, and then fires ever
 
 Each is one run, and the machine's load differed between them. We did not give sockets a longer share of each turn, since that would make every gateway's ticks later.
 
-`benchmarks/cluster/run starved` stops the generator, the gateway and the hosts in turn, for 95% of 12 s. Every request is answered. With the generator stopped, it used to repeat 43,710 requests, and now repeats none.
+`benchmarks/cluster/run starved` stops the generator, the gateway and the hosts in turn, for 95% of 12 s. Every request is answered. With the generator stopped, it used to repeat 43,710 requests, and now repeats none, on four cores. On two it repeated 253.
 
 A gateway's calls to the outside use the same client, but are not excused anything: their timeouts are the guest's to choose. Those can still expire on a response that lies unread.

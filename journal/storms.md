@@ -79,7 +79,7 @@ So a gateway now calls a guest paused when an input has waited 0.9 s for its med
 
 The last row leaves out the time for which the guests had no gateway.
 
-**It has a price.** A stall of 1.2 s cannot be told from death in time. On four cores, `flood-and-recover` began no replica before this change, and began 54 and replaced 11 after it, in one run each. No guest changed gateway, and the cluster recovered. We chose the promise.
+**It has a price.** A stall of 1.2 s cannot be told from death in time. On four cores, `flood-and-recover` began no replica before this change, and began 54 and 60 in two runs after it, of which 11 and 25 took a seat. No guest changed gateway, and the cluster recovered. We chose the promise.
 
 ## A starved gateway
 
