@@ -165,7 +165,8 @@ class AnothersGuest(Intrusion):
         """Only a gateway's reports make a controller replace a host."""
         with self.dial("c1", credentials) as link:
             link.send(links.hello_to_controller("Hello", links.golden("enumerators", "Role::kGateway"),
-                                                "g1", 1), links.to_controller("Heartbeat", 0, 0))
+                                                "g1", 1),
+                      links.to_controller("Heartbeat", 0, 0, 0, 0, 0, 0))
             return link.receive()
 
     def claim_a_later_replica(self, seal_key):
