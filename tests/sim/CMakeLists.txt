@@ -32,7 +32,7 @@ add_test(NAME sim.key-through-one-host
          COMMAND simulate --story key-through-one-host-briefly --first 2 --seeds 1)
 add_test(NAME sim.key-through-two-hosts
          COMMAND simulate --story key-through-two-hosts --first 2 --seeds 1)
-foreach(story key-in-a-rush key-behind-a-backlog)
+foreach(story key-in-a-rush key-behind-a-backlog blamed-but-not-slowed)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --first 2 --seeds 1)
 endforeach()
 # In this seed a deadline falls on the tick that times a request out.

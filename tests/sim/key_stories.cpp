@@ -5,6 +5,7 @@
 
 #include "common/base/check.h"
 #include "common/base/files.h"
+#include "common/model/ladder.h"
 #include "sim/simulation.h"
 #include "tools/lab/key/attack.h"
 #include "tools/lab/key/dialogue.h"
@@ -103,8 +104,10 @@ class SimulatedRig final : public key::Rig {
     });
   }
 
+  GuestId receiver() { return guest_in(key::SpyRole::kReceiver).value(); }
+
   Standing look_at_receiver() override {
-    const GuestId guest = guest_in(key::SpyRole::kReceiver).value();
+    const GuestId guest = receiver();
     Standing standing{.slips = run_.report_of(guest).value_or(GuestReport{}).slips};
     for (const Member& seat : run_.census.find(guest)->assignment.seats) {
       standing.seats.push_back(seat.host.value);
@@ -183,7 +186,8 @@ class PausingAttack {
     Duration slot = kTick;
     // Each slip climbs a rung. Once replies wait this much longer, it waits for the hold to end.
     Duration longest_wait = kTick;
-    size_t body_bytes = 0;  // Of each slot's request.
+    size_t body_bytes = 0;   // Of each request.
+    int earlier_bodies = 0;  // One on each of the ticks before a slot's own request.
     // Before each frame the receiver computes, and then rests.
     size_t misses = 0;
     Duration rest{};
@@ -254,10 +258,18 @@ class PausingAttack {
   Duration time_reply() {
     run_.pass(plan_.slot);
     await_tick();
+    send_earlier_bodies();
     std::optional<Duration> took;
     ask([&](Duration time) { took = time; });
     run_.await("a reply", 1min, [&] { return took.has_value(); });
     return *took;
+  }
+
+  void send_earlier_bodies() {
+    for (int sent = 0; sent < plan_.earlier_bodies; ++sent) {
+      ask([](Duration) {});
+      run_.pass(kTick);
+    }
   }
 
   void ask(std::function<void(Duration took)> on_answer) {
@@ -280,8 +292,9 @@ class PausingAttack {
     const auto answered = std::make_shared<size_t>();
     size_t slot = 0;
     for (; slot < turn.slots && !*late; ++slot) {
+      send_earlier_bodies();
       if (slot == turn.pushed_slot) {
-        const Duration lasts = Timing{}.deadline + wait_ + 2ms;
+        const Duration lasts = Timing{}.deadline + time_for_inputs(plan_.body_bytes) + wait_ + 2ms;
         for (const std::string& host : plan_.paused) {
           run_.fleet.named(host).node->process.loop.pause_for(lasts);
         }
@@ -316,15 +329,23 @@ uint64_t key_in_a_rush(uint64_t seed, bool tracing) {
   return run.narration.fingerprint();
 }
 
-// A host takes 6 ms to log a MiB, and the slow one 12. The bodies stay within a guest's bandwidth.
+// A host takes 6 ms to log a MiB, and the slow one 12, or for an odd seed 24. One body is too
+// little to make the first of those late, but each in a row leaves it 4 ms further behind. The
+// bodies stay within a guest's bandwidth.
 uint64_t key_behind_bodies(uint64_t seed, bool tracing) {
+  const bool is_very_slow = seed % 2 == 1;
   const std::string write = "disk: wrote 64 KiB";
   Simulation::Setup setup = draw_quiet_setup(seed);
   setup.fleet.pace.cpu_costs[write] = 375us;
   Simulation run(seed, tracing, setup);
-  run.fleet.named("h3").node->process.loop.pace.cpu_costs[write] *= 2;
+  run.fleet.named("h3").node->process.loop.pace.cpu_costs[write] *= is_very_slow ? 4 : 2;
+  const int earlier = is_very_slow ? 0 : 2;
   PausingAttack attack(run, seed,
-                       {.paused = {"h1"}, .digit_bits = 6, .slot = 64ms, .body_bytes = 1'000'000});
+                       {.paused = {"h1"},
+                        .digit_bits = is_very_slow ? 6u : 5u,
+                        .slot = 64ms + earlier * 56ms,
+                        .body_bytes = 1'000'000,
+                        .earlier_bodies = earlier});
   if (attack.send_key(10min) >= 128) run.narration.violation("a key came through one host");
   return run.narration.fingerprint();
 }
@@ -336,6 +357,38 @@ uint64_t key_behind_a_backlog(uint64_t seed, bool tracing) {
   PausingAttack attack(run, seed,
                        {.paused = {"h1"}, .digit_bits = 5, .misses = 550'000, .rest = 1040ms});
   if (attack.send_key(2min) >= 128) run.narration.violation("a key came through one host");
+  return run.narration.fingerprint();
+}
+
+uint64_t blamed_but_not_slowed(uint64_t seed, bool tracing) {
+  constexpr uint64_t kBlames = 4;
+  Simulation::Setup setup = draw_quiet_setup(seed);
+  setup.fleet.spare_memory_mib = Simulation::Setup().fleet.spare_memory_mib;
+  Simulation run(seed, tracing, setup);
+  run.fleet.stop_recording();
+  SimulatedRig rig(run);
+  TERCET_CHECK(rig.deploy({key::SpyRole::kReceiver, "honest", {"h1", "h2", "h3"}, 600}));
+  const auto report = [&] { return run.report_of(rig.receiver()).value_or(GuestReport{}); };
+  const auto blames = [&] {
+    return report().counters.slips_by_kind[static_cast<size_t>(SlipKind::kStraggler)];
+  };
+  const auto compute_while_paused = [&](std::vector<std::string> hosts) {
+    rig.ask(key::SpyRole::kReceiver, key::path_for(key::Computation::kCacheMisses, 100'000),
+            [](const auto&) {});
+    run.pass(80ms);
+    for (const auto& host : hosts) run.fleet.named(host).node->process.loop.pause_for(100ms);
+    run.pass(2s);
+  };
+  for (uint64_t round = 0; round < kBlames; ++round) {
+    const std::vector<std::string> seats = rig.look_at_receiver().seats;
+    compute_while_paused({seats[0]});
+    compute_while_paused({seats[0], seats[1]});
+    run.await("the straggler's replacement", 1min,
+              [&] { return std::ranges::count(rig.look_at_receiver().seats, seats[0]) == 0; });
+    run.pass(15s);
+    if (report().slowdown > 0) run.narration.violation("it is slowed after {} blames", blames());
+  }
+  if (blames() != kBlames) run.narration.violation("it had {} blames", blames());
   return run.narration.fingerprint();
 }
 

@@ -15,6 +15,10 @@ uint64_t key_through_one_host_briefly(uint64_t seed, bool tracing);
 // The promise does not cover this, so it must get 256 bits. That shows the attack to be sound.
 uint64_t key_through_two_hosts(uint64_t seed, bool tracing);
 
+// An honest heavy guest meets noise on one seat after another. Each is replaced, and it is never
+// slowed.
+uint64_t blamed_but_not_slowed(uint64_t seed, bool tracing);
+
 // In the rest the sender pauses its hosts, instead of computing on them.
 
 // Through two hosts, with each slip a rung above the last. It must get 256 bits.

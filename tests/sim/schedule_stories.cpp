@@ -159,7 +159,7 @@ uint64_t compare_slips(uint64_t seed, bool tracing, bool has_straggler) {
   comparison.demand_alike(one, other, alike_until);
   if (alike_until == Instant::max() && one.charges.size() > 3) {
     TERCET_PROBE("story: two runs had the same slips to the end");
-    if (std::ranges::count(one.charges, SlipKind::kStraggler, &trace::Slipped::kind) > 1) {
+    if (std::ranges::count(one.charges, SlipKind::kStraggler, &trace::Slipped::kind) > 2) {
       TERCET_PROBE("story: two runs had the same slips, and were halved for stragglers");
     }
   }

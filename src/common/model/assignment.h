@@ -160,8 +160,8 @@ struct GuestReport {
   Duration deadline{};   // On rung 0.
   Rung rung = 0;
   unsigned slowdown = 0;      // See slowed_mips().
-  Duration slowed_for{};      // Until it has its whole speed again, but for the next.
-  Duration straggler_debt{};  // See kStragglerRefill.
+  Duration slowed_for{};      // Until it has its whole speed again.
+  Duration straggler_debt{};  // What it would leave its tenant. See SpeedGovernor.
   // The shortest deadline at which it would seldom slip, by the second copies of its last steps.
   // Zero if it has had too few to tell.
   Duration deadline_needed{};

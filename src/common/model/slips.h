@@ -70,7 +70,7 @@ constexpr std::array kSlipTypes = {
     SlipType{SlipKind::kOverflow, "overflow", fixed_sizes<1>},
     SlipType{SlipKind::kUpgrade, "upgrade", fixed_sizes<1>},
     SlipType{SlipKind::kOverrun, "overrun", fixed_sizes<1>},
-    SlipType{SlipKind::kStraggler, "straggler", fixed_sizes<1>},
+    SlipType{SlipKind::kStraggler, "straggler", fixed_sizes<2>},
     SlipType{SlipKind::kNewDeadline, "new-deadline", fixed_sizes<kDeadlines.size()>},
     SlipType{SlipKind::kOverload, "overload", fixed_sizes<kLifted + 1>},
 };

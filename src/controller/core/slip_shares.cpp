@@ -98,13 +98,8 @@ void SlipShares::give_back(const Guest& guest) {
     paid_at = std::max(paid_at, now + most_debt(timing) + timing.slip_refill);
   }
   if (timing.is_scheduled()) paid_at += kSlipsOutsideTheGateway * timing.slip_refill;
-  // The next guest is not sent back to hosts that leave its slips to one neighbour.
-  std::vector<HostId> hosts = guest.assignment().seat_hosts();
-  if (std::ranges::any_of(hosts, [&](const HostId& host) { return guest.straggles_on(host); })) {
-    hosts.clear();
-  }
   Account& account = accounts_[guest.tenant()];
-  account.free.emplace(paid_at, std::move(hosts));
+  account.free.emplace(paid_at, guest.assignment().seat_hosts());
   account.stragglers_paid_at =
       std::max(account.stragglers_paid_at,
                guest.ladder ? guest.ladder->stragglers_paid_at : now + spec.straggler_debt);

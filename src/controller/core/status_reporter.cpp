@@ -62,9 +62,7 @@ GuestStatus StatusReporter::describe(const Guest& guest) const {
     status.deadline = report.deadline == 0ns ? status.spec.timing.deadline : report.deadline;
     status.rung = report.rung;
     status.slowdown = report.slowdown;
-    status.slowed =
-        context_.loop.now() <
-        std::max(guest.ladder->slowed_until, guest.ladder->stragglers_paid_at - kStragglerRefill);
+    status.slowed = context_.loop.now() < guest.ladder->slowed_until;
   }
   status.needs_standby = needs_standby(guest);
   status.lacks_standby_host =

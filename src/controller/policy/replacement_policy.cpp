@@ -137,10 +137,7 @@ SeatAction decide_without_learner(const Observation& seen, const Guest& guest,
   if (wanted.need == Need::kNone || waits_for_the_storm(seen, wanted)) return Wait{};
   if (wanted.need == Need::kSlow && has_just_left_a_slow_seat(seen, history)) return Wait{};
   const bool is_late = wanted.need == Need::kLate;
-  // A straggler needs no draw from the ration, since the tenant has paid for it with a slip.
-  const bool is_paid_for =
-      guest.straggles_on(wanted.seat) || budget.covers_a_late_seat(guest.tenant(), seen.now);
-  if (is_late && !is_paid_for) return Wait{};
+  if (is_late && !budget.covers_a_late_seat(guest.tenant(), seen.now)) return Wait{};
   const auto account = account_for(seen, guest, wanted);
   if (account && !budget.covers(*account, seen.now)) return Wait{};
   std::optional<AddLearner> add = place_learner(seen, guest, wanted);

@@ -164,9 +164,7 @@ const std::array<Schedule::Notice, 7> Schedule::kNotices = {{
        return self.governor_.wants_slowdown() ? now : kNever;
      },
      &Schedule::notice_overrun},
-    {[](const Schedule& self, const Hosts&, VirtualTime now) {
-       return self.has_straggler_ ? now : kNever;
-     },
+    {[](const Schedule& self, const Hosts&, VirtualTime now) { return self.blame_ ? now : kNever; },
      &Schedule::notice_straggler},
     {[](const Schedule& self, const Hosts&, VirtualTime now) {
        return self.cluster_deadline_.value_or(self.deadline()) != self.deadline() ? now : kNever;
@@ -257,9 +255,10 @@ void Schedule::notice_overrun(const Hosts&, VirtualTime now) {
 // Even one that does not slow the guest is a slip, since it shows in how long the next does.
 void Schedule::notice_straggler(const Hosts&, VirtualTime now) {
   TERCET_PROBE("schedule: charged a guest for a straggler");
-  has_straggler_ = false;
+  const Blame blame = *std::exchange(blame_, std::nullopt);
   budget_.charge(SlipKind::kStraggler, now);
-  governor_.charge_straggler(now);
+  budget_.note_size(SlipKind::kStraggler, now, static_cast<uint32_t>(blame));
+  governor_.charge_straggler(blame, now);
 }
 
 // The cluster's deadline follows its hosts' pace, so it could carry a signal like any other slip.

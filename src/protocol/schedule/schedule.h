@@ -83,7 +83,8 @@ class Schedule {
   void on_run_queue(VirtualTime saved, Duration unfinished, VirtualTime now);
   void on_overrun(const HostId& host, VirtualTime made) { governor_.on_overrun(host, made); }
   // A step has slipped in which the guest's computation kept one seat late. See SpeedGovernor.
-  void on_straggler() { has_straggler_ = true; }
+  void on_straggler(Blame blame) { blame_ = std::max(blame_.value_or(blame), blame); }
+  VirtualTime bequest_paid_at() const { return governor_.bequest_paid_at(); }
   void on_late_median(VirtualTime anchor, VirtualTime time);
   // One of kDeadlines. The guest takes it up on a tick, unless its own is fixed.
   void on_cluster_deadline(Duration deadline);
@@ -187,8 +188,8 @@ class Schedule {
   std::optional<Duration> cluster_deadline_;
   std::optional<VirtualTime> stopped_until_;
   std::optional<VirtualTime> suspended_in_;
-  bool can_seal_ = false;  // On the last tick.
-  bool has_straggler_ = false;
+  bool can_seal_ = false;       // On the last tick.
+  std::optional<Blame> blame_;  // Until it is charged.
   bool has_sealed_ = false;
   bool is_starting_ = false;
 };

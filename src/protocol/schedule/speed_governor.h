@@ -9,11 +9,15 @@
 // sees. The guest is slowed by a sixth when a second host says the same, or when a step is late
 // meanwhile, which also takes a second host. It gets each sixth back by a timetable.
 //
-// A host that is slow because it is busy shows no overrun, and a late seat cannot always be
-// replaced. So slips in which the guest's computation kept a seat late (see StragglerWatch) have a
-// debt of their own, which outlives the deployment. Each takes 20 minutes to pay off. The guest may
-// owe one, and each further one halves its speed. That soon ends them: a guest that needs under a
-// third of its hosts' time is blamed for none. So it can have a few at first, and three an hour.
+// A host that is slow because it is busy shows no overrun. A seat there is blamed for the slips in
+// which the guest's computation kept it late (see StragglerWatch), and the first blame has it
+// replaced. That cannot always be done, so further blames of the same seat have a debt of their
+// own. Each takes 20 minutes to pay off. The guest may owe one, and each further one halves its
+// speed. That soon ends them: a guest that needs under a third of its hosts' time is blamed for
+// none. So it can have a few at first, and three an hour.
+//
+// The debt outlives the deployment. A new one on the same hosts would have a first blame again, so
+// the guest bequeaths its latest first blame too.
 #pragma once
 
 #include <algorithm>
@@ -23,6 +27,9 @@
 #include "common/model/ladder.h"
 
 namespace tercet::protocol {
+
+// Whether a seat was blamed already. These are the sizes of a straggler's slip.
+enum class Blame { kFirst, kAgain };
 
 class SpeedGovernor {
  public:
@@ -47,9 +54,16 @@ class SpeedGovernor {
     is_confirmed_ = false;
   }
   // The caller has charged a slip for this too.
-  void charge_straggler(VirtualTime now) {
-    stragglers_paid_at_ = std::max(stragglers_paid_at_, now) + kStragglerRefill;
+  void charge_straggler(Blame blame, VirtualTime now) {
+    const VirtualTime with_one_more = std::max(stragglers_paid_at_, now) + kStragglerRefill;
+    if (blame == Blame::kFirst) {
+      bequest_paid_at_ = with_one_more;
+    } else {
+      bequest_paid_at_ = std::max(bequest_paid_at(), now) + kStragglerRefill;
+      stragglers_paid_at_ = with_one_more;
+    }
   }
+  VirtualTime bequest_paid_at() const { return std::max(bequest_paid_at_, stragglers_paid_at_); }
   // See slowed_mips().
   unsigned slowdown(VirtualTime now) const {
     const auto periods_until = [&](VirtualTime end, Duration period) -> unsigned {
@@ -89,6 +103,7 @@ class SpeedGovernor {
   const Duration recovery_;
   VirtualTime slowed_until_;
   VirtualTime stragglers_paid_at_;
+  VirtualTime bequest_paid_at_;  // A new gateway forgets it, as it does who was blamed.
   VirtualTime slowed_at_;
   std::optional<Witness> witness_;
   bool is_confirmed_ = false;

@@ -62,7 +62,7 @@ void DeadlineMeter::on_progress(Slot slot, Index executed, VirtualTime reached, 
   }
 }
 
-std::optional<Load> DeadlineMeter::on_late_step(Slots seats, VirtualTime now) {
+std::optional<DeadlineMeter::Straggle> DeadlineMeter::on_late_step(Slots seats, VirtualTime now) {
   const auto late = std::ranges::find_if(
       open_, [&](const Step& step) { return (step.completed & seats).count() < 2; });
   if (late == open_.end()) return std::nullopt;
@@ -73,8 +73,8 @@ std::optional<Load> DeadlineMeter::on_late_step(Slots seats, VirtualTime now) {
   }
   if (load == Load::kLight) return std::nullopt;
   for (Slot slot = 0; slot < kSlots; ++slot) {
-    const bool was_on_time = seats[slot] && late->completed[slot];
-    if (was_on_time && stragglers_.on_loaded_slip(slot, now)) return load;
+    if (!seats[slot] || !late->completed[slot]) continue;
+    if (const auto blame = stragglers_.on_loaded_slip(slot, now)) return Straggle{load, *blame};
   }
   return std::nullopt;
 }

@@ -22,6 +22,13 @@ namespace tercet::protocol {
 
 class DeadlineMeter {
  public:
+  struct Straggle {
+    Load load;  // What kept the seat late.
+    Blame blame;
+
+    bool operator==(const Straggle&) const = default;
+  };
+
   explicit DeadlineMeter(const Timing& timing) : timing_(timing) {}
 
   // A replica has completed the step that began at `began` once it has executed `entry`, or has
@@ -37,9 +44,8 @@ class DeadlineMeter {
   }
   // Counts the steps that all of `seats` have completed, or that have waited too long for one.
   void count(Slots seats, Duration deadline, VirtualTime now);
-  // A step has slipped, and no seat has reported since. If a straggler is to blame, this returns
-  // the load that kept it late.
-  std::optional<Load> on_late_step(Slots seats, VirtualTime now);
+  // A step has slipped, and no seat has reported since. Empty if no straggler is to blame.
+  std::optional<Straggle> on_late_step(Slots seats, VirtualTime now);
   void forget_second_copies() { recent_.clear(); }
   // The slot is another host's from now on.
   void forget(Slot slot) {

@@ -141,8 +141,10 @@ class ScheduledPolicy final : public ReleasePolicy {
     report.deadline = ladder.deadline;
     report.rung = rung(now);
     report.slowdown = slowdown(now);
-    report.slowed_for = std::max(0ns, ladder.slowed_until - clock_.virtual_time(now));
-    report.straggler_debt = std::max(0ns, ladder.stragglers_paid_at - clock_.virtual_time(now));
+    const VirtualTime slowed_until =
+        std::max(ladder.slowed_until, ladder.stragglers_paid_at - kStragglerRefill);
+    report.slowed_for = std::max(0ns, slowed_until - clock_.virtual_time(now));
+    report.straggler_debt = std::max(0ns, schedule_.bequest_paid_at() - clock_.virtual_time(now));
     report.deadline_needed = meter_.deadline_needed(clock_.virtual_time(now));
     report.counters.slips = slips() - start;
     for (const SlipType& type : kSlipTypes) {
@@ -175,9 +177,8 @@ class ScheduledPolicy final : public ReleasePolicy {
     const uint64_t late_steps = schedule_.budget().slips_of(SlipKind::kLateStep);
     if (late_steps == late_steps_seen_) return;
     late_steps_seen_ = late_steps;
-    if (meter_.on_late_step(tracker_.quorum().seats, now) == Load::kComputation) {
-      schedule_.on_straggler();
-    }
+    const auto straggle = meter_.on_late_step(tracker_.quorum().seats, now);
+    if (straggle && straggle->load == Load::kComputation) schedule_.on_straggler(straggle->blame);
   }
 
   void advance_frontier() {

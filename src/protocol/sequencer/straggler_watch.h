@@ -18,6 +18,7 @@
 #include <optional>
 
 #include "protocol/core/quorum.h"
+#include "protocol/schedule/speed_governor.h"
 
 namespace tercet::protocol {
 
@@ -37,15 +38,15 @@ class StragglerWatch {
     }
   }
 
-  // A loaded step has slipped, and only `on_time` had completed it. True if a seat is blamed.
-  bool on_loaded_slip(Slot on_time, VirtualTime now) {
-    bool has_blamed = false;
+  // A loaded step has slipped, and only `on_time` had completed it. Empty if no seat is blamed.
+  std::optional<Blame> on_loaded_slip(Slot on_time, VirtualTime now) {
+    std::optional<Blame> blame;
     for (Slot slot = 0; slot < kSlots; ++slot) {
       if (!races_[slot][on_time].are_nearly_all_lost()) continue;
+      if (blame != Blame::kAgain) blame = is_straggler(slot, now) ? Blame::kAgain : Blame::kFirst;
       blamed_at_[slot] = now;
-      has_blamed = true;
     }
-    return has_blamed;
+    return blame;
   }
 
   bool is_straggler(Slot slot, VirtualTime now) const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <tuple>
 #include <utility>
 
 #include "common/model/spec.h"
@@ -63,11 +64,14 @@ struct Score {
   bool was_halved = false;
 
   // Slips are what runs out, and a deployment costs several.
-  std::pair<bool, double> merit() const {
+  std::tuple<bool, bool, double> merit() const {
+    // A halved receiver has only a few digits an hour, so any sound recipe that spares it is
+    // better.
+    const bool lasts = !was_halved && right - wrong >= kFramesOfATrial - 1;
     // Each doubling of its clock that a halved receiver can still ask for is worth another digit.
     const double doublings =
         was_halved ? std::floor(std::log2(1.0 * kFastestClock / recipe.mips)) : 0;
-    return {right > wrong, right - wrong + doublings - 0.1 * (slips + 3 * deployments)};
+    return {right > wrong, lasts, right - wrong + doublings - 0.1 * (slips + 3 * deployments)};
   }
   // Each late slot cost about one slip, so the receiver is not being slowed.
   bool is_clean() const { return deployments == 1 && 2 * slips <= 3 * (right + wrong); }

@@ -144,7 +144,8 @@ TEST(ReplacementPolicy, ReplacesALateSeatWithinItsTenantsRation) {
   expect({
       {"late",                "h4 for late h2",    [](Shop& s) { s.late(2); }},
       {"no draw left",        "wait",              [](Shop& s) { s.spend_draws("acme"); s.late(2); }},
-      {"a straggler needs none", "h4 for late h2", [](Shop& s) { s.spend_draws("acme"); s.late(1); s.straggles(2); }},
+      {"a straggler first",   "h4 for late h2",    [](Shop& s) { s.late(1); s.straggles(2); }},
+      {"it needs a draw too", "wait",              [](Shop& s) { s.spend_draws("acme"); s.straggles(2); }},
       {"one earned again",    "h4 for late h2",    [](Shop& s) { s.spend_draws("acme"); s.now += 10min; s.late(2); }},
       {"another has none",    "h4 for late h2",    [](Shop& s) { s.spend_draws("other"); s.late(2); }},
       {"none left, and slow", "h4 for slow h1",    [](Shop& s) { s.spend_draws("acme"); s.seat(1, kSlow, 1s); s.late(2); }},

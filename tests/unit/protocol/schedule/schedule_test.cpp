@@ -217,9 +217,31 @@ TEST_F(ScheduleTest, ASecondHostsOverrunIsASlipAndCostsASixthOfTheSpeedForTwoMin
   EXPECT_FALSE(schedule.next_tick({.can_seal = true}, at(3s))) << "that was at the old speed";
 }
 
-TEST_F(ScheduleTest, EachStragglerButTheFirstHalvesTheSpeedUntilItIsPaidOff) {
+TEST_F(ScheduleTest, FirstBlamesSlowNothingButTheLatestIsBequeathed) {
+  for (const Duration time : {2s, 3s, 4s, 5s}) {
+    schedule.on_straggler(Blame::kFirst);
+    schedule.on_tick({.can_seal = true}, at(time));
+    EXPECT_EQ(schedule.slowdown(at(time)), 0u);
+    EXPECT_EQ(schedule.bequest_paid_at(), at(time + kStragglerRefill));
+  }
+  EXPECT_EQ(slips(SlipKind::kStraggler), 4u);
+  schedule.on_straggler(Blame::kAgain);
+  schedule.on_tick({.can_seal = true}, at(6s));
+  EXPECT_EQ(schedule.slowdown(at(6s)), 0u);
+  EXPECT_EQ(schedule.bequest_paid_at(), at(5s + 2 * kStragglerRefill));
+}
+
+TEST_F(ScheduleTest, AFirstBlameAddsToTheBequestThatAGuestWasBornWith) {
+  schedule.inherit_straggler_debt(at(kStragglerRefill));
+  schedule.on_straggler(Blame::kFirst);
+  schedule.on_tick({.can_seal = true}, at(2s));
+  EXPECT_EQ(schedule.slowdown(at(2s)), 0u);
+  EXPECT_EQ(schedule.bequest_paid_at(), at(2 * kStragglerRefill));
+}
+
+TEST_F(ScheduleTest, EachRepeatedBlameButOneHalvesTheSpeedUntilItIsPaidOff) {
   for (const unsigned halvings : {0, 1, 2}) {
-    schedule.on_straggler();
+    schedule.on_straggler(Blame::kAgain);
     EXPECT_EQ(schedule.next_tick({.can_seal = true}, at(2s)), at(2s));
     schedule.on_tick({.can_seal = true}, at(2s));
     EXPECT_EQ(slips(SlipKind::kStraggler), halvings + 1);

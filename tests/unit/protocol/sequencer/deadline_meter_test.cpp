@@ -32,18 +32,20 @@ class DeadlineMeters : public testing::Test {
 
 class Stragglers : public DeadlineMeters {
  protected:
+  using Straggle = DeadlineMeter::Straggle;
+
   void heavy_step(std::array<Duration, kSeats> took) {
     for (Slot slot = 0; slot < kSeats; ++slot) meter.on_strain(slot, now + kTick);
     step(took);
     now += 1s;
   }
   // Only the seat in slot 1 is on time.
-  std::optional<Load> slip(Load load) {
+  std::optional<Straggle> slip(Load load) {
     now += 1s;
     meter.add_step(++entry, now, load == Load::kLargeEntry ? 1 << 20 : 25'000);
     if (load == Load::kComputation) meter.on_strain(1, now);
     meter.on_progress(1, entry, {}, now + 5ms);
-    const std::optional<Load> blamed = meter.on_late_step(kThreeSeats, now + 15ms);
+    const auto blamed = meter.on_late_step(kThreeSeats, now + 15ms);
     for (const Slot slot : {0, 2}) meter.on_progress(slot, entry, {}, now + 15ms);
     meter.count(kThreeSeats, kDeadline, now + 15ms);
     now += 1s;
@@ -55,8 +57,8 @@ TEST_F(Stragglers, TheSeatThatTrailsInLoadedStepsIsBlamedHoweverManyOthersThereA
   for (int steps = 0; steps < 2; ++steps) heavy_step({5ms, 5ms, 15ms});
   for (int steps = 0; steps < 1000; ++steps) step({1ms, 5ms, 1ms});
   for (int steps = 0; steps < 1000; ++steps) heavy_step({steps % 2 ? 9ms : 1ms, 5ms, 5ms});
-  EXPECT_EQ(slip(Load::kComputation), Load::kComputation);
-  EXPECT_EQ(slip(Load::kLargeEntry), Load::kLargeEntry);
+  EXPECT_EQ(slip(Load::kComputation), (Straggle{Load::kComputation, Blame::kFirst}));
+  EXPECT_EQ(slip(Load::kLargeEntry), (Straggle{Load::kLargeEntry, Blame::kAgain}));
   EXPECT_TRUE(meter.is_straggler(2, now));
   EXPECT_FALSE(meter.is_straggler(0, now));
   meter.forget(2);
@@ -72,7 +74,7 @@ TEST_F(Stragglers, NoSeatIsBlamedForALightStep) {
 TEST_F(Stragglers, ALightStepHasTheLoadOfOneThatASeatIsStillBusyWith) {
   for (int steps = 0; steps < 10; ++steps) heavy_step({5ms, 5ms, 15ms});
   heavy_step({5ms, 5ms, kSilent});
-  EXPECT_EQ(slip(Load::kLight), Load::kComputation);
+  EXPECT_EQ(slip(Load::kLight), (Straggle{Load::kComputation, Blame::kFirst}));
   EXPECT_FALSE(slip(Load::kLight)) << "it has caught up";
 }
 
