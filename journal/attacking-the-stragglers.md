@@ -29,6 +29,10 @@ With spare hosts each digit cost a seat, 24 in ten minutes, where the ration has
 | Take a straggler's replacement from the ration | The attacker would use the ration up first, and then keep its slow seat. It would need luck once, and not for each digit. |
 | Halve the guest's *bandwidth* | That removes the cause, and is what we would try next. It is a new mechanism. |
 
+Since then a large entry's step has become due 8 ms later for each MiB, and that attack gets nothing. It was tuned again: three bodies in a row leave the slow host far enough behind.
+That has 128 bits after 149 s, or after 228 s with spare hosts. A host that takes 24 ms needs only one body: 103 and 149 s. Each figure is from one seed.
+A repeated blame could double that allowance, as it halves the speed. But an attacker would answer with more bodies in a row, and we did not build or attack that.
+
 ## A rush through two hosts
 
 Each pause is just longer than the present deadline, so each slip climbs one rung and makes no late median. At a wait of 256 ms the sender lets the hold run out, and starts again.
@@ -58,6 +62,16 @@ The receiver is light, so nobody is blamed, and the rule of a tenth is not reach
 **Quiet guests vote short.** With few steps, a guest's 99th percentile is only its slowest. The median vote from 4, 10, 30 and 100 steps drawn at random was 11, 16, 24 and 31 ms, against 26 from 256 in a row.
 So where most tenants have under some 30 steps in five minutes, the deadline is too short for the busy ones: at 17 ms they slip 234 times an hour, and the budget is 180.
 Asking for 30 steps would mend that, but lets one busy tenant among quiet ones choose for all. We left it.
+
+## Replacement first
+
+Those 22 blames an hour made us change the order of the remedies. A seat's first blame now only has it replaced, and the debt grows only when the same seat is blamed again.
+The replacement comes from the ration after all, since otherwise blames that cost nothing would be free draws. That makes large bodies with spare hosts a little easier: the attacker spends the ration, and keeps its seat.
+
+A new deployment on the same hosts would have a first blame again. So a stopped guest bequeaths its latest one, as if it had been charged when it happened. Counting it from the stop would have let the time of a report show in the heir's speed.
+The heir can see it, so the first blame is still a slip, and the bound has one more size: 1,499.6 bits.
+
+The key attack then got 43 to 70 bits in an hour, in seven seeds, where it had got 20 to 56. We did not play the record again. Its 22 blames are more than a small tenant's six draws and three refills an hour, so this helps for good only if a new seat is blamed less than the old one.
 
 ## The tests
 

@@ -109,7 +109,8 @@ Result<bool> FramePlayer::prepare() {
     const double slower = to_seconds((*probe)->spent) / to_seconds(*usual_probe_);
     const int halvings = static_cast<int>(std::floor(std::log2(slower) + 0.1));
     const double mips = std::ldexp(receiver_.mips, halvings);
-    was_halved_ = was_halved_ || halvings > 0;
+    // Overruns can halve it too, but a new deployment is rid of those.
+    was_halved_ = was_halved_ || (!has_played_ && mips > recipe_.mips);
     if (mips <= kFastestClock) {
       receiver_.mips = std::max(recipe_.mips, static_cast<uint32_t>(mips));
     } else if (!has_played_) {
