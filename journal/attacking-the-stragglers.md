@@ -77,3 +77,6 @@ The key attack then got 43 to 70 bits in an hour, in seven seeds, where it had g
 
 The attacker from before the rule gets 10 to 16 bits in an hour against it, in four seeds, so the retuned one is the stronger. Without the halving, the six-minute test fails after 200 s.
 `same-slips` had never made a straggler, in 100 seeds. `same-slips-with-a-straggler` does in 82 of 100, and in 11 both runs have the same slips to the end, through a halving.
+
+The control through two hosts sometimes got only 196 bits in an hour, from 15 frames. The fault was the attacker's: it took any halving for the lasting one of stragglers, though a new deployment is rid of one from overruns, and so chose frames that take minutes.
+It now counts only a halving that a new deployment shows. The seed that failed has 256 bits after 1,674 s, since each digit there still costs a deployment.
