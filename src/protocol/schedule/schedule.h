@@ -123,6 +123,10 @@ class Schedule {
   std::optional<Congestion> congestion(VirtualTime now) const;
   bool freezes_guest(VirtualTime now) const;
   bool is_overloaded() const { return throttle_.has_limit(); }
+  // Whether work has lately been waiting for its hosts, even too little for a cut.
+  bool has_had_a_queue(VirtualTime now) const {
+    return is_overloaded() || now - capacity_.busy_at() < 1s;
+  }
   Rung rung(VirtualTime now) const { return outputs_.rung(now); }
   unsigned slowdown(VirtualTime now) const { return governor_.slowdown(now); }
 

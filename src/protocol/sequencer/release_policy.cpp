@@ -67,7 +67,7 @@ class ScheduledPolicy final : public ReleasePolicy {
     schedule_.stamp(entry);
     meter_.count(tracker_.quorum().seats, entry.ladder.deadline, clock_.virtual_time(now));
     // A queue is not the machines' pace, and the cluster's deadline should not follow it.
-    if (schedule_.is_overloaded()) meter_.forget_second_copies();
+    if (schedule_.has_had_a_queue(entry.anchor)) meter_.forget_second_copies();
   }
   std::optional<VirtualTime> needs_entry_for(RealTime now) const override {
     return schedule_.needs_entry_for(clock_.anchor(now));
