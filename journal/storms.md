@@ -93,3 +93,9 @@ With one of three gateways stopped for 30 ms three times a second, its four gues
 Which replica should leave? If any may, a tenant heats a host to drive its neighbour about. If the busiest does, it heats the host to have its own drawn again. We move the busiest, and charge its tenant a draw.
 A neighbour that is the busiest can still be moved by heat that is not its own, but whoever can do that could already make its seat late.
 The thresholds of 0.6 and 0.85 are guesses that no run has tuned. Only a unit test has shown such a move: a real host that shared a core with busy loops either stayed under 0.85, or its seats were replaced first as slow or late.
+
+## What ten real machines added
+
+Four times the load for 15 s made no storm for 13 s, and then only for moments. No seat was slow, since all were equally behind, and no node was short of CPU. Yet all 200 guests were on rungs. 26 guests were moved to balance gateways, and 123 seats were replaced as late, 82 of them after all was calm.
+
+So guests that are on rungs together now make a storm as well. And a seat is late only if it misses the deadline with the guest's rung added: before that it can decide no slip.

@@ -85,7 +85,7 @@ void SeatReconciler::assess() {
     if (const Guest* guest = state_.find(id)) health_.hear(*guest, context_.loop.now());
   }
   const Storm::Phase before = health_.storm();
-  health_.assess(state_.gateways(), context_.loop.now());
+  health_.assess(state_.gateways(), state_.guests(), context_.loop.now());
   if (health_.storm() != before) context_.log(std::string(describe(health_.storm())));
 }
 

@@ -46,6 +46,24 @@ bool speaks_of_its_seats(const Guest& guest) {
          !guest.is(GuestState::kRecovering) && !guest.is(GuestState::kDeposed);
 }
 
+// Machines that are all equally busy leave no seat behind the others, and may strain no node. But
+// their guests climb the ladder together. Each tenant has one vote.
+bool are_most_guests_late(const Health::Guests& guests) {
+  constexpr Rung kLate = 2;
+  constexpr int kFewest = 8;
+  std::map<Tenant, int> late_less_punctual;
+  int late = 0;
+  for (const auto& [id, guest] : guests) {
+    if (!guest.is(GuestState::kServing) || !guest.record.spec.timing.is_scheduled()) continue;
+    const bool is_late = guest.report->rung >= kLate;
+    late += is_late;
+    late_less_punctual[guest.tenant()] += is_late ? 1 : -1;
+  }
+  const auto is_mostly_late = [](const auto& tenant) { return tenant.second > 0; };
+  return late >= kFewest && 2 * std::ranges::count_if(late_less_punctual, is_mostly_late) >
+                                std::ssize(late_less_punctual);
+}
+
 }  // namespace
 
 NodeStatus Health::status_of(const HostId& id) const { return heartbeats_(Role::kHost, id.value); }
@@ -81,9 +99,11 @@ void Health::accuse(const Guest& guest, const HostId& host, RealTime now) {
   hosts_[host].add(guest.tenant(), !is_restless(guest), now);
 }
 
-void Health::assess(const Gateways& gateways, RealTime now) {
+void Health::assess(const Gateways& gateways, const Guests& guests, RealTime now) {
   forget_the_old(now);
-  storm_.observe(do_many_hosts_look_slow(now) || do_many_gateways_look_slow(gateways, now), now);
+  storm_.observe(do_many_hosts_look_slow(now) || do_many_gateways_look_slow(gateways, now) ||
+                     are_most_guests_late(guests),
+                 now);
   find_live_machines(gateways, now);
   spared_.clear();
   for (const auto& [id, record] : gateways) {

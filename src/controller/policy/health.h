@@ -22,6 +22,7 @@ class Health {
  public:
   // What the failure detector says of a node.
   using Heartbeats = std::function<NodeStatus(Role, const std::string& id)>;
+  using Guests = std::map<GuestId, Guest>;
   using Gateways = std::map<GatewayId, cluster::GatewayRecord>;
   // How lately a host or its machine was accused. A slow host that has been emptied would
   // otherwise be the first choice for the next replica.
@@ -42,7 +43,7 @@ class Health {
   // For a host that has restarted, or is gone.
   void clear(const HostId& host) { hosts_.erase(host); }
   // Counts what has been heard. Storms and starved gateways are as of the last call.
-  void assess(const Gateways& gateways, RealTime now);
+  void assess(const Gateways& gateways, const Guests& guests, RealTime now);
 
   // ---- Hosts and their machines
 

@@ -65,7 +65,9 @@ class ScheduledPolicy final : public ReleasePolicy {
       meter_.add_step(entry.index, entry.anchor);
     }
     schedule_.stamp(entry);
-    meter_.count(tracker_.quorum().seats, entry.ladder.deadline, clock_.virtual_time(now));
+    // A seat that the guest's rung leaves time for is not late, and decides no slip.
+    const Duration allowed = entry.ladder.deadline + wait_on(timing_, entry.ladder.rung);
+    meter_.count(tracker_.quorum().seats, allowed, clock_.virtual_time(now));
     // A queue is not the machines' pace, and the cluster's deadline should not follow it.
     if (schedule_.has_had_a_queue(entry.anchor)) meter_.forget_second_copies();
   }

@@ -91,6 +91,21 @@ TEST_F(Accusing, OneTenantIsBelievedOfHostsThatAreStrainedOrLate) {
   EXPECT_TRUE(health.is_storm_raging());
 }
 
+TEST_F(Accusing, MostTenantsGuestsOnRungsAreAStormThoughNoSeatIsSlow) {
+  const auto add = [&](const Tenant& tenant, int count, Rung rung) {
+    for (; count > 0; --count) {
+      const int first = 100 + 3 * static_cast<int>(guests.size());
+      add_guest({first, first + 1, first + 2}, tenant).report->rung = rung;
+    }
+    observe();
+  };
+  add("b", 1, 1);
+  add("a", 20, 4);
+  EXPECT_TRUE(health.is_calm());
+  add("b", 2, 2);
+  EXPECT_TRUE(health.is_storm_raging());
+}
+
 TEST_F(Accusing, HostsThatAreGoneMakeNoStorm) {
   for (const int number : {1, 2, 3}) status_of(host(number)).hung_up = true;
   for (const int number : {4, 5, 6}) status_of(host(number)).heard_at = now - 4s;

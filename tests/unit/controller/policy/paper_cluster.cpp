@@ -68,7 +68,7 @@ Observation PaperCluster::observe() {
     ++load.guests;
     load.requests += guest.load();
   }
-  health.assess(gateways_, now);
+  health.assess(gateways_, guests, now);
   return {now, guests, fleet, draining, gateways_, loads_, health};
 }
 
