@@ -41,16 +41,23 @@ void AdmissionControl::Backlog::observe(Duration wait, RealTime now) {
   first_seen = {now, wait};
 }
 
+bool AdmissionControl::Backlog::spares(RealTime now) {
+  if (spared.take(now)) return true;
+  busy_until = now + kMemory;
+  return false;
+}
+
 // HTTP/1 answers in order. So whatever is pipelined behind a late refusal could only be answered
 // late too, and shares the refusal.
-bool AdmissionControl::Backlog::refuses(const Arrival& arrival, Duration wait, RealTime now) {
+bool AdmissionControl::Backlog::refuses(const Arrival& arrival, Duration wait, bool is_spared,
+                                        RealTime now) {
   const auto rest = resting.find(arrival.connection);
   if (rest != resting.end() && now < rest->second) {
     spent += kPriceOfSharedRefusal;
     return true;
   }
   const RealTime since = std::min(arrival.time, now - wait);
-  if (spared.take(now) || !stands(now) || now - since <= kLongestWait || spent >= kMostSpent) {
+  if (is_spared || !stands(now) || now - since <= kLongestWait || spent >= kMostSpent) {
     spent = std::max<int64_t>(spent - 1, 0);
     return false;
   }
@@ -67,17 +74,20 @@ AdmissionControl::Choice AdmissionControl::choose(GuestId guest, const Caller& c
   const Arrival& arrival = caller.arrival;
   Backlog* backlog = wait > kLongWait || backlogs_.contains(guest) ? &backlogs_[guest] : nullptr;
   if (backlog) backlog->observe(wait, now);
+  const bool is_spared = !backlog || backlog->spares(now);
 
   const bool has_gone = caller.has_ended && arrival.time < now - kGivenUp;
   const bool is_flooded = wait > kLongWait || (backlog && backlog->stands(now));
+  // On a thread with almost no CPU a quiet guest waits as long, but is no flood for that.
+  const bool is_saturated = backlog && wait > kSaturated && now < backlog->busy_until;
   if (arrival.opens_connection &&
-      (has_gone || caller.port_is_nearly_full ? is_flooded : wait > kSaturated)) {
+      (has_gone || caller.port_is_nearly_full ? is_flooded : is_saturated)) {
     queue_.surcharge(net::Party::kUnidentified, kPriceOfTurningAway);
     turned_away_at_ = now;
     return Choice::kRefuseAndClose;
   }
   if (has_gone) return Choice::kRefuseAndClose;
-  if (backlog && backlog->refuses(arrival, wait, now)) return Choice::kRefuseLate;
+  if (backlog && backlog->refuses(arrival, wait, is_spared, now)) return Choice::kRefuseLate;
   queue_.surcharge(party, kCostOfReply);
   return Choice::kTake;
 }

@@ -57,11 +57,14 @@ class AdmissionControl {
   struct Backlog {
     void observe(Duration wait, RealTime now);
     bool stands(RealTime now) const { return now < stands_until; }
-    bool refuses(const Arrival& arrival, Duration wait, RealTime now);
+    // Counts a request, and returns whether it is among the few a second that are never refused.
+    bool spares(RealTime now);
+    bool refuses(const Arrival& arrival, Duration wait, bool is_spared, RealTime now);
 
     // The wait has been long ever since then, and this is how long it was.
     std::optional<std::pair<RealTime, Duration>> first_seen;
     RealTime stands_until = RealTime::min();
+    RealTime busy_until = RealTime::min();  // It has lately asked for more than is spared.
     RealTime forget_at;
     int64_t spent = 0;        // On refusals, in requests that must be taken to make up for it.
     TokenBucket spared{200};  // To refuse so few a second would save next to nothing.

@@ -30,6 +30,10 @@ class AdmissionControlTest : public testing::Test {
     next.line_up(now - wait);
     return admission.choose(guest, {{connection, now - wait}}, now);
   }
+  // More requests at once than are spared.
+  void flood(RealTime time, const AdmissionControl::Caller& caller) {
+    for (int request = 0; request < 250; ++request) admission.choose(kFlooded, caller, time);
+  }
   static auto always(Duration wait) {
     return [wait](Duration) { return wait; };
   }
@@ -45,10 +49,17 @@ class AdmissionControlTest : public testing::Test {
 };
 
 TEST_F(AdmissionControlTest, OnlyAFloodedGuestsNewConnectionsAreTurnedAway) {
+  flood(start + 100ms, regular);
   EXPECT_EQ(admission.choose(kFlooded, newcomer, start + 100ms), kTake);
   EXPECT_EQ(admission.choose(kFlooded, newcomer, start + 500ms), kRefuseAndClose);
   EXPECT_EQ(admission.choose(kFlooded, regular, start + 500ms), kTake);
   EXPECT_EQ(admission.choose(kQuiet, newcomer, start + 500ms), kTake);
+}
+
+TEST_F(AdmissionControlTest, AGuestWithFewRequestsGetsNewConnectionsHoweverLongItWaits) {
+  for (now += 1s; now < start + 1min; now += 5ms) {
+    ASSERT_EQ(admission.choose(kFlooded, newcomer, now), kTake);
+  }
 }
 
 TEST_F(AdmissionControlTest, TheQueueThatAStallLeavesBehindRefusesNothing) {
@@ -64,6 +75,18 @@ TEST_F(AdmissionControlTest, InAStandingQueueJustThoseThatWaitedTooLongAreRefuse
 TEST_F(AdmissionControlTest, HoweverLongTheQueueStandsThreeInFourAreServed) {
   refused(1s, always(1min));
   EXPECT_NEAR(refused(3s, always(1min)), 0.25, 0.01);
+}
+
+TEST_F(AdmissionControlTest, HalfAreServedEvenIfEachRefusalIsSharedByAPipeline) {
+  refused(1s, always(1min));
+  constexpr int kPipelines = 10'000, kDepth = 16;
+  int taken = 0;
+  for (int pipeline = 0; pipeline < kPipelines; ++pipeline, now += 1ms) {
+    ++connections;
+    for (int each = 0; each < kDepth; ++each) taken += ask(kBusy, connections, 300ms) == kTake;
+  }
+  EXPECT_GE(taken, kPipelines * kDepth / 2);
+  EXPECT_LT(taken, kPipelines * kDepth * 3 / 4);
 }
 
 TEST_F(AdmissionControlTest, AGuestWithFewRequestsIsNeverRefused) {
@@ -110,6 +133,8 @@ TEST_F(AdmissionControlTest, AClientThatClosedItsSideIsServedUnlessItHasWaitedLo
 TEST_F(AdmissionControlTest, TurningConnectionsAwayPutsTheNextOnesBehindOtherWork) {
   net::FairQueue::Member listener{queue, net::Party::kUnidentified};
   listener.line_up(start);
+  const AdmissionControl::Caller gone{.arrival = regular.arrival, .has_ended = true};
+  flood(start + 1s, gone);  // Which is charged nothing.
   admission.choose(kFlooded, newcomer, start + 1s);
   EXPECT_TRUE(admission.is_crowded(start + 1s));
   EXPECT_FALSE(admission.is_crowded(start + 2s));
