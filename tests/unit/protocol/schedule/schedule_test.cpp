@@ -321,6 +321,7 @@ TEST_F(ScheduleUnderLoad, CutsNothingForStallsThatGrowIfTheHostsCatchUpBetweenTh
     return now + timing.tick;
   });
   EXPECT_EQ(slips(SlipKind::kLateStep), 6u);
+  EXPECT_EQ(slips(SlipKind::kCongestion), 0u);
   EXPECT_EQ(slips(SlipKind::kOverload), 0u);
 }
 

@@ -89,10 +89,17 @@ TEST_F(ThrottleTest, RefusesNothingForStallsOrRunsOfThem) {
   EXPECT_EQ(cuts_and_lifts(), 0u);
 }
 
+TEST_F(ThrottleTest, RefusesNothingForOutagesEveryThreeSeconds) {
+  for (const Duration stall : {30ms, 60ms, 600ms, 1500ms, 100ms, 200ms}) {
+    EXPECT_EQ(run(stall, 0.5, 0).refused, 0);
+    EXPECT_EQ(run(3s - stall, 0.5).refused, 0);
+  }
+}
+
 TEST_F(ThrottleTest, RefusesNothingForASlowNetworkOrDisk) {
   for (const Duration delay : {40ms, 96ms, 200ms, 800ms, 0ms}) {
     path = delay;
-    EXPECT_EQ(run(20s, 0.7).refused, 0);
+    EXPECT_EQ(run(1min, 0.7).refused, 0);
   }
 }
 
@@ -119,7 +126,7 @@ INSTANTIATE_TEST_SUITE_P(TimesTheCapacity, ThrottleAt, testing::Values(1.05, 1.3
 
 TEST_P(ThrottleAt, ServesMostOfTheCapacityPromptlyForLongAndPaysOffItsSlips) {
   run(10s, GetParam());
-  for (int minute = 0; minute < 15; ++minute) {
+  for (int minute = 0; minute < 20; ++minute) {
     const Outcome outcome = run(1min, GetParam());
     ASSERT_GT(outcome.served, 0.8);
     ASSERT_LT(outcome.p99, 250ms);
