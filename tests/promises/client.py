@@ -42,14 +42,14 @@ class Client:
         self._writer.write_fields("request", request)
         return request
 
-    async def send(self, request, respond_async=False, gateway=None):
+    async def send(self, request, respond_async=False, gateway=None, patience=None):
         """One try, by either version of HTTP. Returns its exchange."""
         if not gateway:
             trusted = monotonic() - self._heard < QUIET_SECONDS and \
                 self.random.random() > self.guest.stray_share
             gateway = self._owner if trusted else self.random.choice(self._gateways)
         message = {request.id: self._message(request, respond_async)}
-        patience = self.random.choice((0.3, 1, 1, 3, 8))
+        patience = patience or self.random.choice((0.3, 1, 1, 3, 8))
         wire = self._wires[self.random.random() < self._http2_share]
         [exchange] = await wire.exchange(gateway, message, respond_async, patience)
         self._writer.write_fields("exchange", exchange)
@@ -65,6 +65,12 @@ class Client:
         for exchange in exchanges:
             self._writer.write_fields("exchange", exchange)
         return exchanges
+
+    async def abandon(self, request, gateway, after):
+        """One try, which closes its side of the connection after so many seconds."""
+        [exchange] = await self._wires[False].exchange(
+            gateway, {request.id: self._message(request, False)}, False, LONG_PATIENCE, after)
+        self._writer.write_fields("exchange", exchange)
 
     async def insist(self, request, respond_async=False, gateway=None):
         """Tries until the answer is final, and returns that exchange."""

@@ -272,6 +272,34 @@ def a_learner_makes_a_second_shared_host(record):
     first["replicas"] += [replica | {"learner": True} for replica in second["replicas"][:2]]
 
 
+@forges("share-one-host")
+def a_standby_makes_a_second_shared_host(record):
+    first, second = _status(record)["guests"][:2]
+    first["replicas"][0]["host"], first["standby"] = (each["host"] for each in second["replicas"][:2])
+    first["replicas"][1:] = []
+
+
+@forges("standby-apart")
+def a_standby_is_on_a_seats_machine(record):
+    guest = _status(record)["guests"][0]
+    guest["standby"] = guest["replicas"][0]["host"]
+
+
+@forges("standby-steps-in")
+def a_replica_is_built_though_one_stands_by(record):
+    _window(record, "steps_in", _payment(record)).update(standby="h4", seats=["h1", "h2", "h5"])
+
+
+@forges("overload-is-cut")
+def full_hosts_are_relieved_only_by_congestion(record):
+    _window(record, "is_cut", _payment(record))["kinds"] = ["late-step", "congestion"]
+
+
+@forges("withdraws")
+def an_abandoned_request_is_served(record):
+    _window(record, "withdraws", _payment(record))["guests"] = ["guarded"]
+
+
 @forges("three-machines")
 def two_seats_are_on_one_host(record):
     replicas = _status(record)["guests"][0]["replicas"]
@@ -611,6 +639,12 @@ def a_rung_adds_less_than_its_wait(record):
     reply.ended, reply.followed = reply.sent + 0.0759, False
 
 
+@forges("rung-delays")
+def a_202_leaves_before_its_step(record):
+    reply = _stand(record, (-1, {"rung": 4}), (2, {"rung": 4}))
+    reply.status, reply.ended, reply.followed = 202, reply.sent + 0.0759, False
+
+
 @forges("few-sizes")
 def a_deadline_is_not_one_of_the_list(record):
     _stand(record, (0, {"deadline_ms": 14}))
@@ -652,6 +686,12 @@ def a_rung_is_held_until_a_slip_is_paid_off(record):
     _stand(record, (0, {"rung": 3}), (4, {"rung": 3}))
 
 
+@forges("comes-down")
+def an_allowance_is_kept_though_nothing_is_refused(record):
+    limited = {"rung": 5, "slips_by_kind": [{"kind": "overload", "slips": 1}]}
+    _stand(record, (-20, limited), (-14, limited))
+
+
 def _descend(record, debt_s, **more):
     """A slip ends on rung 3, which is gone again within two seconds."""
     _stand(record, (0, {"debt_s": debt_s} | more),
@@ -662,6 +702,15 @@ def _descend(record, debt_s, **more):
 @forges("no-hurried-descent")
 def a_guest_that_owes_thirteen_slips_lets_go_in_two_seconds(record):
     _descend(record, 13 * 20)
+
+
+@forges("no-hurried-descent")
+def a_guest_that_owes_eight_slips_lets_go_at_once(record):
+    reply = _stand(record, (0, {"debt_s": 160}))
+    status = record.events["status"][0]
+    record.events["status"] = [
+        status | {"time": reply.sent + step / 10, "guests": [status["guests"][0] | changes]}
+        for step, changes in enumerate(({}, {"slips": 4, "rung": 3}, {"slips": 4}))]
 
 
 @forges("no-hurried-descent")

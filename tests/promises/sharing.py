@@ -22,9 +22,9 @@ _numbers = itertools.count(1)
 
 
 @contextmanager
-def lodgers(faults, count, *options, module="payments", rate=30):
+def lodgers(faults, count, *options, module="payments", rate=30, state_mib=1):
     """Deploys guests, which have clients of every habit meanwhile. Yields their names."""
-    ledger = {"ACCOUNTS": 2_000, "BALANCE": 20_000, "STATE_MIB": 1}
+    ledger = {"ACCOUNTS": 2_000, "BALANCE": 20_000, "STATE_MIB": state_mib}
     guests = [Guest(f"lodger-{next(_numbers)}", module, rate, ledger) for _ in range(count)]
     urls = [faults.nodes[each]["url"] for each in faults.cluster.gateways]
     processes = multiprocessing.get_context("spawn")

@@ -30,8 +30,11 @@ class Wire:
         self._address = address
         self._idle = defaultdict(list)
 
-    async def exchange(self, port, messages, respond_async, patience):
-        """Sends the messages, given by request id, once and on one connection."""
+    async def exchange(self, port, messages, respond_async, patience, close_after=None):
+        """Sends the messages, given by request id, once and on one connection.
+
+        It may close its side so many seconds later, and then still reads the answers.
+        """
         exchanges = [Exchange(each, port, respond_async, monotonic(), 0, UNSENT)
                      for each in messages]
         for exchange in exchanges[:-1]:
@@ -46,9 +49,13 @@ class Wire:
                 for exchange in exchanges:
                     exchange.status, exchange.sent = SILENCE, monotonic()
                 writer.write(encoded)
+                if close_after is not None:
+                    await asyncio.sleep(close_after)
+                    writer.write_eof()
                 for exchange in exchanges:
                     headers = await _read_response(reader, exchange)
-            if headers.get("connection") != "close" and len(self._idle[port]) < IDLE_CONNECTIONS:
+            if close_after is None and headers.get("connection") != "close" and \
+                    len(self._idle[port]) < IDLE_CONNECTIONS:
                 self._idle[port].append((reader, writer))
                 writer = None
         except (OSError, asyncio.IncompleteReadError):

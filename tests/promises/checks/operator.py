@@ -11,7 +11,7 @@ def placement(record):
         when = f"at {status['time']:.3f}"
         hosts = {host["id"]: host for host in status["hosts"]}
         used = {guest["name"]: [replica["host"] for replica in guest["replicas"]]
-                for guest in status["guests"]}
+                + [guest["standby"]] * bool(guest["standby"]) for guest in status["guests"]}
         # A rebuild leaves the seat of a host that was declared lost empty, until it has a learner.
         fewest_seats = 3 - sum(window["seats"] for window in record.windows("declared_lost")
                                if window["start"] < status["time"] < window["end"])
@@ -20,10 +20,13 @@ def placement(record):
                 yield "share-one-host", f"{when}: {first} {used[first]}, {second} {used[second]}"
         for guest in status["guests"]:
             # A vacated seat leaves the status, and a learner stands for it (placement.md).
-            held = seats(guest) if len(seats(guest)) == 3 else used[guest["name"]]
+            held = seats(guest) if len(seats(guest)) == 3 else \
+                [replica["host"] for replica in guest["replicas"]]
             machines = [hosts[host]["machine"] for host in held]
             if not fewest_seats <= len(machines) <= 3 or len(set(machines)) != len(machines):
                 yield "three-machines", f"{when}: {guest['name']} on {held}, {machines}"
+            if guest["standby"] and hosts[guest["standby"]]["machine"] in machines:
+                yield "standby-apart", f"{when}: {guest['name']} on {held}, and {guest['standby']}"
         for host, count in Counter(host for each in used.values() for host in each).items():
             if count > hosts[host]["slots"]:
                 yield "slots", f"{when}: {count} replicas on {host}"

@@ -16,6 +16,9 @@ DEADLINE = DEADLINES_MS[0] / 1000
 WAITS_MS = (0, 8, 16, 32, 64, 128, *range(256, 2049, 256))  # What each rung adds to the deadline.
 HOLD_PER_SLIP = 0.25
 LONGEST_HOLD = 8
+ALLOWANCE_RUNG = WAITS_MS.index(128)  # A guest with a limit on its requests stays on it.
+LIFT_SECONDS = 3  # After the last refusal.
+ACKNOWLEDGEMENTS_WAIT_MS = 64  # For their step, before they leave without it.
 STATUS_AGE = 1.5  # A status may be so many seconds old.
 
 
@@ -34,13 +37,30 @@ def serving_views(record):
 
 
 def _fresh_views(record):
-    """Without those that follow a silence: a leader that wakes has old reports still to read."""
-    statuses, fresh_at = [], -inf
+    """Without those that follow a silence: a leader that wakes has old reports still to read.
+
+    Gateways report once a second, so a new report may take longer than that reading. A report says
+    how long its epoch has lasted, and those that are surely too old by that are left out as well.
+    """
+    def epoch_began(now, view):
+        """At the latest. It is later by the age of the report."""
+        return now - view["counted_for_ms"] / 1000
+
+    epoch, began = itemgetter("id", "epoch"), defaultdict(lambda: inf)
+    for views in serving_views(record).values():
+        for now, view in views:
+            began[epoch(view)] = min(began[epoch(view)], epoch_began(now, view))
+    statuses, woke_at = [], -inf
     for before, status in pairwise([{"time": inf}, *record.events["status"]]):
-        if status["time"] - before["time"] > 1:
-            fresh_at = status["time"] + 0.5
-        if status["time"] >= fresh_at:
+        now = status["time"]
+        if now - before["time"] > 1:
+            woke_at = now
+        if now >= woke_at + STATUS_AGE:
             statuses.append(status)
+        elif now >= woke_at + 0.5:
+            statuses.append(status | {"guests": [
+                view for view in status["guests"]
+                if epoch_began(now, view) - began[epoch(view)] <= STATUS_AGE]})
     return serving_views(replace(record, events={"status": statuses}))
 
 
@@ -82,12 +102,15 @@ def each_rung_adds_its_wait(record):
     views = _fresh_views(record)
     for guest in _scheduled(record):
         for start, end, view in _stretches(views[guest.name], "slips", "rung", "deadline_ms"):
-            least = view["deadline_ms"] + WAITS_MS[min(view["rung"], len(WAITS_MS) - 1)]
+            wait = WAITS_MS[min(view["rung"], len(WAITS_MS) - 1)]
             for request in _made_within(guest, start, end) if view["rung"] else ():
-                at = min((each.ended for each in request.exchanges if each.is_reply), default=inf)
-                if at < end and (waited := _waited(request, at) * 1e3) < least:
-                    yield "rung-delays", (f"{guest.name}: {waited:.0f} ms on rung {view['rung']}: "
-                                          f"{request}")
+                for answer in (each for each in request.exchanges
+                               if each.confirms and each.ended < end):
+                    least = wait if answer.is_reply else min(wait, ACKNOWLEDGEMENTS_WAIT_MS)
+                    waited = _waited(request, answer.ended) * 1e3
+                    if waited < view["deadline_ms"] + least:
+                        yield "rung-delays", (f"{guest.name}: {waited:.0f} ms on rung "
+                                              f"{view['rung']}: {request}")
 
 
 def _owed(guest, view):
@@ -140,16 +163,8 @@ def only_time_pays_a_debt(record):
     views = _fresh_views(record)
     # A new epoch after a blackout goes by the calendars.
     leaps = [(each["start"], each["end"]) for each in record.windows("calendar_is_wrong")]
-    # A leader that wakes dates an old report by its waking, and so overstates a debt for a while.
-    # Such a view is checked like any other, but later ones are compared with the one before it.
-    wakings = [status["time"] for earlier, status in pairwise(record.events["status"])
-               if status["time"] - earlier["time"] > 1]
     for guest in _scheduled(record):
-        baseline = None
-        for now, after in views[guest.name]:
-            then, before = baseline or (now, after)
-            if not any(0 <= now - waking < STATUS_AGE for waking in wakings):
-                baseline = now, after
+        for (then, before), (now, after) in pairwise(views[guest.name]):
             least = before["debt_s"] - (now - then + STATUS_AGE) + \
                 max(after["slips"] - before["slips"], 0) * guest.slip_refill
             if after["debt_s"] < least and \
@@ -158,9 +173,13 @@ def only_time_pays_a_debt(record):
                                            f"and not {least:.1f}: from {before} to {after}")
 
 
+def _slips_of(kind, view):
+    return [each for each in view["slips_by_kind"] if each["kind"] == kind]
+
+
 def _sealing(view):
     """It changes whenever sealing resumes, which drops a slip that is under way, with its rung."""
-    return view["epoch"], [each for each in view["slips_by_kind"] if each["kind"] == "resumption"]
+    return view["epoch"], _slips_of("resumption", view)
 
 
 def the_ladder_holds_on(record):
@@ -176,13 +195,22 @@ def the_ladder_holds_on(record):
             owed = ceil((before["debt_s"] - took) / guest.slip_refill)
             hold = min(HOLD_PER_SLIP * owed, LONGEST_HOLD)
             hold -= WAITS_MS[before["rung"]] / 1000  # It counts from the missed step's deadline.
-            # The slip may have climbed unseen, and then used up its hold.
-            least = max(hold if hold * 1000 >= WAITS_MS[-1] else 0,
-                        before["debt_s"] - before["slip_budget"] * guest.slip_refill)
+            if _slips_of("overload", before) != _slips_of("overload", after):
+                hold = 0  # A cut ends a hold once the queue has gone, and a lift ends the allowance.
+            least = max(hold, before["debt_s"] - before["slip_budget"] * guest.slip_refill)
             if took < least:
                 yield "no-hurried-descent", (f"{guest.name} at {now:.3f}: {took:.2f} s on rung "
                                              f"{held['rung']}, and not {least:.2f}: from {before} "
                                              f"to {after}")
+
+
+def _limited_until(guest, view, start, end):
+    """The allowance of a guest that has been cut lasts for as long as its limit refuses anything."""
+    if view["rung"] != ALLOWANCE_RUNG or not _slips_of("overload", view):
+        return -inf
+    return LIFT_SECONDS + max((each.ended for request in _made_within(guest, start, end)
+                               for each in request.exchanges if each.problem and each.status == 503),
+                              default=start)
 
 
 def the_ladder_lets_go(record):
@@ -191,7 +219,8 @@ def the_ladder_lets_go(record):
     for guest in _scheduled(record):
         for start, end, view in _stretches(views[guest.name], "slips", "rung"):
             longest = max(min(HOLD_PER_SLIP * (_owed(guest, view) + 1), LONGEST_HOLD),
-                          view["debt_s"] - view["slip_budget"] * guest.slip_refill)
+                          view["debt_s"] - view["slip_budget"] * guest.slip_refill,
+                          _limited_until(guest, view, start, end) - start)
             if 0 < view["rung"] < len(WAITS_MS) - 1 and end - start > longest + 0.256:
                 yield "comes-down", f"{guest.name}, {end - start:.1f} s from {start:.3f}: {view}"
     for window in record.windows("lets_go"):
