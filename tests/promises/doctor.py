@@ -776,7 +776,7 @@ def no_learner_ever_catches_up(record):
 
 @forges("learner-kept")
 def a_busy_learner_is_given_up(record):
-    _window(record, "builds", _payment(record)).update(built=True, learners=["h1", "h2"])
+    _window(record, "builds", _payment(record)).update(built=True, given_up=["h1"])
 
 
 @forges("halted-gives-no-202")

@@ -32,8 +32,8 @@ def learners_that_advance_are_kept(record):
     for window in record.windows("builds"):
         if not window["built"]:
             yield "learner-finishes", f"{window['learners']}, {label(window)}"
-        elif len(window["learners"]) > 1:
-            yield "learner-kept", f"{window['learners']}, {label(window)}"
+        elif window["given_up"]:
+            yield "learner-kept", f"{window['given_up']}, {label(window)}"
 
 
 def halted_guests_take_nothing(record):
