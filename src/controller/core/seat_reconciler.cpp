@@ -189,6 +189,7 @@ void SeatReconciler::apply(const Guest& guest, const AddLearner& add) {
   ReplacementHistory& history = troubled_.at(guest.id());
   if (add.paid_from && add.serves.need == Need::kSlow) history.left_slow_seat_at = now;
   history.stand_in = add.serves.need >= Need::kSlow ? std::optional(add.host) : std::nullopt;
+  history.doubted_in = guest.assignment().epoch;
   Assignment assignment = guest.assignment();
   assignment.learner = {state_.member_on(add.host), add.serves.seat};
   if (add.vacates) {

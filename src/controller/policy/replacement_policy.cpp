@@ -162,6 +162,21 @@ bool has_recovered(const Observation& seen, const Guest& guest, const Replacemen
          seat_to_serve(seen, guest).need < Need::kPlanned;
 }
 
+// A gateway that is being cut off finds its seats slow, so its word does not outlast it.
+bool has_proven_its_recovery(const Observation& seen, const Guest& guest,
+                             const ReplacementHistory& history) {
+  const Assignment& assignment = guest.assignment();
+  const Duration voted_for = seen.now - guest.replica_on(assignment.learner->replaces).since;
+  return voted_for >= timings::kRecoveryProven ||
+         history.doubted_in.value_or(assignment.epoch) != assignment.epoch;
+}
+
+// A learner that is ready must not be spent on a seat that works, while another seat does not.
+bool is_needed_elsewhere(const Observation& seen, const Guest& guest) {
+  return need_of(seen, guest, guest.assignment().learner->replaces).need < Need::kSlow &&
+         neediest_seat(seen, guest).need > Need::kSlow;
+}
+
 // In a storm, a learner that is ready takes a slow seat only to end a pause.
 bool keeps_its_seat_for_now(const Observation& seen, const Guest& guest) {
   return seen.health.is_storm_raging() && guest.is(GuestState::kServing) &&
@@ -230,11 +245,10 @@ SeatAction decide_seats(const Observation& seen, const Guest& guest,
   if (const auto seat = find_seat_to_reinstate(seen, guest)) return Reinstate{*seat};
   if (assignment.fresh) return decide_start(seen, guest);
   if (has_recovered(seen, guest, history)) {
-    const Duration voted_for = seen.now - guest.replica_on(assignment.learner->replaces).since;
-    if (voted_for < timings::kRecoveryProven) return Wait{};
+    if (!has_proven_its_recovery(seen, guest, history)) return Wait{};
     return needs_standby(guest) ? SeatAction(KeepAsStandby{}) : DropLearner{};
   }
-  if (assignment.learner && report->wants_swap) {
+  if (assignment.learner && report->wants_swap && !is_needed_elsewhere(seen, guest)) {
     return keeps_its_seat_for_now(seen, guest) ? SeatAction(Wait{}) : PromoteLearner{};
   }
   if (needs_its_vacated_seat(seen, guest)) return DropLearner{};

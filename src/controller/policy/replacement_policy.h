@@ -17,7 +17,8 @@ struct ReplacementHistory {
   std::optional<RealTime> left_slow_seat_at;
   // The host of its learner, if that was added for a seat in trouble, which may yet recover.
   std::optional<HostId> stand_in;
-  bool build_failed = false;  // Since its last swap.
+  std::optional<Epoch> doubted_in;  // In which that seat was reported, if this leader heard it.
+  bool build_failed = false;        // Since its last swap.
 };
 
 namespace seat_action {

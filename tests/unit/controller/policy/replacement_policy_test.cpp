@@ -161,6 +161,8 @@ TEST(ReplacementPolicy, SeesALearnerThroughOrGivesItUp) {
       {"it is ready",         "promote",           [](Shop& s) { s.learner(kVoting); s.guest.report->wants_swap = true; }},
       {"the stall is over",   "drop",              [](Shop& s) { s.learner(kVoting); s.history.stand_in = s.host(4); s.guest.report->wants_swap = true; }},
       {"or only just over",   "wait",              [](Shop& s) { s.seat(1, kVoting, 1s); s.learner(kVoting); s.history.stand_in = s.host(4); s.guest.report->wants_swap = true; }},
+      {"by the same gateway", "wait",              [](Shop& s) { s.seat(1, kVoting, 1s); s.learner(kVoting); s.history = {.stand_in = s.host(4), .doubted_in = s.guest.assignment().epoch}; }},
+      {"a lost gateway's word", "drop",            [](Shop& s) { s.seat(1, kVoting, 1s); s.learner(kVoting); s.history = {.stand_in = s.host(4), .doubted_in = s.guest.assignment().epoch}; ++s.guest.record.assignment.epoch.value; }},
       {"ready in a storm",    "wait",              [](Shop& s) { s.storm(); s.seat(1, kSlow, 1s); s.learner(kVoting); s.guest.report->wants_swap = true; }},
       {"and it ends a pause", "promote",           [](Shop& s) { s.storm(); s.strain(1); s.seat(1, kDown); s.learner(kVoting); s.guest.report->wants_swap = true; }},
       {"the stall has lasted", "promote",          [](Shop& s) { s.seat(1, kSlow, 1s); s.learner(kVoting); s.history.stand_in = s.host(4); s.guest.report->wants_swap = true; }},
@@ -176,6 +178,8 @@ TEST(ReplacementPolicy, SeesALearnerThroughOrGivesItUp) {
       {"stalled, not needed", "drop",              [](Shop& s) { s.learner(kStalled); }},
       {"its host drains",     "h5 for down h1",    [](Shop& s) { s.seat(1, kDown); s.learner(kCatchingUp); s.draining = {s.host(4)}; }},
       {"another is worse",    "retarget to h2",    [](Shop& s) { s.seat(1, kSlow, 1s); s.seat(2, kDown); s.learner(kCatchingUp); }},
+      {"ready, and needed more", "retarget to h2", [](Shop& s) { s.seat(2, kDown); s.learner(kVoting); s.guest.report->wants_swap = true; }},
+      {"ready, and both need it", "promote",       [](Shop& s) { s.seat(1, kSlow, 1s); s.seat(2, kDown); s.learner(kVoting); s.guest.report->wants_swap = true; }},
       {"it has the last copy", "drop",             [](Shop& s) { s.vacate_h1(); s.learner(kCatchingUp); s.seat(1, kDown); s.seat(2, kCatchingUp); s.seat(3, kCatchingUp); }},
       {"a recovery waits",    "drop",              [](Shop& s) { s.vacate_h1(); s.learner(kCatchingUp); s.guest.report->state = GuestState::kRecovering; }},
   });
