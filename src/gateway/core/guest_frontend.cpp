@@ -155,7 +155,7 @@ bool GuestFrontend::has_inputs_for(RealTime tick) const {
 
 bool GuestFrontend::is_eager() const {
   return egress_->needs_prompt_reads() || sequencer_.state() != GuestState::kServing ||
-         members_.size() > spec_.timing.seats();
+         sequencer_.has_newcomer();
 }
 
 void GuestFrontend::seal(RealTime now) {

@@ -504,6 +504,11 @@ GuestState Sequencer::state() const {
   return tracker_.all_seats_vote() ? GuestState::kServing : GuestState::kPaused;
 }
 
+bool Sequencer::has_newcomer() const {
+  return assignment_.learner ||
+         (assignment_.standby && !tracker_[tracker_.slots().back()].has_caught_up());
+}
+
 ByteView Sequencer::why_not_serving() const {
   switch (state()) {
     case GuestState::kDeposed:

@@ -90,6 +90,8 @@ class Sequencer {
   Schedule* schedule() { return release_->schedule(); }
 
   GuestState state() const;
+  // A learner, or a standby that has yet to catch up.
+  bool has_newcomer() const;
   // The furthest that two replicas have said. No input counts as saved before they have said it.
   Lifecycle lifecycle() const { return lifecycle_; }
   // Changes whenever report() changes in more than its lags and counters.

@@ -49,6 +49,7 @@ class FakeLoop final : public Loop {
   Bytes random_bytes(size_t count) override { return random_.bytes(count); }
   std::unique_ptr<Timer> make_timer(Task on_fire) override;
   void defer(Task task) override { after(0ns, std::move(task)); }
+  void doze_until(RealTime time) override { asked_to_doze_until = time; }
   void offload(Lane lane, Task work, Task done) override;
   std::unique_ptr<CpuMeter> make_cpu_meter() override;
   std::unique_ptr<Stopwatch> make_stopwatch() override;
@@ -75,6 +76,7 @@ class FakeLoop final : public Loop {
   }
 
   Pace pace;
+  RealTime asked_to_doze_until;  // It takes no notice.
 
  private:
   class FakeTimer;

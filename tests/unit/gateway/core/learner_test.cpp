@@ -153,5 +153,17 @@ TEST_F(LearnersOfALargeGuest, AreStalledSoonAfterItStopsComing) {
   EXPECT_TRUE(world.scheduler.run_until([&] { return learner_is_stalled(); }, 1500ms));
 }
 
+using Standbys = Stage;
+
+TEST_F(Standbys, OneThatHasCaughtUpDoesNotKeepItsGatewayAwake) {
+  change([](Assignment& next) { next.standby = {member(3)}; });
+  ASSERT_TRUE(
+      comes_to([](const GuestReport& now) { return now.standby == ReplicaState::kStandingBy; }));
+  world.scheduler.run_for(1s);
+  const RealTime before = gateway_process->loop.now();
+  call();
+  EXPECT_GT(gateway_process->loop.asked_to_doze_until, before);
+}
+
 }  // namespace
 }  // namespace tercet::gateway
