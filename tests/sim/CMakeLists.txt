@@ -28,6 +28,12 @@ foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
 endforeach()
 # In this seed the hosts recover just as a slip ends on the top rung.
 add_test(NAME sim.top-rung-lets-go COMMAND simulate --story slow-replicas --first 11162 --seeds 1)
+# In these two a gateway calls a sound seat slow just as it is cut off.
+add_test(NAME sim.lost-gateways-word COMMAND simulate --first 9856 --seeds 1)
+add_test(NAME sim.standby-goes-where-needed
+         COMMAND simulate --story large-guest-fails-over --first 780 --seeds 1)
+# In this one a guest with a long `delay` owes a 202 while delivery is paused.
+add_test(NAME sim.saved-in-a-pause COMMAND simulate --first 22142 --seeds 1)
 add_test(NAME sim.key-through-one-host
          COMMAND simulate --story key-through-one-host-briefly --first 2 --seeds 1)
 add_test(NAME sim.key-through-two-hosts

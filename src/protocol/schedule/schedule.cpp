@@ -14,7 +14,8 @@ constexpr VirtualTime kNever = VirtualTime::max();
 // stays stopped for a while, which grows with the debt as a hold does.
 constexpr Duration kStopPerSlipOwed = 16ms;
 constexpr Duration kLongestStop = 1s;
-// For a late step, before they leave without it.
+// For a late step, before they leave without it. The guest's `delay` is part of that wait, since
+// its batches are sealed so much ahead of their steps.
 constexpr Duration kAcknowledgementsWait = 64ms;
 
 static_assert(static_cast<uint32_t>(Congestion::kLongPause) + 1 == kCongestionCauses);
@@ -24,7 +25,7 @@ static_assert(static_cast<uint32_t>(Congestion::kLongPause) + 1 == kCongestionCa
 Schedule::Schedule(const Timing& timing, VirtualTime paid_at, const Tracer* tracer)
     : timing_(timing), budget_(timing, paid_at, tracer) {
   TERCET_CHECK(timing.is_scheduled());
-  acknowledgements_.set_floor({rung_within(timing, kAcknowledgementsWait), kNever});
+  acknowledgements_.set_floor({rung_within(timing, kAcknowledgementsWait - timing.delay), kNever});
 }
 
 // The log.
