@@ -4,6 +4,7 @@
 #include <array>
 
 #include "common/base/probe.h"
+#include "protocol/schedule/speed_governor.h"
 #include "sim/observer.h"
 #include "sim/scenes.h"
 
@@ -159,7 +160,11 @@ uint64_t compare_slips(uint64_t seed, bool tracing, bool has_straggler) {
   comparison.demand_alike(one, other, alike_until);
   if (alike_until == Instant::max() && one.charges.size() > 3) {
     TERCET_PROBE("story: two runs had the same slips to the end");
-    if (std::ranges::count(one.charges, SlipKind::kStraggler, &trace::Slipped::kind) > 2) {
+    const auto blames_again = [](const trace::SlipEnded& slip) {
+      return slip.kind == SlipKind::kStraggler &&
+             slip.size == static_cast<uint32_t>(protocol::Blame::kAgain);
+    };
+    if (std::ranges::count_if(one.sizes, blames_again) > 1) {
       TERCET_PROBE("story: two runs had the same slips, and were halved for stragglers");
     }
   }

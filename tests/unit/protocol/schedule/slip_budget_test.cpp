@@ -39,8 +39,8 @@ TEST(SlipBudgetDeathTest, StopsAtASizeThatTheBoundDoesNotCount) {
 }
 
 // By hand: three waits of 15 sizes, 24 late medians, 20 congestions, 5 long ends, 16 deadlines,
-// 10 overloads and seven kinds of one size are 127. A refill has 2,500 ticks, and 76 slips can come
-// at once.
+// 10 overloads, 2 stragglers and six kinds of one size are 128. A refill has 2,500 ticks, and 76
+// slips can come at once.
 TEST(LeakBound, IsWhatTheDocumentsPublish) {
   const double bits = std::log2(M_E * 2501 * 128);
   const LeakBound bound = leak_bound({});
@@ -57,7 +57,7 @@ TEST(LeakBound, LiesJustAboveTheCountOfAllListsOfSlips) {
   double closest = 0;
   for (int doublings = 0; doublings < 27; ++doublings) {
     const double seconds = std::ldexp(1, doublings);
-    const double slips = 76 + std::floor(seconds / 20), choices = (seconds * 125 + slips) * 127;
+    const double slips = 76 + std::floor(seconds / 20), choices = (seconds * 125 + slips) * 128;
     const double bits =
         (std::lgamma(choices + 1) - std::lgamma(slips + 1) - std::lgamma(choices - slips + 1)) /
         M_LN2;
