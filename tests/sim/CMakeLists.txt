@@ -34,6 +34,8 @@ add_test(NAME sim.standby-goes-where-needed
          COMMAND simulate --story large-guest-fails-over --first 780 --seeds 1)
 # In this one a guest with a long `delay` owes a 202 while delivery is paused.
 add_test(NAME sim.saved-in-a-pause COMMAND simulate --first 22142 --seeds 1)
+# In this one a disk rots, its host meets another fault, and only then does it restart.
+add_test(NAME sim.rot-found-late COMMAND simulate --first 5323 --seeds 1)
 add_test(NAME sim.key-through-one-host
          COMMAND simulate --story key-through-one-host-briefly --first 2 --seeds 1)
 add_test(NAME sim.key-through-two-hosts

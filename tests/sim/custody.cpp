@@ -41,7 +41,10 @@ bool Custody::may_damage(const Machine& host) const {
 void Custody::note_damage(const Machine& host, Toll toll) {
   ever_damaged_.insert(host.name);
   for (const auto& [guest, record] : census_.guests()) {
-    damages_[{guest, host.name}] = {scheduler_.now(), host.lives, toll == Toll::kAtNextStart};
+    Damage& damage = damages_[{guest, host.name}];
+    // Rot that no start has met yet is still on the disk, whatever else befalls the host.
+    const bool hides_rot = damage.rotten && damage.life == host.lives;
+    damage = {scheduler_.now(), host.lives, hides_rot || toll == Toll::kAtNextStart};
   }
 }
 
