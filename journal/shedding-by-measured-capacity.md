@@ -54,7 +54,7 @@ The second run had a p99 of 275 ms in its first minute. With uneven guests, 256 
 
 What is still missed:
 
-- **The cluster's deadline can still rise.** A guest with a limit has no vote on it, but the guests beside it have. In these clusters, which were seconds old and on a noisy machine, it often ended at 33 to 60 ms, and replies stayed that much slower after the load had fallen. We then took the vote from any guest whose hosts had had a queue in the last second. In five runs since, p50 was back within 1 ms.
+- **The cluster's deadline can still rise.** A guest with a limit has no vote on it, but the guests beside it have. In these clusters, which were seconds old and on a noisy machine, it often ended at 33 to 60 ms, and replies stayed that much slower after the load had fallen. We then took the vote from any guest whose hosts had had a queue in the last second. In four runs since, p50 was back within 1 ms.
 - **A client that is itself short of CPU adds its own lag** to the 150 ms. One written with Node's `http` ran 0.1 to 1.3 s late at 7,000/s, and saw a p99 of 0.5 to 3.6 s. When its requests came in clumps a second apart, the limit admitted only 796 a second, and the core was 37% busy.
 
 ## Noise
