@@ -32,6 +32,10 @@ add_test(NAME sim.top-rung-lets-go COMMAND simulate --story slow-replicas --firs
 add_test(NAME sim.lost-gateways-word COMMAND simulate --first 9856 --seeds 1)
 add_test(NAME sim.standby-goes-where-needed
          COMMAND simulate --story large-guest-fails-over --first 780 --seeds 1)
+# In this one a standby is called on in the middle of a long slice.
+add_test(NAME sim.standby-called-while-busy COMMAND simulate --large --first 103179 --seeds 1)
+# In this one a standby is called on before it is built, and is then starved.
+add_test(NAME sim.standby-starves-once-called COMMAND simulate --large --first 103113 --seeds 1)
 # In this one a guest with a long `delay` owes a 202 while delivery is paused.
 add_test(NAME sim.saved-in-a-pause COMMAND simulate --first 22142 --seeds 1)
 # In this one a disk rots, its host meets another fault, and only then does it restart.

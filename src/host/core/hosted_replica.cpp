@@ -131,8 +131,9 @@ void HostedReplica::start_slice(RealTime now) {
   }
   schedule_scrub(now, kScrubStep);
   running_ = true;
-  // Metering costs system calls. Rereading memory is no progress.
-  const bool replays = !follower_.has_caught_up() && (unfinished_ || order_.plan);
+  // Metering costs system calls, so a seat is spared it. A standby is not, for it may be called on
+  // in the middle of a slice. Rereading memory is no progress.
+  const bool replays = !follower_.admitted() && (unfinished_ || order_.plan);
   auto [work, done] = make_job(
       [executor = executor_, order = std::exchange(order_, {})]() mutable {
         return executor->run(std::move(order));

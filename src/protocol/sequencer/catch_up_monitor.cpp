@@ -39,8 +39,13 @@ CatchUpMonitor::CatchUpMonitor(unsigned given_up)
                     ? 1
                     : 1 << std::min(given_up - kStrictTries + 1, kMostDoublings)) {}
 
+void CatchUpMonitor::carry_over(const CatchUpMonitor& as_standby) {
+  seen_.cpu_time = as_standby.seen_.cpu_time;
+  head_start_ = as_standby.invested_;
+}
+
 void CatchUpMonitor::begin(RealTime now) {
-  if (!due_) due_ = now + leniency_ * kToBegin;
+  if (!due_) due_ = now + leniency_ * kToBegin + head_start_;
 }
 
 void CatchUpMonitor::on_following(Index target) { start_attempt(target); }

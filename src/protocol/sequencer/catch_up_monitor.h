@@ -28,6 +28,10 @@ class CatchUpMonitor {
   explicit CatchUpMonitor(unsigned given_up);
   CatchUpMonitor() : CatchUpMonitor(0) {}
 
+  // For a standby that is called on while it is still being built. The processor time that it has
+  // had so far would have to be spent again, so it starts with that much more, but earns no more by
+  // it.
+  void carry_over(const CatchUpMonitor& as_standby);
   // Starts the clock, unless it has been started.
   void begin(RealTime now);
 
@@ -51,6 +55,7 @@ class CatchUpMonitor {
   void earn(Duration time, RealTime now);
 
   int leniency_;
+  Duration head_start_{};
   std::optional<RealTime> due_;
   unsigned attempts_ = 0;
   Index target_ = kNoTarget;

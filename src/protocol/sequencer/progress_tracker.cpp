@@ -66,7 +66,9 @@ ProgressTracker::Change ProgressTracker::apply(const Assignment& assignment) {
     if (follower.named_in() != extra->named_in || standby_ != last_standby) {
       if (follower.named_in() != 0) change.moved.set(slot);
       follower.set_named_in(extra->named_in);
-      follower.catch_up() = CatchUpMonitor(learners_given_up_);
+      CatchUpMonitor monitor(learners_given_up_);
+      if (slot == last_standby && slot == learner_) monitor.carry_over(follower.catch_up());
+      follower.catch_up() = monitor;
     }
   }
   return change;

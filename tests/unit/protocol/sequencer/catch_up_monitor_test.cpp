@@ -57,6 +57,19 @@ TEST_F(CatchUp, ALongReplayIsNotThrownAwayForAHiccup) {
   EXPECT_LT(borne, 30s);
 }
 
+TEST_F(CatchUp, AnUnfinishedStandbyIsWaitedForAsLongAsItsWorkIsWorth) {
+  const auto starves_once_called = [&](Duration built_for) {
+    begin(0);
+    lasts([&] { compute(100); }, built_for);
+    const CatchUpMonitor as_standby = std::exchange(monitor, CatchUpMonitor());
+    monitor.carry_over(as_standby);
+    monitor.begin(now);
+    return lasts([&] { compute(5); });
+  };
+  EXPECT_LE(starves_once_called(300ms), 1200ms);
+  EXPECT_GT(starves_once_called(20s), 20s);
+}
+
 TEST_F(CatchUp, WhenEveryHostIsStarvedALaterLearnerIsKept) {
   begin(2);
   EXPECT_LT(lasts([&] { compute(5); }), 1s);
