@@ -42,8 +42,9 @@ void Custody::note_damage(const Machine& host, Toll toll) {
   ever_damaged_.insert(host.name);
   for (const auto& [guest, record] : census_.guests()) {
     Damage& damage = damages_[{guest, host.name}];
-    // Rot that no start has met yet is still on the disk, whatever else befalls the host.
-    const bool hides_rot = damage.rotten && damage.life == host.lives;
+    // A host that runs on may lose what it has yet to write, when its next start meets the rot. One
+    // that is down has written all that it will, and the time of this damage covers that.
+    const bool hides_rot = damage.rotten && damage.life == host.lives && host.node;
     damage = {scheduler_.now(), host.lives, hides_rot || toll == Toll::kAtNextStart};
   }
 }
