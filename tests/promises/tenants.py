@@ -140,11 +140,12 @@ def nearly_full(faults):
 
 def slow_learner(faults):
     """A seat dies during a request of some seconds, which its learner must work through again."""
-    def is_mended(name, host, learners, seated):
+    def is_mended(name, host, learners, given_up):
         guest = faults.cluster.manage(f"/v1/guests/{name}")
         if guest:
+            given_up.update(learners - {each["host"] for each in guest["replicas"]})
+            learners.clear()
             learners.update(each["host"] for each in guest["replicas"] if each["learner"])
-            seated.update(seats(guest))
         return guest and is_whole(guest) and host not in seats(guest)
 
     async def play():
@@ -153,14 +154,14 @@ def slow_learner(faults):
             guest, _ = aimed.once_whole(faults, client)
             [request] = aimed.make(client, 1)
             await client.insist(request, respond_async=True)
-            host, learners, seated = faults.seat(guest), set(), set()
+            host, learners, given_up = faults.seat(guest), set(), set()
             faults.linger(0.2, 1)
             faults.kill(host)
             with faults.claim("builds", [guest["name"]]) as window:
                 window["built"] = bool(wait_for(
-                    partial(is_mended, guest["name"], host, learners, seated), RECOVERY_SECONDS))
+                    partial(is_mended, guest["name"], host, learners, given_up), RECOVERY_SECONDS))
                 # The guest overruns, so a late seat may be replaced as well as the dead one.
-                window.update(learners=sorted(learners), given_up=sorted(learners - seated))
+                window.update(learners=sorted(learners), given_up=sorted(given_up))
             await client.insist(request)
 
     asyncio.run(play())
