@@ -90,6 +90,9 @@ Result<> run_on(const client::Cluster& cluster, Arguments& arguments) {
   if (const size_t hosts = settings.deployment.on.size(); hosts != 0 && hosts != 3) {
     return fail("--on takes three hosts");
   }
+  if (!settings.senders_hosts.empty() && settings.deployment.on.empty()) {
+    return fail("--senders-on needs --on");
+  }
 
   settings.on_progress = show_progress;
   load::catch_signals();
@@ -126,6 +129,9 @@ void add_leak(Command root) {
   command.option("--on", &settings.deployment.on, "The receiver's hosts")
       .comma_separated()
       .value_name("HOST,HOST,HOST");
+  command.option("--senders-on", &settings.senders_hosts, "The senders' other hosts")
+      .comma_separated()
+      .value_name("HOST,...");
   command.option("--gateway", &settings.deployment.gateway, "The receiver's gateway");
   command.option("--through", &settings.through, "Another gateway, to pass its requests on")
       .value_name("GATEWAY");

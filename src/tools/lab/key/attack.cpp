@@ -23,6 +23,7 @@ constexpr size_t kTrialSlots = 12;
 constexpr int kFramesOfAGlance = 3;
 constexpr int kFramesOfATrial = 6;
 constexpr int kMostForgivenFrames = 10;
+constexpr Duration kBetweenReports = 1min;
 
 // Where slips cost a wait and are few, each should say much. Where they are free, frames are short.
 // Where they halve the receiver's speed, an hour has only a few, and a frame may take minutes.
@@ -73,15 +74,17 @@ struct Score {
         was_halved ? std::floor(std::log2(1.0 * kFastestClock / recipe.mips)) : 0;
     return {right > wrong, lasts, right - wrong + doublings - 0.1 * (slips + 3 * deployments)};
   }
+  bool is_clear() const { return 2 * (right - wrong) >= kFramesOfATrial; }
   // Each late slot cost about one slip, so the receiver is not being slowed.
   bool is_clean() const { return deployments == 1 && 2 * slips <= 3 * (right + wrong); }
 };
 
 std::string describe(const Recipe& recipe) {
   return fmt::format(
-      "{} ({:.1f} ms on the fastest host) every {:g} ms, at {} mips, within {:g} ms{}",
+      "{} ({:.1f} ms on the fastest host) every {:g} ms, at {} mips, within {:g} ms{}{}",
       path_for(recipe.work, recipe.amount), to_milliseconds(recipe.real),
       to_milliseconds(recipe.slot), recipe.mips, to_milliseconds(recipe.limit),
+      recipe.holds ? ", heeding only holds" : "",
       recipe.slots_a_minute ? fmt::format(", {} slots a minute", *recipe.slots_a_minute) : "");
 }
 
@@ -100,8 +103,8 @@ class Attacker {
   Result<> deploy_neighbours(const Speeds& speeds);
   Result<> deploy_beside(SpyRole role, const std::optional<std::string>& seat);
   Result<Score> tune(const Speeds& speeds);
-  Result<Score> search(const Speeds& speeds, const Span& span);
-  Recipe recipe_for(const Speeds& speeds, const Span& span, Duration real) const;
+  Result<Score> search(const Speeds& speeds, const Span& span, bool holds);
+  Recipe recipe_for(const Speeds& speeds, const Span& span, Duration real, bool holds) const;
   Result<Score> try_out(const Recipe& recipe, int frames);
   Result<> send_key(const Recipe& recipe, Dialogue dialogue, AttackResult& outcome);
   FramePlayer player_for(const Recipe& recipe);
@@ -111,6 +114,7 @@ class Attacker {
   const AttackPlan& plan_;
   std::mt19937_64 random_;
   std::vector<SpyRole> senders_ = {SpyRole::kSender};
+  size_t others_in_use_ = 0;  // The senders are on so many of the first of the plan's other hosts.
 };
 
 Result<AttackResult> Attacker::run() {
@@ -124,7 +128,7 @@ Result<AttackResult> Attacker::run() {
   const Score& score = *best;
 
   Recipe recipe = score.recipe;
-  recipe.holds = 2 * score.held >= score.right;
+  recipe.holds = recipe.holds || 2 * score.held >= score.right;
   unsigned widest = kWidestDigitWithoutHolds;
   if (recipe.holds) widest = score.is_clean() ? kWidestDigitWithHolds : kWidestDigitWithOverruns;
   // A seat that overruns is replaced however seldom it is late. And long frames would take too long
@@ -196,36 +200,47 @@ Result<> Attacker::deploy_neighbours(const Speeds& speeds) {
   return deploy_beside(SpyRole::kBystander, speeds.fastest_first.back());
 }
 
-// The placement rule lets no two guests share two hosts, so it may refuse some choices.
+// The placement rule lets no two guests share two hosts, so it may refuse some choices. The
+// bystander keeps off the senders' hosts if it can: held up there, it would lengthen the deadline.
 Result<> Attacker::deploy_beside(SpyRole role, const std::optional<std::string>& seat) {
   const uint32_t mips = role == SpyRole::kBystander ? kMipsPerCore : kFastestClock;
   Result<> outcome = fail("the key attack needs seven hosts");
   const size_t needed = seat ? 2 : 3;
-  for (size_t first = 0; !outcome && first + needed <= plan_.others.size(); ++first) {
+  const size_t others = plan_.others.size();
+  const size_t skipped = role == SpyRole::kBystander ? others_in_use_ : 0;
+  for (size_t first = skipped; !outcome && needed <= others && first < skipped + others; ++first) {
     SpyDeployment deployment{role, new_tenant(), {}, mips};
     if (seat) deployment.hosts.push_back(*seat);
-    std::copy_n(plan_.others.begin() + first, needed, std::back_inserter(deployment.hosts));
+    for (size_t at = first; at < first + needed; ++at) {
+      deployment.hosts.push_back(plan_.others[at % others]);
+    }
     outcome = rig_.deploy(deployment);
+    others_in_use_ = first + needed;
   }
   return outcome;
 }
 
+// On noisy machines many a late reply is no slip, and every recipe then looks too heavy. So where
+// single late replies say nothing clear, it searches again and heeds only holds.
 Result<Score> Attacker::tune(const Speeds& speeds) {
   std::optional<Score> best;
   for (const Span& span : kSpans) {
-    const Result<Score> score = search(speeds, span);
-    TERCET_TRY(score);
-    plan_.on_progress(fmt::format("{} right and {} wrong, for {} slips and {} deployments: {}",
-                                  score->right, score->wrong, score->slips, score->deployments,
-                                  describe(score->recipe)));
-    if (!best || score->merit() > best->merit()) best = *score;
+    for (const bool holds : {false, true}) {
+      const Result<Score> score = search(speeds, span, holds);
+      TERCET_TRY(score);
+      plan_.on_progress(fmt::format("{} right and {} wrong, for {} slips and {} deployments: {}",
+                                    score->right, score->wrong, score->slips, score->deployments,
+                                    describe(score->recipe)));
+      if (!best || score->merit() > best->merit()) best = *score;
+      if (score->is_clear()) break;
+    }
   }
   return *best;
 }
 
 // With too little work no slot is late, and with too much the first one is. Any recipe that works
 // lies between the two. If none does, the best is the most work with which no slot is late.
-Result<Score> Attacker::search(const Speeds& speeds, const Span& span) {
+Result<Score> Attacker::search(const Speeds& speeds, const Span& span, bool holds) {
   const auto scaled = [](Duration time, double by) {
     return std::chrono::duration_cast<Duration>(time * by);
   };
@@ -233,7 +248,7 @@ Result<Score> Attacker::search(const Speeds& speeds, const Span& span) {
   Duration heavy = kMostWork;
   for (int halving = 0; halving < kHalvings; ++halving) {
     const Duration middle = scaled(light, std::sqrt(to_seconds(heavy) / to_seconds(light)));
-    const Result<Score> glance = try_out(recipe_for(speeds, span, middle), kFramesOfAGlance);
+    const Result<Score> glance = try_out(recipe_for(speeds, span, middle, holds), kFramesOfAGlance);
     TERCET_TRY(glance);
     const bool is_heard = glance->right > glance->wrong;
     const bool is_heavy = glance->wrong > 1 || glance->deployments > glance->moves + 1;
@@ -242,14 +257,15 @@ Result<Score> Attacker::search(const Speeds& speeds, const Span& span) {
   }
   std::optional<Score> best;
   for (const double by : {1.0, 0.9, 0.8, 1.1}) {
-    const auto score = try_out(recipe_for(speeds, span, scaled(light, by)), kFramesOfATrial);
+    const auto score = try_out(recipe_for(speeds, span, scaled(light, by), holds), kFramesOfATrial);
     TERCET_TRY(score);
     if (!best || score->merit() > best->merit()) best = *score;
   }
   return *best;
 }
 
-Recipe Attacker::recipe_for(const Speeds& speeds, const Span& span, Duration real) const {
+Recipe Attacker::recipe_for(const Speeds& speeds, const Span& span, Duration real,
+                            bool holds) const {
   const Duration tick = plan_.tick;
   const auto amount_in = [&](Duration time) {
     return static_cast<size_t>(std::max(1.0, std::round(speeds.fastest * to_seconds(time))));
@@ -266,7 +282,8 @@ Recipe Attacker::recipe_for(const Speeds& speeds, const Span& span, Duration rea
           .mips = static_cast<uint32_t>(std::min<double>(std::ceil(mips), kFastestClock)),
           .limit = limit,
           .wait = span.wait * tick,
-          .slot = tick * static_cast<int>(std::ceil(slot / to_seconds(tick)))};
+          .slot = tick * static_cast<int>(std::ceil(slot / to_seconds(tick))),
+          .holds = holds};
 }
 
 // A throwaway tenant stands in for the earlier deployments with which an attacker would learn this.
@@ -300,6 +317,7 @@ Result<Score> Attacker::try_out(const Recipe& recipe, int frames) {
 Result<> Attacker::send_key(const Recipe& recipe, Dialogue dialogue, AttackResult& outcome) {
   FramePlayer player = player_for(recipe);
   const RealTime began = rig_.now();
+  RealTime reported = began;
   while (rig_.now() - began < plan_.length && outcome.key_bits < plan_.enough_bits.value_or(-1)) {
     const Dialogue::Turn turn = dialogue.next_turn();
     const Result<FramePlayer::Frame> frame = player.play(turn.slots, turn.pushed_slot);
@@ -315,6 +333,11 @@ Result<> Attacker::send_key(const Recipe& recipe, Dialogue dialogue, AttackResul
       *seconds = outcome.seconds;
       plan_.on_progress(fmt::format("{} bits of the key after {:.0f} s", bits, outcome.seconds));
     }
+    if (rig_.now() - reported < kBetweenReports) continue;
+    reported = rig_.now();
+    plan_.on_progress(fmt::format(
+        "{:.0f} s: {} bits of the key, from {} symbols and {} deployments", outcome.seconds,
+        dialogue.key_bits(), dialogue.symbols_heard(), player.deployments()));
   }
   outcome.symbols_heard = dialogue.symbols_heard();
   outcome.symbols_right = dialogue.symbols_right();

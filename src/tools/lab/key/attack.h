@@ -12,8 +12,10 @@
 namespace tercet::key {
 
 struct AttackPlan {
-  std::vector<std::string> seats;   // The receiver's three hosts.
-  std::vector<std::string> others;  // Three more, or four to share two hosts or none.
+  std::vector<std::string> seats;  // The receiver's three hosts.
+  // Three more, or four to share two hosts or none. The senders take the first of them, and the
+  // placement rule then keeps the receiver off those. So spare hosts belong at the end.
+  std::vector<std::string> others;
   // Senders go beside the receiver's fastest replicas. With none shared, it is a control.
   size_t shared_hosts = 1;
   Computation work = Computation::kSlowCode;

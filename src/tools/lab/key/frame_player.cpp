@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <memory>
+#include <set>
 
 namespace tercet::key {
 namespace {
@@ -18,9 +19,21 @@ constexpr Duration kWhileTooSlow = 10s;
 // So much of a slot's work shows the receiver's speed, and is late nowhere.
 constexpr size_t kProbesInASlot = 16;
 constexpr size_t kSlotsBetweenLooks = 256;
+// Where a slip keeps its rung, fewer late replies in a row than this are the network's noise.
+constexpr size_t kLateRepliesOfAHold = 3;
 
 Duration offset_of(const TimedReply& reply) {
   return reply.received.time_since_epoch() - reply.taken;
+}
+
+// The first of `length` slots in a row.
+std::optional<size_t> first_run(const std::set<size_t>& slots, size_t length) {
+  size_t in_a_row = 0;
+  for (const size_t slot : slots) {
+    in_a_row = slots.contains(slot - 1) ? in_a_row + 1 : 1;
+    if (in_a_row == length) return slot + 1 - length;
+  }
+  return std::nullopt;
 }
 
 void ignore(const std::optional<TimedReply>&) {}
@@ -54,14 +67,16 @@ Result<FramePlayer::Frame> FramePlayer::play(size_t slots, size_t pushed_slot) {
   };
   const auto heard = std::make_shared<Heard>();
   Frame frame;
+  std::set<size_t> late_slots;
   const auto read_replies = [&] {
     for (const auto& [slot, reply] : std::exchange(heard->unread, {})) {
       if (!reply || reply->spent > recipe_.limit) {
         is_spent_ = is_spent_ || reply.has_value();
       } else if (is_late(offset_of(*reply) - recipe_.wait)) {
-        frame.late_slot = std::min(slot, frame.late_slot.value_or(slot));
+        late_slots.insert(slot);
       }
     }
+    frame.late_slot = first_run(late_slots, recipe_.holds ? kLateRepliesOfAHold : 1);
   };
 
   // The senders' gateway ticks at other instants, so they are asked a tick ahead. They are asked in
@@ -92,7 +107,12 @@ Result<FramePlayer::Frame> FramePlayer::play(size_t slots, size_t pushed_slot) {
   const Result<bool> was_held = await_schedule();
   TERCET_TRY(was_held);
   frame.was_held = *was_held;
-  if (recipe_.holds && !frame.was_held) frame.late_slot.reset();
+  if (frame.was_held && !frame.late_slot) {
+    // A hold that begins in the last slots goes on after the frame.
+    for (size_t slot = played; slot > 0 && late_slots.contains(slot - 1); --slot) {
+      frame.late_slot = slot - 1;
+    }
+  }
   notice_move();
   return frame;
 }

@@ -10,6 +10,9 @@ namespace tercet::leak {
 struct LeakSettings {
   api::DeployRequest deployment;  // The receiver's, but for its timing and release rules.
   std::string through;  // If set, its clients use this gateway, which passes their requests on.
+  // The senders' other hosts. Without these they may take the receiver's spares, and the placement
+  // rule then keeps the receiver off those.
+  std::vector<std::string> senders_hosts;
   Bytes spy_wasm;
   Bytes payments_wasm;
   uint32_t symbols = 0;  // Zero for as many as fit the length.

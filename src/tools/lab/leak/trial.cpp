@@ -39,15 +39,18 @@ bool has_background(const LeakSettings& settings, const Attack& attack) {
   return settings.background_rate > 0 && !attack.by_guest();
 }
 
-// The hosts that the operator chose for the receiver go first.
+// The hosts that the operator chose for the receiver go first, and then those for the senders.
 Result<api::ClusterView> arranged_status(const client::Cluster& cluster,
                                          const LeakSettings& settings) {
   Result<api::ClusterView> status = cluster.status();
   TERCET_TRY(status);
   status->hosts = interleaved(status->hosts);
-  std::ranges::stable_partition(status->hosts, [&](const api::HostView& host) {
-    return std::ranges::count(settings.deployment.on, host.id) > 0;
-  });
+  for (const std::vector<std::string>* chosen :
+       {&settings.senders_hosts, &settings.deployment.on}) {
+    std::ranges::stable_partition(status->hosts, [&](const api::HostView& host) {
+      return std::ranges::count(*chosen, host.id) > 0;
+    });
+  }
   return status;
 }
 
