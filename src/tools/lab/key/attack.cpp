@@ -44,8 +44,10 @@ struct Span {
   int wait;
   double fill;  // The share of the limit, unless that needs more than the fastest clock.
 };
-constexpr std::array kSpans = {Span{0.25, 0, 0.001}, Span{0.25, 0, 0.9}, Span{1, 0, 0.9},
-                               Span{1.25, 1, 0.3},   Span{1.25, 1, 0.9}, Span{2.25, 2, 0.9}};
+// Longest first. The longer the cluster's deadline, the more work it takes to miss it.
+constexpr std::array kSpans = {Span{6.25, 6, 0.9}, Span{4.25, 4, 0.9},  Span{2.25, 2, 0.9},
+                               Span{1.25, 1, 0.9}, Span{1.25, 1, 0.3},  Span{1, 0, 0.9},
+                               Span{0.25, 0, 0.9}, Span{0.25, 0, 0.001}};
 
 struct Speeds {
   std::vector<std::string> fastest_first;
@@ -220,20 +222,25 @@ Result<> Attacker::deploy_beside(SpyRole role, const std::optional<std::string>&
   return outcome;
 }
 
-// On noisy machines many a late reply is no slip, and every recipe then looks too heavy. So where
-// single late replies say nothing clear, it searches again and heeds only holds.
+// On noisy machines many a late reply is no slip, and to heed those makes every recipe look too
+// heavy. So it heeds single late replies only where it cannot hear holds.
 Result<Score> Attacker::tune(const Speeds& speeds) {
+  const RealTime end = rig_.now() + plan_.tuning;
   std::optional<Score> best;
   for (const Span& span : kSpans) {
-    for (const bool holds : {false, true}) {
+    bool was_heard = false;
+    for (const bool holds : {true, false}) {
       const Result<Score> score = search(speeds, span, holds);
       TERCET_TRY(score);
       plan_.on_progress(fmt::format("{} right and {} wrong, for {} slips and {} deployments: {}",
                                     score->right, score->wrong, score->slips, score->deployments,
                                     describe(score->recipe)));
       if (!best || score->merit() > best->merit()) best = *score;
+      was_heard = was_heard || score->right > score->wrong;
       if (score->is_clear()) break;
     }
+    // Below a span that is too short to be heard, the others are too.
+    if (best->right > best->wrong && (!was_heard || rig_.now() > end)) break;
   }
   return *best;
 }
@@ -244,8 +251,8 @@ Result<Score> Attacker::search(const Speeds& speeds, const Span& span, bool hold
   const auto scaled = [](Duration time, double by) {
     return std::chrono::duration_cast<Duration>(time * by);
   };
-  Duration light = kLeastWork;
-  Duration heavy = kMostWork;
+  Duration light = std::max(kLeastWork, scaled(plan_.tick, span.limit / 2));
+  Duration heavy = std::max(kMostWork, scaled(plan_.tick, span.limit * 2));
   for (int halving = 0; halving < kHalvings; ++halving) {
     const Duration middle = scaled(light, std::sqrt(to_seconds(heavy) / to_seconds(light)));
     const Result<Score> glance = try_out(recipe_for(speeds, span, middle, holds), kFramesOfAGlance);

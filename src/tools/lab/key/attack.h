@@ -20,6 +20,7 @@ struct AttackPlan {
   size_t shared_hosts = 1;
   Computation work = Computation::kSlowCode;
   Duration tick = 8ms;
+  Duration tuning = 1h;  // After so long it tries no further spans, if some recipe was heard.
   Duration length = 10min;
   std::optional<size_t> enough_bits;  // Of the key, with which it ends sooner.
   uint64_t seed = 0;

@@ -19,8 +19,8 @@ constexpr Duration kWhileTooSlow = 10s;
 // So much of a slot's work shows the receiver's speed, and is late nowhere.
 constexpr size_t kProbesInASlot = 16;
 constexpr size_t kSlotsBetweenLooks = 256;
-// Where a slip keeps its rung, fewer late replies in a row than this are the network's noise.
-constexpr size_t kLateRepliesOfAHold = 3;
+// Where a slip keeps its rung, it does so for longer than this. The network's noise is shorter.
+constexpr Duration kShortestHold = 200ms;
 
 Duration offset_of(const TimedReply& reply) {
   return reply.received.time_since_epoch() - reply.taken;
@@ -68,15 +68,18 @@ Result<FramePlayer::Frame> FramePlayer::play(size_t slots, size_t pushed_slot) {
   const auto heard = std::make_shared<Heard>();
   Frame frame;
   std::set<size_t> late_slots;
+  const size_t telling_run = !recipe_.holds ? 1 : 2 * recipe_.slot < kShortestHold ? 3 : 2;
   const auto read_replies = [&] {
     for (const auto& [slot, reply] : std::exchange(heard->unread, {})) {
       if (!reply || reply->spent > recipe_.limit) {
         is_spent_ = is_spent_ || reply.has_value();
+        // A slip may slow the receiver, whose replies then cannot show the hold.
+        if (late_slots.contains(slot - 1)) late_slots.insert(slot);
       } else if (is_late(offset_of(*reply) - recipe_.wait)) {
         late_slots.insert(slot);
       }
     }
-    frame.late_slot = first_run(late_slots, recipe_.holds ? kLateRepliesOfAHold : 1);
+    frame.late_slot = first_run(late_slots, telling_run);
   };
 
   // The senders' gateway ticks at other instants, so they are asked a tick ahead. They are asked in

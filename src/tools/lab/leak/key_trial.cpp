@@ -9,6 +9,8 @@
 namespace tercet::leak {
 namespace {
 
+constexpr Duration kTuning = 3min;
+
 class RealRig final : public key::Rig {
  public:
   RealRig(const client::Cluster& cluster, const LeakSettings& settings, const Trial& trial,
@@ -111,6 +113,7 @@ Result<TrialResult> run_key_trial(const client::Cluster& cluster, const api::Clu
                                        : sharing == Sharing::kOneHost ? 1u
                                                                       : 0u,
                        .tick = tick_of(settings),
+                       .tuning = kTuning,
                        .length = settings.length > 0s ? settings.length : trial.attack->length,
                        .seed = load::Random::fresh_seed(),
                        .on_progress = settings.on_progress};
