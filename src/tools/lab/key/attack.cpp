@@ -235,7 +235,8 @@ Result<Score> Attacker::tune(const Speeds& speeds) {
       plan_.on_progress(fmt::format("{} right and {} wrong, for {} slips and {} deployments: {}",
                                     score->right, score->wrong, score->slips, score->deployments,
                                     describe(score->recipe)));
-      if (!best || score->merit() > best->merit()) best = *score;
+      // Of two that do equally well, the shorter has more slots in a second.
+      if (!best || score->merit() >= best->merit()) best = *score;
       was_heard = was_heard || score->right > score->wrong;
       if (score->is_clear()) break;
     }
