@@ -29,6 +29,7 @@ before any code.
 - [Attacking the second schedule](attacking-the-second-schedule.md): a key still comes through one host, in six simulated minutes and not in half of one.
 - [Stragglers](stragglers.md): how that key was stopped without punishing light guests on noisy machines, and what is still open.
 - [Attacking the stragglers](attacking-the-stragglers.md): keys behind a backlog and behind large bodies, a rush through two hosts, and what the rule costs honest heavy guests.
+- [The key on real machines](the-key-on-real-machines.md): how the attack came near to passing a trial by being deaf, and every run of it.
 - [Attacking again](attacking-again.md): the hosts' channels have closed; uploads, upgrades and backups had opened others.
 - [Overruns](overruns.md): slowing a guest whose own code makes it late, and how to tell that it did.
 - [One debt, and a ladder that lets go](one-debt-and-a-ladder-that-lets-go.md): three debts became one, and the places where the design had to give.
