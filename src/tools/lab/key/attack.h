@@ -12,12 +12,15 @@
 namespace tercet::key {
 
 struct AttackPlan {
-  std::vector<std::string> seats;   // The receiver's three hosts.
-  std::vector<std::string> others;  // Three more, or four to share two hosts or none.
+  std::vector<std::string> seats;  // The receiver's three hosts.
+  // Three more, or four to share two hosts or none. The senders take the first of them, and the
+  // placement rule then keeps the receiver off those. So spare hosts belong at the end.
+  std::vector<std::string> others;
   // Senders go beside the receiver's fastest replicas. With none shared, it is a control.
   size_t shared_hosts = 1;
   Computation work = Computation::kSlowCode;
   Duration tick = 8ms;
+  Duration tuning = 1h;  // After so long it tries no further spans, if some recipe was heard.
   Duration length = 10min;
   std::optional<size_t> enough_bits;  // Of the key, with which it ends sooner.
   uint64_t seed = 0;
