@@ -107,6 +107,7 @@ before any code.
 - [What HTTP costs](what-http-costs.md): over half of a gateway's time is the kernel's.
 - [A fleet on one machine](a-fleet-on-one-machine.md): what went wrong with 600 hosts.
 - [Across machines](across-machines.md): what one machine could not show.
+- [The second schedule on ten machines](the-second-schedule-on-ten-machines.md): steal that wanders, and a flood that raised no storm.
 - [A crowd of deployments](a-crowd-of-deployments.md): each refusal cost two more handshakes.
 - [Ticking together](ticking-together.md): a common phase for gateways on different machines, and what it costs.
 - [When to give up a newcomer](giving-up-a-newcomer.md): it earns its time by what it receives and replays.
