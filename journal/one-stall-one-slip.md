@@ -28,6 +28,9 @@ We first gave it 256 ms. The simulator demands a 202 within 100 ms in a pause, s
 Five guests with bursts of up to 2 MB slipped 5 to 21 times in 40 s, on a loaded machine. In a second run they took the cluster's deadline to 76 ms. No one deadline fits both a batch of 2 kB and one of 2 MB.
 A batch's size follows from arrivals, so its step can be due later at no cost to the bound: by 8 ms for each MiB. Such steps no longer vote on the deadline.
 
+**That was not enough.** On a quiet machine, bursts of 2 MB still missed their longer deadline: beyond the 15 ms that they were given, the second copy took 17 ms at the median and 36 at p99. The steps after a large one, which have no inputs, took 6 to 12 ms at the median and up to 34.
+Those do vote, and the deadline went to 60 and 76 ms. We had chosen 8 ms to fit the aim of 50, without measuring what a MiB costs.
+
 ## What we tried and left
 
 **Shorter holds for a guest that owes little.** One stall costs such a guest half a second on a rung, which is what decides p99 on a quiet machine. A hold of 8 ms times the square of the debt changed p99 by under 1 ms on the record, and made a bad half minute cost 21 late steps and not 15.
