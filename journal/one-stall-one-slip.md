@@ -31,6 +31,8 @@ A batch's size follows from arrivals, so its step can be due later at no cost to
 **That was not enough.** On a quiet machine, bursts of 2 MB still missed their longer deadline: beyond the 15 ms that they were given, the second copy took 17 ms at the median and 36 at p99. The steps after a large one, which have no inputs, took 6 to 12 ms at the median and up to 34.
 Those do vote, and the deadline went to 60 and 76 ms. We had chosen 8 ms to fit the aim of 50, without measuring what a MiB costs.
 
+With 20 ms for each MiB, in one run, the guests had 2 to 5 slips and the deadline ended at 25 ms, but p99 was still 93 to 117 ms. With the logs in memory it was 67 to 88. So no allowance alone meets the aim: a large request's way must get shorter. We left it at 8.
+
 ## What we tried and left
 
 **Shorter holds for a guest that owes little.** One stall costs such a guest half a second on a rung, which is what decides p99 on a quiet machine. A hold of 8 ms times the square of the debt changed p99 by under 1 ms on the record, and made a bad half minute cost 21 late steps and not 15.
