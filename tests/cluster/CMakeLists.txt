@@ -10,7 +10,11 @@ add_dependencies(tests calendar_ahead)
 tercet_program(last_release ${PROJECT_BINARY_DIR}/last-release EXCLUDE_FROM_ALL
                ${PROJECT_SOURCE_DIR}/src/common/base/format.cpp)
 target_compile_definitions(last_release PRIVATE TERCET_FORMATS_UNKNOWN=1)
-add_dependencies(tests last_release)
+# This one knows only the first format.
+tercet_program(first_release ${PROJECT_BINARY_DIR}/first-release EXCLUDE_FROM_ALL
+               ${PROJECT_SOURCE_DIR}/src/common/base/format.cpp)
+target_compile_definitions(first_release PRIVATE TERCET_FORMATS_UNKNOWN=2)
+add_dependencies(tests first_release last_release)
 
 file(GLOB suites CONFIGURE_DEPENDS test_*.py)
 foreach(suite ${suites})

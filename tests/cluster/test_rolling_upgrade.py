@@ -11,11 +11,15 @@ from harness import BUILD, ClusterTest, fresh_key, wait_until, wasm
 LAST_RELEASE = pathlib.Path(os.environ.get("TERCET_LAST_RELEASE", BUILD / "last-release"))
 TRANSFER = json.dumps({"from": 0, "to": 1, "amount": 5})
 CRASH = json.dumps({"crash": 1})
+NEWEST_FORMAT = 3
 
 
 class RollingUpgrade(ClusterTest):
+    OLD_BUILD, OLD_FORMAT = LAST_RELEASE, NEWEST_FORMAT - 1
+    CRASHES_COUNTED = 2
+
     def setUp(self):
-        self.start(nodes_build=LAST_RELEASE, hosts=7, gateways=2, controllers=2)
+        self.start(nodes_build=self.OLD_BUILD, hosts=7, gateways=2, controllers=2)
         self.cluster.deploy("quiet", "payments", "--env=MAY_CRASH=1", "--on=h1,h6,h7")
 
     def restart(self, node, build):
@@ -44,17 +48,17 @@ class RollingUpgrade(ClusterTest):
         self.restart_under_load(half, BUILD)
         self.crash()
         self.assertIn("c2 g2 h3 h4 h5 h7", self.cluster.run("status").stdout)
-        self.restart_under_load(reversed(half), LAST_RELEASE)
+        self.restart_under_load(reversed(half), self.OLD_BUILD)
 
         self.restart_under_load(half + rest[:-1], BUILD)
-        self.assertEqual(self.formats(), {1})
+        self.assertEqual(self.formats(), {self.OLD_FORMAT})
         self.restart_under_load(rest[-1:], BUILD)
-        wait_until("all is in the new format", lambda: self.formats() == {2})
+        wait_until("all is in the new format", lambda: self.formats() == {NEWEST_FORMAT})
 
         # What only the new format holds outlives the hosts, so the snapshots have been migrated.
         self.crash()
         self.restart_under_load(["h1", "h6", "h7"], BUILD)
-        wait_until("the crash is counted", lambda: self.cluster.guest("quiet")["crashes"] == 1)
+        wait_until("the crash is counted", lambda: self.cluster.guest("quiet")["crashes"] == self.CRASHES_COUNTED)
         self.assertEqual(self.cluster.insist("quiet", "POST", "/transfer", TRANSFER, key).body, paid.body)
         self.assertEqual({guest["divergences"] for guest in self.cluster.status()["guests"]}, {0})
         self.verify(max_pause="2s")
@@ -62,16 +66,22 @@ class RollingUpgrade(ClusterTest):
     def test_afterwards_guests_keep_their_costs_and_the_last_release_is_refused(self):
         self.cluster.down()
         self.cluster.up()
-        wait_until("all is in the new format", lambda: self.formats() == {2})
+        wait_until("all is in the new format", lambda: self.formats() == {NEWEST_FORMAT})
         self.cluster.deploy("new", "probe")
-        self.assertEqual([self.cluster.guest(name)["clock_format"] for name in ("quiet", "new")], [1, 2])
+        self.assertEqual([self.cluster.guest(name)["clock_format"] for name in ("quiet", "new")],
+                         [self.OLD_FORMAT, NEWEST_FORMAT])
         self.cluster.run("upgrade", "quiet", wasm("payments"))
-        self.assertEqual(self.cluster.guest("quiet")["clock_format"], 2)
+        self.assertEqual(self.cluster.guest("quiet")["clock_format"], NEWEST_FORMAT)
 
         for node in ("c2", "g2", "h1"):
             self.cluster.kill(node)
-            with self.assertRaisesRegex(AssertionError, "uses format 2|another release"):
-                self.cluster.up(nodes_build=LAST_RELEASE)
+            with self.assertRaisesRegex(AssertionError, f"uses format {NEWEST_FORMAT}|another release"):
+                self.cluster.up(nodes_build=self.OLD_BUILD)
             self.cluster.ended.add(node)
             self.cluster.up()
         self.assertEqual(self.cluster.insist("quiet", "GET", "/total").status, 200)
+
+
+class RollingUpgradeFromTheFirstFormat(RollingUpgrade):
+    OLD_BUILD, OLD_FORMAT = BUILD / "first-release", 1
+    CRASHES_COUNTED = 1  # That format does not count the one before the upgrade.

@@ -15,6 +15,13 @@ set_property(SOURCE key_stories.cpp PROPERTY COMPILE_DEFINITIONS
 add_dependencies(simulate spy_wasm tally_wasm listening_tally_wasm)
 add_dependencies(tests simulate)
 
+# tercet_open_bug(NAME FAILURE ARGUMENT...) is the test of a bug that is still open. It passes only
+# while the simulator fails with a message that matches FAILURE, and so fails once the bug is gone.
+function(tercet_open_bug name failure)
+  add_test(NAME sim.open-bug.${name} COMMAND simulate ${ARGN})
+  set_tests_properties(sim.open-bug.${name} PROPERTIES PASS_REGULAR_EXPRESSION "FAILED.*${failure}")
+endfunction()
+
 # As many seeds as the stories have shares, so that a new story takes none from the others.
 add_test(NAME sim.seeds COMMAND simulate --seeds 2220 --probes)
 foreach(story noisy-neighbour-calls learner-stalls learners-unreachable

@@ -13,6 +13,7 @@ namespace tercet {
 enum class Format : uint8_t {
   kFirst = 1,
   kSecond,  // Replicas count their guest's crashes, and random bytes cost more.
+  kThird,   // docs/rolling-upgrades.md lists what it added.
 };
 
 // Plain numbers, since they may be those of a later release.
