@@ -36,6 +36,13 @@ Result<> HostNode::open(Disk& disk, cluster::HostRecord self, host::Host::Option
   TERCET_TRY(host);
   host_ = std::move(*host);
   host_->set_trace_sink(&sink);
+  context_.measure_effort = [this] {
+    cluster::Effort effort;
+    if (!overheated_) return effort;
+    effort.busy = 2 * (process.loop.now() - overheated_->first);
+    effort.busiest = overheated_->second;
+    return effort;
+  };
   agent_ = std::make_unique<cluster::HostAgent>(
       context_, std::move(self), std::bind_front(&host::Host::set_replica_configs, host_.get()),
       cluster::HostAgent::DiskReader{std::bind_front(&host::Host::holdings, host_.get()),

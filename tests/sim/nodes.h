@@ -49,8 +49,11 @@ class HostNode final : public Node {
                 trace::Sink& sink);
   bool ready() const override { return agent_->ready(); }
   host::Host& host() { return *host_; }
+  // From now on its heartbeats say that it has no core to spare, mostly because of that guest.
+  void overheat(GuestId busiest) { overheated_ = {process.loop.now(), busiest}; }
 
  private:
+  std::optional<std::pair<RealTime, GuestId>> overheated_;
   std::unique_ptr<host::Host> host_;
   std::unique_ptr<cluster::HostAgent> agent_;
 };

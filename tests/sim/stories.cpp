@@ -175,6 +175,37 @@ uint64_t large_guest_fails_over(uint64_t seed, bool tracing) {
   return conclude(run, nemesis, 2s);
 }
 
+// A hot host that has two guests gives up its busiest, if that has a seat there.
+uint64_t hot_host_among_standbys(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  setup.large_guests = true;
+  setup.fleet.hosts = setup.fleet.labels = 9;
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  const GuestId guest = run.census.guests().begin()->first;
+  Machine& standby = await_standby(run, guest);
+  const bool is_seat = run.random.percent(50);
+  Machine& hot = is_seat ? *seats_of(run, guest)[0] : standby;
+  const auto has_a_replica = [&](const Machine& host) {
+    const std::vector<Member> members = run.census.find(guest)->assignment.members();
+    return std::ranges::count(members, HostId{host.name}, &Member::host) > 0;
+  };
+  std::vector<HostId> neighbours_seats{{hot.name}};
+  for (const Machine* host : run.fleet.with_role(Role::kHost)) {
+    if (neighbours_seats.size() < kSeats && !has_a_replica(*host))
+      neighbours_seats.push_back({host->name});
+  }
+  run.deploy("neighbour", {}, neighbours_seats);
+  run.await("the neighbour to serve", 10s, [&] {
+    return run.census.guests().size() == 2 && run.healthy(run.census.guests().rbegin()->first);
+  });
+  hot.host()->overheat(guest);
+  run.send_traffic(20s);
+  run.pass(20s);
+  if (is_seat) run.await("the seat to leave", 30s, [&] { return !has_a_replica(hot); });
+  return conclude(run, nemesis, 2s);
+}
+
 uint64_t no_spare_host(uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_setup_of_one_guest(seed);
   setup.fleet.hosts = 3;
@@ -362,6 +393,7 @@ constexpr std::array kStories = {
     Story{"noisy-neighbour-calls", 0, noisy_neighbour_with_calls},
     Story{"noisy-standby", 0, noisy_standby},
     Story{"large-guest-fails-over", 0, large_guest_fails_over},
+    Story{"hot-host", 0, hot_host_among_standbys},
     Story{"one-slow-host", 0, one_slow_host},
     Story{"slow-replicas", 0, slow_replicas},
     Story{"same-slips", 0, same_slips},

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/membership/keys.h"
+#include "cluster/membership/record_checks.h"
 
 namespace tercet::cluster {
 namespace {
@@ -97,6 +98,13 @@ void GatewayAgent::follow_guest(const std::string& name) {
     auto spec = spec_named(record->spec_checksum, mirror_.get(keys::kSpecs + name).value);
     if (!spec) return;  // Until the watch brings it.
     record->spec = std::move(*spec);
+    if (const Result<> sound = check_guest(name, *record); !sound) {
+      return context_.log(
+          fmt::format("{}: its record in etcd is ignored: {}", name, sound.error().message));
+    }
+    if (!drop_unsound_extras(record->assignment).empty()) {
+      context_.log(fmt::format("{}: its learner or standby makes no sense, and is ignored", name));
+    }
   }
   const bool ours = record && record->assignment.gateway == id_ &&
                     record->assignment.gateway_incarnation == uplink_.incarnation();

@@ -1,6 +1,7 @@
 #include "cluster/membership/host_agent.h"
 
 #include "cluster/membership/keys.h"
+#include "cluster/membership/record_checks.h"
 
 namespace tercet::cluster {
 
@@ -45,6 +46,9 @@ void HostAgent::follow_placement(const std::string& key) {
     auto spec =
         spec_named(record->config->spec_checksum, mirror_.get(key + keys::kSpecSuffix).value);
     if (!spec) return;  // Until the watch brings it.
+    if (const Result<> sound = check_runnable(*spec); !sound) {
+      return context_.log(fmt::format("{} in etcd is ignored: {}", key, sound.error().message));
+    }
     record->config->spec = std::move(*spec);
   }
   placements_.erase(key);

@@ -5,6 +5,7 @@
 #include "common/base/codec.h"
 
 #include "cluster/membership/keys.h"
+#include "cluster/membership/record_checks.h"
 #include "common/base/hash.h"
 #include "controller/core/seal.h"
 #include "controller/policy/footprint.h"
@@ -67,13 +68,35 @@ ClusterState::ClusterState(const Context& context, const Mirror& mirror, CommitC
   for (const Store::Item& item : mirror.under(keys::kGuests)) {
     auto record = context.read<GuestRecord>(item);
     if (!record) continue;
-    const std::string spec_key = keys::kSpecs + item.key.substr(keys::kGuests.size());
+    const std::string name = item.key.substr(keys::kGuests.size());
+    const std::string spec_key = keys::kSpecs + name;
     if (auto spec = spec_named(record->spec_checksum, mirror.get(spec_key).value)) {
       record->spec = std::move(*spec);
-      admit(std::move(*record));
+      load(name, std::move(*record));
     } else {
       context.log(fmt::format("cannot read {} in etcd", spec_key));
     }
+  }
+}
+
+void ClusterState::load(const std::string& name, GuestRecord record) {
+  Result<> sound = check_guest(name, record);
+  if (sound && find(record.spec.id)) sound = fail("another guest has its id");
+  if (!sound) {
+    return context_.log(
+        fmt::format("{}: its record in etcd is ignored: {}", name, sound.error().message));
+  }
+  const std::vector<HostId> dropped = drop_unsound_extras(record.assignment);
+  const Guest& guest = admit(std::move(record));
+  if (dropped.empty()) return;
+  context_.log(fmt::format("{}: giving up a learner or standby that makes no sense", name));
+  // In a new epoch, so that the seats take back any notice of a swap.
+  Assignment assignment = guest.assignment();
+  ++assignment.epoch.value;
+  reassign(guest.id(), std::move(assignment));
+  for (const HostId& host : dropped) {
+    if (hosts_of(&guest.record).contains(host)) continue;
+    write_tombstone(host, {guest.id(), false, guest.assignment().version, guest.record.lineage});
   }
 }
 

@@ -74,6 +74,7 @@ class ClusterState {
   const placement::Fleet& fleet() const { return fleet_; }
 
  private:
+  void load(const std::string& name, cluster::GuestRecord record);
   Guest& admit(cluster::GuestRecord record);
   void advance(Guest& guest, cluster::GuestRecord record, Assignment assignment);
   uint64_t draw_nonce() const;

@@ -5,8 +5,8 @@
 
 namespace tercet::controller {
 
-// Whether gateways and hosts can work with these settings. They rely on this, and check no more.
+// Whether a guest may be given these settings. Nodes check a part of this again when they read
+// them.
 Result<> check_spec(const GuestSpec& spec);
-Result<> check_timing(const Timing& timing);
 
 }  // namespace tercet::controller

@@ -6,10 +6,10 @@
 #include <algorithm>
 
 #include "cluster/api/names.h"
+#include "cluster/membership/record_checks.h"
 #include "common/base/compression.h"
 #include "common/base/json.h"
 #include "controller/core/host_name.h"
-#include "controller/core/spec_check.h"
 #include "controller/main/module_check.h"
 #include "node/core/credentials.h"
 #include "platform/net/address.h"
@@ -186,7 +186,7 @@ Result<Timing> paced(Timing timing, const api::Pacing& pacing) {
   if (pacing.slip_refill_ms) {
     TERCET_TRY(convert(timing.slip_refill, "the refill of slips", *pacing.slip_refill_ms));
   }
-  TERCET_TRY(check_timing(timing));
+  TERCET_TRY(cluster::check_timing(timing));
   if (timing.grace < 2 * timing.tick) {
     return fail(
         "with a grace under two ticks no seat could propose in advance, and every reply would be a "

@@ -19,12 +19,14 @@ double heat_of(const Observation& seen, Place place) {
   return seen.health.load_of(seen.fleet.host(place).id).heat;
 }
 
-// A guest that has a host to itself would have no more room on another.
+// A guest that has a host to itself would have no more room on another. A standby has no seat to
+// hand over and holds up nobody: if it cannot keep up, standby_policy.h replaces it.
 const Guest* guest_to_move(const Observation& seen, const placement::Fleet::Host& host) {
   const GuestId busiest = seen.health.load_of(host.id).busiest;
   if (host.guests.size() < 2 || std::ranges::count(host.guests, busiest) == 0) return nullptr;
   const Guest& guest = seen.guests.at(busiest);
-  const bool movable = guest.is(GuestState::kServing) && is_at_rest(seen, guest, {}) &&
+  const bool has_seat = std::ranges::count(guest.assignment().seats, host.id, &Member::host) > 0;
+  const bool movable = has_seat && guest.is(GuestState::kServing) && is_at_rest(seen, guest, {}) &&
                        !guest.is_where_the_operator_put_it();
   return movable ? &guest : nullptr;
 }

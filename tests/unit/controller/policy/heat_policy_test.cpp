@@ -23,6 +23,13 @@ TEST_F(Heat, AHotHostGivesUpItsBusiestGuestAndAWarmOneNone) {
   EXPECT_FALSE(relief());
 }
 
+TEST_F(Heat, AHotHostWhoseBusiestReplicaIsAStandbyHasNoSeatToGiveUp) {
+  Guest& large = add_guest({6, 7, 8}, "large");
+  add_standby(large, 1);
+  status_of(host(1)).load.busiest = large.id();
+  EXPECT_FALSE(relief());
+}
+
 TEST_F(Heat, ATenantThatHasSpentADrawMovesNeitherItselfNorItsNeighbour) {
   budget.charge_for_a_late_seat("heater", 1, now);
   EXPECT_FALSE(relief());

@@ -49,6 +49,12 @@ void PaperCluster::add_learner(Guest& guest, int on, int replaces, ReplicaState 
   book(guest);
 }
 
+void PaperCluster::add_standby(Guest& guest, int on) {
+  guest.record.assignment.standby = {{host(on), "there", host(on).value}};
+  guest.standby = {ReplicaState::kStandingBy, now - 1min};
+  book(guest);
+}
+
 void PaperCluster::report(Guest& guest, int on, ReplicaState state, Duration lasted) {
   guest.replicas[host(on)] = {state, now - lasted};
 }

@@ -33,6 +33,7 @@ class PaperCluster {
   Guest& add_guest(const std::vector<int>& seats, const Tenant& tenant = "acme", int gateway = 1);
   void add_learner(Guest& guest, int on, int replaces,
                    ReplicaState state = ReplicaState::kCatchingUp);
+  void add_standby(Guest& guest, int on);
   // The guest's gateway has said so of its replica on that host for as long as `lasted`.
   void report(Guest& guest, int on, ReplicaState state, Duration lasted = 0s);
   void move(GuestId guest, const GatewayId& to);

@@ -1,0 +1,83 @@
+#include "cluster/membership/record_checks.h"
+
+#include <algorithm>
+
+namespace tercet::cluster {
+namespace {
+
+// Well inside the bound on the gap between replicas.
+constexpr Duration kMaxTiming = 500ms;
+
+Result<> check_rates(const Revision& revision) {
+  if (revision.mips == 0 || revision.memory_mib == 0 || revision.rate_limit == 0 ||
+      revision.bandwidth_mib == 0) {
+    return fail("--mips, --memory-mib, --rate-limit and --bandwidth-mib must each be at least 1");
+  }
+  return {};
+}
+
+ptrdiff_t seats_on(const Assignment& assignment, const HostId& host) {
+  return std::ranges::count(assignment.seats, host, &Member::host);
+}
+
+}  // namespace
+
+Result<> check_timing(const Timing& timing) {
+  const auto check = [](const char* name, Duration duration, Duration least,
+                        Duration most = kMaxTiming) -> Result<> {
+    if (duration >= least && duration <= most) return {};
+    return fail("the {} must be from {} to {} ms", name, to_milliseconds(least),
+                to_milliseconds(most));
+  };
+  TERCET_TRY(check("tick", timing.tick, 1ms));
+  if (timing.tick % 1ms != 0ns) return fail("the tick must be whole milliseconds");
+  TERCET_TRY(check("delay", timing.delay, 0ns));
+  if (timing.deadline < 1ms || timing.deadline > 4 * kMaxTiming) {
+    return fail("the deadline must be from 1 to {} ms", to_milliseconds(4 * kMaxTiming));
+  }
+  if (timing.slip_burst > 100'000) return fail("the burst of slips must be at most 100,000");
+  if (timing.slip_refill < 1s || timing.slip_refill > 24h) {
+    return fail("the refill of slips must be from a second to a day");
+  }
+  return check("grace", timing.grace, 0ns, 2 * kMaxTiming);  // Offers need two ticks of it.
+}
+
+Result<> check_runnable(const GuestSpec& spec) {
+  TERCET_TRY(check_timing(spec.timing));
+  if (spec.first_revision) TERCET_TRY(check_rates(*spec.first_revision));
+  if (spec.upgrade) TERCET_TRY(check_rates(spec.upgrade->to));
+  return check_rates(revision_of(spec));
+}
+
+Result<> check_guest(const std::string& name, const GuestRecord& record) {
+  const Assignment& assignment = record.assignment;
+  if (record.spec.name != name) return fail("it holds the settings of another guest");
+  TERCET_TRY(check_runnable(record.spec));
+  if (assignment.seats.size() != record.spec.timing.seats()) {
+    return fail("it has {} seats, and needs {}", assignment.seats.size(),
+                record.spec.timing.seats());
+  }
+  for (const Member& seat : assignment.seats) {
+    if (seats_on(assignment, seat.host) > 1) return fail("it has two seats on {}", seat.host);
+  }
+  for (const HostId& host : assignment.forgotten) {
+    if (seats_on(assignment, host) == 0) return fail("its forgotten seat {} is no seat", host);
+  }
+  return {};
+}
+
+std::vector<HostId> drop_unsound_extras(Assignment& assignment) {
+  const std::optional<Learner>& extra = assignment.extra();
+  if (!extra) return {};
+  const bool is_sound =
+      seats_on(assignment, extra->member.host) == 0 &&
+      (!assignment.learner || (!assignment.standby && seats_on(assignment, extra->replaces) > 0));
+  if (is_sound) return {};
+  std::vector<HostId> dropped;
+  for (std::optional<Learner>* each : {&assignment.learner, &assignment.standby}) {
+    if (const auto gone = std::exchange(*each, std::nullopt)) dropped.push_back(gone->member.host);
+  }
+  return dropped;
+}
+
+}  // namespace tercet::cluster

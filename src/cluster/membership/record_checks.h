@@ -1,0 +1,25 @@
+// What nodes take for granted of a guest's record in etcd. Each checks it on reading, so that a
+// record that breaks the rules costs at most its own guest. Otherwise one record would end every
+// gateway that is given the guest, and end it again after each restart.
+//
+// These must pass whatever any readable release has admitted. Stricter rules for new guests belong
+// in controller/core/spec_check.h.
+#pragma once
+
+#include <vector>
+
+#include "cluster/membership/records.h"
+
+namespace tercet::cluster {
+
+Result<> check_timing(const Timing& timing);
+// Its timing, and the limits of each revision that a replica may run.
+Result<> check_runnable(const GuestSpec& spec);
+// Its spec and its seats, for a record that is stored under `name`.
+Result<> check_guest(const std::string& name, const GuestRecord& record);
+
+// A guest can serve without a learner or a standby. So one that makes no sense is left out, and
+// its host is returned.
+std::vector<HostId> drop_unsound_extras(Assignment& assignment);
+
+}  // namespace tercet::cluster
